@@ -11,16 +11,10 @@
 #include "sbx/error.hpp"
 #include "sbx/options.hpp"
 #include "sbx/plan.hpp"
+#include "sbx/solver.hpp"
 #include "sbx/state.hpp"
 
 namespace sbx {
-
-/// This rank's share of the energy after a step. sbx sums the shares without stalling the run.
-struct Energy {
-  double energy = 0;
-  /// Work of the sources minus losses, since the last report. Giving it turns the guard on.
-  std::optional<double> net_input{};
-};
 
 /// Totals over all ranks and all restarts, a few steps old until `Run::finish`.
 struct Statistics {
@@ -61,6 +55,10 @@ class Run {
   template <class T>
   void protect(const Field<T>& field);
   void protect(const Bytes& bytes);
+
+  /// Takes the solver to its last step: restores, checks the solver, steps, saves, audits and
+  /// finishes. The protected arrays must hold the state at step 0, also in a run that resumes.
+  void solve(const Solver& solver);
 
   /// Loads the newest saved checkpoint, if there is one. Returns the number of steps done, which
   /// may be more than the solver means to take.

@@ -4,13 +4,51 @@
 
 #include <cstddef>
 #include <functional>
+#include <ranges>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "sbx/box.hpp"
 
 namespace sbx {
+
+/// Where a protected array is: a span, or anything that makes one, if it stays in its place.
+/// For one that moves, see `follow`.
+template <class T>
+class Array : public std::span<T> {
+ public:
+  using std::span<T>::span;
+  Array() = default;
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  Array(std::span<T> values) : std::span<T>(values) {}
+  /// `locate` says where the array is now. It is called between steps.
+  explicit Array(std::function<std::span<T>()> locate)
+      : std::span<T>(locate()), locate_(std::move(locate)) {}
+
+  [[nodiscard]] bool moves() const { return locate_ != nullptr; }
+  /// Makes this the span of the array's present place.
+  void relocate() {
+    if (moves()) static_cast<std::span<T>&>(*this) = locate_();
+  }
+
+ private:
+  std::function<std::span<T>()> locate_;
+};
+
+/// For a solver that swaps or rotates its buffers: the array is whatever `variable`, such as a
+/// vector or a span, holds at the time. The variable must outlive the `Run`.
+template <std::ranges::contiguous_range Variable>
+auto follow(Variable& variable) {
+  using T = std::ranges::range_value_t<Variable>;
+  return Array<T>(std::function([&variable] { return std::span<T>(variable); }));
+}
+
+template <class T>
+Array<T> follow(T*& pointer, std::size_t size) {
+  return Array<T>(std::function([&pointer, size] { return std::span<T>(pointer, size); }));
+}
 
 /// Two time levels of a leapfrog wave solver, each dense over `box`. With `v = (u - u_previous) /
 /// dt`, `m = (u + u_previous) / 2` and `A = -laplacian` on the periodic grid, their energy is
@@ -18,8 +56,8 @@ namespace sbx {
 template <class T>
 struct WavePair {
   std::string name = "wave";
-  std::span<T> u;
-  std::span<T> u_previous;
+  Array<T> u;
+  Array<T> u_previous;
   Index3 grid{};
   Box box{};
   std::array<double, 3> spacing_m{};
@@ -40,7 +78,7 @@ enum class Norm {
 template <class T>
 struct Field {
   std::string name;
-  std::span<T> values;
+  Array<T> values;
   Index3 grid{};
   Box box{};
   Norm norm = Norm::lossless;
@@ -60,3 +98,6 @@ struct Bytes {
 };
 
 }  // namespace sbx
+
+template <class T>
+inline constexpr bool std::ranges::enable_borrowed_range<sbx::Array<T>> = true;

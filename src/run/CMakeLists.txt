@@ -1,7 +1,14 @@
 sbx_part(record SOURCES record.cpp LINK sbx_budget)
 
 # libsbx. Its users see include/ and MPI, and none of the layers below.
-add_library(sbx SHARED accounts.cpp calibrator.cpp options.cpp plans.cpp run.cpp wave_pair.cpp)
+add_library(sbx SHARED
+  accounts.cpp
+  calibrator.cpp
+  impl.cpp
+  options.cpp
+  plans.cpp
+  run.cpp
+  wave_pair.cpp)
 add_library(sbx::sbx ALIAS sbx)
 set_target_properties(sbx PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
 target_compile_features(sbx PUBLIC cxx_std_20)

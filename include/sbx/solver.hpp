@@ -1,0 +1,45 @@
+// A solver, as `Run::solve` drives it.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+
+#include "sbx/traces.hpp"
+
+namespace sbx {
+
+/// This rank's share of the energy after a step. sbx sums the shares without stalling the run.
+struct Energy {
+  double energy = 0;
+  /// Work of the sources minus losses, since the last report. Giving it turns the guard on.
+  std::optional<double> net_input{};
+};
+
+/// All ranks are called together, and only from within `Run::solve`. `step` and `energy` are also
+/// called on test states, so they must depend on nothing but the protected arrays and their
+/// argument, and record nothing.
+struct Solver {
+  /// Takes the protected arrays from `steps_done` steps to one more, through the plans.
+  /// `steps_done` is from 0 to `last_step - 1`, in any order.
+  std::function<void(std::int64_t steps_done)> step{};
+  /// This rank's share of the energy of whatever the protected arrays hold: a quadratic form of
+  /// them, in any units. It may use the plans, which are then exact.
+  std::function<double()> energy{};
+  Traces traces{};
+
+  /// For output. It is called after each real step, before that step's checkpoint, and must leave
+  /// the protected arrays alone.
+  std::function<void(std::int64_t steps_done)> after_step{};
+  /// Called once the protected items hold the state after `steps_done` steps, before any is taken
+  /// from there. It is called again, with 0, if the steps so far are given up for a second pass.
+  std::function<void(std::int64_t steps_done)> before_steps{};
+
+  /// The run ends after this many steps. Default: `Options::steps`.
+  std::optional<std::int64_t> last_step{};
+  /// For a solver whose step yields the energy more cheaply than `energy` does, or the net input.
+  /// It is called right after each real step during which `Run::wants_energy` was true.
+  std::function<Energy()> report{};
+};
+
+}  // namespace sbx

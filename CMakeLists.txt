@@ -43,7 +43,7 @@ include(cmake/Parts.cmake)
 
 # From the bottom layer up.
 foreach(folder
-    src/pulse src/base src/codec/kernels src/codec/block src/codec/field src/budget src/comm
+    src/pulse src/base src/codec/kernels src/codec/modes src/codec/block src/codec/field src/budget src/comm
     src/exchange src/checkpoint src/run src/launch src/cli apps/wave apps/plan apps/report
     apps/acoustic bindings examples packaging)
   add_subdirectory(${folder})
@@ -61,7 +61,7 @@ if(SBX_TESTS)
   add_subdirectory(bench)
   foreach(part
       accuracy base bench bindings budget checkpoint codec comm exchange faults field launch layers
-      preload run wave)
+      modes preload run wave)
     add_subdirectory(tests/${part})
   endforeach()
 endif()

@@ -1,0 +1,1 @@
+sbx_test(modes_test SOURCES modes_test.cpp LINK sbx_modes)

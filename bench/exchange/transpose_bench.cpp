@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "exchange/chunks.hpp"
 #include "exchange/exchanger.hpp"
+#include "exchange/layout/chunks.hpp"
 
 namespace {
 
@@ -113,10 +113,10 @@ void compare(const sbx::Index3& grid, int steps) {
     time_steps(steps, there_and_back(out, back), ours);
     time_steps(steps, there_and_back(mpi_out, mpi_back), theirs);
   }
-  const auto usage = exchanger.take_usage(0);
+  const auto usage = exchanger.take_traffic();
   if (rank != 0) return;
   fmt::print("{:.3f} MB a step leave rank 0's machine from it | sbx: {} | MPI_Alltoallv: {}\n",
-             2e-6 * static_cast<double>(usage.bytes_raw) / static_cast<double>(usage.exchanges),
+             1e-6 * static_cast<double>(usage.bytes_raw) / static_cast<double>(3 * (steps + 1)),
              summary(ours), summary(theirs));
 }
 

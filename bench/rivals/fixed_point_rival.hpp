@@ -8,7 +8,7 @@
 #include <numeric>
 #include <vector>
 
-#include "exchange/rival.hpp"
+#include "bench/rivals/rival.hpp"
 
 namespace sbx::bench {
 
@@ -16,11 +16,11 @@ namespace sbx::bench {
 /// rows, and store each group of 32 in as many bits as its largest needs. A group skips the
 /// differences where they do not help, and a group of zeros takes one byte. The loops vectorise.
 template <class T>
-class FixedPointRival final : public exchange::Rival<T> {
+class FixedPointRival final : public Rival<T> {
  public:
   explicit FixedPointRival(double scale) : scale_(scale) {}
 
-  double encode(View<const T> block, double noise_rms, std::vector<std::byte>& payload) override {
+  void encode(View<const T> block, double noise_rms, std::vector<std::byte>& payload) override {
     const auto spacing = static_cast<T>(std::sqrt(12.0) * scale_ * noise_rms);
     const T gain = 1 / spacing;
     for_each_row(block, [gain](const T* row, std::int32_t* points, std::int64_t count) {
@@ -33,7 +33,6 @@ class FixedPointRival final : public exchange::Rival<T> {
     std::byte* end = bytes_.data() + sizeof spacing;
     for (std::size_t g = 0; g < groups(block.extent); ++g) end = pack(group(g), end);
     payload.insert(payload.end(), bytes_.data(), end);
-    return noise_rms * noise_rms;
   }
 
   void decode(std::span<const std::byte> payload, View<T> block) override {

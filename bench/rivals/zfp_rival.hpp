@@ -7,18 +7,17 @@
 #include <memory>
 #include <vector>
 
-#include "exchange/rival.hpp"
+#include "bench/rivals/rival.hpp"
 
 namespace sbx::bench {
 
 /// zfp in fixed-accuracy mode, on the block as a 3D array or plane by plane.
-/// It charges the noise that it was allowed: measuring its error would cost it a decode.
 template <class T>
-class ZfpRival final : public exchange::Rival<T> {
+class ZfpRival final : public Rival<T> {
  public:
   ZfpRival(int dimensions, double scale) : dimensions_(dimensions), scale_(scale) {}
 
-  double encode(View<const T> block, double noise_rms, std::vector<std::byte>& payload) override {
+  void encode(View<const T> block, double noise_rms, std::vector<std::byte>& payload) override {
     const double gain = by_planes(block.extent) ? kToleranceOverRms2d : kToleranceOverRms3d;
     const Header exponent = next_exponent(gain * scale_ * noise_rms);
     const auto stream = open(exponent, block.extent);
@@ -27,7 +26,6 @@ class ZfpRival final : public exchange::Rival<T> {
     const auto body = std::as_bytes(std::span(words_)).first(stream_size(stream.get()));
     payload.insert(payload.end(), header.begin(), header.end());
     payload.insert(payload.end(), body.begin(), body.end());
-    return noise_rms * noise_rms;
   }
 
   void decode(std::span<const std::byte> payload, View<T> block) override {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "exchange/chunks.hpp"
+#include "exchange/layout/chunks.hpp"
 
 namespace sbx::bindings {
 namespace {

@@ -1,6 +1,6 @@
 #include "preload/call.hpp"
 
-#include "exchange/chunks.hpp"
+#include "exchange/layout/chunks.hpp"
 #include "preload/datatype.hpp"
 
 namespace sbx::preload {

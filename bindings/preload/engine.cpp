@@ -49,7 +49,7 @@ double sum_of_squares(const void* buffer, const Block& block) {
 std::uint64_t digest(const Description& description, std::uint64_t seed) {
   std::vector<std::int64_t> words{description.real_bytes, std::ssize(description.layout.send)};
   for (const auto* blocks : {&description.layout.send, &description.layout.receive}) {
-    for (const auto& [peer, offset, extent, stride] : *blocks) {
+    for (const auto& [peer, offset, extent, stride, origin] : *blocks) {
       words.insert(words.end(),
                    {peer, offset, extent[0], extent[1], extent[2], stride[0], stride[1]});
     }

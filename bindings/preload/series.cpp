@@ -20,11 +20,13 @@ void Series<T>::exchange(std::span<const T> from, std::span<T> to, double noise_
 
   auto& exchanger = planner_->exchanger;
   auto& plan = places_[calls_ % std::ssize(places_)];
-  const auto number = exchanger.number(plan);
-  exchanger.set_noise_rms(number, noise_rms);
+  const codec::Noise noise{noise_rms};
+  exchanger.set_noise({exchanger.number(plan), 0}, {&noise, 1});
+  exchanger.begin_step();
   plan.exchange(from, to);
   exchanger.end_step();
-  const auto usage = exchanger.take_usage(number);
+  exchanger.adapt();
+  const auto usage = exchanger.take_traffic();
   add(Count::bytes_raw, usage.bytes_raw);
   add(Count::bytes_sent, usage.bytes_sent);
 }

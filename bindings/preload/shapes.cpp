@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "exchange/chunks.hpp"
+#include "exchange/layout/chunks.hpp"
 
 namespace sbx::preload {
 namespace {

@@ -18,10 +18,12 @@ struct Block {
   std::int64_t offset = 0;
   Index3 extent{};
   Index3 stride{};
+  Index3
+      origin{};  ///< Where it lies in the global grid, if that is known. Both ends give the same.
 };
 
 /// One rank's side of an exchange. Both ends must give a block the same extent, and list the blocks
-/// between them in the same order.
+/// between them in the same order. Received blocks must not overlap.
 struct Layout {
   std::vector<Block> send;
   std::vector<Block> receive;
@@ -64,10 +66,11 @@ struct LineOperator {
 namespace exchange {
 class Exchanger;
 class Pipeline;
+class Stream;
 }  // namespace exchange
 
 /// A repeated exchange of `float` or `double`, with the history that predicts it.
-/// It must not outlive its `Run`.
+/// Each of its starts within a step has a history of its own. It is refused once its `Run` is gone.
 template <class T>
 class Plan {
  public:
@@ -84,6 +87,7 @@ class Plan {
 
  private:
   friend class sbx::exchange::Exchanger;
+  friend class sbx::exchange::Stream;
   explicit Plan(std::unique_ptr<sbx::exchange::Pipeline> pipeline);
   std::unique_ptr<sbx::exchange::Pipeline> pipeline_;
 };

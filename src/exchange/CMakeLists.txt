@@ -1,7 +1,11 @@
 sbx_part(exchange
   SOURCES
-    agreement.cpp chunks.cpp coders.cpp context.cpp exchanger.cpp frame.cpp framer.cpp inbox.cpp
-    layout.cpp link_timer.cpp memory.cpp outbox.cpp pacer.cpp parcel.cpp pipeline.cpp plan.cpp
-    policy.cpp recorder.cpp relay.cpp schedule.cpp tags.cpp teams.cpp time_budget.cpp transfer.cpp
-    operator_check.cpp round_log.cpp tuner.cpp wire.cpp
+    context.cpp exchanger.cpp pipeline.cpp plan.cpp stream.cpp
+    layout/agreement.cpp layout/chunks.cpp layout/layouts.cpp layout/schedule.cpp
+    coding/coders.cpp coding/frame.cpp coding/framer.cpp coding/memory.cpp
+    coding/operator_check.cpp coding/recorder.cpp coding/time_budget.cpp
+    transport/inbox.cpp transport/outbox.cpp transport/pacer.cpp transport/parcel.cpp
+    transport/relay.cpp transport/tags.cpp transport/teams.cpp transport/transfer.cpp
+    transport/wire.cpp
+    choice/chooser.cpp choice/link_timer.cpp choice/policy.cpp choice/round_log.cpp
   LINK sbx_base sbx_block sbx_comm)

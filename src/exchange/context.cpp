@@ -15,6 +15,11 @@ bool Context::codes(Route route) const {
   return route == Route::far || options.compress == Compress::always;
 }
 
+bool Context::allows_loss() const {
+  return options.compress != Compress::off && options.compress != Compress::lossless &&
+         options.block_bound != 0.0;
+}
+
 bool Context::relieves(int peer) const {
   const auto slow = [this](int rank) { return slow_machines[placement.machines[rank]] != 0; };
   return setting.relief && (slow(placement.rank) || slow(peer));

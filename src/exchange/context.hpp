@@ -1,18 +1,18 @@
-// What the plans of one exchanger share.
+// What an exchanger and its plans share. It lives as long as any of them.
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "comm/communicator.hpp"
-#include "exchange/chunks.hpp"
-#include "exchange/exchanger.hpp"
-#include "exchange/memory.hpp"
-#include "exchange/policy.hpp"
-#include "exchange/recorder.hpp"
-#include "exchange/transfer.hpp"
+#include "exchange/account.hpp"
+#include "exchange/choice/policy.hpp"
+#include "exchange/coding/recorder.hpp"
+#include "exchange/layout/chunks.hpp"
+#include "exchange/transport/transfer.hpp"
 
 namespace sbx::exchange {
 
@@ -22,42 +22,38 @@ struct Meter {
   double work_s = 0;  ///< Coding, copying and checking chunks, on any route.
 };
 
-/// What the exchanger keeps of a plan, even after the plan is gone.
-struct Account {
-  std::uint64_t number = 0;
-  double noise_rms = 0;
-  double test_noise_rms = 0;
-  Usage usage;
-  double all_values = 0;  ///< That all ranks send.
-  double lossy_share = 0;
-
-  /// Its claims on tags and memory, which end with the plan.
-  int lane = -1;
-  Demand coded_values;
-  std::int64_t array_bytes = 0;
-  std::int64_t scratch_bytes = 0;
-};
-
 struct Context {
   Context(MPI_Comm parent, const Options& given);
 
   /// Whether chunks on this route may go through the codec.
   [[nodiscard]] bool codes(Route route) const;
+  /// Whether the options let any chunk go lossily.
+  [[nodiscard]] bool allows_loss() const;
   /// Whether this rank or its `peer` is on a machine that gets relief.
   [[nodiscard]] bool relieves(int peer) const;
 
   comm::Communicator comm;
   Options options;
   Placement placement;
+  std::deque<Account> accounts;
+  bool closed = false;  ///< The exchanger is gone.
+
   std::uint64_t incarnation = 0;
   std::int64_t first_step = 0;
-  bool white_noise = false;         ///< See `codec::Request::white`.
-  bool strict_noise = false;        ///< See `codec::Request::strict`.
+  std::uint64_t steps_ended = 0;
+  bool in_step = false;
+  std::vector<Use> uses;  ///< Of this step, or else of the last.
+  int in_flight = 0;      ///< Exchanges.
+
+  bool white_noise = false;         ///< See `codec::Order::white`.
+  bool strict_noise = false;        ///< See `codec::Order::strict`.
   std::optional<double> latency_s;  ///< Between machines; known from the first plan that needs it.
   Setting setting;
   std::vector<int> slow_machines;  ///< While the setting has relief: 1 for each that gets it.
   MemoryRates memory;
+
   Meter meter;
+  Traffic traffic;
   BufferPool buffers;
   Buffer scratch;  ///< For the payload being encoded, whose size is not yet known.
   std::unique_ptr<Recorder> recorder;

@@ -1,110 +1,148 @@
 #include "exchange/exchanger.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
-#include <array>
-#include <deque>
+#include <cmath>
 #include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/arithmetic.hpp"
-#include "exchange/agreement.hpp"
+#include "base/assert.hpp"
+#include "codec/block/general.hpp"
+#include "exchange/choice/chooser.hpp"
 #include "exchange/context.hpp"
+#include "exchange/layout/agreement.hpp"
 #include "exchange/pipeline.hpp"
-#include "exchange/rival.hpp"
-#include "exchange/tags.hpp"
-#include "exchange/tuner.hpp"
+#include "exchange/transport/tags.hpp"
+#include "sbx/error.hpp"
 
 namespace sbx::exchange {
+namespace {
+
+template <class T>
+std::shared_ptr<codec::Codec<T>>& imposed() {
+  static std::shared_ptr<codec::Codec<T>> codec;
+  return codec;
+}
+
+template <class T>
+std::unique_ptr<Coders> coders_of(std::shared_ptr<codec::Codec<T>> codec) {
+  return Coders::make(imposed<T>() ? imposed<T>() : std::move(codec));
+}
+
+}  // namespace
 
 class Exchanger::Impl {
  public:
-  Impl(MPI_Comm comm, const Options& options) : context(comm, options) {}
+  Impl(MPI_Comm comm, const Options& options)
+      : shared_(std::make_shared<Context>(comm, options)), context(*shared_) {}
+  Impl(const Impl&) = delete;
+  Impl& operator=(const Impl&) = delete;
+  ~Impl() {
+    context.closed = true;
+    context.recorder.reset();
+  }
 
-  std::unique_ptr<Pipeline> plan(const Layout& layout, int value_bytes,
-                                 std::unique_ptr<Coders> coders) {
-    Layout agreed = agree_on(context.comm, layout, value_bytes);
-    const int lane = free_lane(context.comm, accounts.size(), lanes_taken());
-    Account& account = accounts.emplace_back();
-    account.lane = lane;
-    account.number = accounts.size() - 1;
-    const bool crosses_machines = count_values(agreed, account);
-    auto relay = plan_relay(context.comm, context.placement, agreed, value_bytes, Payload::raw);
-    if (crosses_machines && !context.latency_s) meet_link(agreed, value_bytes, relay);
-    if (!relay && account.lossy_share > 0 && context.setting.level == codec::Level::transform) {
-      relay = plan_relay(context.comm, context.placement, agreed, value_bytes, Payload::compressed);
-    }
-    auto pipeline = std::make_unique<Pipeline>(context, account, std::move(agreed), value_bytes,
-                                               std::move(coders), relay);
-    divide_memory();
+  std::unique_ptr<Pipeline> plan(Blueprint blueprint, std::unique_ptr<Coders> coders) {
+    const int lane = free_lane(context.comm, context.accounts.size(), lanes_taken());
+    const auto relay = route(blueprint.agreed.layout, blueprint.value_bytes);
+    Account& account = context.accounts.emplace_back();
+    account.number = context.accounts.size() - 1;
+    account.holdings.lane = lane;
+    account.holdings.coders = std::move(coders);
+    auto pipeline = std::make_unique<Pipeline>(shared_, account, std::move(blueprint), relay);
+    pipeline->framer().take_census();
+    memory_is_stale = true;
     return pipeline;
   }
 
-  void pair(Pipeline& out, Pipeline& back, const LineOperator& between) {
+  /// Returns the operator that all ranks agree on, or nothing if the plans stay apart.
+  std::optional<LineOperator> pair(Pipeline& out, Pipeline& back, const LineOperator& between) {
     const bool free = &out != &back && out.fresh() && back.fresh() && !out.framer().paired() &&
                       !back.framer().paired();
     context.comm.refuse_together(
         free ? pairing_complaint(out.framer().layout(), back.framer().layout(), between)
              : "pair: give two different plans, neither yet used nor paired");
-    Framer::pair(out.framer(), back.framer(), agree_on(context.comm, between));
-    divide_memory();
+    LineOperator agreed = agree_on(context.comm, between);
+    if (!Framer::pair(out.framer(), back.framer(), agreed)) return std::nullopt;
+    return agreed;
   }
 
-  Context context;
-  std::deque<Account> accounts;
-  /// From the first plan that crosses machines, if the level is ours to choose.
-  std::optional<Tuner> tuner;
-
- private:
-  [[nodiscard]] std::vector<int> lanes_taken() const {
-    std::vector<int> lanes;
-    for (const Account& account : accounts) {
-      if (account.lane >= 0) lanes.push_back(account.lane);
-    }
-    return lanes;
+  void require_nothing_in_flight(const char* moment) const {
+    if (context.in_flight == 0) return;
+    throw Error(Exit::bad_input,
+                fmt::format("a step {} while an exchange was in flight; finish each plan in the "
+                            "step that starts it",
+                            moment));
   }
 
-  /// Returns whether any of them go between machines.
-  bool count_values(const Layout& layout, Account& account) const {
-    std::array<std::int64_t, 3> counts{};
-    auto& [all, coded, far] = counts;
-    for (const Block& block : layout.send) {
-      const Route route = context.placement.route_to(block.peer);
-      all += volume(block.extent);
-      if (context.codes(route)) coded += volume(block.extent);
-      if (route == Route::far) far += volume(block.extent);
-    }
-    context.comm.start_all_reduce(std::span<std::int64_t>(counts), MPI_SUM).wait();
-    account.all_values = static_cast<double>(all);
-    if (all > 0 && context.options.compress != Compress::lossless) {
-      account.lossy_share = static_cast<double>(coded) / account.all_values;
-    }
-    return far > 0;
-  }
-
-  void meet_link(const Layout& layout, int value_bytes, const std::optional<RelayRoutes>& relay) {
-    LinkTimer timer(context.comm, context.placement, layout, value_bytes,
-                    relay ? &relay->across : nullptr);
-    context.latency_s = std::min(timer.latency_s(), hop_latency_s(context));
-    const bool rivalled = rival<float>() != nullptr || rival<double>() != nullptr;
-    if (context.options.compress == Compress::automatic && !rivalled) {
-      tuner.emplace(context, std::move(timer));
-    }
+  UseAccount& account_of(Use use) {
+    SBX_ASSERT(context.in_flight == 0);
+    return context.accounts.at(use.plan).uses[use.index];
   }
 
   void divide_memory() {
     Demand demand;
     std::int64_t array_bytes = 0;
     std::int64_t scratch_bytes = 0;
-    for (const Account& account : accounts) {
-      demand.far += account.coded_values.far;
-      demand.near += account.coded_values.near;
-      array_bytes += account.array_bytes;
-      scratch_bytes = std::max(scratch_bytes, account.scratch_bytes);
+    for (const Account& account : context.accounts) {
+      const auto histories = static_cast<double>(std::ranges::count_if(
+          account.uses, [](const auto& entry) { return entry.second.has_history; }));
+      demand.far += histories * account.holdings.coded_values.far;
+      demand.near += histories * account.holdings.coded_values.near;
+      array_bytes += account.holdings.array_bytes;
+      scratch_bytes = std::max(scratch_bytes, account.holdings.scratch_bytes);
     }
-    const auto allowance = context.options.memory_bytes.value_or(array_bytes) - scratch_bytes;
-    context.memory = share_memory(context.comm, static_cast<double>(allowance), demand);
+    const auto allowance =
+        context.options.memory_bytes.value_or(memory_bytes.value_or(array_bytes));
+    context.memory =
+        share_memory(context.comm, static_cast<double>(allowance - scratch_bytes), demand);
+    memory_is_stale = false;
   }
+
+ private:
+  [[nodiscard]] std::vector<int> lanes_taken() const {
+    std::vector<int> lanes;
+    for (const Account& account : context.accounts) {
+      if (account.holdings.lane >= 0) lanes.push_back(account.holdings.lane);
+    }
+    return lanes;
+  }
+
+  /// Decides whether blocks between machines are relayed. The first such blocks time the link.
+  std::optional<RelayRoutes> route(const Layout& layout, int value_bytes) {
+    const bool leaves = std::ranges::any_of(layout.send, [this](const Block& block) {
+      return context.placement.route_to(block.peer) == Route::far;
+    });
+    if (context.comm.all_reduce(leaves ? 1 : 0, MPI_MAX) == 0) return std::nullopt;
+    auto relay = plan_relay(context.comm, context.placement, layout, value_bytes, Payload::raw);
+    if (!context.latency_s) meet_link(layout, value_bytes, relay);
+    if (relay || !context.allows_loss() || context.setting.effort != codec::Effort::full) {
+      return relay;
+    }
+    return plan_relay(context.comm, context.placement, layout, value_bytes, Payload::compressed);
+  }
+
+  void meet_link(const Layout& layout, int value_bytes, const std::optional<RelayRoutes>& relay) {
+    LinkTimer timer(context.comm, context.placement, layout, value_bytes,
+                    relay ? &relay->across : nullptr);
+    context.latency_s = std::min(timer.latency_s(), hop_latency_s(context));
+    if (context.options.compress == Compress::automatic && !imposed<float>() &&
+        !imposed<double>()) {
+      chooser.emplace(context, std::move(timer));
+    }
+  }
+
+  std::shared_ptr<Context> shared_;
+
+ public:
+  Context& context;
+  /// From the first plan that crosses machines, if the effort is ours to choose.
+  std::optional<Chooser> chooser;
+  std::optional<std::int64_t> memory_bytes;
+  bool memory_is_stale = false;
 };
 
 Exchanger::Exchanger(MPI_Comm comm, const Options& options)
@@ -113,15 +151,30 @@ Exchanger::Exchanger(MPI_Comm comm, const Options& options)
 Exchanger::~Exchanger() = default;
 
 template <class T>
-Plan<T> Exchanger::plan(const Layout& layout) {
+Plan<T> Exchanger::plan(const Layout& layout, const Coding<T>& coding) {
   const base::DefaultArithmetic arithmetic;
-  return Plan<T>(impl_->plan(layout, sizeof(T), Coders::make<T>()));
+  Blueprint blueprint{agree_on(impl_->context.comm, layout, sizeof(T)), sizeof(T),
+                      coding.whole_blocks};
+  auto coders = coders_of(coding.codec ? coding.codec : codec::general_codec<T>());
+  return Plan<T>(impl_->plan(std::move(blueprint), std::move(coders)));
+}
+
+template <class T>
+void Exchanger::impose(std::shared_ptr<codec::Codec<T>> codec) {
+  imposed<T>() = std::move(codec);
 }
 
 template <class T>
 void Exchanger::pair(Plan<T>& out, Plan<T>& back, const LineOperator& between) {
   const base::DefaultArithmetic arithmetic;
-  impl_->pair(*out.pipeline_, *back.pipeline_, between);
+  const auto agreed = impl_->pair(*out.pipeline_, *back.pipeline_, between);
+  if (!agreed) return;
+  const auto codecs = codec::paired_codecs<T>(agreed->axis, agreed->taps);
+  for (const auto& [plan, codec] : {std::pair(&out, codecs.out), std::pair(&back, codecs.back)}) {
+    Framer& framer = plan->pipeline_->framer();
+    framer.account().holdings.coders = coders_of(codec);
+    framer.take_census();
+  }
 }
 
 template <class T>
@@ -131,43 +184,116 @@ std::size_t Exchanger::number(const Plan<T>& plan) {
 
 template std::size_t Exchanger::number(const Plan<float>&);
 template std::size_t Exchanger::number(const Plan<double>&);
-template Plan<float> Exchanger::plan(const Layout&);
-template Plan<double> Exchanger::plan(const Layout&);
+template Plan<float> Exchanger::plan(const Layout&, const Coding<float>&);
+template Plan<double> Exchanger::plan(const Layout&, const Coding<double>&);
+template void Exchanger::impose(std::shared_ptr<codec::Codec<float>>);
+template void Exchanger::impose(std::shared_ptr<codec::Codec<double>>);
 template void Exchanger::pair(Plan<float>&, Plan<float>&, const LineOperator&);
 template void Exchanger::pair(Plan<double>&, Plan<double>&, const LineOperator&);
+
+void Exchanger::stand_in(std::size_t lossy, std::size_t exact) {
+  auto& accounts = impl_->context.accounts;
+  accounts.at(exact).stands_in_for = &accounts.at(lossy);
+  std::ranges::fill(accounts[exact].census.lossy_shares, 0);
+  accounts[lossy].raw_far_bytes = accounts[exact].raw_far_bytes;
+}
+
+bool Exchanger::noisy(std::size_t plan) const {
+  const Context& context = impl_->context;
+  const Account& account = context.accounts.at(plan);
+  const auto use = account.uses.find(account.starts);
+  if (!context.in_step || !context.allows_loss() || use == account.uses.end()) return false;
+  const bool codes = context.setting.effort && context.options.time_budget_s != 0.0;
+  return !use->second.test_rms.empty() || (codes && !use->second.noise.empty());
+}
+
+std::size_t Exchanger::plans() const { return impl_->context.accounts.size(); }
+
+const Census& Exchanger::census(std::size_t plan) const {
+  return impl_->context.accounts.at(plan).census;
+}
 
 void Exchanger::begin(std::uint64_t incarnation, std::int64_t step) {
   impl_->context.incarnation = incarnation;
   impl_->context.first_step = step;
 }
 
-double Exchanger::lossy_share(std::size_t plan) const {
-  return impl_->accounts.at(plan).lossy_share;
+void Exchanger::begin_step() {
+  const base::DefaultArithmetic arithmetic;
+  Context& context = impl_->context;
+  impl_->require_nothing_in_flight("began");
+  if (impl_->memory_is_stale) impl_->divide_memory();
+  for (const Use& use : context.uses) context.accounts[use.plan].starts = 0;
+  context.uses.clear();
+  context.in_step = true;
 }
 
-void Exchanger::set_noise_rms(std::size_t plan, double noise_rms) {
-  impl_->accounts.at(plan).noise_rms = noise_rms;
+void Exchanger::end_step() {
+  impl_->require_nothing_in_flight("ended");
+  impl_->context.in_step = false;
+  ++impl_->context.steps_ended;
+}
+
+std::span<const Use> Exchanger::uses() const { return impl_->context.uses; }
+
+void Exchanger::set_noise(Use use, std::span<const codec::Noise> noise) {
+  const std::size_t groups = census(use.plan).lossy_shares.size();
+  SBX_ASSERT(noise.empty() || noise.size() == groups);
+  UseAccount& account = impl_->account_of(use);
+  account.noise.clear();
+  if (std::ranges::none_of(noise, [](const codec::Noise& n) { return n.rms > 0; })) return;
+  account.noise.assign(noise.begin(), noise.end());
+  account.squared_errors.resize(groups);
+  if (!std::exchange(account.has_history, true)) impl_->memory_is_stale = true;
+}
+
+void Exchanger::set_test_noise(Use use, std::span<const double> rms) {
+  SBX_ASSERT(rms.empty() || rms.size() == census(use.plan).lossy_shares.size());
+  auto& test_rms = impl_->account_of(use).test_rms;
+  test_rms.clear();
+  if (std::ranges::any_of(rms, [](double one) { return one > 0; })) {
+    test_rms.assign(rms.begin(), rms.end());
+  }
+}
+
+void Exchanger::make_exact() {
+  SBX_ASSERT(impl_->context.in_flight == 0);
+  for (Account& account : impl_->context.accounts) {
+    for (auto& [index, use] : account.uses) use = {{}, {}, std::move(use.squared_errors)};
+    if (account.holdings.coders) account.holdings.coders->forget();
+  }
+}
+
+std::vector<double> Exchanger::take_charges(Use use) {
+  Account& account = impl_->context.accounts.at(use.plan);
+  std::vector<double> charges(account.census.lossy_shares.size());
+  const auto found = account.uses.find(use.index);
+  if (found == account.uses.end()) return charges;
+  auto& errors = found->second.squared_errors;
+  for (std::size_t group = 0; group < errors.size(); ++group) {
+    charges[group] = std::exchange(errors[group], 0) / std::max(account.census.values, 1.0);
+  }
+  return charges;
+}
+
+Traffic Exchanger::take_traffic() { return std::exchange(impl_->context.traffic, {}); }
+
+void Exchanger::allow_memory(std::int64_t bytes) {
+  impl_->memory_bytes = bytes;
+  impl_->memory_is_stale = true;
 }
 
 void Exchanger::whiten_noise() { impl_->context.white_noise = true; }
 
 void Exchanger::hold_to_noise() { impl_->context.strict_noise = true; }
 
-void Exchanger::set_test_noise(std::size_t plan, double rms) {
-  impl_->accounts.at(plan).test_noise_rms = rms;
-}
-
-Usage Exchanger::take_usage(std::size_t plan) {
-  return std::exchange(impl_->accounts.at(plan).usage, {});
-}
-
-void Exchanger::end_step() {
+void Exchanger::adapt() {
   const base::DefaultArithmetic arithmetic;
-  if (impl_->tuner) impl_->tuner->end_step();
+  if (impl_->chooser) impl_->chooser->end_step();
 }
 
 void Exchanger::finish() {
-  if (impl_->tuner) impl_->tuner->finish();
+  if (impl_->chooser) impl_->chooser->finish();
 }
 
 }  // namespace sbx::exchange

@@ -1,75 +1,124 @@
-// All the exchanges of one run. It knows nothing of energy: its owner says how much noise each plan
-// may add, and collects what was added.
+// All the exchanges of one run. It knows nothing of energy: its owner says how much noise each use
+// of a plan may add, and collects what was added.
 #pragma once
 
 #include <mpi.h>
 
+#include <compare>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
+#include <vector>
 
+#include "codec/coder.hpp"
 #include "sbx/options.hpp"
 #include "sbx/plan.hpp"
 
 namespace sbx::exchange {
 
-/// This rank's share of what a plan did. Sum it over the ranks.
-struct Usage {
-  /// The measured error variance of each block sent, times its share of all the plan's values on
-  /// all ranks. The sum over ranks, times the plan's sensitivity, is the error energy.
-  double charge = 0;
-  std::int64_t bytes_raw = 0;   ///< Between machines, had the values gone as they are.
-  std::int64_t bytes_sent = 0;  ///< Between machines, with headers.
-  std::int64_t exchanges = 0;   ///< Started. The same on every rank.
+/// A plan's `index`-th start within a step. Each use has its own history, noise and charge.
+struct Use {
+  std::size_t plan = 0;
+  std::size_t index = 0;
+  friend auto operator<=>(const Use&, const Use&) = default;
+};
+
+/// What a plan sends in one exchange, over all ranks.
+struct Census {
+  double values = 0;
+  int value_bytes = 0;
+  /// For each noise group, the part of `values` that may get noise. All 0 if none can.
+  std::vector<double> lossy_shares;
+  bool returns_a_pair = false;  ///< It is the `back` of `Exchanger::pair`.
+};
+
+/// What this rank sent to other machines.
+struct Traffic {
+  std::int64_t bytes_raw = 0;   ///< Had the values gone as they are.
+  std::int64_t bytes_sent = 0;  ///< With headers.
+};
+
+/// How a plan's blocks are coded.
+template <class T>
+struct Coding {
+  std::shared_ptr<codec::Codec<T>> codec;  ///< Null: the codec for blocks of unknown use.
+  /// Makes each block one chunk, which should then have at most `kMostChunkValues`.
+  bool whole_blocks = false;
 };
 
 /// Plans are numbered from 0 in the order of `plan`. A number stays valid after its `Plan` is gone.
 /// Exchanges move in `comm::progress` and in every `comm::wait_until`.
+///
+/// An exchange is exact unless it starts within a step, as a use that has been given a noise.
 class Exchanger {
  public:
   /// Collective. Uses `compress`, `block_bound`, `time_budget_s` and `memory_bytes`.
   Exchanger(MPI_Comm comm, const Options& options);
   Exchanger(const Exchanger&) = delete;
   Exchanger& operator=(const Exchanger&) = delete;
+  /// A plan that is left then throws `Exit::bad_input` when it is used.
   ~Exchanger();
 
   /// Collective. Throws `Exit::bad_input` on every rank if the ranks' layouts do not match.
   template <class T>
-  Plan<T> plan(const Layout& layout);
+  Plan<T> plan(const Layout& layout, const Coding<T>& coding = {});
+
+  /// For benchmarks: from now on every plan of this type in the process takes `codec` in place of
+  /// its own, and `Compress::automatic` compresses whatever the link's speed.
+  template <class T>
+  static void impose(std::shared_ptr<codec::Codec<T>> codec);
 
   /// Collective; before either plan's first exchange. See `Run::pair`.
   template <class T>
   void pair(Plan<T>& out, Plan<T>& back, const LineOperator& between);
 
+  /// Collective. Makes `exact` the way that `lossy`'s data go while `lossy` is not `noisy`. A start
+  /// of either is then a use of `lossy`, whose traffic is measured against that of `exact`.
+  void stand_in(std::size_t lossy, std::size_t exact);
+  /// Whether the plan's next start will get noise or test noise. The same on every rank.
+  [[nodiscard]] bool noisy(std::size_t plan) const;
+
   template <class T>
   [[nodiscard]] static std::size_t number(const Plan<T>& plan);
+  [[nodiscard]] std::size_t plans() const;
+  [[nodiscard]] const Census& census(std::size_t plan) const;
 
   /// Blocks carry `incarnation` from now on, and `step` keeps the dither from repeating that of the
   /// steps before. Every rank gives the same, between exchanges. Both are 0 until then.
   void begin(std::uint64_t incarnation, std::int64_t step);
 
-  /// The part of the plan's values, on all ranks, that may go lossily. The others add no noise, so
-  /// an exchange charges at most `noise_rms^2 * lossy_share` in all.
-  [[nodiscard]] double lossy_share(std::size_t plan) const;
+  /// Collective, but they stall only when the set of lossy uses or of plans has changed. Both throw
+  /// `Exit::bad_input` if an exchange is in flight. `end_step` may add plans, for the MPI calls
+  /// that the preload library saw, and their uses show from the next step on.
+  void begin_step();
+  void end_step();
+  /// Those of the step under way, or else of the last, in the order in which they started.
+  [[nodiscard]] std::span<const Use> uses() const;
 
-  /// For exchanges that start from now on. It starts at 0, which means lossless.
-  void set_noise_rms(std::size_t plan, double noise_rms);
+  /// One for each group; between steps, and the same on every rank. Empty means exact.
+  void set_noise(Use use, std::span<const codec::Noise> noise);
+  /// An rms for each group, or empty for none. Noise of the codec's own colour is then added to
+  /// just the blocks that may go lossily, as they arrive, on top of what `set_noise` allows.
+  void set_test_noise(Use use, std::span<const double> rms);
+  /// Takes every use's noise and test noise away, and frees all histories and shaping errors.
+  void make_exact();
+  /// This rank's squared errors in each group since the last call, as white noise, over the plan's
+  /// `values`. Over all ranks, an exchange charges about `rms^2 * lossy_share`. Test noise is free.
+  std::vector<double> take_charges(Use use);
+  Traffic take_traffic();
 
+  /// What histories may take where `Options::memory_bytes` does not say. Until this is called, it
+  /// is the size of the arrays that the plans send.
+  void allow_memory(std::int64_t bytes);
   /// Makes the noise of every plan white, at some cost in time.
   void whiten_noise();
-
-  /// For an owner with no ledger to pay for round-off: a block is held close to its plan's noise.
+  /// For an owner with no ledger to pay for round-off: a block is held close to its use's noise.
   void hold_to_noise();
 
-  /// For calibration. While it is positive, the plan goes losslessly, and white noise of this rms
-  /// is then added to every value received, from this rank too.
-  void set_test_noise(std::size_t plan, double rms);
-
-  /// What the plan did since the last call. An exchange counts in full once it is finished.
-  Usage take_usage(std::size_t plan);
-
-  /// Collective, but it does not stall. Lets `Compress::automatic` follow the link's speed.
-  void end_step();
+  /// After each step that counts as typical. Collective, but it does not stall. Lets
+  /// `Compress::automatic` follow the link's speed.
+  void adapt();
 
   /// Collective. Waits for what is still in flight, so that MPI can be finalized.
   void finish();

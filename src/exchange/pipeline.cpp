@@ -2,9 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <functional>
 
-#include "exchange/tags.hpp"
+#include "base/assert.hpp"
+#include "exchange/transport/tags.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::exchange {
@@ -26,12 +28,21 @@ class Waiting {
 
 }  // namespace
 
-Pipeline::Pipeline(Context& context, Account& account, Layout layout, int value_bytes,
-                   std::unique_ptr<Coders> coders, const std::optional<RelayRoutes>& relay)
-    : context_(&context),
-      framer_(context, account, std::move(layout), value_bytes, std::move(coders),
-              relay.has_value()) {
-  if (relay) relay_.emplace(context, framer_, *relay);
+Pipeline::Pipeline(std::shared_ptr<Context> context, Account& account, Blueprint blueprint,
+                   const std::optional<RelayRoutes>& relay)
+    : context_(std::move(context)),
+      framer_(*context_, account, std::move(blueprint), relay.has_value()) {
+  if (relay) relay_.emplace(*context_, framer_, *relay);
+}
+
+Pipeline::~Pipeline() {
+  if (hook_) --context_->in_flight;
+}
+
+void Pipeline::require_usable() const {
+  if (failure_) std::rethrow_exception(failure_);
+  if (!context_->closed) return;
+  throw Error(Exit::bad_input, "a plan was used after its Run was gone; let the Run outlive it");
 }
 
 void Pipeline::check_arrays(std::span<const std::byte> from, std::span<std::byte> to) const {
@@ -57,10 +68,18 @@ void Pipeline::check_arrays(std::span<const std::byte> from, std::span<std::byte
 }
 
 void Pipeline::start(std::span<const std::byte> from, std::span<std::byte> to) {
-  if (failure_) std::rethrow_exception(failure_);
+  open(from, to);
+  const Waiting waiting(context_->meter);
+  guarded([this] {
+    framer_.release_all();
+    return keep_wire_busy();
+  });
+}
+
+void Pipeline::open(std::span<const std::byte> from, std::span<std::byte> to) {
+  require_usable();
   if (hook_) throw Error(Exit::bad_input, "a plan was started again before it was finished");
   check_arrays(from, to);
-  const Waiting waiting(context_->meter);
   if (fresh()) {
     wire_ = std::make_unique<Wire>(*context_, framer_.sent(), framer_.received(),
                                    framer_.value_bytes(), relay_ ? Route::near : Route::far);
@@ -69,7 +88,8 @@ void Pipeline::start(std::span<const std::byte> from, std::span<std::byte> to) {
   framer_.begin(from.data(), to.data());
   wire_->begin(exchange_tag(framer_.lane(), framer_.sequence()));
   if (relay_) relay_->begin();
-  own_kept_ = 0;
+  own_left_ = own_;
+  ++context_->in_flight;
   // Deliveries go one at a time, so that a wait for something else ends as soon as it can.
   hook_.emplace([this] {
     return guarded([this] {
@@ -77,16 +97,34 @@ void Pipeline::start(std::span<const std::byte> from, std::span<std::byte> to) {
       return deliver_one() || keep_one() || moved;
     });
   });
-  guarded([this] { return keep_wire_busy(); });
 }
 
-void Pipeline::finish() {
-  if (failure_) std::rethrow_exception(failure_);
+void Pipeline::release(std::size_t sent_block) {
+  require_usable();
+  const Waiting waiting(context_->meter);
+  guarded([&] {
+    framer_.release(sent_block);
+    return keep_wire_busy();
+  });
+}
+
+void Pipeline::wait_for(std::size_t received_block) {
+  wait_until([&] { return framer_.arrived(received_block); });
+}
+
+void Pipeline::wait_until(const std::function<bool()>& done) {
+  require_usable();
   if (!hook_) throw Error(Exit::bad_input, "a plan was finished before it was started");
   hook_->require_own_thread();
   const Waiting waiting(context_->meter);
-  comm::wait_until([this] { return done(); }, [this] { return awaited(); });
+  comm::wait_until(done, [this] { return awaited(); });
+}
+
+void Pipeline::finish() {
+  SBX_ASSERT(framer_.all_released());
+  wait_until([this] { return done(); });
   hook_.reset();
+  --context_->in_flight;
   wire_->end();
   if (relay_) relay_->end();
   framer_.end();
@@ -106,7 +144,8 @@ bool Pipeline::guarded(const Work& work) {
 bool Pipeline::keep_wire_busy() {
   for (bool moved = false;; moved = true) {
     const bool forwarded = relay_ && relay_->forward();
-    const bool sent = wire_->send_one([this](std::size_t slot) { return framer_.pack(slot); });
+    const bool sent = wire_->send_one([this](std::size_t slot) { return framer_.pack(slot); },
+                                      [this](std::size_t slot) { return framer_.ready(slot); });
     const bool accepted = wire_->accept_one();
     const bool delivered = wire_->crowded() && deliver_one();
     if (!forwarded && !sent && !accepted && !delivered) return moved;
@@ -119,13 +158,16 @@ bool Pipeline::deliver_one() {
 }
 
 bool Pipeline::keep_one() {
-  if (own_kept_ == own_.size()) return false;
-  framer_.keep(own_[own_kept_++].slot);
+  const auto next = std::ranges::find_if(
+      own_left_, [this](const Appointment& own) { return framer_.ready(own.slot); });
+  if (next == own_left_.end()) return false;
+  framer_.keep(next->slot);
+  own_left_.erase(next);
   return true;
 }
 
 bool Pipeline::done() const {
-  return wire_->done() && (!relay_ || relay_->done()) && own_kept_ == own_.size();
+  return wire_->done() && (!relay_ || relay_->done()) && own_left_.empty();
 }
 
 int Pipeline::awaited() {

@@ -4,26 +4,35 @@
 #include <cstddef>
 #include <cstdint>
 #include <exception>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
 
 #include "comm/wait.hpp"
+#include "exchange/coding/framer.hpp"
 #include "exchange/context.hpp"
-#include "exchange/framer.hpp"
-#include "exchange/relay.hpp"
-#include "exchange/wire.hpp"
+#include "exchange/transport/relay.hpp"
+#include "exchange/transport/wire.hpp"
 
 namespace sbx::exchange {
 
 class Pipeline {
  public:
-  /// Collective. `layout` comes from `agree_on`.
-  Pipeline(Context& context, Account& account, Layout layout, int value_bytes,
-           std::unique_ptr<Coders> coders, const std::optional<RelayRoutes>& relay);
+  /// Collective.
+  Pipeline(std::shared_ptr<Context> context, Account& account, Blueprint blueprint,
+           const std::optional<RelayRoutes>& relay);
+  Pipeline(const Pipeline&) = delete;
+  Pipeline& operator=(const Pipeline&) = delete;
+  ~Pipeline();
 
   void start(std::span<const std::byte> from, std::span<std::byte> to);
   void finish();
+
+  // See `Stream`.
+  void open(std::span<const std::byte> from, std::span<std::byte> to);
+  void release(std::size_t sent_block);
+  void wait_for(std::size_t received_block);
 
   Framer& framer() { return framer_; }
   /// Whether no exchange has been started yet.
@@ -31,6 +40,8 @@ class Pipeline {
 
  private:
   void check_arrays(std::span<const std::byte> from, std::span<std::byte> to) const;
+  void require_usable() const;
+  void wait_until(const std::function<bool()>& done);
   /// A failure may first be thrown in a wait for something else. This makes it end the plan too.
   template <class Work>
   bool guarded(const Work& work);
@@ -43,12 +54,12 @@ class Pipeline {
   [[nodiscard]] bool done() const;
   int awaited();
 
-  Context* context_;
+  std::shared_ptr<Context> context_;
   Framer framer_;
   std::optional<Relay> relay_;  ///< If set, it carries the chunks between machines.
   std::unique_ptr<Wire> wire_;  ///< Made for the first exchange, since pairing changes the chunks.
   std::vector<Appointment> own_;
-  std::size_t own_kept_ = 0;
+  std::vector<Appointment> own_left_;
   std::size_t times_named_ = 0;
   std::exception_ptr failure_;
   std::optional<comm::Hook> hook_;  ///< Set from `start` to `finish`.

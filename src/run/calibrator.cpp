@@ -81,15 +81,13 @@ class Twins {
     step(first_step_, 1);
     exact_.take();
     start_.put_back();
-    for (std::size_t plan = 0; plan < uses_.size(); ++plan) {
-      exchanger_->take_usage(plan);
-      exchanger_->set_test_noise(plan, noise_rms[plan]);
+    std::ranges::fill(uses_, 0);
+    for (const auto& use : exchanger_->uses()) {
+      exchanger_->set_test_noise(use, noise_rms.subspan(use.plan, 1));
+      ++uses_[use.plan];
     }
     step(first_step_, 1);
-    for (std::size_t plan = 0; plan < uses_.size(); ++plan) {
-      uses_[plan] = static_cast<double>(exchanger_->take_usage(plan).exchanges);
-      exchanger_->set_test_noise(plan, 0);
-    }
+    exchanger_->make_exact();
     noisy_.take();
     next_step_ = first_step_ + 1;
   }
@@ -121,7 +119,9 @@ class Twins {
  private:
   void step(std::int64_t first, std::int64_t steps) const {
     for (std::int64_t n = first; n < first + steps; ++n) {
+      exchanger_->begin_step();
       experiment_->step(n);
+      exchanger_->end_step();
       pulse::working();
     }
   }
@@ -252,7 +252,8 @@ Calibration calibrate(const comm::Communicator& comm, Plans& plans, std::span<co
   for (std::size_t plan = 0; plan < plans.size(); ++plan) {
     const auto [noise_rms, error] = respond(twins, plan, wanted);
     if (noise_rms == 0) continue;
-    result.sensitivities[plan] = error / noise_rms / noise_rms / twins.uses(plan);
+    result.sensitivities[plan] = error / noise_rms / noise_rms / twins.uses(plan) /
+                                 plans.exchanger().census(plan).lossy_shares[0];
     noise[plan] = noise_rms;
     predicted += error;
   }

@@ -84,6 +84,7 @@ void Run::Impl::set_bounds() {
   for (const auto& observer : observers_) ceiling = std::min(ceiling, observer->error_ceiling());
   budget().set_ceiling(ceiling);
   plans_.allow(budget().step_allowance(steps_done() + 1));
+  plans_.exchanger().begin_step();
 }
 
 run::Standing Run::Impl::standing() const {
@@ -108,7 +109,7 @@ Calibration Run::Impl::calibrate(const Experiment& experiment) {
   if (!calibration_ || calibration_->sensitivities.size() != plans_.size()) {
     plans_.allow(0);
     calibration_ = run::calibrate(comm_, plans_, state_, bytes_, steps_done(), experiment);
-    for (std::size_t plan = 0; plan < plans_.size(); ++plan) plans_.exchanger().take_usage(plan);
+    plans_.exchanger().take_traffic();
   }
   if (!calibration_->model_holds) {
     warn(
@@ -160,6 +161,7 @@ bool Run::Impl::wants_energy() const {
 
 void Run::Impl::end_step(const std::optional<Energy>& share) {
   require_restore();
+  plans_.exchanger().end_step();
   pulse::step(++step_);
   for (const auto& watch : swap_watches_) watch();
   auto spending = plans_.take_spending();
@@ -172,7 +174,7 @@ void Run::Impl::end_step(const std::optional<Energy>& share) {
   if (budget().guard().suspicious()) plans_.exchanger().whiten_noise();
   for (const auto& observer : observers_) observer->after_step(standing());
   set_bounds();
-  plans_.exchanger().end_step();
+  plans_.exchanger().adapt();
   if (checkpoint_due(step_)) checkpointer_.save(moment_of(accounts_.exact()));
   if (restored_) checkpointer_.end_step(step_);
 }

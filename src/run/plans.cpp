@@ -29,7 +29,7 @@ void Plans::add_claim(const Layout& layout, double sensitivity) {
   const auto values = static_cast<double>(comm_->all_reduce(mine, MPI_SUM));
   claims_.push_back({.sensitivity = sensitivity,
                      .values = values,
-                     .coded = values * exchanger_.lossy_share(claims_.size())});
+                     .coded = values * exchanger_.census(claims_.size()).lossy_shares[0]});
   noise_rms_.push_back(0);
 }
 
@@ -45,21 +45,29 @@ bool Plans::can_be_lossy() const {
 void Plans::allow(double error_energy) {
   for (std::size_t plan = 0; plan < size(); ++plan) {
     noise_rms_[plan] = budget::noise_rms(claims_[plan], claims_, error_energy);
-    exchanger_.set_noise_rms(plan, noise_rms_[plan]);
+    const codec::Noise noise{noise_rms_[plan]};
+    const auto uses = std::max<std::size_t>(1, static_cast<std::size_t>(claims_[plan].uses));
+    for (std::size_t use = 0; use < uses; ++use) exchanger_.set_noise({plan, use}, {&noise, 1});
   }
 }
 
 Spending Plans::take_spending() {
   Spending spending;
+  const auto traffic = exchanger_.take_traffic();
+  spending.bytes_raw = traffic.bytes_raw;
+  spending.bytes_sent = traffic.bytes_sent;
   for (std::size_t plan = 0; plan < size(); ++plan) {
     auto& claim = claims_[plan];
-    const auto usage = exchanger_.take_usage(plan);
-    const auto uses = static_cast<double>(usage.exchanges);
+    double uses = 0;
+    double charge = 0;
+    for (const auto& use : exchanger_.uses()) {
+      if (use.plan != plan) continue;
+      ++uses;
+      charge += exchanger_.take_charges(use)[0];
+    }
     claim.uses = std::max(claim.uses, uses);
-    spending.bytes_raw += usage.bytes_raw;
-    spending.bytes_sent += usage.bytes_sent;
     if (noise_rms_[plan] == 0) continue;
-    spending.noise.charge += claim.sensitivity * usage.charge;
+    spending.noise.charge += claim.sensitivity * charge;
     spending.noise.per_value +=
         uses * claim.sensitivity * noise_rms_[plan] * noise_rms_[plan] / claim.values;
   }

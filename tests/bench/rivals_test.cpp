@@ -13,7 +13,7 @@ constexpr double kNoiseRms = 1e-3;
 
 /// The rms error of many round trips of a strided block. Nothing beside the block may change.
 template <class T>
-double round_trip_rms(exchange::Rival<T>& rival, const Index3& extent) {
+double round_trip_rms(Rival<T>& rival, const Index3& extent) {
   const Index3 whole{extent[0], extent[1] + 1, extent[2] + 3};
   std::mt19937 random(1);
   std::normal_distribution<T> normal;

@@ -1,4 +1,4 @@
-#include "exchange/chunks.hpp"
+#include "exchange/layout/chunks.hpp"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <random>
 #include <set>
 
-#include "exchange/schedule.hpp"
+#include "exchange/layout/schedule.hpp"
 
 namespace sbx::exchange {
 namespace {

@@ -7,8 +7,10 @@
 #include <numeric>
 #include <thread>
 
+#include "comm/machines.hpp"
 #include "comm/wait.hpp"
 #include "exchange/exchanger.hpp"
+#include "exchange/stream.hpp"
 #include "slabs.hpp"
 
 namespace sbx::exchange::test {
@@ -28,6 +30,16 @@ LineOperator identity_along_x(std::int64_t length) {
   LineOperator identity{0, std::vector<double>(length)};
   identity.taps[0] = 1 + 1e-15 * rank_in();  // As on unlike CPUs.
   return identity;
+}
+
+/// Over all groups and ranks.
+double total(const std::vector<double>& charges) {
+  return sum_over_ranks(std::reduce(charges.begin(), charges.end()));
+}
+
+double lossy_share(const Exchanger& exchanger) {
+  const auto& shares = exchanger.census(0).lossy_shares;
+  return std::reduce(shares.begin(), shares.end());
 }
 
 struct Errors {
@@ -56,11 +68,12 @@ TYPED_TEST(Transposes, IgnoreTheClientsTrapsAndRoundingMode) {
   const Slabs slabs(kGrid);
   Exchanger exchanger(MPI_COMM_WORLD, {.compress = Compress::always});
   auto plan = exchanger.plan<TypeParam>(slabs.layout);
-  exchanger.set_noise_rms(0, kNoise);
+  allow(exchanger, {0}, kNoise);
   const int rounding = rank_in() % 2 == 0 ? FE_UPWARD : FE_TOWARDZERO;
   std::vector<TypeParam> to(volume(slabs.to.extent));
   for (int step = 0; step < 20; ++step) {
     const auto from = wave<TypeParam>(slabs.from, step);
+    const Step in(exchanger);
     std::fesetround(rounding);
     feenableexcept(FE_INVALID | FE_DIVBYZERO | FE_OVERFLOW | FE_INEXACT);
     plan.exchange(from, to);
@@ -84,13 +97,14 @@ TYPED_TEST(Transposes, AreBitExactWhereNoLossIsAllowed) {
     for (const Options& options : kExact) {
       Exchanger exchanger(MPI_COMM_WORLD, options);
       auto plan = exchanger.plan<TypeParam>(slabs.layout);
-      exchanger.set_noise_rms(0, kNoise);
+      allow(exchanger, {0}, kNoise);
       std::vector<TypeParam> to(answers[0].size());
       for (const int step : {0, 1, 0}) {
+        const Step in(exchanger);
         plan.exchange(inputs[step], to);
         ASSERT_TRUE(to == answers[step]);
       }
-      EXPECT_EQ(exchanger.take_usage(0).charge, 0);
+      EXPECT_EQ(total(exchanger.take_charges({})), 0);
     }
   }
 }
@@ -100,15 +114,15 @@ TYPED_TEST(Transposes, ChargeTheErrorThatTheyMakeAndSendFewerBytes) {
   const Slabs slabs(kGrid);
   Exchanger exchanger(MPI_COMM_WORLD, {.compress = Compress::always});
   auto plan = exchanger.plan<TypeParam>(slabs.layout);
-  exchanger.set_noise_rms(0, kNoise);
+  allow(exchanger, {0}, kNoise);
   for (int step = 0; step < 10; ++step) {
+    const Step in(exchanger);
     const auto errors = errors_of(exchanged(plan, slabs, step), wave<TypeParam>(slabs.to, step));
-    const Usage usage = exchanger.take_usage(0);
-    const double charge = sum_over_ranks(usage.charge);
+    const Traffic usage = exchanger.take_traffic();
+    const double charge = total(exchanger.take_charges({}));
     EXPECT_NEAR(std::sqrt(charge), errors.rms, 0.02 * errors.rms);
-    EXPECT_LT(charge, 1.1 * kNoise * kNoise * exchanger.lossy_share(0));
+    EXPECT_LT(charge, 1.1 * kNoise * kNoise * lossy_share(exchanger));
     EXPECT_LT(sum_over_ranks(usage.bytes_sent), 0.5 * sum_over_ranks(usage.bytes_raw));
-    EXPECT_EQ(usage.exchanges, 1);
   }
 }
 
@@ -116,8 +130,9 @@ TYPED_TEST(Transposes, KeepThePointwiseBound) {
   const Slabs slabs(kGrid);
   Exchanger exchanger(MPI_COMM_WORLD, {.compress = Compress::always, .block_bound = 1e-4});
   auto plan = exchanger.plan<TypeParam>(slabs.layout);
-  exchanger.set_noise_rms(0, 1);
+  allow(exchanger, {0}, 1);
   for (int step = 0; step < 5; ++step) {
+    const Step in(exchanger);
     const auto errors = errors_of(exchanged(plan, slabs, step), wave<TypeParam>(slabs.to, step));
     EXPECT_LE(errors.largest, 1e-4);
   }
@@ -130,9 +145,10 @@ TYPED_TEST(Transposes, ComeBackWhenPaired) {
   auto out = exchanger.plan<TypeParam>(slabs.layout);
   auto back = exchanger.plan<TypeParam>(reverse(slabs.layout));
   exchanger.pair(out, back, identity_along_x(grid[0]));
-  exchanger.set_noise_rms(0, kNoise);
-  exchanger.set_noise_rms(1, kNoise);
+  allow(exchanger, {0}, kNoise);
+  allow(exchanger, {1}, kNoise);
   for (int step = 0; step < 5; ++step) {
+    const Step in(exchanger);
     std::vector<TypeParam> returned(volume(slabs.from.extent));
     back.exchange(exchanged(out, slabs, step), returned);
     EXPECT_LT(errors_of(returned, wave<TypeParam>(slabs.from, step)).rms, 2 * kNoise);
@@ -145,12 +161,12 @@ TEST(Exchange, AlwaysGivesTheSameBitsInAnotherIncarnation) {
     Exchanger exchanger(MPI_COMM_WORLD, {.compress = Compress::always});
     auto plan = exchanger.plan<float>(slabs.layout);
     exchanger.begin(incarnation, 0);
-    exchanger.set_noise_rms(0, kNoise);
+    allow(exchanger, {0}, kNoise);
     for (int step = 0; step < 20; ++step) {
+      const Step in(exchanger);
       exchanged(plan, slabs, step);
-      exchanger.end_step();
     }
-    exchanger.finish();
+    const Step in(exchanger);
     return exchanged(plan, slabs, 20);
   };
   EXPECT_TRUE(last_of_run(1) == last_of_run(2));
@@ -160,12 +176,14 @@ TEST(Exchange, AutoKeepsTheBoundWhileOneRankComesAndGoesSlow) {
   const Slabs slabs(kGrid);
   Exchanger exchanger(MPI_COMM_WORLD, {});
   auto plan = exchanger.plan<float>(slabs.layout);
-  exchanger.set_noise_rms(0, kNoise);
+  allow(exchanger, {0}, kNoise);
   for (int step = 0; step < 100; ++step) {
     if (rank_in() == 0 && step / 20 % 2 == 1)
       std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    exchanger.begin_step();
     EXPECT_LT(errors_of(exchanged(plan, slabs, step), wave<float>(slabs.to, step)).rms, kNoise);
     exchanger.end_step();
+    exchanger.adapt();
   }
   exchanger.finish();
 }
@@ -179,23 +197,92 @@ TEST(Exchange, PairsSurviveLevelsThatChangeFromChunkToChunk) {
   auto back = exchanger.plan<float>(reverse(slabs.layout));
   exchanger.pair(out, back, identity_along_x(28));
   for (int step = 0; step < 60; ++step) {
-    exchanger.set_noise_rms(0, step % 11 == 10 ? 0 : kNoise);
-    exchanger.set_noise_rms(1, step % 7 == 6 ? 0 : kNoise);
+    allow(exchanger, {0}, step % 11 == 10 ? 0 : kNoise);
+    allow(exchanger, {1}, step % 7 == 6 ? 0 : kNoise);
+    const Step in(exchanger);
     std::vector<float> returned(volume(slabs.from.extent));
     back.exchange(exchanged(out, slabs, step), returned);
     EXPECT_LT(errors_of(returned, wave<float>(slabs.from, step)).rms, 2 * kNoise);
   }
 }
 
-TEST(Exchange, TestNoiseReachesEveryValueAndCostsNothing) {
+TEST(Exchange, TestNoiseFallsOnJustTheBlocksThatCrossMachinesAndCostsNothing) {
+  const Slabs slabs(kGrid);
+  Exchanger exchanger(MPI_COMM_WORLD, {});
+  auto plan = exchanger.plan<double>(slabs.layout);
+  add_test_noise(exchanger, {}, kNoise);
+  const Step in(exchanger);
+  const auto got = exchanged(plan, slabs, 0);
+  const auto exact = wave<double>(slabs.to, 0);
+  EXPECT_NEAR(errors_of(got, exact).rms, kNoise * std::sqrt(lossy_share(exchanger)), 0.02 * kNoise);
+  const auto machines = comm::machine_of_each_rank(comm::Communicator(MPI_COMM_WORLD));
+  for (const Block& block : slabs.layout.receive) {
+    EXPECT_EQ(got[block.offset] == exact[block.offset],
+              machines[block.peer] == machines[rank_in()]);
+  }
+  EXPECT_EQ(total(exchanger.take_charges({})), 0);
+}
+
+TEST(Exchange, IsExactOutsideAStepAndInAUseWithNoNoise) {
   const Slabs slabs(kGrid);
   Exchanger exchanger(MPI_COMM_WORLD, {.compress = Compress::always});
-  auto plan = exchanger.plan<double>(slabs.layout);
-  exchanger.set_noise_rms(0, 1);
-  exchanger.set_test_noise(0, kNoise);
-  EXPECT_NEAR(errors_of(exchanged(plan, slabs, 0), wave<double>(slabs.to, 0)).rms, kNoise,
-              0.02 * kNoise);
-  EXPECT_EQ(exchanger.take_usage(0).charge, 0);
+  auto plan = exchanger.plan<float>(slabs.layout);
+  allow(exchanger, {0, 1}, kNoise);
+  const auto is_exact = [&] {
+    return errors_of(exchanged(plan, slabs, 0), wave<float>(slabs.to, 0)).rms == 0;
+  };
+  for (int step = 0; step < 3; ++step) {
+    EXPECT_TRUE(is_exact() && is_exact());
+    const Step in(exchanger);
+    EXPECT_TRUE(is_exact());
+    EXPECT_EQ(is_exact(), size_of() == 1);
+    EXPECT_TRUE(is_exact());
+    EXPECT_EQ(exchanger.uses().size(), 3);
+  }
+}
+
+TEST(Exchange, ManyUsesOfOnePlanShrinkAsWellAsAPlanForEach) {
+  const Slabs slabs(kGrid);
+  constexpr std::size_t kFields = 20;
+  const auto bytes_with = [&](std::size_t count) {
+    Exchanger exchanger(MPI_COMM_WORLD, {.compress = Compress::always, .memory_bytes = 1 << 26});
+    std::vector<Plan<float>> plans;
+    while (plans.size() < count) plans.push_back(exchanger.plan<float>(slabs.layout));
+    for (std::size_t i = 0; i < kFields; ++i) allow(exchanger, {i % count, i / count}, kNoise);
+    for (int step = 0; step < 12; ++step) {
+      const Step in(exchanger);
+      for (std::size_t i = 0; i < kFields; ++i) {
+        exchanged(plans[i % count], slabs, step + 7 * static_cast<int>(i * i));
+      }
+    }
+    return sum_over_ranks(static_cast<double>(exchanger.take_traffic().bytes_sent));
+  };
+  EXPECT_LE(bytes_with(1), 1.02 * bytes_with(kFields));
+}
+
+TEST(Exchange, AStreamSendsEachBlockAsItIsReleased) {
+  Layout layout;
+  const Index3 extent{1, 1, 20'000};
+  for (int i = 0; i < 2 * size_of(); ++i) {
+    layout.send.push_back({i % size_of(), i * extent[2], extent, dense_strides(extent)});
+  }
+  layout.receive = layout.send;
+  Exchanger exchanger(MPI_COMM_WORLD, {.compress = Compress::off});
+  auto plan = exchanger.plan<float>(layout, {.codec = {}, .whole_blocks = true});
+  for (int step = 0; step < 3; ++step) {
+    std::vector<float> from(layout.send.size() * extent[2], -1);
+    std::vector<float> to(from.size(), -2);
+    Stream stream(plan, std::span<const float>(from), std::span(to));
+    for (std::size_t i = 0; i < layout.send.size(); ++i) {
+      std::fill_n(&from[layout.send[i].offset], extent[2], static_cast<float>(step + rank_in()));
+      stream.release(i);
+    }
+    for (std::size_t i = 0; i < layout.receive.size(); ++i) {
+      stream.wait_for(i);
+      EXPECT_EQ(to[layout.receive[i].offset + extent[2] - 1], step + layout.receive[i].peer);
+    }
+    plan.finish();
+  }
 }
 
 TEST(Exchange, WorksInRowsOfTheRanks) {

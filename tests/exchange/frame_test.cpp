@@ -1,4 +1,4 @@
-#include "exchange/frame.hpp"
+#include "exchange/coding/frame.hpp"
 
 #include <gtest/gtest.h>
 
@@ -17,12 +17,12 @@ constexpr std::string_view kPayload = "any payload";
 std::vector<std::byte> sealed(double bound_rms = 0.001) {
   std::vector<std::byte> message(kHeaderBytes + kPayload.size());
   std::ranges::copy(std::as_bytes(std::span(kPayload)), message.begin() + kHeaderBytes);
-  seal(message, kGoldenIdentity, Coding::transform, bound_rms);
+  seal(message, kGoldenIdentity, bound_rms);
   return message;
 }
 
 TEST(Frame, IsTheGoldenFile) {
-  std::ifstream file(GOLDEN_FOLDER "/version1.frame", std::ios::binary);
+  std::ifstream file(GOLDEN_FOLDER "/version2.frame", std::ios::binary);
   const std::vector<char> golden(std::istreambuf_iterator<char>(file), {});
   EXPECT_TRUE(std::ranges::equal(sealed(), std::as_bytes(std::span(golden))));
 }
@@ -30,7 +30,7 @@ TEST(Frame, IsTheGoldenFile) {
 TEST(Frame, GivesBackItsPayload) {
   const auto message = sealed();
   const Frame frame = open(message, kGoldenIdentity);
-  EXPECT_EQ(frame.coding, Coding::transform);
+  EXPECT_TRUE(frame.coded);
   EXPECT_TRUE(std::ranges::equal(frame.payload, std::as_bytes(std::span(kPayload))));
 }
 
@@ -61,7 +61,8 @@ TEST(Frame, IsRefusedInAnyOtherPlace) {
       EXPECT_THROW(open(message, other), Error);
     }
   };
-  for (auto field : {&Identity::incarnation, &Identity::plan, &Identity::sequence}) {
+  for (auto field :
+       {&Identity::incarnation, &Identity::plan, &Identity::sequence, &Identity::use}) {
     expect_refused_with_other(field);
   }
   for (auto field : {&Identity::sender, &Identity::receiver, &Identity::chunk}) {

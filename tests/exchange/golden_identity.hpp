@@ -1,6 +1,6 @@
 #pragma once
 
-#include "exchange/frame.hpp"
+#include "exchange/coding/frame.hpp"
 
 namespace sbx::exchange::test {
 
@@ -10,6 +10,7 @@ constexpr Identity kGoldenIdentity{.incarnation = 0x10007,
                                    .sequence = 70'000,
                                    .sender = 5,
                                    .receiver = 4095,
-                                   .chunk = 3};
+                                   .chunk = 3,
+                                   .use = 1};
 
 }  // namespace sbx::exchange::test

@@ -42,7 +42,7 @@ TEST(Large, ABlockOfOver2To32ValuesArrivesAtAnOffsetPast2To32) {
 
   Exchanger exchanger(MPI_COMM_WORLD, {.compress = Compress::off});
   exchanger.plan<float>(layout).exchange(from.span(), to.span());
-  EXPECT_EQ(sum_over_ranks(exchanger.take_usage(0).bytes_raw), 4.0 * (kRow + 1) * kRow);
+  EXPECT_EQ(sum_over_ranks(exchanger.take_traffic().bytes_raw), 4.0 * (kRow + 1) * kRow);
   if (rank_in() == 1) {
     EXPECT_TRUE(std::ranges::equal(from.span().subspan(kOffset), to.span().subspan(kOffset)));
   }

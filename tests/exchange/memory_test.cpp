@@ -1,4 +1,4 @@
-#include "exchange/memory.hpp"
+#include "exchange/coding/memory.hpp"
 
 #include <gtest/gtest.h>
 

@@ -2,9 +2,10 @@
 #include <gtest/gtest.h>
 
 #include <limits>
+#include <random>
 
+#include "exchange/coding/operator_check.hpp"
 #include "exchange/exchanger.hpp"
-#include "exchange/operator_check.hpp"
 #include "sbx/error.hpp"
 #include "slabs.hpp"
 
@@ -88,7 +89,8 @@ TEST(StatedOperator, IsRefusedIfItIsWrongOnlyInAFaintMode) {
   for (int i = 0; i < kSide; ++i) stated.taps[i] += (i % 2 == 0 ? 4.0 : -4.0) / kSide;
   RoundTrip<double> trip({kSide, kSide, kSide}, stated);
   std::vector<double> values(volume(trip.slabs.from.extent), 300);
-  trip.exchanger.set_test_noise(0, 1e-4);
+  std::mt19937 random(rank_in());
+  for (double& value : values) value += std::normal_distribution(0.0, 1e-4)(random);
   EXPECT_THROW(trip.send_back(trip.answer(values)), Error);
 }
 
@@ -108,9 +110,10 @@ TYPED_TEST(StatedOperator, IsAcceptedOnAnyField) {
   for (const Index3& grid : {Index3{kSide, 21, 40}, Index3{kSide, 2, 1}}) {
     for (const auto& [scale, offset] : scales_and_offsets) {
       RoundTrip<TypeParam> trip(grid, stencil(0, 1 + 1e-6));  // As if worked out in float.
-      trip.exchanger.set_noise_rms(0, 1e-3);
+      allow(trip.exchanger, {}, 1e-3);
       for (int step = 0; step < 5; ++step) {
-        trip.exchanger.set_test_noise(0, step == 4 ? 0.1 : 0);
+        add_test_noise(trip.exchanger, {}, step == 4 ? 0.1 : 0);
+        const Step in(trip.exchanger);
         auto values = wave<TypeParam>(trip.slabs.from, step);
         for (auto& value : values) value = scale * value + offset;
         ASSERT_NO_THROW(trip.send_back(trip.answer(values))) << scale << " " << offset;
@@ -125,7 +128,8 @@ TEST(StatedOperator, ThatCannotBeCheckedDoesNotShapeTheNoise) {
   too_long.taps[0] = -2;
   too_long.taps[1] = too_long.taps.back() = 1;
   RoundTrip<float> trip({2 * kSide, 21, 40}, too_long);
-  trip.exchanger.set_noise_rms(0, kNoise);
+  allow(trip.exchanger, {}, kNoise);
+  const Step in(trip.exchanger);
   const auto exact = wave<float>(trip.slabs.to, 0);
   std::vector<float> lines(exact.size());
   trip.out.exchange(wave<float>(trip.slabs.from, 0), lines);

@@ -1,11 +1,11 @@
-#include "exchange/pacer.hpp"
+#include "exchange/transport/pacer.hpp"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <random>
 
-#include "exchange/transfer.hpp"
+#include "exchange/transport/transfer.hpp"
 
 namespace sbx::exchange {
 namespace {

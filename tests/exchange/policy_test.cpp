@@ -1,6 +1,6 @@
 // Drives the policy with a model of a step, in which the link overlaps the work and part of the
 // solver's.
-#include "exchange/policy.hpp"
+#include "exchange/choice/policy.hpp"
 
 #include <gtest/gtest.h>
 
@@ -12,7 +12,10 @@
 namespace sbx::exchange {
 namespace {
 
-using codec::Level;
+using Level = std::optional<codec::Effort>;
+constexpr Level kRaw = std::nullopt;
+constexpr Level kQuick = codec::Effort::quick;
+constexpr Level kFull = codec::Effort::full;
 
 constexpr int kRoundSteps = 8;
 constexpr double kRawBytes = 2.5e6;
@@ -25,8 +28,8 @@ struct World {
   double latency_s = 0;
 
   [[nodiscard]] Observation step(Level level, bool relief = false) const {
-    const bool raw = level == Level::raw;
-    const bool packed = level == Level::packed;
+    const bool raw = level == kRaw;
+    const bool packed = level == kQuick;
     const double share = packed ? 1 : relief ? 1.0 / kRelievedOneIn : 0;
     const double work_s = slowdown * (raw ? 0.5e-3 : std::lerp(6e-3, 1.5e-3, share));
     const double bytes =
@@ -37,9 +40,9 @@ struct World {
         slowdown * 2e-3 + work_s + idle_s, idle_s, work_s, kRawBytes, bytes, slowdown * 2e-3, 2e-3};
   }
   [[nodiscard]] double link_s_per_byte() const { return 1e-6 / link_mb_s; }
-  [[nodiscard]] double raw_s() const { return step(Level::raw).step_s; }
+  [[nodiscard]] double raw_s() const { return step(kRaw).step_s; }
   [[nodiscard]] double best_s() const {
-    return std::min({raw_s(), step(Level::packed).step_s, step(Level::transform).step_s});
+    return std::min({raw_s(), step(kQuick).step_s, step(kFull).step_s});
   }
 };
 
@@ -67,7 +70,7 @@ class Simulation {
     }
     return total_s / (rounds * kRoundSteps);
   }
-  [[nodiscard]] Level level() const { return policy_.setting().level; }
+  [[nodiscard]] Level level() const { return policy_.setting().effort; }
   [[nodiscard]] bool relief() const { return policy_.setting().relief; }
 
  private:
@@ -113,7 +116,7 @@ TEST(Policy, NeverDropsAHistoryOnAStarvedLink) {
   Simulation simulation(world, 2);
   for (int round = 0; round < 1000; ++round) {
     simulation.run(world, kRoundSteps);
-    ASSERT_EQ(simulation.level(), Level::transform);
+    ASSERT_EQ(simulation.level(), kFull);
   }
   EXPECT_LT(simulation.run(world, 3000), 1.01 * world.best_s());
 }
@@ -125,7 +128,7 @@ TEST(Policy, RelievesASlowMachineForAsLongAsItIsSlow) {
   simulation.run(healthy, 400);
   EXPECT_FALSE(simulation.relief());
   simulation.run(slow, 100);
-  EXPECT_LT(simulation.run(slow, 400), 0.9 * slow.step(Level::transform).step_s);
+  EXPECT_LT(simulation.run(slow, 400), 0.9 * slow.step(kFull).step_s);
   EXPECT_TRUE(simulation.relief());
   simulation.run(healthy, 100);
   EXPECT_LT(simulation.run(healthy, 400), 1.02 * healthy.best_s());
@@ -143,35 +146,35 @@ std::vector<Level> levels_after(const World& world, std::initializer_list<double
   Policy policy(world.link_s_per_byte());
   std::vector<Level> levels;
   for (const double slowdown : slowdowns) {
-    Observation seen = world.step(policy.setting().level);
+    Observation seen = world.step(policy.setting().effort);
     seen.idle_s += (slowdown - 1) * seen.step_s;
     seen.step_s *= slowdown;
     const double misread = slowdown > 1 ? 100 : 1;
     policy.observe(seen, policy.wants_link_timed(seen)
                              ? std::optional(misread * world.link_s_per_byte())
                              : std::nullopt);
-    levels.push_back(policy.setting().level);
+    levels.push_back(policy.setting().effort);
   }
   return levels;
 }
 
 TEST(Policy, StartsNoTrialForAHiccupThatAlsoSpoilsTheLinksTiming) {
-  EXPECT_EQ(levels_after({20'000}, {1, 1, 1, 1.5, 1, 1}), std::vector(6, Level::raw));
+  EXPECT_EQ(levels_after({20'000}, {1, 1, 1, 1.5, 1, 1}), std::vector(6, kRaw));
 }
 
 TEST(Policy, StartsRawUnlessTheLinkIsClearlySlow) {
-  EXPECT_EQ(Simulation({1000}, 5).level(), Level::raw);
-  EXPECT_EQ(Simulation({60}, 5).level(), Level::transform);
+  EXPECT_EQ(Simulation({1000}, 5).level(), kRaw);
+  EXPECT_EQ(Simulation({60}, 5).level(), kFull);
 }
 
 TEST(Policy, RecoversFromAWrongFirstGuess) {
   Simulation hopeful({20'000}, 3);
   hopeful.run({25}, kRoundSteps);
-  EXPECT_EQ(hopeful.level(), Level::transform);
+  EXPECT_EQ(hopeful.level(), kFull);
 
   Simulation gloomy({25}, 3);
   gloomy.run({20'000}, 100);
-  EXPECT_EQ(gloomy.level(), Level::raw);
+  EXPECT_EQ(gloomy.level(), kRaw);
 }
 
 }  // namespace

@@ -109,7 +109,27 @@ TEST(Refusal, OfMisuse) {
   expect_error(Exit::bad_input, "before it was started", [&] { plan.finish(); });
   plan.start(from, to);
   expect_error(Exit::bad_input, "before it was finished", [&] { plan.start(from, to); });
+  expect_error(Exit::bad_input, "in flight", [&] { exchanger.end_step(); });
   plan.finish();
+}
+
+TEST(Refusal, OfTheReverseOfOverlappingBoxes) {
+  if (size_of() == 1) GTEST_SKIP();
+  const Box owned = slab({{}, kGrid}, 0);
+  Box with_halo = owned;
+  if (rank_in() > 0) --with_halo.origin[0], ++with_halo.extent[0];
+  const Layout spread = transpose(MPI_COMM_WORLD, owned, with_halo);
+  Exchanger exchanger(MPI_COMM_WORLD, {});
+  exchanger.plan<float>(spread);
+  expect_error(Exit::bad_input, "no reverse", [&] { exchanger.plan<float>(reverse(spread)); });
+}
+
+TEST(Refusal, OfAPlanThatOutlivedItsExchanger) {
+  const Slabs slabs(kGrid);
+  auto plan = Exchanger(MPI_COMM_WORLD, {}).plan<float>(slabs.layout);
+  std::vector<float> to(volume(slabs.to.extent));
+  expect_error(Exit::bad_input, "Run was gone",
+               [&] { plan.exchange(wave<float>(slabs.from, 0), to); });
 }
 
 TEST(Refusal, OfABlockFromAnotherIncarnationIsFinal) {

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <vector>
 
+#include "exchange/exchanger.hpp"
 #include "sbx/box.hpp"
 #include "sbx/plan.hpp"
 
@@ -51,6 +52,27 @@ std::vector<T> wave(const Box& box, int step) {
   }
   return values;
 }
+
+inline void allow(Exchanger& exchanger, Use use, double rms) {
+  const std::size_t groups = exchanger.census(use.plan).lossy_shares.size();
+  exchanger.set_noise(use, std::vector<codec::Noise>(groups, {rms}));
+}
+
+inline void add_test_noise(Exchanger& exchanger, Use use, double rms) {
+  exchanger.set_test_noise(use, std::vector(exchanger.census(use.plan).lossy_shares.size(), rms));
+}
+
+/// Makes the rest of its scope a step.
+class Step {
+ public:
+  explicit Step(Exchanger& exchanger) : exchanger_(&exchanger) { exchanger.begin_step(); }
+  Step(const Step&) = delete;
+  Step& operator=(const Step&) = delete;
+  ~Step() { exchanger_->end_step(); }
+
+ private:
+  Exchanger* exchanger_;
+};
 
 /// From slabs along x to slabs along y.
 struct Slabs {

@@ -1,4 +1,4 @@
-#include "exchange/tags.hpp"
+#include "exchange/transport/tags.hpp"
 
 #include <gtest/gtest.h>
 

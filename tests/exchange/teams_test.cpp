@@ -1,10 +1,10 @@
-#include "exchange/teams.hpp"
+#include "exchange/transport/teams.hpp"
 
 #include <gtest/gtest.h>
 
 #include "comm/machines.hpp"
-#include "exchange/agreement.hpp"
 #include "exchange/exchanger.hpp"
+#include "exchange/layout/agreement.hpp"
 #include "slabs.hpp"
 
 namespace sbx::exchange::test {
@@ -14,7 +14,7 @@ namespace {
 double parcels_for(const Index3& grid, Payload payload = Payload::raw) {
   const comm::Communicator comm(MPI_COMM_WORLD);
   const auto routes = plan_relay(comm, {comm.rank(), comm::machine_of_each_rank(comm)},
-                                 agree_on(comm, Slabs(grid).layout, 4), 4, payload);
+                                 agree_on(comm, Slabs(grid).layout, 4).layout, 4, payload);
   return routes ? sum_over_ranks(routes->across.send.size()) : 0;
 }
 
@@ -26,7 +26,7 @@ TEST(Teams, CombineOnlySmallBlocks) {
 
 TEST(Teams, CombineLargerBlocksThatShrinkAmongManyMachines) {
   const comm::Communicator comm(MPI_COMM_WORLD);
-  const Layout layout = agree_on(comm, Slabs({56, 56, 4000}).layout, 4);
+  const Layout layout = agree_on(comm, Slabs({56, 56, 4000}).layout, 4).layout;
   const auto combines = [&](int machines, Payload payload) {
     Placement placement{comm.rank(), {}};
     for (int rank = 0; rank < comm.size(); ++rank) placement.machines.push_back(rank % machines);
@@ -46,7 +46,7 @@ void deliver_every_step(const Index3& grid) {
   for (int step = 0; step < 20; ++step) {
     plan.exchange(wave<float>(slabs.from, step), to);
     ASSERT_TRUE(to == wave<float>(slabs.to, step));
-    exchanger.end_step();
+    exchanger.adapt();
   }
   exchanger.finish();
 }

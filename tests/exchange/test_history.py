@@ -56,7 +56,7 @@ def test_every_block_arrives_within_its_declared_bound(
             ends[line["event"]][key] = line
 
     assert ends["sent"].keys() == ends["delivered"].keys()
-    assert any(line["coding"] == "transform" for line in ends["sent"].values())
+    assert any(line["coding"] == "lossy" for line in ends["sent"].values())
     for key, sent in ends["sent"].items():
         delivered = ends["delivered"][key]
         assert delivered["checksum"] == sent["checksum"]

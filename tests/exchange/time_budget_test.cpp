@@ -1,4 +1,4 @@
-#include "exchange/time_budget.hpp"
+#include "exchange/coding/time_budget.hpp"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@
 namespace sbx::exchange {
 namespace {
 
-using codec::Level;
+using codec::Effort;
 using Kind = TimeBudget::Kind;
 
 /// Runs ten chunks that take `transform_s` each, or a quarter of that packed. Returns their levels.
@@ -16,10 +16,9 @@ std::string exchange(TimeBudget& budget, double budget_s, Kind kind, double tran
   budget.begin(budget_s, kind, 1000);
   std::string levels;
   for (int chunk = 0; chunk < 10; ++chunk) {
-    const Level level = budget.level(Level::transform);
-    levels += level == Level::raw ? 'r' : level == Level::packed ? 'p' : 't';
-    budget.record(level, 100,
-                  level == Level::raw ? 0 : transform_s / (level == Level::packed ? 4 : 1));
+    const auto effort = budget.afford(Effort::full);
+    levels += !effort ? 'r' : effort == Effort::quick ? 'p' : 't';
+    budget.record(effort, 100, !effort ? 0 : transform_s / (effort == Effort::quick ? 4 : 1));
   }
   return levels;
 }

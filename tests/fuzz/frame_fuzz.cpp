@@ -2,7 +2,7 @@
 #include <vector>
 
 #include "../exchange/golden_identity.hpp"
-#include "exchange/frame.hpp"
+#include "exchange/coding/frame.hpp"
 #include "sbx/error.hpp"
 
 /// A message is either refused, or is exactly what sealing its contents gives.
@@ -14,7 +14,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const auto& identity = exchange::test::kGoldenIdentity;
     const auto frame = exchange::open(message, identity);
     auto again = message;
-    exchange::seal(again, identity, frame.coding, frame.bound_rms);
+    exchange::seal(again, identity, frame.coded ? std::optional(frame.bound_rms) : std::nullopt);
     if (again != message) std::abort();
   } catch (const sbx::Error&) {
   }

@@ -1,6 +1,6 @@
 #include <cstdlib>
 
-#include "exchange/parcel.hpp"
+#include "exchange/transport/parcel.hpp"
 #include "sbx/error.hpp"
 
 /// A parcel is either refused, or holds letters that take no more room when packed again.

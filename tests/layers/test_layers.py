@@ -11,13 +11,14 @@ ROOT = Path(__file__).resolve().parents[2]
 BELOW = {
     "src/base": "",
     "src/pulse": "",
+    "src/codec/coder.hpp": "",
     "src/codec/kernels": "src/base",
     "src/codec/modes": "src/base",
-    "src/codec/block": "src/base src/codec/kernels src/codec/modes",
+    "src/codec/block": "src/base src/codec/coder.hpp src/codec/kernels src/codec/modes",
     "src/codec/field": "src/base src/codec/kernels",
     "src/budget": "src/base",
     "src/comm": "src/base src/pulse",
-    "src/exchange": "src/base src/comm src/codec/block",
+    "src/exchange": "src/base src/comm src/codec/coder.hpp src/codec/block",
     "src/checkpoint": "src/base src/pulse src/comm src/codec/field",
     "src/run": "src/base src/pulse src/comm src/budget src/exchange src/checkpoint",
     "src/launch": "src/base src/pulse",
@@ -36,8 +37,7 @@ IO_HEADERS = {"mpi.h", "unistd.h", "fcntl.h", "fstream", "filesystem", "thread"}
 
 def includes(folder: str, opening: str) -> list[tuple[Path, str]]:
     """Each source file with each header that it names after `opening`."""
-    sources = sorted((ROOT / folder).rglob("*.[ch]pp"))
-    assert sources
+    sources = sorted((ROOT / folder).rglob("*.[ch]pp")) or [ROOT / folder]
     return [(source, header) for source in sources
             for header in re.findall(rf"^#include {opening}([\w./-]+)", source.read_text(), re.M)]
 

@@ -1,7 +1,7 @@
 find_package(Eigen3 REQUIRED NO_MODULE)
 
 sbx_part(block
-  SOURCES block_codec.cpp exact.cpp exact_basis.cpp group.cpp history.cpp line_model.cpp packed.cpp
+  SOURCES block_codec.cpp exact.cpp exact_basis.cpp general.cpp group.cpp history.cpp line_model.cpp packed.cpp
     pairing.cpp predictor.cpp rice.cpp run.cpp stream.cpp planes.cpp tiling.cpp
     transform_decoder.cpp transform_encoder.cpp tuner.cpp
   LINK sbx_base)

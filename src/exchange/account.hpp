@@ -1,0 +1,43 @@
+// What the exchanger keeps of a plan, even after the plan is gone.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "exchange/coding/coders.hpp"
+#include "exchange/coding/memory.hpp"
+#include "exchange/exchanger.hpp"
+
+namespace sbx::exchange {
+
+/// Each has an entry for every noise group, or none.
+struct UseAccount {
+  std::vector<codec::Noise> noise;
+  std::vector<double> test_rms;
+  std::vector<double> squared_errors;
+  bool has_history = false;  ///< It has had noise since its coders were last freed.
+};
+
+/// What a plan holds for as long as it lives.
+struct Holdings {
+  int lane = -1;
+  std::unique_ptr<Coders> coders;
+  Demand coded_values;  ///< Of one use.
+  std::int64_t array_bytes = 0;
+  std::int64_t scratch_bytes = 0;
+};
+
+struct Account {
+  std::size_t number = 0;
+  Census census;
+  std::map<std::size_t, UseAccount> uses;  ///< By index; only those that were given some noise.
+  std::size_t starts = 0;                  ///< In this step.
+  Account* stands_in_for = nullptr;        ///< See `Exchanger::stand_in`.
+  std::int64_t raw_far_bytes = 0;          ///< What this rank would send in one exchange, raw.
+  Holdings holdings;
+};
+
+}  // namespace sbx::exchange

@@ -1,0 +1,49 @@
+// Runs the policy for all ranks together: measures each round, and shares what was measured.
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+#include "exchange/choice/link_timer.hpp"
+#include "exchange/choice/policy.hpp"
+#include "exchange/choice/round_log.hpp"
+#include "exchange/context.hpp"
+#include "exchange/stopwatch.hpp"
+
+namespace sbx::exchange {
+
+class Chooser {
+ public:
+  /// Collective. Times the link, so that the first step starts well.
+  Chooser(Context& context, LinkTimer link_timer);
+  Chooser(const Chooser&) = delete;
+  Chooser& operator=(const Chooser&) = delete;
+
+  void end_step();
+  void finish() { sharing_.wait(); }
+
+ private:
+  /// In a round's first step the setting takes hold, and in its last two the figures travel.
+  static constexpr std::size_t kMeasuredSteps = 5;
+  static constexpr std::size_t kRoundSteps = 8;
+  using Figures = std::array<double, sizeof(Observation) / sizeof(double)>;
+
+  void share();
+  void decide();
+  void find_slow_machines(const Observation& seen);
+
+  Context* context_;
+  LinkTimer link_timer_;
+  Policy policy_;
+  RoundLog log_;
+  std::int64_t steps_done_ = 0;
+  std::int64_t steps_to_skip_ = 0;
+  std::size_t step_ = 0;  ///< Within the round.
+  Stopwatch watch_;
+  std::array<Figures, kMeasuredSteps> steps_{};
+  Figures shared_{};
+  double own_solver_s_ = 0;
+  comm::Request sharing_;
+};
+
+}  // namespace sbx::exchange

@@ -1,0 +1,95 @@
+#include "exchange/choice/link_timer.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "exchange/stopwatch.hpp"
+#include "exchange/transport/tags.hpp"
+#include "exchange/transport/transfer.hpp"
+
+namespace sbx::exchange {
+namespace {
+
+/// The size grows until it takes this long. A shorter time is noise, or a shaped link's burst.
+constexpr double kLongEnoughS = 2e-3;
+constexpr double kFirstBytes = 64e3;
+constexpr double kMostBytes = 1e6;
+constexpr double kGrowth = 3;
+/// The size stops at the plan's own, but not below this: a burst could swallow a small plan whole.
+constexpr double kBytesPastABurst = kGrowth * kFirstBytes;
+constexpr auto kFragmentBytes = static_cast<std::size_t>(fragment_bytes(Route::far));
+
+double total(std::span<const std::pair<int, double>> traffic) {
+  double sum = 0;
+  for (const auto& [peer, bytes] : traffic) sum += bytes;
+  return sum;
+}
+
+}  // namespace
+
+LinkTimer::LinkTimer(const comm::Communicator& comm, const Placement& placement,
+                     const Layout& layout, int value_bytes, const Layout* parcels)
+    : comm_(&comm),
+      out_(far_traffic(layout.send, placement, value_bytes)),
+      in_(far_traffic(layout.receive, placement, value_bytes)),
+      all_bytes_(comm.all_reduce(std::max(total(out_), total(in_)), MPI_MAX)),
+      bytes_(kFirstBytes) {
+  if (parcels != nullptr) {
+    out_ = far_traffic(parcels->send, placement, 1);
+    in_ = far_traffic(parcels->receive, placement, 1);
+  }
+  latency_s_ = std::min({rehearse(0), rehearse(0), rehearse(0)});
+  last_overhead_s_ = latency_s_;
+}
+
+LinkTimer::Traffic LinkTimer::far_traffic(const std::vector<Block>& blocks,
+                                          const Placement& placement, int value_bytes) {
+  Traffic traffic;
+  for (const Block& block : blocks) {
+    if (placement.route_to(block.peer) != Route::far) continue;
+    traffic.emplace_back(block.peer, static_cast<double>(volume(block.extent) * value_bytes));
+  }
+  std::stable_partition(traffic.begin(), traffic.end(),
+                        [&](const auto& to) { return to.first > placement.rank; });
+  return traffic;
+}
+
+double LinkTimer::seconds_per_byte() {
+  comm_->barrier();
+  // Every level pays for the messages themselves. The lesser of two timings is safe from a hiccup.
+  const double now_s = rehearse(0);
+  const double overhead_s = std::min(now_s, std::exchange(last_overhead_s_, now_s));
+  const double most_bytes = std::clamp(all_bytes_, kBytesPastABurst, kMostBytes);
+  while (true) {
+    const double bytes = bytes_;
+    const double seconds = std::max(rehearse(bytes / all_bytes_) - overhead_s, 0.0);
+    if (seconds > 2 * kGrowth * kLongEnoughS) bytes_ = std::max(bytes / kGrowth, kFirstBytes);
+    if (seconds >= kLongEnoughS || bytes >= most_bytes) return seconds / bytes;
+    bytes_ = std::min(bytes * kGrowth, most_bytes);
+  }
+}
+
+double LinkTimer::rehearse(double part) const {
+  const auto for_each_fragment = [&](const Traffic& traffic, const auto& start) {
+    for (const auto& [peer, bytes] : traffic) {
+      const auto all = 1 + static_cast<std::size_t>(bytes * part);
+      for (std::size_t at = 0; at < all; at += kFragmentBytes) {
+        start(peer, std::min(all - at, kFragmentBytes));
+      }
+    }
+  };
+  static const std::array<std::byte, kFragmentBytes> zeros{};
+  static std::array<std::byte, kFragmentBytes> sink;
+  const Stopwatch watch;
+  std::vector<comm::Request> sends;
+  for_each_fragment(out_, [&](int peer, std::size_t bytes) {
+    sends.push_back(comm_->send(std::span(zeros).first(bytes), peer, kRehearsalTag));
+  });
+  std::size_t due = 0;
+  for_each_fragment(in_, [&](int, std::size_t) { ++due; });
+  for (; due > 0; --due) comm_->receive(sink, MPI_ANY_SOURCE, kRehearsalTag).wait();
+  for (comm::Request& send : sends) send.wait();
+  return comm_->all_reduce(watch.seconds(), MPI_MAX);
+}
+
+}  // namespace sbx::exchange

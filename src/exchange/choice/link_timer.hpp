@@ -1,0 +1,42 @@
+// Times the link by rehearsing a plan's traffic between machines, at a scale of some milliseconds.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "comm/communicator.hpp"
+#include "exchange/layout/chunks.hpp"
+
+namespace sbx::exchange {
+
+class LinkTimer {
+ public:
+  /// Collective. Some rank's layout must cross machines. If `parcels` carry it, they are
+  /// rehearsed in its place.
+  LinkTimer(const comm::Communicator& comm, const Placement& placement, const Layout& layout,
+            int value_bytes, const Layout* parcels);
+
+  /// Collective, and the same on every rank: the time for each byte that the busiest rank sends.
+  double seconds_per_byte();
+  /// What an exchange of no size takes, at best.
+  [[nodiscard]] double latency_s() const { return latency_s_; }
+
+ private:
+  /// Peers and their bytes, in ring order from the next rank.
+  using Traffic = std::vector<std::pair<int, double>>;
+
+  static Traffic far_traffic(const std::vector<Block>& blocks, const Placement& placement,
+                             int value_bytes);
+  /// Sends `part` times the traffic, and at least a byte to each peer. Returns the longest time.
+  [[nodiscard]] double rehearse(double part) const;
+
+  const comm::Communicator* comm_;
+  Traffic out_;
+  Traffic in_;
+  double all_bytes_;  ///< Of the busiest rank.
+  double bytes_;      ///< To rehearse with, as it turned out last time.
+  double latency_s_ = 0;
+  double last_overhead_s_ = 0;
+};
+
+}  // namespace sbx::exchange

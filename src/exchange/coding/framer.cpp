@@ -1,0 +1,316 @@
+#include "exchange/coding/framer.hpp"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/assert.hpp"
+#include "exchange/stopwatch.hpp"
+#include "sbx/error.hpp"
+
+namespace sbx::exchange {
+namespace {
+
+using codec::Effort;
+
+/// Stands for a use's index outside a step. Exact exchanges keep no history, so all share its
+/// coders.
+constexpr std::size_t kNoUse = std::numeric_limits<std::size_t>::max();
+
+/// Adds its lifetime to the meter's work.
+class Working {
+ public:
+  Working(Meter& meter, const Chunk& chunk) : meter_(&meter), route_(chunk.route) {}
+  Working(const Working&) = delete;
+  Working& operator=(const Working&) = delete;
+  ~Working() {
+    const double seconds = watch_.seconds();
+    meter_->work_s += seconds;
+    if (route_ == Route::far) meter_->step.work_s += seconds;
+  }
+
+ private:
+  Meter* meter_;
+  Route route_;
+  Stopwatch watch_;
+};
+
+}  // namespace
+
+Framer::Framer(Context& context, Account& account, Blueprint blueprint, bool relayed)
+    : context_(&context), account_(&account), blueprint_(std::move(blueprint)) {
+  if (relayed) {
+    sent_.turns = scattered_turns(layout().send, context.comm.rank());
+    received_.turns = scattered_turns(layout().receive, context.comm.rank());
+  } else {
+    sent_.turns = sending_turns(layout().send, context.placement);
+    received_.turns = swap_turns(context.comm, sent_.turns, layout().receive);
+  }
+  cut_chunks(kNoAxis);
+  Holdings& holdings = account.holdings;
+  for (const Chunk& chunk : sent_.chunks) {
+    holdings.array_bytes += chunk.values() * value_bytes();
+    if (chunk.route == Route::far) account.raw_far_bytes += chunk.values() * value_bytes();
+    if (!context.codes(chunk.route)) continue;
+    coded_values_sent_ += chunk.values();
+    holdings.scratch_bytes = std::max(holdings.scratch_bytes, chunk.values() * value_bytes());
+  }
+  for (const Side* side : {&sent_, &received_}) {
+    for (const Chunk& chunk : side->chunks) {
+      if (!context.codes(chunk.route)) continue;
+      auto& values = holdings.coded_values;
+      (chunk.route == Route::far ? values.far : values.near) += static_cast<double>(chunk.values());
+    }
+  }
+}
+
+Framer::~Framer() { account_->holdings = {}; }
+
+void Framer::cut_chunks(int whole_axis) {
+  const auto chunks_of = [&](const std::vector<Block>& blocks) {
+    return blueprint_.whole_blocks ? as_chunks(blocks, context_->placement)
+                                   : cut(blocks, whole_axis, context_->placement);
+  };
+  sent_.chunks = chunks_of(layout().send);
+  received_.chunks = chunks_of(layout().receive);
+}
+
+bool Framer::pair(Framer& out, Framer& back, const LineOperator& between) {
+  const auto stacks = find_stacks(out.layout().receive, between);
+  const int unchecked = out.context_->comm.all_reduce(stacks ? 0 : 1, MPI_SUM);
+  if (!stacks || unchecked > 0) return false;
+  out.check_ = back.check_ = std::make_shared<OperatorCheck>(between, *stacks);
+  back.returns_ = true;
+  back.outward_turns_ = out.received_.turns;
+  for (Framer* leg : {&out, &back}) leg->cut_chunks(between.axis);
+  return true;
+}
+
+void Framer::take_census() {
+  const Coders& coders = *account_->holdings.coders;
+  no_errors_.resize(coders.groups());
+  // Each group's values, and then all.
+  std::vector<double> counts(coders.groups() + 1);
+  for (std::size_t slot = 0; slot < sent_.chunks.size(); ++slot) {
+    counts.back() += static_cast<double>(sent_.chunks[slot].values());
+    if (!context_->allows_loss() || !context_->codes(sent_.chunks[slot].route)) continue;
+    coders.count(piece_of(sent_, slot, 0).site, std::span(counts).first(coders.groups()));
+  }
+  context_->comm.start_all_reduce(std::span(counts), MPI_SUM).wait();
+  const double values = counts.back();
+  counts.pop_back();
+  for (double& count : counts) count /= std::max(values, 1.0);
+  account_->census = {values, value_bytes(), std::move(counts), returns_};
+}
+
+void Framer::begin(const std::byte* from, std::byte* to) {
+  from_ = from;
+  to_ = to;
+  sent_tally_ = {};
+  delivered_tally_ = {};
+  const Agreed& agreed = blueprint_.agreed;
+  released_.assign(agreed.send.given, false);
+  unreleased_ = agreed.send.given;
+  chunks_due_.assign(agreed.receive.given, 0);
+  for (const Chunk& chunk : received_.chunks) ++chunks_due_[agreed.receive.of[chunk.source]];
+  take_up_use();
+  context_->traffic.bytes_raw += account_->raw_far_bytes;
+  context_->meter.step.bytes_raw += static_cast<double>(account_->raw_far_bytes);
+
+  const Options& options = context_->options;
+  const double break_even_s =
+      context_->setting.link_s_per_byte * static_cast<double>(coded_values_sent_ * value_bytes());
+  const auto kind = options.time_budget_s ? TimeBudget::Kind::stated : TimeBudget::Kind::break_even;
+  time_budget_.begin(options.time_budget_s.value_or(break_even_s), kind, coded_values_sent_);
+}
+
+void Framer::take_up_use() {
+  Account& user = account_->stands_in_for != nullptr ? *account_->stands_in_for : *account_;
+  use_index_ = context_->in_step ? user.starts++ : kNoUse;
+  if (context_->in_step) context_->uses.push_back({user.number, use_index_});
+  const auto found = account_->uses.find(use_index_);
+  use_ = found != account_->uses.end() && context_->allows_loss() ? &found->second : nullptr;
+
+  const bool lossy = use_ != nullptr && !use_->noise.empty();
+  coders_index_ = lossy ? use_index_ : kNoUse;
+  effort_ = context_->setting.effort;
+  if (effort_ && !lossy) effort_ = Effort::lossless;
+  order_ = {.noise = {}, .white = context_->white_noise, .strict = context_->strict_noise};
+  order_.max_error = context_->options.block_bound.value_or(order_.max_error);
+  if (lossy) order_.noise = use_->noise;
+}
+
+void Framer::release(std::size_t sent_block) {
+  SBX_ASSERT(sent_block < released_.size() && !released_[sent_block]);
+  released_[sent_block] = true;
+  if (--unreleased_ == 0) check_return();
+}
+
+void Framer::release_all() {
+  released_.assign(released_.size(), true);
+  unreleased_ = 0;
+  check_return();
+}
+
+void Framer::check_return() {
+  if (returns_) check_->returning(sequence_, {from_, layout().send, value_bytes()}, number());
+}
+
+bool Framer::ready(std::size_t slot) const {
+  return released_[blueprint_.agreed.send.of[sent_.chunks[slot].source]];
+}
+
+bool Framer::arrived(std::size_t received_block) const {
+  SBX_ASSERT(received_block < chunks_due_.size());
+  return chunks_due_[received_block] == 0;
+}
+
+void Framer::note_arrival(const Chunk& chunk) {
+  const std::int64_t due = --chunks_due_[blueprint_.agreed.receive.of[chunk.source]];
+  SBX_ASSERT(due >= 0);
+}
+
+Identity Framer::identity_of(const Side& side, std::size_t slot) const {
+  const Chunk& chunk = side.chunks[slot];
+  Identity identity{.incarnation = context_->incarnation,
+                    .plan = number(),
+                    .sequence = sequence_,
+                    .sender = context_->comm.rank(),
+                    .receiver = chunk.block.peer,
+                    .chunk = chunk.index,
+                    .use = coders_index_};
+  if (&side == &received_) std::swap(identity.sender, identity.receiver);
+  return identity;
+}
+
+Piece Framer::piece_of(const Side& side, std::size_t slot, std::size_t use) const {
+  // The seed leaves the incarnation out, so that two runs give identical bits.
+  Identity lasting = identity_of(side, slot);
+  lasting.incarnation = 0;
+  lasting.sequence = context_->first_step;
+  lasting.use = use;
+  const Block& block = side.chunks[slot].block;
+  const codec::Site site{.box = {block.origin, block.extent},
+                         .grid = blueprint_.agreed.grid,
+                         .sender = static_cast<int>(lasting.sender),
+                         .receiver = static_cast<int>(lasting.receiver),
+                         .chunk = lasting.chunk,
+                         .use = use,
+                         .seed = lasting.digest()};
+  return {slot, block, site, context_->steps_ended};
+}
+
+std::int64_t Framer::place_of(const Chunk& chunk) const {
+  return chunk.index + (returns_ ? outward_turns_ : sent_.turns).at(chunk.block.peer);
+}
+
+std::int64_t Framer::memory_bytes(const Chunk& chunk) const {
+  const double rate = context_->memory.of(chunk.route);
+  return static_cast<std::int64_t>((paired() ? rate_for_pair(rate, place_of(chunk)) : rate) *
+                                   static_cast<double>(chunk.values()));
+}
+
+std::optional<double> Framer::encode(std::size_t slot) {
+  const Chunk& chunk = sent_.chunks[slot];
+  if (!context_->codes(chunk.route)) return std::nullopt;
+  auto effort = effort_;
+  // Both legs of a pair have one place, so no history is kept for a block that comes back quickly.
+  if (effort == Effort::full && context_->relieves(chunk.block.peer) &&
+      place_of(chunk) % kRelievedOneIn == 0) {
+    effort = Effort::quick;
+  }
+  effort = time_budget_.afford(effort);
+
+  const Stopwatch watch;
+  std::optional<double> bound_rms;
+  if (effort) {
+    order_.effort = *effort;
+    order_.memory_bytes = memory_bytes(chunk);
+    context_->scratch.clear();
+    auto& errors = order_.noise.empty() ? no_errors_ : use_->squared_errors;
+    bound_rms = account_->holdings.coders->encode(piece_of(sent_, slot, coders_index_), from_,
+                                                  order_, errors, context_->scratch);
+    SBX_ASSERT(!bound_rms || std::ssize(context_->scratch) <= 1 + chunk.values() * value_bytes());
+    SBX_ASSERT(effort != Effort::lossless || bound_rms.value_or(0) == 0);
+  }
+  time_budget_.record(effort, chunk.values(), watch.seconds());
+  return bound_rms;
+}
+
+Buffer Framer::pack(std::size_t slot) {
+  SBX_ASSERT(ready(slot));
+  const Chunk& chunk = sent_.chunks[slot];
+  const Working working(context_->meter, chunk);
+  const auto bound_rms = encode(slot);
+  const std::size_t payload_bytes =
+      bound_rms ? context_->scratch.size() : chunk.values() * value_bytes();
+  Buffer message = context_->buffers.take(kHeaderBytes + payload_bytes);
+  std::byte* payload = message.data() + kHeaderBytes;
+  if (bound_rms) {
+    std::ranges::copy(context_->scratch, payload);
+  } else {
+    copy_block(from_, chunk.block, payload, dense(chunk.block), value_bytes());
+  }
+
+  const Identity identity = identity_of(sent_, slot);
+  const Frame frame = seal(message, identity, bound_rms);
+  sent_tally_.add(frame);
+  if (context_->recorder) {
+    context_->recorder->chunk(identity, frame, from_, chunk.block, value_bytes());
+  }
+  count_traffic(chunk, message.size());
+  return message;
+}
+
+void Framer::count_traffic(const Chunk& chunk, std::size_t message_bytes) {
+  if (chunk.route != Route::far) return;
+  context_->traffic.bytes_sent += static_cast<std::int64_t>(message_bytes);
+  context_->meter.step.bytes_sent += static_cast<double>(message_bytes);
+}
+
+void Framer::unpack(std::size_t slot, std::span<const std::byte> message) {
+  const Chunk& chunk = received_.chunks[slot];
+  const Working working(context_->meter, chunk);
+  const Identity identity = identity_of(received_, slot);
+  const Frame frame = open(message, identity);
+  Coders& coders = *account_->holdings.coders;
+  if (frame.coded) {
+    try {
+      coders.decode(piece_of(received_, slot, coders_index_), frame.payload, to_);
+    } catch (const Error& error) {
+      reject(identity, error.what());
+    }
+  } else {
+    if (std::ssize(frame.payload) != chunk.values() * value_bytes()) {
+      reject(identity, "it has the wrong number of values");
+    }
+    copy_block(frame.payload.data(), dense(chunk.block), to_, chunk.block, value_bytes());
+  }
+  delivered_tally_.add(frame);
+  if (context_->recorder) {
+    context_->recorder->chunk(identity, frame, to_, chunk.block, value_bytes());
+  }
+  if (use_ != nullptr && !use_->test_rms.empty() && context_->codes(chunk.route)) {
+    coders.add_noise(piece_of(received_, slot, use_index_), use_->test_rms, to_);
+  }
+  note_arrival(chunk);
+}
+
+void Framer::keep(std::size_t slot) {
+  const Chunk& chunk = sent_.chunks[slot];
+  const Working working(context_->meter, chunk);
+  const auto first = std::ranges::lower_bound(received_.chunks, chunk.block.peer, {},
+                                              [](const Chunk& c) { return c.block.peer; });
+  copy_block(from_, chunk.block, to_, first[chunk.index].block, value_bytes());
+  note_arrival(first[chunk.index]);
+}
+
+void Framer::end() {
+  if (paired() && !returns_) check_->arrived(sequence_, {to_, layout().receive, value_bytes()});
+  if (context_->recorder) {
+    context_->recorder->exchange({context_->incarnation, number(), sequence_}, sent_tally_,
+                                 delivered_tally_);
+  }
+  ++sequence_;
+}
+
+}  // namespace sbx::exchange

@@ -1,0 +1,112 @@
+// Turns one plan's chunks into messages and back: picks each one's effort, codes it and frames it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "exchange/coding/coders.hpp"
+#include "exchange/coding/operator_check.hpp"
+#include "exchange/coding/time_budget.hpp"
+#include "exchange/context.hpp"
+#include "exchange/layout/agreement.hpp"
+#include "exchange/layout/schedule.hpp"
+
+namespace sbx::exchange {
+
+/// What a plan is made from.
+struct Blueprint {
+  Agreed agreed;
+  int value_bytes = 0;
+  bool whole_blocks = false;  ///< See `Coding`.
+};
+
+class Framer {
+ public:
+  /// Collective. The account has the plan's coders.
+  Framer(Context& context, Account& account, Blueprint blueprint, bool relayed);
+  Framer(const Framer&) = delete;
+  Framer& operator=(const Framer&) = delete;
+  ~Framer();
+
+  /// Collective. Cuts both plans alike, and holds them to the operator. Does nothing, and returns
+  /// false, if some rank could not check the operator.
+  static bool pair(Framer& out, Framer& back, const LineOperator& between);
+  /// Collective. Counts the values that the account's coders may add noise to.
+  void take_census();
+
+  /// Starts the next exchange, with no block released.
+  void begin(const std::byte* from, std::byte* to);
+  // Blocks are named by their positions in the client's layout.
+  void release(std::size_t sent_block);
+  void release_all();
+  [[nodiscard]] bool arrived(std::size_t received_block) const;
+  [[nodiscard]] bool all_released() const { return unreleased_ == 0; }
+
+  /// Whether the chunk at `slot` of `sent` may be packed or kept.
+  [[nodiscard]] bool ready(std::size_t slot) const;
+  /// The message for the chunk at `slot` of `sent`.
+  Buffer pack(std::size_t slot);
+  /// Checks the message for the chunk at `slot` of `received`, and delivers its values.
+  void unpack(std::size_t slot, std::span<const std::byte> message);
+  /// Delivers the chunk at `slot` of `sent`, which the rank sends to itself.
+  void keep(std::size_t slot);
+  void end();
+
+  [[nodiscard]] const Layout& layout() const { return blueprint_.agreed.layout; }
+  [[nodiscard]] const Side& sent() const { return sent_; }
+  [[nodiscard]] const Side& received() const { return received_; }
+  [[nodiscard]] int value_bytes() const { return blueprint_.value_bytes; }
+  [[nodiscard]] Account& account() const { return *account_; }
+  [[nodiscard]] std::size_t number() const { return account_->number; }
+  [[nodiscard]] int lane() const { return account_->holdings.lane; }
+  /// The number of exchanges before this one.
+  [[nodiscard]] std::uint64_t sequence() const { return sequence_; }
+  [[nodiscard]] bool paired() const { return check_ != nullptr; }
+
+ private:
+  void cut_chunks(int whole_axis);
+  void take_up_use();
+  void check_return();
+  [[nodiscard]] Identity identity_of(const Side& side, std::size_t slot) const;
+  [[nodiscard]] Piece piece_of(const Side& side, std::size_t slot, std::size_t use) const;
+  /// Counts up among the chunks; the same for both legs of a pair at both ends.
+  [[nodiscard]] std::int64_t place_of(const Chunk& chunk) const;
+  [[nodiscard]] std::int64_t memory_bytes(const Chunk& chunk) const;
+  /// The declared bound, or nothing if the chunk is to go raw.
+  std::optional<double> encode(std::size_t slot);
+  void count_traffic(const Chunk& chunk, std::size_t message_bytes);
+  void note_arrival(const Chunk& chunk);
+
+  Context* context_;
+  Account* account_;
+  Blueprint blueprint_;
+  Side sent_;
+  Side received_;
+  std::int64_t coded_values_sent_ = 0;
+  std::shared_ptr<OperatorCheck> check_;  ///< Set in both legs of a pair.
+  bool returns_ = false;                  ///< It is the second leg.
+  Turns outward_turns_;                   ///< Then those at which the first leg came.
+
+  // Of the exchange under way.
+  std::uint64_t sequence_ = 0;
+  const std::byte* from_ = nullptr;
+  std::byte* to_ = nullptr;
+  std::size_t use_index_ = 0;
+  UseAccount* use_ = nullptr;  ///< Null unless it has noise of either kind.
+  std::size_t coders_index_ = 0;
+  codec::Order order_;
+  std::optional<codec::Effort> effort_;  ///< Nothing means raw.
+  std::vector<bool> released_;           ///< By the client's block.
+  std::size_t unreleased_ = 0;
+  std::vector<std::int64_t> chunks_due_;  ///< By the client's block.
+  std::vector<double> no_errors_;
+  TimeBudget time_budget_;
+  Tally sent_tally_;
+  Tally delivered_tally_;
+};
+
+}  // namespace sbx::exchange

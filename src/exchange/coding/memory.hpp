@@ -1,0 +1,34 @@
+// Divides the memory allowance among the chunks. A chunk's history is held at both of its ends, so
+// all ranks use the rates that the poorest can afford.
+#pragma once
+
+#include <cstdint>
+
+#include "comm/communicator.hpp"
+#include "exchange/layout/chunks.hpp"
+
+namespace sbx::exchange {
+
+/// The values of the coded chunks that a rank sends and receives.
+struct Demand {
+  double far = 0;
+  double near = 0;
+};
+
+/// Bytes for each value.
+struct MemoryRates {
+  double far = 0;
+  double near = 0;
+
+  [[nodiscard]] double of(Route route) const { return route == Route::far ? far : near; }
+};
+
+/// Collective. Chunks within a machine get only what those between machines cannot use.
+MemoryRates share_memory(const comm::Communicator& comm, double allowance_bytes, Demand demand);
+
+/// The bytes for each value of a chunk that goes out and comes back, for both legs together.
+/// Pairing is worthless below a least size, so a low `rate` is spent on a few chunks: evenly spaced
+/// ones, by a `place` that counts up among each rank's chunks.
+double rate_for_pair(double rate, std::int64_t place);
+
+}  // namespace sbx::exchange

@@ -1,0 +1,77 @@
+// Writes down what a rank sent and delivered, so that a checker can hold a run against its
+// promises. The format is in docs/exchange.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <memory>
+
+#include "exchange/coding/frame.hpp"
+#include "sbx/plan.hpp"
+
+namespace sbx::exchange {
+
+/// The frames of one exchange in one direction. Sums over ranks agree for the two directions.
+struct Tally {
+  std::int64_t frames = 0;
+  std::uint64_t digest = 0;  ///< The sum of their checksums, modulo 2^64.
+
+  void add(const Frame& frame) {
+    ++frames;
+    digest += frame.checksum;
+  }
+  void add(const Tally& other) {
+    frames += other.frames;
+    digest += other.digest;
+  }
+};
+
+/// How much is recorded.
+struct Detail {
+  std::uint64_t window = 1;        ///< This many exchanges of a plan share one line of digests.
+  std::uint64_t values_every = 0;  ///< Every such exchange of a plan has its values; 0 means none.
+  std::uint64_t sample = 1;        ///< Of those, one chunk in this many.
+};
+
+class Recorder {
+ public:
+  /// Null unless `SBX_HISTORY` names a folder.
+  static std::unique_ptr<Recorder> from_environment(int rank);
+  Recorder(std::filesystem::path folder, int rank, const Detail& detail);
+  Recorder(const Recorder&) = delete;
+  Recorder& operator=(const Recorder&) = delete;
+  /// Writes the windows that are still open.
+  ~Recorder();
+
+  /// Records a chunk of the client's array: before it is sent, or after it was delivered.
+  void chunk(const Identity& identity, const Frame& frame, const std::byte* array,
+             const Block& block, int value_bytes);
+  /// Records that an exchange is finished on this rank.
+  void exchange(const Identity& identity, const Tally& sent, const Tally& delivered);
+
+ private:
+  struct Window {
+    Identity last;
+    std::uint64_t exchanges = 0;
+    Tally sent;
+    Tally delivered;
+  };
+
+  void write_window(const Window& window);
+  void close_windows();
+  void open_files(std::uint64_t incarnation);
+  void write_line(const std::string& line);
+
+  std::filesystem::path folder_;
+  int rank_;
+  Detail detail_;
+  std::map<std::uint64_t, Window> windows_;  ///< The open ones, by plan.
+  std::uint64_t incarnation_ = 0;
+  std::ofstream lines_;
+  std::ofstream values_;
+};
+
+}  // namespace sbx::exchange

@@ -1,0 +1,72 @@
+#include "exchange/transport/wire.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace sbx::exchange {
+
+double hop_latency_s(const Context& context) {
+  const auto barrier_s = [&] {
+    const Stopwatch watch;
+    context.comm.barrier();
+    return watch.seconds();
+  };
+  // The first one opens connections. A barrier doubles its reach with each hop.
+  barrier_s();
+  const double seconds = std::min({barrier_s(), barrier_s(), barrier_s()});
+  const double hops = 1 + std::log2(1 + std::ranges::max(context.placement.machines));
+  // Under load a message takes several times as long as in a barrier.
+  constexpr double kUnderLoad = 4;
+  return kUnderLoad * context.comm.all_reduce(seconds, MPI_MAX) / hops;
+}
+
+Wire::Wire(Context& context, const Side& sent, const Side& received, int value_bytes,
+           Route farthest)
+    : context_(&context),
+      sent_(&sent),
+      near_(Route::near, sent.on(Route::near), {}),
+      inbox_(received.chunks, value_bytes, farthest) {
+  if (farthest == Route::far)
+    far_ = Outbox(Route::far, sent.on(Route::far), received.on(Route::far));
+}
+
+void Wire::begin(int tag) {
+  far_.begin(tag);
+  near_.begin(tag);
+  inbox_.begin(tag);
+  since_begin_ = {};
+}
+
+bool Wire::send_one(const Pack& pack, const Ready& ready) {
+  return send_one(far_, pack, ready) || send_one(near_, pack, ready);
+}
+
+bool Wire::send_one(Outbox& outbox, const Pack& pack, const Ready& ready) {
+  auto slot = outbox.wanted(context_->buffers);
+  if (slot && ready && !ready(*slot)) slot.reset();
+  if (slot) {
+    const Chunk& chunk = sent_->chunks[*slot];
+    // Else a rank could get more than one exchange ahead of a peer that sends it nothing.
+    const bool confirmed = chunk.index == 0 && !inbox_.hears_from(chunk.block.peer);
+    outbox.load(pack(*slot), chunk.block.peer, confirmed);
+  }
+  return outbox.send(context_->comm, inbox_.intake()) || slot;
+}
+
+bool Wire::deliver_one(const std::function<void(std::size_t, std::span<const std::byte>)>& unpack) {
+  auto whole = inbox_.take_whole();
+  if (!whole) return false;
+  unpack(whole->slot, whole->bytes);
+  context_->buffers.give(std::move(whole->bytes));
+  return true;
+}
+
+void Wire::end() { far_.end(since_begin_.seconds(), context_->latency_s.value_or(0)); }
+
+void Wire::list_awaited(std::vector<int>& peers) const {
+  inbox_.list_awaited(peers);
+  far_.list_awaited(peers);
+  near_.list_awaited(peers);
+}
+
+}  // namespace sbx::exchange

@@ -1,0 +1,54 @@
+// One message for each chunk, in both directions. It knows nothing of what they hold.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "exchange/context.hpp"
+#include "exchange/layout/schedule.hpp"
+#include "exchange/stopwatch.hpp"
+#include "exchange/transport/inbox.hpp"
+#include "exchange/transport/outbox.hpp"
+
+namespace sbx::exchange {
+
+/// Collective, and the same on every rank: the time that one message may take between machines. An
+/// exchange of no size takes far longer among many machines, as it pays for each of its messages.
+double hop_latency_s(const Context& context);
+
+class Wire {
+ public:
+  /// Makes the message for the chunk at a slot.
+  using Pack = std::function<Buffer(std::size_t)>;
+  /// Whether that message can be made yet. Those after it wait their turn.
+  using Ready = std::function<bool(std::size_t)>;
+
+  /// It carries the chunks to other ranks, up to the `farthest` route. The sides must outlive it.
+  Wire(Context& context, const Side& sent, const Side& received, int value_bytes, Route farthest);
+
+  void begin(int tag);
+  // Each returns whether it found anything to do.
+  bool send_one(const Pack& pack, const Ready& ready = {});
+  bool accept_one() { return inbox_.accept(context_->comm, context_->buffers); }
+  /// Hands a whole message, with the slot of its chunk, to `unpack`.
+  bool deliver_one(const std::function<void(std::size_t, std::span<const std::byte>)>& unpack);
+  void end();
+
+  [[nodiscard]] bool crowded() const { return inbox_.crowded(); }
+  [[nodiscard]] bool done() const { return far_.done() && near_.done() && inbox_.done(); }
+  void list_awaited(std::vector<int>& peers) const;
+
+ private:
+  bool send_one(Outbox& outbox, const Pack& pack, const Ready& ready);
+
+  Context* context_;
+  const Side* sent_;
+  Outbox far_;
+  Outbox near_;
+  Inbox inbox_;
+  Stopwatch since_begin_;
+};
+
+}  // namespace sbx::exchange

@@ -1,7 +1,6 @@
 pkg_check_modules(toml REQUIRED IMPORTED_TARGET tomlplusplus)
-pkg_check_modules(hdf5 REQUIRED IMPORTED_TARGET hdf5-serial)
-find_library(HDF5_CPP_LIBRARY hdf5_cpp HINTS ${hdf5_LIBRARY_DIRS} REQUIRED)
-find_library(SEGYIO_LIBRARY segyio REQUIRED)
+find_package(HDF5 REQUIRED COMPONENTS CXX HL)
+pkg_check_modules(netcdf REQUIRED IMPORTED_TARGET netcdf)
 
 # What `sbx report` shares with the solver.
 add_library(sbx_wave_files STATIC file.cpp model/npy.cpp)
@@ -13,7 +12,9 @@ target_link_libraries(sbx_wave_files PUBLIC fmt::fmt)
 add_library(sbx_wave STATIC
   decomposition.cpp error_terms.cpp faint_traces.cpp job.cpp memory.cpp network.cpp offset.cpp
   program.cpp setup.cpp team.cpp input/entry.cpp input/settings.cpp
-  model/array_file.cpp model/builtin.cpp model/hdf5_file.cpp model/model.cpp model/segy_file.cpp
+  input/model_entry.cpp model/array_file.cpp model/builtin.cpp model/geometry.cpp
+  model/hdf5_file.cpp model/model.cpp model/netcdf_file.cpp model/segy_file.cpp
+  model/segy_volume.cpp model/variable.cpp
   output/energies.cpp output/fields.cpp output/folder.cpp output/history.cpp
   output/segy_traces.cpp output/summary.cpp output/traces.cpp
   physics/derivative.cpp physics/filter.cpp physics/filter_tables.cpp
@@ -23,7 +24,7 @@ target_compile_options(sbx_wave PRIVATE -ffp-contract=off)
 target_compile_definitions(sbx_wave PRIVATE HWY_DISABLED_TARGETS=HWY_SSSE3)
 target_link_libraries(sbx_wave
   PUBLIC sbx_wave_files MPI::MPI_CXX nlohmann_json::nlohmann_json PkgConfig::hwy
-  PRIVATE PkgConfig::toml ${HDF5_CPP_LIBRARY} PkgConfig::hdf5 ${SEGYIO_LIBRARY})
+  PRIVATE PkgConfig::toml HDF5::HDF5 ${HDF5_HL_LIBRARIES} PkgConfig::netcdf PkgConfig::xxhash)
 
 add_executable(sbx-wave main.cpp)
 target_link_libraries(sbx-wave PRIVATE sbx_wave sbx)

@@ -43,9 +43,11 @@ struct Sponge {
 
   [[nodiscard]] bool absorbs() const { return width_cells > 0 && g_max_per_s > 0; }
 
-  /// From 0 at its inner edge to 1 at the grid's, for node `i` of an axis of `n`.
+  /// From 0 at its inner edge to 1 at the grid's, for node `i` of an axis of `n`. An axis of
+  /// one node has no edges.
   [[nodiscard]] double depth(double i, std::int64_t n) const {
-    return width_cells > 0 ? std::max(width_cells - std::min(i, n - 1 - i), 0.0) / width_cells : 0;
+    if (width_cells == 0 || n == 1) return 0;
+    return std::max(width_cells - std::min(i, n - 1 - i), 0.0) / width_cells;
   }
 };
 

@@ -1,5 +1,7 @@
 #include "setup.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <bit>
 #include <cfloat>
@@ -29,10 +31,12 @@ std::string fingerprint(const Problem& problem, std::uint64_t model_digest) {
     add(node[0], node[1], node[2], peak_hz, delay_s, amplitude);
   }
   for (const auto& node : problem.receivers) add(node[0], node[1], node[2]);
-  return fmt::format("sbx-wave {} {} dt {} model {:016x} survey {:016x}",
-                     fmt::join(problem.grid, "x"),
-                     problem.precision == Precision::float32 ? "float32" : "float64", problem.dt_s,
-                     model_digest, hash);
+  // Version 0.1 damped along an axis of one node too, so its stores of such grids must not match.
+  const bool thin_sponge = problem.sponge.absorbs() && std::ranges::min(problem.grid) == 1;
+  return fmt::format(
+      "sbx-wave {} {} dt {} model {:016x} survey {:016x}{}", fmt::join(problem.grid, "x"),
+      problem.precision == Precision::float32 ? "float32" : "float64", problem.dt_s, model_digest,
+      hash, thin_sponge ? " with no sponge along an axis of one node" : "");
 }
 
 void check_stability(const Settings& settings, double max_speed_m_per_s) {
@@ -54,7 +58,7 @@ void check_scale(const Settings& settings, const Rock& rock) {
   constexpr double kFarAbove = 5;  // A wavelength is then under a quarter of the finest spacing.
   const double carried_hz = 1 / (std::numbers::pi * stable_dt_s(problem, rock.most_m_per_s));
   const double peak_hz = std::ranges::min(problem.sources, {}, &Source::peak_hz).peak_hz;
-  if (peak_hz < kFarAbove * carried_hz) return;
+  if (peak_hz < kFarAbove * carried_hz || sbx::volume(problem.grid) == 1) return;
   throw bad_input(
       "with speeds of {:g} to {:g} m/s the grid carries no wave above {:.3g} Hz, but the lowest "
       "peak_hz is {:g}; give speeds in m/s, not km/s, and check spacing_m{}",
@@ -73,15 +77,16 @@ Rock measure_rock(const Team& team, const Problem& problem, const std::vector<do
 void check_copies(const Team& team, const Model& model, std::span<const int> machines) {
   const auto* file = std::get_if<FileModel>(&model);
   if (file == nullptr || std::ranges::max(machines) == 0) return;
-  const bool first_on_machine =
-      std::ranges::find(machines, machines[team.rank()]) - machines.begin() == team.rank();
+  const int machine = machines[team.rank()];
+  const auto part = std::ranges::count(machines.first(team.rank()), machine);
   std::uint64_t own = 0;
+  team.agree([&] { own = digest_file(file->path, part, std::ranges::count(machines, machine)); });
+  std::vector<std::uint64_t> digests(std::ranges::max(machines) + 1);
+  digests[machine] = own;
+  MPI_Allreduce(MPI_IN_PLACE, digests.data(), static_cast<int>(digests.size()), MPI_UINT64_T,
+                MPI_SUM, team.comm());
   team.agree([&] {
-    if (first_on_machine) own = digest_samples(file->path);
-  });
-  const auto roots = team.sum(team.is_root() ? own : 0);
-  team.agree([&] {
-    if (!first_on_machine || own == roots) return;
+    if (digests[machine] == digests[0]) return;
     throw bad_input("{} differs between the machines of ranks 0 and {}; copy one file to all",
                     file->path.string(), team.rank());
   });

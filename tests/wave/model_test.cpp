@@ -55,18 +55,21 @@ class SharedSegy : public testing::Test {
     if (!std::filesystem::exists(SHARED_DATA)) GTEST_SKIP() << "no shared data";
   }
   static FileModel file(const char* name) {
-    return {std::filesystem::path(SHARED_DATA) / "segy" / name, FileFormat::segy};
+    // They are seismic traces in time.
+    return {.path = std::filesystem::path(SHARED_DATA) / "segy" / name,
+            .format = FileFormat::segy,
+            .check_spacing = false};
   }
 };
 
 TEST_F(SharedSegy, FourEncodingsOfF3ReadAlike) {
   const Index3 grid{23, 18, 75};
-  const auto f3 = read_segy(file("f3.sgy"), grid, {{}, grid});
+  const auto f3 = read_segy(file("f3.sgy"), {grid}, {{}, grid});
   EXPECT_EQ(std::accumulate(f3.begin(), f3.end(), 0.0), 780251);
   EXPECT_EQ(std::ranges::min(f3), -10239);
   EXPECT_EQ(std::ranges::max(f3), 10827);
   for (const auto* name : {"f3-lsb.sgy", "Format1msb.sgy", "Format5lsb.sgy"}) {
-    EXPECT_EQ(read_segy(file(name), grid, {{}, grid}), f3) << name;
+    EXPECT_EQ(read_segy(file(name), {grid}, {{}, grid}), f3) << name;
   }
   EXPECT_THAT(
       [&] {
@@ -77,35 +80,30 @@ TEST_F(SharedSegy, FourEncodingsOfF3ReadAlike) {
 
 // Its values spell out inline.crossline, and then the sample.
 TEST_F(SharedSegy, InlinesRunAlongX) {
-  const auto values = read_segy(file("small.sgy"), {5, 5, 50}, {{3, 1, 7}, {1, 1, 1}});
+  const auto values = read_segy(file("small.sgy"), {{5, 5, 50}}, {{3, 1, 7}, {1, 1, 1}});
   EXPECT_THAT(values, testing::ElementsAre(testing::DoubleNear(4.21007, 2e-6)));
 }
 
-/// Of a file of zeros, but for `count` bytes from `offset` on.
-std::uint64_t samples_of(std::int64_t size, std::int64_t offset = 0, std::int64_t count = 0) {
+/// Of a file of zeros, but for one byte if `changed` is not negative.
+std::uint64_t digest_of(std::int64_t size, std::int64_t changed, int parts) {
   const auto path = std::filesystem::temp_directory_path() / fmt::format("sbx-model-{}", getpid());
-  File::create(path).write(offset, std::vector(count, std::byte{1}));
+  File::create(path).write(std::max<std::int64_t>(changed, 0),
+                           std::vector(changed < 0 ? 0 : 1, std::byte{1}));
   std::filesystem::resize_file(path, size);
-  const auto digest = digest_samples(path);
+  std::uint64_t digest = 0;
+  for (int part = 0; part < parts; ++part) digest += digest_file(path, part, parts);
   std::filesystem::remove(path);
   return digest;
 }
 
-TEST(FileSamples, ShowAnyByteOfASmallFile) {
-  for (const std::int64_t size : {1, 255, 257, 1021}) {
-    const auto plain = samples_of(size);
-    for (std::int64_t at = 0; at < size; ++at) ASSERT_NE(samples_of(size, at, 1), plain) << at;
-  }
-}
-
-TEST(FileSamples, ShowTheSizeTheEndsAndAnyLongChangeOfALargeFile) {
-  constexpr std::int64_t kSize = 100'000'001;
-  const auto plain = samples_of(kSize);
-  EXPECT_EQ(samples_of(kSize), plain);
-  EXPECT_NE(samples_of(kSize + 1), plain);
-  for (const auto at : {std::int64_t{0}, kSize - 1}) EXPECT_NE(samples_of(kSize, at, 1), plain);
-  for (int ninth = 1; ninth < 9; ++ninth) {
-    EXPECT_NE(samples_of(kSize, kSize / 9 * ninth, kSize / 255), plain);
+TEST(FileDigest, ShowsTheSizeAndAnyByteHoweverManyRanksShareIt) {
+  for (const std::int64_t size : {1, 257, 20'000'001}) {
+    const auto plain = digest_of(size, -1, 1);
+    EXPECT_EQ(digest_of(size, -1, 7), plain);
+    EXPECT_NE(digest_of(size + 1, -1, 1), plain);
+    for (int ninth = 0; ninth <= 9; ++ninth) {
+      EXPECT_NE(digest_of(size, (size - 1) * ninth / 9, 3), plain);
+    }
   }
 }
 

@@ -47,12 +47,12 @@ TEST(Settings, HasTheDocumentedDefaults) {
 TEST(Settings, TakesOverridesAsAShellDeliversThem) {
   const auto settings =
       with({"compress=off", "layout=\"pencils\"", "time_budget_s=inf", "steps=1e3",
-            "boundary.width_cells=5", "model.file=/data/v p.h5", "archive=../a"});
+            "boundary.width_cells=4", "model.file=/data/v p.h5", "archive=../a"});
   EXPECT_EQ(settings.options.compress, sbx::Compress::off);
   EXPECT_EQ(settings.layout, Layout::pencils);
   EXPECT_EQ(settings.options.time_budget_s, HUGE_VAL);
   EXPECT_EQ(settings.steps, 1000);
-  EXPECT_EQ(settings.problem.sponge.width_cells, 5);
+  EXPECT_EQ(settings.problem.sponge.width_cells, 4);
   EXPECT_EQ(settings.problem.sponge.g_max_per_s, 30);
   EXPECT_EQ(std::get<FileModel>(settings.model).path, "/data/v p.h5");
   EXPECT_EQ(with({"boundary={kind=\"periodic\"}"}).problem.sponge.width_cells, 0);

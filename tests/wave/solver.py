@@ -114,7 +114,8 @@ def reference(keys: Keys) -> tuple[Array, Array, float]:
     c = rough_speeds(grid).astype(np.float64)
     k2 = sum((2 * np.pi * f)**2 for f in np.ix_(*map(np.fft.fftfreq, grid, spacing)))
     width = keys["boundary"].get("width_cells", 1)
-    depths = (np.maximum(width - np.minimum(np.arange(n), np.arange(n)[::-1]), 0) for n in grid)
+    depths = (np.maximum(width - np.minimum(np.arange(n), np.arange(n)[::-1]), 0) * (n > 1)
+              for n in grid)
     g = keys["boundary"].get("g_max_per_s", 0) * sum((d / width)**2 for d in np.ix_(*depths))
 
     def node(position_m: list[float]) -> tuple[int, ...]:

@@ -34,7 +34,7 @@ def segy(columns: list[tuple[int, int]], dtype: str = "f4", sample_format: int =
          endian: str = "big", numbered: bool = True) -> Writer:
     def write(path: Path) -> None:
         spec = segyio.spec()
-        spec.samples, spec.tracecount = range(SPEEDS.shape[2]), len(columns)
+        spec.samples, spec.tracecount = 15 * np.arange(SPEEDS.shape[2]), len(columns)
         spec.format, spec.endian = sample_format, endian
         with segyio.create(path, spec) as file:
             for trace, (i, j) in enumerate(columns):

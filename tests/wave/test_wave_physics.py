@@ -57,6 +57,7 @@ def test_every_output_matches_numpy(tmp_path: Path, precision: str, limit: float
 def test_ranks_may_own_nothing(tmp_path: Path, grid: list[int]) -> None:
     source = {**small_shot()["sources"][0], "position_m": [0.0] * 3}
     keys = small_shot(grid=grid, precision="float64", sources=[source], receivers_m=[[0.0] * 3])
+    keys["boundary"] = {"kind": "periodic"}
     for layout in ("slabs", "pencils"):
         out = solve(write_run(tmp_path, keys), tmp_path / layout, [3, 2], layout=layout,
                     compress="lossless", checkpoint_every_steps=60, checkpoint_copies=2)

@@ -1,10 +1,10 @@
 #include "input/settings.hpp"
 
 #include <cmath>
-#include <functional>
 
 #include "file.hpp"
 #include "input/entry.hpp"
+#include "input/model_entry.hpp"
 
 namespace wave {
 namespace {
@@ -34,13 +34,20 @@ Index3 nearest_node(const Entry& position_m, const Problem& problem) {
   return node;
 }
 
-Sponge read_boundary(const Entry& boundary) {
+Sponge read_boundary(const Entry& boundary, const Index3& grid) {
   if (!boundary["kind"].choice<bool>({{"periodic", false}, {"sponge", true}})) {
     boundary.allow({"kind"});
     return {};
   }
   boundary.allow({"kind", "width_cells", "g_max_per_s"});
-  return {boundary["width_cells"].integer(1, kMaxAxis), boundary["g_max_per_s"].at_least(0)};
+  const auto width = boundary["width_cells"];
+  const Sponge sponge{width.integer(1, kMaxAxis), boundary["g_max_per_s"].at_least(0)};
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    if (!sponge.absorbs() || grid[axis] == 1 || grid[axis] > 2 * sponge.width_cells) continue;
+    width.refuse(fmt::format("leaves no interior: {} has {} nodes, and needs over twice the width",
+                             kAxisNames[axis], grid[axis]));
+  }
+  return sponge;
 }
 
 Source read_source(const Entry& source, const Problem& problem) {
@@ -60,7 +67,8 @@ Problem read_problem(const Entry& run) {
     problem.precision = precision->choice<Precision>(
         {{"float32", Precision::float32}, {"float64", Precision::float64}});
   }
-  if (const auto boundary = run.find("boundary")) problem.sponge = read_boundary(*boundary);
+  if (const auto boundary = run.find("boundary"))
+    problem.sponge = read_boundary(*boundary, problem.grid);
   if (const auto sources = run.find("sources")) {
     for (const auto& item : sources->items()) problem.sources.push_back(read_source(item, problem));
   }
@@ -70,77 +78,6 @@ Problem read_problem(const Entry& run) {
     }
   }
   return problem;
-}
-
-Model read_uniform(const Entry& model) {
-  model.allow({"kind", "speed_m_per_s"});
-  return LayeredModel{{model["speed_m_per_s"].positive()}, {}};
-}
-
-Model read_layered(const Entry& model) {
-  model.allow({"kind", "speeds_m_per_s", "depths_m"});
-  LayeredModel layers;
-  for (const auto& speed : model["speeds_m_per_s"].items()) {
-    layers.speeds_m_per_s.push_back(speed.positive());
-  }
-  if (layers.speeds_m_per_s.empty()) model["speeds_m_per_s"].refuse("must not be empty");
-  for (const auto& depth : model["depths_m"].items(layers.speeds_m_per_s.size() - 1)) {
-    layers.depths_m.push_back(depth.at_least(layers.depths_m.empty() ? 0 : layers.depths_m.back()));
-  }
-  return layers;
-}
-
-Model read_random(const Entry& model) {
-  model.allow({"kind", "min_m_per_s", "max_m_per_s", "correlation_cells", "seed"});
-  RandomModel random;
-  random.min_m_per_s = model["min_m_per_s"].positive();
-  random.max_m_per_s = model["max_m_per_s"].at_least(random.min_m_per_s);
-  if (const auto e = model.find("correlation_cells")) random.correlation_cells = e->at_least(1);
-  if (const auto e = model.find("seed")) random.seed = e->integer(0, 1LL << 53);
-  return random;
-}
-
-Model read_basin(const Entry& model) {
-  model.allow({"kind"});
-  return BasinModel{};
-}
-
-Model read_file_model(const Entry& model, const fs::path& folder) {
-  FileModel file{.path = folder / model["file"].text()};
-  const auto format = model.find("format");
-  const auto named = format ? format->choice<FileFormat>({{"npy", FileFormat::npy},
-                                                          {"raw", FileFormat::raw},
-                                                          {"segy", FileFormat::segy},
-                                                          {"hdf5", FileFormat::hdf5}})
-                            : format_of_extension(file.path);
-  if (!named) {
-    model["file"].refuse(R"(has an unknown ending; add format = "npy", "raw", "segy" or "hdf5")");
-  }
-  file.format = *named;
-  if (file.format == FileFormat::raw) {
-    model.allow({"file", "format", "dtype"});
-    if (const auto dtype = model.find("dtype")) {
-      const auto type = parse_dtype(dtype->text());
-      if (!type) dtype->refuse(R"(must be a NumPy code for real numbers, such as "<f4" or ">i2")");
-      file.raw_type = *type;
-    }
-  } else if (file.format == FileFormat::hdf5) {
-    model.allow({"file", "format", "dataset"});
-    if (const auto dataset = model.find("dataset")) file.dataset = dataset->text();
-  } else {
-    model.allow({"file", "format"});
-  }
-  return file;
-}
-
-Model read_model(const Entry& model, const fs::path& folder) {
-  if (model.find("file")) return read_file_model(model, folder);
-  const auto kind = model.find("kind");
-  if (!kind) model.refuse("needs the key file, or kind for a built-in model");
-  return kind->choice<std::function<Model(const Entry&)>>({{"uniform", read_uniform},
-                                                           {"layered", read_layered},
-                                                           {"random", read_random},
-                                                           {"basin", read_basin}})(model);
 }
 
 double read_tolerance(const Entry& tolerance) {

@@ -1,7 +1,10 @@
 // Models that lie in a file as one plain array: .npy and raw.
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "file.hpp"
+#include "model/geometry.hpp"
 #include "model/readers.hpp"
 
 namespace wave {
@@ -11,7 +14,6 @@ namespace {
 std::vector<double> read_box(const File& file, const ArrayHeader& header, const Index3& shape,
                              const Box& box) {
   std::vector<double> values(sbx::volume(box.extent));
-  if (values.empty()) return values;
   const auto rows_at_once = box.extent[2] == shape[2] ? box.extent[1] : 1;
   const auto count = rows_at_once * box.extent[2];
   std::vector<std::byte> bytes(count * header.type.bytes);
@@ -25,34 +27,32 @@ std::vector<double> read_box(const File& file, const ArrayHeader& header, const 
   return values;
 }
 
-Index3 reversed(const Index3& index) { return {index[2], index[1], index[0]}; }
-
-std::vector<double> read_fortran_box(const File& file, const ArrayHeader& header,
-                                     const Index3& grid, const Box& box) {
-  const Box mirror{reversed(box.origin), reversed(box.extent)};
-  const auto mirrored = read_box(file, header, reversed(grid), mirror);
-  std::vector<double> values(mirrored.size());
-  for_each_node(box, [&](const Index3& node, std::int64_t at) {
-    values[at] = mirrored[offset_in(mirror, reversed(node))];
-  });
-  return values;
+std::vector<double> read_array(const File& file, const ArrayHeader& header, AxisOrder axes,
+                               const Index3& grid, const Box& box) {
+  if (header.fortran_order) std::ranges::reverse(axes);
+  const Index3 shape{grid[axes[0]], grid[axes[1]], grid[axes[2]]};
+  return read_oriented({axes}, grid, box,
+                       [&](const Box& stored) { return read_box(file, header, shape, stored); });
 }
 
 }  // namespace
 
-std::vector<double> read_npy(const FileModel& model, const Index3& grid, const Box& box) {
+std::vector<double> read_npy(const FileModel& model, const Problem& problem, const Box& box) {
+  const auto& grid = problem.grid;
+  const auto axes = model.axes.value_or(kGridOrder);
   const auto file = File::open(model.path);
   const auto header = parse_npy_header(file.head(kMaxNpyHeaderBytes), model.path.string());
-  check_shape(model.path, header.shape, grid);
+  check_shape(model, header.shape, axes, grid);
   const auto needed = header.data_offset + sbx::volume(grid) * header.type.bytes;
   if (file.size() < needed) {
     throw bad_input("{} is cut off: it has {} bytes of {}", model.path.string(), file.size(),
                     needed);
   }
-  return (header.fortran_order ? read_fortran_box : read_box)(file, header, grid, box);
+  return read_array(file, header, axes, grid, box);
 }
 
-std::vector<double> read_raw(const FileModel& model, const Index3& grid, const Box& box) {
+std::vector<double> read_raw(const FileModel& model, const Problem& problem, const Box& box) {
+  const auto& grid = problem.grid;
   const auto file = File::open(model.path);
   const auto needed = sbx::volume(grid) * model.raw_type.bytes;
   if (file.size() != needed) {
@@ -61,7 +61,7 @@ std::vector<double> read_raw(const FileModel& model, const Index3& grid, const B
         "model.dtype, and that the file is whole",
         model.path.string(), file.size(), fmt::join(grid, ", "), needed, model.raw_type.bytes);
   }
-  return read_box(file, {.type = model.raw_type}, grid, box);
+  return read_array(file, {.type = model.raw_type}, model.axes.value_or(kGridOrder), grid, box);
 }
 
 }  // namespace wave

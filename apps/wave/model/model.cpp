@@ -1,5 +1,8 @@
 #include "model/model.hpp"
 
+#include <fmt/ranges.h>
+#include <xxhash.h>
+
 #include <algorithm>
 #include <bit>
 #include <cctype>
@@ -16,12 +19,15 @@ std::vector<double> evaluate(const FileModel& model, const Problem& problem, con
                     : model.format == FileFormat::raw  ? read_raw
                     : model.format == FileFormat::segy ? read_segy
                                                        : read_hdf5;
-  auto speeds = read(model, problem.grid, box);
+  auto speeds = read(model, problem, box);
   for_each_node(box, [&](const Index3& node, std::int64_t at) {
+    speeds[at] *= model.unit_m_per_s.value_or(1);
     if (std::isfinite(speeds[at]) && speeds[at] > 0) return;
+    const bool gap = std::isnan(speeds[at]) && model.format == FileFormat::hdf5;
     throw bad_input(
-        "{}: the speed at node [{}] is {}; speeds must be positive and finite, in m/s{}",
-        model.path.string(), fmt::join(node, ", "), speeds[at], byte_order_advice(model));
+        "{}: the speed at node [{}] is {}{}; speeds must be positive and finite, in m/s{}",
+        model.path.string(), fmt::join(node, ", "), speeds[at],
+        gap ? ", missing, a fill value or outside the valid range" : "", byte_order_advice(model));
   });
   return speeds;
 }
@@ -33,20 +39,13 @@ std::optional<FileFormat> format_of_extension(const std::filesystem::path& path)
   std::ranges::transform(ending, ending.begin(), [](unsigned char c) { return std::tolower(c); });
   if (ending == ".npy" || ending == ".npz") return FileFormat::npy;
   if (ending == ".sgy" || ending == ".segy") return FileFormat::segy;
-  if (ending == ".h5" || ending == ".hdf5" || ending == ".hdf") return FileFormat::hdf5;
+  if (ending == ".h5" || ending == ".hdf5" || ending == ".hdf" || ending == ".nc" ||
+      ending == ".nc4")
+    return FileFormat::hdf5;
   if (ending == ".raw" || ending == ".bin" || ending == ".f32" || ending == ".vp") {
     return FileFormat::raw;
   }
   return {};
-}
-
-void check_shape(const std::filesystem::path& path, const std::vector<std::int64_t>& shape,
-                 const Index3& grid) {
-  if (std::ranges::equal(shape, grid)) return;
-  const bool reversed = std::equal(shape.rbegin(), shape.rend(), grid.begin(), grid.end());
-  throw bad_input("{} has the shape [{}], but grid is [{}]{}", path.string(),
-                  fmt::join(shape, ", "), fmt::join(grid, ", "),
-                  reversed ? "; its axes must be in the order x, y, z" : "");
 }
 
 std::vector<double> read_speeds(const Model& model, const Problem& problem, const Box& box) {
@@ -70,18 +69,18 @@ std::uint64_t digest_speeds(const std::vector<double>& speeds, const Index3& gri
   return digest;
 }
 
-std::uint64_t digest_samples(const std::filesystem::path& path) {
-  constexpr std::int64_t kStretches = 256;
-  constexpr std::int64_t kMostStretchBytes = 64 << 10;
+std::uint64_t digest_file(const std::filesystem::path& path, std::int64_t part,
+                          std::int64_t parts) {
+  constexpr std::int64_t kStretchBytes = 256 << 10;
   const auto file = File::open(path);
   const auto size = file.size();
-  const auto bytes = std::min((size + kStretches - 1) / kStretches, kMostStretchBytes);
-  std::vector<std::uint64_t> words((bytes + 7) / 8);
-  std::uint64_t digest = size;
-  for (std::int64_t i = 0; i < kStretches; ++i) {
-    file.read((size - bytes) * i / (kStretches - 1),
-              std::as_writable_bytes(std::span(words)).first(bytes));
-    for (const auto word : words) digest = mix(digest, word);
+  const auto stretches = (size + kStretchBytes - 1) / kStretchBytes;
+  std::vector<std::byte> bytes;
+  std::uint64_t digest = 0;
+  for (auto i = stretches * part / parts; i < stretches * (part + 1) / parts; ++i) {
+    bytes.resize(std::min(kStretchBytes, size - i * kStretchBytes));
+    file.read(i * kStretchBytes, bytes);
+    digest += XXH3_64bits_withSeed(bytes.data(), bytes.size(), i);
   }
   return digest;
 }

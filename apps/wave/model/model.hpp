@@ -1,10 +1,12 @@
 // Where the wave speeds come from. Every rank evaluates or reads only its own box.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <variant>
 #include <vector>
 
@@ -32,11 +34,22 @@ struct BasinModel {};
 
 enum class FileFormat { npy, raw, segy, hdf5 };
 
+/// The grid's axis along each of an array's.
+using AxisOrder = std::array<int, 3>;
+constexpr AxisOrder kGridOrder{0, 1, 2};
+constexpr std::string_view kAxisNames = "xyz";
+
+/// A file, and what the run file says of it. That goes before what the file says of itself.
 struct FileModel {
   std::filesystem::path path;
   FileFormat format = FileFormat::npy;
   SampleType raw_type{};
-  std::string dataset{};  ///< For HDF5. Empty: the file's only 3D dataset.
+  std::string dataset{};  ///< For HDF5 and netCDF. Empty: the file's only 3D dataset.
+  std::optional<AxisOrder> axes{};
+  std::optional<double> unit_m_per_s{};
+  bool check_spacing = true;
+  /// For SEG-Y: the bytes of a trace's header that have its inline and its crossline.
+  std::optional<std::array<int, 2>> line_bytes{};
 };
 
 using Model = std::variant<LayeredModel, RandomModel, BasinModel, FileModel>;
@@ -53,9 +66,8 @@ std::string byte_order_advice(const Model& model);
 /// Summed over boxes, modulo 2^64, this identifies a model however the grid is divided.
 std::uint64_t digest_speeds(const std::vector<double>& speeds, const Index3& grid, const Box& box);
 
-/// Tells copies of a file apart by their size and at most 16 MiB of their bytes: all of a small
-/// file, and evenly spaced stretches of a large one, from its first byte to its last.
-std::uint64_t digest_samples(const std::filesystem::path& path);
+/// Summed over all its `parts`, modulo 2^64, this identifies a file by every byte.
+std::uint64_t digest_file(const std::filesystem::path& path, std::int64_t part, std::int64_t parts);
 
 /// Mixes `value` into `hash` (the SplitMix64 finaliser). Fingerprints and built-in models depend on
 /// it, so it never changes.

@@ -1,147 +1,130 @@
-// SEG-Y volumes: inlines along x, crosslines along y and samples along z.
-#include <array>
-#include <cstdlib>
-#include <map>
+#include "model/segy_file.hpp"
 
-#include "file.hpp"
-#include "model/readers.hpp"
-#include "segy_handle.hpp"
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <vector>
+
+#include "problem.hpp"
 
 namespace wave {
 namespace {
 
-class SegyVolume {
- public:
-  explicit SegyVolume(const std::filesystem::path& path) : name_(path.string()) {
-    // The format code is below 256, so its two bytes tell the byte order.
-    const auto head = File::open(path).head(SEGY_TEXT_HEADER_SIZE + SEGY_BINARY_HEADER_SIZE);
-    if (head.size() < SEGY_TEXT_HEADER_SIZE + SEGY_BINARY_HEADER_SIZE) check(SEGY_FREAD_ERROR);
-    const int order = head[SEGY_BIN_FORMAT - 1] != 0 ? SEGY_LSB : SEGY_MSB;
-    format_ = head[SEGY_BIN_FORMAT - 1] | head[SEGY_BIN_FORMAT];
-    type_ = sample_type();
-    file_.reset(segy_open(path.c_str(), "rb"));
-    check(file_ ? segy_set_format(file_.get(), format_ | order) : SEGY_FOPEN_ERROR);
+constexpr int kIbmFloat = 1;
 
-    std::array<char, SEGY_BINARY_HEADER_SIZE> header{};
-    check(segy_binheader(file_.get(), header.data()));
-    // Cropping tools leave stale counts in the trace headers, so the binary header decides.
-    samples_ = segy_samples(header.data()) & 0xffff;
-    first_trace_ = segy_trace0(header.data());
-    if (samples_ == 0 || first_trace_ < std::ssize(head)) check(SEGY_INVALID_FIELD);
-    check(segy_traces(file_.get(), &traces_, first_trace_, trace_bytes()));
-    if (traces_ == 0) check(SEGY_FREAD_ERROR);
+/// The format code is below 256, so its two bytes tell the byte order.
+bool is_big_endian(const File& file, const std::string& name) {
+  const auto head = file.head(segy::kFileHeaderBytes);
+  if (head.size() < segy::kFileHeaderBytes) throw bad_input("{} is cut off or not SEG-Y", name);
+  return head[segy::kFormat.byte - 1] == 0;
+}
+
+SampleType sample_type(double format, bool big_endian, const std::string& name) {
+  const std::map<double, SampleType> types{{kIbmFloat, {'u', 4}}, {2, {'i', 4}},  {3, {'i', 2}},
+                                           {5, {'f', 4}},         {6, {'f', 8}},  {8, {'i', 1}},
+                                           {9, {'i', 8}},         {10, {'u', 4}}, {11, {'u', 2}},
+                                           {12, {'u', 8}},        {16, {'u', 1}}};
+  const auto found = types.find(format);
+  if (found == types.end()) {
+    throw bad_input("{} is not SEG-Y with samples in format 1 to 3, 5, 6, 8 to 12 or 16", name);
   }
+  return {found->second.kind, found->second.bytes, big_endian};
+}
 
-  std::vector<double> read(const Index3& grid, const Box& box) {
-    const auto lines = find_lines(grid);
-    check_shape(name_, {lines[0].count, lines[1].count, samples_}, grid);
-    std::vector<double> values(sbx::volume(box.extent));
-    std::vector<std::byte> bytes(trace_bytes());
-    const auto read_column = [&](const Index3& node, std::int64_t column) {
-      const auto trace = static_cast<int>(lines[0].trace(node[0]) + lines[1].trace(node[1]));
-      if (numbers(trace) != Numbers{lines[0].number(node[0]), lines[1].number(node[1])})
-        irregular();
-      check(segy_readtrace(file_.get(), trace, bytes.data(), first_trace_, trace_bytes()));
-      check(segy_to_native(format_, samples_, bytes.data()));
-      decode_samples(type_, std::span(bytes).subspan(node[2] * type_.bytes),
-                     std::span(values).subspan(column * box.extent[2], box.extent[2]));
-    };
-    for_each_node({box.origin, {box.extent[0], box.extent[1], 1}}, read_column);
-    return values;
-  }
-
- private:
-  using Numbers = std::array<std::int64_t, 2>;  ///< A trace's inline and crossline.
-
-  /// The inlines or the crosslines. Node 0 is the lowest number, whichever way the file runs.
-  struct Lines {
-    std::int64_t count = 1;
-    std::int64_t stride = 1;  ///< In traces.
-    std::int64_t first = 0;
-    std::int64_t step = 0;
-
-    [[nodiscard]] std::int64_t place(std::int64_t node) const {
-      return step < 0 ? count - 1 - node : node;
-    }
-    [[nodiscard]] std::int64_t trace(std::int64_t node) const { return place(node) * stride; }
-    [[nodiscard]] std::int64_t number(std::int64_t node) const {
-      return first + place(node) * step;
-    }
-  };
-
-  /// Reads few headers, since every rank does it. `read` checks the ones that it relies on.
-  std::array<Lines, 2> find_lines(const Index3& grid) {
-    const auto first = numbers(0);
-    const auto second = numbers(traces_ > 1 ? 1 : 0);
-    if (first == second) {
-      // Unnumbered traces are in the grid's own order.
-      if (traces_ != grid[0] * grid[1]) {
-        throw bad_input(
-            "{} has {} traces with no inline and crossline numbers, but grid needs {} x {}", name_,
-            traces_, grid[0], grid[1]);
-      }
-      return {Lines{grid[0], grid[1], first[0]}, Lines{grid[1], 1, first[1]}};
-    }
-    const int slow = first[0] == second[0] ? 0 : 1;
-    const int fast = 1 - slow;
-    int length = 1;
-    while (length < traces_ && numbers(length)[slow] == first[slow]) ++length;
-    if (length == 1 || traces_ % length != 0) irregular();
-    std::array<Lines, 2> lines;
-    lines[fast] = {length, 1, first[fast], second[fast] - first[fast]};
-    lines[slow] = {traces_ / length, length, first[slow],
-                   numbers(length % traces_)[slow] - first[slow]};
-    return lines;
-  }
-
-  Numbers numbers(int trace) {
-    std::array<char, SEGY_TRACE_HEADER_SIZE> header{};
-    check(segy_traceheader(file_.get(), trace, header.data(), first_trace_, trace_bytes()));
-    std::int32_t in_line = 0;
-    std::int32_t cross_line = 0;
-    check(segy_get_field(header.data(), SEGY_TR_INLINE, &in_line));
-    check(segy_get_field(header.data(), SEGY_TR_CROSSLINE, &cross_line));
-    return {in_line, cross_line};
-  }
-
-  /// What segyio turns each format into.
-  [[nodiscard]] SampleType sample_type() const {
-    const std::map<int, std::string_view> codes{{SEGY_IBM_FLOAT_4_BYTE, "=f4"},
-                                                {SEGY_SIGNED_INTEGER_4_BYTE, "=i4"},
-                                                {SEGY_SIGNED_SHORT_2_BYTE, "=i2"},
-                                                {SEGY_IEEE_FLOAT_4_BYTE, "=f4"},
-                                                {SEGY_SIGNED_CHAR_1_BYTE, "=i1"}};
-    const auto code = codes.find(format_);
-    if (const auto type = parse_dtype(code == codes.end() ? "" : code->second)) return *type;
-    throw bad_input("{} is not SEG-Y with samples in format 1, 2, 3, 5 or 8", name_);
-  }
-
-  [[nodiscard]] int trace_bytes() const { return samples_ * type_.bytes; }
-
-  [[noreturn]] void irregular() const {
-    throw bad_input(
-        "{} is not a regular volume: it needs one trace for each inline (byte 189) and "
-        "crossline (byte 193), sorted and evenly numbered",
-        name_);
-  }
-
-  void check(int status) const {
-    if (status != SEGY_OK) throw bad_input("{} is cut off, damaged or not SEG-Y", name_);
-  }
-
-  std::string name_;
-  SegyHandle file_;
-  int format_ = 0;
-  SampleType type_;
-  int samples_ = 0;
-  int traces_ = 0;
-  long first_trace_ = 0;
-};
+/// A sign, a power of 16 in excess 64, and a fraction of 24 bits.
+double from_ibm(std::uint32_t bits) {
+  const double size = std::ldexp(bits & 0xffffff, 4 * static_cast<int>((bits >> 24) & 127) - 280);
+  return bits >> 31 != 0 ? -size : size;
+}
 
 }  // namespace
 
-std::vector<double> read_segy(const FileModel& model, const Index3& grid, const Box& box) {
-  return SegyVolume(model.path).read(grid, box);
+double SegyFile::Header::operator[](segy::Field field) const {
+  double value = 0;
+  field.type.big_endian = big_endian_;
+  decode_samples(field.type, std::as_bytes(std::span(bytes_)).subspan(field.byte - 1), {&value, 1});
+  return value;
+}
+
+SegyFile::SegyFile(const std::filesystem::path& path)
+    : name_(path.string()),
+      file_(File::open(path)),
+      big_endian_(is_big_endian(file_, name_)),
+      header_(file_.head(segy::kFileHeaderBytes), big_endian_),
+      type_(sample_type(header_[segy::kFormat], big_endian_, name_)) {
+  const double offset = since_revision_2(segy::kFirstTraceOffset);
+  const double texts = header_[segy::kExtendedTexts];
+  const bool found =
+      offset > 0 ? find_traces(offset)
+                 : find_traces(texts == -1 ? end_of_texts()
+                                           : segy::kFileHeaderBytes + texts * segy::kTextBytes);
+  // Revision 0 leaves the count of texts unassigned, though some of its writers fill it in.
+  if (found || (header_[segy::kRevision] == 0 && find_traces(segy::kFileHeaderBytes))) return;
+  throw bad_input(
+      "{} is cut off, or its traces differ in length: its {} bytes are not whole traces of {} "
+      "samples (byte 3221) after {:g} extended textual headers (byte 3505)",
+      name_, file_.size(), samples_, texts);
+}
+
+double SegyFile::since_revision_2(segy::Field field) const {
+  // Little-endian writers often swap the major and minor revision.
+  const bool swapped = !big_endian_ && header_[{segy::kRevision.byte, {'u', 2}}] == 0x200;
+  return header_[segy::kRevision] == 2 || swapped ? header_[field] : 0;
+}
+
+std::int64_t SegyFile::end_of_texts() const {
+  constexpr std::int64_t kMostTexts = 1024;
+  const auto head = file_.head(segy::kFileHeaderBytes + kMostTexts * segy::kTextBytes);
+  // "EndText", in ASCII and in EBCDIC.
+  const auto at = std::min(head.find("EndText", segy::kFileHeaderBytes),
+                           head.find("\xC5\x95\x84\xE3\x85\xA7\xA3", segy::kFileHeaderBytes));
+  if (at == std::string::npos) return -1;
+  const auto texts =
+      (static_cast<std::int64_t>(at) - segy::kFileHeaderBytes) / segy::kTextBytes + 1;
+  return segy::kFileHeaderBytes + texts * segy::kTextBytes;
+}
+
+bool SegyFile::find_traces(double first_byte) {
+  const auto end =
+      file_.size() -
+      segy::kTextBytes * std::llround(std::max(since_revision_2(segy::kTrailerTexts), 0.0));
+  if (first_byte < segy::kFileHeaderBytes || first_byte + segy::kTraceHeaderBytes > end)
+    return false;
+  first_byte_ = std::llround(first_byte);
+  // Cropping tools leave stale counts in the traces' headers, so the file's header decides.
+  samples_ = std::llround(since_revision_2(segy::kExtendedSamples));
+  if (samples_ == 0) samples_ = std::llround(header_[segy::kSamples]);
+  if (samples_ == 0) samples_ = std::llround(header(0)[segy::kTraceSamples]);
+  // Revision 2.0 gives this count 4 bytes, and 2.1 the first 2 of them.
+  const double upper = since_revision_2({segy::kAdditionalHeaders.byte, {'u', 2}});
+  const double additional = upper > 0 ? upper : since_revision_2(segy::kAdditionalHeaders);
+  header_bytes_ = segy::kTraceHeaderBytes * (1 + std::llround(additional));
+  trace_bytes_ = header_bytes_ + samples_ * type_.bytes;
+  traces_ = (end - first_byte_) / trace_bytes_;
+  return samples_ > 0 && (end - first_byte_) % trace_bytes_ == 0;
+}
+
+double SegyFile::interval() const {
+  for (const double stated :
+       {since_revision_2(segy::kExtendedInterval), header_[segy::kInterval]}) {
+    if (stated != 0) return stated;
+  }
+  return header(0)[segy::kTraceInterval];
+}
+
+SegyFile::Header SegyFile::header(std::int64_t trace) const {
+  std::string bytes(segy::kTraceHeaderBytes, 0);
+  file_.read(first_byte_ + trace * trace_bytes_, std::as_writable_bytes(std::span(bytes)));
+  return {std::move(bytes), big_endian_};
+}
+
+void SegyFile::read(std::int64_t trace, std::int64_t first_sample, std::span<double> values) const {
+  std::vector<std::byte> bytes(values.size() * type_.bytes);
+  file_.read(first_byte_ + trace * trace_bytes_ + header_bytes_ + first_sample * type_.bytes,
+             bytes);
+  decode_samples(type_, bytes, values);
+  if (header_[segy::kFormat] != kIbmFloat) return;
+  for (double& value : values) value = from_ibm(static_cast<std::uint32_t>(value));
 }
 
 }  // namespace wave

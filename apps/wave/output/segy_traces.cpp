@@ -1,19 +1,39 @@
 #include "output/segy_traces.hpp"
 
+#include <iconv.h>
+
 #include <algorithm>
 #include <array>
-#include <cerrno>
+#include <bit>
 #include <cfloat>
 #include <cmath>
 #include <numbers>
-#include <system_error>
-#include <utility>
+
+#include "segy.hpp"
 
 namespace wave {
 namespace {
 
 constexpr std::int64_t kMaxField = 32767;
-constexpr long kFirstTrace = SEGY_TEXT_HEADER_SIZE + SEGY_BINARY_HEADER_SIZE;
+
+std::string to_ebcdic(std::string ascii) {
+  std::string ebcdic(ascii.size(), 0);
+  char* from = ascii.data();
+  char* to = ebcdic.data();
+  std::size_t from_left = ascii.size();
+  std::size_t to_left = ebcdic.size();
+  iconv_t converter = iconv_open("IBM037", "ASCII");
+  iconv(converter, &from, &from_left, &to, &to_left);
+  iconv_close(converter);
+  return ebcdic;
+}
+
+/// Big-endian.
+void put(std::span<std::byte> header, segy::Field field, std::int64_t value) {
+  for (int i = field.type.bytes - 1; i >= 0; --i, value >>= 8) {
+    header[field.byte - 1 + i] = static_cast<std::byte>(value);
+  }
+}
 
 double sinc(double x) {
   return x == 0 ? 1 : std::sin(std::numbers::pi * x) / (std::numbers::pi * x);
@@ -80,14 +100,9 @@ std::vector<double> SegySampling::resample(const std::vector<double>& trace) con
   return result;
 }
 
-SegyTraces::SegyTraces(std::filesystem::path path, const Problem& problem, std::int64_t steps)
-    : path_(std::move(path)),
-      problem_(problem),
-      sampling_(problem.dt_s, steps),
-      file_(segy_open(path_.c_str(), "w+b")) {
-  check(file_ ? SEGY_OK : SEGY_FOPEN_ERROR);
-  check(segy_set_format(file_.get(), SEGY_IEEE_FLOAT_4_BYTE));
-}
+SegyTraces::SegyTraces(const std::filesystem::path& path, const Problem& problem,
+                       std::int64_t steps)
+    : problem_(problem), sampling_(problem.dt_s, steps), file_(File::create(path)) {}
 
 std::vector<std::string> SegyTraces::remarks() const {
   std::vector<std::string> all;
@@ -112,21 +127,19 @@ void SegyTraces::write_file_headers() {
   std::string text;
   for (std::size_t i = 0; i < lines.size(); ++i)
     text += fmt::format("C{:2} {:76.76}", i + 1, lines[i]);
-  check(segy_write_textheader(file_.get(), 0, text.c_str()));
-
-  std::array<char, SEGY_BINARY_HEADER_SIZE> header{};
-  const auto set = [&](int field, std::int64_t value) {
-    check(segy_set_bfield(header.data(), field, static_cast<std::int32_t>(value)));
-  };
-  set(SEGY_BIN_TRACES, std::min<std::int64_t>(std::ssize(problem_.receivers), kMaxField));
-  set(SEGY_BIN_INTERVAL, sampling_.interval_us);
-  set(SEGY_BIN_SAMPLES, sampling_.samples);
-  set(SEGY_BIN_FORMAT, SEGY_IEEE_FLOAT_4_BYTE);
-  set(SEGY_BIN_SORTING_CODE, 1);        // As recorded.
-  set(SEGY_BIN_MEASUREMENT_SYSTEM, 1);  // Metres.
-  set(SEGY_BIN_SEGY_REVISION, 0x0100);
-  set(SEGY_BIN_TRACE_FLAG, 1);  // All traces have one length.
-  check(segy_write_binheader(file_.get(), header.data()));
+  text = to_ebcdic(text);
+  text.resize(segy::kFileHeaderBytes);
+  const auto header = std::as_writable_bytes(std::span(text));
+  put(header, segy::kEnsembleTraces,
+      std::min<std::int64_t>(std::ssize(problem_.receivers), kMaxField));
+  put(header, segy::kInterval, sampling_.interval_us);
+  put(header, segy::kSamples, sampling_.samples);
+  put(header, segy::kFormat, 5);      // IEEE floats.
+  put(header, segy::kSorting, 1);     // As recorded.
+  put(header, segy::kLengthUnit, 1);  // Metres.
+  put(header, segy::kRevision, 1);
+  put(header, segy::kFixedLength, 1);
+  file_.write(0, header);
 }
 
 void SegyTraces::append(const std::vector<double>& trace) {
@@ -136,51 +149,38 @@ void SegyTraces::append(const std::vector<double>& trace) {
   const auto metres = [&](const Index3& node, int axis) {
     return node[axis] * problem_.spacing_m[axis];
   };
-  std::array<char, SEGY_TRACE_HEADER_SIZE> header{};
-  const auto set = [&](int field, double value) {
-    check(segy_set_field(header.data(), field, static_cast<std::int32_t>(std::llround(value))));
-  };
+  std::vector<std::byte> bytes(segy::kTraceHeaderBytes + 4 * sampling_.samples);
+  const auto set = [&](segy::Field field, double value) { put(bytes, field, std::llround(value)); };
   // One inline with no offsets, which readers open without being told to ignore the geometry.
-  for (const int field :
-       {SEGY_TR_SEQ_LINE, SEGY_TR_SEQ_FILE, SEGY_TR_NUMBER_ORIG_FIELD, SEGY_TR_CROSSLINE}) {
+  for (const auto field :
+       {segy::kPlaceInLine, segy::kPlaceInFile, segy::kPlaceInRecord, segy::kCrossline}) {
     set(field, traces_ + 1);
   }
-  for (const int field :
-       {SEGY_TR_FIELD_RECORD, SEGY_TR_TRACE_ID, SEGY_TR_COORD_UNITS, SEGY_TR_INLINE}) {
+  for (const auto field : {segy::kRecord, segy::kTraceKind, segy::kCoordinateUnit, segy::kInline}) {
     set(field, 1);
   }
-  set(SEGY_TR_ELEV_SCALAR, scalar);
-  set(SEGY_TR_SOURCE_GROUP_SCALAR, scalar);
-  set(SEGY_TR_SOURCE_X, metres(source, 0) * std::abs(scalar));
-  set(SEGY_TR_SOURCE_Y, metres(source, 1) * std::abs(scalar));
-  set(SEGY_TR_SOURCE_DEPTH, metres(source, 2) * std::abs(scalar));
-  set(SEGY_TR_GROUP_X, metres(receiver, 0) * std::abs(scalar));
-  set(SEGY_TR_GROUP_Y, metres(receiver, 1) * std::abs(scalar));
-  set(SEGY_TR_RECV_GROUP_ELEV, -metres(receiver, 2) * std::abs(scalar));
-  set(SEGY_TR_SAMPLE_COUNT, sampling_.samples);
-  set(SEGY_TR_SAMPLE_INTER, sampling_.interval_us);
+  set(segy::kElevationScalar, scalar);
+  set(segy::kCoordinateScalar, scalar);
+  set(segy::kSourceX, metres(source, 0) * std::abs(scalar));
+  set(segy::kSourceY, metres(source, 1) * std::abs(scalar));
+  set(segy::kSourceDepth, metres(source, 2) * std::abs(scalar));
+  set(segy::kReceiverX, metres(receiver, 0) * std::abs(scalar));
+  set(segy::kReceiverY, metres(receiver, 1) * std::abs(scalar));
+  set(segy::kReceiverElevation, -metres(receiver, 2) * std::abs(scalar));
+  set(segy::kTraceSamples, sampling_.samples);
+  set(segy::kTraceInterval, sampling_.interval_us);
 
-  std::vector<float> samples;
-  for (const double sample : sampling_.resample(trace)) {
+  for (segy::Field at{segy::kTraceHeaderBytes + 1};
+       const double sample : sampling_.resample(trace)) {
     peak_ = std::max(peak_, std::abs(sample));
-    samples.push_back(static_cast<float>(std::clamp<double>(sample, -FLT_MAX, FLT_MAX)));
+    const auto single = static_cast<float>(std::clamp<double>(sample, -FLT_MAX, FLT_MAX));
+    put(bytes, at, std::bit_cast<std::uint32_t>(single));
+    at.byte += 4;
   }
-  const auto bytes = static_cast<int>(samples.size() * sizeof(float));
-  check(segy_from_native(SEGY_IEEE_FLOAT_4_BYTE, std::ssize(samples), samples.data()));
-  check(segy_write_traceheader(file_.get(), traces_, header.data(), kFirstTrace, bytes));
-  check(segy_writetrace(file_.get(), traces_, samples.data(), kFirstTrace, bytes));
+  file_.write(segy::kFileHeaderBytes + traces_ * std::ssize(bytes), bytes);
   ++traces_;
 }
 
-void SegyTraces::finish() {
-  write_file_headers();
-  check(segy_flush(file_.get(), false));
-}
-
-void SegyTraces::check(int status) const {
-  if (status == SEGY_OK) return;
-  const auto cause = std::generic_category().message(errno);
-  throw sbx::Error(sbx::Exit::halted, fmt::format("cannot write {}: {}", path_.string(), cause));
-}
+void SegyTraces::finish() { write_file_headers(); }
 
 }  // namespace wave

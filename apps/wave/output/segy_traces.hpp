@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "file.hpp"
 #include "problem.hpp"
-#include "segy_handle.hpp"
 
 namespace wave {
 
@@ -28,7 +28,7 @@ struct SegySampling {
 /// Writes one trace for each receiver, in order, as SEG-Y revision 1 with IEEE floats.
 class SegyTraces {
  public:
-  SegyTraces(std::filesystem::path path, const Problem& problem, std::int64_t steps);
+  SegyTraces(const std::filesystem::path& path, const Problem& problem, std::int64_t steps);
 
   void append(const std::vector<double>& trace);
   /// Call it after the last trace.
@@ -38,12 +38,10 @@ class SegyTraces {
 
  private:
   void write_file_headers();
-  void check(int status) const;
 
-  std::filesystem::path path_;
   const Problem& problem_;
   SegySampling sampling_;
-  SegyHandle file_;
+  File file_;
   int traces_ = 0;
   double peak_ = 0;  ///< Of all samples, before they became floats.
 };

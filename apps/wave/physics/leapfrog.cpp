@@ -25,8 +25,11 @@ std::vector<T> sponge_profile(const Problem& problem, const Box& box, int axis) 
 }  // namespace
 
 double stable_dt_s(const Problem& problem, double max_speed_m_per_s) {
-  const auto [x, y, z] = problem.spacing_m;
-  return 2 / (max_speed_m_per_s * std::numbers::pi * std::hypot(1 / x, 1 / y, 1 / z));
+  // No wave runs along an axis of one node.
+  const auto per_m = [&](int axis) {
+    return problem.grid[axis] > 1 ? 1 / problem.spacing_m[axis] : 0;
+  };
+  return 2 / (max_speed_m_per_s * std::numbers::pi * std::hypot(per_m(0), per_m(1), per_m(2)));
 }
 
 template <class T>

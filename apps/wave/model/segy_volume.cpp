@@ -1,0 +1,191 @@
+// SEG-Y traces as a volume: inlines along x, crosslines along y and samples along z.
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "model/geometry.hpp"
+#include "model/readers.hpp"
+#include "model/segy_file.hpp"
+
+namespace wave {
+namespace {
+
+class SegyVolume {
+ public:
+  SegyVolume(const FileModel& model, const Problem& problem)
+      : model_(model),
+        problem_(problem),
+        name_(model.path.string()),
+        file_(model.path),
+        line_bytes_(
+            model.line_bytes.value_or(std::array{segy::kInline.byte, segy::kCrossline.byte})),
+        lines_(find_lines()) {
+    check_shape(model, {lines_[0].count, lines_[1].count, file_.samples()}, kGridOrder,
+                problem.grid);
+    if (file_.in_feet() && !model.unit_m_per_s) {
+      throw bad_input(R"({} measures in feet (byte 3255); set model.units to "ft/s" or "m/s")",
+                      name_);
+    }
+    check_interval();
+    for (const int axis : {0, 1}) check_coordinates(axis);
+  }
+
+  [[nodiscard]] std::vector<double> read(const Box& box) const {
+    std::vector<double> values(sbx::volume(box.extent));
+    const double delay = file_.header(0)[segy::kDelay];
+    const auto read_column = [&](const Index3& node, std::int64_t column) {
+      const auto trace = lines_[0].trace(node[0]) + lines_[1].trace(node[1]);
+      const auto header = file_.header(trace);
+      if (numbers(header) != Numbers{lines_[0].number(node[0]), lines_[1].number(node[1])})
+        irregular();
+      if (header[segy::kTraceKind] == 2 || header[segy::kTraceKind] == 3) {
+        throw bad_input("{}: trace {} is marked as dead or as a dummy (byte 29)", name_, trace + 1);
+      }
+      if (header[segy::kDelay] != delay) {
+        throw bad_input("{}: traces 1 and {} start at different depths (byte 109)", name_,
+                        trace + 1);
+      }
+      const auto samples = std::span(values).subspan(column * box.extent[2], box.extent[2]);
+      file_.read(trace, node[2], samples);
+      const double weight = std::exp2(-header[segy::kWeightExponent]);
+      for (double& sample : samples) sample *= weight;
+    };
+    for_each_node({box.origin, {box.extent[0], box.extent[1], 1}}, read_column);
+    return values;
+  }
+
+ private:
+  using Numbers = std::array<double, 2>;  ///< A trace's inline and crossline.
+
+  /// The inlines or the crosslines. Node 0 is the lowest number, whichever way the file runs.
+  struct Lines {
+    std::int64_t count = 1;
+    std::int64_t stride = 1;  ///< In traces.
+    double first = 0;
+    double step = 0;
+
+    [[nodiscard]] std::int64_t place(std::int64_t node) const {
+      return step < 0 ? count - 1 - node : node;
+    }
+    [[nodiscard]] std::int64_t trace(std::int64_t node) const { return place(node) * stride; }
+    [[nodiscard]] double number(std::int64_t node) const { return first + place(node) * step; }
+  };
+
+  [[nodiscard]] Numbers numbers(const SegyFile::Header& header) const {
+    return {header[{line_bytes_[0]}], header[{line_bytes_[1]}]};
+  }
+  [[nodiscard]] Numbers numbers(std::int64_t trace) const {
+    return numbers(file_.header(trace % file_.traces()));
+  }
+
+  /// Reads few headers, since every rank does it. `read` checks the ones that it relies on.
+  [[nodiscard]] std::array<Lines, 2> find_lines() const {
+    const auto traces = file_.traces();
+    const auto first = numbers(0);
+    const auto second = numbers(1);
+    if (first == second && first == numbers(traces - 1)) return unnumbered_lines(first);
+    if (first == second) {
+      throw bad_input(
+          "{} has several traces with the same inline and crossline, as pre-stack data has for "
+          "its offsets; a model needs one trace for each",
+          name_);
+    }
+    const int slow = first[0] == second[0] ? 0 : 1;
+    const int fast = 1 - slow;
+    std::int64_t length = 1;
+    while (length < traces && numbers(length)[slow] == first[slow]) ++length;
+    if (length == 1 || traces % length != 0) irregular();
+    std::array<Lines, 2> lines;
+    lines[fast] = {length, 1, first[fast], second[fast] - first[fast]};
+    lines[slow] = {traces / length, length, first[slow], numbers(length)[slow] - first[slow]};
+    for (const Lines& each : lines) {
+      // Offsets that repeat whole lines, or the whole volume.
+      if (each.count > 1 && numbers((each.count - 1) * each.stride) == first) irregular();
+    }
+    return lines;
+  }
+
+  /// Such traces are in the grid's own order, unless some other field says otherwise.
+  [[nodiscard]] std::array<Lines, 2> unnumbered_lines(const Numbers& same) const {
+    const auto& grid = problem_.grid;
+    if (file_.traces() != grid[0] * grid[1]) {
+      throw bad_input(
+          "{} has {} traces with no inline and crossline numbers at bytes {} and {}, but grid "
+          "needs {} x {}",
+          name_, file_.traces(), line_bytes_[0], line_bytes_[1], grid[0], grid[1]);
+    }
+    if (!model_.line_bytes && grid[0] > 1 && grid[1] > 1) refuse_numbers_elsewhere();
+    return {Lines{grid[0], grid[1], same[0]}, Lines{grid[1], 1, same[1]}};
+  }
+
+  /// A field that changes, but not in one even run through the file, tells of lines.
+  void refuse_numbers_elsewhere() const {
+    const auto last = file_.traces() - 1;
+    const std::array headers{file_.header(0), file_.header(1), file_.header(last)};
+    std::vector<int> bytes;
+    for (segy::Field field{1}; field.byte < segy::kTraceHeaderBytes; field.byte += 4) {
+      const double step = headers[1][field] - headers[0][field];
+      if (headers[2][field] != headers[0][field] + last * step) bytes.push_back(field.byte);
+    }
+    if (bytes.empty()) return;
+    throw bad_input(
+        "{} has no inline and crossline numbers at bytes 189 and 193, but may have them among "
+        "bytes {}; set model.inline_byte (along x) and model.crossline_byte (along y)",
+        name_, fmt::join(bytes, ", "));
+  }
+
+  [[nodiscard]] double metres() const { return file_.in_feet() ? 0.3048 : 1; }
+
+  /// Depths stand where the standard has microseconds: as thousandths, or as whole units.
+  void check_interval() const {
+    const double interval = file_.interval();
+    const double wanted = problem_.spacing_m[2] / metres();
+    const auto fits = [&](double stated) { return std::abs(stated - wanted) <= 1e-3 * wanted; };
+    if (interval == 0 || file_.samples() == 1 || fits(interval) || fits(interval / 1000)) return;
+    refuse_spacing(
+        model_, problem_, 2,
+        fmt::format("its sample interval (byte 3217) is {:g}, which is {:g} m if it is a depth",
+                    interval, interval / 1000 * metres()));
+  }
+
+  void check_coordinates(int axis) const {
+    const auto gaps = lines_[axis].count - 1;
+    const auto from = file_.header(0);
+    const auto to = file_.header(gaps * lines_[axis].stride);
+    const double scalar = from[segy::kCoordinateScalar];
+    const double unit_m = metres() * (scalar < 0 ? -1 / scalar : std::max(scalar, 1.0));
+    const double length_m = unit_m * std::hypot(to[segy::kMidpointX] - from[segy::kMidpointX],
+                                                to[segy::kMidpointY] - from[segy::kMidpointY]);
+    const bool angles = from[segy::kCoordinateUnit] > 1;
+    const double miss_m = std::abs(length_m - gaps * problem_.spacing_m[axis]);
+    if (length_m == 0 || angles || miss_m <= 1.5 * unit_m + 1e-3 * length_m) return;
+    refuse_spacing(model_, problem_, axis,
+                   fmt::format("its coordinates (bytes 181 and 185) put the {}s {:g} m apart",
+                               axis == 0 ? "inline" : "crossline", length_m / gaps));
+  }
+
+  [[noreturn]] void irregular() const {
+    throw bad_input(
+        "{} is not a regular volume: it needs one trace for each inline (byte {}) and crossline "
+        "(byte {}), sorted and evenly numbered; model.inline_byte and model.crossline_byte name "
+        "other bytes",
+        name_, line_bytes_[0], line_bytes_[1]);
+  }
+
+  const FileModel& model_;
+  const Problem& problem_;
+  std::string name_;
+  SegyFile file_;
+  std::array<int, 2> line_bytes_;
+  std::array<Lines, 2> lines_;
+};
+
+}  // namespace
+
+std::vector<double> read_segy(const FileModel& model, const Problem& problem, const Box& box) {
+  return SegyVolume(model, problem).read(box);
+}
+
+}  // namespace wave

@@ -1,0 +1,156 @@
+"""What a model file says of itself is honoured, or the file is refused with the cause."""
+import struct
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import h5py
+import netCDF4
+import numpy as np
+import pytest
+
+from tests.wave.solver import (Array, Keys, reference, refusal, relative_error, rough_speeds,
+                               small_shot, solve, start, write_run)
+
+KEYS = small_shot(steps=40, precision="float64")
+SPEEDS = rough_speeds(KEYS["grid"]).astype("f8")
+X, Y, Z = (h * np.arange(n) for h, n in zip(KEYS["spacing_m"], KEYS["grid"]))
+Writer = Callable[[Path], object]
+Axis = tuple[str, Array | None, Keys]
+PLAIN: list[Axis] = [("x", None, {}), ("y", None, {}), ("z", None, {})]
+CLASSIC = "NETCDF3_CLASSIC"
+
+
+def netcdf(values: Array, axes: list[Axis] = PLAIN, kind: str = "NETCDF4",
+           unwritten: int = 0, lost_bytes: int = 0, **attributes: object) -> Writer:
+    def write(path: Path) -> None:
+        with netCDF4.Dataset(path, "w", format=kind) as file:
+            file.title = "A test"
+            for (name, at, about), n in zip(axes, values.shape):
+                file.createDimension(name, n)
+                if at is not None:
+                    file.createVariable(name, "f4", name)[:] = at
+                    file[name].setncatts(about)
+            speeds = file.createVariable("vp", values.dtype, [name for name, _, _ in axes])
+            speeds[unwritten:] = values[unwritten:]
+            speeds.setncatts(attributes)
+        path.write_bytes(path.read_bytes()[:-lost_bytes or None])
+    return write
+
+
+def labelled(values: Array, labels: list[str]) -> Writer:
+    def write(path: Path) -> None:
+        with h5py.File(path, "w") as file:
+            for dimension, label in zip(file.create_dataset("vp", data=values).dims, labels):
+                dimension.label = label
+    return write
+
+
+def segy(head: dict[int, tuple[str, float]] = {},
+         fields: Callable[[int, int], dict[int, tuple[str, int]]] = lambda i, j: {},
+         lines: tuple[int, int] = (189, 193), by_crossline: bool = False, offsets: int = 1,
+         values: Array = SPEEDS.astype(">f4"), texts: bytes = b"", extension: bytes = b"",
+         trailer: bytes = b"") -> Writer:
+    def header(size: int, items: dict[int, Any]) -> bytes:
+        data = bytearray(size)
+        for byte, (code, value) in items.items():
+            struct.pack_into(">" + code, data, byte - 1, value)
+        return bytes(data)
+
+    columns = sorted(np.ndindex(17, 15), key=lambda c: c[::-1] if by_crossline else c)
+    traces = b"".join(
+        header(240, {115: ("H", 20), lines[0]: ("i", 5 + i), lines[1]: ("i", 2 * j),
+                     **fields(i, j)}) + extension + values[i, j].tobytes()
+        for i, j in columns for _ in range(offsets))
+    first = header(3600, {3217: ("H", 15_000), 3221: ("H", 20), 3225: ("H", 5), **head})
+    return lambda path: path.write_bytes(first + texts + traces + trailer)
+
+
+def with_value(value: float, dtype: str) -> Array:
+    values = SPEEDS.astype(dtype)
+    values[3, 2, 1] = value
+    return values
+
+
+REVISION_2 = {3501: ("B", 2)}
+GOOD: list[tuple[Keys, Writer]] = [
+    ({"file": "depth_first.nc"}, netcdf(SPEEDS.T / 1000, [
+        ("depth", Z / 1000, {"units": "km"}), ("northing", Y + 5e6, {"units": "m"}),
+        ("easting", X, {})], units="km.s-1")),
+    ({"file": "classic.nc"}, netcdf(SPEEDS.transpose(1, 2, 0)[::-1, ::-1], [
+        ("a", Y[::-1], {"axis": "Y"}), ("b", 70 - Z[::-1], {"positive": "up"}), ("c", None, {})],
+        CLASSIC, units="meters per second")),
+    ({"file": "elevation.nc"}, netcdf(SPEEDS, [*PLAIN[:2], ("z", -Z, {})], "NETCDF3_64BIT_DATA")),
+    ({"file": "unsigned.nc"}, netcdf((SPEEDS * 16).astype("u2").view("i2"), PLAIN, CLASSIC,
+                                     _Unsigned="true", scale_factor=1 / 16)),
+    ({"file": "in_range.nc"}, netcdf(SPEEDS, valid_range=[1500, 4000], missing_value=[-1, -2])),
+    ({"file": "degrees.nc", "spacing": "ignored"},
+     netcdf(SPEEDS, [("lon", X / 1e5, {"units": "degrees_east"}), *PLAIN[1:]])),
+    ({"file": "labels.h5"}, labelled(SPEEDS.transpose(2, 0, 1), ["Z", "X", "Y"])),
+    ({"file": "told.npy", "axes": "zxy", "units": "km/s"},
+     lambda path: np.save(path, np.asfortranarray(SPEEDS.transpose(2, 0, 1) / 1000))),
+    ({"file": "bytes.sgy", "inline_byte": 9, "crossline_byte": 21},
+     segy(lines=(9, 21), by_crossline=True)),
+    ({"file": "feet.sgy", "units": "ft/s"},
+     segy({3255: ("H", 2), 3217: ("H", 49_213), 3225: ("H", 6)},
+          values=(SPEEDS / 0.3048).astype(">f8"))),
+    ({"file": "turned.sgy"}, segy(fields=lambda i, j: {
+        71: ("h", -10), 181: ("i", 120 * i - 200 * j), 185: ("i", 160 * i + 150 * j)})),
+    ({"file": "revision_2.sgy"}, segy(
+        {**REVISION_2, 3221: ("H", 0), 3269: ("I", 20), 3273: ("d", 15.0), 3505: ("h", -1),
+         3507: ("I", 1), 3529: ("i", 1)}, extension=bytes(232) + b"SEG00001",
+        texts=bytes(3200) + "((SEG: EndText))".ljust(3200).encode("cp037"), trailer=bytes(3200))),
+    ({"file": "offset.sgy"}, segy({**REVISION_2, 3521: ("Q", 3700)}, texts=bytes(100))),
+    ({"file": "unassigned.sgy"}, segy({3505: ("H", 0x4040), 3507: ("I", 77)})),
+    ({"file": "counts_in_traces.sgy"}, segy({3221: ("H", 0)})),
+    ({"file": "weighted.sgy"}, segy({3225: ("H", 11)}, lambda i, j: {169: ("h", 2)},
+                                    values=(SPEEDS * 4).astype(">u2"))),
+]
+BAD: list[tuple[str, Writer, str]] = [
+    ("slowness.nc", netcdf(1 / SPEEDS, units="s/m"), 'units "s/m", which is no known speed'),
+    ("time.nc", netcdf(SPEEDS, [*PLAIN[:2], ("twt", None, {})]), "axis twt is time"),
+    ("unclear.nc", netcdf(SPEEDS.T, [("z", None, {}), ("a", None, {}), ("b", None, {})]),
+     "model.axes"),
+    ("spacing.nc", netcdf(SPEEDS, [*PLAIN[:2], ("z", Z, {"units": "ft"})]), "steps of 15 ft"),
+    ("uneven.nc", netcdf(SPEEDS, [*PLAIN[:2], ("z", Z**2 / Z[-1], {})]), "z is not evenly spaced"),
+    ("missing.nc", netcdf(with_value(999.9, "f4"), missing_value=999.9), "[3, 2, 1] is nan, miss"),
+    ("range.nc", netcdf(with_value(4100, "i2"), valid_max=4000), "[3, 2, 1] is nan"),
+    ("unwritten.nc", netcdf(SPEEDS.astype("u2"), unwritten=1, scale_factor=0.05), "0] is nan"),
+    ("unwritten_3.nc", netcdf(SPEEDS.astype("f4"), kind=CLASSIC, unwritten=1), "0] is nan"),
+    ("cut.nc", netcdf(SPEEDS, kind=CLASSIC, lost_bytes=1, add_offset=1.0), "is cut off"),
+    ("bytes.sgy", segy(lines=(9, 21), by_crossline=True), "among bytes 9, 21; set model.inline"),
+    ("interval.sgy", segy({3217: ("H", 4000)}), "which is 4 m if it is a depth"),
+    ("feet.sgy", segy({3255: ("H", 2)}), "measures in feet"),
+    ("bins.sgy", segy(fields=lambda i, j: {181: ("i", 25 * i)}), "put the inlines 25 m apart"),
+    ("gathers.sgy", segy(offsets=2), "pre-stack"),
+    ("dead.sgy", segy(fields=lambda i, j: {29: ("h", 1 + (i == 3))}), "is marked as dead"),
+    ("delays.sgy", segy(fields=lambda i, j: {109: ("h", i)}), "start at different depths"),
+]
+
+
+@pytest.mark.parametrize("model, write", GOOD, ids=[model["file"] for model, _ in GOOD])
+def test_it_is_honoured(tmp_path: Path, model: Keys, write: Writer) -> None:
+    write(tmp_path / model["file"])
+    out = solve(write_run(tmp_path, KEYS), tmp_path / "out", [3], model=model)
+    assert relative_error(np.load(out / "traces.npy"), reference(KEYS)[0]) < 1e-11
+
+
+@pytest.mark.parametrize("name, write, message", BAD, ids=[name for name, _, _ in BAD])
+def test_it_is_refused_with_the_cause(tmp_path: Path, name: str, write: Writer,
+                                      message: str) -> None:
+    write(tmp_path / name)
+    run = write_run(tmp_path, {**KEYS, "model": {"file": name}})
+    assert message in refusal(start(run, tmp_path / "out", [1]))
+
+
+def test_an_axis_of_one_node_has_no_sponge_and_does_not_limit_the_step(tmp_path: Path) -> None:
+    line = {**KEYS, "grid": [17, 1, 20], "spacing_m": [20.0, 0.1, 15.0], "steps": 130,
+            "sources": [{**KEYS["sources"][0], "position_m": [100.0, 0.0, 90.0]}],
+            "receivers_m": [[200.0, 0.0, 150.0]]}
+    out = solve(write_run(tmp_path, line), tmp_path / "out", [2])
+    assert relative_error(np.load(out / "traces.npy"), reference(line)[0]) < 1e-11
+
+
+def test_a_sponge_must_leave_an_interior(tmp_path: Path) -> None:
+    run = write_run(tmp_path, {**KEYS, "boundary": {**KEYS["boundary"], "width_cells": 8}})
+    assert "leaves no interior: y has 15 nodes" in refusal(start(run, tmp_path / "out", [1]))

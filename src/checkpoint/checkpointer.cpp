@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <list>
 #include <set>
 
 #include "checkpoint/host/agreement.hpp"
@@ -17,13 +18,17 @@ namespace {
 
 /// Copies are spread over a quarter of the interval, and no more steps than this.
 constexpr std::int64_t kMostSpreadSteps = 32;
+/// Appended records get a set of their own once they exceed this, and this share of the raw state.
+constexpr double kLeastRecordBytes = 64 << 10;
+constexpr double kRecordShare = 1.0 / 128;
 
 struct Resumption {
   std::int64_t restarts = 0;
   std::int64_t step = 0;
   std::optional<Summary> summary;
+  std::vector<Item> items;
   double ratio = 0;
-  static auto fields(auto& s) { return std::tie(s.restarts, s.step, s.summary, s.ratio); }
+  static auto fields(auto& s) { return std::tie(s.restarts, s.step, s.summary, s.items, s.ratio); }
 };
 
 struct Tally {
@@ -54,10 +59,10 @@ void check(const CheckpointOptions& options) {
 /// Decides when to save and to stop. `Session` does the rest.
 class Checkpointer::Impl {
  public:
-  Impl(MPI_Comm comm, const Options& options, const Environment& environment)
+  Impl(MPI_Comm comm, const Options& options, const Environment& environment, Items& items)
       : options_(options.checkpoint),
         roots_(environment.roots),
-        items_(options.compress == Compress::lossless || options.compress == Compress::off),
+        items_(items),
         session_(comm, environment),
         agreement_(session_.comm()),
         started_s_(now_s()) {
@@ -89,11 +94,19 @@ class Checkpointer::Impl {
     }
   }
 
-  void protect(Items::Any item) { items_.add(std::move(item)); }
+  void protect(const Appended& appended) {
+    items_.add(appendices_.emplace_back(appended).in_state());
+  }
+
+  Parked park(std::span<const std::byte> bytes) {
+    return {started_ ? &session_.member() : nullptr,
+            fmt::format("parked-rank{}-{}", session_.comm().rank(), ++parked_count_), bytes};
+  }
 
   Restored restore() {
     session_.comm().refuse_together(complaint_of_reuse(roots_));
     require_no_overlap(session_.comm(), items_.wants());
+    items_.relocate();
     session_.expect(items_);
     session_.await([this](Coordinator& coordinator) { return start(coordinator); });
     const auto found = session_.from_root<Resumption>([this] { return resumption_; });
@@ -105,7 +118,14 @@ class Checkpointer::Impl {
 
     auto sums = items_.energy_sums();
     session_.comm().start_all_reduce(std::span(sums), MPI_SUM).wait();
-    items_.check_energy(sums, *found.summary);
+    items_.check_energy(sums, found.items, *found.summary);
+    for (Appendix& appendix : appendices_) {
+      const Items records(appendix.in_kept());
+      session_.expect(records);
+      session_.await([item = records.wants().items[0]](Coordinator& coordinator) {
+        return coordinator.recall_records(item);
+      });
+    }
     changed_ = false;
     return {
         {found.step, found.summary->ledger, found.summary->energy, found.summary->error_energy()},
@@ -121,17 +141,18 @@ class Checkpointer::Impl {
   void save(const Moment& moment, bool must) {
     must |= stopping_;
     if (must) session_.await(do_nothing);
+    items_.relocate();
     auto sums = items_.floors();
     sums.push_back(saving_ ? 1 : 0);
     session_.comm().start_all_reduce(std::span(sums), MPI_SUM).wait();
     if (sums.back() > 0) return fall_behind(moment.step);
     sums.pop_back();
+    collect_records(moment.step);
 
     last_begun_s_ = now_s();
     std::optional<SetId> id;
     if (std::ranges::none_of(sums, [](double sum) { return std::isnan(sum); })) {
-      id = session_.offer(moment.step, items_.encode(sums, moment.energy, moment.error_energy),
-                          spread_steps());
+      id = session_.offer(moment.step, items_.encode(sums, moment.error_energy), spread_steps());
     }
     // Only now, since the client's own `Bytes::save` may have thrown.
     saving_ = session_.coordinator() != nullptr;
@@ -147,8 +168,9 @@ class Checkpointer::Impl {
     session_.end_step();
     if (const auto agreed = agreement_.step()) {
       if (agreed->halt) session_.throw_failure();
-      if (agreed->save || agreed->stop) agreed_step_ = step + 1;
-      stopping_ = agreed->stop;
+      stopping_ = agreed->stop || agreed->restart;
+      leaving_machines_ = agreed->stop;
+      if (agreed->save || stopping_) agreed_step_ = step + 1;
       if (agreed->saved_count > 0) tally_ = {agreed->saved_count, agreed->ratio};
     }
     if (agreement_.idle() && !stopping_) agreement_.propose(wishes(), now_s());
@@ -165,8 +187,7 @@ class Checkpointer::Impl {
   }
 
   void keep(Items::Any field) {
-    Items kept(true);
-    kept.add(std::move(field));
+    const Items kept(std::move(field));
     const Wants wants = kept.wants();
     require_no_overlap(session_.comm(), wants);
     if (!started_ || !saves()) {
@@ -179,18 +200,11 @@ class Checkpointer::Impl {
         session_.from_root<bool>([this] { return keeping_ > 0; })) {
       session_.await(do_nothing);
     }
-    const std::vector<double> floors(1);
-    const SetId id = session_.offer(step_, kept.encode(floors, 0, 0), spread_steps());
-    changed_ = true;
-    ++keeping_;
-    session_.enqueue([this, id, item = wants.items[0]](Coordinator& coordinator) {
-      return store_kept(coordinator, id, item);
-    });
+    offer_kept(step_, kept);
   }
 
   void recall(Items::Any field) {
-    Items wanted(true);
-    wanted.add(std::move(field));
+    const Items wanted(std::move(field));
     const std::string name = wanted.wants().items[0].name;
     if (dropped_.contains(name)) {
       throw Error(Exit::bad_input, name + " was not kept, since checkpoints were off or not begun");
@@ -199,7 +213,17 @@ class Checkpointer::Impl {
     session_.await([name](Coordinator& coordinator) { return coordinator.recall(name); });
   }
 
+  void request_restart() { restart_requested_ = saves(); }
+  double step_s() const { return agreement_.step_s(); }
+
+  void log(const Event& event) {
+    if (!started_) return;
+    session_.enqueue(
+        [event](Coordinator& coordinator) { return coordinator.cluster().log(event); });
+  }
+
   void forget_results() {
+    for (Appendix& appendix : appendices_) appendix.clear();
     session_.enqueue([](Coordinator& coordinator) { return coordinator.forget_results(); });
   }
 
@@ -229,8 +253,29 @@ class Checkpointer::Impl {
     return static_cast<std::int64_t>(std::clamp<double>(interval / 4, 1, kMostSpreadSteps));
   }
 
+  void offer_kept(std::int64_t step, const Items& kept) {
+    const std::vector<double> floors(1);
+    const SetId id = session_.offer(step, kept.encode(floors, 0), spread_steps());
+    changed_ = true;
+    ++keeping_;
+    session_.enqueue([this, id, item = kept.wants().items[0]](Coordinator& coordinator) {
+      return store_kept(coordinator, id, item);
+    });
+  }
+
+  void collect_records(std::int64_t step) {
+    for (Appendix& appendix : appendices_) {
+      const double excess = static_cast<double>(appendix.collect()) -
+                            kRecordShare * static_cast<double>(items_.raw_bytes());
+      if (session_.comm().all_reduce(excess, MPI_SUM) < kLeastRecordBytes) continue;
+      offer_kept(step, Items(appendix.in_kept()));
+      appendix.clear();
+    }
+  }
+
   Wishes wishes() {
     Wishes own;
+    own.restart = restart_requested_;
     own.stop = signals_ && StopSignals::received();
     own.halt = session_.failure().has_value();
     const Coordinator* coordinator = session_.coordinator();
@@ -281,13 +326,14 @@ class Checkpointer::Impl {
     if (const auto& newest = coordinator.newest()) {
       resumption_.step = newest->id().step;
       resumption_.summary = newest->summary;
+      resumption_.items = newest->state().items;
       resumption_.ratio = tally_of(coordinator).ratio;
     }
   }
 
   Task<> commit(Coordinator& coordinator, std::optional<SetId> id, Moment moment) {
     if (id) {
-      auto work = coordinator.save(*id, items_.wants().items, {moment.ledger, moment.energy, {}});
+      auto work = coordinator.save(*id, items_.saved(), {moment.ledger, moment.energy, {}});
       co_await work;
     } else {
       auto work = coordinator.fail(moment.step, "the state holds NaN or Inf");
@@ -302,7 +348,8 @@ class Checkpointer::Impl {
   }
 
   Task<> settle_stop(Coordinator& coordinator) const {
-    const bool archived = co_await coordinator.drain();
+    bool archived = true;
+    if (leaving_machines_) archived = co_await coordinator.drain();
     const auto& newest = coordinator.newest();
     if (archived && newest && newest->id().step == step_) co_return;
     throw Error(Exit::halted, fmt::format("asked to stop, but step {} could not be {}", step_,
@@ -318,7 +365,8 @@ class Checkpointer::Impl {
   CheckpointOptions options_;
   Roots roots_;
   std::set<std::string> dropped_;  ///< Given to `keep` while nothing could be stored.
-  Items items_;
+  Items& items_;
+  std::list<Appendix> appendices_;
   Session session_;
   Agreement agreement_;
   std::optional<StopSignals> signals_;
@@ -328,7 +376,10 @@ class Checkpointer::Impl {
   std::int64_t kept_step_ = -1;
   bool started_ = false;
   bool changed_ = true;  ///< Since the restore.
+  std::int64_t parked_count_ = 0;
+  bool restart_requested_ = false;
   bool stopping_ = false;
+  bool leaving_machines_ = false;
   bool reported_ = false;
 
   // Rank 0's.
@@ -341,10 +392,12 @@ class Checkpointer::Impl {
   bool said_behind_ = false;
 };
 
-Checkpointer::Checkpointer(MPI_Comm comm, const Options& options) {
+Checkpointer::Checkpointer(MPI_Comm comm, const Options& options)
+    : items_(std::make_unique<Items>(options.compress == Compress::lossless ||
+                                     options.compress == Compress::off)) {
   check(options.checkpoint);
   if (const auto environment = read_environment(options.checkpoint)) {
-    impl_ = std::make_unique<Impl>(comm, options, *environment);
+    impl_ = std::make_unique<Impl>(comm, options, *environment, *items_);
   }
 }
 
@@ -360,19 +413,45 @@ void Checkpointer::collective(const Call& call) {
   }
 }
 
-// With no store a wave is still checked, since the run measures its round-off.
 template <class T>
 void Checkpointer::protect(const WavePair<T>& pair) {
-  impl_ ? impl_->protect(pair) : Items(true).add(pair);
+  items_->add(pair);
 }
 
 template <class T>
 void Checkpointer::protect(const Field<T>& field) {
-  if (impl_) impl_->protect(field);
+  items_->add(field);
 }
 
-void Checkpointer::protect(const Bytes& bytes) {
-  if (impl_) impl_->protect(bytes);
+void Checkpointer::protect(const Bytes& bytes) { items_->add(bytes); }
+
+void Checkpointer::protect(const Appended& appended) {
+  if (impl_) impl_->protect(appended);
+}
+
+void Checkpointer::make_exact(const std::string& name) { items_->make_exact(name); }
+void Checkpointer::set_unit(double unit) { items_->set_unit(unit); }
+
+double Checkpointer::round_trip(const comm::Communicator& comm, double error_energy) {
+  items_->relocate();
+  auto floors = items_->floors();
+  comm.start_all_reduce(std::span(floors), MPI_SUM).wait();
+  if (std::ranges::any_of(floors, [](double sum) { return std::isnan(sum); })) return 0;
+  return comm.all_reduce(items_->round_trip(floors, error_energy), MPI_SUM);
+}
+
+Parked Checkpointer::park(std::span<const std::byte> bytes) {
+  return impl_ ? impl_->park(bytes) : Parked(nullptr, "", bytes);
+}
+
+void Checkpointer::request_restart() {
+  if (impl_) impl_->request_restart();
+}
+
+double Checkpointer::step_s() const { return impl_ ? impl_->step_s() : 0; }
+
+void Checkpointer::log(const Event& event) {
+  if (impl_) impl_->log(event);
 }
 
 Restored Checkpointer::restore() {
@@ -401,6 +480,7 @@ void Checkpointer::halted(const Error& error) noexcept {
 
 template <class T>
 void Checkpointer::keep(const Field<T>& field) {
+  if (!impl_) std::ignore = Items(field);  // Its size is checked all the same.
   collective([&](Impl& impl) { impl.keep(field); });
 }
 

@@ -8,11 +8,17 @@
 #include <memory>
 #include <vector>
 
+#include "checkpoint/appendix.hpp"
+#include "checkpoint/parked.hpp"
+#include "checkpoint/store/event.hpp"
+#include "comm/communicator.hpp"
 #include "sbx/error.hpp"
 #include "sbx/options.hpp"
 #include "sbx/state.hpp"
 
 namespace sbx::checkpoint {
+
+class Items;
 
 /// The run as a whole at the step that is saved. The same on every rank.
 struct Moment {
@@ -44,7 +50,19 @@ class Checkpointer {
   void protect(const WavePair<T>& pair);
   template <class T>
   void protect(const Field<T>& field);
+  /// Bytes with no `save` are loaded from a store that has them, and never written.
   void protect(const Bytes& bytes);
+  void protect(const Appended& appended);
+
+  /// The item of this name is lossless in every later save. Not collective.
+  void make_exact(const std::string& name);
+  /// The client's energy for one unit of the items' own. Not collective.
+  void set_unit(double unit);
+  /// Leaves the arrays as a save and a restore would, also with no store. Returns the error energy
+  /// that the restore would be charged.
+  double round_trip(const comm::Communicator& comm, double error_energy);
+  /// Copies an array for later. Not collective.
+  [[nodiscard]] Parked park(std::span<const std::byte> bytes);
 
   /// Claims the stores for a new incarnation, and loads the newest readable checkpoint.
   Restored restore();
@@ -59,6 +77,15 @@ class Checkpointer {
   /// Call it after each step. Agrees on the next save without stalling. Throws `Exit::run_again`
   /// once a requested stop is saved, `Exit::fenced`, or `Exit::halted` after failed saves.
   void end_step(std::int64_t step);
+
+  /// Has all ranks save within a few steps, and throw `Exit::run_again` without waiting for the
+  /// archive. Any rank may call it alone. It does nothing in a run that saves nothing.
+  void request_restart();
+  /// How long a step takes of late, or 0. It is the same on every rank. Not collective.
+  [[nodiscard]] double step_s() const;
+
+  /// Adds to every machine's events, in the background. Only rank 0's calls after `restore` count.
+  void log(const Event& event);
 
   /// Saves the final state and waits for it, and for the archive.
   void finish(const Moment& moment);
@@ -86,6 +113,7 @@ class Checkpointer {
   template <class Call>
   void collective(const Call& call);
 
+  std::unique_ptr<Items> items_;
   std::unique_ptr<Impl> impl_;
 };
 

@@ -4,11 +4,8 @@
 
 #include <algorithm>
 #include <array>
-#include <cfloat>
 #include <cmath>
 #include <limits>
-
-#include "codec/field/field_codec.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -64,6 +61,11 @@ bool is_charged(const Items::Any& item) {
       item);
 }
 
+bool is_saved(const Items::Any& item) {
+  const auto* bytes = std::get_if<Bytes>(&item);
+  return bytes == nullptr || bytes->save != nullptr;
+}
+
 /// The kinetic energy, and what it would be if `u - u_previous` were 1 everywhere.
 template <class T>
 std::array<double, 2> kinetic_sums(const WavePair<T>& pair) {
@@ -93,6 +95,11 @@ void decode(const Field<T>& field, std::span<const std::byte> section) {
 
 }  // namespace
 
+Items::Items(Any item) : exact_(true) {
+  add(std::move(item));
+  relocate();
+}
+
 void Items::add(Any item) {
   std::visit(
       [&](auto& any) {
@@ -102,12 +109,37 @@ void Items::add(Any item) {
         }
         wants_.items.push_back(described);
         wants_.boxes.push_back(box);
-        if constexpr (requires { any.norm; }) {
-          if (exact_) any.norm = Norm::lossless;
-        }
       },
       item);
   items_.push_back(std::move(item));
+}
+
+std::vector<Item> Items::saved() const {
+  std::vector<Item> items;
+  for (std::size_t i = 0; i < items_.size(); ++i) {
+    if (is_saved(items_[i])) items.push_back(wants_.items[i]);
+  }
+  return items;
+}
+
+std::int64_t Items::raw_bytes() const {
+  std::int64_t total = 0;
+  for (std::size_t i = 0; i < items_.size(); ++i) {
+    total += checkpoint::raw_bytes(wants_.items[i], wants_.boxes[i]);
+  }
+  return total;
+}
+
+void Items::relocate() {
+  const auto find_again = [](auto& any) {
+    if constexpr (requires { any.values; }) any.values.relocate();
+    if constexpr (requires { any.u; }) {
+      any.u.relocate();
+      any.u_previous.relocate();
+    }
+    describe(any);
+  };
+  for (Any& item : items_) std::visit(find_again, item);
 }
 
 std::vector<double> Items::floors() const {
@@ -124,50 +156,89 @@ std::vector<double> Items::floors() const {
   return floors;
 }
 
-Coded Items::encode(std::span<const double> floors, double energy, double error_energy) const {
+std::vector<double> Items::limits(std::span<const double> floors, double error_energy) const {
+  const auto is_lossy = [&](std::size_t i) {
+    return !exact_ && !exact_names_.contains(wants_.items[i].name);
+  };
   double energy_floor = 0;
-  int charged = 0;
+  int payers = 0;
   for (std::size_t i = 0; i < items_.size(); ++i) {
     if (!is_charged(items_[i])) continue;
     energy_floor += floors[i];
-    ++charged;
+    payers += is_lossy(i) ? 1 : 0;
   }
-  // An energy far above the items' may be in other units, such as times a density.
-  constexpr double kMostAboveFloor = 4;
-  const bool foreign = energy_floor > 0 && energy > kMostAboveFloor * energy_floor;
-  const double unit = foreign ? std::min(energy / energy_floor, DBL_MAX) : 1;
-  const double allowed =
-      exact_ ? 0 : std::min(error_energy / unit, codec::error_that_keeps(energy_floor));
+  const double allowed = std::min(error_energy / unit_, codec::error_that_keeps(energy_floor));
 
-  Coded coded{wants_.boxes, std::vector<Measures>(items_.size()), {}};
+  std::vector<double> limits(items_.size());
   for (std::size_t i = 0; i < items_.size(); ++i) {
-    const auto section_of = [&](const auto& any) {
+    const auto stated = [&](const auto& any) {
+      if constexpr (requires { any.bound; }) {
+        if (std::isfinite(floors[i])) return any.bound * any.bound * floors[i];
+      }
+      return 0.0;
+    };
+    if (!is_lossy(i)) continue;
+    limits[i] = is_charged(items_[i]) ? allowed / payers : std::visit(stated, items_[i]);
+  }
+  return limits;
+}
+
+/// The error in the result is what the budget is charged.
+template <class Array>
+codec::EncodedField Items::encode_array(Array array, double limit) const {
+  if (volume(array.box.extent) == 0) return {};
+  if constexpr (requires { array.norm; }) {
+    if (exact_ || exact_names_.contains(array.name)) array.norm = Norm::lossless;
+  }
+  auto field = codec::encode_field(array, codec::share_of(limit, array.box, array.grid));
+  field.error = is_charged(array) ? field.error * unit_ : 0;
+  return field;
+}
+
+Coded Items::encode(std::span<const double> floors, double error_energy) const {
+  const std::vector<double> limit = limits(floors, error_energy);
+  Coded coded;
+  for (std::size_t i = 0; i < items_.size(); ++i) {
+    if (!is_saved(items_[i])) continue;
+    const auto add = [&](const auto& any) {
       if constexpr (kIsBytes<decltype(any)>) {
         const Buffer bytes = any.save();
-        coded.boxes[i].extent = {1, 1, std::ssize(bytes)};
-        return bytes.empty() ? bytes : codec::pack_bytes(bytes);
+        coded.boxes.push_back({{}, {1, 1, std::ssize(bytes)}});
+        coded.measures.emplace_back();
+        coded.sections.push_back(bytes.empty() ? bytes : codec::pack_bytes(bytes));
       } else {
-        if (volume(any.box.extent) == 0) return Buffer();
-        const bool paid = is_charged(items_[i]);
-        double limit = paid ? allowed / charged : 0;
-        if constexpr (requires { any.bound; }) {
-          if (!paid && std::isfinite(floors[i])) limit = any.bound * any.bound * floors[i];
-        }
-        auto field = codec::encode_field(any, codec::share_of(limit, any.box, any.grid));
-        coded.measures[i] = {field.max_error, paid ? field.error * unit : 0, kinetic_sums(any)[0]};
-        return std::move(field.bytes);
+        auto field = encode_array(any, limit[i]);
+        coded.boxes.push_back(wants_.boxes[i]);
+        coded.measures.push_back({field.max_error, field.error, kinetic_sums(any)[0]});
+        coded.sections.push_back(std::move(field.bytes));
       }
     };
-    coded.sections.push_back(std::visit(section_of, items_[i]));
+    std::visit(add, items_[i]);
   }
   return coded;
 }
 
-void Items::load(const Sections& sections, bool heir) const {
-  if (sections.size() != items_.size()) {
+double Items::round_trip(std::span<const double> floors, double error_energy) const {
+  const std::vector<double> limit = limits(floors, error_energy);
+  double error = 0;
+  for (std::size_t i = 0; i < items_.size(); ++i) {
+    const auto pass = [&](const auto& any) {
+      if constexpr (!kIsBytes<decltype(any)>) {
+        const auto field = encode_array(any, limit[i]);
+        if (field.max_error > 0) decode(any, field.bytes);
+        error += field.error;
+      }
+    };
+    std::visit(pass, items_[i]);
+  }
+  return error;
+}
+
+void Items::load(const std::vector<Item>& stored, const Sections& sections, bool heir) const {
+  if (sections.size() != stored.size()) {
     throw Error(Exit::halted, "a piece does not have the items that its manifest lists");
   }
-  for (std::size_t i = 0; i < items_.size(); ++i) {
+  for (std::size_t i = 0; i < stored.size(); ++i) {
     if (sections[i].empty()) continue;
     std::visit(
         [&](const auto& any) {
@@ -177,7 +248,7 @@ void Items::load(const Sections& sections, bool heir) const {
             decode(any, sections[i]);
           }
         },
-        items_[i]);
+        items_[wants_.find(stored[i]).value()]);
   }
 }
 
@@ -190,12 +261,14 @@ std::vector<double> Items::energy_sums() const {
   return sums;
 }
 
-void Items::check_energy(std::span<const double> sums, const Summary& saved) const {
+void Items::check_energy(std::span<const double> sums, const std::vector<Item>& stored,
+                         const Summary& saved) const {
   // Sums in another order differ by round-off, and squares of tiny values underflow.
   constexpr double kRoundOff = 1e-6;
   constexpr double kUnderflow = 1e-120;
-  for (std::size_t i = 0; i < items_.size(); ++i) {
-    const Measures& measures = saved.items[i];
+  for (std::size_t place = 0; place < stored.size(); ++place) {
+    const std::size_t i = wants_.find(stored[place]).value();
+    const Measures& measures = saved.items[place];
     const double before = std::sqrt(measures.kinetic_energy);
     const double bound = 2 * measures.max_error * std::sqrt(sums[2 * i + 1]);
     if (std::abs(std::sqrt(sums[2 * i]) - before) > bound + kRoundOff * before + kUnderflow) {

@@ -1,11 +1,13 @@
 // The client's protected memory, to sections of a piece and back.
 #pragma once
 
+#include <set>
 #include <span>
 #include <variant>
 #include <vector>
 
 #include "checkpoint/protocol/member.hpp"
+#include "codec/field/field_codec.hpp"
 #include "sbx/state.hpp"
 
 namespace sbx::checkpoint {
@@ -16,29 +18,51 @@ class Items {
 
   /// `exact` overrules every bound that the client states.
   explicit Items(bool exact) : exact_(exact) {}
+  /// One item, lossless.
+  explicit Items(Any item);
 
   /// Throws `Exit::bad_input` if its arrays do not fit its box, or its name is taken.
   void add(Any item);
   const Wants& wants() const { return wants_; }
+  /// Those that `encode` writes: all but bytes that are only loaded.
+  std::vector<Item> saved() const;
+  /// Of this rank's arrays.
+  std::int64_t raw_bytes() const;
+
+  /// Finds the arrays that have moved, and checks their sizes again.
+  void relocate();
+  void make_exact(const std::string& name) { exact_names_.insert(name); }
+  /// The client's energy for one unit of the items' own.
+  void set_unit(double unit) { unit_ = unit; }
 
   /// For each item, a lower bound on its energy or squared norm; NaN if a value is not finite.
   /// Add them up over the ranks.
   std::vector<double> floors() const;
   /// Codes straight from the client's memory, so no raw copy is ever held. `floors` are the sums.
-  /// `error_energy`, and the errors in the result, are in the units of the client's `energy`.
-  Coded encode(std::span<const double> floors, double energy, double error_energy) const;
+  /// `error_energy`, and the errors in the result, are in the client's units.
+  Coded encode(std::span<const double> floors, double error_energy) const;
+  /// Leaves the arrays as a save and a restore would. Returns this rank's part of the error energy.
+  double round_trip(std::span<const double> floors, double error_energy) const;
 
   /// Writes what overlaps this rank's boxes. Bytes go only to the `heir` of the piece.
-  void load(const Sections& sections, bool heir) const;
+  void load(const std::vector<Item>& stored, const Sections& sections, bool heir) const;
 
   /// Two numbers for each item, to add up over the ranks for `check_energy`.
   std::vector<double> energy_sums() const;
   /// Throws `Exit::bad_input` unless each loaded wave pair has the kinetic energy that was saved,
   /// within its bound. That part of the energy needs no derivative, so any ranks can sum it.
-  void check_energy(std::span<const double> sums, const Summary& saved) const;
+  void check_energy(std::span<const double> sums, const std::vector<Item>& stored,
+                    const Summary& saved) const;
 
  private:
+  /// What each item's squared error may be, over the whole grid.
+  std::vector<double> limits(std::span<const double> floors, double error_energy) const;
+  template <class Array>
+  codec::EncodedField encode_array(Array array, double limit) const;
+
   bool exact_;
+  std::set<std::string> exact_names_;
+  double unit_ = 1;
   std::vector<Any> items_;
   Wants wants_;
 };

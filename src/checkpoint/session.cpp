@@ -76,8 +76,8 @@ Buffer Session::share(const std::function<Buffer()>& compute) {
 
 void Session::expect(const Items& items) {
   hook_.require_own_thread();
-  member_.expect(items.wants(), [this, items](const Sections& sections, int saving_rank) {
-    items.load(sections, saving_rank % comm_.size() == comm_.rank());
+  member_.expect(items.wants(), [this, items](const PieceId& id, auto& stored, auto& sections) {
+    items.load(stored, sections, id.rank % comm_.size() == comm_.rank());
   });
   // A rank that is still in an earlier wait would answer rank 0 with what it expected before.
   comm_.barrier();

@@ -1,5 +1,5 @@
 sbx_mpi_test(checkpointer_test RANKS 4 MACHINES 4
-  SOURCES checkpointer_test.cpp disk_thread_test.cpp
+  SOURCES disk_thread_test.cpp items_test.cpp saving_test.cpp starting_test.cpp
   LINK sbx_checkpoint nlohmann_json::nlohmann_json)
 sbx_test(checkpoint_simulation_test
   SOURCES simulation_test.cpp

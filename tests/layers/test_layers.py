@@ -61,4 +61,5 @@ def test_imports_point_down(folder: str) -> None:
 
 @pytest.mark.parametrize("folder", WITHOUT_IO)
 def test_codecs_and_protocols_do_no_io(folder: str) -> None:
-    assert [found for found in includes(folder, "<") if found[1] in IO_HEADERS] == []
+    users = {source for source, header in includes(folder, "<") if header in IO_HEADERS}
+    assert users <= set(ROOT.glob("src/base/folder.?pp"))

@@ -110,12 +110,15 @@ std::int64_t stored_bytes(const PieceSet& set) {
   return total;
 }
 
+std::int64_t raw_bytes(const Item& item, const Box& box) {
+  return volume(box.extent) * item.value_bytes * (item.kind == ItemKind::wave_pair ? 2 : 1);
+}
+
 std::int64_t raw_bytes(const PieceSet& set) {
   std::int64_t total = 0;
   for (const PieceEntry& piece : set.pieces) {
     for (std::size_t i = 0; i < set.items.size(); ++i) {
-      const int arrays = set.items[i].kind == ItemKind::wave_pair ? 2 : 1;
-      total += volume(piece.boxes[i].extent) * set.items[i].value_bytes * arrays;
+      total += raw_bytes(set.items[i], piece.boxes[i]);
     }
   }
   return total;

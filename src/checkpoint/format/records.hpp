@@ -125,6 +125,7 @@ template <class Record>
 std::optional<Record> unseal_if_whole(std::span<const std::byte> bytes);
 
 std::int64_t stored_bytes(const PieceSet& set);
+std::int64_t raw_bytes(const Item& item, const Box& box);
 std::int64_t raw_bytes(const PieceSet& set);
 
 }  // namespace sbx::checkpoint

@@ -15,7 +15,8 @@ void Agreement::propose(const Wishes& wishes, double now_s) {
   const double step_s = steps_taken_ > 0 ? (now_s - proposed_s_) / steps_taken_ : kRound_s;
   const auto real = [](auto value) { return static_cast<double>(value); };
   values_ = {real(wishes.save),        real(wishes.stop), real(wishes.halt),
-             real(wishes.saved_count), wishes.ratio,      step_s};
+             real(wishes.saved_count), wishes.ratio,      step_s,
+             real(wishes.restart)};
   request_ = comm_->start_all_reduce(std::span(values_), MPI_MAX);
   proposed_s_ = now_s;
   steps_taken_ = 0;
@@ -24,8 +25,12 @@ void Agreement::propose(const Wishes& wishes, double now_s) {
 std::optional<Wishes> Agreement::step() {
   if (idle() || ++steps_taken_ < steps_per_round_) return std::nullopt;
   request_.wait();
-  const Wishes agreed{values_[0] > 0, values_[1] > 0, values_[2] > 0,
-                      static_cast<std::int64_t>(values_[3]), values_[4]};
+  const Wishes agreed{values_[0] > 0,
+                      values_[1] > 0,
+                      values_[6] > 0,
+                      values_[2] > 0,
+                      static_cast<std::int64_t>(values_[3]),
+                      values_[4]};
   step_s_ = values_[5];
   steps_per_round_ = static_cast<int>(std::clamp(kRound_s / step_s_, 1.0, kMostStepsPerRound));
   values_.clear();

@@ -14,6 +14,7 @@ namespace sbx::checkpoint {
 struct Wishes {
   bool save = false;
   bool stop = false;
+  bool restart = false;  ///< Stop, but on the same machines, which need no archive.
   bool halt = false;
   std::int64_t saved_count = 0;
   double ratio = 0;

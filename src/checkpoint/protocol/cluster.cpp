@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/assert.hpp"
+
 namespace sbx::checkpoint {
 namespace {
 
@@ -23,16 +25,27 @@ std::string describe(const std::vector<Item>& items) {
   return fmt::format("[{}]", fmt::join(texts, ", "));
 }
 
+/// Items are matched by name. Bytes that were not saved are as good as empty ones.
+void require_same_items(const Wants& wants, const PieceSet& set) {
+  const auto wanted = [&](const Item& item) { return wants.find(item).has_value(); };
+  const auto stored = [&](const Item& item) {
+    return item.kind == ItemKind::bytes || std::ranges::count(set.items, item) > 0;
+  };
+  if (std::ranges::all_of(set.items, wanted) && std::ranges::all_of(wants.items, stored)) return;
+  throw Error(Exit::bad_input,
+              fmt::format("the checkpoint of step {} holds {}, but the program asks for {}",
+                          set.id.step, describe(set.items), describe(wants.items)));
+}
+
 /// The saving ranks whose pieces `rank` needs. Bytes go to the saving rank modulo the rank count.
 std::vector<int> pieces_for(const Wants& wants, const PieceSet& set, int rank, int rank_count) {
-  if (wants.items != set.items) {
-    throw Error(Exit::bad_input, fmt::format("the checkpoint holds {}, but the program asks for {}",
-                                             describe(set.items), describe(wants.items)));
-  }
+  require_same_items(wants, set);
+  std::vector<Box> boxes;
+  for (const Item& item : set.items) boxes.push_back(wants.boxes[wants.find(item).value()]);
   const auto is_array = [&](std::size_t i) { return set.items[i].kind != ItemKind::bytes; };
   bool unchanged = std::ssize(set.pieces) == rank_count;
   for (std::size_t i = 0; unchanged && i < set.items.size(); ++i) {
-    unchanged = !is_array(i) || set.pieces[rank].boxes[i] == wants.boxes[i];
+    unchanged = !is_array(i) || set.pieces[rank].boxes[i] == boxes[i];
   }
   if (unchanged) return {rank};
 
@@ -43,16 +56,17 @@ std::vector<int> pieces_for(const Wants& wants, const PieceSet& set, int rank, i
     for (std::size_t i = 0; i < set.items.size(); ++i) {
       const Box& box = set.pieces[p].boxes[i];
       if (!is_array(i) && p % rank_count != rank) continue;
-      const auto overlap = volume(is_array(i) ? intersect(box, wants.boxes[i]).extent : box.extent);
+      const auto overlap = volume(is_array(i) ? intersect(box, boxes[i]).extent : box.extent);
       covered[i] += overlap;
       useful += overlap;
     }
     if (useful > 0) needed.push_back(p);
   }
   for (std::size_t i = 0; i < set.items.size(); ++i) {
-    if (!is_array(i) || covered[i] >= volume(wants.boxes[i].extent)) continue;
-    throw Error(Exit::bad_input, fmt::format("the checkpoint lacks part of rank {}'s box of {}",
-                                             rank, set.items[i].name));
+    if (!is_array(i) || covered[i] >= volume(boxes[i].extent)) continue;
+    throw Error(Exit::bad_input,
+                fmt::format("what was saved at step {} lacks part of rank {}'s box of {}",
+                            set.id.step, rank, set.items[i].name));
   }
   return needed;
 }
@@ -207,13 +221,17 @@ Task<> Cluster::replicate(PieceSet& set, int wanted, const Fallback& fallback, O
   co_await note;
 }
 
-Task<> Cluster::load(const PieceSet& set) const {
+Task<> Cluster::load(std::vector<const PieceSet*> sets) const {
   auto wanted = co_await calls().ask_all(ranks_, request::Want{}, deadline_s());
   std::map<int, request::Load> requests;
   for (auto& reply : wanted) {
-    auto& orders = requests[reply.rank].orders;
-    for (const int p : pieces_for(reply.get(), set, reply.rank, placement_.rank_count())) {
-      orders.push_back(order(set, p, reply.rank));
+    request::Load& load = requests[reply.rank];
+    load.items = sets.front()->items;
+    for (const PieceSet* set : sets) {
+      SBX_ASSERT(set->items == load.items);
+      for (const int p : pieces_for(reply.get(), *set, reply.rank, placement_.rank_count())) {
+        load.orders.push_back(order(*set, p, reply.rank));
+      }
     }
   }
   auto replies = co_await calls().ask_each(requests, long_deadline_s());

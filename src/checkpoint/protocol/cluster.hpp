@@ -75,8 +75,9 @@ class Cluster {
   Task<> replicate(PieceSet& set, int wanted, const Fallback& fallback, Origin origin, int shift,
                    double deadline_s) const;
 
-  /// Has each rank decode the pieces that overlap what it expects.
-  Task<> load(const PieceSet& set) const;
+  /// Has each rank decode the pieces that overlap what it expects. The sets have the same items.
+  Task<> load(std::vector<const PieceSet*> sets) const;
+  Task<> load(const PieceSet& set) const { return load(std::vector(1, &set)); }
 
  private:
   std::vector<int> claimed_keepers() const;

@@ -5,6 +5,13 @@
 #include <algorithm>
 
 namespace sbx::checkpoint {
+namespace {
+
+bool is_field_named(const PieceSet& kept, const std::string& name) {
+  return kept.items[0].kind == ItemKind::field && kept.items[0].name == name;
+}
+
+}  // namespace
 
 Coordinator::Coordinator(World& world, Member& member, Placement placement, Settings settings)
     : cluster_(world, member, std::move(placement), std::move(settings)) {}
@@ -115,8 +122,9 @@ Task<> Coordinator::store_kept(double deadline_s) {
     const int shift = cluster_.placement().shift_like(set);
     const Fallback none;
     co_await store_pieces(set, copies_of_kept(cluster_.settings()), none, shift, deadline_s);
-    std::erase_if(kept_,
-                  [&](const PieceSet& old) { return old.items[0].name == set.items[0].name; });
+    std::erase_if(kept_, [&](const PieceSet& old) {
+      return is_field_named(old, set.items[0].name) && set.items[0].kind == ItemKind::field;
+    });
     kept_.push_back(std::move(set));
     unstored_.erase(unstored_.begin());
   }
@@ -180,9 +188,17 @@ Task<> Coordinator::keep(SetId id, Item item) {
 Task<> Coordinator::recall(std::string name) {
   co_await store_kept(cluster_.deadline_s());
   const auto set =
-      std::ranges::find(kept_, name, [](const PieceSet& kept) { return kept.items[0].name; });
+      std::ranges::find_if(kept_, [&](const PieceSet& kept) { return is_field_named(kept, name); });
   if (set == kept_.end()) throw Error(Exit::bad_input, fmt::format("{} was never kept", name));
   co_await cluster_.load(*set);
+}
+
+Task<> Coordinator::recall_records(Item item) {
+  std::vector<const PieceSet*> sets;
+  for (const PieceSet& set : kept_) {
+    if (set.items[0] == item) sets.push_back(&set);
+  }
+  if (!sets.empty()) co_await cluster_.load(sets);
 }
 
 Task<> Coordinator::forget_results() {

@@ -24,11 +24,13 @@ class Coordinator {
   /// Reports and counts a failed save.
   Task<> fail(std::int64_t step, std::string reason);
 
-  /// Stores the array that the members offer, for every later checkpoint. If that fails, each save
-  /// tries again, and fails with it.
+  /// Stores what the members offer, for every later checkpoint. A field replaces the one of its
+  /// name. If that fails, each save tries again, and fails with it.
   Task<> keep(SetId id, Item item);
   /// Loads a kept array into what the members expect.
   Task<> recall(std::string name);
+  /// Loads all the bytes that were kept as `item`.
+  Task<> recall_records(Item item);
   /// Leaves the arrays that were kept after the first step out of later checkpoints.
   Task<> forget_results();
 

@@ -177,7 +177,7 @@ Task<Done> Member::handle(const request::Load& request, double deadline_s) {
     auto work = from_any_source(
         order, [&](const Source& source) { return stream(order, source, gather, deadline_s); });
     co_await work;
-    loader(parse_piece(file, order.id), order.id.rank);
+    loader(order.id, request.items, parse_piece(file, order.id));
   }
   co_return Done{};
 }

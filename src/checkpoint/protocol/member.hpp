@@ -20,14 +20,16 @@ struct Coded {
 /// One rank's side of the protocol: it carries requests out on its stores and its client's memory.
 class Member {
  public:
-  /// Decodes one piece, that of `saving_rank`.
-  using Loader = std::function<void(const Sections& sections, int saving_rank)>;
+  /// Decodes one piece, which has a section for each of `items`.
+  using Loader = std::function<void(const PieceId& id, const std::vector<Item>& items,
+                                    const Sections& sections)>;
 
   Member(World& world, int rank, Roots roots, double disk_patience_s);
 
   void deliver(int sender, std::span<const std::byte> message) { calls_.deliver(sender, message); }
   Scheduler& scheduler() { return scheduler_; }
   Calls& calls() { return calls_; }
+  Disks& disks() { return disks_; }
 
   /// Holds this rank's piece of the next set until it is released. Every rank offers every set.
   SetId offer(std::int64_t step, Coded coded);

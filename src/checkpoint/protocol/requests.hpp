@@ -2,6 +2,7 @@
 // to carry out late.
 #pragma once
 
+#include <algorithm>
 #include <variant>
 
 #include "checkpoint/protocol/world.hpp"
@@ -16,6 +17,11 @@ struct Done {};
 struct Wants {
   std::vector<Item> items;
   std::vector<Box> boxes;
+
+  std::optional<std::size_t> find(const Item& item) const {
+    const auto found = std::ranges::find(items, item);
+    return found == items.end() ? std::nullopt : std::optional(found - items.begin());
+  }
   static auto fields(auto& s) { return std::tie(s.items, s.boxes); }
 };
 
@@ -120,8 +126,9 @@ struct Want {
 /// Decodes pieces into the client's memory.
 struct Load {
   using Reply = Done;
+  std::vector<Item> items;  ///< Of each piece.
   std::vector<Order> orders;
-  static auto fields(auto& s) { return std::tie(s.orders); }
+  static auto fields(auto& s) { return std::tie(s.items, s.orders); }
 };
 
 struct Prune {

@@ -33,6 +33,11 @@ Event& Event::with(const std::string& key, double value) {
   return *this;
 }
 
+Event& Event::with(const std::string& key, std::span<const double> values) {
+  details_ += member(key, std::vector(values.begin(), values.end()));
+  return *this;
+}
+
 std::string Event::line(double unix_time_s, std::int64_t incarnation) const {
   return fmt::format(R"({{"time": {:.6f}, "event": {}, "step": {}, "incarnation": {}{}}})",
                      unix_time_s, quote(name_), step_, incarnation, details_) +

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <tuple>
 
@@ -15,6 +16,7 @@ class Event {
   Event& with(const std::string& key, const std::string& text);
   Event& with(const std::string& key, std::int64_t count);
   Event& with(const std::string& key, double value);
+  Event& with(const std::string& key, std::span<const double> values);
 
   std::string line(double unix_time_s, std::int64_t incarnation) const;
 

@@ -8,6 +8,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "base/folder.hpp"
+
 namespace sbx::checkpoint {
 namespace {
 
@@ -79,22 +81,20 @@ class PosixFileSystem final : public FileSystem {
     if (::fsync(file.get()) != 0) file.fail("sync");
   }
 
-  void append(const Path& path, const std::string& line) override {
+  void append(const Path& path, std::span<const std::byte> bytes, bool sync) override {
     const File file(path, O_WRONLY | O_CREAT | O_APPEND);
-    const auto put = ::write(file.get(), line.data(), line.size());
+    const auto put = ::write(file.get(), bytes.data(), bytes.size());
     if (put < 0) file.fail("write");
-    if (put == std::ssize(line)) return;
-    if (::ftruncate(file.get(), file.size() - put) != 0) file.fail("shorten");
-    file.fail("write", ENOSPC);
+    if (put < std::ssize(bytes)) {
+      if (::ftruncate(file.get(), file.size() - put) != 0) file.fail("shorten");
+      file.fail("write", ENOSPC);
+    }
+    if (sync && ::fdatasync(file.get()) != 0) file.fail("sync");
   }
 
   void make_folder(const Path& folder) override { fs::create_directories(folder); }
 
-  void sync_folder(const Path& folder) override {
-    const File file(folder, O_RDONLY | O_DIRECTORY);
-    // EINVAL comes from network file systems whose folder changes are durable as they are made.
-    if (::fsync(file.get()) != 0 && errno != EINVAL) file.fail("sync");
-  }
+  void sync_folder(const Path& folder) override { base::sync_folder(folder); }
 
   void rename(const Path& from, const Path& to) override { fs::rename(from, to); }
 

@@ -27,8 +27,8 @@ class FileSystem {
   /// Offset 0 creates the file. It syncs before it closes: a later descriptor could miss the error.
   virtual void write_and_sync(const Path& file, std::int64_t offset,
                               std::span<const std::byte> bytes) = 0;
-  /// Adds all of `line` or none of it. Does not sync.
-  virtual void append(const Path& file, const std::string& line) = 0;
+  /// Adds all of `bytes` or none of them. It creates the file if need be.
+  virtual void append(const Path& file, std::span<const std::byte> bytes, bool sync) = 0;
   /// Also makes the folders above it. It is no error if it exists.
   virtual void make_folder(const Path& folder) = 0;
   virtual void sync_folder(const Path& folder) = 0;

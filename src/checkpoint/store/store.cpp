@@ -179,6 +179,16 @@ std::int64_t Store::prune(const Retention& retention) const {
   return std::ssize(manifests) + std::ssize(others);
 }
 
-void Store::log(const std::string& line) const { files_->append(root_ / "events.jsonl", line); }
+void Store::log(const std::string& line) const {
+  files_->append(root_ / "events.jsonl", std::as_bytes(std::span(line)), false);
+}
+
+void Store::stash(const std::string& name, std::span<const std::byte> bytes) const {
+  files_->append(draft(name, 0), bytes, false);
+}
+
+Buffer Store::read_stash(const std::string& name, std::int64_t offset, std::int64_t count) const {
+  return files_->read(draft(name, 0), offset, count);
+}
 
 }  // namespace sbx::checkpoint

@@ -70,6 +70,11 @@ class Store {
 
   void log(const std::string& line) const;
 
+  /// Adds to a scratch file, which is never synced. `discard(name, 0)` or the next start deletes
+  /// it.
+  void stash(const std::string& name, std::span<const std::byte> bytes) const;
+  Buffer read_stash(const std::string& name, std::int64_t offset, std::int64_t count) const;
+
  private:
   std::optional<Incarnation> owner() const;
   Path folder_of(const Incarnation& incarnation) const;

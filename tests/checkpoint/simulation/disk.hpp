@@ -46,7 +46,7 @@ class Disk final : public FileSystem {
   Buffer read(const Path& file, std::int64_t offset, std::int64_t count) override;
   void write_and_sync(const Path& file, std::int64_t offset,
                       std::span<const std::byte> bytes) override;
-  void append(const Path& /*file*/, const std::string& /*line*/) override {}
+  void append(const Path& /*file*/, std::span<const std::byte> /*bytes*/, bool /*sync*/) override {}
   void make_folder(const Path& folder) override;
   void sync_folder(const Path& folder) override;
   void rename(const Path& from, const Path& to) override;

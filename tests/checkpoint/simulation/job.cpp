@@ -192,9 +192,10 @@ SetId Job::offer(std::int64_t step) {
 void Job::expect(const Item& item) {
   for (const auto& rank : ranks_) {
     rank->loaded.clear();
-    rank->member.expect({{item}, {rank->box}}, [&loaded = rank->loaded](const auto& sections, int) {
-      loaded.push_back(from_bytes<Stamp>(sections[0], "stamp"));
-    });
+    rank->member.expect({{item}, {rank->box}},
+                        [&loaded = rank->loaded](auto&, auto&, auto& sections) {
+                          loaded.push_back(from_bytes<Stamp>(sections[0], "stamp"));
+                        });
   }
 }
 

@@ -1,0 +1,143 @@
+// When a run saves, and when it stops.
+#include "checkpointer_fixture.hpp"
+
+namespace sbx::checkpoint {
+namespace {
+
+TEST_F(CheckpointerTest, NaNNeverReplacesAGoodCheckpointAndHaltsTheRun) {
+  first_run(5);
+  {
+    Client client(MPI_COMM_WORLD, options_);
+    client.restore();
+    client.poisoned = true;
+    const Error error = client.run_to_halt();
+    EXPECT_EQ(error.exit(), Exit::halted);
+    EXPECT_THAT(error.what(), HasSubstr("NaN"));
+    EXPECT_THAT(events(), Contains("checkpoint_failed").Times(testing::Ge(3)));
+    EXPECT_THAT(events(), Contains("run_halted").Times(1));
+  }
+  EXPECT_EQ(Client(MPI_COMM_WORLD, options_).restore().moment.step, 5);
+}
+
+TEST_F(CheckpointerTest, ASaveThatTheClientSpoiltDoesNotStopTheNext) {
+  bool spoils = true;
+  Client client(MPI_COMM_WORLD, options_);
+  const auto save = [&] {
+    if (std::exchange(spoils, false)) throw std::logic_error("once");
+    return std::vector<std::byte>();
+  };
+  client.checkpointer.protect(Bytes{"fickle", save, [](auto) {}});
+  client.restore();
+  EXPECT_THROW(client.run_to(15), std::logic_error);
+  client.run_to(15);
+  EXPECT_EQ(client.checkpointer.saved_count(), 1);
+}
+
+TEST_F(CheckpointerTest, ASignalToOneRankSavesAndStopsAll) {
+  options_.checkpoint.every_steps = 0;
+  for (const int signal : {SIGTERM, SIGUSR1}) {
+    std::int64_t stopped_at = 0;
+    {
+      Client client(MPI_COMM_WORLD, options_);
+      client.restore();
+      if (world_.rank() == 2) std::raise(signal);
+      EXPECT_EQ(client.run_to_halt().exit(), Exit::run_again);
+      stopped_at = client.step;
+    }
+    EXPECT_EQ(Client(MPI_COMM_WORLD, options_).restore().moment.step, stopped_at);
+  }
+}
+
+TEST_F(CheckpointerTest, TheWallTimeLimitStopsOnceTheArchiveHasTheLastStep) {
+  options_.checkpoint.wall_time_limit_s = 0.3;
+  options_.checkpoint.archive = folder_ / "archive";
+  std::int64_t stopped_at = 0;
+  {
+    Client client(MPI_COMM_WORLD, options_);
+    client.restore();
+    EXPECT_EQ(client.run_to_halt().exit(), Exit::run_again);
+    stopped_at = client.step;
+  }
+  on_root([&] { fs::remove_all(folder_ / "out"); });
+  EXPECT_EQ(Client(MPI_COMM_WORLD, options_).restore().moment.step, stopped_at);
+}
+
+TEST_F(CheckpointerTest, SavesByTheClockAndKeepsOnlyTwo) {
+  options_.checkpoint.every_steps = 0;
+  options_.checkpoint.every_s = 0.01;
+  Client client(MPI_COMM_WORLD, options_);
+  client.restore();
+  while (client.checkpointer.saved_count() < 4) client.take_step();
+  client.run_to(0);
+  std::map<std::string, int> kinds;
+  for (const auto& entry : fs::recursive_directory_iterator(store(world_.rank()))) {
+    ++kinds[entry.path().extension()];
+  }
+  EXPECT_EQ(kinds[".manifest"], 2);
+  EXPECT_EQ(kinds[".piece"], 4);
+  EXPECT_EQ(kinds[".draft"], 0);
+}
+
+/// As during a long snapshot: the ranks stay within reach, but no step ends.
+TEST_F(CheckpointerTest, PacingDoesNotMakeASaveMissItsDeadline) {
+  options_.compress = Compress::off;
+  options_.checkpoint.every_steps = 128;
+  setenv("SBX_SAVE_DEADLINE_S", "6", 1);
+  Client client(MPI_COMM_WORLD, options_);
+  unsetenv("SBX_SAVE_DEADLINE_S");
+  client.restore();
+  while (client.step < 128) client.take_step();
+  const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(7);
+  comm::wait_until([&] { return std::chrono::steady_clock::now() > end; });
+  client.run_to(129);
+  EXPECT_EQ(client.checkpointer.saved_count(), 2);
+}
+
+TEST_F(CheckpointerTest, EndingOnACheckpointsStepLeavesAnEarlierOneToo) {
+  first_run(5);
+  {
+    Client client(MPI_COMM_WORLD, options_);
+    client.restore();
+    client.run_to(10);
+  }
+  const Catalog catalog({folder_ / "out"});
+  ASSERT_EQ(catalog.checkpoints().size(), 2);
+  EXPECT_EQ(catalog.checkpoints()[0].id.step, 10);
+  EXPECT_EQ(catalog.checkpoints()[1].id.step, 5);
+}
+
+TEST_F(CheckpointerTest, ARunThatIsDroppedCompletesItsSave) {
+  {
+    Client client(MPI_COMM_WORLD, options_);
+    client.restore();
+    while (client.step < 10) client.take_step();
+  }
+  EXPECT_EQ(Client(MPI_COMM_WORLD, options_).restore().moment.step, 10);
+}
+
+TEST_F(CheckpointerTest, WithCheckpointsOffItResumesButSavesNothing) {
+  first_run(5);
+  options_.checkpoint.every_s = 0;
+  options_.checkpoint.every_steps = 0;
+  for (int run = 0; run < 2; ++run) {
+    Client client(MPI_COMM_WORLD, options_);
+    EXPECT_EQ(client.restore().moment.step, 5);
+    client.run_to(30);
+  }
+}
+
+TEST_F(CheckpointerTest, OneRanksRequestSavesAndStopsAll) {
+  options_.checkpoint.every_steps = 0;
+  std::int64_t stopped_at = 0;
+  {
+    Client client(MPI_COMM_WORLD, options_);
+    client.restore();
+    if (world_.rank() == 2) client.checkpointer.request_restart();
+    EXPECT_EQ(client.run_to_halt().exit(), Exit::run_again);
+    stopped_at = client.step;
+  }
+  EXPECT_EQ(Client(MPI_COMM_WORLD, options_).restore().moment.step, stopped_at);
+}
+
+}  // namespace
+}  // namespace sbx::checkpoint

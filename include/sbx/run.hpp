@@ -16,6 +16,10 @@
 
 namespace sbx {
 
+namespace run {
+struct Access;
+}  // namespace run
+
 /// Totals over all ranks and all restarts, a few steps old until `Run::finish`.
 struct Statistics {
   std::int64_t bytes_raw = 0;   ///< What the exchanges between machines would have sent raw.
@@ -110,6 +114,7 @@ class Run {
   [[nodiscard]] Statistics statistics() const;
 
  private:
+  friend struct run::Access;
   class Impl;
   std::unique_ptr<Impl> impl_;
 };

@@ -30,6 +30,7 @@ class Budget {
 
   void book(const Totals& totals);
   void note_precision(double precision) { ledger_.note_precision(precision); }
+  void note_bias(double error_a_step) { ledger_.note_bias(error_a_step); }
   void set_ceiling(double error_energy) { ledger_.set_ceiling(error_energy); }
   /// The number of values in an exchange, on all ranks. The largest stands for the state's size.
   void note_size(double values) { values_ = std::max(values_, values); }

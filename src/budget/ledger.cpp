@@ -47,8 +47,9 @@ double Ledger::step_allowance(std::int64_t step) const {
   // A share of 1/step of what is left never runs out, and costs a bit a value for each doubling.
   const double overtime = (kOvertimeShare * spendable() + std::min(left, 0.0)) /
                           static_cast<double>(std::max({terms_.steps, step, 2 * kMostUnbooked}));
-  return terms_.noise_share *
-         std::max(std::max(planned, overtime) * fading() - rounding() * energy_, 0.0);
+  return terms_.noise_share * std::max(std::max(planned, overtime) * fading() -
+                                           (rounding() + bias_ * bias_ * steps) * energy_,
+                                       0.0);
 }
 
 double Ledger::restart_allowance() const {
@@ -67,6 +68,11 @@ void Ledger::book_steps(std::int64_t steps, double charge) {
   steps_booked_ += steps;
   on_steps_ += charge;
   if (spent() > 0) on_steps_ += static_cast<double>(steps) * rounding() * energy_;
+  // The bias of n steps has the energy (n bias)^2, taken here at the peak.
+  const auto new_squares =
+      static_cast<double>(steps) * static_cast<double>(2 * steps_booked_ - steps);
+  if (charge > 0)
+    on_steps_ += new_squares * bias_ * bias_ * std::sqrt(energy_) * std::sqrt(peak_energy());
   const double offer = energy_ > 0 ? terms_.noise_share * kStepShare * limit() * fading() : 0;
   offered_ += offer * static_cast<double>(steps) / static_cast<double>(terms_.steps);
   exposure_ += static_cast<double>(steps) * (before + spent()) / 2;
@@ -101,6 +107,7 @@ void Ledger::start_over(double share) {
   Ledger next(terms_);
   next.terms_.tolerance = next.most_tolerance_ = terms_.tolerance * std::sqrt(share * used);
   next.precision_ = precision_;
+  next.bias_ = bias_;
   *this = next;
 }
 

@@ -46,6 +46,8 @@ class Ledger {
   void note_precision(double precision);
   /// What a step's round-off is measured to add. It counts where it is more than the terms state.
   void note_round_off(double error_energy);
+  /// An error that each lossy step repeats, in the energy norm and against the present energy.
+  void note_bias(double error_a_step) { bias_ += error_a_step; }
   /// See `Run::limit_error`. It is not saved.
   void set_ceiling(double error_energy);
   /// Forgets every step, and lowers the tolerance for good, so that the same steps again would
@@ -85,6 +87,7 @@ class Ledger {
   Terms terms_;
   double precision_ = 0;
   double measured_round_off_ = 0;
+  double bias_ = 0;
   double ceiling_ = HUGE_VAL;
   double most_tolerance_ = 1;
   std::int64_t steps_booked_ = 0;

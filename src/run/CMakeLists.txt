@@ -2,6 +2,7 @@ sbx_part(record SOURCES record.cpp LINK sbx_budget)
 
 # libsbx. Its users see include/ and MPI, and none of the layers below.
 add_library(sbx SHARED
+  access.cpp
   accounts.cpp
   calibrator.cpp
   impl.cpp

@@ -107,9 +107,10 @@ class Run::Impl {
   void finish();
   [[nodiscard]] Statistics statistics() const;
   checkpoint::Checkpointer& checkpointer() { return checkpointer_; }
+  exchange::Exchanger& exchanger() { return plans_.exchanger(); }
+  budget::Budget& budget() { return accounts_.books().budget; }
 
  private:
-  budget::Budget& budget() { return accounts_.books().budget; }
   /// The client's count. `step_` never goes back, so that a later checkpoint has a higher step.
   [[nodiscard]] std::int64_t steps_done() const { return step_ - accounts_.books().steps_given_up; }
   void set_bounds();

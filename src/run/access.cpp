@@ -1,0 +1,19 @@
+#include "run/access.hpp"
+
+#include "run/impl.hpp"
+
+namespace sbx::run {
+
+struct Access {
+  static Run::Impl& impl(Run& run) { return *run.impl_; }
+};
+
+exchange::Exchanger& exchanger_of(Run& run) { return Access::impl(run).exchanger(); }
+
+const budget::Terms& terms_of(Run& run) { return Access::impl(run).budget().ledger().terms(); }
+
+void charge_bias(Run& run, double error_a_step) {
+  Access::impl(run).budget().note_bias(error_a_step);
+}
+
+}  // namespace sbx::run

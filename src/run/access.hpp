@@ -1,0 +1,21 @@
+// What the layers above a run, such as its FFT, need of it beyond the public interface.
+#pragma once
+
+#include "budget/ledger.hpp"
+#include "exchange/exchanger.hpp"
+#include "sbx/run.hpp"
+
+namespace sbx::run {
+
+/// Every plan made there is under the run's budget, like one from `Run::plan`.
+exchange::Exchanger& exchanger_of(Run& run);
+
+/// The tolerance is 0 in a run that was asked to be exact.
+const budget::Terms& terms_of(Run& run);
+
+/// Declares an error that each lossy step repeats, so that it grows with the steps and not with
+/// their root. It is in the energy norm, for one step and against the present energy. Give the same
+/// on every rank, before the first step. Several add up.
+void charge_bias(Run& run, double error_a_step);
+
+}  // namespace sbx::run

@@ -21,6 +21,7 @@ BELOW = {
     "src/exchange": "src/base src/comm src/codec/coder.hpp src/codec/block",
     "src/checkpoint": "src/base src/pulse src/comm src/codec/field",
     "src/run": "src/base src/pulse src/comm src/budget src/exchange src/checkpoint",
+    "src/spectral/lines": "src/base src/codec/kernels",
     "src/launch": "src/base src/pulse",
     "src/cli": "src/base src/codec/field src/checkpoint src/launch",
     "apps/wave": "",

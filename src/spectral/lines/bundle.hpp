@@ -1,0 +1,63 @@
+// Lines are transformed in *bundles*, one line in each vector lane. No value ever crosses lanes, so
+// a line's result does not depend on its neighbours, or on how the grid is divided among ranks.
+#pragma once
+
+#include <complex>
+#include <cstdint>
+
+namespace sbx::spectral {
+
+/// The lines in a bundle, whatever vectors the CPU has.
+template <class T>
+inline constexpr std::int64_t kBundleLines = 64 / sizeof(T);
+
+/// One real value of each line of a bundle.
+template <class T>
+struct alignas(64) Lanes {
+  T line[kBundleLines<T>];
+};
+
+/// One complex value of each line of a bundle.
+template <class T>
+struct Point {
+  Lanes<T> re;
+  Lanes<T> im;
+};
+
+/// The same memory as twice as many real values, and the reverse.
+template <class T>
+Lanes<T>* as_lanes(Point<T>* points) {
+  return &points->re;
+}
+template <class T>
+Point<T>* as_points(Lanes<T>* lanes) {
+  return reinterpret_cast<Point<T>*>(lanes);
+}
+
+enum class Write : std::uint8_t { replace, add };
+
+/// A factor that every step uses. Rounded to `float` it would give each wave the same wrong gain in
+/// every step, and so an error that grows with the steps, not with their square root. Kept as
+/// `high + low`, it leaves only the rounding of each product, which has no bias.
+template <class T>
+struct Constant {
+  Constant() = default;
+  /// `low` is far above round-off even where `value` is a power of two, so no sum can absorb it.
+  explicit Constant(double value)
+      : high(static_cast<T>(kSplit ? value * 0.9998 : value)), low(static_cast<T>(value - high)) {}
+
+  static constexpr bool kSplit = sizeof(T) < sizeof(double);
+  T high = 0;
+  T low = 0;
+};
+
+template <class T>
+struct ComplexConstant {
+  ComplexConstant() = default;
+  explicit ComplexConstant(std::complex<double> value) : re(value.real()), im(value.imag()) {}
+
+  Constant<T> re;
+  Constant<T> im;
+};
+
+}  // namespace sbx::spectral

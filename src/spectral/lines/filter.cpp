@@ -1,0 +1,91 @@
+#include "spectral/lines/filter.hpp"
+
+#include <algorithm>
+
+#include "base/assert.hpp"
+#include "spectral/lines/gather.hpp"
+
+namespace sbx::spectral {
+namespace {
+
+/// Lines that lie side by side are fetched 512 bytes wide, which suits the hardware's prefetch.
+constexpr std::int64_t kBatchBundles = 8;
+
+std::int64_t padded_period(std::int64_t n) { return 2 * quickest_length(n); }
+
+}  // namespace
+
+std::int64_t best_period(std::int64_t n) {
+  const auto padded = padded_period(n);
+  return n % 2 == 0 && direct_cost(n / 2) <= direct_cost(padded / 2) ? n : padded;
+}
+
+template <class T>
+Filter<T> Filter<T>::with_gains(std::span<const std::complex<double>> gains, std::int64_t length) {
+  SBX_ASSERT(std::ssize(gains) == length / 2 + 1);
+  if (best_period(length) == length) return {gains, length, length};
+  std::vector<std::complex<double>> line(length);
+  for (std::int64_t k = 0; k < length; ++k)
+    line[k] = 2 * k <= length ? gains[k] : std::conj(gains[length - k]);
+  line = transformed(line, Direction::backward);
+  std::vector<double> taps;
+  for (std::int64_t j = 1; j < 2 * length; ++j)
+    taps.push_back(line[j % length].real() / static_cast<double>(length));
+  return with_taps(taps);
+}
+
+template <class T>
+Filter<T> Filter<T>::with_taps(std::span<const double> taps) {
+  SBX_ASSERT(taps.size() % 2 == 1);
+  const auto length = (std::ssize(taps) + 1) / 2;
+  const auto period = padded_period(length);
+  std::vector<std::complex<double>> line(period);
+  for (auto j = 1 - length; j < length; ++j) line[(j + period) % period] = taps[j + length - 1];
+  return {transformed(line, Direction::forward), length, period};
+}
+
+template <class T>
+Filter<T>::Filter(std::span<const std::complex<double>> gains, std::int64_t length,
+                  std::int64_t period)
+    : length_(length),
+      transform_(period),
+      spacing_(transform_.wavenumbers() | 1),
+      bundles_(kBatchBundles * spacing_) {
+  for (const auto gain : gains.first(transform_.wavenumbers()))
+    gains_.emplace_back(gain / static_cast<double>(period));
+}
+
+template <class T>
+void Filter<T>::filter(Point<T>* bundle) {
+  std::fill(as_lanes(bundle) + length_, as_lanes(bundle) + transform_.size(), Lanes<T>{});
+  transform_.forward(bundle);
+  multiply<T>(gains_, bundle, bundle);
+  transform_.backward(bundle);
+}
+
+template <class T>
+void Filter<T>::apply(const Lines<T>& lines) {
+  const bool rows = lines.value_stride == 1;
+  const auto batch = kBundleLines<T> * (rows ? 1 : kBatchBundles);
+  const auto stride = rows ? lines.line_stride : lines.value_stride;
+  auto* lanes = as_lanes(bundles_.data());
+  for (std::int64_t first = 0; first < lines.count; first += batch) {
+    const auto count = std::min(batch, lines.count - first);
+    const Strip<const T> in{lines.in + first * lines.line_stride, count, length_, stride};
+    const Strip<T> out{lines.out + first * lines.line_stride, count, length_, stride};
+    if (rows) {
+      Bundles<T>::gather_rows(in, lanes);
+      filter(bundles_.data());
+      Bundles<T>::scatter_rows(lanes, out, lines.write);
+    } else {
+      Bundles<T>::gather_columns(in, lanes, 2 * spacing_);
+      for (std::int64_t i = 0; i * kBundleLines<T> < count; ++i) filter(&bundles_[i * spacing_]);
+      Bundles<T>::scatter_columns(lanes, 2 * spacing_, out, lines.write);
+    }
+  }
+}
+
+template class Filter<float>;
+template class Filter<double>;
+
+}  // namespace sbx::spectral

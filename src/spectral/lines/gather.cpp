@@ -1,0 +1,205 @@
+#include "spectral/lines/gather.hpp"
+
+#include "codec/kernels/dispatch.hpp"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "spectral/lines/gather.cpp"
+#include <hwy/foreach_target.h>
+// foreach_target.h comes first.
+#include "spectral/lines/simd-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace sbx::spectral::HWY_NAMESPACE {
+
+/// Calls `move(line, j, lines, values)` for each square, with sizes that are constants where it is
+/// whole. Meanwhile it fetches the next bundle of rows.
+template <class T, class Values, class Move>
+HWY_INLINE void for_each_square(const Strip<Values>& rows, const Move& move) {
+  constexpr auto kSide = kN<T>;
+  const T* next = rows.first + kBundleLines<T> * rows.stride;
+  for (std::int64_t line = 0; line < kBundleLines<T>; line += kSide) {
+    for (std::int64_t j = 0; j < rows.length; j += kSide, next += kSide * kSide) {
+      prefetch(next, kSide * kSide);
+      if (line + kSide <= rows.count && j + kSide <= rows.length) {
+        move(line, j, kSide, kSide);
+      } else {
+        move(line, j, rows.count - line, rows.length - j);
+      }
+    }
+  }
+}
+
+template <class T>
+HWY_FLATTEN void gather_rows(const Strip<const T> rows, Lanes<T>* bundle) {
+  for_each_square<T>(rows, [&](auto line, auto j, auto lines, auto values) HWY_ATTR {
+    Vector<T> square[kN<T>];
+#pragma GCC unroll 16
+    for (int l = 0; l < kN<T>; ++l)
+      square[l] = read(rows.first + (line + l) * rows.stride + j, l < lines ? values : 0);
+    transpose<T>(square);
+#pragma GCC unroll 16
+    for (int l = 0; l < kN<T>; ++l) {
+      if (l < values) hn::Store(square[l], Tag<T>{}, bundle[j + l].line + line);
+    }
+  });
+}
+
+template <class T>
+HWY_FLATTEN void scatter_rows(const Lanes<T>* bundle, const Strip<T> rows, Write how) {
+  for_each_square<T>(rows, [&](auto line, auto j, auto lines, auto values) HWY_ATTR {
+    Vector<T> square[kN<T>];
+#pragma GCC unroll 16
+    for (int l = 0; l < kN<T>; ++l)
+      square[l] = hn::Load(Tag<T>{}, bundle[l < values ? j + l : j].line + line);
+    transpose<T>(square);
+#pragma GCC unroll 16
+    for (int l = 0; l < kN<T>; ++l) {
+      if (l < lines) write(square[l], rows.first + (line + l) * rows.stride + j, values, how);
+    }
+  });
+}
+
+constexpr std::int64_t kRowsAhead = 6;
+
+template <class T>
+void gather_columns(const Strip<const T> columns, Lanes<T>* bundles, std::int64_t spacing) {
+  constexpr auto kLines = kBundleLines<T>;
+  const auto lanes = (columns.count + kLines - 1) / kLines * kLines;
+  for (std::int64_t j = 0; j < columns.length; ++j) {
+    const T* row = columns.first + j * columns.stride;
+    prefetch(row + kRowsAhead * columns.stride, columns.count);
+    for (std::int64_t l = 0; l < lanes; l += kN<T>) {
+      hn::Store(read(row + l, columns.count - l), Tag<T>{},
+                bundles[l / kLines * spacing + j].line + l % kLines);
+    }
+  }
+}
+
+template <class T>
+void scatter_columns(const Lanes<T>* bundles, std::int64_t spacing, const Strip<T> columns,
+                     Write how) {
+  constexpr auto kLines = kBundleLines<T>;
+  for (std::int64_t j = 0; j < columns.length; ++j) {
+    T* row = columns.first + j * columns.stride;
+    prefetch(row + kRowsAhead * columns.stride, columns.count);
+    for (std::int64_t l = 0; l < columns.count; l += kN<T>) {
+      write(hn::Load(Tag<T>{}, bundles[l / kLines * spacing + j].line + l % kLines), row + l,
+            columns.count - l, how);
+    }
+  }
+}
+
+/// One row of complex columns, as `2 kBundleLines` real values in two halves.
+template <class T>
+struct Row {
+  HWY_INLINE Row(const ComplexColumns<T>& columns, std::int64_t j)
+      : halves{reinterpret_cast<T*>(columns.first[0] + j * columns.stride),
+               reinterpret_cast<T*>(columns.first[1] + j * columns.stride)},
+        counts{2 * columns.count[0], 2 * columns.count[1]} {}
+
+  [[nodiscard]] HWY_INLINE T* at(std::int64_t i) const {
+    return halves[i / kBundleLines<T>] + i % kBundleLines<T>;
+  }
+  [[nodiscard]] HWY_INLINE std::int64_t left(std::int64_t i) const {
+    return counts[i / kBundleLines<T>] - i % kBundleLines<T>;
+  }
+
+  std::array<T*, 2> halves;
+  std::array<std::int64_t, 2> counts;
+};
+
+template <class T>
+void gather_points(const ComplexColumns<T> columns, Point<T>* bundle) {
+  for (std::int64_t j = 0; j < columns.length; ++j) {
+    const Row<T> row(columns, j);
+    for (const T* half : row.halves) __builtin_prefetch(half + 2 * columns.ahead, 0, 2);
+    auto& point = bundle[columns.order ? columns.order[j] : j];
+#pragma GCC unroll 4
+    for (std::int64_t line = 0; line < kBundleLines<T>; line += kN<T>) {
+      const auto low = 2 * line;
+      const auto high = low + kN<T>;
+      Complex<T> z;
+      unshuffle<T>(read(row.at(low), row.left(low)), read(row.at(high), row.left(high)), z.re,
+                   z.im);
+      store(z, point, line);
+    }
+  }
+}
+
+template <class T>
+void scatter_points(const Point<T>* bundle, const ComplexColumns<T> columns) {
+  for (std::int64_t j = 0; j < columns.length; ++j) {
+    const Row<T> row(columns, j);
+    const auto& point = bundle[columns.order ? columns.order[j] : j];
+#pragma GCC unroll 4
+    for (std::int64_t line = 0; line < kBundleLines<T>; line += kN<T>) {
+      const auto z = load(point, line);
+      T pairs[2 * kN<T>];
+      hn::StoreInterleaved2(z.re, z.im, Tag<T>{}, pairs);
+      const auto low = 2 * line;
+      const auto high = low + kN<T>;
+      write(hn::LoadU(Tag<T>{}, pairs), row.at(low), row.left(low));
+      write(hn::LoadU(Tag<T>{}, pairs + kN<T>), row.at(high), row.left(high));
+    }
+  }
+}
+
+SBX_INSTANTIATE_BOTH(gather_rows);
+SBX_INSTANTIATE_BOTH(scatter_rows);
+SBX_INSTANTIATE_BOTH(gather_columns);
+SBX_INSTANTIATE_BOTH(scatter_columns);
+SBX_INSTANTIATE_BOTH(gather_points);
+SBX_INSTANTIATE_BOTH(scatter_points);
+
+}  // namespace sbx::spectral::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace sbx::spectral {
+
+using codec::for_type;
+
+SBX_EXPORT_BOTH(gather_rows);
+SBX_EXPORT_BOTH(scatter_rows);
+SBX_EXPORT_BOTH(gather_columns);
+SBX_EXPORT_BOTH(scatter_columns);
+SBX_EXPORT_BOTH(gather_points);
+SBX_EXPORT_BOTH(scatter_points);
+
+template <class T>
+void Bundles<T>::gather_rows(const Strip<const T>& rows, Lanes<T>* bundle) {
+  SBX_DISPATCH_FOR(T, gather_rows)(rows, bundle);
+}
+
+template <class T>
+void Bundles<T>::scatter_rows(const Lanes<T>* bundle, const Strip<T>& rows, Write how) {
+  SBX_DISPATCH_FOR(T, scatter_rows)(bundle, rows, how);
+}
+
+template <class T>
+void Bundles<T>::gather_columns(const Strip<const T>& columns, Lanes<T>* bundles,
+                                std::int64_t spacing) {
+  SBX_DISPATCH_FOR(T, gather_columns)(columns, bundles, spacing);
+}
+
+template <class T>
+void Bundles<T>::scatter_columns(const Lanes<T>* bundles, std::int64_t spacing,
+                                 const Strip<T>& columns, Write how) {
+  SBX_DISPATCH_FOR(T, scatter_columns)(bundles, spacing, columns, how);
+}
+
+template <class T>
+void Bundles<T>::gather_points(const ComplexColumns<T>& columns, Point<T>* bundle) {
+  SBX_DISPATCH_FOR(T, gather_points)(columns, bundle);
+}
+
+template <class T>
+void Bundles<T>::scatter_points(const Point<T>* bundle, const ComplexColumns<T>& columns) {
+  SBX_DISPATCH_FOR(T, scatter_points)(bundle, columns);
+}
+
+template struct Bundles<float>;
+template struct Bundles<double>;
+
+}  // namespace sbx::spectral
+#endif

@@ -1,0 +1,168 @@
+// The vectors of the spectral kernels. Highway includes this once for each target.
+#if defined(SBX_SPECTRAL_SIMD_INL) == defined(HWY_TARGET_TOGGLE)
+#ifdef SBX_SPECTRAL_SIMD_INL
+#undef SBX_SPECTRAL_SIMD_INL
+#else
+#define SBX_SPECTRAL_SIMD_INL
+#endif
+
+#include <hwy/highway.h>
+
+#include <algorithm>
+#include <cstdint>
+
+#include "spectral/lines/bundle.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace sbx::spectral::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+template <class T>
+using Tag = hn::CappedTag<T, kBundleLines<T>>;
+template <class T>
+using Vector = hn::Vec<Tag<T>>;
+
+/// The lanes of this target's vectors. It divides `kBundleLines`.
+template <class T>
+inline constexpr std::int64_t kN = hn::MaxLanes(Tag<T>{});
+
+/// Reads `count` values, which may be fewer than a vector, or none. The other lanes are 0.
+template <class T>
+HWY_INLINE Vector<T> read(const T* from, std::int64_t count) {
+  if (HWY_LIKELY(count >= kN<T>)) return hn::LoadU(Tag<T>{}, from);
+  count = std::max<std::int64_t>(count, 0);
+#if HWY_MEM_OPS_MIGHT_FAULT
+  T lanes[kN<T>] = {};
+  std::copy_n(from, count, lanes);
+  return hn::LoadU(Tag<T>{}, lanes);
+#else
+  return hn::MaskedLoad(hn::FirstN(Tag<T>{}, count), Tag<T>{}, from);
+#endif
+}
+
+template <class T>
+HWY_INLINE void write(Vector<T> v, T* to, std::int64_t count, Write how = Write::replace) {
+  if (how == Write::add) v = hn::Add(v, read(to, count));
+  if (HWY_LIKELY(count >= kN<T>)) return hn::StoreU(v, Tag<T>{}, to);
+  count = std::max<std::int64_t>(count, 0);
+#if HWY_MEM_OPS_MIGHT_FAULT
+  T lanes[kN<T>];
+  hn::StoreU(v, Tag<T>{}, lanes);
+  std::copy_n(lanes, count, to);
+#else
+  hn::BlendedStore(v, hn::FirstN(Tag<T>{}, count), Tag<T>{}, to);
+#endif
+}
+
+/// Takes the even values of `low` and then `high` to `even`, and the others to `odd`.
+template <class T>
+HWY_INLINE void unshuffle(Vector<T> low, Vector<T> high, Vector<T>& even, Vector<T>& odd) {
+  if constexpr (kN<T> == 1) {
+    even = low;
+    odd = high;
+  } else {
+    even = ConcatEven(Tag<T>{}, high, low);
+    odd = ConcatOdd(Tag<T>{}, high, low);
+  }
+}
+
+/// Transposes a square of `kN` vectors, by as many unshuffles as its side has bits.
+template <class T>
+HWY_INLINE void transpose(Vector<T>* square) {
+  constexpr int kSide = kN<T>;
+#pragma GCC unroll 4
+  for (int round = 1; round < kSide; round *= 2) {
+    Vector<T> next[kSide];
+#pragma GCC unroll 8
+    for (int i = 0; i < kSide / 2; ++i)
+      unshuffle<T>(square[2 * i], square[2 * i + 1], next[i], next[i + kSide / 2]);
+#pragma GCC unroll 16
+    for (int i = 0; i < kSide; ++i) square[i] = next[i];
+  }
+}
+
+/// The hardware follows neither a long stride nor many short rows at once.
+template <class T>
+HWY_INLINE void prefetch(const T* values, std::int64_t count) {
+  for (std::int64_t i = 0; i < count; i += kBundleLines<T>) __builtin_prefetch(values + i);
+  __builtin_prefetch(values + count - 1);
+}
+
+/// One complex value of each of `kN` lines.
+template <class T>
+struct Complex {
+  Vector<T> re;
+  Vector<T> im;
+};
+
+template <class T>
+HWY_INLINE Complex<T> load(const Point<T>& point, std::int64_t line) {
+  return {hn::Load(Tag<T>{}, point.re.line + line), hn::Load(Tag<T>{}, point.im.line + line)};
+}
+
+template <class T>
+HWY_INLINE void store(Complex<T> a, Point<T>& point, std::int64_t line) {
+  hn::Store(a.re, Tag<T>{}, point.re.line + line);
+  hn::Store(a.im, Tag<T>{}, point.im.line + line);
+}
+
+template <class T>
+HWY_INLINE Complex<T> operator+(Complex<T> a, Complex<T> b) {
+  return {hn::Add(a.re, b.re), hn::Add(a.im, b.im)};
+}
+
+template <class T>
+HWY_INLINE Complex<T> operator-(Complex<T> a, Complex<T> b) {
+  return {hn::Sub(a.re, b.re), hn::Sub(a.im, b.im)};
+}
+
+template <class T>
+HWY_INLINE Complex<T> operator*(Complex<T> a, T factor) {
+  return {hn::Mul(a.re, hn::Set(Tag<T>{}, factor)), hn::Mul(a.im, hn::Set(Tag<T>{}, factor))};
+}
+
+/// `a factor + b`, rounded once.
+template <class T>
+HWY_INLINE Complex<T> scale_add(Complex<T> a, T factor, Complex<T> b) {
+  return {hn::MulAdd(a.re, hn::Set(Tag<T>{}, factor), b.re),
+          hn::MulAdd(a.im, hn::Set(Tag<T>{}, factor), b.im)};
+}
+
+/// `i a factor + b`, rounded once.
+template <class T>
+HWY_INLINE Complex<T> turn_add(Complex<T> a, T factor, Complex<T> b) {
+  return {hn::NegMulAdd(a.im, hn::Set(Tag<T>{}, factor), b.re),
+          hn::MulAdd(a.re, hn::Set(Tag<T>{}, factor), b.im)};
+}
+
+template <class T>
+HWY_INLINE Complex<T> operator*(Complex<T> a, const Constant<T>& factor) {
+  if constexpr (Constant<T>::kSplit) return scale_add(a, factor.high, a * factor.low);
+  return a * factor.high;
+}
+
+template <class T>
+HWY_INLINE Complex<T> scale_add(Complex<T> a, const Constant<T>& factor, Complex<T> b) {
+  if constexpr (Constant<T>::kSplit) b = scale_add(a, factor.low, b);
+  return scale_add(a, factor.high, b);
+}
+
+template <class T>
+HWY_INLINE Complex<T> operator*(Complex<T> a, const ComplexConstant<T>& w) {
+  if constexpr (Constant<T>::kSplit) {
+    const auto low = turn_add(a, w.im.low, a * w.re.low);
+    return turn_add(a, w.im.high, scale_add(a, w.re.high, low));
+  }
+  return turn_add(a, w.im.high, a * w.re.high);
+}
+
+template <class T>
+HWY_INLINE Complex<T> conjugate(Complex<T> a) {
+  return {a.re, hn::Neg(a.im)};
+}
+
+}  // namespace sbx::spectral::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

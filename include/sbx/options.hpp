@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <cstdio>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -46,6 +47,7 @@ struct Options {
   /// What this rank may spend on compression. Default: the size of the arrays that its plans send.
   std::optional<std::int64_t> memory_bytes{};
   CheckpointOptions checkpoint{};
+  std::FILE* progress = stderr;  ///< Where rank 0 prints the progress line. Null: nowhere.
 };
 
 }  // namespace sbx

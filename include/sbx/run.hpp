@@ -60,6 +60,15 @@ class Run {
   void protect(const Field<T>& field);
   void protect(const Bytes& bytes);
 
+  /// The traces of a loop of your own; `solve` takes the solver's. Call it before `restore`.
+  /// `end_step` reads them, and the run is lossy only as far as they bear that already.
+  void record(const Traces& traces);
+  /// The traces of the steps done so far, whichever ranks recorded them.
+  [[nodiscard]] TraceTable traces(const TraceWindow& window = {});
+  /// For a client that used to keep its traces in `Bytes`: call it from their `load`. Not
+  /// collective.
+  void adopt(const EarlierSamples& earlier);
+
   /// Takes the solver to its last step: restores, checks the solver, steps, saves, audits and
   /// finishes. The protected arrays must hold the state at step 0, also in a run that resumes.
   void solve(const Solver& solver);

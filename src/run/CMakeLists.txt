@@ -1,4 +1,5 @@
 sbx_part(record SOURCES record.cpp LINK sbx_budget)
+sbx_part(traces SOURCES traces/noise.cpp traces/samples.cpp LINK sbx_budget)
 
 # libsbx. Its users see include/ and MPI, and none of the layers below.
 add_library(sbx SHARED
@@ -8,7 +9,10 @@ add_library(sbx SHARED
   impl.cpp
   options.cpp
   plans.cpp
+  progress.cpp
   run.cpp
+  traces/listener.cpp
+  traces/recorder.cpp
   wave_pair.cpp)
 add_library(sbx::sbx ALIAS sbx)
 set_target_properties(sbx PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
@@ -19,4 +23,4 @@ if(NOT SBX_SANITIZE)
 endif()
 target_link_libraries(sbx
   PUBLIC MPI::MPI_CXX
-  PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,sbx_exchange> sbx_record sbx_checkpoint sbx_pulse fmt::fmt)
+  PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,sbx_exchange> sbx_record sbx_traces sbx_checkpoint sbx_pulse fmt::fmt)

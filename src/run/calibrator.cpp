@@ -113,6 +113,34 @@ class Twins {
     exact_.subtract_from_state();
     return energy_of_state();
   }
+  /// Lets `observer` hear the error of `noise_rms`, which the ledger would book as `error_energy`.
+  void let_hear(Observer& observer, std::span<const double> noise_rms, double error_energy,
+                std::span<const Array> state, std::span<const std::pair<Index3, Box>> places) {
+    ErrorProbe probe{.parts = {}, .step = {}, .energy = [&] { return energy_of_state(); }};
+    probe.parts = [&] {
+      std::vector<ErrorProbe::Part> parts;
+      for (std::size_t i = 0; i < state.size(); ++i) {
+        parts.push_back({state[i], places[i].first, places[i].second});
+      }
+      return parts;
+    };
+    probe.step = [&] {
+      noisy_.take();
+      noisy_.subtract_from_state();
+      step(next_step_, 1);
+      exact_.take();
+      noisy_.put_back();
+      step(next_step_++, 1);
+      exact_.subtract_from_state();
+    };
+    start(noise_rms);
+    for (int age = 0; age < 48; ++age) {
+      advance(1);
+      exact_.subtract_from_state();
+      observer.hear_noise(probe, error_energy);
+    }
+    observer.study_noise(probe);
+  }
   [[nodiscard]] std::size_t plans() const { return uses_.size(); }
   [[nodiscard]] double uses(std::size_t plan) const { return uses_[plan]; }
 
@@ -236,7 +264,8 @@ double mean(std::span<const double> values) {
 
 Calibration calibrate(const comm::Communicator& comm, Plans& plans, std::span<const Array> state,
                       std::span<const Bytes> bytes, std::int64_t steps_done,
-                      const Experiment& experiment) {
+                      const Experiment& experiment, Observer* observer,
+                      std::span<const std::pair<Index3, Box>> places) {
   if (state.empty() || !experiment.step || !experiment.energy || experiment.steps < kSamples) {
     throw Error(Exit::bad_input,
                 "calibration needs protected arrays, a step, an energy, and at least 8 steps");
@@ -273,6 +302,9 @@ Calibration calibrate(const comm::Communicator& comm, Plans& plans, std::span<co
   result.model_holds = result.growth <= kMostGrowth;
   const double scale = result.model_holds ? std::max(1.0, std::ranges::max(errors)) : 0;
   for (double& sensitivity : result.sensitivities) sensitivity *= scale;
+  if (observer != nullptr && observer->wants_noise() && result.model_holds) {
+    twins.let_hear(*observer, noise, predicted * scale, state, places);
+  }
   return result;
 }
 

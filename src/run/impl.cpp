@@ -43,7 +43,24 @@ std::int64_t Run::Impl::restore() {
   return steps_done();
 }
 
+void Run::Impl::record(const Traces& traces, run::Loop loop) {
+  if (restored_ || step_ > 0 || recorder_ != nullptr) {
+    throw Error(Exit::bad_input, "give all traces at once, and before restore");
+  }
+  auto recorder = std::make_unique<run::Recorder>(comm_, checkpointer_, options_, traces, loop);
+  recorder_ = recorder.get();
+  protects_ = true;
+  observe(std::move(recorder));
+}
+
+run::Recorder& Run::Impl::recorder() {
+  if (recorder_ == nullptr) throw Error(Exit::bad_input, "the run was given no traces");
+  return *recorder_;
+}
+
 void Run::Impl::solve(const Solver& solver) {
+  const bool has_traces = solver.traces.sample || !solver.traces.receivers.empty();
+  if (comm_.all_reduce(has_traces ? 1 : 0, MPI_MAX) > 0) record(solver.traces, run::Loop::own);
   last_step_ = solver.last_step.value_or(last_step_);
   const auto copy = [](auto array) {
     return std::vector(std::as_bytes(array).begin(), std::as_bytes(array).end());
@@ -57,8 +74,9 @@ void Run::Impl::solve(const Solver& solver) {
                             "start over with a new store",
                             steps_done(), last_step_));
   }
-  if (terms_.tolerance > 0 && last_step_ - steps_done() >= 8) {
-    calibrate({solver.step, solver.energy, std::min<std::int64_t>(64, last_step_ - steps_done())});
+  if ((terms_.tolerance > 0 || budget().exposure() > 0) && last_step_ > 0) {
+    const auto step = [&](std::int64_t n) { solver.step(std::min(n, last_step_ - 1)); };
+    calibrate({step, solver.energy});
   }
   while (true) {
     if (solver.before_steps) solver.before_steps(steps_done());
@@ -87,14 +105,15 @@ void Run::Impl::set_bounds() {
   plans_.exchanger().begin_step();
 }
 
-run::Standing Run::Impl::standing() const {
-  const auto& budget = (final_books_ ? *final_books_ : accounts_.books()).budget;
+run::Standing Run::Impl::standing(const run::Books& books) const {
+  const auto& budget = books.budget;
   return {.steps_done = steps_done(),
           .last_step = last_step_,
           .energy = budget.ledger().energy(),
           .peak_energy = budget.ledger().peak_energy(),
           .error_energy = budget.ledger().spent(),
           .exposure = budget.exposure(),
+          .round_off = budget.ledger().rounding() * budget.ledger().peak_energy(),
           .statistics = statistics()};
 }
 
@@ -108,7 +127,8 @@ Calibration Run::Impl::calibrate(const Experiment& experiment) {
   require_restore();
   if (!calibration_ || calibration_->sensitivities.size() != plans_.size()) {
     plans_.allow(0);
-    calibration_ = run::calibrate(comm_, plans_, state_, bytes_, steps_done(), experiment);
+    calibration_ =
+        run::calibrate(comm_, plans_, state_, bytes_, steps_done(), experiment, recorder_, places_);
     plans_.exchanger().take_traffic();
   }
   if (!calibration_->model_holds) {
@@ -135,9 +155,9 @@ bool Run::Impl::audit(double bearable) {
   if (!(bearable >= 0)) {
     throw Error(Exit::bad_input, fmt::format("audit was given {}; it must be 0 or more", bearable));
   }
-  for (const auto& observer : observers_)
-    bearable = std::min(bearable, observer->bearable_exposure());
   const auto books = accounts_.exact();
+  for (const auto& observer : observers_)
+    bearable = std::min(bearable, observer->bearable_exposure(standing(books)));
   const double exposure = books.budget.exposure();
   const bool overdrawn = books.budget.ledger().overdrawn();
   if (exposure <= bearable && !overdrawn) return true;
@@ -189,8 +209,14 @@ void Run::Impl::finish() {
                             "or call Run::audit before finish",
                             terms_.stated_tolerance));
   }
-  if (restored_) checkpointer_.finish(moment);
+  for (const auto& observer : observers_) {
+    if (standing().exposure <= observer->bearable_exposure(standing())) continue;
+    throw Error(Exit::promise_lost,
+                "the traces may be too faint for the noise that the run has had; use Run::solve, "
+                "or call Run::audit before finish");
+  }
   for (const auto& observer : observers_) observer->finish(standing());
+  if (restored_) checkpointer_.finish(moment);
   settle();
 }
 

@@ -20,7 +20,9 @@
 #include "run/observer.hpp"
 #include "run/options.hpp"
 #include "run/plans.hpp"
+#include "run/progress.hpp"
 #include "run/record.hpp"
+#include "run/traces/recorder.hpp"
 #include "run/wave_pair.hpp"
 #include "sbx/run.hpp"
 
@@ -30,12 +32,14 @@ class Run::Impl {
  public:
   Impl(MPI_Comm comm, const Options& options)
       : comm_(comm),
+        options_(options),
         terms_(run::agree_on_terms(comm_, options)),
         last_step_(options.steps),
         checkpoint_tolerance_(options.checkpoint.tolerance),
         accounts_(comm_, terms_),
         plans_(comm_, options),
         checkpointer_(comm, options) {
+    if (comm_.rank() == 0) observe(std::make_unique<run::Progress>(checkpointer_, options));
     pulse::working();
   }
   Impl(const Impl&) = delete;
@@ -65,7 +69,11 @@ class Run::Impl {
     protects_ = true;
     (budget().note_precision(std::numeric_limits<T>::epsilon() / 2), ...);
     (state_.emplace_back(std::span<T>(arrays)), ...);
-    if constexpr (std::is_same_v<Item, Bytes>) bytes_.push_back(item);
+    if constexpr (std::is_same_v<Item, Bytes>) {
+      if (item.save) bytes_.push_back(item);
+    } else {
+      places_.resize(state_.size(), {item.grid, item.box});
+    }
   }
 
   /// A wave's state tells what noise costs at each node, and how much its steps round.
@@ -94,6 +102,9 @@ class Run::Impl {
     observers_.push_back(std::move(observer));
   }
 
+  void record(const Traces& traces, run::Loop loop);
+  run::Recorder& recorder();
+
   void solve(const Solver& solver);
   std::int64_t restore();
   Calibration calibrate(const Experiment& experiment);
@@ -114,7 +125,10 @@ class Run::Impl {
   /// The client's count. `step_` never goes back, so that a later checkpoint has a higher step.
   [[nodiscard]] std::int64_t steps_done() const { return step_ - accounts_.books().steps_given_up; }
   void set_bounds();
-  [[nodiscard]] run::Standing standing() const;
+  [[nodiscard]] run::Standing standing() const {
+    return standing(final_books_ ? *final_books_ : accounts_.books());
+  }
+  [[nodiscard]] run::Standing standing(const run::Books& books) const;
   [[nodiscard]] bool checkpoint_due(std::int64_t step) const {
     return restored_ && checkpointer_.due(step);
   }
@@ -128,6 +142,7 @@ class Run::Impl {
   }
 
   comm::Communicator comm_;
+  Options options_;
   budget::Terms terms_;
   std::int64_t last_step_;
   double checkpoint_tolerance_;
@@ -136,6 +151,8 @@ class Run::Impl {
   checkpoint::Checkpointer checkpointer_;
 
   std::vector<std::unique_ptr<run::Observer>> observers_;
+  run::Recorder* recorder_ = nullptr;
+  std::vector<std::pair<Index3, Box>> places_;  ///< The grid and the box of each of `state_`.
   double ceiling_ = HUGE_VAL;
   std::vector<run::Array> state_;
   std::vector<Bytes> bytes_;

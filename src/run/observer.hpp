@@ -1,10 +1,13 @@
-// What follows a run's real steps without being part of them: traces, the progress line, the
-// report's data. Every call is made on all ranks together, in `Run::solve` and in a client's loop.
+// What follows a run's real steps without being part of them: traces and the progress line.
+// Every call is made on all ranks at the same point, in `Run::solve` and in a client's loop.
 #pragma once
 
 #include <cmath>
 #include <cstdint>
-#include <optional>
+#include <functional>
+#include <span>
+#include <variant>
+#include <vector>
 
 #include "sbx/run.hpp"
 
@@ -18,7 +21,23 @@ struct Standing {
   double peak_energy = 0;
   double error_energy = 0;  ///< What the ledger has booked.
   double exposure = 0;      ///< That, summed over the steps.
+  double round_off = 0;     ///< The error energy that a step's rounding adds at the peak energy.
   Statistics statistics{};
+};
+
+/// The solver while the checks have parked its real state, so that the arrays hold a pure error.
+struct ErrorProbe {
+  struct Part {
+    std::variant<std::span<float>, std::span<double>> values;
+    Index3 grid{};
+    Box box{};
+  };
+  /// Where the protected arrays are now.
+  std::function<std::vector<Part>()> parts;
+  /// Takes them one exact step on, less what that step does to a zero state.
+  std::function<void()> step;
+  /// Their energy, over all ranks.
+  std::function<double()> energy;
 };
 
 class Observer {
@@ -28,15 +47,25 @@ class Observer {
   Observer& operator=(const Observer&) = delete;
   virtual ~Observer() = default;
 
-  /// After the restore and the checks, and with 0 when a second pass begins.
+  /// After the restore, and with 0 when a second pass begins.
   virtual void begin(std::int64_t /*steps_done*/) {}
+
+  /// Whether it has yet to hear noise. If so, a run that has or will have any must call the next
+  /// two.
+  [[nodiscard]] virtual bool wants_noise() const { return false; }
+  /// After each step of the experiment that follows exchange noise, with the error energy that the
+  /// ledger would have booked for that noise. The arrays are left alone.
+  virtual void hear_noise(const ErrorProbe& /*probe*/, double /*error_energy*/) {}
+  /// After the last of those. The arrays are overwritten, and a few more steps taken.
+  virtual void study_noise(const ErrorProbe& /*probe*/) {}
+
   /// Before that step's checkpoint.
   virtual void after_step(const Standing& /*standing*/) {}
-  /// Asked after `begin` and each `after_step`. See `Run::limit_error`.
+  /// Asked after `begin`, `study_noise` and each `after_step`. See `Run::limit_error`.
   [[nodiscard]] virtual double error_ceiling() const { return HUGE_VAL; }
-  /// Asked after the last step. See `Run::audit`.
-  [[nodiscard]] virtual double bearable_exposure() { return HUGE_VAL; }
-  /// Once the final state is saved.
+  /// Asked after the last step, with the exact books. See `Run::audit`.
+  [[nodiscard]] virtual double bearable_exposure(const Standing& /*standing*/) { return HUGE_VAL; }
+  /// With the exact books, before the final state is saved.
   virtual void finish(const Standing& /*standing*/) {}
 };
 

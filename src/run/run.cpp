@@ -34,6 +34,9 @@ template <class T>
 void Run::recall(const Field<T>& field) {
   impl_->watched([&] { impl_->checkpointer().recall(field); });
 }
+void Run::record(const Traces& traces) { impl_->record(traces, run::Loop::clients); }
+TraceTable Run::traces(const TraceWindow& window) { return impl_->recorder().gather(window); }
+void Run::adopt(const EarlierSamples& earlier) { impl_->recorder().adopt(earlier); }
 void Run::solve(const Solver& solver) {
   impl_->watched([&] { impl_->solve(solver); });
 }

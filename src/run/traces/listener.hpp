@@ -1,0 +1,55 @@
+// Measures `TraceNoise` on the solver, while the checks follow an error in it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "comm/communicator.hpp"
+#include "run/observer.hpp"
+#include "run/traces/noise.hpp"
+#include "sbx/traces.hpp"
+
+namespace sbx::run {
+
+/// Every call is collective. See `Observer` for their order.
+class Listener {
+ public:
+  Listener(const comm::Communicator& comm, const Traces& traces, std::int64_t receivers)
+      : comm_(&comm), traces_(&traces), receivers_(receivers) {}
+
+  void hear(const ErrorProbe& probe, double error_energy);
+  /// Returns nothing if the samples are not linear in the protected arrays.
+  std::optional<TraceNoise> study(const ErrorProbe& probe);
+
+ private:
+  using Numbers = std::vector<double>;
+
+  /// The error after one step, divided by the root of its energy.
+  struct Heard {
+    Numbers samples;
+    Numbers squares;  ///< The sum of each array's, on this rank.
+    double scale = 0;
+  };
+
+  [[nodiscard]] Numbers sample() const;
+  [[nodiscard]] Numbers summed(Numbers numbers) const;
+  /// From this rank's receivers to all.
+  [[nodiscard]] Numbers by_receiver(const Numbers& own) const;
+
+  [[nodiscard]] Numbers levels(const ErrorProbe& probe) const;
+  [[nodiscard]] double radians_a_step() const;
+  /// For each array, whether the traces read it. It leaves them all zero.
+  [[nodiscard]] std::optional<std::vector<bool>> arrays_read(const ErrorProbe& probe) const;
+  [[nodiscard]] double growth(const std::vector<bool>& read) const;
+  /// `sign` is 1 for the mean, and -1 for the wave whose sign changes at each node and each step.
+  [[nodiscard]] Drift drift(const ErrorProbe& probe, const Numbers& rms,
+                            const std::vector<bool>& read, double white_energy, int sign) const;
+
+  const comm::Communicator* comm_;
+  const Traces* traces_;
+  std::int64_t receivers_;
+  std::vector<Heard> heard_;
+};
+
+}  // namespace sbx::run

@@ -1,0 +1,112 @@
+#include "run/traces/noise.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+#include "base/assert.hpp"
+#include "base/bytes.hpp"
+#include "budget/ledger.hpp"
+
+namespace sbx::run {
+namespace {
+
+constexpr std::uint8_t kFormatVersion = 1;
+
+// The promise on traces, in tolerances, and the share of the largest trace that it goes down to.
+constexpr double kAllTraces = 2;
+constexpr double kEachTrace = 10;
+constexpr double kFaintest = 1e-3;
+/// A level is measured on a few dozen samples.
+constexpr double kSlack = 2;
+
+double square(double value) { return value * value; }
+
+/// Allows for three deviations in the mean square of so many independent samples.
+double luck(double samples) {
+  samples = std::max(samples, 1.0);
+  return 1 + 3 * std::sqrt(2 / samples) + 4 / samples;
+}
+
+/// For the mean square that `drift` leaves in a run whose kicks are spread evenly over `steps`.
+double drift_gain(const Drift& drift, double steps) {
+  return luck(steps / drift.steps) * std::min(square(drift.steps), square(steps) / 6);
+}
+
+/// Calls `visit` on each number that is stored, in their order.
+void for_each_number(auto& noise, const auto& visit) {
+  for (auto* number : {&noise.age_steps, &noise.growth, &noise.radians_a_step, &noise.mean.steps,
+                       &noise.shortest_wave.steps}) {
+    visit(*number);
+  }
+  for (auto* list : {&noise.level, &noise.mean.squared_rate, &noise.shortest_wave.squared_rate}) {
+    for (auto& number : *list) visit(number);
+  }
+}
+
+}  // namespace
+
+std::vector<std::byte> TraceNoise::write() const {
+  std::vector<std::byte> bytes;
+  base::ByteWriter out(bytes);
+  out.put(kFormatVersion);
+  out.put_varint(level.size());
+  for_each_number(*this, [&](double number) { out.put(number); });
+  return bytes;
+}
+
+TraceNoise TraceNoise::read(std::span<const std::byte> bytes) {
+  base::ByteReader in(bytes, "noise of the traces");
+  if (in.get<std::uint8_t>() != kFormatVersion) in.fail("a newer sbx wrote it");
+  const auto receivers = in.get_varint();
+  if (receivers > in.rest().size()) in.fail("it is cut short");
+  TraceNoise noise;
+  noise.level = noise.mean.squared_rate = noise.shortest_wave.squared_rate =
+      std::vector<double>(receivers);
+  for_each_number(noise, [&](double& number) { number = budget::get_amount(in); });
+  in.expect_end();
+  return noise;
+}
+
+double bearable_exposure(const TraceNoise& noise, std::span<const double> squares,
+                         const Noisiness& run, double tolerance) {
+  SBX_ASSERT(squares.size() == noise.level.size());
+  const auto steps = static_cast<double>(std::max<std::int64_t>(run.steps, 1));
+  const double aged = std::pow(std::max(steps / 2 / noise.age_steps, 1.0), noise.growth);
+  // Only the steps near the end hear the whole error, and long waves change slowly.
+  const double loud_steps = run.error_energy > 0 ? run.exposure / run.error_energy : 0;
+  const double turns = loud_steps * noise.radians_a_step / std::sqrt(aged) / (2 * std::numbers::pi);
+  const double gain = kSlack * aged * luck(turns / 2);
+  const double short_gain = drift_gain(noise.shortest_wave, steps);
+  const double mean_gain = drift_gain(noise.mean, steps) * run.round_off * square(steps) / 2;
+
+  // The sum of squares that a unit of exposure adds to a trace, and what round-off adds anyway.
+  const auto by_exposure = [&](std::size_t i) {
+    return gain * noise.level[i] + short_gain * noise.shortest_wave.squared_rate[i];
+  };
+  const auto by_round_off = [&](std::size_t i) { return mean_gain * noise.mean.squared_rate[i]; };
+  // What was recorded includes the noise, which may be all of it.
+  std::vector<double> signal(squares.size());
+  for (std::size_t i = 0; i < signal.size(); ++i) {
+    const double heard = std::sqrt(by_exposure(i) * run.exposure);
+    signal[i] = square(std::max(std::sqrt(squares[i]) - heard, 0.0));
+  }
+
+  double least = HUGE_VAL;
+  const auto allow = [&](double error, double for_each_unit) {
+    if (for_each_unit > 0) least = std::min(least, error > 0 ? error / for_each_unit : 0);
+  };
+  const double faintest = signal.empty() ? 0 : square(kFaintest) * std::ranges::max(signal);
+  double all_errors = 0;
+  double all_for_each_unit = 0;
+  for (std::size_t i = 0; i < signal.size(); ++i) {
+    allow(square(kEachTrace * tolerance) * std::max(signal[i], faintest) - by_round_off(i),
+          by_exposure(i));
+    all_errors += square(kAllTraces * tolerance) * signal[i] - by_round_off(i);
+    all_for_each_unit += by_exposure(i);
+  }
+  allow(all_errors, all_for_each_unit);
+  return least;
+}
+
+}  // namespace sbx::run

@@ -1,0 +1,48 @@
+// What noise does to traces, and how much of it they bear. *Exposure* is the error's energy,
+// summed over the steps.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace sbx::run {
+
+/// A mode that a kick sets moving and nothing pulls back, so that traces hear more of it at every
+/// step while the energy does not.
+struct Drift {
+  /// By receiver: the square of what a step adds to it, after a white kick of unit energy.
+  std::vector<double> squared_rate{};
+  double steps = 0;  ///< How long the mode keeps moving.
+};
+
+/// As measured on the solver.
+struct TraceNoise {
+  /// By receiver: the mean square of its samples in a noise of unit energy, `age_steps` old.
+  std::vector<double> level{};
+  double age_steps = 1;
+  /// Older noise is louder by this power of its age, since long waves take time to build up.
+  double growth = 0;
+  double radians_a_step = 0;  ///< How fast the samples of that noise change.
+  Drift mean{};               ///< Exchanges keep their sums, so only round-off kicks this.
+  Drift shortest_wave{};      ///< It has no energy at the limit of stability.
+
+  [[nodiscard]] std::vector<std::byte> write() const;
+  /// Throws `Exit::halted` if the bytes are malformed.
+  static TraceNoise read(std::span<const std::byte> bytes);
+};
+
+/// A run, as far as its noise goes.
+struct Noisiness {
+  std::int64_t steps = 0;
+  double exposure = 0;
+  double error_energy = 0;  ///< At the end.
+  double round_off = 0;     ///< The error energy that each step's rounding adds.
+};
+
+/// The exposure that keeps the promise on traces, given each one's sum of `squares` in `run`.
+double bearable_exposure(const TraceNoise& noise, std::span<const double> squares,
+                         const Noisiness& run, double tolerance);
+
+}  // namespace sbx::run

@@ -1,0 +1,188 @@
+#include "run/traces/recorder.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <utility>
+
+#include "base/assert.hpp"
+
+namespace sbx::run {
+namespace {
+
+using Buffer = std::vector<std::byte>;
+
+constexpr int kGatherTag = 1;
+
+Buffer stored(const std::optional<TraceNoise>& noise) { return noise ? noise->write() : Buffer(); }
+
+/// How many there are on all ranks. Refuses any numbering but 0, 1, 2 and so on, each once.
+std::int64_t count_receivers(const comm::Communicator& comm, const Traces& traces) {
+  comm.refuse_together(traces.sample ? "" : "the traces need a sample function on every rank");
+  const std::int64_t count = comm.all_reduce(std::ssize(traces.receivers), MPI_SUM);
+  if (count > kMostReceivers) {
+    throw Error(Exit::bad_input,
+                fmt::format("there are {} receivers; the most is {}", count, kMostReceivers));
+  }
+  std::vector<int> owners(count);
+  for (const auto receiver : traces.receivers) {
+    if (receiver >= 0 && receiver < count) ++owners[receiver];
+  }
+  comm.start_all_reduce(std::span(owners), MPI_SUM).wait();
+  const auto wrong = std::ranges::find_if(owners, [](int ranks) { return ranks != 1; });
+  if (wrong == owners.end()) return count;
+  throw Error(Exit::bad_input,
+              fmt::format("the ranks list {} receivers, but the one {} places after the first is "
+                          "listed {} times; number them without a gap, and list each on one rank",
+                          count, wrong - owners.begin(), *wrong));
+}
+
+/// Traces only grow, so an old ceiling is safe. It is renewed 8 times as the steps double.
+bool ceiling_is_due(std::int64_t steps_done) {
+  const auto done = static_cast<std::uint64_t>(steps_done);
+  return done % std::bit_floor(std::max<std::uint64_t>(done / 8, 2)) == 0;
+}
+
+}  // namespace
+
+Recorder::Recorder(const comm::Communicator& comm, checkpoint::Checkpointer& checkpointer,
+                   const Options& options, Traces traces, Loop loop)
+    : comm_(&comm),
+      traces_(std::move(traces)),
+      receivers_(count_receivers(comm, traces_)),
+      tolerance_(options.tolerance),
+      budget_steps_(std::max<std::int64_t>(options.steps, 1)),
+      loop_(loop),
+      samples_(traces_.receivers),
+      row_(traces_.receivers.size()) {
+  const auto load_samples = [this](std::span<const std::byte> bytes) {
+    for (auto& segment : read_segments(bytes)) samples_.add(std::move(segment), true);
+  };
+  const auto save_noise = [this] { return comm_->rank() == 0 ? stored(noise_) : Buffer(); };
+  checkpointer.protect(
+      checkpoint::Appended{"sbx.traces", [this] { return samples_.take_new(); }, load_samples});
+  checkpointer.protect(Bytes{"sbx.trace_noise", save_noise,
+                             [this](auto bytes) { noise_ = TraceNoise::read(bytes); }});
+}
+
+void Recorder::adopt(const EarlierSamples& earlier) {
+  if (earlier.receiver < 0 || earlier.receiver >= receivers_ || earlier.first_step < 0) {
+    throw Error(Exit::bad_input,
+                fmt::format("there are samples of receiver {} from step {}, but {} receivers",
+                            earlier.receiver, earlier.first_step, receivers_));
+  }
+  if (earlier.samples.empty()) return;
+  samples_.add(Segment({earlier.receiver}, earlier.first_step, earlier.samples), false);
+}
+
+void Recorder::begin(std::int64_t steps_done) {
+  steps_done_ = steps_done;
+  if (steps_done == 0) samples_.clear();
+  require_whole_traces();
+  auto measured = stored(noise_);
+  comm_->broadcast(measured, 0);
+  if (!measured.empty()) noise_ = TraceNoise::read(measured);
+  if (noise_ && std::ssize(noise_->level) != receivers_) noise_.reset();
+  if (!noise_) listener_.emplace(*comm_, traces_, receivers_);
+  set_ceiling(0);
+}
+
+void Recorder::require_whole_traces() const {
+  const auto totals = samples_.totals();
+  const auto seen = comm_->all_reduce(std::ssize(totals), MPI_MAX);
+  std::vector<double> counts(std::max(receivers_, seen));
+  std::ranges::transform(totals, counts.begin(), &Samples::Totals::samples);
+  comm_->start_all_reduce(std::span(counts), MPI_SUM).wait();
+  const auto whole = std::ranges::count(counts, static_cast<double>(steps_done_));
+  if (whole == receivers_ && seen <= receivers_) return;
+  throw Error(Exit::bad_input,
+              fmt::format("the store has {} traces of its {} steps, but this run has {} receivers; "
+                          "give the same as before, or start over with a new store",
+                          whole, steps_done_, receivers_));
+}
+
+void Recorder::hear_noise(const ErrorProbe& probe, double error_energy) {
+  if (listener_) listener_->hear(probe, error_energy);
+}
+
+void Recorder::study_noise(const ErrorProbe& probe) {
+  if (!listener_) return;
+  noise_ = listener_->study(probe);
+  listener_.reset();
+  if (!noise_ && comm_->rank() == 0) {
+    fmt::print(stderr,
+               "sbx: the traces' samples are not linear in the protected arrays, so nothing bounds "
+               "their error and the run is exact. Read them straight from those arrays, and work "
+               "out the rest after the run\n");
+  }
+  set_ceiling(0);
+}
+
+void Recorder::after_step(const Standing& standing) {
+  traces_.sample(row_);
+  samples_.add_row(steps_done_, row_);
+  SBX_ASSERT(standing.steps_done == steps_done_ + 1);
+  steps_done_ = standing.steps_done;
+  if (ceiling_is_due(steps_done_)) set_ceiling(standing.round_off);
+}
+
+void Recorder::set_ceiling(double round_off) {
+  if (!noise_ || loop_ == Loop::own) {
+    ceiling_ = noise_ ? HUGE_VAL : 0;
+    return;
+  }
+  // An error that grows evenly to the ceiling has half of it at the average step.
+  const auto steps = std::max(budget_steps_, steps_done_);
+  ceiling_ = 2 * bearable({.steps = steps, .round_off = round_off}) / static_cast<double>(steps);
+}
+
+double Recorder::bearable_exposure(const Standing& standing) {
+  if (!noise_) return 0;
+  return bearable({steps_done_, standing.exposure, standing.error_energy, standing.round_off});
+}
+
+double Recorder::bearable(const Noisiness& run) const {
+  std::vector<double> squares(receivers_);
+  std::ranges::transform(samples_.totals(), squares.begin(), &Samples::Totals::squares);
+  comm_->start_all_reduce(std::span(squares), MPI_SUM).wait();
+  // Processors may round a power differently, and all ranks must decide alike.
+  return comm_->all_reduce(run::bearable_exposure(*noise_, squares, run, tolerance_), MPI_MIN);
+}
+
+TraceTable Recorder::gather(const TraceWindow& window) {
+  const auto first = window.first_receiver;
+  TraceTable table{steps_done_, window.receivers.value_or(receivers_ - first)};
+  if (first < 0 || table.receivers < 0 || table.receivers > receivers_ - first ||
+      window.to_rank < 0 || window.to_rank >= comm_->size()) {
+    throw Error(Exit::bad_input,
+                fmt::format("cannot give rank {} of {} the traces of {} receivers after the first "
+                            "{}: there are {}",
+                            window.to_rank, comm_->size(), table.receivers, first, receivers_));
+  }
+  const auto own = samples_.pack(first, first + table.receivers);
+  const auto sizes = comm_->all_gather(std::ssize(own));
+  if (comm_->rank() != window.to_rank) {
+    if (!own.empty()) comm_->send(own, window.to_rank, kGatherTag).wait();
+    return table;
+  }
+  table.samples.resize(table.steps * table.receivers);
+  Buffer received;
+  for (int rank = 0; rank < comm_->size(); ++rank) {
+    if (sizes[rank] == 0) continue;
+    if (rank != window.to_rank) {
+      received.resize(sizes[rank]);
+      comm_->receive(received, rank, kGatherTag).wait();
+    }
+    for (const auto& segment : read_segments(rank == window.to_rank ? own : received)) {
+      SBX_ASSERT(segment.first_step() + segment.steps() <= table.steps);
+      segment.for_each([&](std::int64_t receiver, std::int64_t step, double sample) {
+        table.samples[step * table.receivers + receiver - first] = sample;
+      });
+    }
+  }
+  return table;
+}
+
+}  // namespace sbx::run

@@ -1,0 +1,61 @@
+// The budget bounds noise against the whole field's energy. A receiver that hears little of that
+// field needs less noise still. How much it hears is known only at the end, and noise cannot be
+// taken back.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "checkpoint/checkpointer.hpp"
+#include "comm/communicator.hpp"
+#include "run/observer.hpp"
+#include "run/traces/listener.hpp"
+#include "run/traces/samples.hpp"
+
+namespace sbx::run {
+
+enum class Loop : std::uint8_t {
+  /// `Run::solve` can take the steps again. So it spends the whole budget, and audits at the end.
+  own,
+  /// A client's may not. So it spends only what the traces bear already.
+  clients,
+};
+
+/// Keeps, checkpoints and audits the traces. Every call is collective but `adopt`.
+class Recorder : public Observer {
+ public:
+  Recorder(const comm::Communicator& comm, checkpoint::Checkpointer& checkpointer,
+           const Options& options, Traces traces, Loop loop);
+
+  void adopt(const EarlierSamples& earlier);
+  TraceTable gather(const TraceWindow& window);
+
+  void begin(std::int64_t steps_done) override;
+  [[nodiscard]] bool wants_noise() const override { return listener_.has_value(); }
+  void hear_noise(const ErrorProbe& probe, double error_energy) override;
+  void study_noise(const ErrorProbe& probe) override;
+  void after_step(const Standing& standing) override;
+  [[nodiscard]] double error_ceiling() const override { return ceiling_; }
+  [[nodiscard]] double bearable_exposure(const Standing& standing) override;
+
+ private:
+  void require_whole_traces() const;
+  [[nodiscard]] double bearable(const Noisiness& run) const;
+  void set_ceiling(double round_off);
+
+  const comm::Communicator* comm_;
+  Traces traces_;
+  std::int64_t receivers_;
+  double tolerance_;
+  std::int64_t budget_steps_;
+  Loop loop_;
+  Samples samples_;
+  std::vector<double> row_;
+  std::int64_t steps_done_ = 0;
+  std::optional<Listener> listener_;
+  std::optional<TraceNoise> noise_;
+  double ceiling_ = 0;
+};
+
+}  // namespace sbx::run

@@ -1,0 +1,92 @@
+// The samples that one rank holds, and their stored form (docs/formats/traces.md).
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.hpp"
+
+namespace sbx::run {
+
+inline constexpr std::int64_t kMostReceivers = 1 << 24;
+
+/// What some receivers read in consecutive steps. After a restart on other ranks, one trace's
+/// segments may lie on several of them.
+class Segment {
+ public:
+  /// `rows` has a sample for each receiver in each step. They take 4 bytes each if that is exact.
+  Segment(std::vector<std::int64_t> receivers, std::int64_t first_step,
+          std::span<const double> rows);
+  /// Throws `Exit::halted` if the bytes are malformed.
+  explicit Segment(base::ByteReader& in);
+
+  /// Writes the part whose receivers are from `first` to before `end`, if there is one.
+  void write(base::ByteWriter& out, std::int64_t first = 0,
+             std::int64_t end = kMostReceivers) const;
+
+  [[nodiscard]] std::span<const std::int64_t> receivers() const { return receivers_; }
+  [[nodiscard]] std::int64_t first_step() const { return first_step_; }
+  [[nodiscard]] std::int64_t steps() const { return steps_; }
+
+  /// Calls `visit(receiver, step, sample)` for each sample.
+  template <class Visit>
+  void for_each(const Visit& visit) const {
+    std::visit(
+        [&](const auto& samples) {
+          auto sample = samples.begin();
+          for (const auto receiver : receivers_) {
+            for (std::int64_t n = 0; n < steps_; ++n) visit(receiver, first_step_ + n, *sample++);
+          }
+        },
+        samples_);
+  }
+
+ private:
+  std::vector<std::int64_t> receivers_;
+  std::int64_t first_step_ = 0;
+  std::int64_t steps_ = 0;
+  std::variant<std::vector<float>, std::vector<double>> samples_;  ///< Receiver by receiver.
+};
+
+std::vector<Segment> read_segments(std::span<const std::byte> bytes);
+
+/// All that a rank has recorded or inherited.
+class Samples {
+ public:
+  explicit Samples(std::vector<std::int64_t> receivers) : receivers_(std::move(receivers)) {}
+
+  /// Forgets every sample.
+  void clear() { *this = Samples(std::move(receivers_)); }
+  /// Adds what this rank's receivers read after `step`, which must follow the last.
+  void add_row(std::int64_t step, std::span<const double> row);
+  /// `stored` says that every later checkpoint has it already.
+  void add(Segment segment, bool stored);
+
+  /// The samples that no earlier call has returned.
+  std::vector<std::byte> take_new();
+  /// Those of the receivers from `first` to before `end`.
+  std::vector<std::byte> pack(std::int64_t first, std::int64_t end);
+
+  struct Totals {
+    double samples = 0;
+    double squares = 0;
+  };
+  /// By receiver, up to the highest that has a sample here.
+  [[nodiscard]] std::span<const Totals> totals() const { return totals_; }
+
+ private:
+  void count(std::int64_t receiver, double sample);
+  void close_rows();
+
+  std::vector<std::int64_t> receivers_;
+  std::vector<Segment> stored_;
+  std::vector<Segment> new_;
+  std::vector<double> rows_;  ///< The latest steps, which are in no segment yet.
+  std::int64_t first_row_ = 0;
+  std::vector<Totals> totals_;
+};
+
+}  // namespace sbx::run

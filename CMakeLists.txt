@@ -43,8 +43,8 @@ include(cmake/Parts.cmake)
 
 # From the bottom layer up.
 foreach(folder
-    src/pulse src/base src/codec/kernels src/codec/modes src/codec/block src/codec/field src/budget src/comm
-    src/exchange src/checkpoint src/run src/launch src/cli apps/wave apps/plan apps/report
+    src/pulse src/base src/codec/kernels src/spectral/lines src/codec/modes src/codec/block src/codec/field src/budget src/comm
+    src/exchange src/checkpoint src/run src/spectral/layout src/launch src/cli apps/wave apps/plan apps/report
     apps/acoustic bindings examples packaging)
   add_subdirectory(${folder})
 endforeach()
@@ -60,8 +60,8 @@ if(SBX_TESTS)
   include(cmake/Fuzzing.cmake)
   add_subdirectory(bench)
   foreach(part
-      accuracy base bench bindings budget checkpoint codec comm exchange faults field launch layers
-      modes preload run wave)
+      accuracy base bench bindings budget checkpoint codec comm exchange faults fft field launch layers
+      layout modes preload run wave)
     add_subdirectory(tests/${part})
   endforeach()
 endif()

@@ -6,9 +6,9 @@
 #include <cmath>
 #include <vector>
 
-#include "decomposition.hpp"
 #include "error_terms.hpp"
 #include "physics/leapfrog.hpp"
+#include "sbx/decomposition.hpp"
 
 namespace sbx::cli {
 namespace {
@@ -33,7 +33,7 @@ double overlapped(double link_s, double work_s) {
 /// What a rank of the first machine sends to other machines in a step.
 struct Traffic {
   int slabs = 0;
-  wave::Load load;
+  Load load;
   double values = 0;
   double planes = 0;  ///< The thickness of its blocks along the axis that the exchange gathers.
 };
@@ -43,24 +43,10 @@ Traffic traffic(const wave::Settings& settings, const Cluster& cluster, bool cod
   for (std::int64_t rank = 0; rank < cluster.ranks; ++rank) {
     machine[rank] = static_cast<int>(rank * cluster.machines / cluster.ranks);
   }
-  const wave::Decomposition layout(settings.problem.grid, machine, settings.layout,
-                                   {coded && settings.lossy(), settings.message_cost_bytes});
-  const auto local = static_cast<int>(std::ranges::count(machine, 0));
-  std::vector<wave::Boxes> boxes(local);
-  for (int rank = 0; rank < local; ++rank) boxes[rank] = layout.boxes(rank);
-
-  // Each line is filled from the homes and then goes back, except for what stays on the machine.
-  double values = 0;
-  for (const auto& mine : boxes) {
-    for (const Box& lines : {mine.x_lines, mine.y_lines}) {
-      values += static_cast<double>(volume(mine.home.extent) + volume(lines.extent));
-      for (const auto& other : boxes) {
-        values -= 2.0 * static_cast<double>(volume(intersect(other.home, lines).extent));
-      }
-    }
-  }
-  return {layout.groups(), layout.load(), values / local,
-          static_cast<double>(settings.problem.grid[0]) / layout.groups()};
+  const auto& grid = settings.problem.grid;
+  const Decomposition layout(grid, machine, coded && settings.lossy(), settings.layout);
+  const auto slabs = static_cast<int>(layout.parts()[0]);
+  return {slabs, layout.load(), layout.load().values, static_cast<double>(grid[0]) / slabs};
 }
 
 double value_bits(const wave::Settings& settings) {

@@ -10,7 +10,7 @@ target_link_libraries(sbx_wave_files PUBLIC fmt::fmt)
 
 # The solver without libsbx itself, so that the benchmark can link it to rival codecs.
 add_library(sbx_wave STATIC
-  decomposition.cpp error_terms.cpp faint_traces.cpp job.cpp memory.cpp network.cpp offset.cpp
+  error_terms.cpp faint_traces.cpp job.cpp memory.cpp offset.cpp
   program.cpp setup.cpp team.cpp input/entry.cpp input/settings.cpp
   input/model_entry.cpp model/array_file.cpp model/builtin.cpp model/geometry.cpp
   model/hdf5_file.cpp model/model.cpp model/netcdf_file.cpp model/segy_file.cpp
@@ -23,7 +23,7 @@ add_library(sbx_wave STATIC
 target_compile_options(sbx_wave PRIVATE -ffp-contract=off)
 target_compile_definitions(sbx_wave PRIVATE HWY_DISABLED_TARGETS=HWY_SSSE3)
 target_link_libraries(sbx_wave
-  PUBLIC sbx_wave_files MPI::MPI_CXX nlohmann_json::nlohmann_json PkgConfig::hwy
+  PUBLIC sbx_wave_files sbx_layout MPI::MPI_CXX nlohmann_json::nlohmann_json PkgConfig::hwy
   PRIVATE PkgConfig::toml HDF5::HDF5 ${HDF5_HL_LIBRARIES} PkgConfig::netcdf PkgConfig::xxhash)
 
 add_executable(sbx-wave main.cpp)

@@ -12,6 +12,7 @@
 #include "output/history.hpp"
 #include "output/summary.hpp"
 #include "output/traces.hpp"
+#include "physics/array.hpp"
 #include "physics/laplacian.hpp"
 #include "physics/leapfrog.hpp"
 #include "setup.hpp"
@@ -30,13 +31,14 @@ class Job {
         settings_(settings),
         usage_{.idle_rss_bytes = peak_rss_bytes()},
         setup_(prepare(team, settings, out)),
-        leapfrog_(settings.problem, setup_.boxes.home, std::exchange(setup_.speeds, {})),
+        leapfrog_(settings.problem, setup_.home, std::exchange(setup_.speeds, {})),
         offset_(team, settings.problem, leapfrog_.state()),
-        traces_(settings.problem, setup_.boxes.home),
+        traces_(settings.problem, setup_.home),
         history_(since_start),
         run_(team.comm(), options()),
-        laplacian_(run_, team.comm(), settings.problem, setup_.boxes,
-                   setup_.decomposition.pencils(), leapfrog_.state().c2_dt2),
+        force_(sbx::volume(setup_.home.extent)),
+        laplacian_(make_laplacian<T>(run_, team.comm(), settings, setup_.decomposition,
+                                     leapfrog_.state().c2_dt2)),
         fields_(team, folder(), settings.problem, setup_.decomposition, run_),
         since_start_(since_start) {}
 
@@ -73,8 +75,7 @@ class Job {
 
   sbx::Options options() {
     auto options = setup_.options;
-    const auto arrays =
-        leapfrog_.bytes() + Laplacian<T>::bytes(setup_.boxes, setup_.decomposition.pencils());
+    const auto arrays = 2 * leapfrog_.bytes();
     usage_.allowance_bytes = memory_allowance(settings_, arrays, leapfrog_.state().u.size_bytes());
     options.memory_bytes = usage_.allowance_bytes;
     return options;
@@ -134,10 +135,9 @@ class Job {
     if (team_.is_root()) history_.begin_step();
     const Stopwatch watch;
     const auto u = leapfrog_.state().u;
-    laplacian_.apply(u);
-    const auto energy =
-        leapfrog_.step(n, laplacian_.along_yz(), laplacian_.along_x(),
-                       last || done % Energies::kEverySteps == 0 || run_.wants_energy());
+    laplacian_->apply(u, force_.span());
+    const auto energy = leapfrog_.step(
+        n, force_.span(), last || done % Energies::kEverySteps == 0 || run_.wants_energy());
     offset_.hold(done);
     traces_.record(u);
     if (energy) record(done, energy->energy);
@@ -170,7 +170,7 @@ class Job {
     return {.name = fmt::format("state_{}_{}", step, level == 0 ? "u" : "u_previous"),
             .values = values,
             .grid = settings_.problem.grid,
-            .box = setup_.boxes.home};
+            .box = setup_.home};
   }
 
   void take_snapshot(std::int64_t step) {
@@ -190,9 +190,10 @@ class Job {
   /// Earlier starts may have written theirs on a machine that is gone.
   void rewrite_snapshots() {
     for (const auto step : earlier_snapshots_) {
-      run_.recall(snapshot_level(step, 0, laplacian_.along_yz()));
-      run_.recall(snapshot_level(step, 1, laplacian_.along_x()));
-      fields_.write_state<T>(step, laplacian_.along_yz(), laplacian_.along_x());
+      const Array<T> previous(std::ssize(force_.span()));
+      run_.recall(snapshot_level(step, 0, force_.span()));
+      run_.recall(snapshot_level(step, 1, previous.span()));
+      fields_.write_state<T>(step, force_.span(), previous.span());
     }
   }
 
@@ -205,8 +206,8 @@ class Job {
   }
 
   void write_summary(const nlohmann::json& times) {
-    usage_.compute_s = stepping_s_ - laplacian_.exchange_s();
-    usage_.exchange_s += laplacian_.exchange_s();
+    usage_.compute_s = stepping_s_ - laplacian_->exchange_s();
+    usage_.exchange_s += laplacian_->exchange_s();
     usage_.peak_rss_bytes = peak_rss_bytes();
     usage_.machine = setup_.machine;
     auto summary = summarise(team_, settings_, run_.statistics(), usage_);
@@ -214,8 +215,9 @@ class Job {
     history_.summarise(summary);
     summary.update(times);
     summary["snapshot_s"] = snapshot_s_;
-    summary["layout"] = setup_.decomposition.pencils() ? "pencils" : "slabs";
-    summary["slabs"] = setup_.decomposition.groups();
+    const auto& parts = setup_.decomposition.parts();
+    summary["layout"] = parts[2] > 1 ? "bricks" : parts[1] > 1 ? "pencils" : "slabs";
+    summary["slabs"] = parts[0];
     summary["slice_y_m"] = fields_.slice_y() * settings_.problem.spacing_m[1];
     folder()->write(kSummary, to_text(summary));
     fmt::print("finished {} steps in {:.2f} s\n", settings_.steps,
@@ -232,7 +234,8 @@ class Job {
   Energies energies_;
   History history_;
   sbx::Run run_;
-  Laplacian<T> laplacian_;
+  Array<T> force_;
+  std::unique_ptr<Laplacian<T>> laplacian_;
   FieldWriter fields_;
   const Stopwatch& since_start_;
   std::vector<std::int64_t> earlier_snapshots_;  ///< The steps of those that were restored.

@@ -12,7 +12,6 @@
 
 #include "error_terms.hpp"
 #include "memory.hpp"
-#include "network.hpp"
 #include "physics/leapfrog.hpp"
 #include "sbx/run.hpp"
 
@@ -98,7 +97,7 @@ TraceNoise trace_noise(const Team& team, const Settings& settings, const Setup& 
   const auto& speeds = setup.speeds;
   std::vector<double> receivers_c2;
   for (const auto& node : problem.receivers) {
-    const auto offset = offset_in(setup.boxes.home, node);
+    const auto offset = offset_in(setup.home, node);
     receivers_c2.push_back(offset < 0 ? 0 : speeds[offset] * speeds[offset]);
   }
   team.sum_each(receivers_c2);
@@ -117,18 +116,12 @@ std::optional<Forecast> forecast_traces(const Team& team, const Settings& settin
   const auto horizon = faint_at(longest) ? longest : settings.steps;
   double loudest = 0;
   for (const auto& source : settings.problem.sources) {
-    const auto offset = offset_in(setup.boxes.home, source.node);
+    const auto offset = offset_in(setup.home, source.node);
     if (offset < 0) continue;
     loudest = std::max(
         loudest, direct_wave(settings.problem, source, settings.steps, setup.speeds[offset], rock));
   }
   return Forecast{horizon, team.max(loudest)};
-}
-
-/// `auto` must never be slower than raw, so on a fast network it takes raw's layout.
-bool wants_thick_blocks(const Team& team, const Settings& settings, std::span<const int> machines) {
-  if (settings.options.compress != sbx::Compress::automatic) return settings.lossy();
-  return std::ranges::max(machines) > 0 && !network_is_fast(team, machines);
 }
 
 }  // namespace
@@ -137,14 +130,11 @@ Setup prepare(const Team& team, const Settings& settings, const std::filesystem:
   const auto& problem = settings.problem;
   const auto machines = sbx::machine_of_each_rank(team.comm());
   Setup setup{machines[team.rank()],
-              {problem.grid,
-               machines,
-               settings.layout,
-               {wants_thick_blocks(team, settings, machines), settings.message_cost_bytes}}};
-  setup.boxes = setup.decomposition.boxes(team.rank());
+              sbx::decompose(team.comm(), problem.grid, settings.options, settings.layout)};
+  setup.home = setup.decomposition.home(team.rank());
   team.agree([&] {
-    check_memory(settings, setup.boxes.home, std::ranges::count(machines, setup.machine));
-    setup.speeds = read_speeds(settings.model, problem, setup.boxes.home);
+    check_memory(settings, setup.home, std::ranges::count(machines, setup.machine));
+    setup.speeds = read_speeds(settings.model, problem, setup.home);
   });
   check_copies(team, settings.model, machines);
   const auto rock = measure_rock(team, problem, setup.speeds);
@@ -169,7 +159,7 @@ Setup prepare(const Team& team, const Settings& settings, const std::filesystem:
   }
   setup.options.checkpoint.folder = out;
   setup.options.checkpoint.fingerprint =
-      fingerprint(problem, team.sum(digest_speeds(setup.speeds, problem.grid, setup.boxes.home)));
+      fingerprint(problem, team.sum(digest_speeds(setup.speeds, problem.grid, setup.home)));
   team.agree([&] {
     if (team.is_root()) setup.folder = std::make_unique<OutputFolder>(out);
   });

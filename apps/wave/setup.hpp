@@ -6,19 +6,19 @@
 #include <optional>
 #include <vector>
 
-#include "decomposition.hpp"
 #include "faint_traces.hpp"
 #include "input/settings.hpp"
 #include "output/folder.hpp"
+#include "sbx/decomposition.hpp"
 #include "team.hpp"
 
 namespace wave {
 
 struct Setup {
   int machine = 0;
-  Decomposition decomposition;
-  Boxes boxes{};
-  std::vector<double> speeds{};             ///< Dense over `boxes.home`.
+  sbx::Decomposition decomposition;
+  Box home{};
+  std::vector<double> speeds{};             ///< Dense over `home`.
   sbx::Options options{};                   ///< All but the memory allowance.
   std::optional<TraceNoise> trace_noise{};  ///< If the run has receivers.
   std::optional<Forecast> forecast{};       ///< If it is lossy, and their traces may stay faint.

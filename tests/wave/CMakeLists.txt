@@ -1,5 +1,5 @@
 sbx_test(wave_test
-  SOURCES decomposition_test.cpp derivative_test.cpp leapfrog_test.cpp model_test.cpp
+  SOURCES derivative_test.cpp leapfrog_test.cpp model_test.cpp
           output_test.cpp settings_test.cpp
   LINK sbx_wave)
 target_include_directories(wave_test PRIVATE ${PROJECT_SOURCE_DIR})

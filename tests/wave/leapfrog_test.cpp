@@ -33,7 +33,7 @@ double drift(const Problem& problem) {
     laplacian = zeros;
     for (auto& derivative : derivatives)
       derivative.apply(u.data(), laplacian.data(), problem.grid, Write::add, [] {});
-    if (const auto report = leapfrog.step(n, laplacian, zeros, n % 7 == 0)) {
+    if (const auto report = leapfrog.step(n, laplacian, n % 7 == 0)) {
       input += report->net_input.value_or(0);
       peak = std::max(peak, report->energy);
       gap = std::max(gap, std::abs(report->energy - input));

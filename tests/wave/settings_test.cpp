@@ -49,7 +49,7 @@ TEST(Settings, TakesOverridesAsAShellDeliversThem) {
       with({"compress=off", "layout=\"pencils\"", "time_budget_s=inf", "steps=1e3",
             "boundary.width_cells=4", "model.file=/data/v p.h5", "archive=../a"});
   EXPECT_EQ(settings.options.compress, sbx::Compress::off);
-  EXPECT_EQ(settings.layout, Layout::pencils);
+  EXPECT_EQ(settings.layout.shape, sbx::Shape::pencils);
   EXPECT_EQ(settings.options.time_budget_s, HUGE_VAL);
   EXPECT_EQ(settings.steps, 1000);
   EXPECT_EQ(settings.problem.sponge.width_cells, 4);

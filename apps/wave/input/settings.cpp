@@ -138,7 +138,7 @@ Settings parse_settings(std::string_view text, const fs::path& path,
              "receivers_m", "tolerance", "budget_steps", "compress", "block_bound", "time_budget_s",
              "memory_factor", "checkpoint_every_s", "checkpoint_every_steps",
              "checkpoint_tolerance", "checkpoint_copies", "archive", "wall_time_limit_s",
-             "snapshot_every_steps", "layout", "message_cost_bytes", "noise_share"});
+             "snapshot_every_steps", "laplacian", "layout", "message_cost_bytes", "noise_share"});
   // clang-format on
   Settings settings;
   settings.problem = read_problem(run);
@@ -154,11 +154,17 @@ Settings parse_settings(std::string_view text, const fs::path& path,
     if (e->positive() > 1) e->refuse("must be at most 1");
     settings.noise_share = e->number();
   }
-  if (const auto e = run.find("layout")) {
-    settings.layout = e->choice<Layout>(
-        {{"auto", Layout::automatic}, {"slabs", Layout::slabs}, {"pencils", Layout::pencils}});
+  if (const auto e = run.find("laplacian")) {
+    using enum LaplacianKind;
+    settings.laplacian =
+        e->choice<LaplacianKind>({{"fft", fft}, {"transposes", transposes}, {"edges", edges}});
   }
-  if (const auto e = run.find("message_cost_bytes")) settings.message_cost_bytes = e->at_least(0);
+  if (const auto e = run.find("layout")) {
+    using enum sbx::Shape;
+    settings.layout.shape =
+        e->choice<sbx::Shape>({{"auto", automatic}, {"slabs", slabs}, {"pencils", pencils}});
+  }
+  if (const auto e = run.find("message_cost_bytes")) settings.layout.message_bytes = e->at_least(0);
   return settings;
 }
 

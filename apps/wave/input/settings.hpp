@@ -6,12 +6,15 @@
 #include <string_view>
 #include <vector>
 
-#include "decomposition.hpp"
 #include "model/model.hpp"
 #include "problem.hpp"
+#include "sbx/decomposition.hpp"
 #include "sbx/options.hpp"
 
 namespace wave {
+
+/// How the Laplacian is worked out.
+enum class LaplacianKind { fft, transposes, edges };
 
 /// A run file, checked. docs/wave.md describes the keys.
 struct Settings {
@@ -21,8 +24,8 @@ struct Settings {
   std::int64_t snapshot_every_steps = 0;  ///< 0: none.
   std::optional<double> noise_share;      ///< Default: by how far the field is likely to fade.
   double memory_factor = 1.5;
-  Layout layout = Layout::automatic;
-  double message_cost_bytes = Costs{}.message_bytes;
+  LaplacianKind laplacian = LaplacianKind::transposes;
+  sbx::DecompositionOptions layout;
   sbx::Options options;  ///< Without what depends on the model, the rank or `--out`.
   std::string dt_label;  ///< Where `dt_s` was given, since only the model can show it unstable.
 

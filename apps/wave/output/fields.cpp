@@ -98,7 +98,7 @@ class Collector {
 }  // namespace
 
 FieldWriter::FieldWriter(const Team& team, const OutputFolder* folder, const Problem& problem,
-                         const Decomposition& decomposition, sbx::Run& run)
+                         const sbx::Decomposition& decomposition, sbx::Run& run)
     : team_(team), folder_(folder), problem_(problem), decomposition_(decomposition), run_(run) {}
 
 template <class T>

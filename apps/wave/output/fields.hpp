@@ -6,8 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "decomposition.hpp"
 #include "output/folder.hpp"
+#include "problem.hpp"
+#include "sbx/decomposition.hpp"
 #include "sbx/run.hpp"
 #include "team.hpp"
 
@@ -17,7 +18,7 @@ class FieldWriter {
  public:
   /// Only the root has a `folder`. Every rank keeps `run` moving while it writes or waits.
   FieldWriter(const Team& team, const OutputFolder* folder, const Problem& problem,
-              const Decomposition& decomposition, sbx::Run& run);
+              const sbx::Decomposition& decomposition, sbx::Run& run);
 
   /// Writes state_STEP.npy from each rank's home box. Collective.
   template <class T>
@@ -38,7 +39,7 @@ class FieldWriter {
   const Team& team_;
   const OutputFolder* folder_;
   const Problem& problem_;
-  const Decomposition& decomposition_;
+  const sbx::Decomposition& decomposition_;
   sbx::Run& run_;
 };
 

@@ -1,84 +1,110 @@
 #include "physics/laplacian.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <numeric>
+#include <optional>
 
+#include "physics/derivative.hpp"
 #include "physics/sensitivity.hpp"
+#include "spectral/layout/lines.hpp"
 #include "stopwatch.hpp"
 
 namespace wave {
 namespace {
 
-std::int64_t shared_values(const Boxes& boxes, bool pencils) {
-  return std::max(sbx::volume(boxes.home.extent), pencils ? sbx::volume(boxes.y_lines.extent) : 0);
-}
+/// For each axis that the ranks share, the field goes out to whole lines and its second derivative
+/// comes back.
+template <class T>
+class ByAxis : public Laplacian<T> {
+ public:
+  ByAxis(sbx::Run& run, MPI_Comm comm, const Settings& settings,
+         const sbx::Decomposition& decomposition, std::span<const T> c2_dt2)
+      : run_(run),
+        d2_{{{settings.problem, 0}, {settings.problem, 1}, {settings.problem, 2}}},
+        shared_(0) {
+    int rank = 0;
+    MPI_Comm_rank(comm, &rank);
+    home_ = decomposition.home(rank);
+    const auto machines = sbx::machine_of_each_rank(comm);
+    for (int axis = 0; axis < (decomposition.parts()[1] > 1 ? 2 : 1); ++axis) {
+      const auto row = sbx::spectral::row_of(decomposition.homes(), rank, axis);
+      const bool far =
+          std::ranges::any_of(row.ranks, [&](int r) { return machines[r] != machines[rank]; });
+      lines_.at(axis) = sbx::spectral::lines_of(row, rank, axis, far && settings.lossy());
+      const auto& problem = settings.problem;
+      const auto taps = second_derivative_taps(problem.grid.at(axis), problem.spacing_m.at(axis));
+      // The derivative amplifies white noise by the sum of the taps' squares.
+      const double gain = std::inner_product(taps.begin(), taps.end(), taps.begin(), 0.0);
+      const auto layout = sbx::transpose(comm, home_, lines_.at(axis));
+      const double cost = sensitivity(comm, problem, c2_dt2, layout);
+      trips_.push_back({run_.plan<T>(layout, {.sensitivity = gain * cost}),
+                        run_.plan<T>(sbx::reverse(layout), {.sensitivity = cost})});
+      run_.pair(trips_.back().out, trips_.back().back, {axis, taps});
+    }
+    x_lines_ = Array<T>(sbx::volume(lines_[0].extent));
+    shared_ = Array<T>(std::max(sbx::volume(home_.extent), sbx::volume(lines_[1].extent)));
+  }
+
+  void apply(std::span<const T> u, std::span<T> result) override {
+    const auto along_x = shared_.span().first(u.size());
+    timed(exchange_s_, [&] { trips_[0].out.start(u, x_lines_.span()); });
+    if (trips_.size() == 1) {
+      differentiate(1, u.data(), result.data(), home_);
+    } else {
+      const auto lines = shared_.span().first(sbx::volume(lines_[1].extent));
+      timed(exchange_s_, [&] { trips_[1].out.exchange(u, lines); });
+      differentiate(1, lines.data(), lines.data(), lines_[1]);
+      timed(exchange_s_, [&] { trips_[1].back.exchange(lines, result); });
+    }
+    timed(exchange_s_, [&] { trips_[0].out.finish(); });
+    differentiate(0, x_lines_.data(), x_lines_.data(), lines_[0]);
+    timed(exchange_s_, [&] { trips_[0].back.start(x_lines_.span(), along_x); });
+    differentiate(2, u.data(), result.data(), home_, Write::add);
+    timed(exchange_s_, [&] { trips_[0].back.finish(); });
+    std::ranges::transform(result, along_x, result.begin(), std::plus{});
+  }
+
+  [[nodiscard]] double exchange_s() const override { return exchange_s_; }
+
+ private:
+  struct RoundTrip {
+    sbx::Plan<T> out;
+    sbx::Plan<T> back;
+  };
+
+  void differentiate(int axis, const T* in, T* out, const Box& box, Write write = Write::replace) {
+    d2_.at(axis).apply(in, out, box.extent, write,
+                       [&] { timed(exchange_s_, [&] { run_.progress(); }); });
+  }
+
+  sbx::Run& run_;
+  Box home_;
+  std::array<Box, 2> lines_{};
+  std::array<SecondDerivative<T>, 3> d2_;
+  Array<T> x_lines_{0};
+  Array<T> shared_;  ///< First the y lines, then the derivative along x.
+  std::vector<RoundTrip> trips_;
+  double exchange_s_ = 0;
+};
 
 }  // namespace
 
 template <class T>
-Laplacian<T>::Laplacian(sbx::Run& run, MPI_Comm comm, const Problem& problem, const Boxes& boxes,
-                        bool pencils, std::span<const T> c2_dt2)
-    : run_(run),
-      boxes_(boxes),
-      d2x_(problem, 0),
-      d2y_(problem, 1),
-      d2z_(problem, 2),
-      along_yz_(sbx::volume(boxes.home.extent)),
-      x_lines_(sbx::volume(boxes.x_lines.extent)),
-      shared_(shared_values(boxes, pencils)),
-      x_trip_(plan(comm, problem, 0, boxes.x_lines, c2_dt2)) {
-  if (pencils) y_trip_.emplace(plan(comm, problem, 1, boxes.y_lines, c2_dt2));
+std::unique_ptr<Laplacian<T>> make_laplacian(sbx::Run& run, MPI_Comm comm, const Settings& settings,
+                                             const sbx::Decomposition& decomposition,
+                                             std::span<const T> c2_dt2) {
+  if (settings.laplacian != LaplacianKind::transposes) {
+    throw bad_input("this build has only laplacian = \"transposes\"");
+  }
+  return std::make_unique<ByAxis<T>>(run, comm, settings, decomposition, c2_dt2);
 }
 
-template <class T>
-std::int64_t Laplacian<T>::bytes(const Boxes& boxes, bool pencils) {
-  return sizeof(T) * (sbx::volume(boxes.home.extent) + sbx::volume(boxes.x_lines.extent) +
-                      shared_values(boxes, pencils));
-}
-
-template <class T>
-auto Laplacian<T>::plan(MPI_Comm comm, const Problem& problem, int axis, const Box& lines,
-                        std::span<const T> c2_dt2) -> RoundTrip {
-  const auto taps = second_derivative_taps(problem.grid[axis], problem.spacing_m[axis]);
-  // The derivative amplifies white noise by the mean of k^4, which is the sum of the taps' squares.
-  const double gain = std::inner_product(taps.begin(), taps.end(), taps.begin(), 0.0);
-  const auto layout = sbx::transpose(comm, boxes_.home, lines);
-  const double cost = sensitivity(comm, problem, c2_dt2, layout);
-  RoundTrip trip{run_.plan<T>(layout, {.sensitivity = gain * cost}),
-                 run_.plan<T>(sbx::reverse(layout), {.sensitivity = cost})};
-  run_.pair(trip.out, trip.back, {axis, taps});
-  return trip;
-}
-
-template <class T>
-void Laplacian<T>::apply(std::span<const T> u) {
-  // The work along y hides behind the way out, and the work along z behind the way back.
-  timed(exchange_s_, [&] { x_trip_.out.start(u, x_lines_.span()); });
-  differentiate_along_y(u);
-  timed(exchange_s_, [&] { x_trip_.out.finish(); });
-  differentiate(d2x_, x_lines_.data(), x_lines_.data(), boxes_.x_lines);
-  timed(exchange_s_, [&] { x_trip_.back.start(x_lines_.span(), along_x()); });
-  differentiate(d2z_, u.data(), along_yz_.data(), boxes_.home, Write::add);
-  timed(exchange_s_, [&] { x_trip_.back.finish(); });
-}
-
-template <class T>
-void Laplacian<T>::differentiate_along_y(std::span<const T> u) {
-  if (!y_trip_) return differentiate(d2y_, u.data(), along_yz_.data(), boxes_.home);
-  const auto lines = shared_.span().first(sbx::volume(boxes_.y_lines.extent));
-  timed(exchange_s_, [&] { y_trip_->out.exchange(u, lines); });
-  differentiate(d2y_, lines.data(), lines.data(), boxes_.y_lines);
-  timed(exchange_s_, [&] { y_trip_->back.exchange(lines, along_yz()); });
-}
-
-template <class T>
-void Laplacian<T>::differentiate(SecondDerivative<T>& derivative, const T* in, T* out,
-                                 const Box& box, Write write) {
-  derivative.apply(in, out, box.extent, write,
-                   [&] { timed(exchange_s_, [&] { run_.progress(); }); });
-}
-
-template class Laplacian<float>;
-template class Laplacian<double>;
+template std::unique_ptr<Laplacian<float>> make_laplacian(sbx::Run&, MPI_Comm, const Settings&,
+                                                          const sbx::Decomposition&,
+                                                          std::span<const float>);
+template std::unique_ptr<Laplacian<double>> make_laplacian(sbx::Run&, MPI_Comm, const Settings&,
+                                                           const sbx::Decomposition&,
+                                                           std::span<const double>);
 
 }  // namespace wave

@@ -51,22 +51,21 @@ Leapfrog<T>::Leapfrog(const Problem& problem, const Box& box, const std::vector<
 }
 
 template <class T>
-std::optional<sbx::Energy> Leapfrog<T>::step(std::int64_t n, std::span<T> laplacian_a,
-                                             std::span<const T> laplacian_b, bool with_energy) {
+std::optional<sbx::Energy> Leapfrog<T>::step(std::int64_t n, std::span<T> laplacian,
+                                             bool with_energy) {
   const FlushSubnormals flush(flush_subnormals_);
   const double dt_s = problem_.dt_s;
   const double cell_volume = problem_.cell_volume();
   for (auto& [source, at, force, u_before] : sources_) {
     force = source.at(n * dt_s) / cell_volume * dt_s * dt_s / c2_dt2_[at];
-    laplacian_a[at] += static_cast<T>(force);
+    laplacian[at] += static_cast<T>(force);
     u_before = u_previous_[at];
   }
   auto sums = advance(Update<T>{box_.extent,
                                 u_.data(),
                                 u_previous_.data(),
                                 c2_dt2_.data(),
-                                laplacian_a.data(),
-                                laplacian_b.data(),
+                                laplacian.data(),
                                 {g_dt_[0].data(), g_dt_[1].data(), g_dt_[2].data()},
                                 with_energy});
   // The scheme times (u_next - u_previous) / (c dt)^2, summed, is the exact change of energy.

@@ -19,13 +19,12 @@ double stable_dt_s(const Problem& problem, double max_speed_m_per_s);
 template <class T>
 class Leapfrog {
  public:
-  /// Starts from rest. `speeds` is dense over `box`, which is whole along z.
+  /// Starts from rest. `speeds` is dense over `box`.
   Leapfrog(const Problem& problem, const Box& box, const std::vector<double>& speeds);
 
-  /// Takes step `n`, given the Laplacian of `u` as a sum of two arrays; `laplacian_a` is spoilt.
+  /// Takes step `n`, given the Laplacian of `u`, which is spoilt.
   /// On request, returns this rank's share of the new energy, and its balance since the last one.
-  std::optional<sbx::Energy> step(std::int64_t n, std::span<T> laplacian_a,
-                                  std::span<const T> laplacian_b, bool with_energy);
+  std::optional<sbx::Energy> step(std::int64_t n, std::span<T> laplacian, bool with_energy);
 
   [[nodiscard]] sbx::WavePair<T> state() const;
   [[nodiscard]] std::int64_t bytes() const { return 3 * u_.bytes(); }

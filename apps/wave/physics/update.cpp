@@ -50,7 +50,7 @@ struct Stepper {
     const auto u = hn::LoadU(d, p.u + at);
     const auto previous = hn::LoadU(d, p.u_previous + at);
     const auto c2_dt2 = hn::LoadU(d, p.c2_dt2 + at);
-    const auto force = hn::Add(hn::LoadU(d, p.force_a + at), hn::LoadU(d, p.force_b + at));
+    const auto force = hn::LoadU(d, p.force + at);
     const auto change = hn::Sub(u, previous);
     auto kick = hn::Mul(c2_dt2, force);
     auto g_dt = hn::Zero(d);

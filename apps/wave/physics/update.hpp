@@ -8,15 +8,14 @@
 
 namespace wave {
 
-/// The arrays are dense over `extent`. `force_a + force_b` is `laplacian(u) + s / c^2`.
+/// The arrays are dense over `extent`. `force` is `laplacian(u) + s / c^2`.
 template <class T>
 struct Update {
   Index3 extent;
   T* u;
   T* u_previous;
   const T* c2_dt2;
-  const T* force_a;
-  const T* force_b;
+  const T* force;
   std::array<const T*, 3> g_dt;  ///< One term for each axis, or all null without a sponge.
   bool with_energy;
 };

@@ -1,73 +1,22 @@
-#include "decomposition.hpp"
+#include "spectral/layout/pencils.hpp"
 
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <limits>
-#include <numeric>
 #include <tuple>
 
-namespace wave {
+namespace sbx::spectral {
 namespace {
 
-using Starts = std::vector<int>;
-
-constexpr std::int64_t divide_up(std::int64_t a, std::int64_t b) { return (a + b - 1) / b; }
-
-/// Narrows `box` to the shares `first` to `last` of `total`.
-Box cut(Box box, int axis, std::int64_t first, std::int64_t last, std::int64_t total) {
-  const auto n = box.extent[axis];
-  box.origin[axis] += divide_up(n * first, total);
-  box.extent[axis] = divide_up(n * last, total) - divide_up(n * first, total);
-  return box;
-}
-
-/// Where a position lies among consecutive groups.
-struct Seat {
-  int group;
-  int member;
-  int members;
+struct Costs {
+  bool coded;  ///< Whether the codec is at work, so that thick blocks take fewer bytes a value.
+  double message_bytes;
 };
-
-Seat seat(const Starts& starts, int position) {
-  const auto next = std::ranges::upper_bound(starts, position);
-  return {static_cast<int>(next - starts.begin()) - 1, position - next[-1], *next - next[-1]};
-}
-
-Starts even_starts(int count, int groups) {
-  Starts starts(groups + 1);
-  for (std::int64_t g = 0; g <= groups; ++g)
-    starts[g] = static_cast<int>(divide_up(count * g, groups));
-  return starts;
-}
 
 /// With equal groups, only pencils that are in line with each other exchange along x.
 bool in_line(const Starts& starts) {
   const auto groups = static_cast<int>(starts.size()) - 1;
   return starts.back() % groups == 0 && starts == even_starts(starts.back(), groups);
-}
-
-/// Piece `index` of `parts`, when `box` is cut along `axis` into `rows` and each row along z.
-Box piece(const Box& box, int axis, int rows, int parts, int index) {
-  const auto [row, column, columns] = seat(even_starts(parts, rows), index);
-  const int first = index - column;
-  return cut(cut(box, axis, first, first + columns, parts), 2, column, column + 1, columns);
-}
-
-/// Cuts `box` along `axis` and z into even pieces. The codec pays for each face of a piece, and a
-/// plain copy only for the ends of its rows.
-Box best_piece(const Box& box, int axis, int parts, int index, bool coded) {
-  const auto cost = [&](int rows) {
-    const auto columns = divide_up(parts, rows);
-    const double height = divide_up(box.extent[axis] * columns, parts);
-    const double width = divide_up(box.extent[2], parts / rows);
-    return (height + (coded ? 4 : 0)) * (width + 4);
-  };
-  int best = 1;
-  for (int rows = 2; rows <= std::min<std::int64_t>(parts, box.extent[axis]); ++rows) {
-    if (cost(rows) <= cost(best)) best = rows;
-  }
-  return piece(box, axis, best, parts, index);
 }
 
 Box slab_of(const Index3& grid, const Starts& starts, int group) {
@@ -100,7 +49,7 @@ std::array<Trip, 2> trips_of(const Index3& grid, const Starts& groups, bool stra
   const auto g = seat(groups, position);
   const auto m = seat(machines, position);
   const auto home = home_of(grid, groups, position).extent;
-  const double values = (sbx::volume(home) + sbx::volume(grid) / ranks) / 2;
+  const double values = (volume(home) + volume(grid) / ranks) / 2;
   const double members = g.members;
   const double near = std::max(g.members, m.members);
   const double shared =
@@ -143,7 +92,7 @@ double step_cost(const Index3& grid, const Starts& groups, const Starts& machine
   const bool straddles = !in_line(groups);
   std::vector<double> cost(machines.size() - 1);
   for (int position = 0; position < groups.back(); ++position) {
-    double mine = sbx::volume(home_of(grid, groups, position).extent) * kComputeBytes;
+    double mine = volume(home_of(grid, groups, position).extent) * kComputeBytes;
     for (const Trip& trip : trips_of(grid, groups, straddles, machines, position)) {
       mine += cost_of(trip, machines, costs);
     }
@@ -154,16 +103,16 @@ double step_cost(const Index3& grid, const Starts& groups, const Starts& machine
 }
 
 /// Equal groups of every size, and one group for each machine.
-std::vector<Starts> candidates(const Starts& machines, Layout layout) {
+std::vector<Starts> candidates(const Starts& machines, Shape shape) {
   const int ranks = machines.back();
-  if (layout == Layout::slabs || ranks == 1) return {even_starts(ranks, ranks)};
+  if (shape == Shape::slabs || ranks == 1) return {even_starts(ranks, ranks)};
   std::vector<Starts> all{machines};
   for (int groups = ranks; groups >= 1; --groups) {
     // A prime rank count has only uneven pencils.
     if (ranks % groups == 0 || groups == std::lround(std::sqrt(ranks)))
       all.push_back(even_starts(ranks, groups));
   }
-  if (layout == Layout::pencils) {
+  if (shape == Shape::pencils) {
     std::erase_if(all, [&](const Starts& starts) {
       return std::ssize(starts) == ranks + 1 || (starts.size() == 2 && ranks > 2);
     });
@@ -173,44 +122,33 @@ std::vector<Starts> candidates(const Starts& machines, Layout layout) {
 
 }  // namespace
 
-Decomposition::Decomposition(const Index3& grid, std::span<const int> machine_of_rank,
-                             Layout layout, const Costs& costs)
-    : grid_(grid) {
-  Starts machines(std::ranges::max(machine_of_rank) + 2);
-  for (const int machine : machine_of_rank) ++machines[machine + 1];
-  std::partial_sum(machines.begin(), machines.end(), machines.begin());
-  auto next = machines;
-  for (const int machine : machine_of_rank) position_of_rank_.push_back(next[machine]++);
-
-  double least = std::numeric_limits<double>::infinity();
+Division divide_into_pencils(const Index3& grid, const Starts& machines, bool coded,
+                             const DecompositionOptions& options) {
+  const Costs costs{coded, options.message_bytes};
+  Starts groups;
+  double least = HUGE_VAL;
   // Where blocks are so small that the codec cannot pay, `auto` goes raw and needs raw's layout.
-  for (const auto& starts : candidates(machines, layout)) {
+  for (const auto& starts : candidates(machines, options.shape)) {
     double cost = step_cost(grid, starts, machines, {false, costs.message_bytes});
-    if (costs.coded) cost = std::min(cost, step_cost(grid, starts, machines, costs));
-    if (cost < least) std::tie(least, starts_) = std::tie(cost, starts);
+    if (coded) cost = std::min(cost, step_cost(grid, starts, machines, costs));
+    if (cost < least) std::tie(least, groups) = std::tie(cost, starts);
   }
-  for (const Trip& trip : trips_of(grid, starts_, !in_line(starts_), machines, 0)) {
-    load_.blocks += 2 * (trip.peers - 1);
-    load_.messages +=
+
+  const auto slabs = std::ssize(groups) - 1;
+  Division division{.homes = {}, .parts = {slabs, 1, 1}};
+  for (int position = 0; position < groups.back(); ++position) {
+    division.homes.push_back(home_of(grid, groups, position));
+    division.parts[1] = std::max<std::int64_t>(division.parts[1], seat(groups, position).members);
+  }
+  Load& load = division.load;
+  for (const Trip& trip : trips_of(grid, groups, !in_line(groups), machines, 0)) {
+    load.blocks += 2 * (trip.peers - 1);
+    load.messages +=
         2 * trip.blocks() * (joined(trip, machines, costs) ? 1 / trip.per_machine : machines[1]);
-    if (trip.blocks() > 0) load_.exchanges += 2;
+    load.values += 2 * trip.values * trip.remote;
+    if (trip.blocks() > 0) load.exchanges += 2;
   }
-  codes_x_ = costs.coded && machines.size() > 2;
-  codes_y_ = codes_x_ && !std::ranges::includes(starts_, machines);
+  return division;
 }
 
-Box Decomposition::home(int rank) const { return home_of(grid_, starts_, position_of_rank_[rank]); }
-
-Boxes Decomposition::boxes(int rank) const {
-  const int position = position_of_rank_[rank];
-  const int ranks = starts_.back();
-  const auto [group, member, members] = seat(starts_, position);
-  const auto pencil = home(rank);
-  const Box line_of_pencils{{0, pencil.origin[1], 0}, {grid_[0], pencil.extent[1], grid_[2]}};
-  return {.home = pencil,
-          .x_lines = in_line(starts_) ? best_piece(line_of_pencils, 1, groups(), group, codes_x_)
-                                      : best_piece({{}, grid_}, 1, ranks, position, codes_x_),
-          .y_lines = best_piece(slab_of(grid_, starts_, group), 0, members, member, codes_y_)};
-}
-
-}  // namespace wave
+}  // namespace sbx::spectral

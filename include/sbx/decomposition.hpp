@@ -1,0 +1,66 @@
+// How to divide a grid among the ranks, so that its derivatives send the least.
+#pragma once
+
+#include <mpi.h>
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "sbx/box.hpp"
+#include "sbx/options.hpp"
+
+namespace sbx {
+
+/// How a derivative along an axis crosses from rank to rank.
+enum class Method {
+  transposes,  ///< Whole blocks go out to whole lines, and their derivative comes back.
+  edges,       ///< Only each block's edge modes travel. In an exact run this is `transposes`.
+};
+
+/// Slabs are whole along y and z, and pencils along z. Only for edge modes may `automatic` cut z.
+enum class Shape { automatic, slabs, pencils };
+
+struct DecompositionOptions {
+  Method method = Method::transposes;
+  Shape shape = Shape::automatic;
+  /// A message takes a core as long as this many bytes take the link.
+  double message_bytes = 8192;
+};
+
+/// What a Laplacian sends, estimated for the first machine.
+struct Load {
+  int exchanges = 0;    ///< That cross the network, one after another.
+  double blocks = 0;    ///< From each of its ranks, within the machine too.
+  double messages = 0;  ///< From the whole machine to others, before long ones are cut.
+  double values = 0;    ///< From each of its ranks to other machines.
+};
+
+/// A box for each rank, which may be empty. The boxes of a machine's ranks are neighbours.
+class Decomposition {
+ public:
+  /// Calls no MPI. `coded` says that what crosses machines will be compressed.
+  Decomposition(const Index3& grid, std::span<const int> machine_of_rank, bool coded,
+                const DecompositionOptions& options = {});
+
+  [[nodiscard]] const Box& home(int rank) const { return homes_.at(rank); }
+  [[nodiscard]] std::span<const Box> homes() const { return homes_; }
+  /// The most boxes that a line along each axis meets.
+  [[nodiscard]] const Index3& parts() const { return parts_; }
+  /// `transposes` where the boxes would be too thin for edge modes, whatever was asked for.
+  [[nodiscard]] Method method() const { return method_; }
+  [[nodiscard]] const Load& load() const { return load_; }
+
+ private:
+  std::vector<Box> homes_;
+  Index3 parts_{};
+  Method method_ = Method::transposes;
+  Load load_;
+};
+
+/// The decomposition for a run with these options. Collective. Under `Compress::automatic` it may
+/// time the links, for about 20 ms.
+Decomposition decompose(MPI_Comm comm, const Index3& grid, const Options& run,
+                        const DecompositionOptions& options = {});
+
+}  // namespace sbx

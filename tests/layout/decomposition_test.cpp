@@ -1,0 +1,124 @@
+#include "sbx/decomposition.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "sbx/error.hpp"
+#include "spectral/layout/lines.hpp"
+
+namespace sbx {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr DecompositionOptions kEdges{.method = Method::edges};
+
+std::vector<int> spread(int ranks, int machines) {
+  std::vector<int> machine_of_rank(ranks);
+  for (int rank = 0; rank < ranks; ++rank) machine_of_rank[rank] = rank * machines / ranks;
+  return machine_of_rank;
+}
+
+Box lines(const Decomposition& decomposition, int rank, int axis, bool coded) {
+  return spectral::lines_of(spectral::row_of(decomposition.homes(), rank, axis), rank, axis, coded);
+}
+
+void expect_tiling(const Index3& grid, std::span<const Box> boxes) {
+  std::int64_t cells = 0;
+  for (const Box& box : boxes) {
+    ASSERT_GE(std::ranges::min(box.extent), 0);
+    ASSERT_EQ(volume(intersect(box, {{}, grid}).extent), volume(box.extent));
+    for (const Box* other = boxes.data(); other != &box; ++other) {
+      ASSERT_EQ(volume(intersect(box, *other).extent), 0);
+    }
+    cells += volume(box.extent);
+  }
+  ASSERT_EQ(cells, volume(grid));
+}
+
+TEST(Decomposition, GivesEveryNodeAndEveryLineOneOwner) {
+  std::mt19937 random(1);
+  const auto up_to = [&](int n) { return static_cast<int>(random() % n) + 1; };
+  for (int trial = 0; trial < 600; ++trial) {
+    SCOPED_TRACE(trial);
+    const Index3 grid{up_to(90), up_to(70), up_to(70)};
+    const int ranks = up_to(40);
+    auto machines = spread(ranks, up_to(ranks));
+    if (trial % 5 == 0) std::ranges::shuffle(machines, random);
+    const bool coded = trial % 2 == 0;
+    const Decomposition decomposition(
+        grid, machines, coded, {static_cast<Method>(trial / 300), static_cast<Shape>(trial % 3)});
+    expect_tiling(grid, decomposition.homes());
+    for (int axis = 0; axis < 3; ++axis) {
+      std::vector<Box> boxes;
+      for (int rank = 0; rank < ranks; ++rank) {
+        boxes.push_back(lines(decomposition, rank, axis, coded));
+        ASSERT_TRUE(volume(boxes.back().extent) == 0 || boxes.back().extent[axis] == grid[axis]);
+        ASSERT_TRUE(decomposition.parts()[axis] > 1 ||
+                    decomposition.home(rank).extent[axis] == grid[axis]);
+      }
+      expect_tiling(grid, boxes);
+    }
+  }
+}
+
+TEST(Decomposition, ObeysTheShapeEvenOnAPrimeRankCount) {
+  for (const auto method : {Method::transposes, Method::edges}) {
+    EXPECT_THAT(Decomposition({200, 45, 87}, spread(16, 8), true, {method, Shape::slabs}).parts(),
+                ElementsAre(16, 1, 1));
+    for (const int ranks : {2, 3, 7, 16}) {
+      const Decomposition pencils({100, 45, 87}, spread(ranks, 1), false, {method, Shape::pencils});
+      EXPECT_THAT(pencils.parts(), ElementsAre(testing::_, testing::Gt(1), 1));
+    }
+  }
+}
+
+TEST(Decomposition, GivesRawSlabsAndTheCodecOneSlabAMachine) {
+  const Index3 grid{256, 128, 174};
+  EXPECT_EQ(Decomposition(grid, spread(16, 8), false).parts()[0], 16);
+  EXPECT_EQ(Decomposition(grid, spread(16, 1), true).parts()[0], 16);
+  EXPECT_EQ(Decomposition(grid, spread(16, 7), true).parts()[0], 7);
+  const Decomposition lossy(grid, spread(16, 8), true);
+  EXPECT_EQ(lossy.home(0).extent, (Index3{32, 64, 174}));
+  EXPECT_EQ(lines(lossy, 0, 0, true).extent, (Index3{256, 32, 44}));
+  EXPECT_EQ(lines(lossy, 0, 1, false).extent, (Index3{16, 128, 174}));
+}
+
+TEST(Decomposition, TradesBytesForFewerMessagesOnlyWhenBlocksAreTiny) {
+  for (const bool coded : {false, true}) {
+    EXPECT_THAT(Decomposition({256, 256, 192}, spread(512, 128), coded).parts()[0],
+                testing::AnyOf(8, 16, 32));
+    EXPECT_GE(Decomposition({4096, 4096, 4096}, spread(512, 128), coded).parts()[0], 128);
+  }
+  EXPECT_EQ(Decomposition({64, 64, 64}, spread(8, 4), true).parts()[0], 4);
+}
+
+TEST(Decomposition, GivesThousandsOfRanksFewPeersAndEvenShares) {
+  const Index3 grid{512, 512, 384};
+  const Decomposition decomposition(grid, spread(4096, 1000), true);
+  EXPECT_THAT(decomposition.parts()[0], testing::AllOf(testing::Ge(32), testing::Le(128)));
+  for (const int rank : {0, 1234, 4095}) {
+    for (int axis = 0; axis < 3; ++axis) {
+      EXPECT_EQ(volume(lines(decomposition, rank, axis, true).extent), volume(grid) / 4096);
+    }
+  }
+}
+
+TEST(Decomposition, GivesEdgeModesCompactBricksUnlessTheyWouldBeThin) {
+  for (const int machines : {1000, 1024}) {
+    const Decomposition large({2048, 2048, 2048}, spread(4096, machines), true, kEdges);
+    EXPECT_THAT(large.parts(), ElementsAre(16, 16, 16));
+  }
+  EXPECT_EQ(Decomposition({64, 64, 64}, spread(8, 4), true, kEdges).method(), Method::edges);
+  EXPECT_EQ(Decomposition({64, 64, 64}, spread(7, 7), true, kEdges).method(), Method::transposes);
+}
+
+TEST(Decomposition, RefusesAnEmptyGridOrNoRanks) {
+  EXPECT_THROW(Decomposition({8, 0, 8}, spread(2, 1), true), Error);
+  EXPECT_THROW(Decomposition({8, 8, 8}, {}, true), Error);
+}
+
+}  // namespace
+}  // namespace sbx

@@ -1,7 +1,9 @@
 cmake_minimum_required(VERSION 3.25)
-project(sbx VERSION 0.1.0 LANGUAGES C CXX)
+project(sbx VERSION 0.2.0 LANGUAGES C CXX)
 
-option(SBX_TESTS "Build the tests and benchmarks" ON)
+include(CMakeDependentOption)
+option(SBX_LIBRARY_ONLY "Leave out the programs, and what only they need" OFF)
+cmake_dependent_option(SBX_TESTS "Build the tests and benchmarks" ON "NOT SBX_LIBRARY_ONLY" OFF)
 option(SBX_FORTRAN "Build the Fortran module" ON)
 option(SBX_PYTHON "Build the Python package" ON)
 option(SBX_WERROR "Treat compiler warnings as errors" OFF)
@@ -9,6 +11,7 @@ option(SBX_WERROR "Treat compiler warnings as errors" OFF)
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
@@ -21,16 +24,18 @@ add_compile_options("$<$<COMPILE_LANGUAGE:C,CXX>:-Wall;-Wextra;-Wshadow>")
 
 include(cmake/Sanitizers.cmake)
 
-# `sbx node` starts Open MPI programs, so that is the default where Debian has both kinds.
-if(NOT DEFINED MPI_EXECUTABLE_SUFFIX AND NOT MPI_CXX_COMPILER AND EXISTS /usr/bin/mpicxx.openmpi)
-  set(MPI_EXECUTABLE_SUFFIX .openmpi CACHE STRING "Which of Debian's MPIs: .openmpi or .mpich")
-endif()
 set(MPI_CXX_SKIP_MPICXX ON)
 if(SBX_FORTRAN)
   enable_language(Fortran)
   set(mpi_fortran Fortran)
 endif()
 find_package(MPI REQUIRED COMPONENTS CXX ${mpi_fortran})
+if(SBX_PYTHON)
+  set(python_module Development.Module)
+endif()
+if(SBX_PYTHON OR SBX_TESTS)
+  find_package(Python REQUIRED COMPONENTS Interpreter ${python_module})
+endif()
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(fmt REQUIRED)
@@ -42,10 +47,26 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 include(cmake/Parts.cmake)
 
 # From the bottom layer up.
-foreach(folder
-    src/pulse src/base src/codec/kernels src/spectral/lines src/codec/modes src/codec/block src/codec/field src/budget src/comm
-    src/exchange src/checkpoint src/run src/spectral/layout src/launch src/cli apps/wave apps/plan apps/report
-    apps/acoustic bindings examples packaging)
+set(folders
+  src/pulse
+  src/base
+  src/codec/kernels
+  src/codec/modes
+  src/codec/block
+  src/codec/field
+  src/budget
+  src/comm
+  src/exchange
+  src/checkpoint
+  src/spectral/lines
+  src/run
+  src/spectral/layout
+  bindings
+)
+if(NOT SBX_LIBRARY_ONLY)
+  list(APPEND folders src/launch src/cli apps/wave apps/plan apps/report apps/acoustic)
+endif()
+foreach(folder ${folders} examples packaging)
   add_subdirectory(${folder})
 endforeach()
 

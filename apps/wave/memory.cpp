@@ -1,5 +1,7 @@
 #include "memory.hpp"
 
+#include <fmt/ranges.h>
+
 #include <unistd.h>
 
 #include <algorithm>

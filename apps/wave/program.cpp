@@ -1,5 +1,7 @@
 #include "program.hpp"
 
+#include <fmt/ranges.h>
+
 #include <CLI/CLI.hpp>
 
 #include "job.hpp"

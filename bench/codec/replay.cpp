@@ -1,7 +1,7 @@
 // Replays a record of bench/codec/record.py through the exchange codec, on one core: each block
 // goes out, is differentiated along x, and comes back. Prints bits a value and speed for the last
 // steps.
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <hwy/targets.h>
 
 #include <CLI/CLI.hpp>

@@ -1,7 +1,7 @@
 // Asks whether a machine's small blocks should be combined: times an all-to-all with one message
 // for each pair of ranks, and with one for each pair of machines. Every machine has RANKS ranks.
 // usage: combine_bench RANKS BLOCK_BYTES...
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <functional>

@@ -1,7 +1,7 @@
 // Takes one real array of floats on one rank through a compressed exchange and a checkpoint, and
 // checks every value. It is meant for over 2^32 values. Usage, on two machines of one rank each:
 //   large_array FOLDER NX NY NZ
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <mpi.h>
 
 #include <algorithm>

@@ -1,6 +1,6 @@
 // Times a slab transpose and its return, uncompressed: through sbx, and through MPI_Alltoallv.
 // usage: transpose_bench X Y Z STEPS
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <mpi.h>
 
 #include <algorithm>

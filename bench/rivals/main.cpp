@@ -1,5 +1,5 @@
 // sbx-wave with a rival's codec in the exchange: the same solver, pacing and overlap.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <memory>
 #include <string>

@@ -1,6 +1,7 @@
 #include "common/array.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <array>
 

@@ -1,8 +1,6 @@
-# Debian's mpi4py and NumPy belong to Debian's Python, whichever comes first on PATH.
-set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The Python to build the package for")
-find_package(Python REQUIRED COMPONENTS Interpreter Development.Module)
 find_package(pybind11 CONFIG REQUIRED)
-set(SBX_PYTHON_INSTALL_DIR lib/python${Python_VERSION_MAJOR}.${Python_VERSION_MINOR}/dist-packages
+cmake_path(GET Python_SITEARCH FILENAME packages)
+set(SBX_PYTHON_INSTALL_DIR lib/python${Python_VERSION_MAJOR}.${Python_VERSION_MINOR}/${packages}
   CACHE STRING "Where the Python package is installed, relative to the prefix")
 
 # With build/python on PYTHONPATH, the package can be used where it was built.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <pybind11/numpy.h>
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
@@ -36,7 +37,8 @@ template <class Enum>
 Enum named(const std::string& name, std::initializer_list<std::string_view> names) {
   const auto* found = std::ranges::find(names, name);
   if (found == names.end()) {
-    throw Error(Exit::bad_input, fmt::format("'{}' is none of {}", name, fmt::join(names, ", ")));
+    throw Error(Exit::bad_input, fmt::format("'{}' is none of {}", name,
+                                             fmt::join(names.begin(), names.end(), ", ")));
   }
   return static_cast<Enum>(found - names.begin());
 }

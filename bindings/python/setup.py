@@ -17,8 +17,8 @@ class CMakeBuild(build_ext):  # type: ignore[misc]
         build = self.build_temp
         jobs = os.environ.get("CMAKE_BUILD_PARALLEL_LEVEL", str(os.cpu_count()))
         for arguments in (
-            ["-S", ROOT, "-B", build, "-G", "Ninja", "-DSBX_TESTS=OFF", "-DSBX_FORTRAN=OFF",
-             f"-DPython_EXECUTABLE={sys.executable}"],
+            ["-S", ROOT, "-B", build, "-G", "Ninja", "-DSBX_LIBRARY_ONLY=ON",
+             "-DSBX_FORTRAN=OFF", f"-DPython_EXECUTABLE={sys.executable}"],
             ["--build", build, "--parallel", jobs, "--target", "sbx_python"],
             ["--install", build, "--component", "wheel", "--prefix", self.build_lib, "--strip"],
         ):

@@ -1,9 +1,6 @@
 #include "base/checksum.hpp"
 
 #include <xxhash.h>
-#ifdef __x86_64__
-#include <xxh_x86dispatch.h>  // Redirects XXH3 to the widest vectors that the CPU has.
-#endif
 
 namespace sbx::base {
 

@@ -1,6 +1,6 @@
 #include "checkpoint/items.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>

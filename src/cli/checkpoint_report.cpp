@@ -1,6 +1,6 @@
 #include "cli/checkpoint_report.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "sbx/error.hpp"
 

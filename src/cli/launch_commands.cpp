@@ -1,5 +1,5 @@
 // The subcommands that start a program: node, run and supervise.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <memory>
 

@@ -1,5 +1,5 @@
 // `sbx status`: how a job is doing, from the stores on this machine.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <fstream>
 #include <memory>

@@ -1,6 +1,7 @@
 #include "launch/local_job.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 #include <sys/wait.h>

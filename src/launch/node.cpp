@@ -1,7 +1,7 @@
 // Connects the membership protocol to the network, the disk, the ranks and the clock.
 #include "launch/node.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/prctl.h>
 
 #include <asio/post.hpp>

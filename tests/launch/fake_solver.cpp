@@ -2,7 +2,7 @@
 //   fake_solver FOLDER [steps=N] [step_ms=N] [bytes=N] [pulse=0] [rank=R at=STEP do=WHAT [once=1]]
 // WHAT is an exit code, or abort, segv, hang, vanish or miss. Rank 0 keeps the step in
 // FOLDER/step, from which a restart goes on, and every rank adds a line to FOLDER/starts.
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <mpi.h>
 #include <unistd.h>
 

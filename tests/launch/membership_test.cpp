@@ -1,5 +1,5 @@
 // One story for each rule of membership, on the simulated cluster at the default timeouts.
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "launch/membership/verdict.hpp"

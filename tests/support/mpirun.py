@@ -3,6 +3,7 @@
 import os
 import re
 import subprocess
+import sys
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -11,7 +12,7 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("SBX_BUILD", ROOT / "build")).resolve()
 CACHE = dict(re.findall(r"^(\w+):\w+=(.*)$", (BUILD / "CMakeCache.txt").read_text(), re.M))
-PYTHON = "/usr/bin/python3"
+PYTHON = sys.executable
 MPIEXEC = CACHE["MPIEXEC_EXECUTABLE"]
 # Lets Open MPI run as root and on more ranks than cores. MPICH does both unasked.
 MPI_ENVIRONMENT = {

@@ -1,6 +1,7 @@
 #include "input/entry.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>
@@ -148,7 +149,8 @@ const toml::table& Entry::table() const {
 void Entry::allow(std::initializer_list<std::string_view> keys) const {
   for (const auto& [key, node] : table()) {
     if (std::ranges::find(keys, key.str()) != keys.end()) continue;
-    (*this)[key].refuse(fmt::format("is an unknown key; the keys are {}", fmt::join(keys, ", ")));
+    (*this)[key].refuse(fmt::format("is an unknown key; the keys are {}",
+                                    fmt::join(keys.begin(), keys.end(), ", ")));
   }
 }
 

@@ -1,5 +1,7 @@
 #include "model/npy.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>

@@ -1,5 +1,7 @@
 #include "output/summary.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <array>
 #include <cstring>

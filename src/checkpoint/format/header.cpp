@@ -1,6 +1,6 @@
 #include "checkpoint/format/header.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 

@@ -1,6 +1,6 @@
 #include "checkpoint/format/names.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <charconv>

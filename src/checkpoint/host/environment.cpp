@@ -1,6 +1,6 @@
 #include "checkpoint/host/environment.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <charconv>

@@ -1,6 +1,6 @@
 #include "checkpoint/protocol/archiver.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 

@@ -1,6 +1,7 @@
 #include "checkpoint/protocol/cluster.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <numeric>

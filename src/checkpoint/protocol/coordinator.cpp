@@ -1,6 +1,6 @@
 #include "checkpoint/protocol/coordinator.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 

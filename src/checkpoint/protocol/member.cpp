@@ -1,6 +1,6 @@
 #include "checkpoint/protocol/member.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "base/checksum.hpp"
 

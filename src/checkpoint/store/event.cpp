@@ -1,6 +1,6 @@
 #include "checkpoint/store/event.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 

@@ -1,6 +1,6 @@
 #include "exchange/choice/round_log.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "base/environment.hpp"
 #include "sbx/error.hpp"

@@ -1,6 +1,6 @@
 #include "exchange/coding/operator_check.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <bit>

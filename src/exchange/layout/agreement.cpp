@@ -1,6 +1,7 @@
 #include "exchange/layout/agreement.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>

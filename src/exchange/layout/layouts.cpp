@@ -1,5 +1,5 @@
 // The layouts of the usual exchanges.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <map>
 

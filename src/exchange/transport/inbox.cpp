@@ -1,6 +1,6 @@
 #include "exchange/transport/inbox.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 

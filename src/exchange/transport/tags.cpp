@@ -1,6 +1,6 @@
 #include "exchange/transport/tags.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <vector>
 

@@ -1,6 +1,6 @@
 #include "launch/membership/member.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 

@@ -1,5 +1,5 @@
 // A member's part in a round: the roll call, the proposal and the vote.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 

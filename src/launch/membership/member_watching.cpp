@@ -1,5 +1,5 @@
 // How a member notices trouble, and keeps its neighbours informed.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "launch/membership/member.hpp"
 #include "launch/membership/seating.hpp"

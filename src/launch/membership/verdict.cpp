@@ -1,6 +1,6 @@
 #include "launch/membership/verdict.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <map>

@@ -1,6 +1,6 @@
 #include "launch/net/network.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
 

@@ -1,6 +1,6 @@
 #include "launch/os/scratch.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/wait.h>
 
 #include <cstdlib>

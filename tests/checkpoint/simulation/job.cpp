@@ -1,6 +1,8 @@
 #include "job.hpp"
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
+
+#include <fmt/format.h>
 
 #include <cmath>
 

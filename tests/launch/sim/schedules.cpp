@@ -1,6 +1,6 @@
 // Drives the membership protocol through random schedules of faults.
 //   membership_schedules FIRST_SEED COUNT      With a count of 1, it tells the story.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <array>
 #include <map>

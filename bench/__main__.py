@@ -18,7 +18,8 @@ from bench import accuracy, table, workloads
 from bench.rig import RigError
 from bench.solver import RAW, RIVALS, SBX, Network, Side
 from bench.trial import Timing, Trial
-from bench.workloads import CLOSED, LARGE, LOW_CONTRAST, MAIN, ROUGH, SHAPES, SHOT, UNEVEN, Workload
+from bench.workloads import (CLOSED, LAB, LARGE, LOW_CONTRAST, MAIN, ROUGH, SHAPES, SHOT, UNEVEN,
+                             Workload)
 
 
 @dataclass(frozen=True)
@@ -41,10 +42,16 @@ SUITES = {
     "whole": Suite("each workload from its first step to its last", repeats=1, whole=True),
     "headline": Suite("against raw and the rivals",
                       sides=[SBX, with_memory(1.1), Side("zfp"), Side("fixed_point")]),
+    "lab": Suite("the lab's shape, by 3D FFTs", LAB, [Network(rate) for rate in (25, 100, 200)]),
+    "fft": Suite("every workload by 3D FFTs in pencils",
+                 [replace(workload, laplacian="fft", layout="pencils") for workload in MAIN],
+                 [Network(25), Network(100)]),
+    "edges": Suite("edge modes against whole transposes", MAIN[:5],
+                   sides=[SBX, Side("edges", {"laplacian": "edges"})]),
     "table": Suite("every workload at every rate; the rivals once",
-                   networks=[Network(rate) for rate in (25, 60, 200, 1000, 0)],
+                   networks=[Network(rate) for rate in (25, 100, 200, 1000, 0)],
                    sides=[SBX, Side("zfp"), Side("fixed_point")], rival_repeats=1),
-    "rates": Suite("faster links", networks=[Network(rate) for rate in (60, 200, 1000, 0)]),
+    "rates": Suite("faster links", networks=[Network(rate) for rate in (100, 200, 1000, 0)]),
     "memory": Suite("memory_factor from 1 to 2",
                     sides=[with_memory(factor) for factor in (1, 1.1, 1.25, 1.5, 2)]),
     "stragglers": Suite("one machine is slow, or compresses poorly", [SHOT, CLOSED, ROUGH, UNEVEN],
@@ -88,9 +95,10 @@ def side_named(name: str) -> Side:
 
 def chosen_suite(arguments: argparse.Namespace) -> Suite:
     suite = SUITES[arguments.suite]
+    named = workloads.ALL | {workload.name: workload for workload in suite.workloads}
     return replace(
         suite,
-        workloads=[workloads.ALL[name] for name in arguments.workloads or []] or suite.workloads,
+        workloads=[named[name] for name in arguments.workloads or []] or suite.workloads,
         networks=([Network(rate, arguments.slow_cpu) for rate in arguments.rates or []]
                   or suite.networks),
         sides=[side_named(name) for name in arguments.sides or []] or suite.sides,
@@ -120,7 +128,8 @@ def main() -> int:
     timings = load(arguments.json) if arguments.json and arguments.json.exists() else []
     with tempfile.TemporaryDirectory(prefix="sbx-bench-") as scratch:
         for workload in suite.workloads:
-            folder = (arguments.keep or Path(scratch)) / f"{workload.name}-{arguments.seed}"
+            name = f"{workload.name}-{workload.laplacian}-{arguments.seed}"
+            folder = (arguments.keep or Path(scratch)) / name
             for timing in alternate(suite, Trial(workload, folder, arguments.seed, suite.whole)):
                 print(f"{timing.workload} at {timing.network}, {timing.side}: "
                       f"{1e3 * timing.step_s:.3g} ms a step", file=sys.stderr)

@@ -137,12 +137,16 @@ class Trial:
         save_every = self._part if self._whole else self._first + steps // 2
         side = side.setting(steps=last, checkpoint_every_steps=save_every, **self._copies,
                             snapshot_every_steps=side.keys.get("snapshot_every_steps", last))
+        if self._workload.aged and not self._whole:
+            # The same noise in each step, from a budget of which the warm-up took next to nothing.
+            side = side.setting(tolerance=4 * TOLERANCE, budget_steps=16 * BUDGET_STEPS)
         return solve(self._workload, self._run_file, self._folder / name, side, network,
                      self._start)
 
     def _warm_up(self) -> Outcome:
         """Compressed, since the noise of earlier steps costs bits, and then saved exactly."""
         side = SBX.setting(compress="always", steps=self._first, checkpoint_tolerance=0,
+                           budget_steps=self._first if self._workload.aged else BUDGET_STEPS,
                            **self._copies)
         return solve(self._workload, self._run_file, self._folder / "warm-up", side)
 
@@ -153,7 +157,8 @@ class Trial:
     @functools.cached_property
     def _idle_bytes(self) -> int:
         """The peak of the same ranks on a grid of next to nothing."""
-        tiny = replace(self._workload, name="idle", grid=(32, 32, 4), sponge=False, steps=5)
+        tiny = replace(self._workload, name="idle", grid=(32, 32, 4), sponge=False, steps=5,
+                       shots=self._workload.shots[:4])
         outcome = self._kept("idle") or solve(tiny, tiny.write(self._folder), self._folder / "idle",
                                               RAW.setting(**self._copies))
         return int(outcome.summary["stepping_rss_bytes"])

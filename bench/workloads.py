@@ -75,6 +75,8 @@ class Workload:
     layout: str = "auto"
     steps: int = 3000
     window: tuple[int, int] = (2250, 2550)  # the late steps that stand for the run
+    laplacian: str = "transposes"
+    aged: bool = False  # whether the steps before the window add a whole budget's noise
 
     def write(self, folder: Path, seed: int = 1) -> Path:
         """Writes the model and the run file, and returns the run file."""
@@ -93,6 +95,7 @@ class Workload:
             "budget_steps": BUDGET_STEPS,
             "precision": self.precision,
             "layout": self.layout,
+            "laplacian": self.laplacian,
             "model": {"file": f"{self.name}.npy"},
             "boundary": sponge if self.sponge else {"kind": "periodic"},
             "sources": [{"position_m": position_m(shot), "peak_hz": peak_hz, "amplitude": 1e9,
@@ -140,7 +143,11 @@ SHAPES = [
 ]
 # 100 MB of u and u_previous a rank.
 LARGE = Workload("large", (480, 480, 448), _rough, EVERYWHERE, 8, 4, steps=500, window=(400, 460))
-ALL = {workload.name: workload for workload in [*MAIN, *SHAPES, LARGE]}
+# The lab's shape: blocks are 96 thick, and every transpose crosses the network.
+LAB_PENCILS = Workload("lab_pencils", (384, 384, 384), _rough, EVERYWHERE, 16, 16, layout="pencils",
+                       steps=600, window=(400, 520), laplacian="fft", aged=True)
+LAB = [LAB_PENCILS, replace(LAB_PENCILS, name="lab_pencils_low_contrast", model=LOW_CONTRAST.model)]
+ALL = {workload.name: workload for workload in [*MAIN, *SHAPES, LARGE, *LAB]}
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)

@@ -1,4 +1,5 @@
 find_package(tomlplusplus REQUIRED)
+find_package(Iconv REQUIRED)
 find_package(HDF5 REQUIRED COMPONENTS CXX HL)
 pkg_check_modules(netcdf REQUIRED IMPORTED_TARGET netcdf)
 
@@ -24,7 +25,8 @@ target_compile_options(sbx_wave PRIVATE -ffp-contract=off)
 target_compile_definitions(sbx_wave PRIVATE HWY_DISABLED_TARGETS=HWY_SSSE3)
 target_link_libraries(sbx_wave
   PUBLIC sbx_wave_files sbx_layout MPI::MPI_CXX nlohmann_json::nlohmann_json PkgConfig::hwy
-  PRIVATE tomlplusplus::tomlplusplus HDF5::HDF5 ${HDF5_HL_LIBRARIES} PkgConfig::netcdf PkgConfig::xxhash)
+  PRIVATE tomlplusplus::tomlplusplus HDF5::HDF5 ${HDF5_HL_LIBRARIES} PkgConfig::netcdf
+    PkgConfig::xxhash Iconv::Iconv)
 
 add_executable(sbx-wave main.cpp)
 target_link_libraries(sbx-wave PRIVATE sbx_wave sbx)

@@ -49,7 +49,7 @@ void fftw_transforms_alone(benchmark::State& state) {
   count_values(state, 2 * n * kLines);
 }
 
-void shapes(benchmark::internal::Benchmark* benchmark) {
+constexpr auto shapes = [](auto* benchmark) {
   benchmark->ArgNames({"x", "y", "z", "axis"})->Unit(benchmark::kMicrosecond);
   for (const auto& shape : std::vector<std::vector<std::int64_t>>{{256, 32, 44, 0},
                                                                   {16, 128, 174, 1},
@@ -61,7 +61,7 @@ void shapes(benchmark::internal::Benchmark* benchmark) {
                                                                   {1024, 64, 96, 0}}) {
     benchmark->Args(shape);
   }
-}
+};
 
 BENCHMARK(derivative<float>)->Apply(shapes);
 BENCHMARK(derivative<double>)->Apply(shapes);

@@ -50,7 +50,10 @@ class Nodes {
     std::ofstream list(members);
     for (const ReservedPort& port : ports_) list << port.member << '\n';
     list.close();
-    std::ofstream(secret) << fmt::format("{:02x}\n", fmt::join(random_key(), ""));
+    std::ofstream text(secret);
+    for (const std::byte byte : random_key())
+      text << fmt::format("{:02x}", std::to_integer<int>(byte));
+    text.close();
 
     for (int member = 0; member < job.members; ++member) {
       const std::string machine = fmt::format("machine{}", member);

@@ -11,15 +11,16 @@ target_link_libraries(sbx_wave_files PUBLIC fmt::fmt)
 
 # The solver without libsbx itself, so that the benchmark can link it to rival codecs.
 add_library(sbx_wave STATIC
-  error_terms.cpp faint_traces.cpp job.cpp memory.cpp offset.cpp
+  error_terms.cpp job.cpp memory.cpp
   program.cpp setup.cpp team.cpp input/entry.cpp input/settings.cpp
   input/model_entry.cpp model/array_file.cpp model/builtin.cpp model/geometry.cpp
   model/hdf5_file.cpp model/model.cpp model/netcdf_file.cpp model/segy_file.cpp
   model/segy_volume.cpp model/variable.cpp
   output/energies.cpp output/fields.cpp output/folder.cpp output/history.cpp
-  output/segy_traces.cpp output/summary.cpp output/traces.cpp
+  output/results.cpp output/segy_traces.cpp output/summary.cpp output/traces.cpp
   physics/derivative.cpp physics/filter.cpp physics/filter_tables.cpp
-  physics/laplacian.cpp physics/leapfrog.cpp physics/sensitivity.cpp physics/update.cpp)
+  physics/laplacian.cpp physics/leapfrog.cpp physics/offset.cpp physics/sensitivity.cpp
+  physics/solver.cpp physics/update.cpp)
 # Results must not depend on where the compiler chooses to fuse a multiplication and an addition.
 target_compile_options(sbx_wave PRIVATE -ffp-contract=off)
 target_compile_definitions(sbx_wave PRIVATE HWY_DISABLED_TARGETS=HWY_SSSE3)

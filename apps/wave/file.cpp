@@ -68,10 +68,6 @@ void File::write(std::int64_t offset, std::span<const std::byte> bytes) const {
 }
 
 void File::sync() const {
-  if (::fsync(descriptor_) != 0) fail("sync");
-}
-
-void File::sync_folder() const {
   // EINVAL comes from network file systems whose folder changes are durable as they are made.
   if (::fsync(descriptor_) != 0 && errno != EINVAL) fail("sync");
 }

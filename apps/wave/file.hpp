@@ -29,10 +29,8 @@ class File {
   /// The first `count` bytes, or all of a shorter file.
   [[nodiscard]] std::string head(std::int64_t count) const;
   void write(std::int64_t offset, std::span<const std::byte> bytes) const;
-  /// Makes a file's content durable.
+  /// Makes a file's content durable, or a folder's entries.
   void sync() const;
-  /// The same for a folder's entries.
-  void sync_folder() const;
 
  private:
   File(std::filesystem::path path, int flags, sbx::Exit on_error);

@@ -18,6 +18,13 @@
 namespace wave {
 namespace {
 
+/// The model's speeds.
+struct Rock {
+  double least_m_per_s = 0;
+  double rms_m_per_s = 0;
+  double most_m_per_s = 0;
+};
+
 /// Stores of every release are matched against this, so it never changes.
 std::string fingerprint(const Problem& problem, std::uint64_t model_digest) {
   std::uint64_t hash = 0;
@@ -91,39 +98,6 @@ void check_copies(const Team& team, const Model& model, std::span<const int> mac
   });
 }
 
-TraceNoise trace_noise(const Team& team, const Settings& settings, const Setup& setup,
-                       const Rock& rock) {
-  const auto& problem = settings.problem;
-  const auto& speeds = setup.speeds;
-  std::vector<double> receivers_c2;
-  for (const auto& node : problem.receivers) {
-    const auto offset = offset_in(setup.home, node);
-    receivers_c2.push_back(offset < 0 ? 0 : speeds[offset] * speeds[offset]);
-  }
-  team.sum_each(receivers_c2);
-  return {problem, settings.options.tolerance, settings.steps, rock, receivers_c2};
-}
-
-/// It looks to the end of the budget if the traces may be faint even then, so that the run can be
-/// extended that far without starting over.
-std::optional<Forecast> forecast_traces(const Team& team, const Settings& settings,
-                                        const Setup& setup, const Rock& rock) {
-  const auto faint_at = [&](std::int64_t steps) {
-    return traces_may_stay_faint(settings.problem, steps, rock);
-  };
-  if (!faint_at(settings.steps)) return {};
-  const auto longest = std::max(settings.steps, settings.options.steps);
-  const auto horizon = faint_at(longest) ? longest : settings.steps;
-  double loudest = 0;
-  for (const auto& source : settings.problem.sources) {
-    const auto offset = offset_in(setup.home, source.node);
-    if (offset < 0) continue;
-    loudest = std::max(
-        loudest, direct_wave(settings.problem, source, settings.steps, setup.speeds[offset], rock));
-  }
-  return Forecast{horizon, team.max(loudest)};
-}
-
 }  // namespace
 
 Setup prepare(const Team& team, const Settings& settings, const std::filesystem::path& out) {
@@ -152,11 +126,7 @@ Setup prepare(const Team& team, const Settings& settings, const std::filesystem:
   setup.options.round_off = round_off(problem, most_steps, rock.most_m_per_s);
   setup.options.noise_share =
       settings.noise_share.value_or(noise_share(problem, settings.steps, rock.rms_m_per_s));
-  if (!problem.receivers.empty()) {
-    // Also in an exact start, since the one that it resumes may have been lossy.
-    setup.trace_noise = trace_noise(team, settings, setup, rock);
-    if (settings.lossy()) setup.forecast = forecast_traces(team, settings, setup, rock);
-  }
+  setup.options.progress = stdout;
   setup.options.checkpoint.folder = out;
   setup.options.checkpoint.fingerprint =
       fingerprint(problem, team.sum(digest_speeds(setup.speeds, problem.grid, setup.home)));

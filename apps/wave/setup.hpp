@@ -3,10 +3,8 @@
 
 #include <filesystem>
 #include <memory>
-#include <optional>
 #include <vector>
 
-#include "faint_traces.hpp"
 #include "input/settings.hpp"
 #include "output/folder.hpp"
 #include "sbx/decomposition.hpp"
@@ -18,11 +16,9 @@ struct Setup {
   int machine = 0;
   sbx::Decomposition decomposition;
   Box home{};
-  std::vector<double> speeds{};             ///< Dense over `home`.
-  sbx::Options options{};                   ///< All but the memory allowance.
-  std::optional<TraceNoise> trace_noise{};  ///< If the run has receivers.
-  std::optional<Forecast> forecast{};       ///< If it is lossy, and their traces may stay faint.
-  std::unique_ptr<OutputFolder> folder{};   ///< On the root.
+  std::vector<double> speeds{};            ///< Dense over `home`.
+  sbx::Options options{};                  ///< All but the memory allowance.
+  std::unique_ptr<OutputFolder> folder{};  ///< On the root.
 };
 
 /// Divides the grid, reads and checks the model, and opens `out`. Collective: all ranks throw

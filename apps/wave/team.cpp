@@ -55,6 +55,22 @@ bool all_arrive(MPI_Comm comm, std::chrono::duration<double> patience) {
   return false;
 }
 
+/// Thousands of ranks may wait their turn, and must leave the cores to those whose turn it is.
+template <class Test>
+void wait_politely(const std::function<void()>& meanwhile, const Test& test) {
+  constexpr std::chrono::milliseconds kNap{1};
+  const auto nap_from = std::chrono::steady_clock::now() + 2 * kNap;
+  int done = 0;
+  for (test(&done); done == 0; test(&done)) {
+    meanwhile();
+    if (std::chrono::steady_clock::now() < nap_from) {
+      std::this_thread::yield();
+    } else {
+      std::this_thread::sleep_for(kNap);
+    }
+  }
+}
+
 template <class Items>
 Items broadcast_items(Items items, MPI_Datatype type, int from, MPI_Comm comm) {
   auto count = static_cast<int>(items.size());
@@ -86,24 +102,20 @@ std::uint64_t Team::sum(std::uint64_t value) const {
 }
 
 // Integers add in any order.
-double Team::repeatable_sum(std::span<const double> values, std::int64_t count) const {
+double Team::repeatable_sum(std::span<const double> values) const {
+  const auto count = sum(std::uint64_t{values.size()});
   double most = 0;
   for (const double value : values)
     most = std::isnan(value) ? HUGE_VAL : std::max(most, std::abs(value));
   most = max(most);
   if (most == 0 || std::isinf(most)) return most;
-  const int shift = 62 - static_cast<int>(std::bit_width<std::uint64_t>(count)) - std::ilogb(most);
+  const int shift = 62 - static_cast<int>(std::bit_width(count)) - std::ilogb(most);
   std::int64_t total = 0;
   for (const double value : values) total += std::llround(std::ldexp(value, shift));
   return std::ldexp(static_cast<double>(all_reduce(total, MPI_INT64_T, MPI_SUM, comm_)), -shift);
 }
 
 double Team::max(double value) const { return all_reduce(value, MPI_DOUBLE, MPI_MAX, comm_); }
-
-void Team::sum_each(std::span<double> values) const {
-  MPI_Allreduce(MPI_IN_PLACE, values.data(), static_cast<int>(values.size()), MPI_DOUBLE, MPI_SUM,
-                comm_);
-}
 
 void Team::sum_to_root(std::span<double> values) const {
   MPI_Reduce(is_root() ? MPI_IN_PLACE : values.data(), is_root() ? values.data() : nullptr,
@@ -143,18 +155,7 @@ std::vector<std::vector<std::byte>> Team::gather(std::span<const std::byte> mine
 
 void Team::send_to_root(std::span<const std::byte> bytes,
                         const std::function<void()>& meanwhile) const {
-  // Thousands of ranks may wait their turn, and must leave the cores to those whose turn it is.
-  constexpr std::chrono::milliseconds kNap{1};
-  const auto nap_from = std::chrono::steady_clock::now() + 2 * kNap;
-  int asked = 0;
-  while (MPI_Iprobe(0, 0, comm_, &asked, MPI_STATUS_IGNORE) == MPI_SUCCESS && asked == 0) {
-    meanwhile();
-    if (std::chrono::steady_clock::now() < nap_from) {
-      std::this_thread::yield();
-    } else {
-      std::this_thread::sleep_for(kNap);
-    }
-  }
+  wait_politely(meanwhile, [&](int* asked) { MPI_Iprobe(0, 0, comm_, asked, MPI_STATUS_IGNORE); });
   MPI_Recv(nullptr, 0, MPI_BYTE, 0, 0, comm_, MPI_STATUS_IGNORE);
   MPI_Send(bytes.data(), static_cast<int>(bytes.size()), MPI_BYTE, 0, 0, comm_);
 }
@@ -169,12 +170,17 @@ void Team::receive(std::span<Incoming> all) const {
   MPI_Waitall(static_cast<int>(requests.size()), requests.data(), MPI_STATUSES_IGNORE);
 }
 
-void Team::agree(const std::function<void()>& work) const {
+void Team::agree(const std::function<void()>& work, const std::function<void()>& meanwhile) const {
   std::optional<sbx::Error> error;
   try {
     work();
   } catch (const std::exception& exception) {
     error = as_error(exception);
+  }
+  if (meanwhile) {
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Ibarrier(comm_, &request);
+    wait_politely(meanwhile, [&](int* done) { MPI_Test(&request, done, MPI_STATUS_IGNORE); });
   }
   const int first = all_reduce(error ? rank_ : size_, MPI_INT, MPI_MIN, comm_);
   if (first == size_) return;
@@ -197,7 +203,16 @@ void Team::fail(const sbx::Error& error) const {
   // No rank ends before the message is out. Exchanges may be in flight, so nothing is destroyed.
   MPI_Barrier(failures_);
   MPI_Finalize();
-  std::_Exit(code);
+  std::exit(code);  // NOLINT(concurrency-mt-unsafe): some MPIs leave their launcher at exit.
+}
+
+std::string machine_name() {
+  const char* named = std::getenv("SBX_MACHINE");  // NOLINT(concurrency-mt-unsafe)
+  if (named != nullptr && *named != '\0') return named;
+  std::string host(MPI_MAX_PROCESSOR_NAME, '\0');
+  int length = 0;
+  MPI_Get_processor_name(host.data(), &length);
+  return host.substr(0, length);
 }
 
 sbx::Error as_error(const std::exception& exception) {

@@ -33,9 +33,8 @@ class Team {
   [[nodiscard]] std::uint64_t sum(std::uint64_t value) const;
   [[nodiscard]] double max(double value) const;
   /// The sum of all ranks' `values`, with the same bits however they are dealt out. It is good to
-  /// 2^-62 of the largest, times `count`, which is their number on all ranks.
-  [[nodiscard]] double repeatable_sum(std::span<const double> values, std::int64_t count) const;
-  void sum_each(std::span<double> values) const;
+  /// 2^-62 of the largest, times their number on all ranks.
+  [[nodiscard]] double repeatable_sum(std::span<const double> values) const;
   /// Leaves the sums on the root.
   void sum_to_root(std::span<double> values) const;
   [[nodiscard]] std::string broadcast(std::string text, int from = 0) const;
@@ -53,7 +52,8 @@ class Team {
   void receive(std::span<Incoming> all) const;
 
   /// Runs local `work`. If it throws anywhere, every rank throws the lowest such rank's error.
-  void agree(const std::function<void()>& work) const;
+  /// Those that finish early call `meanwhile`, if it is given.
+  void agree(const std::function<void()>& work, const std::function<void()>& meanwhile = {}) const;
 
   /// Reports `error` and ends the process. If all ranks fail together they say so once; otherwise
   /// this aborts the job, since the others would wait for ever.
@@ -65,6 +65,9 @@ class Team {
   int rank_ = 0;
   int size_ = 0;
 };
+
+/// What sbx calls this rank's machine.
+std::string machine_name();
 
 /// Any exception as an error with an exit code.
 sbx::Error as_error(const std::exception& exception);

@@ -33,11 +33,11 @@ double drift(const Problem& problem) {
     laplacian = zeros;
     for (auto& derivative : derivatives)
       derivative.apply(u.data(), laplacian.data(), problem.grid, Write::add, [] {});
-    if (const auto report = leapfrog.step(n, laplacian, n % 7 == 0)) {
-      input += report->net_input.value_or(0);
-      peak = std::max(peak, report->energy);
-      gap = std::max(gap, std::abs(report->energy - input));
-    }
+    const auto [energy, net_input] = leapfrog.step(n, laplacian, n % 7 == 0);
+    input += net_input;
+    if (!energy) continue;
+    peak = std::max(peak, *energy);
+    gap = std::max(gap, std::abs(*energy - input));
   }
   return gap / peak;
 }

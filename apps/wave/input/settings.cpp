@@ -138,7 +138,8 @@ Settings parse_settings(std::string_view text, const fs::path& path,
              "receivers_m", "tolerance", "budget_steps", "compress", "block_bound", "time_budget_s",
              "memory_factor", "checkpoint_every_s", "checkpoint_every_steps",
              "checkpoint_tolerance", "checkpoint_copies", "archive", "wall_time_limit_s",
-             "snapshot_every_steps", "laplacian", "layout", "message_cost_bytes", "noise_share"});
+             "snapshot_every_steps", "snapshot_file_limit_gb",
+             "laplacian", "layout", "message_cost_bytes", "noise_share"});
   // clang-format on
   Settings settings;
   settings.problem = read_problem(run);
@@ -148,6 +149,9 @@ Settings parse_settings(std::string_view text, const fs::path& path,
   settings.dt_label = run["dt_s"].label();
   if (const auto e = run.find("snapshot_every_steps")) {
     settings.snapshot_every_steps = e->integer(0, kMaxCount);
+  }
+  if (const auto e = run.find("snapshot_file_limit_gb")) {
+    settings.snapshot_file_limit_gb = e->at_least(0);
   }
   if (const auto e = run.find("memory_factor")) settings.memory_factor = e->at_least(1);
   if (const auto e = run.find("noise_share")) {

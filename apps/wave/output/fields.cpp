@@ -1,12 +1,10 @@
 #include "output/fields.hpp"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
-#include <functional>
+#include <nlohmann/json.hpp>
 #include <set>
-#include <utility>
-#include <vector>
+#include <system_error>
 
 #include "file.hpp"
 #include "model/npy.hpp"
@@ -14,185 +12,234 @@
 namespace wave {
 namespace {
 
-constexpr std::int64_t kPieceBytes = 1 << 20;
+namespace fs = std::filesystem;
+
+constexpr std::int64_t kWindowBytes = 2 << 20;
 /// One long sync at the end would look like a stall.
 constexpr std::int64_t kBytesBetweenSyncs = 256 << 20;
 constexpr std::int64_t kMaxSliceNodes = 512;
+constexpr std::string_view kPartsSuffix = ".parts";
 
-std::string state_name(std::int64_t step) { return fmt::format("state_{}.npy", step); }
-
-/// Cuts a home box into pieces of whole rows, and calls `visit(first_row, rows)` for each.
-template <class Visit>
-void for_each_piece(const Box& box, std::int64_t row_bytes, Visit visit) {
-  const auto rows = box.extent[0] * box.extent[1];
-  const auto rows_at_once = std::max<std::int64_t>(kPieceBytes / row_bytes, 1);
-  for (std::int64_t row = 0; row < rows; row += rows_at_once) {
-    visit(row, std::min(rows_at_once, rows - row));
+/// Cuts the grid into windows that follow each other in a file: whole planes, or rows of one plane.
+/// So what a box has of a window is also one stretch of its array.
+std::vector<Box> windows(const Index3& grid, std::int64_t value_bytes) {
+  const auto rows = std::max<std::int64_t>(kWindowBytes / (grid[2] * value_bytes), 1);
+  const auto planes = std::max<std::int64_t>(rows / grid[1], 1);
+  std::vector<Box> all;
+  for (std::int64_t x = 0; x < grid[0]; x += planes) {
+    for (std::int64_t y = 0; y < grid[1]; y += rows) {
+      all.push_back(sbx::intersect({{x, y, 0}, {planes, rows, grid[2]}}, {{}, grid}));
+    }
   }
+  return all;
 }
 
-/// Rows of `box`, from `row` on, in a whole-grid array that starts at `offset`.
-struct Place {
-  std::int64_t offset;
-  Box box;
-  std::int64_t row;
-};
+/// Copies `bytes`, which are dense over `part`, to their place in those of `window`.
+void place(std::span<const std::byte> bytes, const Box& part, const Box& window,
+           std::span<std::byte> all) {
+  const auto value_bytes = std::ssize(all) / sbx::volume(window.extent);
+  const auto row_bytes = part.extent[2] * value_bytes;
+  for_each_node({part.origin, {part.extent[0], part.extent[1], 1}}, [&](Index3 node, auto row) {
+    std::ranges::copy(bytes.subspan(row * row_bytes, row_bytes),
+                      all.begin() + offset_in(window, node) * value_bytes);
+  });
+}
 
-/// Writes the ranks' pieces into the root's file. It fetches small ones many at a time.
-class Collector {
+/// A .npy file that is written from front to back.
+class NpyFile {
  public:
-  Collector(const Team& team, const File& file, const Index3& grid, std::int64_t row_bytes,
-            std::function<void()> after_piece)
-      : team_(team),
-        file_(file),
-        grid_(grid),
-        row_bytes_(row_bytes),
-        after_piece_(std::move(after_piece)) {}
-
-  void write(const Place& place, std::span<const std::byte> bytes) {
-    const auto& box = place.box;
-    unsynced_bytes_ += std::ssize(bytes);
-    for (auto row = place.row; !bytes.empty();) {
-      const auto i = row / box.extent[1];
-      const auto j = row % box.extent[1];
-      const auto rows = std::min(box.extent[1] - j, std::ssize(bytes) / row_bytes_);
-      const auto grid_row = (box.origin[0] + i) * grid_[1] + box.origin[1] + j;
-      file_.write(place.offset + grid_row * row_bytes_, bytes.first(rows * row_bytes_));
-      bytes = bytes.subspan(rows * row_bytes_);
-      row += rows;
-    }
-    if (unsynced_bytes_ >= kBytesBetweenSyncs) {
-      file_.sync();
-      unsynced_bytes_ = 0;
-    }
-    after_piece_();
+  NpyFile(const fs::path& path, int value_bytes, const std::vector<std::int64_t>& shape,
+          sbx::Run& run)
+      : file_(File::create(path)), run_(run) {
+    const auto header = npy_header(value_bytes, shape);
+    append(std::as_bytes(std::span(header)));
   }
 
-  void fetch(int rank, const Place& place, std::int64_t bytes) {
-    if (wanted_bytes_ + bytes > kPieceBytes) flush();
-    wanted_bytes_ += bytes;
-    wanted_.push_back({rank, std::vector<std::byte>(bytes)});
-    places_.push_back(place);
+  void append(std::span<const std::byte> bytes) {
+    while (!bytes.empty()) {
+      const auto piece = bytes.first(std::min(std::ssize(bytes), kWindowBytes));
+      file_.write(size_, piece);
+      bytes = bytes.subspan(piece.size());
+      size_ += std::ssize(piece);
+      if (size_ - synced_ >= kBytesBetweenSyncs) sync();
+      run_.still_working();
+    }
   }
-
-  void flush() {
-    team_.receive(wanted_);
-    for (std::size_t i = 0; i < wanted_.size(); ++i) write(places_[i], wanted_[i].bytes);
-    wanted_.clear();
-    places_.clear();
-    wanted_bytes_ = 0;
+  void sync() {
+    file_.sync();
+    synced_ = size_;
   }
 
  private:
-  const Team& team_;
-  const File& file_;
-  Index3 grid_;
-  std::int64_t row_bytes_;
-  std::function<void()> after_piece_;
-  std::vector<Team::Incoming> wanted_;
-  std::vector<Place> places_;
-  std::int64_t wanted_bytes_ = 0;
-  std::int64_t unsynced_bytes_ = 0;
+  File file_;
+  sbx::Run& run_;
+  std::int64_t size_ = 0;
+  std::int64_t synced_ = 0;
 };
+
+/// The part of `box` that lies on every `stride`th node of the plane `y`, in those nodes' grid.
+Box thinned(const Box& box, const Index3& stride, std::int64_t y) {
+  if (y < box.origin[1] || y >= box.origin[1] + box.extent[1]) return {};
+  Box part{{}, {0, 1, 0}};
+  for (const int axis : {0, 2}) {
+    const auto up = [&](std::int64_t node) { return (node + stride[axis] - 1) / stride[axis]; };
+    part.origin[axis] = up(box.origin[axis]);
+    part.extent[axis] = up(box.origin[axis] + box.extent[axis]) - part.origin[axis];
+  }
+  return part;
+}
 
 }  // namespace
 
-FieldWriter::FieldWriter(const Team& team, const OutputFolder* folder, const Problem& problem,
-                         const sbx::Decomposition& decomposition, sbx::Run& run)
-    : team_(team), folder_(folder), problem_(problem), decomposition_(decomposition), run_(run) {}
+FieldWriter::FieldWriter(const Team& team, const Settings& settings, const Setup& setup,
+                         sbx::Run& run)
+    : team_(team), settings_(settings), setup_(setup), run_(run) {
+  if (!in_parts()) return;
+  start_ = team.broadcast(setup.folder ? setup.folder->start() : "");
+  // Listed now, so that a start which is replaced later cannot remove its successor's.
+  std::error_code absent;
+  for (const auto& entry : fs::directory_iterator(setup.options.checkpoint.folder, absent)) {
+    if (entry.path().extension() == kPartsSuffix) earlier_parts_.push_back(entry.path());
+  }
+}
+
+bool FieldWriter::in_parts() const {
+  const auto& problem = settings_.problem;
+  const double node_bytes = problem.precision == Precision::float32 ? 8 : 16;
+  return node_bytes * sbx::volume(problem.grid) > 1e9 * settings_.snapshot_file_limit_gb;
+}
+
+std::string FieldWriter::state_name(std::int64_t step) const {
+  return fmt::format("state_{}.{}", step, in_parts() ? "json" : "npy");
+}
 
 template <class T>
 void FieldWriter::write_state(std::int64_t step, std::span<const T> u,
                               std::span<const T> u_previous) const {
-  const auto& grid = problem_.grid;
-  const std::int64_t row_bytes = grid[2] * sizeof(T);
-  const std::array levels{std::as_bytes(u), std::as_bytes(u_previous)};
-  if (folder_ == nullptr) {
-    for (const auto level : levels) {
-      for_each_piece(decomposition_.home(team_.rank()), row_bytes, [&](auto row, auto rows) {
+  const auto& grid = settings_.problem.grid;
+  const Pair pair{
+      {std::as_bytes(u), std::as_bytes(u_previous)}, sizeof(T), grid, setup_.decomposition.homes()};
+  if (in_parts()) return write_parts(step, pair);
+  write_whole(state_name(step), {2, grid[0], grid[1], grid[2]}, pair);
+}
+
+void FieldWriter::write_whole(const std::string& name, const std::vector<std::int64_t>& shape,
+                              const Pair& pair) const {
+  const auto bytes_in = [&](const Box& box) { return sbx::volume(box.extent) * pair.value_bytes; };
+  const Box& home = pair.boxes[team_.rank()];
+  const auto own = [&](std::span<const std::byte> level, const Box& window) {
+    const Box part = sbx::intersect(home, window);
+    if (bytes_in(part) == 0) return level.first(0);
+    return level.subspan(offset_in(home, part.origin) * pair.value_bytes, bytes_in(part));
+  };
+  const auto all_windows = windows(pair.grid, pair.value_bytes);
+  if (!team_.is_root()) {
+    for (const auto level : pair.levels) {
+      for (const Box& window : all_windows) {
         // A save under way needs every rank, and a large snapshot outlasts its deadline.
-        team_.send_to_root(level.subspan(row * row_bytes, rows * row_bytes),
-                           [this] { run_.progress(); });
-      });
+        const auto bytes = own(level, window);
+        if (!bytes.empty()) team_.send_to_root(bytes, [this] { run_.progress(); });
+      }
     }
     return;
   }
-  const auto name = state_name(step);
-  const auto header = npy_header(sizeof(T), {2, grid[0], grid[1], grid[2]});
-  const auto file = File::create(folder_->staged(name));
-  file.write(0, std::as_bytes(std::span(header)));
-  Collector collector(team_, file, grid, row_bytes, [this] { run_.still_working(); });
-  for (int rank = 0; rank < team_.size(); ++rank) {
-    const auto box = decomposition_.home(rank);
-    for (const int level : {0, 1}) {
-      const std::int64_t offset = header.size() + level * sbx::volume(grid) * sizeof(T);
-      for_each_piece(box, row_bytes, [&](auto row, auto rows) {
-        if (rank != 0) return collector.fetch(rank, {offset, box, row}, rows * row_bytes);
-        collector.write({offset, box, row},
-                        levels[level].subspan(row * row_bytes, rows * row_bytes));
-      });
+  NpyFile file(setup_.folder->staged(name), pair.value_bytes, shape, run_);
+  for (const auto level : pair.levels) {
+    for (const Box& window : all_windows) {
+      std::vector<Team::Incoming> parts;
+      for (int rank = 1; rank < team_.size(); ++rank) {
+        const auto bytes = bytes_in(sbx::intersect(pair.boxes[rank], window));
+        if (bytes > 0) parts.push_back({rank, std::vector<std::byte>(bytes)});
+      }
+      team_.receive(parts);
+      std::vector<std::byte> all(bytes_in(window));
+      if (const auto bytes = own(level, window); !bytes.empty()) {
+        place(bytes, sbx::intersect(home, window), window, all);
+      }
+      for (const auto& [rank, bytes] : parts) {
+        place(bytes, sbx::intersect(pair.boxes[rank], window), window, all);
+      }
+      file.append(all);
     }
   }
-  collector.flush();
-  folder_->publish(name);
+  setup_.folder->publish(name);
+}
+
+// The list is published last and names this start's folder, so it never mixes two starts' parts.
+void FieldWriter::write_parts(std::int64_t step, const Pair& pair) const {
+  const auto prefix = fmt::format("state_{}.", step);
+  const fs::path folder = fmt::format("{}{}{}", prefix, start_, kPartsSuffix);
+  const auto file_of = [&](int rank) { return folder / fmt::format("{}.npy", rank); };
+  const auto& out = setup_.options.checkpoint.folder;
+  const auto meanwhile = [this] { run_.progress(); };
+  const auto write_part = [&] {
+    fs::create_directories(out / folder);
+    const auto [x, y, z] = pair.boxes[team_.rank()].extent;
+    NpyFile file(out / file_of(team_.rank()), pair.value_bytes, {2, x, y, z}, run_);
+    for (const auto level : pair.levels) file.append(level);
+    file.sync();
+    for (const auto& path : {out / folder, out}) File::reopen(path).sync();
+  };
+  team_.agree(write_part, meanwhile);
+  const auto machine = machine_name();
+  const auto machines = team_.gather(std::as_bytes(std::span(machine)));
+  const auto write_list = [&] {
+    if (!team_.is_root()) return;
+    nlohmann::json list{{"grid", pair.grid}};
+    for (int rank = 0; rank < team_.size(); ++rank) {
+      const auto* name = reinterpret_cast<const char*>(machines[rank].data());
+      list["parts"].push_back({{"machine", std::string(name, machines[rank].size())},
+                               {"file", file_of(rank).string()},
+                               {"origin", pair.boxes[rank].origin}});
+    }
+    setup_.folder->write(state_name(step), list.dump() + '\n');
+  };
+  team_.agree(write_list, meanwhile);
+  std::error_code gone;
+  for (const auto& path : earlier_parts_) {
+    if (path.filename().string().starts_with(prefix)) fs::remove_all(path, gone);
+  }
 }
 
 void FieldWriter::set_aside_other_states(std::span<const std::int64_t> steps) const {
-  if (folder_ == nullptr) return;
+  if (!team_.is_root()) return;
   std::set<std::string> own;
   for (const auto step : steps) own.insert(state_name(step));
-  const auto moved = folder_->set_aside([&](const std::string& name) {
-    return name.starts_with("state_") && name.ends_with(".npy") && !own.contains(name);
+  const auto moved = setup_.folder->set_aside([&](const std::string& name) {
+    return name.starts_with("state_") && (name.ends_with(".npy") || name.ends_with(".json")) &&
+           !own.contains(name);
   });
   if (moved == 0) return;
   fmt::print("snapshots that are not this run's are now in {}/ of --out: {}\n",
              OutputFolder::kSuperseded, moved);
 }
 
-std::int64_t FieldWriter::slice_stride(int axis) const {
-  return (problem_.grid[axis] - 1) / kMaxSliceNodes + 1;
-}
-
 std::int64_t FieldWriter::slice_y() const {
-  return problem_.sources.empty() ? problem_.grid[1] / 2 : problem_.sources.front().node[1];
+  const auto& problem = settings_.problem;
+  return problem.sources.empty() ? problem.grid[1] / 2 : problem.sources.front().node[1];
 }
 
 template <class T>
 void FieldWriter::write_slice(std::span<const T> u, std::span<const T> c2_dt2) const {
-  const auto nx = (problem_.grid[0] - 1) / slice_stride(0) + 1;
-  const auto nz = (problem_.grid[2] - 1) / slice_stride(2) + 1;
-  const std::int64_t column_bytes = nz * sizeof(double);
-  // Where a box holds column `i` of the slice, or -1.
-  const auto column_in = [&](const Box& box, std::int64_t i) {
-    return offset_in(box, {i * slice_stride(0), slice_y(), 0});
-  };
-  std::vector<double> mine;
-  for (std::int64_t i = 0; i < nx; ++i) {
-    const auto at = column_in(decomposition_.home(team_.rank()), i);
-    if (at < 0) continue;
-    for (std::int64_t k = 0; k < nz; ++k) mine.push_back(u[at + k * slice_stride(2)]);
-    for (std::int64_t k = 0; k < nz; ++k) {
-      mine.push_back(std::sqrt(c2_dt2[at + k * slice_stride(2)]) / problem_.dt_s);
-    }
+  const auto& grid = settings_.problem.grid;
+  const Index3 stride{(grid[0] - 1) / kMaxSliceNodes + 1, 1, (grid[2] - 1) / kMaxSliceNodes + 1};
+  std::vector<Box> boxes;
+  for (const Box& home : setup_.decomposition.homes()) {
+    boxes.push_back(thinned(home, stride, slice_y()));
   }
-  const auto parts = team_.gather(std::as_bytes(std::span(mine)));
-  if (folder_ == nullptr) return;
-
-  const auto header = npy_header(sizeof(double), {2, nx, nz});
-  const auto file = File::create(folder_->staged("slice.npy"));
-  file.write(0, std::as_bytes(std::span(header)));
-  for (int rank = 0; rank < team_.size(); ++rank) {
-    const auto box = decomposition_.home(rank);
-    std::span<const std::byte> rest = parts[rank];
-    for (std::int64_t i = 0; !rest.empty(); ++i) {
-      if (column_in(box, i) < 0) continue;
-      for (const int plane : {0, 1}) {
-        file.write(header.size() + (plane * nx + i) * column_bytes, rest.first(column_bytes));
-        rest = rest.subspan(column_bytes);
-      }
-    }
-  }
-  folder_->publish("slice.npy");
+  std::vector<double> field;
+  std::vector<double> speeds;
+  for_each_node(boxes[team_.rank()], [&](const Index3& node, auto /*offset*/) {
+    const auto at = offset_in(setup_.home, {node[0] * stride[0], slice_y(), node[2] * stride[2]});
+    field.push_back(u[at]);
+    speeds.push_back(std::sqrt(c2_dt2[at]) / settings_.problem.dt_s);
+  });
+  const auto plane = thinned({{}, grid}, stride, slice_y()).extent;
+  write_whole("slice.npy", {2, plane[0], plane[2]},
+              {{std::as_bytes(std::span(field)), std::as_bytes(std::span(speeds))},
+               sizeof(double),
+               plane,
+               boxes});
 }
 
 template void FieldWriter::write_state(std::int64_t, std::span<const float>,

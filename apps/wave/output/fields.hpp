@@ -1,46 +1,61 @@
-// Writes arrays that are spread over the ranks. The root holds a few megabytes of them at a time.
+// Writes arrays that are spread over the ranks. The root holds a few megabytes of them at a time,
+// and a snapshot that is too large for one machine does not pass through it at all.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <filesystem>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "output/folder.hpp"
-#include "problem.hpp"
-#include "sbx/decomposition.hpp"
+#include "input/settings.hpp"
 #include "sbx/run.hpp"
+#include "setup.hpp"
 #include "team.hpp"
 
 namespace wave {
 
 class FieldWriter {
  public:
-  /// Only the root has a `folder`. Every rank keeps `run` moving while it writes or waits.
-  FieldWriter(const Team& team, const OutputFolder* folder, const Problem& problem,
-              const sbx::Decomposition& decomposition, sbx::Run& run);
+  /// Every rank keeps `run` moving while it writes or waits. Collective.
+  FieldWriter(const Team& team, const Settings& settings, const Setup& setup, sbx::Run& run);
 
-  /// Writes state_STEP.npy from each rank's home box. Collective.
+  /// Writes state_STEP.npy from each rank's home box, or else parts and their list,
+  /// state_STEP.json. Collective.
   template <class T>
   void write_state(std::int64_t step, std::span<const T> u, std::span<const T> u_previous) const;
 
-  /// Leaves no state_*.npy in the folder but those of `steps`. Not collective.
+  /// Leaves no snapshot in the root's folder but those of `steps`. Not collective.
   void set_aside_other_states(std::span<const std::int64_t> steps) const;
 
   /// Writes slice.npy: `u` and `c` on the x-z plane of the first source, thinned. Collective.
   template <class T>
   void write_slice(std::span<const T> u, std::span<const T> c2_dt2) const;
-
-  /// The slice holds every so many nodes along x or z.
-  [[nodiscard]] std::int64_t slice_stride(int axis) const;
   [[nodiscard]] std::int64_t slice_y() const;
 
  private:
+  /// Two arrays over one grid, each dense over this rank's box.
+  struct Pair {
+    std::array<std::span<const std::byte>, 2> levels;
+    int value_bytes = 0;
+    Index3 grid{};
+    std::span<const Box> boxes;  ///< Of each rank.
+  };
+
+  [[nodiscard]] bool in_parts() const;
+  [[nodiscard]] std::string state_name(std::int64_t step) const;
+  void write_whole(const std::string& name, const std::vector<std::int64_t>& shape,
+                   const Pair& pair) const;
+  void write_parts(std::int64_t step, const Pair& pair) const;
+
   const Team& team_;
-  const OutputFolder* folder_;
-  const Problem& problem_;
-  const sbx::Decomposition& decomposition_;
+  const Settings& settings_;
+  const Setup& setup_;
   sbx::Run& run_;
+  /// Names this start's folders of parts, so that no other start writes in them.
+  std::string start_;
+  std::vector<std::filesystem::path> earlier_parts_;
 };
 
 }  // namespace wave

@@ -14,6 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kNote = "UNFINISHED.txt";
 constexpr std::string_view kStagingPrefix = ".staging-";
 /// Marks a staged file that is on its way to `kSuperseded`, and so must not be deleted.
 constexpr std::string_view kAsidePrefix = "aside-";
@@ -49,7 +50,8 @@ std::error_code remove_staging(const fs::path& staging) {
 
 OutputFolder::OutputFolder(fs::path folder) : folder_(std::move(folder)) {
   std::random_device random;
-  staging_ = folder_ / fmt::format("{}{:08x}{:08x}", kStagingPrefix, random(), random());
+  start_ = fmt::format("{:08x}{:08x}", random(), random());
+  staging_ = folder_ / fmt::format("{}{}", kStagingPrefix, start_);
   std::error_code error;
   fs::create_directories(staging_, error);
   if (error) throw bad_input("cannot write in --out {}: {}", folder_.string(), error.message());
@@ -70,6 +72,20 @@ void OutputFolder::fence_earlier_starts() {
   }
 }
 
+void OutputFolder::mark_unfinished() const {
+  write(kNote,
+        "The files in this folder are not the results of a finished run. The run is still going, "
+        "or it stopped,\nor it went on with another machine as its first. The results are in --out "
+        "on the machine that has\nsummary.json there, which `sbx status` names.\n");
+}
+
+// Through the staging folder, so that a start that was fenced cannot remove its successor's note.
+void OutputFolder::mark_finished() const {
+  std::error_code removed_by_hand;
+  fs::rename(folder_ / kNote, staged(kNote), removed_by_hand);
+  File::reopen(folder_).sync();
+}
+
 /// Opening a folder asks an NFS server, whereas `stat` may be answered from the cache.
 bool OutputFolder::taken_over() const {
   std::error_code error;
@@ -80,7 +96,7 @@ bool OutputFolder::taken_over() const {
 void OutputFolder::publish(const std::string& name) const {
   File::reopen(staged(name)).sync();
   fs::rename(staged(name), folder_ / name);
-  File::reopen(folder_).sync_folder();
+  File::reopen(folder_).sync();
 }
 
 void OutputFolder::write(const std::string& name, std::string_view content) const {
@@ -103,8 +119,8 @@ std::size_t OutputFolder::set_aside(const std::function<bool(const std::string&)
     fs::rename(folder_ / name, on_the_way);
     fs::rename(on_the_way, superseded / name);
   }
-  File::reopen(superseded).sync_folder();
-  File::reopen(folder_).sync_folder();
+  File::reopen(superseded).sync();
+  File::reopen(folder_).sync();
   return names.size();
 }
 

@@ -23,6 +23,12 @@ class OutputFolder {
   ~OutputFolder();
 
   void fence_earlier_starts();
+  /// Leaves a note that the files are not final. It stays on a machine that is lost, so that
+  /// nobody takes that one's files for the results.
+  void mark_unfinished() const;
+  void mark_finished() const;
+  /// A name that no other start has.
+  [[nodiscard]] const std::string& start() const { return start_; }
   /// Whether a later start has fenced this one.
   [[nodiscard]] bool taken_over() const;
 
@@ -41,6 +47,7 @@ class OutputFolder {
 
  private:
   std::filesystem::path folder_;
+  std::string start_;
   std::filesystem::path staging_;
   std::vector<std::filesystem::path> earlier_;
 };

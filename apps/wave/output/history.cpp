@@ -1,10 +1,7 @@
 #include "output/history.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <cmath>
-#include <cstdio>
 #include <numeric>
 #include <span>
 
@@ -31,7 +28,6 @@ double percentile(std::span<const float> times_s, double share) {
 sbx::Bytes History::checkpointed() {
   const auto save = [this]() -> std::vector<std::byte> {
     if (step_s_.empty()) return {};
-    if (step_s_.back() == 0) step_s_.back() = static_cast<float>(this_step_.seconds());
     return to_cbor({{"wall_s", earlier_wall_s_ + since_start_.seconds()},
                     {"step_s", step_s_},
                     {"series", series_},
@@ -43,18 +39,13 @@ sbx::Bytes History::checkpointed() {
     saved.at("step_s").get_to(step_s_);
     saved.at("snapshot_steps").get_to(snapshot_steps);
     series_ = saved.at("series");
-    shown_step_ = first_step_ = std::ssize(step_s_);
+    first_step_ = std::ssize(step_s_);
   };
   return {"history", save, load};
 }
 
-void History::begin_step() {
-  this_step_ = {};
-  step_s_.push_back(0);
-}
-
-void History::end_step(double excluded_s, const sbx::Statistics& statistics) {
-  step_s_.back() = static_cast<float>(this_step_.seconds() - excluded_s);
+void History::add_step(double seconds, const sbx::Statistics& statistics) {
+  step_s_.push_back(static_cast<float>(seconds));
   if (step_s_.size() % Energies::kEverySteps != 0) return;
   series_.push_back({{"step", step_s_.size()},
                      {"budget_used", statistics.budget_used},
@@ -67,24 +58,7 @@ void History::clear() {
   step_s_.clear();
   series_.clear();
   snapshot_steps.clear();
-  shown_step_ = first_step_ = 0;
-}
-
-void History::show_progress(std::int64_t steps, const sbx::Statistics& statistics) {
-  const auto done = std::ssize(step_s_);
-  const double now_s = since_start_.seconds();
-  if (done < steps && now_s < shown_at_s_ + std::clamp(now_s / 10, 2.0, 60.0)) return;
-  const double step_s = total(std::span(step_s_).subspan(shown_step_)) / (done - shown_step_);
-  const auto left_s = std::llround(step_s * (steps - done));
-  const double ratio =
-      statistics.bytes_sent > 0 ? 1.0 * statistics.bytes_raw / statistics.bytes_sent : 1;
-  fmt::print(
-      "step {}/{}  {:.2f} ms a step  ratio {:.2f}  budget used {:.1f}%  {}:{:02}:{:02} left\n",
-      done, steps, 1e3 * step_s, ratio, 100 * statistics.budget_used, left_s / 3600,
-      left_s / 60 % 60, left_s % 60);
-  std::fflush(stdout);
-  shown_at_s_ = now_s;
-  shown_step_ = done;
+  first_step_ = 0;
 }
 
 void History::summarise(nlohmann::json& summary) const {

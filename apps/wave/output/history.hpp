@@ -19,15 +19,10 @@ class History {
   /// For `Run::protect`. Other ranks than the root record nothing, and so save nothing.
   sbx::Bytes checkpointed();
 
-  void begin_step();
-  /// A checkpoint may come between the two calls, and then holds the step's time so far.
-  void end_step(double excluded_s, const sbx::Statistics& statistics);
+  void add_step(double seconds, const sbx::Statistics& statistics);
 
   /// Forgets the steps, but not the time that they took.
   void clear();
-
-  /// Prints the progress line, if one is due.
-  void show_progress(std::int64_t steps, const sbx::Statistics& statistics);
 
   /// Adds the times and the time series to summary.json.
   void summarise(nlohmann::json& summary) const;
@@ -36,13 +31,10 @@ class History {
 
  private:
   const Stopwatch& since_start_;
-  Stopwatch this_step_;
   double earlier_wall_s_ = 0;
   std::int64_t first_step_ = 0;
   std::vector<float> step_s_;
   nlohmann::json series_ = nlohmann::json::array();
-  double shown_at_s_ = 0;
-  std::int64_t shown_step_ = 0;
 };
 
 }  // namespace wave

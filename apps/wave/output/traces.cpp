@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <vector>
 
 #include "file.hpp"
 #include "model/npy.hpp"
@@ -11,128 +12,55 @@
 namespace wave {
 namespace {
 
-using nlohmann::json;
+/// The root holds about this many samples at a time.
+constexpr std::int64_t kBatchSamples = 2 << 20;
 
-/// The root holds about this much of the traces at a time.
-constexpr std::int64_t kBatchBytes = 16 << 20;
+/// Calls `visit(first_receiver, table)` with the traces of one batch of receivers after another.
+template <class Visit>
+void for_each_batch(sbx::Run& run, std::int64_t receivers, std::int64_t steps, Visit visit) {
+  const auto batch = std::max<std::int64_t>(kBatchSamples / steps, 1);
+  for (std::int64_t first = 0; first < receivers; first += batch) {
+    visit(first, run.traces({first, std::min(batch, receivers - first)}));
+  }
+}
 
 /// Fills the columns from `first` on of a [steps, receivers] array that starts at `offset`.
 template <class T>
 void write_columns(const File& file, std::int64_t offset, std::int64_t receivers,
-                   std::int64_t first, const std::vector<std::vector<T>>& traces) {
-  const auto count = std::ssize(traces);
-  const auto steps = std::ssize(traces.front());
-  const auto rows_at_once = count == receivers ? steps : 1;
-  std::vector<T> rows;
-  for (std::int64_t step = 0; step < steps; step += rows_at_once) {
-    rows.clear();
-    for (auto row = step; row < step + rows_at_once; ++row) {
-      for (const auto& trace : traces) rows.push_back(trace[row]);
-    }
-    file.write(offset + (step * receivers + first) * sizeof(T), std::as_bytes(std::span(rows)));
+                   std::int64_t first, const sbx::TraceTable& table) {
+  const std::vector<T> samples(table.samples.begin(), table.samples.end());
+  const auto rows_at_once = table.receivers == receivers ? table.steps : 1;
+  for (std::int64_t step = 0; step < table.steps; step += rows_at_once) {
+    const auto rows = std::span(samples).subspan(step * table.receivers);
+    file.write(offset + (step * receivers + first) * sizeof(T),
+               std::as_bytes(rows.first(rows_at_once * table.receivers)));
   }
+}
+
+std::vector<double> column(const sbx::TraceTable& table, std::int64_t receiver) {
+  std::vector<double> trace(table.steps);
+  for (std::int64_t n = 0; n < table.steps; ++n) {
+    trace[n] = table.samples[n * table.receivers + receiver];
+  }
+  return trace;
 }
 
 }  // namespace
 
 template <class T>
-sbx::Bytes Traces<T>::checkpointed() {
-  return {"traces", [this] { return pack(0, std::ssize(problem_.receivers)); },
-          [this](std::span<const std::byte> bytes) { unpack(bytes, segments_); }};
-}
-
-template <class T>
-void Traces<T>::begin(std::int64_t first_step, std::int64_t steps) {
-  for (std::int64_t receiver = 0; receiver < std::ssize(problem_.receivers); ++receiver) {
-    const auto offset = offset_in(box_, problem_.receivers[receiver]);
-    if (offset < 0 || first_step == steps) continue;
-    probes_.push_back({segments_.size(), offset});
-    segments_.emplace_back(Segment{receiver, first_step}).samples.reserve(steps - first_step);
-  }
-}
-
-template <class T>
-void Traces<T>::record(std::span<const T> u) {
-  for (const auto& probe : probes_) segments_[probe.segment].samples.push_back(u[probe.offset]);
-}
-
-template <class T>
-std::vector<double> Traces<T>::heard(const Team& team) const {
-  std::vector<double> sums(problem_.receivers.size());
-  for (const auto& segment : segments_) {
-    for (const double sample : segment.samples) sums.at(segment.receiver) += sample * sample;
-  }
-  team.sum_each(sums);
-  return sums;
-}
-
-template <class T>
-std::vector<std::byte> Traces<T>::pack(std::int64_t first, std::int64_t count) const {
-  auto list = json::array();
-  for (const auto& [receiver, first_step, samples] : segments_) {
-    if (receiver < first || receiver >= first + count || samples.empty()) continue;
-    const auto* bytes = reinterpret_cast<const std::uint8_t*>(samples.data());
-    list.push_back(
-        {receiver, first_step, json::binary({bytes, bytes + samples.size() * sizeof(T)})});
-  }
-  return list.empty() ? std::vector<std::byte>{} : to_cbor(list);
-}
-
-template <class T>
-void Traces<T>::unpack(std::span<const std::byte> bytes, std::vector<Segment>& segments) {
-  if (bytes.empty()) return;
-  for (const auto& item : from_cbor(bytes)) {
-    const auto& binary = item.at(2).get_binary();
-    Segment segment{item.at(0), item.at(1), std::vector<T>(binary.size() / sizeof(T))};
-    std::memcpy(segment.samples.data(), binary.data(), segment.samples.size() * sizeof(T));
-    segments.push_back(std::move(segment));
-  }
-}
-
-template <class T>
-std::vector<std::vector<T>> Traces<T>::gather(const Team& team, std::int64_t first,
-                                              std::int64_t count, std::int64_t steps) const {
-  std::vector<Segment> segments;
-  for (const auto& bytes : team.gather(pack(first, count))) unpack(bytes, segments);
-  if (!team.is_root()) return {};
-  std::ranges::sort(segments, {}, &Segment::first_step);
-  std::vector<std::vector<T>> traces(count);
-  bool whole = true;
-  for (const auto& segment : segments) {
-    auto& trace = traces[segment.receiver - first];
-    whole = whole && segment.first_step == std::ssize(trace);
-    trace.insert(trace.end(), segment.samples.begin(), segment.samples.end());
-  }
-  if (!whole ||
-      std::ranges::any_of(traces, [&](auto& trace) { return std::ssize(trace) != steps; })) {
-    throw sbx::Error(
-        sbx::Exit::halted,
-        "the restored traces have a gap or a repeat; check the store with `sbx verify`");
-  }
-  return traces;
-}
-
-template <class T>
-void Traces<T>::write(const Team& team, const OutputFolder* folder, std::int64_t steps,
-                      const std::function<void()>& pause) const {
-  const auto receivers = std::ssize(problem_.receivers);
-  const auto batch = std::max<std::int64_t>(kBatchBytes / (steps * sizeof(T)), 1);
-  if (folder == nullptr) {
-    for (std::int64_t first = 0; first < receivers; first += batch) {
-      gather(team, first, std::min(batch, receivers - first), steps);
-    }
-    return;
-  }
+void write_traces(sbx::Run& run, const OutputFolder* folder, const Problem& problem,
+                  std::int64_t steps) {
+  const auto receivers = std::ssize(problem.receivers);
+  if (folder == nullptr) return for_each_batch(run, receivers, steps, [](auto&&...) {});
   const auto header = npy_header(sizeof(T), {steps, receivers});
   const auto npy = File::create(folder->staged("traces.npy"));
   npy.write(0, std::as_bytes(std::span(header)));
-  SegyTraces segy(folder->staged("traces.sgy"), problem_, steps);
-  for (std::int64_t first = 0; first < receivers; first += batch) {
-    const auto traces = gather(team, first, std::min(batch, receivers - first), steps);
-    write_columns(npy, std::ssize(header), receivers, first, traces);
-    for (const auto& trace : traces) segy.append({trace.begin(), trace.end()});
-    pause();
-  }
+  SegyTraces segy(folder->staged("traces.sgy"), problem, steps);
+  for_each_batch(run, receivers, steps, [&](std::int64_t first, const sbx::TraceTable& table) {
+    write_columns<T>(npy, std::ssize(header), receivers, first, table);
+    for (std::int64_t i = 0; i < table.receivers; ++i) segy.append(column(table, i));
+    run.still_working();
+  });
   segy.finish();
   folder->publish("traces.npy");
   folder->publish("traces.sgy");
@@ -141,7 +69,23 @@ void Traces<T>::write(const Team& team, const OutputFolder* folder, std::int64_t
   }
 }
 
-template class Traces<float>;
-template class Traces<double>;
+template <class T>
+sbx::Bytes traces_of_version_1(sbx::Run& run) {
+  const auto load = [&run](std::span<const std::byte> bytes) {
+    for (const auto& segment : from_cbor(bytes)) {
+      const auto& binary = segment.at(2).get_binary();
+      std::vector<T> samples(binary.size() / sizeof(T));
+      std::memcpy(samples.data(), binary.data(), samples.size() * sizeof(T));
+      run.adopt(
+          {segment.at(0), segment.at(1), std::vector<double>(samples.begin(), samples.end())});
+    }
+  };
+  return {.name = "traces", .save = {}, .load = load};
+}
+
+template void write_traces<float>(sbx::Run&, const OutputFolder*, const Problem&, std::int64_t);
+template void write_traces<double>(sbx::Run&, const OutputFolder*, const Problem&, std::int64_t);
+template sbx::Bytes traces_of_version_1<float>(sbx::Run&);
+template sbx::Bytes traces_of_version_1<double>(sbx::Run&);
 
 }  // namespace wave

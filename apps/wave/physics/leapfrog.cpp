@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
-#include <utility>
 
 #include "physics/subnormals.hpp"
 #include "physics/update.hpp"
@@ -51,8 +50,7 @@ Leapfrog<T>::Leapfrog(const Problem& problem, const Box& box, const std::vector<
 }
 
 template <class T>
-std::optional<sbx::Energy> Leapfrog<T>::step(std::int64_t n, std::span<T> laplacian,
-                                             bool with_energy) {
+Balance Leapfrog<T>::step(std::int64_t n, std::span<T> laplacian, bool with_energy) {
   const FlushSubnormals flush(flush_subnormals_);
   const double dt_s = problem_.dt_s;
   const double cell_volume = problem_.cell_volume();
@@ -74,9 +72,19 @@ std::optional<sbx::Energy> Leapfrog<T>::step(std::int64_t n, std::span<T> laplac
     work += (u_[at] - u_before) * force;
     sums.energy += u_[at] * force;
   }
-  net_input_ += cell_volume / 2 * (work - sums.loss);
-  if (!with_energy) return {};
-  return sbx::Energy{cell_volume / 2 * sums.energy, std::exchange(net_input_, 0)};
+  return {with_energy ? std::optional(cell_volume / 2 * sums.energy) : std::nullopt,
+          cell_volume / 2 * (work - sums.loss)};
+}
+
+// `m A m - dt^2 / 4 * v A v` equals `u A u_previous`.
+template <class T>
+double Leapfrog<T>::energy(std::span<const T> laplacian) const {
+  double sum = 0;
+  for (std::int64_t i = 0; i < std::ssize(laplacian); ++i) {
+    const double u = u_[i];
+    sum += (u - u_previous_[i]) * (u - u_previous_[i]) / c2_dt2_[i] - u * laplacian[i];
+  }
+  return problem_.cell_volume() / 2 * sum;
 }
 
 template <class T>

@@ -15,6 +15,12 @@ namespace wave {
 /// The largest stable step, exclusive.
 double stable_dt_s(const Problem& problem, double max_speed_m_per_s);
 
+/// A rank's shares of one step.
+struct Balance {
+  std::optional<double> energy{};  ///< After it, on request.
+  double net_input = 0;            ///< The sources' work, less the sponge's.
+};
+
 /// One rank's part of the state, and the rule that steps it. It never communicates.
 template <class T>
 class Leapfrog {
@@ -23,8 +29,9 @@ class Leapfrog {
   Leapfrog(const Problem& problem, const Box& box, const std::vector<double>& speeds);
 
   /// Takes step `n`, given the Laplacian of `u`, which is spoilt.
-  /// On request, returns this rank's share of the new energy, and its balance since the last one.
-  std::optional<sbx::Energy> step(std::int64_t n, std::span<T> laplacian, bool with_energy);
+  Balance step(std::int64_t n, std::span<T> laplacian, bool with_energy);
+  /// This rank's share, given the Laplacian of `u_previous`.
+  [[nodiscard]] double energy(std::span<const T> laplacian) const;
 
   [[nodiscard]] sbx::WavePair<T> state() const;
   [[nodiscard]] std::int64_t bytes() const { return 3 * u_.bytes(); }
@@ -45,7 +52,6 @@ class Leapfrog {
   std::array<std::vector<T>, 3> g_dt_;  ///< Each axis's term of `g dt`, along the box.
   std::vector<LocalSource> sources_;
   bool flush_subnormals_;
-  double net_input_ = 0;
 };
 
 }  // namespace wave

@@ -50,6 +50,7 @@ bool ceiling_is_due(std::int64_t steps_done) {
 Recorder::Recorder(const comm::Communicator& comm, checkpoint::Checkpointer& checkpointer,
                    const Options& options, Traces traces, Loop loop)
     : comm_(&comm),
+      checkpointer_(&checkpointer),
       traces_(std::move(traces)),
       receivers_(count_receivers(comm, traces_)),
       tolerance_(options.tolerance),
@@ -139,8 +140,17 @@ void Recorder::set_ceiling(double round_off) {
 }
 
 double Recorder::bearable_exposure(const Standing& standing) {
-  if (!noise_) return 0;
-  return bearable({steps_done_, standing.exposure, standing.error_energy, standing.round_off});
+  if (standing.exposure == 0) return HUGE_VAL;
+  const Noisiness run{steps_done_, standing.exposure, standing.error_energy, standing.round_off};
+  const double most = noise_ ? bearable(run) : 0;
+  borne_ = standing.exposure / most;
+  return most;
+}
+
+void Recorder::finish(const Standing& standing) {
+  checkpointer_->log(
+      checkpoint::Event("traces_audited", steps_done_ + standing.statistics.steps_given_up)
+          .with("error_estimate_share", standing.exposure > 0 ? std::sqrt(borne_) : 0));
 }
 
 double Recorder::bearable(const Noisiness& run) const {

@@ -38,6 +38,7 @@ class Recorder : public Observer {
   void after_step(const Standing& standing) override;
   [[nodiscard]] double error_ceiling() const override { return ceiling_; }
   [[nodiscard]] double bearable_exposure(const Standing& standing) override;
+  void finish(const Standing& standing) override;
 
  private:
   void require_whole_traces() const;
@@ -45,6 +46,7 @@ class Recorder : public Observer {
   void set_ceiling(double round_off);
 
   const comm::Communicator* comm_;
+  checkpoint::Checkpointer* checkpointer_;
   Traces traces_;
   std::int64_t receivers_;
   double tolerance_;
@@ -56,6 +58,7 @@ class Recorder : public Observer {
   std::optional<Listener> listener_;
   std::optional<TraceNoise> noise_;
   double ceiling_ = 0;
+  double borne_ = 0;  ///< The exposure at the last audit, over what the traces bear.
 };
 
 }  // namespace sbx::run

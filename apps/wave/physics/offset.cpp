@@ -1,5 +1,6 @@
-#include "offset.hpp"
+#include "physics/offset.hpp"
 
+#include <algorithm>
 #include <cmath>
 
 namespace wave {
@@ -8,17 +9,17 @@ namespace {
 /// In so few steps the mean drifts less than round-off moves the other modes.
 constexpr std::int64_t kStepsBetween = 128;
 
-/// The sum of `value(i) / c2_dt2[i]` over the grid. A line along z is always on one rank.
+/// The sum of `value(i) / c2_dt2[i]` over the grid. Its bits depend only on where z is cut.
 template <class T, class Value>
 double weighted_sum(const Team& team, const sbx::WavePair<T>& state, Value value) {
-  const auto length = state.grid[2];
+  const auto length = std::max<std::int64_t>(state.box.extent[2], 1);
   std::vector<double> lines(state.u.size() / length);
   for (std::int64_t line = 0; line < std::ssize(lines); ++line) {
     double sum = 0;
     for (auto i = line * length; i < (line + 1) * length; ++i) sum += value(i) / state.c2_dt2[i];
     lines[line] = sum;
   }
-  return team.repeatable_sum(lines, state.grid[0] * state.grid[1]);
+  return team.repeatable_sum(lines);
 }
 
 }  // namespace
@@ -57,7 +58,7 @@ double Offset<T>::true_sum(std::int64_t steps_done) {
     }
     totals.push_back(push.total);
   }
-  return team_.repeatable_sum(totals, std::ssize(pushes_));
+  return team_.repeatable_sum(totals);
 }
 
 template class Offset<float>;

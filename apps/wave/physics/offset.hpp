@@ -15,10 +15,9 @@ namespace wave {
 template <class T>
 class Offset {
  public:
-  /// `state` is whole along z.
   Offset(const Team& team, const Problem& problem, const sbx::WavePair<T>& state);
 
-  /// Call it after each step. Its bits do not depend on the rank count. Collective.
+  /// Call it after each step. Collective.
   void hold(std::int64_t steps_done);
 
  private:

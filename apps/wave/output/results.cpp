@@ -1,0 +1,146 @@
+#include "output/results.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <string>
+
+#include "output/traces.hpp"
+
+namespace wave {
+namespace {
+
+constexpr const char* kSummary = "summary.json";
+
+}  // namespace
+
+template <class T>
+Results<T>::Results(const Team& team, const Settings& settings, const Setup& setup, sbx::Run& run,
+                    const sbx::WavePair<T>& state, const RankUsage& usage,
+                    const Stopwatch& since_start)
+    : team_(team),
+      settings_(settings),
+      setup_(setup),
+      run_(run),
+      state_(state),
+      usage_(usage),
+      since_start_(since_start),
+      history_(since_start),
+      fields_(team, settings, setup, run) {
+  run.protect(traces_of_version_1<T>(run));
+  run.protect(energies_.checkpointed());
+  run.protect(history_.checkpointed());
+}
+
+template <class T>
+bool Results<T>::logs(std::int64_t steps_done) const {
+  return steps_done == settings_.steps || steps_done % Energies::kEverySteps == 0;
+}
+
+template <class T>
+void Results<T>::begin(std::int64_t steps_done) {
+  if (!startup_s_ && folder() != nullptr) {
+    folder()->fence_earlier_starts();
+    folder()->mark_unfinished();
+    // It says that the files beside it are one finished run's, and they are about to change.
+    folder()->set_aside([](const std::string& name) { return name == kSummary; });
+  }
+  if (steps_done == 0) {
+    energies_ = {};
+    history_.clear();
+  }
+  earlier_snapshots_ = team_.broadcast(history_.snapshot_steps);
+  startup_s_ = startup_s_.value_or(since_start_.seconds());
+  // The start that took the last step may have wanted no snapshots.
+  if (steps_done == settings_.steps && settings_.snapshot_every_steps > 0 &&
+      std::ranges::count(earlier_snapshots_, steps_done) == 0) {
+    take_snapshot(steps_done);
+  }
+  since_last_step_ = {};
+}
+
+template <class T>
+void Results<T>::after_step(std::int64_t steps_done, std::optional<double> energy,
+                            double compute_s) {
+  const double step_s = since_last_step_.seconds();
+  usage_.compute_s += compute_s;
+  usage_.exchange_s += step_s - compute_s;
+  if (team_.is_root()) history_.add_step(step_s, run_.statistics());
+  if (energy && !std::isfinite(*energy)) {
+    throw bad_input("the field or its energy overflowed by step {}; lower the sources' amplitude",
+                    steps_done);
+  }
+  if (energy) energies_.record(steps_done, *energy);
+
+  const bool last = steps_done == settings_.steps;
+  if (last) usage_.stepping_rss_bytes = peak_rss_bytes();
+  const auto every = settings_.snapshot_every_steps;
+  if (every > 0 && (last || steps_done % every == 0)) take_snapshot(steps_done);
+  since_last_step_ = {};
+}
+
+template <class T>
+void Results<T>::write() {
+  const double finish_s = since_last_step_.seconds();
+  write_traces<T>(run_, folder(), settings_.problem, settings_.steps);
+  energies_.write(team_, folder(), settings_.steps);
+  fields_.write_slice<T>(state_.u, state_.c2_dt2);
+  timed(snapshot_s_, [&] { rewrite_snapshots(); });
+  fields_.set_aside_other_states(history_.snapshot_steps);
+  write_summary(finish_s);
+}
+
+template <class T>
+sbx::Field<T> Results<T>::snapshot_level(std::int64_t step, int level, std::span<T> values) const {
+  return {.name = fmt::format("state_{}_{}", step, level == 0 ? "u" : "u_previous"),
+          .values = values,
+          .grid = state_.grid,
+          .box = state_.box};
+}
+
+template <class T>
+void Results<T>::take_snapshot(std::int64_t step) {
+  timed(snapshot_s_, [&] {
+    fields_.write_state<T>(step, state_.u, state_.u_previous);
+    run_.keep(snapshot_level(step, 0, state_.u));
+    run_.keep(snapshot_level(step, 1, state_.u_previous));
+  });
+  if (team_.is_root()) history_.snapshot_steps.push_back(step);
+}
+
+// Earlier starts may have written theirs on a machine that is gone. The last state is saved by
+// now, so its arrays are free.
+template <class T>
+void Results<T>::rewrite_snapshots() {
+  for (const auto step : earlier_snapshots_) {
+    run_.recall(snapshot_level(step, 0, state_.u));
+    run_.recall(snapshot_level(step, 1, state_.u_previous));
+    fields_.write_state<T>(step, state_.u, state_.u_previous);
+  }
+}
+
+template <class T>
+void Results<T>::write_summary(double finish_s) {
+  usage_.peak_rss_bytes = peak_rss_bytes();
+  usage_.machine = setup_.machine;
+  auto summary = summarise(team_, settings_, run_.statistics(), usage_);
+  if (!team_.is_root()) return;
+  history_.summarise(summary);
+  const auto& parts = setup_.decomposition.parts();
+  const char* flat_layout = parts[1] > 1 ? "pencils" : "slabs";
+  summary.update({{"startup_s", startup_s_.value_or(0)},
+                  {"finish_s", finish_s},
+                  {"snapshot_s", snapshot_s_},
+                  {"layout", parts[2] > 1 ? "bricks" : flat_layout},
+                  {"slabs", parts[0]},
+                  {"slice_y_m", fields_.slice_y() * settings_.problem.spacing_m[1]}});
+  folder()->write(kSummary, to_text(summary));
+  folder()->mark_finished();
+  fmt::print("finished {} steps in {:.2f} s; the results are in {} on {}\n", settings_.steps,
+             summary["wall_s"].template get<double>(), setup_.options.checkpoint.folder.string(),
+             machine_name());
+}
+
+template class Results<float>;
+template class Results<double>;
+
+}  // namespace wave

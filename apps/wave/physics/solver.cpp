@@ -1,0 +1,56 @@
+#include "physics/solver.hpp"
+
+#include <vector>
+
+#include "stopwatch.hpp"
+
+namespace wave {
+
+template <class T>
+Solver<T>::Solver(const Team& team, const Settings& settings,
+                  const sbx::Decomposition& decomposition, Leapfrog<T>& leapfrog, sbx::Run& run)
+    : problem_(settings.problem),
+      leapfrog_(leapfrog),
+      offset_(team, settings.problem, leapfrog.state()),
+      force_(std::ssize(leapfrog.state().u)),
+      laplacian_(
+          make_laplacian<T>(run, team.comm(), settings, decomposition, leapfrog.state().c2_dt2)) {}
+
+template <class T>
+StepTaken Solver<T>::step(std::int64_t n, bool with_energy) {
+  const Stopwatch watch;
+  const double exchange_s = laplacian_->exchange_s();
+  laplacian_->apply(leapfrog_.state().u, force_.span());
+  const Balance balance = leapfrog_.step(n, force_.span(), with_energy);
+  offset_.hold(n + 1);
+  return {balance, watch.seconds() - (laplacian_->exchange_s() - exchange_s)};
+}
+
+template <class T>
+double Solver<T>::energy() {
+  laplacian_->apply(leapfrog_.state().u_previous, force_.span());
+  return leapfrog_.energy(force_.span());
+}
+
+template <class T>
+sbx::Traces Solver<T>::traces() const {
+  if (problem_.receivers.empty()) return {};
+  const auto state = leapfrog_.state();
+  sbx::Traces traces;
+  std::vector<std::int64_t> offsets;
+  for (std::int64_t receiver = 0; receiver < std::ssize(problem_.receivers); ++receiver) {
+    const auto offset = offset_in(state.box, problem_.receivers[receiver]);
+    if (offset < 0) continue;
+    traces.receivers.push_back(receiver);
+    offsets.push_back(offset);
+  }
+  traces.sample = [offsets, u = state.u](std::span<double> samples) {
+    for (std::size_t i = 0; i < samples.size(); ++i) samples[i] = u[offsets[i]];
+  };
+  return traces;
+}
+
+template class Solver<float>;
+template class Solver<double>;
+
+}  // namespace wave

@@ -1,0 +1,43 @@
+// The wave equation in the terms of `sbx::Solver`: a step, an energy and the receivers.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "input/settings.hpp"
+#include "physics/array.hpp"
+#include "physics/laplacian.hpp"
+#include "physics/leapfrog.hpp"
+#include "physics/offset.hpp"
+#include "sbx/decomposition.hpp"
+#include "sbx/run.hpp"
+#include "team.hpp"
+
+namespace wave {
+
+struct StepTaken : Balance {
+  double compute_s = 0;  ///< In the solver's own kernels.
+};
+
+/// Every call is collective, but for `traces`.
+template <class T>
+class Solver {
+ public:
+  Solver(const Team& team, const Settings& settings, const sbx::Decomposition& decomposition,
+         Leapfrog<T>& leapfrog, sbx::Run& run);
+
+  /// Takes step `n`. The energy comes almost free with it, on request.
+  StepTaken step(std::int64_t n, bool with_energy);
+  /// This rank's share of the energy of any state.
+  double energy();
+  [[nodiscard]] sbx::Traces traces() const;
+
+ private:
+  const Problem& problem_;
+  Leapfrog<T>& leapfrog_;
+  Offset<T> offset_;
+  Array<T> force_;
+  std::unique_ptr<Laplacian<T>> laplacian_;
+};
+
+}  // namespace wave

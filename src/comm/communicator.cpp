@@ -41,6 +41,7 @@ Communicator::Communicator(MPI_Comm parent)
     return MPI_Comm_idup(parent, handle_.get(), request);
   }).wait();
   check(MPI_Comm_set_errhandler(get(), MPI_ERRORS_RETURN), "MPI_Comm_set_errhandler");
+  check(MPI_Comm_set_name(get(), kCommunicatorName), "MPI_Comm_set_name");
   check(MPI_Comm_rank(get(), &rank_), "MPI_Comm_rank");
   check(MPI_Comm_size(get(), &size_), "MPI_Comm_size");
 }
@@ -58,6 +59,16 @@ Request Communicator::send_synchronous(std::span<const std::byte> bytes, int pee
 Request Communicator::receive(std::span<std::byte> bytes, int peer, int tag) const {
   return start(Request::Kind::receive, {get(), peer}, "MPI_Irecv", MPI_Irecv, bytes.data(),
                to_count(bytes.size()), MPI_BYTE, peer, tag, get());
+}
+
+Request Communicator::send(const std::byte* first, const Shape& shape, int peer, int tag) const {
+  return start(Request::Kind::send, {get(), peer}, "MPI_Isend", MPI_Isend, first, 1, shape.get(),
+               peer, tag, get());
+}
+
+Request Communicator::receive(std::byte* first, const Shape& shape, int peer, int tag) const {
+  return start(Request::Kind::receive, {get(), peer}, "MPI_Irecv", MPI_Irecv, first, 1, shape.get(),
+               peer, tag, get());
 }
 
 std::optional<Envelope> Communicator::probe(int peer, int tag) const {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "comm/request.hpp"
+#include "comm/shape.hpp"
 
 namespace sbx::comm {
 
@@ -39,6 +40,9 @@ struct Envelope {
   std::int64_t bytes = 0;
 };
 
+/// Tells the preload library which messages are sbx's own.
+constexpr const char* kCommunicatorName = "sbx";
+
 /// A private duplicate of a communicator. MPI's errors on it become `Error`, and every call that
 /// blocks does so in `wait_until`. One message holds less than 2 GiB.
 class Communicator {
@@ -57,6 +61,9 @@ class Communicator {
   /// Done only once the peer has begun to receive it.
   [[nodiscard]] Request send_synchronous(std::span<const std::byte> bytes, int peer, int tag) const;
   [[nodiscard]] Request receive(std::span<std::byte> bytes, int peer, int tag) const;
+  /// The block of that shape which starts at `first`.
+  [[nodiscard]] Request send(const std::byte* first, const Shape& shape, int peer, int tag) const;
+  [[nodiscard]] Request receive(std::byte* first, const Shape& shape, int peer, int tag) const;
   [[nodiscard]] std::optional<Envelope> probe(int peer = MPI_ANY_SOURCE,
                                               int tag = MPI_ANY_TAG) const;
 

@@ -4,7 +4,7 @@ sbx_part(exchange
     layout/agreement.cpp layout/chunks.cpp layout/layouts.cpp layout/schedule.cpp
     coding/coders.cpp coding/frame.cpp coding/framer.cpp coding/memory.cpp
     coding/operator_check.cpp coding/recorder.cpp coding/time_budget.cpp
-    transport/inbox.cpp transport/outbox.cpp transport/pacer.cpp transport/parcel.cpp
+    transport/direct.cpp transport/inbox.cpp transport/outbox.cpp transport/pacer.cpp transport/parcel.cpp
     transport/relay.cpp transport/tags.cpp transport/teams.cpp transport/transfer.cpp
     transport/wire.cpp
     choice/chooser.cpp choice/link_timer.cpp choice/policy.cpp choice/round_log.cpp

@@ -43,7 +43,7 @@ struct Context {
   std::uint64_t steps_ended = 0;
   bool in_step = false;
   std::vector<Use> uses;  ///< Of this step, or else of the last.
-  int in_flight = 0;      ///< Exchanges.
+  std::vector<Pipeline*> in_flight;
 
   bool white_noise = false;         ///< See `codec::Order::white`.
   bool strict_noise = false;        ///< See `codec::Order::strict`.

@@ -28,8 +28,10 @@ std::shared_ptr<codec::Codec<T>>& imposed() {
 }
 
 template <class T>
-std::unique_ptr<Coders> coders_of(std::shared_ptr<codec::Codec<T>> codec) {
-  return Coders::make(imposed<T>() ? imposed<T>() : std::move(codec));
+std::unique_ptr<Coders> coders_of(Coding<T> coding) {
+  if (imposed<T>()) coding.codec = imposed<T>();
+  if (!coding.codec) coding.codec = codec::general_codec<T>();
+  return Coders::make(std::move(coding));
 }
 
 }  // namespace
@@ -71,15 +73,18 @@ class Exchanger::Impl {
   }
 
   void require_nothing_in_flight(const char* moment) const {
-    if (context.in_flight == 0) return;
-    throw Error(Exit::bad_input,
-                fmt::format("a step {} while an exchange was in flight; finish each plan in the "
-                            "step that starts it",
-                            moment));
+    if (context.in_flight.empty()) return;
+    const auto failure = std::make_exception_ptr(
+        Error(Exit::bad_input,
+              fmt::format("a step {} while an exchange was in flight; finish each plan in the step "
+                          "that starts it",
+                          moment)));
+    for (Pipeline* pipeline : context.in_flight) pipeline->fail(failure);
+    std::rethrow_exception(failure);
   }
 
   UseAccount& account_of(Use use) {
-    SBX_ASSERT(context.in_flight == 0);
+    SBX_ASSERT(context.in_flight.empty());
     return context.accounts.at(use.plan).uses[use.index];
   }
 
@@ -154,9 +159,8 @@ template <class T>
 Plan<T> Exchanger::plan(const Layout& layout, const Coding<T>& coding) {
   const base::DefaultArithmetic arithmetic;
   Blueprint blueprint{agree_on(impl_->context.comm, layout, sizeof(T)), sizeof(T),
-                      coding.whole_blocks};
-  auto coders = coders_of(coding.codec ? coding.codec : codec::general_codec<T>());
-  return Plan<T>(impl_->plan(std::move(blueprint), std::move(coders)));
+                      coding.whole_blocks, coding.whole_axis, coding.adds};
+  return Plan<T>(impl_->plan(std::move(blueprint), coders_of(coding)));
 }
 
 template <class T>
@@ -172,7 +176,7 @@ void Exchanger::pair(Plan<T>& out, Plan<T>& back, const LineOperator& between) {
   const auto codecs = codec::paired_codecs<T>(agreed->axis, agreed->taps);
   for (const auto& [plan, codec] : {std::pair(&out, codecs.out), std::pair(&back, codecs.back)}) {
     Framer& framer = plan->pipeline_->framer();
-    framer.account().holdings.coders = coders_of(codec);
+    framer.account().holdings.coders = coders_of(Coding<T>{codec});
     framer.take_census();
   }
 }
@@ -257,7 +261,7 @@ void Exchanger::set_test_noise(Use use, std::span<const double> rms) {
 }
 
 void Exchanger::make_exact() {
-  SBX_ASSERT(impl_->context.in_flight == 0);
+  SBX_ASSERT(impl_->context.in_flight.empty());
   for (Account& account : impl_->context.accounts) {
     for (auto& [index, use] : account.uses) use = {{}, {}, std::move(use.squared_errors)};
     if (account.holdings.coders) account.holdings.coders->forget();

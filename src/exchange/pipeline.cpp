@@ -35,8 +35,11 @@ Pipeline::Pipeline(std::shared_ptr<Context> context, Account& account, Blueprint
   if (relay) relay_.emplace(*context_, framer_, *relay);
 }
 
-Pipeline::~Pipeline() {
-  if (hook_) --context_->in_flight;
+Pipeline::~Pipeline() { std::erase(context_->in_flight, this); }
+
+void Pipeline::fail(std::exception_ptr failure) {
+  failure_ = std::move(failure);
+  if (direct_) direct_->settle();
 }
 
 void Pipeline::require_usable() const {
@@ -81,15 +84,17 @@ void Pipeline::open(std::span<const std::byte> from, std::span<std::byte> to) {
   if (hook_) throw Error(Exit::bad_input, "a plan was started again before it was finished");
   check_arrays(from, to);
   if (fresh()) {
+    if (!context_->codes(Route::near)) direct_.emplace(*context_, framer_);
     wire_ = std::make_unique<Wire>(*context_, framer_.sent(), framer_.received(),
-                                   framer_.value_bytes(), relay_ ? Route::near : Route::far);
+                                   framer_.value_bytes(), Reach{.near = !direct_, .far = !relay_});
     own_ = framer_.sent().on(Route::self);
   }
   framer_.begin(from.data(), to.data());
   wire_->begin(exchange_tag(framer_.lane(), framer_.sequence()));
   if (relay_) relay_->begin();
+  if (direct_) direct_->begin();
   own_left_ = own_;
-  ++context_->in_flight;
+  context_->in_flight.push_back(this);
   // Deliveries go one at a time, so that a wait for something else ends as soon as it can.
   hook_.emplace([this] {
     return guarded([this] {
@@ -124,7 +129,7 @@ void Pipeline::finish() {
   SBX_ASSERT(framer_.all_released());
   wait_until([this] { return done(); });
   hook_.reset();
-  --context_->in_flight;
+  std::erase(context_->in_flight, this);
   wire_->end();
   if (relay_) relay_->end();
   framer_.end();
@@ -136,7 +141,7 @@ bool Pipeline::guarded(const Work& work) {
   try {
     return work();
   } catch (...) {
-    failure_ = std::current_exception();
+    fail(std::current_exception());
     throw;
   }
 }
@@ -148,13 +153,15 @@ bool Pipeline::keep_wire_busy() {
                                       [this](std::size_t slot) { return framer_.ready(slot); });
     const bool accepted = wire_->accept_one();
     const bool delivered = wire_->crowded() && deliver_one();
-    if (!forwarded && !sent && !accepted && !delivered) return moved;
+    if (forwarded || sent || accepted || delivered) continue;
+    return (direct_ && direct_->send()) || moved;
   }
 }
 
 bool Pipeline::deliver_one() {
   const auto unpack = [this](std::size_t slot, auto message) { framer_.unpack(slot, message); };
-  return wire_->deliver_one(unpack) || (relay_ && relay_->deliver());
+  return wire_->deliver_one(unpack) || (relay_ && relay_->deliver()) ||
+         (direct_ && direct_->deliver_one());
 }
 
 bool Pipeline::keep_one() {
@@ -167,13 +174,15 @@ bool Pipeline::keep_one() {
 }
 
 bool Pipeline::done() const {
-  return wire_->done() && (!relay_ || relay_->done()) && own_left_.empty();
+  return wire_->done() && (!relay_ || relay_->done()) && (!direct_ || direct_->done()) &&
+         own_left_.empty();
 }
 
 int Pipeline::awaited() {
   std::vector<int> peers;
   wire_->list_awaited(peers);
   if (relay_) relay_->list_awaited(peers);
+  if (direct_) direct_->list_awaited(peers);
   std::erase(peers, context_->comm.rank());
   if (peers.empty()) return -1;
   return comm::Peer{context_->comm.get(), peers[times_named_++ % peers.size()]}.world_rank();

@@ -12,6 +12,7 @@
 #include "comm/wait.hpp"
 #include "exchange/coding/framer.hpp"
 #include "exchange/context.hpp"
+#include "exchange/transport/direct.hpp"
 #include "exchange/transport/relay.hpp"
 #include "exchange/transport/wire.hpp"
 
@@ -33,6 +34,9 @@ class Pipeline {
   void open(std::span<const std::byte> from, std::span<std::byte> to);
   void release(std::size_t sent_block);
   void wait_for(std::size_t received_block);
+
+  /// Ends the plan for good: it throws `failure` from now on.
+  void fail(std::exception_ptr failure);
 
   Framer& framer() { return framer_; }
   /// Whether no exchange has been started yet.
@@ -58,6 +62,7 @@ class Pipeline {
   Framer framer_;
   std::optional<Relay> relay_;  ///< If set, it carries the chunks between machines.
   std::unique_ptr<Wire> wire_;  ///< Made for the first exchange, since pairing changes the chunks.
+  std::optional<Direct> direct_;  ///< If set, it carries the chunks within the machine.
   std::vector<Appointment> own_;
   std::vector<Appointment> own_left_;
   std::size_t times_named_ = 0;

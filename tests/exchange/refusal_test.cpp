@@ -109,8 +109,10 @@ TEST(Refusal, OfMisuse) {
   expect_error(Exit::bad_input, "before it was started", [&] { plan.finish(); });
   plan.start(from, to);
   expect_error(Exit::bad_input, "before it was finished", [&] { plan.start(from, to); });
-  expect_error(Exit::bad_input, "in flight", [&] { exchanger.end_step(); });
   plan.finish();
+  plan.start(from, to);
+  expect_error(Exit::bad_input, "in flight", [&] { exchanger.end_step(); });
+  expect_error(Exit::bad_input, "in flight", [&] { plan.finish(); });
 }
 
 TEST(Refusal, OfTheReverseOfOverlappingBoxes) {
@@ -136,13 +138,15 @@ TEST(Refusal, OfABlockFromAnotherIncarnationIsFinal) {
   if (size_of() == 1) GTEST_SKIP();
   const Index3 one{1, 1, 1};
   Layout layout;
-  if (rank_in() < 2) layout.send = layout.receive = {{1 - rank_in(), 0, one, one}};
+  const int last = size_of() - 1;
+  const bool takes_part = rank_in() == 0 || rank_in() == last;
+  if (takes_part) layout.send = layout.receive = {{last - rank_in(), 0, one, one}};
   Exchanger exchanger(MPI_COMM_WORLD, {.compress = Compress::off});
   auto plan = exchanger.plan<float>(layout);
   exchanger.begin(rank_in(), 0);
   const std::vector<float> from{1};
   std::vector<float> to{0};
-  if (rank_in() < 2) {
+  if (takes_part) {
     expect_error(Exit::halted, "another incarnation", [&] { plan.exchange(from, to); });
     expect_error(Exit::halted, "another incarnation", [&] { plan.finish(); });
     EXPECT_EQ(to[0], 0);

@@ -14,11 +14,11 @@ template <class T>
 class GeneralEncoder final : public Encoder<T> {
  public:
   GeneralEncoder(const Site& site, Pair pair)
-      : block_(site.box.extent, site.seed, std::move(pair)) {}
+      : block_(site.box.extent, site.seed, std::move(pair)), mirror_(site.box.extent, site.seed) {}
 
   std::optional<double> encode(View<const T> values, std::uint64_t step, const Order& order,
-                               std::span<double> squared_errors,
-                               std::vector<std::byte>& payload) override {
+                               std::span<double> squared_errors, std::vector<std::byte>& payload,
+                               View<T> delivered) override {
     const bool exact = order.effort == Effort::lossless;
     const Level lossy = order.effort == Effort::quick ? Level::packed : Level::transform;
     const Request request{.level = exact ? Level::lossless : lossy,
@@ -29,11 +29,13 @@ class GeneralEncoder final : public Encoder<T> {
                           .strict = order.strict};
     const Report report = block_.encode(values, step, request, payload);
     squared_errors[0] += report.charge * static_cast<double>(volume(values.extent));
+    if (delivered.data != nullptr) mirror_.decode(payload, step, delivered);
     return report.bound_rms;
   }
 
  private:
   BlockEncoder<T> block_;
+  BlockDecoder<T> mirror_;
 };
 
 template <class T>

@@ -19,7 +19,7 @@ constexpr std::size_t kNoUse = std::numeric_limits<std::size_t>::max();
 /// Adds its lifetime to the meter's work.
 class Working {
  public:
-  Working(Meter& meter, const Chunk& chunk) : meter_(&meter), route_(chunk.route) {}
+  Working(Meter& meter, Route route) : meter_(&meter), route_(route) {}
   Working(const Working&) = delete;
   Working& operator=(const Working&) = delete;
   ~Working() {
@@ -45,7 +45,7 @@ Framer::Framer(Context& context, Account& account, Blueprint blueprint, bool rel
     sent_.turns = sending_turns(layout().send, context.placement);
     received_.turns = swap_turns(context.comm, sent_.turns, layout().receive);
   }
-  cut_chunks(kNoAxis);
+  cut_chunks(blueprint_.whole_axis);
   Holdings& holdings = account.holdings;
   for (const Chunk& chunk : sent_.chunks) {
     holdings.array_bytes += chunk.values() * value_bytes();
@@ -209,7 +209,7 @@ std::int64_t Framer::memory_bytes(const Chunk& chunk) const {
                                    static_cast<double>(chunk.values()));
 }
 
-std::optional<double> Framer::encode(std::size_t slot) {
+std::optional<double> Framer::encode(std::size_t slot, std::byte* delivered) {
   const Chunk& chunk = sent_.chunks[slot];
   if (!context_->codes(chunk.route)) return std::nullopt;
   auto effort = effort_;
@@ -228,7 +228,7 @@ std::optional<double> Framer::encode(std::size_t slot) {
     context_->scratch.clear();
     auto& errors = order_.noise.empty() ? no_errors_ : use_->squared_errors;
     bound_rms = account_->holdings.coders->encode(piece_of(sent_, slot, coders_index_), from_,
-                                                  order_, errors, context_->scratch);
+                                                  order_, errors, context_->scratch, delivered);
     SBX_ASSERT(!bound_rms || std::ssize(context_->scratch) <= 1 + chunk.values() * value_bytes());
     SBX_ASSERT(effort != Effort::lossless || bound_rms.value_or(0) == 0);
   }
@@ -239,26 +239,56 @@ std::optional<double> Framer::encode(std::size_t slot) {
 Buffer Framer::pack(std::size_t slot) {
   SBX_ASSERT(ready(slot));
   const Chunk& chunk = sent_.chunks[slot];
-  const Working working(context_->meter, chunk);
-  const auto bound_rms = encode(slot);
-  const std::size_t payload_bytes =
-      bound_rms ? context_->scratch.size() : chunk.values() * value_bytes();
-  Buffer message = context_->buffers.take(kHeaderBytes + payload_bytes);
-  std::byte* payload = message.data() + kHeaderBytes;
-  if (bound_rms) {
-    std::ranges::copy(context_->scratch, payload);
-  } else {
-    copy_block(from_, chunk.block, payload, dense(chunk.block), value_bytes());
+  const std::size_t raw_bytes = chunk.values() * value_bytes();
+  const bool wants_copy = account_->holdings.coders->watched() && !order_.noise.empty();
+  Buffer lossy = wants_copy ? context_->buffers.take(raw_bytes) : Buffer();
+  Buffer message;
+  {
+    const Working working(context_->meter, chunk.route);
+    const auto bound_rms = encode(slot, wants_copy ? lossy.data() : nullptr);
+    message =
+        context_->buffers.take(kHeaderBytes + (bound_rms ? context_->scratch.size() : raw_bytes));
+    std::byte* payload = message.data() + kHeaderBytes;
+    if (bound_rms) {
+      std::ranges::copy(context_->scratch, payload);
+    } else {
+      copy_block(from_, chunk.block, payload, dense(chunk.block), value_bytes());
+      lossy.clear();
+    }
+    record(sent_, slot, seal(message, identity_of(sent_, slot), bound_rms), from_, chunk.block);
+    count_traffic(chunk, message.size());
   }
-
-  const Identity identity = identity_of(sent_, slot);
-  const Frame frame = seal(message, identity, bound_rms);
-  sent_tally_.add(frame);
-  if (context_->recorder) {
-    context_->recorder->chunk(identity, frame, from_, chunk.block, value_bytes());
-  }
-  count_traffic(chunk, message.size());
+  show_sent(slot, lossy);
   return message;
+}
+
+const std::byte* Framer::lend(std::size_t slot) {
+  const Block& block = sent_.chunks[slot].block;
+  record(sent_, slot, from_, block);
+  Buffer exact;
+  show_sent(slot, exact);
+  return from_ + block.offset * value_bytes();
+}
+
+bool Framer::gets_test_noise(const Chunk& chunk) const {
+  return use_ != nullptr && !use_->test_rms.empty() && context_->codes(chunk.route);
+}
+
+void Framer::show_sent(std::size_t slot, Buffer& lossy) {
+  Coders& coders = *account_->holdings.coders;
+  if (!coders.watched()) return;
+  const Working working(context_->meter, Route::self);
+  const Chunk& chunk = sent_.chunks[slot];
+  const bool tested = gets_test_noise(chunk);
+  if (tested && lossy.empty()) {
+    lossy.resize(chunk.values() * value_bytes());
+    copy_block(from_, chunk.block, lossy.data(), dense(chunk.block), value_bytes());
+  }
+  Piece piece = piece_of(sent_, slot, use_index_);
+  if (!lossy.empty()) piece.block = dense(chunk.block);
+  if (tested) coders.add_noise(piece, use_->test_rms, lossy.data());
+  coders.on_sent(piece, lossy.empty() ? from_ : lossy.data());
+  if (lossy.capacity() > 0) context_->buffers.give(std::move(lossy));
 }
 
 void Framer::count_traffic(const Chunk& chunk, std::size_t message_bytes) {
@@ -269,39 +299,79 @@ void Framer::count_traffic(const Chunk& chunk, std::size_t message_bytes) {
 
 void Framer::unpack(std::size_t slot, std::span<const std::byte> message) {
   const Chunk& chunk = received_.chunks[slot];
-  const Working working(context_->meter, chunk);
+  const Working working(context_->meter, chunk.route);
   const Identity identity = identity_of(received_, slot);
   const Frame frame = open(message, identity);
-  Coders& coders = *account_->holdings.coders;
+  const std::size_t raw_bytes = chunk.values() * value_bytes();
+  Buffer staged = adds() ? context_->buffers.take(raw_bytes) : Buffer();
+  std::byte* array = adds() ? staged.data() : to_;
+  Piece piece = piece_of(received_, slot, coders_index_);
+  if (adds()) piece.block = dense(chunk.block);
   if (frame.coded) {
     try {
-      coders.decode(piece_of(received_, slot, coders_index_), frame.payload, to_);
+      account_->holdings.coders->decode(piece, frame.payload, array);
     } catch (const Error& error) {
       reject(identity, error.what());
     }
   } else {
-    if (std::ssize(frame.payload) != chunk.values() * value_bytes()) {
-      reject(identity, "it has the wrong number of values");
-    }
-    copy_block(frame.payload.data(), dense(chunk.block), to_, chunk.block, value_bytes());
+    if (frame.payload.size() != raw_bytes) reject(identity, "it has the wrong number of values");
+    copy_block(frame.payload.data(), dense(chunk.block), array, piece.block, value_bytes());
   }
-  delivered_tally_.add(frame);
-  if (context_->recorder) {
-    context_->recorder->chunk(identity, frame, to_, chunk.block, value_bytes());
+  record(received_, slot, frame, array, piece.block);
+  deliver(slot, array, piece.block);
+  if (adds()) context_->buffers.give(std::move(staged));
+}
+
+std::byte* Framer::place(std::size_t slot) const {
+  return to_ + received_.chunks[slot].block.offset * value_bytes();
+}
+
+void Framer::take_in(std::size_t slot, Buffer& staged) {
+  const Chunk& chunk = received_.chunks[slot];
+  const Working working(context_->meter, chunk.route);
+  std::byte* array = adds() ? staged.data() : to_;
+  const Block block = adds() ? dense(chunk.block) : chunk.block;
+  record(received_, slot, array, block);
+  deliver(slot, array, block);
+}
+
+void Framer::deliver(std::size_t slot, std::byte* array, const Block& block) {
+  const Chunk& chunk = received_.chunks[slot];
+  if (gets_test_noise(chunk)) {
+    Piece piece = piece_of(received_, slot, use_index_);
+    piece.block = block;
+    account_->holdings.coders->add_noise(piece, use_->test_rms, array);
   }
-  if (use_ != nullptr && !use_->test_rms.empty() && context_->codes(chunk.route)) {
-    coders.add_noise(piece_of(received_, slot, use_index_), use_->test_rms, to_);
-  }
+  if (adds()) add_block(array, block, to_, chunk.block, value_bytes());
   note_arrival(chunk);
 }
 
 void Framer::keep(std::size_t slot) {
+  Buffer exact;
+  show_sent(slot, exact);
   const Chunk& chunk = sent_.chunks[slot];
-  const Working working(context_->meter, chunk);
+  const Working working(context_->meter, chunk.route);
   const auto first = std::ranges::lower_bound(received_.chunks, chunk.block.peer, {},
                                               [](const Chunk& c) { return c.block.peer; });
-  copy_block(from_, chunk.block, to_, first[chunk.index].block, value_bytes());
-  note_arrival(first[chunk.index]);
+  const Chunk& target = first[chunk.index];
+  (adds() ? add_block : copy_block)(from_, chunk.block, to_, target.block, value_bytes());
+  note_arrival(target);
+}
+
+void Framer::record(const Side& side, std::size_t slot, const Frame& frame, const std::byte* array,
+                    const Block& block) {
+  if (!context_->recorder) return;
+  (&side == &sent_ ? sent_tally_ : delivered_tally_).add(frame);
+  context_->recorder->chunk(identity_of(side, slot), frame, array, block, value_bytes());
+}
+
+void Framer::record(const Side& side, std::size_t slot, const std::byte* array,
+                    const Block& block) {
+  if (!context_->recorder) return;
+  Buffer message = context_->buffers.take(kHeaderBytes + volume(block.extent) * value_bytes());
+  copy_block(array, block, message.data() + kHeaderBytes, dense(block), value_bytes());
+  record(side, slot, seal(message, identity_of(side, slot), std::nullopt), array, block);
+  context_->buffers.give(std::move(message));
 }
 
 void Framer::end() {

@@ -21,7 +21,10 @@ namespace sbx::exchange {
 struct Blueprint {
   Agreed agreed;
   int value_bytes = 0;
-  bool whole_blocks = false;  ///< See `Coding`.
+  // See `Coding`.
+  bool whole_blocks = false;
+  int whole_axis = kNoAxis;
+  bool adds = false;
 };
 
 class Framer {
@@ -56,10 +59,19 @@ class Framer {
   void keep(std::size_t slot);
   void end();
 
+  // For a raw chunk that travels with no frame.
+  /// Where it starts in `from`. It counts as sent.
+  const std::byte* lend(std::size_t slot);
+  /// Where it starts in `to`.
+  [[nodiscard]] std::byte* place(std::size_t slot) const;
+  /// It has come: into `staged` if the plan adds, or else into its place.
+  void take_in(std::size_t slot, Buffer& staged);
+
   [[nodiscard]] const Layout& layout() const { return blueprint_.agreed.layout; }
   [[nodiscard]] const Side& sent() const { return sent_; }
   [[nodiscard]] const Side& received() const { return received_; }
   [[nodiscard]] int value_bytes() const { return blueprint_.value_bytes; }
+  [[nodiscard]] bool adds() const { return blueprint_.adds; }
   [[nodiscard]] Account& account() const { return *account_; }
   [[nodiscard]] std::size_t number() const { return account_->number; }
   [[nodiscard]] int lane() const { return account_->holdings.lane; }
@@ -77,7 +89,17 @@ class Framer {
   [[nodiscard]] std::int64_t place_of(const Chunk& chunk) const;
   [[nodiscard]] std::int64_t memory_bytes(const Chunk& chunk) const;
   /// The declared bound, or nothing if the chunk is to go raw.
-  std::optional<double> encode(std::size_t slot);
+  std::optional<double> encode(std::size_t slot, std::byte* delivered);
+  /// Calls `Coding::on_sent`. `lossy` is the dense chunk as it was coded, or empty if it is exact.
+  void show_sent(std::size_t slot, Buffer& lossy);
+  [[nodiscard]] bool gets_test_noise(const Chunk& chunk) const;
+  /// The chunk's values are in `block` of `array`: in `to`, or staged to be added to it.
+  void deliver(std::size_t slot, std::byte* array, const Block& block);
+  /// `frame` holds `block` of `array`.
+  void record(const Side& side, std::size_t slot, const Frame& frame, const std::byte* array,
+              const Block& block);
+  /// Records a chunk that had no frame, as if it had had one.
+  void record(const Side& side, std::size_t slot, const std::byte* array, const Block& block);
   void count_traffic(const Chunk& chunk, std::size_t message_bytes);
   void note_arrival(const Chunk& chunk);
 

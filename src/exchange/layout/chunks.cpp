@@ -14,12 +14,6 @@ constexpr std::int64_t kTileEdge = 32;
 /// Long rows copy faster, so the last axis counts as this many times shorter than it is.
 constexpr double kRowPreference = 8;
 
-/// Within a machine, full-sized buffers would weigh too much beside a small field.
-std::int64_t most_chunk_values(const Block& block, Route route) {
-  const bool small = route != Route::far && volume(block.extent) <= 2 * kMostChunkValues;
-  return small ? kMostChunkValues / 4 : kMostChunkValues;
-}
-
 int axis_to_cut(const Index3& extent, int whole_axis) {
   int best = kNoAxis;
   double longest = 0;
@@ -32,10 +26,9 @@ int axis_to_cut(const Index3& extent, int whole_axis) {
   return best;
 }
 
-void halve(const Block& block, int whole_axis, std::int64_t most_values,
-           std::vector<Block>& pieces) {
+void halve(const Block& block, int whole_axis, std::vector<Block>& pieces) {
   const int axis = axis_to_cut(block.extent, whole_axis);
-  if (volume(block.extent) <= most_values || axis == kNoAxis) {
+  if (volume(block.extent) <= kMostChunkValues || axis == kNoAxis) {
     pieces.push_back(block);
     return;
   }
@@ -47,8 +40,8 @@ void halve(const Block& block, int whole_axis, std::int64_t most_values,
   second.extent[axis] -= first.extent[axis];
   second.offset += first.extent[axis] * block.stride[axis];
   second.origin[axis] += first.extent[axis];
-  halve(first, whole_axis, most_values, pieces);
-  halve(second, whole_axis, most_values, pieces);
+  halve(first, whole_axis, pieces);
+  halve(second, whole_axis, pieces);
 }
 
 void append(std::vector<Chunk>& chunks, const Block& piece, std::size_t source,
@@ -56,6 +49,22 @@ void append(std::vector<Chunk>& chunks, const Block& piece, std::size_t source,
   const bool same_peer = !chunks.empty() && chunks.back().block.peer == piece.peer;
   const std::int64_t index = same_peer ? chunks.back().index + 1 : 0;
   chunks.push_back({piece, index, placement.route_to(piece.peer), source});
+}
+
+/// Calls `visit(offset in source, offset in target, values)` for runs of adjacent values.
+template <class Visit>
+void for_each_run(const Block& source, const Block& target, const Visit& visit) {
+  auto [planes, rows, run] = source.extent;
+  if (source.stride[1] == run && target.stride[1] == run) {
+    run *= rows;
+    rows = 1;
+  }
+  for (std::int64_t i = 0; i < planes; ++i) {
+    for (std::int64_t j = 0; j < rows; ++j) {
+      visit(source.offset + i * source.stride[0] + j * source.stride[1],
+            target.offset + i * target.stride[0] + j * target.stride[1], run);
+    }
+  }
 }
 
 }  // namespace
@@ -68,9 +77,8 @@ Route Placement::route_to(int peer) const {
 std::vector<Chunk> cut(std::span<const Block> blocks, int whole_axis, const Placement& placement) {
   std::vector<Chunk> chunks;
   for (std::size_t source = 0; source < blocks.size(); ++source) {
-    const Block& block = blocks[source];
     std::vector<Block> pieces;
-    halve(block, whole_axis, most_chunk_values(block, placement.route_to(block.peer)), pieces);
+    halve(blocks[source], whole_axis, pieces);
     for (const Block& piece : pieces) append(chunks, piece, source, placement);
   }
   return chunks;
@@ -127,19 +135,21 @@ Block dense(const Block& block) {
 
 void copy_block(const std::byte* from, const Block& source, std::byte* to, const Block& target,
                 int value_bytes) {
-  auto [planes, rows, run] = source.extent;
-  if (source.stride[1] == run && target.stride[1] == run) {
-    run *= rows;
-    rows = 1;
-  }
-  for (std::int64_t i = 0; i < planes; ++i) {
-    for (std::int64_t j = 0; j < rows; ++j) {
-      std::memcpy(
-          to + (target.offset + i * target.stride[0] + j * target.stride[1]) * value_bytes,
-          from + (source.offset + i * source.stride[0] + j * source.stride[1]) * value_bytes,
-          run * value_bytes);
-    }
-  }
+  for_each_run(source, target, [=](std::int64_t at, std::int64_t into, std::int64_t values) {
+    std::memcpy(to + into * value_bytes, from + at * value_bytes, values * value_bytes);
+  });
+}
+
+void add_block(const std::byte* from, const Block& source, std::byte* to, const Block& target,
+               int value_bytes) {
+  const auto add = [&]<class T>(T* sums) {
+    const auto* terms = reinterpret_cast<const T*>(from);
+    for_each_run(source, target, [=](std::int64_t at, std::int64_t into, std::int64_t values) {
+      for (std::int64_t k = 0; k < values; ++k) sums[into + k] += terms[at + k];
+    });
+  };
+  if (value_bytes == sizeof(float)) return add(reinterpret_cast<float*>(to));
+  add(reinterpret_cast<double*>(to));
 }
 
 }  // namespace sbx::exchange

@@ -9,10 +9,10 @@
 
 namespace sbx::exchange {
 
-Inbox::Inbox(std::span<const Chunk> chunks, int value_bytes, Route farthest)
+Inbox::Inbox(std::span<const Chunk> chunks, int value_bytes, Reach reach)
     : chunks_(chunks), value_bytes_(value_bytes) {
   for (std::size_t slot = 0; slot < chunks.size(); ++slot) {
-    if (chunks[slot].route == Route::self || chunks[slot].route > farthest) continue;
+    if (!reach.has(chunks[slot].route)) continue;
     if (chunks[slot].index == 0)
       senders_.push_back({.rank = chunks[slot].block.peer, .first = slot});
     senders_.back().end = slot + 1;

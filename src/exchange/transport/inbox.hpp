@@ -16,9 +16,8 @@ namespace sbx::exchange {
 
 class Inbox {
  public:
-  /// `chunks` is in order of peer, and must outlive the inbox. Those beyond `farthest` are left
-  /// out.
-  Inbox(std::span<const Chunk> chunks, int value_bytes, Route farthest);
+  /// `chunks` is in order of peer, and must outlive the inbox.
+  Inbox(std::span<const Chunk> chunks, int value_bytes, Reach reach);
 
   void begin(int tag);
   /// Starts to receive a fragment, if one has come. Throws `Exit::halted` on one that has no place.

@@ -32,7 +32,7 @@ Relay::Hop::Hop(Context& context, const Layout& layout)
     : sent(side_of(layout.send, sending_turns(layout.send, context.placement), context.placement)),
       received(side_of(layout.receive, swap_turns(context.comm, sent.turns, layout.receive),
                        context.placement)),
-      wire(context, sent, received, 1, Route::far) {}
+      wire(context, sent, received, 1, Reach{}) {}
 
 Relay::Relay(Context& context, Framer& framer, RelayRoutes routes)
     : context_(&context),

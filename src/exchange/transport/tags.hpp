@@ -19,10 +19,12 @@ constexpr int kLanes = 32768 / 8 - 1;
 int free_lane(const comm::Communicator& comm, std::uint64_t number, std::span<const int> taken);
 
 /// No peer is more than one exchange ahead, so parity tells its next messages from these.
-/// `hop` is 0 for frames that go directly, and 1 to 3 for parcels.
+/// `hop` is 0 for frames that go alone, and 1 or 2 for parcels.
 constexpr int exchange_tag(int lane, std::uint64_t sequence, std::uint64_t hop = 0) {
   return 8 * (1 + lane) + static_cast<int>(2 * hop + sequence % 2);
 }
-static_assert(exchange_tag(kLanes - 1, 1, 3) == 32767);
+/// For chunks with no frame, whose order alone tells them apart.
+constexpr int direct_tag(int lane) { return exchange_tag(lane, 1, 3); }
+static_assert(direct_tag(kLanes - 1) == 32767);
 
 }  // namespace sbx::exchange

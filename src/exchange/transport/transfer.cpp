@@ -53,7 +53,7 @@ std::optional<Transfer> Transfers::take_finished() {
       }
       for (comm::Request& request : transfer.fragments) requests_.push_back(&request);
     }
-  } while (comm::Request::test_any(requests_));
+  } while (!requests_.empty() && comm::Request::test_any(requests_));
   return std::nullopt;
 }
 

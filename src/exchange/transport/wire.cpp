@@ -20,14 +20,10 @@ double hop_latency_s(const Context& context) {
   return kUnderLoad * context.comm.all_reduce(seconds, MPI_MAX) / hops;
 }
 
-Wire::Wire(Context& context, const Side& sent, const Side& received, int value_bytes,
-           Route farthest)
-    : context_(&context),
-      sent_(&sent),
-      near_(Route::near, sent.on(Route::near), {}),
-      inbox_(received.chunks, value_bytes, farthest) {
-  if (farthest == Route::far)
-    far_ = Outbox(Route::far, sent.on(Route::far), received.on(Route::far));
+Wire::Wire(Context& context, const Side& sent, const Side& received, int value_bytes, Reach reach)
+    : context_(&context), sent_(&sent), inbox_(received.chunks, value_bytes, reach) {
+  if (reach.near) near_ = Outbox(Route::near, sent.on(Route::near), {});
+  if (reach.far) far_ = Outbox(Route::far, sent.on(Route::far), received.on(Route::far));
 }
 
 void Wire::begin(int tag) {

@@ -25,8 +25,8 @@ class Wire {
   /// Whether that message can be made yet. Those after it wait their turn.
   using Ready = std::function<bool(std::size_t)>;
 
-  /// It carries the chunks to other ranks, up to the `farthest` route. The sides must outlive it.
-  Wire(Context& context, const Side& sent, const Side& received, int value_bytes, Route farthest);
+  /// The sides must outlive it.
+  Wire(Context& context, const Side& sent, const Side& received, int value_bytes, Reach reach);
 
   void begin(int tag);
   // Each returns whether it found anything to do.

@@ -1,0 +1,130 @@
+#include "exchange/transport/direct.hpp"
+
+#include <algorithm>
+
+#include "comm/abandon.hpp"
+#include "exchange/stopwatch.hpp"
+#include "exchange/transport/tags.hpp"
+#include "sbx/error.hpp"
+
+namespace sbx::exchange {
+
+Direct::Direct(Context& context, Framer& framer)
+    : context_(&context),
+      framer_(&framer),
+      out_(queues_of(framer.sent())),
+      in_(queues_of(framer.received())) {}
+
+Direct::~Direct() {
+  for (Queue& queue : in_) {
+    if (!queue.flying.empty()) comm::abandon(std::move(queue.staged));
+  }
+}
+
+std::deque<Direct::Queue> Direct::queues_of(const Side& side) {
+  std::deque<Queue> queues;
+  for (const Appointment& first : side.on(Route::near)) {
+    if (first.moment.index > 0) break;
+    const int peer = side.chunks[first.slot].block.peer;
+    std::size_t end = first.slot;
+    while (end < side.chunks.size() && side.chunks[end].block.peer == peer) ++end;
+    queues.emplace_back(peer, first.slot, end, end);
+  }
+  return queues;
+}
+
+const comm::Shape& Direct::shape_of(const Block& block) {
+  return shapes_
+      .try_emplace({block.extent, block.stride}, block.extent, block.stride, framer_->value_bytes())
+      .first->second;
+}
+
+void Direct::begin() {
+  for (auto* queues : {&out_, &in_}) {
+    for (Queue& queue : *queues) queue.next = queue.first;
+  }
+}
+
+bool Direct::send() {
+  bool moved = false;
+  for (Queue& queue : out_) {
+    for (; queue.next < queue.end && framer_->ready(queue.next); ++queue.next) {
+      const Block& block = framer_->sent().chunks[queue.next].block;
+      queue.flying.push_back(context_->comm.send(framer_->lend(queue.next), shape_of(block),
+                                                 queue.peer, direct_tag(framer_->lane())));
+      moved = true;
+    }
+  }
+  return moved;
+}
+
+void Direct::receive_next(Queue& queue) {
+  const std::size_t slot = queue.next++;
+  const Block& block = framer_->received().chunks[slot].block;
+  const int tag = direct_tag(framer_->lane());
+  if (framer_->adds()) {
+    queue.staged = context_->buffers.take(volume(block.extent) * framer_->value_bytes());
+    queue.flying.push_back(context_->comm.receive(queue.staged, queue.peer, tag));
+  } else {
+    queue.flying.push_back(
+        context_->comm.receive(framer_->place(slot), shape_of(block), queue.peer, tag));
+  }
+}
+
+bool Direct::deliver_one() {
+  requests_.clear();
+  for (Queue& queue : in_) {
+    if (queue.flying.empty() && queue.next < queue.end) receive_next(queue);
+  }
+  for (auto* queues : {&in_, &out_}) {
+    for (Queue& queue : *queues) {
+      if (!queue.flying.empty()) requests_.push_back(&queue.flying.front());
+    }
+  }
+  if (requests_.empty() || !comm::Request::test_any(requests_)) return false;
+
+  const auto is_done = [](const Queue& q) { return !q.flying.empty() && !q.flying[0].pending(); };
+  if (const auto sent = std::ranges::find_if(out_, is_done); sent != out_.end()) {
+    sent->flying.pop_front();
+    return true;
+  }
+  Queue& queue = *std::ranges::find_if(in_, is_done);
+  queue.flying.pop_front();
+  framer_->take_in(queue.next - 1, queue.staged);
+  if (framer_->adds()) context_->buffers.give(std::exchange(queue.staged, {}));
+  return true;
+}
+
+void Direct::settle() noexcept try {
+  constexpr double kPatienceS = 0.5;
+  const Stopwatch watch;
+  for (Queue& queue : in_) {
+    if (!queue.flying.empty() && queue.flying.front().cancel()) queue.flying.clear();
+  }
+  for (auto* queues : {&in_, &out_}) {
+    for (Queue& queue : *queues) {
+      for (comm::Request& request : queue.flying) {
+        while (!request.test() && watch.seconds() < kPatienceS) {
+        }
+      }
+    }
+  }
+} catch (const Error&) {
+  // The first error is the one to report.
+  return;
+}
+
+bool Direct::done() const {
+  const auto is_done = [](const Queue& q) { return q.next == q.end && q.flying.empty(); };
+  return std::ranges::all_of(out_, is_done) && std::ranges::all_of(in_, is_done);
+}
+
+void Direct::list_awaited(std::vector<int>& peers) const {
+  for (const auto* queues : {&in_, &out_}) {
+    for (const Queue& queue : *queues) {
+      if (!queue.flying.empty()) peers.push_back(queue.peer);
+    }
+  }
+}
+
+}  // namespace sbx::exchange

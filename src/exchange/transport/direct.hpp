@@ -1,0 +1,58 @@
+// Raw chunks within a machine. MPI copies them from array to array, with no frame in between: each
+// receive names its sender, and MPI keeps a sender's messages in order.
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "comm/shape.hpp"
+#include "exchange/coding/framer.hpp"
+
+namespace sbx::exchange {
+
+class Direct {
+ public:
+  Direct(Context& context, Framer& framer);
+  Direct(const Direct&) = delete;
+  Direct& operator=(const Direct&) = delete;
+  ~Direct();
+
+  void begin();
+  // Each returns whether it found anything to do.
+  /// Hands MPI all that is ready to be sent.
+  bool send();
+  bool deliver_one();
+  /// Before an error unwinds the client's arrays: gives the copies under way a moment to end.
+  void settle() noexcept;
+
+  [[nodiscard]] bool done() const;
+  void list_awaited(std::vector<int>& peers) const;
+
+ private:
+  /// The slots of one peer's chunks, of which those before `next` are begun.
+  struct Queue {
+    int peer = 0;
+    std::size_t first = 0;
+    std::size_t next = 0;
+    std::size_t end = 0;
+    std::deque<comm::Request> flying{};
+    Buffer staged{};  ///< Takes a chunk that is to be added to the array.
+  };
+
+  static std::deque<Queue> queues_of(const Side& side);
+  const comm::Shape& shape_of(const Block& block);
+  void receive_next(Queue& queue);
+
+  Context* context_;
+  Framer* framer_;
+  std::deque<Queue> out_;
+  std::deque<Queue> in_;  ///< Each has at most one in flight.
+  std::map<std::pair<Index3, Index3>, comm::Shape> shapes_;
+  std::vector<comm::Request*> requests_;  ///< Scratch.
+};
+
+}  // namespace sbx::exchange

@@ -48,6 +48,8 @@ void add_events(const fs::path& store, Json& status) {
     status["last_event"] = event;
     if (event["event"] == "checkpoint_saved" || event["event"] == "restored") {
       status["saved_step"] = event["step"];
+    } else if (event["event"] == "machine_slow" && event.contains("reason")) {
+      status["slow_machine"] = event["reason"];
     }
   }
 }
@@ -70,6 +72,10 @@ void add_node(const launch::Votes& votes, bool node_alive, Json& status) {
   status["machines"] = record.view.active.size();
   status["members"] = votes.members;
   if (!record.view.cause.empty()) status["last_restart"] = record.view.cause;
+  if (record.view.drained.size() > 0) {
+    status["drained"] = record.view.drained.size();
+    status["drained_for"] = record.view.drained_for;
+  }
   if (!node_alive && record.has_ended()) {
     status["exit_code"] = record.ending.exit_code;
     status["cause"] =
@@ -80,6 +86,7 @@ void add_node(const launch::Votes& votes, bool node_alive, Json& status) {
   const fs::path pulses =
       launch::pulse_folder(fs::path(votes.scratch) / std::to_string(record.view.round));
   if (!record.view.active.contains(votes.member)) status["state"] = "standby";
+  if (record.view.drained.contains(votes.member)) status["state"] = "drained";
   const launch::PulseSample sample = launch::PulseReader(pulses).sample();
   if (sample.watched) status["step"] = sample.step;
   if (!sample.awaited.empty()) status["awaited_ranks"] = sample.awaited;

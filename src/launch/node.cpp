@@ -11,6 +11,7 @@
 
 #include "base/checksum.hpp"
 #include "launch/membership/member.hpp"
+#include "launch/membership/verdict.hpp"
 #include "launch/net/network.hpp"
 #include "launch/os/scratch.hpp"
 #include "launch/ranks/crew.hpp"
@@ -95,7 +96,7 @@ class Node final : Effects {
     const Time deadline = monotonic_now() + kGrace;
     while (crew_ && !crew_->gone() && monotonic_now() < deadline) io_.run_one_for(kGrace);
     crew_.reset();
-    if (ending_->round == 0 || (ending_->exit_code != 0 && !options_.quiet)) {
+    if (ending_->round == 0 || !options_.quiet) {
       // A local rank's words are in this output already.
       const bool quote = !ending_->quote.empty() && !quoted_here_.contains(ending_->quote);
       say(quote ? fmt::format("{}: {}", ending_->cause, ending_->quote) : ending_->cause);
@@ -106,15 +107,25 @@ class Node final : Effects {
  private:
   void advance() {
     const Time now = monotonic_now();
-    if (pulses_ && now >= next_look_) {
-      next_look_ = now + settings_.heartbeat() / 2;
-      member_.observe(pulses_->sample());
+    // What became of the ranks must be known before this node stops them and answers a roll call.
+    const bool over = !member_.known().running();
+    if (pulses_ && (over || now >= next_look_)) look(now);
+    if (mute_failure_ && (over || now >= mute_until_)) {
+      member_.ranks_failed(*std::exchange(mute_failure_, std::nullopt));
     }
     tend_fence(now);
     member_.advance(now);
     advanced_ = now;
     wake_at_.reset();
     schedule();
+  }
+
+  void look(Time now) {
+    next_look_ = now + settings_.heartbeat() / 2;
+    member_.observe(pulses_->sample());
+    pulses_->offer({.idle = member_.known().activity.standby.size(),
+                    .wanted = settings_.machines(),
+                    .least = settings_.least_machines()});
   }
 
   /// Call it after any input to the member, which may then want to go on sooner.
@@ -159,17 +170,15 @@ class Node final : Effects {
   }
 
   void hear_keeper(const Report& report) {
-    if (pulses_) member_.observe(pulses_->sample());
+    if (pulses_) look(monotonic_now());
     quoted_here_.insert(report.quote);
     if (report.trouble == Trouble::none) {
       member_.ranks_finished();
     } else if (report.trouble != Trouble::fatal || !report.quote.empty()) {
       member_.ranks_failed(report);
-    } else {
-      mute_timer_.expires_after(kMuteDelay);
-      mute_timer_.async_wait([this, report](std::error_code cancelled) {
-        if (!cancelled) member_.ranks_failed(report);
-      });
+    } else if (!mute_failure_) {
+      mute_failure_ = report;
+      mute_until_ = monotonic_now() + kMuteDelay;
     }
     schedule();
   }
@@ -218,8 +227,10 @@ class Node final : Effects {
     const Seating seating(settings_, view.active);
     const Assignment assignment = assign(view, seating);
     if (!view.cause.empty() && (!options_.quiet || assignment.seat == 0)) {
-      say(fmt::format("{}; starting incarnation {} on {} machines", view.cause, view.round,
-                      seating.seats()));
+      const std::string without =
+          view.drained.size() == 0 ? "" : ", without " + name_some(settings_, view.drained.list());
+      say(fmt::format("{}; starting incarnation {} on {} machines{}", view.cause, view.round,
+                      seating.seats(), without));
     }
     const fs::path pulses = pulse_folder(assignment.folder);
     fs::create_directory(pulses);
@@ -257,7 +268,7 @@ class Node final : Effects {
   }
 
   void stop_ranks(bool gently) override {
-    mute_timer_.cancel();
+    mute_failure_.reset();
     pulses_.reset();
     if (gently) return;
     fence_.reset();
@@ -293,7 +304,8 @@ class Node final : Effects {
   std::optional<Fence> fence_;
   Time next_resend_{0};
   Time resend_gap_{0};
-  asio::steady_timer mute_timer_{io_};
+  std::optional<Report> mute_failure_;
+  Time mute_until_{0};
   std::set<std::string> quoted_here_;
 
   asio::thread_pool disk_thread_{1};

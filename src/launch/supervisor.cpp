@@ -8,6 +8,7 @@
 #include "launch/membership/verdict.hpp"
 #include "launch/os/process.hpp"
 #include "launch/os/scratch.hpp"
+#include "launch/ranks/error_relay.hpp"
 #include "launch/ranks/pulse_reader.hpp"
 #include "pulse/page.hpp"
 #include "sbx/error.hpp"
@@ -24,7 +25,7 @@ constexpr Time kBackOff{250};
 struct Outcome {
   int exit_code = 0;
   std::string cause{};
-  std::int64_t step = 0;
+  PulseSample last{};
 };
 
 class Supervisor {
@@ -36,17 +37,21 @@ class Supervisor {
 
   int run() {
     std::int64_t best_step = 0;
+    std::int64_t saved_step = 0;
     for (int attempt = 1;; ++attempt) {
       const Outcome outcome = run_once(scratch_.renew(std::to_string(attempt)));
       kill_descendants();
       if (outcome.exit_code == 0) return 0;
       if (is_final(outcome.exit_code)) return end(outcome.exit_code, outcome.cause);
 
-      if (outcome.step > best_step) strikes_ = 0;
-      best_step = std::max(best_step, outcome.step);
-      strikes_ += outcome.exit_code == exit_code_of(SIGKILL) ? 1 : kStrikesPerFailure;
+      if (outcome.last.step > best_step || outcome.last.saved_step > saved_step) strikes_ = 0;
+      best_step = std::max(best_step, outcome.last.step);
+      saved_step = std::max(saved_step, outcome.last.saved_step);
+      // A launcher kills the peers of a rank that fails, and may return their code.
+      const bool own_fault = outcome.exit_code != exit_code_of(SIGKILL) || outcome.last.ending;
+      strikes_ += own_fault ? kStrikesPerFailure : 1;
       if (!stopping_ && failures() >= limits_.failures) {
-        return end(outcome.exit_code, gave_up(best_step, outcome.cause));
+        return end(outcome.exit_code, gave_up(best_step, own_fault, outcome.cause));
       }
       for (const Time until = monotonic_now() + failures() * kBackOff;
            !stopping_ && monotonic_now() < until;) {
@@ -62,6 +67,8 @@ class Supervisor {
   Outcome run_once(const std::filesystem::path& folder) {
     Child launcher{.arguments = command_, .death_signal = SIGTERM};
     launcher.environment[pulse::kFolderVariable] = folder;
+    ErrorRelay errors(pulse::exit_line_start(folder.native()));
+    launcher.descriptors[STDERR_FILENO] = errors.input();
     const pid_t pid = spawn(launcher);
 
     PulseReader pulses(folder);
@@ -72,12 +79,17 @@ class Supervisor {
       if (hear_signal()) kill(pid, stopping_ == SIGINT ? SIGINT : SIGUSR1);
       int status = 0;
       const bool ended = waitpid(pid, &status, WNOHANG) == pid;
-      const PulseSample sample = pulses.sample();
+      PulseSample sample = pulses.sample();
       if (ended) {
         const int code = exit_code_of(status);
-        // Open MPI's mpirun may crash as it cleans up, and so lose the ranks' code.
-        const int meant = WIFSIGNALED(status) ? pulses.final_code().value_or(code) : code;
-        return {meant, fmt::format("{} {}", command_.front(), describe_exit(code)), sample.step};
+        if (code == 0) return {};
+        // Launchers return the code of a peer that they killed, or mix codes, or crash. The ranks'
+        // own word counts for more.
+        const int remote = errors.finish();
+        sample.ending |= remote != 0;
+        const int meant = pulses.final_code().value_or(is_final(remote) ? remote : code);
+        const std::string who = meant == code ? command_.front() : "a rank";
+        return {meant, fmt::format("{} {}", who, describe_exit(meant)), sample};
       }
       const Time now = clock.advance(monotonic_now());
       if (sample.moved) timer.progress(now);
@@ -86,8 +98,7 @@ class Supervisor {
       if (sample.watched && timer.stalled(now) &&
           (!pulses.some_rank_is_gone() || timer.stalled(now - kGrace))) {
         terminate(pid);
-        return {static_cast<int>(Exit::halted), no_progress(timer.idle(now), sample.step),
-                sample.step};
+        return {static_cast<int>(Exit::halted), no_progress(timer.idle(now), sample.step), sample};
       }
     }
   }

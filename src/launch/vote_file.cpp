@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/checksum.hpp"
+#include "base/folder.hpp"
 #include "launch/wire.hpp"
 #include "sbx/error.hpp"
 
@@ -15,10 +16,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Room for two views of 65,536 members, and the texts.
+/// Room for two views of 32,768 members, and the texts.
 constexpr std::size_t kHalfBytes = 32768;
-/// "sbxvote" and the format's version. It seeds the checksum.
-constexpr std::uint64_t kFormat = 0x0165746f76786273;
+/// "sbxvote" and the format's version.
+constexpr std::uint64_t kFormat1 = 0x0165746f76786273;
+constexpr std::uint64_t kFormat = 0x0265746f76786273;
 
 struct Half {
   std::uint64_t format = kFormat;
@@ -28,12 +30,24 @@ struct Half {
   static auto fields(auto& self) { return std::tie(self.format, self.checksum, self.votes); }
 };
 
+/// Only the round matters from an earlier version, since incarnations must go on growing.
+Votes migrate(std::span<const std::byte> bytes) {
+  base::ByteReader in(bytes, "vote file");
+  Votes votes;
+  std::apply([&](auto&... field) { (wire::Reader(in).get(field), ...); },
+             std::tie(votes.serial, votes.member, votes.members, votes.command, votes.self,
+                      votes.scratch, votes.record.promised));
+  return votes;
+}
+
 std::optional<Votes> parse_half(std::span<const std::byte> bytes) try {
   base::ByteReader in(bytes, "vote file");
   Half half;
   wire::Reader(in).get(half);
-  if (half.format != kFormat || half.checksum != base::checksum(half.votes)) return std::nullopt;
-  auto votes = wire::decode<Votes>(half.votes, "vote file");
+  if (half.format != kFormat && half.format != kFormat1) return std::nullopt;
+  if (half.checksum != base::checksum(half.votes)) return std::nullopt;
+  auto votes =
+      half.format == kFormat ? wire::decode<Votes>(half.votes, "vote file") : migrate(half.votes);
   if (!votes.record.fits(votes.members)) return std::nullopt;
   return votes;
 } catch (const Error&) {
@@ -64,10 +78,6 @@ void lock(const Descriptor& file, const fs::path& store) {
                                         store.string()));
 }
 
-void sync_folder(const fs::path& folder) {
-  fsync(Descriptor(open(folder.c_str(), O_RDONLY | O_CLOEXEC)).get());
-}
-
 }  // namespace
 
 std::optional<Votes> parse_vote_file(std::span<const std::byte> bytes) {
@@ -84,9 +94,9 @@ StoreVotes inspect_votes(const fs::path& store) {
   return {read_votes(file), locked};
 }
 
-VoteFile::VoteFile(const fs::path& store) {
+VoteFile::VoteFile(const fs::path& store) : unsynced_{store} {
   std::error_code error;
-  fs::create_directories(store, error);
+  if (fs::create_directories(store, error)) unsynced_.push_back(store / "..");
   if (!error) {
     file_ = Descriptor(open((store / kVoteFileName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
     error.assign(file_.get() < 0 ? errno : 0, std::system_category());
@@ -102,11 +112,11 @@ VoteFile::VoteFile(const fs::path& store) {
     return;
   }
   posix_fallocate(file_.get(), 0, 2 * kHalfBytes);
-  sync_folder(store);
-  sync_folder(store / "..");
 }
 
-bool VoteFile::write(Votes votes) {
+bool VoteFile::write(Votes votes) try {
+  // No vote is durable until the file's name is.
+  for (; !unsynced_.empty(); unsynced_.pop_back()) base::sync_folder(unsynced_.back());
   votes.serial = serial_ + 1;
   Half half{.votes = wire::encode(votes)};
   half.checksum = base::checksum(half.votes);
@@ -118,6 +128,8 @@ bool VoteFile::write(Votes votes) {
       fdatasync(file_.get()) == 0;
   serial_ += durable ? 1 : 0;
   return durable;
+} catch (const std::system_error&) {
+  return false;
 }
 
 }  // namespace sbx::launch

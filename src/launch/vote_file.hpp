@@ -51,6 +51,7 @@ class VoteFile {
   bool write(Votes votes);
 
  private:
+  std::vector<std::filesystem::path> unsynced_;  ///< Folders.
   Descriptor file_;
   Votes found_;
   std::uint64_t serial_ = 0;

@@ -1,7 +1,11 @@
+// What ranks and their launcher share, in the folder that `kFolderVariable` names.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
+#include <string>
+#include <string_view>
 
 namespace sbx::pulse {
 
@@ -11,10 +15,30 @@ inline constexpr const char* kFolderVariable = "SBX_PULSE";
 struct Page {
   std::atomic<std::int64_t> beats;  ///< Grows with any progress.
   std::atomic<std::int64_t> step;
+  std::atomic<std::int64_t> saved_step;
   std::atomic<std::int32_t> awaited_plus_1;
   std::atomic<std::int32_t> exit_code;  ///< What the rank is about to end with, or 0.
   std::atomic<bool> missing_machines;
   std::atomic<bool> resting;
+  std::atomic<bool> migrating;
+  std::array<char, 200> unfit;  ///< What is wrong with this machine, padded with zeros.
 };
+
+inline constexpr const char* kOfferFile = "offer";
+
+/// The machines that `sbx node` could give the next start.
+struct Offer {
+  std::int32_t idle = 0;    ///< Fit, and standing by.
+  std::int32_t wanted = 0;  ///< How many run ranks when all is well.
+  std::int32_t least = 0;   ///< With fewer it would not leave an unfit one out.
+
+  bool operator==(const Offer&) const = default;
+};
+
+/// A rank that cannot reach the folder writes this and its exit code to standard error, which every
+/// launcher brings back from other hosts. The folder's name is random, so no other text has it.
+inline std::string exit_line_start(std::string_view folder) {
+  return "sbx: [" + std::string(folder) + "] exit code ";
+}
 
 }  // namespace sbx::pulse

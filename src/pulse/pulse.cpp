@@ -4,20 +4,26 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <cstdlib>
+#include <fstream>
 #include <string>
 
-#include "pulse/page.hpp"
+#include "sbx/launcher.hpp"
 
 namespace sbx::pulse {
 namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
+std::string folder() {
+  const char* name = std::getenv(kFolderVariable);
+  return name == nullptr ? "" : name;
+}
+
 Page* map_page() {
-  const char* folder = std::getenv(kFolderVariable);
-  if (folder == nullptr) return nullptr;
-  const std::string path = std::string(folder) + "/" + std::to_string(getpid());
+  if (folder().empty()) return nullptr;
+  const std::string path = folder() + "/" + std::to_string(getpid());
   const int file = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
   if (file < 0) return nullptr;  // `sbx supervise` is on another host.
   // Allocating first turns a full file system into an error here, not a SIGBUS later.
@@ -28,8 +34,9 @@ Page* map_page() {
   return memory == MAP_FAILED ? nullptr : static_cast<Page*>(memory);
 }
 
+Page unwatched;
+
 Page& page() {
-  static Page unwatched;
   static Page* const mapped = map_page();
   return mapped != nullptr ? *mapped : unwatched;
 }
@@ -49,6 +56,8 @@ void step(std::int64_t steps_done) {
   beat(false);
 }
 
+void saved(std::int64_t steps_done) { page().saved_step.store(steps_done, kRelaxed); }
+
 void working() { beat(false); }
 
 void awaiting(int world_rank) { page().awaited_plus_1.store(world_rank + 1, kRelaxed); }
@@ -57,7 +66,26 @@ void stop_awaiting() { awaiting(-1); }
 
 void missing_machines() { beat(true); }
 
-void ending(int exit_code) { page().exit_code.store(exit_code, kRelaxed); }
+void ending(int exit_code) {
+  if (page().exit_code.exchange(exit_code, kRelaxed) == exit_code) return;
+  if (&page() != &unwatched || folder().empty()) return;
+  std::fprintf(stderr, "%s%d\n", exit_line_start(folder()).c_str(), exit_code);
+}
+
+void unfit(std::string_view why) {
+  page().unfit.fill('\0');
+  why.copy(page().unfit.data(), page().unfit.size());
+}
+
+void migrating() { page().migrating.store(true, kRelaxed); }
+
+std::optional<Offer> offer() {
+  if (&page() == &unwatched) return std::nullopt;
+  Offer found;
+  std::ifstream file(folder() + "/" + kOfferFile);
+  if (!file.read(reinterpret_cast<char*>(&found), sizeof found)) return std::nullopt;
+  return found;
+}
 
 void rest() {
   stop_awaiting();
@@ -65,3 +93,5 @@ void rest() {
 }
 
 }  // namespace sbx::pulse
+
+void sbx::note_unfit(std::string_view why) { pulse::unfit(why); }

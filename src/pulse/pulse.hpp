@@ -1,6 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "pulse/page.hpp"
 
 /// How a rank shows its launcher that it is getting on. Each call is a store or two to a shared
 /// page in the folder `SBX_PULSE`, from any thread. Without that folder the calls do nothing.
@@ -11,6 +15,9 @@ namespace sbx::pulse {
 
 /// `steps_done` steps are complete, those before a restart included.
 void step(std::int64_t steps_done);
+
+/// A restart would go on from this step.
+void saved(std::int64_t steps_done);
 
 /// Something other than a step moved on: a piece was read, repaired or drained.
 void working();
@@ -26,6 +33,15 @@ void missing_machines();
 
 /// The rank is about to end with this code. A later step takes it back.
 void ending(int exit_code);
+
+/// The stop that is coming is this machine's fault. `why` follows its name: "is short of memory".
+void unfit(std::string_view why);
+
+/// The stop that is coming is only to change machines, so the launcher should start again.
+void migrating();
+
+/// Nothing unless `sbx node` is the launcher. It reads a file.
+std::optional<Offer> offer();
 
 /// The run is over, and the program may take as long as it likes.
 void rest();

@@ -17,6 +17,8 @@ endfunction()
 schedules_program(membership_schedules)
 sbx_test(membership_test SOURCES membership_test.cpp LINK sim_cluster)
 sbx_test(launch_parts_test SOURCES parts_test.cpp LINK sbx_launch)
+target_compile_definitions(launch_parts_test PRIVATE
+  SBX_VERSION1_VOTES="${CMAKE_CURRENT_SOURCE_DIR}/version1.votes")
 
 # planted_bug(NAME FILE RIGHT WRONG) builds the schedules with one fragment of the protocol
 # replaced. The test passes if they catch it.
@@ -41,7 +43,7 @@ planted_bug(old_roll_call member_voting.cpp
 planted_bug(no_retry member_voting.cpp "quiet > (2 + retries_) * settings_.timeout" "false")
 planted_bug(old_ranks_stay member.cpp
   "ranks_up_ && (!known_.running() || followed_ != view.round)" "false")
-planted_bug(early_finish verdict.cpp "known.activity.done == known.view.active" "known.view.strikes > 2")
+planted_bug(early_finish verdict.cpp "activity.done == known.view.active" "known.view.strikes > 2")
 planted_bug(spare_accuses member_watching.cpp
   "!active() && running.size() >= settings_.majority()" "false")
 planted_bug(any_finish_will_do member.cpp "!saw_the_finish()" "false")
@@ -52,6 +54,8 @@ planted_bug(no_catching_up member_voting.cpp
   "votes_after_ && known_.roll_call.round > *votes_after_" "true")
 planted_bug(any_full_roll_call member_voting.cpp
   "(watch_.met_all() || known_.roll_call.round > first_full_round_)" "true")
+planted_bug(nobody_is_drained verdict.cpp "!known.view.suspects.contains(member)" "true")
+planted_bug(dead_disk_asks member_watching.cpp "!disk_works()" "false")
 planted_bug(trusts_the_clock member.cpp "clock_.advance(monotonic)" "monotonic")
 
 sbx_fuzzer(control_fuzz SOURCES ../fuzz/control_fuzz.cpp LINK sbx_launch)

@@ -1,6 +1,7 @@
 // An MPI program for the launcher's tests. Each step is an all-to-all whose result is checked.
-//   fake_solver FOLDER [steps=N] [step_ms=N] [bytes=N] [pulse=0] [rank=R at=STEP do=WHAT [once=1]]
-// WHAT is an exit code, or abort, segv, hang, vanish or miss. Rank 0 keeps the step in
+//   fake_solver FOLDER [steps=N] [step_ms=N] [bytes=N] [pulse=0]
+//               [rank=R|machine=NAME at=STEP do=WHAT [once=1]]
+// WHAT is an exit code, or abort, segv, hang, vanish, unfit or miss. Rank 0 keeps the step in
 // FOLDER/step, from which a restart goes on, and every rank adds a line to FOLDER/starts.
 #include <fmt/format.h>
 #include <mpi.h>
@@ -41,7 +42,7 @@ class Solver {
     if (rank_ == 0) std::ifstream(folder_ / "step") >> step;
     MPI_Bcast(&step, 1, MPI_INT, 0, MPI_COMM_WORLD);
     for (; step < number("steps"); ++step) {
-      if (step == number("at") && (rank_ == number("rank") || number("rank") < 0)) misbehave();
+      if (step == number("at") && is_chosen()) misbehave();
       std::this_thread::sleep_for(std::chrono::milliseconds(number("step_ms")));
       const bool stop = exchange(step);
       if (rank_ == 0) save(step + 1);
@@ -58,6 +59,11 @@ class Solver {
   static std::string variable(const char* name) {
     const char* value = std::getenv(name);
     return value == nullptr ? "-" : value;
+  }
+
+  bool is_chosen() const {
+    if (options_.contains("machine")) return options_.at("machine") == variable("SBX_MACHINE");
+    return rank_ == number("rank") || number("rank") < 0;
   }
 
   void log_start() const {
@@ -99,6 +105,10 @@ class Solver {
       return;
     const std::string& what = options_.at("do");
     if (what == "segv") std::raise(SIGSEGV);
+    if (what == "unfit") {
+      sbx::pulse::unfit("is short of memory");
+      MPI_Abort(MPI_COMM_WORLD, static_cast<int>(sbx::Exit::halted));
+    }
     if (what == "vanish") _exit(0);
     while (what == "hang" || what == "miss") {
       if (what == "miss") sbx::pulse::missing_machines();

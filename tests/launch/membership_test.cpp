@@ -219,6 +219,92 @@ TEST(Membership, FailuresWithProgressBetweenThemNeverEndTheJob) {
   EXPECT_EQ(cluster.views().size(), 101);
 }
 
+TEST(Membership, AMachineThatFailuresFollowIsReplaced) {
+  for (const auto& [ailment, starts] : {std::pair{Ailment::crashes, 3}, {Ailment::says_so, 2}}) {
+    Running cluster(5, 1);
+    cluster.sick[1] = ailment;
+    ASSERT_TRUE(cluster.run_until_step(3s));
+    EXPECT_THAT(cluster.seats(), ElementsAre(0, 4, 2, 3));
+    EXPECT_EQ(cluster.views().size(), starts);
+    EXPECT_THAT(cluster.last_view().drained_for, HasSubstr("m1 is"));
+    cluster.finish();
+  }
+}
+
+TEST(Membership, FailuresOfEveryMachineAtOnceDrainNone) {
+  Running cluster(5, 1);
+  for (int outage = 0; outage < 3; ++outage) {
+    for (MemberId member = 0; member < 5; ++member) cluster.boot(member);
+    ASSERT_TRUE(cluster.run_until_step(10s));
+  }
+  EXPECT_THAT(cluster.seats(), ElementsAre(0, 1, 2, 3));
+}
+
+TEST(Membership, AHolderWhoseDiskIsDeadCostsOneWait) {
+  Running cluster(5, 1);
+  cluster.program.needs = 1;
+  cluster.program.holder_wait = 20s;
+  cluster.break_disk(1, true);
+  cluster.crash(3);
+  ASSERT_TRUE(cluster.run_until_step(32s));
+  EXPECT_EQ(cluster.views().size(), 2);
+}
+
+TEST(Membership, ASlowMachineIsReplacedWithoutALostStep) {
+  Running cluster(5, 1);
+  cluster.sick[0] = Ailment::slow;
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.seats(), ElementsAre(4, 1, 2, 3));
+  EXPECT_EQ(cluster.last_view().cause, "m0 is ill");
+  EXPECT_EQ(cluster.steps_repeated(), 0);
+  cluster.finish();
+  EXPECT_THAT(cluster.ending(0)->cause, HasSubstr("its results are on m4"));
+}
+
+TEST(Membership, AStopRequestWinsOverAMigration) {
+  Running cluster(5, 1);
+  cluster.request_stop(2);
+  cluster.sick[0] = Ailment::slow;
+  cluster.expect_exits(75, 5s);
+}
+
+TEST(Membership, AMachineThatReturnsIsTakenBackUnlessItKeepsLeaving) {
+  Running cluster(4);
+  cluster.program.takes_back = true;
+  for (const Time probation : {0s, 300s}) {
+    cluster.crash(2);
+    ASSERT_TRUE(cluster.run_until_step(7s));
+    const std::int64_t repeated = cluster.steps_repeated();
+    cluster.boot(2);
+    cluster.run_for(probation);
+    EXPECT_EQ(cluster.seats().size(), 3);
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.seats().size(), 4);
+    EXPECT_EQ(cluster.steps_repeated(), repeated);
+  }
+}
+
+TEST(Membership, AMachineThatStaysSlowIsTriedEverMoreSeldom) {
+  Running cluster(4);
+  cluster.program.takes_back = true;
+  cluster.sick[3] = Ailment::slow;
+  cluster.run_for(2000s);  // It is tried after 300 s and 600 s more; the next would take 1,200.
+  EXPECT_EQ(cluster.views().size(), 6);
+}
+
+TEST(Membership, FailuresWithSavesBetweenThemNeverEndTheJob) {
+  Running cluster(4);
+  cluster.program.save_every = 100'000;
+  cluster.run_for(500s);
+  for (int failure = 0; failure < 60; ++failure) {
+    cluster.fail_rank(failure % 4, Trouble::interference);
+    cluster.run_until_step(2s);
+    cluster.program.save_every = 5;
+    cluster.run_for(1s);
+  }
+  EXPECT_EQ(cluster.views().size(), 61);
+}
+
 TEST(Membership, AFatalCodeIsNeverRetried) {
   Running cluster(4, 1);
   cluster.program.failure = Trouble::fatal;
@@ -259,11 +345,14 @@ TEST(Membership, AStopRequestEndsTheJobHoweverTheRanksEnd) {
   EXPECT_TRUE(cluster.run_until_step(1s));
 }
 
-TEST(Membership, ANodeThatIsStartedAloneAfterTheEndExitsWithItsResult) {
+TEST(Membership, ANodeThatIsStartedEarlyDoesNotReportTheLastJobsSuccess) {
   Running cluster(3);
   cluster.finish();
+  EXPECT_THAT(cluster.ending(2)->cause, HasSubstr("its results are on m0"));
+  cluster.begin_next_job(true);
   cluster.boot(1);
-  cluster.expect_exits(0, 35s);
+  ASSERT_TRUE(cluster.run_until_all_left(130s));
+  EXPECT_EQ(cluster.ending(1)->exit_code, 70);
   EXPECT_EQ(cluster.views().size(), 1);
 }
 
@@ -444,8 +533,31 @@ TEST_P(AtScale, StartsAndRecoversWithFewContacts) {
   EXPECT_LT(cluster.most_contacts(), 160);
 }
 
+class SlowLinks : public AtScale {};
+
+TEST_P(SlowLinks, CostNoHealthyMachine) {
+  const int members = GetParam();
+  Cluster cluster(members, 0, 1);
+  cluster.conditions.first_packet = 4s;
+  for (MemberId member = 0; member < members; ++member) {
+    cluster.after(cluster.draw(10s), [&, member] { cluster.boot(member); });
+  }
+  ASSERT_TRUE(cluster.run_until_step(60s));
+  EXPECT_EQ(cluster.last_view().active.size(), members);
+  const Time start = cluster.now();
+  cluster.crash(1);
+  ASSERT_TRUE(cluster.run_until_step(60s));
+  fmt::print("{} nodes with slow first packets: {:.1f} s to start, {:.1f} s to recover\n", members,
+             seconds(start), seconds(cluster.now() - start));
+  EXPECT_LT(cluster.now() - start, 12s);
+  EXPECT_EQ(cluster.views().size(), 2);
+  EXPECT_EQ(cluster.last_view().active.size(), members - 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Nodes, AtScale, testing::Values(1000));
-// It takes minutes: run it with --gtest_also_run_disabled_tests.
+INSTANTIATE_TEST_SUITE_P(Nodes, SlowLinks, testing::Values(130));
+// These take minutes: run them with --gtest_also_run_disabled_tests.
+INSTANTIATE_TEST_SUITE_P(DISABLED_Nodes, SlowLinks, testing::Values(1000));
 INSTANTIATE_TEST_SUITE_P(DISABLED_Nodes, AtScale, testing::Values(10'000));
 
 }  // namespace

@@ -84,7 +84,7 @@ Knowledge random_knowledge(std::mt19937& random) {
   known.votes = set();
   known.view.round = small();
   known.view.active.insert(static_cast<int>(known.view.round));
-  known.activity = {small(), small(), small(), small() == 0, set()};
+  known.activity = {small(), small(), small(), small(), small() == 0, set(), set(), set(), set()};
   known.report = {small(), static_cast<Trouble>(small())};
   known.ending = {small()};
   return known;
@@ -135,6 +135,12 @@ TEST(VoteFile, ATornWriteLeavesTheRecordBefore) {
   std::filesystem::resize_file(store / kVoteFileName, 100);
   EXPECT_EQ(VoteFile(store).found().record, Record{});
   std::filesystem::remove_all(store);
+}
+
+TEST(VoteFile, Version1KeepsItsRound) {
+  const std::string file = read_file(SBX_VERSION1_VOTES);
+  const auto bytes = std::as_bytes(std::span(file));
+  EXPECT_EQ(parse_vote_file(bytes).value_or(Votes{}).record, Record{.promised = 2});
 }
 
 TEST(Seating, SpreadsRanksInOrderAndEvenly) {

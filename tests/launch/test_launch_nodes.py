@@ -76,17 +76,40 @@ def test_a_minority_says_so_and_gives_up(make: Make) -> None:
     assert "no majority: 2 of 3 did not answer" in nodes.log(2)
 
 
-def test_a_node_that_is_started_alone_after_the_end_exits_0(make: Make) -> None:
-    nodes = make(2)
+def test_a_node_that_is_started_early_does_not_report_the_last_jobs_success(make: Make) -> None:
+    nodes = make(3)
     nodes.program = [SOLVER, nodes.folder]
     nodes.start()
-    assert nodes.wait() == [0, 0]
+    assert nodes.wait() == [0, 0, 0]
+    results = "its results are on {}:{}".format(*nodes.addresses[0])
+    assert all(results in nodes.log(node) for node in range(3))
     nodes.options += ["--wait", 1]
     nodes.start(1)
-    assert nodes.wait() == [0]
-    nodes.program.append("steps=2")
-    nodes.start(1)
-    assert nodes.wait() == [70]
+    assert nodes.wait() == [70] and "no majority" in nodes.log(1)
+
+
+@pytest.mark.parametrize(("failure", "count"), [("segv", 3), ("unfit", 2)])
+def test_a_spare_replaces_a_machine_that_failures_follow(make: Make, failure: str,
+                                                         count: int) -> None:
+    nodes = make(4)
+    nodes.options = ["--ranks", 3, "--spares", 1]
+    nodes.program += ["at=2", "machine=m1", f"do={failure}"]
+    nodes.start()
+    wait_for(lambda: step(nodes.folder) > 5)
+    assert machines(nodes.folder) == ["m0", "m3", "m2"] and len(incarnations(nodes.folder)) == count
+    wait_for(lambda: ": drained" in sbx("status", nodes.store(1)).stdout)
+    why = "is short of memory" if failure == "unfit" else "is behind repeated failures"
+    assert f"{nodes.addresses[1][1]} {why}" in sbx("status", nodes.store(1)).stdout
+
+
+def test_a_silent_final_code_is_not_lost_among_the_failures_of_its_peers(make: Make) -> None:
+    nodes = make(3)
+    # The peers fail a moment after rank 1, as Open MPI 5 makes them.
+    script = ('cd "$0"; test $PMIX_RANK = 1 && { sleep 0.5; touch gone$SBX_INCARNATION; exit 64; }; '
+              "until test -e gone$SBX_INCARNATION; do sleep 0.01; done; sleep 0.05; exit 14")
+    nodes.program = ["sh", "-c", script, nodes.folder]
+    nodes.start()
+    assert nodes.wait() == [64, 64, 64] and len(list(nodes.folder.glob("gone*"))) == 1
 
 
 def test_every_node_gives_the_cause_once(make: Make) -> None:

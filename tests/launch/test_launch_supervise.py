@@ -36,6 +36,17 @@ def test_a_launcher_that_crashes_at_the_end_does_not_lose_a_final_code(tmp_path:
     assert result.returncode == 64 and "running it again" not in result.stderr
 
 
+@pytest.mark.parametrize("elsewhere", [False, True])
+def test_a_launcher_that_returns_a_killed_peers_code_does_not_lose_a_final_code(
+        tmp_path: Path, elsewhere: bool) -> None:
+    """As srun does. Ranks on another host do not find the folder for their pulses."""
+    script = ('rmdir "$SBX_PULSE"; ' if elsewhere else "") + '"$@"; exit 137'
+    result = sbx("supervise", "--", "sh", "-c", script, "sh", *MPIRUN, "sbx-wave",
+                 tmp_path / "missing.toml", "--out", tmp_path / "out")
+    assert result.returncode == 64 and "running it again" not in result.stderr
+    assert "missing.toml" in result.stderr
+
+
 def test_a_program_without_a_pulse_is_not_taken_for_stalled() -> None:
     assert sbx("supervise", "--stall-timeout", 0.1, "--", "sleep", 1).returncode == 0
 

@@ -38,6 +38,10 @@ bool merge_activity(Activity& mine, const Activity& other) {
   raise(mine.beat, other.beat);
   raise(mine.progress, other.progress);
   raise(mine.step, other.step);
+  raise(mine.saved_step, other.saved_step);
+  mine.failing.merge(other.failing);
+  mine.unfit.merge(other.unfit);
+  mine.standby.merge(other.standby);
   const bool news = raise(mine.misses_holders, other.misses_holders);
   return mine.done.merge(other.done) || news;
 }
@@ -45,7 +49,8 @@ bool merge_activity(Activity& mine, const Activity& other) {
 bool fits(const View& view, int members) {
   return is_count(view.round) && view.active.fits(members) && is_count(view.best_step) &&
          view.strikes >= 0 && view.strikes < (1 << 24) && view.cause.size() <= kMaxText &&
-         (view.round == 0 || view.active.size() > 0);
+         is_count(view.saved_step) && view.suspects.fits(members) && view.drained.fits(members) &&
+         view.drained_for.size() <= kMaxText && (view.round == 0 || view.active.size() > 0);
 }
 
 bool fits(const Ending& ending) {
@@ -69,12 +74,15 @@ bool fits(const RollCall& roll_call, int members) {
 
 bool fits(const Activity& activity, int members) {
   return is_count(activity.beat) && is_count(activity.progress) && is_count(activity.step) &&
-         activity.done.fits(members);
+         is_count(activity.saved_step) && activity.done.fits(members) &&
+         activity.failing.fits(members) && activity.unfit.fits(members) &&
+         activity.standby.fits(members);
 }
 
-bool fits(const Report& report) {
+bool fits(const Report& report, int members) {
   return is_count(report.incarnation) && report.trouble <= Trouble::fatal &&
-         report.cause.size() <= kMaxText && report.quote.size() <= kMaxText;
+         report.cause.size() <= kMaxText && report.quote.size() <= kMaxText &&
+         (report.where == kNobody || is_member(report.where, members));
 }
 
 }  // namespace
@@ -120,7 +128,7 @@ bool Knowledge::merge(const Report& other) { return raise(report, other); }
 bool Knowledge::fits(int members) const {
   return launch::fits(roll_call, members) && launch::fits(proposal, members) &&
          votes.fits(members) && launch::fits(view, members) && launch::fits(activity, members) &&
-         launch::fits(report) && launch::fits(ending);
+         launch::fits(report, members) && launch::fits(ending);
 }
 
 bool Record::fits(int members) const {

@@ -26,9 +26,12 @@ inline constexpr std::size_t kMaxCuts = 32;
 /// Why an incarnation is over. A later entry explains an earlier one, and replaces it.
 enum class Trouble : std::uint8_t {
   none,
+  bystander,        ///< A rank aborted without a word, as MPI does when it loses a peer.
   crash,            ///< A rank failed.
   stall,            ///< No rank made progress.
   interference,     ///< A rank was killed or stopped from outside.
+  migration,        ///< The ranks have saved, so as to go on with other machines.
+  unfit,            ///< The ranks say that a machine is at fault.
   cut,              ///< Two live machines cannot reach each other.
   lost,             ///< A machine is silent, or was restarted.
   missing_holders,  ///< The restart needs pieces that an idle member may hold.
@@ -42,11 +45,14 @@ struct Report {
   std::string quote{};  ///< The failed rank's last line. It sorts first, to beat a mute report.
   std::string cause{};
   std::uint8_t exit_code = 0;
+  MemberId where = kNobody;  ///< The member whose own ranks or node failed.
+  std::int32_t rank = -1;
 
   [[nodiscard]] bool ends_job() const { return trouble >= Trouble::stopped; }
   auto operator<=>(const Report&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.incarnation, self.trouble, self.quote, self.cause, self.exit_code);
+    return std::tie(self.incarnation, self.trouble, self.quote, self.cause, self.exit_code,
+                    self.where, self.rank);
   }
 };
 
@@ -57,9 +63,14 @@ struct View {
   bool unanimous = false;  ///< Every member answered the roll call.
   bool widened = false;    ///< It took in every live member that may hold pieces.
   std::int64_t best_step = 0;
-  std::int32_t strikes = 0;  ///< Weighted failures since `best_step` last grew.
+  std::int64_t saved_step = 0;
+  std::int32_t strikes = 0;  ///< Weighted failures since either step last grew.
   std::string cause{};
   JobId job = 0;
+  MemberSet suspects{};       ///< The last failure that pointed at any members pointed at these.
+  MemberSet drained{};        ///< Faults have followed them, so they get no ranks for a while.
+  std::string drained_for{};  ///< Why the last of them was.
+  std::int32_t drained_at_rank = -1;  ///< If this view has drained one for that rank's crashes.
 
   /// Tells two views of one round apart: those of two jobs, or of members that forgot their votes.
   [[nodiscard]] auto identity() const { return std::tie(round, job, active); }
@@ -68,7 +79,8 @@ struct View {
   auto operator<=>(const View&) const = default;
   static auto fields(auto& self) {
     return std::tie(self.round, self.active, self.unanimous, self.widened, self.best_step,
-                    self.strikes, self.cause, self.job);
+                    self.saved_step, self.strikes, self.cause, self.job, self.suspects,
+                    self.drained, self.drained_for, self.drained_at_rank);
   }
 };
 
@@ -126,12 +138,17 @@ struct Activity {
   std::int64_t beat = 0;      ///< Grows while any active member lives.
   std::int64_t progress = 0;  ///< Grows while any rank gets on.
   std::int64_t step = 0;
+  std::int64_t saved_step = 0;
   bool misses_holders = false;
-  MemberSet done{};  ///< All their ranks have exited with 0.
+  MemberSet done{};     ///< All their ranks have exited with 0.
+  MemberSet failing{};  ///< Their ranks met an error, or their node was restarted.
+  MemberSet unfit{};    ///< Their ranks blame the machine.
+  MemberSet standby{};  ///< Idle, and ready for ranks.
 
   bool operator==(const Activity&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.beat, self.progress, self.step, self.misses_holders, self.done);
+    return std::tie(self.beat, self.progress, self.step, self.saved_step, self.misses_holders,
+                    self.done, self.failing, self.unfit, self.standby);
   }
 };
 

@@ -42,10 +42,9 @@ Member::Member(const Settings& settings, const Birth& birth, Effects& effects)
       born_in_(birth.record.promised),
       born_with_history_(birth.record.view.round > 0),
       finished_(birth.same_command ? birth.record.finished : 0),
+      probation_(settings.probation()),
       holds_pieces_(birth.holds_pieces),
-      born_in_job_(birth.same_command && !known_.view_is_history()),
-      finished_before_(birth.same_command && birth.record.has_ended() &&
-                       known_.ending.exit_code == 0) {}
+      born_in_job_(birth.same_command && !known_.view_is_history()) {}
 
 void Member::advance(Time monotonic) {
   if (left_) return;
@@ -148,20 +147,26 @@ void Member::ranks_finished() {
   known_.activity.done.insert(self_);
   finished_ = own_finish_ = known_.view.id();
   watch_.note_finish();
-  ranks_watched_ = false;
+  pulses_ = {};
   changed();
 }
 
 void Member::ranks_failed(Report failure) {
   if (!ranks_up_ || followed_ != known_.view.round) return;
+  if (failure.trouble == Trouble::stopped && pulses_.migrating) {
+    return report(
+        {.trouble = Trouble::migration, .cause = "the ranks have saved to change machines"});
+  }
+  failure.where = self_;
   report(std::move(failure));
 }
 
 void Member::ranks_await(MemberId member) {
-  if (!known_.activity.done.contains(member)) return;
-  ranks_failed({.trouble = Trouble::crash,
-                .cause = "the ranks on " + settings_.members[member] +
-                         " exited without calling MPI_Init, in which others wait"});
+  if (!ranks_up_ || followed_ != known_.view.round || !known_.activity.done.contains(member))
+    return;
+  report({.trouble = Trouble::crash,
+          .cause = "the ranks on " + settings_.members[member] +
+                   " exited without calling MPI_Init, in which others wait"});
 }
 
 void Member::stop_requested() {
@@ -195,6 +200,12 @@ void Member::follow_view() {
     votes_after_ = view.round;
   }
   if (ranks_up_ && (!known_.running() || followed_ != view.round)) {
+    if (followed_ == view.round && !pulses_.unfit.empty()) {
+      known_.activity.unfit.insert(self_);
+      report({.trouble = Trouble::unfit,
+              .cause = settings_.members[self_] + " " + pulses_.unfit,
+              .where = self_});
+    }
     ranks_up_ = false;
     effects_.stop_ranks(known_.report.ends_job() && known_.report.incarnation == followed_);
   }
@@ -205,12 +216,14 @@ void Member::follow_view() {
   seen_ = known_.activity;
   if (!active()) return;
   if (in_round_.round != view.round || !in_round_.answered) {
-    report({.trouble = Trouble::lost, .cause = settings_.members[self_] + " was restarted"});
-    return;
+    known_.activity.failing.insert(self_);
+    return report({.trouble = Trouble::lost,
+                   .cause = settings_.members[self_] + " was restarted",
+                   .where = self_});
   }
   if (stop_requested_) return report_stop();
   in_job_ = holds_pieces_ = ranks_up_ = true;
-  ranks_watched_ = false;
+  pulses_ = {};
   stall_timer_ = {now_, settings_.limits.stall, view.strikes / kStrikesPerFailure};
   effects_.start_ranks(view);
 }
@@ -270,9 +283,6 @@ void Member::check_patience() {
     if (!needed || std::min(waited, now_ - *stop_requested_) > 2 * settings_.timeout) {
       leave(own_ending(Exit::run_again, "stopped on request"));
     }
-  } else if (finished_before_ && !in_job_ && waited > settings_.patience / 4 &&
-             known_.roll_call.present.size() < settings_.majority() && known_.view_is_history()) {
-    leave({.cause = "this command has finished before, and no majority is starting it again"});
   } else if (waited > settings_.patience) {
     leave(own_ending(Exit::halted, fmt::format("gave up after {:.0f} s: {}", seconds(waited),
                                                why_no_decision())));

@@ -48,6 +48,10 @@ struct PulseSample {
   std::int64_t step = 0;
   bool misses_holders = false;
   std::vector<int> awaited{};  ///< The ranks that they are waiting for.
+  std::int64_t saved_step = 0;
+  bool ending = false;     ///< Some rank has met an error.
+  bool migrating = false;  ///< They will stop only to change machines.
+  std::string unfit{};     ///< What they say is wrong with this machine.
 };
 
 /// One node's part in deciding who runs the job, and when it is over. It does no I/O.
@@ -106,6 +110,7 @@ class Member {
   void retry_round();
   void sync_record();
   [[nodiscard]] bool may_vote() const;
+  [[nodiscard]] bool disk_works() const;
   [[nodiscard]] bool everyone_is_here() const;
   [[nodiscard]] bool quorate() const;
   [[nodiscard]] Time quiet_before_closing() const;
@@ -114,6 +119,7 @@ class Member {
   // member_watching.cpp
   void check_peers();
   void check_ranks();
+  void stand_by();
   void hear_witness(MemberId from, const Gossip& gossip);
   void gossip();
   void visit_witnesses();
@@ -146,6 +152,8 @@ class Member {
   std::optional<Record> syncing_;
   bool has_synced_ = false;  ///< In this life, which proves that the disk works.
   Time next_sync_{0};
+  Time sync_began_{0};
+  Time sync_took_{0};
   Proposal ballot_;  ///< The last proposal that this member chose to vote for.
   Round voted_ = 0;
   int retries_ = 0;
@@ -165,14 +173,15 @@ class Member {
   std::map<MemberId, std::uint64_t> finishes_;  ///< The last `Gossip::finished` of each neighbour.
   Round doubted_ = 0;                           ///< An ending with 0 whose finish it has not seen.
   bool ranks_up_ = false;
-  bool ranks_watched_ = false;
+  PulseSample pulses_;  ///< The last, of the ranks that are up.
+  std::optional<Time> drained_until_;
+  Time probation_;
   bool holds_pieces_;
   StallTimer stall_timer_;
   Activity seen_;           ///< The counters at the last look.
   Time job_seen_{0};        ///< When the job was last seen to be alive.
   bool in_job_ = false;     ///< An ending that it learns of is its own job's, not an earlier one's.
   const bool born_in_job_;  ///< An earlier life ran this command, and did not see it end.
-  const bool finished_before_;
   std::optional<Time> stop_requested_;
   std::optional<Time> leaving_since_;
   bool complained_ = false;

@@ -11,6 +11,7 @@ namespace sbx::launch {
 
 /// A node's place in the member list.
 using MemberId = std::int32_t;
+inline constexpr MemberId kNobody = -1;
 
 /// One bit a member. It only grows, so copies that gossip brings together merge by union.
 class MemberSet {

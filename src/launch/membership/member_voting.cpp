@@ -47,15 +47,23 @@ void Member::name_the_absent() {
     changed(!roll_call.absent.contains(member));
     roll_call.absent.insert(member);
     if (!roll_call.present.contains(member)) continue;
-    // A member that has just come back needs a moment to reach everybody.
+    // A member that has just come back needs a moment to reach everybody, and some networks hold
+    // the first packet between two machines for seconds.
     const Time since = in_round_.silent_but_present.try_emplace(member, now_).first->second;
-    if (now_ - since > 3 * settings_.heartbeat()) {
+    if (now_ - since > (peer.fresh ? 18 : 3) * settings_.heartbeat()) {
+      watch_.give_up_on(member);
       changed(roll_call.add({std::min(self_, member), std::max(self_, member)}));
     }
   }
 }
 
 bool Member::may_vote() const { return votes_after_ && known_.roll_call.round > *votes_after_; }
+
+/// Whether this member could answer a roll call in time. If not, it must ask for none.
+bool Member::disk_works() const {
+  return has_synced_ && durable_.promised >= known_.roll_call.round &&
+         sync_took_ < settings_.timeout;
+}
 
 /// A full roll call may be an old one, kept by a member that was cut off, which lacked only this
 /// member's answer. So the neighbours must have spoken, unless a cut link has cost a round already.
@@ -154,12 +162,14 @@ void Member::sync_record() {
     return;
   }
   syncing_ = {promised, voted_, known_.proposal, known_.view, known_.ending, finished_};
+  sync_began_ = now_;
   effects_.sync(*syncing_);
 }
 
 void Member::synced() {
   durable_ = *std::exchange(syncing_, std::nullopt);
   has_synced_ = true;
+  sync_took_ = now_ - sync_began_;
   busy_ = true;
 }
 

@@ -21,7 +21,9 @@ void Member::refused(MemberId member) {
 void Member::observe(const PulseSample& sample) {
   if (!ranks_up_ || followed_ != known_.view.round) return;
   Activity& activity = known_.activity;
-  ranks_watched_ = sample.watched;
+  pulses_ = sample;
+  if (sample.ending) activity.failing.insert(self_);
+  activity.saved_step = std::max(activity.saved_step, sample.saved_step);
   activity.progress += sample.moved ? 1 : 0;
   activity.step = std::max(activity.step, sample.step);
   if (sample.misses_holders) changed(!std::exchange(activity.misses_holders, true));
@@ -58,6 +60,7 @@ void Member::check_peers() {
     }
     const Time stuck = std::min(now_ - peer.heard, stall_timer_.idle(now_));
     if (ranks_up_ && stuck > 2 * settings_.timeout) {
+      watch_.give_up_on(member);
       return report({.trouble = Trouble::cut,
                      .cause = fmt::format("{} cannot reach {}", settings_.members[self_], name)});
     }
@@ -69,21 +72,29 @@ void Member::check_ranks() {
   const Activity& activity = known_.activity;
   if (activity.done == known_.view.active) return open_round();
 
-  if (!ranks_up_) {
-    const bool passed_over = known_.view.widened && in_round_.answered;
-    if (activity.misses_holders && activity.step == 0 && holds_pieces_ && !passed_over) {
-      report({.trouble = Trouble::missing_holders,
-              .cause = settings_.members[self_] + " may hold pieces that the restart needs"});
-    }
-    return;
-  }
+  if (!known_.view.drained.contains(self_)) drained_until_.reset();
+  if (!ranks_up_) return stand_by();
   if (std::exchange(seen_.progress, activity.progress) != activity.progress) {
     stall_timer_.progress(now_);
   }
   stall_timer_.reached(now_, activity.step);
-  if (ranks_watched_ && stall_timer_.stalled(now_)) {
+  if (pulses_.watched && stall_timer_.stalled(now_)) {
     report(
         {.trouble = Trouble::stall, .cause = no_progress(stall_timer_.idle(now_), activity.step)});
+  }
+}
+
+void Member::stand_by() {
+  if (known_.view.drained.contains(self_) && !drained_until_) {
+    drained_until_ = now_ + std::exchange(probation_, 2 * probation_);
+  }
+  if (!disk_works()) return;
+  Activity& activity = known_.activity;
+  if (now_ >= drained_until_.value_or(now_)) activity.standby.insert(self_);
+  const bool passed_over = known_.view.widened && in_round_.answered;
+  if (activity.misses_holders && activity.step == 0 && holds_pieces_ && !passed_over) {
+    report({.trouble = Trouble::missing_holders,
+            .cause = settings_.members[self_] + " may hold pieces that the restart needs"});
   }
 }
 

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
+#include "launch/membership/seating.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::launch {
@@ -15,14 +17,26 @@ Report root_cause(const Settings& settings, const Knowledge& known) {
   Report report = known.report.incarnation == known.view.round ? known.report : Report{};
   std::vector<MemberId> lost = known.view.active.list();
   std::erase_if(lost, [&](MemberId member) { return known.roll_call.present.contains(member); });
-  if (lost.empty() || report.trouble >= Trouble::cut) return report;
-  return {.trouble = Trouble::lost, .cause = name_some(settings, lost) + " went silent"};
+  if (lost.empty() || report.trouble >= Trouble::migration) return report;
+  const bool silent = known.roll_call.absent.contains(lost.front());
+  return {.trouble = Trouble::lost,
+          .cause = name_some(settings, lost) + (silent ? " went silent" : " did not vote in time")};
 }
 
-int strikes_after(const Knowledge& known, Trouble trouble) {
-  const int before = known.activity.step > known.view.best_step ? 0 : known.view.strikes;
-  const bool own_fault = trouble == Trouble::crash || trouble == Trouble::stall;
-  return before + (own_fault ? kStrikesPerFailure : 1);
+/// What befalls most machines at once is the job's trouble, and not theirs.
+bool are_few(const MemberSet& members, const View& view) {
+  return 2 * members.common(view.active) <= view.active.size();
+}
+
+bool is_programs_fault(const Knowledge& known, Trouble trouble) {
+  return trouble == Trouble::bystander || trouble == Trouble::crash || trouble == Trouble::stall ||
+         !are_few(known.activity.unfit, known.view);
+}
+
+/// The crashes that drained a machine were its own, unless they follow the rank to the next one.
+int strikes_carried(const View& view, const Report& report) {
+  const bool machines_own = view.drained_at_rank >= 0 && view.drained_at_rank != report.rank;
+  return std::max(view.strikes - (machines_own ? 2 * (kStrikesPerFailure - 1) : 0), 0);
 }
 
 /// A few members that between them touch every cut link, picked greedily.
@@ -46,26 +60,81 @@ MemberSet cover(const RollCall& roll_call) {
   return left_out;
 }
 
-MemberSet choose_active(const Settings& settings, const Knowledge& known, bool widened) {
-  const RollCall& roll_call = known.roll_call;
-  std::vector<MemberId> candidates = roll_call.present.list();
-  const MemberSet left_out = cover(roll_call);
-  const int rest = roll_call.present.size() - roll_call.present.common(left_out);
-  if (rest >= std::min(settings.machines(), settings.majority())) {
-    std::erase_if(candidates, [&](MemberId member) { return left_out.contains(member); });
+/// The members that the last failure points at: the one where it happened, and those that should
+/// have been ready for ranks and are not.
+MemberSet accused(const Knowledge& known, const Report& report, const MemberSet& cut_out) {
+  MemberSet expected = known.view.active;
+  expected.merge(known.activity.standby);
+  MemberSet named = known.activity.unfit;
+  for (const MemberId member : expected.list()) {
+    if (!known.roll_call.present.contains(member) || cut_out.contains(member)) named.insert(member);
   }
-  // The last view's members hold the newest pieces, and other holders older ones.
-  const auto newcomers =
-      std::stable_partition(candidates.begin(), candidates.end(),
-                            [&](MemberId member) { return known.view.active.contains(member); });
-  const auto empty_handed = std::stable_partition(
-      newcomers, candidates.end(), [&](MemberId id) { return roll_call.holders.contains(id); });
-  const auto wanted = std::clamp<std::size_t>(widened ? empty_handed - candidates.begin() : 0,
-                                              settings.machines(), settings.ranks);
-  candidates.resize(std::min(candidates.size(), wanted));
-  MemberSet active;
-  for (const MemberId member : candidates) active.insert(member);
-  return active;
+  if (report.where != kNobody && are_few(known.activity.failing, known.view)) {
+    named.insert(report.where);
+  }
+  return are_few(named, known.view) ? named : MemberSet{};
+}
+
+/// A fault that follows one machine is that machine's, not the job's. So a member is drained when
+/// two failures in a row point at it, or when its own ranks say that it is unfit.
+void drain(const Settings& settings, const Knowledge& known, const Report& report,
+           const MemberSet& named, View& next) {
+  next.suspects = named.size() > 0 ? named : known.view.suspects;
+  next.drained = known.view.drained;
+  next.drained_for = known.view.drained_for;
+  for (const MemberId member : named.list()) {
+    const bool unfit = known.activity.unfit.contains(member);
+    if (!unfit && !known.view.suspects.contains(member)) continue;
+    next.drained.insert(member);
+    if (member == report.where && report.trouble == Trouble::crash)
+      next.drained_at_rank = report.rank;
+    next.drained_for =
+        unfit && report.where == member
+            ? next.cause
+            : fmt::format("{} is behind repeated failures", settings.members[member]);
+  }
+}
+
+/// In order of preference. The unwanted are taken only if there are too few others.
+enum class Standing { seated, holder, empty_handed, reprieved, unwanted };
+
+void choose_active(const Settings& settings, const Knowledge& known, const MemberSet& named,
+                   const MemberSet& cut_out, View& next) {
+  const bool asked = known.report.incarnation == known.view.round &&
+                     known.report.trouble == Trouble::missing_holders;
+  const auto standing = [&](MemberId member) {
+    const bool holder = known.roll_call.holders.contains(member);
+    if (cut_out.contains(member)) return Standing::unwanted;
+    if (next.drained.contains(member)) {
+      if (holder && asked) return Standing::holder;
+      if (named.contains(member)) return Standing::unwanted;
+      return known.activity.standby.contains(member) ? Standing::reprieved : Standing::unwanted;
+    }
+    // The last view's members hold the newest pieces, and other holders older ones.
+    if (known.view.active.contains(member)) return Standing::seated;
+    return holder ? Standing::holder : Standing::empty_handed;
+  };
+  std::vector<MemberId> candidates = known.roll_call.present.list();
+  std::ranges::stable_sort(candidates, {}, standing);
+  const auto before = [&](Standing limit) {
+    return static_cast<int>(std::ranges::lower_bound(candidates, limit, {}, standing) -
+                            candidates.begin());
+  };
+  const int wanted = std::clamp(next.widened ? before(Standing::empty_handed) : 0,
+                                settings.machines(), settings.ranks);
+  const int count = std::clamp(before(Standing::unwanted), settings.least_machines(), wanted);
+  candidates.resize(std::min<std::size_t>(candidates.size(), count));
+  for (const MemberId member : candidates) next.active.insert(member);
+
+  // A drained member that gets ranks is on its last chance.
+  for (const MemberId member : std::exchange(next.drained, {}).list()) {
+    (next.active.contains(member) ? next.suspects : next.drained).insert(member);
+  }
+}
+
+std::string finished(const Settings& settings, const View& view) {
+  return fmt::format("the program has finished; its results are on {}, which ran rank 0",
+                     settings.members[Seating(settings, view.active).member(0)]);
 }
 
 Proposal end_with(const Knowledge& known, int exit_code, const std::string& cause,
@@ -84,25 +153,34 @@ Proposal verdict(const Settings& settings, const Knowledge& known, JobId new_job
 
   View next{.round = round, .unanimous = known.roll_call.present.size() == settings.size()};
   next.job = known.view_is_history() ? new_job : known.view.job;
+  const MemberSet cut_out = cover(known.roll_call);
+  MemberSet named;
   if (!known.view_is_history()) {
-    if (known.activity.done == known.view.active) {
-      return end_with(known, 0, "the program has finished", "");
-    }
+    const Activity& activity = known.activity;
+    if (activity.done == known.view.active)
+      return end_with(known, 0, finished(settings, known.view), "");
     const Report report = root_cause(settings, known);
     if (report.ends_job()) return end_with(known, report.exit_code, report.cause, report.quote);
 
-    next.best_step = std::max(known.view.best_step, known.activity.step);
-    next.strikes = strikes_after(known, report.trouble);
+    next.best_step = std::max(known.view.best_step, activity.step);
+    next.saved_step = std::max(known.view.saved_step, activity.saved_step);
+    const bool got_on =
+        next.best_step > known.view.best_step || next.saved_step > known.view.saved_step;
+    const bool own_fault = is_programs_fault(known, report.trouble);
+    next.strikes =
+        (got_on ? 0 : strikes_carried(known.view, report)) + (own_fault ? kStrikesPerFailure : 1);
     next.cause = report.cause.substr(0, kMaxText);
     // Until the ranks have made a step, they still need whatever they needed.
-    next.widened = report.trouble == Trouble::missing_holders ||
-                   (known.view.widened && known.activity.step == 0);
+    next.widened =
+        report.trouble == Trouble::missing_holders || (known.view.widened && activity.step == 0);
     if (next.strikes >= settings.limits.failures * kStrikesPerFailure) {
       const int code = report.exit_code != 0 ? report.exit_code : static_cast<int>(Exit::halted);
-      return end_with(known, code, gave_up(next.best_step, report.cause), report.quote);
+      return end_with(known, code, gave_up(next.best_step, own_fault, report.cause), report.quote);
     }
+    named = accused(known, report, cut_out);
+    drain(settings, known, report, named, next);
   }
-  next.active = choose_active(settings, known, next.widened);
+  choose_active(settings, known, named, cut_out, next);
   return {round, {}, next};
 }
 
@@ -110,8 +188,14 @@ std::string no_progress(Time idle, std::int64_t step) {
   return fmt::format("the ranks made no progress for {:.0f} s after step {}", seconds(idle), step);
 }
 
-std::string gave_up(std::int64_t best_step, const std::string& cause) {
-  return fmt::format("the job keeps failing without getting past step {}: {}", best_step, cause);
+std::string gave_up(std::int64_t best_step, bool own_fault, const std::string& cause) {
+  if (own_fault) {
+    return fmt::format("the job keeps failing without getting past step {}: {}", best_step, cause);
+  }
+  return fmt::format(
+      "the job is interrupted again and again before it can save or get past step {}; the last "
+      "time, {}",
+      best_step, cause);
 }
 
 std::string name_some(const Settings& settings, const std::vector<MemberId>& members) {

@@ -18,7 +18,7 @@ Proposal verdict(const Settings& settings, const Knowledge& known, JobId new_job
 inline constexpr const char* kStoppedUnsaved =
     "stopped on request, perhaps before a new checkpoint was saved";
 std::string no_progress(Time idle, std::int64_t step);
-std::string gave_up(std::int64_t best_step, const std::string& cause);
+std::string gave_up(std::int64_t best_step, bool own_fault, const std::string& cause);
 
 /// "a, b, c and 7 more"
 std::string name_some(const Settings& settings, const std::vector<MemberId>& members);

@@ -1,6 +1,7 @@
 #include "launch/membership/watch.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace sbx::launch {
 namespace {
@@ -61,6 +62,7 @@ std::set<MemberId> Watch::hear(MemberId from, const Gossip& gossip, Time now) {
     if (echoes) {
       // The echo dates the link, so a peer that sends but cannot hear counts as silent.
       peer.heard = std::max(peer.heard, std::min(now, Time{gossip.echo.time_ms} + heartbeat_));
+      if (std::exchange(peer.fresh, false)) peer.heard = now;
       peer.met = true;
     }
   }

@@ -17,7 +17,8 @@ class Watch {
  public:
   struct Peer {
     bool neighbour = false;
-    bool met = false;    ///< It has answered in this life.
+    bool met = false;    ///< It has answered in this life, and not refused since.
+    bool fresh = true;   ///< The link has not worked yet, and may still be coming up.
     Time heard{0};       ///< When the direct link last worked both ways.
     Time vouched{0};     ///< When it last answered a helper's probe.
     Time needed{0};      ///< When this node last depended on it.
@@ -34,6 +35,8 @@ class Watch {
 
   /// Watches a member that need not be a neighbour, for a while or for as long as it is silent.
   void depend_on(MemberId member, Time now);
+  /// The link has had its time to come up.
+  void give_up_on(MemberId member) { peers_.at(member).fresh = false; }
   /// Forgets what is no longer needed.
   void expire(Time now);
 
@@ -55,9 +58,9 @@ class Watch {
   [[nodiscard]] bool silent(const Peer& peer, Time now) const {
     return now - peer.heard > timeout_;
   }
-  /// Silent on the other routes too.
+  /// Silent on the other routes too. A fresh link cannot tell.
   [[nodiscard]] bool dead(const Peer& peer, Time now) const {
-    return silent(peer, now) && now - peer.vouched > timeout_;
+    return !peer.fresh && silent(peer, now) && now - peer.vouched > timeout_;
   }
   /// A few neighbours that are in touch, different ones each turn.
   [[nodiscard]] std::set<MemberId> next_helpers(Time now);

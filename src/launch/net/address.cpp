@@ -18,7 +18,7 @@
 namespace sbx::launch {
 namespace {
 
-constexpr std::size_t kMaxMembers = 65'536;
+constexpr std::size_t kMaxMembers = 32'768;
 
 in_addr_t ip_of(const sockaddr* address) {
   return reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr;

@@ -27,6 +27,7 @@ struct Rank {
   Descriptor errors{};
   LastWords last_words{};
   std::optional<Time> stopped_since{};
+  bool aborted = false;
 };
 
 Trouble trouble_of(int exit_code) {
@@ -43,6 +44,7 @@ class Keeper {
       now_ = clock_.advance(monotonic_now());
       for (Rank& rank : ranks_) pass_on_errors(rank);
       while (signals_.next()) continue;
+      hear_aborts();
       reap();
       check_for_trouble();
     }
@@ -130,15 +132,21 @@ class Keeper {
     }
   }
 
-  void check_for_trouble() {
+  void hear_aborts() {
     std::unique_lock lock(mutex_);
     const std::map<int, int> aborts = std::exchange(aborts_, {});
     lock.unlock();
     for (Rank& rank : ranks_) {
       if (const auto abort = aborts.find(rank.number); abort != aborts.end()) {
         const int code = abort->second & 0xFF;
+        rank.aborted = true;
         fail(rank, trouble_of(code), describe_exit(code), code);
       }
+    }
+  }
+
+  void check_for_trouble() {
+    for (Rank& rank : ranks_) {
       if (rank.pid == 0 && !failed_ && pmix::awaited_in_mpi_init(rank.number)) {
         fail(rank, Trouble::crash, "exited without calling MPI_Init, in which others wait");
       }
@@ -152,10 +160,13 @@ class Keeper {
   void fail(Rank& rank, Trouble trouble, const std::string& what, int exit_code = 0) {
     failed_ = true;
     pass_on_errors(rank);
-    tell(Report{.trouble = trouble,
-                .quote = trouble == Trouble::interference ? "" : rank.last_words.get(now_),
+    const std::string quote = trouble == Trouble::interference ? "" : rank.last_words.get(now_);
+    const bool bystander = trouble == Trouble::crash && rank.aborted && quote.empty();
+    tell(Report{.trouble = bystander ? Trouble::bystander : trouble,
+                .quote = quote,
                 .cause = fmt::format("rank {} on {} {}", rank.number, assignment_->machine, what),
-                .exit_code = static_cast<std::uint8_t>(exit_code)});
+                .exit_code = static_cast<std::uint8_t>(exit_code),
+                .rank = rank.number});
   }
 
   /// A batch system signals every process. It is for the node to act on that.

@@ -4,7 +4,6 @@
 
 #include "launch/os/files.hpp"
 #include "launch/os/process.hpp"
-#include "pulse/page.hpp"
 
 namespace sbx::launch {
 namespace {
@@ -21,8 +20,14 @@ PulseSample PulseReader::sample() {
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator(folder_, ignored)) {
     pulse::Page page{};
-    if (!read_page(entry.path(), page) || page.beats == 0) continue;
+    if (!read_page(entry.path(), page)) continue;
+    sample.ending |= page.exit_code != 0;
+    sample.migrating |= page.migrating;
+    if (page.unfit[0] != 0)
+      sample.unfit.assign(page.unfit.begin(), std::ranges::find(page.unfit, 0));
+    if (page.beats == 0) continue;
 
+    sample.saved_step = std::max<std::int64_t>(sample.saved_step, page.saved_step);
     sample.moved |= std::exchange(beats_[entry.path()], page.beats) != page.beats;
     sample.watched |= !page.resting;
     sample.step = std::max<std::int64_t>(sample.step, page.step);
@@ -30,6 +35,13 @@ PulseSample PulseReader::sample() {
     if (page.awaited_plus_1 > 0) sample.awaited.push_back(page.awaited_plus_1 - 1);
   }
   return sample;
+}
+
+void PulseReader::offer(const pulse::Offer& offer) {
+  if (std::exchange(offer_, offer) == offer) return;
+  const Descriptor file(
+      open((folder_ / pulse::kOfferFile).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  write_all(file.get(), std::as_bytes(std::span(&offer, 1)));
 }
 
 std::optional<int> PulseReader::final_code() const {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "launch/membership/member.hpp"
+#include "pulse/page.hpp"
 
 namespace sbx::launch {
 
@@ -19,6 +20,8 @@ class PulseReader {
   explicit PulseReader(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   PulseSample sample();
+  /// Leaves it in the folder, for the ranks to read.
+  void offer(const pulse::Offer& offer);
   /// A code that a rank said it would end with, and that forbids a rerun.
   [[nodiscard]] std::optional<int> final_code() const;
   /// Whether a rank that has been sampled has since exited.
@@ -27,6 +30,7 @@ class PulseReader {
  private:
   std::filesystem::path folder_;
   std::map<std::filesystem::path, std::int64_t> beats_;
+  pulse::Offer offer_;
 };
 
 }  // namespace sbx::launch

@@ -213,15 +213,17 @@ void Cluster::request_stop(MemberId member) {
   nodes_[member]->handle([](Node& node) { node.member->stop_requested(); });
 }
 
-void Cluster::fail_rank(MemberId member, Trouble trouble) {
+void Cluster::fail_rank(MemberId member, Trouble trouble, int rank) {
   const Exit exit = trouble == Trouble::fatal     ? Exit::fenced
                     : trouble == Trouble::stopped ? Exit::run_again
                                                   : Exit::halted;
   nodes_[member]->handle([=, round = nodes_[member]->incarnation](Node& node) {
     if (round == 0 || node.incarnation != round) return;
     node.inside_mpi = false;
-    node.member->ranks_failed(
-        {.trouble = trouble, .cause = "a rank failed", .exit_code = static_cast<uint8_t>(exit)});
+    node.member->ranks_failed({.trouble = trouble,
+                               .cause = "a rank failed",
+                               .exit_code = static_cast<uint8_t>(exit),
+                               .rank = rank});
   });
 }
 
@@ -282,10 +284,16 @@ void Cluster::transmit(MemberId from, MemberId to, const std::function<void(Node
   if (!alive(to) && nodes_[to]->port_refuses && !cut(to, from)) {
     nodes_[from]->later(Time{1}, [to](Node& node) { node.member->refused(to); });
   }
+  Time held{0};
+  if (conditions.first_packet > Time{0} && alive(to)) {
+    const auto link =
+        link_up_at_.try_emplace(std::minmax(from, to), now_ + draw(conditions.first_packet));
+    held = std::max(held, link.first->second - now_);
+  }
   for (int copies = chance(conditions.repeats) ? 2 : 1; copies > 0; --copies) {
     const Time extra = chance(conditions.stragglers) ? draw(conditions.straggle) : Time{0};
     // A message belongs to a connection, and so to the life that the receiver is in.
-    nodes_[to]->later(draw(conditions.delay) + extra, deliver);
+    nodes_[to]->later(held + draw(conditions.delay) + extra, deliver);
   }
 }
 
@@ -316,8 +324,13 @@ void Cluster::step_incarnation(const View& view) {
   for (int seat = 0; seat < seating.seats(); ++seat) {
     moves &= !cut(seating.member(partner(seat)), seating.member(seat));
   }
-  if (moves && std::exchange(stepping_, view.round) != view.round) step_ = saved_;
-  const bool misses = moves && program.needs && !view.active.contains(*program.needs);
+  if (moves && std::exchange(stepping_, view.round) != view.round) {
+    step_ = saved_;
+    stepping_since_ = now_;
+  }
+  const bool misses = moves && program.needs && !view.active.contains(*program.needs) &&
+                      now_ - stepping_since_ < program.holder_wait;
+  if (moves && !misses && ends_for_a_machine(view)) return;
   if (moves && step_ == program.fails_at && !program.hangs)
     fail_rank(active.back(), program.failure);
   moves &= !misses && step_ != program.fails_at;
@@ -338,14 +351,49 @@ void Cluster::step_incarnation(const View& view) {
 
   for (int seat = 0; seat < seating.seats(); ++seat) {
     if (!inside(seating.member(seat))) continue;
-    const PulseSample sample{
-        true, moves || misses, moves ? step_ : 0, misses, {seating.first_rank(partner(seat))}};
+    const PulseSample sample{true,
+                             moves || misses,
+                             moves ? step_ : 0,
+                             misses,
+                             {seating.first_rank(partner(seat))},
+                             moves ? saved_ : 0};
     nodes_[seating.member(seat)]->handle([&](Node& node) {
       if (program.pulses) node.member->observe(sample);
       if (finishes) node.member->ranks_finished();
       node.inside_mpi &= !finishes;
     });
   }
+}
+
+bool Cluster::ends_for_a_machine(const View& view) {
+  const std::vector<MemberId> active = view.active.list();
+  const int idle = known(active[0]).activity.standby.size();
+  const auto found = std::ranges::find_if(active, [&](MemberId id) { return sick.contains(id); });
+  const MemberId ill = found == active.end() ? kNobody : *found;
+  if (ill != kNobody && sick[ill] == Ailment::crashes) {
+    fail_rank(active[draw(static_cast<int>(active.size()))], Trouble::bystander);
+    const Seating seating(settings, view.active);
+    fail_rank(ill, Trouble::crash, seating.first_rank(seating.seat_of(ill)));
+    return true;
+  }
+  const bool fails = ill != kNobody && sick[ill] == Ailment::says_so;
+  const bool migrates = now_ - stepping_since_ > 10 * program.step &&
+                        (ill != kNobody ? view.active.size() + idle > settings.least_machines()
+                                        : program.takes_back && step_ == saved_ && idle > 0 &&
+                                              view.active.size() < settings.machines());
+  if (!fails && !migrates) return false;
+  if (!fails) saved_ = step_;
+  for (const MemberId id : active) {
+    const PulseSample last{.saved_step = saved_,
+                           .ending = true,
+                           .migrating = !fails,
+                           .unfit = id == ill ? "is ill" : ""};
+    nodes_[id]->handle([last](Node& node) { node.member->observe(last); });
+    nodes_[id]->inside_mpi = false;
+  }
+  fail_rank(active[draw(static_cast<int>(active.size()))],
+            fails ? Trouble::crash : Trouble::stopped);
+  return true;
 }
 
 int Cluster::check_start(MemberId member, const View& view) {

@@ -27,8 +27,9 @@ struct Conditions {
   double repeats = 0;
   double stragglers = 0;  ///< The share of messages that take up to `straggle` longer.
   Time straggle{1000};
-  Time delay{3};  ///< At most.
-  Time sync{10};  ///< At most.
+  Time delay{3};         ///< At most.
+  Time sync{10};         ///< At most.
+  Time first_packet{0};  ///< At most: how long a link takes to carry anything when first used.
 };
 
 struct Program {
@@ -39,7 +40,16 @@ struct Program {
   std::optional<std::int64_t> fails_at{};  ///< Each time that it gets there, on its last machine.
   Trouble failure = Trouble::crash;
   bool hangs = false;               ///< Instead of failing.
-  std::optional<MemberId> needs{};  ///< A restart waits for this member's pieces.
+  std::optional<MemberId> needs{};  ///< A restart waits for this member's pieces...
+  Time holder_wait = Time::max();   ///< ...for this long, and then does without.
+  bool takes_back = false;          ///< At a save it migrates, if it is short of machines on offer.
+};
+
+/// What a sick machine does to its ranks, whenever it has any.
+enum class Ailment {
+  crashes,  ///< They fail before their first step, and may take a peer with them.
+  says_so,  ///< All ranks fail together, and its own blame the machine.
+  slow,     ///< The ranks save and ask to migrate, if the job can do without it.
 };
 
 enum class Disk { kept, old, empty };
@@ -56,7 +66,7 @@ class Cluster {
   void pause(MemberId member, Time span);
   void jump_clock(MemberId member, Time jump);
   void request_stop(MemberId member);
-  void fail_rank(MemberId member, Trouble trouble);
+  void fail_rank(MemberId member, Trouble trouble, int rank = 0);
   void break_disk(MemberId member, bool broken);
 
   /// The nodes that boot from now on belong to a new job on the same members.
@@ -77,6 +87,7 @@ class Cluster {
   /// Every view under which some node has started ranks.
   [[nodiscard]] const std::map<Round, View>& views() const { return views_; }
   [[nodiscard]] const View& last_view() const { return views_.rbegin()->second; }
+  [[nodiscard]] std::int64_t steps_repeated() const { return steps_made_ - step_; }
   [[nodiscard]] bool finished() const { return finished_; }
   /// Whether ranks were started under two views of one round.
   [[nodiscard]] bool had_rivals() const { return started_.size() > views_.size(); }
@@ -91,6 +102,7 @@ class Cluster {
   Settings settings;
   Conditions conditions;
   Program program;
+  std::map<MemberId, Ailment> sick;
   /// Whether packets from one member to another are lost.
   std::function<bool(MemberId from, MemberId to)> cut = [](MemberId, MemberId) { return false; };
   bool verbose = false;
@@ -103,6 +115,8 @@ class Cluster {
   void transmit(MemberId from, MemberId to, const std::function<void(Node&)>& deliver);
   void tick_program();
   void step_incarnation(const View& view);
+  /// Returns whether a sick machine, or a migration, ends the incarnation.
+  bool ends_for_a_machine(const View& view);
   /// Returns how often earlier lives, since forgotten, have started these ranks before.
   int check_start(MemberId member, const View& view);
   void check_ending(const Node& node, const Ending& ending);
@@ -112,6 +126,7 @@ class Cluster {
   std::map<Time, std::vector<std::function<void()>>> agenda_;
   std::vector<std::unique_ptr<Node>> nodes_;
   std::int64_t messages_ = 0;
+  std::map<std::pair<MemberId, MemberId>, Time> link_up_at_;
 
   int job_ = 0;
   std::uint64_t command_ = 0;
@@ -123,6 +138,7 @@ class Cluster {
   std::map<Round, std::set<MemberId>> synced_votes_;
   std::map<std::pair<std::uint64_t, MemberId>, int> starts_;
   Round stepping_ = 0;  ///< The incarnation that owns the store.
+  Time stepping_since_{0};
   std::int64_t step_ = 0;
   std::int64_t saved_ = 0;
   std::int64_t steps_made_ = 0;

@@ -113,6 +113,35 @@ class Schedule {
     }
   }
 
+  /// Some machines are sick for good, and others die meanwhile. The job ends well all the same.
+  void ailing() {
+    cluster_.settings.limits = {};
+    cluster_.program.steps = 300;
+    cluster_.program.takes_back = true;
+    cluster_.program.holder_wait = 4s;
+    cluster_.conditions = {.delay = 1ms + cluster_.draw(30ms), .sync = 1ms + cluster_.draw(100ms)};
+    cluster_.boot_all();
+    if (!cluster_.run_until_step(3s)) throw Violation("the job did not start");
+    std::set<MemberId> harmed;
+    for (int faults = std::min((members_ - 1) / 2, 4); faults > 0; --faults) {
+      cluster_.run_for(cluster_.draw(5s));
+      const MemberId member = cluster_.draw(members_);
+      if (!harmed.insert(member).second) continue;
+      const int kind = cluster_.draw(5);
+      note(fmt::format("falls ill, kind {}", kind), member);
+      if (kind < 3) cluster_.sick[member] = static_cast<Ailment>(kind);
+      if (kind == 3) cluster_.crash(member);
+      if (kind == 4) cluster_.break_disk(*(cluster_.program.needs = member), true);
+    }
+    if (!cluster_.run_until_all_left(180s)) throw Violation("a node never exited");
+    if (!cluster_.finished()) throw Violation("sick machines ended the job");
+    for (const auto& [round, view] : cluster_.views()) {
+      for (const MemberId member : view.drained.list()) {
+        if (!harmed.contains(member)) throw Violation("a healthy machine was drained");
+      }
+    }
+  }
+
   [[nodiscard]] bool had_rivals() const { return cluster_.had_rivals(); }
 
  private:
@@ -243,6 +272,7 @@ int main(int argc, char** argv) {
       seed % 5 == 4 ? schedule.mild() : schedule.stormy();
       sbx::launch::sim::Schedule beyond_votes(seed, count == 1);
       seed % 5 < 2 ? beyond_votes.amnesiac() : beyond_votes.two_jobs();
+      if (seed % 3 == seed / 12 % 3) sbx::launch::sim::Schedule(seed, count == 1).ailing();
       with_rivals += beyond_votes.had_rivals() ? 1 : 0;
     } catch (const sbx::launch::sim::Violation& violation) {
       fmt::print("violation with seed {}: {}\n", seed, violation.what());

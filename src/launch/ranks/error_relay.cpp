@@ -1,0 +1,59 @@
+#include "launch/ranks/error_relay.hpp"
+
+#include <poll.h>
+
+#include <array>
+#include <charconv>
+
+#include "launch/os/process.hpp"
+
+namespace sbx::launch {
+namespace {
+
+constexpr int kTick_ms = 100;
+constexpr std::size_t kLongestLine = 4096;
+
+}  // namespace
+
+ErrorRelay::ErrorRelay(std::string line_start)
+    : line_start_(std::move(line_start)),
+      thread_([this](const std::stop_token& stop) { relay(stop); }) {}
+
+int ErrorRelay::finish() {
+  pipe_.write_end = Descriptor();
+  thread_ = {};
+  return exit_code_;
+}
+
+/// A child of the launcher may keep the pipe open, so its end is not waited for. One read takes all
+/// that a pipe can hold.
+void ErrorRelay::relay(const std::stop_token& stop) {
+  std::array<char, 65536> buffer{};
+  for (bool last = false; !last;) {
+    last = stop.stop_requested();
+    pollfd source{pipe_.read_end.get(), POLLIN, 0};
+    if (poll(&source, 1, last ? 0 : kTick_ms) <= 0) continue;
+    const ssize_t size = read(source.fd, buffer.data(), buffer.size());
+    if (size <= 0) return;
+    write_all(STDERR_FILENO, std::as_bytes(std::span(buffer).first(size)));
+    scan({buffer.data(), static_cast<std::size_t>(size)});
+  }
+}
+
+void ErrorRelay::scan(std::string_view output) {
+  for (const char letter : output) {
+    if (letter != '\n') {
+      if (line_.size() < kLongestLine) line_ += letter;
+      continue;
+    }
+    const std::string line = std::exchange(line_, {});
+    // The launcher may have put the rank's number in front.
+    const std::size_t at = line.find(line_start_);
+    if (at == std::string::npos) continue;
+    int code = 0;
+    std::from_chars(line.data() + at + line_start_.size(), line.data() + line.size(), code);
+    if (code == 0 || !is_final(exit_code_)) exit_code_ = code;
+  }
+}
+
+}  // namespace sbx::launch

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+#include <thread>
+
+#include "launch/os/files.hpp"
+
+namespace sbx::launch {
+
+/// Passes a launcher's standard error on, and picks out the exit codes that ranks on other hosts
+/// state there: see `pulse::exit_line_start`.
+class ErrorRelay {
+ public:
+  explicit ErrorRelay(std::string line_start);
+  ErrorRelay(const ErrorRelay&) = delete;
+  ErrorRelay& operator=(const ErrorRelay&) = delete;
+  ~ErrorRelay() { finish(); }
+
+  /// For the launcher to write to.
+  [[nodiscard]] int input() const { return pipe_.write_end.get(); }
+  /// Passes on what is left. Returns the code that was stated last, a final one first; or 0.
+  int finish();
+
+ private:
+  void relay(const std::stop_token& stop);
+  void scan(std::string_view output);
+
+  Pipe pipe_;
+  std::string line_start_;
+  std::string line_;
+  int exit_code_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace sbx::launch

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "base/arithmetic.hpp"
 #include "base/checksum.hpp"
+#include "exchange/layout/chunks.hpp"
 #include "preload/shapes.hpp"
 
 namespace sbx::preload {
@@ -30,20 +30,6 @@ Options options_of(const Settings& settings, int ranks, std::int64_t call_bytes)
   if (ranks == 2 && settings.lossy()) options.compress = Compress::always;
   if (settings.absolute_error > 0) options.block_bound = settings.absolute_error;
   return options;
-}
-
-template <class T>
-double sum_of_squares(const void* buffer, const Block& block) {
-  const View<const T> view{static_cast<const T*>(buffer) + block.offset, block.extent,
-                           block.stride};
-  double sum = 0;
-  for (std::int64_t i = 0; i < block.extent[0]; ++i) {
-    for (std::int64_t j = 0; j < block.extent[1]; ++j) {
-      sum = std::transform_reduce(view.row(i, j), view.row(i, j) + block.extent[2], sum,
-                                  std::plus{}, [](double value) { return value * value; });
-    }
-  }
-  return sum;
 }
 
 std::uint64_t digest(const Description& description, std::uint64_t seed) {
@@ -72,8 +58,8 @@ Vote vote_on(const Call& call, const std::optional<Description>& description, in
   for (const auto& block : description->layout.send) {
     sums[Vote::values] += static_cast<double>(volume(block.extent));
     if (!measure) continue;
-    sums[Vote::squares] += single ? sum_of_squares<float>(call.send.buffer, block)
-                                  : sum_of_squares<double>(call.send.buffer, block);
+    sums[Vote::squares] += exchange::sum_of_squares(static_cast<const std::byte*>(call.send.buffer),
+                                                    block, description->real_bytes);
   }
   for (std::size_t part = Vote::key; part < Vote::size; ++part) {
     sums[part] = static_cast<double>(digest(*description, rank * Vote::size + part) >> 36U);

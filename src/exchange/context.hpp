@@ -29,6 +29,8 @@ struct Context {
   [[nodiscard]] bool codes(Route route) const;
   /// Whether the options let any chunk go lossily.
   [[nodiscard]] bool allows_loss() const;
+  /// Whether the setting does too.
+  [[nodiscard]] bool compresses() const;
   /// Whether this rank or its `peer` is on a machine that gets relief.
   [[nodiscard]] bool relieves(int peer) const;
 
@@ -45,6 +47,7 @@ struct Context {
   std::vector<Use> uses;  ///< Of this step, or else of the last.
   std::vector<Pipeline*> in_flight;
 
+  double coarse_share = 0;          ///< See `Exchanger::coarsen`.
   bool white_noise = false;         ///< See `codec::Order::white`.
   bool strict_noise = false;        ///< See `codec::Order::strict`.
   std::optional<double> latency_s;  ///< Between machines; known from the first plan that needs it.

@@ -207,8 +207,7 @@ bool Exchanger::noisy(std::size_t plan) const {
   const Account& account = context.accounts.at(plan);
   const auto use = account.uses.find(account.starts);
   if (!context.in_step || !context.allows_loss() || use == account.uses.end()) return false;
-  const bool codes = context.setting.effort && context.options.time_budget_s != 0.0;
-  return !use->second.test_rms.empty() || (codes && !use->second.noise.empty());
+  return !use->second.test_rms.empty() || (compresses() && !use->second.noise.empty());
 }
 
 std::size_t Exchanger::plans() const { return impl_->context.accounts.size(); }
@@ -286,6 +285,10 @@ void Exchanger::allow_memory(std::int64_t bytes) {
   impl_->memory_bytes = bytes;
   impl_->memory_is_stale = true;
 }
+
+void Exchanger::coarsen(double share) { impl_->context.coarse_share = share; }
+
+bool Exchanger::compresses() const { return impl_->context.compresses(); }
 
 void Exchanger::whiten_noise() { impl_->context.white_noise = true; }
 

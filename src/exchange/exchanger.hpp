@@ -117,6 +117,12 @@ class Exchanger {
   /// What histories may take where `Options::memory_bytes` does not say. Until this is called, it
   /// is the size of the arrays that the plans send.
   void allow_memory(std::int64_t bytes);
+  /// For steps whose result may be rough. While `share` is positive, an exchange with no noise of
+  /// its own, in a step or not, may add that share of each chunk's rms, uncharged and with no
+  /// history.
+  void coarsen(double share);
+  /// Whether a use that is given noise would now go lossily. The same on every rank.
+  [[nodiscard]] bool compresses() const;
   /// Makes the noise of every plan white, at some cost in time.
   void whiten_noise();
   /// For an owner with no ledger to pay for round-off: a block is held close to its use's noise.

@@ -317,6 +317,24 @@ TEST(Exchange, AddsWhatTheSenderWasShown) {
   }
 }
 
+TEST(Exchange, IsCoarseOnlyWhileItIsToldToBeAndKeepsZeros) {
+  if (size_of() == 1) GTEST_SKIP();
+  const Slabs slabs(kGrid);
+  Exchanger exchanger(MPI_COMM_WORLD, {.compress = Compress::always});
+  auto plan = exchanger.plan<float>(slabs.layout);
+  exchanger.coarsen(0.01);
+  const double rms = errors_of(exchanged(plan, slabs, 0), wave<float>(slabs.to, 0)).rms;
+  EXPECT_NEAR(rms, 0.01 * std::sqrt(lossy_share(exchanger)), 0.001);
+  exchanger.take_traffic();
+  std::vector<float> to(volume(slabs.to.extent), 1);
+  plan.exchange(std::vector<float>(volume(slabs.from.extent)), to);
+  EXPECT_EQ(std::ranges::count(to, 0), std::ssize(to));
+  const Traffic zeros = exchanger.take_traffic();
+  EXPECT_LT(zeros.bytes_sent, zeros.bytes_raw / 20);
+  exchanger.coarsen(0);
+  EXPECT_TRUE(exchanged(plan, slabs, 0) == wave<float>(slabs.to, 0));
+}
+
 TEST(Exchange, WorksInRowsOfTheRanks) {
   MPI_Comm row = MPI_COMM_NULL;
   MPI_Comm_split(MPI_COMM_WORLD, rank_in() % 2, -rank_in(), &row);

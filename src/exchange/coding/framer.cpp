@@ -1,6 +1,7 @@
 #include "exchange/coding/framer.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "base/assert.hpp"
@@ -87,7 +88,7 @@ bool Framer::pair(Framer& out, Framer& back, const LineOperator& between) {
 
 void Framer::take_census() {
   const Coders& coders = *account_->holdings.coders;
-  no_errors_.resize(coders.groups());
+  uncharged_.resize(coders.groups());
   // Each group's values, and then all.
   std::vector<double> counts(coders.groups() + 1);
   for (std::size_t slot = 0; slot < sent_.chunks.size(); ++slot) {
@@ -130,13 +131,14 @@ void Framer::take_up_use() {
   const auto found = account_->uses.find(use_index_);
   use_ = found != account_->uses.end() && context_->allows_loss() ? &found->second : nullptr;
 
-  const bool lossy = use_ != nullptr && !use_->noise.empty();
-  coders_index_ = lossy ? use_index_ : kNoUse;
+  lossy_ = use_ != nullptr && !use_->noise.empty();
+  coarse_ = !lossy_ && context_->coarse_share > 0 && context_->compresses();
+  coders_index_ = lossy_ ? use_index_ : kNoUse;
   effort_ = context_->setting.effort;
-  if (effort_ && !lossy) effort_ = Effort::lossless;
+  if (effort_ && !lossy_) effort_ = Effort::lossless;
   order_ = {.noise = {}, .white = context_->white_noise, .strict = context_->strict_noise};
   order_.max_error = context_->options.block_bound.value_or(order_.max_error);
-  if (lossy) order_.noise = use_->noise;
+  if (lossy_) order_.noise = use_->noise;
 }
 
 void Framer::release(std::size_t sent_block) {
@@ -209,10 +211,19 @@ std::int64_t Framer::memory_bytes(const Chunk& chunk) const {
                                    static_cast<double>(chunk.values()));
 }
 
+bool Framer::coarsen(const Chunk& chunk) {
+  const double squares = sum_of_squares(from_, chunk.block, value_bytes());
+  const double rms =
+      context_->coarse_share * std::sqrt(squares / static_cast<double>(chunk.values()));
+  coarse_noise_.assign(std::isnormal(rms) ? uncharged_.size() : 0, {rms});
+  order_.noise = coarse_noise_;
+  return !coarse_noise_.empty();
+}
+
 std::optional<double> Framer::encode(std::size_t slot, std::byte* delivered) {
   const Chunk& chunk = sent_.chunks[slot];
   if (!context_->codes(chunk.route)) return std::nullopt;
-  auto effort = effort_;
+  auto effort = coarse_ && coarsen(chunk) ? Effort::quick : effort_;
   // Both legs of a pair have one place, so no history is kept for a block that comes back quickly.
   if (effort == Effort::full && context_->relieves(chunk.block.peer) &&
       place_of(chunk) % kRelievedOneIn == 0) {
@@ -226,7 +237,7 @@ std::optional<double> Framer::encode(std::size_t slot, std::byte* delivered) {
     order_.effort = *effort;
     order_.memory_bytes = memory_bytes(chunk);
     context_->scratch.clear();
-    auto& errors = order_.noise.empty() ? no_errors_ : use_->squared_errors;
+    auto& errors = lossy_ ? use_->squared_errors : uncharged_;
     bound_rms = account_->holdings.coders->encode(piece_of(sent_, slot, coders_index_), from_,
                                                   order_, errors, context_->scratch, delivered);
     SBX_ASSERT(!bound_rms || std::ssize(context_->scratch) <= 1 + chunk.values() * value_bytes());
@@ -240,7 +251,7 @@ Buffer Framer::pack(std::size_t slot) {
   SBX_ASSERT(ready(slot));
   const Chunk& chunk = sent_.chunks[slot];
   const std::size_t raw_bytes = chunk.values() * value_bytes();
-  const bool wants_copy = account_->holdings.coders->watched() && !order_.noise.empty();
+  const bool wants_copy = account_->holdings.coders->watched() && (lossy_ || coarse_);
   Buffer lossy = wants_copy ? context_->buffers.take(raw_bytes) : Buffer();
   Buffer message;
   {

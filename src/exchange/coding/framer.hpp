@@ -90,6 +90,8 @@ class Framer {
   [[nodiscard]] std::int64_t memory_bytes(const Chunk& chunk) const;
   /// The declared bound, or nothing if the chunk is to go raw.
   std::optional<double> encode(std::size_t slot, std::byte* delivered);
+  /// Gives the order a noise from the chunk's own size, if that is finite and not 0.
+  bool coarsen(const Chunk& chunk);
   /// Calls `Coding::on_sent`. `lossy` is the dense chunk as it was coded, or empty if it is exact.
   void show_sent(std::size_t slot, Buffer& lossy);
   [[nodiscard]] bool gets_test_noise(const Chunk& chunk) const;
@@ -120,12 +122,15 @@ class Framer {
   std::size_t use_index_ = 0;
   UseAccount* use_ = nullptr;  ///< Null unless it has noise of either kind.
   std::size_t coders_index_ = 0;
+  bool lossy_ = false;   ///< The use has noise.
+  bool coarse_ = false;  ///< It has none, but see `Exchanger::coarsen`.
   codec::Order order_;
   std::optional<codec::Effort> effort_;  ///< Nothing means raw.
   std::vector<bool> released_;           ///< By the client's block.
   std::size_t unreleased_ = 0;
-  std::vector<std::int64_t> chunks_due_;  ///< By the client's block.
-  std::vector<double> no_errors_;
+  std::vector<std::int64_t> chunks_due_;    ///< By the client's block.
+  std::vector<codec::Noise> coarse_noise_;  ///< Of the chunk being encoded.
+  std::vector<double> uncharged_;
   TimeBudget time_budget_;
   Tally sent_tally_;
   Tally delivered_tally_;

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstring>
 #include <functional>
+#include <numeric>
 #include <queue>
 
 namespace sbx::exchange {
@@ -138,6 +139,19 @@ void copy_block(const std::byte* from, const Block& source, std::byte* to, const
   for_each_run(source, target, [=](std::int64_t at, std::int64_t into, std::int64_t values) {
     std::memcpy(to + into * value_bytes, from + at * value_bytes, values * value_bytes);
   });
+}
+
+double sum_of_squares(const std::byte* array, const Block& block, int value_bytes) {
+  double sum = 0;
+  const auto add = [&]<class T>(const T* all) {
+    for_each_run(block, block, [&](std::int64_t at, std::int64_t, std::int64_t values) {
+      sum = std::transform_reduce(all + at, all + at + values, sum, std::plus{},
+                                  [](double value) { return value * value; });
+    });
+    return sum;
+  };
+  return value_bytes == sizeof(float) ? add(reinterpret_cast<const float*>(array))
+                                      : add(reinterpret_cast<const double*>(array));
 }
 
 void add_block(const std::byte* from, const Block& source, std::byte* to, const Block& target,

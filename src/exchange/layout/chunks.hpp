@@ -67,6 +67,8 @@ std::int64_t array_size(std::span<const Block> blocks, const std::optional<Index
 /// The block with its rows side by side from offset 0, as it is in a frame.
 Block dense(const Block& block);
 
+double sum_of_squares(const std::byte* array, const Block& block, int value_bytes);
+
 /// Adds the values of one block to those of another of the same extent.
 void add_block(const std::byte* from, const Block& source, std::byte* to, const Block& target,
                int value_bytes);

@@ -108,7 +108,7 @@ Setup prepare(const Team& team, const Settings& settings, const std::filesystem:
   setup.home = setup.decomposition.home(team.rank());
   team.agree([&] {
     check_memory(settings, setup.home, std::ranges::count(machines, setup.machine));
-    setup.speeds = read_speeds(settings.model, problem, setup.home);
+    setup.speeds = read_repeated(settings.model, settings.model_grid, problem, setup.home);
   });
   check_copies(team, settings.model, machines);
   const auto rock = measure_rock(team, problem, setup.speeds);

@@ -154,3 +154,12 @@ def test_an_axis_of_one_node_has_no_sponge_and_does_not_limit_the_step(tmp_path:
 def test_a_sponge_must_leave_an_interior(tmp_path: Path) -> None:
     run = write_run(tmp_path, {**KEYS, "boundary": {**KEYS["boundary"], "width_cells": 8}})
     assert "leaves no interior: y has 15 nodes" in refusal(start(run, tmp_path / "out", [1]))
+
+
+def test_a_section_is_extruded(tmp_path: Path) -> None:
+    run = write_run(tmp_path, KEYS)
+    np.save(tmp_path / "section.npy", SPEEDS[:, :1])
+    np.save(tmp_path / "vp.npy", SPEEDS[:, [0] * 15])
+    whole = solve(run, tmp_path / "whole", [1])
+    out = solve(run, tmp_path / "out", [3], model={"file": "section.npy"}, model_grid=[17, 1, 20])
+    assert (out / "traces.npy").read_bytes() == (whole / "traces.npy").read_bytes()

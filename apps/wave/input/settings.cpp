@@ -134,7 +134,8 @@ Settings parse_settings(std::string_view text, const fs::path& path,
   const auto table = parse_with_overrides(text, path, overrides);
   const Entry run(table, "");
   // clang-format off
-  run.allow({"grid", "spacing_m", "dt_s", "steps", "precision", "model", "boundary", "sources",
+  run.allow({"grid", "spacing_m", "dt_s", "steps", "precision", "model", "model_grid",
+             "boundary", "sources",
              "receivers_m", "tolerance", "budget_steps", "compress", "block_bound", "time_budget_s",
              "memory_factor", "checkpoint_every_s", "checkpoint_every_steps",
              "checkpoint_tolerance", "checkpoint_copies", "archive", "wall_time_limit_s",
@@ -144,6 +145,10 @@ Settings parse_settings(std::string_view text, const fs::path& path,
   Settings settings;
   settings.problem = read_problem(run);
   settings.model = read_model(run["model"], path.parent_path());
+  const auto model_grid = run.find("model_grid").value_or(run["grid"]).items(3);
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    settings.model_grid[axis] = model_grid[axis].integer(1, settings.problem.grid[axis]);
+  }
   settings.steps = run["steps"].integer(1, kMaxSteps);
   settings.options = read_options(run, path.parent_path());
   settings.dt_label = run["dt_s"].label();

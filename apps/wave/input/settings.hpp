@@ -20,6 +20,7 @@ enum class LaplacianKind { fft, transposes, edges };
 struct Settings {
   Problem problem;
   Model model;
+  Index3 model_grid{};  ///< The model repeats from there on, if that is less than the grid.
   std::int64_t steps = 0;
   std::int64_t snapshot_every_steps = 0;  ///< 0: none.
   std::optional<double> noise_share;      ///< Default: by how far the field is likely to fade.

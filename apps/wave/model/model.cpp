@@ -52,6 +52,20 @@ std::vector<double> read_speeds(const Model& model, const Problem& problem, cons
   return std::visit([&](const auto& kind) { return evaluate(kind, problem, box); }, model);
 }
 
+std::vector<double> read_repeated(const Model& model, const Index3& model_grid, Problem problem,
+                                  const Box& box) {
+  if (model_grid == problem.grid) return read_speeds(model, problem, box);
+  problem.grid = model_grid;
+  const Box period{{}, model_grid};
+  const auto once = read_speeds(model, problem, period);
+  std::vector<double> speeds(sbx::volume(box.extent));
+  for_each_node(box, [&](Index3 node, std::int64_t at) {
+    for (std::size_t axis = 0; axis < 3; ++axis) node[axis] %= model_grid[axis];
+    speeds[at] = once[offset_in(period, node)];
+  });
+  return speeds;
+}
+
 std::string byte_order_advice(const Model& model) {
   const auto* file = std::get_if<FileModel>(&model);
   if (file == nullptr || file->format != FileFormat::raw) return {};

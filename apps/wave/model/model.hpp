@@ -60,6 +60,10 @@ std::optional<FileFormat> format_of_extension(const std::filesystem::path& path)
 /// positive and finite.
 std::vector<double> read_speeds(const Model& model, const Problem& problem, const Box& box);
 
+/// The same for a model on `model_grid`, which repeats to fill the problem's.
+std::vector<double> read_repeated(const Model& model, const Index3& model_grid, Problem problem,
+                                  const Box& box);
+
 /// For a message on absurd speeds: a clause if the file does not state its byte order, or nothing.
 std::string byte_order_advice(const Model& model);
 

@@ -8,6 +8,12 @@ struct Access {
   static Run::Impl& impl(Run& run) { return *run.impl_; }
 };
 
+const comm::Communicator& comm_of(Run& run) { return Access::impl(run).comm(); }
+
+const Options& options_of(Run& run) { return Access::impl(run).options(); }
+
+bool is_exact(Run& run) { return terms_of(run).tolerance == 0; }
+
 exchange::Exchanger& exchanger_of(Run& run) { return Access::impl(run).exchanger(); }
 
 const budget::Terms& terms_of(Run& run) { return Access::impl(run).budget().ledger().terms(); }

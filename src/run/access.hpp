@@ -2,10 +2,17 @@
 #pragma once
 
 #include "budget/ledger.hpp"
+#include "comm/communicator.hpp"
 #include "exchange/exchanger.hpp"
 #include "sbx/run.hpp"
 
 namespace sbx::run {
+
+const comm::Communicator& comm_of(Run& run);
+const Options& options_of(Run& run);
+
+/// Whether the run is, or has become, bit-exact for good. The same on every rank.
+bool is_exact(Run& run);
 
 /// Every plan made there is under the run's budget, like one from `Run::plan`.
 exchange::Exchanger& exchanger_of(Run& run);

@@ -118,6 +118,8 @@ class Run::Impl {
   void finish();
   [[nodiscard]] Statistics statistics() const;
   checkpoint::Checkpointer& checkpointer() { return checkpointer_; }
+  [[nodiscard]] const comm::Communicator& comm() const { return comm_; }
+  [[nodiscard]] const Options& options() const { return options_; }
   exchange::Exchanger& exchanger() { return plans_.exchanger(); }
   budget::Budget& budget() { return accounts_.books().budget; }
 

@@ -34,12 +34,14 @@ class Filter {
   /// `out[i] = sum(taps[i - j + length - 1] in[j])`: any Toeplitz matrix, from `2 length - 1` taps.
   static Filter with_taps(std::span<const double> taps);
 
-  void apply(const Lines<T>& lines);
-
- private:
+  /// Pads the lines with zeros to an even `period`, whose wavenumbers `gains` multiplies.
   Filter(std::span<const std::complex<double>> gains, std::int64_t length, std::int64_t period);
+
+  void apply(const Lines<T>& lines);
+  /// In place. The bundle has room for `period + 2` real values.
   void filter(Point<T>* bundle);
 
+ private:
   std::int64_t length_;
   RealTransform<T> transform_;
   std::vector<ComplexConstant<T>> gains_;

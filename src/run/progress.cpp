@@ -33,7 +33,9 @@ void Progress::begin(std::int64_t /*steps_done*/) {
 
 void Progress::after_step(const Standing& standing) {
   const auto now = Clock::now();
-  if (last_step_ended_ != Clock::time_point{}) {
+  if (last_step_ended_ == Clock::time_point{}) {
+    published_ = now;
+  } else {
     timed_s_ += step_s_.emplace_back(seconds(now - last_step_ended_));
     ++timed_steps_;
   }
@@ -46,7 +48,7 @@ void Progress::after_step(const Standing& standing) {
           ? std::clamp<std::int64_t>(standing.last_step / kPointsInARun, 1, kMostStepsInAPoint)
           : kMostStepsInAPoint;
   if (due || standing.steps_done % stretch == 0) add_point(standing);
-  if (due && timed_steps_ > 0) publish(standing);
+  if (due) publish(standing);
 }
 
 void Progress::finish(const Standing& standing) {

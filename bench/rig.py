@@ -88,6 +88,14 @@ class Rig:
     def heal(self, machine: int) -> None:
         self._batch(self._hub, "ip", [f"link set port{machine} master hub"])
 
+    def lose(self, machine: int, percent: int) -> None:
+        """Loses this share of the packets that come to the machine, at random."""
+        chain = ("chain input { type filter hook input priority 0; iifname eth0 "
+                 f"numgen random mod 100 < {percent} drop; }};") if percent else ""
+        subprocess.run([*self._enter(self._hosts[machine]), "/sbin/nft",
+                        f"add table ip loss; delete table ip loss; table ip loss {{ {chain} }}"],
+                       check=True)
+
     def processes(self, machine: int) -> list[int]:
         return _processes_beside(self._hosts[machine])
 

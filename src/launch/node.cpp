@@ -123,7 +123,8 @@ class Node final : Effects {
   void look(Time now) {
     next_look_ = now + settings_.heartbeat() / 2;
     member_.observe(pulses_->sample());
-    pulses_->offer({.idle = member_.known().activity.standby.size(),
+    pulses_->offer({.running = member_.known().view.active.size(),
+                    .idle = member_.known().activity.standby.size(),
                     .wanted = settings_.machines(),
                     .least = settings_.least_machines()});
   }

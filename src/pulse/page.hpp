@@ -28,9 +28,10 @@ inline constexpr const char* kOfferFile = "offer";
 
 /// The machines that `sbx node` could give the next start.
 struct Offer {
-  std::int32_t idle = 0;    ///< Fit, and standing by.
-  std::int32_t wanted = 0;  ///< How many run ranks when all is well.
-  std::int32_t least = 0;   ///< With fewer it would not leave an unfit one out.
+  std::int32_t running = 0;  ///< 0: there is no offer.
+  std::int32_t idle = 0;     ///< Fit, and standing by.
+  std::int32_t wanted = 0;   ///< How many run ranks when all is well.
+  std::int32_t least = 0;    ///< With fewer it would not leave an unfit one out.
 
   bool operator==(const Offer&) const = default;
 };

@@ -1,5 +1,7 @@
 sbx_part(record SOURCES record.cpp LINK sbx_budget)
 sbx_part(traces SOURCES traces/noise.cpp traces/samples.cpp LINK sbx_budget)
+sbx_part(health SOURCES health/benchmark.cpp health/monitor.cpp health/policy.cpp
+  LINK sbx_checkpoint sbx_pulse)
 
 # libsbx. Its users see include/ and MPI, and none of the layers below.
 add_library(sbx SHARED
@@ -23,4 +25,4 @@ if(NOT SBX_SANITIZE)
 endif()
 target_link_libraries(sbx
   PUBLIC MPI::MPI_CXX
-  PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,sbx_exchange> sbx_record sbx_traces sbx_checkpoint sbx_pulse fmt::fmt)
+  PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,sbx_exchange> sbx_record sbx_traces sbx_health sbx_checkpoint sbx_pulse fmt::fmt)

@@ -17,6 +17,7 @@
 #include "pulse/pulse.hpp"
 #include "run/accounts.hpp"
 #include "run/calibrator.hpp"
+#include "run/health/monitor.hpp"
 #include "run/observer.hpp"
 #include "run/options.hpp"
 #include "run/plans.hpp"
@@ -40,6 +41,7 @@ class Run::Impl {
         plans_(comm_, options),
         checkpointer_(comm, options) {
     if (comm_.rank() == 0) observe(std::make_unique<run::Progress>(checkpointer_, options));
+    observe(std::make_unique<run::health::Monitor>(comm_, checkpointer_, options.checkpoint));
     pulse::working();
   }
   Impl(const Impl&) = delete;

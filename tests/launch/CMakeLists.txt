@@ -16,6 +16,7 @@ endfunction()
 
 schedules_program(membership_schedules)
 sbx_test(membership_test SOURCES membership_test.cpp LINK sim_cluster)
+sbx_test(health_policy_test SOURCES health_policy_test.cpp LINK sbx_health)
 sbx_test(launch_parts_test SOURCES parts_test.cpp LINK sbx_launch)
 target_compile_definitions(launch_parts_test PRIVATE
   SBX_VERSION1_VOTES="${CMAKE_CURRENT_SOURCE_DIR}/version1.votes")

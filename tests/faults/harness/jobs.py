@@ -5,6 +5,7 @@ import subprocess
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 from bench.rig import BUILD, PORT, Rig
 from tests.faults.harness import processes
@@ -55,6 +56,7 @@ class Job:
     environment: dict[str, str]
     rig: Rig | None = None
     machine_environments: dict[int, dict[str, str]] = field(default_factory=dict)
+    wrappers: dict[int, list[str]] = field(default_factory=dict)  # go before a machine's program
     tag: str = field(default_factory=lambda: secrets.token_hex(8))
     running: dict[int, subprocess.Popen[bytes]] = field(default_factory=dict)
 
@@ -81,6 +83,11 @@ class Job:
     def exit_codes(self) -> dict[int, int | None]:
         """Of what was started and not crashed."""
         return {machine: process.poll() for machine, process in self.running.items()}
+
+    def status(self) -> list[dict[str, Any]]:
+        status = subprocess.run([SBX, "status", "--json", self.site.store(0).parent],
+                                capture_output=True)
+        return list(json.loads(status.stdout or "[]"))
 
     def in_touch(self) -> bool:
         """Whether all that is still running will hear of the job's end."""
@@ -109,17 +116,15 @@ class Nodes(Job):
             command = [f"SBX_MACHINE={name}", SBX, "node", "--members", ",".join(members.values()),
                        "--self", members[machine], "--machine", name, f"--secret-file={secret}",
                        f"--store={self.site.store(machine)}", *self._shape(), "--",
-                       *self.program(self.site.out(machine))]
+                       *self.wrappers.get(machine, []), *self.program(self.site.out(machine))]
             self.running[machine] = self.rig.start(machine, self._tagged(command, machine),
                                                    self.site.root / f"{name}.log")
 
     def in_touch(self) -> bool:
         stores = [str(self.site.store(m)) for m, code in self.exit_codes().items() if code is None]
-        status = subprocess.run([SBX, "status", "--json", self.site.store(0).parent],
-                                capture_output=True)
-        nodes = [node for node in json.loads(status.stdout or "[]") if node["store"] in stores]
+        nodes = [node for node in self.status() if node["store"] in stores]
         return (len(nodes) == len(stores) and len({node.get("incarnation") for node in nodes}) <= 1
-                and all(node["state"] in ("running", "standby") for node in nodes))
+                and all(node["state"] in ("running", "standby", "drained") for node in nodes))
 
 
 class Run(Job):

@@ -3,9 +3,9 @@
 //
 // A journal line is MACHINE, OPERATION, PATH and DETAIL with tabs between. All processes append to
 // one file, so its order is the order of cause and effect, whatever the clocks do.
-// A rule is "NUMBER ERRNO STEP MACHINE PATTERN". It applies to the calls whose "OPERATION PATH
-// DETAIL" matches, once the process has written something of STEP. Errno 0 holds the call for as
-// long as the rule stands.
+// A rule is "NUMBER ERRNO DELAY STEP MACHINE PATTERN". It applies to the calls whose "OPERATION
+// PATH DETAIL" matches, once the process has written something of STEP. Errno 0 holds the call for
+// DELAY seconds, or with 0 for as long as the rule stands.
 #include <fcntl.h>
 #include <fnmatch.h>
 #include <sys/stat.h>
@@ -57,6 +57,7 @@ std::string watched(int descriptor) {
 struct Rule {
   std::string number;
   int error = 0;
+  unsigned delay_s = 0;
   long step = 0;
   std::string machine;
   std::string pattern;
@@ -72,6 +73,10 @@ class Call {
     if (path_.empty()) return true;
     std::string held_by;
     while (const auto rule = matching_rule()) {
+      if (rule->delay_s > 0) {
+        sleep(rule->delay_s);
+        break;
+      }
       if (rule->number != held_by) {
         Call(rule->error == 0 ? "held" : "refused", path_,
              rule->number + " " + std::to_string(highest_step))
@@ -109,9 +114,9 @@ class Call {
   [[nodiscard]] std::optional<Rule> matching_rule() const {
     const std::string text = operation_ + ' ' + path_ + ' ' + detail_;
     std::ifstream rules(variable("SBX_FAULTS") + "/rules");
-    for (Rule rule;
-         std::getline(rules >> rule.number >> rule.error >> rule.step >> rule.machine >> std::ws,
-                      rule.pattern);) {
+    for (Rule rule; std::getline(rules >> rule.number >> rule.error >> rule.delay_s >> rule.step >>
+                                     rule.machine >> std::ws,
+                                 rule.pattern);) {
       if (highest_step >= rule.step && fnmatch(rule.pattern.c_str(), text.c_str(), 0) == 0 &&
           fnmatch(rule.machine.c_str(), variable("SBX_MACHINE").c_str(), 0) == 0) {
         return rule;

@@ -74,6 +74,7 @@ STAGES |= SAVE_STAGES | RESTORE_STAGES | GATE_STAGES | ARCHIVE_STAGES | ENDING_S
 class Rule(NamedTuple):
     number: int
     errno: int  # 0 holds the call
+    delay_s: int  # if not 0, for no longer than this
     step: int
     machine: str
     pattern: str
@@ -94,9 +95,9 @@ class Probe:
                 "ASAN_OPTIONS": "verify_asan_link_order=0:detect_leaks=0"}
 
     def set(self, name: str, pattern: str, machine: str = ANY_MACHINE, step: int = 0,
-            errno: int = 0) -> int:
+            errno: int = 0, delay_s: int = 0) -> int:
         """Replaces the rule of this name, at one stroke. Returns its number."""
-        self._rules[name] = Rule(next(self._numbers), errno, step, machine, pattern)
+        self._rules[name] = Rule(next(self._numbers), errno, delay_s, step, machine, pattern)
         self._publish()
         return self._rules[name].number
 

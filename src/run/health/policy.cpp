@@ -1,0 +1,121 @@
+#include "run/health/policy.hpp"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+#include <vector>
+
+namespace sbx::run::health {
+namespace {
+
+constexpr double kWindow_s = 2;
+/// Steps that are this much longer than expected count as slowed.
+constexpr double kSlowed = 1.25;
+/// A benchmark is due once the slowed steps have cost ten times what it does.
+constexpr double kLoss_s = 5;
+constexpr double kRoutine_s = 600;
+/// A machine must be slow in every benchmark of about 20 s, so a hiccup is over before that.
+constexpr int kStreak = 4;
+constexpr double kStreakGap_s = 6;
+/// A machine that stays in is looked at again, since a spare may have come.
+constexpr double kRevisit_s = 60;
+/// Healthy processors differ by up to 2. A link's figure is noisier.
+constexpr double kSlowProcessor = 2.3;
+constexpr double kSlowLink = 4;
+/// Without a spare, some core may have to take a second rank.
+constexpr double kCrowding = 2;
+
+/// Of two it is the higher.
+template <class Field>
+double median(std::span<const Speeds> machines, Field field) {
+  std::vector<double> values;
+  for (const Speeds& speeds : machines) values.push_back(std::invoke(field, speeds));
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+std::vector<Straggler> stragglers_among(std::span<const Speeds> machines) {
+  const double ranks = median(machines, &Speeds::ranks);
+  const double processor = median(machines, &Speeds::processor);
+  const double link = median(machines, &Speeds::link_bytes_per_s);
+  std::vector<Straggler> found;
+  for (int m = 0; m < std::ssize(machines); ++m) {
+    const Speeds& own = machines[m];
+    // A machine that was given more ranks than the others may have to share its cores among them.
+    const double slowness = processor / own.processor / std::max(own.ranks / ranks, 1.0);
+    if (slowness >= kSlowProcessor) {
+      found.push_back({m, Straggler::Part::processor, slowness});
+    } else if (link > kSlowLink * own.link_bytes_per_s) {
+      found.push_back({m, Straggler::Part::link, link / own.link_bytes_per_s});
+    }
+  }
+  return found;
+}
+
+int busiest(int ranks, int machines) { return (ranks + machines - 1) / machines; }
+
+}  // namespace
+
+bool Policy::step(double step_s, std::int64_t steps_left) {
+  now_s_ += step_s;
+  lost_s_ = std::max(lost_s_ + step_s - kSlowed * expected_s_, 0.0);
+  window_s_ += step_s;
+  ++window_steps_;
+  if (window_s_ >= kWindow_s) {
+    recent_s_ = std::exchange(window_s_, 0) / std::exchange(window_steps_, 0);
+    expected_s_ = std::min(expected_s_, recent_s_);
+    healthy_s_ = std::min(healthy_s_, recent_s_);
+  }
+  // The run would be over before a verdict.
+  if (streaks_.empty() && recent_s_ * static_cast<double>(steps_left) < kFirstBenchmark_s)
+    return false;
+  return now_s_ >= benchmark_at_s_ || lost_s_ >= kLoss_s;
+}
+
+std::optional<Straggler> Policy::judge(std::span<const Speeds> machines) {
+  std::map<int, int> before = std::exchange(streaks_, {});
+  std::optional<Straggler> worst;
+  for (const Straggler& straggler : stragglers_among(machines)) {
+    const int streak = streaks_[straggler.machine] = before[straggler.machine] + 1;
+    if (streak >= kStreak && (!worst || straggler.slowness > worst->slowness)) worst = straggler;
+  }
+  lost_s_ = 0;
+  expected_s_ = recent_s_;
+  benchmark_at_s_ = now_s_ + (streaks_.empty() ? kRoutine_s : worst ? kRevisit_s : kStreakGap_s);
+  if (streaks_.empty()) {
+    healthy_s_ = recent_s_;
+    seen_healthy_ = true;
+  }
+  return worst;
+}
+
+bool Policy::pays_to_drop(const Straggler& straggler, const Prospect& prospect) const {
+  if (prospect.offer.running == 0) return false;
+  const int machines = prospect.offer.running - 1 + prospect.offer.idle;
+  if (machines < prospect.offer.least) return false;
+  const bool slowed = recent_s_ > kSlowed * healthy_s_;
+  if (seen_healthy_ && !slowed) return false;
+  // If it was slow from the start, half of a healthy step is taken to depend on the slow part.
+  const double healthy_s = slowed ? healthy_s_ : recent_s_ * 2 / (1 + straggler.slowness);
+  const bool crowds =
+      busiest(prospect.ranks, machines) > busiest(prospect.ranks, prospect.offer.running);
+  return pays(healthy_s * (crowds ? kCrowding : 1), prospect);
+}
+
+bool Policy::pays_to_grow(const Prospect& prospect) const {
+  const int machines =
+      std::min(prospect.offer.running + prospect.offer.idle, prospect.offer.wanted);
+  if (machines <= prospect.offer.running) return false;
+  return pays(recent_s_ * busiest(prospect.ranks, machines) /
+                  busiest(prospect.ranks, prospect.offer.running),
+              prospect);
+}
+
+bool Policy::pays(double step_after_s, const Prospect& prospect) const {
+  // Both sides are estimates, so the gain must be twice the cost.
+  return (recent_s_ - step_after_s) * static_cast<double>(prospect.steps_left) >
+         2 * prospect.restart_s;
+}
+
+}  // namespace sbx::run::health

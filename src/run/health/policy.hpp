@@ -1,0 +1,65 @@
+// When to measure the machines, which of them is slow, and whether a change of machines pays.
+// It does no I/O and reads no clock, so ranks that feed it the same numbers decide alike.
+#pragma once
+
+#include <cmath>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+
+#include "pulse/page.hpp"
+
+namespace sbx::run::health {
+
+/// What the benchmark finds of one machine.
+struct Speeds {
+  int ranks = 1;
+  double processor = 0;         ///< Of each rank, in any unit.
+  double link_bytes_per_s = 0;  ///< The worse direction. 0 if it is not known.
+};
+
+struct Straggler {
+  enum class Part { processor, link };
+
+  int machine = 0;
+  Part part = Part::processor;
+  double slowness = 1;  ///< Against the median machine.
+};
+
+/// The rest of the run, and what the launcher has for it.
+struct Prospect {
+  int ranks = 1;
+  std::int64_t steps_left = 0;
+  double restart_s = 0;  ///< What it costs to save and start again.
+  pulse::Offer offer{};
+};
+
+class Policy {
+ public:
+  /// Takes a step's time. Returns whether to run the benchmark now.
+  [[nodiscard]] bool step(double step_s, std::int64_t steps_left);
+  /// Takes the benchmark's result. Returns the worst machine that has been slow for long enough.
+  std::optional<Straggler> judge(std::span<const Speeds> machines);
+
+  [[nodiscard]] bool pays_to_drop(const Straggler& straggler, const Prospect& prospect) const;
+  [[nodiscard]] bool pays_to_grow(const Prospect& prospect) const;
+
+ private:
+  [[nodiscard]] bool pays(double step_after_s, const Prospect& prospect) const;
+
+  static constexpr double kFirstBenchmark_s = 30;
+
+  double now_s_ = 0;
+  double benchmark_at_s_ = kFirstBenchmark_s;
+  double window_s_ = 0;
+  int window_steps_ = 0;
+  double recent_s_ = 0;           ///< A step's time in the last full window.
+  double expected_s_ = HUGE_VAL;  ///< The shortest such time since the last benchmark.
+  double healthy_s_ = HUGE_VAL;   ///< The same, since the last that found no slow machine.
+  bool seen_healthy_ = false;
+  double lost_s_ = 0;           ///< To steps that were longer than expected.
+  std::map<int, int> streaks_;  ///< By machine, the benchmarks in a row that found it slow.
+};
+
+}  // namespace sbx::run::health

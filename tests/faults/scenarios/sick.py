@@ -1,0 +1,172 @@
+"""Machines that are alive and no good. Their faults must not become the job's."""
+import errno
+import signal
+import time
+
+from tests.faults.harness import processes
+from tests.faults.harness.jobs import Nodes
+from tests.faults.harness.problem import STEPS, Problem
+from tests.faults.harness.trial import Trial
+from tests.faults.scenarios.links import GRID
+from tests.faults.scenarios.registry import scenario
+
+
+def launch_paced(trial: Trial, spares: int, **keys: object) -> None:
+    """Its links hold it to about a minute, so a change of machines can pay."""
+    trial.compress = "lossless"
+    trial.prepare(Nodes, 4, 4, spares, (), None, layout="slabs", **keys)
+    assert trial.rig
+    trial.rig.set_rate(1e6)
+    trial.start()
+
+
+def expect_migration(trial: Trial, machines: int) -> None:
+    trial.await_trap(trial.trap("restored"), "a change of machines")
+    [stopped] = {event["step"] for event in trial.events("run_halted") if event["exit"] == 75}
+    trial.expect(trial.events("restored")[-1]["step"] == stopped, "steps were lost")
+    trial.expect_machines(machines)
+
+
+def expect_drained(trial: Trial, machine: int) -> None:
+    def drained() -> list[str]:
+        return [node["store"] for node in trial.job.status() if node["state"] == "drained"]
+
+    trial.wait_until(drained, "a drained machine")
+    trial.expect(drained() == [str(trial.site.store(machine))], f"{drained()} are drained")
+
+
+@scenario(machine=[0, 2], spares=[0, 1], megabytes=[8, 48])
+def short_of_memory(trial: Trial, machine: int, spares: int, megabytes: int) -> None:
+    """With less its ranks die as they start, and with more as they make their arrays."""
+    trial.problem = Problem.solve(trial.site.root / "problem", trial.rng.randrange(1000), GRID)
+    job = trial.prepare(Nodes, 4, 4, spares)
+    trial.note(f"{machine} has {megabytes} MB")
+    job.wrappers[machine] = ["prlimit", f"--data={megabytes << 20}"]
+    job.start()
+    trial.running()
+    expect_drained(trial, machine)
+    trial.expect_machines(3 + spares)
+    trial.finish()
+
+
+@scenario()
+def ranks_of_one_machine_keep_dying(trial: Trial) -> None:
+    trial.launch(Nodes, spares=1)
+    for _ in range(2):
+        trial.running(after=20)
+        trial.note("kill a rank of 1")
+        processes.send(signal.SIGKILL, [p for p in trial.job.processes([1]) if p.is_rank][:1])
+        trial.recovered()
+    expect_drained(trial, 1)
+    trial.expect_machines(4)
+    trial.finish()
+
+
+@scenario(ailment=["failing", "hung"], spares=[0, 1])
+def sick_disk_then_partner_dies(trial: Trial, ailment: str, spares: int) -> None:
+    trial.launch(Nodes, 5, 5, spares)
+    trial.reach("saved")
+    newest, sick = trial.saved()[-1], 2
+
+    def pieces(machine: int) -> set[str]:
+        return {path.name for path in trial.site.store(machine).glob(f"*/*/{newest}*.piece")}
+
+    partner = next(m for m in range(5) if m != sick and pieces(m) & pieces(sick))
+    trial.note(f"disk of {sick} {ailment}")
+    trial.probe.set("disk", f"* stores/machine{sick}/*", errno=errno.EIO * (ailment == "failing"))
+    trial.may_lose = 1
+    began = time.monotonic()
+    trial.kill(partner)
+    trial.await_trap(trial.trap("restored"), "a restart")
+    trial.expect(time.monotonic() - began < 60, "the restart took over a minute")
+    trial.expect(trial.events("restored")[-1]["step"] > 0, "the parent was not restored")
+    trial.await_trap(trial.trap("saved", after=1), "a save after the restart")
+    trial.probe.drop("disk")
+    trial.finish()
+
+
+@scenario(seconds=[2, 10])
+def slow_disk(trial: Trial, seconds: int) -> None:
+    """Waiting for it at each of the ten snapshots would take minutes."""
+    trial.launch(Nodes, 5)
+    trial.reach("saved", after=20)
+    trial.note(f"each sync on 2 takes {seconds} s")
+    trial.probe.set("disk", "sync* stores/machine2/*", delay_s=seconds)
+    began = time.monotonic()
+    trial.reach("saved", after=STEPS - 100)
+    trial.expect(time.monotonic() - began < 60, "the steps waited for the disk")
+    trial.probe.drop("disk")
+    trial.finish()
+    trial.expect_no_restart()
+
+
+@scenario()
+def failures_outrun_checkpoints(trial: Trial) -> None:
+    launch_paced(trial, 0, checkpoint_every_steps=0, checkpoint_every_s=6,
+                 snapshot_every_steps=STEPS)
+    trial.probe.drop("trap")
+    for start in range(1, 30):
+        trial.wait_until(lambda: len(trial.events("run_started")) >= start, "a start")
+        time.sleep(5)
+        if len({save.incarnation for save in trial.saved()}) >= 2:
+            break
+        trial.note("kill a rank")
+        ranks = [process for process in trial.job.processes([start % 4]) if process.is_rank]
+        processes.send(signal.SIGKILL, ranks[:1])
+    trial.expect(start < 10, "the interval did not shorten")
+    assert trial.rig
+    trial.rig.set_rate(None)
+    trial.finish()
+    trial.expect("went silent" not in trial.logs(), "a healthy machine got the blame")
+
+
+@scenario(how=["processor", "loss", "link"], spares=[0, 1])
+def slow_machine_is_replaced(trial: Trial, how: str, spares: int) -> None:
+    if how != "link":
+        trial.problem = Problem.solve(trial.site.root / "problem", trial.rng.randrange(1000), GRID)
+    trial.launch(Nodes, 4, 4, spares, layout="slabs")
+    trial.running(after=20)
+    assert trial.rig
+    machine = trial.rng.randrange(4)
+    trial.note(f"{how} of {machine}")
+    if how == "link":
+        trial.rig.set_rate(100e3, [machine])
+    if how == "loss":
+        trial.rig.lose(machine, 10)
+    with trial.rig.slowed(machine, 20 if how == "processor" else 1):
+        expect_migration(trial, 3 + spares)
+    [slow] = trial.events("machine_slow")
+    part = "processors" if how == "processor" else "a link"
+    trial.expect(slow["reason"].startswith(f"machine{machine} has {part}"), slow["reason"])
+    expect_drained(trial, machine)
+    trial.rig.lose(machine, 0)
+    trial.finish()
+
+
+@scenario(fault=["hiccup", "all_links"])
+def no_healthy_machine_is_dropped(trial: Trial, fault: str) -> None:
+    launch_paced(trial, 1)
+    trial.running(after=60)
+    trial.probe.drop("trap")
+    assert trial.rig
+    trial.note(fault)
+    trial.rig.set_rate(100e3, [1] if fault == "hiccup" else None)
+    time.sleep(12 if fault == "hiccup" else 40)
+    trial.rig.set_rate(1e6)
+    trial.finish()
+    trial.expect_no_restart()
+    trial.expect(not trial.events("machine_slow"), "a healthy machine was called slow")
+
+
+@scenario(machine=[0, 2])
+def machine_is_taken_back(trial: Trial, machine: int) -> None:
+    launch_paced(trial, 0)
+    trial.running(after=20)
+    trial.kill(machine)
+    trial.recovered()
+    trial.expect_machines(3)
+    trial.start(machine)
+    expect_migration(trial, 4)
+    assert trial.rig
+    trial.rig.set_rate(None)
+    trial.finish()

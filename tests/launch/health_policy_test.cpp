@@ -1,0 +1,145 @@
+// The choice of when to measure the machines and when to change them, on runs in simulated time.
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <random>
+#include <vector>
+
+#include "run/health/policy.hpp"
+
+namespace sbx::run::health {
+namespace {
+
+constexpr int kMachines = 8;
+constexpr int kVictim = 5;
+constexpr double kBenchmark_s = 0.5;
+constexpr pulse::Offer kSpare{.running = kMachines, .idle = 1, .wanted = kMachines, .least = 5};
+constexpr pulse::Offer kNoSpare{.running = kMachines, .idle = 0, .wanted = kMachines, .least = 5};
+
+/// Ten minutes of 50 ms steps when all is well, on processors that differ by up to 2.
+struct Simulation {
+  std::function<double(double now_s)> slowness = [](double) { return 1; };
+  std::function<double(double now_s)> work = [](double) { return 1; };
+  Straggler::Part part = Straggler::Part::processor;
+  double share = 1;  ///< Of a step, that depends on the slow part.
+  pulse::Offer offer = kSpare;
+  unsigned seed = 1;
+
+  double now_s = 0;
+  int benchmarks = 0;
+  bool named = false;
+  bool dropped = false;
+
+  void run() {
+    std::mt19937 random(seed);
+    const auto noise = [&](double most) {
+      return std::uniform_real_distribution(1.0, most)(random);
+    };
+    Policy policy;
+    for (std::int64_t left = 12'000; left > 0; --left) {
+      const double slow = dropped ? 1 : slowness(now_s);
+      const double step_s = 0.05 * work(now_s) * (1 + share * (slow - 1)) * noise(1.2) / 1.1;
+      now_s += step_s;
+      if (!policy.step(step_s, left)) continue;
+      now_s += kBenchmark_s;
+      ++benchmarks;
+      std::vector<Speeds> speeds(kMachines);
+      for (Speeds& own : speeds) own = {4, 1 / noise(1.1), 1e8 / noise(2)};
+      speeds[0].processor /= 2;
+      Speeds& victim = speeds[kVictim];
+      (part == Straggler::Part::link ? victim.link_bytes_per_s : victim.processor) /= slow;
+      const auto straggler = policy.judge(speeds);
+      if (!straggler) continue;
+      named = true;
+      ASSERT_EQ(straggler->machine, kVictim);
+      ASSERT_EQ(straggler->part, part);
+      if (!policy.pays_to_drop(*straggler, {4 * kMachines, left, 8, offer})) continue;
+      dropped = true;
+      now_s += 8;
+      policy = {};
+    }
+  }
+};
+
+auto between(double from_s, double to_s, double factor) {
+  return [=](double now_s) { return now_s >= from_s && now_s < to_s ? factor : 1; };
+}
+
+TEST(HealthPolicy, AMachineThatTurnsSlowAtAnyTimeCostsUnderATenth) {
+  for (const auto& [part, factor] :
+       {std::pair{Straggler::Part::processor, 3.0}, {Straggler::Part::link, 15.0}}) {
+    for (unsigned from_s = 0; from_s < 600; from_s += 7) {
+      Simulation run{.slowness = between(from_s, 1e9, factor), .part = part, .seed = from_s};
+      run.run();
+      EXPECT_LT(run.now_s, 665) << from_s;
+      EXPECT_TRUE(run.dropped || from_s > 570) << from_s;
+    }
+  }
+}
+
+TEST(HealthPolicy, AHealthyRunIsMeasuredOnce) {
+  Simulation run;
+  run.run();
+  EXPECT_EQ(run.benchmarks, 1);
+}
+
+TEST(HealthPolicy, MoreWorkIsNoFaultAndCostsFewBenchmarks) {
+  Simulation run{.work = [](double now_s) { return std::min(1 + now_s / 60, 5.0); }};
+  run.run();
+  EXPECT_FALSE(run.named);
+  EXPECT_LT(run.benchmarks * kBenchmark_s, 0.01 * run.now_s);
+}
+
+TEST(HealthPolicy, HiccupsAreNoFault) {
+  Simulation run{.slowness = [](double now_s) { return std::fmod(now_s, 60) > 45 ? 10 : 1; }};
+  run.run();
+  EXPECT_GT(run.benchmarks, 10);
+  EXPECT_FALSE(run.named);
+}
+
+TEST(HealthPolicy, ASlowPartThatTheStepsDoNotWaitForIsKept) {
+  Simulation run{.slowness = between(100, 1e9, 3), .work = between(0, 1e9, 2), .share = 0};
+  run.run();
+  EXPECT_TRUE(run.named);
+  EXPECT_FALSE(run.dropped);
+}
+
+TEST(HealthPolicy, WithoutASpareOnlyAMachineThatCostsMoreThanItsAbsenceGoes) {
+  for (const double share : {0.3, 1.0}) {
+    Simulation run{.slowness = between(100, 1e9, 3), .share = share, .offer = kNoSpare};
+    run.run();
+    EXPECT_TRUE(run.named);
+    EXPECT_EQ(run.dropped, share == 1);
+  }
+}
+
+TEST(HealthPolicy, NoneGoesWithoutTheLaunchersLeave) {
+  for (const pulse::Offer offer : {pulse::Offer{}, {kMachines, 0, kMachines, kMachines}}) {
+    Simulation run{.slowness = between(100, 1e9, 10), .offer = offer};
+    run.run();
+    EXPECT_TRUE(run.named);
+    EXPECT_FALSE(run.dropped);
+  }
+}
+
+TEST(HealthPolicy, AMachineWithMoreRanksIsNotSlow) {
+  Policy policy;
+  const std::vector<Speeds> speeds{{2, 0.25, 0}, {1, 1, 0}, {1, 1, 0}};
+  for (int run = 0; run < 10; ++run) EXPECT_FALSE(policy.judge(speeds));
+}
+
+TEST(HealthPolicy, MachinesAreTakenBackIfTheBusiestGetsFewerRanksForLongEnough) {
+  Policy policy;
+  static_cast<void>(policy.step(2, 1000));
+  const auto pays = [&](int running, int idle, std::int64_t steps_left) {
+    return policy.pays_to_grow({64, steps_left, 8, {running, idle, 16, 9}});
+  };
+  EXPECT_TRUE(pays(15, 1, 100));
+  EXPECT_FALSE(pays(15, 1, 10));
+  EXPECT_FALSE(pays(15, 0, 100));
+  EXPECT_FALSE(pays(14, 1, 100));
+  EXPECT_FALSE(pays(16, 1, 100));
+}
+
+}  // namespace
+}  // namespace sbx::run::health

@@ -61,6 +61,7 @@ set(folders
   src/spectral/lines
   src/run
   src/spectral/layout
+  src/spectral/fft
   bindings
 )
 if(NOT SBX_LIBRARY_ONLY)

@@ -3,6 +3,7 @@
 
 #include <mpi.h>
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -12,10 +13,18 @@
 
 namespace sbx {
 
+/// The grid, and this rank's part of it. The ranks' boxes hold each node once, in any pattern.
+struct Domain {
+  Index3 grid{};
+  std::array<double, 3> spacing{};
+  Box box{};
+};
+
 /// How a derivative along an axis crosses from rank to rank.
 enum class Method {
   transposes,  ///< Whole blocks go out to whole lines, and their derivative comes back.
   edges,       ///< Only each block's edge modes travel. In an exact run this is `transposes`.
+  fft,         ///< `Fft`, whose pencils lie in straight rows and columns.
 };
 
 /// Slabs are whole along y and z, and pencils along z. Only for edge modes may `automatic` cut z.

@@ -2,4 +2,6 @@
 #pragma once
 
 #include "sbx/complex.hpp"
+#include "sbx/decomposition.hpp"
+#include "sbx/fft.hpp"
 #include "sbx/run.hpp"

@@ -23,6 +23,8 @@ BELOW = {
     "src/run": "src/base src/pulse src/comm src/budget src/exchange src/checkpoint",
     "src/spectral/lines": "src/base src/codec/kernels",
     "src/spectral/layout": "src/base src/comm",
+    "src/spectral/fft": "src/base src/comm src/codec/kernels src/codec/modes src/codec/block "
+                        "src/exchange src/run src/spectral/lines src/spectral/layout",
     "src/launch": "src/base src/pulse",
     "src/cli": "src/base src/codec/field src/checkpoint src/launch",
     "apps/wave": "src/spectral/layout",

@@ -167,6 +167,7 @@ Settings parse_settings(std::string_view text, const fs::path& path,
     using enum LaplacianKind;
     settings.laplacian =
         e->choice<LaplacianKind>({{"fft", fft}, {"transposes", transposes}, {"edges", edges}});
+    if (settings.laplacian == fft) settings.layout.method = sbx::Method::fft;
   }
   if (const auto e = run.find("layout")) {
     using enum sbx::Shape;

@@ -7,6 +7,7 @@
 
 #include "physics/derivative.hpp"
 #include "physics/sensitivity.hpp"
+#include "sbx/fft.hpp"
 #include "spectral/layout/lines.hpp"
 #include "stopwatch.hpp"
 
@@ -88,12 +89,32 @@ class ByAxis : public Laplacian<T> {
   double exchange_s_ = 0;
 };
 
+template <class T>
+class ByFft : public Laplacian<T> {
+ public:
+  ByFft(sbx::Run& run, const Problem& problem, const Box& home)
+      : fft_(run, {problem.grid, problem.spacing_m, home}),
+        laplacian_(fft_.plan(sbx::symbols::laplacian())) {}
+
+  void apply(std::span<const T> u, std::span<T> result) override { laplacian_.apply(u, result); }
+  [[nodiscard]] double exchange_s() const override { return fft_.exchange_s(); }
+
+ private:
+  sbx::Fft<T> fft_;
+  sbx::Operator<T> laplacian_;
+};
+
 }  // namespace
 
 template <class T>
 std::unique_ptr<Laplacian<T>> make_laplacian(sbx::Run& run, MPI_Comm comm, const Settings& settings,
                                              const sbx::Decomposition& decomposition,
                                              std::span<const T> c2_dt2) {
+  if (settings.laplacian == LaplacianKind::fft) {
+    int rank = 0;
+    MPI_Comm_rank(comm, &rank);
+    return std::make_unique<ByFft<T>>(run, settings.problem, decomposition.home(rank));
+  }
   if (settings.laplacian != LaplacianKind::transposes) {
     throw bad_input("this build has only laplacian = \"transposes\"");
   }

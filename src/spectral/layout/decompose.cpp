@@ -64,6 +64,7 @@ Decomposition decompose(MPI_Comm comm, const Index3& grid, const Options& run,
   const comm::Communicator own(comm);
   const auto machines = comm::machine_of_each_rank(own);
   const bool exact = run.compress == Compress::off || run.compress == Compress::lossless;
+  if (options.method == Method::fft) return {grid, machines, !exact, options};
   if (exact) {
     return {grid, machines, false, {Method::transposes, options.shape, options.message_bytes}};
   }

@@ -8,6 +8,7 @@
 
 #include "sbx/error.hpp"
 #include "spectral/layout/bricks.hpp"
+#include "spectral/layout/mesh.hpp"
 #include "spectral/layout/pencils.hpp"
 
 namespace sbx {
@@ -30,6 +31,10 @@ Decomposition::Decomposition(const Index3& grid, std::span<const int> machine_of
                       ? spectral::divide_into_bricks(grid, machines, options)
                       : std::nullopt;
   method_ = division ? Method::edges : Method::transposes;
+  if (options.method == Method::fft) {
+    division = spectral::divide_into_mesh(grid, machines, coded, options);
+    method_ = Method::fft;
+  }
   if (!division) division = spectral::divide_into_pencils(grid, machines, coded, options);
   for (const int machine : machine_of_rank) homes_.push_back(division->homes[machines[machine]++]);
   parts_ = division->parts;

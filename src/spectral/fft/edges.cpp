@@ -1,0 +1,368 @@
+#include "spectral/fft/edges.hpp"
+
+#include <algorithm>
+#include <cfloat>
+#include <numeric>
+
+#include "codec/modes/edge_modes.hpp"
+#include "run/access.hpp"
+#include "sbx/complex.hpp"
+
+namespace sbx::spectral::fft {
+namespace {
+
+/// Modes that are left out change every step alike. The error that one step gets from them is at
+/// most about this share of the cut.
+constexpr double kBiasOfCut = 0.1;
+
+/// A cut whose bias takes a hundredth of the tolerance.
+double cut_for(const budget::Terms& terms) {
+  const auto steps = static_cast<double>(std::max<std::int64_t>(terms.steps, 1));
+  return std::clamp(0.01 / kBiasOfCut * terms.tolerance / steps, 1e-15, 1e-7);
+}
+
+using Family = std::vector<std::vector<double>>;
+
+/// What some convolutions give a block on the whole line, less what they give it alone. There is at
+/// least one mode, since its arrival is what shows that the block has left.
+codec::Modes modes_between(const Family& on_line, const Family& on_block, double cut) {
+  const auto n = std::ssize(on_line.front());
+  const auto size = std::ssize(on_block.front());
+  std::vector<double> weights;
+  for (const auto& taps : on_line) weights.push_back(1 / std::max(codec::norm_of(taps), DBL_MIN));
+  const auto fill = [&](std::int64_t column, std::span<double> values) {
+    const auto member = column / n;
+    const auto from = column % n;
+    codec::coupling(on_line[member], {0, size}, {0, n}).fill(from, values);
+    for (std::int64_t i = 0; i < size; ++i) {
+      const double alone = from < size ? codec::circulant(on_block[member], i, from) : 0;
+      values[i] = (values[i] - alone) * weights[member];
+    }
+  };
+  return codec::mirrored_modes({size, n * std::ssize(on_line), fill}, cut, 1);
+}
+
+template <class R>
+bool may_get_noise(const exchange::Exchanger& exchanger, const Legs<R>& legs) {
+  return !legs.empty() && std::ranges::max(exchanger.census(legs.front().plan()).lossy_shares) > 0;
+}
+
+}  // namespace
+
+template <class R>
+bool Edges<R>::useful(Stages<R>& stages, const Convolver<R>& convolver, Route<R>& out) {
+  return convolver.smooth() && may_get_noise(run::exchanger_of(stages.run()), out.column());
+}
+
+template <class R>
+Edges<R>::Edges(Stages<R>& stages, Convolver<R>& convolver, Route<R>& out, Route<R>& back)
+    : stages_(&stages),
+      convolver_(&convolver),
+      out_(&out),
+      back_(&back),
+      along_y_(may_get_noise(run::exchanger_of(stages.run()), out.row())),
+      outputs_(convolver.outputs()),
+      modes_(std::max(stages.pencils().grid[kX], stages.pencils().grid[kY])),
+      sums_(convolver.outputs()) {
+  auto& exchanger = run::exchanger_of(stages.run());
+  const double cut = cut_for(run::terms_of(stages.run()));
+  run::charge_bias(stages.run(), kBiasOfCut * cut);
+  for (std::size_t output = 0; output < outputs_.size(); ++output) {
+    find_modes(output, cut);
+    lay_out(output);
+    column_.emplace_back(stages, column_rounds(outputs_[output]));
+    exchanger.stand_in(column_.back().plan(), back.column()[output].plan());
+    if (!along_y_) continue;
+    row_.emplace_back(stages, row_rounds(outputs_[output]));
+    exchanger.stand_in(row_.back().plan(), back.row()[output].plan());
+  }
+  for (const auto* legs : {&out.row(), &out.column(), &column_, &row_}) {
+    for (const auto& leg : *legs) plans_.push_back(leg.plan());
+  }
+  if (!along_y_) return;
+  std::int64_t largest = 0;
+  for (const auto& band : stages.pencils().rows)
+    largest = std::max(largest, band.extent[kX] * band.extent[kY] * band.width);
+  block_spectra_.assign(convolver.inputs(), codec::AlignedVector<Complex>(largest));
+}
+
+template <class R>
+void Edges<R>::find_modes(std::size_t output, double cut) {
+  for (int axis = kX; axis <= (along_y_ ? kY : kX); ++axis) {
+    auto& bases = outputs_[output].bases.at(axis);
+    const auto on_line = convolver_->taps(output, axis, stages_->pencils().grid.at(axis));
+    for (const auto& [start, size] : stages_->pencils().cuts.at(axis)) {
+      if (bases.contains(size)) continue;
+      const auto modes = modes_between(on_line, convolver_->taps(output, axis, size), cut);
+      std::vector<double> sums;
+      for (std::int64_t mode = 0; mode < modes.count(); ++mode)
+        sums.push_back(std::accumulate(modes[mode].begin(), modes[mode].end(), 0.0));
+      bases.emplace(size, Basis{{size, modes.vectors}, sums});
+      stages_->run().still_working();
+    }
+  }
+}
+
+template <class R>
+void Edges<R>::lay_out(std::size_t output) {
+  const auto& pencils = stages_->pencils();
+  auto& [bases, y_parts, in_rows, at_home] = outputs_[output];
+  const auto modes = [&](int axis, std::int64_t size) {
+    return size == 0 ? 0 : outputs_[output].along(axis, size).modes();
+  };
+  const auto [x, y] = pencils.block;
+  std::int64_t size = 0;
+  in_rows[kX] = Pencils::stack(pencils.rows, {modes(kX, x), pencils.grid[kY]}, size);
+  if (along_y_) {
+    std::int64_t all = 0;
+    for (const auto& part : pencils.cuts[kY]) {
+      y_parts.push_back({all, modes(kY, part.size)});
+      all += y_parts.back().size;
+    }
+    in_rows[kY] = Pencils::stack(pencils.rows, {x, all}, size);
+    std::int64_t home_size = 0;
+    at_home = {Pencils::stack(pencils.home, {modes(kX, x), y}, home_size),
+               Pencils::stack(pencils.home, {x, modes(kY, y)}, home_size)};
+    stages_->reserve(output, Place::home_edges, home_size);
+  }
+  stages_->reserve(output, Place::row_edges, size);
+}
+
+// A block's modes take the place of its first values in the columns.
+template <class R>
+Rounds Edges<R>::column_rounds(Output& output) const {
+  const auto& pencils = stages_->pencils();
+  Rounds rounds;
+  rounds.spectral = {true, true, true};
+  for (std::int64_t round = 0; round < pencils.rounds(); ++round) {
+    for (std::size_t i = 0; i < pencils.peers[kX].size(); ++i) {
+      const auto [start, size] = pencils.cuts[kX][i];
+      rounds.add(pencils.peers[kX][i],
+                 pencils.columns[round].part(kX, {start, output.along(kX, size).modes()}),
+                 output.in_rows[kX][round].part(kY, pencils.ky_hands[i]));
+    }
+    rounds.end_round();
+  }
+  return rounds;
+}
+
+template <class R>
+Rounds Edges<R>::row_rounds(const Output& output) const {
+  const auto& pencils = stages_->pencils();
+  Rounds rounds;
+  rounds.spectral = {true, false, true};
+  for (std::int64_t round = 0; round < pencils.rounds(); ++round) {
+    for (const int axis : {kX, kY}) {
+      const auto& parts = axis == kX ? pencils.cuts[kY] : output.y_parts;
+      for (std::int64_t j = 0; j < std::ssize(pencils.peers[kY]); ++j) {
+        rounds.add(pencils.peers[kY][j], output.in_rows.at(axis)[round].part(kY, parts[j]),
+                   output.at_home.at(axis)[pencils.band_of(round, j)], axis == kY);
+      }
+    }
+    rounds.end_round();
+  }
+  return rounds;
+}
+
+template <class R>
+bool Edges<R>::wanted() const {
+  const auto& exchanger = run::exchanger_of(stages_->run());
+  return std::ranges::any_of(plans_, [&](auto plan) { return exchanger.noisy(plan); });
+}
+
+template <class R>
+void Edges<R>::apply(std::span<const std::span<const R>> inputs) {
+  const auto& pencils = stages_->pencils();
+  const auto in = [&](Place place) {
+    return [this, place](std::size_t field) { return stages_->array(field, place); };
+  };
+  column_.open(in(Place::columns), in(Place::row_edges));
+  along_y_ ? row_.open(in(Place::row_edges), in(Place::home_edges)) : back_->open_row();
+  out_->forward(
+      inputs, [&](auto round) { in_columns(round); }, [&](auto round) { in_rows(round); });
+
+  std::ranges::fill(sums_, 0);
+  comm::Request summing;
+  const auto after = [&](std::int64_t round) {
+    if (round == 0) summing = stages_->comm().start_all_reduce(as_reals(sums_), MPI_SUM);
+  };
+  for (std::int64_t round = 0; round < pencils.rounds(); ++round) {
+    column_.wait_for(round);
+    along_y_ ? relay(round) : finish_in_rows(round);
+    if (!along_y_) after(round);
+  }
+  for (std::int64_t round = 0; round < pencils.rounds() && along_y_; ++round) {
+    row_.wait_for(round);
+    for (std::int64_t j = 0; j < pencils.parts(kY); ++j) finish_at_home(pencils.band_of(round, j));
+    after(round);
+  }
+  for (auto* legs : {&out_->row(), &out_->column(), &column_, along_y_ ? &row_ : &back_->row()})
+    legs->close();
+  stages_->waits().timed([&] { summing.wait(); });
+  remove_means();
+}
+
+template <class R>
+template <class Send>
+void Edges<R>::project_blocks(int axis, const Send& send) {
+  convolver_->convolve_lines();
+  for (std::size_t part = 0; const auto& block : stages_->pencils().cuts[axis]) {
+    convolver_->convolve_block(block);
+    for (std::size_t output = 0; output < outputs_.size(); ++output) {
+      auto& projection = outputs_[output].along(axis, block.size);
+      projection.project(convolver_->line(output) + block.start, convolver_->block(output),
+                         modes_.data());
+      send(output, part, projection.modes());
+    }
+    ++part;
+  }
+}
+
+template <class R>
+void Edges<R>::in_rows(std::int64_t round) {
+  if (!along_y_) return out_->along_y(round);
+  const auto& band = stages_->pencils().rows[round];
+  auto spectra = band;
+  spectra.offset = 0;
+  for (std::size_t input = 0; input < block_spectra_.size(); ++input) {
+    stages_->along(kX, Direction::forward, stages_->array(input, Place::rows).data(), band,
+                   block_spectra_[input].data(), spectra);
+  }
+  out_->along_y(round);
+  stages_->sweep(spectra, kY, [&](const Bundle<R>& bundle) {
+    convolver_->load(bundle, spectra, {band.extent[kX]},
+                     [&](std::size_t input) { return block_spectra_[input].data(); });
+    project_blocks(kY, [&](std::size_t output, std::size_t part, std::int64_t /*modes*/) {
+      const auto& places = outputs_[output];
+      bundle.scatter(modes_.data(), stages_->array(output, Place::row_edges).data(),
+                     places.in_rows[kY][round].part(kY, places.y_parts[part]));
+    });
+  });
+}
+
+template <class R>
+void Edges<R>::in_columns(std::int64_t round) {
+  const auto& pencils = stages_->pencils();
+  const auto& band = pencils.columns[round];
+  const auto array = [&](std::size_t field) {
+    return stages_->array(field, Place::columns).data();
+  };
+  stages_->sweep(band, kX, [&](const Bundle<R>& bundle) {
+    convolver_->load(bundle, band, {pencils.grid[kY], pencils.own_ky()}, array);
+    project_blocks(kX, [&](std::size_t output, std::size_t part, std::int64_t modes) {
+      bundle.scatter(modes_.data(), array(output),
+                     band.part(kX, {pencils.cuts[kX][part].start, modes}));
+    });
+  });
+  column_.release(round);
+}
+
+// The modes of y go back to x itself, as a block's own spectrum leaks and would take more bits.
+template <class R>
+void Edges<R>::relay(std::int64_t round) {
+  for (std::size_t output = 0; output < outputs_.size(); ++output) {
+    auto* array = stages_->array(output, Place::row_edges).data();
+    const auto& [x, y] = outputs_[output].in_rows;
+    stages_->along_y(Direction::backward, array, x[round]);
+    stages_->along(kX, Direction::backward, array, y[round], array, y[round]);
+    row_[output].release(round);
+  }
+}
+
+template <class R>
+void Edges<R>::add_own_share(int axis, Place place, const Band& band, const Across& across,
+                             std::size_t number, R scale) {
+  const auto array = [&](std::size_t field) { return stages_->array(field, place).data(); };
+  const bool home = place == Place::home;
+  stages_->sweep(band, axis, [&](const Bundle<R>& bundle) {
+    convolver_->load(bundle, band, across, array);
+    convolver_->convolve_lines();
+    for (std::size_t output = 0; output < outputs_.size(); ++output) {
+      auto& places = outputs_[output];
+      bundle.gather(stages_->array(output, home ? Place::home_edges : Place::row_edges).data(),
+                    (home ? places.at_home : places.in_rows)[axis][number], modes_.data());
+      places.along(axis, band.extent[axis]).expand(modes_.data(), scale, convolver_->line(output));
+      bundle.scatter(convolver_->line(output), array(output), band);
+    }
+  });
+}
+
+template <class R>
+void Edges<R>::finish_in_rows(std::int64_t round) {
+  const auto& pencils = stages_->pencils();
+  for (std::size_t output = 0; output < outputs_.size(); ++output) {
+    // The first wavenumber of the first hand is 0.
+    add_to_sum(output, kX, Place::row_edges, outputs_[output].in_rows[kX][round].part(kY, {0, 1}),
+               static_cast<double>(pencils.grid[kY]));
+  }
+  add_own_share(kX, Place::rows, pencils.rows[round], {pencils.grid[kY], pencils.ky_order}, round,
+                1);
+  back_->along_y(round);
+}
+
+template <class R>
+void Edges<R>::finish_at_home(std::size_t number) {
+  const auto& band = stages_->pencils().home[number];
+  const auto length = band.extent[kX];
+  if (length == 0) return;
+  for (std::size_t input = 0; input < convolver_->inputs(); ++input) {
+    auto* array = stages_->array(input, Place::home).data();
+    stages_->along(kX, Direction::forward, array, band, array, band);
+  }
+  for (std::size_t output = 0; output < outputs_.size(); ++output) {
+    const auto& [x, y] = outputs_[output].at_home;
+    add_to_sum(output, kX, Place::home_edges, x[number], 1);
+    add_to_sum(output, kY, Place::home_edges, y[number], 1);
+    auto* array = stages_->array(output, Place::home_edges).data();
+    stages_->along(kX, Direction::forward, array, y[number], array, y[number]);
+  }
+  add_own_share(kY, Place::home, band, {length}, number, 1 / static_cast<R>(length));
+  for (std::size_t output = 0; output < outputs_.size(); ++output) {
+    auto* array = stages_->array(output, Place::home).data();
+    auto* line = convolver_->line(output);
+    stages_->sweep(band, kX, [&](const Bundle<R>& bundle) {
+      bundle.gather(array, band, line);
+      stages_->transform(length).backward(line, line);
+      bundle.gather(stages_->array(output, Place::home_edges).data(),
+                    outputs_[output].at_home[kX][number], modes_.data());
+      outputs_[output].along(kX, length).expand(modes_.data(), 1, line);
+      bundle.scatter(line, array, band);
+    });
+  }
+}
+
+template <class R>
+void Edges<R>::add_to_sum(std::size_t output, int axis, Place place, const Band& modes,
+                          double weight) {
+  if (modes.first_kz != 0 || modes.width == 0 || modes.extent[axis] == 0) return;
+  const auto& sums = outputs_[output].bases[axis].at(stages_->pencils().block[axis]).sums;
+  const auto array = stages_->array(output, place).subspan(modes.offset);
+  for (std::int64_t mode = 0; mode < modes.extent[axis]; ++mode) {
+    for (std::int64_t i = 0; i < modes.extent[1 - axis]; ++i) {
+      const std::complex<double> value =
+          array[mode * modes.stride[axis] + i * modes.stride[1 - axis]];
+      sums_[output] += weight * sums[mode] * value;
+    }
+  }
+}
+
+// Over the whole grid the edge modes add up to nothing. What they do add is noise, which a mean
+// would gather without limit, as nothing pulls it back.
+template <class R>
+void Edges<R>::remove_means() {
+  const auto& pencils = stages_->pencils();
+  const auto& band = *std::ranges::find_if(pencils.home, [](auto& b) { return b.width > 0; });
+  for (std::size_t output = 0; output < outputs_.size(); ++output) {
+    const auto array = stages_->array(output, Place::home);
+    const auto mean = sums_[output] / static_cast<double>(pencils.grid[kX] * pencils.grid[kY]);
+    for (std::int64_t line = 0; line < band.extent[kX] * band.extent[kY]; ++line) {
+      auto& value = array[band.offset + line * band.width];
+      value = static_cast<Complex>(static_cast<std::complex<double>>(value) - mean);
+    }
+  }
+}
+
+template class Edges<float>;
+template class Edges<double>;
+
+}  // namespace sbx::spectral::fft

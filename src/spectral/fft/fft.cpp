@@ -1,0 +1,239 @@
+#include "sbx/fft.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <optional>
+#include <type_traits>
+#include <utility>
+
+#include "base/arithmetic.hpp"
+#include "sbx/complex.hpp"
+#include "spectral/fft/convolver.hpp"
+#include "spectral/fft/edges.hpp"
+#include "spectral/fft/route.hpp"
+#include "spectral/fft/stages.hpp"
+
+namespace sbx {
+namespace spectral::fft {
+
+/// An `Operator`, for real and complex fields alike.
+template <class R>
+class Convolution {
+ public:
+  Convolution(std::shared_ptr<Stages<R>> stages, const std::vector<FftTerm>& terms)
+      : stages_(std::move(stages)),
+        convolver_(*stages_, terms),
+        out_(*stages_, Direction::forward, convolver_.inputs()),
+        back_(*stages_, Direction::backward, convolver_.outputs()) {
+    if (Edges<R>::useful(*stages_, convolver_, out_))
+      edges_.emplace(*stages_, convolver_, out_, back_);
+  }
+
+  void apply(const std::vector<std::span<const R>>& in, const std::vector<std::span<R>>& out) {
+    if (in.size() != convolver_.inputs() || out.size() != convolver_.outputs()) {
+      throw Error(Exit::bad_input,
+                  fmt::format("the operator has {} inputs and {} outputs, but was given {} and {}",
+                              convolver_.inputs(), convolver_.outputs(), in.size(), out.size()));
+    }
+    for (const auto field : in) stages_->check_field(field.size());
+    for (const auto field : out) stages_->check_field(field.size());
+    edges_ && edges_->wanted() ? edges_->apply(in) : apply_to_whole_blocks(in);
+    back_.deliver(out);
+  }
+
+ private:
+  void apply_to_whole_blocks(std::span<const std::span<const R>> in) {
+    const auto& pencils = stages_->pencils();
+    const auto array = [&](std::size_t field) {
+      return stages_->array(field, Place::columns).data();
+    };
+    back_.open_column();
+    back_.open_row();
+    out_.forward(in, [&](std::int64_t round) {
+      const auto& band = pencils.columns[round];
+      stages_->sweep(band, kX, [&](const Bundle<R>& bundle) {
+        convolver_.load(bundle, band, {pencils.grid[kY], pencils.own_ky()}, array);
+        convolver_.convolve_lines();
+        for (std::size_t output = 0; output < convolver_.outputs(); ++output)
+          bundle.scatter(convolver_.line(output), array(output), band);
+      });
+      back_.column().release(round);
+    });
+    back_.return_through_rows();
+    out_.close();
+  }
+
+  std::shared_ptr<Stages<R>> stages_;
+  Convolver<R> convolver_;
+  Route<R> out_;
+  Route<R> back_;
+  std::optional<Edges<R>> edges_;
+};
+
+}  // namespace spectral::fft
+
+namespace {
+
+using spectral::Direction;
+using spectral::fft::Place;
+
+template <class T>
+auto reals(std::span<T> values) {
+  if constexpr (std::is_floating_point_v<T>) {
+    return values;
+  } else {
+    return as_reals(values);
+  }
+}
+
+template <class T>
+auto reals(const std::vector<std::span<T>>& fields) {
+  std::vector<decltype(reals(fields.front()))> all;
+  all.reserve(fields.size());
+  for (const auto field : fields) all.push_back(reals(field));
+  return all;
+}
+
+void check_spectrum(std::size_t values, const Index3& extent) {
+  if (std::cmp_equal(values, volume(extent))) return;
+  throw Error(Exit::bad_input,
+              fmt::format("the FFT was given a spectrum of {} values, but this rank's has {}",
+                          values, volume(extent)));
+}
+
+double sinc(double x) { return x == 0 ? 1 : std::sin(x) / x; }
+
+}  // namespace
+
+std::vector<FftTerm> symbols::laplacian(double c_dt) {
+  const auto radial = [c_dt](double k) { return std::pow(k * sinc(c_dt * k / 2), 2); };
+  return {{.symbol = {.scale = -1, .radial = radial}}};
+}
+
+std::vector<FftTerm> symbols::gradient(double shift_cells, double c_dt) {
+  std::vector<FftTerm> terms;
+  for (int axis = 0; axis < 3; ++axis) {
+    auto& symbol = terms.emplace_back(FftTerm{.out = axis}).symbol;
+    symbol.derivative.at(axis) = 1;
+    symbol.shift_cells.at(axis) = shift_cells;
+    symbol.radial = [c_dt](double k) { return sinc(c_dt * k / 2); };
+  }
+  return terms;
+}
+
+std::vector<FftTerm> symbols::divergence(double shift_cells, double c_dt) {
+  auto terms = gradient(shift_cells, c_dt);
+  for (auto& term : terms) std::swap(term.in, term.out);
+  return terms;
+}
+
+template <class T>
+Operator<T>::Operator(std::unique_ptr<Convolution> convolution)
+    : convolution_(std::move(convolution)) {}
+template <class T>
+Operator<T>::Operator(Operator&&) noexcept = default;
+template <class T>
+Operator<T>& Operator<T>::operator=(Operator&&) noexcept = default;
+template <class T>
+Operator<T>::~Operator() = default;
+
+template <class T>
+void Operator<T>::apply(const std::vector<std::span<const T>>& in,
+                        const std::vector<std::span<T>>& out) {
+  const base::DefaultArithmetic arithmetic;
+  convolution_->apply(reals(in), reals(out));
+}
+
+template <class T>
+Fft<T>::Fft(Run& run, const Domain& domain) {
+  const base::DefaultArithmetic arithmetic;
+  stages_ = std::make_shared<spectral::fft::Stages<Real>>(run, domain, std::is_floating_point_v<T>);
+  forward_ = std::make_unique<spectral::fft::Route<Real>>(*stages_, Direction::forward, 1);
+  backward_ = std::make_unique<spectral::fft::Route<Real>>(*stages_, Direction::backward, 1);
+}
+template <class T>
+Fft<T>::Fft(Fft&&) noexcept = default;
+template <class T>
+Fft<T>& Fft<T>::operator=(Fft&&) noexcept = default;
+template <class T>
+Fft<T>::~Fft() = default;
+
+template <class T>
+Operator<T> Fft<T>::plan(const std::vector<FftTerm>& terms) {
+  const base::DefaultArithmetic arithmetic;
+  return Operator<T>(std::make_unique<spectral::fft::Convolution<Real>>(stages_, terms));
+}
+
+template <class T>
+void Fft<T>::forward(std::span<const T> field, std::span<Complex> spectrum) {
+  const base::DefaultArithmetic arithmetic;
+  const std::array fields{reals(field)};
+  stages_->check_field(fields[0].size());
+  check_spectrum(spectrum.size(), spectrum_extent());
+  forward_->forward(fields, [&](std::int64_t round) {
+    stages_->along(spectral::kX, Direction::forward, stages_->array(0, Place::columns).data(),
+                   stages_->pencils().columns[round], spectrum.data(), stages_->spectrum()[round]);
+  });
+  forward_->close();
+}
+
+template <class T>
+void Fft<T>::backward(std::span<const Complex> spectrum, std::span<T> field) {
+  const base::DefaultArithmetic arithmetic;
+  const std::array fields{reals(field)};
+  stages_->check_field(fields[0].size());
+  check_spectrum(spectrum.size(), spectrum_extent());
+  backward_->open_column();
+  backward_->open_row();
+  for (std::int64_t round = 0; round < stages_->pencils().rounds(); ++round) {
+    stages_->along(spectral::kX, Direction::backward, spectrum.data(), stages_->spectrum()[round],
+                   stages_->array(0, Place::columns).data(), stages_->pencils().columns[round]);
+    backward_->column().release(round);
+  }
+  backward_->return_through_rows();
+  backward_->deliver(fields);
+}
+
+template <class T>
+std::span<const std::int64_t> Fft<T>::indices(int axis) const {
+  if (axis < 0 || axis > 2) throw Error(Exit::bad_input, "an axis must be 0, 1 or 2");
+  return stages_->indices().at(axis);
+}
+
+template <class T>
+std::vector<double> Fft<T>::wavenumbers(int axis) const {
+  const auto& pencils = stages_->pencils();
+  std::vector<double> all;
+  for (const auto index : indices(axis)) {
+    all.push_back(spectral::fft::wavenumber(index, pencils.grid.at(pencils.client_axis(axis))) /
+                  stages_->client_spacing().at(axis));
+  }
+  return all;
+}
+
+template <class T>
+Index3 Fft<T>::spectrum_extent() const {
+  return {std::ssize(indices(0)), std::ssize(indices(1)), std::ssize(indices(2))};
+}
+
+template <class T>
+std::int64_t Fft<T>::bytes() const {
+  return stages_->bytes();
+}
+
+template <class T>
+double Fft<T>::exchange_s() const {
+  return stages_->waits().seconds();
+}
+
+template class Operator<float>;
+template class Operator<double>;
+template class Operator<std::complex<float>>;
+template class Operator<std::complex<double>>;
+template class Fft<float>;
+template class Fft<double>;
+template class Fft<std::complex<float>>;
+template class Fft<std::complex<double>>;
+
+}  // namespace sbx

@@ -1,0 +1,140 @@
+#include "spectral/fft/formula.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <utility>
+
+#include "codec/modes/taps.hpp"
+#include "spectral/fft/stages.hpp"
+
+namespace sbx::spectral::fft {
+namespace {
+
+/// The k-space corrections need up to 11. A symbol that needs far more reaches too far for a block.
+constexpr int kHighestDegree = 16;
+
+/// The edge modes hardly depend on the wavenumbers across, so a few of those span them all.
+constexpr std::size_t kMostSamplesAcross = 4;
+
+double evaluate(std::span<const double> polynomial, double s) {
+  double sum = 0;
+  for (const double coefficient : polynomial) sum = sum * s + coefficient;
+  return sum;
+}
+
+/// Through Chebyshev's points from 0 to 1. The ends are among them, so a mean keeps its exact gain.
+std::vector<double> interpolate(const std::function<double(double)>& f, int degree) {
+  std::vector<double> nodes{0};
+  for (int i = 1; i <= degree; ++i)
+    nodes.push_back(std::pow(std::sin(std::numbers::pi / 2 * i / degree), 2));
+  std::vector<long double> differences;
+  differences.reserve(nodes.size());
+  for (const double s : nodes) differences.push_back(f(s));
+  for (int order = 1; order <= degree; ++order) {
+    for (int i = degree; i >= order; --i) {
+      differences[i] = (differences[i] - differences[i - 1]) /
+                       (static_cast<long double>(nodes[i]) - nodes[i - order]);
+    }
+  }
+  std::vector<long double> powers{differences[degree]};
+  for (int i = degree - 1; i >= 0; --i) {
+    powers.push_back(differences[i]);
+    for (auto j = powers.size() - 1; j > 0; --j) powers[j] -= nodes[i] * powers[j - 1];
+  }
+  return {powers.begin(), powers.end()};
+}
+
+/// The lowest polynomial that follows `f` from 0 to 1, in its own size where it starts from 0.
+std::vector<double> fit(const std::function<double(double)>& f, double accuracy,
+                        std::int64_t samples) {
+  std::vector<std::pair<double, double>> points;
+  double largest = 0;
+  for (std::int64_t i = 0; i <= samples; ++i) {
+    const double s = std::pow(static_cast<double>(i) / static_cast<double>(samples), 2);
+    points.emplace_back(s, f(s));
+    if (!std::isfinite(points.back().second)) return {};
+    largest = std::max(largest, std::abs(points.back().second));
+  }
+  for (int degree = 0; degree <= kHighestDegree; ++degree) {
+    const auto polynomial = interpolate(f, degree);
+    const auto near = [&](const auto& point) {
+      const auto [s, value] = point;
+      return std::abs(evaluate(polynomial, s) - value) <=
+             accuracy * (std::abs(points.front().second) + s * largest);
+    };
+    if (std::ranges::all_of(points, near)) return polynomial;
+  }
+  return {};
+}
+
+}  // namespace
+
+Formula::Formula(Symbol symbol, const Pencils& pencils, const std::array<double, 3>& client_spacing,
+                 double accuracy)
+    : symbol_(std::move(symbol)),
+      grid_(pencils.grid),
+      client_axes_{pencils.client_axis(kX), pencils.client_axis(kY), kZ} {
+  double least_k = HUGE_VAL;
+  for (const int axis : {kX, kY, kZ}) {
+    const double spacing = spacing_.at(axis) = client_spacing.at(client_axes_.at(axis));
+    if (grid_.at(axis) > 1) largest_k2_ += std::pow(std::numbers::pi / spacing, 2);
+    least_k =
+        std::min(least_k, 2 * std::numbers::pi / spacing / static_cast<double>(grid_.at(axis)));
+  }
+  if (largest_k2_ == 0) largest_k2_ = 1;
+  if (symbol_.any) return;
+  // The samples lie closer than the grid's wavenumbers, so no filter can hide between them.
+  const double samples = std::clamp(4 * std::sqrt(largest_k2_) / least_k, 1e3, 1e6);
+  const auto radial = [&](double s) {
+    return symbol_.scale * (symbol_.radial ? symbol_.radial(std::sqrt(s * largest_k2_)) : 1);
+  };
+  polynomial_ = fit(radial, accuracy, std::llround(samples));
+}
+
+bool Formula::real() const {
+  return std::ranges::all_of(symbol_.derivative, [](int order) { return order % 2 == 0; }) &&
+         symbol_.shift_cells == std::array<double, 3>{};
+}
+
+std::vector<Factor> Formula::factors(int axis, std::int64_t n) const {
+  std::vector<Factor> all;
+  for (std::int64_t index = 0; index < n; ++index) {
+    const double angle = wavenumber(index, n);
+    const double k = angle / spacing_.at(axis);
+    auto value = std::polar(1 / static_cast<double>(n),
+                            angle * symbol_.shift_cells.at(client_axes_.at(axis)));
+    for (int i = 0; i < symbol_.derivative.at(client_axes_.at(axis)); ++i)
+      value *= std::complex(0.0, k);
+    all.push_back({2 * index == n ? value.real() : value, k * k / largest_k2_});
+  }
+  return all;
+}
+
+std::complex<double> Formula::rest(const Index3& index) const {
+  std::array<double, 3> k{};
+  for (const int axis : {kX, kY, kZ})
+    k.at(client_axes_.at(axis)) = wavenumber(index.at(axis), grid_.at(axis)) / spacing_.at(axis);
+  std::complex<double> value = symbol_.scale;
+  if (symbol_.radial) value *= symbol_.radial(std::sqrt(k[0] * k[0] + k[1] * k[1] + k[2] * k[2]));
+  return symbol_.any ? value * symbol_.any(k[0], k[1], k[2]) : value;
+}
+
+std::vector<std::vector<double>> Formula::taps(int axis, std::int64_t n) const {
+  const auto along = factors(axis, n);
+  const double most_across = 1 - std::pow(std::numbers::pi / spacing_.at(axis), 2) / largest_k2_;
+  const auto samples = std::min(polynomial_.size(), kMostSamplesAcross);
+  std::vector<std::vector<double>> family;
+  for (std::size_t sample = 0; sample < samples; ++sample) {
+    const double share =
+        sample == 0 ? 0 : static_cast<double>(sample) / static_cast<double>(samples - 1);
+    std::vector<std::complex<double>> symbol;
+    for (const auto& [value, s] : std::span(along).first(n / 2 + 1))
+      symbol.push_back(value * static_cast<double>(n) *
+                       evaluate(polynomial_, s + share * most_across));
+    family.push_back(codec::taps_of(symbol, n));
+  }
+  return family;
+}
+
+}  // namespace sbx::spectral::fft

@@ -1,0 +1,45 @@
+// A symbol in a form that is cheap to evaluate at the wavenumbers of a line or of any block.
+#pragma once
+
+#include <array>
+#include <complex>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "sbx/fft.hpp"
+#include "spectral/fft/gains.hpp"
+#include "spectral/fft/pencils.hpp"
+
+namespace sbx::spectral::fft {
+
+/// A factor for each axis, times a polynomial in `|k|^2`. Axes are those of `Pencils`.
+class Formula {
+ public:
+  /// The polynomial is within `accuracy` of the radial factor, if the symbol is `smooth`.
+  Formula(Symbol symbol, const Pencils& pencils, const std::array<double, 3>& client_spacing,
+          double accuracy);
+
+  /// Whether the factors and the polynomial are the whole symbol.
+  [[nodiscard]] bool smooth() const { return !polynomial_.empty(); }
+  [[nodiscard]] bool real() const;
+  [[nodiscard]] std::span<const double> polynomial() const { return polynomial_; }
+  /// At the wavenumbers of a line of `n` points, over `n`, which undoes the two transforms' gain.
+  [[nodiscard]] std::vector<Factor> factors(int axis, std::int64_t n) const;
+
+  /// What the factors leave out at these wavenumbers of the grid, whether or not it is smooth.
+  [[nodiscard]] std::complex<double> rest(const Index3& index) const;
+
+  /// Convolutions along `axis` on a line of `n`, which stand for those at all wavenumbers across.
+  [[nodiscard]] std::vector<std::vector<double>> taps(int axis, std::int64_t n) const;
+
+ private:
+  Symbol symbol_;
+  Index3 grid_;
+  std::array<int, 3> client_axes_;
+  std::array<double, 3> spacing_{};
+  double largest_k2_ = 0;
+  std::vector<double> polynomial_;
+};
+
+}  // namespace sbx::spectral::fft

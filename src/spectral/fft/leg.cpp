@@ -1,0 +1,94 @@
+#include "spectral/fft/leg.hpp"
+
+#include <utility>
+
+#include "codec/block/general.hpp"
+#include "run/access.hpp"
+#include "sbx/complex.hpp"
+
+namespace sbx::spectral::fft {
+namespace {
+
+void add_block(std::vector<Block>& blocks, int peer, const Band& band, int first) {
+  const Block block{peer,
+                    2 * band.offset,
+                    {band.extent.at(first), band.extent.at(1 - first), 2 * band.width},
+                    {2 * band.stride.at(first), 2 * band.stride.at(1 - first), 1}};
+  if (volume(block.extent) > 0) blocks.push_back(block);
+}
+
+}  // namespace
+
+void Rounds::add(int peer, const Band& sent, const Band& received, bool turned) {
+  add_block(layout.send, peer, sent, turned ? kY : kX);
+  add_block(layout.receive, peer, received, turned ? kY : kX);
+}
+
+void Rounds::end_round() {
+  sent_ends.push_back(layout.send.size());
+  received_ends.push_back(layout.receive.size());
+}
+
+Rounds Rounds::reversed() const { return {reverse(layout), received_ends, sent_ends, spectral}; }
+
+Rounds Rounds::along_row(const Pencils& pencils) {
+  Rounds rounds;
+  for (std::int64_t round = 0; round < pencils.rounds(); ++round) {
+    for (std::int64_t j = 0; const int peer : pencils.peers[kY]) {
+      rounds.add(peer, pencils.home[pencils.band_of(round, j)],
+                 pencils.rows[round].part(kY, pencils.cuts[kY][j]));
+      ++j;
+    }
+    rounds.end_round();
+  }
+  return rounds;
+}
+
+Rounds Rounds::along_column(const Pencils& pencils) {
+  Rounds rounds;
+  rounds.spectral[kY] = true;
+  for (std::int64_t round = 0; round < pencils.rounds(); ++round) {
+    for (std::size_t i = 0; i < pencils.peers[kX].size(); ++i) {
+      rounds.add(pencils.peers[kX][i], pencils.rows[round].part(kY, pencils.ky_hands[i]),
+                 pencils.columns[round].part(kX, pencils.cuts[kX][i]));
+    }
+    rounds.end_round();
+  }
+  return rounds;
+}
+
+template <class R>
+Leg<R>::Leg(Stages<R>& stages, Rounds rounds)
+    : waits_(&stages.waits()),
+      plan_(run::exchanger_of(stages.run())
+                .template plan<R>(rounds.layout, {.codec = codec::general_codec<R>()})),
+      sent_ends_(std::move(rounds.sent_ends)),
+      received_ends_(std::move(rounds.received_ends)) {}
+
+template <class R>
+void Leg<R>::open(std::span<const std::complex<R>> from, std::span<std::complex<R>> to) {
+  waits_->timed([&] { stream_.emplace(plan_, as_reals(from), as_reals(to)); });
+}
+
+template <class R>
+void Leg<R>::release(std::int64_t round) {
+  for (auto block = sent_ends_[round]; block < sent_ends_[round + 1]; ++block)
+    waits_->timed([&] { stream_.value().release(block); });
+}
+
+template <class R>
+void Leg<R>::wait_for(std::int64_t round) {
+  for (auto block = received_ends_[round]; block < received_ends_[round + 1]; ++block)
+    waits_->timed([&] { stream_.value().wait_for(block); });
+}
+
+template <class R>
+void Leg<R>::close() {
+  stream_.reset();
+  waits_->timed([&] { plan_.finish(); });
+}
+
+template class Leg<float>;
+template class Leg<double>;
+
+}  // namespace sbx::spectral::fft

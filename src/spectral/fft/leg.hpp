@@ -1,0 +1,80 @@
+// One field's transpose between two stages of the FFT, a round of bands at a time.
+#pragma once
+
+#include <array>
+#include <complex>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "exchange/exchanger.hpp"
+#include "exchange/stream.hpp"
+#include "spectral/fft/stages.hpp"
+
+namespace sbx::spectral::fft {
+
+/// A layout whose blocks are grouped in rounds.
+struct Rounds {
+  /// Along this rank's row, from `home` to `rows`; and along its column, on to `columns`.
+  static Rounds along_row(const Pencils& pencils);
+  static Rounds along_column(const Pencils& pencils);
+
+  /// Each band's x is the first axis of its block, unless it is `turned`.
+  void add(int peer, const Band& sent, const Band& received, bool turned = false);
+  void end_round();
+  [[nodiscard]] Rounds reversed() const;
+
+  Layout layout;
+  std::vector<std::size_t> sent_ends{0};
+  std::vector<std::size_t> received_ends{0};
+  std::array<bool, 3> spectral{false, false, true};  ///< Which axes a codec need not transform.
+};
+
+template <class R>
+class Leg {
+ public:
+  /// Collective.
+  Leg(Stages<R>& stages, Rounds rounds);
+
+  [[nodiscard]] std::size_t plan() const { return exchange::Exchanger::number(plan_); }
+
+  void open(std::span<const std::complex<R>> from, std::span<std::complex<R>> to);
+  void release(std::int64_t round);
+  void wait_for(std::int64_t round);
+  void close();
+
+ private:
+  Waits* waits_;
+  Plan<R> plan_;
+  std::vector<std::size_t> sent_ends_;
+  std::vector<std::size_t> received_ends_;
+  std::optional<exchange::Stream> stream_;
+};
+
+/// The same leg of several fields. There are none between stages that one rank does alone.
+template <class R>
+struct Legs : std::vector<Leg<R>> {
+  Legs() = default;
+  Legs(Stages<R>& stages, const Rounds& rounds, std::size_t fields) {
+    while (this->size() < fields) this->emplace_back(stages, rounds);
+  }
+
+  /// `from` and `to` give each field's array.
+  template <class From, class To>
+  void open(const From& from, const To& to) {
+    for (std::size_t i = 0; i < this->size(); ++i) (*this)[i].open(from(i), to(i));
+  }
+  void release(std::int64_t round) {
+    for (auto& leg : *this) leg.release(round);
+  }
+  void wait_for(std::int64_t round) {
+    for (auto& leg : *this) leg.wait_for(round);
+  }
+  void close() {
+    for (auto& leg : *this) leg.close();
+  }
+};
+
+}  // namespace sbx::spectral::fft

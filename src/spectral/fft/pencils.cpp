@@ -1,0 +1,92 @@
+#include "spectral/fft/pencils.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace sbx::spectral::fft {
+namespace {
+
+/// A band is a multiple of this many wavenumbers wide, which fill a cache line in `float`.
+constexpr std::int64_t kBandUnit = 8;
+/// Blocks of fewer complex values cost more as messages than finer bands gain in overlap.
+constexpr std::int64_t kLeastBlockValues = 8192;
+}  // namespace
+
+Band Band::part(int axis, Range range) const {
+  auto result = *this;
+  result.offset += range.start * stride.at(axis);
+  result.extent.at(axis) = range.size;
+  return result;
+}
+
+std::vector<Band> Pencils::stack(std::span<const Band> like, std::array<std::int64_t, 2> extent,
+                                 std::int64_t& size) {
+  std::vector<Band> bands;
+  for (const auto& band : like) {
+    const auto width = band.width;
+    bands.push_back({size, extent, {extent[kY] * width, width}, band.first_kz, width});
+    size += divide_up(extent[kX] * extent[kY] * width, kBandUnit) * kBandUnit;
+  }
+  return bands;
+}
+
+Pencils::Pencils(const Index3& client_grid, bool real, Mesh mesh,
+                 std::span<const int> machine_of_rank, int rank)
+    : grid(client_grid) {
+  // The first transpose is the one that is missing, or else the one that stays within machines.
+  const auto distance = [&](int axis) {
+    return mesh.cuts.at(axis).size() == 1 ? 0 : mesh.stays_local(axis, machine_of_rank) ? 1 : 2;
+  };
+  swapped = distance(kX) < distance(kY);
+  if (swapped) {
+    mesh = mesh.transposed();
+    std::swap(grid[kX], grid[kY]);
+  }
+  cuts = mesh.cuts;
+
+  std::vector<std::vector<std::int64_t>> hands(parts(kX));
+  for (std::int64_t i = 0; i < grid[kY]; ++i)
+    hands[i % parts(kX)].push_back(i % 2 == 0 ? i / 2 : grid[kY] - 1 - i / 2);
+  for (const auto& hand : hands) {
+    ky_hands.push_back({std::ssize(ky_order), std::ssize(hand)});
+    ky_order.insert(ky_order.end(), hand.begin(), hand.end());
+  }
+
+  const auto at = std::ranges::find(mesh.ranks, rank) - mesh.ranks.begin();
+  const bool idle = at == std::ssize(mesh.ranks);
+  const auto row = at / parts(kY);
+  const auto column = at % parts(kY);
+  if (!idle) {
+    for (std::int64_t i = 0; i < parts(kX); ++i)
+      peers[kX].push_back(mesh.ranks[i * parts(kY) + column]);
+    for (std::int64_t j = 0; j < parts(kY); ++j)
+      peers[kY].push_back(mesh.ranks[row * parts(kY) + j]);
+    block = {cuts[kX][row].size, cuts[kY][column].size};
+    own_hand = ky_hands[row];
+  }
+
+  // A real field's Nyquist wavenumber widens the last band, which is the quietest.
+  const auto wavenumbers = real ? grid[kZ] / 2 + 1 : grid[kZ];
+  const auto area =
+      divide_up(grid[kX], parts(kX)) * divide_up(grid[kY], std::max(parts(kX), parts(kY)));
+  const auto width = kBandUnit * divide_up(kLeastBlockValues, kBandUnit * area);
+  const auto count = std::max<std::int64_t>(divide_up(wavenumbers - 1, width * parts(kY)), 1);
+  std::vector<Band> all;
+  for (std::int64_t band = 0; band < count * parts(kY); ++band) {
+    const auto start = wavenumbers * band / (count * parts(kY));
+    all.push_back(
+        {.first_kz = start, .width = wavenumbers * (band + 1) / (count * parts(kY)) - start});
+  }
+  std::vector<Band> own(count);
+  for (std::int64_t round = 0; round < count && !idle; ++round)
+    own[round] = all[band_of(round, column)];
+
+  home = stack(all, block, sizes[0]);
+  for (auto& band : home) {
+    if (swapped) band.stride = {band.width, block[kX] * band.width};
+  }
+  rows = parts(kY) == 1 ? home : stack(own, {block[kX], grid[kY]}, sizes[1]);
+  columns = parts(kX) == 1 ? rows : stack(own, {grid[kX], own_hand.size}, sizes[2]);
+}
+
+}  // namespace sbx::spectral::fft

@@ -1,0 +1,108 @@
+#include "spectral/fft/route.hpp"
+
+#include <utility>
+
+#include "base/assert.hpp"
+#include "run/access.hpp"
+
+namespace sbx::spectral::fft {
+
+template <class R>
+Route<R>::Route(Stages<R>& stages, Direction direction, std::size_t fields)
+    : stages_(&stages), direction_(direction), fields_(fields) {
+  const auto& pencils = stages.pencils();
+  auto& exchanger = run::exchanger_of(stages.run());
+  const bool forward = direction == Direction::forward;
+  if (const auto& layout = stages.reshape())
+    reshape_ = exchanger.template plan<R>(forward ? *layout : reverse(*layout));
+  const auto legs = [&](const Rounds& rounds) {
+    return Legs<R>(stages, forward ? rounds : rounds.reversed(), fields);
+  };
+  if (pencils.parts(kY) > 1) row_ = legs(Rounds::along_row(pencils));
+  if (pencils.parts(kX) > 1) column_ = legs(Rounds::along_column(pencils));
+  for (std::size_t field = 0; field < fields; ++field) {
+    for (const auto place : {Place::home, Place::rows, Place::columns})
+      stages.reserve(field, place, pencils.sizes.at(static_cast<std::size_t>(place)));
+  }
+}
+
+// A block that comes back lands where the block that it answers was sent from, so the arrays serve
+// both ways at once.
+template <class R>
+void Route<R>::open(Legs<R>& legs, Place near, Place far) {
+  if (direction_ == Direction::backward) std::swap(near, far);
+  legs.open([&](auto field) { return stages_->array(field, near); },
+            [&](auto field) { return stages_->array(field, far); });
+}
+
+template <class R>
+void Route<R>::open_row() {
+  open(row_, Place::home, Place::rows);
+}
+
+template <class R>
+void Route<R>::open_column() {
+  open(column_, Place::rows, Place::columns);
+}
+
+template <class R>
+void Route<R>::along_y(std::int64_t round) {
+  auto& onward = direction_ == Direction::forward ? column_ : row_;
+  for (std::size_t field = 0; field < fields_; ++field) {
+    stages_->along_y(direction_, stages_->array(field, Place::rows).data(),
+                     stages_->pencils().rows[round]);
+    if (!onward.empty()) onward[field].release(round);
+  }
+}
+
+template <class R>
+void Route<R>::forward(std::span<const std::span<const R>> fields, const Work& in_columns,
+                       const Work& in_rows) {
+  SBX_ASSERT(direction_ == Direction::forward && fields.size() == fields_);
+  const auto rounds = stages_->pencils().rounds();
+  open_row();
+  open_column();
+  for (std::size_t field = 0; field < fields_; ++field) {
+    if (reshape_) reshape_->exchange(fields[field], stages_->reshaped());
+    stages_->forward_along_z(reshape_ ? stages_->reshaped() : fields[field], field);
+    for (std::int64_t round = 0; round < rounds && !row_.empty(); ++round)
+      row_[field].release(round);
+  }
+  for (std::int64_t round = 0; round < rounds; ++round) {
+    row_.wait_for(round);
+    in_rows ? in_rows(round) : along_y(round);
+  }
+  for (std::int64_t round = 0; round < rounds; ++round) {
+    column_.wait_for(round);
+    in_columns(round);
+  }
+}
+
+template <class R>
+void Route<R>::return_through_rows() {
+  for (std::int64_t round = 0; round < stages_->pencils().rounds(); ++round) {
+    column_.wait_for(round);
+    along_y(round);
+  }
+  close();
+}
+
+template <class R>
+void Route<R>::close() {
+  column_.close();
+  row_.close();
+}
+
+template <class R>
+void Route<R>::deliver(std::span<const std::span<R>> fields) {
+  SBX_ASSERT(direction_ == Direction::backward && fields.size() == fields_);
+  for (std::size_t field = 0; field < fields_; ++field) {
+    stages_->backward_along_z(field, reshape_ ? stages_->reshaped() : fields[field]);
+    if (reshape_) reshape_->exchange(stages_->reshaped(), fields[field]);
+  }
+}
+
+template class Route<float>;
+template class Route<double>;
+
+}  // namespace sbx::spectral::fft

@@ -1,0 +1,209 @@
+#include "spectral/fft/stages.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <numeric>
+#include <string>
+
+#include "comm/machines.hpp"
+#include "run/access.hpp"
+#include "sbx/complex.hpp"
+
+namespace sbx::spectral::fft {
+namespace {
+
+/// A line's bundle of 128 bytes a point, with its tables, stays under about 1 GB.
+constexpr std::int64_t kLongestLine = std::int64_t{1} << 20;
+
+/// What a rank was given. All but the box must be the same on every rank.
+struct Request {
+  Index3 grid;
+  std::array<double, 3> spacing;
+  bool real;
+  std::size_t value_bytes;
+  friend bool operator==(const Request&, const Request&) = default;
+};
+
+std::string fault_of(const Request& mine, const Request& first, const Box& box) {
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    if (mine.grid[axis] < 1 || mine.grid[axis] > kLongestLine) {
+      return fmt::format("the FFT's grid is {}; each side must be from 1 to {}", mine.grid,
+                         kLongestLine);
+    }
+    if (!(mine.spacing[axis] > 0 && std::isfinite(mine.spacing[axis])))
+      return fmt::format("the FFT's spacing is {}; each must be positive", mine.spacing);
+  }
+  if (mine != first) return "the ranks give the FFT different grids, spacings or types";
+  const bool empty = std::ranges::min(box.extent) == 0;
+  if (!empty && intersect(box, {{}, mine.grid}) != box) {
+    return fmt::format("the FFT's box of {} at {} is not within its grid of {}", box.extent,
+                       box.origin, mine.grid);
+  }
+  return {};
+}
+
+}  // namespace
+
+double wavenumber(std::int64_t index, std::int64_t n) {
+  return 2 * std::numbers::pi * static_cast<double>(2 * index < n ? index : index - n) /
+         static_cast<double>(n);
+}
+
+template <class R>
+Stages<R>::Stages(Run& run, const Domain& domain, bool real)
+    : run_(&run),
+      comm_(run::comm_of(run).get()),
+      real_(real),
+      box_(domain.box),
+      spacing_(domain.spacing),
+      pencils_(place(domain.grid)),
+      bundle_(std::ranges::max(domain.grid) + 1) {
+  if (real) real_z_.emplace(domain.grid[kZ]);
+  describe_spectrum();
+}
+
+template <class R>
+Pencils Stages<R>::place(const Index3& grid) {
+  const Request request{grid, spacing_, real_, sizeof(R)};
+  comm_.refuse_together(fault_of(request, comm_.all_gather(request).front(), box_));
+  const auto machines = comm::machine_of_each_rank(comm_);
+  auto mesh = Mesh::of(grid, comm_.all_gather(box_));
+  if (!mesh) {
+    const Decomposition pencils(grid, machines, true, {.method = Method::fft});
+    const auto boxes = pencils.homes();
+    const auto in_reals = [&](const Box& box) { return real_ ? box : as_reals(box); };
+    const auto pencil = in_reals(boxes[comm_.rank()]);
+    reshape_ = transpose(comm_.get(), in_reals(box_), pencil);
+    reshaped_.resize(volume(pencil.extent));
+    mesh = Mesh::of(grid, boxes);
+  }
+  return {grid, real_, mesh.value(), machines, comm_.rank()};
+}
+
+template <class R>
+void Stages<R>::describe_spectrum() {
+  if (!pencils_.peers[kX].empty()) {
+    auto& x = indices_.at(pencils_.client_axis(kX));
+    x.resize(pencils_.grid[kX]);
+    std::iota(x.begin(), x.end(), 0);
+    indices_.at(pencils_.client_axis(kY))
+        .assign(pencils_.own_ky().begin(), pencils_.own_ky().end());
+  }
+  spectrum_ = pencils_.columns;
+  for (auto& band : spectrum_) {
+    band.offset = std::ssize(indices_[kZ]);
+    for (std::int64_t i = 0; i < band.width; ++i) indices_[kZ].push_back(band.first_kz + i);
+  }
+  const auto strides = dense_strides({0, std::ssize(indices_[1]), std::ssize(indices_[2])});
+  for (auto& band : spectrum_)
+    band.stride = {strides.at(pencils_.client_axis(kX)), strides.at(pencils_.client_axis(kY))};
+}
+
+template <class R>
+void Stages<R>::check_field(std::size_t values) const {
+  const auto given = static_cast<std::int64_t>(real_ ? values : values / 2);
+  if (given == volume(box_.extent)) return;
+  throw Error(Exit::bad_input,
+              fmt::format("the FFT was given a field of {} values, but its box of {} has {}", given,
+                          box_.extent, volume(box_.extent)));
+}
+
+template <class R>
+std::int64_t Stages<R>::bytes() const {
+  auto values = reshaped_.size();
+  for (const auto& field : arrays_) {
+    for (const auto& array : field) values += 2 * array.size();
+  }
+  return static_cast<std::int64_t>(values * sizeof(R));
+}
+
+template <class R>
+void Stages<R>::reserve(std::size_t field, Place place, std::int64_t size) {
+  arrays_.resize(std::max(arrays_.size(), field + 1));
+  auto& array = arrays_[field].at(static_cast<std::size_t>(place));
+  if (size <= std::ssize(array)) return;
+  array = codec::AlignedVector<Complex>();
+  array.resize(size);
+}
+
+template <class R>
+auto Stages<R>::array(std::size_t field, Place place) -> std::span<Complex> {
+  if (place == Place::columns && pencils_.parts(kX) == 1) place = Place::rows;
+  if (place == Place::rows && pencils_.parts(kY) == 1) place = Place::home;
+  return arrays_.at(field).at(static_cast<std::size_t>(place));
+}
+
+template <class R>
+template <class Work>
+void Stages<R>::for_each_z_bundle(const Work& work) {
+  const auto lines = pencils_.block[kX] * pencils_.block[kY];
+  for (std::int64_t first = 0; first < lines; first += kBundleLines<R>) {
+    work(first, std::min(kBundleLines<R>, lines - first));
+    waits_.after(pencils_.grid[kZ]);
+  }
+}
+
+template <class R>
+void Stages<R>::forward_along_z(std::span<const R> values, std::size_t field) {
+  const auto length = pencils_.grid[kZ] * (real_ ? 1 : 2);
+  R* home = as_reals(array(field, Place::home)).data();
+  auto* bundle = bundle_.data();
+  for_each_z_bundle([&](std::int64_t first, std::int64_t count) {
+    Bundles<R>::gather_rows({&values[first * length], count, length, length}, as_lanes(bundle));
+    real_z_ ? real_z_->forward(bundle) : transform(length / 2).forward(bundle, bundle);
+    for (const auto& band : pencils_.home) {
+      const auto row = 2 * band.width;
+      Bundles<R>::scatter_rows(as_lanes(bundle + band.first_kz),
+                               {home + 2 * band.offset + first * row, count, row, row},
+                               Write::replace);
+    }
+  });
+}
+
+template <class R>
+void Stages<R>::backward_along_z(std::size_t field, std::span<R> values) {
+  const auto length = pencils_.grid[kZ] * (real_ ? 1 : 2);
+  const R* home = as_reals(array(field, Place::home)).data();
+  auto* bundle = bundle_.data();
+  for_each_z_bundle([&](std::int64_t first, std::int64_t count) {
+    for (const auto& band : pencils_.home) {
+      const auto row = 2 * band.width;
+      Bundles<R>::gather_rows({home + 2 * band.offset + first * row, count, row, row},
+                              as_lanes(bundle + band.first_kz));
+    }
+    real_z_ ? real_z_->backward(bundle) : transform(length / 2).backward(bundle, bundle);
+    Bundles<R>::scatter_rows(as_lanes(bundle), {&values[first * length], count, length, length},
+                             Write::replace);
+  });
+}
+
+template <class R>
+void Stages<R>::along_y(Direction direction, Complex* array, const Band& band) {
+  auto& line = transform(pencils_.grid[kY]);
+  const bool forward = direction == Direction::forward;
+  const auto* dealt = pencils_.ky_order.data();
+  sweep(band, kY, [&](const Bundle<R>& lines) {
+    lines.gather(array, band, bundle_.data(), forward ? nullptr : dealt);
+    line.run(direction, bundle_.data(), bundle_.data());
+    lines.scatter(bundle_.data(), array, band, forward ? dealt : nullptr);
+  });
+}
+
+template <class R>
+void Stages<R>::along(int axis, Direction direction, const Complex* from, const Band& source,
+                      Complex* to, const Band& target) {
+  sweep(source, axis, [&](const Bundle<R>& lines) {
+    lines.gather(from, source, bundle_.data());
+    transform(source.extent[axis]).run(direction, bundle_.data(), bundle_.data());
+    lines.scatter(bundle_.data(), to, target);
+  });
+}
+
+template class Stages<float>;
+template class Stages<double>;
+
+}  // namespace sbx::spectral::fft

@@ -1,0 +1,203 @@
+// `Fft` against FFTW in double on the whole grid.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "reference.hpp"
+#include "run/access.hpp"
+
+namespace sbx::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+const Options raw{.compress = Compress::off};
+constexpr std::array kSpacing{2.0, 3.0, 1.5};
+
+/// Pencils, slabs along each axis, uneven pencils in another order, and bricks with an idle rank.
+std::vector<Box> boxes_for(const Index3& grid) {
+  const int rank = world_rank();
+  const int ranks = world_size();
+  const auto part = [&](Box box, int axis, std::int64_t i, std::int64_t parts) {
+    const auto edge = [&](std::int64_t j) {
+      return grid.at(axis) * j * (j + 1) / (parts * (parts + 1));
+    };
+    box.origin.at(axis) = edge(i);
+    box.extent.at(axis) = edge(i + 1) - edge(i);
+    return box;
+  };
+  const Box all{{}, grid};
+  const int across = ranks % 2 == 0 ? 2 : 1;
+  const int busy = std::max(ranks - 1, 1);
+  return {decompose(MPI_COMM_WORLD, grid, raw, {Method::fft, Shape::pencils}).home(rank),
+          part(all, 0, rank, ranks),
+          part(all, 1, rank, ranks),
+          part(all, 2, rank, ranks),
+          part(part(all, 0, rank % across, across), 1, rank / across, ranks / across),
+          part(part(all, 2, rank % across, across), 0, rank / across, ranks / across),
+          rank < busy ? part(all, 0, rank, busy) : Box{}};
+}
+
+const std::vector<Index3> grids{{12, 10, 16}, {7, 41, 9}, {30, 17, 86}, {1, 5, 1},
+                                {1, 1, 1},    {3, 1, 2},  {96, 96, 36}};
+
+template <class T>
+class Fields : public testing::Test {};
+using Types = testing::Types<float, double, std::complex<float>, std::complex<double>>;
+TYPED_TEST_SUITE(Fields, Types);
+
+TYPED_TEST(Fields, TransformsAsFftwDoes) {
+  using Complex = typename Fft<TypeParam>::Complex;
+  for (const auto& grid : grids) {
+    const auto whole = random_field<TypeParam>(grid, 1);
+    const auto expected = fftw(whole, grid, FFTW_FORWARD);
+    for (const auto& box : boxes_for(grid)) {
+      sbx::Run run(MPI_COMM_WORLD, raw);
+      Fft<TypeParam> fft(run, {grid, kSpacing, box});
+      auto field = part_of<TypeParam>(whole, grid, box);
+      std::vector<Complex> spectrum(volume(fft.spectrum_extent()));
+      fft.forward(field, spectrum);
+      Whole wanted;
+      for (const auto i : fft.indices(0)) {
+        for (const auto j : fft.indices(1)) {
+          for (const auto k : fft.indices(2))
+            wanted.push_back(expected[(i * grid[1] + j) * grid[2] + k]);
+        }
+      }
+      EXPECT_LT(error_of(spectrum, wanted), 4 * kRoundOff<TypeParam>);
+      const auto depth = std::is_floating_point_v<TypeParam> ? grid[2] / 2 + 1 : grid[2];
+      EXPECT_EQ(sum(static_cast<double>(spectrum.size())), grid[0] * grid[1] * depth);
+
+      fft.backward(spectrum, field);
+      for (auto& value : field) value /= static_cast<typename Fft<TypeParam>::Real>(volume(grid));
+      EXPECT_LT(error_of(field, part_of<Exact>(whole, grid, box)), 5 * kRoundOff<TypeParam>);
+    }
+  }
+}
+
+TYPED_TEST(Fields, AppliesAnySymbols) {
+  const Symbol rough{.radial = [](double k) { return std::sqrt(k); }};
+  const Symbol skew{.derivative = {0, 2, 0}, .any = [](double x, double y, double z) {
+                      return std::abs(x) + y * y * z * z;
+                    }};
+  const std::vector<std::vector<FftTerm>> operators{
+      symbols::laplacian(),
+      symbols::gradient(0.5, 0.8),
+      symbols::divergence(),
+      {{0, 1, rough}, {1, 0, skew}, {1, 1, {.scale = 3, .derivative = {1, 0, 1}}}}};
+  for (const auto& grid : std::span(grids).first(6)) {
+    for (const auto& terms : operators) {
+      const auto in = random_inputs<TypeParam>(terms, grid);
+      const auto expected = reference(terms, in, grid, kSpacing);
+      for (const auto& box : boxes_for(grid)) {
+        sbx::Run run(MPI_COMM_WORLD, raw);
+        auto op = Fft<TypeParam>(run, {grid, kSpacing, box}).plan(terms);
+        const auto out = apply<TypeParam>(op, in, expected.size(), grid, box);
+        for (std::size_t i = 0; i < out.size(); ++i) {
+          EXPECT_LT(error_of(out[i], part_of<Exact>(expected[i], grid, box)),
+                    std::max(6 * kRoundOff<TypeParam>, 2e-14));
+        }
+      }
+    }
+  }
+}
+
+/// Applies the terms within a step in which every leg gets this much noise, and gives the error.
+template <class T>
+double error_with_edge_modes(const std::vector<FftTerm>& terms, const Index3& grid, const Box& box,
+                             Compress compress, double noise_rms) {
+  const auto in = random_inputs<T>(terms, grid);
+  const auto expected = reference(terms, in, grid, kSpacing);
+  Run run(MPI_COMM_WORLD, {.steps = 1'000'000, .compress = compress, .time_budget_s = HUGE_VAL});
+  auto op = Fft<T>(run, {grid, kSpacing, box}).plan(terms);
+  auto& exchanger = run::exchanger_of(run);
+  std::vector<std::vector<T>> out;
+  for (int step = 0; step < 2; ++step) {
+    exchanger.begin_step();
+    out = apply<T>(op, in, expected.size(), grid, box);
+    exchanger.end_step();
+    for (const auto use : exchanger.uses()) exchanger.set_test_noise(use, std::array{noise_rms});
+  }
+  double worst = 0;
+  for (std::size_t i = 0; i < out.size(); ++i) {
+    const auto answer = part_of<Exact>(expected[i], grid, box);
+    worst = std::max(worst, error_of(out[i], answer));
+    // Noise must leave the mean alone.
+    Exact drift;
+    for (std::size_t j = 0; j < answer.size(); ++j) drift += Exact(out[i][j]) - answer[j];
+    EXPECT_LT(std::hypot(sum(drift.real()), sum(drift.imag())) / std::sqrt(volume(grid)),
+              100 * kRoundOff<T>);
+  }
+  return worst;
+}
+
+TYPED_TEST(Fields, ReturnsEdgeModesThatMakeTheSameOperator) {
+  const std::vector<std::vector<FftTerm>> operators{
+      symbols::laplacian(),
+      symbols::laplacian(0.8),
+      symbols::gradient(0.5, 0.8),
+      symbols::divergence(),
+      {{0, 1, {.derivative = {1, 1, 0}}}, {1, 0, {.derivative = {0, 0, 1}}}}};
+  for (const auto& grid : {Index3{150, 131, 10}, Index3{12, 10, 16}, Index3{5, 2, 1}}) {
+    const auto boxes = boxes_for(grid);
+    for (const auto& terms : operators) {
+      for (const auto& box : {boxes[0], boxes[2], boxes[4], boxes[6]}) {
+        for (const auto compress : {Compress::always, Compress::automatic}) {
+          EXPECT_LT(error_with_edge_modes<TypeParam>(terms, grid, box, compress, 1e-14),
+                    std::max(6 * kRoundOff<TypeParam>, 1e-9));
+        }
+      }
+    }
+  }
+}
+
+TEST(Fft, KeepsNoiseOutOfTheMean) {
+  const Index3 grid{90, 70, 12};
+  for (const auto compress : {Compress::always, Compress::automatic}) {
+    const double error = error_with_edge_modes<double>(symbols::laplacian(), grid,
+                                                       boxes_for(grid).front(), compress, 1e-3);
+    EXPECT_EQ(error > 1e-5, world_size() > 1);
+  }
+}
+
+TEST(Fft, WorksInPlaceAndAgain) {
+  const Index3 grid{20, 18, 34};
+  const auto box = boxes_for(grid).front();
+  sbx::Run run(MPI_COMM_WORLD, raw);
+  auto laplacian = Fft<double>(run, {grid, kSpacing, box}).plan(symbols::laplacian());
+  std::vector<Whole> whole{random_field<double>(grid, 1)};
+  auto field = part_of<double>(whole[0], grid, box);
+  for (int i = 0; i < 3; ++i) {
+    laplacian.apply(field, field);
+    whole = reference(symbols::laplacian(), whole, grid, kSpacing);
+  }
+  EXPECT_LT(error_of(field, part_of<Exact>(whole[0], grid, box)), 1e-14);
+}
+
+TEST(Fft, RefusesWhatMakesNoSense) {
+  const Index3 grid{8, 8, 8};
+  const auto box = boxes_for(grid).front();
+  sbx::Run run(MPI_COMM_WORLD, raw);
+  const auto refused = [](const char* words) { return ThrowsMessage<Error>(HasSubstr(words)); };
+  EXPECT_THAT([&] { Fft<float>(run, {{8, 0, 8}, kSpacing, box}); }, refused("each side"));
+  EXPECT_THAT([&] { Fft<float>(run, {grid, {}, box}); }, refused("spacing"));
+  EXPECT_THAT([&] { Fft<float>(run, {{4, 4, 4}, kSpacing, box}); }, refused("not within"));
+  EXPECT_THAT([&] { Fft<float>(run, {{9, 8, 8}, kSpacing, box}); }, testing::Throws<Error>());
+
+  Fft<float> fft(run, {grid, kSpacing, box});
+  EXPECT_THAT([&] { fft.plan({}); }, refused("at least one"));
+  EXPECT_THAT([&] { fft.plan({{.in = 1}}); }, refused("no gap"));
+  EXPECT_THAT([&] { fft.plan({{.symbol = {.radial = [](double k) { return 1 / k; }}}}); },
+              refused("k = 0"));
+  std::vector<float> field(volume(box.extent));
+  std::vector<float> longer(field.size() + 1);
+  auto gradient = fft.plan(symbols::gradient());
+  EXPECT_THAT([&] { gradient.apply(field, field); }, refused("3 outputs"));
+  EXPECT_THAT([&] { gradient.apply({field}, {field, longer, field}); }, refused("its box"));
+  if (world_size() == 1) return;
+  const double scale = world_rank();
+  EXPECT_THAT([&] { fft.plan({{.symbol = {.scale = scale}}}); }, refused("different terms"));
+}
+
+}  // namespace
+}  // namespace sbx::test

@@ -1,19 +1,20 @@
 # Files and folders alone, which is all that `sbx ls`, `verify` and `export` need.
 sbx_part(checkpoint_store
   SOURCES format/header.cpp format/names.cpp format/piece.cpp format/records.cpp
-    store/catalog.cpp store/event.cpp store/file_system.cpp store/gate.cpp store/store.cpp
-  LINK sbx_base)
+    store/catalog.cpp store/event.cpp store/file_system.cpp store/gate.cpp
+    store/holdings.cpp store/store.cpp store/tenancy.cpp
+  LINK sbx_base Threads::Threads)
 target_link_libraries(sbx_checkpoint_store PRIVATE nlohmann_json::nlohmann_json)
 
 # Saving, restoring and fencing, with no MPI, thread or clock of its own.
 sbx_part(checkpoint_protocol
   SOURCES protocol/archiver.cpp protocol/calls.cpp protocol/cluster.cpp protocol/coordinator.cpp
-    protocol/disks.cpp protocol/fence.cpp protocol/member.cpp protocol/placement.cpp
-    protocol/restore.cpp protocol/scheduler.cpp
+    protocol/disks.cpp protocol/fence.cpp protocol/interval.cpp protocol/member.cpp
+    protocol/placement.cpp protocol/restore.cpp protocol/scheduler.cpp
   LINK sbx_checkpoint_store)
 
 sbx_part(checkpoint
   SOURCES appendix.cpp checkpointer.cpp items.cpp parked.cpp session.cpp
     host/agreement.cpp host/disk_thread.cpp host/environment.cpp host/host.cpp host/machines.cpp
-    host/mistakes.cpp host/stop_signals.cpp host/transport.cpp
+    host/mistakes.cpp host/pause_watch.cpp host/stop_signals.cpp host/transport.cpp
   LINK sbx_checkpoint_protocol sbx_comm sbx_field sbx_pulse Threads::Threads)

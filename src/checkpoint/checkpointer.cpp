@@ -4,14 +4,15 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <list>
 #include <set>
 
 #include "checkpoint/host/agreement.hpp"
 #include "checkpoint/host/mistakes.hpp"
 #include "checkpoint/host/stop_signals.hpp"
+#include "checkpoint/protocol/interval.hpp"
 #include "checkpoint/session.hpp"
+#include "pulse/pulse.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -24,11 +25,14 @@ constexpr double kRecordShare = 1.0 / 128;
 
 struct Resumption {
   std::int64_t restarts = 0;
+  std::int64_t fruitless = 0;
   std::int64_t step = 0;
   std::optional<Summary> summary;
   std::vector<Item> items;
   double ratio = 0;
-  static auto fields(auto& s) { return std::tie(s.restarts, s.step, s.summary, s.items, s.ratio); }
+  static auto fields(auto& s) {
+    return std::tie(s.restarts, s.fruitless, s.step, s.summary, s.items, s.ratio);
+  }
 };
 
 struct Tally {
@@ -104,7 +108,7 @@ class Checkpointer::Impl {
   }
 
   Restored restore() {
-    session_.comm().refuse_together(complaint_of_reuse(roots_));
+    session_.comm().refuse_together(note_use(roots_));
     require_no_overlap(session_.comm(), items_.wants());
     items_.relocate();
     session_.expect(items_);
@@ -114,6 +118,7 @@ class Checkpointer::Impl {
     step_ = found.step;
     tally_.ratio = found.ratio;
     last_begun_s_ = now_s();
+    if (saves()) interval_ = Interval(options_.every_s, found.restarts, found.fruitless);
     if (!found.summary) return {{}, found.restarts};
 
     auto sums = items_.energy_sums();
@@ -164,6 +169,7 @@ class Checkpointer::Impl {
     if (!started_) return;
     step_ = step;
     changed_ = true;
+    if (!first_step_s_) first_step_s_ = now_s();
     if (stopping_) stop();
     session_.end_step();
     if (const auto agreed = agreement_.step()) {
@@ -246,9 +252,14 @@ class Checkpointer::Impl {
   double now_s() { return session_.host().now_s(); }
   bool saves() const { return options_.every_s > 0 || options_.every_steps > 0; }
 
+  double interval_s() const {
+    const Coordinator* coordinator = session_.coordinator();
+    return interval_.after_s(last_begun_s_ - first_step_s_.value_or(last_begun_s_),
+                             coordinator != nullptr ? coordinator->longest_save_s() : 0);
+  }
+
   std::int64_t spread_steps() const {
-    const double by_clock = options_.every_s / agreement_.step_s();
-    double interval = options_.every_s > 0 ? by_clock : std::numeric_limits<double>::infinity();
+    double interval = interval_s() / agreement_.step_s();
     if (options_.every_steps > 0) interval = std::min<double>(interval, options_.every_steps);
     return static_cast<std::int64_t>(std::clamp<double>(interval / 4, 1, kMostSpreadSteps));
   }
@@ -281,8 +292,7 @@ class Checkpointer::Impl {
     const Coordinator* coordinator = session_.coordinator();
     if (coordinator == nullptr) return own;
 
-    own.save =
-        options_.every_s > 0 && now_s() >= last_begun_s_ + options_.every_s && !due(step_ + 1);
+    own.save = now_s() >= last_begun_s_ + interval_s() && !due(step_ + 1);
     if (own.save && saving_) {
       own.save = false;
       fall_behind(step_);
@@ -313,6 +323,10 @@ class Checkpointer::Impl {
 
   [[noreturn]] void stop() {
     session_.await([this](Coordinator& coordinator) { return settle_stop(coordinator); });
+    if (!leaving_machines_) {
+      throw Error(Exit::run_again,
+                  fmt::format("saved step {} so as to go on with other machines", step_));
+    }
     throw Error(Exit::run_again,
                 fmt::format("stopped on request with step {} saved; give the same command again to "
                             "go on",
@@ -323,7 +337,11 @@ class Checkpointer::Impl {
 
   Task<> start(Coordinator& coordinator) {
     resumption_.restarts = co_await coordinator.start();
+    resumption_.fruitless = resumption_.restarts;
     if (const auto& newest = coordinator.newest()) {
+      const auto since = coordinator.incarnation().number - newest->id().incarnation.number - 1;
+      resumption_.fruitless = std::clamp<std::int64_t>(since, 0, resumption_.restarts);
+      pulse::saved(newest->id().step);
       resumption_.step = newest->id().step;
       resumption_.summary = newest->summary;
       resumption_.items = newest->state().items;
@@ -334,7 +352,7 @@ class Checkpointer::Impl {
   Task<> commit(Coordinator& coordinator, std::optional<SetId> id, Moment moment) {
     if (id) {
       auto work = coordinator.save(*id, items_.saved(), {moment.ledger, moment.energy, {}});
-      co_await work;
+      if (const bool saved = co_await work; saved) pulse::saved(moment.step);
     } else {
       auto work = coordinator.fail(moment.step, "the state holds NaN or Inf");
       co_await work;
@@ -359,7 +377,7 @@ class Checkpointer::Impl {
   Task<> conclude(Coordinator& coordinator) const {
     co_await coordinator.drain();
     const Event finished("run_finished", step_);
-    co_await coordinator.cluster().log(finished);
+    co_await coordinator.cluster().log(finished, Sync::yes);
   }
 
   CheckpointOptions options_;
@@ -370,6 +388,8 @@ class Checkpointer::Impl {
   Session session_;
   Agreement agreement_;
   std::optional<StopSignals> signals_;
+  Interval interval_{0};
+  std::optional<double> first_step_s_;
   Tally tally_;
   std::int64_t step_ = 0;
   std::int64_t agreed_step_ = -1;

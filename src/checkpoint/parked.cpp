@@ -13,6 +13,7 @@ namespace {
 
 /// A file costs more than it saves below this.
 constexpr std::int64_t kLeastForDisk = 256 << 10;
+constexpr Errand kBrisk{Place::machine, kLeastPatience_s};
 
 template <class Byte>
 std::span<Byte> segment_of(std::span<Byte> bytes, std::int64_t number) {
@@ -48,7 +49,7 @@ Parked::Parked(Member* member, std::string name, std::span<const std::byte> byte
       continue;
     }
     try {
-      wait_for(member_->disks().run(Place::machine, &Store::stash, name_, std::move(copy)));
+      wait_for(member_->disks().run(kBrisk, &Store::stash, name_, std::move(copy)));
       segments_[i] = {{}, file_size, base::checksum(part)};
       file_size += std::ssize(part);
     } catch (const Error&) {

@@ -12,6 +12,8 @@ namespace {
 constexpr double kIdlePoll_s = 1e-3;
 /// A step that takes longer counts as several, so that slow steps do not starve a save.
 constexpr double kLongStep_s = 1;
+/// What copies may take of a link while a rank is away, and so waits for no exchange.
+constexpr double kIdleLink_bytes_s = 10e6;
 constexpr double kWatchEvery_s = 0.5;
 constexpr double kLastWords_s = 2;
 
@@ -29,6 +31,8 @@ Session::Session(MPI_Comm comm, const Environment& environment)
       host_(comm_),
       member_(host_, comm_.rank(), environment.roots, environment.disk_patience_s),
       settings_(environment.settings),
+      visited_s_(host_.now_s()),
+      step_began_s_(visited_s_),
       hook_([this] { return progress(); }) {
   auto machines = gather_machines(comm_);
   if (comm_.rank() != 0) return;
@@ -86,6 +90,8 @@ void Session::expect(const Items& items) {
 SetId Session::offer(std::int64_t step, Coded coded, std::int64_t steps) {
   const SetId id = member_.offer(step, std::move(coded));
   step_bytes_ = 1 + member_.offered_bytes() * (settings_.copies - 1) / steps;
+  if (away_s() > 0) step_bytes_ = std::max(step_bytes_, std::int64_t(kIdleLink_bytes_s * away_s()));
+  linger_left_s_ = 2 * away_s();
   offered_s_ = host_.now_s();
   allow_step();
   return id;
@@ -101,6 +107,11 @@ void Session::end_step() {
   polled_s_ = 0;
   progress();
   allow_step();
+  const double step_s = host_.now_s() - step_began_s_;
+  aways_s_ = {aways_s_[1], 2 * longest_gap_s_ > step_s ? longest_gap_s_ : 0};
+  linger();
+  step_began_s_ = host_.now_s();
+  longest_gap_s_ = 0;
   if (!member_.is_keeper() || host_.now_s() < watched_s_ + kWatchEvery_s) return;
   watched_s_ = host_.now_s();
   if (watch_machine_.done()) watch_machine_ = member_.watch_fence(Place::machine);
@@ -109,8 +120,21 @@ void Session::end_step() {
   }
 }
 
+/// A save takes a dozen messages in a row, and each would wait for the rank's next visit. So the
+/// rank stays, for two steps' time in all and then for a twentieth of each step.
+void Session::linger() {
+  const double began_s = host_.now_s();
+  const double stay_s = std::clamp(linger_left_s_, away_s() / 20, away_s());
+  awaiting_ = true;
+  comm::wait_until(
+      [&] { return member_.offered_bytes() == 0 || host_.now_s() >= began_s + stay_s; });
+  awaiting_ = false;
+  linger_left_s_ -= host_.now_s() - began_s;
+}
+
 bool Session::progress() {
   const double now_s = host_.now_s();
+  longest_gap_s_ = std::max(longest_gap_s_, now_s - std::exchange(visited_s_, now_s));
   if (!awaiting_ && member_.scheduler().idle() && now_s < polled_s_ + kIdlePoll_s) return false;
   polled_s_ = now_s;
   // Pacing only spares the steps, so it ends long before it could cost the save its deadline.
@@ -142,7 +166,7 @@ void Session::throw_failure() {
 
 void Session::log_now(const Event& event) {
   const double deadline_s = host_.now_s() + kLastWords_s;
-  const Task<> logged = member_.log(event);
+  const Task<> logged = member_.log(event, Sync::yes, kUntilHung);
   // MPI may be what failed, so only the disk is waited for.
   while (!logged.done() && host_.now_s() < deadline_s) {
     std::this_thread::sleep_for(std::chrono::microseconds(200));

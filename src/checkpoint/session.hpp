@@ -60,6 +60,9 @@ class Session {
   Buffer share(const std::function<Buffer()>& compute);
   Task<> after(Task<> earlier, Work work);
   void allow_step();
+  /// How long the client stays out of sbx in a step, if that is most of the step; or else 0.
+  double away_s() const { return std::ranges::min(aways_s_); }
+  void linger();
   bool progress();
 
   comm::Communicator comm_;
@@ -72,6 +75,12 @@ class Session {
   double allowed_s_ = 0;
   double polled_s_ = 0;
   double watched_s_ = 0;
+  double visited_s_;
+  double step_began_s_;
+  double longest_gap_s_ = 0;
+  std::array<double, 2>
+      aways_s_{};  ///< In the last two steps, since one may have had a save to code.
+  double linger_left_s_ = 0;
   bool awaiting_ = false;
   Task<> watch_machine_;
   Task<> watch_archive_;

@@ -12,6 +12,8 @@ void StoreArguments::add_to(CLI::App& app) {
   app.add_option("stores,--store", paths, "Stores, an archive, or a folder with stores inside it")
       ->required();
   app.add_option("--step", step, "Only the checkpoint of this step");
+  app.add_option("--folder", folder,
+                 "Of several runs in the stores, the one with this output folder");
   app.add_flag("--json", json, "Print JSON");
 }
 

@@ -117,13 +117,15 @@ struct Draft {
 };
 
 int export_newest(const Arguments& arguments) {
-  const Catalog catalog(arguments.paths);
+  const Catalog catalog(arguments.paths, arguments.folder);
   const Draft draft(arguments.out);
   for (const auto* checkpoint : arguments.choose(catalog)) {
     const auto& manifest = checkpoint->manifest;
     const auto array =
         manifest ? std::optional(find_array(*manifest, arguments.item)) : std::nullopt;
-    if (!array || !write_array(catalog, *array, draft.path)) {
+    const bool is_chosen = arguments.step || catalog.is_complete(*checkpoint);
+    if (is_chosen && !arguments.step) catalog.require_no_intruder(checkpoint->id);
+    if (!array || !is_chosen || !write_array(catalog, *array, draft.path)) {
       fmt::print(stderr, "sbx: PASSING OVER step {}, which cannot be read\n", checkpoint->id.step);
       continue;
     }

@@ -14,7 +14,7 @@ using checkpoint::Catalog;
 
 Json list_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint) {
   Json json = describe(checkpoint);
-  json["complete"] = false;
+  json["complete"] = catalog.is_complete(checkpoint);
   if (!checkpoint.manifest) return json;
   std::vector<int> copies;
   for (const auto& set : checkpoint.manifest->sets) {
@@ -24,7 +24,6 @@ Json list_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint) {
   json["pieces"] = copies.size();
   json["pieces_found"] = std::ssize(copies) - std::ranges::count(copies, 0);
   json["copies"] = std::ranges::min(copies);
-  json["complete"] = json["copies"] > 0;
   return json;
 }
 
@@ -50,7 +49,7 @@ void print_table(const Json& checkpoints) {
 }
 
 int list(const StoreArguments& arguments) {
-  const Catalog catalog(arguments.paths);
+  const Catalog catalog(arguments.paths, arguments.folder);
   Json checkpoints = Json::array();
   for (const auto* checkpoint : arguments.choose(catalog)) {
     checkpoints.push_back(list_one(catalog, *checkpoint));
@@ -71,7 +70,7 @@ Action define(CLI::App& app) {
   return [arguments] { return list(*arguments); };
 }
 
-const Command kLs("ls", "List the checkpoints in stores, newest first", define);
+const Command kLs("ls", "List the checkpoints in stores, as a restart would try them", define);
 
 }  // namespace
 }  // namespace sbx::cli

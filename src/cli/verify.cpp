@@ -70,7 +70,7 @@ void print_one(const Json& checkpoint) {
 }
 
 int verify(const StoreArguments& arguments) {
-  const Catalog catalog(arguments.paths);
+  const Catalog catalog(arguments.paths, arguments.folder);
   Json checkpoints = Json::array();
   for (const auto* checkpoint : arguments.choose(catalog)) {
     checkpoints.push_back(verify_one(catalog, *checkpoint));

@@ -126,6 +126,27 @@ TEST_F(CheckpointerTest, WithCheckpointsOffItResumesButSavesNothing) {
   }
 }
 
+TEST_F(CheckpointerTest, ASolverThatIsSeldomInsideSbxIsSavedWithinThreeSteps) {
+  options_.checkpoint.every_steps = 4;
+  Client client(MPI_COMM_WORLD, options_);
+  client.allowed_error = 1e-3;
+  client.restore();
+  while (client.step < 4 + 3) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(400));
+    client.take_step();
+  }
+  EXPECT_THAT(events(), Contains("checkpoint_saved"));
+}
+
+TEST_F(CheckpointerTest, AStartThatSavedNothingMakesTheNextSaveEarly) {
+  options_.checkpoint.every_steps = 0;
+  for (int start = 0; start < 4; ++start) Client(MPI_COMM_WORLD, options_).restore();
+  Client client(MPI_COMM_WORLD, options_);
+  client.restore();
+  while (client.checkpointer.saved_count() < 2 && client.step < 100'000) client.take_step();
+  EXPECT_EQ(client.checkpointer.saved_count(), 2);
+}
+
 TEST_F(CheckpointerTest, OneRanksRequestSavesAndStopsAll) {
   options_.checkpoint.every_steps = 0;
   std::int64_t stopped_at = 0;

@@ -299,7 +299,7 @@ TEST(Simulation, AReplacedStartThatStillReachesItsFolderChangesNothing) {
       old_start.claim();
       old_start.put(manifest_name(first), 1, bytes);
       old_start.put(manifest_name(second), 2, bytes);
-      old_start.prune({second, {second}, {}});
+      old_start.prune({second, {second}, {}}, [] { return true; });
     } catch (const std::exception& error) {
       EXPECT_TRUE(claimed) << error.what();
     }

@@ -28,12 +28,32 @@ TEST_F(CheckpointerTest, RefusesBoxesThatOverlap) {
   EXPECT_THAT([&] { client.restore(); }, ThrowsMessage<Error>(HasSubstr("ranks 0 and 1 overlap")));
 }
 
-TEST_F(CheckpointerTest, ASecondRunOfAProgramDoesNotResumeTheFirst) {
+TEST_F(CheckpointerTest, ShotsWithAFolderEachHaveAStoreEachUnderALauncher) {
+  const fs::path stores = folder_ / "stores";
+  const ScopedStore store(stores / std::to_string(world_.rank()));
+  const auto shoot = [&](int shot, std::int64_t last) {
+    options_.checkpoint.folder = folder_ / std::to_string(shot) / "shot";
+    Client client(MPI_COMM_WORLD, options_);
+    const std::int64_t first = client.restore().moment.step;
+    client.run_to(last);
+    return first;
+  };
+  for (int shot = 1; shot <= 3; ++shot) EXPECT_EQ(shoot(shot, shot), 0);
+  for (int shot = 3; shot >= 1; --shot) {
+    EXPECT_EQ(shoot(shot, shot), shot);
+    EXPECT_EQ(Catalog({stores}, options_.checkpoint.folder).checkpoints().at(0).id.step, shot);
+  }
+}
+
+TEST_F(CheckpointerTest, ASecondRunThatCannotBeToldFromTheFirstDoesNotResumeIt) {
   const ScopedStore store(folder_ / ("reused-" + std::to_string(world_.rank())));
+  options_.checkpoint.archive = folder_ / "one archive";
   first_run(5);
   EXPECT_FALSE(failure_to_start(MPI_COMM_WORLD));
   options_.checkpoint.folder = folder_ / "second shot";
-  EXPECT_THAT([&] { first_run(5); }, ThrowsMessage<Error>(HasSubstr("an earlier Run")));
+  EXPECT_THAT([&] { first_run(5); }, ThrowsMessage<Error>(HasSubstr("an archive of its own")));
+  options_.checkpoint.folder.clear();
+  EXPECT_THAT([&] { first_run(5); }, ThrowsMessage<Error>(HasSubstr("a checkpoint folder of its")));
 }
 
 TEST_F(CheckpointerTest, MachinesThatShareAStoreDoNotCountAsCopies) {

@@ -203,8 +203,10 @@ def test_a_run_outranks_a_trial_that_resumed_from_its_archive(
         path.unlink()
     for steps in (46, 47):
         solver.solve(run_file, tmp_path / "trial", [1, 1], steps=steps, archive=archive)
+    assert [each["step"] for each in sbx("ls", out, archive)["checkpoints"]][:2] == [55, 50]
+    exported = sbx("export", out, archive, "--out", tmp_path / "state.npy")["step"]
     solver.solve(run_file, out, RANKS, archive=archive)
-    assert events(out, "run_started")[-1]["step"] == (50 if newest_is_lost else 55)
+    assert events(out, "run_started")[-1]["step"] == exported == (50 if newest_is_lost else 55)
     assert (out / "traces.npy").read_bytes() == (runs / "whole/traces.npy").read_bytes()
 
 
@@ -214,7 +216,25 @@ def test_a_further_trial_is_refused_before_it_replaces_a_run(runs: Path, out: Pa
     solver.solve(run_file, tmp_path / "trial", [1, 1], steps=60, archive=archive)
     assert "from another job" in solver.refusal(solver.start(run_file, out, RANKS, archive=archive))
     assert sbx("verify", archive)["checkpoints"][0]["step"] == 60
+    assert "from another job" in sbx("export", out, archive, "-o", tmp_path / "state.npy", code=64)
     assert resume(runs, out) == 45
+
+
+def test_under_a_launcher_the_output_folder_names_the_run(runs: Path, tmp_path: Path) -> None:
+    stores = [tmp_path / "stores" / name for name in ("a", "b")]
+
+    def start(out: str, **keys: object) -> str:
+        return solver.wait(solver.start(runs / "run.toml", tmp_path / out, [1, 1], stores, **keys))
+
+    other = {"precision": "float64"}
+    assert "fresh start" in start("first", steps=10)
+    assert "of step 10" in start("lost", steps=20)
+    assert "fresh start" in start("second", steps=5, **other)
+    (tmp_path / "lost").rename(tmp_path / "moved")
+    assert "of step 20" in start("moved", steps=20)
+    assert "of step 5" in start("second", steps=6, **other)
+    listed = sbx("ls", tmp_path / "stores", "--folder", tmp_path / "second")
+    assert listed["checkpoints"][0]["step"] == 6
 
 
 def test_a_second_pass_drops_the_snapshots_of_the_first(runs: Path, tmp_path: Path) -> None:

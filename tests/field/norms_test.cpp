@@ -128,6 +128,17 @@ TYPED_TEST(NormTest, EachNormCompressesAndKeepsTheSum) {
   }
 }
 
+TYPED_TEST(NormTest, TheEnergyNormKeepsTheWeightedSum) {
+  const Index3 grid{20, 50, 50};
+  Trip<TypeParam> trip{grid, make_values<TypeParam>(Kind::waves, grid, 3), Norm::energy, 1e-2};
+  trip.weights = make_values<TypeParam>(Kind::noise, grid, 2);
+  for (auto& weight : trip.weights) weight = 1 + weight / 2;
+  trip.run({{.extent = grid}});
+  const Reals error = minus(trip.restored, trip.values);
+  EXPECT_LT(std::abs(std::inner_product(error.begin(), error.end(), trip.weights.begin(), 0.0L)),
+            0.05 * std::numeric_limits<TypeParam>::epsilon() * error.size());
+}
+
 TYPED_TEST(NormTest, RelativeRoundingIsUnbiased) {
   const Index3 grid{20, 50, 50};
   Trip<TypeParam> trip{grid, make_values<TypeParam>(Kind::noise, grid, 4), Norm::relative, 1e-2};

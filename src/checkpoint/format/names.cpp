@@ -2,9 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <charconv>
-#include <map>
 #include <string_view>
 
 namespace sbx::checkpoint {
@@ -33,22 +31,6 @@ bool take(std::string_view& rest, SetId& set) {
 }
 
 }  // namespace
-
-std::vector<SetId> best_first(const std::set<SetId>& checkpoints) {
-  std::map<std::uint64_t, std::vector<SetId>> runs;
-  for (const SetId& id : checkpoints) runs[id.incarnation.run()].push_back(id);
-  const auto reach = [](const auto& run) {
-    return std::pair(run.second.back().step, run.second.back());
-  };
-  std::vector<SetId> order;
-  while (!runs.empty()) {
-    const auto furthest = std::ranges::max_element(runs, {}, reach);
-    order.push_back(furthest->second.back());
-    furthest->second.pop_back();
-    if (furthest->second.empty()) runs.erase(furthest);
-  }
-  return order;
-}
 
 std::string folder_name(const Incarnation& incarnation) {
   return fmt::format("i{:06}-{:016x}", incarnation.number, incarnation.id);

@@ -4,10 +4,8 @@
 #include <compare>
 #include <cstdint>
 #include <optional>
-#include <set>
 #include <string>
 #include <tuple>
-#include <vector>
 
 namespace sbx::checkpoint {
 
@@ -34,10 +32,6 @@ struct SetId {
   auto operator<=>(const SetId&) const = default;
   static auto fields(auto& s) { return std::tie(s.incarnation, s.serial, s.step); }
 };
-
-/// The order in which a restart tries checkpoints: each run's from its newest. Of two runs of one
-/// problem the further comes first, since the numbers of their starts say nothing.
-std::vector<SetId> best_first(const std::set<SetId>& checkpoints);
 
 struct PieceId {
   SetId set;

@@ -6,18 +6,13 @@
 #include <mutex>
 
 namespace sbx::checkpoint {
-namespace {
 
-/// On a network file system, a client's handler without `SA_RESTART` would make `open` or `fsync`
-/// fail with `EINTR`, and a good disk would pass for a failing one.
 void leave_signals_to_other_threads() {
   sigset_t set;
   sigfillset(&set);
   for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGSYS}) sigdelset(&set, fault);
   pthread_sigmask(SIG_BLOCK, &set, nullptr);
 }
-
-}  // namespace
 
 struct DiskThread::Shared {
   void serve() {

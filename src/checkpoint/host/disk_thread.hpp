@@ -8,6 +8,10 @@
 
 namespace sbx::checkpoint {
 
+/// For sbx's own threads. On a network file system, a client's handler without `SA_RESTART` would
+/// make `open` or `fsync` fail with `EINTR`, and a good disk would pass for a failing one.
+void leave_signals_to_other_threads();
+
 /// Runs jobs on the real file system, in order. It never calls MPI.
 class DiskThread {
  public:

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "base/environment.hpp"
+#include "checkpoint/host/mistakes.hpp"
 #include "comm/machines.hpp"
 
 namespace sbx::checkpoint {
@@ -22,23 +23,26 @@ std::optional<T> number_of(const char* variable) {
               fmt::format("{} is \"{}\", but must be a number, 0 or more", variable, text));
 }
 
-/// Absolute, since the client may change its working folder.
-Path fixed(const Path& path) { return path.empty() ? path : std::filesystem::absolute(path); }
+Path fixed(const Path& path) { return path.empty() ? path : normal_path(path); }
 
 }  // namespace
 
 std::optional<Environment> read_environment(const CheckpointOptions& options) {
   Path store = base::environment_text("SBX_STORE");
   if (store.empty() && options.folder.empty()) return std::nullopt;
-  if (store.empty()) {
+  const bool is_given = !store.empty();
+  if (!is_given) {
     std::string machine = comm::machine_name();
     std::ranges::replace(machine, '/', '_');
     store = options.folder / ("store-" + machine);
   }
-  const Path out = options.folder.empty() ? Path() : options.folder / ".sbx";
+  const Path out = options.folder.empty() ? Path() : options.folder / kOutStoreName;
 
   Environment found;
-  found.roots = {fixed(store), fixed(out), fixed(options.archive)};
+  found.roots.paths = {fixed(store), fixed(out), fixed(options.archive)};
+  if (is_given) {
+    found.roots.tenant = {fixed(options.folder), options.fingerprint, follows_another(found.roots)};
+  }
   found.disk_patience_s = number_of<double>("SBX_DISK_PATIENCE_S").value_or(found.disk_patience_s);
   found.started_at_s = number_of<double>("SBX_STARTED_AT");
   Settings& settings = found.settings;

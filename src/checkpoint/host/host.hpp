@@ -5,6 +5,7 @@
 #include <random>
 
 #include "checkpoint/host/disk_thread.hpp"
+#include "checkpoint/host/pause_watch.hpp"
 #include "checkpoint/host/transport.hpp"
 
 namespace sbx::checkpoint {
@@ -21,12 +22,14 @@ class Host final : public World {
   std::uint64_t random() override;
   void send(int rank, Buffer message, Traffic traffic) override;
   void submit(Place place, std::function<void(FileSystem&)> job) override;
+  Lease lease() override { return pause_watch_.lease(); }
   void say(const std::string& text) override;
   void working() override;
   void missing_machines() override;
 
  private:
   Transport transport_;
+  PauseWatch pause_watch_;
   std::array<std::optional<DiskThread>, kPlaces> disks_;
   std::random_device entropy_;
 };

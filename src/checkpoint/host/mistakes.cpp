@@ -6,6 +6,17 @@
 #include <mutex>
 
 namespace sbx::checkpoint {
+namespace {
+
+std::mutex mutex;
+
+/// For each store and archive, the output folder of this process's first run there.
+std::map<Path, Path>& first_outs() {
+  static std::map<Path, Path> outs;
+  return outs;
+}
+
+}  // namespace
 
 void require_no_overlap(const comm::Communicator& comm, const Wants& wants) {
   const auto count = std::ssize(wants.items);
@@ -25,18 +36,28 @@ void require_no_overlap(const comm::Communicator& comm, const Wants& wants) {
   comm.refuse_together(complaint);
 }
 
-std::string complaint_of_reuse(const Roots& roots) {
-  static std::mutex mutex;
-  static std::map<Path, Path> out_of_store;
-  const Path& store = roots[static_cast<std::size_t>(Place::machine)];
-  const Path& out = roots[static_cast<std::size_t>(Place::out)];
+bool follows_another(const Roots& roots) {
   const std::scoped_lock lock(mutex);
-  const auto [known, is_new] = out_of_store.try_emplace(store, out);
-  if (is_new || (known->second == out && !out.empty())) return {};
+  const auto first = first_outs().find(roots[Place::machine]);
+  return first != first_outs().end() && first->second != roots[Place::out];
+}
+
+std::string note_use(const Roots& roots) {
+  const std::scoped_lock lock(mutex);
+  const Path& out = roots[Place::out];
+  const bool is_first = first_outs().try_emplace(roots[Place::machine], out).second;
+  if (!is_first && out.empty()) {
+    return fmt::format(
+        "an earlier Run of this program has used the store {}, and this one would "
+        "resume it. Give each Run a checkpoint folder of its own",
+        roots[Place::machine].string());
+  }
+  const Path& archive = roots[Place::archive];
+  if (archive.empty() || first_outs().try_emplace(archive, out).first->second == out) return {};
   return fmt::format(
-      "an earlier Run of this program has used the store {}, and this one would "
-      "resume it. Set SBX_STORE to a new folder inside it before each Run",
-      store.string());
+      "an earlier Run of this program has used the archive {}, and this one would "
+      "resume it. Give each Run an archive of its own",
+      archive.string());
 }
 
 }  // namespace sbx::checkpoint

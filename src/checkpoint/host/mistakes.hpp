@@ -12,8 +12,11 @@ namespace sbx::checkpoint {
 /// export, either value could come back.
 void require_no_overlap(const comm::Communicator& comm, const Wants& wants);
 
-/// Notes that a run of this process uses `roots`. If another has used the same store for other
-/// results, as in a loop over shots under a launcher, this one would resume it: returns why not.
-std::string complaint_of_reuse(const Roots& roots);
+/// Whether a run of this process has used the machine's store with another output folder.
+bool follows_another(const Roots& roots);
+
+/// Notes that a run of this process uses `roots`. If it would resume an earlier one that it cannot
+/// be told from, as in a loop over shots, returns why it must not.
+std::string note_use(const Roots& roots);
 
 }  // namespace sbx::checkpoint

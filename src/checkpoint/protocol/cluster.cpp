@@ -13,6 +13,8 @@ namespace {
 
 /// A source that fails would otherwise be tried against every machine.
 constexpr int kMostRounds = 8;
+/// A disk is slow if it stalls for this many times as long as most do.
+constexpr double kSlowFactor = 10;
 
 std::string describe(const std::vector<Item>& items) {
   std::vector<std::string> texts;
@@ -87,14 +89,45 @@ Cluster::Cluster(World& world, Member& member, Placement placement, Settings set
   }
 }
 
-Task<> Cluster::log(Event event) const {
-  auto round = calls().ask_all(keepers_, request::Log{std::move(event)}, deadline_s());
+std::size_t Cluster::spare_disks() const {
+  const auto working = std::ssize(claimed_keepers());
+  const auto needed = std::max<std::int64_t>(settings_.copies, std::ssize(names_) / 2 + 1);
+  return std::clamp<std::int64_t>(working - needed, 0, std::max<std::int64_t>(working / 4, 1));
+}
+
+double Cluster::patience_s(Pace pace) const {
+  return pace == Pace::brisk && spare_disks() > 0 ? brisk_patience_s_ : kUntilHung;
+}
+
+template <class R>
+Task<Replies<R>> Cluster::ask_disks(std::vector<int> keepers, R request, R again, Pace pace) const {
+  request.patience_s = patience_s(pace);
+  auto round = calls().ask_all(keepers, request, deadline_s());
+  Replies<R> replies = co_await round;
+  std::vector<int> failed;
+  for (const auto& reply : replies) {
+    if (is_final(reply)) co_return replies;
+    if (reply.error && !placement_.is_excluded(placement_.machine_of(reply.rank))) {
+      failed.push_back(reply.rank);
+    }
+  }
+  if (request.patience_s == kUntilHung || failed.size() <= spare_disks()) co_return replies;
+  auto second_round = calls().ask_all(failed, std::move(again), deadline_s());
+  Replies<R> later = co_await second_round;
+  for (auto& reply : later) {
+    *std::ranges::find(replies, reply.rank, &Reply<typename R::Reply>::rank) = std::move(reply);
+  }
+  co_return replies;
+}
+
+Task<> Cluster::log(Event event, Sync sync) const {
+  auto round = ask_disks(keepers_, request::Log{std::move(event), sync}, {}, Pace::brisk);
   co_await round;
 }
 
 Task<> Cluster::warn(Event event, const std::string& reason) const {
   world_->say(reason);
-  return log(event.with("reason", reason));
+  return log(event.with("reason", reason), Sync::yes);
 }
 
 std::vector<int> Cluster::claimed_keepers() const {
@@ -104,12 +137,13 @@ std::vector<int> Cluster::claimed_keepers() const {
   return claimed;
 }
 
-Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer bytes) const {
-  auto round = calls().ask_all(
-      claimed_keepers(), request::PutRecord{Place::machine, name, std::move(bytes)}, deadline_s());
+Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer bytes, Pace pace) {
+  const request::PutRecord put{Place::machine, name, std::move(bytes)};
+  auto round = ask_disks(claimed_keepers(), put, put, pace);
   const auto replies = co_await round;
   throw_if_final(replies);
   std::vector<std::string> holders;
+  std::vector<double> stalls_s;
   std::string failure = "disks failed at the start";
   for (const auto& reply : replies) {
     const std::string& machine = names_[placement_.machine_of(reply.rank)];
@@ -117,6 +151,7 @@ Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer
       failure = fmt::format("{}: {}", machine, reply.error->what());
     } else {
       holders.push_back(machine);
+      stalls_s.push_back(reply.value);
     }
   }
   // A majority of two or more machines is at least two.
@@ -124,12 +159,18 @@ Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer
     throw Error(Exit::halted, fmt::format("only {} of {} machines could write {} ({})",
                                           holders.size(), names_.size(), name, failure));
   }
+  const auto median = stalls_s.begin() + (std::ssize(stalls_s) - 1) / 2;
+  std::ranges::nth_element(stalls_s, median);
+  brisk_patience_s_ = std::max(kLeastPatience_s, kSlowFactor * *median);
   co_return holders;
 }
 
-Task<std::string> Cluster::put_outside(Place place, std::string name, Buffer bytes) const {
+Task<std::string> Cluster::put_outside(Place place, std::string name, Buffer bytes,
+                                       Pace pace) const {
   if (!(place == Place::out ? settings_.has_out : settings_.has_archive)) co_return "";
-  auto put = calls().ask(0, request::PutRecord{place, name, std::move(bytes)}, deadline_s());
+  const double wait_s = pace == Pace::brisk ? brisk_patience_s_ : kUntilHung;
+  auto put =
+      calls().ask(0, request::PutRecord{place, name, std::move(bytes), wait_s}, deadline_s());
   try {
     co_await put;
   } catch (const Error& error) {
@@ -139,20 +180,31 @@ Task<std::string> Cluster::put_outside(Place place, std::string name, Buffer byt
   co_return "";
 }
 
-Task<> Cluster::prune(Place place, Retention retention) const {
-  const std::vector<int> root(1, 0);
-  auto round = calls().ask_all(place == Place::machine ? claimed_keepers() : root,
-                               request::Prune{place, std::move(retention)}, deadline_s());
-  co_await round;
+Task<bool> Cluster::prune(Place place, Retention retention) const {
+  const request::Renew renew{place, patience_s(Pace::brisk)};
+  const request::Prune prune{place, std::move(retention)};
+  const bool on_machines = place == Place::machine;
+  const auto keepers = on_machines ? claimed_keepers() : std::vector(1, 0);
+  const auto was_stopped = [](const Reply<bool>& reply) { return !reply.error && !reply.value; };
+  for (int tries = 0; tries < 2; ++tries) {
+    const auto answers = co_await calls().ask_all(keepers_, renew, deadline_s());
+    if (std::ranges::any_of(answers, is_final<Done>)) break;
+    auto round = ask_disks(keepers, prune, prune, on_machines ? Pace::brisk : Pace::patient);
+    const auto replies = co_await round;
+    if (std::ranges::none_of(replies, was_stopped)) co_return true;
+  }
+  co_return false;
 }
 
 Task<Failures> Cluster::copy(std::vector<std::pair<int, Order>> orders,
-                             std::optional<Place> destination, double deadline_s) const {
+                             std::optional<Place> destination, double deadline_s, Pace pace) const {
   std::map<int, request::Copy> requests;
   std::map<int, std::vector<std::size_t>> places;
+  const double wait_s = patience_s(pace);
   for (std::size_t i = 0; i < orders.size(); ++i) {
     auto& [rank, order] = orders[i];
     requests[rank].destination = destination;
+    requests[rank].patience_s = wait_s;
     requests[rank].orders.push_back(std::move(order));
     places[rank].push_back(i);
   }
@@ -180,8 +232,9 @@ Order Cluster::order(const PieceSet& set, int saving_rank, int reader) const {
 }
 
 Task<> Cluster::replicate(PieceSet& set, int wanted, const Fallback& fallback, Origin origin,
-                          int shift, double deadline_s) const {
+                          int shift, double deadline_s) {
   std::set<int> failed;
+  Pace pace = Pace::brisk;
   std::string failure = "disks failed at the start";
   for (int round = 0; round < kMostRounds; ++round) {
     std::vector<std::pair<int, Order>> orders;
@@ -198,7 +251,7 @@ Task<> Cluster::replicate(PieceSet& set, int wanted, const Fallback& fallback, O
       }
     }
     if (orders.empty()) break;
-    const Failures failures = co_await copy(orders, Place::machine, deadline_s);
+    const Failures failures = co_await copy(orders, Place::machine, deadline_s, pace);
     for (std::size_t i = 0; i < orders.size(); ++i) {
       const int machine = placement_.machine_of(orders[i].first);
       if (failures[i].empty()) {
@@ -207,18 +260,24 @@ Task<> Cluster::replicate(PieceSet& set, int wanted, const Fallback& fallback, O
         failure = fmt::format("{}: {}", names_[machine], failures[i]);
       }
     }
+    if (patience_s(pace) != kUntilHung && failed.size() > spare_disks()) {
+      pace = Pace::patient;
+      failed.clear();
+    }
   }
 
   const auto needed = std::min<std::size_t>(settings_.copies, names_.size());
   for (const PieceEntry& piece : set.pieces) {
     if (piece.holders.size() >= needed) continue;
-    throw Error(Exit::halted, fmt::format("a piece has {} of its {} copies ({})",
-                                          piece.holders.size(), needed, failure));
+    throw Error(Exit::halted, fmt::format("a piece of step {} has {} of its {} copies ({})",
+                                          set.id.step, piece.holders.size(), needed, failure));
   }
+  const bool is_news = std::exchange(said_to_fail_, failed) != failed;
   if (failed.empty()) co_return;
-  auto note = warn(Event("copies_moved", set.id.step),
-                   fmt::format("{} machines could not take their copies for step {} ({})",
-                               failed.size(), set.id.step, failure));
+  const std::string reason = fmt::format("{} machines could not take their copies for step {} ({})",
+                                         failed.size(), set.id.step, failure);
+  if (is_news) world_->say(reason);
+  auto note = log(Event("copies_moved", set.id.step).with("reason", reason));
   co_await note;
 }
 

@@ -23,6 +23,9 @@ struct Settings {
   int most_failed_saves = 3;  ///< In a row.
 };
 
+/// A brisk round does without the few machines whose disks are slow. If more are, it waits for all.
+enum class Pace : std::uint8_t { brisk, patient };
+
 /// The rounds that starting, saving and archiving have in common, as rank 0 leads them.
 /// Each throws `Exit::fenced` if any store has a successor.
 class Cluster {
@@ -46,22 +49,25 @@ class Cluster {
   /// For restoring and archiving, which move whole checkpoints and which no later one replaces.
   double long_deadline_s() const { return world_->now_s() + 100 * settings_.deadline_s; }
 
-  /// Adds to every machine's event log. `warn` also tells the user, and adds that as `reason`.
-  Task<> log(Event event) const;
+  /// Adds to every machine's event log. `warn` syncs it, tells the user, and adds that as `reason`.
+  Task<> log(Event event, Sync sync = Sync::no) const;
   Task<> warn(Event event, const std::string& reason) const;
 
   /// Writes a record on every machine, and returns those that have it. Throws unless they are a
   /// majority, and two or more where pieces have two copies.
-  Task<std::vector<std::string>> put_on_majority(std::string name, Buffer bytes) const;
-  /// Writes a record in `--out` or the archive. Returns what went wrong, or nothing.
-  Task<std::string> put_outside(Place place, std::string name, Buffer bytes) const;
-  /// Failures are ignored: the next prune tries again.
-  Task<> prune(Place place, Retention retention) const;
+  Task<std::vector<std::string>> put_on_majority(std::string name, Buffer bytes,
+                                                 Pace pace = Pace::brisk);
+  /// Writes a record in the output folder or the archive. Returns what went wrong, or nothing.
+  Task<std::string> put_outside(Place place, std::string name, Buffer bytes,
+                                Pace pace = Pace::patient) const;
+  /// Deletes only if every machine has just answered, and gives whether all did. Failures are
+  /// ignored: the next prune tries again.
+  Task<bool> prune(Place place, Retention retention) const;
 
   /// Reads and checks each order on its rank, and stores it if there is a destination.
   /// Returns each order's failure, or nothing.
   Task<Failures> copy(std::vector<std::pair<int, Order>> orders, std::optional<Place> destination,
-                      double deadline_s) const;
+                      double deadline_s, Pace pace = Pace::patient) const;
 
   /// An order for a piece, from its holders, those on `reader`'s machine first.
   Order order(const PieceSet& set, int saving_rank, int reader) const;
@@ -73,7 +79,7 @@ class Cluster {
   /// Adds holders until each piece has `wanted`, and cannot be lost together with `fallback`. It
   /// goes round machines that fail. Throws if a piece is left with fewer than `Settings::copies`.
   Task<> replicate(PieceSet& set, int wanted, const Fallback& fallback, Origin origin, int shift,
-                   double deadline_s) const;
+                   double deadline_s);
 
   /// Has each rank decode the pieces that overlap what it expects. The sets have the same items.
   Task<> load(std::vector<const PieceSet*> sets) const;
@@ -81,6 +87,12 @@ class Cluster {
 
  private:
   std::vector<int> claimed_keepers() const;
+  /// How many machines a round can do without.
+  std::size_t spare_disks() const;
+  double patience_s(Pace pace) const;
+  /// Asks the machines at that pace. If it must then wait for the slow ones, it asks them `again`.
+  template <class R>
+  Task<Replies<R>> ask_disks(std::vector<int> keepers, R request, R again, Pace pace) const;
 
   World* world_;
   Member* member_;
@@ -89,15 +101,21 @@ class Cluster {
   std::vector<int> ranks_;
   std::vector<int> keepers_;
   std::vector<std::string> names_;
+  double brisk_patience_s_ = kLeastPatience_s;
+  std::set<int> said_to_fail_;
 };
 
-/// Throws any error that no other machine can make up for: a successor, a later format, or a silent
-/// rank. Silence says nothing about a disk, so it must never pass for a lost copy.
+/// An error that no other machine can make up for: a successor, a later format, or a silent rank.
+/// Silence says nothing about a disk, so it must never pass for a lost copy.
+template <class T>
+bool is_final(const Reply<T>& reply) {
+  return reply.error && (reply.silent || reply.error->exit() != Exit::halted);
+}
+
 template <class T>
 void throw_if_final(const std::vector<Reply<T>>& replies) {
   for (const auto& reply : replies) {
-    if (reply.error && (reply.silent || reply.error->exit() != Exit::halted))
-      throw Error(*reply.error);
+    if (is_final(reply)) throw Error(reply.error.value());
   }
 }
 

@@ -32,8 +32,6 @@ Task<bool> Coordinator::save(SetId id, std::vector<Item> items, Summary summary)
   PieceSet state;
   state.id = id;
   state.items = std::move(items);
-  const Event begun("checkpoint_begun", id.step);
-  co_await cluster_.log(begun);
 
   std::optional<Manifest> saved;
   std::string failure;
@@ -63,25 +61,31 @@ Task<bool> Coordinator::save(SetId id, std::vector<Item> items, Summary summary)
   newest_ = std::move(saved);
   failed_in_a_row_ = 0;
   ++saved_count_;
-  co_await cluster_.log(event);
+  co_await cluster_.log(event, Sync::yes);
 
   archiver_->submit(*newest_);
   co_await prune();
+  // Last, since a rank that is seldom inside sbx lingers for as long as it holds a piece.
+  co_await release(id);
   longest_save_s_ = std::max(longest_save_s_, cluster_.world().now_s() - began_s);
   co_return true;
 }
 
 Task<Manifest> Coordinator::commit(PieceSet state, Summary summary) {
   const double deadline_s = cluster_.deadline_s();
+  // Rounds go side by side where they can, since each may take the ranks a step.
+  auto begun = cluster_.log(Event("checkpoint_begun", state.id.step));
+  auto described = describe(state, deadline_s);
+  co_await begun;
+  summary.items = co_await described;
   co_await store_kept(deadline_s);
   const std::optional<Manifest>& parent = parent_for(state.id);
   const int shift = cluster_.placement().shift_unlike(parent ? parent->state() : state);
   Fallback fallback;
   if (parent && cluster_.outlives_two()) fallback.add(*parent);
-  summary.items =
-      co_await store_pieces(state, cluster_.settings().copies, fallback, shift, deadline_s);
-  const Event durable("pieces_durable", state.id.step);
-  co_await cluster_.log(durable);
+  co_await cluster_.replicate(state, cluster_.settings().copies, fallback, Cluster::Origin::memory,
+                              shift, deadline_s);
+  auto durable = cluster_.log(Event("pieces_durable", state.id.step));
 
   Manifest manifest;
   manifest.fingerprint = cluster_.settings().fingerprint;
@@ -91,15 +95,14 @@ Task<Manifest> Coordinator::commit(PieceSet state, Summary summary) {
   manifest.sets.push_back(std::move(state));
   std::ranges::copy(kept_, std::back_inserter(manifest.sets));
   auto put = cluster_.put_on_majority(manifest_name(manifest.id()), seal(manifest));
+  co_await durable;
   co_await put;
   co_return manifest;
 }
 
-Task<std::vector<Measures>> Coordinator::store_pieces(PieceSet& set, int copies,
-                                                      const Fallback& fallback, int shift,
-                                                      double deadline_s) {
-  const request::Describe describe{set.id};
-  auto replies = co_await cluster_.calls().ask_all(cluster_.ranks(), describe, deadline_s);
+Task<std::vector<Measures>> Coordinator::describe(PieceSet& set, double deadline_s) {
+  const request::Describe request{set.id};
+  auto replies = co_await cluster_.calls().ask_all(cluster_.ranks(), request, deadline_s);
   set.pieces.clear();
   std::vector<Measures> totals(set.items.size());
   for (auto& reply : replies) {
@@ -111,8 +114,6 @@ Task<std::vector<Measures>> Coordinator::store_pieces(PieceSet& set, int copies,
       totals[i].kinetic_energy += measures[i].kinetic_energy;
     }
   }
-  co_await cluster_.replicate(set, copies, fallback, Cluster::Origin::memory, shift, deadline_s);
-  co_await release(set.id);
   co_return totals;
 }
 
@@ -121,7 +122,10 @@ Task<> Coordinator::store_kept(double deadline_s) {
     PieceSet& set = unstored_.front();
     const int shift = cluster_.placement().shift_like(set);
     const Fallback none;
-    co_await store_pieces(set, copies_of_kept(cluster_.settings()), none, shift, deadline_s);
+    co_await describe(set, deadline_s);
+    co_await cluster_.replicate(set, copies_of_kept(cluster_.settings()), none,
+                                Cluster::Origin::memory, shift, deadline_s);
+    co_await release(set.id);
     std::erase_if(kept_, [&](const PieceSet& old) {
       return is_field_named(old, set.items[0].name) && set.items[0].kind == ItemKind::field;
     });
@@ -137,12 +141,15 @@ Task<> Coordinator::release(SetId id) {
 
 Task<> Coordinator::leave_marks(SetId id) {
   const Buffer mark = seal(Mark{cluster_.settings().fingerprint, id});
-  auto in_out = cluster_.put_outside(Place::out, kMarkName, mark);
+  // The first mark keeps the run from starting afresh. Later ones may be late on a slow disk.
+  auto in_out =
+      cluster_.put_outside(Place::out, kMarkName, mark, newest_ ? Pace::brisk : Pace::patient);
   auto in_archive = cluster_.put_outside(Place::archive, kMarkName, mark);
   const std::string out_failure = co_await in_out;
   const std::string archive_failure = co_await in_archive;
-  for (const std::string& failure : {out_failure, archive_failure}) {
-    if (!failure.empty()) cluster_.world().say("cannot leave the mark of a save: " + failure);
+  const std::string& failure = archive_failure.empty() ? out_failure : archive_failure;
+  if (!std::exchange(marks_fail_, !failure.empty()) && marks_fail_) {
+    cluster_.world().say(fmt::format("the mark of step {} is not left yet: {}", id.step, failure));
   }
 }
 
@@ -151,8 +158,8 @@ Task<> Coordinator::abandon(SetId id) {
   co_await release(id);
   Retention with_pieces = retention();
   with_pieces.pieces.push_back(id);
-  co_await cluster_.prune(Place::machine, with_pieces);
-  co_await prune();
+  const bool manifests_are_gone = co_await cluster_.prune(Place::machine, with_pieces);
+  if (manifests_are_gone) co_await prune();
 }
 
 Task<> Coordinator::fail(std::int64_t step, std::string reason) {
@@ -222,7 +229,7 @@ double Coordinator::longest_save_s() const {
   return longest_save_s_ + (archiver_ ? archiver_->longest_drain_s() : 0);
 }
 
-Task<> Coordinator::prune() { return cluster_.prune(Place::machine, retention()); }
+Task<bool> Coordinator::prune() { return cluster_.prune(Place::machine, retention()); }
 
 /// A run that ends on a checkpoint's step saves that step again, and keeps an earlier one to fall
 /// back on.

@@ -43,15 +43,14 @@ class Coordinator {
   double longest_save_s() const;
 
  private:
-  /// Returns the measures over all pieces.
-  Task<std::vector<Measures>> store_pieces(PieceSet& set, int copies, const Fallback& fallback,
-                                           int shift, double deadline_s);
+  /// Lists the pieces that the members offer, and returns the measures over all of them.
+  Task<std::vector<Measures>> describe(PieceSet& set, double deadline_s);
   Task<> store_kept(double deadline_s);
   Task<Manifest> commit(PieceSet state, Summary summary);
   Task<> leave_marks(SetId id);
   Task<> abandon(SetId id);
   Task<> release(SetId id);
-  Task<> prune();
+  Task<bool> prune();
   const std::optional<Manifest>& parent_for(const SetId& id) const;
   Retention retention() const;
 
@@ -64,6 +63,7 @@ class Coordinator {
   std::vector<PieceSet> kept_;
   std::vector<PieceSet> unstored_;  ///< Kept arrays that are still only in memory.
   int failed_in_a_row_ = 0;
+  bool marks_fail_ = false;
   std::int64_t saved_count_ = 0;
   double longest_save_s_ = 0;
   std::optional<Archiver> archiver_;

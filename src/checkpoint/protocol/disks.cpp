@@ -7,14 +7,20 @@
 #include "sbx/error.hpp"
 
 namespace sbx::checkpoint {
+namespace {
 
-constexpr double kLooks = 20;  ///< At a busy disk, before it counts as hung.
+constexpr double kLooks = 20;  ///< At a busy disk, before patience runs out.
+/// A rank that is seldom inside sbx looks less often, and must still give up in time.
+constexpr double kFewestLooks = 5;
+constexpr std::int64_t kMostLateJobs = 256;
+
+}  // namespace
 
 struct Disks::Job {
   void operator()(FileSystem& files) {
-    const Store store(files, root, incarnation);
     try {
-      run(store);
+      if (!queue->root) queue->root = queue->find_root(files);
+      run(Store(files, *queue->root, incarnation));
     } catch (const Error& error) {
       failure = error;
     } catch (const std::exception& error) {
@@ -34,51 +40,92 @@ struct Disks::Job {
     }
   }
 
-  std::function<void(const Store&)> work;
-  Path root;
+  Work work;
   std::optional<Incarnation> incarnation;
   std::shared_ptr<Queue> queue;
   std::optional<Error> failure;
   Flag done = false;
 };
 
-Disks::Disks(World& world, Scheduler& scheduler, Roots roots, double patience_s)
-    : world_(&world), scheduler_(&scheduler), roots_(std::move(roots)), patience_s_(patience_s) {
-  for (auto& queue : queues_) queue = std::make_shared<Queue>();
+Disks::Disks(World& world, Scheduler& scheduler, Roots roots, double hung_after_s)
+    : world_(&world),
+      scheduler_(&scheduler),
+      roots_(std::move(roots)),
+      hung_after_s_(hung_after_s) {
+  for (std::size_t i = 0; i < kPlaces; ++i) {
+    const Tenant tenant = Place(i) == Place::machine ? roots_.tenant : Tenant{};
+    queues_[i] = std::make_shared<Queue>();
+    queues_[i]->find_root = [tenant, base = roots_.paths[i]](FileSystem& files) {
+      return store_of(files, base, tenant);
+    };
+  }
 }
 
-/// Only time that this rank was awake for counts. A paused process would otherwise blame its disk
-/// on waking, and might then pass a good checkpoint over.
-bool Disks::is_hung(Queue& queue) const {
+/// For how long the disk has finished nothing. Only time that this rank was awake for counts: a
+/// paused process would otherwise blame its disk on waking, and might pass a good checkpoint over.
+double Disks::look(Queue& queue, double patience_s) const {
   const double now_s = world_->now_s();
-  queue.stalled_s += std::min(now_s - std::exchange(queue.looked_s, now_s), patience_s_ / kLooks);
+  const double most_s = std::min(patience_s / kFewestLooks, hung_after_s_ / kLooks);
+  queue.stalled_s += std::min(now_s - std::exchange(queue.looked_s, now_s), most_s);
   const std::int64_t finished = queue.finished;
   if (std::exchange(queue.seen_finished, finished) != finished || finished == queue.submitted) {
     queue.stalled_s = 0;
   }
-  return queue.stalled_s > patience_s_;
+  queue.longest_s = std::max(queue.longest_s, queue.stalled_s);
+  return queue.stalled_s;
 }
 
-Task<> Disks::perform(Place place, std::function<void(const Store&)> work) {
-  const auto job = std::make_shared<Job>();
+std::shared_ptr<Disks::Job> Disks::submit(Place place, Work work) {
+  auto job = std::make_shared<Job>();
   job->work = std::move(work);
-  job->root = roots_[static_cast<std::size_t>(place)];
   job->incarnation = incarnation_;
-  job->queue = queues_[static_cast<std::size_t>(place)];
+  job->queue = queue_of(place);
+  ++job->queue->submitted;
+  world_->submit(place, [job](FileSystem& files) { (*job)(files); });
+  return job;
+}
+
+Task<bool> Disks::await(std::shared_ptr<Job> job, double patience_s) {
+  while (!job->done) {
+    co_await scheduler_->until(job->done, world_->now_s() + patience_s / kLooks);
+    if (look(*job->queue, patience_s) > patience_s && !job->done) co_return false;
+  }
+  co_return true;
+}
+
+Task<> Disks::probe(Place place, double patience_s) {
+  auto write =
+      await(submit(place, [nonce = world_->random()](const Store& store) { store.probe(nonce); }),
+            patience_s);
+  queue_of(place)->slow = !co_await write;
+}
+
+Task<> Disks::perform(Errand errand, Work work) {
+  Queue& queue = *queue_of(errand.place);
+  const bool is_brisk = errand.patience_s < hung_after_s_;
+  const double patience_s = std::min(errand.patience_s, hung_after_s_);
+  const auto give_up = [&](bool hung) {
+    return Error(
+        Exit::halted,
+        fmt::format(fmt::runtime(hung ? "the disk of {} has not answered for {} s"
+                                      : "the disk of {} is slow: a write took over {:.2g} s"),
+                    roots_[errand.place].string(), hung ? hung_after_s_ : patience_s));
+  };
 
   // A hung disk is given no more work, so that its queue stays short and saves do not wait for it.
-  bool hung = is_hung(*job->queue);
-  if (!hung) {
-    ++job->queue->submitted;
-    world_->submit(place, [job](FileSystem& files) { (*job)(files); });
+  if (look(queue, patience_s) > hung_after_s_) throw give_up(true);
+  if (is_brisk && queue.slow) {
+    const std::int64_t backlog = queue.submitted - queue.finished;
+    Task<>& probing = probes_[static_cast<std::size_t>(errand.place)];
+    if (backlog == 0 && probing.done()) probing = probe(errand.place, patience_s);
+    if (errand.may_be_late && backlog < kMostLateJobs) submit(errand.place, std::move(work));
+    throw give_up(false);
   }
-  while (!job->done) {
-    if (hung) {
-      throw Error(Exit::halted, fmt::format("the disk of {} has not answered for {} s",
-                                            job->root.string(), patience_s_));
-    }
-    co_await scheduler_->until(job->done, world_->now_s() + patience_s_ / kLooks);
-    hung = is_hung(*job->queue);
+  const auto job = submit(errand.place, std::move(work));
+  auto end = await(job, patience_s);
+  if (const bool ended = co_await end; !ended) {
+    queue.slow = true;
+    throw give_up(!is_brisk);
   }
   world_->working();
   if (job->failure) throw Error(*job->failure);

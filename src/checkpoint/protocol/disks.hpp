@@ -2,53 +2,97 @@
 
 #include <array>
 #include <functional>
+#include <limits>
 #include <memory>
 #include <optional>
 
 #include "checkpoint/protocol/scheduler.hpp"
-#include "checkpoint/store/store.hpp"
+#include "checkpoint/store/tenancy.hpp"
 
 namespace sbx::checkpoint {
 
-/// By `Place`. An empty path means that the run has no such store.
-using Roots = std::array<Path, kPlaces>;
+/// Where a rank's stores are.
+struct Roots {
+  /// By `Place`. An empty path means that the run has no such store.
+  std::array<Path, kPlaces> paths;
+  /// If a launcher named the machine's store, this says which of the stores in it is meant.
+  Tenant tenant{};
 
-/// Lets a task call `Store` without blocking, and gives up on a disk that has hung.
+  const Path& operator[](Place place) const { return paths[static_cast<std::size_t>(place)]; }
+};
+
+/// The patience of work that no other machine can do. It ends only when the disk counts as hung.
+inline constexpr double kUntilHung = std::numeric_limits<double>::infinity();
+/// No disk is slow that answers within this.
+inline constexpr double kLeastPatience_s = 0.5;
+
+/// Which disk a call is for, and how long it may stall. A disk that runs out of such patience is
+/// *slow*, and fails such calls at once until it has passed a probe.
+struct Errand {
+  Place place = Place::machine;
+  double patience_s = kUntilHung;
+  /// A slow disk is still given the call, though nobody waits for it.
+  bool may_be_late = false;
+};
+
+/// Lets a task call `Store` without blocking, and gives up on a disk that is slow or has hung.
 class Disks {
  public:
-  Disks(World& world, Scheduler& scheduler, Roots roots, double patience_s);
+  Disks(World& world, Scheduler& scheduler, Roots roots, double hung_after_s);
 
   void set_incarnation(const Incarnation& incarnation) { incarnation_ = incarnation; }
+  const Tenant& tenant() const { return roots_.tenant; }
+  bool is_slow(Place place) const { return queue_of(place)->slow; }
+  /// The longest stall since the last call.
+  double take_longest_stall_s(Place place) { return std::exchange(queue_of(place)->longest_s, 0); }
 
   /// Calls `(store.*method)(arguments...)` in the background. The call owns its arguments, since it
-  /// may outlive the task. Throws `Exit::fenced`, or `Exit::halted` for a failed or hung disk.
+  /// may outlive the task. Throws `Exit::fenced`, or `Exit::halted` for a failed, slow or hung
+  /// disk.
   template <class Result, class... Parameters, class... Arguments>
-  Task<Result> run(Place place, Result (Store::*method)(Parameters...) const,
+  Task<Result> run(const Errand& errand, Result (Store::*method)(Parameters...) const,
                    Arguments... arguments) {
     auto call = [method, ... owned = std::move(arguments)](const Store& store) {
       return (store.*method)(owned...);
     };
     if constexpr (std::is_void_v<Result>) {
-      return perform(place, std::move(call));
+      return perform(errand, std::move(call));
     } else {
       auto result = std::make_shared<Result>();
-      return deliver(perform(place, [=](const Store& store) { *result = call(store); }), result);
+      return deliver(perform(errand, [=](const Store& store) { *result = call(store); }), result);
     }
   }
 
+  template <class Method, class... Arguments>
+  auto run(Place place, Method method, Arguments... arguments) {
+    return run(Errand{place}, method, std::move(arguments)...);
+  }
+
  private:
+  using Work = std::function<void(const Store&)>;
   struct Job;
   /// Shared with the jobs, which count themselves done.
   struct Queue {
+    std::function<Path(FileSystem&)> find_root;
+    std::optional<Path> root;  ///< Only the jobs touch it.
     std::int64_t submitted = 0;
     std::atomic<std::int64_t> finished = 0;
     std::int64_t seen_finished = 0;
     double looked_s = 0;
     double stalled_s = 0;
+    double longest_s = 0;
+    bool slow = false;
   };
 
-  Task<> perform(Place place, std::function<void(const Store&)> work);
-  bool is_hung(Queue& queue) const;
+  const std::shared_ptr<Queue>& queue_of(Place place) const {
+    return queues_[static_cast<std::size_t>(place)];
+  }
+  std::shared_ptr<Job> submit(Place place, Work work);
+  Task<> perform(Errand errand, Work work);
+  /// Gives whether the job ended before the disk had stalled for `patience_s`.
+  Task<bool> await(std::shared_ptr<Job> job, double patience_s);
+  Task<> probe(Place place, double patience_s);
+  double look(Queue& queue, double patience_s) const;
 
   template <class Result>
   static Task<Result> deliver(Task<> job, std::shared_ptr<Result> result) {
@@ -59,9 +103,10 @@ class Disks {
   World* world_;
   Scheduler* scheduler_;
   Roots roots_;
-  double patience_s_;
+  double hung_after_s_;
   std::optional<Incarnation> incarnation_;
   std::array<std::shared_ptr<Queue>, kPlaces> queues_;
+  std::array<Task<>, kPlaces> probes_;
 };
 
 }  // namespace sbx::checkpoint

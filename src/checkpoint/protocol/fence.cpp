@@ -17,8 +17,8 @@ Task<Findings> visit_stores(const Cluster& cluster) {
   const Settings& settings = cluster.settings();
   const std::vector<int> root(1, 0);
   const std::vector<int> none;
-  // Only rank 0 writes in --out, but without a shared file system any machine may have been rank
-  // 0's.
+  // Only rank 0 writes in the output folder, but without a shared file system any machine may have
+  // been rank 0's.
   const auto& out_ranks = std::is_same_v<R, request::Survey> ? cluster.keepers() : root;
   const auto visit = [&](const std::vector<int>& ranks, Place place) {
     return cluster.calls().ask_all(ranks, R{place}, cluster.deadline_s());
@@ -139,52 +139,6 @@ void require_right_to_start(const Cluster& cluster, const Findings& found) {
 
 }  // namespace
 
-std::vector<const Inventory*> Findings::inventories() const {
-  std::vector<const Inventory*> all;
-  for (const auto& inventory : machines) {
-    if (inventory) all.push_back(&*inventory);
-  }
-  for (const auto& inventory : outs) all.push_back(&inventory);
-  if (archive) all.push_back(&*archive);
-  return all;
-}
-
-std::vector<SetId> Findings::candidates() const {
-  std::set<SetId> all;
-  std::map<std::uint64_t, SetId> last_marks;
-  for (const Inventory* inventory : inventories()) {
-    all.insert(inventory->manifests.begin(), inventory->manifests.end());
-    if (!inventory->mark) continue;
-    SetId& newest = last_marks[inventory->mark->saved.incarnation.run()];
-    newest = std::max(newest, inventory->mark->saved);
-  }
-  for (const auto& [run, saved] : last_marks) all.insert(saved);
-  std::vector<SetId> order = best_first(all);
-  // A trial that resumed from the archive is of the same run, and its starts have higher numbers.
-  // So what most machines hold overtakes what few hold, where it is further.
-  const std::set<SetId> own = held_by_most();
-  for (std::size_t next = 1; next < order.size(); ++next) {
-    for (auto i = next; i > 0 && own.contains(order[i]) && !own.contains(order[i - 1]) &&
-                        order[i].step > order[i - 1].step;
-         --i) {
-      std::swap(order[i], order[i - 1]);
-    }
-  }
-  return order;
-}
-
-std::set<SetId> Findings::held_by_most() const {
-  std::map<SetId, std::size_t> holders;
-  std::set<SetId> held;
-  for (const auto& inventory : machines) {
-    if (!inventory) continue;
-    for (const SetId& id : inventory->manifests) {
-      if (2 * ++holders[id] > machines.size()) held.insert(id);
-    }
-  }
-  return held;
-}
-
 bool is_quorum(const std::vector<std::string>& group, const std::set<std::string>& present,
                const std::set<std::string>& intact) {
   const std::size_t here = count_in(group, present);
@@ -201,8 +155,8 @@ void require_same_problem(const Cluster& cluster, const std::string& fingerprint
 }
 
 const char* new_places(const Cluster& cluster) {
-  return cluster.settings().has_archive ? "a new store, a new --out and a new archive"
-                                        : "a new store and a new --out";
+  return cluster.settings().has_archive ? "a new store, a new output folder and a new archive"
+                                        : "a new store and a new output folder";
 }
 
 Task<Findings> claim_stores(Cluster& cluster) {
@@ -242,7 +196,7 @@ Task<> check_not_replaced(const Cluster& cluster, Incarnation incarnation) {
   }
 }
 
-Task<std::int64_t> record_roster(const Cluster& cluster, const Findings& found) {
+Task<std::int64_t> record_roster(Cluster& cluster, const Findings& found) {
   Roster roster;
   roster.start.incarnation = found.incarnation;
   roster.start.fingerprint = cluster.settings().fingerprint;
@@ -258,12 +212,14 @@ Task<std::int64_t> record_roster(const Cluster& cluster, const Findings& found) 
 
   // When the machines change, a crash could leave the old roster with a majority of the old ones
   // and the new with a majority of the new. So the first write demands both, as in Raft.
-  auto joint = cluster.put_on_majority(kRosterName, seal(roster));
+  // Without a vote that majority may need every disk, however slow.
+  const Pace pace = cluster.settings().vote > 0 ? Pace::brisk : Pace::patient;
+  auto joint = cluster.put_on_majority(kRosterName, seal(roster), pace);
   const auto holders = co_await joint;
   require_quorum(cluster, found, std::set(holders.begin(), holders.end()));
   if (roster.groups.size() > 1) {
     roster.groups.resize(1);
-    auto alone = cluster.put_on_majority(kRosterName, seal(roster));
+    auto alone = cluster.put_on_majority(kRosterName, seal(roster), pace);
     co_await alone;
   }
   auto archived = cluster.put_outside(Place::archive, kRosterName, seal(roster));

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "checkpoint/protocol/cluster.hpp"
+#include "checkpoint/store/holdings.hpp"
 
 namespace sbx::checkpoint {
 
@@ -12,24 +13,14 @@ inline constexpr const char* kTakenOver =
     "another job has taken over a store of this one, which stops";
 
 /// What a start finds in the stores that it can reach.
-struct Findings {
-  Incarnation incarnation;                         ///< The new one.
-  std::vector<std::optional<Inventory>> machines;  ///< Nothing where the disk failed.
-  std::optional<Inventory> archive;
-  std::vector<Inventory> outs;
+struct Findings : Holdings {
+  Incarnation incarnation;     ///< The new one.
   std::optional<Roster> last;  ///< The newest roster.
 
   /// The machines whose stores answered, and those of them that have a roster.
   std::set<std::string> present;
   std::set<std::string> intact;
   std::string disk_failure;  ///< One of them, if any.
-
-  /// Of machines, `--out` and the archive.
-  std::vector<const Inventory*> inventories() const;
-  /// The checkpoints that a manifest or a mark tells of, in the order to try them.
-  std::vector<SetId> candidates() const;
-  /// This job's own checkpoints. Any other may be a trial's, from the archive or an added machine.
-  std::set<SetId> held_by_most() const;
 };
 
 /// Whether no job can have run without these machines noticing, and none can start beside them.
@@ -45,7 +36,7 @@ Task<Findings> claim_stores(Cluster& cluster);
 Task<> check_not_replaced(const Cluster& cluster, Incarnation incarnation);
 
 /// Records the incarnation's machines durably. Returns the number of earlier starts.
-Task<std::int64_t> record_roster(const Cluster& cluster, const Findings& found);
+Task<std::int64_t> record_roster(Cluster& cluster, const Findings& found);
 
 /// Throws `Exit::bad_input` unless `fingerprint` is the run's.
 void require_same_problem(const Cluster& cluster, const std::string& fingerprint);

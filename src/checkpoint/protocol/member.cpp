@@ -26,11 +26,11 @@ Task<> from_any_source(const Order& order, std::function<Task<>(const Source&)> 
 
 }  // namespace
 
-Member::Member(World& world, int rank, Roots roots, double disk_patience_s)
+Member::Member(World& world, int rank, Roots roots, double hung_after_s)
     : world_(&world),
       rank_(rank),
       scheduler_(world),
-      disks_(world, scheduler_, std::move(roots), disk_patience_s),
+      disks_(world, scheduler_, std::move(roots), hung_after_s),
       calls_(world, scheduler_, rank, [this](Request any, double deadline_s) {
         return std::visit([&](auto& request) { return answer(std::move(request), deadline_s); },
                           any);
@@ -57,10 +57,23 @@ void Member::expect(Wants wants, Loader loader) {
   loader_ = std::move(loader);
 }
 
-Task<> Member::log(Event event) {
+/// A slow disk's log is not synced, so that it keeps up.
+Task<> Member::append(const Event& event, Sync sync, double patience_s) {
+  if (disks_.is_slow(Place::machine)) sync = Sync::no;
+  if (sync == Sync::yes && !std::exchange(log_is_named_, true)) sync = Sync::with_name;
+  return disks_.run(Errand{Place::machine, patience_s, true}, &Store::add_line, kEventsName,
+                    event.line(world_->unix_time_s(), incarnation_.value().number), sync);
+}
+
+/// Later jobs queue behind it, so there is no need to wait.
+void Member::note_tenant() {
+  if (disks_.tenant().folder.empty() || std::exchange(tenant_is_noted_, true)) return;
+  std::ignore = disks_.run(Place::machine, &Store::note_tenant, disks_.tenant().line());
+}
+
+Task<> Member::log(Event event, Sync sync, double patience_s) {
   if (!incarnation_) co_return;
-  auto work = disks_.run(Place::machine, &Store::log,
-                         event.line(world_->unix_time_s(), incarnation_->number));
+  auto work = append(event, sync, patience_s);
   try {
     co_await work;
   } catch (const Error&) {
@@ -94,9 +107,12 @@ Task<Done> Member::handle(const request::Join& join, double /*deadline_s*/) {
 
 Task<Inventory> Member::handle(const request::Claim& claim, double /*deadline_s*/) {
   Inventory inventory = co_await disks_.run(claim.place, &Store::claim);
-  keeper_ |= claim.place == Place::machine;
+  if (claim.place != Place::machine) co_return inventory;
+  keeper_ = true;
   const Event event("store_claimed", 0);
-  if (claim.place == Place::machine) co_await log(event);
+  co_await log(event, Sync::no, kUntilHung);
+  // A checkpoint that is here may prove to be another run's, so then only a save of its own counts.
+  if (inventory.manifests.empty()) note_tenant();
   co_return inventory;
 }
 
@@ -104,13 +120,17 @@ Task<Buffer> Member::handle(const request::GetRecord& get, double /*deadline_s*/
   return disks_.run(get.place, &Store::read_record, get.name);
 }
 
-Task<Done> Member::handle(const request::PutRecord& put, double /*deadline_s*/) {
-  co_await disks_.run(put.place, &Store::put, put.name, world_->random(), put.bytes);
-  if (const auto set = parse_manifest_name(put.name); set && put.place == Place::machine) {
+Task<double> Member::handle(const request::PutRecord& put, double /*deadline_s*/) {
+  const auto set = put.place == Place::machine ? parse_manifest_name(put.name) : std::nullopt;
+  if (set && set->incarnation == incarnation_) note_tenant();
+  // A late manifest could name pieces that are gone by then.
+  const Errand errand{put.place, put.patience_s, !put.name.ends_with(".manifest")};
+  co_await disks_.run(errand, &Store::put, put.name, world_->random(), put.bytes);
+  if (set) {
     const Event event("manifest_written", set->step);
-    co_await log(event);
+    co_await log(event, Sync::no, put.patience_s);
   }
-  co_return Done{};
+  co_return disks_.take_longest_stall_s(put.place);
 }
 
 Task<Buffer> Member::handle(const request::GetSegment& get, double /*deadline_s*/) {
@@ -145,8 +165,9 @@ Task<Failures> Member::handle(const request::Copy& copy, double deadline_s) {
   Failures failures;
   for (const Order& order : copy.orders) {
     auto work = from_any_source(order, [&](const Source& source) {
-      return copy.destination ? store(order, source, *copy.destination, deadline_s)
-                              : stream(order, source, discard, deadline_s);
+      return copy.destination
+                 ? store(order, source, {*copy.destination, copy.patience_s}, deadline_s)
+                 : stream(order, source, discard, deadline_s);
     });
     failures.emplace_back();
     try {
@@ -182,16 +203,29 @@ Task<Done> Member::handle(const request::Load& request, double deadline_s) {
   co_return Done{};
 }
 
-Task<Done> Member::handle(const request::Prune& prune, double /*deadline_s*/) {
-  const std::int64_t files = co_await disks_.run(prune.place, &Store::prune, prune.retention);
-  Event event("files_deleted", prune.retention.horizon.step);
-  event.with("files", files);
-  if (files > 0 && prune.place == Place::machine) co_await log(event);
+Task<Done> Member::handle(const request::Renew& renew, double /*deadline_s*/) {
+  leases_[static_cast<std::size_t>(renew.place)] = world_->lease();
+  const Errand errand{Place::machine, renew.patience_s};
+  co_await disks_.run(errand, &Store::check_fence);
   co_return Done{};
 }
 
+Task<bool> Member::handle(const request::Prune& prune, double /*deadline_s*/) {
+  const Lease lease = leases_[static_cast<std::size_t>(prune.place)];
+  if (!lease) co_return false;
+  const Errand errand{prune.place, prune.patience_s, true};
+  const std::int64_t files = co_await disks_.run(errand, &Store::prune, prune.retention, lease);
+  Event event("files_deleted", prune.retention.horizon.step);
+  event.with("files", files);
+  if (files > 0 && prune.place == Place::machine) co_await log(event, Sync::no, prune.patience_s);
+  co_return lease();
+}
+
 Task<Done> Member::handle(const request::Log& entry, double /*deadline_s*/) {
-  co_await log(entry.event);
+  if (!incarnation_) co_return Done{};
+  auto work = entry.event ? append(*entry.event, entry.sync, entry.patience_s)
+                          : disks_.run(Place::machine, &Store::check_fence);
+  co_await work;
   co_return Done{};
 }
 
@@ -216,26 +250,27 @@ Task<> Member::stream(const Order& order, const Source& source, const Sink& sink
   }
 }
 
-Task<> Member::store(const Order& order, const Source& source, Place place, double deadline_s) {
+Task<> Member::store(const Order& order, const Source& source, Errand errand, double deadline_s) {
   const std::string name = piece_name(order.id);
   const std::uint64_t nonce = world_->random();
   const Sink write = [&](std::int64_t offset, Buffer segment) {
-    return disks_.run(place, &Store::write_draft, name, nonce, offset, std::move(segment));
+    return disks_.run(errand, &Store::write_draft, name, nonce, offset, std::move(segment));
   };
   std::exception_ptr failure;
   try {
     co_await stream(order, source, write, deadline_s);
-    co_await disks_.run(place, &Store::publish, name, nonce);
+    co_await disks_.run(errand, &Store::publish, name, nonce);
   } catch (const Error&) {
     failure = std::current_exception();
   }
   if (failure) {
-    co_await disks_.run(place, &Store::discard, name, nonce);
+    errand.may_be_late = true;
+    co_await disks_.run(errand, &Store::discard, name, nonce);
     std::rethrow_exception(failure);
   }
   Event event("copy_written", order.id.set.step);
   event.with("piece", name);
-  if (place == Place::machine) co_await log(event);
+  if (errand.place == Place::machine) co_await log(event, Sync::no, errand.patience_s);
 }
 
 }  // namespace sbx::checkpoint

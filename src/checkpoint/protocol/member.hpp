@@ -24,7 +24,7 @@ class Member {
   using Loader = std::function<void(const PieceId& id, const std::vector<Item>& items,
                                     const Sections& sections)>;
 
-  Member(World& world, int rank, Roots roots, double disk_patience_s);
+  Member(World& world, int rank, Roots roots, double hung_after_s);
 
   void deliver(int sender, std::span<const std::byte> message) { calls_.deliver(sender, message); }
   Scheduler& scheduler() { return scheduler_; }
@@ -40,7 +40,7 @@ class Member {
   /// Whether it claimed its machine's store.
   bool is_keeper() const { return keeper_; }
   /// Adds to this machine's event log, once the rank has joined. A failure is ignored.
-  Task<> log(Event event);
+  Task<> log(Event event, Sync sync, double patience_s);
   /// Looks for a successor, without waiting for the next save to find it.
   Task<> watch_fence(Place place);
   /// Set once a successor has been seen.
@@ -61,23 +61,29 @@ class Member {
   Task<Done> handle(const request::Join& join, double deadline_s);
   Task<Inventory> handle(const request::Claim& claim, double deadline_s);
   Task<Buffer> handle(const request::GetRecord& get, double deadline_s);
-  Task<Done> handle(const request::PutRecord& put, double deadline_s);
+  Task<double> handle(const request::PutRecord& put, double deadline_s);
   Task<Buffer> handle(const request::GetSegment& get, double deadline_s);
   Task<Description> handle(const request::Describe& describe, double deadline_s);
   Task<Done> handle(const request::Release& release, double deadline_s);
   Task<Failures> handle(const request::Copy& copy, double deadline_s);
   Task<Wants> handle(const request::Want& want, double deadline_s);
   Task<Done> handle(const request::Load& request, double deadline_s);
-  Task<Done> handle(const request::Prune& prune, double deadline_s);
+  Task<Done> handle(const request::Renew& renew, double deadline_s);
+  Task<bool> handle(const request::Prune& prune, double deadline_s);
   Task<Done> handle(const request::Log& entry, double deadline_s);
 
   Task<> stream(const Order& order, const Source& source, const Sink& sink, double deadline_s);
-  Task<> store(const Order& order, const Source& source, Place place, double deadline_s);
+  Task<> store(const Order& order, const Source& source, Errand errand, double deadline_s);
+  Task<> append(const Event& event, Sync sync, double patience_s);
+  void note_tenant();
 
   World* world_;
   int rank_;
   std::optional<Incarnation> incarnation_;
   bool keeper_ = false;
+  bool log_is_named_ = false;
+  bool tenant_is_noted_ = false;
+  std::array<Lease, kPlaces> leases_;
   std::int64_t serial_ = 0;
   std::map<SetId, Offer> offers_;
   Flag offered_ = false;

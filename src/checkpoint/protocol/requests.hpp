@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <variant>
 
-#include "checkpoint/protocol/world.hpp"
+#include "checkpoint/protocol/disks.hpp"
 #include "checkpoint/store/event.hpp"
 #include "checkpoint/store/store.hpp"
 
@@ -79,13 +79,14 @@ struct GetRecord {
   static auto fields(auto& s) { return std::tie(s.place, s.name); }
 };
 
-/// Answered once the record is durable.
+/// Answered once the record is durable, with the disk's longest stall since the last such answer.
 struct PutRecord {
-  using Reply = Done;
+  using Reply = double;
   Place place = Place::machine;
   std::string name;
   Buffer bytes;
-  static auto fields(auto& s) { return std::tie(s.place, s.name, s.bytes); }
+  double patience_s = kUntilHung;
+  static auto fields(auto& s) { return std::tie(s.place, s.name, s.bytes, s.patience_s); }
 };
 
 /// The one request that ranks make of each other.
@@ -116,7 +117,8 @@ struct Copy {
   using Reply = Failures;
   std::optional<Place> destination;
   std::vector<Order> orders;
-  static auto fields(auto& s) { return std::tie(s.destination, s.orders); }
+  double patience_s = kUntilHung;
+  static auto fields(auto& s) { return std::tie(s.destination, s.orders, s.patience_s); }
 };
 
 struct Want {
@@ -131,24 +133,36 @@ struct Load {
   static auto fields(auto& s) { return std::tie(s.items, s.orders); }
 };
 
-struct Prune {
+/// Begins the lease that the next `Prune` needs, and fails if the machine's store has a successor.
+struct Renew {
   using Reply = Done;
   Place place = Place::machine;
+  double patience_s = kUntilHung;
+  static auto fields(auto& s) { return std::tie(s.place, s.patience_s); }
+};
+
+/// The reply says whether the lease held.
+struct Prune {
+  using Reply = bool;
+  Place place = Place::machine;
   Retention retention;
-  static auto fields(auto& s) { return std::tie(s.place, s.retention); }
+  double patience_s = kUntilHung;
+  static auto fields(auto& s) { return std::tie(s.place, s.retention, s.patience_s); }
 };
 
 struct Log {
   using Reply = Done;
-  Event event;
-  static auto fields(auto& s) { return std::tie(s.event); }
+  std::optional<Event> event;  ///< With none, it only waits for the earlier ones.
+  Sync sync = Sync::no;
+  double patience_s = kUntilHung;
+  static auto fields(auto& s) { return std::tie(s.event, s.sync, s.patience_s); }
 };
 
 }  // namespace request
 
-using Request =
-    std::variant<request::Survey, request::Join, request::Claim, request::GetRecord,
-                 request::PutRecord, request::GetSegment, request::Describe, request::Release,
-                 request::Copy, request::Want, request::Load, request::Prune, request::Log>;
+using Request = std::variant<request::Survey, request::Join, request::Claim, request::GetRecord,
+                             request::PutRecord, request::GetSegment, request::Describe,
+                             request::Release, request::Copy, request::Want, request::Load,
+                             request::Renew, request::Prune, request::Log>;
 
 }  // namespace sbx::checkpoint

@@ -11,10 +11,13 @@ namespace {
 
 /// Short, so that a launcher hears of the wait at once.
 constexpr double kPulseEvery_s = 0.1;
+/// Time for a launcher to hear of the wait, and to act.
+constexpr double kLeastWait_s = 5;
 
 class Restorer {
  public:
-  Restorer(const Cluster& cluster, Findings found) : cluster_(cluster), found_(std::move(found)) {
+  Restorer(Cluster& cluster, Findings found, double began_s)
+      : cluster_(cluster), found_(std::move(found)), began_s_(began_s) {
     for (int m = 0; m < std::ssize(found_.machines); ++m) {
       const auto& inventory = found_.machines[m];
       if (!inventory) continue;
@@ -43,7 +46,7 @@ class Restorer {
     Event started("run_started", beginning.restored ? beginning.restored->id().step : 0);
     started.with("ranks", std::ssize(cluster_.ranks()))
         .with("machines", std::ssize(found_.machines));
-    co_await cluster_.log(started);
+    co_await cluster_.log(started, Sync::yes);
     if (beginning.restored) {
       co_await restore(*beginning.restored);
     } else {
@@ -129,18 +132,9 @@ class Restorer {
     co_return lost;
   }
 
-  /// A trial may have gone further than the real run, and only the operator knows which is which.
   Task<> require_no_intruder(SetId chosen) {
-    const auto same_run = [&](const SetId& id) {
-      return id.incarnation.run() == chosen.incarnation.run();
-    };
-    const auto vouches = [&](const Inventory& out) {
-      return out.mark && same_run(out.mark->saved);
-    };
-    const std::set<SetId> held = found_.held_by_most();
-    if (std::ranges::any_of(held, same_run) || std::ranges::any_of(found_.outs, vouches)) co_return;
-    const std::vector<SetId> newest_first(held.rbegin(), held.rend());
-    for (const SetId& own : newest_first) {
+    const std::vector<SetId> displaced = found_.displaced_by(chosen);
+    for (const SetId& own : displaced) {
       std::optional<Manifest> manifest = co_await fetch(own);
       if (!manifest) continue;
       if (const std::int64_t lost = co_await count_lost(*manifest); lost > 0) continue;
@@ -148,24 +142,26 @@ class Restorer {
           Exit::bad_input,
           fmt::format("this job has saved step {}, but the archive or a few stores hold step "
                       "{} from another job on the same problem, which would replace it. "
-                      "Leave those out, or use that job's --out to go on from there",
+                      "Leave those out, or use that job's output folder to go on from there",
                       own.step, chosen.step));
     }
   }
 
   /// Unreachable is not lost. The ranks cannot take a machine in, but their launcher can start them
-  /// again with it. `wait_s` includes the earlier waits.
+  /// again with it. `wait_s` counts from this start, since a hung disk may have used most of it.
   Task<> await_absent(double wait_s) {
     const auto absent = [&](const std::string& name) { return !found_.present.contains(name); };
     const auto example = std::ranges::find_if(holders_, absent);
-    const double left_s = wait_s - waited_s_;
-    if (example == holders_.end() || left_s <= 0) co_return;
+    if (example == holders_.end() || wait_s <= waited_s_) co_return;
+    const double left_s = std::max(began_s_ + wait_s - cluster_.world().now_s(),
+                                   std::min(wait_s - waited_s_, kLeastWait_s));
     waited_s_ = wait_s;
 
-    auto note = cluster_.warn(
-        Event("awaiting_holders", 0),
-        fmt::format("waiting {} s for {} absent machines that may hold a checkpoint, such as {}",
-                    left_s, std::ranges::count_if(holders_, absent), *example));
+    auto note =
+        cluster_.warn(Event("awaiting_holders", 0),
+                      fmt::format("waiting {:.3g} s for {} machines, absent or with a failed disk, "
+                                  "that may hold a checkpoint, such as {}",
+                                  left_s, std::ranges::count_if(holders_, absent), *example));
     co_await note;
     World& world = cluster_.world();
     for (const double end_s = world.now_s() + left_s; world.now_s() < end_s;) {
@@ -293,10 +289,10 @@ class Restorer {
         .with("energy", manifest.summary.energy)
         .with("error_energy", manifest.summary.error_energy())
         .with("bad_copies", bad_copies_);
-    return cluster_.log(event);
+    return cluster_.log(event, Sync::yes);
   }
 
-  const Cluster& cluster_;
+  Cluster& cluster_;
   Findings found_;
   std::map<SetId, std::vector<Source>> manifests_;
   std::map<PieceId, std::vector<int>> copies_;
@@ -304,6 +300,7 @@ class Restorer {
   Buffer sealed_;        ///< The chosen manifest as it was saved.
   std::int64_t bad_copies_ = 0;
   std::set<std::string> holders_;  ///< The last machines, and those of the manifests tried.
+  double began_s_;
   double waited_s_ = 0;
 };
 
@@ -315,8 +312,9 @@ void retain(Retention& retention, const Manifest& manifest) {
 }
 
 Task<Beginning> begin_incarnation(Cluster& cluster) {
+  const double began_s = cluster.world().now_s();
   Findings found = co_await claim_stores(cluster);
-  Restorer restorer(cluster, std::move(found));
+  Restorer restorer(cluster, std::move(found), began_s);
   co_return co_await restorer.run();
 }
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "checkpoint/format/serial.hpp"
-#include "checkpoint/store/file_system.hpp"
+#include "checkpoint/store/store.hpp"
 
 namespace sbx::checkpoint {
 
@@ -34,6 +34,9 @@ class World {
   virtual void send(int rank, Buffer message, Traffic traffic) = 0;
   /// Runs `job` later, maybe on another thread, after the earlier jobs for that place.
   virtual void submit(Place place, std::function<void(FileSystem&)> job) = 0;
+
+  /// Holds until this process is next stopped.
+  virtual Lease lease() = 0;
 
   /// Tells the user.
   virtual void say(const std::string& text) = 0;

@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 #include <system_error>
 
 #include "checkpoint/format/piece.hpp"
+#include "checkpoint/store/tenancy.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::checkpoint {
@@ -39,19 +41,26 @@ std::set<Path> find_stores(const std::vector<Path>& paths) {
 
 }  // namespace
 
-Catalog::Catalog(const std::vector<Path>& paths) {
+Catalog::Catalog(const std::vector<Path>& paths, const Path& folder) {
+  const Tenant tenant{.folder = folder.empty() ? folder : normal_path(folder)};
   std::map<SetId, Checkpoint> found;
-  for (const Path& root : find_stores(paths)) add_store(root, found);
-  std::set<SetId> ids;
-  for (const auto& [id, checkpoint] : found) ids.insert(id);
-  for (const SetId& id : best_first(ids)) checkpoints_.emplace_back(std::move(found[id])).id = id;
+  for (const Path& base : find_stores(paths)) add_store(store_of(*files_, base, tenant), found);
+  for (const SetId& id : holdings_.candidates()) {
+    if (found.contains(id)) checkpoints_.emplace_back(std::move(found[id])).id = id;
+  }
 }
 
 void Catalog::add_store(const Path& root, std::map<SetId, Checkpoint>& found) {
   stores_.push_back(root);
   const Inventory inventory = Store(*files_, root).inventory();
   if (inventory.mark) found[inventory.mark->saved];
-  has_archive_ |= inventory.mark && inventory.start;
+  if (inventory.mark && inventory.start && !holdings_.archive) {
+    holdings_.archive = inventory;
+  } else if (inventory.mark || root.filename() == kOutStoreName) {
+    holdings_.outs.push_back(inventory);
+  } else {
+    holdings_.machines.emplace_back(inventory);
+  }
   for (const PieceId& id : inventory.pieces) pieces_[id].push_back({root, piece_name(id)});
   for (const SetId& id : inventory.manifests) {
     const Copy copy{root, manifest_name(id)};
@@ -79,6 +88,27 @@ std::optional<Buffer> Catalog::read_file(const Copy& copy, std::int64_t most_byt
 int Catalog::count_copies(const PieceId& id) const {
   const auto copies = pieces_.find(id);
   return copies == pieces_.end() ? 0 : static_cast<int>(copies->second.size());
+}
+
+bool Catalog::is_complete(const Checkpoint& checkpoint) const {
+  if (!checkpoint.manifest) return false;
+  for (const PieceSet& set : checkpoint.manifest->sets) {
+    for (int p = 0; p < std::ssize(set.pieces); ++p) {
+      if (count_copies({set.id, p}) == 0) return false;
+    }
+  }
+  return true;
+}
+
+void Catalog::require_no_intruder(const SetId& id) const {
+  for (const SetId& own : holdings_.displaced_by(id)) {
+    const auto displaced = std::ranges::find(checkpoints_, own, &Checkpoint::id);
+    if (displaced == checkpoints_.end() || !is_complete(*displaced)) continue;
+    throw Error(Exit::bad_input,
+                fmt::format("most of these stores hold step {}, but the archive or a few hold step "
+                            "{} from another job. Leave those out, or name the step",
+                            own.step, id.step));
+  }
 }
 
 Catalog::Piece Catalog::read(const PieceSet& set, int saving_rank) const {

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "checkpoint/store/store.hpp"
+#include "checkpoint/store/holdings.hpp"
 
 namespace sbx::checkpoint {
 
@@ -31,18 +31,24 @@ class Catalog {
     std::vector<Copy> damaged;
   };
 
-  /// Each path is a store, an archive, or a folder that has them inside, as `--out` and the store
-  /// of `sbx run` do. Throws `Exit::bad_input` if they hold no store.
-  explicit Catalog(const std::vector<Path>& paths);
+  /// Each path is a store, an archive, or a folder that has them inside, as an output folder and
+  /// the store of `sbx run` do. Of several runs in a launcher's stores, `folder` picks the one with
+  /// that output folder. Throws `Exit::bad_input` if they hold no store.
+  explicit Catalog(const std::vector<Path>& paths, const Path& folder = {});
 
   const std::vector<Path>& stores() const { return stores_; }
-  /// In the order of `best_first`. One that only a mark tells of has no manifest.
+  /// In the order that a restart on these stores would try them. One that only a mark tells of has
+  /// no manifest.
   const std::vector<Checkpoint>& checkpoints() const { return checkpoints_; }
   /// Whether a store was given that is meant to hold whole checkpoints.
-  bool has_archive() const { return has_archive_; }
+  bool has_archive() const { return holdings_.archive.has_value(); }
+  /// Throws `Exit::bad_input` where a restart would, since `id` is another job's and would replace
+  /// the stores' own checkpoints.
+  void require_no_intruder(const SetId& id) const;
 
   /// Going by names alone.
   int count_copies(const PieceId& id) const;
+  bool is_complete(const Checkpoint& checkpoint) const;
   /// Reads and checks every copy.
   Piece read(const PieceSet& set, int saving_rank) const;
 
@@ -55,7 +61,7 @@ class Catalog {
   std::vector<Path> stores_;
   std::vector<Checkpoint> checkpoints_;
   std::map<PieceId, std::vector<Copy>> pieces_;
-  bool has_archive_ = false;
+  Holdings holdings_;
 };
 
 }  // namespace sbx::checkpoint

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <future>
 #include <system_error>
 
 #include "base/folder.hpp"
@@ -103,12 +104,23 @@ class PosixFileSystem final : public FileSystem {
     fs::remove(path, error);
     if (error && !is_gone(error)) throw std::system_error(error, "cannot remove " + path.string());
   }
+
+  void side_by_side(const std::vector<std::function<void()>>& calls) override {
+    std::vector<std::future<void>> running;
+    running.reserve(calls.size());
+    for (const auto& call : calls) running.push_back(std::async(call));
+    for (auto& call : running) call.get();
+  }
 };
 
 }  // namespace
 
 bool is_gone(const std::error_code& error) {
   return error.value() == ENOENT || error.value() == ESTALE;
+}
+
+Path normal_path(const Path& path) {
+  return (fs::absolute(path) / "").lexically_normal().parent_path();
 }
 
 std::unique_ptr<FileSystem> posix_file_system() { return std::make_unique<PosixFileSystem>(); }

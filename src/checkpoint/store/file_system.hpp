@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -36,10 +37,18 @@ class FileSystem {
   virtual void rename(const Path& from, const Path& to) = 0;
   /// A file or an empty folder. It is no error if it is gone.
   virtual void remove(const Path& path) = 0;
+
+  /// Makes calls whose order does not matter. Syncs side by side share one wait for the disk.
+  virtual void side_by_side(const std::vector<std::function<void()>>& calls) {
+    for (const auto& call : calls) call();
+  }
 };
 
 /// Whether a call failed because its file or folder is not there. NFS has a code of its own for it.
 bool is_gone(const std::error_code& error);
+
+/// Absolute, since a client may change its working folder, and with no dots or final slash.
+Path normal_path(const Path& path);
 
 std::unique_ptr<FileSystem> posix_file_system();
 

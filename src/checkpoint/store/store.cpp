@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <system_error>
 
 #include "sbx/error.hpp"
@@ -11,6 +12,7 @@ namespace sbx::checkpoint {
 namespace {
 
 constexpr std::string_view kDraft = ".draft";
+constexpr const char* kTenantsName = "folders";
 
 /// For work that fails when another start renames the folder under it.
 template <class Work>
@@ -122,16 +124,19 @@ Inventory Store::claim() const {
   gate().open();
   // A predecessor may have died between a rename and its sync, at any level. Folders above the
   // root may be new as well, but need not be ours to open.
-  for (const Path& level : {folder(), root_ / kCheckpointsFolder, root_})
-    files_->sync_folder(level);
-  for (Path level = root_; level.has_relative_path();) {
-    level = level.parent_path();
-    try {
-      files_->sync_folder(level);
-    } catch (const std::system_error& error) {
-      if (error.code() == std::errc::io_error) throw;
-    }
+  std::vector<std::function<void()>> syncs;
+  for (Path level = folder();; level = level.parent_path()) {
+    const bool is_ours = syncs.size() < 3;
+    syncs.emplace_back([this, level, is_ours] {
+      try {
+        files_->sync_folder(level);
+      } catch (const std::system_error& error) {
+        if (is_ours || error.code() == std::errc::io_error) throw;
+      }
+    });
+    if (!level.has_relative_path()) break;
   }
+  files_->side_by_side(syncs);
   // This fails unless the store is still ours, in which case any successor will find the gate.
   return list(self_.value());
 }
@@ -161,26 +166,54 @@ void Store::put(const std::string& name, std::uint64_t nonce,
   }
 }
 
-std::int64_t Store::prune(const Retention& retention) const {
+std::int64_t Store::prune(const Retention& retention, const Lease& lease) const {
   const Path own = folder_of(self_.value());
+  const std::set kept_manifests(retention.manifests.begin(), retention.manifests.end());
+  const std::set kept_pieces(retention.pieces.begin(), retention.pieces.end());
   std::vector<std::string> manifests;
   std::vector<std::string> others;
   for (const auto& name : files_->list(own)) {
     const auto set = parse_set_prefix(name);
     if (!set || *set > retention.horizon) continue;
     const bool is_manifest = parse_manifest_name(name).has_value();
-    const auto& retained = is_manifest ? retention.manifests : retention.pieces;
-    if (std::ranges::count(retained, *set) == 0) (is_manifest ? manifests : others).push_back(name);
+    const auto& retained = is_manifest ? kept_manifests : kept_pieces;
+    if (!retained.contains(*set)) (is_manifest ? manifests : others).push_back(name);
   }
+  std::int64_t deleted = 0;
+  const auto delete_all = [&](const std::vector<std::string>& names) {
+    for (const auto& name : names) {
+      if (!lease()) return;
+      gate().delete_through(own / name);
+      ++deleted;
+    }
+  };
   // Manifests go first, so that a crash leaves none that names a deleted piece.
-  for (const auto& name : manifests) gate().delete_through(own / name);
-  if (!manifests.empty()) files_->sync_folder(own);
-  for (const auto& name : others) gate().delete_through(own / name);
-  return std::ssize(manifests) + std::ssize(others);
+  delete_all(manifests);
+  if (deleted < std::ssize(manifests)) return deleted;
+  if (deleted > 0) files_->sync_folder(own);
+  delete_all(others);
+  return deleted;
 }
 
-void Store::log(const std::string& line) const {
-  files_->append(root_ / "events.jsonl", std::as_bytes(std::span(line)), false);
+void Store::probe(std::uint64_t nonce) const {
+  write_draft("probe", nonce, 0, std::as_bytes(std::span(&nonce, 1)));
+  discard("probe", nonce);
+}
+
+void Store::add_line(const std::string& name, const std::string& line, Sync sync) const {
+  files_->append(root_ / name, std::as_bytes(std::span(line)), sync != Sync::no);
+  if (sync == Sync::with_name) files_->sync_folder(root_);
+}
+
+void Store::note_tenant(const std::string& line) const {
+  if (('\n' + tenants()).find('\n' + line) != std::string::npos) return;
+  add_line(kTenantsName, line, Sync::with_name);
+}
+
+std::string Store::tenants() const {
+  if (std::ranges::count(files_->list(root_), kTenantsName) == 0) return {};
+  const Buffer bytes = files_->read(root_ / kTenantsName, 0, kMostRecordBytes);
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
 void Store::stash(const std::string& name, std::span<const std::byte> bytes) const {

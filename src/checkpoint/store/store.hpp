@@ -8,6 +8,7 @@
 // The successor then removes the owner's gate, so whatever a paused owner does on waking fails.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -19,6 +20,7 @@
 namespace sbx::checkpoint {
 
 inline constexpr const char* kCheckpointsFolder = "checkpoints";
+inline constexpr const char* kEventsName = "events.jsonl";
 inline constexpr std::int64_t kMostRecordBytes = std::int64_t{1} << 30;
 
 /// What a store holds, going by names. A damaged roster or mark counts as none.
@@ -41,6 +43,12 @@ struct Retention {
 
   static auto fields(auto& s) { return std::tie(s.horizon, s.manifests, s.pieces); }
 };
+
+/// Whether an order to delete still stands. A process that was stopped may have been replaced, and
+/// a successor that runs without this machine cannot fence its store. Any thread may ask.
+using Lease = std::function<bool()>;
+
+enum class Sync : std::uint8_t { no, yes, with_name, last = with_name };
 
 /// Every call blocks on the disk. Failures throw; `check_fence` tells whether a successor is why.
 class Store {
@@ -65,10 +73,17 @@ class Store {
   void discard(const std::string& name, std::uint64_t nonce) const;
   void put(const std::string& name, std::uint64_t nonce, std::span<const std::byte> bytes) const;
 
-  /// Returns how many files it deleted.
-  std::int64_t prune(const Retention& retention) const;
+  /// Deletes while the lease holds. Returns how many files went.
+  std::int64_t prune(const Retention& retention, const Lease& lease) const;
 
-  void log(const std::string& line) const;
+  /// Writes and deletes a small file, to see how long that takes.
+  void probe(std::uint64_t nonce) const;
+  /// Adds to a text file in the root.
+  void add_line(const std::string& name, const std::string& line, Sync sync) const;
+  /// Adds to the list of output folders, unless it has the line.
+  void note_tenant(const std::string& line) const;
+  /// That list, or an empty text.
+  std::string tenants() const;
 
   /// Adds to a scratch file, which is never synced. `discard(name, 0)` or the next start deletes
   /// it.

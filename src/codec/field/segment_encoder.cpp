@@ -101,6 +101,8 @@ Patch SegmentEncoder::make_patch(const Shape& shape, const CodedBrick& coded) {
     const auto [plain, weighted] = lost(1);
     patch.offsets[0] += (plain - weighted) / 2;
     patch.offsets[1] = weighted;
+  } else if (source_->keeps_weighted_sum && coded[0].moments.weight > 0) {
+    patch.offsets[0] = lost(0).second;
   } else if (std::isfinite(source_->max_error)) {
     add_nudges(shape, patch);
   }

@@ -95,6 +95,7 @@ Source source_of(const Field<T>& field) {
   if (field.norm == Norm::energy && field.weights.size() != 1) {
     source.weights = input_of<T>(field.weights, field.box, field.name);
     source.weighting = Weights::given;
+    source.keeps_weighted_sum = !field.preserve_sum;
   }
   if (field.norm == Norm::absolute) source.max_error = field.bound;
   return source;

@@ -28,6 +28,8 @@ struct Source {
   std::array<ChannelNorm, 2> norms;
   Weights weighting = Weights::none;
   Input weights;
+  /// Of a single array, in place of the plain sum. A solver conserves it, as with a momentum.
+  bool keeps_weighted_sum = false;
   /// A cap on each value's absolute error, for a single array.
   double max_error = std::numeric_limits<double>::infinity();
 

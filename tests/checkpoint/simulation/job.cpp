@@ -10,7 +10,6 @@ namespace sbx::checkpoint::simulation {
 namespace {
 
 constexpr std::int64_t kCells = 100'000;
-constexpr double kPatience_s = 2;
 
 /// Unwinds a disk job whose process has died.
 struct Died {};
@@ -31,7 +30,7 @@ class Job::Rank final : public World {
  public:
   Rank(Job& job, int number, int place)
       : machine(job.plan_.machines[place]),
-        member(*this, number, {"/a/store", "/out/.sbx", "/archive"}, kPatience_s),
+        member(*this, number, {{"/a/store", "/out/.sbx", "/archive"}}, job.plan_.hung_after_s),
         job_(job),
         site_(job.site_),
         number_(number) {
@@ -44,6 +43,9 @@ class Job::Rank final : public World {
   double unix_time_s() const override { return site_.uniform(0, 2e9); }
   std::uint64_t random() override { return site_.random(); }
   void say(const std::string& text) override { job_.note(text); }
+  Lease lease() override {
+    return [this, before = job_.pauses_] { return job_.pauses_ == before; };
+  }
   void working() override {}
   void missing_machines() override {}
 
@@ -90,7 +92,8 @@ class Job::Rank final : public World {
   void serve_later(Place place) {
     const double start_s = std::max(now_s(), volume(place).hung_until_s);
     const double most_s = place == Place::archive ? 0.3 : 0.01;
-    job_.later(start_s + site_.uniform(0, most_s), *this, [this, place] { serve(place); });
+    job_.later(start_s + volume(place).delay_s + site_.uniform(0, most_s), *this,
+               [this, place] { serve(place); });
   }
 
   void serve(Place place) {

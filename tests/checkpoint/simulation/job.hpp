@@ -28,6 +28,7 @@ struct JobPlan {
   int saves = 3;
   double keep_rate = 0;            ///< Of a kept array before each save.
   std::int64_t padding_bytes = 0;  ///< In each piece.
+  double hung_after_s = 2;
   bool shared_out = false;
   bool cached_names = false;  ///< Every store is on NFS with its default options.
   Settings settings;
@@ -45,7 +46,10 @@ class Job {
 
   void note(const std::string& text) const;
   void kill() { dead_ = true; }
-  void pause() { paused_ = true; }
+  void pause() {
+    paused_ = true;
+    ++pauses_;
+  }
   void resume();
 
   bool over() const { return dead_ || client_.done(); }
@@ -82,6 +86,7 @@ class Job {
   std::map<const Disk*, Disk::CachedNames> cached_names_;
   std::int64_t serial_ = 0;
   std::int64_t bytes_between_machines_ = 0;
+  std::int64_t pauses_ = 0;
   bool dead_ = false;
   bool paused_ = false;
   bool finished_ = false;

@@ -100,6 +100,12 @@ void Schedule::harm_disks() {
     if (harm == 3) volume.failure_rate = site_.uniform(0, 0.1);
     if (harm == 4) volume.hung_until_s = site_.now_s() + site_.uniform(0, 15);
   }
+  for (int machine = 0; slow_rate > 0 && machine < std::ssize(site_.machines); ++machine) {
+    if (!site_.chance(slow_rate)) continue;
+    site_.note(fmt::format("the disk of {} turns slow", machine));
+    site_.machines[machine].delay_s = site_.uniform(0.2, 3);
+    judge_.harmed(machine);
+  }
   if (site_.chance(0.05)) {
     site_.shared.failure_rate = 0.03;
     judge_.shared_harmed();
@@ -117,7 +123,7 @@ void Schedule::heal() {
   site_.loss_rate = site_.late_rate = site_.repeat_rate = site_.shared.failure_rate = 0;
   site_.cut = 0;
   for (Volume& volume : site_.machines) {
-    volume.failure_rate = 0;
+    volume.failure_rate = volume.delay_s = 0;
     volume.full = false;
   }
 }

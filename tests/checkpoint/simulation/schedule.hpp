@@ -18,6 +18,7 @@ class Schedule {
   Judge& judge() { return judge_; }
   /// What `launch` starts; change it between launches.
   JobPlan plan;
+  double slow_rate = 0;  ///< Of each disk, whenever disks are harmed.
 
   Job& launch();
   /// Launches a job and waits for its end.

@@ -22,8 +22,11 @@ struct Volume {
   double failure_rate = 0;  ///< Of each system call.
   bool full = false;
   double hung_until_s = 0;
+  double delay_s = 0;  ///< Of each job.
 
-  bool faulty(double now_s) const { return failure_rate > 0 || full || hung_until_s > now_s; }
+  bool faulty(double now_s) const {
+    return failure_rate > 0 || full || hung_until_s > now_s || delay_s > 0;
+  }
 };
 
 class Site {

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+#include <thread>
+
+#include "checkpoint/store/store.hpp"
+
+namespace sbx::checkpoint {
+
+/// Notices that the whole process was stopped, by the ticks that a thread of its own has missed.
+class PauseWatch {
+ public:
+  PauseWatch();
+
+  /// Holds until the process is stopped for a second, or this object goes.
+  Lease lease() const;
+
+ private:
+  struct Ticks;
+  std::shared_ptr<Ticks> ticks_;
+  std::jthread thread_;
+};
+
+}  // namespace sbx::checkpoint

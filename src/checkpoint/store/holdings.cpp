@@ -1,0 +1,82 @@
+#include "checkpoint/store/holdings.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace sbx::checkpoint {
+
+std::vector<SetId> best_first(const std::set<SetId>& checkpoints) {
+  std::map<std::uint64_t, std::vector<SetId>> runs;
+  for (const SetId& id : checkpoints) runs[id.incarnation.run()].push_back(id);
+  const auto reach = [](const auto& run) {
+    return std::pair(run.second.back().step, run.second.back());
+  };
+  std::vector<SetId> order;
+  while (!runs.empty()) {
+    const auto furthest = std::ranges::max_element(runs, {}, reach);
+    order.push_back(furthest->second.back());
+    furthest->second.pop_back();
+    if (furthest->second.empty()) runs.erase(furthest);
+  }
+  return order;
+}
+
+std::vector<const Inventory*> Holdings::inventories() const {
+  std::vector<const Inventory*> all;
+  for (const auto& inventory : machines) {
+    if (inventory) all.push_back(&*inventory);
+  }
+  for (const auto& inventory : outs) all.push_back(&inventory);
+  if (archive) all.push_back(&*archive);
+  return all;
+}
+
+std::vector<SetId> Holdings::candidates() const {
+  std::set<SetId> all;
+  std::map<std::uint64_t, SetId> last_marks;
+  for (const Inventory* inventory : inventories()) {
+    all.insert(inventory->manifests.begin(), inventory->manifests.end());
+    if (!inventory->mark) continue;
+    SetId& newest = last_marks[inventory->mark->saved.incarnation.run()];
+    newest = std::max(newest, inventory->mark->saved);
+  }
+  for (const auto& [run, saved] : last_marks) all.insert(saved);
+  std::vector<SetId> order = best_first(all);
+  // A trial that resumed from the archive is of the same run, and its starts have higher numbers.
+  // So what most machines hold overtakes what few hold, where it is further.
+  const std::set<SetId> own = held_by_most();
+  for (std::size_t next = 1; next < order.size(); ++next) {
+    for (auto i = next; i > 0 && own.contains(order[i]) && !own.contains(order[i - 1]) &&
+                        order[i].step > order[i - 1].step;
+         --i) {
+      std::swap(order[i], order[i - 1]);
+    }
+  }
+  return order;
+}
+
+std::set<SetId> Holdings::held_by_most() const {
+  std::map<SetId, std::size_t> holders;
+  std::set<SetId> held;
+  for (const auto& inventory : machines) {
+    if (!inventory) continue;
+    for (const SetId& id : inventory->manifests) {
+      if (2 * ++holders[id] > machines.size()) held.insert(id);
+    }
+  }
+  return held;
+}
+
+std::vector<SetId> Holdings::displaced_by(const SetId& id) const {
+  const auto same_run = [&](const SetId& other) {
+    return other.incarnation.run() == id.incarnation.run();
+  };
+  const auto vouches = [&](const Inventory& out) {
+    return out.mark && !out.start && same_run(out.mark->saved);
+  };
+  const std::set<SetId> held = held_by_most();
+  if (std::ranges::any_of(held, same_run) || std::ranges::any_of(outs, vouches)) return {};
+  return {held.rbegin(), held.rend()};
+}
+
+}  // namespace sbx::checkpoint

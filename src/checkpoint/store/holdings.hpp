@@ -1,0 +1,32 @@
+// Which checkpoint comes first. A restart, the operator's tools and the readers all ask here.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "checkpoint/store/store.hpp"
+
+namespace sbx::checkpoint {
+
+/// What several stores hold between them.
+struct Holdings {
+  std::vector<std::optional<Inventory>> machines;  ///< Nothing where the disk failed.
+  std::optional<Inventory> archive;
+  std::vector<Inventory> outs;  ///< Output folders, which have a mark and nothing else.
+
+  std::vector<const Inventory*> inventories() const;
+  /// The checkpoints that a manifest or a mark tells of, in the order to try them.
+  std::vector<SetId> candidates() const;
+  /// This job's own checkpoints. Any other may be a trial's, from the archive or an added machine.
+  std::set<SetId> held_by_most() const;
+  /// The job's own checkpoints, newest first, if `id` is of another run that no output folder
+  /// vouches for. A trial may have gone further than the real run, and only the operator knows.
+  std::vector<SetId> displaced_by(const SetId& id) const;
+};
+
+/// Each run's from its newest. Of two runs of one problem the further comes first, since the
+/// numbers of their starts say nothing.
+std::vector<SetId> best_first(const std::set<SetId>& checkpoints);
+
+}  // namespace sbx::checkpoint

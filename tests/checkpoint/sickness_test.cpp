@@ -1,0 +1,164 @@
+// One sick machine may cost a little time, and nothing else. The real protocol, in simulation.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "checkpoint/protocol/interval.hpp"
+#include "simulation/schedule.hpp"
+
+namespace sbx::checkpoint::simulation {
+namespace {
+
+bool holds_a_copy(const Job& job, int machine) {
+  return std::ranges::any_of(job.newest().value().state().pieces, [&](const PieceEntry& piece) {
+    return std::ranges::count(piece.holders, machine) > 0;
+  });
+}
+
+/// Returns how long it took, with the client's pauses of up to a second.
+double await_saves(Schedule& schedule, const Job& job, int saves) {
+  const double began_s = schedule.site().now_s();
+  for (; saves > 0; --saves) {
+    const auto before = job.newest() ? job.newest()->id() : SetId{};
+    schedule.site().run_until([&] { return job.newest() && job.newest()->id() != before; });
+  }
+  return schedule.site().now_s() - began_s;
+}
+
+TEST(SlowDisk, ItsCopiesGoElsewhereWithNoWaitAndReturnOnceItIsWell) {
+  for (int trial = 0; trial < 48; ++trial) {
+    const int machines = 3 + trial % 4;
+    const int sick = trial / 4 % machines;
+    Schedule schedule(trial, machines, 0);
+    schedule.plan.ranks = 2 * machines;
+    schedule.plan.saves = 1000;
+    schedule.plan.keep_rate = 0.2;
+    schedule.plan.hung_after_s = 30;
+    Job& job = schedule.launch();
+    await_saves(schedule, job, 1);
+    schedule.site().machines[sick].delay_s = trial % 3 == 0 ? 10 : 2;
+    await_saves(schedule, job, 2);
+    EXPECT_LT(await_saves(schedule, job, 20), 20) << trial;
+    EXPECT_FALSE(holds_a_copy(job, sick)) << trial;
+
+    schedule.site().machines[sick].delay_s = 0;
+    schedule.site().run_for(20);
+    EXPECT_TRUE(holds_a_copy(job, sick)) << trial;
+  }
+}
+
+TEST(SlowDisk, WhereAllAreSlowAllAreUsed) {
+  for (int machines = 2; machines <= 8; ++machines) {
+    Schedule schedule(machines, machines, 0);
+    schedule.plan.hung_after_s = 30;
+    schedule.plan.settings.deadline_s = 600;
+    for (Volume& volume : schedule.site().machines) volume.delay_s = 2;
+    const Job& job = schedule.run();
+    EXPECT_EQ(job.newest().value().id().serial, 3);
+    for (int machine = 0; machine < machines; ++machine) EXPECT_TRUE(holds_a_copy(job, machine));
+  }
+}
+
+TEST(SlowDisk, RandomSchedulesKeepThePromises) {
+  for (int seed = 0; seed < 400; ++seed) {
+    Schedule schedule(seed, 3 + seed % 6, seed % 3);
+    schedule.plan.hung_after_s = 8;
+    schedule.plan.settings.deadline_s = 60;
+    schedule.slow_rate = 0.2;
+    try {
+      schedule.run_random();
+    } catch (const Violation& violation) {
+      ADD_FAILURE() << "seed " << seed << ": " << violation.what << "\n" << schedule.site().story;
+    }
+  }
+}
+
+TEST(SickDisk, WhenItsPartnerDiesTheParentIsRestoredAfterOneWait) {
+  for (int trial = 0; trial < 8; ++trial) {
+    Schedule schedule(trial, 4, 1);
+    schedule.plan.hung_after_s = 30;
+    schedule.plan.settings.deadline_s = 600;
+    schedule.plan.settings.holder_wait_s = Settings().holder_wait_s;
+    const Manifest newest = schedule.run().newest().value();
+    const auto& pair = newest.state().pieces[trial / 2].holders;
+    Volume& sick = schedule.site().machines[pair[0]];
+    (trial % 2 == 0 ? sick.failure_rate : sick.hung_until_s) = 1e9;
+    schedule.judge().harmed(pair[0]);
+    schedule.plan.machines[pair[1]] = 4;
+    schedule.plan.settings.vote = 1;
+    schedule.plan.shared_out = true;
+    schedule.plan.saves = 0;
+    const double began_s = schedule.site().now_s();
+    EXPECT_EQ(schedule.run().newest().value().id(), newest.parent);
+    EXPECT_LT(schedule.site().now_s() - began_s, 40);
+  }
+}
+
+/// The successor runs without one machine, and so cannot fence its store. Only a call that had
+/// begun may end.
+TEST(ReplacedRanks, DeleteNothingOnWaking) {
+  for (int left_out = 0; left_out < 2; ++left_out) {
+    bool was_paused = true;
+    for (int call = 0; was_paused; call += 3) {
+      Schedule schedule(call, 4, 1);
+      schedule.plan.saves = 4;
+      Job& old = schedule.launch();
+      const Disk& disk = schedule.site().machines[left_out].disk;
+      std::vector<std::string> before;
+      was_paused = false;
+      schedule.at_call(old, call, [&](int /*machine*/) {
+        old.pause();
+        schedule.plan.machines[left_out] = 4;
+        schedule.plan.settings.vote = 1;
+        schedule.plan.saves = 0;
+        schedule.run();
+        for (const auto& file : disk.durable_files()) before.push_back(file.first);
+        was_paused = true;
+        old.resume();
+      });
+      schedule.await(old);
+      const auto after = disk.file_names();
+      const auto is_deleted = [&](const std::string& name) {
+        return (parse_piece_name(name) || parse_manifest_name(name)) &&
+               std::ranges::count(after, name) == 0;
+      };
+      ASSERT_LE(std::ranges::count_if(before, is_deleted), 1) << "call " << call;
+    }
+  }
+}
+
+/// Each start lives for about `life_s`, which is less than the user's interval.
+TEST(Interval, ARunEndsHoweverOftenItFails) {
+  constexpr double kEvery_s = 600;
+  for (const double life_s : {0.2, 3.0, 40.0, 550.0}) {
+    Random random(1);
+    const double save_s = life_s / 20;
+    double saved_s = 0;
+    double spent_s = 0;
+    for (std::int64_t restarts = 0, fruitless = 0; saved_s < 100 * life_s; ++restarts) {
+      const Interval interval(kEvery_s, restarts, fruitless++);
+      const double end_s = life_s * std::uniform_real_distribution(0.5, 1.05)(random);
+      double safe_s = 0;
+      for (double age_s = interval.after_s(0, 0); age_s + save_s < end_s;
+           age_s += interval.after_s(age_s, save_s)) {
+        safe_s = age_s;
+        fruitless = 0;
+      }
+      saved_s += safe_s;
+      spent_s += end_s;
+      ASSERT_LT(fruitless, 8) << life_s;
+    }
+    EXPECT_LT(spent_s, life_s < 1 ? 8 * saved_s : 2 * saved_s) << life_s;
+  }
+}
+
+TEST(Interval, IsTheUsersInCalmTimes) {
+  EXPECT_EQ(Interval(600).after_s(0, 0), 600);
+  EXPECT_EQ(Interval(600, 1, 0).after_s(0, 0), 600);
+  EXPECT_EQ(Interval(600, 9, 3).after_s(1200, 1), 600);
+  EXPECT_TRUE(std::isinf(Interval(0).after_s(0, 0)));
+}
+
+}  // namespace
+}  // namespace sbx::checkpoint::simulation

@@ -36,6 +36,12 @@ struct Restored {
   std::int64_t restarts = 0;  ///< Earlier starts of this run.
 };
 
+/// The steps that have been timed so far, and what they took on the slowest rank.
+struct Pace {
+  std::int64_t steps = 0;
+  double seconds = 0;
+};
+
 /// Every call is collective unless it says otherwise. Errors are thrown on all ranks alike.
 /// With no folder and no `SBX_STORE`, it stores nothing and every call is cheap.
 class Checkpointer {
@@ -81,6 +87,8 @@ class Checkpointer {
   /// Has all ranks save within a few steps, and throw `Exit::run_again` without waiting for the
   /// archive. Any rank may call it alone. It does nothing in a run that saves nothing.
   void request_restart();
+  /// The same on every rank. Not collective.
+  [[nodiscard]] Pace pace() const;
   /// How long a step takes of late, or 0. It is the same on every rank. Not collective.
   [[nodiscard]] double step_s() const;
 

@@ -1,6 +1,7 @@
 #include "checkpoint/host/agreement.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace sbx::checkpoint {
 namespace {
@@ -19,7 +20,7 @@ void Agreement::propose(const Wishes& wishes, double now_s) {
              real(wishes.restart)};
   request_ = comm_->start_all_reduce(std::span(values_), MPI_MAX);
   proposed_s_ = now_s;
-  steps_taken_ = 0;
+  steps_in_proposal_ = std::exchange(steps_taken_, 0);
 }
 
 std::optional<Wishes> Agreement::step() {
@@ -32,6 +33,8 @@ std::optional<Wishes> Agreement::step() {
                       static_cast<std::int64_t>(values_[3]),
                       values_[4]};
   step_s_ = values_[5];
+  timed_steps_ += steps_in_proposal_;
+  timed_s_ += steps_in_proposal_ * step_s_;
   steps_per_round_ = static_cast<int>(std::clamp(kRound_s / step_s_, 1.0, kMostStepsPerRound));
   values_.clear();
   return agreed;

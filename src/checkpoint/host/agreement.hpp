@@ -37,6 +37,9 @@ class Agreement {
 
   /// How long a step and a round take, on the slowest rank.
   double step_s() const { return step_s_; }
+  /// The same over all rounds.
+  std::int64_t timed_steps() const { return timed_steps_; }
+  double timed_s() const { return timed_s_; }
   double round_s() const { return step_s_ * steps_per_round_; }
 
  private:
@@ -47,6 +50,9 @@ class Agreement {
   int steps_taken_ = 0;
   double proposed_s_ = 0;
   double step_s_ = 0;
+  int steps_in_proposal_ = 0;
+  std::int64_t timed_steps_ = 0;
+  double timed_s_ = 0;
 };
 
 }  // namespace sbx::checkpoint

@@ -95,13 +95,14 @@ std::size_t Cluster::spare_disks() const {
   return std::clamp<std::int64_t>(working - needed, 0, std::max<std::int64_t>(working / 4, 1));
 }
 
-double Cluster::patience_s(Pace pace) const {
-  return pace == Pace::brisk && spare_disks() > 0 ? brisk_patience_s_ : kUntilHung;
+double Cluster::patience_s(Haste haste) const {
+  return haste == Haste::brisk && spare_disks() > 0 ? brisk_patience_s_ : kUntilHung;
 }
 
 template <class R>
-Task<Replies<R>> Cluster::ask_disks(std::vector<int> keepers, R request, R again, Pace pace) const {
-  request.patience_s = patience_s(pace);
+Task<Replies<R>> Cluster::ask_disks(std::vector<int> keepers, R request, R again,
+                                    Haste haste) const {
+  request.patience_s = patience_s(haste);
   auto round = calls().ask_all(keepers, request, deadline_s());
   Replies<R> replies = co_await round;
   std::vector<int> failed;
@@ -121,7 +122,7 @@ Task<Replies<R>> Cluster::ask_disks(std::vector<int> keepers, R request, R again
 }
 
 Task<> Cluster::log(Event event, Sync sync) const {
-  auto round = ask_disks(keepers_, request::Log{std::move(event), sync}, {}, Pace::brisk);
+  auto round = ask_disks(keepers_, request::Log{std::move(event), sync}, {}, Haste::brisk);
   co_await round;
 }
 
@@ -137,9 +138,10 @@ std::vector<int> Cluster::claimed_keepers() const {
   return claimed;
 }
 
-Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer bytes, Pace pace) {
+Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer bytes,
+                                                        Haste haste) {
   const request::PutRecord put{Place::machine, name, std::move(bytes)};
-  auto round = ask_disks(claimed_keepers(), put, put, pace);
+  auto round = ask_disks(claimed_keepers(), put, put, haste);
   const auto replies = co_await round;
   throw_if_final(replies);
   std::vector<std::string> holders;
@@ -166,9 +168,9 @@ Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer
 }
 
 Task<std::string> Cluster::put_outside(Place place, std::string name, Buffer bytes,
-                                       Pace pace) const {
+                                       Haste haste) const {
   if (!(place == Place::out ? settings_.has_out : settings_.has_archive)) co_return "";
-  const double wait_s = pace == Pace::brisk ? brisk_patience_s_ : kUntilHung;
+  const double wait_s = haste == Haste::brisk ? brisk_patience_s_ : kUntilHung;
   auto put =
       calls().ask(0, request::PutRecord{place, name, std::move(bytes), wait_s}, deadline_s());
   try {
@@ -181,7 +183,7 @@ Task<std::string> Cluster::put_outside(Place place, std::string name, Buffer byt
 }
 
 Task<bool> Cluster::prune(Place place, Retention retention) const {
-  const request::Renew renew{place, patience_s(Pace::brisk)};
+  const request::Renew renew{place, patience_s(Haste::brisk)};
   const request::Prune prune{place, std::move(retention)};
   const bool on_machines = place == Place::machine;
   const auto keepers = on_machines ? claimed_keepers() : std::vector(1, 0);
@@ -189,7 +191,7 @@ Task<bool> Cluster::prune(Place place, Retention retention) const {
   for (int tries = 0; tries < 2; ++tries) {
     const auto answers = co_await calls().ask_all(keepers_, renew, deadline_s());
     if (std::ranges::any_of(answers, is_final<Done>)) break;
-    auto round = ask_disks(keepers, prune, prune, on_machines ? Pace::brisk : Pace::patient);
+    auto round = ask_disks(keepers, prune, prune, on_machines ? Haste::brisk : Haste::patient);
     const auto replies = co_await round;
     if (std::ranges::none_of(replies, was_stopped)) co_return true;
   }
@@ -197,10 +199,11 @@ Task<bool> Cluster::prune(Place place, Retention retention) const {
 }
 
 Task<Failures> Cluster::copy(std::vector<std::pair<int, Order>> orders,
-                             std::optional<Place> destination, double deadline_s, Pace pace) const {
+                             std::optional<Place> destination, double deadline_s,
+                             Haste haste) const {
   std::map<int, request::Copy> requests;
   std::map<int, std::vector<std::size_t>> places;
-  const double wait_s = patience_s(pace);
+  const double wait_s = patience_s(haste);
   for (std::size_t i = 0; i < orders.size(); ++i) {
     auto& [rank, order] = orders[i];
     requests[rank].destination = destination;
@@ -234,7 +237,7 @@ Order Cluster::order(const PieceSet& set, int saving_rank, int reader) const {
 Task<> Cluster::replicate(PieceSet& set, int wanted, const Fallback& fallback, Origin origin,
                           int shift, double deadline_s) {
   std::set<int> failed;
-  Pace pace = Pace::brisk;
+  Haste haste = Haste::brisk;
   std::string failure = "disks failed at the start";
   for (int round = 0; round < kMostRounds; ++round) {
     std::vector<std::pair<int, Order>> orders;
@@ -251,7 +254,7 @@ Task<> Cluster::replicate(PieceSet& set, int wanted, const Fallback& fallback, O
       }
     }
     if (orders.empty()) break;
-    const Failures failures = co_await copy(orders, Place::machine, deadline_s, pace);
+    const Failures failures = co_await copy(orders, Place::machine, deadline_s, haste);
     for (std::size_t i = 0; i < orders.size(); ++i) {
       const int machine = placement_.machine_of(orders[i].first);
       if (failures[i].empty()) {
@@ -260,8 +263,8 @@ Task<> Cluster::replicate(PieceSet& set, int wanted, const Fallback& fallback, O
         failure = fmt::format("{}: {}", names_[machine], failures[i]);
       }
     }
-    if (patience_s(pace) != kUntilHung && failed.size() > spare_disks()) {
-      pace = Pace::patient;
+    if (patience_s(haste) != kUntilHung && failed.size() > spare_disks()) {
+      haste = Haste::patient;
       failed.clear();
     }
   }

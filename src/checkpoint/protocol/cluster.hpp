@@ -24,7 +24,7 @@ struct Settings {
 };
 
 /// A brisk round does without the few machines whose disks are slow. If more are, it waits for all.
-enum class Pace : std::uint8_t { brisk, patient };
+enum class Haste : std::uint8_t { brisk, patient };
 
 /// The rounds that starting, saving and archiving have in common, as rank 0 leads them.
 /// Each throws `Exit::fenced` if any store has a successor.
@@ -56,10 +56,10 @@ class Cluster {
   /// Writes a record on every machine, and returns those that have it. Throws unless they are a
   /// majority, and two or more where pieces have two copies.
   Task<std::vector<std::string>> put_on_majority(std::string name, Buffer bytes,
-                                                 Pace pace = Pace::brisk);
+                                                 Haste haste = Haste::brisk);
   /// Writes a record in the output folder or the archive. Returns what went wrong, or nothing.
   Task<std::string> put_outside(Place place, std::string name, Buffer bytes,
-                                Pace pace = Pace::patient) const;
+                                Haste haste = Haste::patient) const;
   /// Deletes only if every machine has just answered, and gives whether all did. Failures are
   /// ignored: the next prune tries again.
   Task<bool> prune(Place place, Retention retention) const;
@@ -67,7 +67,7 @@ class Cluster {
   /// Reads and checks each order on its rank, and stores it if there is a destination.
   /// Returns each order's failure, or nothing.
   Task<Failures> copy(std::vector<std::pair<int, Order>> orders, std::optional<Place> destination,
-                      double deadline_s, Pace pace = Pace::patient) const;
+                      double deadline_s, Haste haste = Haste::patient) const;
 
   /// An order for a piece, from its holders, those on `reader`'s machine first.
   Order order(const PieceSet& set, int saving_rank, int reader) const;
@@ -89,10 +89,11 @@ class Cluster {
   std::vector<int> claimed_keepers() const;
   /// How many machines a round can do without.
   std::size_t spare_disks() const;
-  double patience_s(Pace pace) const;
-  /// Asks the machines at that pace. If it must then wait for the slow ones, it asks them `again`.
+  double patience_s(Haste haste) const;
+  /// Asks the machines with that haste. If it must then wait for the slow ones, it asks them
+  /// `again`.
   template <class R>
-  Task<Replies<R>> ask_disks(std::vector<int> keepers, R request, R again, Pace pace) const;
+  Task<Replies<R>> ask_disks(std::vector<int> keepers, R request, R again, Haste haste) const;
 
   World* world_;
   Member* member_;

@@ -143,7 +143,7 @@ Task<> Coordinator::leave_marks(SetId id) {
   const Buffer mark = seal(Mark{cluster_.settings().fingerprint, id});
   // The first mark keeps the run from starting afresh. Later ones may be late on a slow disk.
   auto in_out =
-      cluster_.put_outside(Place::out, kMarkName, mark, newest_ ? Pace::brisk : Pace::patient);
+      cluster_.put_outside(Place::out, kMarkName, mark, newest_ ? Haste::brisk : Haste::patient);
   auto in_archive = cluster_.put_outside(Place::archive, kMarkName, mark);
   const std::string out_failure = co_await in_out;
   const std::string archive_failure = co_await in_archive;

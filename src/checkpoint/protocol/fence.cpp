@@ -213,13 +213,13 @@ Task<std::int64_t> record_roster(Cluster& cluster, const Findings& found) {
   // When the machines change, a crash could leave the old roster with a majority of the old ones
   // and the new with a majority of the new. So the first write demands both, as in Raft.
   // Without a vote that majority may need every disk, however slow.
-  const Pace pace = cluster.settings().vote > 0 ? Pace::brisk : Pace::patient;
-  auto joint = cluster.put_on_majority(kRosterName, seal(roster), pace);
+  const Haste haste = cluster.settings().vote > 0 ? Haste::brisk : Haste::patient;
+  auto joint = cluster.put_on_majority(kRosterName, seal(roster), haste);
   const auto holders = co_await joint;
   require_quorum(cluster, found, std::set(holders.begin(), holders.end()));
   if (roster.groups.size() > 1) {
     roster.groups.resize(1);
-    auto alone = cluster.put_on_majority(kRosterName, seal(roster), pace);
+    auto alone = cluster.put_on_majority(kRosterName, seal(roster), haste);
     co_await alone;
   }
   auto archived = cluster.put_outside(Place::archive, kRosterName, seal(roster));

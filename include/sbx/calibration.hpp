@@ -1,30 +1,31 @@
-// Sensitivities without algebra: `Run::calibrate` measures them on the client's own solver.
+// The checks on a solver, for a client that runs its own loop. `Run::solve` needs none of this.
 #pragma once
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
 
 namespace sbx {
 
-/// The solver, as calibration drives it. Its whole state must be in protected arrays.
+/// The callbacks are those of `Solver`. They are called only within `Run::calibrate`.
 struct Experiment {
-  /// Takes the protected arrays from `steps_done` steps to one more, through the plans. It is
-  /// called many times for the same step, so it must record nothing, and not call `end_step`.
   std::function<void(std::int64_t steps_done)> step;
-  /// This rank's share of the energy of whatever the protected arrays hold. sbx also puts errors
-  /// in them, so it must be a quadratic form. It may use the plans.
   std::function<double()> energy;
-  /// How long an error is followed. Growth that takes longer than this to show is missed.
+  /// With no `last_step`, only the steps before this one are sampled, and any that the run has
+  /// taken.
   std::int64_t steps = 64;
+  /// The step at which your loop ends. Steps are then sampled from the whole run.
+  std::optional<std::int64_t> last_step{};
 };
 
 struct Calibration {
-  /// For `PlanOptions::sensitivity`, in the order in which the plans were made.
+  /// For each plan, the error energy that noise of variance 1 in every value of one use would add.
+  /// It is 0 for a plan that is exact.
   std::vector<double> sensitivities;
-  /// The factor by which an error's energy grew over the last half of the experiment.
+  /// The factor by which an error's energy grew over the last half of the test.
   double growth = 1;
-  /// False if errors grow by themselves, as in a chaotic flow. The plans are then lossless.
+  /// False if a check failed. The run is then exact, and `Statistics::why_exact` says why.
   bool model_holds = true;
 };
 

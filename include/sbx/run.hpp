@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "sbx/calibration.hpp"
 #include "sbx/error.hpp"
@@ -31,6 +32,13 @@ struct Statistics {
   std::int64_t restarts = 0;
   std::int64_t steps_given_up = 0;  ///< By `Run::audit`.
   bool guard_tripped = false;
+
+  /// Whether sbx has tested the solver, in this start or an earlier one.
+  bool checked = false;
+  std::int64_t lossy_uses = 0;     ///< The exchanges of a step that may now get noise.
+  bool lossy_checkpoints = false;  ///< Whether a checkpoint may now draw on the budget.
+  std::string why_exact{};         ///< If neither may: what was found, and what to do about it.
+  double checks_s = 0;             ///< The time that this start has spent on tests.
 };
 
 /// One simulation: its error budget, its exchanges and its checkpoints. Every call is collective
@@ -42,8 +50,7 @@ class Run {
   Run& operator=(const Run&) = delete;
   ~Run();
 
-  /// Plans a repeated exchange. It may be used several times a step, but a plan for each use
-  /// compresses better, since a plan predicts its data from the uses before.
+  /// Plans a repeated exchange. Each of its uses in a step has a history and a noise of its own.
   template <class T>
   Plan<T> plan(const Layout& layout, const PlanOptions& options = {});
 
@@ -73,13 +80,12 @@ class Run {
   /// finishes. The protected arrays must hold the state at step 0, also in a run that resumes.
   void solve(const Solver& solver);
 
-  /// Loads the newest saved checkpoint, if there is one. Returns the number of steps done, which
-  /// may be more than the solver means to take.
+  /// For a loop of your own: loads the newest saved checkpoint, if there is one, and returns the
+  /// number of steps done.
   std::int64_t restore();
 
-  /// Measures every plan's sensitivity about the present state, and uses it from then on. Call it
-  /// after `restore`. It takes three copies of the protected arrays, and leaves them as they were.
-  /// The result is checkpointed, so a resumed run returns it at once.
+  /// For a loop of your own: checks the solver as `solve` does. Without this the run is exact.
+  /// Call it after `restore`. It leaves the arrays as they were, and keeps neither callback.
   Calibration calibrate(const Experiment& experiment);
 
   /// Stores a result that never changes, such as a snapshot, losslessly and in the background. It
@@ -113,7 +119,7 @@ class Run {
   [[nodiscard]] bool wants_energy() const;
 
   /// Moves the budget on, and starts a checkpoint when one is due. Throws `Exit::run_again` once
-  /// a requested stop has been saved. All ranks give the energy in the same steps.
+  /// a requested stop has been saved. Every rank gives its energy when it is wanted.
   void end_step(const std::optional<Energy>& share = {});
 
   /// Saves the final state, waits for it and makes the statistics exact.

@@ -38,7 +38,7 @@ struct Solver {
   /// The run ends after this many steps. Default: `Options::steps`.
   std::optional<std::int64_t> last_step{};
   /// For a solver whose step yields the energy more cheaply than `energy` does, or the net input.
-  /// It is called right after each real step during which `Run::wants_energy` was true.
+  /// It is called right after a step, real or not, during which `Run::wants_energy` was true.
   std::function<Energy()> report{};
 };
 

@@ -1,1 +1,1 @@
-sbx_part(budget SOURCES budget.cpp guard.cpp ledger.cpp split.cpp LINK sbx_base)
+sbx_part(budget SOURCES budget.cpp energy_watch.cpp guard.cpp ledger.cpp split.cpp LINK sbx_base)

@@ -11,8 +11,18 @@ class Cadence {
  public:
   static constexpr std::int64_t kLongestGap = 32;
 
+  /// For a report that takes as long as several steps.
+  void slow_down() { slowness_ = 8; }
+  void start_over() {
+    last_report_ = 0;
+    gap_ = 1;
+    energy_ = 0;
+  }
+
   /// Steps are counted from 1.
-  [[nodiscard]] bool wants(std::int64_t step) const { return step - last_report_ >= gap_; }
+  [[nodiscard]] bool wants(std::int64_t step) const {
+    return last_report_ == 0 || step - last_report_ >= std::max(gap_, slowness_ / 2);
+  }
   void reported(std::int64_t step) { last_report_ = step; }
 
   /// Takes each report's total, once it is known. Aims at a change of 10 to 50% between reports.
@@ -24,7 +34,7 @@ class Cadence {
     } else if (high > 1.5 * low) {
       gap_ = std::max<std::int64_t>(gap_ / 2, 1);
     } else if (high <= 1.1 * low) {
-      gap_ = std::min(gap_ + 1 + gap_ / 4, energy > 0 ? kLongestGap : kGapInSilence);
+      gap_ = std::min(gap_ + 1 + gap_ / 4, energy > 0 ? slowness_ * kLongestGap : kGapInSilence);
     }
     energy_ = energy;
   }
@@ -35,6 +45,7 @@ class Cadence {
 
   std::int64_t last_report_ = 0;
   std::int64_t gap_ = 1;
+  std::int64_t slowness_ = 1;
   double energy_ = 0;
 };
 

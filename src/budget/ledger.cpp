@@ -23,10 +23,17 @@ double Ledger::rounding() const { return std::pow(round_off() * precision_, 2); 
 
 // Any loss, however small, makes a run round differently from then on. So if round-off would take
 // most of the budget, the whole run must be lossless.
+double Ledger::round_off_needs() const {
+  const double a_step = spent() > 0 ? std::pow(terms_.round_off * precision_, 2) : rounding();
+  return a_step * static_cast<double>(terms_.steps) / (0.75 * kStepShare);
+}
+
+bool Ledger::round_off_fits_tolerance() const {
+  return round_off_needs() < terms_.tolerance * terms_.tolerance;
+}
+
 bool Ledger::round_off_leaves_room() const {
-  const double needed = std::pow(terms_.round_off * precision_, 2) *
-                        static_cast<double>(terms_.steps) / (0.75 * kStepShare);
-  return needed < terms_.tolerance * terms_.tolerance && needed * peak_energy() < ceiling_;
+  return round_off_fits_tolerance() && round_off_needs() * peak_energy() < ceiling_;
 }
 
 // Noise outlives the waves in an absorbing run, so it is the early noise that spoils a faded field.

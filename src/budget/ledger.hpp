@@ -20,10 +20,11 @@ struct Terms {
   double stated_tolerance = tolerance;
 };
 
-/// How `tolerance^2 * peak energy` is shared out. The last 5% is slack for the error model.
+/// How `tolerance^2 * peak energy` is shared out.
 inline constexpr double kStepShare = 0.80;      ///< Exchanges and round-off, over `Terms::steps`.
 inline constexpr double kRestartShare = 0.12;   ///< The reserve.
 inline constexpr double kOvertimeShare = 0.03;  ///< Steps past the budget.
+inline constexpr double kSlackShare = 0.05;     ///< For the error model.
 
 inline constexpr std::int64_t kMostUnbooked = 16;
 
@@ -61,6 +62,8 @@ class Ledger {
   [[nodiscard]] double round_off() const;
   /// The error energy that one step's round-off adds, as a share of the energy.
   [[nodiscard]] double rounding() const;
+  /// Whether it would leave enough of the budget for any loss to be worth having.
+  [[nodiscard]] bool round_off_fits_tolerance() const;
   [[nodiscard]] double energy() const { return energy_; }
   /// The highest energy that has lasted, or the present one. A firing source holds much energy for
   /// a moment, and a user who samples the energy would not see that peak.
@@ -80,6 +83,7 @@ class Ledger {
   void load(base::ByteReader& in, int version);
 
  private:
+  [[nodiscard]] double round_off_needs() const;
   [[nodiscard]] bool round_off_leaves_room() const;
   [[nodiscard]] double fading() const;
   [[nodiscard]] double spendable() const { return std::min(limit(), ceiling_); }

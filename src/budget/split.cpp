@@ -5,19 +5,21 @@
 namespace sbx::budget {
 namespace {
 
-double stake(const Claim& claim) {
-  return claim.sensitivity > 0 ? claim.weight * claim.coded * claim.uses : 0;
-}
+double stake(const Claim& claim) { return claim.sensitivity > 0 ? claim.weight * claim.coded : 0; }
 
 }  // namespace
 
-double noise_rms(const Claim& claim, std::span<const Claim> all, double allowance) {
-  if (stake(claim) == 0) return 0;
+std::vector<double> unit_noise(std::span<const Claim> claims) {
   double stakes = 0;
-  for (const auto& other : all) stakes += stake(other);
-  const double share = allowance * (stake(claim) / stakes);
-  const double cost = claim.sensitivity * claim.uses * (claim.coded / claim.values);
-  return std::sqrt(share) / std::sqrt(cost);  // The quotient itself may leave the type's range.
+  for (const Claim& claim : claims) stakes += stake(claim);
+  std::vector<double> rms;
+  rms.reserve(claims.size());
+  // A group with no values gets noise too, since a block with an exact group is exact.
+  for (const Claim& claim : claims) {
+    const bool lossy = claim.sensitivity > 0 && stakes > 0;
+    rms.push_back(lossy ? std::sqrt(claim.weight * claim.values / stakes / claim.sensitivity) : 0);
+  }
+  return rms;
 }
 
 }  // namespace sbx::budget

@@ -1,16 +1,16 @@
-// Shares one step's allowance among the plans.
+// Shares one step's allowance among all that may get noise.
 #pragma once
 
 #include <span>
+#include <vector>
 
 namespace sbx::budget {
 
-/// A plan as the budget sees it. The counts are over all ranks.
+/// One noise group of one use of a plan. The counts are over all ranks.
 struct Claim {
-  double sensitivity = 0;  ///< Of one use. 0 means lossless.
-  double values = 0;       ///< Exchanged in one use.
-  double coded = 0;        ///< Those of them that may be rounded.
-  double uses = 1;         ///< In one step.
+  double sensitivity = 0;  ///< The error energy of unit noise in all of `values`. 0 means lossless.
+  double values = 0;       ///< Exchanged in the use.
+  double coded = 0;        ///< Those of them that are in the group, and may be rounded.
   double weight = 1;       ///< The bits that halving the noise costs each coded value.
 };
 
@@ -18,9 +18,9 @@ struct Claim {
 /// spoils the prediction of both.
 inline constexpr double kBackLegWeight = 0.4;
 
-/// The noise rms for `claim`, one of `all`, such that together they add `allowance` in a step.
-/// Bits go as `-weight * log(noise)` a value, so the fewest in all are sent when each plan's share
-/// is in proportion to `weight * coded * uses`.
-double noise_rms(const Claim& claim, std::span<const Claim> all, double allowance);
+/// The noise rms for each claim, such that together they add an error energy of 1.
+/// Bits go as `-weight * log(noise)` a value, so the fewest in all are sent when each claim's share
+/// is in proportion to `weight * coded`.
+std::vector<double> unit_noise(std::span<const Claim> claims);
 
 }  // namespace sbx::budget

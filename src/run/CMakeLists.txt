@@ -1,4 +1,4 @@
-sbx_part(record SOURCES record.cpp LINK sbx_budget)
+sbx_part(record SOURCES record.cpp sketch.cpp LINK sbx_budget)
 sbx_part(traces SOURCES traces/noise.cpp traces/samples.cpp LINK sbx_budget)
 sbx_part(health SOURCES health/benchmark.cpp health/monitor.cpp health/policy.cpp
   LINK sbx_checkpoint sbx_pulse)
@@ -7,15 +7,23 @@ sbx_part(health SOURCES health/benchmark.cpp health/monitor.cpp health/policy.cp
 add_library(sbx SHARED
   access.cpp
   accounts.cpp
-  calibrator.cpp
+  allotment.cpp
+  checks/checks.cpp
+  checks/identity.cpp
+  checks/noise_checks.cpp
+  checks/step_checks.cpp
+  checks/trial.cpp
+  checks/unit_gauge.cpp
+  checks/vigil.cpp
   impl.cpp
   options.cpp
-  plans.cpp
   progress.cpp
   run.cpp
+  solve.cpp
+  state.cpp
+  swap_watch.cpp
   traces/listener.cpp
-  traces/recorder.cpp
-  wave_pair.cpp)
+  traces/recorder.cpp)
 add_library(sbx::sbx ALIAS sbx)
 set_target_properties(sbx PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
 target_compile_features(sbx PUBLIC cxx_std_20)

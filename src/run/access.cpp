@@ -8,15 +8,15 @@ struct Access {
   static Run::Impl& impl(Run& run) { return *run.impl_; }
 };
 
+exchange::Exchanger& exchanger_of(Run& run) { return Access::impl(run).exchanger(); }
+
+const budget::Terms& terms_of(Run& run) { return Access::impl(run).budget().ledger().terms(); }
+
 const comm::Communicator& comm_of(Run& run) { return Access::impl(run).comm(); }
 
 const Options& options_of(Run& run) { return Access::impl(run).options(); }
 
-bool is_exact(Run& run) { return terms_of(run).tolerance == 0; }
-
-exchange::Exchanger& exchanger_of(Run& run) { return Access::impl(run).exchanger(); }
-
-const budget::Terms& terms_of(Run& run) { return Access::impl(run).budget().ledger().terms(); }
+bool is_exact(Run& run) { return Access::impl(run).exact_for_good(); }
 
 void charge_bias(Run& run, double error_a_step) {
   Access::impl(run).budget().note_bias(error_a_step);

@@ -8,17 +8,17 @@
 
 namespace sbx::run {
 
-const comm::Communicator& comm_of(Run& run);
-const Options& options_of(Run& run);
-
-/// Whether the run is, or has become, bit-exact for good. The same on every rank.
-bool is_exact(Run& run);
-
 /// Every plan made there is under the run's budget, like one from `Run::plan`.
 exchange::Exchanger& exchanger_of(Run& run);
 
 /// The tolerance is 0 in a run that was asked to be exact.
 const budget::Terms& terms_of(Run& run);
+
+const comm::Communicator& comm_of(Run& run);
+const Options& options_of(Run& run);
+/// Whether no exchange will lose anything from now on, as was asked or as a check has found.
+/// The same on every rank.
+bool is_exact(Run& run);
 
 /// Declares an error that each lossy step repeats, so that it grows with the steps and not with
 /// their root. It is in the energy norm, for one step and against the present energy. Give the same

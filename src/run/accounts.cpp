@@ -14,8 +14,8 @@ static_assert(kStepsInABatch + kStepsToSum <= budget::kMostUnbooked);
 Accounts::Accounts(const comm::Communicator& comm, const budget::Terms& terms)
     : comm_(&comm), books_{budget::Budget(terms)} {}
 
-void Accounts::end_step(std::int64_t step, const Spending& spending,
-                        const std::optional<Energy>& share) {
+auto Accounts::end_step(std::int64_t step, const Spending& spending,
+                        const std::optional<Energy>& share, bool asked) -> std::optional<Reading> {
   ++open_.steps;
   open_.per_value += spending.noise.per_value;
   open_.items[charge] += spending.noise.charge;
@@ -23,29 +23,35 @@ void Accounts::end_step(std::int64_t step, const Spending& spending,
   open_.items[bytes_sent] += static_cast<double>(spending.bytes_sent);
   if (spending.round_off > 0) open_.items[round_off] = spending.round_off;
   energy_ = share ? std::optional(share->energy) : std::nullopt;
+  if (share) gives_net_input_ = share->net_input.has_value();
   if (share && net_input_) {
     net_input_ = share->net_input ? std::optional(*net_input_ + *share->net_input) : std::nullopt;
   }
 
   // A report that the cadence did not ask for may be there by the clock, so it sets no bound.
-  const bool with_energy = share && cadence_.wants(step);
-  if (with_energy || open_.steps == kStepsInABatch) {
-    in_flight_.push_back(start_sum(with_energy));
+  if (asked || open_.steps == kStepsInABatch) {
+    in_flight_.push_back(start_sum(asked && share));
+    in_flight_.back()->last_step = step;
     // Until there is some energy every step is lossless, which takes longer than this wait.
-    const bool urgent = with_energy && books_.budget.ledger().peak_energy() == 0;
+    const bool urgent = asked && books_.budget.ledger().peak_energy() == 0;
     in_flight_.back()->due_step = urgent ? step : step + kStepsToSum;
     open_ = {};
     energy_.reset();
   }
-  if (with_energy) {
+  if (asked) {
     cadence_.reported(step);
     net_input_ = 0;
   }
 
+  std::optional<Reading> reading;
   for (; !in_flight_.empty() && in_flight_.front()->due_step <= step; in_flight_.pop_front()) {
     const auto totals = book(*in_flight_.front(), books_);
-    if (totals.energy) cadence_.note_energy(*totals.energy);
+    if (!totals.energy) continue;
+    cadence_.note_energy(*totals.energy);
+    const Batch& batch = *in_flight_.front();
+    reading = {batch.last_step, *totals.energy, batch.items[givers] == batch.items[reports]};
   }
+  return reading;
 }
 
 Books Accounts::exact() {
@@ -61,7 +67,7 @@ void Accounts::start_over(const Books& books, std::int64_t steps, double share) 
   books_ = books;
   books_.budget.start_over(share);
   books_.steps_given_up = steps;
-  cadence_ = {};
+  cadence_.start_over();
   open_ = {};
   energy_.reset();
   net_input_ = 0;
@@ -77,6 +83,7 @@ std::unique_ptr<Accounts::Batch> Accounts::start_sum(bool with_energy) const {
     batch->items[energy] = energy_.value_or(0);
     batch->items[net_input] = net_input_.value_or(0);
     batch->items[reports] = 1;
+    batch->items[givers] = gives_net_input_ ? 1 : 0;
     batch->items[balances] = net_input_ ? 1 : 0;
   }
   batch->request = comm_->start_all_reduce(std::span<double>(batch->items), MPI_SUM);

@@ -37,7 +37,21 @@ class Accounts {
 
   /// `step` counts the steps done, the one that is ending included.
   [[nodiscard]] bool wants_energy(std::int64_t step) const { return cadence_.wants(step); }
-  void end_step(std::int64_t step, const Spending& spending, const std::optional<Energy>& share);
+  /// For a solver whose energy takes exchanges of its own.
+  void ask_seldom() { cadence_.slow_down(); }
+  /// The net input so far includes that of test steps.
+  void forget_net_input() { net_input_.reset(); }
+
+  /// A total of the ranks' energies.
+  struct Reading {
+    std::int64_t step = 0;
+    double energy = 0;
+    bool balanced = false;  ///< It came with a net input, so the guard has judged it.
+  };
+  /// `asked` is the same on every rank: whether the energy was wanted for the bounds. Returns the
+  /// total that was booked now, if any.
+  std::optional<Reading> end_step(std::int64_t step, const Spending& spending,
+                                  const std::optional<Energy>& share, bool asked);
 
   /// The books up to the last step. It waits for all ranks, but changes no later bound: so a
   /// checkpoint that is due by the clock leaves the run's bits as they were.
@@ -58,6 +72,7 @@ class Accounts {
     energy,
     net_input,
     reports,
+    givers,
     balances
   };
   using Items = std::array<double, balances + 1>;
@@ -67,6 +82,7 @@ class Accounts {
     std::int64_t steps = 0;
     double per_value = 0;
     Items items{};
+    std::int64_t last_step = 0;
     std::int64_t due_step = 0;
     comm::Request request{};
   };
@@ -78,7 +94,8 @@ class Accounts {
   Books books_;
   budget::Cadence cadence_;
   Batch open_;
-  std::optional<double> energy_;         ///< After the last step, if it was reported.
+  std::optional<double> energy_;  ///< After the last step, if it was reported.
+  bool gives_net_input_ = false;
   std::optional<double> net_input_ = 0;  ///< Since the last energy that was summed.
   std::deque<std::unique_ptr<Batch>> in_flight_;
 };

@@ -1,9 +1,60 @@
 #include "run/impl.hpp"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <exception>
+#include <limits>
+#include <numeric>
+#include <utility>
+
+#include "checkpoint/host/environment.hpp"
+#include "comm/wait.hpp"
+#include "pulse/pulse.hpp"
+#include "run/health/monitor.hpp"
+#include "run/options.hpp"
+#include "run/progress.hpp"
+
 namespace sbx {
+namespace {
 
 /// Measuring it takes a pass over the state.
-constexpr std::int64_t kStepsBetweenRoundOffs = 61;
+constexpr std::int64_t kMostStepsBetweenRoundOffs = 64;
+
+/// See `budget::Scatter::contrast`. None if no rank holds any of the wave. Collective.
+template <class T>
+std::optional<double> contrast_of(const comm::Communicator& comm, std::span<const T> costs) {
+  const double most = comm.all_reduce(costs.empty() ? 0.0 : std::ranges::max(costs), MPI_MAX);
+  std::array sums{std::accumulate(costs.begin(), costs.end(), 0.0),
+                  static_cast<double>(costs.size())};
+  comm.start_all_reduce(std::span<double>(sums), MPI_SUM).wait();
+  return sums[0] > 0 ? std::optional(most * sums[1] / sums[0]) : std::nullopt;
+}
+
+}  // namespace
+
+Run::Impl::Impl(MPI_Comm comm, const Options& options)
+    : comm_(comm),
+      options_(options),
+      terms_(run::agree_on_terms(comm_, options)),
+      accounts_(comm_, terms_),
+      exchanger_(comm_.get(), options),
+      checkpointer_(comm, options),
+      stores_(checkpoint::read_environment(options.checkpoint).has_value()),
+      state_(comm_),
+      checks_({.comm = &comm_,
+               .exchanger = &exchanger_,
+               .checkpointer = &checkpointer_,
+               .state = &state_,
+               .budget_steps = terms_.steps},
+              options.compress, stores_),
+      swap_watch_(comm_, state_),
+      allotment_(exchanger_, {}),
+      last_step_(options.steps) {
+  if (comm_.rank() == 0) observe(std::make_unique<run::Progress>(checkpointer_, options));
+  observe(std::make_unique<run::health::Monitor>(comm_, checkpointer_, options.checkpoint));
+  pulse::working();
+}
 
 Run::Impl::~Impl() {
   if (!ended_ && std::uncaught_exceptions() > 0) {
@@ -18,29 +69,49 @@ Run::Impl::~Impl() {
   pulse::rest();
 }
 
-std::int64_t Run::Impl::restore() {
-  if (restored_ || step_ > 0) {
-    throw Error(Exit::bad_input, "restore must be called once, before the first step");
+template <class Item>
+void Run::Impl::protect_item(const Item& item) {
+  if (restored_ || step_ > 0) throw Error(Exit::bad_input, "protect must come before restore");
+  checkpointer_.protect(item);
+  protects_ = true;
+}
+
+template <class T>
+void Run::Impl::protect(const WavePair<T>& pair) {
+  const base::DefaultArithmetic arithmetic;
+  protect_item(pair);
+  for (const auto& level : {pair.u, pair.u_previous}) {
+    state_.add({pair.name, level, pair.grid, pair.box, run::Rounding::by_the_budget});
   }
-  const auto [moment, restarts] = checkpointer_.restore();
-  restored_ = true;
-  restarts_ = restarts;
-  step_ = moment.step;
-  if (!moment.ledger.empty()) {
-    run::read_record(moment.ledger, accounts_.books(), calibration_);
-    budget().book_restart(moment.error_energy);
-  }
-  plans_.exchanger().begin(restarts_, step_);
-  heed_guard(budget());
-  if (budget().ledger().overdrawn()) {
-    warn(
-        fmt::format("the error so far is over the tolerance of {}, so this pass will not count. "
-                    "To keep it, start again with a higher tolerance",
-                    terms_.stated_tolerance));
-  }
-  for (const auto& observer : observers_) observer->begin(steps_done());
-  set_bounds();
-  return steps_done();
+  budget().note_precision(std::numeric_limits<T>::epsilon() / 2);
+  if (const auto contrast = contrast_of(comm_, pair.c2_dt2)) budget().note_contrast(*contrast);
+}
+
+template <class T>
+void Run::Impl::protect(const Field<T>& field) {
+  protect_item(field);
+  auto rounding = run::Rounding::by_its_own_bound;
+  if (field.norm == Norm::lossless) rounding = run::Rounding::never;
+  if (field.norm == Norm::energy) rounding = run::Rounding::by_the_budget;
+  state_.add({field.name, field.values, field.grid, field.box, rounding});
+  budget().note_precision(std::numeric_limits<T>::epsilon() / 2);
+  // An error where the weights are 0 costs nothing at first, but it may drive the rest for ever.
+  const bool blind = field.norm == Norm::energy && std::ranges::count(field.weights, 0) > 0;
+  if (comm_.all_reduce(blind ? 1 : 0, MPI_MAX) > 0) checkpointer_.make_exact(field.name);
+}
+
+void Run::Impl::protect(const Bytes& bytes) {
+  protect_item(bytes);
+  if (bytes.save) bytes_.push_back(bytes);
+}
+
+template void Run::Impl::protect(const WavePair<float>&);
+template void Run::Impl::protect(const WavePair<double>&);
+template void Run::Impl::protect(const Field<float>&);
+template void Run::Impl::protect(const Field<double>&);
+
+void Run::Impl::observe(std::unique_ptr<run::Observer> observer) {
+  observers_.push_back(std::move(observer));
 }
 
 void Run::Impl::record(const Traces& traces, run::Loop loop) {
@@ -58,63 +129,45 @@ run::Recorder& Run::Impl::recorder() {
   return *recorder_;
 }
 
-void Run::Impl::solve(const Solver& solver) {
-  const bool has_traces = solver.traces.sample || !solver.traces.receivers.empty();
-  if (comm_.all_reduce(has_traces ? 1 : 0, MPI_MAX) > 0) record(solver.traces, run::Loop::own);
-  last_step_ = solver.last_step.value_or(last_step_);
-  const auto copy = [](auto array) {
-    return std::vector(std::as_bytes(array).begin(), std::as_bytes(array).end());
-  };
-  std::vector<std::vector<std::byte>> initial;
-  initial.reserve(state_.size());
-  for (const auto& array : state_) initial.push_back(std::visit(copy, array));
-  if (restore() > last_step_) {
-    throw Error(Exit::bad_input,
-                fmt::format("the store holds step {}, but the last step is {}; raise that, or "
-                            "start over with a new store",
-                            steps_done(), last_step_));
+std::int64_t Run::Impl::restore() {
+  if (restored_ || step_ > 0) {
+    throw Error(Exit::bad_input, "restore must be called once, before the first step");
   }
-  if ((terms_.tolerance > 0 || budget().exposure() > 0) && last_step_ > 0) {
-    const auto step = [&](std::int64_t n) { solver.step(std::min(n, last_step_ - 1)); };
-    calibrate({step, solver.energy});
+  checks_.before_restore(solving_);
+  const auto [moment, restarts] = checkpointer_.restore();
+  restored_ = true;
+  restarts_ = restarts;
+  step_ = moment.step;
+  std::optional<run::Dossier> stored;
+  if (!moment.ledger.empty()) stored = run::read_record(moment.ledger, accounts_.books());
+  if (moment.error_energy > 0) {
+    budget().book_restart(std::max(moment.error_energy, stored ? stored->restart_cost : 0));
   }
-  while (true) {
-    if (solver.before_steps) solver.before_steps(steps_done());
-    while (steps_done() < last_step_) {
-      solver.step(steps_done());
-      std::optional<Energy> share;
-      if (wants_energy()) share = solver.report ? solver.report() : Energy{solver.energy()};
-      if (solver.after_step) solver.after_step(steps_done() + 1);
-      end_step(share);
-    }
-    if (audit(HUGE_VAL)) break;
-    for (std::size_t i = 0; i < state_.size(); ++i) {
-      std::visit(
-          [&](auto array) { std::ranges::copy(initial[i], std::as_writable_bytes(array).begin()); },
-          state_[i]);
-    }
-  }
-  finish();
-}
 
-void Run::Impl::set_bounds() {
-  double ceiling = ceiling_;
-  for (const auto& observer : observers_) ceiling = std::min(ceiling, observer->error_ceiling());
-  budget().set_ceiling(ceiling);
-  plans_.allow(budget().step_allowance(steps_done() + 1));
-  plans_.exchanger().begin_step();
-}
+  // A client's loop may pass its budget, but one that has lowered it means to end there.
+  const bool shortened =
+      stored && options_.steps > 0 && options_.steps < stored->identity.budget_steps;
+  if (steps_done() > last_step_ && (solving_ || shortened)) {
+    throw Error(
+        Exit::bad_input,
+        fmt::format(
+            "the store holds step {}, but steps is {}, so it is past the last step; "
+            "raise steps, or start over with a new store, a new folder, and a new archive or none",
+            steps_done(), last_step_));
+  }
+  checks_.after_restore(std::move(stored), steps_done());
+  checks_.dossier().identity.budget_steps = options_.steps;
 
-run::Standing Run::Impl::standing(const run::Books& books) const {
-  const auto& budget = books.budget;
-  return {.steps_done = steps_done(),
-          .last_step = last_step_,
-          .energy = budget.ledger().energy(),
-          .peak_energy = budget.ledger().peak_energy(),
-          .error_energy = budget.ledger().spent(),
-          .exposure = budget.exposure(),
-          .round_off = budget.ledger().rounding() * budget.ledger().peak_energy(),
-          .statistics = statistics()};
+  exchanger_.begin(restarts_, step_);
+  heed_guard(accounts_.books());
+  if (budget().ledger().overdrawn() && !solving_) {
+    warn(
+        fmt::format("the error so far is over the tolerance of {}, so this pass will not count. "
+                    "To keep it, start again with a higher tolerance",
+                    terms_.stated_tolerance));
+  }
+  for (const auto& observer : observers_) observer->begin(steps_done());
+  return steps_done();
 }
 
 void Run::Impl::require_restore() const {
@@ -123,30 +176,19 @@ void Run::Impl::require_restore() const {
   }
 }
 
-Calibration Run::Impl::calibrate(const Experiment& experiment) {
-  require_restore();
-  if (!calibration_ || calibration_->sensitivities.size() != plans_.size()) {
-    plans_.allow(0);
-    calibration_ =
-        run::calibrate(comm_, plans_, state_, bytes_, steps_done(), experiment, recorder_, places_);
-    plans_.exchanger().take_traffic();
-  }
-  if (!calibration_->model_holds) {
-    warn(
-        fmt::format("errors in this solver grow by themselves ({:.3g} times in energy over {} "
-                    "steps), so no budget can bound them; exchanges and checkpoints are lossless",
-                    calibration_->growth, experiment.steps / 2));
-  } else if (std::ranges::count(calibration_->sensitivities, 0) ==
-             std::ssize(calibration_->sensitivities)) {
-    warn(
-        "calibration saw no exchange's noise in the energy, so all are lossless. Is the energy a "
-        "quadratic form of the protected arrays, with no constant among them?");
-  }
-  for (std::size_t plan = 0; plan < plans_.size(); ++plan) {
-    plans_.set_sensitivity(plan, calibration_->sensitivities[plan]);
-  }
-  set_bounds();
-  return *calibration_;
+void Run::Impl::limit_error(double error_energy) {
+  const base::DefaultArithmetic arithmetic;
+  ceiling_ = error_energy;
+  if (!solving_) set_bounds();
+}
+
+std::string Run::Impl::doom(const run::Books& books) const {
+  const auto& budget = books.budget;
+  const auto& findings = checks_.findings();
+  if (findings && findings->unbounded && budget.ledger().spent() > 0) return findings->why_exact;
+  if (budget.ledger().overdrawn()) return "round-off or an earlier start has used up the tolerance";
+  return budget.promise_lost() ? "the energy balance shows more error than the tolerance allows"
+                               : "";
 }
 
 bool Run::Impl::audit(double bearable) {
@@ -156,96 +198,215 @@ bool Run::Impl::audit(double bearable) {
     throw Error(Exit::bad_input, fmt::format("audit was given {}; it must be 0 or more", bearable));
   }
   const auto books = accounts_.exact();
-  for (const auto& observer : observers_)
-    bearable = std::min(bearable, observer->bearable_exposure(standing(books)));
   const double exposure = books.budget.exposure();
-  const bool overdrawn = books.budget.ledger().overdrawn();
-  if (exposure <= bearable && !overdrawn) return true;
-  // The second pass aims a little low. If even that fails, round-off is to blame.
-  const bool lossless = overdrawn || books.steps_given_up > 0;
-  accounts_.start_over(books, step_, lossless ? 0 : 0.7 * bearable / exposure);
+  std::string cause = doom(books);
+  double share = 0;
+  if (cause.empty()) {
+    for (const auto& observer : observers_) {
+      bearable = std::min(bearable, observer->bearable_exposure(standing(books)));
+    }
+    if (exposure <= bearable) return true;
+    cause = "the results are too faint for the noise that the tolerance allowed";
+    // The second pass aims a little low. If even that fails, round-off is to blame.
+    if (books.steps_given_up == 0) share = 0.7 * bearable / exposure;
+  }
+  accounts_.start_over(books, step_, share);
   checkpointer_.forget_results();
-  warn(fmt::format("{}, so the run starts over at a tolerance of {:.2g}",
-                   overdrawn ? "round-off or an earlier start has used up the tolerance"
-                             : "the results are too faint for the noise that the tolerance allowed",
-                   budget().ledger().terms().tolerance));
+  warn(fmt::format("the run starts over at a tolerance of {:.2g}, since {}",
+                   budget().ledger().terms().tolerance, cause));
+  next_round_off_step_ = 0;
+  checks_.start_over();
   for (const auto& observer : observers_) observer->begin(0);
   set_bounds();
   return false;
 }
 
+// Until something is lost, a run with exact exchanges needs the energy only for its checkpoints.
+bool Run::Impl::bounds_want_energy(std::int64_t step) const {
+  const bool in_use =
+      !exact_for_good() && (allotment_.uses() > 0 || latest_books().budget.ledger().spent() > 0);
+  return (in_use || energy_is_free_) && accounts_.wants_energy(step);
+}
+
 bool Run::Impl::wants_energy() const {
-  const bool sets_bounds = terms_.tolerance > 0 && plans_.can_be_lossy();
-  return checkpoint_due(step_ + 1) || (sets_bounds && accounts_.wants_energy(steps_done() + 1));
+  const auto step = steps_done() + 1;
+  return checks_.wants_report(step) || checkpoint_due(step_ + 1) || bounds_want_energy(step);
 }
 
 void Run::Impl::end_step(const std::optional<Energy>& share) {
   require_restore();
-  plans_.exchanger().end_step();
+  if (solving_) throw Error(Exit::bad_input, "solve ends the steps itself; do not call end_step");
+  exchanger_.end_step();
+  // A step that the checks found to change with time may pick its buffers by the step's number.
+  const auto& findings = checks_.findings();
+  if (!findings || !findings->varies) swap_watch_.after_step(checkpoint_due(step_ + 1));
+  close_step(share);
+}
+
+void Run::Impl::close_step(const std::optional<Energy>& share) {
+  const bool asked = bounds_want_energy(steps_done() + 1);
   pulse::step(++step_);
-  for (const auto& watch : swap_watches_) watch();
-  auto spending = plans_.take_spending();
-  // Two runs round alike until one of them has lost something.
-  if (steps_done() % kStepsBetweenRoundOffs == 0 && budget().ledger().spent() > 0) {
-    for (const auto& measure : round_offs_) spending.round_off += measure();
+  auto spending = take_spending(asked || (allotment_.uses() == 0 && checkpoint_due(step_)));
+  exchanger_.adapt();
+  checks_.after_step(steps_done(), share);
+  spending.noise.charge += (checks_.undercharge() - 1) * step_allowance_ / comm_.size();
+  const auto reading = accounts_.end_step(steps_done(), spending, share, asked);
+  if (reading && !reading->balanced) {
+    checks_.note_energy(steps_done(), reading->step, reading->energy, budget().ledger().spent());
   }
-  accounts_.end_step(steps_done(), spending, share);
-  heed_guard(budget());
-  if (budget().guard().suspicious()) plans_.exchanger().whiten_noise();
-  for (const auto& observer : observers_) observer->after_step(standing());
-  set_bounds();
-  plans_.exchanger().adapt();
+  heed_checks();
+  heed_guard(accounts_.books());
+  if (budget().guard().suspicious()) exchanger_.whiten_noise();
+  say_what_is_exact();
+  const auto now = standing(accounts_.books());
+  for (const auto& observer : observers_) observer->after_step(now);
   if (checkpoint_due(step_)) checkpointer_.save(moment_of(accounts_.exact()));
   if (restored_) checkpointer_.end_step(step_);
+  checks_.before_step(steps_done());
+  set_bounds();
+}
+
+run::Spending Run::Impl::take_spending(bool with_round_off) {
+  const auto traffic = exchanger_.take_traffic();
+  run::Spending spending{allotment_.take_noise(), traffic.bytes_raw, traffic.bytes_sent};
+  const auto& findings = checks_.findings();
+  if (with_round_off && findings && findings->why_exact.empty() &&
+      steps_done() >= next_round_off_step_) {
+    spending.round_off = findings->report_unit * state_.highest_squares(findings->round_off);
+    if (findings->report_unit > 0) {
+      next_round_off_step_ = steps_done() + std::min(steps_done() / 8, kMostStepsBetweenRoundOffs);
+    }
+  }
+  return spending;
+}
+
+void Run::Impl::heed_checks() {
+  const auto news = checks_.take_news();
+  if (news.interrupted) accounts_.forget_net_input();
+  const auto& findings = checks_.findings();
+  if (!news.findings_changed || !findings) return;
+  const bool lossy = !exact_for_good();
+  if (!lossy) exchanger_.make_exact();
+  allotment_ =
+      run::Allotment(exchanger_, lossy ? std::span(findings->costs) : std::span<run::UseCost>(),
+                     findings->report_unit);
+  for (const auto& item : findings->exact_items) checkpointer_.make_exact(item);
+  if (const double unit = findings->item_unit * findings->report_unit; unit > 0)
+    checkpointer_.set_unit(unit);
+  for (const run::UseCost& cost : lossy ? findings->costs : std::vector<run::UseCost>()) {
+    budget().note_size(exchanger_.census(cost.plan).values);
+  }
+  if (findings->energy_is_dear && solving_ && !energy_is_free_) accounts_.ask_seldom();
+  if (lossy && findings->report_unit == 0) return;
+
+  const Statistics now = statistics();
+  checkpointer_.log(checkpoint::Event("checked", steps_done())
+                        .with("lossy_uses", now.lossy_uses)
+                        .with("lossy_checkpoints", std::int64_t{now.lossy_checkpoints ? 1 : 0})
+                        .with("why_exact", now.why_exact)
+                        .with("growth", findings->growth)
+                        .with("spread", findings->spread)
+                        .with("test_steps", checks_.test_steps())
+                        .with("seconds", now.checks_s));
+}
+
+void Run::Impl::heed_guard(const run::Books& books) {
+  const auto& budget = books.budget;
+  if (solving_ || !budget.promise_lost()) return;
+  throw Error(Exit::promise_lost,
+              fmt::format("the error may be {:.2g}, over the tolerance of {}: {}",
+                          budget.error_estimate(), terms_.tolerance, why_exact()));
+}
+
+std::string Run::Impl::why_exact() const {
+  const auto& budget = latest_books().budget;
+  const auto& ledger = budget.ledger();
+  if (ledger.terms().tolerance == 0) {
+    return terms_.tolerance == 0 ? "that was asked for"
+                                 : "this pass replaces one that lost too much";
+  }
+  if (const auto& guard = budget.guard(); guard.tripped()) {
+    return fmt::format(
+        "the guard saw up to {:.2g} times the error energy that the noise explains. "
+        "Check net_input, and that every step is the same",
+        guard.observed_error() / guard.expected_error());
+  }
+  const auto& findings = checks_.findings();
+  if (!checks_.examined() || !findings) {
+    return "sbx has no solver to check. Give it your step and energy, with Run::solve or "
+           "Run::calibrate, and it can be lossy within the tolerance";
+  }
+  if (!findings->why_exact.empty()) return findings->why_exact;
+  if (ledger.round_off_fits_tolerance()) return {};
+  return fmt::format(
+      "round-off alone would part two runs by {:.1g} over {} steps, once either had lost a bit. "
+      "Raise the tolerance, use double, or take any constant background out of the arrays",
+      std::sqrt(ledger.rounding() * static_cast<double>(terms_.steps)), terms_.steps);
+}
+
+bool Run::Impl::exact_for_good() const {
+  const auto& budget = latest_books().budget;
+  const auto& findings = checks_.findings();
+  return budget.ledger().terms().tolerance == 0 || budget.guard().tripped() ||
+         (findings && !findings->why_exact.empty()) || (step_ > 0 && !checks_.examined());
+}
+
+void Run::Impl::say_what_is_exact() {
+  if (terms_.tolerance == 0 || budget().ledger().terms().tolerance == 0) return;
+  if (exchanger_.plans() == 0 && !stores_) return;
+  auto why = why_exact();
+  // A cause is said once, though its figures may move.
+  constexpr std::size_t kOpening = 12;
+  if (why.empty() || why.substr(0, kOpening) == said_.substr(0, kOpening)) return;
+  warn("exchanges and checkpoints are exact, since " + why);
+  said_ = std::move(why);
+}
+
+void Run::Impl::set_bounds() {
+  double ceiling = ceiling_;
+  for (const auto& observer : observers_) ceiling = std::min(ceiling, observer->error_ceiling());
+  budget().set_ceiling(ceiling);
+  step_allowance_ =
+      checks_.allows_loss(steps_done()) ? budget().step_allowance(steps_done() + 1) : 0;
+  allotment_.allow(std::sqrt(step_allowance_));
+  if (!solving_) exchanger_.begin_step();
 }
 
 void Run::Impl::finish() {
   if (ended_) return;
-  const auto moment = moment_of(final_books_.emplace(accounts_.exact()));
-  if (final_books_->budget.ledger().overdrawn()) {
-    throw Error(Exit::promise_lost,
-                fmt::format("round-off, or an earlier start with a higher tolerance, may have "
-                            "taken the error past {}; raise Options::round_off or the tolerance, "
-                            "or call Run::audit before finish",
-                            terms_.stated_tolerance));
-  }
+  exchanger_.end_step();
+  const run::Books& books = final_books_.emplace(accounts_.exact());
+  const auto moment = moment_of(books);
+  std::string cause = doom(books);
   for (const auto& observer : observers_) {
-    if (standing().exposure <= observer->bearable_exposure(standing())) continue;
-    throw Error(Exit::promise_lost,
-                "the traces may be too faint for the noise that the run has had; use Run::solve, "
-                "or call Run::audit before finish");
+    if (cause.empty() && books.budget.exposure() > observer->bearable_exposure(standing(books))) {
+      cause = "the traces are too faint for the noise that the run has had";
+    }
   }
-  for (const auto& observer : observers_) observer->finish(standing());
+  if (!cause.empty()) {
+    throw Error(Exit::promise_lost,
+                fmt::format("the error may be past the tolerance of {}, since {}. Run::solve would "
+                            "take the steps again, and Run::audit lets your loop do so",
+                            terms_.stated_tolerance, cause));
+  }
+  for (const auto& observer : observers_) observer->finish(standing(books));
   if (restored_) checkpointer_.finish(moment);
   settle();
 }
 
 checkpoint::Moment Run::Impl::moment_of(const run::Books& books) {
-  heed_guard(books.budget);
+  heed_guard(books);
   const double energy = books.budget.ledger().energy();
-  const bool bounded = !calibration_ || calibration_->model_holds;
-  const double allowed = std::min(books.budget.restart_allowance(),
-                                  checkpoint_tolerance_ * checkpoint_tolerance_ * energy);
+  const double tolerance = options_.checkpoint.tolerance;
+  const auto& findings = checks_.findings();
+  const bool lossy = checks_.allows_loss(steps_done()) && findings && findings->item_unit > 0;
+  auto& dossier = checks_.dossier();
+  dossier.restart_cost =
+      lossy ? std::min(books.budget.restart_allowance(), tolerance * tolerance * energy) : 0;
   return {.step = step_,
-          .ledger = run::write_record(books, calibration_),
+          .ledger = run::write_record(books, dossier),
           .energy = energy,
-          .error_energy = bounded ? allowed : 0};
-}
-
-void Run::Impl::heed_guard(const budget::Budget& budget) {
-  const auto& guard = budget.guard();
-  if (!guard.tripped()) return;
-  const auto finding = fmt::format(
-      "by step {} the energy balance showed up to {:.2g} times the error energy that the "
-      "sensitivities explain. Check them and net_input, or use Run::calibrate",
-      budget.ledger().steps_booked(), guard.observed_error() / guard.expected_error());
-  if (budget.promise_lost()) {
-    throw Error(Exit::promise_lost,
-                fmt::format("the error may be {:.2g}, over the tolerance of {}: {}",
-                            budget.error_estimate(), terms_.tolerance, finding));
-  }
-  if (!std::exchange(warned_, true))
-    warn("the guard tripped, and the run is now lossless: " + finding);
+          .error_energy = dossier.restart_cost};
 }
 
 void Run::Impl::halt(const Error& error) {
@@ -258,13 +419,32 @@ void Run::Impl::halt(const Error& error) {
 
 void Run::Impl::settle() {
   accounts_.wait();
-  plans_.exchanger().finish();
+  exchanger_.finish();
   ended_ = true;
+}
+
+void Run::Impl::warn(const std::string& message) const {
+  if (comm_.rank() == 0) fmt::print(stderr, "sbx: {}\n", message);
+}
+
+run::Standing Run::Impl::standing(const run::Books& books) const {
+  const auto& ledger = books.budget.ledger();
+  return {.steps_done = steps_done(),
+          .last_step = last_step_,
+          .energy = ledger.energy(),
+          .peak_energy = ledger.peak_energy(),
+          .error_energy = ledger.spent(),
+          .exposure = books.budget.exposure(),
+          .round_off = ledger.rounding() * ledger.peak_energy(),
+          .statistics = statistics()};
 }
 
 Statistics Run::Impl::statistics() const {
   const base::DefaultArithmetic arithmetic;
-  const auto& books = final_books_ ? *final_books_ : accounts_.books();
+  const auto& books = latest_books();
+  const auto& findings = checks_.findings();
+  auto why = why_exact();
+  const bool lossy = why.empty();
   return {.bytes_raw = books.bytes_raw,
           .bytes_sent = books.bytes_sent,
           .error_estimate = books.budget.error_estimate(),
@@ -273,7 +453,12 @@ Statistics Run::Impl::statistics() const {
           .checkpoints_saved = checkpointer_.saved_count(),
           .restarts = restarts_,
           .steps_given_up = books.steps_given_up,
-          .guard_tripped = books.budget.guard().tripped()};
+          .guard_tripped = books.budget.guard().tripped(),
+          .checked = checks_.examined(),
+          .lossy_uses = lossy ? static_cast<std::int64_t>(allotment_.uses()) : 0,
+          .lossy_checkpoints = lossy && stores_ && findings && findings->item_unit > 0,
+          .why_exact = std::move(why),
+          .checks_s = checks_.seconds()};
 }
 
 }  // namespace sbx

@@ -1,95 +1,38 @@
-// The parts of a run, and the order in which they act.
+// The parts of a run, and the order in which they act. impl.cpp has what any loop calls, and
+// solve.cpp the two ways to hand a solver over.
 #pragma once
 
-#include <fmt/format.h>
-
-#include <algorithm>
+#include <cfenv>
 #include <cmath>
-#include <exception>
-#include <functional>
-#include <limits>
-#include <utility>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
 
 #include "base/arithmetic.hpp"
 #include "checkpoint/checkpointer.hpp"
-#include "comm/machines.hpp"
-#include "comm/wait.hpp"
-#include "pulse/pulse.hpp"
 #include "run/accounts.hpp"
-#include "run/calibrator.hpp"
-#include "run/health/monitor.hpp"
+#include "run/allotment.hpp"
+#include "run/checks/checks.hpp"
 #include "run/observer.hpp"
-#include "run/options.hpp"
-#include "run/plans.hpp"
-#include "run/progress.hpp"
-#include "run/record.hpp"
+#include "run/swap_watch.hpp"
 #include "run/traces/recorder.hpp"
-#include "run/wave_pair.hpp"
 #include "sbx/run.hpp"
 
 namespace sbx {
 
 class Run::Impl {
  public:
-  Impl(MPI_Comm comm, const Options& options)
-      : comm_(comm),
-        options_(options),
-        terms_(run::agree_on_terms(comm_, options)),
-        last_step_(options.steps),
-        checkpoint_tolerance_(options.checkpoint.tolerance),
-        accounts_(comm_, terms_),
-        plans_(comm_, options),
-        checkpointer_(comm, options) {
-    if (comm_.rank() == 0) observe(std::make_unique<run::Progress>(checkpointer_, options));
-    observe(std::make_unique<run::health::Monitor>(comm_, checkpointer_, options.checkpoint));
-    pulse::working();
-  }
+  Impl(MPI_Comm comm, const Options& options);
   Impl(const Impl&) = delete;
   Impl& operator=(const Impl&) = delete;
   ~Impl();
 
-  template <class T>
-  Plan<T> plan(const Layout& layout, const PlanOptions& options) {
-    const base::DefaultArithmetic arithmetic;
-    budget().note_precision(std::numeric_limits<T>::epsilon() / 2);
-    auto plan = plans_.add<T>(layout, options);
-    budget().note_size(plans_.values(plans_.size() - 1));
-    set_bounds();
-    return plan;
-  }
-  template <class T>
-  void pair(Plan<T>& out, Plan<T>& back, const LineOperator& between) {
-    const base::DefaultArithmetic arithmetic;
-    plans_.pair(out, back, between);
-    set_bounds();
-  }
-
-  template <class Item, class... T>
-  void protect(const Item& item, const Array<T>&... arrays) {
-    if (restored_ || step_ > 0) throw Error(Exit::bad_input, "protect must come before restore");
-    checkpointer_.protect(item);
-    protects_ = true;
-    (budget().note_precision(std::numeric_limits<T>::epsilon() / 2), ...);
-    (state_.emplace_back(std::span<T>(arrays)), ...);
-    if constexpr (std::is_same_v<Item, Bytes>) {
-      if (item.save) bytes_.push_back(item);
-    } else {
-      places_.resize(state_.size(), {item.grid, item.box});
-    }
-  }
-
-  /// A wave's state tells what noise costs at each node, and how much its steps round.
-  template <class T>
-  void note_wave(const WavePair<T>& pair) {
-    const base::DefaultArithmetic arithmetic;
-    round_offs_.emplace_back([pair] { return run::round_off_energy(pair); });
-    swap_watches_.emplace_back(run::SwapWatch<T>(pair));
-    if (const auto contrast = run::contrast_of(comm_, pair)) budget().note_contrast(*contrast);
-  }
-
-  /// Runs `work`. If that ends the run, says why in the store's events.
+  /// Runs `work` in sbx's own arithmetic. If that ends the run, says why in the store's events.
   template <class Work>
   auto watched(const Work& work) {
+    std::fegetenv(&clients_arithmetic_);
     const base::DefaultArithmetic arithmetic;
     try {
       return work();
@@ -99,76 +42,93 @@ class Run::Impl {
     }
   }
 
-  /// Call it before `restore`. An observer keeps its own data in a protected `Bytes`.
-  void observe(std::unique_ptr<run::Observer> observer) {
-    observers_.push_back(std::move(observer));
-  }
-
+  template <class T>
+  void protect(const WavePair<T>& pair);
+  template <class T>
+  void protect(const Field<T>& field);
+  void protect(const Bytes& bytes);
+  /// Call it before `restore`.
+  void observe(std::unique_ptr<run::Observer> observer);
   void record(const Traces& traces, run::Loop loop);
   run::Recorder& recorder();
 
   void solve(const Solver& solver);
-  std::int64_t restore();
   Calibration calibrate(const Experiment& experiment);
-  void limit_error(double error_energy) {
-    ceiling_ = error_energy;
-    set_bounds();
-  }
+
+  std::int64_t restore();
+  void limit_error(double error_energy);
   bool audit(double bearable);
   [[nodiscard]] bool wants_energy() const;
   void end_step(const std::optional<Energy>& share);
   void finish();
+
   [[nodiscard]] Statistics statistics() const;
-  checkpoint::Checkpointer& checkpointer() { return checkpointer_; }
+  [[nodiscard]] bool exact_for_good() const;
   [[nodiscard]] const comm::Communicator& comm() const { return comm_; }
   [[nodiscard]] const Options& options() const { return options_; }
-  exchange::Exchanger& exchanger() { return plans_.exchanger(); }
+  checkpoint::Checkpointer& checkpointer() { return checkpointer_; }
+  exchange::Exchanger& exchanger() { return exchanger_; }
   budget::Budget& budget() { return accounts_.books().budget; }
 
  private:
   /// The client's count. `step_` never goes back, so that a later checkpoint has a higher step.
   [[nodiscard]] std::int64_t steps_done() const { return step_ - accounts_.books().steps_given_up; }
-  void set_bounds();
-  [[nodiscard]] run::Standing standing() const {
-    return standing(final_books_ ? *final_books_ : accounts_.books());
-  }
-  [[nodiscard]] run::Standing standing(const run::Books& books) const;
   [[nodiscard]] bool checkpoint_due(std::int64_t step) const {
     return restored_ && checkpointer_.due(step);
   }
+  [[nodiscard]] const run::Books& latest_books() const {
+    return final_books_ ? *final_books_ : accounts_.books();
+  }
+  [[nodiscard]] run::Standing standing(const run::Books& books) const;
+  [[nodiscard]] bool bounds_want_energy(std::int64_t step) const;
+  /// Why the steps so far cannot count, or nothing.
+  [[nodiscard]] std::string doom(const run::Books& books) const;
+  [[nodiscard]] std::string why_exact() const;
+
+  template <class Item>
+  void protect_item(const Item& item);
   void require_restore() const;
+  void examine(const Solver& solver, std::int64_t last_step, bool last_step_is_known);
+  void take_step(const Solver& solver);
+  void close_step(const std::optional<Energy>& share);
+  run::Spending take_spending(bool with_round_off);
+  void heed_checks();
+  void heed_guard(const run::Books& books);
+  void say_what_is_exact();
+  void set_bounds();
   checkpoint::Moment moment_of(const run::Books& books);
-  void heed_guard(const budget::Budget& budget);
   void halt(const Error& error);
   void settle();
-  void warn(const std::string& message) const {
-    if (comm_.rank() == 0) fmt::print(stderr, "sbx: {}\n", message);
-  }
+  void warn(const std::string& message) const;
 
   comm::Communicator comm_;
   Options options_;
   budget::Terms terms_;
-  std::int64_t last_step_;
-  double checkpoint_tolerance_;
   run::Accounts accounts_;
-  run::Plans plans_;
+  exchange::Exchanger exchanger_;
   checkpoint::Checkpointer checkpointer_;
-
+  bool stores_;
+  run::State state_;
+  std::vector<Bytes> bytes_;
+  run::Checks checks_;
+  run::SwapWatch swap_watch_;
+  run::Allotment allotment_;
   std::vector<std::unique_ptr<run::Observer>> observers_;
   run::Recorder* recorder_ = nullptr;
-  std::vector<std::pair<Index3, Box>> places_;  ///< The grid and the box of each of `state_`.
-  double ceiling_ = HUGE_VAL;
-  std::vector<run::Array> state_;
-  std::vector<Bytes> bytes_;
-  std::vector<std::function<double()>> round_offs_;
-  std::vector<std::function<void()>> swap_watches_;
-  std::optional<Calibration> calibration_;
+
   std::optional<run::Books> final_books_;
+  std::fenv_t clients_arithmetic_{};
+  std::string said_;
+  double ceiling_ = HUGE_VAL;
+  double step_allowance_ = 0;
   std::int64_t step_ = 0;
+  std::int64_t last_step_;
+  std::int64_t next_round_off_step_ = 0;
   std::int64_t restarts_ = 0;
+  bool solving_ = false;
+  bool energy_is_free_ = false;
   bool protects_ = false;
   bool restored_ = false;
-  bool warned_ = false;
   bool ended_ = false;
 };
 

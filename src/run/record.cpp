@@ -1,16 +1,39 @@
 #include "run/record.hpp"
 
+#include <algorithm>
 #include <cstdint>
+
+#include "checkpoint/format/serial.hpp"
 
 namespace sbx::run {
 namespace {
 
-constexpr std::uint8_t kFormatVersion = 3;
+constexpr std::uint8_t kFormatVersion = 4;
+
+/// Sensitivities from before version 4 came from a solver that was not checked.
+void skip_calibration(base::ByteReader& in) {
+  if (in.get<std::uint8_t>() == 0) return;
+  in.get<double>();
+  in.get<std::uint8_t>();
+  for (auto plans = in.get_varint(); plans > 0; --plans) budget::get_amount(in);
+}
+
+bool well_formed(const Dossier& dossier) {
+  const Identity& identity = dossier.identity;
+  const auto arrays = identity.sizes.size();
+  const auto fits = [&](const Sketch& one) { return one.well_formed() && one.arrays() == arrays; };
+  const auto& findings = dossier.findings;
+  return (!identity.initial || identity.initial->well_formed()) &&
+         (!identity.answer || fits(*identity.answer)) &&
+         std::ranges::all_of(identity.sources, fits, &SourceSample::sketch) &&
+         (!findings || (findings->shares.size() == arrays && findings->outputs.size() == arrays &&
+                        findings->round_off.size() == arrays)) &&
+         dossier.restart_cost >= 0;
+}
 
 }  // namespace
 
-std::vector<std::byte> write_record(const Books& books,
-                                    const std::optional<Calibration>& calibration) {
+std::vector<std::byte> write_record(const Books& books, const Dossier& dossier) {
   std::vector<std::byte> bytes;
   base::ByteWriter out(bytes);
   out.put(kFormatVersion);
@@ -18,18 +41,11 @@ std::vector<std::byte> write_record(const Books& books,
   out.put(books.bytes_raw);
   out.put(books.bytes_sent);
   out.put(books.steps_given_up);
-  out.put<std::uint8_t>(calibration ? 1 : 0);
-  if (calibration) {
-    out.put(calibration->growth);
-    out.put<std::uint8_t>(calibration->model_holds ? 1 : 0);
-    out.put_varint(calibration->sensitivities.size());
-    for (const double sensitivity : calibration->sensitivities) out.put(sensitivity);
-  }
+  checkpoint::serial::write(out, dossier);
   return bytes;
 }
 
-void read_record(std::span<const std::byte> bytes, Books& books,
-                 std::optional<Calibration>& calibration) {
+std::optional<Dossier> read_record(std::span<const std::byte> bytes, Books& books) {
   base::ByteReader in(bytes, "ledger");
   const auto version = in.get<std::uint8_t>();
   if (version == 0 || version > kFormatVersion) in.fail("a newer sbx wrote it");
@@ -37,16 +53,15 @@ void read_record(std::span<const std::byte> bytes, Books& books,
   books.bytes_raw = in.get<std::int64_t>();
   books.bytes_sent = in.get<std::int64_t>();
   books.steps_given_up = version >= 3 ? in.get<std::int64_t>() : 0;
-  calibration.reset();
-  if (in.get<std::uint8_t>() != 0) {
-    auto& loaded = calibration.emplace();
-    loaded.growth = in.get<double>();
-    loaded.model_holds = in.get<std::uint8_t>() != 0;
-    for (auto plans = in.get_varint(); plans > 0; --plans) {
-      loaded.sensitivities.push_back(budget::get_amount(in));
-    }
+  std::optional<Dossier> dossier;
+  if (version >= 4) {
+    checkpoint::serial::read(in, dossier.emplace());
+    if (!well_formed(*dossier)) in.fail("its lists do not match");
+  } else {
+    skip_calibration(in);
   }
   in.expect_end();
+  return dossier;
 }
 
 }  // namespace sbx::run

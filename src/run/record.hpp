@@ -5,10 +5,11 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "budget/budget.hpp"
-#include "sbx/calibration.hpp"
+#include "run/findings.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::run {
@@ -21,11 +22,19 @@ struct Books {
   std::int64_t steps_given_up = 0;  ///< By `Run::audit`.
 };
 
-std::vector<std::byte> write_record(const Books& books,
-                                    const std::optional<Calibration>& calibration);
+/// What is known of the problem and its solver. Records before version 4 have none of it.
+struct Dossier {
+  Identity identity;
+  std::optional<Findings> findings{};
+  /// The error energy that the checkpoint was allowed. A restart is charged all of it, since the
+  /// codec's own figure rests on the client's weights.
+  double restart_cost = 0;
+  static auto fields(auto& s) { return std::tie(s.identity, s.findings, s.restart_cost); }
+};
+
+std::vector<std::byte> write_record(const Books& books, const Dossier& dossier);
 
 /// Throws `Exit::halted` if the bytes are malformed.
-void read_record(std::span<const std::byte> bytes, Books& books,
-                 std::optional<Calibration>& calibration);
+std::optional<Dossier> read_record(std::span<const std::byte> bytes, Books& books);
 
 }  // namespace sbx::run

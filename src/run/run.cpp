@@ -1,5 +1,8 @@
 #include "sbx/run.hpp"
 
+#include "comm/machines.hpp"
+#include "comm/wait.hpp"
+#include "pulse/pulse.hpp"
 #include "run/impl.hpp"
 
 namespace sbx {
@@ -8,21 +11,20 @@ Run::Run(MPI_Comm comm, const Options& options) : impl_(std::make_unique<Impl>(c
 Run::~Run() = default;
 
 template <class T>
-Plan<T> Run::plan(const Layout& layout, const PlanOptions& options) {
-  return impl_->plan<T>(layout, options);
+Plan<T> Run::plan(const Layout& layout, const PlanOptions& /*options*/) {
+  return impl_->exchanger().plan<T>(layout);
 }
 template <class T>
 void Run::pair(Plan<T>& out, Plan<T>& back, const LineOperator& between) {
-  impl_->pair(out, back, between);
+  impl_->exchanger().pair(out, back, between);
 }
 template <class T>
 void Run::protect(const WavePair<T>& pair) {
-  impl_->protect(pair, pair.u, pair.u_previous);
-  impl_->note_wave(pair);
+  impl_->protect(pair);
 }
 template <class T>
 void Run::protect(const Field<T>& field) {
-  impl_->protect(field, field.values);
+  impl_->protect(field);
 }
 void Run::protect(const Bytes& bytes) { impl_->protect(bytes); }
 

@@ -10,7 +10,7 @@ namespace sbx::budget {
 namespace {
 
 double cost(const Claim& claim, double rms) {
-  return claim.sensitivity * claim.uses * claim.coded / claim.values * rms * rms;
+  return claim.sensitivity * claim.coded / claim.values * rms * rms;
 }
 
 std::vector<Claim> random_claims(unsigned seed) {
@@ -21,7 +21,6 @@ std::vector<Claim> random_claims(unsigned seed) {
     claim.sensitivity = std::pow(10, 40 * uniform(random) - 20);
     claim.values = 1e6 * uniform(random);
     claim.coded = claim.values * uniform(random);
-    claim.uses = std::ceil(3 * uniform(random));
     claim.weight = uniform(random);
   }
   return claims;
@@ -31,21 +30,20 @@ TEST(Split, SpendsExactlyTheAllowance) {
   for (unsigned seed = 0; seed < 100; ++seed) {
     const auto claims = random_claims(seed);
     double total = 0;
-    for (const auto& claim : claims) total += cost(claim, noise_rms(claim, claims, 7));
-    EXPECT_NEAR(total, 7, 1e-12);
+    for (std::size_t i = 0; i < claims.size(); ++i) total += cost(claims[i], unit_noise(claims)[i]);
+    EXPECT_NEAR(total, 1, 1e-12);
   }
 }
 
 TEST(Split, MovingBudgetBetweenPlansOnlyCostsBits) {
   for (unsigned seed = 0; seed < 100; ++seed) {
     const auto claims = random_claims(seed);
-    const auto bits = [&](const Claim& claim, double extra) {
-      const double share = cost(claim, noise_rms(claim, claims, 1)) + extra;
-      return -claim.weight * claim.coded * claim.uses * std::log2(share) / 2;
+    const auto bits = [&](std::size_t i, double extra) {
+      const double share = cost(claims[i], unit_noise(claims)[i]) + extra;
+      return -claims[i].weight * claims[i].coded * std::log2(share) / 2;
     };
     for (const double moved : {-1e-5, 1e-5}) {
-      EXPECT_GT(bits(claims[0], moved) + bits(claims[1], -moved),
-                bits(claims[0], 0) + bits(claims[1], 0));
+      EXPECT_GT(bits(0, moved) + bits(1, -moved), bits(0, 0) + bits(1, 0));
     }
   }
 }
@@ -54,9 +52,8 @@ TEST(Split, PlansThatStayExactTakeNothing) {
   const std::vector<Claim> claims{{.sensitivity = 1, .values = 9, .coded = 0},
                                   {.sensitivity = 0, .values = 9, .coded = 9},
                                   {.sensitivity = 1, .values = 9, .coded = 9}};
-  EXPECT_EQ(noise_rms(claims[0], claims, 4), 0);
-  EXPECT_EQ(noise_rms(claims[1], claims, 4), 0);
-  EXPECT_EQ(noise_rms(claims[2], claims, 4), 2);
+  EXPECT_EQ(unit_noise(claims)[1], 0);
+  EXPECT_EQ(unit_noise(claims)[2], 1);
 }
 
 }  // namespace

@@ -7,15 +7,15 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   sbx::run::Books books{sbx::budget::Budget({.tolerance = 1e-3, .steps = 1000})};
-  std::optional<sbx::Calibration> calibration;
+  sbx::run::Dossier dossier;
   try {
-    sbx::run::read_record(std::as_bytes(std::span(data, size)), books, calibration);
+    dossier = sbx::run::read_record(std::as_bytes(std::span(data, size)), books).value_or(dossier);
   } catch (const sbx::Error&) {
     return 0;
   }
-  const auto bytes = sbx::run::write_record(books, calibration);
-  sbx::run::read_record(bytes, books, calibration);
-  if (sbx::run::write_record(books, calibration) != bytes) std::abort();
+  const auto bytes = sbx::run::write_record(books, dossier);
+  dossier = sbx::run::read_record(bytes, books).value_or(sbx::run::Dossier{});
+  if (sbx::run::write_record(books, dossier) != bytes) std::abort();
   books.budget.book({.steps = 1, .noise = {books.budget.step_allowance(1)}, .energy = 1});
   return 0;
 }

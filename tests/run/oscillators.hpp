@@ -16,7 +16,9 @@ struct Physics {
   double amplitude = 1;
   double gain = 1;  ///< Of the amplitude, in each step.
   int round_trips = 1;
-  double stated_sensitivity = 1;  ///< As a multiple of the true one.
+  /// A power of two by which the real steps, but not the checked ones, magnify the exchanges'
+  /// noise.
+  double late_gain = 1;
 };
 
 class Oscillators {
@@ -28,8 +30,8 @@ class Oscillators {
       : run(MPI_COMM_WORLD, options),
         physics_(physics),
         layout_(transpose(MPI_COMM_WORLD, slab(0), slab(1))),
-        out_(run.plan<double>(layout_, {points * physics.stated_sensitivity})),
-        back_(run.plan<double>(reverse(layout_), {points * physics.stated_sensitivity})),
+        out_(run.plan<double>(layout_)),
+        back_(run.plan<double>(reverse(layout_))),
         a_(volume(slab(0).extent)),
         b_(a_.size()),
         away_(volume(slab(1).extent)) {
@@ -43,6 +45,8 @@ class Oscillators {
                                 .weights = std::span(&weight_, 1)});
     }
     steps_done = run.restore();
+    calibration = run.calibrate(
+        {.step = [this](std::int64_t) { step(1); }, .energy = [this] { return energy(); }});
   }
 
   void rewind() {
@@ -57,16 +61,11 @@ class Oscillators {
   /// `report_every` adds reports that the run did not ask for.
   void advance_to(std::int64_t last, std::int64_t report_every = 0) {
     while (steps_done < last) {
-      step();
+      step(physics_.late_gain);
       ++steps_done;
       const bool report = run.wants_energy() || (report_every && steps_done % report_every == 0);
       run.end_step(report ? std::optional(Energy{energy(), 0.0}) : std::nullopt);
     }
-  }
-
-  Calibration calibrate() {
-    return run.calibrate(
-        {.step = [this](std::int64_t) { step(); }, .energy = [this] { return energy(); }});
   }
 
   /// In the energy norm, against `exact`'s energy.
@@ -81,6 +80,7 @@ class Oscillators {
 
   Run run;
   std::int64_t steps_done = 0;
+  Calibration calibration;
 
  private:
   static Box slab(std::size_t axis) {
@@ -94,13 +94,14 @@ class Oscillators {
     return box;
   }
 
-  void step() {
+  void step(double noise_gain) {
+    for (double& a : a_) a /= noise_gain;
     for (int trip = 0; trip < physics_.round_trips; ++trip) {
       out_.exchange(a_, away_);
       back_.exchange(away_, a_);
     }
     for (std::size_t i = 0; i < a_.size(); ++i) {
-      const double a = a_[i];
+      const double a = a_[i] * noise_gain;
       a_[i] = physics_.gain * (0.96 * a + 0.28 * b_[i]);
       b_[i] = physics_.gain * (0.96 * b_[i] - 0.28 * a);
     }

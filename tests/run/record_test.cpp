@@ -20,6 +20,14 @@ std::vector<std::byte> documented(std::uint8_t version) {
   out.put<std::uint8_t>(0);
   for (const std::int64_t sent : {8000, 900}) out.put(sent);
   if (version >= 3) out.put<std::int64_t>(0);
+  if (version >= 4) {
+    // No initial state, a budget of 1,000 steps, no solver, no findings, and the restart's cost.
+    for (const int count : {0, 1000, 0, 0}) out.put_varint(count);
+    out.put(0.0);
+    for (const int count : {0, 0, 0}) out.put_varint(count);
+    out.put(3e-9);
+    return bytes;
+  }
   out.put<std::uint8_t>(1);
   out.put(1.01);
   out.put<std::uint8_t>(1);
@@ -29,24 +37,24 @@ std::vector<std::byte> documented(std::uint8_t version) {
 }
 
 TEST(Record, ReadsEveryVersionAndWritesTheLast) {
-  for (const std::uint8_t version : {1, 2, 3}) {
+  for (const std::uint8_t version : {1, 2, 3, 4}) {
     Books books{budget::Budget({.tolerance = 1e-3, .steps = 1000})};
-    std::optional<Calibration> calibration;
-    read_record(documented(version), books, calibration);
+    const auto dossier = read_record(documented(version), books);
     EXPECT_DOUBLE_EQ(books.budget.error_estimate(), 2e-4);
     EXPECT_EQ(books.bytes_sent, 900);
-    EXPECT_EQ(calibration.value_or(Calibration{}).sensitivities, std::vector({3.0, 7.0}));
-    EXPECT_EQ(write_record(books, calibration), documented(3));
+    EXPECT_EQ(dossier.has_value(), version == 4);
+    const Dossier same{.identity = {.budget_steps = 1000}, .restart_cost = 3e-9};
+    EXPECT_EQ(write_record(books, dossier.value_or(same)), documented(4));
   }
 }
 
 TEST(Record, RefusesANewerVersionAndEveryCut) {
   Books books{budget::Budget({})};
-  std::optional<Calibration> calibration;
-  EXPECT_THROW(read_record(documented(4), books, calibration), Error);
-  const auto bytes = documented(3);
-  for (std::size_t size = 0; size < bytes.size(); ++size) {
-    EXPECT_THROW(read_record(std::span(bytes).first(size), books, calibration), Error);
+  EXPECT_THROW(read_record(documented(5), books), Error);
+  for (const auto& bytes : {documented(3), documented(4)}) {
+    for (std::size_t size = 0; size < bytes.size(); ++size) {
+      EXPECT_THROW(read_record(std::span(bytes).first(size), books), Error);
+    }
   }
 }
 

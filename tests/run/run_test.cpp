@@ -1,9 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <filesystem>
-#include <random>
-
+#include "membrane.hpp"
 #include "oscillators.hpp"
 
 namespace sbx::test {
@@ -51,11 +49,6 @@ TEST(Run, KeepsThePromiseFarPastItsBudget) {
   EXPECT_LT(final_error(run), 1e-3);
 }
 
-TEST(Run, IsLosslessWithoutASensitivity) {
-  Oscillators run(lossy, {.stated_sensitivity = 0});
-  EXPECT_EQ(final_error(run), 0);
-}
-
 TEST(Run, IsLosslessBelowTheRoundOff) {
   Oscillators run({.tolerance = 1e-15, .steps = steps, .compress = Compress::always});
   EXPECT_EQ(final_error(run), 0);
@@ -69,9 +62,9 @@ TEST(Run, ExtraEnergyReportsChangeNoBit) {
   EXPECT_EQ(chatty.error_against(plain), 0);
 }
 
-TEST(Run, NoticesASensitivityThatIs100TimesTooLow) {
+TEST(Run, NoticesNoiseThatCostsFarMoreThanItDidInTheChecks) {
   Oscillators run({.tolerance = 1e-3, .steps = 1000, .compress = Compress::always},
-                  {.stated_sensitivity = 0.01});
+                  {.late_gain = 16});
   try {
     run.advance_to(1000);
   } catch (const Error& error) {
@@ -82,7 +75,7 @@ TEST(Run, NoticesASensitivityThatIs100TimesTooLow) {
 }
 
 TEST(Run, HaltsOnceAWrongSensitivityHasLostThePromise) {
-  Oscillators run(lossy, {.stated_sensitivity = 1e-5});
+  Oscillators run(lossy, {.late_gain = 256});
   EXPECT_THAT([&] { run.advance_to(steps); }, throws(Exit::promise_lost));
 }
 
@@ -92,7 +85,6 @@ TEST(Run, RefusesOptionsThatMakeNoSense) {
         Options{.steps = 0}, Options{.steps = 1, .round_off = -1}}) {
     EXPECT_THAT([&] { sbx::Run(MPI_COMM_WORLD, options); }, throws(Exit::bad_input));
   }
-  EXPECT_THAT([] { Oscillators(lossy, {.stated_sensitivity = -1}); }, throws(Exit::bad_input));
 }
 
 TEST(Run, RefusesOptionsThatDifferBetweenRanks) {
@@ -144,7 +136,7 @@ struct Pendulums {
 TEST(Run, RefusesASolverThatSwapsItsTimeLevels) {
   sbx::Run run(MPI_COMM_WORLD, raw);
   Pendulums solver(run);
-  for (int step = 0; step < 100; ++step) {
+  for (int step = 0; step < 110; ++step) {
     solver.step_in_place();
     run.end_step();
   }
@@ -155,7 +147,7 @@ TEST(Run, RefusesASolverThatSwapsItsTimeLevels) {
     }
   };
   EXPECT_NO_THROW(swap_for(2)) << "once may be a crest";
-  EXPECT_THAT([&] { swap_for(3); }, ThrowsMessage<Error>(HasSubstr("instead of swapping")));
+  EXPECT_THAT([&] { swap_for(20); }, ThrowsMessage<Error>(HasSubstr("swaps or rebinds")));
 }
 
 TEST(Calibration, RefusesStepsThatChangeTheProtectedBytes) {
@@ -178,8 +170,8 @@ TEST(Calibration, RefusesAStateThatIsNotAllProtected) {
 
 TEST(Calibration, FindsTheSensitivitiesAtAnyScale) {
   for (const double amplitude : {0.0, 1e-40, 1.0, 1e15}) {
-    Oscillators run(lossy, {.amplitude = amplitude, .round_trips = 2, .stated_sensitivity = 0});
-    const auto calibration = run.calibrate();
+    Oscillators run(lossy, {.amplitude = amplitude, .round_trips = 2});
+    const auto calibration = run.calibration;
     EXPECT_TRUE(calibration.model_holds);
     EXPECT_EQ(calibration.sensitivities.size(), 2U);
     EXPECT_THAT(calibration.sensitivities,
@@ -188,8 +180,7 @@ TEST(Calibration, FindsTheSensitivitiesAtAnyScale) {
 }
 
 TEST(Calibration, LeavesTheStateAndKeepsThePromise) {
-  Oscillators run(lossy, {.stated_sensitivity = 0});
-  run.calibrate();
+  Oscillators run(lossy);
   EXPECT_EQ(run.error_against(Oscillators(raw)), 0);
   EXPECT_THAT(final_error(run), DoubleNear(0.85e-3, 0.15e-3));
 }
@@ -197,27 +188,17 @@ TEST(Calibration, LeavesTheStateAndKeepsThePromise) {
 TEST(Calibration, GoesLosslessWhenErrorsGrowByThemselves) {
   const Physics unstable{.gain = 1.005};
   Oscillators run(lossy, unstable);
-  const auto calibration = run.calibrate();
+  const auto calibration = run.calibration;
   EXPECT_FALSE(calibration.model_holds);
-  EXPECT_NEAR(calibration.growth, std::pow(unstable.gain, 64), 0.01);
+  EXPECT_NEAR(calibration.growth, std::pow(unstable.gain, 256), 0.1);
   EXPECT_EQ(final_error(run, unstable), 0);
 }
 
 class Checkpoints : public testing::Test {
  public:
-  Checkpoints() {
-    unsigned name = std::random_device()();
-    MPI_Bcast(&name, 1, MPI_UNSIGNED, 0, MPI_COMM_WORLD);
-    options.checkpoint = {
-        .folder = std::filesystem::temp_directory_path() / ("sbx-run-" + std::to_string(name)),
-        .every_steps = 7};
-  }
-  ~Checkpoints() override {
-    MPI_Barrier(MPI_COMM_WORLD);
-    std::error_code another_rank_was_first;
-    std::filesystem::remove_all(options.checkpoint.folder, another_rank_was_first);
-  }
+  Checkpoints() { options.checkpoint = {.folder = folder.path, .every_steps = 7}; }
 
+  Folder folder;
   Options options = lossy;
 };
 
@@ -270,9 +251,9 @@ TEST_F(Checkpoints, HoldAnExactStartToItsStatedTolerance) {
 TEST_F(Checkpoints, CarryTheLedgerAndTheCalibrationThroughThirtyRestarts) {
   std::vector<double> first_sensitivities;
   for (std::int64_t last = 3; last <= 90; last += 3) {
-    Oscillators run(options, {.stated_sensitivity = 0});
+    Oscillators run(options);
     ASSERT_EQ(run.steps_done, last - 3);
-    const auto sensitivities = run.calibrate().sensitivities;
+    const auto sensitivities = run.calibration.sensitivities;
     if (first_sensitivities.empty()) first_sensitivities = sensitivities;
     EXPECT_EQ(sensitivities, first_sensitivities);
     run.advance_to(last);

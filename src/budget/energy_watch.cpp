@@ -1,0 +1,64 @@
+#include "budget/energy_watch.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace sbx::budget {
+namespace {
+
+/// A sum in `float` over a large grid is off by up to this share.
+constexpr double kSumError = 1e-5;
+/// In units of round-off: what a step that passes for conservative may gain or lose.
+constexpr double kMostDrift = 32;
+constexpr double kDeviations = 6;
+/// A spread under this cannot be told from it with a few draws.
+constexpr double kLeastSpread = 0.02;
+/// An energy that the scheme does not quite conserve wobbles by less than this factor.
+constexpr double kMostWobble = 2;
+constexpr std::int64_t kStepsToSettle = 32;
+
+}  // namespace
+
+// An error e changes the energy by E(e) + 2 <u, e>. The second term is near its bound only where
+// few modes carry the error.
+auto EnergyWatch::compare(const Reading& before, const Reading& now, double error_energy) const
+    -> Surprise {
+  const double alignment = std::min(kDeviations * std::max(expected_.spread, kLeastSpread), 1.0);
+  const double drift =
+      kMostDrift * expected_.precision * static_cast<double>(now.step - before.step);
+  const double slack = 2 * error_energy + (kSumError + drift) * before.energy +
+                       2 * alignment * std::sqrt(error_energy) * std::sqrt(before.energy);
+  const double wobble = watching_ && !expected_.conserves ? kMostWobble : 1;
+  if (!(now.energy <= wobble * before.energy + slack)) return Surprise::rise;
+  return expected_.conserves && now.energy < before.energy - slack ? Surprise::fall
+                                                                   : Surprise::none;
+}
+
+auto EnergyWatch::note(std::int64_t step, double energy, double error_energy) -> Surprise {
+  const Reading now{step, energy};
+  const Reading last = last_;
+  last_ = now;
+  Surprise surprise = Surprise::none;
+  if (last.energy > 0) surprise = compare(settled_, now, error_energy);
+  if (last.energy > 0 && expected_.conserves && surprise == Surprise::none) {
+    surprise = compare(last, now, error_energy);
+  }
+  if (!(last.energy > 0) || surprise != Surprise::none) {
+    const bool was_watching = watching_;
+    watching_ = watching_ && surprise == Surprise::none;
+    settled_ = now;
+    calm_since_ = step;
+    if (surprise == Surprise::none) last_calm_step_ = step;
+    return was_watching ? surprise : Surprise::none;
+  }
+
+  last_calm_step_ = step;
+  if (watching_ && !expected_.conserves && energy < settled_.energy) settled_ = now;
+  // Sources that go on feeding a box also leave pauses, but none as long as the time before.
+  const auto patience =
+      expected_.conserves ? kStepsToSettle : std::max(calm_since_, kStepsToSettle);
+  watching_ = watching_ || step - calm_since_ >= patience;
+  return Surprise::none;
+}
+
+}  // namespace sbx::budget

@@ -1,0 +1,44 @@
+// Turns an allowance of error energy into a noise for each use of a plan, and the noise that they
+// added back into error energy.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "budget/guard.hpp"
+#include "exchange/exchanger.hpp"
+#include "run/findings.hpp"
+
+namespace sbx::run {
+
+/// Over the groups, each by the values that may get noise in it.
+double mean_sensitivity(const UseCost& cost, const exchange::Census& census);
+
+class Allotment {
+ public:
+  /// `unit` is the caller's energy for a unit of that in `costs`.
+  Allotment(exchange::Exchanger& exchanger, std::span<const UseCost> costs, double unit = 1);
+
+  [[nodiscard]] std::size_t uses() const { return shares_.size(); }
+
+  /// From the next step on, the exchanges of each add at most the square of `error`.
+  void allow(double error);
+  /// The same with test noise, which is sure to be added, and is not charged.
+  void inject(double error);
+  /// Since the last call. The charge is this rank's, and `per_value` is for one step.
+  budget::Noise take_noise();
+
+ private:
+  struct Share {
+    exchange::Use use;
+    std::vector<double> sensitivities;
+    std::vector<codec::Noise> unit_noise;
+  };
+
+  exchange::Exchanger* exchanger_;
+  std::vector<Share> shares_;
+  double unit_per_value_ = 0;
+  double allowed_ = 0;
+};
+
+}  // namespace sbx::run

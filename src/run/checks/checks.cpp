@@ -1,0 +1,177 @@
+#include "run/checks/checks.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+
+#include "base/bytes.hpp"
+#include "base/checksum.hpp"
+#include "comm/machines.hpp"
+#include "run/checks/identity.hpp"
+#include "run/checks/noise_checks.hpp"
+#include "run/checks/step_checks.hpp"
+
+namespace sbx::run {
+namespace {
+
+constexpr std::int64_t kFewestSteps = 2 * kFirstLossyStep;
+
+}  // namespace
+
+void Checks::before_restore(bool surely_initial) {
+  surely_initial_ = surely_initial;
+  if (stores_) dossier_.identity.initial = subject_.state->sketch();
+  if (stores_ || surely_initial) initial_.emplace(*subject_.state, *subject_.checkpointer);
+}
+
+void Checks::after_restore(std::optional<Dossier> stored, std::int64_t steps_done) {
+  auto& initial = dossier_.identity.initial;
+  // A program that knows that it will resume may leave its arrays empty.
+  const bool unset = !surely_initial_ && initial && initial->is_zero();
+  if (!stored) {
+    if (steps_done > 0 && !surely_initial_) initial.reset();
+    return;
+  }
+  if (initial && !unset) require_same_start(stored->identity, *initial);
+  if (unset && stored->identity.initial && !stored->identity.initial->is_zero()) initial_.reset();
+  dossier_ = std::move(*stored);
+  const auto& sizes = dossier_.identity.sizes;
+  if (sizes.size() == subject_.state->size()) {
+    for (std::size_t i = 0; i < sizes.size(); ++i) (*subject_.state)[i].constant = sizes[i] == 0;
+  } else {
+    dossier_ = {.identity = {.initial = dossier_.identity.initial},
+                .restart_cost = dossier_.restart_cost};
+  }
+}
+
+void Checks::examine(const Request& request) {
+  subject_.solver = request.solver;
+  subject_.last_step = request.last_step;
+  subject_.bytes = request.bytes;
+  subject_.precision = request.precision;
+  subject_.arithmetic = request.arithmetic;
+  lasting_ = request.lasting;
+  examined_ = true;
+  lossy_ = request.lossy;
+  Identity& identity = dossier_.identity;
+  auto& findings = dossier_.findings;
+  const bool fresh = request.steps_done == 0 && !identity.knows_solver();
+  if (fresh && !surely_initial_ && identity.initial &&
+      !alike(*identity.initial, subject_.state->sketch(), 0)) {
+    identity.initial.reset();
+  }
+
+  with_trial([&](Trial& trial) {
+    if (identity.knows_solver()) {
+      require_same_solver(identity, trial, request.steps_done, initial_ ? &*initial_ : nullptr);
+    }
+    const bool wanted = request.listener != nullptr && findings && findings->why_exact.empty();
+    if (findings && request.lossy &&
+        (findings->layout != layout_of(*findings) || wanted ||
+         (request.last_step_is_known && request.last_step > findings->last_step))) {
+      // What the run itself has shown stays true.
+      if (findings->why_exact.empty()) findings.reset();
+    }
+    if (request.lossy ? !findings : !identity.knows_solver()) examine_anew(trial, request);
+    if (!request.lossy || !findings || !findings->why_exact.empty() || findings->report_unit > 0)
+      return;
+    if (lasting_) {
+      findings->report_unit = 1;
+    } else {
+      gauge_.emplace(trial, identity.sizes, request.steps_done);
+    }
+  });
+
+  if (!surely_initial_) initial_.reset();
+  if (!lasting_) subject_.solver = nullptr;
+  silent_ = identity.amplitude > 0 && (stores_ || lasting_) && subject_.state->at_rest();
+  news_.findings_changed = true;
+  // With its sources sampled over the whole run, a rise in a client's loop is most likely theirs.
+  if (findings && (lasting_ || !request.last_step_is_known || !findings->driven)) {
+    watch_.emplace(budget::EnergyWatch::Expectation{findings->conserves, findings->driven,
+                                                    findings->spread, subject_.precision});
+  }
+}
+
+void Checks::examine_anew(Trial& trial, const Request& request) {
+  Identity& identity = dossier_.identity;
+  Findings findings{.last_step = request.last_step};
+  StepChecks steps(trial, identity, findings);
+  const bool affine = steps.identify(request.steps_done == 0);
+  if (findings.why_exact.empty() && !trial.changed_bytes().empty()) {
+    findings.why_exact = fmt::format(
+        "the step changes {}, whose errors sbx cannot follow. Take the "
+        "time from the step's argument",
+        trial.changed_bytes());
+  }
+  if (findings.why_exact.empty() && request.last_step < kFewestSteps) {
+    findings.why_exact = "the run has too few steps to check";
+  }
+  if (request.lossy && affine && findings.why_exact.empty()) {
+    steps.check_affine_and_steady();
+  } else {
+    steps.require_replay();
+  }
+  if (!request.lossy) return;
+
+  for (std::size_t array = 0; array < subject_.state->size(); ++array) {
+    const Part& part = (*subject_.state)[array];
+    // Such an error is outside the budget, and one where the energy does not look has no bound.
+    const bool exact =
+        part.rounding == Rounding::by_its_own_bound
+            ? !findings.why_exact.empty() || steps.matters(array)
+            : part.rounding == Rounding::by_the_budget && findings.shares[array] == 0;
+    if (!exact) continue;
+    findings.exact_items.push_back(part.item);
+    subject_.checkpointer->make_exact(part.item);
+  }
+  NoiseChecks noise(trial, identity, findings);
+  if (findings.why_exact.empty() && noise.check_energy()) {
+    noise.measure(stores_, steps.odd_steps(), request.listener);
+    steps.require_same_source();
+  }
+  findings.layout = layout_of(findings);
+  dossier_.findings = std::move(findings);
+}
+
+// Costs are measured on the blocks that get noise, and those depend on who is where.
+std::uint64_t Checks::layout_of(const Findings& findings) const {
+  std::vector<std::byte> bytes;
+  base::ByteWriter out(bytes);
+  out.put(compress_);
+  for (const int machine : comm::machine_of_each_rank(*subject_.comm)) out.put(machine);
+  for (const UseCost& cost : findings.costs) {
+    if (cost.plan >= subject_.exchanger->plans()) return 0;
+    const auto& census = subject_.exchanger->census(cost.plan);
+    out.put(census.values);
+    for (const double share : census.lossy_shares) out.put(share);
+  }
+  return base::checksum(bytes);
+}
+
+void Checks::with_trial(const std::function<void(Trial&)>& work) {
+  const auto start = std::chrono::steady_clock::now();
+  testing_ = true;
+  Trial trial(subject_);
+  work(trial);
+  trial.close();
+  testing_ = false;
+  news_.interrupted = true;
+  test_steps_ += trial.steps_taken();
+  seconds_ += std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+}
+
+bool Checks::allows_loss(std::int64_t steps_done) const {
+  const auto& findings = dossier_.findings;
+  return lossy_ && findings && findings->why_exact.empty() && findings->report_unit > 0 &&
+         steps_done >= kFirstLossyStep;
+}
+
+void Checks::start_over() {
+  if (initial_ && surely_initial_) initial_->put_back();
+  if (watch_) watch_->note(0, 0, 0);
+  watch_from_ = 0;
+}
+
+}  // namespace sbx::run

@@ -1,0 +1,110 @@
+// Decides what in a run may be lossy: when to check the solver, and what the findings then allow.
+// docs/accuracy.md lists the checks.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "budget/energy_watch.hpp"
+#include "run/checks/trial.hpp"
+#include "run/checks/unit_gauge.hpp"
+#include "run/observer.hpp"
+#include "run/record.hpp"
+
+namespace sbx::run {
+
+/// Every call is collective unless it is const.
+class Checks {
+ public:
+  /// The solver and its steps are given later. `stores` says whether there is a store.
+  Checks(const Subject& subject, Compress compress, bool stores)
+      : subject_(subject), compress_(compress), stores_(stores) {}
+
+  struct Request {
+    const Solver* solver = nullptr;
+    std::int64_t steps_done = 0;
+    std::int64_t last_step = 0;
+    /// Whether that is the run's last, and not just the last that may be sampled.
+    bool last_step_is_known = false;
+    /// Whether the solver may be called until the run ends.
+    bool lasting = false;
+    /// Whether the run may lose anything, or has lost it unchecked. If not, only its restarts are
+    /// checked.
+    bool lossy = false;
+    std::span<const Bytes> bytes;
+    double precision = 0;
+    std::fenv_t arithmetic{};
+    Observer* listener = nullptr;
+  };
+
+  /// The arrays hold the initial state, or may be given it only after a restore that finds nothing.
+  void before_restore(bool surely_initial);
+  /// `stored` is empty on a fresh start, and for a store from before the checks.
+  void after_restore(std::optional<Dossier> stored, std::int64_t steps_done);
+  void examine(const Request& request);
+
+  /// Call these in this order after each real step. The first takes this rank's report, and the
+  /// second the ledger's latest total, if there is a new one that the guard does not watch.
+  void after_step(std::int64_t steps_done, const std::optional<Energy>& share);
+  void note_energy(std::int64_t steps_done, std::int64_t reported_at, double energy,
+                   double error_energy);
+  void before_step(std::int64_t steps_done) const;
+  /// Puts the initial state back, after `before_restore(true)`.
+  void start_over();
+
+  [[nodiscard]] Dossier& dossier() { return dossier_; }
+  [[nodiscard]] const std::optional<Findings>& findings() const { return dossier_.findings; }
+  /// Whether step `steps_done` and the checkpoint before it may use the findings' costs.
+  [[nodiscard]] bool allows_loss(std::int64_t steps_done) const;
+  [[nodiscard]] bool wants_report(std::int64_t steps_done) const {
+    return testing_ || (gauge_ && gauge_->due_step() == steps_done);
+  }
+  /// After `after_step`: that step's noise cost up to this many times what the costs had said.
+  [[nodiscard]] double undercharge() const { return undercharge_; }
+  [[nodiscard]] bool examined() const { return examined_; }
+  [[nodiscard]] double seconds() const { return seconds_; }
+  [[nodiscard]] std::int64_t test_steps() const { return test_steps_; }
+
+  /// What has happened since the last call.
+  struct News {
+    bool findings_changed = false;
+    /// The solver has taken test steps, so its net input counts from here.
+    bool interrupted = false;
+  };
+  News take_news() { return std::exchange(news_, {}); }
+
+ private:
+  void with_trial(const std::function<void(Trial&)>& work);
+  void examine_anew(Trial& trial, const Request& request);
+  [[nodiscard]] std::uint64_t layout_of(const Findings& findings) const;
+  void listen_for_first_sound(std::int64_t steps_done, bool marked);
+  void note_pattern(std::int64_t steps_done);
+  void explain(budget::EnergyWatch::Surprise surprise, std::int64_t from, std::int64_t to);
+  void give_up(std::string why);
+
+  Subject subject_;
+  Compress compress_;
+  bool stores_;
+  Dossier dossier_;
+  std::optional<Shelf> initial_;
+  bool surely_initial_ = false;
+  bool examined_ = false;
+  bool lossy_ = false;
+  bool lasting_ = false;
+  bool testing_ = false;
+  bool silent_ = false;
+  std::optional<UnitGauge> gauge_;
+  std::optional<budget::EnergyWatch> watch_;
+  std::int64_t watch_from_ = 0;
+  std::set<std::vector<exchange::Use>> patterns_;
+  News news_;
+  double undercharge_ = 1;
+  double seconds_ = 0;
+  std::int64_t test_steps_ = 0;
+};
+
+}  // namespace sbx::run

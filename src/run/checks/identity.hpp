@@ -1,0 +1,24 @@
+// Whether a store is this problem's. A fingerprint says what the client remembered to put in it;
+// the initial state, the sources and the step's answer to a probe say the rest.
+#pragma once
+
+#include "run/checks/trial.hpp"
+#include "run/findings.hpp"
+
+namespace sbx::run {
+
+/// Both throw `Exit::bad_input` and name what differs.
+void require_same_start(const Identity& stored, const Sketch& initial);
+/// Sources after `steps_done` have had no part in the store. `initial` is null if the initial state
+/// is not known.
+void require_same_solver(const Identity& stored, Trial& trial, std::int64_t steps_done,
+                         const Shelf* initial);
+
+/// An iterative solver may remember its last answer, and repeat a step only to this share.
+inline constexpr double kReplayShare = 1e-5;
+[[noreturn]] void refuse_hidden_state();
+
+/// The share by which round-off may part two results of one step.
+double round_off_share(double precision);
+
+}  // namespace sbx::run

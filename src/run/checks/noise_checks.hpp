@@ -1,0 +1,57 @@
+// What an error costs, and whether it stays at that. The step is known to be affine by now, so
+// noise on a state at rest is the error itself, and at the findings' amplitude it drowns the
+// sources.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "run/checks/trial.hpp"
+#include "run/findings.hpp"
+#include "run/observer.hpp"
+
+namespace sbx::run {
+
+class NoiseChecks {
+ public:
+  NoiseChecks(Trial& trial, const Identity& identity, Findings& findings)
+      : trial_(&trial), identity_(&identity), findings_(&findings) {}
+
+  /// Takes the energy of the probe before and after a step. Returns whether it is a quadratic form.
+  bool check_energy();
+  /// Fills in the costs of the exchanges and of a checkpoint.
+  /// `odd_steps` use the plans in their own ways. The `listener` may be null.
+  void measure(bool stores, std::span<const std::int64_t> odd_steps, Observer* listener);
+  /// Raises each cost to that in step `n`. Returns the highest factor.
+  double cover_step(std::int64_t n);
+
+ private:
+  /// The course of an error, against its energy at the start.
+  struct Course {
+    double highest = 1;
+    double last = 1;
+    double growth = 1;  ///< Over the last half.
+    bool bounded = true;
+  };
+
+  double sensitivity(exchange::Use use, std::int64_t n);
+  void measure_exchanges();
+  void kick();
+  void allow_for_luck();
+  void scale_costs(double factor);
+  std::optional<Shelf> checkpoint_error();
+  Course follow(const Shelf* checkpoint_error, Observer* listener);
+  [[nodiscard]] ErrorProbe error_probe() const;
+  [[nodiscard]] double probe_energy() const;
+
+  Trial* trial_;
+  const Identity* identity_;
+  Findings* findings_;
+  std::set<std::vector<exchange::Use>> patterns_;  ///< The orders of uses that the costs cover.
+  std::vector<std::int64_t> uncovered_steps_;
+};
+
+}  // namespace sbx::run

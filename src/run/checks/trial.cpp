@@ -1,0 +1,128 @@
+#include "run/checks/trial.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "base/arithmetic.hpp"
+#include "base/assert.hpp"
+#include "pulse/pulse.hpp"
+
+namespace sbx::run {
+
+Trial::Trial(const Subject& subject) : subject_(subject), real_(shelve()) {
+  exchanger().end_step();
+  exchanger().make_exact();
+  for (const Bytes& item : subject.bytes) {
+    // Those that change by themselves, as with a clock, say nothing.
+    if (auto bytes = item.save(); bytes == item.save()) {
+      saved_bytes_.push_back({&item, std::move(bytes)});
+    }
+  }
+}
+
+void Trial::close() {
+  put_bytes_back();
+  real_.put_back();
+  exchanger().make_exact();
+  exchanger().take_traffic();
+}
+
+void Trial::load_rest() const {
+  state().set_zero();
+  for (std::size_t array = 0; array < state().size(); ++array) {
+    if (state()[array].constant) real_.put_back(array);
+  }
+}
+
+void Trial::add_probe(std::span<const double> sizes, double amplitude, std::uint64_t seed) const {
+  std::vector<double> scaled(sizes.begin(), sizes.end());
+  for (double& size : scaled) size *= amplitude;
+  state().add_white(scaled, seed);
+}
+
+// A test state may overflow where a real one never does, so nothing traps.
+template <class Call>
+auto Trial::call_solver(const Call& call) const {
+  const base::DefaultArithmetic ours;
+  std::fenv_t trapping;
+  std::fesetenv(&subject_.arithmetic);
+  std::feholdexcept(&trapping);
+  pulse::working();
+  return call();
+}
+
+void Trial::step(std::int64_t steps_done) {
+  SBX_ASSERT(steps_done >= 0 && steps_done < subject_.last_step);
+  exchanger().begin_step();
+  call_solver([&] { subject_.solver->step(steps_done); });
+  exchanger().end_step();
+  if (++steps_taken_ == 1 || !changed_bytes_.empty()) put_bytes_back();
+}
+
+double Trial::energy(double amplitude) {
+  state().scale(1 / amplitude);
+  const double share = call_solver(subject_.solver->energy);
+  state().scale(amplitude);
+  return subject_.comm->all_reduce(share, MPI_SUM);
+}
+
+void Trial::rough_step(std::int64_t steps_done) {
+  exchanger().coarsen(kRoughShare);
+  step(steps_done);
+  exchanger().coarsen(0);
+}
+
+double Trial::rough_energy(double amplitude) {
+  exchanger().coarsen(kRoughShare);
+  const double total = energy(amplitude);
+  exchanger().coarsen(0);
+  return total;
+}
+
+double Trial::report() {
+  return subject_.comm->all_reduce(call_solver(subject_.solver->report).energy, MPI_SUM);
+}
+
+Sketch Trial::source(std::int64_t n) {
+  load_rest();
+  step(n);
+  return state().sketch();
+}
+
+Sketch Trial::response(const Sketch& source, std::int64_t n, std::span<const double> sizes,
+                       double amplitude, std::initializer_list<std::uint64_t> seeds) {
+  load_rest();
+  for (const auto seed : seeds) add_probe(sizes, amplitude, seed);
+  step(n);
+  Sketch response = 1 / amplitude * (state().sketch() - source);
+  for (std::size_t array = 0; array < sizes.size(); ++array) {
+    const auto nodes = static_cast<double>(volume(state()[array].grid));
+    response.add_term(array, sizes[array] * std::sqrt(nodes / 3));
+  }
+  return response;
+}
+
+void Trial::put_bytes_back() {
+  std::string changed;
+  std::string complaint;
+  for (const auto& [item, bytes] : saved_bytes_) {
+    if (item->save() == bytes) continue;
+    changed = item->name;
+    if (!bytes.empty() && item->load) item->load(bytes);
+    if (item->save() == bytes) continue;
+    complaint = fmt::format(
+        "a test step changed {}, and loading it did not put it back. A step must take the time "
+        "from its argument, and record nothing",
+        item->name);
+  }
+  const auto& comm = *subject_.comm;
+  const int first = comm.all_reduce(changed.empty() ? comm.size() : comm.rank(), MPI_MIN);
+  if (first == comm.size()) return;
+  comm.refuse_together(complaint);
+  changed_bytes_ = comm.broadcast(changed, first);
+}
+
+double power_of_two_above(double value) { return std::exp2(std::ceil(std::log2(value))); }
+
+}  // namespace sbx::run

@@ -1,0 +1,98 @@
+// The solver at work on test states, while its real state waits on a shelf.
+#pragma once
+
+#include <cfenv>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "exchange/exchanger.hpp"
+#include "run/state.hpp"
+#include "sbx/solver.hpp"
+
+namespace sbx::run {
+
+/// See `Trial::rough_step`.
+inline constexpr double kRoughShare = 0.01;
+
+/// All that the checks act on.
+struct Subject {
+  const comm::Communicator* comm = nullptr;
+  exchange::Exchanger* exchanger = nullptr;
+  checkpoint::Checkpointer* checkpointer = nullptr;
+  State* state = nullptr;
+  std::span<const Bytes> bytes{};
+  const Solver* solver = nullptr;
+  /// `Solver::step` may be called with the steps before this one.
+  std::int64_t last_step = 0;
+  std::int64_t budget_steps = 0;
+  /// The unit round-off of the coarsest type in the state or the plans.
+  double precision = 0;
+  /// The client's own, such as flushing subnormal numbers.
+  std::fenv_t arithmetic{};
+};
+
+/// Every call is collective. Exchanges are exact unless a check gives them noise.
+class Trial {
+ public:
+  explicit Trial(const Subject& subject);
+
+  /// Gives the solver its real state back.
+  void close();
+
+  [[nodiscard]] const Subject& subject() const { return subject_; }
+  [[nodiscard]] State& state() const { return *subject_.state; }
+  [[nodiscard]] exchange::Exchanger& exchanger() const { return *subject_.exchanger; }
+  [[nodiscard]] Shelf shelve() const { return {state(), *subject_.checkpointer}; }
+
+  void load_real_state() const { real_.put_back(); }
+  /// All but the constants become 0.
+  void load_rest() const;
+  /// Adds white noise of `amplitude * sizes`. Each `seed` names another.
+  void add_probe(std::span<const double> sizes, double amplitude, std::uint64_t seed = 1) const;
+
+  void step(std::int64_t steps_done);
+  /// These two let the exchanges be off by a percent, which takes a quarter of the bytes. That only
+  /// ever raises an error's energy, but for chance.
+  void rough_step(std::int64_t steps_done);
+  double rough_energy(double amplitude = 1);
+
+  /// The energy of the state divided by `amplitude`, a power of two, which keeps the solver's sums
+  /// in the range of their type.
+  double energy(double amplitude = 1);
+  /// `Solver::report` after the last step.
+  double report();
+
+  /// What step `n` makes of a state at rest.
+  Sketch source(std::int64_t n);
+  /// What it makes of a probe, less `source`, and per unit of amplitude.
+  Sketch response(const Sketch& source, std::int64_t n, std::span<const double> sizes,
+                  double amplitude, std::initializer_list<std::uint64_t> seeds = {1});
+
+  /// The name of protected bytes that a step has changed, if any. They were put back.
+  [[nodiscard]] const std::string& changed_bytes() const { return changed_bytes_; }
+  [[nodiscard]] std::int64_t steps_taken() const { return steps_taken_; }
+
+ private:
+  struct SavedBytes {
+    const Bytes* item;
+    std::vector<std::byte> bytes;
+  };
+
+  template <class Call>
+  auto call_solver(const Call& call) const;
+  void put_bytes_back();
+
+  Subject subject_;
+  Shelf real_;
+  std::vector<SavedBytes> saved_bytes_;
+  std::string changed_bytes_;
+  std::int64_t steps_taken_ = 0;
+};
+
+/// The least power of two that is no less than `value`, which must be positive.
+double power_of_two_above(double value);
+
+}  // namespace sbx::run

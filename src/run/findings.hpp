@@ -1,0 +1,106 @@
+// What the checks have learnt of a solver. A checkpoint holds it, so that a restart need not repeat
+// them. It is the same on every rank.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "run/sketch.hpp"
+
+namespace sbx::run {
+
+/// What a step makes of a state at rest.
+struct SourceSample {
+  std::int64_t step = 0;
+  Sketch sketch;
+  /// It is from a client's loop, whose callback may leave the sources out.
+  bool only_heard = false;
+  static auto fields(auto& s) { return std::tie(s.step, s.sketch, s.only_heard); }
+};
+
+/// Tells one problem from another, to round-off and on any number of ranks.
+struct Identity {
+  /// None if the solver sets its initial state after `restore`, and so only on a fresh start.
+  std::optional<Sketch> initial{};
+  std::int64_t budget_steps = 0;
+
+  /// The rest is known once a solver has been checked.
+  std::int64_t typical_step = 0;
+  /// Of the test state in each array, which gives all the same energy. 0 marks a constant.
+  std::vector<double> sizes{};
+  /// Of the test state that `answer` belongs to. If it is 0, the answer is to the initial state,
+  /// since the solver is not affine and may not bear a state of rest.
+  double amplitude = 0;
+  std::optional<Sketch> answer{};
+  std::vector<SourceSample> sources{};
+
+  [[nodiscard]] bool knows_solver() const { return !sizes.empty(); }
+  static auto fields(auto& s) {
+    return std::tie(s.initial, s.budget_steps, s.typical_step, s.sizes, s.amplitude, s.answer,
+                    s.sources);
+  }
+};
+
+/// What noise in one group of one use of a plan does.
+struct GroupCost {
+  /// The error energy for a unit of the exchanger's charge.
+  double sensitivity = 0;
+  /// See `codec::Noise`.
+  double first_tap = 0;
+  double second_tap = 0;
+  double harm = 1;
+  static auto fields(auto& s) { return std::tie(s.sensitivity, s.first_tap, s.second_tap, s.harm); }
+};
+
+struct UseCost {
+  std::uint32_t plan = 0;
+  std::uint32_t index = 0;
+  std::vector<GroupCost> groups{};
+  static auto fields(auto& s) { return std::tie(s.plan, s.index, s.groups); }
+};
+
+/// Energies are in the units of `Solver::energy`.
+struct Findings {
+  /// They hold for steps before this one, and for plans and machines with this digest.
+  std::int64_t last_step = 0;
+  std::uint64_t layout = 0;
+
+  /// If it is not empty, the run is exact. It says what was found, and what to do.
+  std::string why_exact{};
+  /// Whether an error that the run has had already may grow past any bound.
+  bool unbounded = false;
+  bool varies = false;  ///< The step changes with time.
+
+  /// Of the test states that drown the sources.
+  double amplitude = 1;
+  /// For each array: the energy of the test state's part in it.
+  std::vector<double> shares{};
+  /// For each array: whether it affects neither the energy nor any other array.
+  std::vector<std::uint8_t> outputs{};
+  /// For `State::highest_squares`: the error energy that a step's rounding adds.
+  std::vector<double> round_off{};
+  bool conserves = false;
+  bool driven = false;
+  bool energy_is_dear = false;
+
+  std::vector<UseCost> costs{};
+  /// The standard deviation of an error's energy, over its mean.
+  double spread = 0;
+  double growth = 1;
+  /// The energy in a unit of the protected items' own. 0: checkpoints are exact.
+  double item_unit = 0;
+  std::vector<std::string> exact_items{};
+  /// What the client reports for a unit of energy. 0: not known yet.
+  double report_unit = 0;
+
+  static auto fields(auto& s) {
+    return std::tie(s.last_step, s.layout, s.why_exact, s.unbounded, s.varies, s.amplitude,
+                    s.shares, s.outputs, s.round_off, s.conserves, s.driven, s.energy_is_dear,
+                    s.costs, s.spread, s.growth, s.item_unit, s.exact_items, s.report_unit);
+  }
+};
+
+}  // namespace sbx::run

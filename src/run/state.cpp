@@ -1,0 +1,119 @@
+#include "run/state.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace sbx::run {
+namespace {
+
+/// SplitMix64's finalizer. Stores hold sketches, so it must never change.
+std::uint64_t scramble(std::uint64_t bits) {
+  bits = (bits ^ (bits >> 30)) * 0xbf58476d1ce4e5b9;
+  bits = (bits ^ (bits >> 27)) * 0x94d049bb133111eb;
+  return bits ^ (bits >> 31);
+}
+
+/// Calls `work(value, bits)` with random bits that depend on `seed` and the place in the grid.
+template <class T, class Work>
+void for_each_node(std::span<T> values, const Part& part, std::uint64_t seed, const Work& work) {
+  constexpr std::uint64_t kGolden = 0x9e3779b97f4a7c15;
+  const auto& [origin, extent] = part.box;
+  const std::int64_t length = extent[2];
+  for (std::int64_t row = 0; length > 0 && row * length < std::ssize(values); ++row) {
+    const auto line = (origin[0] + row / extent[1]) * part.grid[1] + origin[1] + row % extent[1];
+    auto node =
+        scramble(seed) + static_cast<std::uint64_t>(line * part.grid[2] + origin[2]) * kGolden;
+    for (T& value : values.subspan(row * length, length)) work(value, scramble(node += kGolden));
+  }
+}
+
+}  // namespace
+
+void State::set_zero() {
+  for_each([](auto values, std::size_t /*array*/) { std::ranges::fill(values, 0); });
+}
+
+void State::scale(double factor) {
+  if (factor == 1) return;
+  for_each([=]<class T>(std::span<T> values, std::size_t /*array*/) {
+    for (T& value : values) value = static_cast<T>(value * factor);
+  });
+}
+
+void State::add_white(std::span<const double> sizes, std::uint64_t seed) {
+  for_each([&]<class T>(std::span<T> values, std::size_t array) {
+    if (sizes[array] == 0) return;
+    const double unit = sizes[array] * 0x1p-63;
+    for_each_node(values, parts_[array], (seed << 32) + array, [=](T& value, std::uint64_t bits) {
+      value = static_cast<T>(value + unit * static_cast<double>(static_cast<std::int64_t>(bits)));
+    });
+  });
+}
+
+Sketch State::sketch() {
+  std::vector<double> sums(size() * Sketch::kSums);
+  for (std::size_t array = 0; array < size(); ++array) {
+    std::array<double, 2 * Sketch::kSums> signed_sums{};
+    visit(array, [&](auto values) {
+      for_each_node(values, parts_[array], 0, [&](double value, std::uint64_t bits) {
+        signed_sums[bits % signed_sums.size()] += value;
+      });
+    });
+    for (std::size_t i = 0; i < Sketch::kSums; ++i) {
+      sums[array * Sketch::kSums + i] = signed_sums[i] - signed_sums[Sketch::kSums + i];
+    }
+  }
+  comm_->start_all_reduce(std::span(sums), MPI_SUM).wait();
+  return Sketch(std::move(sums));
+}
+
+std::vector<double> State::largest() {
+  std::vector<double> largest(size());
+  for_each([&]<class T>(std::span<T> values, std::size_t array) {
+    largest[array] = std::transform_reduce(
+        values.begin(), values.end(), T{0}, [](T a, T b) { return std::max(a, b); },
+        [](T value) { return std::isnan(value) ? static_cast<T>(INFINITY) : std::abs(value); });
+  });
+  comm_->start_all_reduce(std::span(largest), MPI_MAX).wait();
+  return largest;
+}
+
+bool State::at_rest() { return std::ranges::count(largest(), 0) == std::ssize(parts_); }
+
+double State::highest_squares(std::span<const double> weights) {
+  double highest = 0;
+  for_each([&](auto values, std::size_t array) {
+    if (weights[array] == 0) return;
+    const double squares = std::transform_reduce(values.begin(), values.end(), 0.0, std::plus{},
+                                                 [](double value) { return value * value; });
+    highest = std::max(highest, weights[array] * squares);
+  });
+  return highest;
+}
+
+Shelf::Shelf(State& state, checkpoint::Checkpointer& checkpointer) : state_(&state) {
+  arrays_.reserve(state.size());
+  for (std::size_t array = 0; array < state.size(); ++array) {
+    state.visit(array,
+                [&](auto values) { arrays_.push_back(checkpointer.park(std::as_bytes(values))); });
+  }
+}
+
+void Shelf::put_back() const {
+  for (std::size_t array = 0; array < arrays_.size(); ++array) put_back(array);
+}
+
+void Shelf::put_back(std::size_t array) const {
+  state_->visit(array, [&](auto values) { arrays_[array].read(std::as_writable_bytes(values)); });
+}
+
+void Shelf::subtract_from_state() const {
+  state_->for_each([&]<class T>(std::span<T> values, std::size_t array) {
+    std::vector<T> copy(values.size());
+    arrays_[array].read(std::as_writable_bytes(std::span(copy)));
+    std::ranges::transform(values, copy, values.begin(), std::minus{});
+  });
+}
+
+}  // namespace sbx::run

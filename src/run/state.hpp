@@ -1,0 +1,88 @@
+// The protected arrays, as one vector that can be filled, scaled, compared and put aside.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "checkpoint/checkpointer.hpp"
+#include "comm/communicator.hpp"
+#include "run/sketch.hpp"
+#include "sbx/state.hpp"
+
+namespace sbx::run {
+
+/// How a checkpoint may round an array.
+enum class Rounding : std::uint8_t { never, by_the_budget, by_its_own_bound };
+
+struct Part {
+  std::string item;  ///< A wave pair is one item of two parts.
+  std::variant<Array<float>, Array<double>> array;
+  Index3 grid{};
+  Box box{};
+  Rounding rounding = Rounding::never;
+  bool constant = false;  ///< No step changes it, as with a model. Arithmetic leaves it alone.
+};
+
+/// The calls that return a total are collective.
+class State {
+ public:
+  explicit State(const comm::Communicator& comm) : comm_(&comm) {}
+
+  void add(Part part) { parts_.push_back(std::move(part)); }
+  [[nodiscard]] std::size_t size() const { return parts_.size(); }
+  [[nodiscard]] Part& operator[](std::size_t array) { return parts_[array]; }
+
+  /// Calls `work(values)` with the array where it is now.
+  template <class Work>
+  decltype(auto) visit(std::size_t array, const Work& work) {
+    return std::visit(
+        [&]<class T>(Array<T>& values) -> decltype(auto) {
+          values.relocate();
+          return work(std::span<T>(values));
+        },
+        parts_[array].array);
+  }
+  /// Calls `work(values, array)` for each array that is not constant.
+  template <class Work>
+  void for_each(const Work& work) {
+    for (std::size_t array = 0; array < size(); ++array) {
+      if (!parts_[array].constant) visit(array, [&](auto values) { work(values, array); });
+    }
+  }
+
+  void set_zero();
+  void scale(double factor);
+  /// Adds noise that is uniform within each array's size, and the same on any number of ranks.
+  void add_white(std::span<const double> sizes, std::uint64_t seed);
+
+  [[nodiscard]] Sketch sketch();
+  /// Of each array's absolute values, over all ranks. 0 for a constant.
+  [[nodiscard]] std::vector<double> largest();
+  [[nodiscard]] bool at_rest();
+  /// This rank's highest `weight * sum(value^2)` among the arrays.
+  [[nodiscard]] double highest_squares(std::span<const double> weights);
+
+ private:
+  const comm::Communicator* comm_;
+  std::vector<Part> parts_;
+};
+
+/// A copy of the state that takes little memory, since most of it waits in the store.
+class Shelf {
+ public:
+  Shelf(State& state, checkpoint::Checkpointer& checkpointer);
+
+  void put_back() const;
+  void put_back(std::size_t array) const;
+  void subtract_from_state() const;
+
+ private:
+  State* state_;
+  std::vector<checkpoint::Parked> arrays_;
+};
+
+}  // namespace sbx::run

@@ -1,0 +1,269 @@
+// Each kind of solver that the checks must tell apart, against the same solver uncompressed.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "membrane.hpp"
+
+namespace sbx::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr double kTolerance = 1e-3;
+constexpr std::array kCheckedLoops{Loop::solve, Loop::calibrated, Loop::calibrated_to_the_end};
+
+struct Outcome {
+  double error = 0;
+  Statistics statistics;
+  std::int64_t test_steps = 0;
+
+  [[nodiscard]] double ratio() const {
+    return static_cast<double>(statistics.bytes_raw) / static_cast<double>(statistics.bytes_sent);
+  }
+};
+
+Options lossy(std::int64_t steps, const Folder* folder = nullptr) {
+  Options options{.steps = steps, .compress = Compress::always, .progress = nullptr};
+  if (folder != nullptr) options.checkpoint.folder = folder->path;
+  return options;
+}
+
+/// The run stops at each of `stops`, and a new one resumes it.
+template <class T = double>
+Outcome outcome_of(const Traits& traits, std::initializer_list<std::int64_t> stops = {}) {
+  const Folder folder;
+  const Options options = lossy(traits.steps, stops.size() > 0 ? &folder : nullptr);
+  for (const auto stop : stops) Membrane<T>(options, traits).run_to(stop);
+  Membrane<T> run(options, traits);
+  run.run_to(traits.steps);
+
+  Membrane<T> exact({.compress = Compress::off, .progress = nullptr}, traits.without_sbx());
+  exact.run_to(traits.steps);
+  return {run.error_against(exact), run.run.statistics(), run.test_steps};
+}
+
+void expect_compressed_and_right(const Outcome& outcome) {
+  EXPECT_EQ(outcome.statistics.why_exact, "");
+  EXPECT_GT(outcome.ratio(), 1.5);
+  EXPECT_GT(outcome.error, 0);
+  EXPECT_LT(outcome.error, kTolerance);
+  EXPECT_LT(outcome.error, 1.05 * outcome.statistics.error_estimate);
+  EXPECT_EQ(outcome.statistics.steps_given_up, 0);
+}
+
+void expect_exact(const Outcome& outcome, const char* cause) {
+  EXPECT_EQ(outcome.error, 0);
+  EXPECT_THAT(outcome.statistics.why_exact, HasSubstr(cause));
+  EXPECT_EQ(outcome.statistics.lossy_uses, 0);
+}
+
+TEST(Checks, LetARightSolverSpendMostOfItsBudget) {
+  for (const Loop loop : kCheckedLoops) {
+    for (const Outcome& outcome :
+         {outcome_of<float>({.loop = loop}), outcome_of({.loop = loop}),
+          outcome_of<float>({.amplitude = 0, .source = 1, .loop = loop})}) {
+      expect_compressed_and_right(outcome);
+      EXPECT_GT(outcome.error, 0.6 * kTolerance);
+      EXPECT_EQ(outcome.statistics.lossy_uses, 2);
+      EXPECT_LE(outcome.test_steps, 70);
+    }
+  }
+}
+
+TEST(Checks, WorkAtAnyScale) {
+  for (const double size : {1e-100, 1e100}) {
+    expect_compressed_and_right(outcome_of({.amplitude = size}));
+    expect_compressed_and_right(outcome_of({.amplitude = 0, .source = size}));
+  }
+  for (const double size : {1e-20, 1e20}) {
+    expect_compressed_and_right(outcome_of<float>({.amplitude = 0, .source = size}));
+  }
+}
+
+TEST(Checks, LeaveARunWithNoSolverExact) {
+  expect_exact(outcome_of({.loop = Loop::unchecked}, {100}), "no solver to check");
+}
+
+TEST(Checks, FindEvenAWeakNonlinearity) {
+  for (const Loop loop : kCheckedLoops) {
+    expect_exact(outcome_of({.cubic = 1e-6, .loop = loop}, {100}), "not linear");
+    expect_exact(outcome_of<float>({.amplitude = 0, .source = 1, .cubic = 1e-6, .loop = loop}),
+                 "not linear");
+  }
+}
+
+TEST(Checks, FindAStepThatChangesWithTime) {
+  const auto ripple = [](std::int64_t n) {
+    return 1 + 1e-2 * std::sin(2.4 * static_cast<double>(n));
+  };
+  const auto ramp = [](std::int64_t n) {
+    return std::clamp(static_cast<double>(n - 80) / 200, 0.1, 1.0);
+  };
+  expect_exact(outcome_of<float>({.time_step = ripple, .loop = Loop::calibrated}),
+               "changes with time");
+  expect_exact(outcome_of({.time_step = ramp}), "changes with time");
+  expect_exact(outcome_of({.time_step = ramp, .loop = Loop::calibrated_to_the_end}),
+               "changes with time");
+
+  for (const double source : {0, 1}) {
+    const auto unsampled = outcome_of({.steps = 1000,
+                                       .amplitude = 1 - source,
+                                       .source = source,
+                                       .source_delay = 20,
+                                       .time_step = [&](auto n) { return ramp(n - 100); },
+                                       .loop = Loop::calibrated});
+    EXPECT_LT(unsampled.error, kTolerance);
+    EXPECT_THAT(unsampled.statistics.why_exact, HasSubstr("the energy had changed"));
+  }
+}
+
+TEST(Checks, StartOverIfTheStepChangesBetweenTheSamples) {
+  const auto dip = [](std::int64_t n) { return n > 130 && n < 180 ? 0.5 : 1; };
+  const auto outcome = outcome_of({.time_step = dip});
+  EXPECT_EQ(outcome.error, 0);
+  EXPECT_GT(outcome.statistics.steps_given_up, 130);
+}
+
+TEST(Checks, FindErrorsThatGrow) {
+  for (const double damping : {0.0, 2e-3}) {
+    expect_exact(outcome_of({.steps = 2000, .damping = damping, .gain = 0.01}),
+                 "errors gain energy");
+  }
+}
+
+TEST(Checks, KeepCompressingPastALateSourceAndAFilter) {
+  expect_compressed_and_right(outcome_of({.source = 30, .source_delay = 200}));
+  expect_compressed_and_right(
+      outcome_of({.amplitude = 0, .source = 1, .source_delay = 150, .loop = Loop::calibrated}));
+  expect_compressed_and_right(outcome_of({.filter_every = 20, .loop = Loop::calibrated}));
+  const auto seldom = outcome_of({.filter_every = 101});
+  EXPECT_LT(seldom.error, kTolerance);
+}
+
+TEST(Checks, PriceNoiseInTheBlocksThatGetIt) {
+  for (const double contrast : {30.0, 1 / 30.0}) {
+    const auto outcome = outcome_of({.contrast = contrast});
+    expect_compressed_and_right(outcome);
+    EXPECT_GT(outcome.error, 0.6 * kTolerance);
+  }
+}
+
+TEST(Checks, MeasureRoundOffOnABackground) {
+  expect_exact(outcome_of<float>({.steps = 2000, .background = 300}), "round-off");
+  expect_compressed_and_right(outcome_of<float>({.background = 10}));
+  expect_compressed_and_right(outcome_of({.background = 300}));
+}
+
+TEST(Checks, ConvertTheUnitsOfEnergy) {
+  for (const double unit : {1e-6, 1.5, 2500.0}) {
+    for (const Loop loop : {Loop::solve, Loop::calibrated}) {
+      expect_compressed_and_right(outcome_of({.loop = loop, .report_unit = unit}, {100}));
+    }
+    expect_compressed_and_right(outcome_of<float>({.amplitude = 0,
+                                                   .source = 1,
+                                                   .source_delay = 100,
+                                                   .loop = Loop::calibrated,
+                                                   .report_unit = unit}));
+    expect_compressed_and_right(outcome_of({.weight_unit = unit}, {100, 200}));
+  }
+  for (const Loop loop : {Loop::solve, Loop::calibrated}) {
+    expect_compressed_and_right(outcome_of({.loop = loop, .reports = Reports::totals}));
+  }
+  EXPECT_THAT([] { outcome_of({.loop = Loop::calibrated, .reports = Reports::only_rank_0}); },
+              ThrowsMessage<Error>(HasSubstr("only 1 of 3 ranks")));
+}
+
+TEST(Checks, RefuseStateThatARestartWouldLose) {
+  const auto refused = [](const char* words) { return ThrowsMessage<Error>(HasSubstr(words)); };
+  for (const double source : {0, 1}) {
+    for (const Loop loop : {Loop::solve, Loop::calibrated}) {
+      Traits traits{
+          .amplitude = 1 - source, .source = source, .memory = Memory::forgotten, .loop = loop};
+      EXPECT_THAT([&] { outcome_of(traits); }, refused("two results"));
+      traits.memory = Memory::none;
+      traits.buffers = Buffers::swapped;
+      EXPECT_THAT([&] { outcome_of(traits); }, refused("two results"));
+    }
+  }
+  EXPECT_THAT([] { outcome_of({.buffers = Buffers::swapped, .loop = Loop::unchecked}); },
+              refused("swaps or rebinds"));
+  for (const double delay : {40, 200}) {
+    EXPECT_THAT(
+        [=] {
+          outcome_of({.amplitude = 0, .source = 1, .source_delay = delay, .own_clock = true});
+        },
+        refused("two results"));
+  }
+}
+
+TEST(Checks, AcceptWhatIsDeclared) {
+  for (const Loop loop : {Loop::solve, Loop::calibrated}) {
+    expect_compressed_and_right(
+        outcome_of({.buffers = Buffers::followed, .loop = loop}, {101, 202}));
+  }
+  expect_exact(outcome_of({.buffers = Buffers::followed, .loop = Loop::unchecked}, {101}),
+               "no solver");
+  expect_compressed_and_right(outcome_of({.memory = Memory::protected_too}, {100}));
+  expect_compressed_and_right(outcome_of({.tracks_peak = true, .protects_model = true}, {100}));
+}
+
+TEST(Checks, KeepCheckpointErrorsFromWhereTheEnergyDoesNotLook) {
+  for (const double weight : {0.0, 1e-3}) {
+    const auto outcome = outcome_of({.idle_force_weight = weight}, {100});
+    expect_compressed_and_right(outcome);
+    EXPECT_EQ(outcome.statistics.lossy_checkpoints, weight == 0);
+  }
+  expect_compressed_and_right(outcome_of({.own_bound = 0.1}, {100}));
+}
+
+TEST(Checks, CallOnlyStepsThatTheClientHas) {
+  for (const Loop loop : kCheckedLoops) {
+    Membrane<float> run(lossy(50'000), {.loop = loop});
+    run.run_to(70);
+    EXPECT_EQ(run.highest_step_asked, 69);
+  }
+}
+
+TEST(Identity, RefusesAnotherProblemsStore) {
+  const Traits shot{.amplitude = 0, .source = 1, .source_delay = 100};
+  const auto resume = [](Traits first, Traits second, Loop loop, Compress compress) {
+    const Folder folder;
+    Options options = lossy(300, &folder);
+    options.compress = compress;
+    first.loop = second.loop = loop;
+    Membrane<float>(options, first).run_to(200);
+    Membrane<float> next(options, second);
+    next.run_to(300);
+    return next.steps_begun_at;
+  };
+  for (const Compress compress : {Compress::always, Compress::off}) {
+    for (const Loop loop : {Loop::solve, Loop::calibrated}) {
+      const auto expect_refusal = [&](const Traits& first, const Traits& second,
+                                      const char* words) {
+        EXPECT_THAT([&] { resume(first, second, loop, compress); },
+                    ThrowsMessage<Error>(HasSubstr(words)));
+      };
+      EXPECT_EQ(resume(shot, shot, loop, compress), 200);
+      expect_refusal({}, {.amplitude = 1.01}, "another state");
+      expect_refusal(shot, {.amplitude = 0, .source = 1, .source_delay = 100, .source_node = 6},
+                     "sources");
+      expect_refusal({}, {.damping = 1e-3}, "another result");
+      expect_refusal({.cubic = 0.1}, {.cubic = 0.11}, "another result");
+    }
+  }
+  EXPECT_THAT([&] { resume({}, {.amplitude = 2}, Loop::unchecked, Compress::off); },
+              ThrowsMessage<Error>(HasSubstr("another state")));
+}
+
+TEST(Identity, RefusesAStorePastTheLastStep) {
+  for (const Loop loop : {Loop::solve, Loop::calibrated, Loop::unchecked}) {
+    const Folder folder;
+    Membrane<float>(lossy(100, &folder), {.loop = loop}).run_to(100);
+    EXPECT_THAT([&] { Membrane<float>(lossy(50, &folder), {.loop = loop}).run_to(50); },
+                ThrowsMessage<Error>(HasSubstr("the store holds step 100")));
+  }
+}
+
+}  // namespace
+}  // namespace sbx::test

@@ -1,0 +1,249 @@
+#include "membrane.hpp"
+
+#include <algorithm>
+#include <numbers>
+#include <random>
+#include <string>
+
+namespace sbx::test {
+namespace {
+
+int world_size() {
+  int ranks = 0;
+  MPI_Comm_size(MPI_COMM_WORLD, &ranks);
+  return ranks;
+}
+
+Box slab(const Index3& grid, std::size_t axis) {
+  Box box{.extent = grid};
+  box.origin.at(axis) = grid.at(axis) * world_rank() / world_size();
+  box.extent.at(axis) = grid.at(axis) * (world_rank() + 1) / world_size() - box.origin.at(axis);
+  return box;
+}
+
+double total(double share) {
+  MPI_Allreduce(MPI_IN_PLACE, &share, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
+  return share;
+}
+
+/// Adds `factor` times the second difference along an axis that `extent` holds whole.
+template <class T>
+void add_curvature(const std::vector<T>& in, std::vector<T>& out, const Index3& extent,
+                   std::size_t axis, T factor = 1) {
+  const auto stride = dense_strides(extent).at(axis);
+  const auto length = stride * extent.at(axis);
+  for (std::int64_t first = 0; first < std::ssize(in); first += length) {
+    for (std::int64_t i = 0; i < length; ++i) {
+      const T before = in[first + (i < stride ? i + length : i) - stride];
+      const T after = in[first + (i + stride < length ? i : i - length) + stride];
+      out[first + i] += factor * (before + after - 2 * in[first + i]);
+    }
+  }
+}
+
+}  // namespace
+
+int world_rank() {
+  int rank = 0;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  return rank;
+}
+
+template <class T>
+Membrane<T>::Membrane(const Options& options, const Traits& traits)
+    : run(MPI_COMM_WORLD, options),
+      traits_(traits),
+      rows_(slab(traits.grid, 0)),
+      columns_(slab(traits.grid, 1)),
+      out_(run.plan<T>(transpose(MPI_COMM_WORLD, rows_, columns_))),
+      back_(run.plan<T>(transpose(MPI_COMM_WORLD, columns_, rows_))),
+      lines_(volume(columns_.extent)) {
+  for (auto* array :
+       {&u_, &v_, &spare_, &memory_, &peak_, &idle_force_, &c2_, &weights_, &laplacian_}) {
+    array->resize(volume(rows_.extent));
+  }
+  const auto [nx, ny, nz] = traits.grid;
+  for (std::int64_t i = 0; i < std::ssize(u_); ++i) {
+    const auto angle = [](std::int64_t at, std::int64_t n) {
+      return 2 * std::numbers::pi * static_cast<double>(at) / static_cast<double>(n);
+    };
+    const auto j = i / nz % ny;
+    const double x = angle(rows_.origin[0] + i / (ny * nz), nx);
+    const double y = angle(j, ny);
+    const double z = angle(i % nz, nz);
+    const double wave = std::sin(x + y) + std::cos(2 * x - z) + std::sin(x + 2 * y + z) / 2;
+    u_[i] = static_cast<T>(traits.background + traits.amplitude * wave);
+    const bool stays = j >= columns_.origin[1] && j < columns_.origin[1] + columns_.extent[1];
+    c2_[i] = static_cast<T>(
+        0.2 * (stays ? std::min(1 / traits.contrast, 1.0) : std::min(traits.contrast, 1.0)));
+    weights_[i] = static_cast<T>(traits.weight_unit / 2 / c2_[i]);
+  }
+  protect();
+}
+
+template <class T>
+void Membrane<T>::protect() {
+  const auto field = [this](const char* name, Array<T> values) {
+    return Field<T>{.name = name, .values = std::move(values), .grid = traits_.grid, .box = rows_};
+  };
+  auto u = field("u", traits_.buffers == Buffers::followed ? follow(u_) : Array<T>(u_));
+  one_weight_ = static_cast<T>(6 * traits_.weight_unit);
+  u.norm = traits_.own_bound ? Norm::l2 : Norm::energy;
+  u.bound = traits_.own_bound.value_or(0);
+  u.weights = std::span(&one_weight_, 1);
+  run.protect(u);
+  auto v = field("v", v_);
+  v.norm = Norm::energy;
+  v.weights = weights_;
+  run.protect(v);
+  if (traits_.memory == Memory::protected_too) run.protect(field("memory", memory_));
+  if (traits_.tracks_peak) run.protect(field("peak", peak_));
+  if (traits_.protects_model) run.protect(field("c2", c2_));
+  if (traits_.idle_force_weight) {
+    auto force = field("force", idle_force_);
+    idle_weight_ = static_cast<T>(*traits_.idle_force_weight);
+    force.norm = Norm::energy;
+    force.weights = std::span(&idle_weight_, 1);
+    run.protect(force);
+  }
+}
+
+template <class T>
+void Membrane<T>::take_laplacian(const std::vector<T>& values) {
+  out_.exchange(values, lines_);
+  std::vector<T> curvature(lines_.size());
+  add_curvature(lines_, curvature, columns_.extent, 0);
+  back_.exchange(curvature, laplacian_);
+  for (const std::size_t axis : {1, 2}) add_curvature(values, laplacian_, rows_.extent, axis);
+}
+
+// Smoothing v along x takes energy away only in a uniform medium, where the kinetic part is apart.
+template <class T>
+void Membrane<T>::filter() {
+  constexpr T kOtherUnits = 1000;
+  for (auto* array : {&u_, &v_}) {
+    for (T& value : *array) value /= kOtherUnits;
+    out_.exchange(*array, lines_);
+    auto smooth = lines_;
+    add_curvature<T>(lines_, smooth, columns_.extent, 0, 0.125);
+    back_.exchange(smooth, *array);
+    for (T& value : *array) value *= kOtherUnits;
+  }
+}
+
+template <class T>
+void Membrane<T>::step(std::int64_t n) {
+  ++test_steps;
+  highest_step_asked = std::max(highest_step_asked, n);
+  if (traits_.filter_every > 0 && n % traits_.filter_every == 0) filter();
+  time_step_ = traits_.time_step ? traits_.time_step(n) : 1;
+  const auto h = static_cast<T>(time_step_);
+  take_laplacian(u_);
+  const double time = static_cast<double>(traits_.own_clock ? clock_++ : n);
+  const double q = std::pow((time - traits_.source_delay) / 4, 2);
+  if (world_rank() == 0 && q < 50) {
+    v_[traits_.source_node] += static_cast<T>(traits_.source * (1 - 2 * q) * std::exp(-q));
+  }
+  if (traits_.gain != 0) {
+    std::vector<T> sharp(v_.size());
+    add_curvature<T>(v_, sharp, rows_.extent, 2, -0.25);
+    add_curvature<T>(sharp, v_, rows_.extent, 2, static_cast<T>(-traits_.gain / 4));
+  }
+  const auto keep = static_cast<T>(1 - traits_.damping);
+  const auto cubic = static_cast<T>(traits_.cubic);
+  for (std::size_t i = 0; i < u_.size(); ++i) {
+    if (traits_.memory != Memory::none) memory_[i] = (memory_[i] + laplacian_[i] / 64) / 2;
+    const T pull = cubic == 0 ? 0 : cubic * u_[i] * u_[i] * u_[i];
+    v_[i] = keep * v_[i] + h * c2_[i] * (laplacian_[i] - memory_[i] - pull) + idle_force_[i];
+    (traits_.buffers == Buffers::in_place ? u_ : spare_)[i] = u_[i] + h * v_[i];
+    if (traits_.tracks_peak) peak_[i] = std::max(peak_[i], std::abs(v_[i]));
+  }
+  if (traits_.buffers != Buffers::in_place) std::swap(u_, spare_);
+}
+
+template <class T>
+double Membrane<T>::energy() {
+  take_laplacian(u_);
+  double sum = 0;
+  for (std::size_t i = 0; i < u_.size(); ++i) {
+    const double v = v_[i];
+    const double force = idle_force_[i];
+    sum += v * v / c2_[i] - (u_[i] - time_step_ * v) * laplacian_[i] +
+           2 * idle_weight_ * force * force;
+  }
+  return sum / 2;
+}
+
+template <class T>
+void Membrane<T>::note_peak() {
+  --test_steps;
+  if (run.statistics().why_exact == "that was asked for") {
+    peak_energy_ = std::max(peak_energy_, total(energy()));
+  }
+}
+
+template <class T>
+void Membrane<T>::run_to(std::int64_t last) {
+  if (traits_.loop != Loop::solve) return own_loop(last);
+  Solver solver{.step = [this](std::int64_t n) { step(n); },
+                .energy = [this] { return energy(); },
+                .after_step = [this](std::int64_t) { note_peak(); },
+                .before_steps = [this](std::int64_t done) { steps_begun_at = done; },
+                .last_step = last};
+  if (traits_.reports == Reports::totals) solver.energy = [this] { return total(energy()); };
+  if (traits_.report_unit != 1)
+    solver.report = [this] { return Energy{traits_.report_unit * energy()}; };
+  run.solve(solver);
+}
+
+template <class T>
+void Membrane<T>::own_loop(std::int64_t last) {
+  steps_begun_at = run.restore();
+  if (traits_.loop != Loop::unchecked) {
+    const bool to_the_end = traits_.loop == Loop::calibrated_to_the_end;
+    run.calibrate({.step = [this](std::int64_t n) { step(n); },
+                   .energy = [this] { return energy(); },
+                   .last_step = to_the_end ? std::optional(last) : std::nullopt});
+  }
+  for (auto n = steps_begun_at; n < last; ++n) {
+    step(n);
+    note_peak();
+    std::optional<Energy> share;
+    if (run.wants_energy()) {
+      const double mine = traits_.report_unit * energy();
+      share = {traits_.reports == Reports::shares ? mine : total(mine)};
+      if (traits_.reports == Reports::only_rank_0 && world_rank() != 0) share.reset();
+    }
+    run.end_step(share);
+  }
+  run.finish();
+}
+
+template <class T>
+double Membrane<T>::error_against(Membrane& exact) {
+  const auto u = exact.u_;
+  const auto v = exact.v_;
+  std::ranges::transform(u_, u, exact.u_.begin(), std::minus{});
+  std::ranges::transform(v_, v, exact.v_.begin(), std::minus{});
+  const double error = total(exact.energy());
+  exact.u_.assign(u.begin(), u.end());
+  exact.v_.assign(v.begin(), v.end());
+  return error == 0 ? 0 : std::sqrt(std::abs(error) / exact.peak_energy_);
+}
+
+template class Membrane<float>;
+template class Membrane<double>;
+
+Folder::Folder() {
+  unsigned name = std::random_device()();
+  MPI_Bcast(&name, 1, MPI_UNSIGNED, 0, MPI_COMM_WORLD);
+  path = std::filesystem::temp_directory_path() / ("sbx-run-" + std::to_string(name));
+}
+
+Folder::~Folder() {
+  MPI_Barrier(MPI_COMM_WORLD);
+  std::error_code another_rank_was_first;
+  std::filesystem::remove_all(path, another_rank_was_first);
+}
+
+}  // namespace sbx::test

@@ -1,0 +1,113 @@
+// A small wave solver that can be given each trait, and each mistake, that a client may have.
+// It solves v += h c2 laplacian(u), u += h v on a periodic grid, and transposes for the x part.
+#pragma once
+
+#include <mpi.h>
+
+#include <cmath>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "sbx/sbx.hpp"
+
+namespace sbx::test {
+
+enum class Buffers : std::uint8_t { in_place, followed, swapped };
+enum class Memory : std::uint8_t { none, protected_too, forgotten };
+enum class Loop : std::uint8_t { solve, calibrated, calibrated_to_the_end, unchecked };
+enum class Reports : std::uint8_t { shares, totals, only_rank_0 };
+
+struct Traits {
+  Index3 grid{24, 18, 12};
+  std::int64_t steps = 300;
+  double amplitude = 1;  ///< Of the initial state. 0 starts from rest.
+  double background = 0;
+  double source = 0;
+  double source_delay = 40;
+  std::int64_t source_node = 5;
+  double damping = 0;
+  /// Of c2 in the blocks that leave their rank, over the rest.
+  double contrast = 1;
+
+  double cubic = 0;
+  double gain = 0;                                  ///< Of the shortest wave along z, in each step.
+  std::function<double(std::int64_t)> time_step{};  ///< Default: 1.
+  std::int64_t filter_every = 0;  ///< It comes first in the step, through the same plans.
+  Memory memory = Memory::none;   ///< Of a relaxing medium.
+  Buffers buffers = Buffers::in_place;
+  bool own_clock = false;
+  bool tracks_peak = false;  ///< Keeps each node's highest value, which nothing reads.
+  bool protects_model = false;
+  /// A protected array that pushes on `v` and is 0 in a right run, with this weight.
+  std::optional<double> idle_force_weight{};
+
+  Loop loop = Loop::solve;
+  Reports reports = Reports::shares;
+  double report_unit = 1;
+  double weight_unit = 1;
+  std::optional<double> own_bound{};  ///< For `u`, under `Norm::l2`.
+
+  /// The same physics, with none of the ways to get sbx wrong.
+  [[nodiscard]] Traits without_sbx() const {
+    Traits plain = *this;
+    plain.loop = Loop::unchecked;
+    plain.reports = Reports::shares;
+    plain.buffers = Buffers::in_place;
+    return plain;
+  }
+};
+
+template <class T>
+class Membrane {
+ public:
+  Membrane(const Options& options, const Traits& traits);
+
+  /// Takes the steps up to `last`, by the loop that the traits name, and finishes.
+  void run_to(std::int64_t last);
+  /// In the energy norm, against the highest energy that `exact` has had.
+  [[nodiscard]] double error_against(Membrane& exact);
+
+  Run run;
+  std::int64_t steps_begun_at = 0;
+  std::int64_t test_steps = 0;
+  std::int64_t highest_step_asked = 0;
+
+ private:
+  void protect();
+  void step(std::int64_t n);
+  void filter();
+  void take_laplacian(const std::vector<T>& values);
+  double energy();
+  void own_loop(std::int64_t last);
+  void note_peak();
+
+  Traits traits_;
+  Box rows_;
+  Box columns_;
+  Plan<T> out_;
+  Plan<T> back_;
+  std::vector<T> u_, v_, spare_, memory_, peak_, idle_force_, c2_, weights_, lines_, laplacian_;
+  T one_weight_ = 0;
+  T idle_weight_ = 0;
+  double time_step_ = 1;
+  std::int64_t clock_ = 0;
+  double peak_energy_ = 0;
+};
+
+/// An empty folder for checkpoints, the same on all ranks, which is removed with it.
+class Folder {
+ public:
+  Folder();
+  Folder(const Folder&) = delete;
+  Folder& operator=(const Folder&) = delete;
+  ~Folder();
+
+  std::filesystem::path path;
+};
+
+int world_rank();
+
+}  // namespace sbx::test

@@ -1,0 +1,164 @@
+// Random clients, right and wrong. SBX_SEARCH="FIRST COUNT" tries other seeds than the first 60.
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <random>
+#include <sstream>
+
+#include "membrane.hpp"
+
+namespace sbx::test {
+namespace {
+
+struct Client {
+  Traits traits;
+  Options options;
+  bool single = false;
+  std::vector<std::int64_t> stops;
+  bool linear = true;  ///< And steady, and checked, so that it must be compressed.
+  bool right = true;   ///< So that it must not be refused.
+};
+
+class Dice {
+ public:
+  explicit Dice(unsigned seed) : random_(seed) {}
+
+  double uniform() { return static_cast<double>(random_() >> 11) * 0x1p-53; }
+  bool chance(double share) { return uniform() < share; }
+  double scale(double low, double high) { return low * std::pow(high / low, uniform()); }
+  std::int64_t count(double low, double high) { return std::llround(scale(low, high)); }
+
+ private:
+  std::mt19937_64 random_;
+};
+
+void draw_physics(Dice& dice, Client& client) {
+  Traits& traits = client.traits;
+  traits.grid = {dice.count(9, 30), dice.count(9, 30), dice.chance(0.2) ? 1 : dice.count(4, 16)};
+  traits.steps = dice.count(100, 700);
+  const double size = dice.scale(1e-6, 1e6);
+  traits.amplitude = dice.chance(0.5) ? size : 0;
+  if (traits.amplitude == 0 || dice.chance(0.2)) traits.source = 10 * size;
+  traits.source_delay = dice.scale(20, traits.amplitude == 0 ? 80 : 40);
+  if (dice.chance(0.4)) traits.damping = dice.scale(1e-4, 2e-2);
+  if (dice.chance(0.4)) traits.contrast = dice.scale(0.05, 20);
+  if (dice.chance(0.2)) traits.memory = Memory::protected_too;
+  if (dice.chance(0.3)) traits.buffers = Buffers::followed;
+  traits.tracks_peak = dice.chance(0.1);
+  traits.protects_model = dice.chance(0.1);
+  traits.loop = std::array{Loop::solve, Loop::calibrated, Loop::calibrated_to_the_end}.at(
+      static_cast<std::size_t>(3 * dice.uniform()));
+  if (dice.chance(0.2)) traits.report_unit = dice.scale(1e-4, 1e4);
+  if (dice.chance(0.3)) traits.weight_unit = dice.scale(1e-4, 1e4);
+  if (dice.chance(0.15)) traits.reports = Reports::totals;
+  if (dice.chance(0.1)) traits.own_bound = 0.01;
+  if (dice.chance(0.1)) traits.idle_force_weight = dice.chance(0.5) ? 0 : dice.scale(1e-3, 1e3);
+}
+
+void draw_trouble(Dice& dice, Client& client) {
+  Traits& traits = client.traits;
+  const double size = std::max(traits.amplitude, traits.source);
+  const auto strikes = [&](bool& virtue) {
+    const bool now = dice.chance(0.07);
+    virtue = virtue && !now;
+    return now;
+  };
+  if (strikes(client.linear)) traits.cubic = dice.scale(1e-6, 1e-2) / size / size;
+  if (strikes(client.linear)) traits.gain = dice.scale(1e-3, 3e-2);
+  if (traits.cubic == 0 && strikes(client.linear)) traits.background = size * dice.scale(10, 1e4);
+  if (strikes(client.linear)) traits.filter_every = dice.count(5, 30);
+  if (strikes(client.linear)) {
+    traits.time_step = [depth = dice.scale(1e-4, 3e-2), pace = dice.scale(0.1, 3)](std::int64_t n) {
+      return 1 + depth * std::sin(pace * static_cast<double>(n));
+    };
+  }
+  if (strikes(client.linear)) {
+    // A loop that does not say where it ends shows its later steps only by a level energy.
+    const bool unseen = traits.loop == Loop::calibrated &&
+                        (traits.damping > 0 || traits.source > 0 || traits.memory != Memory::none);
+    traits.time_step = [start = dice.scale(10, unseen ? 50 : 90)](std::int64_t n) {
+      return std::clamp(0.1 + (static_cast<double>(n) - start) / 200, 0.1, 1.0);
+    };
+  }
+  if (!traits.own_bound && strikes(client.linear)) traits.loop = Loop::unchecked;
+  if (traits.loop != Loop::unchecked && strikes(client.right)) traits.memory = Memory::forgotten;
+  if (strikes(client.right)) traits.buffers = Buffers::swapped;
+  // Once the callbacks are gone, nothing can tell a clock that is ahead from a source that is
+  // early.
+  const bool clock_shows =
+      traits.loop == Loop::solve || (traits.loop != Loop::unchecked && traits.source_delay < 50);
+  if (clock_shows && strikes(client.right)) traits.own_clock = true;
+  if (traits.loop != Loop::solve && strikes(client.right)) traits.reports = Reports::only_rank_0;
+}
+
+Client draw(unsigned seed) {
+  Dice dice(seed);
+  Client client;
+  draw_physics(dice, client);
+  draw_trouble(dice, client);
+  client.single = dice.chance(0.5);
+  client.options = {.tolerance = dice.scale(client.single ? 3e-4 : 1e-6, 1e-2),
+                    .steps = client.traits.steps,
+                    .compress = Compress::always,
+                    .progress = nullptr};
+  client.options.checkpoint.tolerance = client.options.tolerance;
+  for (std::int64_t stop = 70;
+       dice.chance(0.5) && (stop += dice.count(1, 200)) < client.traits.steps;) {
+    client.stops.push_back(stop);
+  }
+  return client;
+}
+
+std::string describe(const Client& client) {
+  const Traits& t = client.traits;
+  std::ostringstream text;
+  text << t.grid[0] << "x" << t.grid[1] << "x" << t.grid[2]
+       << (client.single ? " float" : " double") << ", loop " << static_cast<int>(t.loop)
+       << ", steps " << t.steps << ", stops " << client.stops.size() << ", amplitude "
+       << t.amplitude << ", background " << t.background << ", source " << t.source << " at "
+       << t.source_delay << ", damping " << t.damping << ", contrast " << t.contrast << ", cubic "
+       << t.cubic << ", gain " << t.gain << ", filter " << t.filter_every << ", time step "
+       << (t.time_step ? t.time_step(99) : 1) << ", memory " << static_cast<int>(t.memory)
+       << ", own clock " << t.own_clock << ", idle force " << t.idle_force_weight.value_or(-1)
+       << ", weights " << t.weight_unit;
+  return text.str();
+}
+
+template <class T>
+void judge(Client client) {
+  const Folder folder;
+  client.options.checkpoint.folder = folder.path;
+  std::optional<Membrane<T>> run;
+  try {
+    for (const auto stop : client.stops) Membrane<T>(client.options, client.traits).run_to(stop);
+    run.emplace(client.options, client.traits).run_to(client.traits.steps);
+  } catch (const Error& error) {
+    // A client's loop cannot be taken back to the start once its trouble shows.
+    const bool halted = error.exit() == Exit::promise_lost && client.traits.loop != Loop::solve;
+    EXPECT_TRUE(!client.right || (halted && !client.linear)) << error.what();
+    return;
+  }
+  Membrane<T> exact({.compress = Compress::off, .progress = nullptr}, client.traits.without_sbx());
+  exact.run_to(client.traits.steps);
+  EXPECT_LE(run->error_against(exact), client.options.tolerance);
+  const auto statistics = run->run.statistics();
+  if (client.right && client.linear) {
+    EXPECT_EQ(statistics.why_exact, "");
+    EXPECT_EQ(statistics.lossy_uses, 2);
+  }
+}
+
+TEST(Search, NoClientFinishesOutsideItsTolerance) {
+  unsigned first = 0;
+  unsigned count = 60;
+  // NOLINTNEXTLINE(concurrency-mt-unsafe)
+  if (const char* given = std::getenv("SBX_SEARCH")) std::istringstream(given) >> first >> count;
+  for (unsigned seed = first; seed < first + count; ++seed) {
+    const Client client = draw(seed);
+    SCOPED_TRACE("seed " + std::to_string(seed) + ": " + describe(client));
+    client.single ? judge<float>(client) : judge<double>(client);
+  }
+}
+
+}  // namespace
+}  // namespace sbx::test

@@ -22,8 +22,10 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=300)
     parser.add_argument("--precision", choices=["float32", "float64"], default="float32")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("cases", nargs="*", default=["", "SBX_RELATIVE_ERROR=1e-5"],
-                        help="the variables of each case, with spaces between them")
+    parser.add_argument("--in-place", action="store_true")
+    parser.add_argument("cases", nargs="*", default=["run", "", "SBX_RELATIVE_ERROR=1e-5"],
+                        help="the variables of each case, with spaces between them; "
+                        "the word run among them puts the steps under a Run")
     given = parser.parse_args()
     cases: dict[str, list[str]] = {"no preload": []}
     cases |= {case or "default": [PRELOAD, *case.split()] for case in given.cases}
@@ -37,9 +39,11 @@ def main() -> None:
             for name, variables in cases.items():
                 with tempfile.TemporaryDirectory(prefix="sbx-preload-") as scratch:
                     folder = Path(scratch)
+                    program = "fftw_run" if "run" in variables else "fftw_wave"
                     Job(rig, folder, given.ranks,
-                        ["env", *variables, BUILD / f"test-bin/fftw_wave_{given.precision}",
-                         str(given.size), str(given.steps), folder / "u"]).wait(3600)
+                        ["env", *(word for word in variables if word != "run"),
+                         BUILD / f"test-bin/{program}_{given.precision}", str(given.size),
+                         str(given.steps), folder / "u", *["in-place"] * given.in_place]).wait(3600)
                     log = (folder / "node0.log").read_text()
                     fields.append(np.fromfile(folder / "u", given.precision).astype(float))
                 seconds[name].append(float(re.findall(r"seconds (\S+)", log)[0]))

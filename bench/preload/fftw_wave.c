@@ -1,11 +1,16 @@
 /* A plain FFTW-MPI program that knows nothing of sbx: leapfrog on a wave equation with a varying
  * speed, at 0.85 of the stable step, from a box filled with waves down to 3 points a wavelength.
- * Usage: fftw_wave N STEPS FILE [in-place]. It writes the last field and prints the loop's time. */
+ * Usage: fftw_wave N STEPS FILE [in-place]. It writes the last field and prints the loop's time.
+ * With UNDER_RUN it also has the few lines that give its steps to a Run. */
 #include <complex.h>
 #include <fftw3-mpi.h>
 #include <math.h>
 #include <stdio.h>
 #include <stdlib.h>
+
+#ifdef UNDER_RUN
+#include <sbx/sbx.h>
+#endif
 
 #ifdef SINGLE
 typedef float real;
@@ -16,32 +21,33 @@ typedef double real;
 #endif
 
 static const double pi = 3.14159265358979323846;
-static ptrdiff_t n, half, planes, first_plane, rows, first_row;
+static ptrdiff_t n, half, planes, first_plane, rows, first_row, size, modes;
+static real *u, *v, *work, *k2, *c2_dt2;
+static FFTW(complex) * spectrum;
+static FFTW(plan) forward, backward;
 
 static double wavenumber(ptrdiff_t i) { return 2 * pi * (i <= n / 2 ? i : i - n) / n; }
 
 /* At each place of the transposed spectrum, [y][x][z]. */
-static real* squared_wavenumbers(void) {
-  real* k2 = FFTW(alloc_real)(rows * n * half + 1);
+static void fill_wavenumbers(void) {
+  k2 = FFTW(alloc_real)(rows * n * half + 1);
   for (ptrdiff_t i = 0; i < rows * n * half; ++i) {
     k2[i] = pow(wavenumber(first_row + i / half / n), 2) + pow(wavenumber(i / half % n), 2) +
             pow(wavenumber(i % half), 2);
   }
-  return k2;
 }
 
 /* The speed runs from 1 to 3, in layers that bend. */
-static real* squared_courant_numbers(void) {
-  real* c2_dt2 = FFTW(alloc_real)(planes * n * 2 * half + 1);
+static void fill_courant_numbers(void) {
+  c2_dt2 = FFTW(alloc_real)(planes * n * 2 * half + 1);
   const double dt = 0.85 * 2 / (3 * pi * sqrt(3));
   for (ptrdiff_t i = 0; i < planes * n * 2 * half; ++i) {
     const ptrdiff_t x = first_plane + i / (2 * half) / n, z = i % (2 * half);
     c2_dt2[i] = pow((2 + sin(2 * pi * z / n + sin(2 * pi * x / n))) * dt, 2);
   }
-  return c2_dt2;
 }
 
-static void write_field(const char* path, const real* u) {
+static void write_field(const char* path) {
   const ptrdiff_t plane_bytes = n * 2 * half * sizeof(real);
   MPI_File file;
   MPI_File_open(MPI_COMM_SELF, path, MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
@@ -50,6 +56,80 @@ static void write_field(const char* path, const real* u) {
   MPI_File_close(&file);
 }
 
+/* Leaves it in `work`. */
+static void find_laplacian(void) {
+  const real scale = -1.0 / (n * n * n);
+  for (ptrdiff_t i = 0; i < size; ++i) work[i] = u[i];
+  FFTW(execute)(forward);
+  for (ptrdiff_t i = 0; i < modes; ++i) spectrum[i] *= scale * k2[i];
+  FFTW(execute)(backward);
+}
+
+static void advance(void) {
+  find_laplacian();
+  for (ptrdiff_t row = 0; row < size; row += 2 * half) {
+    for (ptrdiff_t i = row; i < row + n; ++i) u[i] += v[i] += c2_dt2[i] * work[i];
+  }
+}
+
+#ifdef UNDER_RUN
+static sbx_status step(void* context, int64_t steps_done) {
+  (void)context, (void)steps_done;
+  advance();
+  return SBX_OK;
+}
+
+static sbx_status energy(void* context, double* share) {
+  (void)context;
+  find_laplacian();
+  *share = 0;
+  for (ptrdiff_t row = 0; row < size; row += 2 * half) {
+    for (ptrdiff_t i = row; i < row + n; ++i) {
+      *share += ((double)v[i] * v[i] / c2_dt2[i] - (double)(u[i] - v[i]) * work[i]) / 2;
+    }
+  }
+  return SBX_OK;
+}
+
+static void take_steps(int steps) {
+  sbx_run* run = NULL;
+  sbx_options options = sbx_default_options();
+  options.steps = 50000;
+  sbx_check(sbx_run_create(MPI_COMM_WORLD, &options, &run));
+  sbx_field field = {.name = "u",
+                     .type = sizeof(real) == 4 ? SBX_FLOAT32 : SBX_FLOAT64,
+                     .values = u,
+                     .grid = {n, n, 2 * half},
+                     .box = {{first_plane, 0, 0}, {planes, n, 2 * half}}};
+  sbx_check(sbx_protect_field(run, &field));
+  field.name = "v", field.values = v;
+  sbx_check(sbx_protect_field(run, &field));
+  int64_t done = 0;
+  sbx_calibration calibration;
+  sbx_check(sbx_restore(run, &done));
+  sbx_check(sbx_calibrate(run, &(sbx_experiment){.step = step, .energy = energy}, &calibration));
+  double t = MPI_Wtime();
+  for (; done < steps; ++done) {
+    double share = 0;
+    step(NULL, done);
+    if (sbx_wants_energy(run)) energy(NULL, &share);
+    sbx_check(sbx_end_step(run, sbx_wants_energy(run) ? &share : NULL, NULL));
+  }
+  sbx_check(sbx_finish(run));
+  const sbx_statistics statistics = sbx_get_statistics(run);
+  if (first_plane == 0 && planes > 0) {
+    printf("sbx preload: %.2fx smaller, estimate %.2g loop %g\n",
+           (double)statistics.bytes_raw / fmax(statistics.bytes_sent, 1), statistics.error_estimate,
+           MPI_Wtime() - t);
+  }
+  sbx_run_destroy(run);
+}
+#else
+static void take_steps(int steps) {
+  while (steps-- > 0) advance();
+}
+#endif
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   FFTW(mpi_init)();
@@ -57,16 +137,15 @@ int main(int argc, char** argv) {
   n = atoi(argv[1]), half = n / 2 + 1;
   const ptrdiff_t room = FFTW(mpi_local_size_3d_transposed)(n, n, half, MPI_COMM_WORLD, &planes,
                                                             &first_plane, &rows, &first_row);
-  const ptrdiff_t size = planes * n * 2 * half, modes = rows * n * half;
-  real *u = calloc(size + 1, sizeof(real)), *v = calloc(size + 1, sizeof(real));
-  real *work = FFTW(alloc_real)(2 * room), *k2 = squared_wavenumbers();
-  real* c2_dt2 = squared_courant_numbers();
-  FFTW(complex)* spectrum = argc > 4 ? (FFTW(complex)*)work : FFTW(alloc_complex)(room);
+  size = planes * n * 2 * half, modes = rows * n * half;
+  u = calloc(size + 1, sizeof(real)), v = calloc(size + 1, sizeof(real));
+  work = FFTW(alloc_real)(2 * room);
+  fill_wavenumbers();
+  fill_courant_numbers();
+  spectrum = argc > 4 ? (FFTW(complex)*)work : FFTW(alloc_complex)(room);
   const unsigned flags = FFTW_ESTIMATE | FFTW_DESTROY_INPUT;
-  FFTW(plan)
   forward = FFTW(mpi_plan_dft_r2c_3d)(n, n, n, work, spectrum, MPI_COMM_WORLD,
                                       flags | FFTW_MPI_TRANSPOSED_OUT);
-  FFTW(plan)
   backward = FFTW(mpi_plan_dft_c2r_3d)(n, n, n, spectrum, work, MPI_COMM_WORLD,
                                        flags | FFTW_MPI_TRANSPOSED_IN);
 
@@ -79,20 +158,11 @@ int main(int argc, char** argv) {
   for (ptrdiff_t i = 0; i < size; ++i) u[i] = i % (2 * half) < n ? work[i] : 0;
 
   const double begin = MPI_Wtime();
-  const real scale = -1.0 / (n * n * n);
-  for (int step = atoi(argv[2]); step > 0; --step) {
-    for (ptrdiff_t i = 0; i < size; ++i) work[i] = u[i];
-    FFTW(execute)(forward);
-    for (ptrdiff_t i = 0; i < modes; ++i) spectrum[i] *= scale * k2[i];
-    FFTW(execute)(backward);
-    for (ptrdiff_t row = 0; row < size; row += 2 * half) {
-      for (ptrdiff_t i = row; i < row + n; ++i) u[i] += v[i] += c2_dt2[i] * work[i];
-    }
-  }
+  take_steps(atoi(argv[2]));
   MPI_Barrier(MPI_COMM_WORLD);
   if (first_plane == 0 && planes > 0) printf("seconds %.6f\n", MPI_Wtime() - begin);
 
-  write_field(argv[3], u);
+  write_field(argv[3]);
   FFTW(destroy_plan)(forward); /* The other is left to MPI_Finalize, as many programs leave all. */
   free(u), free(v);
   MPI_Finalize();

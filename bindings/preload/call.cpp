@@ -1,6 +1,7 @@
 #include "preload/call.hpp"
 
 #include "exchange/layout/chunks.hpp"
+#include "exchange/takeover/calls.hpp"
 #include "preload/datatype.hpp"
 
 namespace sbx::preload {
@@ -18,10 +19,10 @@ bool add_blocks(const Side& side, int ranks, std::vector<Block>& blocks, int& re
   for (int peer = 0; peer < ranks; ++peer) {
     if (side.bytes_for(peer) == 0) continue;
     auto typed = block_of(side.type_for(peer), side.count_for(peer), offset_bytes(side, peer));
-    if (!typed || side.count_for(peer) < 0 || side.buffer == MPI_BOTTOM) return false;
+    if (!typed || side.count_for(peer) < 0) return false;
     if (real_bytes != 0 && real_bytes != typed->real_bytes) return false;
     real_bytes = typed->real_bytes;
-    if (reinterpret_cast<std::uintptr_t>(side.buffer) % real_bytes != 0) return false;
+    if (!is_aligned(side.buffer, real_bytes)) return false;
     typed->block.peer = peer;
     blocks.push_back(typed->block);
   }
@@ -47,6 +48,11 @@ int rank_in(MPI_Comm comm) {
   int rank = 0;
   MPI_Comm_rank(comm, &rank);
   return rank;
+}
+
+bool is_aligned(const void* buffer, int real_bytes) {
+  const std::size_t bytes = real_bytes == exchange::kUntyped ? sizeof(double) : real_bytes;
+  return buffer != MPI_BOTTOM && reinterpret_cast<std::uintptr_t>(buffer) % bytes == 0;
 }
 
 std::int64_t bytes_of(std::int64_t count, MPI_Datatype type) {

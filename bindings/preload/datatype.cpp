@@ -4,6 +4,8 @@
 #include <type_traits>
 #include <vector>
 
+#include "exchange/takeover/calls.hpp"
+
 namespace sbx::preload {
 namespace {
 
@@ -74,6 +76,7 @@ int reals_in(MPI_Datatype type, int combiner) {
 }
 
 std::optional<Nest> nest_of_predefined(MPI_Datatype type, int combiner) {
+  if (type == MPI_BYTE) return Nest{.real_bytes = exchange::kUntyped, .loops = {{1, 1}}};
   const int reals = reals_in(type, combiner);
   int bytes = 0;
   MPI_Type_size(type, &bytes);
@@ -126,12 +129,13 @@ std::optional<Nest> nest_of(MPI_Datatype type) {
 
 /// Joins loops that run on from each other, but no more than it must: the codec gains from shape.
 /// A row of up to 3 reals is the parts of one number or vector, so it always joins the next loop.
-void simplify(std::vector<Loop>& loops) {
+void simplify(std::vector<Loop>& loops, int real_bytes) {
+  const std::int64_t most_parts = real_bytes == exchange::kUntyped ? 3 * sizeof(double) : 3;
   const auto runs_once = [](const Loop& loop) { return loop.count == 1; };
   loops.erase(std::remove_if(loops.begin() + 1, loops.end(), runs_once), loops.end());
   for (std::size_t i = 0; i + 1 < loops.size();) {
     const bool runs_on = loops[i + 1].stride_bytes == loops[i].count * loops[i].stride_bytes;
-    const bool wanted = loops.size() > 3 || (i == 0 && loops[0].count <= 3);
+    const bool wanted = loops.size() > 3 || (i == 0 && loops[0].count <= most_parts);
     if (runs_on && wanted) {
       loops[i].count *= loops[i + 1].count;
       loops.erase(loops.begin() + static_cast<std::ptrdiff_t>(i) + 1);
@@ -157,7 +161,7 @@ std::optional<TypedBlock> block_of(MPI_Datatype type, std::int64_t count,
   auto& [real_bytes, start_bytes, loops] = *nest;
   start_bytes += offset_bytes;
   loops.push_back({count, extent_of(type)});
-  simplify(loops);
+  simplify(loops, real_bytes);
   if (loops.size() > 3 || start_bytes < 0 || start_bytes % real_bytes != 0) return std::nullopt;
 
   Block block{.offset = start_bytes / real_bytes};

@@ -11,12 +11,12 @@ namespace sbx::preload {
 
 struct TypedBlock {
   Block block;         ///< In reals.
-  int real_bytes = 0;  ///< 4 or 8.
+  int real_bytes = 0;  ///< 4 or 8, or 1 for `MPI_BYTE`.
 };
 
 /// The block that `count` items of `type` make, `offset_bytes` into a buffer. It lists the reals in
 /// the order in which MPI would send them. Nothing, unless they are floating-point numbers of one
-/// precision, in rows, planes and stacks of planes.
+/// precision or bytes, in rows, planes and stacks of planes.
 std::optional<TypedBlock> block_of(MPI_Datatype type, std::int64_t count,
                                    std::int64_t offset_bytes);
 

@@ -4,9 +4,10 @@
 #include <cmath>
 
 #include "base/arithmetic.hpp"
-#include "base/checksum.hpp"
 #include "exchange/layout/chunks.hpp"
-#include "preload/shapes.hpp"
+#include "exchange/takeover/shapes.hpp"
+#include "preload/step.hpp"
+#include "preload/summary.hpp"
 
 namespace sbx::preload {
 namespace {
@@ -26,21 +27,10 @@ struct Vote {
 Options options_of(const Settings& settings, int ranks, std::int64_t call_bytes) {
   Options options{.compress = settings.compress, .memory_bytes = settings.memory_bytes};
   if (!options.memory_bytes && call_bytes > 0) options.memory_bytes = 2 * call_bytes + (1 << 20);
-  // The tuner judges by the whole step's time, so those of FFTW's many pairs mislead each other.
+  // The chooser judges by the whole step's time, so those of FFTW's many pairs mislead each other.
   if (ranks == 2 && settings.lossy()) options.compress = Compress::always;
   if (settings.absolute_error > 0) options.block_bound = settings.absolute_error;
   return options;
-}
-
-std::uint64_t digest(const Description& description, std::uint64_t seed) {
-  std::vector<std::int64_t> words{description.real_bytes, std::ssize(description.layout.send)};
-  for (const auto* blocks : {&description.layout.send, &description.layout.receive}) {
-    for (const auto& [peer, offset, extent, stride, origin] : *blocks) {
-      words.insert(words.end(),
-                   {peer, offset, extent[0], extent[1], extent[2], stride[0], stride[1]});
-    }
-  }
-  return base::checksum(std::as_bytes(std::span(words)), seed);
 }
 
 Vote vote_on(const Call& call, const std::optional<Description>& description, int rank,
@@ -49,7 +39,8 @@ Vote vote_on(const Call& call, const std::optional<Description>& description, in
   auto& sums = vote.sums;
   int main_thread = 0;
   MPI_Is_thread_main(&main_thread);
-  if (!description || main_thread == 0) {
+  if (!description || description->real_bytes == exchange::kUntyped || main_thread == 0 ||
+      yields_to_runs()) {
     sums[Vote::refusals] = 1;
     return vote;
   }
@@ -62,47 +53,64 @@ Vote vote_on(const Call& call, const std::optional<Description>& description, in
                                                     block, description->real_bytes);
   }
   for (std::size_t part = Vote::key; part < Vote::size; ++part) {
-    sums[part] = static_cast<double>(digest(*description, rank * Vote::size + part) >> 36U);
+    sums[part] = static_cast<double>(
+        exchange::digest(description->layout, (rank * Vote::size + part) * 2 + (single ? 1 : 0)) >>
+        36U);
   }
   return vote;
-}
-
-template <class T>
-void run(Series<T>& series, const Call& call, const Description& description, double noise_rms) {
-  auto* to = static_cast<T*>(const_cast<void*>(call.receive.buffer));
-  series.exchange(std::span(static_cast<const T*>(call.send.buffer), description.from_size),
-                  std::span(to, description.to_size), noise_rms);
 }
 
 }  // namespace
 
 Engine::Engine(MPI_Comm comm, const Settings& settings, std::int64_t call_bytes)
-    : settings_(settings), planner_(comm, options_of(settings, size_of(comm), call_bytes)) {}
+    : settings_(settings),
+      comm_(comm),
+      exchanger_(comm, options_of(settings, size_of(comm), call_bytes)) {
+  exchanger_.hold_to_noise();
+}
 
 bool Engine::exchange(const Call& call) {
   const base::DefaultArithmetic arithmetic;
   const auto description = describe(call);
-  auto [sums] = vote_on(call, description, planner_.comm.rank(), settings_.relative_error > 0);
-  planner_.comm.start_all_reduce(std::span<double>(sums), MPI_SUM).wait();
+  auto [sums] = vote_on(call, description, comm_.rank(), settings_.relative_error > 0);
+  comm_.start_all_reduce(std::span<double>(sums), MPI_SUM).wait();
   const bool single = sums[Vote::singles] > 0;
   if (sums[Vote::refusals] > 0 || single == (sums[Vote::doubles] > 0)) return false;
 
   Key key;
   std::copy(sums.begin() + Vote::key, sums.end(), key.begin());
-  auto& [unused, calls, series] = recall(key);
+  auto& [unused, calls, plan] = recall(key);
   // Arguments that never repeat, such as those of migrating particles, get no plan.
   if (++calls == 2) {
-    if (auto layout = with_common_shapes(planner_.comm, description->layout, settings_)) {
-      if (single) series.emplace<Series<float>>(planner_, *layout);
-      if (!single) series.emplace<Series<double>>(planner_, *layout);
+    if (auto layout = exchange::with_common_shapes(comm_, description->layout, settings_.planes)) {
+      if (single) plan = exchanger_.plan<float>(*layout);
+      if (!single) plan = exchanger_.plan<double>(*layout);
     }
   }
-  if (std::holds_alternative<std::monostate>(series)) return false;
+  if (std::holds_alternative<std::monostate>(plan)) return false;
 
   const double noise = noise_rms(sums[Vote::squares] / sums[Vote::values]);
-  if (single) run(std::get<Series<float>>(series), call, *description, noise);
-  if (!single) run(std::get<Series<double>>(series), call, *description, noise);
+  if (single) run(std::get<Plan<float>>(plan), call, *description, noise);
+  if (!single) run(std::get<Plan<double>>(plan), call, *description, noise);
   return true;
+}
+
+template <class T>
+void Engine::run(Plan<T>& plan, const Call& call, const Description& description,
+                 double noise_rms) {
+  const std::size_t number = exchange::Exchanger::number(plan);
+  const std::size_t groups = exchanger_.census(number).lossy_shares.size();
+  exchanger_.set_noise({number, 0}, std::vector<codec::Noise>(groups, {noise_rms}));
+  if (noise_rms > 0) note_noise();
+  exchanger_.begin_step();
+  auto* to = static_cast<T*>(const_cast<void*>(call.receive.buffer));
+  plan.exchange(std::span(static_cast<const T*>(call.send.buffer), description.from_size),
+                std::span(to, description.to_size));
+  exchanger_.end_step();
+  exchanger_.adapt();
+  const auto traffic = exchanger_.take_traffic();
+  add(Count::bytes_raw, traffic.bytes_raw);
+  add(Count::bytes_sent, traffic.bytes_sent);
 }
 
 Engine::Known& Engine::recall(const Key& key) {

@@ -4,13 +4,14 @@
 #include <list>
 #include <variant>
 
+#include "comm/communicator.hpp"
+#include "exchange/exchanger.hpp"
 #include "preload/call.hpp"
-#include "preload/series.hpp"
 #include "preload/settings.hpp"
 
 namespace sbx::preload {
 
-/// Takes a communicator's calls through the library's exchange. Every member is collective.
+/// With no run, takes a communicator's calls through the exchange. Every member is collective.
 class Engine {
  public:
   /// `call_bytes`, what a rank receives in a typical call, sizes the history. 0 means unknown.
@@ -20,7 +21,7 @@ class Engine {
   /// rank, with nothing sent, if the call is to go to MPI.
   bool exchange(const Call& call);
 
-  void finish() { planner_.exchanger.finish(); }
+  void finish() { exchanger_.finish(); }
 
  private:
   /// Names the arguments of all ranks together.
@@ -30,14 +31,17 @@ class Engine {
     Key key{};
     std::int64_t calls = 0;
     /// Empty at the first call, and for good if the blocks' shapes cannot be joined.
-    std::variant<std::monostate, Series<float>, Series<double>> series;
+    std::variant<std::monostate, Plan<float>, Plan<double>> plan;
   };
 
+  template <class T>
+  void run(Plan<T>& plan, const Call& call, const Description& description, double noise_rms);
   Known& recall(const Key& key);
   [[nodiscard]] double noise_rms(double mean_square) const;
 
   const Settings& settings_;
-  Planner planner_;
+  comm::Communicator comm_;
+  exchange::Exchanger exchanger_;
   std::list<Known> known_;  ///< The latest first.
 };
 

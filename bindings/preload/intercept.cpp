@@ -1,19 +1,16 @@
-// The functions that take the place of MPI's. Each has both its names, MPI_ and PMPI_, because
-// MPI's own Fortran layers (mpif.h, mpi and mpi_f08) call the second: so they arrive here with
-// their handles and MPI_IN_PLACE already turned into C's.
-#include <dlfcn.h>
+// The start and end of MPI, and the calls that transposes are made of.
 #include <fmt/format.h>
 #include <mpi.h>
 
 #include <cstdlib>
 #include <utility>
 
+#include "preload/communicators.hpp"
 #include "preload/fftw_pairs.hpp"
+#include "preload/next.hpp"
 #include "preload/routes.hpp"
+#include "preload/step.hpp"
 #include "sbx/error.hpp"
-
-#define SBX_NEXT(function) \
-  static auto* const next = reinterpret_cast<decltype(&(function))>(dlsym(RTLD_NEXT, #function))
 
 namespace sbx::preload {
 namespace {
@@ -48,6 +45,7 @@ int after_init(int code) {
   auto settings = agreed_settings();
   if (settings.compress == Compress::off) return code;
   if (settings.lossy()) fftw_pairs.emplace();
+  Known::begin();
   routes = new Routes(std::move(settings));
   return code;
 }
@@ -55,6 +53,7 @@ int after_init(int code) {
 template <class Native>
 int all_to_all(const Call& call, const Native& native) try {
   if (routes == nullptr || inside || call.comm == MPI_COMM_NULL) return native();
+  if (in_step()) return run_takes(call) ? MPI_SUCCESS : native();
   inside = true;
   const int code = routes->of(call.comm).all_to_all(call, native);
   inside = false;
@@ -63,27 +62,39 @@ int all_to_all(const Call& call, const Native& native) try {
   abort_job();
 }
 
+/// With no run.
 template <class Native>
-int send_and_receive(Call call, int target, int source, const void* caller,
-                     const Native& native) try {
-  if (routes == nullptr || inside || call.comm == MPI_COMM_NULL) return native();
-  const bool swap = fftw_pairs && target == source;
-  MPI_Comm pair = swap ? fftw_pairs->pair_for(call.comm, target, caller) : MPI_COMM_NULL;
+int swap_blocks(const End& out, const End& in, const void* caller, const Native& native) {
+  const bool swap = fftw_pairs && out.peer == in.peer;
+  MPI_Comm pair = swap ? fftw_pairs->pair_for(out.comm, out.peer, caller) : MPI_COMM_NULL;
   if (pair == MPI_COMM_NULL) {
-    if (target != MPI_PROC_NULL) add(Count::bytes_in_sendrecv, call.send.bytes_for(0));
+    if (out.peer != MPI_PROC_NULL) add(Count::bytes_in_sendrecv, bytes_of(out.count, out.type));
     return native();
   }
   const int other = 1 - rank_in(pair);
   const std::array<int, 2> offsets{};
   std::array<int, 2> send_counts{};
   std::array<int, 2> receive_counts{};
-  send_counts.at(other) = call.send.count;
-  receive_counts.at(other) = call.receive.count;
-  call.send.counts = send_counts.data();
-  call.receive.counts = receive_counts.data();
-  call.send.displacements = call.receive.displacements = offsets.data();
-  call.comm = pair;
-  return all_to_all(call, native);
+  send_counts.at(other) = out.count;
+  receive_counts.at(other) = in.count;
+  return all_to_all({.send = {out.buffer, 0, send_counts.data(), offsets.data(), out.type},
+                     .receive = {in.buffer, 0, receive_counts.data(), offsets.data(), in.type},
+                     .comm = pair},
+                    native);
+}
+
+/// `native` takes the two peers, so that it can leave out a half that the run has taken.
+template <class Native>
+int send_and_receive(const End& out, const End& in, MPI_Status* status, const void* caller,
+                     const Native& native) try {
+  const auto whole = [&] { return native(out.peer, in.peer); };
+  if (routes == nullptr || inside || out.comm == MPI_COMM_NULL) return whole();
+  MPI_Request request = MPI_REQUEST_NULL;
+  const bool receiving = run_takes_receive(in, &request);
+  const bool sent = run_takes_send(out);
+  if (!in_step()) return swap_blocks(out, in, caller, whole);
+  const int code = native(sent ? MPI_PROC_NULL : out.peer, receiving ? MPI_PROC_NULL : in.peer);
+  return receiving && code == MPI_SUCCESS ? MPI_Wait(&request, status) : code;
 } catch (...) {
   abort_job();
 }
@@ -99,6 +110,12 @@ namespace preload = sbx::preload;
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): each MPI has its own names.
 extern "C" {
+
+/// See `sbx::exchange::kPreloadSymbol`. This library's own exchangers get nothing.
+[[gnu::visibility("default")]] sbx::exchange::Preload* sbx_preload_1() {
+  if (preload::routes == nullptr || preload::inside) return nullptr;
+  return &preload::preload_for_runs(preload::routes->settings());
+}
 
 int PMPI_Init(int* argc, char*** argv) {
   SBX_NEXT(PMPI_Init);
@@ -157,14 +174,14 @@ int PMPI_Sendrecv(const void* from, int send_count, MPI_Datatype send_type, int 
                   int send_tag, void* to, int receive_count, MPI_Datatype receive_type, int source,
                   int receive_tag, MPI_Comm comm, MPI_Status* status) {
   SBX_NEXT(PMPI_Sendrecv);
-  const preload::Call call{.send = {.buffer = from, .count = send_count, .type = send_type},
-                           .receive = {.buffer = to, .count = receive_count, .type = receive_type},
-                           .comm = comm};
-  // FFTW never reads the status.
-  return preload::send_and_receive(call, target, source, __builtin_return_address(0), [&] {
-    return next(from, send_count, send_type, target, send_tag, to, receive_count, receive_type,
-                source, receive_tag, comm, status);
-  });
+  // With no run, only FFTW's calls are taken, and it never reads the status.
+  return preload::send_and_receive(
+      {from, send_count, send_type, target, send_tag, comm},
+      {to, receive_count, receive_type, source, receive_tag, comm}, status,
+      __builtin_return_address(0), [&](int to_peer, int from_peer) {
+        return next(from, send_count, send_type, to_peer, send_tag, to, receive_count, receive_type,
+                    from_peer, receive_tag, comm, status);
+      });
 }
 
 // These two are only counted, so that the summary can say where the transposes went.
@@ -188,15 +205,15 @@ int PMPI_Ialltoallv(const void* from, const int send_counts[], const int send_of
 }
 
 // NOLINTBEGIN(readability-redundant-declaration)
-[[gnu::alias("PMPI_Init")]] decltype(PMPI_Init) MPI_Init;
-[[gnu::alias("PMPI_Init_thread")]] decltype(PMPI_Init_thread) MPI_Init_thread;
-[[gnu::alias("PMPI_Finalize")]] decltype(PMPI_Finalize) MPI_Finalize;
-[[gnu::alias("PMPI_Alltoall")]] decltype(PMPI_Alltoall) MPI_Alltoall;
-[[gnu::alias("PMPI_Alltoallv")]] decltype(PMPI_Alltoallv) MPI_Alltoallv;
-[[gnu::alias("PMPI_Alltoallw")]] decltype(PMPI_Alltoallw) MPI_Alltoallw;
-[[gnu::alias("PMPI_Sendrecv")]] decltype(PMPI_Sendrecv) MPI_Sendrecv;
-[[gnu::alias("PMPI_Ialltoall")]] decltype(PMPI_Ialltoall) MPI_Ialltoall;
-[[gnu::alias("PMPI_Ialltoallv")]] decltype(PMPI_Ialltoallv) MPI_Ialltoallv;
+SBX_ALIAS(Init);
+SBX_ALIAS(Init_thread);
+SBX_ALIAS(Finalize);
+SBX_ALIAS(Alltoall);
+SBX_ALIAS(Alltoallv);
+SBX_ALIAS(Alltoallw);
+SBX_ALIAS(Sendrecv);
+SBX_ALIAS(Ialltoall);
+SBX_ALIAS(Ialltoallv);
 // NOLINTEND(readability-redundant-declaration)
 
 }  // extern "C"

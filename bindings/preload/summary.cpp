@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "preload/call.hpp"
+#include "preload/step.hpp"
 
 namespace sbx::preload {
 namespace {
@@ -43,7 +44,15 @@ std::string accuracy(const Settings& settings) {
   return text;
 }
 
+void print_for_runs(const Totals& totals, const Settings& settings) {
+  say(fmt::format("{} all-to-all calls and {} messages went through the Run",
+                  totals[Count::calls_of_runs], totals[Count::messages_of_runs]));
+  if (settings.lossy())
+    say("the stated bound was ignored, as a program with sbx has its tolerance");
+}
+
 void print(const Totals& totals, const Settings& settings) {
+  if (yields_to_runs()) return print_for_runs(totals, settings);
   say(fmt::format("{} of {} all-to-all calls went through sbx ({})",
                   totals[Count::calls_through_sbx], totals[Count::calls], accuracy(settings)));
   if (totals[Count::bytes_sent] > 0) {
@@ -59,7 +68,7 @@ void print(const Totals& totals, const Settings& settings) {
     say(
         fmt::format("{:.1f} MB went around sbx in MPI_Sendrecv, as FFTW's transposes do in place "
                     "and often out of place. sbx takes those of a shared libfftw3_mpi, on up to 64 "
-                    "ranks, once a bound is stated",
+                    "ranks, once a bound is stated, and all of them under a Run",
                     totals.megabytes(Count::bytes_in_sendrecv)));
   }
   if (totals[Count::nonblocking_calls] > 0) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "comm/wait.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::comm {
@@ -35,13 +36,20 @@ void free_communicator(MPI_Comm* handle) {
 
 }  // namespace
 
+Request start_sum(MPI_Comm comm, std::span<int> values) {
+  const auto call = [&](void* own, MPI_Request* request) {
+    return MPI_Iallreduce(MPI_IN_PLACE, own, to_count(values.size()), MPI_INT, MPI_SUM, comm,
+                          request);
+  };
+  return start_collective(nullptr, std::as_writable_bytes(values), "MPI_Iallreduce", call);
+}
+
 Communicator::Communicator(MPI_Comm parent)
     : handle_(new MPI_Comm(MPI_COMM_NULL), free_communicator) {
   start_collective(handle_, {}, "MPI_Comm_idup", [&](void*, MPI_Request* request) {
     return MPI_Comm_idup(parent, handle_.get(), request);
   }).wait();
   check(MPI_Comm_set_errhandler(get(), MPI_ERRORS_RETURN), "MPI_Comm_set_errhandler");
-  check(MPI_Comm_set_name(get(), kCommunicatorName), "MPI_Comm_set_name");
   check(MPI_Comm_rank(get(), &rank_), "MPI_Comm_rank");
   check(MPI_Comm_size(get(), &size_), "MPI_Comm_size");
 }
@@ -100,6 +108,19 @@ void Communicator::fill_in(std::span<const std::byte> mine, std::size_t offset,
   std::ranges::fill(all, std::byte{0});
   std::ranges::copy(mine, all.subspan(offset).begin());
   start_all_reduce(all, all.size(), MPI_UINT8_T, MPI_BOR).wait();
+}
+
+Envelope Communicator::await(int peer, int tag) const {
+  std::optional<Envelope> envelope;
+  wait_until([&] { return (envelope = probe(peer, tag)).has_value(); });
+  return envelope.value_or(Envelope{});
+}
+
+int Communicator::count_senders(std::span<const int> receivers) const {
+  std::vector<int> senders(size_);
+  for (const int receiver : receivers) senders[receiver] = 1;
+  start_all_reduce(std::span(senders), MPI_SUM).wait();
+  return senders[rank_];
 }
 
 void Communicator::broadcast(std::vector<std::byte>& bytes, int root) const {

@@ -4,11 +4,13 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "comm/request.hpp"
@@ -40,8 +42,8 @@ struct Envelope {
   std::int64_t bytes = 0;
 };
 
-/// Tells the preload library which messages are sbx's own.
-constexpr const char* kCommunicatorName = "sbx";
+/// In place, on a communicator of the client's, which must outlive the request.
+Request start_sum(MPI_Comm comm, std::span<int> values);
 
 /// A private duplicate of a communicator. MPI's errors on it become `Error`, and every call that
 /// blocks does so in `wait_until`. One message holds less than 2 GiB.
@@ -90,6 +92,32 @@ class Communicator {
     return all;
   }
 
+  /// The next message from `peer`, whatever its length.
+  template <Plain T>
+  [[nodiscard]] std::pair<int, std::vector<T>> receive_all(int peer, int tag) const {
+    const Envelope envelope = await(peer, tag);
+    std::vector<T> items(envelope.bytes / sizeof(T));
+    receive(std::as_writable_bytes(std::span(items)), envelope.source, tag).wait();
+    return {envelope.source, std::move(items)};
+  }
+
+  /// Collective. Takes lists by their receivers, who need not expect them, and gives them by
+  /// sender.
+  template <Plain T>
+  [[nodiscard]] std::map<int, std::vector<T>> deliver(const std::map<int, std::vector<T>>& lists,
+                                                      int tag) const {
+    std::vector<int> receivers;
+    for (const auto& [peer, list] : lists) receivers.push_back(peer);
+    const int senders = count_senders(receivers);
+    std::vector<Request> sends;
+    for (const auto& [peer, list] : lists)
+      sends.push_back(send(std::as_bytes(std::span(list)), peer, tag));
+    std::map<int, std::vector<T>> delivered;
+    for (int i = 0; i < senders; ++i) delivered.insert(receive_all<T>(MPI_ANY_SOURCE, tag));
+    for (Request& request : sends) request.wait();
+    return delivered;
+  }
+
   /// Makes `bytes` equal to the root's.
   void broadcast(std::vector<std::byte>& bytes, int root) const;
   /// The root's `text`.
@@ -99,6 +127,9 @@ class Communicator {
   void refuse_together(const std::string& complaint) const;
 
  private:
+  [[nodiscard]] Envelope await(int peer, int tag) const;
+  /// Collective. How many ranks have this one among their `receivers`.
+  [[nodiscard]] int count_senders(std::span<const int> receivers) const;
   Request start_all_reduce(std::span<std::byte> values, std::size_t count, MPI_Datatype type,
                            MPI_Op op) const;
   void broadcast_in_place(std::span<std::byte> bytes, int root) const;

@@ -1,6 +1,6 @@
 sbx_part(exchange
   SOURCES
-    context.cpp exchanger.cpp pipeline.cpp plan.cpp stream.cpp
+    context.cpp exchanger.cpp pipeline.cpp plan.cpp planner.cpp stream.cpp
     layout/agreement.cpp layout/chunks.cpp layout/layouts.cpp layout/schedule.cpp
     coding/coders.cpp coding/frame.cpp coding/framer.cpp coding/memory.cpp
     coding/operator_check.cpp coding/recorder.cpp coding/time_budget.cpp
@@ -8,4 +8,6 @@ sbx_part(exchange
     transport/relay.cpp transport/tags.cpp transport/teams.cpp transport/transfer.cpp
     transport/wire.cpp
     choice/chooser.cpp choice/link_timer.cpp choice/policy.cpp choice/round_log.cpp
-  LINK sbx_base sbx_block sbx_comm)
+    takeover/collectives.cpp takeover/courier.cpp takeover/messages.cpp takeover/shapes.cpp
+    takeover/takeover.cpp
+  LINK ${CMAKE_DL_LIBS} sbx_base sbx_block sbx_comm)

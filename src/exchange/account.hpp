@@ -37,6 +37,7 @@ struct Account {
   std::size_t starts = 0;                  ///< In this step.
   Account* stands_in_for = nullptr;        ///< See `Exchanger::stand_in`.
   std::int64_t raw_far_bytes = 0;          ///< What this rank would send in one exchange, raw.
+  bool scripted = false;                   ///< It has one use in each step, which `Takeover` lists.
   Holdings holdings;
 };
 

@@ -12,15 +12,10 @@
 #include "exchange/choice/policy.hpp"
 #include "exchange/coding/recorder.hpp"
 #include "exchange/layout/chunks.hpp"
+#include "exchange/meter.hpp"
 #include "exchange/transport/transfer.hpp"
 
 namespace sbx::exchange {
-
-/// What this rank has done in this step.
-struct Meter {
-  Observation step;   ///< Its idle time is that in `start` and `finish` which was not work.
-  double work_s = 0;  ///< Coding, copying and checking chunks, on any route.
-};
 
 struct Context {
   Context(MPI_Comm parent, const Options& given);

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -11,54 +10,17 @@
 #include "base/arithmetic.hpp"
 #include "base/assert.hpp"
 #include "codec/block/general.hpp"
-#include "exchange/choice/chooser.hpp"
-#include "exchange/context.hpp"
 #include "exchange/layout/agreement.hpp"
-#include "exchange/pipeline.hpp"
-#include "exchange/transport/tags.hpp"
+#include "exchange/planner.hpp"
+#include "exchange/takeover/takeover.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::exchange {
-namespace {
-
-template <class T>
-std::shared_ptr<codec::Codec<T>>& imposed() {
-  static std::shared_ptr<codec::Codec<T>> codec;
-  return codec;
-}
-
-template <class T>
-std::unique_ptr<Coders> coders_of(Coding<T> coding) {
-  if (imposed<T>()) coding.codec = imposed<T>();
-  if (!coding.codec) coding.codec = codec::general_codec<T>();
-  return Coders::make(std::move(coding));
-}
-
-}  // namespace
 
 class Exchanger::Impl {
  public:
   Impl(MPI_Comm comm, const Options& options)
-      : shared_(std::make_shared<Context>(comm, options)), context(*shared_) {}
-  Impl(const Impl&) = delete;
-  Impl& operator=(const Impl&) = delete;
-  ~Impl() {
-    context.closed = true;
-    context.recorder.reset();
-  }
-
-  std::unique_ptr<Pipeline> plan(Blueprint blueprint, std::unique_ptr<Coders> coders) {
-    const int lane = free_lane(context.comm, context.accounts.size(), lanes_taken());
-    const auto relay = route(blueprint.agreed.layout, blueprint.value_bytes);
-    Account& account = context.accounts.emplace_back();
-    account.number = context.accounts.size() - 1;
-    account.holdings.lane = lane;
-    account.holdings.coders = std::move(coders);
-    auto pipeline = std::make_unique<Pipeline>(shared_, account, std::move(blueprint), relay);
-    pipeline->framer().take_census();
-    memory_is_stale = true;
-    return pipeline;
-  }
+      : planner(comm, options), context(planner.context()), takeover(Takeover::find(planner)) {}
 
   /// Returns the operator that all ranks agree on, or nothing if the plans stay apart.
   std::optional<LineOperator> pair(Pipeline& out, Pipeline& back, const LineOperator& between) {
@@ -88,66 +50,9 @@ class Exchanger::Impl {
     return context.accounts.at(use.plan).uses[use.index];
   }
 
-  void divide_memory() {
-    Demand demand;
-    std::int64_t array_bytes = 0;
-    std::int64_t scratch_bytes = 0;
-    for (const Account& account : context.accounts) {
-      const auto histories = static_cast<double>(std::ranges::count_if(
-          account.uses, [](const auto& entry) { return entry.second.has_history; }));
-      demand.far += histories * account.holdings.coded_values.far;
-      demand.near += histories * account.holdings.coded_values.near;
-      array_bytes += account.holdings.array_bytes;
-      scratch_bytes = std::max(scratch_bytes, account.holdings.scratch_bytes);
-    }
-    const auto allowance =
-        context.options.memory_bytes.value_or(memory_bytes.value_or(array_bytes));
-    context.memory =
-        share_memory(context.comm, static_cast<double>(allowance - scratch_bytes), demand);
-    memory_is_stale = false;
-  }
-
- private:
-  [[nodiscard]] std::vector<int> lanes_taken() const {
-    std::vector<int> lanes;
-    for (const Account& account : context.accounts) {
-      if (account.holdings.lane >= 0) lanes.push_back(account.holdings.lane);
-    }
-    return lanes;
-  }
-
-  /// Decides whether blocks between machines are relayed. The first such blocks time the link.
-  std::optional<RelayRoutes> route(const Layout& layout, int value_bytes) {
-    const bool leaves = std::ranges::any_of(layout.send, [this](const Block& block) {
-      return context.placement.route_to(block.peer) == Route::far;
-    });
-    if (context.comm.all_reduce(leaves ? 1 : 0, MPI_MAX) == 0) return std::nullopt;
-    auto relay = plan_relay(context.comm, context.placement, layout, value_bytes, Payload::raw);
-    if (!context.latency_s) meet_link(layout, value_bytes, relay);
-    if (relay || !context.allows_loss() || context.setting.effort != codec::Effort::full) {
-      return relay;
-    }
-    return plan_relay(context.comm, context.placement, layout, value_bytes, Payload::compressed);
-  }
-
-  void meet_link(const Layout& layout, int value_bytes, const std::optional<RelayRoutes>& relay) {
-    LinkTimer timer(context.comm, context.placement, layout, value_bytes,
-                    relay ? &relay->across : nullptr);
-    context.latency_s = std::min(timer.latency_s(), hop_latency_s(context));
-    if (context.options.compress == Compress::automatic && !imposed<float>() &&
-        !imposed<double>()) {
-      chooser.emplace(context, std::move(timer));
-    }
-  }
-
-  std::shared_ptr<Context> shared_;
-
- public:
+  Planner planner;
   Context& context;
-  /// From the first plan that crosses machines, if the effort is ours to choose.
-  std::optional<Chooser> chooser;
-  std::optional<std::int64_t> memory_bytes;
-  bool memory_is_stale = false;
+  std::unique_ptr<Takeover> takeover;  ///< Null without the preload library.
 };
 
 Exchanger::Exchanger(MPI_Comm comm, const Options& options)
@@ -160,12 +65,12 @@ Plan<T> Exchanger::plan(const Layout& layout, const Coding<T>& coding) {
   const base::DefaultArithmetic arithmetic;
   Blueprint blueprint{agree_on(impl_->context.comm, layout, sizeof(T)), sizeof(T),
                       coding.whole_blocks, coding.whole_axis, coding.adds};
-  return Plan<T>(impl_->plan(std::move(blueprint), coders_of(coding)));
+  return Plan<T>(impl_->planner.plan(std::move(blueprint), coders_of(coding)));
 }
 
 template <class T>
 void Exchanger::impose(std::shared_ptr<codec::Codec<T>> codec) {
-  imposed<T>() = std::move(codec);
+  imposed_codec<T>() = std::move(codec);
 }
 
 template <class T>
@@ -225,14 +130,17 @@ void Exchanger::begin_step() {
   const base::DefaultArithmetic arithmetic;
   Context& context = impl_->context;
   impl_->require_nothing_in_flight("began");
-  if (impl_->memory_is_stale) impl_->divide_memory();
+  impl_->planner.divide_memory();
   for (const Use& use : context.uses) context.accounts[use.plan].starts = 0;
   context.uses.clear();
   context.in_step = true;
+  if (impl_->takeover) impl_->takeover->begin_step();
 }
 
 void Exchanger::end_step() {
+  const base::DefaultArithmetic arithmetic;
   impl_->require_nothing_in_flight("ended");
+  if (impl_->takeover) impl_->takeover->end_step();
   impl_->context.in_step = false;
   ++impl_->context.steps_ended;
 }
@@ -247,7 +155,7 @@ void Exchanger::set_noise(Use use, std::span<const codec::Noise> noise) {
   if (std::ranges::none_of(noise, [](const codec::Noise& n) { return n.rms > 0; })) return;
   account.noise.assign(noise.begin(), noise.end());
   account.squared_errors.resize(groups);
-  if (!std::exchange(account.has_history, true)) impl_->memory_is_stale = true;
+  if (!std::exchange(account.has_history, true)) impl_->planner.note_new_history();
 }
 
 void Exchanger::set_test_noise(Use use, std::span<const double> rms) {
@@ -281,10 +189,7 @@ std::vector<double> Exchanger::take_charges(Use use) {
 
 Traffic Exchanger::take_traffic() { return std::exchange(impl_->context.traffic, {}); }
 
-void Exchanger::allow_memory(std::int64_t bytes) {
-  impl_->memory_bytes = bytes;
-  impl_->memory_is_stale = true;
-}
+void Exchanger::allow_memory(std::int64_t bytes) { impl_->planner.allow_memory(bytes); }
 
 void Exchanger::coarsen(double share) { impl_->context.coarse_share = share; }
 
@@ -296,11 +201,12 @@ void Exchanger::hold_to_noise() { impl_->context.strict_noise = true; }
 
 void Exchanger::adapt() {
   const base::DefaultArithmetic arithmetic;
-  if (impl_->chooser) impl_->chooser->end_step();
+  if (auto& chooser = impl_->planner.chooser()) chooser->end_step();
 }
 
 void Exchanger::finish() {
-  if (impl_->chooser) impl_->chooser->finish();
+  if (auto& chooser = impl_->planner.chooser()) chooser->finish();
+  if (impl_->takeover) impl_->takeover->finish();
 }
 
 }  // namespace sbx::exchange

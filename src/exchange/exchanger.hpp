@@ -114,8 +114,8 @@ class Exchanger {
   std::vector<double> take_charges(Use use);
   Traffic take_traffic();
 
-  /// What histories may take where `Options::memory_bytes` does not say. Until this is called, it
-  /// is the size of the arrays that the plans send.
+  /// Where `Options::memory_bytes` does not say, histories may take this much, or the size of the
+  /// four largest arrays that the plans send if that is more.
   void allow_memory(std::int64_t bytes);
   /// For steps whose result may be rough. While `share` is positive, an exchange with no noise of
   /// its own, in a step or not, may add that share of each chunk's rms, uncharged and with no

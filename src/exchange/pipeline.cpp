@@ -10,23 +10,6 @@
 #include "sbx/error.hpp"
 
 namespace sbx::exchange {
-namespace {
-
-/// Adds the part of its lifetime that was not work to the meter's idle time.
-class Waiting {
- public:
-  explicit Waiting(Meter& meter) : meter_(&meter), work_before_s_(meter.work_s) {}
-  Waiting(const Waiting&) = delete;
-  Waiting& operator=(const Waiting&) = delete;
-  ~Waiting() { meter_->step.idle_s += watch_.seconds() - (meter_->work_s - work_before_s_); }
-
- private:
-  Meter* meter_;
-  double work_before_s_;
-  Stopwatch watch_;
-};
-
-}  // namespace
 
 Pipeline::Pipeline(std::shared_ptr<Context> context, Account& account, Blueprint blueprint,
                    const std::optional<RelayRoutes>& relay)

@@ -1,6 +1,8 @@
 sbx_test(preload_decisions_test SOURCES decisions_test.cpp LINK sbx_preload_core)
 sbx_mpi_test(preload_datatype_test RANKS 1 SOURCES datatype_test.cpp LINK sbx_preload_core)
 sbx_mpi_test(preload_engine_test RANKS 3 MACHINES 3 SOURCES engine_test.cpp LINK sbx_preload_core)
+sbx_mpi_test(preload_takeover_test RANKS 4 MACHINES 3 SOURCES takeover_test.cpp
+  LINK sbx_preload sbx_exchange)
 sbx_fuzzer(preload_settings SOURCES ../fuzz/preload_settings_fuzz.cpp LINK sbx_preload_core)
 
 if(SBX_FORTRAN)

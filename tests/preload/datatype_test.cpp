@@ -94,7 +94,7 @@ TEST(Datatype, OneFromALargeCountConstructorGoesToMpi) {
 #endif
 
 TEST(Datatype, OnlyFloatingPointIsUnderstood) {
-  for (MPI_Datatype type : {MPI_INT, MPI_INT64_T, MPI_BYTE, MPI_LONG_DOUBLE, MPI_DOUBLE_INT}) {
+  for (MPI_Datatype type : {MPI_INT, MPI_INT64_T, MPI_CHAR, MPI_LONG_DOUBLE, MPI_DOUBLE_INT}) {
     EXPECT_FALSE(block_of(type, 100, 0));
   }
 }

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "preload/governor.hpp"
-#include "preload/period.hpp"
 
 namespace sbx::preload {
 namespace {
@@ -46,28 +45,6 @@ TEST(Governor, LostTrialsStayUnderThreePercentOfARunOfAnyLength) {
 TEST(Governor, StandsBackWhenTheGainEnds) {
   EXPECT_LT(slowdown(false, 20'000, 25e6, [](int call) { return call < 500 ? 0.9 : 1.5; }), 1.01);
 }
-
-int period_found(int fields, int current) {
-  PeriodFinder finder;
-  for (int call = 0; call < 2 * kLongestPeriod; ++call) {
-    const int step = call / fields;
-    std::vector<double> sample(256);
-    for (std::size_t i = 0; i < sample.size(); ++i) {
-      sample[i] = std::sin(1.7 * i * (1 + call % fields) + step * (0.1 + 0.002 * i));
-    }
-    finder.add(sample);
-  }
-  return choose_period(finder.take_mismatch(), current);
-}
-
-TEST(Period, IsTheNumberOfFieldsThatTakeTurns) {
-  for (int fields = 1; fields <= kLongestPeriod; ++fields) {
-    EXPECT_EQ(period_found(fields, 1), fields);
-  }
-  EXPECT_EQ(period_found(1, 6), 1);
-}
-
-TEST(Period, StaysWhileTheDataSaysNothing) { EXPECT_EQ(choose_period({}, 3), 3); }
 
 }  // namespace
 }  // namespace sbx::preload

@@ -17,24 +17,6 @@ using codec::Effort;
 /// coders.
 constexpr std::size_t kNoUse = std::numeric_limits<std::size_t>::max();
 
-/// Adds its lifetime to the meter's work.
-class Working {
- public:
-  Working(Meter& meter, Route route) : meter_(&meter), route_(route) {}
-  Working(const Working&) = delete;
-  Working& operator=(const Working&) = delete;
-  ~Working() {
-    const double seconds = watch_.seconds();
-    meter_->work_s += seconds;
-    if (route_ == Route::far) meter_->step.work_s += seconds;
-  }
-
- private:
-  Meter* meter_;
-  Route route_;
-  Stopwatch watch_;
-};
-
 }  // namespace
 
 Framer::Framer(Context& context, Account& account, Blueprint blueprint, bool relayed)
@@ -114,8 +96,7 @@ void Framer::begin(const std::byte* from, std::byte* to) {
   chunks_due_.assign(agreed.receive.given, 0);
   for (const Chunk& chunk : received_.chunks) ++chunks_due_[agreed.receive.of[chunk.source]];
   take_up_use();
-  context_->traffic.bytes_raw += account_->raw_far_bytes;
-  context_->meter.step.bytes_raw += static_cast<double>(account_->raw_far_bytes);
+  count_traffic(account_->raw_far_bytes, 0);
 
   const Options& options = context_->options;
   const double break_even_s =
@@ -126,8 +107,11 @@ void Framer::begin(const std::byte* from, std::byte* to) {
 
 void Framer::take_up_use() {
   Account& user = account_->stands_in_for != nullptr ? *account_->stands_in_for : *account_;
-  use_index_ = context_->in_step ? user.starts++ : kNoUse;
-  if (context_->in_step) context_->uses.push_back({user.number, use_index_});
+  use_index_ = user.scripted ? 0 : kNoUse;
+  if (context_->in_step && !user.scripted) {
+    use_index_ = user.starts++;
+    context_->uses.push_back({user.number, use_index_});
+  }
   const auto found = account_->uses.find(use_index_);
   use_ = found != account_->uses.end() && context_->allows_loss() ? &found->second : nullptr;
 
@@ -157,9 +141,21 @@ void Framer::check_return() {
   if (returns_) check_->returning(sequence_, {from_, layout().send, value_bytes()}, number());
 }
 
-bool Framer::ready(std::size_t slot) const {
-  return released_[blueprint_.agreed.send.of[sent_.chunks[slot].source]];
+void Framer::aim(const std::byte* from, std::byte* to, std::uint64_t stamp) {
+  from_ = from;
+  to_ = to;
+  stamp_ = stamp;
 }
+
+std::size_t Framer::sent_block(std::size_t slot) const {
+  return blueprint_.agreed.send.of[sent_.chunks[slot].source];
+}
+
+std::size_t Framer::received_block(std::size_t slot) const {
+  return blueprint_.agreed.receive.of[received_.chunks[slot].source];
+}
+
+bool Framer::ready(std::size_t slot) const { return released_[sent_block(slot)]; }
 
 bool Framer::arrived(std::size_t received_block) const {
   SBX_ASSERT(received_block < chunks_due_.size());
@@ -179,7 +175,7 @@ Identity Framer::identity_of(const Side& side, std::size_t slot) const {
                     .sender = context_->comm.rank(),
                     .receiver = chunk.block.peer,
                     .chunk = chunk.index,
-                    .use = coders_index_};
+                    .use = coders_index_ ^ (stamp_ << 32U)};
   if (&side == &received_) std::swap(identity.sender, identity.receiver);
   return identity;
 }
@@ -267,7 +263,7 @@ Buffer Framer::pack(std::size_t slot) {
       lossy.clear();
     }
     record(sent_, slot, seal(message, identity_of(sent_, slot), bound_rms), from_, chunk.block);
-    count_traffic(chunk, message.size());
+    if (chunk.route == Route::far) count_traffic(0, std::ssize(message));
   }
   show_sent(slot, lossy);
   return message;
@@ -302,11 +298,14 @@ void Framer::show_sent(std::size_t slot, Buffer& lossy) {
   if (lossy.capacity() > 0) context_->buffers.give(std::move(lossy));
 }
 
-void Framer::count_traffic(const Chunk& chunk, std::size_t message_bytes) {
-  if (chunk.route != Route::far) return;
-  context_->traffic.bytes_sent += static_cast<std::int64_t>(message_bytes);
-  context_->meter.step.bytes_sent += static_cast<double>(message_bytes);
+void Framer::count_traffic(std::int64_t bytes_raw, std::int64_t bytes_sent) {
+  context_->traffic.bytes_raw += bytes_raw;
+  context_->traffic.bytes_sent += bytes_sent;
+  context_->meter.step.bytes_raw += static_cast<double>(bytes_raw);
+  context_->meter.step.bytes_sent += static_cast<double>(bytes_sent);
 }
+
+void Framer::count_bypass() { count_traffic(account_->raw_far_bytes, account_->raw_far_bytes); }
 
 void Framer::unpack(std::size_t slot, std::span<const std::byte> message) {
   const Chunk& chunk = received_.chunks[slot];

@@ -25,6 +25,8 @@ struct Blueprint {
   bool whole_blocks = false;
   int whole_axis = kNoAxis;
   bool adds = false;
+  /// Every rank is in each exchange at once, so that some can relay for others.
+  bool all_take_part = true;
 };
 
 class Framer {
@@ -49,6 +51,9 @@ class Framer {
   [[nodiscard]] bool arrived(std::size_t received_block) const;
   [[nodiscard]] bool all_released() const { return unreleased_ == 0; }
 
+  [[nodiscard]] std::size_t sent_block(std::size_t slot) const;
+  [[nodiscard]] std::size_t received_block(std::size_t slot) const;
+
   /// Whether the chunk at `slot` of `sent` may be packed or kept.
   [[nodiscard]] bool ready(std::size_t slot) const;
   /// The message for the chunk at `slot` of `sent`.
@@ -58,6 +63,12 @@ class Framer {
   /// Delivers the chunk at `slot` of `sent`, which the rank sends to itself.
   void keep(std::size_t slot);
   void end();
+
+  /// For blocks with an array each: gives the arrays of the next `pack` or `unpack`, and a stamp
+  /// that its frame must have at both ends.
+  void aim(const std::byte* from, std::byte* to, std::uint64_t stamp);
+  /// Counts an exchange that MPI makes in the plan's place.
+  void count_bypass();
 
   // For a raw chunk that travels with no frame.
   /// Where it starts in `from`. It counts as sent.
@@ -102,7 +113,7 @@ class Framer {
               const Block& block);
   /// Records a chunk that had no frame, as if it had had one.
   void record(const Side& side, std::size_t slot, const std::byte* array, const Block& block);
-  void count_traffic(const Chunk& chunk, std::size_t message_bytes);
+  void count_traffic(std::int64_t bytes_raw, std::int64_t bytes_sent);
   void note_arrival(const Chunk& chunk);
 
   Context* context_;
@@ -119,6 +130,7 @@ class Framer {
   std::uint64_t sequence_ = 0;
   const std::byte* from_ = nullptr;
   std::byte* to_ = nullptr;
+  std::uint64_t stamp_ = 0;
   std::size_t use_index_ = 0;
   UseAccount* use_ = nullptr;  ///< Null unless it has noise of either kind.
   std::size_t coders_index_ = 0;

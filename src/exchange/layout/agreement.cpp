@@ -136,14 +136,15 @@ bool same_blocks(const std::vector<Block>& a, const std::vector<Block>& b) {
 
 }  // namespace
 
-Agreed agree_on(const comm::Communicator& comm, const Layout& layout, int value_bytes) {
+Agreed agree_on(const comm::Communicator& comm, const Layout& layout, int value_bytes,
+                Arrays arrays) {
   Agreed agreed{layout, {}, {}};
   Layout& mine = agreed.layout;
   mine.comm = MPI_COMM_NULL;
   MPI_Comm theirs = layout.comm == MPI_COMM_NULL ? comm.get() : layout.comm;
   std::string complaint = normalise(mine.send, agreed.send, theirs, comm.get());
   if (complaint.empty()) complaint = normalise(mine.receive, agreed.receive, theirs, comm.get());
-  if (complaint.empty() && overlap(mine.receive)) {
+  if (complaint.empty() && arrays == Arrays::one_a_side && overlap(mine.receive)) {
     complaint =
         "is received on top of another, so either could win. Boxes that overlap, such as those "
         "with a halo, have no reverse: make that plan from the boxes without it";

@@ -25,8 +25,11 @@ struct Agreed {
   Index3 grid{};  ///< The least that holds every rank's blocks.
 };
 
+enum class Arrays : std::uint8_t { one_a_side, one_each };
+
 /// Collective. Checks that each block is sound and that both of its ends agree on it.
-Agreed agree_on(const comm::Communicator& comm, const Layout& layout, int value_bytes);
+Agreed agree_on(const comm::Communicator& comm, const Layout& layout, int value_bytes,
+                Arrays arrays = Arrays::one_a_side);
 
 /// Collective. Returns rank 0's operator: the codec needs the same bits at both ends of a pair, and
 /// the last bit of a cosine depends on the CPU. Refuses operators that differ by more than that.

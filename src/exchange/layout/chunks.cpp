@@ -7,6 +7,8 @@
 #include <numeric>
 #include <queue>
 
+#include "base/checksum.hpp"
+
 namespace sbx::exchange {
 namespace {
 
@@ -124,6 +126,17 @@ bool overlap(std::span<const Block> blocks) {
     if (--rows.left > 0) planes.push(rows);
   }
   return false;
+}
+
+std::uint64_t digest(const Layout& layout, std::uint64_t seed) {
+  std::vector<std::int64_t> words{std::ssize(layout.send)};
+  for (const auto* blocks : {&layout.send, &layout.receive}) {
+    for (const auto& [peer, offset, extent, stride, origin] : *blocks) {
+      words.insert(words.end(),
+                   {peer, offset, extent[0], extent[1], extent[2], stride[0], stride[1]});
+    }
+  }
+  return base::checksum(std::as_bytes(std::span(words)), seed);
 }
 
 std::int64_t array_size(std::span<const Block> blocks, const std::optional<Index3>& extent) {

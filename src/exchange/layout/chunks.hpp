@@ -61,6 +61,9 @@ std::int64_t reach(std::span<const Block> blocks);
 /// Whether two blocks, or two rows of one, share a value. Planes at a stride of 0 count as one.
 bool overlap(std::span<const Block> blocks);
 
+/// Tells layouts apart.
+std::uint64_t digest(const Layout& layout, std::uint64_t seed);
+
 /// The values that the array of `blocks` needs: all of `extent`, if the layout gives one.
 std::int64_t array_size(std::span<const Block> blocks, const std::optional<Index3>& extent);
 

@@ -22,6 +22,7 @@ Inbox::Inbox(std::span<const Chunk> chunks, int value_bytes, Reach reach)
 void Inbox::begin(int tag) {
   tag_ = tag;
   intake_ = {};
+  unseen_ = 0;
   for (Sender& sender : senders_) {
     sender.next = sender.first;
     unseen_ += sender.end - sender.first;

@@ -38,20 +38,18 @@ bool Outbox::send(const comm::Communicator& comm, const Intake& intake) {
   bool moved = false;
   while (loaded_) {
     Transfer& transfer = *flying_.find(timetable_[next_].slot);
-    const auto rest = std::span(transfer.bytes).subspan(transfer.bytes_begun);
-    const auto bytes = rest.first(std::min(std::ssize(rest), fragment_bytes(route_)));
+    const auto bytes = transfer.next_fragment(route_);
     const double bytes_per_value =
         static_cast<double>(bytes_loaded_) / static_cast<double>(values_loaded_);
     if (!pacer_.allows({next_, transfer.bytes_begun, std::ssize(bytes)}, intake, bytes_per_value)) {
       break;
     }
-    transfer.fragments.push_back(std::exchange(loaded_->confirmed, false)
-                                     ? comm.send_synchronous(bytes, loaded_->peer, tag_)
-                                     : comm.send(bytes, loaded_->peer, tag_));
-    transfer.bytes_begun += std::ssize(bytes);
+    transfer.begin(std::exchange(loaded_->confirmed, false)
+                       ? comm.send_synchronous(bytes, loaded_->peer, tag_)
+                       : comm.send(bytes, loaded_->peer, tag_),
+                   bytes, route_);
     moved = true;
-    if (std::ssize(bytes) < fragment_bytes(route_)) {
-      transfer.all_begun = true;
+    if (transfer.all_begun) {
       loaded_.reset();
       ++next_;
     }

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "base/environment.hpp"
-#include "comm/wait.hpp"
 #include "exchange/transport/tags.hpp"
 
 namespace sbx::exchange {
@@ -66,14 +65,6 @@ std::vector<int> captain_of_each_rank(const std::vector<int>& machines, std::siz
   return captains;
 }
 
-std::vector<Flow> receive_flows(const comm::Communicator& comm, int member) {
-  std::optional<comm::Envelope> envelope;
-  comm::wait_until([&] { return (envelope = comm.probe(member, kTeamTag)).has_value(); });
-  std::vector<Flow> flows(envelope.value_or(comm::Envelope{}).bytes / sizeof(Flow));
-  comm.receive(std::as_writable_bytes(std::span(flows)), member, kTeamTag).wait();
-  return flows;
-}
-
 void add_parcel(std::vector<Block>& blocks, int peer, std::int64_t most_bytes) {
   const Index3 extent{1, 1, most_bytes};
   if (most_bytes > 0) blocks.push_back({peer, 0, extent, dense_strides(extent)});
@@ -107,7 +98,8 @@ RelayRoutes route_through(const comm::Communicator& comm, const std::vector<int>
   std::map<int, Flow> by_captain;
   for (int member = 0; member < comm.size(); ++member) {
     if (captains[member] != captain) continue;
-    const std::vector<Flow> flows = member == captain ? mine : receive_flows(comm, member);
+    const std::vector<Flow> flows =
+        member == captain ? mine : comm.receive_all<Flow>(member, kTeamTag).second;
     if (member != captain) add_rounds(routes, member, total(flows).in, total(flows).out);
     routes.next[member] = member;
     for (const Flow& flow : flows) {

@@ -35,6 +35,17 @@ Transfer::~Transfer() {
   if (!fragments.empty()) comm::abandon(std::move(bytes));
 }
 
+std::span<const std::byte> Transfer::next_fragment(Route route) const {
+  const auto rest = std::span(bytes).subspan(bytes_begun);
+  return rest.first(std::min(std::ssize(rest), fragment_bytes(route)));
+}
+
+void Transfer::begin(comm::Request send, std::span<const std::byte> fragment, Route route) {
+  fragments.push_back(std::move(send));
+  bytes_begun += std::ssize(fragment);
+  all_begun = std::ssize(fragment) < fragment_bytes(route);
+}
+
 Transfer* Transfers::find(std::size_t slot) {
   const auto found = std::ranges::find(all_, slot, &Transfer::slot);
   return found == all_.end() ? nullptr : &*found;

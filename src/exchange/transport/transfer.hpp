@@ -42,6 +42,10 @@ struct Transfer {
   Transfer& operator=(Transfer&&) noexcept = default;
   ~Transfer();
 
+  // For a message on its way out.
+  [[nodiscard]] std::span<const std::byte> next_fragment(Route route) const;
+  void begin(comm::Request send, std::span<const std::byte> fragment, Route route);
+
   Buffer bytes;
   std::size_t slot;  ///< The chunk's position among those sent, or among those received.
   std::vector<comm::Request> fragments;  ///< Those in flight.

@@ -1,0 +1,122 @@
+#include "exchange/planner.hpp"
+
+#include <algorithm>
+#include <functional>
+#include <numeric>
+#include <utility>
+
+#include "codec/block/general.hpp"
+#include "exchange/transport/tags.hpp"
+
+namespace sbx::exchange {
+namespace {
+
+/// A solver with more plans than a 3D FFT's four shares its work arrays among them.
+constexpr std::size_t kArraysHeld = 4;
+
+}  // namespace
+
+template <class T>
+std::shared_ptr<codec::Codec<T>>& imposed_codec() {
+  static std::shared_ptr<codec::Codec<T>> codec;
+  return codec;
+}
+
+template <class T>
+std::unique_ptr<Coders> coders_of(Coding<T> coding) {
+  if (imposed_codec<T>()) coding.codec = imposed_codec<T>();
+  if (!coding.codec) coding.codec = codec::general_codec<T>();
+  return Coders::make(std::move(coding));
+}
+
+template std::shared_ptr<codec::Codec<float>>& imposed_codec();
+template std::shared_ptr<codec::Codec<double>>& imposed_codec();
+template std::unique_ptr<Coders> coders_of(Coding<float>);
+template std::unique_ptr<Coders> coders_of(Coding<double>);
+
+Planner::Planner(MPI_Comm comm, const Options& options)
+    : context_(std::make_shared<Context>(comm, options)) {}
+
+Planner::~Planner() {
+  context_->closed = true;
+  context_->recorder.reset();
+}
+
+std::unique_ptr<Pipeline> Planner::plan(Blueprint blueprint, std::unique_ptr<Coders> coders) {
+  const int lane = free_lane(context_->comm, context_->accounts.size(), lanes_taken());
+  const auto relay = route(blueprint);
+  Account& account = context_->accounts.emplace_back();
+  account.number = context_->accounts.size() - 1;
+  account.holdings.lane = lane;
+  account.holdings.coders = std::move(coders);
+  auto pipeline = std::make_unique<Pipeline>(context_, account, std::move(blueprint), relay);
+  pipeline->framer().take_census();
+  memory_is_stale_ = true;
+  return pipeline;
+}
+
+std::vector<int> Planner::lanes_taken() const {
+  std::vector<int> lanes;
+  for (const Account& account : context_->accounts) {
+    if (account.holdings.lane >= 0) lanes.push_back(account.holdings.lane);
+  }
+  return lanes;
+}
+
+std::optional<RelayRoutes> Planner::route(const Blueprint& blueprint) {
+  const Layout& layout = blueprint.agreed.layout;
+  const Context& context = *context_;
+  const bool leaves = std::ranges::any_of(layout.send, [&](const Block& block) {
+    return context.placement.route_to(block.peer) == Route::far;
+  });
+  if (context.comm.all_reduce(leaves ? 1 : 0, MPI_MAX) == 0) return std::nullopt;
+  const auto relay_for = [&](Payload payload) -> std::optional<RelayRoutes> {
+    if (!blueprint.all_take_part) return std::nullopt;
+    return plan_relay(context.comm, context.placement, layout, blueprint.value_bytes, payload);
+  };
+  auto relay = relay_for(Payload::raw);
+  if (!context.latency_s) meet_link(layout, blueprint.value_bytes, relay);
+  if (relay || !context.allows_loss() || context.setting.effort != codec::Effort::full)
+    return relay;
+  return relay_for(Payload::compressed);
+}
+
+void Planner::meet_link(const Layout& layout, int value_bytes,
+                        const std::optional<RelayRoutes>& relay) {
+  Context& context = *context_;
+  LinkTimer timer(context.comm, context.placement, layout, value_bytes,
+                  relay ? &relay->across : nullptr);
+  context.latency_s = std::min(timer.latency_s(), hop_latency_s(context));
+  if (context.options.compress == Compress::automatic && !imposed_codec<float>() &&
+      !imposed_codec<double>()) {
+    chooser_.emplace(context, std::move(timer));
+  }
+}
+
+void Planner::allow_memory(std::int64_t bytes) {
+  memory_bytes_ = bytes;
+  memory_is_stale_ = true;
+}
+
+void Planner::divide_memory() {
+  if (!std::exchange(memory_is_stale_, false)) return;
+  Demand demand;
+  std::vector<std::int64_t> array_bytes(kArraysHeld);
+  std::int64_t scratch_bytes = 0;
+  for (const Account& account : context_->accounts) {
+    const auto histories = static_cast<double>(std::ranges::count_if(
+        account.uses, [](const auto& entry) { return entry.second.has_history; }));
+    demand.far += histories * account.holdings.coded_values.far;
+    demand.near += histories * account.holdings.coded_values.near;
+    array_bytes.push_back(account.holdings.array_bytes);
+    scratch_bytes = std::max(scratch_bytes, account.holdings.scratch_bytes);
+  }
+  std::ranges::sort(array_bytes, std::greater());
+  const auto arrays = std::reduce(array_bytes.begin(), array_bytes.begin() + kArraysHeld);
+  const auto allowance =
+      context_->options.memory_bytes.value_or(std::max(memory_bytes_.value_or(0), arrays));
+  context_->memory =
+      share_memory(context_->comm, static_cast<double>(allowance - scratch_bytes), demand);
+}
+
+}  // namespace sbx::exchange

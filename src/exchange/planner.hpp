@@ -1,0 +1,55 @@
+// Makes plans, and shares the link and the memory among them.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "exchange/choice/chooser.hpp"
+#include "exchange/context.hpp"
+#include "exchange/pipeline.hpp"
+
+namespace sbx::exchange {
+
+/// See `Exchanger::impose`.
+template <class T>
+std::shared_ptr<codec::Codec<T>>& imposed_codec();
+
+template <class T>
+std::unique_ptr<Coders> coders_of(Coding<T> coding);
+
+class Planner {
+ public:
+  /// Collective.
+  Planner(MPI_Comm comm, const Options& options);
+  Planner(const Planner&) = delete;
+  Planner& operator=(const Planner&) = delete;
+  ~Planner();
+
+  /// Collective.
+  std::unique_ptr<Pipeline> plan(Blueprint blueprint, std::unique_ptr<Coders> coders);
+
+  /// The same on every rank, since dividing the memory is collective.
+  void note_new_history() { memory_is_stale_ = true; }
+  void allow_memory(std::int64_t bytes);
+  /// Collective, if there is a new plan, history or allowance.
+  void divide_memory();
+
+  [[nodiscard]] Context& context() const { return *context_; }
+  /// From the first plan that crosses machines, if the effort is ours to choose.
+  std::optional<Chooser>& chooser() { return chooser_; }
+
+ private:
+  [[nodiscard]] std::vector<int> lanes_taken() const;
+  /// Decides whether blocks between machines are relayed. The first such blocks time the link.
+  std::optional<RelayRoutes> route(const Blueprint& blueprint);
+  void meet_link(const Layout& layout, int value_bytes, const std::optional<RelayRoutes>& relay);
+
+  std::shared_ptr<Context> context_;
+  std::optional<Chooser> chooser_;
+  std::optional<std::int64_t> memory_bytes_;
+  bool memory_is_stale_ = false;
+};
+
+}  // namespace sbx::exchange

@@ -1,0 +1,63 @@
+// The all-to-all calls of a step. Each becomes a plan, and goes through the pipeline.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "exchange/takeover/calls.hpp"
+#include "exchange/takeover/script.hpp"
+
+namespace sbx::exchange {
+
+class Collectives {
+ public:
+  explicit Collectives(Planner& planner) : planner_(&planner) {}
+
+  /// Notes a call for `adopt`. `members` are its communicator's ranks in the run.
+  void note(const AllToAll& call, std::span<const int> members);
+  /// Returns whether it made the exchange, which it tries only if `wanted`. Collective over the
+  /// call.
+  bool take(const AllToAll& call, bool wanted);
+  /// Collective. Makes the calls noted in this step the script.
+  void adopt(std::span<const Plane> planes);
+  /// Returns how the step departed from the script.
+  Departures end_step();
+
+  void list_plans(std::vector<Pipeline*>& plans) const;
+
+ private:
+  /// A communicator's serial number, and how many calls it had before in the step.
+  using Place = std::pair<std::uint64_t, std::size_t>;
+
+  struct Noted {
+    Place place;
+    std::uint64_t arguments = 0;  ///< Their digest.
+    Layout layout;                ///< In ranks of the run.
+    int value_bytes = 0;
+    int evidence = 0;
+    /// Sums to 0 over the ranks if all those of each communicator mean the same call.
+    std::uint64_t balance = 0;
+  };
+  struct Scripted {
+    std::uint64_t arguments = 0;
+    Pipeline* plan = nullptr;
+  };
+
+  std::unique_ptr<Pipeline> plan_for(const Noted& call, int evidence,
+                                     std::span<const Plane> planes);
+  static bool exchange(const AllToAll& call, bool as_scripted, Pipeline& plan);
+
+  Planner* planner_;
+  std::vector<Noted> noted_;
+  std::map<std::uint64_t, std::size_t> calls_;  ///< In this step, by communicator.
+  std::map<std::uint64_t, std::size_t> scripted_calls_;
+  std::map<Place, Scripted> script_;
+  std::vector<std::unique_ptr<Pipeline>> plans_;
+  std::size_t matched_ = 0;
+};
+
+}  // namespace sbx::exchange

@@ -1,0 +1,27 @@
+// What the two kinds of call share. A script is the calls of one step, made into plans; later steps
+// are held against it, so that a call is known by its place in the step.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "exchange/planner.hpp"
+
+namespace sbx::exchange {
+
+/// How this rank's calls in one step departed from the script.
+struct Departures {
+  std::uint64_t missing = 0;
+  std::uint64_t extra = 0;  ///< Like the script's, and after them: so they may really be others.
+};
+
+/// Collective. A plan with one use in each step, for the peers and blocks of `blueprint`.
+inline std::unique_ptr<Pipeline> scripted_plan(Planner& planner, Blueprint blueprint) {
+  auto coders = blueprint.value_bytes == sizeof(float) ? coders_of(Coding<float>{})
+                                                       : coders_of(Coding<double>{});
+  auto plan = planner.plan(std::move(blueprint), std::move(coders));
+  plan->framer().account().scripted = true;
+  return plan;
+}
+
+}  // namespace sbx::exchange

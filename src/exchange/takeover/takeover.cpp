@@ -1,0 +1,149 @@
+#include "exchange/takeover/takeover.hpp"
+
+#include <dlfcn.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/arithmetic.hpp"
+#include "comm/wait.hpp"
+
+namespace sbx::exchange {
+namespace {
+
+/// Making a script stalls the step. So after these first steps, each try waits twice as long.
+constexpr std::uint64_t kEagerSteps = 4;
+/// One odd step, such as a first one, does not end a script.
+constexpr int kMostStepsAmiss = 2;
+
+bool has_test_noise(Pipeline* plan) {
+  const auto& uses = plan->framer().account().uses;
+  return std::ranges::any_of(uses, [](const auto& use) { return !use.second.test_rms.empty(); });
+}
+
+}  // namespace
+
+std::unique_ptr<Takeover> Takeover::find(Planner& planner) {
+  auto* const entry = reinterpret_cast<Preload* (*)()>(dlsym(RTLD_DEFAULT, kPreloadSymbol));
+  Preload* preload = entry != nullptr ? entry() : nullptr;
+  if (preload == nullptr) return nullptr;
+  planner.context().comm.refuse_together(
+      preload->yield_to_run()
+          ? ""
+          : "the preload library added noise before this Run began, which no tolerance covers; "
+            "unset SBX_RELATIVE_ERROR and SBX_ABSOLUTE_ERROR");
+  return std::make_unique<Takeover>(planner, *preload);
+}
+
+Takeover::Takeover(Planner& planner, Preload& preload)
+    : context_(&planner.context()), preload_(&preload), collectives_(planner), messages_(planner) {}
+
+Takeover::~Takeover() {
+  if (in_step_) preload_->hand_calls_to(nullptr);
+}
+
+void Takeover::begin_step() {
+  if (in_step_) set_aside();
+  if (context_->options.compress == Compress::off) return;
+  // Raw, MPI's own way is as good as ours.
+  wanted_ = context_->setting.effort || std::ranges::any_of(plans_, has_test_noise);
+  listening_ = (plans_.empty() || steps_amiss_ >= kMostStepsAmiss) && steps_ >= next_script_at_;
+  messages_.begin_step(wanted_);
+  in_step_ = true;
+  preload_->hand_calls_to(this);
+}
+
+void Takeover::set_aside() {
+  messages_.finish();
+  messages_.end_step();
+  collectives_.end_step();
+}
+
+void Takeover::end_step() {
+  if (!std::exchange(in_step_, false)) return;
+  preload_->hand_calls_to(nullptr);
+  messages_.finish();
+  ++steps_;
+  // This wait also keeps a rank that only sends from getting two steps ahead.
+  reporting_.wait();
+  const auto [missing, extra] = departures_;
+  steps_amiss_ = missing > 0 ? steps_amiss_ + 1 : 0;
+  if (listening_) adopt();
+  for (Pipeline* plan : plans_) context_->uses.push_back({plan->framer().number(), 0});
+  if (extra > 0 && !listening_) context_->uses.push_back({plans_[0]->framer().number(), 1});
+
+  const Departures of_collectives = collectives_.end_step();
+  const Departures of_messages = messages_.end_step();
+  departures_ = {of_collectives.missing + of_messages.missing,
+                 plans_.empty() ? 0 : of_collectives.extra + of_messages.extra};
+  if (!plans_.empty()) {
+    reporting_ = context_->comm.start_all_reduce(std::span<std::uint64_t>(departures_), MPI_SUM);
+  }
+}
+
+void Takeover::finish() {
+  if (std::exchange(in_step_, false)) {
+    preload_->hand_calls_to(nullptr);
+    set_aside();
+  }
+  reporting_.wait();
+}
+
+void Takeover::adopt() {
+  collectives_.adopt(preload_->planes());
+  messages_.adopt(preload_->planes());
+  plans_.clear();
+  collectives_.list_plans(plans_);
+  messages_.list_plans(plans_);
+  steps_amiss_ = 0;
+  next_script_at_ = steps_ < kEagerSteps ? steps_ : 2 * steps_;
+}
+
+bool Takeover::covers(MPI_Comm comm, std::uint64_t comm_serial) {
+  // A program may make communicators without end, and only a script's are looked up again.
+  if (!listening_ && !members_.contains(comm_serial)) return false;
+  const auto [known, is_new] = members_.try_emplace(comm_serial);
+  if (is_new) {
+    int size = 0;
+    comm::check(MPI_Comm_size(comm, &size), "MPI_Comm_size");
+    std::vector<int> ranks(size);
+    std::iota(ranks.begin(), ranks.end(), 0);
+    ranks = comm::translate_ranks(ranks, comm, context_->comm.get());
+    if (size > 1 && std::ranges::min(ranks) >= 0) known->second = std::move(ranks);
+  }
+  return !known->second.empty();
+}
+
+bool Takeover::all_to_all(const AllToAll& call) {
+  const base::DefaultArithmetic arithmetic;
+  if (listening_) collectives_.note(call, members_.at(call.comm_serial));
+  return collectives_.take(call, wanted_);
+}
+
+int Takeover::run_rank(const Message& message) const {
+  return members_.at(message.comm_serial).at(message.channel.peer);
+}
+
+bool Takeover::send(const Message& message, const std::byte* data) {
+  const base::DefaultArithmetic arithmetic;
+  if (listening_) messages_.note_send(message, run_rank(message), data);
+  return messages_.send(message, data);
+}
+
+bool Takeover::receive(const Message& message, std::byte* data, std::function<void()> arrived) {
+  if (listening_ && !message.may_be_probed) messages_.note_receive(message, run_rank(message));
+  return messages_.receive(message, data, std::move(arrived));
+}
+
+void Takeover::poll() {
+  const base::DefaultArithmetic arithmetic;
+  messages_.poll();
+}
+
+void Takeover::wait_until(const std::function<bool()>& done) {
+  const Waiting waiting(context_->meter);
+  const comm::Hook hook([this] { return messages_.poll(); });
+  comm::wait_until(done);
+}
+
+}  // namespace sbx::exchange

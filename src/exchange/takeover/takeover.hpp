@@ -1,0 +1,61 @@
+// Makes the transposes of an FFT library uses of the run, once the preload library hands them over.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "exchange/takeover/calls.hpp"
+#include "exchange/takeover/collectives.hpp"
+#include "exchange/takeover/messages.hpp"
+
+namespace sbx::exchange {
+
+class Takeover final : public StepCalls {
+ public:
+  /// Null unless the preload library is loaded. Collective if it is.
+  static std::unique_ptr<Takeover> find(Planner& planner);
+  Takeover(Planner& planner, Preload& preload);
+  ~Takeover() override;
+
+  void begin_step();
+  /// Collective, but it stalls only while it makes a script. Adds the script's uses to the step's.
+  void end_step();
+  /// Leaves all further calls to MPI.
+  void finish();
+
+  bool covers(MPI_Comm comm, std::uint64_t comm_serial) override;
+  bool all_to_all(const AllToAll& call) override;
+  bool send(const Message& message, const std::byte* data) override;
+  bool receive(const Message& message, std::byte* data, std::function<void()> arrived) override;
+  void poll() override;
+  void wait_until(const std::function<bool()>& done) override;
+
+ private:
+  [[nodiscard]] int run_rank(const Message& message) const;
+  /// Forgets the calls of a step that begins again.
+  void set_aside();
+  void adopt();
+
+  Context* context_;
+  Preload* preload_;
+  Collectives collectives_;
+  Messages messages_;
+  std::vector<Pipeline*> plans_;
+  /// Each rank of a communicator as a rank of the run, by its serial number. Empty if one is not.
+  std::map<std::uint64_t, std::vector<int>> members_;
+
+  bool in_step_ = false;
+  bool wanted_ = false;     ///< The script's calls are taken from MPI in this step.
+  bool listening_ = false;  ///< This step's calls will be the script.
+  std::uint64_t steps_ = 0;
+  std::uint64_t next_script_at_ = 0;
+  int steps_amiss_ = 0;  ///< In a row, in which some of the script's calls were missing.
+
+  std::array<std::uint64_t, 2> departures_{};  ///< Over all ranks, once they are reported.
+  comm::Request reporting_;
+};
+
+}  // namespace sbx::exchange

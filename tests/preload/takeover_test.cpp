@@ -1,0 +1,235 @@
+// The transposes of an FFT library, in each style, as uses of an exchanger. The preload library is
+// linked in.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <numeric>
+
+#include "../exchange/slabs.hpp"
+
+namespace sbx::exchange::test {
+namespace {
+
+constexpr int kCount = 3000;
+constexpr double kNoise = 1e-3;
+using Values = std::vector<double>;
+/// Moves `kCount` values to each rank.
+using Style = std::function<void(const double* from, double* to, MPI_Comm comm)>;
+
+void by_alltoall(const double* from, double* to, MPI_Comm comm) {
+  MPI_Alltoall(from, kCount, MPI_DOUBLE, to, kCount, MPI_DOUBLE, comm);
+}
+
+void by_bytes(const double* from, double* to, MPI_Comm comm) {
+  MPI_Alltoall(from, 8 * kCount, MPI_BYTE, to, 8 * kCount, MPI_BYTE, comm);
+}
+
+/// As FFTW does in place, through one buffer.
+void by_sendrecv(const double* from, double* to, MPI_Comm comm) {
+  for (int turn = 0; turn < size_of(comm); ++turn) {
+    const std::int64_t peer = (turn - rank_in(comm) + size_of(comm)) % size_of(comm);
+    const Values buffer(from + peer * kCount, from + (peer + 1) * kCount);
+    MPI_Status status;
+    MPI_Sendrecv(buffer.data(), kCount, MPI_DOUBLE, peer, 7, to + peer * kCount, kCount, MPI_DOUBLE,
+                 peer, 7, comm, &status);
+    int count = 0;
+    MPI_Get_count(&status, MPI_DOUBLE, &count);
+    EXPECT_EQ(std::pair(count, status.MPI_SOURCE), std::pair(kCount, static_cast<int>(peer)));
+  }
+}
+
+/// As heFFTe does, with a collective of the program's between the sends and the waits.
+void by_requests(const double* from, double* to, MPI_Comm comm) {
+  const int ranks = size_of(comm);
+  std::vector<MPI_Request> receives(ranks);
+  std::vector<MPI_Request> sends(ranks);
+  for (std::int64_t peer = 0; peer < ranks; ++peer) {
+    MPI_Irecv(to + peer * kCount, kCount, MPI_DOUBLE, peer, 0, comm, &receives[peer]);
+  }
+  for (std::int64_t peer = 0; peer < ranks; ++peer) {
+    MPI_Isend(from + peer * kCount, kCount, MPI_DOUBLE, peer, 0, comm, &sends[peer]);
+  }
+  MPI_Barrier(comm);
+  for (int i = 0, which = 0; i < ranks; ++i) {
+    MPI_Waitany(ranks, receives.data(), &which, MPI_STATUS_IGNORE);
+  }
+  MPI_Waitall(ranks, sends.data(), MPI_STATUSES_IGNORE);
+}
+
+double value_at(int sender, int receiver, int i, int phase) {
+  return std::sin(0.05 * i + sender + 3 * receiver + 0.1 * phase) + 1.1;
+}
+
+/// The largest error, over all ranks, of one transpose.
+double error_of(const Style& style, int phase, MPI_Comm comm = MPI_COMM_WORLD) {
+  Values from(std::int64_t{kCount} * size_of(comm));
+  Values to(from.size());
+  for (int i = 0; i < std::ssize(from); ++i) {
+    from[i] = value_at(rank_in(comm), i / kCount, i % kCount, phase);
+  }
+  style(from.data(), to.data(), comm);
+  double error = 0;
+  for (int i = 0; i < std::ssize(to); ++i) {
+    error =
+        std::max(error, std::abs(to[i] - value_at(i / kCount, rank_in(comm), i % kCount, phase)));
+  }
+  MPI_Allreduce(MPI_IN_PLACE, &error, 1, MPI_DOUBLE, MPI_MAX, MPI_COMM_WORLD);
+  return error;
+}
+
+class Takeover : public testing::Test {
+ protected:
+  void TearDown() override { exchanger.finish(); }
+
+  /// Shows the exchanger a step, and allows noise in all of its uses.
+  void learn(const std::function<void()>& step) {
+    exchanger.begin_step();
+    step();
+    exchanger.end_step();
+    for (const Use use : exchanger.uses()) allow(exchanger, use, kNoise);
+  }
+
+  Exchanger exchanger{MPI_COMM_WORLD, {.compress = Compress::always}};
+};
+
+class Styles : public Takeover, public testing::WithParamInterface<Style> {};
+INSTANTIATE_TEST_SUITE_P(, Styles,
+                         testing::Values(by_alltoall, by_bytes, by_sendrecv, by_requests));
+
+TEST_P(Styles, EachPlaceInTheStepHasItsOwnNoiseAndAllElseIsExact) {
+  learn([&] {
+    for (int phase = 0; phase < 3; ++phase) EXPECT_EQ(error_of(GetParam(), phase), 0);
+  });
+  ASSERT_EQ(exchanger.uses().size(), 3);
+  allow(exchanger, exchanger.uses()[0], 0);
+  allow(exchanger, exchanger.uses()[2], kNoise / 100);
+  for (int step = 0; step < 6; ++step) {
+    EXPECT_EQ(error_of(GetParam(), step), 0);
+    const Step in(exchanger);
+    EXPECT_EQ(error_of(GetParam(), step), 0);
+    EXPECT_NEAR(error_of(GetParam(), 20 + step), 4 * kNoise, 3 * kNoise);
+    EXPECT_NEAR(error_of(GetParam(), 40 + step), 0.04 * kNoise, 0.03 * kNoise);
+    if (step == 3) {
+      EXPECT_EQ(error_of(GetParam(), 0), 0);
+    }
+  }
+  const auto charges = exchanger.take_charges(exchanger.uses()[1]);
+  EXPECT_NEAR(sum_over_ranks(std::reduce(charges.begin(), charges.end())) / (kNoise * kNoise),
+              6 * 0.75, 1);
+}
+
+TEST_P(Styles, WorksInRowsOfTheRanks) {
+  MPI_Comm row = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, rank_in() % 2, -rank_in(), &row);
+  learn([&] { error_of(GetParam(), 0, row); });
+  {
+    const Step in(exchanger);
+    EXPECT_NEAR(error_of(GetParam(), 1, row), 4 * kNoise, 3 * kNoise);
+  }
+  MPI_Comm_free(&row);
+}
+
+TEST_P(Styles, AStepWithMoreCallsShowsInTheUses) {
+  learn([&] { error_of(GetParam(), 0); });
+  for (const int calls : {1, 2, 1, 1}) {
+    const Step in(exchanger);
+    for (int call = 0; call < calls; ++call) error_of(GetParam(), call);
+  }
+  EXPECT_EQ(exchanger.uses().size(), 1);
+  for (const int calls : {2, 1}) {
+    const Step in(exchanger);
+    for (int call = 0; call < calls; ++call) error_of(GetParam(), call);
+  }
+  EXPECT_EQ(exchanger.uses().size(), 2);
+}
+
+TEST_F(Takeover, BytesThatHoldIntegersAreLeftAlone) {
+  std::vector<std::int32_t> from(std::int64_t{2} * kCount * size_of());
+  std::vector<std::int32_t> to(from.size());
+  std::iota(from.begin(), from.end(), 0);
+  learn([&] {
+    MPI_Alltoall(from.data(), 8 * kCount, MPI_BYTE, to.data(), 8 * kCount, MPI_BYTE,
+                 MPI_COMM_WORLD);
+  });
+  EXPECT_TRUE(exchanger.uses().empty());
+}
+
+TEST_F(Takeover, CountsThatChangeOnSomeRanksGiveAnExactCall) {
+  const auto with_count = [](int count) {
+    std::vector<int> counts(size_of(), kCount);
+    std::vector<int> offsets(size_of());
+    std::exclusive_scan(counts.begin(), counts.end(), offsets.begin(), 0);
+    if (rank_in() < 2) counts[1 - rank_in()] = count;
+    const Values from(std::int64_t{kCount} * size_of(), std::sqrt(2 + rank_in()));
+    Values to(from.size());
+    MPI_Alltoallv(from.data(), counts.data(), offsets.data(), MPI_DOUBLE, to.data(), counts.data(),
+                  offsets.data(), MPI_DOUBLE, MPI_COMM_WORLD);
+    double wrong = 0;
+    for (int i = 0; i < std::ssize(to); ++i) {
+      wrong += to[i] != (i % kCount < counts[i / kCount] ? std::sqrt(2 + i / kCount) : 0) ? 1 : 0;
+    }
+    return sum_over_ranks(wrong);
+  };
+  learn([&] { with_count(kCount); });
+  for (const int count : {kCount, 5, kCount, 0, kCount}) {
+    const Step in(exchanger);
+    EXPECT_EQ(with_count(count) == 0, count != kCount);
+  }
+}
+
+TEST_F(Takeover, AScriptThatNoLongerFitsIsReplaced) {
+  learn([] { error_of(by_sendrecv, 0); });
+  for (int step = 0; step < 4; ++step) learn([] { EXPECT_EQ(error_of(by_alltoall, 0), 0); });
+  const Step in(exchanger);
+  EXPECT_GT(error_of(by_alltoall, 0), 0);
+}
+
+TEST_F(Takeover, AMessageThatIsReceivedInTheNextStepStaysWithMpi) {
+  MPI_Comm ring = MPI_COMM_NULL;
+  MPI_Comm_dup(MPI_COMM_WORLD, &ring);
+  const int next = (rank_in() + 1) % size_of();
+  const int before = (rank_in() + size_of() - 1) % size_of();
+  std::vector<Values> sent;
+  std::vector<MPI_Request> sends(5);
+  const auto send = [&](int step) {
+    MPI_Isend(sent.emplace_back(kCount, step + 0.1).data(), kCount, MPI_DOUBLE, next, 0, ring,
+              &sends[step]);
+  };
+  const auto expect = [&](int step) {
+    Values got(kCount);
+    MPI_Recv(got.data(), kCount, MPI_DOUBLE, before, 0, ring, MPI_STATUS_IGNORE);
+    EXPECT_EQ(got, Values(kCount, step + 0.1));
+  };
+  send(0);
+  for (int step = 1; step < 5; ++step) learn([&] { send(step), expect(step - 1); });
+  expect(4);
+  MPI_Waitall(5, sends.data(), MPI_STATUSES_IGNORE);
+  MPI_Comm_free(&ring);
+}
+
+TEST_F(Takeover, MessagesThatAreProbedForOrTakenFromAnyoneStayWithMpi) {
+  for (const bool probing : {true, false}) {
+    MPI_Comm ring = MPI_COMM_NULL;
+    MPI_Comm_dup(MPI_COMM_WORLD, &ring);
+    const int before = (rank_in() + size_of() - 1) % size_of();
+    for (int step = 0; step < 2; ++step) {
+      learn([&] {
+        const Values sent(kCount, 0.1);
+        Values got(kCount);
+        MPI_Request request = MPI_REQUEST_NULL;
+        MPI_Isend(sent.data(), kCount, MPI_DOUBLE, (rank_in() + 1) % size_of(), 0, ring, &request);
+        if (probing) MPI_Probe(before, 0, ring, MPI_STATUS_IGNORE);
+        MPI_Recv(got.data(), kCount, MPI_DOUBLE, probing ? before : MPI_ANY_SOURCE, 0, ring,
+                 MPI_STATUS_IGNORE);
+        MPI_Wait(&request, MPI_STATUS_IGNORE);
+        EXPECT_EQ(got, sent);
+      });
+    }
+    MPI_Comm_free(&ring);
+  }
+}
+
+}  // namespace
+}  // namespace sbx::exchange::test

@@ -62,6 +62,7 @@ set(folders
   src/run
   src/spectral/layout
   src/spectral/fft
+  src/spectral/derivatives
   bindings
 )
 if(NOT SBX_LIBRARY_ONLY)
@@ -82,7 +83,7 @@ if(SBX_TESTS)
   include(cmake/Fuzzing.cmake)
   add_subdirectory(bench)
   foreach(part
-      accuracy base bench bindings budget checkpoint codec comm exchange faults fft field launch layers
+      accuracy base bench bindings budget checkpoint codec comm derivatives exchange faults fft field launch layers
       layout modes preload run wave)
     add_subdirectory(tests/${part})
   endforeach()

@@ -25,9 +25,12 @@ BELOW = {
     "src/spectral/layout": "src/base src/comm",
     "src/spectral/fft": "src/base src/comm src/codec/kernels src/codec/modes src/codec/block "
                         "src/exchange src/run src/spectral/lines src/spectral/layout",
+    "src/spectral/derivatives": "src/base src/comm src/codec/kernels src/codec/modes "
+                                "src/codec/block src/exchange src/run src/spectral/lines "
+                                "src/spectral/layout",
     "src/launch": "src/base src/pulse",
     "src/cli": "src/base src/codec/field src/checkpoint src/launch",
-    "apps/wave": "src/spectral/layout",
+    "apps/wave": "",
     "apps/acoustic": "",
     "apps/plan": "src/cli apps/wave",
     "apps/report": "src/cli apps/wave",

@@ -112,7 +112,7 @@ TEST(EdgeModes, ServeAnyTapsAndCanBeCompleted) {
 
 TEST(EdgeModes, HaveTheSameBitsInEveryBuild) {
   const auto modes = edge_modes(derivative_taps(163, false), 41, 1e-9);
-  EXPECT_EQ(base::checksum(std::as_bytes(std::span(modes.vectors))), 8626611441610575250U);
+  EXPECT_EQ(base::checksum(std::as_bytes(std::span(modes.vectors))), 10009424274695533632U);
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 sbx_test(wave_test
-  SOURCES derivative_test.cpp leapfrog_test.cpp model_test.cpp
+  SOURCES leapfrog_test.cpp model_test.cpp
           output_test.cpp settings_test.cpp
-  LINK sbx_wave)
+  LINK sbx_wave sbx_modes)
 target_include_directories(wave_test PRIVATE ${PROJECT_SOURCE_DIR})
 target_compile_definitions(wave_test PRIVATE SHARED_DATA="${PROJECT_SOURCE_DIR}/../shared/data")
 

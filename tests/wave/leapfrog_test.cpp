@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "codec/modes/taps.hpp"
 #include "model/model.hpp"
-#include "physics/derivative.hpp"
 #include "tests/codec/targets.hpp"
 
 namespace wave {
@@ -17,6 +17,28 @@ Problem shot(const Sponge& sponge, double amplitude) {
           .sources = {{{5, 5, 9}, 12, 0.12, amplitude}, {{1, 0, 22}, 9, 0.15, -amplitude}}};
 }
 
+template <class T>
+void find_laplacian(const Problem& problem, std::span<const T> u, std::span<T> result) {
+  std::array<std::vector<double>, 3> taps;
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto n = problem.grid.at(axis);
+    const double k = 2 * std::numbers::pi / (n * problem.spacing_m.at(axis));
+    std::vector<std::complex<double>> symbol;
+    for (int i = 0; 2 * i <= n; ++i) symbol.emplace_back(-k * k * i * i);
+    taps.at(axis) = sbx::codec::taps_of(symbol, n);
+  }
+  const auto strides = sbx::dense_strides(problem.grid);
+  for_each_node({{}, problem.grid}, [&](const Index3& node, std::int64_t at) {
+    double sum = 0;
+    for (int axis = 0; axis < 3; ++axis) {
+      for (std::int64_t j = 0, i = node[axis]; j < problem.grid[axis]; ++j) {
+        sum += sbx::codec::circulant(taps[axis], i, j) * u[at + (j - i) * strides[axis]];
+      }
+    }
+    result[at] = static_cast<T>(sum);
+  });
+}
+
 /// The largest gap between the energy and the sum of the net inputs, over the peak energy.
 template <class T>
 double drift(const Problem& problem) {
@@ -24,15 +46,11 @@ double drift(const Problem& problem) {
   Leapfrog<T> leapfrog(problem, box, read_speeds(RandomModel{1500, 4500}, problem, box));
   const auto u = leapfrog.state().u;
   std::vector<T> laplacian(u.size());
-  const std::vector<T> zeros(u.size());
-  std::array<SecondDerivative<T>, 3> derivatives{{{problem, 0}, {problem, 1}, {problem, 2}}};
   double input = 0;
   double peak = 0;
   double gap = 0;
   for (int n = 0; n < 400; ++n) {
-    laplacian = zeros;
-    for (auto& derivative : derivatives)
-      derivative.apply(u.data(), laplacian.data(), problem.grid, Write::add, [] {});
+    find_laplacian<T>(problem, u, laplacian);
     const auto [energy, net_input] = leapfrog.step(n, laplacian, n % 7 == 0);
     input += net_input;
     if (!energy) continue;

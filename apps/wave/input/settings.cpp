@@ -168,6 +168,7 @@ Settings parse_settings(std::string_view text, const fs::path& path,
     settings.laplacian =
         e->choice<LaplacianKind>({{"fft", fft}, {"transposes", transposes}, {"edges", edges}});
     if (settings.laplacian == fft) settings.layout.method = sbx::Method::fft;
+    if (settings.laplacian == edges) settings.layout.method = sbx::Method::edges;
   }
   if (const auto e = run.find("layout")) {
     using enum sbx::Shape;

@@ -1,12 +1,9 @@
 #pragma once
 
-#include <mpi.h>
-
 #include <memory>
 #include <span>
 
 #include "input/settings.hpp"
-#include "sbx/decomposition.hpp"
 #include "sbx/run.hpp"
 
 namespace wave {
@@ -22,10 +19,9 @@ class Laplacian {
   [[nodiscard]] virtual double exchange_s() const = 0;
 };
 
-/// The one that `settings.laplacian` names. `c2_dt2` says what noise costs. Collective.
+/// The one that `settings.laplacian` names. Collective.
 template <class T>
-std::unique_ptr<Laplacian<T>> make_laplacian(sbx::Run& run, MPI_Comm comm, const Settings& settings,
-                                             const sbx::Decomposition& decomposition,
-                                             std::span<const T> c2_dt2);
+std::unique_ptr<Laplacian<T>> make_laplacian(sbx::Run& run, const Settings& settings,
+                                             const Box& home);
 
 }  // namespace wave

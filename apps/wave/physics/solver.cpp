@@ -13,8 +13,7 @@ Solver<T>::Solver(const Team& team, const Settings& settings,
       leapfrog_(leapfrog),
       offset_(team, settings.problem, leapfrog.state()),
       force_(std::ssize(leapfrog.state().u)),
-      laplacian_(
-          make_laplacian<T>(run, team.comm(), settings, decomposition, leapfrog.state().c2_dt2)) {}
+      laplacian_(make_laplacian<T>(run, settings, decomposition.home(team.rank()))) {}
 
 template <class T>
 StepTaken Solver<T>::step(std::int64_t n, bool with_energy) {

@@ -142,8 +142,8 @@ void Modes::add(double strength, std::span<const double> vector) {
 }
 
 Modes principal_modes(const Columns& columns, double floor) {
-  // All that is left out of `span` is far below the floor, or round-off.
-  const double negligible = floor / 8 / std::sqrt(static_cast<double>(columns.count + 1));
+  // So little is left out of `span` that a matrix and its transpose are cut alike, to round-off.
+  const double negligible = 1e-6 * floor;
   Modes span{columns.size};
   std::vector<Vector> triangle;
   Vector column(columns.size);

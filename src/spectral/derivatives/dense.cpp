@@ -1,0 +1,49 @@
+#include "spectral/derivatives/dense.hpp"
+
+#include <algorithm>
+
+#include "base/assert.hpp"
+
+namespace sbx::spectral {
+namespace {
+
+codec::Columns rows_as_columns(const Dense& matrix) {
+  return {matrix.columns(), matrix.rows(), [&matrix](std::int64_t row, std::span<double> values) {
+            std::ranges::copy(matrix[row], values.begin());
+          }};
+}
+
+}  // namespace
+
+Dense Dense::transposed() const {
+  Dense result(columns_, rows_);
+  for (std::int64_t i = 0; i < rows_; ++i) {
+    for (std::int64_t j = 0; j < columns_; ++j) result[j][i] = (*this)[i][j];
+  }
+  return result;
+}
+
+void Dense::append(const Dense& below) {
+  SBX_ASSERT(below.columns_ == columns_);
+  rows_ += below.rows_;
+  values_.insert(values_.end(), below.values_.begin(), below.values_.end());
+}
+
+Dense operator*(const Dense& a, const Dense& b) { return a * rows_as_columns(b.transposed()); }
+
+Dense operator*(const Dense& a, const codec::Columns& b) {
+  SBX_ASSERT(a.columns() == b.size);
+  Dense product(a.rows(), b.count);
+  std::vector<double> column(b.size);
+  for (std::int64_t j = 0; j < b.count; ++j) {
+    b.fill(j, column);
+    for (std::int64_t i = 0; i < a.rows(); ++i) product[i][j] = codec::dot(a[i], column);
+  }
+  return product;
+}
+
+codec::Modes row_modes(const Dense& matrix, double floor) {
+  return codec::principal_modes(rows_as_columns(matrix), floor);
+}
+
+}  // namespace sbx::spectral

@@ -1,0 +1,161 @@
+#include "sbx/derivatives.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/arithmetic.hpp"
+#include "run/access.hpp"
+#include "spectral/derivatives/requests.hpp"
+#include "spectral/derivatives/route.hpp"
+#include "spectral/derivatives/sweep.hpp"
+#include "spectral/layout/bricks.hpp"
+
+namespace sbx {
+namespace {
+
+namespace by_axis = spectral::by_axis;
+using by_axis::Route;
+using spectral::Write;
+
+/// The mean thickness of the boxes along `axis`.
+double planes_of(const by_axis::Context& context, int axis) {
+  double lines = 0;
+  for (const Box& box : context.homes) {
+    if (volume(box.extent) > 0) lines += static_cast<double>(volume(box.extent) / box.extent[axis]);
+  }
+  return static_cast<double>(volume(context.grid)) / lines;
+}
+
+bool is_cut(const by_axis::Context& context, int axis) {
+  return std::ranges::any_of(context.homes, [&](const Box& box) {
+    return volume(box.extent) > 0 && box.extent[axis] < context.grid[axis];
+  });
+}
+
+/// A hub's work on a value grows as the blocks of a line over their thickness.
+bool suits_edges(const by_axis::Context& context, int axis) {
+  const double planes = planes_of(context, axis);
+  return planes >= spectral::kLeastPlanesForEdges &&
+         static_cast<double>(context.grid[axis]) <= 4 * planes * planes;
+}
+
+}  // namespace
+
+template <class T>
+class Derivatives<T>::Impl {
+ public:
+  Impl(Run& run, const Domain& domain, std::span<const Term> terms, Method method)
+      : context(run, domain), terms_(terms.begin(), terms.end()) {
+    by_axis::check_request(context, terms, method, sizeof(T));
+    plan_routes(method);
+  }
+
+  void apply(std::span<const std::span<const T>> in, std::span<const std::span<T>> out) {
+    const auto& extent = context.home().extent;
+    by_axis::check_arrays<T>(terms_, volume(extent), in, out);
+    if (by_edges_ && run::is_exact(context.run)) plan_routes(Method::transposes);
+    const auto field = [&](const Step& step) {
+      return by_axis::dense_view(in[step.term.in].data(), extent);
+    };
+    const auto result = [&](const Step& step) {
+      return by_axis::dense_view(out[step.term.out].data(), extent);
+    };
+
+    // The last term to have written to each result, which may not have settled.
+    std::vector<Route<T>*> writers(out.size());
+    // The last term usually crosses the network, so it goes first.
+    for (auto step = steps_.rbegin(); step != steps_.rend(); ++step) {
+      step->route->start(field(*step));
+    }
+    for (const Step& step : steps_) {
+      auto* last = std::exchange(writers[step.term.out], step.route.get());
+      if (last != nullptr) last->settle();
+      step.route->work(field(step), result(step), last != nullptr ? Write::add : Write::replace);
+    }
+    for (const Step& step : steps_) step.route->relay();
+    for (const Step& step : steps_) {
+      writers[step.term.out]->settle();
+      step.route->finish(result(step));
+    }
+  }
+
+  by_axis::Context context;
+
+ private:
+  struct Step {
+    Term term;
+    std::unique_ptr<Route<T>> route;
+  };
+
+  /// Terms are added in the order given, on which an exact run's bits depend. Only those that go by
+  /// edge modes come earlier, so that the others hide their exchange.
+  void plan_routes(Method method) {
+    const bool lossy = !run::is_exact(context.run);
+    steps_.clear();
+    std::ptrdiff_t edge_terms = 0;
+    for (const Term& term : terms_) {
+      if (!is_cut(context, term.axis)) {
+        steps_.push_back({term, by_axis::local_route<T>(context, term)});
+      } else if (lossy && method == Method::edges && suits_edges(context, term.axis)) {
+        steps_.insert(steps_.begin(), {term, by_axis::edge_route<T>(context, term)});
+        ++edge_terms;
+      } else {
+        const bool shares_result = std::ranges::count(terms_, term.out, &Term::out) > 1;
+        steps_.push_back({term, by_axis::transposed_route<T>(context, term, shares_result)});
+      }
+    }
+    by_edges_ = edge_terms > 0;
+  }
+
+  std::vector<Term> terms_;
+  std::vector<Step> steps_;
+  bool by_edges_ = false;
+};
+
+template <class T>
+Derivatives<T>::Derivatives(Run& run, const Domain& domain, std::span<const Term> terms,
+                            Method method) {
+  const base::DefaultArithmetic arithmetic;
+  impl_ = std::make_unique<Impl>(run, domain, terms, method);
+}
+
+template <class T>
+Derivatives<T>::Derivatives(Derivatives&&) noexcept = default;
+
+template <class T>
+Derivatives<T>& Derivatives<T>::operator=(Derivatives&&) noexcept = default;
+
+template <class T>
+Derivatives<T>::~Derivatives() = default;
+
+template <class T>
+void Derivatives<T>::apply(std::span<const std::span<const T>> in,
+                           std::span<const std::span<T>> out) {
+  const base::DefaultArithmetic arithmetic;
+  impl_->apply(in, out);
+}
+
+template <class T>
+double Derivatives<T>::exchange_s() const {
+  return impl_->context.exchange_s;
+}
+
+template class Derivatives<float>;
+template class Derivatives<double>;
+
+// The work along z, which slabs and pencils hold whole, hides the first exchange.
+
+std::vector<Term> laplacian() {
+  return {
+      {0, 0, 2, Derivative::second}, {0, 0, 1, Derivative::second}, {0, 0, 0, Derivative::second}};
+}
+
+std::vector<Term> gradient(Derivative derivative) {
+  return {{0, 2, 2, derivative}, {0, 1, 1, derivative}, {0, 0, 0, derivative}};
+}
+
+std::vector<Term> divergence(Derivative derivative) {
+  return {{2, 0, 2, derivative}, {1, 0, 1, derivative}, {0, 0, 0, derivative}};
+}
+
+}  // namespace sbx

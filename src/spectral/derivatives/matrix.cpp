@@ -1,0 +1,164 @@
+#include "spectral/derivatives/matrix.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+
+#include "codec/kernels/dispatch.hpp"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "spectral/derivatives/matrix.cpp"
+#include <hwy/foreach_target.h>
+// foreach_target.h comes first.
+#include "spectral/lines/simd-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace sbx::spectral::HWY_NAMESPACE {
+
+template <class T, int kRows>
+HWY_INLINE void apply_panel(const Panel& panel, const T* entries, const Lanes<T>* in, Lanes<T>* out,
+                            Write how) {
+  if constexpr (kRows > 1) {
+    if (panel.rows < kRows) return apply_panel<T, kRows - 1>(panel, entries, in, out, how);
+  }
+  const Tag<T> tag;
+  for (std::int64_t line = 0; line < kBundleLines<T>; line += kN<T>) {
+    Vector<T> sums[kRows];
+#pragma GCC unroll 12
+    for (int i = 0; i < kRows; ++i) sums[i] = hn::Zero(tag);
+    for (std::int64_t j = 0; j < panel.columns; ++j) {
+      const auto values = hn::Load(tag, in[j].line + line);
+#pragma GCC unroll 12
+      for (int i = 0; i < kRows; ++i) {
+        sums[i] = hn::MulAdd(hn::Set(tag, entries[j * kRows + i]), values, sums[i]);
+      }
+    }
+#pragma GCC unroll 12
+    for (int i = 0; i < kRows; ++i) write(sums[i], out[i].line + line, kN<T>, how);
+  }
+}
+
+template <class T>
+void apply_panels(std::span<const Panel> panels, const T* entries, const Lanes<T>* in,
+                  Lanes<T>* out, Write how) {
+  for (const Panel panel : panels) {
+    apply_panel<T, Panel::kMostRows>(panel, entries, in + panel.first_column, out + panel.first_row,
+                                     how);
+    entries += panel.rows * panel.columns;
+  }
+}
+
+template <class T>
+void fold_lines(const Lanes<T>* in, Lanes<T>* out, std::int64_t length) {
+  const Tag<T> tag;
+  for (std::int64_t i = 0, image = length - 1; i < image; ++i, --image) {
+    for (std::int64_t line = 0; line < kBundleLines<T>; line += kN<T>) {
+      const auto a = hn::Load(tag, in[i].line + line);
+      const auto b = hn::Load(tag, in[image].line + line);
+      hn::Store(hn::Add(a, b), tag, out[i].line + line);
+      hn::Store(hn::Sub(a, b), tag, out[image].line + line);
+    }
+  }
+  if (length % 2 == 1) out[length / 2] = in[length / 2];
+}
+
+SBX_INSTANTIATE_BOTH(apply_panels);
+SBX_INSTANTIATE_BOTH(fold_lines);
+
+}  // namespace sbx::spectral::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace sbx::spectral {
+namespace {
+
+using codec::for_type;
+
+SBX_EXPORT_BOTH(apply_panels);
+SBX_EXPORT_BOTH(fold_lines);
+
+/// Runs of rows with the same columns, without those at the ends that hold only round-off.
+std::vector<Panel> runs_of(const Dense& entries) {
+  double largest = 0;
+  for (std::int64_t i = 0; i < entries.rows(); ++i) {
+    for (const double entry : entries[i]) largest = std::max(largest, std::abs(entry));
+  }
+  const auto counts = [&](double entry) { return std::abs(entry) > 1e-15 * largest; };
+  std::vector<Panel> runs;
+  for (std::int64_t i = 0; i < entries.rows(); ++i) {
+    const auto row = entries[i];
+    const auto first = std::ranges::find_if(row, counts);
+    const auto end = std::find_if(row.rbegin(), std::reverse_iterator(first), counts).base();
+    const Panel own{i, 1, first - row.begin(), end - first};
+    if (!runs.empty() && runs.back().first_column == own.first_column &&
+        runs.back().columns == own.columns) {
+      ++runs.back().rows;
+    } else {
+      runs.push_back(own);
+    }
+  }
+  return runs;
+}
+
+}  // namespace
+
+template <class T>
+Matrix<T>::Matrix(const Dense& entries) : rows_(entries.rows()), columns_(entries.columns()) {
+  for (Panel run : runs_of(entries)) {
+    for (int left = (run.rows - 1) / Panel::kMostRows + 1; left > 0; --left) {
+      const Panel panel{run.first_row, run.rows / left, run.first_column, run.columns};
+      for (std::int64_t j = 0; j < panel.columns; ++j) {
+        for (int i = 0; i < panel.rows; ++i) {
+          exact_.push_back(entries[panel.first_row + i][panel.first_column + j]);
+        }
+      }
+      panels_.push_back(panel);
+      run.first_row += panel.rows;
+      run.rows -= panel.rows;
+    }
+  }
+  owed_.resize(exact_.size());
+  rounded_.assign(exact_.begin(), exact_.end());
+}
+
+template <class T>
+void Matrix<T>::round() {
+  for (std::size_t i = 0; i < exact_.size(); ++i) {
+    const double wanted = exact_[i] + owed_[i];
+    rounded_[i] = static_cast<T>(wanted);
+    owed_[i] = wanted - rounded_[i];
+  }
+}
+
+template <class T>
+void Matrix<T>::apply(const Lanes<T>* in, Lanes<T>* out, Write how) const {
+  SBX_DISPATCH_FOR(T, apply_panels)(panels_, rounded_.data(), in, out, how);
+}
+
+template <class T>
+void fold(const Lanes<T>* in, Lanes<T>* out, std::int64_t length) {
+  SBX_DISPATCH_FOR(T, fold_lines)(in, out, length);
+}
+
+Dense for_folded_input(const Dense& matrix) {
+  Dense result = matrix;
+  for (std::int64_t row = 0; row < matrix.rows(); ++row) {
+    for (std::int64_t i = 0, image = matrix.columns() - 1; i < image; ++i, --image) {
+      result[row][i] = (matrix[row][i] + matrix[row][image]) / 2;
+      result[row][image] = (matrix[row][i] - matrix[row][image]) / 2;
+    }
+  }
+  return result;
+}
+
+Dense for_folded_output(const Dense& matrix) {
+  return for_folded_input(matrix.transposed()).transposed();
+}
+
+template class Matrix<float>;
+template class Matrix<double>;
+template void fold(const Lanes<float>*, Lanes<float>*, std::int64_t);
+template void fold(const Lanes<double>*, Lanes<double>*, std::int64_t);
+
+}  // namespace sbx::spectral
+#endif

@@ -1,0 +1,77 @@
+#include "spectral/derivatives/route.hpp"
+
+#include <algorithm>
+
+#include "codec/block/general.hpp"
+#include "comm/machines.hpp"
+#include "run/access.hpp"
+#include "spectral/layout/lines.hpp"
+
+namespace sbx::spectral::by_axis {
+namespace {
+
+/// About 100 microseconds of work.
+constexpr std::int64_t kValuesBetweenProgress = 1 << 17;
+
+/// What one term's cut adds to the error in each step, over the cut. This is for the worst wave,
+/// near Nyquist. A field with three points to its shortest wave shows a tenth of it.
+constexpr double kBiasPerCut = 0.125;
+
+/// Over the whole run, the cut of a Laplacian then takes 2% of the tolerance.
+double cut_for(const budget::Terms& terms) {
+  return std::clamp(0.05 * terms.tolerance / static_cast<double>(terms.steps), 1e-14, 1e-8);
+}
+
+template <class T>
+class LocalRoute final : public Route<T> {
+ public:
+  LocalRoute(Context& context, const Term& term)
+      : context_(context), axis_(term.axis), lines_(context.symbol(term)) {}
+
+  void work(View<const T> in, View<T> out, Write how) override {
+    lines_.differentiate(context_, axis_, in, out, how);
+  }
+
+ private:
+  Context& context_;
+  int axis_;
+  WholeLines<T> lines_;
+};
+
+}  // namespace
+
+Context::Context(Run& its_run, const Domain& domain)
+    : run(its_run),
+      comm(run::comm_of(run)),
+      exchanger(run::exchanger_of(run)),
+      grid(domain.grid),
+      spacing(domain.spacing),
+      homes(comm.all_gather(std::ranges::min(domain.box.extent) == 0 ? Box{} : domain.box)),
+      machines(comm::machine_of_each_rank(comm)),
+      cut(cut_for(run::terms_of(run))) {}
+
+void Context::charge_cut() const { run::charge_bias(run, kBiasPerCut * cut); }
+
+template <class T>
+exchange::Coding<T> Context::coding_for_modes(int /*axis*/) const {
+  return {};
+}
+
+void Context::worked_on(std::int64_t values) {
+  since_progress_ += values;
+  if (since_progress_ < kValuesBetweenProgress) return;
+  since_progress_ = 0;
+  exchanging([this] { run.progress(); });
+}
+
+template <class T>
+std::unique_ptr<Route<T>> local_route(Context& context, const Term& term) {
+  return std::make_unique<LocalRoute<T>>(context, term);
+}
+
+template exchange::Coding<float> Context::coding_for_modes(int) const;
+template exchange::Coding<double> Context::coding_for_modes(int) const;
+template std::unique_ptr<Route<float>> local_route(Context&, const Term&);
+template std::unique_ptr<Route<double>> local_route(Context&, const Term&);
+
+}  // namespace sbx::spectral::by_axis

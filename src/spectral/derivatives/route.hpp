@@ -1,0 +1,110 @@
+// The ways in which one term of a sum of derivatives can be worked out.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <vector>
+
+#include "comm/communicator.hpp"
+#include "exchange/exchanger.hpp"
+#include "sbx/derivatives.hpp"
+#include "spectral/derivatives/line_model.hpp"
+#include "spectral/derivatives/sweep.hpp"
+#include "spectral/lines/filter.hpp"
+
+namespace sbx::spectral::by_axis {
+
+/// What the terms of one sum have in common.
+class Context {
+ public:
+  /// Collective.
+  Context(Run& run, const Domain& domain);
+
+  [[nodiscard]] const Box& home() const { return homes[comm.rank()]; }
+  [[nodiscard]] AxisSymbol symbol(const Term& term) const {
+    return {term.derivative, term.scale, spacing.at(term.axis), grid.at(term.axis)};
+  }
+  /// Declares what `cut` does to one more term.
+  void charge_cut() const;
+
+  /// For blocks whose axis 0 counts modes along `axis`, and whose others are the grid's.
+  template <class T>
+  [[nodiscard]] exchange::Coding<T> coding_for_modes(int axis) const;
+
+  /// Runs `work`, and counts its time as the exchange's.
+  template <class Work>
+  void exchanging(const Work& work) {
+    const auto start = std::chrono::steady_clock::now();
+    work();
+    exchange_s += std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+  }
+  /// Moves the exchanges along, once enough values have been worked on since it last did.
+  void worked_on(std::int64_t values);
+  /// The usual end of a sweep's batch.
+  template <class T>
+  auto putting(Batch<T>& batch, Write how) {
+    return [this, &batch, how](View<T> to) {
+      batch.scatter(to, how);
+      worked_on(volume(to.extent));
+    };
+  }
+
+  Run& run;
+  const comm::Communicator& comm;
+  exchange::Exchanger& exchanger;
+  Index3 grid;
+  std::array<double, 3> spacing;
+  std::vector<Box> homes;
+  std::vector<int> machines;
+  double cut;  ///< Edge modes that are weaker than this are left out.
+  double exchange_s = 0;
+
+ private:
+  std::int64_t since_progress_ = 0;
+};
+
+/// A sum calls `start` on all of its terms, then `work`, then `relay` and then `finish`, so that
+/// the work on each hides the waits of the others. All views are dense over the home.
+template <class T>
+class Route {
+ public:
+  virtual ~Route() = default;
+
+  virtual void start(View<const T> /*in*/) {}
+  /// Writes every value of `out`, by the time that `settle` returns.
+  virtual void work(View<const T> in, View<T> out, Write how) = 0;
+  virtual void settle() {}
+  virtual void relay() {}
+  /// Adds what is left.
+  virtual void finish(View<T> /*out*/) {}
+};
+
+/// The derivative of whole lines.
+template <class T>
+struct WholeLines {
+  explicit WholeLines(const AxisSymbol& symbol)
+      : filter(Filter<T>::with_gains(symbol.gains(symbol.n), symbol.n)),
+        batch(best_period(symbol.n) + 2) {}
+
+  /// `in` and `out` may be the same.
+  void differentiate(Context& context, int axis, View<const T> in, View<T> out, Write how) {
+    sweep(
+        along(axis, in), batch, [&](std::int64_t i) { filter.filter(as_points(batch[i])); },
+        context.putting(batch, how), along(axis, out));
+  }
+
+  Filter<T> filter;
+  Batch<T> batch;
+};
+
+/// For an axis along which every box is whole.
+template <class T>
+std::unique_ptr<Route<T>> local_route(Context& context, const Term& term);
+/// Collective. `shares_result` says that the result has other terms too.
+template <class T>
+std::unique_ptr<Route<T>> transposed_route(Context& context, const Term& term, bool shares_result);
+/// Collective.
+template <class T>
+std::unique_ptr<Route<T>> edge_route(Context& context, const Term& term);
+
+}  // namespace sbx::spectral::by_axis

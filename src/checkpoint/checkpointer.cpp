@@ -221,7 +221,6 @@ class Checkpointer::Impl {
 
   void request_restart() { restart_requested_ = saves(); }
   Pace pace() const { return {agreement_.timed_steps(), agreement_.timed_s()}; }
-  double step_s() const { return agreement_.step_s(); }
 
   void log(const Event& event) {
     if (!started_) return;
@@ -470,7 +469,6 @@ void Checkpointer::request_restart() {
 }
 
 Pace Checkpointer::pace() const { return impl_ ? impl_->pace() : Pace(); }
-double Checkpointer::step_s() const { return impl_ ? impl_->step_s() : 0; }
 
 void Checkpointer::log(const Event& event) {
   if (impl_) impl_->log(event);

@@ -89,8 +89,6 @@ class Checkpointer {
   void request_restart();
   /// The same on every rank. Not collective.
   [[nodiscard]] Pace pace() const;
-  /// How long a step takes of late, or 0. It is the same on every rank. Not collective.
-  [[nodiscard]] double step_s() const;
 
   /// Adds to every machine's events, in the background. Only rank 0's calls after `restore` count.
   void log(const Event& event);

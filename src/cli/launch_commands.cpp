@@ -8,7 +8,7 @@
 #include "launch/net/address.hpp"
 #include "launch/node.hpp"
 #include "launch/os/files.hpp"
-#include "launch/ranks/keeper.hpp"
+#include "launch/ranks/shepherd.hpp"
 #include "launch/supervisor.hpp"
 #include "sbx/error.hpp"
 
@@ -140,9 +140,9 @@ Action define_supervise(CLI::App& app) {
   return [limits] { return launch::supervise(program_to_run(), *limits); };
 }
 
-Action define_keeper(CLI::App& app) {
+Action define_shepherd(CLI::App& app) {
   app.group("");
-  return launch::run_keeper;
+  return launch::run_shepherd;
 }
 
 const Command kNode("node", "Run this machine's share of a job, and restart it after failures",
@@ -150,7 +150,7 @@ const Command kNode("node", "Run this machine's share of a job, and restart it a
 const Command kRun("run", "Run a job on several nodes on this host", define_run);
 const Command kSupervise("supervise", "Run mpirun or srun again after a failure or a stall",
                          define_supervise);
-const Command kKeeper("keeper", "Started by a node, to look after its ranks", define_keeper);
+const Command kShepherd("shepherd", "Started by a node, to look after its ranks", define_shepherd);
 
 }  // namespace
 }  // namespace sbx::cli

@@ -1,7 +1,6 @@
 #include "launch/local_job.hpp"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -50,10 +49,7 @@ class Nodes {
     std::ofstream list(members);
     for (const ReservedPort& port : ports_) list << port.member << '\n';
     list.close();
-    std::ofstream text(secret);
-    for (const std::byte byte : random_key())
-      text << fmt::format("{:02x}", std::to_integer<int>(byte));
-    text.close();
+    std::ofstream(secret) << random_text();
 
     for (int member = 0; member < job.members; ++member) {
       const std::string machine = fmt::format("machine{}", member);
@@ -78,7 +74,7 @@ class Nodes {
   }
   Nodes(const Nodes&) = delete;
   Nodes& operator=(const Nodes&) = delete;
-  /// Only the nodes are killed, since their keepers and janitors have cleaning up to do.
+  /// Only the nodes are killed, since their shepherds and janitors have cleaning up to do.
   ~Nodes() {
     for (const auto& node : stores_) kill(node.first, SIGKILL);
     for (const auto& node : stores_) waitpid(node.first, nullptr, 0);
@@ -121,7 +117,7 @@ class Nodes {
   }
 
   SignalQueue signals_{SIGCHLD, SIGINT, SIGTERM, SIGUSR1};
-  Scratch scratch_{fmt::format("{:02x}", fmt::join(random_key(), ""))};
+  Scratch scratch_{random_text()};
   std::vector<ReservedPort> ports_;
   std::map<pid_t, fs::path> stores_;  ///< Of the nodes that are alive.
   Round last_ending_ = 0;             ///< Of earlier jobs.

@@ -10,7 +10,7 @@
 #include <random>
 
 #include "base/checksum.hpp"
-#include "launch/membership/member.hpp"
+#include "launch/membership/membership.hpp"
 #include "launch/membership/verdict.hpp"
 #include "launch/net/network.hpp"
 #include "launch/os/scratch.hpp"
@@ -80,12 +80,12 @@ class Node final : Effects {
                  derive({}, {std::as_bytes(std::span(options.secret))}),
                  {[this](MemberId from, Message message) { receive(from, std::move(message)); },
                   [this](MemberId member) {
-                    member_.refused(member);
+                    membership_.refused(member);
                     schedule();
                   },
                   [this](const std::string& warning) { say(warning); }}),
         scratch_(fs::absolute(options.store).string() + options.machine),
-        member_(settings_, birth_of(options, vote_file_.found(), command_), *this) {
+        membership_(settings_, birth_of(options, vote_file_.found(), command_), *this) {
     adopt_orphans();
   }
 
@@ -108,13 +108,13 @@ class Node final : Effects {
   void advance() {
     const Time now = monotonic_now();
     // What became of the ranks must be known before this node stops them and answers a roll call.
-    const bool over = !member_.known().running();
+    const bool over = !membership_.known().running();
     if (pulses_ && (over || now >= next_look_)) look(now);
     if (mute_failure_ && (over || now >= mute_until_)) {
-      member_.ranks_failed(*std::exchange(mute_failure_, std::nullopt));
+      membership_.ranks_failed(*std::exchange(mute_failure_, std::nullopt));
     }
     tend_fence(now);
-    member_.advance(now);
+    membership_.advance(now);
     advanced_ = now;
     wake_at_.reset();
     schedule();
@@ -122,16 +122,16 @@ class Node final : Effects {
 
   void look(Time now) {
     next_look_ = now + settings_.heartbeat() / 2;
-    member_.observe(pulses_->sample());
-    pulses_->offer({.running = member_.known().view.active.size(),
-                    .idle = member_.known().activity.standby.size(),
+    membership_.observe(pulses_->sample());
+    pulses_->offer({.running = membership_.known().view.active.size(),
+                    .idle = membership_.known().activity.standby.size(),
                     .wanted = settings_.machines(),
                     .least = settings_.least_machines()});
   }
 
   /// Call it after any input to the member, which may then want to go on sooner.
   void schedule() {
-    const Time wanted = advanced_ + member_.pause();
+    const Time wanted = advanced_ + membership_.pause();
     if (ending_ || (wake_at_ && *wake_at_ <= wanted)) return;
     wake_at_ = wanted;
     timer_.expires_at(std::chrono::steady_clock::time_point(wanted));
@@ -150,7 +150,7 @@ class Node final : Effects {
         return;
       }
       if (crew_) crew_->tell(Signal{number});
-      member_.stop_requested();
+      membership_.stop_requested();
       schedule();
       await_signal();
     });
@@ -158,25 +158,25 @@ class Node final : Effects {
 
   void receive(MemberId from, Message message) {
     if (const auto* gossip = std::get_if<Gossip>(&message)) {
-      member_.receive(from, *gossip);
+      membership_.receive(from, *gossip);
       schedule();
     } else if (fence_) {
       carry_out(fence_->receive(from, std::get<FencePart>(std::move(message))));
     }
   }
 
-  void hear_keeper(Blob part) {
+  void hear_shepherd(Blob part) {
     if (fence_) carry_out(fence_->enter(std::move(part)));
     next_resend_ = monotonic_now() + resend_gap_;
   }
 
-  void hear_keeper(const Report& report) {
+  void hear_shepherd(const Report& report) {
     if (pulses_) look(monotonic_now());
     quoted_here_.insert(report.quote);
     if (report.trouble == Trouble::none) {
-      member_.ranks_finished();
+      membership_.ranks_finished();
     } else if (report.trouble != Trouble::fatal || !report.quote.empty()) {
-      member_.ranks_failed(report);
+      membership_.ranks_failed(report);
     } else if (!mute_failure_) {
       mute_failure_ = report;
       mute_until_ = monotonic_now() + kMuteDelay;
@@ -197,8 +197,8 @@ class Node final : Effects {
     const std::vector<MemberId> awaited = fence_->awaited();
     if (awaited.empty()) return;
     for (const MemberId member : awaited) {
-      member_.depend_on(member);
-      if (fence_->is_first()) member_.ranks_await(member);
+      membership_.depend_on(member);
+      if (fence_->is_first()) membership_.ranks_await(member);
     }
     carry_out(fence_->resend());
     resend_gap_ = std::min(2 * resend_gap_, settings_.timeout * 3 / 4);
@@ -217,7 +217,7 @@ class Node final : Effects {
     // A disk that is busy with a checkpoint must not hold up the heartbeats.
     asio::post(disk_thread_, [this, votes] {
       asio::post(io_, [this, durable = vote_file_.write(votes)] {
-        durable ? member_.synced() : member_.sync_failed();
+        durable ? membership_.synced() : membership_.sync_failed();
         schedule();
       });
     });
@@ -246,8 +246,8 @@ class Node final : Effects {
     pulses_.emplace(pulses);
     fence_.emplace(view.id(), seating, options_.self);
     resend_gap_ = settings_.heartbeat();
-    crew_.emplace(io_, assignment, std::move(environment), [this](FromKeeper message) {
-      std::visit([this](auto& content) { hear_keeper(std::move(content)); }, message);
+    crew_.emplace(io_, assignment, std::move(environment), [this](FromShepherd message) {
+      std::visit([this](auto& content) { hear_shepherd(std::move(content)); }, message);
     });
   }
 
@@ -292,7 +292,7 @@ class Node final : Effects {
   VoteFile vote_file_;
   Network network_;
   Scratch scratch_;
-  Member member_;
+  Membership membership_;
 
   asio::steady_timer timer_{io_};
   Time advanced_{0};

@@ -2,7 +2,7 @@
 // know the secret, which a node must refuse or survive.
 #include <cstdlib>
 
-#include "launch/membership/member.hpp"
+#include "launch/membership/membership.hpp"
 #include "launch/net/message.hpp"
 #include "sbx/error.hpp"
 
@@ -39,7 +39,7 @@ void open_forged(std::span<const std::byte> bytes) try {
 } catch (const sbx::Error&) {
 }
 
-void deliver(sbx::base::ByteReader& in, launch::Member& member, Probe& probe) {
+void deliver(sbx::base::ByteReader& in, launch::Membership& member, Probe& probe) {
   const launch::MemberId from = in.get<std::uint8_t>() % kMembers;
   // The decoder finds the message's end, which spares the fuzzer from matching a length.
   sbx::base::ByteReader ahead = in;
@@ -61,7 +61,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   open_forged(bytes);
 
   Probe probe;
-  launch::Member member(probe.settings, {.life = 1}, probe);
+  launch::Membership member(probe.settings, {.life = 1}, probe);
   launch::Time now{0};
   sbx::base::ByteReader in(bytes, "input");
   try {

@@ -35,29 +35,29 @@ function(planted_bug name file right wrong)
   set_tests_properties(planted_${name} PROPERTIES PASS_REGULAR_EXPRESSION "violation with seed")
 endfunction()
 
-planted_bug(vote_before_sync member_voting.cpp
+planted_bug(vote_before_sync voting.cpp
   "durable_.voted == proposal.round" "voted_ == proposal.round")
-planted_bug(half_is_a_majority member_voting.cpp "settings_.majority()" "(settings_.size() / 2)")
-planted_bug(vote_moves_to_a_rival member_voting.cpp "ballot_ == proposal" "true")
-planted_bug(old_roll_call member_voting.cpp
+planted_bug(half_is_a_majority voting.cpp "settings_.majority()" "(settings_.size() / 2)")
+planted_bug(vote_moves_to_a_rival voting.cpp "ballot_ == proposal" "true")
+planted_bug(old_roll_call voting.cpp
   "roll_call.round <= born_in_ || roll_call.present.contains(self_)" "false")
-planted_bug(no_retry member_voting.cpp "quiet > (2 + retries_) * settings_.timeout" "false")
-planted_bug(old_ranks_stay member.cpp
+planted_bug(no_retry voting.cpp "quiet > (2 + retries_) * settings_.timeout" "false")
+planted_bug(old_ranks_stay membership.cpp
   "ranks_up_ && (!known_.running() || followed_ != view.round)" "false")
 planted_bug(early_finish verdict.cpp "activity.done == known.view.active" "known.view.strikes > 2")
-planted_bug(spare_accuses member_watching.cpp
+planted_bug(spare_accuses watching.cpp
   "!active() && running.size() >= settings_.majority()" "false")
-planted_bug(any_finish_will_do member.cpp "!saw_the_finish()" "false")
-planted_bug(any_command_will_do member.cpp "commands_(birth.command)" "commands_(0)")
+planted_bug(any_finish_will_do membership.cpp "!saw_the_finish()" "false")
+planted_bug(any_command_will_do membership.cpp "commands_(birth.command)" "commands_(0)")
 planted_bug(rivals_share_an_id knowledge.cpp
   "base::checksum(std::as_bytes(std::span(members)), seed)" "round")
-planted_bug(no_catching_up member_voting.cpp
+planted_bug(no_catching_up voting.cpp
   "votes_after_ && known_.roll_call.round > *votes_after_" "true")
-planted_bug(any_full_roll_call member_voting.cpp
+planted_bug(any_full_roll_call voting.cpp
   "(watch_.met_all() || known_.roll_call.round > first_full_round_)" "true")
 planted_bug(nobody_is_drained verdict.cpp "!known.view.suspects.contains(member)" "true")
-planted_bug(dead_disk_asks member_watching.cpp "!disk_works()" "false")
-planted_bug(trusts_the_clock member.cpp "clock_.advance(monotonic)" "monotonic")
+planted_bug(dead_disk_asks watching.cpp "!disk_works()" "false")
+planted_bug(trusts_the_clock membership.cpp "clock_.advance(monotonic)" "monotonic")
 
 sbx_fuzzer(control_fuzz SOURCES ../fuzz/control_fuzz.cpp LINK sbx_launch)
 sbx_fuzzer(vote_file_fuzz SOURCES ../fuzz/vote_file_fuzz.cpp LINK sbx_launch)

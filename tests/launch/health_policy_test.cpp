@@ -24,6 +24,7 @@ struct Simulation {
   double share = 1;  ///< Of a step, that depends on the slow part.
   pulse::Offer offer = kSpare;
   unsigned seed = 1;
+  int missed = 0;  ///< The benchmark, counted from 1, that finds nothing wrong.
 
   double now_s = 0;
   int benchmarks = 0;
@@ -40,14 +41,15 @@ struct Simulation {
       const double slow = dropped ? 1 : slowness(now_s);
       const double step_s = 0.05 * work(now_s) * (1 + share * (slow - 1)) * noise(1.2) / 1.1;
       now_s += step_s;
-      if (!policy.step(step_s, left)) continue;
+      if (!policy.advance(1, step_s, left)) continue;
       now_s += kBenchmark_s;
       ++benchmarks;
       std::vector<Speeds> speeds(kMachines);
       for (Speeds& own : speeds) own = {4, 1 / noise(1.1), 1e8 / noise(2)};
       speeds[0].processor /= 2;
       Speeds& victim = speeds[kVictim];
-      (part == Straggler::Part::link ? victim.link_bytes_per_s : victim.processor) /= slow;
+      (part == Straggler::Part::link ? victim.link_bytes_per_s : victim.processor) /=
+          benchmarks == missed ? 1 : slow;
       const auto straggler = policy.judge(speeds);
       if (!straggler) continue;
       named = true;
@@ -74,6 +76,15 @@ TEST(HealthPolicy, AMachineThatTurnsSlowAtAnyTimeCostsUnderATenth) {
       EXPECT_LT(run.now_s, 665) << from_s;
       EXPECT_TRUE(run.dropped || from_s > 570) << from_s;
     }
+  }
+}
+
+TEST(HealthPolicy, ALinkThatSomeBenchmarksMissIsFoundAllTheSame) {
+  for (const int missed : {2, 3, 4, 5}) {
+    Simulation run{
+        .slowness = between(100, 1e9, 15), .part = Straggler::Part::link, .missed = missed};
+    run.run();
+    EXPECT_LT(run.now_s, 660) << missed;
   }
 }
 
@@ -130,7 +141,7 @@ TEST(HealthPolicy, AMachineWithMoreRanksIsNotSlow) {
 
 TEST(HealthPolicy, MachinesAreTakenBackIfTheBusiestGetsFewerRanksForLongEnough) {
   Policy policy;
-  static_cast<void>(policy.step(2, 1000));
+  static_cast<void>(policy.advance(1, 2, 1000));
   const auto pays = [&](int running, int idle, std::int64_t steps_left) {
     return policy.pays_to_grow({64, steps_left, 8, {running, idle, 16, 9}});
   };

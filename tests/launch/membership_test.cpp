@@ -447,7 +447,7 @@ struct Lone final : Effects {
   }
 
   Settings settings{.members = {"a", "b", "c", "d", "e"}, .ranks = 2, .limits = {}};
-  Member member{settings, {.life = 1}, *this};
+  Membership member{settings, {.life = 1}, *this};
   bool syncing = false;
   bool disk_works = true;
   bool ranks_up = false;

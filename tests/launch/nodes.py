@@ -111,7 +111,7 @@ class Nodes:
         return (self.folder / f"log{node}").read_text()
 
     def signal(self, node: int, number: int) -> None:
-        """Reaches the node, its keeper and its ranks."""
+        """Reaches the node, its shepherd and its ranks."""
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self.running[node].pid, number)
 

@@ -135,7 +135,7 @@ def test_an_idle_holder_is_taken_in_when_the_restart_misses_it(make: Make) -> No
     assert machines(nodes.folder) == ["m0", "m1", "m2"]
 
 
-@pytest.mark.parametrize("victim", ["node", "keeper and node", "group"])
+@pytest.mark.parametrize("victim", ["node", "shepherd and node", "group"])
 def test_nothing_outlives_a_node(make: Make, victim: str) -> None:
     nodes = make(1)
     nodes.options = ["--ranks", 2]
@@ -144,7 +144,7 @@ def test_nothing_outlives_a_node(make: Make, victim: str) -> None:
     wait_for_steps(nodes.folder)
     pids = [start.pid for start in starts(nodes.folder)]
     scratch = scratch_of(pids[0])
-    if victim == "keeper and node":
+    if victim == "shepherd and node":
         nodes.running[0].send_signal(signal.SIGSTOP)
         os.kill(parent_of(parent_of(pids[0])), signal.SIGKILL)
     if victim == "group":

@@ -101,6 +101,12 @@ def test_a_final_code_is_reported_once_and_never_retried(
     assert result.stderr.count("planted failure") == result.stderr.count("sbx: ") == 1
 
 
+def test_mpis_own_messages_are_shown(tmp_path: Path) -> None:
+    result = sbx(*arguments(tmp_path, "--max-failures", 1), SOLVER, tmp_path,
+                 env={"OMPI_MCA_btl": "self,no_such_network"})
+    assert result.returncode != 0 and "no_such_network" in result.stderr
+
+
 def test_bad_input_leaves_the_store_untouched(tmp_path: Path) -> None:
     def files() -> dict[Path, bytes]:
         return {path: path.read_bytes() for path in (tmp_path / "store").glob("*/*")}
@@ -136,7 +142,7 @@ def test_a_stop_signal_reaches_the_ranks(tmp_path: Path, job: Process, number: i
 def test_nothing_outlives_the_command(tmp_path: Path, job: Process, number: int) -> None:
     pids = [start.pid for start in starts(tmp_path)]
     folders = [scratch_of(pid) for pid in pids]
-    assert any(any(folder.rglob("vader_segment*")) for folder in folders)
+    assert any(any(folder.rglob("*_segment*")) for folder in folders)
     job.send_signal(number)
     job.wait(PATIENCE_S)
     wait_for(lambda: not any(map(is_alive, pids)) and not any(map(Path.exists, folders)))

@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "launch/net/address.hpp"
-#include "launch/net/stream.hpp"
+#include "launch/net/connection.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::launch {
@@ -30,7 +30,7 @@ struct Network::Outbound {
   explicit Outbound(asio::io_context& io) : dialling(io) {}
 
   tcp::socket dialling;
-  std::optional<Stream> stream;
+  std::optional<Connection> connection;
   Blob challenge;
   std::optional<Sealer> sealer;
   std::vector<Blob> waiting;
@@ -42,7 +42,7 @@ struct Network::Inbound {
   std::string remote;
   Opener opener;
   std::optional<MemberId> from{};
-  std::optional<Stream> stream{};
+  std::optional<Connection> connection{};
   Clock::time_point used = Clock::now();
 };
 
@@ -76,9 +76,9 @@ void Network::send(MemberId to, const Message& message) {
   if (!link->sealer) {
     if (link->waiting.size() == kMaxBacklog) link->waiting.erase(link->waiting.begin());
     link->waiting.push_back(wire::encode(message));
-  } else if (link->stream->backlog() < kMaxBacklog) {
+  } else if (link->connection->backlog() < kMaxBacklog) {
     link->used = Clock::now();
-    link->stream->write(link->sealer->seal(wire::encode(message)));
+    link->connection->write(link->sealer->seal(wire::encode(message)));
   }
   if (is_new) connect(to, link);
 }
@@ -120,7 +120,7 @@ void Network::dial(MemberId to, const std::shared_ptr<Outbound>& link) {
     Outbound* connected = weak.lock().get();
     if (connected == nullptr) return;
     if (e) return hang_up(to, e);
-    connected->stream.emplace(
+    connected->connection.emplace(
         std::move(connected->dialling),
         [this, to, connected](auto bytes) { answer_challenge(to, *connected, bytes); },
         [this, to](std::error_code why) { hang_up(to, why); });
@@ -135,9 +135,9 @@ void Network::answer_challenge(MemberId to, Outbound& link, std::span<const std:
 
   std::ranges::copy(link.challenge, challenge.begin());
   link.sealer.emplace(session_key(secret_, challenge, to));
-  link.stream->write(link.sealer->seal(wire::encode(Hello{.from = self_, .job = job_})));
+  link.connection->write(link.sealer->seal(wire::encode(Hello{.from = self_, .job = job_})));
   for (const Blob& message : std::exchange(link.waiting, {})) {
-    link.stream->write(link.sealer->seal(message));
+    link.connection->write(link.sealer->seal(message));
   }
 }
 
@@ -184,8 +184,8 @@ void Network::admit(tcp::socket socket) {
       drop({});
     }
   };
-  link->stream.emplace(std::move(socket), on_data, drop);
-  link->stream->write({challenge.begin(), challenge.end()});
+  link->connection.emplace(std::move(socket), on_data, drop);
+  link->connection->write({challenge.begin(), challenge.end()});
   strangers_.insert(number);
   inbound_[number] = std::move(link);
 }

@@ -1,5 +1,6 @@
 #include "launch/net/seal.hpp"
 
+#include <fmt/format.h>
 #include <sodium.h>
 
 #include "base/bytes.hpp"
@@ -30,6 +31,13 @@ Key random_key() {
   Key key;
   randombytes_buf(key.data(), key.size());
   return key;
+}
+
+std::string random_text() {
+  std::string text;
+  for (const std::byte byte : random_key())
+    text += fmt::format("{:02x}", std::to_integer<int>(byte));
+  return text;
 }
 
 Key derive(const Key& key, std::initializer_list<std::span<const std::byte>> parts) {

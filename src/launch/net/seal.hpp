@@ -9,6 +9,7 @@
 #include <initializer_list>
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 namespace sbx::launch {
@@ -18,6 +19,8 @@ using Key = std::array<std::byte, 32>;
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{64} << 20;
 
 Key random_key();
+/// The same in hexadecimal.
+std::string random_text();
 /// Keyed BLAKE2b of the parts, one after the other.
 Key derive(const Key& key, std::initializer_list<std::span<const std::byte>> parts);
 

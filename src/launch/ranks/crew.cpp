@@ -16,12 +16,14 @@ Environment open_mpi_environment(const Interface& interface, const std::string& 
   if (!environment.contains("OMPI_MCA_btl_tcp_if_exclude")) {
     environment.emplace("OMPI_MCA_btl_tcp_if_include", interface.name);
   }
+  // Between machines the network is MPI's choice. On one host, looking for one only takes time.
+  if (interface.loopback) {
+    environment.insert({{"OMPI_MCA_pml", "ob1"}, {"OMPI_MCA_btl", "self,vader,tcp"}});
+  }
   environment.insert({
       {"PMIX_MCA_gds", "hash"},
       {"OMPI_MCA_schizo", "ompi"},
       {"OMPI_MCA_ess", "pmi"},
-      {"OMPI_MCA_pml", "ob1"},
-      {"OMPI_MCA_btl", "self,vader,tcp"},
       {"OMPI_MCA_btl_vader_backing_directory", folder},
       {"OMPI_MCA_osc_sm_backing_directory", folder},
       {"OMPI_MCA_osc_rdma_backing_directory", folder},
@@ -38,34 +40,34 @@ Crew::Crew(asio::io_context& io, const Assignment& assignment, Environment envir
   asio::local::stream_protocol::socket ours(io);
   asio::local::stream_protocol::socket theirs(io);
   asio::local::connect_pair(ours, theirs);
-  Child keeper = own_subcommand({"keeper"});
-  keeper.environment = std::move(environment);
-  keeper.descriptors = {{kKeeperSocket, theirs.native_handle()}};
+  Child shepherd = own_subcommand({"shepherd"});
+  shepherd.environment = std::move(environment);
+  shepherd.descriptors = {{kShepherdSocket, theirs.native_handle()}};
   // It must outlive this node to clean up, so it only needs waking, in case it is paused.
-  keeper.death_signal = SIGCONT;
-  spawn(keeper);
+  shepherd.death_signal = SIGCONT;
+  spawn(shepherd);
 
-  stream_.emplace(
+  connection_.emplace(
       std::move(ours), [this](auto bytes) { read(bytes); },
       [this](std::error_code /*why*/) {
         gone_ = true;
         if (reported_) return;
         handler_(Report{.trouble = Trouble::interference,
-                        .cause = "the keeper of the ranks on " + machine_ + " died"});
+                        .cause = "the shepherd of the ranks on " + machine_ + " died"});
       });
   tell(assignment);
 }
 
 Crew::~Crew() { kill_descendants(); }
 
-void Crew::tell(const ToKeeper& message) {
-  if (!gone_) stream_->write(sealer_.seal(wire::encode(message)));
+void Crew::tell(const ToShepherd& message) {
+  if (!gone_) connection_->write(sealer_.seal(wire::encode(message)));
 }
 
 void Crew::read(std::span<const std::byte> bytes) {
   opener_.feed(bytes);
   while (const auto frame = opener_.next()) {
-    auto message = wire::decode<FromKeeper>(*frame, "message from the keeper");
+    auto message = wire::decode<FromShepherd>(*frame, "message from the shepherd");
     reported_ |= std::holds_alternative<Report>(message);
     handler_(std::move(message));
   }

@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "launch/net/address.hpp"
+#include "launch/net/connection.hpp"
 #include "launch/net/seal.hpp"
-#include "launch/net/stream.hpp"
 #include "launch/os/process.hpp"
 #include "launch/ranks/orders.hpp"
 
@@ -18,7 +18,7 @@ Environment open_mpi_environment(const Interface& interface, const std::string& 
 /// The local ranks of one incarnation, as the node sees them. Destroying it kills them.
 class Crew {
  public:
-  using Handler = std::function<void(FromKeeper)>;
+  using Handler = std::function<void(FromShepherd)>;
 
   Crew(asio::io_context& io, const Assignment& assignment, Environment environment,
        Handler handler);
@@ -26,7 +26,7 @@ class Crew {
   Crew& operator=(const Crew&) = delete;
   ~Crew();
 
-  void tell(const ToKeeper& message);
+  void tell(const ToShepherd& message);
   [[nodiscard]] bool gone() const { return gone_; }
 
  private:
@@ -36,7 +36,7 @@ class Crew {
   std::string machine_;
   Sealer sealer_;
   Opener opener_;
-  std::optional<Stream> stream_;
+  std::optional<Connection> connection_;
   bool reported_ = false;
   bool gone_ = false;
 };

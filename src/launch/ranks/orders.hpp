@@ -1,4 +1,4 @@
-// What a node and its keeper say to each other, over a socket pair.
+// What a node and its shepherd say to each other, over a socket pair.
 #pragma once
 
 #include <cstdint>
@@ -11,8 +11,8 @@
 
 namespace sbx::launch {
 
-/// The keeper's end of the socket pair.
-inline constexpr int kKeeperSocket = 3;
+/// The shepherd's end of the socket pair.
+inline constexpr int kShepherdSocket = 3;
 
 /// The first message. It never comes from the network.
 struct Assignment {
@@ -41,9 +41,9 @@ struct Signal {
 };
 
 /// A blob is the result of a fence.
-using ToKeeper = std::variant<Assignment, Blob, Signal>;
+using ToShepherd = std::variant<Assignment, Blob, Signal>;
 
 /// A blob is the local part of a fence. A report of no trouble says that all ranks have finished.
-using FromKeeper = std::variant<Blob, Report>;
+using FromShepherd = std::variant<Blob, Report>;
 
 }  // namespace sbx::launch

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <numeric>
 #include <set>
+#include <thread>
 
 #include "sbx/error.hpp"
 
@@ -88,6 +89,18 @@ pmix_status_t on_abort(const pmix_proc_t* proc, void* /*object*/, int status, co
   return PMIX_SUCCESS;
 }
 
+/// Open MPI 5 sends its own error messages this way, and not to standard error.
+void on_log(const pmix_proc_t* /*client*/, const pmix_info_t* entries, size_t count,
+            const pmix_info_t* /*directives*/, size_t /*directive_count*/, pmix_op_cbfunc_t done,
+            void* tracker) {
+  for (const pmix_info_t& entry : std::span(entries, count)) {
+    if (entry.value.type != PMIX_STRING || entry.value.data.string == nullptr) continue;
+    write_all(STDERR_FILENO, std::as_bytes(std::span(std::string_view(entry.value.data.string))));
+  }
+  // The library holds a lock during this call, which `done` takes too.
+  if (done != nullptr) std::thread(done, PMIX_SUCCESS, tracker).detach();
+}
+
 /// Open MPI's fences take in the whole job, one at a time. Nothing else is supported.
 pmix_status_t on_fence(const pmix_proc_t* procs, size_t count, const pmix_info_t* /*info*/,
                        size_t /*info_count*/, char* data, size_t size, pmix_modex_cbfunc_t done,
@@ -156,10 +169,14 @@ void start(const Assignment& assignment, Handlers handlers) {
   module.client_finalized = on_finalized;
   module.abort = on_abort;
   module.fence_nb = on_fence;
+  module.log = on_log;
 
   InfoList options;
   options.add(PMIX_SERVER_TMPDIR, assignment.folder);
   options.add(PMIX_SYSTEM_TMPDIR, assignment.folder);
+  // Open MPI 5 looks its local peers up under the server's own name, by default the host's.
+  options.add(PMIX_HOSTNAME, assignment.hosts[assignment.seat]);
+  options.add(PMIX_NODEID, assignment.seat);
   const pmix_data_array_t& array = options.finish();
   require(PMIx_server_init(&module, static_cast<pmix_info_t*>(array.array), array.size),
           "start its server");

@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "launch/membership/member.hpp"
+#include "launch/membership/membership.hpp"
 #include "pulse/page.hpp"
 
 namespace sbx::launch {

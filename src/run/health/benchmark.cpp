@@ -15,7 +15,7 @@ using Clock = std::chrono::steady_clock;
 constexpr double kSpin_s = 0.2;
 constexpr double kStream_s = 0.1;
 /// Enough that one of them meets a loss rate of a few percent, which a stream would ride out.
-constexpr int kPings = 24;
+constexpr int kPings = 64;
 /// A ping that takes longer was lost and sent again, and not just late for a busy processor.
 constexpr double kLostPing_s = 0.1;
 constexpr std::size_t kFirstBurstBytes = 32 << 10;
@@ -56,7 +56,8 @@ double stream_to(const comm::Communicator& comm, int peer) {
   };
   burst(0);  // It may have to connect.
   double seconds = 0;
-  for (int ping = 0; ping < kPings && seconds == 0; ++ping) {
+  const auto start = Clock::now();
+  for (int ping = 0; ping < kPings && seconds_since(start) < kLostPing_s; ++ping) {
     if (const double took_s = burst(0); took_s > kLostPing_s) seconds = took_s;
   }
   double bytes = 0;

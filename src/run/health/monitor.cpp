@@ -4,6 +4,7 @@
 
 #include <array>
 #include <chrono>
+#include <utility>
 
 #include "pulse/pulse.hpp"
 
@@ -44,10 +45,14 @@ void Monitor::begin(std::int64_t /*steps_done*/) {
 }
 
 void Monitor::after_step(const Standing& standing) {
-  if (migrating_ || checkpointer_.step_s() == 0) return;
+  if (migrating_) return;
+  const checkpoint::Pace before = std::exchange(pace_, checkpointer_.pace());
   const std::int64_t step = standing.steps_done + standing.statistics.steps_given_up;
   const std::int64_t steps_left = standing.last_step - standing.steps_done;
-  if (policy_.step(checkpointer_.step_s(), steps_left)) look_for_straggler(step, steps_left);
+  if (pace_.steps > before.steps &&
+      policy_.advance(pace_.steps - before.steps, pace_.seconds - before.seconds, steps_left)) {
+    look_for_straggler(step, steps_left);
+  }
   if (!migrating_ && checkpointer_.due(step) && policy_.pays_to_grow(prospect(steps_left))) {
     migrate(step, "idle machines are taken back");
   }

@@ -31,6 +31,7 @@ class Monitor final : public Observer {
   checkpoint::Checkpointer& checkpointer_;
   bool may_migrate_;
   int copies_;
+  checkpoint::Pace pace_;
   Policy policy_;
   std::optional<Benchmark> benchmark_;
   std::set<int> named_;

@@ -11,12 +11,13 @@ namespace {
 constexpr double kWindow_s = 2;
 /// Steps that are this much longer than expected count as slowed.
 constexpr double kSlowed = 1.25;
+constexpr double kSteep = 2;
 /// A benchmark is due once the slowed steps have cost ten times what it does.
 constexpr double kLoss_s = 5;
 constexpr double kRoutine_s = 600;
-/// A machine must be slow in every benchmark of about 20 s, so a hiccup is over before that.
-constexpr int kStreak = 4;
-constexpr double kStreakGap_s = 6;
+/// A machine must be slow in benchmarks over about 20 s, so a hiccup is over before that.
+constexpr int kConfirmations = 4;
+constexpr double kConfirmAfter_s = 6;
 /// A machine that stays in is looked at again, since a spare may have come.
 constexpr double kRevisit_s = 60;
 /// Healthy processors differ by up to 2. A link's figure is noisier.
@@ -57,33 +58,43 @@ int busiest(int ranks, int machines) { return (ranks + machines - 1) / machines;
 
 }  // namespace
 
-bool Policy::step(double step_s, std::int64_t steps_left) {
-  now_s_ += step_s;
-  lost_s_ = std::max(lost_s_ + step_s - kSlowed * expected_s_, 0.0);
-  window_s_ += step_s;
-  ++window_steps_;
+bool Policy::advance(std::int64_t steps, double seconds, std::int64_t steps_left) {
+  now_s_ += seconds;
+  lost_s_ = std::max(lost_s_ + seconds - kSlowed * expected_s_ * static_cast<double>(steps), 0.0);
+  window_s_ += seconds;
+  window_steps_ += steps;
   if (window_s_ >= kWindow_s) {
-    recent_s_ = std::exchange(window_s_, 0) / std::exchange(window_steps_, 0);
+    recent_s_ = std::exchange(window_s_, 0) / static_cast<double>(std::exchange(window_steps_, 0));
     expected_s_ = std::min(expected_s_, recent_s_);
     healthy_s_ = std::min(healthy_s_, recent_s_);
   }
-  // The run would be over before a verdict.
-  if (streaks_.empty() && recent_s_ * static_cast<double>(steps_left) < kFirstBenchmark_s)
-    return false;
+  const bool ends_before_a_verdict =
+      recent_s_ * static_cast<double>(steps_left) < kFirstBenchmark_s;
+  if (ends_before_a_verdict && counts_.empty()) return false;
   return now_s_ >= benchmark_at_s_ || lost_s_ >= kLoss_s;
 }
 
 std::optional<Straggler> Policy::judge(std::span<const Speeds> machines) {
-  std::map<int, int> before = std::exchange(streaks_, {});
   std::optional<Straggler> worst;
-  for (const Straggler& straggler : stragglers_among(machines)) {
-    const int streak = streaks_[straggler.machine] = before[straggler.machine] + 1;
-    if (streak >= kStreak && (!worst || straggler.slowness > worst->slowness)) worst = straggler;
+  std::map<int, int> counts;
+  for (const auto& [machine, count] : counts_) {
+    if (count > 1) counts[machine] = count - 1;
   }
+  for (const Straggler& straggler : stragglers_among(machines)) {
+    const int count = std::min(counts_[straggler.machine] + 1, kConfirmations);
+    counts[straggler.machine] = count;
+    if (count == kConfirmations && (!worst || straggler.slowness > worst->slowness))
+      worst = straggler;
+  }
+  counts_ = std::move(counts);
+
+  // Loss is a matter of chance, so one benchmark does not clear all machines of a steep slowdown.
+  unexplained_ = !unexplained_ && recent_s_ > kSteep * expected_s_;
+  const bool healthy = counts_.empty() && !unexplained_;
   lost_s_ = 0;
   expected_s_ = recent_s_;
-  benchmark_at_s_ = now_s_ + (streaks_.empty() ? kRoutine_s : worst ? kRevisit_s : kStreakGap_s);
-  if (streaks_.empty()) {
+  benchmark_at_s_ = now_s_ + (healthy ? kRoutine_s : worst ? kRevisit_s : kConfirmAfter_s);
+  if (healthy) {
     healthy_s_ = recent_s_;
     seen_healthy_ = true;
   }

@@ -37,8 +37,8 @@ struct Prospect {
 
 class Policy {
  public:
-  /// Takes a step's time. Returns whether to run the benchmark now.
-  [[nodiscard]] bool step(double step_s, std::int64_t steps_left);
+  /// Takes the time of one or more further steps. Returns whether to run the benchmark now.
+  [[nodiscard]] bool advance(std::int64_t steps, double seconds, std::int64_t steps_left);
   /// Takes the benchmark's result. Returns the worst machine that has been slow for long enough.
   std::optional<Straggler> judge(std::span<const Speeds> machines);
 
@@ -53,13 +53,15 @@ class Policy {
   double now_s_ = 0;
   double benchmark_at_s_ = kFirstBenchmark_s;
   double window_s_ = 0;
-  int window_steps_ = 0;
+  std::int64_t window_steps_ = 0;
   double recent_s_ = 0;           ///< A step's time in the last full window.
   double expected_s_ = HUGE_VAL;  ///< The shortest such time since the last benchmark.
   double healthy_s_ = HUGE_VAL;   ///< The same, since the last that found no slow machine.
   bool seen_healthy_ = false;
-  double lost_s_ = 0;           ///< To steps that were longer than expected.
-  std::map<int, int> streaks_;  ///< By machine, the benchmarks in a row that found it slow.
+  bool unexplained_ = false;
+  double lost_s_ = 0;  ///< To steps that were longer than expected.
+  /// By machine, the benchmarks that found it slow, less those since that did not.
+  std::map<int, int> counts_;
 };
 
 }  // namespace sbx::run::health

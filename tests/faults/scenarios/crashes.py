@@ -56,7 +56,7 @@ def kill_and_return(trial: Trial, kind: type[Job], victim: str) -> None:
     trial.finish()
 
 
-@scenario(part=["node", "keeper"], machine=[0, 2])
+@scenario(part=["node", "shepherd"], machine=[0, 2])
 def kill_only(trial: Trial, part: str, machine: int) -> None:
     """Its ranks and its shared memory must not outlive it."""
     trial.launch(Run)

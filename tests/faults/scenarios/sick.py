@@ -1,20 +1,20 @@
 """Machines that are alive and no good. Their faults must not become the job's."""
-import errno
+import contextlib
 import signal
 import time
 
 from tests.faults.harness import processes
 from tests.faults.harness.jobs import Nodes
-from tests.faults.harness.problem import STEPS, Problem
+from tests.faults.harness.problem import Problem
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios.links import GRID
-from tests.faults.scenarios.registry import scenario
+from tests.faults.scenarios.registry import RUN_AGAIN, scenario
 
 
-def launch_paced(trial: Trial, spares: int, **keys: object) -> None:
+def launch_paced(trial: Trial, spares: int) -> None:
     """Its links hold it to about a minute, so a change of machines can pay."""
     trial.compress = "lossless"
-    trial.prepare(Nodes, 4, 4, spares, (), None, layout="slabs", **keys)
+    trial.prepare(Nodes, 4, 4, spares, layout="slabs")
     assert trial.rig
     trial.rig.set_rate(1e6)
     trial.start()
@@ -22,8 +22,9 @@ def launch_paced(trial: Trial, spares: int, **keys: object) -> None:
 
 def expect_migration(trial: Trial, machines: int) -> None:
     trial.await_trap(trial.trap("restored"), "a change of machines")
-    [stopped] = {event["step"] for event in trial.events("run_halted") if event["exit"] == 75}
-    trial.expect(trial.events("restored")[-1]["step"] == stopped, "steps were lost")
+    stops = [event["step"] for event in trial.events("run_halted") if event["exit"] == RUN_AGAIN]
+    trial.expect(stops == [trial.events("restored")[-1]["step"]],
+                 f"steps were lost: stops at {stops}, with the nodes at {trial.job.exit_codes()}")
     trial.expect_machines(machines)
 
 
@@ -62,64 +63,6 @@ def ranks_of_one_machine_keep_dying(trial: Trial) -> None:
     trial.finish()
 
 
-@scenario(ailment=["failing", "hung"], spares=[0, 1])
-def sick_disk_then_partner_dies(trial: Trial, ailment: str, spares: int) -> None:
-    trial.launch(Nodes, 5, 5, spares)
-    trial.reach("saved")
-    newest, sick = trial.saved()[-1], 2
-
-    def pieces(machine: int) -> set[str]:
-        return {path.name for path in trial.site.store(machine).glob(f"*/*/{newest}*.piece")}
-
-    partner = next(m for m in range(5) if m != sick and pieces(m) & pieces(sick))
-    trial.note(f"disk of {sick} {ailment}")
-    trial.probe.set("disk", f"* stores/machine{sick}/*", errno=errno.EIO * (ailment == "failing"))
-    trial.may_lose = 1
-    began = time.monotonic()
-    trial.kill(partner)
-    trial.await_trap(trial.trap("restored"), "a restart")
-    trial.expect(time.monotonic() - began < 60, "the restart took over a minute")
-    trial.expect(trial.events("restored")[-1]["step"] > 0, "the parent was not restored")
-    trial.await_trap(trial.trap("saved", after=1), "a save after the restart")
-    trial.probe.drop("disk")
-    trial.finish()
-
-
-@scenario(seconds=[2, 10])
-def slow_disk(trial: Trial, seconds: int) -> None:
-    """Waiting for it at each of the ten snapshots would take minutes."""
-    trial.launch(Nodes, 5)
-    trial.reach("saved", after=20)
-    trial.note(f"each sync on 2 takes {seconds} s")
-    trial.probe.set("disk", "sync* stores/machine2/*", delay_s=seconds)
-    began = time.monotonic()
-    trial.reach("saved", after=STEPS - 100)
-    trial.expect(time.monotonic() - began < 60, "the steps waited for the disk")
-    trial.probe.drop("disk")
-    trial.finish()
-    trial.expect_no_restart()
-
-
-@scenario()
-def failures_outrun_checkpoints(trial: Trial) -> None:
-    launch_paced(trial, 0, checkpoint_every_steps=0, checkpoint_every_s=6,
-                 snapshot_every_steps=STEPS)
-    trial.probe.drop("trap")
-    for start in range(1, 30):
-        trial.wait_until(lambda: len(trial.events("run_started")) >= start, "a start")
-        time.sleep(5)
-        if len({save.incarnation for save in trial.saved()}) >= 2:
-            break
-        trial.note("kill a rank")
-        ranks = [process for process in trial.job.processes([start % 4]) if process.is_rank]
-        processes.send(signal.SIGKILL, ranks[:1])
-    trial.expect(start < 10, "the interval did not shorten")
-    assert trial.rig
-    trial.rig.set_rate(None)
-    trial.finish()
-    trial.expect("went silent" not in trial.logs(), "a healthy machine got the blame")
-
-
 @scenario(how=["processor", "loss", "link"], spares=[0, 1])
 def slow_machine_is_replaced(trial: Trial, how: str, spares: int) -> None:
     if how != "link":
@@ -133,7 +76,7 @@ def slow_machine_is_replaced(trial: Trial, how: str, spares: int) -> None:
         trial.rig.set_rate(100e3, [machine])
     if how == "loss":
         trial.rig.lose(machine, 10)
-    with trial.rig.slowed(machine, 20 if how == "processor" else 1):
+    with trial.rig.slowed(machine, 20) if how == "processor" else contextlib.nullcontext():
         expect_migration(trial, 3 + spares)
     [slow] = trial.events("machine_slow")
     part = "processors" if how == "processor" else "a link"

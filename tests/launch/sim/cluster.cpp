@@ -70,7 +70,7 @@ class Cluster::Node final : public Effects {
 
   [[nodiscard]] bool paused() const { return cluster_.now_ < paused_until; }
 
-  std::optional<Member> member;
+  std::optional<Membership> member;
   std::optional<Ending> ending;
   Round incarnation = 0;  ///< Of the ranks that are running.
   bool inside_mpi = false;

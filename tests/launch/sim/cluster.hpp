@@ -1,5 +1,5 @@
-// A cluster in simulated time. It runs the real Member and Fence on every node, and stands in for
-// the network, the disks, the clocks and a program. All chance comes from one seed.
+// A cluster in simulated time. It runs the real Membership and Fence on every node, and stands in
+// for the network, the disks, the clocks and a program. All chance comes from one seed.
 #pragma once
 
 #include <functional>
@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "launch/membership/fence.hpp"
-#include "launch/membership/member.hpp"
+#include "launch/membership/membership.hpp"
 
 namespace sbx::launch::sim {
 

@@ -1,4 +1,4 @@
-#include "launch/membership/member.hpp"
+#include "launch/membership/membership.hpp"
 
 #include <fmt/format.h>
 
@@ -27,7 +27,7 @@ Ending own_ending(Exit exit, std::string cause) {
 
 }  // namespace
 
-Member::Member(const Settings& settings, const Birth& birth, Effects& effects)
+Membership::Membership(const Settings& settings, const Birth& birth, Effects& effects)
     : settings_(settings),
       effects_(effects),
       self_(birth.self),
@@ -46,7 +46,7 @@ Member::Member(const Settings& settings, const Birth& birth, Effects& effects)
       holds_pieces_(birth.holds_pieces),
       born_in_job_(birth.same_command && !known_.view_is_history()) {}
 
-void Member::advance(Time monotonic) {
+void Membership::advance(Time monotonic) {
   if (left_) return;
   now_ = clock_.advance(monotonic);
   busy_ = false;
@@ -72,14 +72,14 @@ void Member::advance(Time monotonic) {
   }
 }
 
-Time Member::pause() const {
+Time Membership::pause() const {
   // News is batched for longer where more neighbours will bring and get it.
   const Time batch{1 + watch_.peers().size()};
   const Time tick = settings_.heartbeat() / 5;
   return busy_ || news_ ? std::min(batch, tick) : tick;
 }
 
-bool Member::admits(MemberId from, const Gossip& gossip) {
+bool Membership::admits(MemberId from, const Gossip& gossip) {
   // The last job on these addresses may still be leaving. Its ending says nothing about this one.
   const bool knew_this_life = gossip.finished != 0 && gossip.echo.life == life_;
   if (gossip.leaving && !in_job_ && !born_in_job_ && !knew_this_life) return false;
@@ -95,7 +95,7 @@ bool Member::admits(MemberId from, const Gossip& gossip) {
   return false;
 }
 
-void Member::learn(MemberId from, const Gossip& gossip) {
+void Membership::learn(MemberId from, const Gossip& gossip) {
   const Knowledge& theirs = *gossip.knowledge;
   const bool new_ending = theirs.ending.round > known_.ending.round;
   const bool rival_view =
@@ -115,7 +115,7 @@ void Member::learn(MemberId from, const Gossip& gossip) {
   hear_witness(from, gossip);
 }
 
-void Member::receive(MemberId from, const Gossip& gossip) {
+void Membership::receive(MemberId from, const Gossip& gossip) {
   if (left_ || from == self_ || !admits(from, gossip)) return;
   if (!leaving()) learn(from, gossip);
   busy_ |= leaving();
@@ -142,7 +142,7 @@ void Member::receive(MemberId from, const Gossip& gossip) {
   }
 }
 
-void Member::ranks_finished() {
+void Membership::ranks_finished() {
   if (!ranks_up_ || followed_ != known_.view.round) return;
   known_.activity.done.insert(self_);
   finished_ = own_finish_ = known_.view.id();
@@ -151,7 +151,7 @@ void Member::ranks_finished() {
   changed();
 }
 
-void Member::ranks_failed(Report failure) {
+void Membership::ranks_failed(Report failure) {
   if (!ranks_up_ || followed_ != known_.view.round) return;
   if (failure.trouble == Trouble::stopped && pulses_.migrating) {
     return report(
@@ -161,7 +161,7 @@ void Member::ranks_failed(Report failure) {
   report(std::move(failure));
 }
 
-void Member::ranks_await(MemberId member) {
+void Membership::ranks_await(MemberId member) {
   if (!ranks_up_ || followed_ != known_.view.round || !known_.activity.done.contains(member))
     return;
   report({.trouble = Trouble::crash,
@@ -169,12 +169,12 @@ void Member::ranks_await(MemberId member) {
                    " exited without calling MPI_Init, in which others wait"});
 }
 
-void Member::stop_requested() {
+void Membership::stop_requested() {
   if (!stop_requested_) stop_requested_ = now_;
   busy_ = true;
 }
 
-void Member::report(Report report) {
+void Membership::report(Report report) {
   report.incarnation = known_.view.round;
   report.cause.resize(std::min(report.cause.size(), kMaxText));
   report.quote.resize(std::min(report.quote.size(), kMaxText));
@@ -182,19 +182,19 @@ void Member::report(Report report) {
   if (known_.running()) open_round();
 }
 
-void Member::report_stop() {
+void Membership::report_stop() {
   if (known_.report.ends_job() && known_.report.incarnation == known_.view.round) return;
   report({.trouble = Trouble::stopped,
           .cause = kStoppedUnsaved,
           .exit_code = static_cast<std::uint8_t>(Exit::run_again)});
 }
 
-void Member::open_round() {
+void Membership::open_round() {
   known_.roll_call = {.round = known_.roll_call.round + 1};
   changed();
 }
 
-void Member::follow_view() {
+void Membership::follow_view() {
   const View& view = known_.view;
   if (!votes_after_ && view.unanimous && known_.running() && everyone_is_here()) {
     votes_after_ = view.round;
@@ -230,7 +230,7 @@ void Member::follow_view() {
 
 /// A node that was paused through the end of an earlier job may bring the news of its success. So
 /// one that was given ranks trusts only those, and an idle one most of the neighbours that had any.
-bool Member::saw_the_finish() const {
+bool Membership::saw_the_finish() const {
   const std::uint64_t view = known_.ending.view;
   if (finished_ == view) return true;
   if (view != known_.view.id() || active()) return false;
@@ -244,7 +244,7 @@ bool Member::saw_the_finish() const {
   return neighbours == 0 ? in_job_ : 2 * witnesses > neighbours;
 }
 
-void Member::take_ending() {
+void Membership::take_ending() {
   if (known_.ending.exit_code == 0) {
     if (!saw_the_finish()) {
       doubted_ = known_.ending.round;
@@ -257,7 +257,7 @@ void Member::take_ending() {
 }
 
 /// Stays until the neighbours that are alive know too, since they may have no other way to learn.
-void Member::follow_ending() {
+void Membership::follow_ending() {
   if (std::exchange(ranks_up_, false)) effects_.stop_ranks(true);
   const bool told = std::ranges::all_of(watch_.peers(), [&](const auto& entry) {
     const Watch::Peer& peer = entry.second;
@@ -268,7 +268,7 @@ void Member::follow_ending() {
   if ((told && recorded) || now_ - *leaving_since_ > settings_.timeout) leave(known_.ending);
 }
 
-void Member::check_patience() {
+void Membership::check_patience() {
   if (ranks_up_ || (known_.running() && known_.activity.beat > seen_.beat)) {
     job_seen_ = now_;
     in_job_ = true;
@@ -292,7 +292,7 @@ void Member::check_patience() {
   }
 }
 
-void Member::leave(const Ending& ending) {
+void Membership::leave(const Ending& ending) {
   left_ = true;
   effects_.leave(ending);
 }

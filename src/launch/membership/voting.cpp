@@ -3,12 +3,12 @@
 
 #include <algorithm>
 
-#include "launch/membership/member.hpp"
+#include "launch/membership/membership.hpp"
 #include "launch/membership/verdict.hpp"
 
 namespace sbx::launch {
 
-void Member::answer_roll_call() {
+void Membership::answer_roll_call() {
   RollCall& roll_call = known_.roll_call;
   if (in_round_.round != roll_call.round) in_round_ = {.round = roll_call.round, .grew = now_};
   if (known_.running()) return;
@@ -39,7 +39,7 @@ void Member::answer_roll_call() {
   if (std::exchange(in_round_.heard_of, heard_of) != heard_of) in_round_.grew = now_;
 }
 
-void Member::name_the_absent() {
+void Membership::name_the_absent() {
   RollCall& roll_call = known_.roll_call;
   if (known_.running() || !watch_.in_touch(now_)) return;
   for (const auto& [member, peer] : watch_.peers()) {
@@ -57,29 +57,29 @@ void Member::name_the_absent() {
   }
 }
 
-bool Member::may_vote() const { return votes_after_ && known_.roll_call.round > *votes_after_; }
+bool Membership::may_vote() const { return votes_after_ && known_.roll_call.round > *votes_after_; }
 
 /// Whether this member could answer a roll call in time. If not, it must ask for none.
-bool Member::disk_works() const {
+bool Membership::disk_works() const {
   return has_synced_ && durable_.promised >= known_.roll_call.round &&
          sync_took_ < settings_.timeout;
 }
 
 /// A full roll call may be an old one, kept by a member that was cut off, which lacked only this
 /// member's answer. So the neighbours must have spoken, unless a cut link has cost a round already.
-bool Member::everyone_is_here() const {
+bool Membership::everyone_is_here() const {
   return in_round_.answered && in_round_.round == known_.roll_call.round &&
          known_.roll_call.present.size() == settings_.size() &&
          (watch_.met_all() || known_.roll_call.round > first_full_round_);
 }
 
-bool Member::quorate() const {
+bool Membership::quorate() const {
   return known_.roll_call.present.size() == settings_.size() ||
          known_.roll_call.voters.size() >= settings_.majority();
 }
 
 /// How long the roll call must have stood still before the first leader proposes.
-Time Member::quiet_before_closing() const {
+Time Membership::quiet_before_closing() const {
   const RollCall& roll_call = known_.roll_call;
   if (verdict(settings_, known_, life_).ends_job()) return Time{0};
   const int present = roll_call.present.size();
@@ -89,7 +89,7 @@ Time Member::quiet_before_closing() const {
   return present == settings_.size() ? Time{0} : settings_.heartbeat() / 2;
 }
 
-void Member::lead() {
+void Membership::lead() {
   const RollCall& roll_call = known_.roll_call;
   if (known_.running() || !in_round_.answered || known_.proposal.round == roll_call.round) return;
   if (!quorate()) return;
@@ -102,7 +102,7 @@ void Member::lead() {
   changed();
 }
 
-void Member::vote() {
+void Membership::vote() {
   const Proposal& proposal = known_.proposal;
   if (known_.running() || proposal.round != known_.roll_call.round) return;
   if (proposal.ends_job() && !known_.ending_pending()) return;  // It ended an earlier job.
@@ -118,7 +118,7 @@ void Member::vote() {
   }
 }
 
-void Member::count_votes() {
+void Membership::count_votes() {
   const Proposal& proposal = known_.proposal;
   if (proposal.round <= known_.view.round || known_.votes.size() < settings_.majority()) return;
   if (!proposal.ends_job()) {
@@ -134,7 +134,7 @@ void Member::count_votes() {
 
 /// Votes can split, and voters can die or catch up too late. Only a side with a majority tries
 /// again, so that a minority does not come back with a round that stops the running job.
-void Member::retry_round() {
+void Membership::retry_round() {
   const RollCall& roll_call = known_.roll_call;
   if (known_.running() || leaving()) return;
   if (known_.view_is_history() && known_.proposal.ends_job() && !known_.ending_pending() &&
@@ -152,7 +152,7 @@ void Member::retry_round() {
   }
 }
 
-void Member::sync_record() {
+void Membership::sync_record() {
   if (syncing_ || now_ < next_sync_) return;
   const Round promised = known_.roll_call.round;
   if (has_synced_ &&
@@ -166,19 +166,19 @@ void Member::sync_record() {
   effects_.sync(*syncing_);
 }
 
-void Member::synced() {
+void Membership::synced() {
   durable_ = *std::exchange(syncing_, std::nullopt);
   has_synced_ = true;
   sync_took_ = now_ - sync_began_;
   busy_ = true;
 }
 
-void Member::sync_failed() {
+void Membership::sync_failed() {
   syncing_.reset();
   next_sync_ = now_ + settings_.heartbeat();
 }
 
-std::string Member::why_no_decision() const {
+std::string Membership::why_no_decision() const {
   if (known_.running()) return "the members that run the job are silent";
   const RollCall& roll_call = known_.roll_call;
   if (durable_.promised < roll_call.round) return "this node cannot write its vote to its store";

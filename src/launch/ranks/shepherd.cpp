@@ -1,4 +1,4 @@
-#include "launch/ranks/keeper.hpp"
+#include "launch/ranks/shepherd.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -36,7 +36,7 @@ Trouble trouble_of(int exit_code) {
   return exit_code == exit_code_of(SIGKILL) ? Trouble::interference : Trouble::crash;
 }
 
-class Keeper {
+class Shepherd {
  public:
   void run() {
     while (node_alive_ && (!assignment_ || running_ > 0)) {
@@ -51,24 +51,24 @@ class Keeper {
     if (node_alive_ && !failed_) tell(Report{});
   }
 
-  void tell(const FromKeeper& message) {
+  void tell(const FromShepherd& message) {
     const std::scoped_lock lock(mutex_);
-    write_all(kKeeperSocket, sealer_.seal(wire::encode(message)));
+    write_all(kShepherdSocket, sealer_.seal(wire::encode(message)));
   }
 
  private:
   void wait() {
-    std::vector<pollfd> sources{{kKeeperSocket, POLLIN, 0}, {signals_.descriptor(), POLLIN, 0}};
+    std::vector<pollfd> sources{{kShepherdSocket, POLLIN, 0}, {signals_.descriptor(), POLLIN, 0}};
     for (const Rank& rank : ranks_) sources.push_back({rank.errors.get(), POLLIN, 0});
     poll(sources.data(), sources.size(), kTick.count());
     if (sources.front().revents == 0) return;
 
-    const ssize_t size = read(kKeeperSocket, buffer_.data(), buffer_.size());
+    const ssize_t size = read(kShepherdSocket, buffer_.data(), buffer_.size());
     node_alive_ = size > 0;
     if (node_alive_) opener_.feed(std::as_bytes(std::span(buffer_).first(size)));
     while (const auto frame = opener_.next()) {
       std::visit([this](auto order) { this->obey(std::move(order)); },
-                 wire::decode<ToKeeper>(*frame, "order"));
+                 wire::decode<ToShepherd>(*frame, "order"));
     }
   }
 
@@ -188,20 +188,20 @@ class Keeper {
 
 }  // namespace
 
-int run_keeper() {
-  prctl(PR_SET_NAME, "sbx-keeper");
+int run_shepherd() {
+  prctl(PR_SET_NAME, "sbx-shepherd");
   adopt_orphans();
-  Keeper keeper;
+  Shepherd shepherd;
   try {
-    keeper.run();
+    shepherd.run();
   } catch (const Error& error) {
     const int code = static_cast<int>(error.exit());
-    keeper.tell(Report{.trouble = trouble_of(code),
-                       .cause = error.what(),
-                       .exit_code = static_cast<std::uint8_t>(code)});
+    shepherd.tell(Report{.trouble = trouble_of(code),
+                         .cause = error.what(),
+                         .exit_code = static_cast<std::uint8_t>(code)});
   }
   kill_descendants();
-  // The PMIx thread may still call into the keeper, and shutting it down only takes time.
+  // The PMIx thread may still call into the shepherd, and shutting it down only takes time.
   std::_Exit(0);
 }
 

@@ -20,7 +20,7 @@ class Effects {
   virtual ~Effects() = default;
   /// The message may be lost, late or repeated.
   virtual void send(MemberId to, const Gossip& gossip) = 0;
-  /// Makes the record durable, and then calls `Member::synced` or `Member::sync_failed`.
+  /// Makes the record durable, and then calls `Membership::synced` or `Membership::sync_failed`.
   virtual void sync(const Record& record) = 0;
   virtual void start_ranks(const View& view) = 0;
   /// With `gently`, the ranks are ending by themselves and get a moment to do so.
@@ -65,9 +65,9 @@ struct PulseSample {
 /// only within one view, and a node exits with 0 only for a view that it saw finish.
 ///
 /// The inputs only take note. Call `advance` at most `pause()` after its last call.
-class Member {
+class Membership {
  public:
-  Member(const Settings& settings, const Birth& birth, Effects& effects);
+  Membership(const Settings& settings, const Birth& birth, Effects& effects);
 
   void advance(Time monotonic);
   [[nodiscard]] Time pause() const;
@@ -88,7 +88,7 @@ class Member {
   [[nodiscard]] const Knowledge& known() const { return known_; }
 
  private:
-  // member.cpp: the life of a node.
+  // membership.cpp: the life of a node.
   [[nodiscard]] bool admits(MemberId from, const Gossip& gossip);
   void learn(MemberId from, const Gossip& gossip);
   void follow_view();
@@ -101,7 +101,7 @@ class Member {
   void report_stop();
   void open_round();
 
-  // member_voting.cpp
+  // voting.cpp
   void answer_roll_call();
   void name_the_absent();
   void lead();
@@ -116,7 +116,7 @@ class Member {
   [[nodiscard]] Time quiet_before_closing() const;
   [[nodiscard]] std::string why_no_decision() const;
 
-  // member_watching.cpp
+  // watching.cpp
   void check_peers();
   void check_ranks();
   void stand_by();

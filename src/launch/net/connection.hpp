@@ -13,20 +13,20 @@ namespace sbx::launch {
 
 /// A connected socket that reads all the time and queues its writes. It closes when it is
 /// destroyed, which its handlers may do, and calls no handler after that.
-class Stream {
+class Connection {
  public:
   using Socket = asio::generic::stream_protocol::socket;
   using OnData = std::function<void(std::span<const std::byte>)>;
   using OnClose = std::function<void(std::error_code)>;
 
-  Stream(Socket socket, OnData on_data, OnClose on_close)
+  Connection(Socket socket, OnData on_data, OnClose on_close)
       : state_(
             std::make_shared<State>(std::move(socket), std::move(on_data), std::move(on_close))) {
     read(state_);
   }
-  Stream(const Stream&) = delete;
-  Stream& operator=(const Stream&) = delete;
-  ~Stream() {
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection() {
     std::error_code ignored;
     state_->socket.close(ignored);
   }

@@ -1,7 +1,7 @@
 // How a member notices trouble, and keeps its neighbours informed.
 #include <fmt/format.h>
 
-#include "launch/membership/member.hpp"
+#include "launch/membership/membership.hpp"
 #include "launch/membership/seating.hpp"
 #include "launch/membership/verdict.hpp"
 
@@ -12,13 +12,13 @@ constexpr int kVisitsPerHeartbeat = 32;
 
 }  // namespace
 
-void Member::refused(MemberId member) {
+void Membership::refused(MemberId member) {
   if (!watch_.refused(member, now_)) return;
   next_heartbeat_ = now_;
   busy_ = true;
 }
 
-void Member::observe(const PulseSample& sample) {
+void Membership::observe(const PulseSample& sample) {
   if (!ranks_up_ || followed_ != known_.view.round) return;
   Activity& activity = known_.activity;
   pulses_ = sample;
@@ -33,7 +33,7 @@ void Member::observe(const PulseSample& sample) {
   for (const int rank : sample.awaited) depend_on(seating.member_of_rank(rank));
 }
 
-void Member::check_peers() {
+void Membership::check_peers() {
   watch_.expire(now_);
   const MemberSet& running = known_.view.active;
   // An idle member that is cut off must not stop a healthy job when it returns.
@@ -67,7 +67,7 @@ void Member::check_peers() {
   }
 }
 
-void Member::check_ranks() {
+void Membership::check_ranks() {
   if (!known_.running()) return;
   const Activity& activity = known_.activity;
   if (activity.done == known_.view.active) return open_round();
@@ -84,7 +84,7 @@ void Member::check_ranks() {
   }
 }
 
-void Member::stand_by() {
+void Membership::stand_by() {
   if (known_.view.drained.contains(self_) && !drained_until_) {
     drained_until_ = now_ + std::exchange(probation_, 2 * probation_);
   }
@@ -98,14 +98,14 @@ void Member::stand_by() {
   }
 }
 
-void Member::hear_witness(MemberId from, const Gossip& gossip) {
+void Membership::hear_witness(MemberId from, const Gossip& gossip) {
   if (votes_after_ || !gossip.witness || gossip.echo.life != life_) return;
   witnesses_.insert(from);
   if (2 * witnesses_.size() > settings_.size() - 1) votes_after_ = known_.roll_call.round;
 }
 
 /// Where the neighbours are less than half of the others, catching up takes calls on the rest.
-void Member::visit_witnesses() {
+void Membership::visit_witnesses() {
   const bool history = known_.view.round > 0;
   if (votes_after_ || !history || now_ < settings_.timeout / 2 || !watch_.in_touch(now_)) return;
   Gossip question = message();
@@ -118,7 +118,7 @@ void Member::visit_witnesses() {
   }
 }
 
-Gossip Member::message() const {
+Gossip Membership::message() const {
   return {.knowledge = std::make_shared<const Knowledge>(known_),
           .stamp = {life_, now_.count()},
           .ranks_of = ranks_up_ ? followed_ : 0,
@@ -127,7 +127,7 @@ Gossip Member::message() const {
           .command = commands_.own()};
 }
 
-void Member::gossip() {
+void Membership::gossip() {
   const bool heartbeat = now_ >= next_heartbeat_;
   if (!heartbeat && !news_) return;
   news_ = false;

@@ -9,16 +9,31 @@ from pathlib import Path
 
 import numpy as np
 import scipy.fft
+import scipy.linalg
 
-from bench.accuracy import Medium
+from bench.accuracy import Array, Medium
 
 PLANNED_ERROR_SQUARED = 2 / 3 * 1e-6
 THICKNESS = 48
-RECORDED_STEPS = 160
+RECORDED_STEPS = 256
+SHELLS = 16
+
+
+def shaping(courant: Array) -> Array:
+    """Two taps and the harm that they leave for each shell of |k|, were the medium smooth."""
+    shells = []
+    for shell in range(SHELLS):
+        k = (shell + np.linspace(0, 1, 9)[:, None]) * np.pi * 3**0.5 / SHELLS
+        turn = 2 * np.arcsin(courant.ravel()[::97] * k / 2)
+        harm = scipy.linalg.toeplitz([np.cos(lag * turn).mean() for lag in range(3)])
+        taps = np.linalg.solve(harm + np.diag([0, 1e-3, 1e-3]), [1, 0, 0])
+        taps /= taps[0]
+        shells.append([taps[1], taps[2], taps @ harm @ taps])
+    return np.array(shells)
 
 
 def record(run_file: Path, start: int, out: Path) -> None:
-    """Writes four int64 (steps, x, y, z), the force noise as a float64, and float32 fields."""
+    """Writes four int64 (steps, x, y, z), a codec::Noise on the force for each shell, and fields."""
     keys = tomllib.loads(run_file.read_text())
     dt_s, spacing_m = keys["dt_s"], keys["spacing_m"][0]
     medium = Medium(Medium.of(run_file).speeds[:, :THICKNESS], (spacing_m,) * 3, dt_s)
@@ -42,10 +57,10 @@ def record(run_file: Path, start: int, out: Path) -> None:
             share = PLANNED_ERROR_SQUARED / keys["budget_steps"]
             noise_rms = (share * medium.energy(np.stack([u, previous])) / sensitivity) ** 0.5
         if step >= start:
-            fields.append(u[:, :32, :grid[2] // 2].copy())
+            fields.append(u[:128, :, :96].copy())
     with out.open("wb") as file:
         np.array([len(fields), *fields[0].shape], "<i8").tofile(file)
-        np.array(noise_rms, "<f8").tofile(file)
+        np.column_stack([[noise_rms] * SHELLS, shaping(np.sqrt(courant2))]).tofile(file)
         np.array(fields, "<f4").tofile(file)
 
 

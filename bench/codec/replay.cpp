@@ -1,142 +1,114 @@
-// Replays a record of bench/codec/record.py through the exchange codec, on one core: each block
-// goes out, is differentiated along x, and comes back. Prints bits a value and speed for the last
-// steps.
+// Replays a record of bench/codec/record.py through the exchange codec, on one core. Prints bits a
+// value and speed for the last steps.
 #include <fmt/format.h>
 #include <hwy/targets.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <chrono>
+#include <deque>
 #include <fstream>
-#include <numeric>
 
-#include "codec/kernels/matrix.hpp"
 #include "tests/codec/link.hpp"
 
 namespace sbx::codec {
 namespace {
 
-constexpr double kOutShareOfNoise = 0.7;
-constexpr int kTimedSteps = 48;
+constexpr int kTimedSteps = 64;
 
 struct Settings {
   std::string file;
-  int planes = 32;
-  int rows = 32;
-  int columns = 1024;
-  double memory_bits = 48;
-  Level level = Level::transform;
-  bool paired = true;
+  Index3 block{32, 32, 32};
+  int copies = 1;
+  double memory_bits = 32;
+  double coarser = 1;
+  Effort effort = Effort::full;
+  bool shaped = true;
+  bool paired = false;
+  bool doubles = false;
 };
+
+template <class T>
+void read(std::ifstream& file, std::span<T> values) {
+  file.read(reinterpret_cast<char*>(values.data()), std::ssize(values) * sizeof(T));
+}
 
 struct Tally {
   double values = 0;
   double bytes = 0;
-  double charge = 0;
-  std::vector<double> encode_s;  // For each value of each block.
-  std::vector<double> decode_s;
-
-  void send(Link<float>& link, const std::vector<float>& block, const Request& request) {
-    using Clock = std::chrono::steady_clock;
-    const auto start = Clock::now();
-    link.encode(block, request);
-    const auto middle = Clock::now();
-    link.decode();
-    const auto end = Clock::now();
-    const auto count = static_cast<double>(block.size());
-    encode_s.push_back(std::chrono::duration<double>(middle - start).count() / count);
-    decode_s.push_back(std::chrono::duration<double>(end - middle).count() / count);
-    values += count;
-    bytes += static_cast<double>(link.payload.size());
-    charge += count * link.report.charge / (request.noise_rms * request.noise_rms);
-  }
-
-  [[nodiscard]] std::string text() const {
-    const auto mean = [](const std::vector<double>& times_s) {
-      return 4e-9 * static_cast<double>(times_s.size()) /
-             std::reduce(times_s.begin(), times_s.end());
-    };
-    return fmt::format("{:5.2f} bits (error {:.2f}) {:.2f}/{:.2f} GB/s, best {:.2f}/{:.2f}",
-                       8 * bytes / values, std::sqrt(charge / values), mean(encode_s),
-                       mean(decode_s), 4e-9 / std::ranges::min(encode_s),
-                       4e-9 / std::ranges::min(decode_s));
-  }
+  double spent = 0;
+  double encode_s = 0;
+  double decode_s = 0;
 };
 
-struct Segment {
-  Segment(const Index3& extent, const std::shared_ptr<Pairing>& home,
-          const std::shared_ptr<Pairing>& away)
-      : out(extent, {home, Leg::out}, {away, Leg::out}),
-        back(extent, {away, Leg::back}, {home, Leg::back}) {}
-  Link<float> out;
-  Link<float> back;
-};
+template <class Work>
+double seconds_for(const Work& work) {
+  const auto start = std::chrono::steady_clock::now();
+  work();
+  return std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+}
 
+// The record's noise is for the force. A block of the field passes through the operator first.
+std::vector<Noise> noise_on_field(std::vector<Noise> noise, const Geometry& geometry,
+                                  const Settings& settings) {
+  const auto& taps = geometry.axes[0].taps;
+  const double gain = std::sqrt(std::inner_product(taps.begin(), taps.end(), taps.begin(), 0.0));
+  for (int shell = 0; shell < kShells; ++shell) {
+    const double k = std::max(1.0, (shell + 0.5) * std::numbers::pi * std::sqrt(3) / kShells);
+    noise[shell].rms *= settings.coarser / (settings.paired ? gain : k * k);
+    if (!settings.shaped) noise[shell] = {noise[shell].rms};
+  }
+  return noise;
+}
+
+template <class T>
 void replay(const Settings& settings) {
   std::ifstream file(settings.file, std::ios::binary);
   file.exceptions(std::ios::failbit);
   std::array<std::int64_t, 4> shape{};
-  double noise_rms = 0;
-  file.read(reinterpret_cast<char*>(shape.data()), sizeof(shape));
-  file.read(reinterpret_cast<char*>(&noise_rms), sizeof(noise_rms));
-  const auto [steps, nx, ny, recorded_nz] = shape;
-  const auto nz = std::min<std::int64_t>(settings.columns, recorded_nz);
-  const Index3 extent{settings.planes, std::min<std::int64_t>(settings.rows, ny), nz};
-  const int plane = static_cast<int>(extent[1] * nz);
-  const auto field_plane = ny * nz;
-  const int line = static_cast<int>(nx);
+  std::vector<Noise> noise(kShells);
+  read<std::int64_t>(file, shape);
+  read<Noise>(file, noise);
+  const auto [steps, nx, ny, nz] = shape;
+  const Index3 grid{nx, ny, nz};
+  Geometry geometry{intersect({{}, settings.block}, {{}, grid}).extent};
+  if (settings.paired) geometry.axes[0].taps = second_derivative(static_cast<int>(nx));
+  noise = noise_on_field(noise, geometry, settings);
+  const auto values = static_cast<double>(volume(geometry.extent));
+  const Order order{settings.effort, noise, INFINITY,
+                    std::lround(settings.memory_bits * values / 8)};
 
-  const auto taps = second_derivative(line);
-  Matrix derivative(line, line);
-  for (int n = 0; n < line * line; ++n)
-    derivative(n / line, n % line) = taps[(n / line - n % line + line) % line];
-  const double gain = std::sqrt(std::inner_product(taps.begin(), taps.end(), taps.begin(), 0.0));
-  const double out_share = settings.paired ? kOutShareOfNoise : 0.5;
-  const double memory =
-      settings.memory_bits * static_cast<double>(volume(extent)) / (settings.paired ? 8 : 16);
-  const Request out{settings.level, std::sqrt(out_share) * noise_rms / gain, INFINITY,
-                    std::lround(memory)};
-  const Request back{settings.level, std::sqrt(1 - out_share) * noise_rms, INFINITY,
-                     std::lround(memory)};
-
-  const auto pairing = [&] { return settings.paired ? make_pairing(0, taps) : nullptr; };
-  std::vector<Segment> segments;
-  for (int x = 0; x + settings.planes <= line; x += settings.planes)
-    segments.emplace_back(extent, pairing(), pairing());
-
-  std::vector<float> recorded(nx * ny * recorded_nz);
-  std::vector<float> field(nx * ny * nz);
-  std::vector<float> answer(field.size());
-  std::vector<float> block(volume(extent));
-  const auto each_plane = [&](std::size_t segment, const auto& visit) {
-    for (int i = 0; i < settings.planes; ++i)
-      visit(i * plane, (segment * settings.planes + i) * field_plane);
-  };
-  Tally going;
-  Tally returning;
+  const auto blocks = nx / geometry.extent[0];
+  std::deque<Link<T>> links;
+  for (int i = 0; i < blocks * settings.copies; ++i) links.emplace_back(geometry, i);
+  std::vector<float> recorded(volume(grid));
+  std::vector<std::vector<T>> fields(settings.copies);
+  Tally tally;
   for (int step = 0; step < steps; ++step) {
-    if (step == steps - kTimedSteps) going = returning = {};
-    file.read(reinterpret_cast<char*>(recorded.data()), std::ssize(recorded) * 4);
-    for (std::int64_t row = 0; row < nx * ny; ++row)
-      std::copy_n(&recorded[row * recorded_nz], nz, &field[row * nz]);
-    for (std::size_t s = 0; s < segments.size(); ++s) {
-      each_plane(s,
-                 [&](int at, auto in_field) { std::copy_n(&field[in_field], plane, &block[at]); });
-      going.send(segments[s].out, block, out);
-      each_plane(s, [&](int at, auto in_field) {
-        std::copy_n(&segments[s].out.delivered[at], plane, &field[in_field]);
-      });
-    }
-    multiply(derivative.rows(), {field.data(), ny * nz}, {answer.data(), ny * nz},
-             {line, line, round_up(plane, kLanes)});
-    for (std::size_t s = 0; s < segments.size(); ++s) {
-      each_plane(s,
-                 [&](int at, auto in_field) { std::copy_n(&answer[in_field], plane, &block[at]); });
-      returning.send(segments[s].back, block, back);
+    if (step == steps - kTimedSteps) tally = {};
+    read<float>(file, recorded);
+    for (auto& field : fields) field.assign(recorded.begin(), recorded.end());
+    tally.encode_s += seconds_for([&] {
+      for (int i = 0; i < std::ssize(links); ++i) {
+        const Box box{{i % blocks * geometry.extent[0], 0, 0}, geometry.extent};
+        links[i].encode(dense_view<const T>(fields[i / blocks], grid).part(box), order);
+      }
+    });
+    tally.decode_s += seconds_for([&] {
+      for (auto& link : links) link.decode();
+    });
+    for (const auto& link : links) {
+      tally.values += values;
+      tally.bytes += static_cast<double>(link.payload.size());
+      for (int shell = 0; shell < kShells; ++shell) {
+        tally.spent += link.charges[shell] / (noise[shell].rms * noise[shell].rms);
+      }
     }
   }
-  fmt::print("mean {:.3f} bits | out {} | back {}\n",
-             4 * (going.bytes + returning.bytes) / going.values, going.text(), returning.text());
+  const double gigabytes = 1e-9 * tally.values * sizeof(T);
+  fmt::print("{:.3f} bits, charged {:.2f} of the noise, {:.2f} / {:.2f} GB/s\n",
+             8 * tally.bytes / tally.values, tally.spent / tally.values, gigabytes / tally.encode_s,
+             gigabytes / tally.decode_s);
 }
 
 }  // namespace
@@ -146,13 +118,15 @@ int main(int argc, char** argv) {
   sbx::codec::Settings settings;
   CLI::App app("Bits and speed of the exchange codec on a recorded field");
   app.add_option("record", settings.file)->required()->check(CLI::ExistingFile);
-  app.add_option("--planes", settings.planes, "A block's extent along x");
-  app.add_option("--rows", settings.rows, "A block's extent along y");
-  app.add_option("--columns", settings.columns, "A block's extent along z");
-  app.add_option("--memory-bits", settings.memory_bits, "For each value of a pair, at each end");
-  app.add_option("--level", settings.level, "1 lossless, 2 packed, 3 transform");
-  app.add_flag("!--unpaired", settings.paired);
-  app.add_flag_callback("--no-avx512", [] { hwy::DisableTargets(HWY_AVX3 | HWY_AVX3_DL); });
+  app.add_option("--block", settings.block, "A block's extent");
+  app.add_option("--copies", settings.copies, "Of the field, to put it past the caches");
+  app.add_option("--memory-bits", settings.memory_bits, "For each value, at each end");
+  app.add_option("--coarser", settings.coarser, "Multiplies the noise");
+  app.add_option("--effort", settings.effort, "0 lossless, 1 quick, 2 full");
+  app.add_flag("!--unshaped", settings.shaped);
+  app.add_flag("--paired", settings.paired, "Only the second derivative along x is used");
+  app.add_flag("--float64", settings.doubles);
+  app.add_flag_callback("--no-avx512", [] { hwy::DisableTargets(HWY_AVX2 - 1); });
   CLI11_PARSE(app, argc, argv);
-  sbx::codec::replay(settings);
+  settings.doubles ? sbx::codec::replay<double>(settings) : sbx::codec::replay<float>(settings);
 }

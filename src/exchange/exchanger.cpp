@@ -9,7 +9,7 @@
 
 #include "base/arithmetic.hpp"
 #include "base/assert.hpp"
-#include "codec/block/general.hpp"
+#include "codec/block/block_codec.hpp"
 #include "exchange/layout/agreement.hpp"
 #include "exchange/planner.hpp"
 #include "exchange/takeover/takeover.hpp"
@@ -78,12 +78,15 @@ void Exchanger::pair(Plan<T>& out, Plan<T>& back, const LineOperator& between) {
   const base::DefaultArithmetic arithmetic;
   const auto agreed = impl_->pair(*out.pipeline_, *back.pipeline_, between);
   if (!agreed) return;
-  const auto codecs = codec::paired_codecs<T>(agreed->axis, agreed->taps);
-  for (const auto& [plan, codec] : {std::pair(&out, codecs.out), std::pair(&back, codecs.back)}) {
-    Framer& framer = plan->pipeline_->framer();
-    framer.account().holdings.coders = coders_of(Coding<T>{codec});
-    framer.take_census();
-  }
+  const auto describe = [line = *agreed](const codec::Site& /*site*/) {
+    std::array<codec::Axis, 3> axes;
+    axes[line.axis].taps = line.taps;
+    return axes;
+  };
+  Framer& framer = out.pipeline_->framer();
+  framer.account().holdings.coders =
+      coders_of(Coding<T>{std::make_shared<codec::BlockCodec<T>>(describe)});
+  framer.take_census();
 }
 
 template <class T>

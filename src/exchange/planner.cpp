@@ -5,7 +5,7 @@
 #include <numeric>
 #include <utility>
 
-#include "codec/block/general.hpp"
+#include "codec/block/block_codec.hpp"
 #include "exchange/transport/tags.hpp"
 
 namespace sbx::exchange {
@@ -25,7 +25,7 @@ std::shared_ptr<codec::Codec<T>>& imposed_codec() {
 template <class T>
 std::unique_ptr<Coders> coders_of(Coding<T> coding) {
   if (imposed_codec<T>()) coding.codec = imposed_codec<T>();
-  if (!coding.codec) coding.codec = codec::general_codec<T>();
+  if (!coding.codec) coding.codec = std::make_shared<codec::BlockCodec<T>>();
   return Coders::make(std::move(coding));
 }
 

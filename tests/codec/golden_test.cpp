@@ -1,59 +1,72 @@
+// Both ends of a block may have other CPUs, compilers and flags. All must give these very bytes.
 #include <gtest/gtest.h>
 
 #include <cstdlib>
 #include <fstream>
 #include <iterator>
 
+#include "base/checksum.hpp"
 #include "tape.hpp"
 #include "targets.hpp"
 
 namespace sbx::codec {
 namespace {
 
-constexpr auto kGoldenFile = SBX_GOLDEN_FOLDER "/blocks_v1.tape";
-constexpr int kSteps = 11;
+constexpr auto kGoldenFile = SBX_GOLDEN_FOLDER "/blocks.tape";
+constexpr int kSteps = 14;
+constexpr std::uint64_t kDeliveredChecksum = 16137583185180035194U;
 
-std::vector<float> field(int step, Leg leg) {
-  return Waves(1 + static_cast<int>(leg)).at<float>(kTapeExtent, step);
+// Rounded, so that the last bits of the C library's cosine do not matter.
+template <class T>
+std::vector<T> field(int step) {
+  const auto waves = Waves(1).at<double>(kTapeExtent, step);
+  std::vector<T> values;
+  for (const double value : waves) values.push_back(static_cast<T>(std::round(value * 0x1p16)));
+  return values;
 }
 
-// Eight steps build a history, and the rest use each of the other levels.
+// Twelve steps build a history and begin to shape, and the rest use the other methods.
+template <class T>
+void record(Link<T>& link, int step, base::ByteWriter& out) {
+  const Noise noise{sizeof(T) == 4 ? 30 : 1e-3, {-1.7, 0.9}, 0.2};
+  link.encode(field<T>(step),
+              {static_cast<Effort>(std::min(kSteps - step, 2)), noise, INFINITY, 1 << 20});
+  out.put_varint(link.payload.size());
+  out.put_bytes(link.payload);
+}
+
 std::vector<std::byte> record_tape() {
-  const auto home = make_pairing(0, second_derivative(48));
-  const auto away = make_pairing(0, second_derivative(48));
-  std::array links{Link<float>(kTapeExtent, {home, Leg::out}, {away, Leg::out}),
-                   Link<float>(kTapeExtent, {away, Leg::back}, {home, Leg::back})};
+  Link<float> floats(tape_geometry());
+  Link<double> doubles(tape_geometry());
   std::vector<std::byte> tape;
   base::ByteWriter out(tape);
-  for (int index = 0; index < 2 * kSteps; ++index) {
-    Request request = kTapeRequest;
-    request.level = static_cast<Level>(std::min(kSteps - 1 - index / 2, 3));
-    auto& link = links[index % 2];
-    link.send(field(index / 2, static_cast<Leg>(index % 2)), request);
-    out.put_varint(link.payload.size());
-    out.put_bytes(link.payload);
+  for (int step = 1; step <= kSteps; ++step) {
+    record(floats, step, out);
+    record(doubles, step, out);
   }
   return tape;
 }
 
-// A change that fails this needs a new frame version. SBX_WRITE_GOLDEN=1 writes the file again.
-TEST(Golden, VersionOneDecodesOnEveryTarget) {
+// SBX_WRITE_GOLDEN=1 writes the file again. Payloads are never stored, so the format may change.
+TEST(Golden, EveryTargetSendsAndDeliversTheSameBits) {
   if (std::getenv("SBX_WRITE_GOLDEN") != nullptr) {
     const auto tape = record_tape();
     std::ofstream(kGoldenFile, std::ios::binary)
         .write(reinterpret_cast<const char*>(tape.data()), std::ssize(tape));
   }
   std::ifstream file(kGoldenFile, std::ios::binary);
-  const std::vector<char> tape(std::istreambuf_iterator<char>(file), {});
+  const std::vector<char> text(std::istreambuf_iterator<char>(file), {});
+  const auto tape = std::as_bytes(std::span(text));
   for (const auto target : targets()) {
     const OnTarget on(target);
-    int blocks = 0;
-    play_tape(std::as_bytes(std::span(tape)),
-              [&](int step, Leg leg, const std::vector<float>& values) {
-                EXPECT_LT(errors_of(values, field(step, leg)).rms, 6 * kTapeRequest.noise_rms);
-                ++blocks;
-              });
-    EXPECT_EQ(blocks, 2 * kSteps);
+    EXPECT_TRUE(std::ranges::equal(record_tape(), tape));
+    std::uint64_t checksum = 0;
+    play_tape(tape, [&]<class T>(std::uint64_t step, const std::vector<T>& values) {
+      EXPECT_LT(errors_of(values, field<T>(static_cast<int>(step))).rms,
+                sizeof(T) == 4 ? 900 : 0.03);
+      checksum = base::checksum(std::as_bytes(std::span(values)), checksum);
+    });
+    EXPECT_EQ(checksum, kDeliveredChecksum);
   }
 }
 

@@ -3,10 +3,12 @@
 
 #include <cmath>
 #include <numbers>
+#include <numeric>
 #include <random>
 #include <vector>
 
 #include "codec/block/block_codec.hpp"
+#include "codec/block/views.hpp"
 
 namespace sbx::codec {
 
@@ -61,39 +63,82 @@ Errors errors_of(const std::vector<T>& delivered, const std::vector<T>& sent) {
           static_cast<double>(sum / sent.size())};
 }
 
+/// An order with the same noise for all of a block.
+struct Request {
+  Effort effort = Effort::full;
+  Noise noise;
+  double max_error = INFINITY;
+  std::int64_t memory_bytes = 0;
+  bool strict = false;
+};
+
+template <class T>
+View<T> dense_view(std::span<T> values, const Index3& extent) {
+  return {values.data(), extent, dense_strides(extent)};
+}
+
 template <class T>
 struct Link {
-  explicit Link(const Index3& block_extent, Pair sender = {}, Pair receiver = {})
-      : extent(block_extent),
-        encoder(extent, 7 + static_cast<int>(sender.leg), sender),
-        decoder(extent, 7 + static_cast<int>(sender.leg), std::move(receiver)),
+  explicit Link(const Geometry& geometry, std::uint64_t seed = 7)
+      : extent(geometry.extent),
+        encoder(geometry, seed),
+        decoder(geometry, seed),
         delivered(volume(extent)) {}
+  explicit Link(const Index3& block_extent) : Link(Geometry{block_extent}) {}
 
-  void encode(const std::vector<T>& values, const Request& request) {
+  void encode(View<const T> values, const Order& order, View<T> foreseen = {}) {
     payload.clear();
-    report = encoder.encode({values.data(), extent, dense_strides(extent)}, ++sequence, request,
-                            payload);
+    charges = {};
+    bound_rms = encoder.encode(values, ++step, order, charges, payload, foreseen);
+    if (!bound_rms) {
+      each_row([&](const T* from, T* to) { std::copy_n(from, extent[2], to); }, values,
+               dense_view<T>(delivered, extent));
+    }
+  }
+  void encode(const std::vector<T>& values, const Request& request, View<T> foreseen = {}) {
+    const std::vector noise(kShells, request.noise);
+    encode(dense_view<const T>(values, extent),
+           {request.effort, noise, request.max_error, request.memory_bytes, false, request.strict},
+           foreseen);
   }
   void decode() {
-    decoder.decode(payload, sequence, {delivered.data(), extent, dense_strides(extent)});
+    if (bound_rms) decoder.decode(payload, step, dense_view<T>(delivered, extent));
   }
   Errors send(const std::vector<T>& values, const Request& request) {
     encode(values, request);
     decode();
     return errors_of(delivered, values);
   }
+
+  [[nodiscard]] Method method() const {
+    return bound_rms ? static_cast<Method>(payload[0]) : Method::lossless;
+  }
   [[nodiscard]] double bits() const {
     return 8.0 * static_cast<double>(payload.size()) / static_cast<double>(delivered.size());
+  }
+  /// As a variance.
+  [[nodiscard]] double charge() const {
+    return std::reduce(charges.begin(), charges.end()) / static_cast<double>(delivered.size());
   }
 
   Index3 extent;
   BlockEncoder<T> encoder;
   BlockDecoder<T> decoder;
-  std::uint64_t sequence = 0;
-  Report report;
+  std::uint64_t step = 0;
+  std::optional<double> bound_rms;  ///< Empty if the block went raw.
+  std::array<double, kShells> charges{};
   std::vector<std::byte> payload;
   std::vector<T> delivered;
 };
+
+/// Wavenumbers that rise from the `first`, on a line of 160.
+inline Axis spectral_axis(std::int64_t count, std::int64_t first = 0) {
+  Axis axis{Axis::Kind::spectral};
+  for (auto i = first; i < first + count; ++i) {
+    axis.wavenumbers.push_back(std::numbers::pi * static_cast<double>(i) / 80);
+  }
+  return axis;
+}
 
 /// The spectral second derivative on a periodic line of `n` points.
 inline std::vector<double> second_derivative(int n) {

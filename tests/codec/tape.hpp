@@ -1,4 +1,4 @@
-// A recorded conversation with one end of a pair: the golden file's format, and the fuzzer's input.
+// Recorded payloads of one block: the golden file's format, and the fuzzer's input.
 #pragma once
 
 #include "base/bytes.hpp"
@@ -6,23 +6,28 @@
 
 namespace sbx::codec {
 
-inline constexpr Index3 kTapeExtent{20, 5, 7};
-inline constexpr Request kTapeRequest{.noise_rms = 1e-3, .memory_bytes = 1 << 20};
+inline constexpr Index3 kTapeExtent{20, 5, 14};
 
-/// The payloads of each step: the block that went out, then the one that came back.
-/// Calls `visit(step, leg, values)` with each one decoded.
+/// The taps are a stencil's, so that they do not depend on the C library.
+inline Geometry tape_geometry() {
+  return {kTapeExtent, {Axis{.taps = {-2, 1, 0, 0, 0, 1}}, spectral_axis(kTapeExtent[1]), Axis()}};
+}
+
+/// Each step has a payload of `float` values, then one of `double`. Calls `visit(step, values)`
+/// with each one decoded.
 template <class Visit>
 void play_tape(std::span<const std::byte> tape, const Visit& visit) {
-  static const auto kTaps = second_derivative(48);
-  const auto pairing = make_pairing(0, kTaps);
-  std::array decoders{BlockDecoder<float>(kTapeExtent, 7, {pairing, Leg::out}),
-                      BlockDecoder<float>(kTapeExtent, 8, {pairing, Leg::back})};
-  std::vector<float> values(volume(kTapeExtent));
+  Link<float> floats(tape_geometry());
+  Link<double> doubles(tape_geometry());
   base::ByteReader in(tape, "tape");
-  for (std::uint64_t index = 0; !in.rest().empty(); ++index) {
-    decoders[index % 2].decode(in.get_bytes(in.get_varint()), index / 2 + 1,
-                               {values.data(), kTapeExtent, dense_strides(kTapeExtent)});
-    visit(static_cast<int>(index / 2), static_cast<Leg>(index % 2), values);
+  const auto play = [&]<class T>(Link<T>& link) {
+    link.decoder.decode(in.get_bytes(in.get_varint()), ++link.step,
+                        dense_view<T>(link.delivered, kTapeExtent));
+    visit(link.step, link.delivered);
+  };
+  while (!in.rest().empty()) {
+    play(floats);
+    play(doubles);
   }
 }
 

@@ -174,8 +174,9 @@ TEST(Calibration, FindsTheSensitivitiesAtAnyScale) {
     const auto calibration = run.calibration;
     EXPECT_TRUE(calibration.model_holds);
     EXPECT_EQ(calibration.sensitivities.size(), 2U);
+    // The allowance for luck only ever raises them.
     EXPECT_THAT(calibration.sensitivities,
-                Each(DoubleNear(Oscillators::points, 0.05 * Oscillators::points)));
+                Each(DoubleNear(1.025 * Oscillators::points, 0.05 * Oscillators::points)));
   }
 }
 

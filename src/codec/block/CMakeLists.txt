@@ -1,8 +1,6 @@
-find_package(Eigen3 REQUIRED NO_MODULE)
-
 sbx_part(block
-  SOURCES block_codec.cpp exact.cpp exact_basis.cpp general.cpp group.cpp history.cpp line_model.cpp packed.cpp
-    pairing.cpp predictor.cpp rice.cpp run.cpp stream.cpp planes.cpp tiling.cpp
-    transform_decoder.cpp transform_encoder.cpp tuner.cpp
+  SOURCES allocation.cpp block_codec.cpp cosines.cpp cuts.cpp group_encoder.cpp history.cpp
+    lossless.cpp packed.cpp predictor.cpp quantiser.cpp rice.cpp run.cpp spacings.cpp
+    tile_decoder.cpp tile_encoder.cpp tile_transform.cpp tiling.cpp
   LINK sbx_base)
-target_link_libraries(sbx_block PRIVATE sbx_kernels Eigen3::Eigen)
+target_link_libraries(sbx_block PRIVATE sbx_kernels sbx_modes)

@@ -1,5 +1,5 @@
-// Packs a run of 256 integers at a fixed width. Value `i` lies in lane `i % 16`; each lane fills
-// 32-bit words from the low end, and a last half word is stored as 16 bits.
+// Packs a run of integers at a fixed width. Value `i` lies in lane `i % 16`; each lane fills
+// 32-bit words from the low end.
 #if defined(SBX_BITPACK_INL) == defined(HWY_TARGET_TOGGLE)
 #ifdef SBX_BITPACK_INL
 #undef SBX_BITPACK_INL
@@ -18,63 +18,57 @@ namespace sbx::codec::HWY_NAMESPACE {
 
 inline constexpr int kRunRows = kGroupSize / kLanes;
 
-template <int kWidth, class Source>
+template <int kBits, class Source>
 void pack_fixed(Source source, std::byte* out) {
   auto* words = reinterpret_cast<std::uint32_t*>(out);
-  for (std::ptrdiff_t lane = 0; kWidth > 0 && lane < kLanes; lane += kN) {
+  for (std::ptrdiff_t lane = 0; kBits > 0 && lane < kLanes; lane += kN) {
     auto word = hn::Zero(kU);
-#pragma GCC unroll 16
+#pragma GCC unroll 32
     for (int row = 0; row < kRunRows; ++row) {
-      const int used = row * kWidth % 32;
+      const int used = row * kBits % 32;
       const Words value = source(row * kLanes + lane);
       word = used == 0 ? value : hn::Or(word, hn::ShiftLeftSame(value, used));
-      if (used + kWidth >= 32) hn::StoreU(word, kU, words + row * kWidth / 32 * kLanes + lane);
-      if (used + kWidth > 32) word = hn::ShiftRightSame(value, 32 - used);
-    }
-    if (kWidth % 2 == 1) {
-      auto* halves = reinterpret_cast<std::uint16_t*>(words + kWidth / 2 * kLanes);
-      hn::StoreU(hn::TruncateTo(kHalf, word), kHalf, halves + lane);
+      if (used + kBits >= 32) hn::StoreU(word, kU, words + row * kBits / 32 * kLanes + lane);
+      if (used + kBits > 32) word = hn::ShiftRightSame(value, 32 - used);
     }
   }
 }
 
-template <int kWidth>
+template <int kBits>
 HWY_INLINE Words packed_word(const std::byte* in, int index, std::ptrdiff_t lane) {
-  const auto* words = reinterpret_cast<const std::uint32_t*>(in) + index * kLanes;
-  if (index < kWidth / 2) return hn::LoadU(kU, words + lane);
-  if (kWidth == 0) return hn::Zero(kU);
-  return hn::PromoteTo(kU, hn::LoadU(kHalf, reinterpret_cast<const std::uint16_t*>(words) + lane));
+  if (kBits == 0) return hn::Zero(kU);
+  return hn::LoadU(kU, reinterpret_cast<const std::uint32_t*>(in) + index * kLanes + lane);
 }
 
-template <int kWidth, class Sink>
+template <int kBits, class Sink>
 void unpack_fixed(const std::byte* in, Sink sink) {
-  const auto mask = hn::Set(kU, static_cast<std::uint32_t>((1ULL << kWidth) - 1));
+  const auto mask = hn::Set(kU, static_cast<std::uint32_t>((1ULL << kBits) - 1));
   for (std::ptrdiff_t lane = 0; lane < kLanes; lane += kN) {
-#pragma GCC unroll 16
+#pragma GCC unroll 32
     for (int row = 0; row < kRunRows; ++row) {
-      const int index = row * kWidth / 32;
-      const int used = row * kWidth % 32;
-      auto value = hn::ShiftRightSame(packed_word<kWidth>(in, index, lane), used);
-      if (used + kWidth > 32) {
+      const int index = row * kBits / 32;
+      const int used = row * kBits % 32;
+      auto value = hn::ShiftRightSame(packed_word<kBits>(in, index, lane), used);
+      if (used + kBits > 32) {
         value =
-            hn::Or(value, hn::ShiftLeftSame(packed_word<kWidth>(in, index + 1, lane), 32 - used));
+            hn::Or(value, hn::ShiftLeftSame(packed_word<kBits>(in, index + 1, lane), 32 - used));
       }
       sink(row * kLanes + lane, hn::And(value, mask));
     }
   }
 }
 
-template <class Source, int... kWidths>
+template <class Source, int... kAllBits>
 HWY_INLINE void pack_any(int width, const Source& source, std::byte* out,
-                         std::integer_sequence<int, kWidths...> /*widths*/) {
-  static constexpr std::array kByWidth{&pack_fixed<kWidths, Source>...};
+                         std::integer_sequence<int, kAllBits...> /*widths*/) {
+  static constexpr std::array kByWidth{&pack_fixed<kAllBits, Source>...};
   kByWidth[width](source, out);
 }
 
-template <class Sink, int... kWidths>
+template <class Sink, int... kAllBits>
 HWY_INLINE void unpack_any(int width, const std::byte* in, const Sink& sink,
-                           std::integer_sequence<int, kWidths...> /*widths*/) {
-  static constexpr std::array kByWidth{&unpack_fixed<kWidths, Sink>...};
+                           std::integer_sequence<int, kAllBits...> /*widths*/) {
+  static constexpr std::array kByWidth{&unpack_fixed<kAllBits, Sink>...};
   kByWidth[width](in, sink);
 }
 

@@ -1,107 +1,180 @@
 #include "codec/block/block_codec.hpp"
 
+#include <algorithm>
+#include <cmath>
+
+#include "base/assert.hpp"
 #include "codec/block/dither.hpp"
-#include "codec/block/exact.hpp"
+#include "codec/block/lossless.hpp"
 #include "codec/block/packed.hpp"
-#include "codec/block/transform_decoder.hpp"
-#include "codec/block/transform_encoder.hpp"
+#include "codec/block/tile_decoder.hpp"
+#include "codec/block/tile_encoder.hpp"
+#include "codec/block/views.hpp"
 
 namespace sbx::codec {
 namespace {
 
-// Below this, the entropy coder's closing states cost more than the transform saves.
+// In a smaller block, the padding of a group costs more than the transform saves.
 constexpr std::int64_t kLeastToTransform = 192;
 
-Level first_level(const Request& request, std::int64_t values) {
-  if (values == 0) return Level::raw;
-  if (!(request.noise_rms > 0 && request.max_error > 0))
-    return std::min(request.level, Level::lossless);
-  return std::min(request.level, values < kLeastToTransform ? Level::packed : Level::transform);
+Method first_method(const Order& order, std::int64_t values) {
+  const bool noisy = !order.noise.empty() && order.max_error > 0 &&
+                     std::ranges::all_of(order.noise, [](const Noise& n) { return n.rms > 0; });
+  if (order.effort == Effort::lossless || !noisy || values == 0) return Method::lossless;
+  return order.effort == Effort::full && values >= kLeastToTransform ? Method::tiles
+                                                                     : Method::packed;
+}
+
+// Packing adds noise that is white in the values, and each shell gets its share of that.
+template <class T>
+std::optional<Report> pack(View<const T> values, std::uint64_t key, const Order& order,
+                           const Tiling& tiling, base::ByteWriter& out) {
+  const auto count = static_cast<double>(volume(values.extent));
+  const double rms = std::sqrt(count / share_spent(tiling.exposure, order.noise));
+  const auto errors = encode_packed(values, key, rms, order, out);
+  if (!errors) return std::nullopt;
+  Report report{errors->bound_rms};
+  for (int shell = 0; shell < kShells; ++shell) {
+    report.charges[shell] = errors->variance * tiling.exposure[shell];
+  }
+  return report;
 }
 
 }  // namespace
 
 template <class T>
-BlockEncoder<T>::BlockEncoder(const Index3& extent, std::uint64_t seed, Pair pair)
-    : seed_(seed), transform_(std::make_unique<TransformEncoder>(extent, std::move(pair))) {}
+struct BlockEncoder<T>::State {
+  Tiling tiling;
+  std::uint64_t seed;
+  TileEncoder<T> tiles{tiling};
+};
 
 template <class T>
-BlockEncoder<T>::BlockEncoder(BlockEncoder&&) noexcept = default;
-template <class T>
-BlockEncoder<T>& BlockEncoder<T>::operator=(BlockEncoder&&) noexcept = default;
+BlockEncoder<T>::BlockEncoder(const Geometry& geometry, std::uint64_t seed, int groups)
+    : state_(new State{{geometry, groups}, seed}) {}
+
 template <class T>
 BlockEncoder<T>::~BlockEncoder() = default;
 
 template <class T>
-Report BlockEncoder<T>::encode(View<const T> block, std::uint64_t sequence, const Request& request,
-                               std::vector<std::byte>& payload) {
-  const auto key = derive_key(derive_key(0, seed_), sequence);
+std::optional<double> BlockEncoder<T>::encode(View<const T> values, std::uint64_t step,
+                                              const Order& order, std::span<double> squared_errors,
+                                              std::vector<std::byte>& payload, View<T> delivered) {
+  SBX_ASSERT(order.noise.size() <= std::min<std::size_t>(squared_errors.size(), kShells));
+  const auto key = step_key(state_->seed, step);
   const auto start = payload.size();
-  const auto limit = start + max_payload_bytes<T>(block.extent);
   base::ByteWriter out(payload);
-  // Each level that cannot meet the request, or does not shrink the block, yields to the one below.
-  for (auto level = first_level(request, volume(block.extent));;
-       level = static_cast<Level>(static_cast<int>(level) - 1)) {
-    payload.resize(start);
-    out.put(level);
-    std::optional<Report> report = Report{level};
-    switch (level) {
-      case Level::transform:
-        report = transform_->encode(block, sequence, key, request, out);
-        break;
-      case Level::packed:
-        report = encode_packed(block, key, request, out);
-        break;
-      case Level::lossless:
-        encode_lossless(block, out);
-        break;
-      case Level::raw:
-        encode_raw(block, out);
-        break;
-    }
-    if (report && payload.size() <= limit) return *report;
-    if (level == Level::transform) transform_->retract();
+  const auto attempt = [&](Method method, const auto& code) {
+    out.put(method);
+    std::optional<Report> report = code();
+    if (payload.size() - start > 1 + volume(values.extent) * sizeof(T)) report.reset();
+    if (!report) payload.resize(start);
+    return report;
+  };
+
+  const Method first = first_method(order, volume(values.extent));
+  std::optional<Report> report;
+  if (first == Method::tiles) {
+    report = attempt(
+        first, [&] { return state_->tiles.encode(values, step, key, order, out, delivered); });
   }
+  if (!report) state_->tiles.forget();
+  if (!report && first != Method::lossless) {
+    report = attempt(Method::packed, [&] { return pack(values, key, order, state_->tiling, out); });
+    if (report && delivered.data != nullptr) {
+      base::ByteReader in({&payload[start + 1], payload.size() - start - 1}, "block");
+      decode_packed(in, key, delivered);
+    }
+  }
+  if (!report) {
+    report = attempt(Method::lossless, [&] { return encode_lossless(values, out), Report(); });
+    if (!report) return std::nullopt;
+    if (delivered.data != nullptr) {
+      each_row([&](const T* from, T* to) { std::copy_n(from, values.extent[2], to); }, values,
+               delivered);
+    }
+  }
+  for (std::size_t shell = 0; shell < order.noise.size(); ++shell) {
+    squared_errors[shell] += report->charges[shell];
+  }
+  return report->bound_rms;
 }
 
 template <class T>
-BlockDecoder<T>::BlockDecoder(const Index3& extent, std::uint64_t seed, Pair pair)
-    : seed_(seed), transform_(std::make_unique<TransformDecoder>(extent, std::move(pair))) {}
+struct BlockDecoder<T>::State {
+  Tiling tiling;
+  std::uint64_t seed;
+  TileDecoder<T> tiles{tiling};
+};
 
 template <class T>
-BlockDecoder<T>::BlockDecoder(BlockDecoder&&) noexcept = default;
-template <class T>
-BlockDecoder<T>& BlockDecoder<T>::operator=(BlockDecoder&&) noexcept = default;
+BlockDecoder<T>::BlockDecoder(const Geometry& geometry, std::uint64_t seed, int groups)
+    : state_(new State{{geometry, groups}, seed}) {}
+
 template <class T>
 BlockDecoder<T>::~BlockDecoder() = default;
 
 template <class T>
-void BlockDecoder<T>::decode(std::span<const std::byte> payload, std::uint64_t sequence,
-                             View<T> block) {
-  const auto key = derive_key(derive_key(0, seed_), sequence);
+void BlockDecoder<T>::decode(std::span<const std::byte> payload, std::uint64_t step,
+                             View<T> values) {
+  const auto key = step_key(state_->seed, step);
   base::ByteReader in(payload, "block");
-  switch (in.get<Level>()) {
-    case Level::transform:
-      transform_->decode(in, sequence, key, block);
+  const auto method = in.get<Method>();
+  if (method != Method::tiles) state_->tiles.forget();
+  switch (method) {
+    case Method::tiles:
+      state_->tiles.decode(in, step, key, values);
       break;
-    case Level::packed:
-      decode_packed(in, key, block);
+    case Method::packed:
+      decode_packed(in, key, values);
       break;
-    case Level::lossless:
-      decode_lossless(in, block);
-      break;
-    case Level::raw:
-      decode_raw(in, block);
+    case Method::lossless:
+      decode_lossless(in, values);
       break;
     default:
-      in.fail("its level is unknown");
+      in.fail("its method is unknown");
   }
   in.expect_end();
+}
+
+template <class T>
+BlockCodec<T>::BlockCodec(Describe describe, int groups)
+    : describe_(std::move(describe)), groups_(groups) {
+  SBX_ASSERT(groups == 1 || groups == kShells);
+}
+
+template <class T>
+Geometry BlockCodec<T>::geometry(const Site& site) const {
+  return {site.box.extent, describe_ ? describe_(site) : std::array<Axis, 3>()};
+}
+
+template <class T>
+void BlockCodec<T>::count(const Site& site, std::span<double> values) const {
+  const Tiling tiling(geometry(site), groups_);
+  for (int shell = 0; shell < groups_; ++shell) values[shell] += tiling.values[shell];
+}
+
+template <class T>
+std::unique_ptr<Encoder<T>> BlockCodec<T>::encoder(const Site& site) {
+  return std::make_unique<BlockEncoder<T>>(geometry(site), site.seed, groups_);
+}
+
+template <class T>
+std::unique_ptr<Decoder<T>> BlockCodec<T>::decoder(const Site& site) {
+  return std::make_unique<BlockDecoder<T>>(geometry(site), site.seed, groups_);
+}
+
+template <class T>
+void BlockCodec<T>::add_noise(const Site& site, std::uint64_t step, std::span<const double> rms,
+                              View<T> values) {
+  add_rounding_noise({geometry(site), groups_}, rms, step_key(site.seed, step), values);
 }
 
 template class BlockEncoder<float>;
 template class BlockEncoder<double>;
 template class BlockDecoder<float>;
 template class BlockDecoder<double>;
+template class BlockCodec<float>;
+template class BlockCodec<double>;
 
 }  // namespace sbx::codec

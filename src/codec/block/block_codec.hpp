@@ -1,104 +1,74 @@
-// Codes one block of a repeated exchange. An encoder and its decoder hold the same history.
+// sbx's own codec for the blocks of a repeated exchange.
 #pragma once
 
-#include <cstddef>
+#include <array>
 #include <cstdint>
-#include <limits>
+#include <functional>
 #include <memory>
-#include <span>
-#include <vector>
 
-#include "sbx/box.hpp"
+#include "codec/block/geometry.hpp"
+#include "codec/coder.hpp"
 
 namespace sbx::codec {
 
-/// From the cheapest in time to the cheapest in bytes.
-enum class Level : std::uint8_t {
-  raw,
+/// A payload's first byte. A method that cannot meet the order, or does not shrink the block,
+/// yields to the one before it.
+enum class Method : std::uint8_t {
   lossless,
-  packed,     ///< Round and bit-pack. Keeps no history.
-  transform,  ///< Transform, round, predict and entropy-code.
+  packed,  ///< Round and bit-pack. Keeps no history.
+  tiles,   ///< Transform, round, predict and entropy-code.
 };
 
-struct Request {
-  Level level = Level::transform;
-  /// The rms of white noise that would do as much harm as this block may. 0 means lossless.
-  double noise_rms = 0;
-  /// A cap on each value's absolute error.
-  double max_error = std::numeric_limits<double>::infinity();
-  /// What the block's history may take, at each end. For a pair: what both legs may take together.
-  std::int64_t memory_bytes = 0;
-  /// Faint groups are otherwise sent by chance, which is faster but puts their error along the
-  /// data.
-  bool white = false;
-  /// Holds the rms error, round-off and bad luck included, to 1.1 times `noise_rms`. Otherwise they
-  /// are just charged. For unpaired blocks.
-  bool strict = false;
-};
-
-struct Report {
-  Level level = Level::raw;  ///< Lower than requested when the bound could not be met otherwise.
-  double bound_rms = 0;      ///< The declared bound: the plain rms error is at most this.
-  double charge = 0;         ///< The measured error as a variance, to compare with `noise_rms^2`.
-};
-
-/// The link between a block that goes out and the one that returns it, at one end.
-/// Give the same object to the encoder of one and the decoder of the other.
-class Pairing;
-
-/// `taps` is the periodic convolution along `axis` that turns the outgoing block's lines into the
-/// returning block's.
-std::shared_ptr<Pairing> make_pairing(int axis, std::span<const double> taps);
-
-enum class Leg : std::uint8_t { out, back };
-
-struct Pair {
-  std::shared_ptr<Pairing> pairing;  ///< Null for a block on its own.
-  Leg leg = Leg::out;
-};
-
-class TransformEncoder;
-class TransformDecoder;
-
-/// `sequence` counts the exchanges of the plan; both legs of a pair use the same number. Blocks may
-/// bypass the codec: after a gap, history starts again. Each payload must be decoded, in order.
 template <class T>
-class BlockEncoder {
+class BlockEncoder final : public Encoder<T> {
  public:
-  /// `seed` picks the dither. Both ends give the same, and no two blocks of a run share one.
-  BlockEncoder(const Index3& extent, std::uint64_t seed, Pair pair = {});
-  BlockEncoder(BlockEncoder&&) noexcept;
-  BlockEncoder& operator=(BlockEncoder&&) noexcept;
-  ~BlockEncoder();
+  /// Both ends give the same. `groups` is 1 or `kShells`, and `seed` picks the dither.
+  BlockEncoder(const Geometry& geometry, std::uint64_t seed, int groups = kShells);
+  ~BlockEncoder() override;
 
-  /// Appends at most `max_payload_bytes` to `payload`.
-  Report encode(View<const T> block, std::uint64_t sequence, const Request& request,
-                std::vector<std::byte>& payload);
+  /// `delivered` must not overlap `values`.
+  std::optional<double> encode(View<const T> values, std::uint64_t step, const Order& order,
+                               std::span<double> squared_errors, std::vector<std::byte>& payload,
+                               View<T> delivered) override;
 
  private:
-  std::uint64_t seed_;
-  std::unique_ptr<TransformEncoder> transform_;
+  struct State;
+  std::unique_ptr<State> state_;
 };
 
 template <class T>
-class BlockDecoder {
+class BlockDecoder final : public Decoder<T> {
  public:
-  BlockDecoder(const Index3& extent, std::uint64_t seed, Pair pair = {});
-  BlockDecoder(BlockDecoder&&) noexcept;
-  BlockDecoder& operator=(BlockDecoder&&) noexcept;
-  ~BlockDecoder();
+  BlockDecoder(const Geometry& geometry, std::uint64_t seed, int groups = kShells);
+  ~BlockDecoder() override;
 
-  /// Throws `Exit::halted` on a malformed payload, or one that assumes another history.
-  void decode(std::span<const std::byte> payload, std::uint64_t sequence, View<T> block);
+  void decode(std::span<const std::byte> payload, std::uint64_t step, View<T> values) override;
 
  private:
-  std::uint64_t seed_;
-  std::unique_ptr<TransformDecoder> transform_;
+  struct State;
+  std::unique_ptr<State> state_;
 };
 
 template <class T>
-constexpr std::int64_t max_payload_bytes(const Index3& extent) {
-  return 1 + volume(extent) * static_cast<std::int64_t>(sizeof(T));
-}
+class BlockCodec : public Codec<T> {
+ public:
+  using Describe = std::function<std::array<Axis, 3>(const Site&)>;
+
+  /// With no `describe`, all axes are spatial. `groups` is 1, or `kShells` for shells of |k|.
+  explicit BlockCodec(Describe describe = {}, int groups = kShells);
+
+  [[nodiscard]] Geometry geometry(const Site& site) const;
+
+  [[nodiscard]] std::size_t groups() const override { return groups_; }
+  void count(const Site& site, std::span<double> values) const override;
+  std::unique_ptr<Encoder<T>> encoder(const Site& site) override;
+  std::unique_ptr<Decoder<T>> decoder(const Site& site) override;
+  void add_noise(const Site& site, std::uint64_t step, std::span<const double> rms,
+                 View<T> values) override;
+
+ private:
+  Describe describe_;
+  int groups_;
+};
 
 }  // namespace sbx::codec

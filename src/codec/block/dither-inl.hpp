@@ -15,7 +15,7 @@ namespace sbx::codec::HWY_NAMESPACE {
 template <class D>
 HWY_INLINE auto dither(D d, std::uint64_t key, std::ptrdiff_t i) {
   const hn::Rebind<std::uint32_t, D> words;
-  const auto hash = hn::Load(words, &kDitherMultipliers[i]) * hn::Set(words, key >> 32) +
+  const auto hash = hn::LoadU(words, &kMultipliers[i]) * hn::Set(words, key >> 32) +
                     hn::Set(words, static_cast<std::uint32_t>(key));
   const auto centred = hn::BitCast(hn::RebindToSigned<decltype(words)>(), hash);
   if constexpr (sizeof(hn::TFromD<D>) == 4) {
@@ -23,11 +23,6 @@ HWY_INLINE auto dither(D d, std::uint64_t key, std::ptrdiff_t i) {
   } else {
     return hn::PromoteTo(d, centred) * hn::Set(d, 0x1p-32);
   }
-}
-
-/// What the points from `i` on stand for.
-HWY_INLINE Floats value_of_point(Ints points, std::uint64_t key, std::ptrdiff_t i) {
-  return hn::ConvertTo(kF, points) - dither(kF, key, i);
 }
 
 }  // namespace sbx::codec::HWY_NAMESPACE

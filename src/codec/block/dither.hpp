@@ -2,9 +2,8 @@
 // is then uniform and independent of `x`, so it is white in time even where a field stands still.
 #pragma once
 
+#include <array>
 #include <cstdint>
-
-#include "codec/block/run.hpp"
 
 namespace sbx::codec {
 
@@ -16,14 +15,21 @@ constexpr std::uint64_t derive_key(std::uint64_t key, std::uint64_t index) {
   return z ^ z >> 31;
 }
 
-/// The key whose dither is zero.
-inline constexpr std::uint64_t kNoDither = 0;
+/// The key of all that is random in one step of one block.
+constexpr std::uint64_t step_key(std::uint64_t seed, std::uint64_t step) {
+  return derive_key(derive_key(0, seed), step);
+}
 
-/// Value `i` of a run gets the dither `multiplier[i] * a + b`, where `a` and `b` are the run's key.
-/// That is pairwise independent, which is all that adding error energies needs.
-inline constexpr Run<std::uint32_t> kDitherMultipliers = [] {
-  Run<std::uint32_t> multipliers{};
-  for (int i = 0; i < kGroupSize; ++i) multipliers[i] = derive_key(0, i) >> 32;
+/// True with this chance.
+constexpr bool draw(std::uint64_t key, double chance) {
+  return static_cast<double>(key >> 11) < chance * 0x1p53;
+}
+
+/// With the halves `a` and `b` of a key, the words `multiplier * a + b` are pairwise independent.
+/// That is all that adding error energies needs.
+inline constexpr auto kMultipliers = [] {
+  std::array<std::uint32_t, 1024> multipliers{};
+  for (std::size_t i = 0; i < multipliers.size(); ++i) multipliers[i] = derive_key(0, i) >> 32;
   return multipliers;
 }();
 

@@ -1,149 +1,106 @@
 #include "codec/block/history.hpp"
 
 #include <algorithm>
-#include <bit>
-#include <cstring>
-#include <span>
 
-#include "codec/block/dither.hpp"
+#include "base/assert.hpp"
 
-#undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "codec/block/history.cpp"
-#include <hwy/foreach_target.h>
-#include <hwy/highway.h>
-
-#include "codec/kernels/simd-inl.hpp"
-
-HWY_BEFORE_NAMESPACE();
-namespace sbx::codec::HWY_NAMESPACE {
+namespace sbx::codec {
 namespace {
 
-// Rounds `errors[m] * gains[m]` into fields of one word, the first one highest, and packs the
-// words.
-template <int kFields = kMaxOrder - 1>
-void pack_fields(std::span<const Run<float>> errors, const float* gains, const std::uint8_t* widths,
-                 int count, std::byte* out) {
-  if constexpr (kFields > 1) {
-    if (errors.size() < kFields) return pack_fields<kFields - 1>(errors, gains, widths, count, out);
-  }
-  // Adding 2^23 rounds a float to an integer, and leaves that in the low bits.
-  constexpr float kRounder = 0x1p23F;
-  Floats gain[kFields];
-  Floats middle[kFields];
-  Words shift[kFields];
-  std::uint32_t exponents = 0;
-  int width = 0;
-  for (int m = 0; m < kFields; ++m) {
-    gain[m] = hn::Set(kF, gains[m]);
-    middle[m] = hn::Set(kF, kRounder + static_cast<float>(1 << (widths[m] - 1)));
-    shift[m] = hn::Set(kU, widths[m]);
-    exponents = (exponents << widths[m]) + std::bit_cast<std::uint32_t>(kRounder);
-    width += widths[m];
-  }
-  Run<std::int32_t> words;
-  for (std::ptrdiff_t i = 0; i < count; i += kN) {
-    auto word = hn::Zero(kU);
-    for (int m = 0; m < kFields; ++m) {
-      const auto level = hn::BitCast(kU, fused(hn::Load(kF, &errors[m][i]), gain[m], middle[m]));
-      word = m == 0 ? level : (word << shift[m]) + level;
-    }
-    hn::Store(hn::BitCast(kI, word), kI, &words[i]);
-  }
-  const auto least = static_cast<std::int32_t>(exponents);
-  if (count < kGroupSize) std::fill(words.begin() + count, words.end(), least);
-  pack_run(words, {least, width}, out);
+// A history is touched once a step, so it is never in the cache.
+constexpr std::size_t kBytesAhead = 2048;
+
+constexpr std::uint8_t kKept = 255;
+constexpr std::uint8_t kShaped = 8;
+
+AlignedVector<std::byte>& revision_of_thread() {
+  thread_local AlignedVector<std::byte> revision;
+  return revision;
 }
 
 }  // namespace
 
-constexpr auto& pack_errors = pack_fields<>;
-
-}  // namespace sbx::codec::HWY_NAMESPACE
-HWY_AFTER_NAMESPACE();
-
-#if HWY_ONCE
-namespace sbx::codec {
-
-HWY_EXPORT(pack_errors);
-
-int shared_width(const Tuning& tuning) {
-  int width = 0;
-  for (int m = 1; m < tuning.order; ++m) width += tuning.width[m];
-  return width;
+TileHistory::Pass::Pass(TileHistory& history, bool revised)
+    : history_(history), revision_(revised ? &revision_of_thread() : nullptr) {
+  read(0);
 }
 
-History::Stage History::stage(int m) const {
-  Stage stage{};
-  std::memcpy(&stage, &memory_[m * sizeof(Stage)], sizeof(Stage));
-  return stage;
+const std::byte* TileHistory::Pass::read(std::size_t bytes) {
+  const auto& packed = history_.packed_;
+  read_ += bytes;
+  SBX_ASSERT(read_ <= packed.size());
+  const auto ahead = std::min(read_ + kBytesAhead, packed.size());
+  prefetch_bytes(packed.data() + prefetched_, ahead - prefetched_);
+  prefetched_ = ahead;
+  return packed.data() + read_ - bytes;
 }
 
-Tuning History::tuning() const {
-  Tuning tuning{.silent = silent_, .order = order_};
-  for (int m = 0; m < order_; ++m) {
-    tuning.reflection[m] = stage(m).reflection;
-    tuning.width[m] = stage(m).width;
+std::byte* TileHistory::Pass::write(std::size_t bytes) {
+  written_ += bytes;
+  if (revision_ == nullptr) {
+    SBX_ASSERT(written_ <= read_);
+    return history_.packed_.data() + written_ - bytes;
   }
-  return tuning;
+  if (revision_->size() < written_) revision_->resize(written_);
+  return revision_->data() + written_ - bytes;
 }
 
-std::int64_t History::bytes_for(const Tuning& tuning) {
-  if (tuning.order == 0) return 0;
-  return kAllocatorBytes + tuning.order * sizeof(Stage) +
-         packed_bytes(tuning.width[0] + shared_width(tuning));
+void TileHistory::Pass::finish() {
+  auto& packed = history_.packed_;
+  SBX_ASSERT(read_ == packed.size());
+  if (revision_ == nullptr) return;
+  // A little room saves most reallocations.
+  if (written_ > packed.capacity() || written_ < packed.capacity() / 16 * 15) {
+    packed = AlignedVector<std::byte>();
+    packed.reserve(written_ + written_ / 48);
+  }
+  packed.assign(revision_->data(), revision_->data() + written_);
 }
 
-void History::recall(float rescale, Past& past) const {
-  past.order = order_;
-  past.fields = {};
-  past.newest.step = 0;
-  if (order_ == 0) return;
-  const std::byte* packed = memory_.get() + order_ * sizeof(Stage);
-  const Stage first = stage(0);
-  if (first.width != kWidthOfEcho) {
-    unpack_run(packed, {-(1 << (first.width - 1)), first.width}, past.newest.points);
-    past.newest.dither_key = kNoDither;
-    past.newest.step = first.step * rescale;
-  }
-  int below = 0;
-  for (int m = order_ - 1; m > 0; --m) {
-    const auto [reflection, width, step] = stage(m);
-    past.fields[m] = {((1 << width) - 1) << below, step * rescale / static_cast<float>(1 << below),
-                      -step * rescale * static_cast<float>(1 << (width - 1))};
-    below += width;
-  }
-  if (below > 0) unpack_run(packed + packed_bytes(first.width), {0, below}, past.words);
+Workspace& Workspace::of_thread() {
+  thread_local const auto work = std::make_unique<Workspace>();
+  return *work;
 }
 
-void History::remember(const Group& group, const Present& present, const Tuning& tuning) {
-  const auto size = std::max<std::int64_t>(bytes_for(tuning) - kAllocatorBytes, 0);
-  if (size != size_) {
-    memory_.reset();
-    if (size > 0) memory_ = std::make_unique_for_overwrite<std::byte[]>(size);
-  }
-  size_ = size;
-  order_ = tuning.order;
-  silent_ = tuning.silent;
-  if (order_ == 0) return;
+void recall(const GroupHistory& history, Spacing spacing, TileHistory::Pass& pass,
+            Workspace& work) {
+  const int count = work.group.count;
+  const auto rescale = static_cast<float>(size_of(history.spacing) / size_of(spacing));
+  recall(pass.read(history.filter.bytes(count)), history.filter, history.steps, rescale, count,
+         work.past);
+}
 
-  const auto& widths = tuning.width;
-  std::array<float, kMaxOrder> gains{};
-  for (int m = 0; m < order_; ++m) {
-    const float top_level = static_cast<float>(1 << widths[m]) / 2 - 0.75F;
-    gains[m] = top_level / std::max(present.largest[m], 0x1p-10F);
-    const Stage stage{tuning.reflection[m], widths[m], 1 / gains[m]};
-    std::memcpy(&memory_[m * sizeof(Stage)], &stage, sizeof(Stage));
+void remember(const Filter& filter, Spacing spacing, const Workspace& work, TileHistory::Pass& pass,
+              GroupHistory& history) {
+  const int count = work.group.count;
+  history.steps = remember(work.present, filter, count, pass.write(filter.bytes(count)));
+  history.filter = filter;
+  history.spacing = spacing;
+}
+
+void write_filter(const Filter& filter, const Filter& old, base::ByteWriter& out) {
+  if (filter == old) return out.put(kKept);
+  out.put<std::uint8_t>(filter.order + (filter.shaped ? kShaped : 0));
+  out.put_bytes(std::as_bytes(std::span(filter.width).first(filter.order)));
+  out.put_bytes(std::as_bytes(std::span(filter.reflection).first(filter.order)));
+}
+
+Filter read_filter(base::ByteReader& in, const Filter& old) {
+  const auto first = in.get<std::uint8_t>();
+  if (first == kKept) return old;
+  Filter filter{.order = static_cast<std::uint8_t>(first & ~kShaped), .shaped = first >= kShaped};
+  if (filter.order > std::min(old.order + 1, kMaxOrder)) {
+    in.fail("it assumes more history than its receiver holds");
   }
-  std::byte* packed = memory_.get() + order_ * sizeof(Stage);
-  const auto pack = HWY_DYNAMIC_DISPATCH(pack_errors);
-  if (widths[0] != kWidthOfEcho) {
-    pack({&group.values, 1}, gains.data(), widths.data(), group.count, packed);
+  for (int m = 0; m < filter.order; ++m) {
+    filter.width[m] = in.get<std::uint8_t>();
+    if (filter.width[m] < kMinWidth || filter.width[m] > kMaxWidth) {
+      in.fail("a history's width is out of range");
+    }
   }
-  if (order_ > 1) {
-    pack(std::span(present.errors).first(order_ - 1), &gains[1], &widths[1], group.count,
-         packed + packed_bytes(widths[0]));
-  }
+  if (filter.words().width[1] > kWordBits) in.fail("a history is too wide");
+  for (int m = 0; m < filter.order; ++m) filter.reflection[m] = in.get<std::int16_t>();
+  return filter;
 }
 
 }  // namespace sbx::codec
-#endif

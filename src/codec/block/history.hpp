@@ -1,50 +1,75 @@
-// Keeps the state of one group's predictor from step to step, in few bits.
+// What both ends keep of a tile from step to step.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <vector>
 
+#include "base/bytes.hpp"
 #include "codec/block/predictor.hpp"
+#include "codec/block/spacings.hpp"
 
 namespace sbx::codec {
 
-inline constexpr int kWidthOfEcho = 0;  ///< Stage 0 of a block with an echo is kept there.
-inline constexpr int kMinWidth = 2;
-inline constexpr int kMaxWidth = 20;
-inline constexpr int kMaxSharedWidth = 31;
+/// The bits of a tile's first byte.
+enum TileFlags : std::uint8_t {
+  kSilent = 1,   ///< Only its mean is sent, and it loses its history. No other flag is then set.
+  kPrecise = 2,  ///< It is transformed in `double`.
+  kRevised = 4,  ///< Its groups' filters may change.
+  kFresh = 8,    ///< Its history starts again.
+};
 
-/// Of the word that the stages after the first share.
-int shared_width(const Tuning& tuning);
+struct GroupHistory {
+  Filter filter;
+  Spacing spacing = Spacing::none;  ///< Of the last step. `steps` are in its units.
+  Steps steps{};
+};
 
-class History {
+/// The groups' packed bits lie end to end, so that a step streams through them once, in place.
+class TileHistory {
  public:
-  [[nodiscard]] Tuning tuning() const;
+  /// A step visits each group in turn. In a step with new filters, the sizes may change.
+  class Pass {
+   public:
+    Pass(TileHistory& history, bool revised);
 
-  /// What a group takes from the heap under this tuning, with the allocator's own share.
-  static std::int64_t bytes_for(const Tuning& tuning);
+    /// The next group's bits as they were, and then the room for its new ones.
+    const std::byte* read(std::size_t bytes);
+    std::byte* write(std::size_t bytes);
+    void finish();
 
-  /// `rescale` is this step's lattice gain over the last step's. It leaves the echo's stage alone.
-  void recall(float rescale, Past& past) const;
-
-  /// Moves one step on, after the group was predicted with this tuning.
-  void remember(const Group& group, const Present& present, const Tuning& tuning);
-
-  void prefetch() const { prefetch_bytes(memory_.get(), size_); }
-
- private:
-  struct Stage {
-    std::int16_t reflection;
-    std::int16_t width;
-    float step;
+   private:
+    TileHistory& history_;
+    AlignedVector<std::byte>* revision_;
+    std::size_t read_ = 0;
+    std::size_t prefetched_ = 0;
+    std::size_t written_ = 0;
   };
 
-  [[nodiscard]] Stage stage(int m) const;
+  std::vector<GroupHistory> groups;  ///< Empty while the tile is silent.
 
-  std::unique_ptr<std::byte[]> memory_;  // The stages, the first one's levels, the shared words.
-  std::uint16_t size_ = 0;
-  std::uint8_t order_ = 0;
-  bool silent_ = false;
+ private:
+  AlignedVector<std::byte> packed_;
 };
+
+/// The work space for one group, shared by all blocks of a thread.
+struct Workspace {
+  static Workspace& of_thread();
+
+  Group group;
+  Past past;
+  Present present;
+};
+
+/// Unpacks a group's past, for a step on this lattice.
+void recall(const GroupHistory& history, Spacing spacing, TileHistory::Pass& pass, Workspace& work);
+/// Packs its present, after it was predicted with this filter.
+void remember(const Filter& filter, Spacing spacing, const Workspace& work, TileHistory::Pass& pass,
+              GroupHistory& history);
+
+/// In a revised tile, each group has a filter, or a mark that it keeps its own.
+void write_filter(const Filter& filter, const Filter& old, base::ByteWriter& out);
+Filter read_filter(base::ByteReader& in, const Filter& old);
 
 }  // namespace sbx::codec

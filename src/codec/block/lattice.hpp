@@ -11,7 +11,7 @@ namespace sbx::codec {
 /// Rounding to a lattice of spacing 1 adds this variance.
 inline constexpr double kRoundingVariance = 1.0 / 12;
 
-/// The most that all errors together may add under `Request::strict`.
+/// The most that all errors together may add under `Order::strict`.
 inline constexpr double kStrictVariance = 1.2 * kRoundingVariance;
 
 /// What rounding did to a run, in the units of the lattice.

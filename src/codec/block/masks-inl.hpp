@@ -1,4 +1,4 @@
-// Sets of places in a group, at one bit a place.
+// Sets of 64 places, at one bit a place, and strings of bits.
 #if defined(SBX_MASKS_INL) == defined(HWY_TARGET_TOGGLE)
 #ifdef SBX_MASKS_INL
 #undef SBX_MASKS_INL
@@ -6,22 +6,18 @@
 #define SBX_MASKS_INL
 #endif
 
-#include <algorithm>
-#include <array>
 #include <bit>
+#include <cstring>
 
-#include "codec/block/run.hpp"
-#include "codec/kernels/simd-inl.hpp"
+#include "codec/block/lanes-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace sbx::codec::HWY_NAMESPACE {
 
-inline constexpr int kMaskWords = kGroupSize / 64;
-using GroupMask = std::array<std::uint64_t, kMaskWords>;
-
-inline constexpr hn::CappedTag<std::int8_t, 64> kBytes;
+inline constexpr int kPlaces = 64;
+inline constexpr hn::CappedTag<std::int8_t, kPlaces> kBytes;
 inline constexpr int kByteLanes = hn::MaxLanes(kBytes);
-inline constexpr hn::Rebind<std::int8_t, hn::CappedTag<float, kLanes>> kQuarter;
+using Bytes = decltype(hn::Zero(kBytes));
 
 // `extract_bits` moves the bits at the places of `mask` to the low end, and `deposit_bits` back.
 #if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX2
@@ -52,64 +48,90 @@ HWY_INLINE std::uint64_t deposit_bits(std::uint64_t bits, std::uint64_t mask) {
 
 #endif
 
-HWY_INLINE int count_of(const GroupMask& mask) {
-  int count = 0;
-  for (const auto word : mask) count += std::popcount(word);
-  return count;
-}
-
-HWY_INLINE GroupMask first_places(int count) {
-  GroupMask mask;
-  for (int word = 0; word < kMaskWords; ++word) {
-    const int left = std::max(count - 64 * word, 0);
-    mask[word] = left < 64 ? (1ULL << left) - 1 : ~0ULL;
-  }
-  return mask;
-}
-
-HWY_INLINE GroupMask places_over(const Run<std::int8_t>& values, int limit) {
-  GroupMask mask{};
-#pragma GCC unroll 8
-  for (int i = 0; i < kGroupSize; i += kByteLanes) {
-    const auto over = hn::Gt(hn::Load(kBytes, &values[i]), hn::Set(kBytes, limit));
+/// The places whose byte passes `test`.
+template <class Test>
+HWY_INLINE std::uint64_t places_where(const std::int8_t* bytes, const Test& test) {
+  std::uint64_t places = 0;
+  SBX_UNROLL for (int i = 0; i < kPlaces; i += kByteLanes) {
     std::uint64_t bits = 0;
-    hn::StoreMaskBits(kBytes, over, reinterpret_cast<std::uint8_t*>(&bits));
-    mask[i / 64] |= bits << i % 64;
+    hn::StoreMaskBits(kBytes, test(hn::Load(kBytes, bytes + i)),
+                      reinterpret_cast<std::uint8_t*>(&bits));
+    places |= bits << i;
   }
-  return mask;
+  return places;
 }
 
-/// Counts, up to 127, the masks that hold each place.
-class PlaceCounter {
+/// Adds `amount` to the bytes at these places.
+HWY_INLINE void add_at(std::uint64_t places, Bytes amount, std::int8_t* bytes) {
+  SBX_UNROLL for (int i = 0; i < kPlaces; i += kByteLanes) {
+    const std::uint64_t bits = places >> i;
+    const auto held = hn::LoadMaskBits(kBytes, reinterpret_cast<const std::uint8_t*>(&bits));
+    const auto sum = hn::Load(kBytes, bytes + i);
+    hn::Store(sum + hn::IfThenElseZero(held, amount), kBytes, bytes + i);
+  }
+}
+
+/// The most bits that move with one load or store, wherever in a byte they start.
+inline constexpr int kBitsAtOnce = 56;
+
+/// Lays strings end to end, from the low bit of each byte. It writes up to 8 bytes past them.
+class BitWriter {
  public:
-  HWY_INLINE PlaceCounter() {
-#pragma GCC unroll 8
-    for (auto& count : counts_) count = hn::Zero(kBytes);
+  explicit BitWriter(std::byte* out) : out_(out) {}
+
+  /// `bits` has no more than `count` bits.
+  HWY_INLINE void put(std::uint64_t bits, unsigned count) {
+    if (count > kBitsAtOnce) [[unlikely]] {
+      append(bits & 0xffffffff, 32);
+      bits >>= 32;
+      count -= 32;
+    }
+    append(bits, count);
   }
 
-  HWY_INLINE void add(const GroupMask& mask) {
-#pragma GCC unroll 8
-    for (int i = 0; i < kGroupSize; i += kByteLanes) {
-      const std::uint64_t bits = mask[i / 64] >> i % 64;
-      const auto held = hn::LoadMaskBits(kBytes, reinterpret_cast<const std::uint8_t*>(&bits));
-      counts_[i / kByteLanes] -= hn::VecFromMask(kBytes, held);
-    }
-  }
-
-  HWY_INLINE void store(Run<std::int32_t>& counts) const {
-    Run<std::int8_t> bytes;
-#pragma GCC unroll 8
-    for (int i = 0; i < kGroupSize; i += kByteLanes) {
-      hn::Store(counts_[i / kByteLanes], kBytes, &bytes[i]);
-    }
-#pragma GCC unroll 4
-    for (std::ptrdiff_t i = 0; i < kGroupSize; i += kN) {
-      hn::Store(hn::PromoteTo(kI, hn::Load(kQuarter, &bytes[i])), kI, &counts[i]);
-    }
-  }
+  [[nodiscard]] std::byte* end() const { return out_ + (used_ + 7) / 8; }
 
  private:
-  decltype(hn::Zero(kBytes)) counts_[kGroupSize / kByteLanes];
+  HWY_INLINE void append(std::uint64_t bits, unsigned count) {
+    open_ |= bits << used_;
+    std::memcpy(out_, &open_, sizeof(open_));
+    used_ += count;
+    out_ += used_ / 8;
+    open_ >>= used_ & kBitsAtOnce;
+    used_ %= 8;
+  }
+
+  std::byte* out_;
+  std::uint64_t open_ = 0;
+  unsigned used_ = 0;
+};
+
+/// It reads up to 12 bytes past the bits that it is asked for.
+class BitReader {
+ public:
+  explicit BitReader(const std::byte* in) : in_(in) {}
+
+  /// The next `count` bits are the lowest of the result, and the others are arbitrary.
+  HWY_INLINE std::uint64_t take(unsigned count) {
+    auto bits = peek(position_);
+    if (count > kBitsAtOnce) [[unlikely]] {
+      bits = (bits & 0xffffffff) | peek(position_ + 32) << 32;
+    }
+    position_ += count;
+    return bits;
+  }
+
+  [[nodiscard]] const std::byte* end() const { return in_ + (position_ + 7) / 8; }
+
+ private:
+  [[nodiscard]] HWY_INLINE std::uint64_t peek(std::size_t position) const {
+    std::uint64_t word = 0;
+    std::memcpy(&word, in_ + position / 8, sizeof(word));
+    return word >> position % 8;
+  }
+
+  const std::byte* in_;
+  std::size_t position_ = 0;
 };
 
 }  // namespace sbx::codec::HWY_NAMESPACE

@@ -13,6 +13,7 @@
 #include <hwy/highway.h>
 
 #include "codec/block/dither-inl.hpp"
+#include "codec/block/lanes-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace sbx::codec::HWY_NAMESPACE {
@@ -20,19 +21,22 @@ namespace sbx::codec::HWY_NAMESPACE {
 template <class T>
 RunErrors round_run(const Run<T>& values, int count, T gain, std::uint64_t key,
                     Run<std::int32_t>& points) {
-  const hn::CappedTag<T, kLanes> d;
+  const Tag<T> d;
   const hn::Rebind<std::int32_t, decltype(d)> ints;
-  auto sum = hn::Zero(d);
-  auto squares = hn::Zero(d);
+  Sum<Tag<T>> sum;
+  Sum<Tag<T>> squares;
   auto largest = hn::Zero(d);
-  for (int i = 0; i < kGroupSize; i += hn::Lanes(d)) {
+#pragma GCC unroll 4
+  for (int i = 0; i < kGroupSize; i += kWidth<T>) {
     const auto x = hn::Load(d, &values[i]) * hn::Set(d, gain);
     const auto offset = dither(d, key, i);
-    const auto point = hn::Round(x + offset);
+    // A large value would round away the dither's low bits, and so meet the same tie in each step.
+    const auto whole = nearest(x);
+    const auto point = whole + nearest(x - whole + offset);
     const auto error =
         hn::IfThenElseZero(hn::FirstN(d, std::max(count - i, 0)), point - offset - x);
-    sum += error;
-    squares = hn::MulAdd(error, error, squares);
+    sum.add(error);
+    squares.add_product(error, error);
     largest = hn::Max(largest, hn::Abs(x));
     if constexpr (sizeof(T) == 4) {
       hn::Store(hn::ConvertTo(ints, point), ints, &points[i]);
@@ -40,7 +44,7 @@ RunErrors round_run(const Run<T>& values, int count, T gain, std::uint64_t key,
       hn::Store(hn::DemoteTo(ints, point), ints, &points[i]);
     }
   }
-  return {sum_of(sum), sum_of(squares), max_of(largest)};
+  return {sum.total(), squares.total(), max_of(largest)};
 }
 
 template <class T>
@@ -49,12 +53,7 @@ void restore_run(const Run<std::int32_t>& points, T gain, T shift, std::uint64_t
   const hn::CappedTag<T, kLanes> d;
   const hn::Rebind<std::int32_t, decltype(d)> ints;
   for (int i = 0; i < kGroupSize; i += hn::Lanes(d)) {
-    auto point = hn::Zero(d);
-    if constexpr (sizeof(T) == 4) {
-      point = hn::ConvertTo(d, hn::Load(ints, &points[i]));
-    } else {
-      point = hn::PromoteTo(d, hn::Load(ints, &points[i]));
-    }
+    const auto point = to_reals(d, hn::Load(ints, &points[i]));
     hn::Store((point - (dither(d, key, i) + hn::Set(d, shift))) / hn::Set(d, gain), d, &values[i]);
   }
 }
@@ -82,10 +81,10 @@ constexpr double kLargestPoint = sizeof(T) == 4 ? 0x1p22 : 0x1p30;
 }  // namespace
 
 template <class T>
-std::optional<Report> encode_packed(View<const T> block, std::uint64_t key, const Request& request,
-                                    base::ByteWriter& out) {
-  const auto gain = gain_for_spacing<T>(std::min(request.noise_rms / std::sqrt(kRoundingVariance),
-                                                 kSpacingPerCap * request.max_error));
+std::optional<PackedErrors> encode_packed(View<const T> block, std::uint64_t key, double noise_rms,
+                                          const Order& order, base::ByteWriter& out) {
+  const auto gain = gain_for_spacing<T>(
+      std::min(noise_rms / std::sqrt(kRoundingVariance), kSpacingPerCap * order.max_error));
   if (!gain) return std::nullopt;
   out.put(*gain);
 
@@ -112,14 +111,14 @@ std::optional<Report> encode_packed(View<const T> block, std::uint64_t key, cons
   // Four roundings in `T` lie between a value and what arrives.
   constexpr double kRoundOff = 2 * std::numeric_limits<T>::epsilon();
   const double worst = 0.5 + std::abs(mean_error) + kRoundOff * (total.largest_value + 1);
-  if (worst / *gain > request.max_error) return std::nullopt;
+  if (worst / *gain > order.max_error) return std::nullopt;
   const double rms = std::sqrt(total.squares / count) / *gain;
   const double round_off = kRoundOff * std::sqrt(round_off_squares / count) / *gain;
   // Those roundings are independent, so their rms is half their sum.
-  if (request.strict && std::hypot(rms, round_off / 2) * *gain > std::sqrt(kStrictVariance)) {
+  if (order.strict && std::hypot(rms, round_off / 2) * *gain > std::sqrt(kStrictVariance)) {
     return std::nullopt;
   }
-  return Report{Level::packed, rms * (1 + 1e-5) + round_off, rms * rms};
+  return PackedErrors{rms * (1 + 1e-5) + round_off, rms * rms};
 }
 
 template <class T>
@@ -138,10 +137,10 @@ void decode_packed(base::ByteReader& in, std::uint64_t key, View<T> block) {
   runs.expect_end();
 }
 
-template std::optional<Report> encode_packed(View<const float>, std::uint64_t, const Request&,
-                                             base::ByteWriter&);
-template std::optional<Report> encode_packed(View<const double>, std::uint64_t, const Request&,
-                                             base::ByteWriter&);
+template std::optional<PackedErrors> encode_packed(View<const float>, std::uint64_t, double,
+                                                   const Order&, base::ByteWriter&);
+template std::optional<PackedErrors> encode_packed(View<const double>, std::uint64_t, double,
+                                                   const Order&, base::ByteWriter&);
 template void decode_packed(base::ByteReader&, std::uint64_t, View<float>);
 template void decode_packed(base::ByteReader&, std::uint64_t, View<double>);
 

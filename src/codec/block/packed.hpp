@@ -1,18 +1,24 @@
-// The cheap lossy level: round each value with dither, and bit-pack. It keeps no history.
+// The cheap lossy method: round each value with dither, and bit-pack. It keeps no history.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 
 #include "base/bytes.hpp"
-#include "codec/block/block_codec.hpp"
+#include "codec/coder.hpp"
 
 namespace sbx::codec {
 
-/// Gives nothing, after writing part of the block, if the request cannot be met.
+struct PackedErrors {
+  double bound_rms = 0;
+  double variance = 0;
+};
+
+/// Adds white noise of this rms, and keeps to the order's `max_error` and `strict`. Gives nothing,
+/// after writing part of the block, if it cannot.
 template <class T>
-std::optional<Report> encode_packed(View<const T> block, std::uint64_t key, const Request& request,
-                                    base::ByteWriter& out);
+std::optional<PackedErrors> encode_packed(View<const T> block, std::uint64_t key, double noise_rms,
+                                          const Order& order, base::ByteWriter& out);
 
 template <class T>
 void decode_packed(base::ByteReader& in, std::uint64_t key, View<T> block);

@@ -1,8 +1,9 @@
 #include "codec/block/predictor.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
-#include <numeric>
+#include <utility>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "codec/block/predictor.cpp"
@@ -10,126 +11,156 @@
 #include <hwy/highway.h>
 
 #include "codec/block/dither-inl.hpp"
+#include "codec/block/lanes-inl.hpp"
 
-// Both ends must hold the same bits. So all but the fit works on each value alone, and fuses alike
-// on every target, or takes a maximum, which has no order.
+// Both ends must hold the same bits. So all of this works on each value alone, and fuses alike on
+// every target, or takes a maximum, which has no order.
 HWY_BEFORE_NAMESPACE();
 namespace sbx::codec::HWY_NAMESPACE {
 namespace {
 
 // Holds its own copy of the constants, so that no store can seem to change them.
-class PastReader {
+class Stage {
  public:
-  explicit PastReader(const Past& past)
-      : past_(past), key_(past.newest.dither_key), step_(past.newest.step), fields_(past.fields) {}
+  Stage() = default;
+  HWY_INLINE Stage(const Past& past, int m)
+      : words_(past.words[past.fields[m].word].data()),
+        mask_(all(past.fields[m].mask)),
+        step_(all(past.fields[m].step)),
+        offset_(all(past.fields[m].offset)) {}
 
-  [[nodiscard]] HWY_INLINE Floats stage(int m, std::ptrdiff_t i) const {
-    if (m == 0) {
-      return value_of_point(hn::Load(kI, &past_.newest.points[i]), key_, i) * hn::Set(kF, step_);
-    }
-    const auto level = hn::And(hn::Load(kI, &past_.words[i]), hn::Set(kI, fields_[m].mask));
-    return fused(hn::ConvertTo(kF, level), hn::Set(kF, fields_[m].step),
-                 hn::Set(kF, fields_[m].offset));
+  [[nodiscard]] HWY_INLINE Floats at(std::ptrdiff_t i) const {
+    return fused(hn::ConvertTo(kF, hn::And(load(words_ + i), mask_)), step_, offset_);
   }
 
  private:
-  const Past& past_;
-  std::uint64_t key_;
-  float step_;
-  std::array<Past::Field, kMaxOrder> fields_;
+  const std::int32_t* words_;
+  Ints mask_;
+  Floats step_;
+  Floats offset_;
 };
-
-// Summed by hand, since the vector reduction adds as signed integers, which must not wrap.
-HWY_INLINE std::uint32_t wrapping_sum(Words words) {
-  std::array<std::uint32_t, kN> lanes;
-  hn::StoreU(words, kU, lanes.data());
-  return std::accumulate(lanes.begin(), lanes.end(), 0U);
-}
 
 // Gives the points at `i`, and finds whichever of points and residuals the group lacks.
 template <bool kSubtract>
 HWY_INLINE Words join(Group& group, std::ptrdiff_t i, Floats prediction) {
-  const auto predicted = hn::BitCast(kU, hn::NearestInt(prediction));
-  const auto given =
-      hn::BitCast(kU, hn::Load(kI, &(kSubtract ? group.points : group.residuals)[i]));
+  const auto predicted = hn::BitCast(kU, to_ints(prediction));
+  const auto given = hn::BitCast(kU, load(&(kSubtract ? group.points : group.residuals)[i]));
   const auto found = kSubtract ? given - predicted : given + predicted;
-  hn::Store(hn::BitCast(kI, found), kI, &(kSubtract ? group.residuals : group.points)[i]);
+  store(hn::BitCast(kI, found), &(kSubtract ? group.residuals : group.points)[i]);
   return kSubtract ? given : found;
 }
 
 // One pass reads the past, predicts, and moves the filter on.
 template <bool kSubtract, int kOrder = kMaxOrder>
-std::uint32_t filter(Group& group, const Past& past, const Tuning& tuning, Present& present) {
+std::uint32_t run_filter(Group& group, std::uint64_t key, const Past& past, const Filter& filter,
+                         Present& present) {
   if constexpr (kOrder > 0) {
-    if (tuning.order < kOrder) return filter<kSubtract, kOrder - 1>(group, past, tuning, present);
+    if (filter.order < kOrder) {
+      return run_filter<kSubtract, kOrder - 1>(group, key, past, filter, present);
+    }
   }
-  const PastReader reader(past);
+  Stage stages[kMaxOrder];
   Floats k[kMaxOrder];
   Floats peaks[kMaxOrder];
-#pragma GCC unroll 4
-  for (int m = 0; m < kOrder; ++m) {
-    k[m] = hn::Set(kF, static_cast<float>(tuning.reflection[m]) * kReflectionUnit);
+  SBX_UNROLL for (int m = 0; m < kOrder; ++m) {
+    stages[m] = Stage(past, m);
+    k[m] = all(static_cast<float>(filter.reflection[m]) * kReflectionUnit);
     peaks[m] = hn::Zero(kF);
   }
-  const auto key = group.dither_key;
-  auto hash = hn::Zero(kU);
+  auto total = hn::Zero(kU);
   for (std::ptrdiff_t i = 0, count = group.count; i < count; i += kN) {
-    const auto offset = dither(kF, key, i);
+    const auto offset = kSubtract ? load(&group.dither[i]) : dither(kF, key, i);
+    if constexpr (!kSubtract) store(offset, &group.dither[i]);
     auto prediction = offset;
     Floats old[kMaxOrder];
-    for (int m = kOrder - 1; m >= 0; --m) {
-      old[m] = reader.stage(m, i);
+    SBX_UNROLL for (int m = kOrder - 1; m >= 0; --m) {
+      old[m] = stages[m].at(i);
       prediction = fused(k[m], old[m], prediction);
     }
     const auto points = join<kSubtract>(group, i, prediction);
-    hash += points * hn::Load(kU, &kDitherMultipliers[i]);
+    total += points;
     auto forward = hn::ConvertTo(kF, hn::BitCast(kI, points)) - offset;
-    hn::Store(forward, kF, &group.values[i]);
     auto backward = forward;
-    for (int m = 0; m < kOrder; ++m) {
+    SBX_UNROLL for (int m = 0; m < kOrder; ++m) {
       peaks[m] = hn::Max(peaks[m], hn::Abs(backward));
-      if (m > 0) hn::Store(backward, kF, &present.errors[m - 1][i]);
+      store(backward, &present.errors[m][i]);
       backward = fused<-1>(k[m], forward, old[m]);
       forward = fused<-1>(k[m], old[m], forward);
     }
   }
-#pragma GCC unroll 4
-  for (int m = 0; m < kOrder; ++m) present.largest[m] = max_of(peaks[m]);
-  return wrapping_sum(hash);
+  SBX_UNROLL for (int m = 0; m < kOrder; ++m) present.largest[m] = max_of(peaks[m]);
+  return folded_sum(total);
+}
+
+// Rounds `errors[m] * gains[m]` into fields of one word, the first one highest, and packs the
+// words.
+template <int kFields = kMaxOrder>
+void pack_fields(std::span<const Run<float>> errors, const float* gains, const std::uint8_t* widths,
+                 int count, std::byte* out) {
+  if constexpr (kFields > 1) {
+    if (errors.size() < kFields) return pack_fields<kFields - 1>(errors, gains, widths, count, out);
+  }
+  Floats gain[kFields];
+  Floats middle[kFields];
+  Words shift[kFields];
+  std::uint32_t exponents = 0;
+  int width = 0;
+  SBX_UNROLL for (int m = 0; m < kFields; ++m) {
+    gain[m] = all(gains[m]);
+    middle[m] = all(kRounder + static_cast<float>(1 << (widths[m] - 1)));
+    shift[m] = hn::Set(kU, widths[m]);
+    exponents = (exponents << widths[m]) + std::bit_cast<std::uint32_t>(kRounder);
+    width += widths[m];
+  }
+  Run<std::int32_t> words;
+#pragma GCC unroll 2
+  for (std::ptrdiff_t i = 0; i < kGroupSize; i += kN) {
+    auto word = hn::Zero(kU);
+    SBX_UNROLL for (int m = 0; m < kFields; ++m) {
+      const auto level = hn::BitCast(kU, fused(load(&errors[m][i]), gain[m], middle[m]));
+      word = m == 0 ? level : (word << shift[m]) + level;
+    }
+    store(hn::BitCast(kI, word), &words[i]);
+  }
+  pack_run(words, count, {static_cast<std::int32_t>(exponents), width}, out);
 }
 
 }  // namespace
 
-constexpr auto& residuals_of_points = filter<true>;
-constexpr auto& points_of_residuals = filter<false>;
+constexpr auto& residuals_of_points = run_filter<true>;
+constexpr auto& points_of_residuals = run_filter<false>;
+constexpr auto& pack_errors = pack_fields<>;
 
 Fit fit_lattice(const Group& group, const Past& past) {
-  const PastReader reader(past);
-  const int count = group.count;
+  const std::ptrdiff_t count = group.count;
   Fit fit{.order = past.order};
   Run<float> forward;
-  float forward_squares = restore_values({group.points, group.dither_key, 1}, count, forward);
+  Sum squares;
+  for (std::ptrdiff_t i = 0; i < count; i += kN) {
+    const auto value = hn::ConvertTo(kF, load(&group.points[i])) - load(&group.dither[i]);
+    store(value, &forward[i]);
+    squares.add_product(value, value);
+  }
   for (int m = 0;; ++m) {
+    const float forward_squares = std::exchange(squares, {}).total();
     fit.variance[m] = forward_squares / static_cast<float>(count);
     if (m == past.order) return fit;
-    auto cross = hn::Zero(kF);
-    SquareSum old_squares;
+    const Stage stage(past, m);
+    Sum cross;
+    Sum old_squares;
     for (std::ptrdiff_t i = 0; i < count; i += kN) {
-      const auto old = reader.stage(m, i);
-      cross = hn::MulAdd(hn::Load(kF, &forward[i]), old, cross);
-      old_squares.add(old);
+      const auto old = stage.at(i);
+      cross.add_product(load(&forward[i]), old);
+      old_squares.add_product(old, old);
     }
-    const float k = std::clamp(2 * sum_of(cross) / (forward_squares + old_squares.total() + 1e-9F),
+    const float k = std::clamp(2 * cross.total() / (forward_squares + old_squares.total() + 1e-9F),
                                -1.0F, 1.0F);
     fit.reflection[m] = static_cast<std::int16_t>(std::lrint(k / kReflectionUnit));
-    SquareSum squares;
     for (std::ptrdiff_t i = 0; i < count; i += kN) {
-      const auto rest =
-          hn::NegMulAdd(hn::Set(kF, k), reader.stage(m, i), hn::Load(kF, &forward[i]));
-      hn::Store(rest, kF, &forward[i]);
-      squares.add(rest);
+      const auto rest = fused<-1>(all(k), stage.at(i), load(&forward[i]));
+      store(rest, &forward[i]);
+      squares.add_product(rest, rest);
     }
-    forward_squares = squares.total();
   }
 }
 
@@ -141,16 +172,56 @@ namespace sbx::codec {
 
 HWY_EXPORT(residuals_of_points);
 HWY_EXPORT(points_of_residuals);
+HWY_EXPORT(pack_errors);
 HWY_EXPORT(fit_lattice);
 
-std::uint32_t subtract_prediction(Group& group, const Past& past, const Tuning& tuning,
+std::uint32_t subtract_prediction(Group& group, const Past& past, const Filter& filter,
                                   Present& present) {
-  return HWY_DYNAMIC_DISPATCH(residuals_of_points)(group, past, tuning, present);
+  return HWY_DYNAMIC_DISPATCH(residuals_of_points)(group, 0, past, filter, present);
 }
 
-std::uint32_t add_prediction(Group& group, const Past& past, const Tuning& tuning,
-                             Present& present) {
-  return HWY_DYNAMIC_DISPATCH(points_of_residuals)(group, past, tuning, present);
+std::uint32_t add_prediction(Group& group, std::uint64_t key, const Past& past,
+                             const Filter& filter, Present& present) {
+  return HWY_DYNAMIC_DISPATCH(points_of_residuals)(group, key, past, filter, present);
+}
+
+Steps remember(const Present& present, const Filter& filter, int count, std::byte* packed) {
+  Steps steps{};
+  Steps gains{};
+  for (int m = 0; m < filter.order; ++m) {
+    const float top_level = static_cast<float>(1 << filter.width[m]) / 2 - 0.75F;
+    gains[m] = top_level / std::max(present.largest[m], 0x1p-10F);
+    steps[m] = 1 / gains[m];
+  }
+  const auto words = filter.words();
+  const std::array<int, 3> ends{0, words.first_stages, filter.order};
+  for (int word = 0; word < 2 && words.width[word] > 0; ++word) {
+    const int m = ends[word];
+    const auto errors = std::span(present.errors).subspan(m, ends[word + 1] - m);
+    HWY_DYNAMIC_DISPATCH(pack_errors)(errors, &gains[m], &filter.width[m], count, packed);
+    packed += packed_bytes(words.width[word], count);
+  }
+  return steps;
+}
+
+void recall(const std::byte* packed, const Filter& filter, const Steps& steps, float rescale,
+            int count, Past& past) {
+  const auto words = filter.words();
+  for (int word = 0; word < 2 && words.width[word] > 0; ++word) {
+    unpack_run(packed, count, {0, words.width[word]}, past.words[word]);
+    packed += packed_bytes(words.width[word], count);
+  }
+  past.order = filter.order;
+  past.fields = {};
+  auto below = words.width;
+  for (int m = 0; m < filter.order; ++m) {
+    const int word = m < words.first_stages ? 0 : 1;
+    const int levels = 1 << filter.width[m];
+    const int shift = below[word] -= filter.width[m];
+    const float step = steps[m] * rescale;
+    past.fields[m] = {word, (levels - 1) << shift, step / static_cast<float>(1 << shift),
+                      -step * static_cast<float>(levels >> 1)};
+  }
 }
 
 Fit fit(const Group& group, const Past& past) {

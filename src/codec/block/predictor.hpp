@@ -9,48 +9,84 @@
 #include <array>
 #include <cstdint>
 
-#include "codec/block/group.hpp"
+#include "codec/block/quantiser.hpp"
 
 namespace sbx::codec {
 
 inline constexpr int kMaxOrder = 4;
+inline constexpr int kMinWidth = 2;
+inline constexpr int kMaxWidth = 22;
+inline constexpr int kWordBits = 31;
 inline constexpr float kReflectionUnit = 1.0F / 32767;
 
 /// The encoder's choices for a group. They travel only when they change.
-struct Tuning {
-  bool silent = false;  ///< The group is not sent, and is taken as zero.
-  int order = 0;
-  std::array<std::int16_t, kMaxOrder> reflection{};  ///< k[m], in `kReflectionUnit`.
+struct Filter {
+  std::uint8_t order = 0;
+  bool shaped = false;                               ///< From the next step on.
   std::array<std::uint8_t, kMaxOrder> width{};       ///< The bits that a value of b[m] keeps.
+  std::array<std::int16_t, kMaxOrder> reflection{};  ///< k[m], in `kReflectionUnit`.
+
+  friend bool operator==(const Filter&, const Filter&) = default;
+
+  /// A coefficient's stages share two words. The first takes as many as fit.
+  struct Words {
+    int first_stages = 0;
+    std::array<int, 2> width{};
+  };
+
+  [[nodiscard]] Words words() const {
+    Words words;
+    for (int m = 0; m < order; ++m) {
+      const bool fits = words.first_stages == m && words.width[0] + width[m] <= kWordBits;
+      words.first_stages += fits ? 1 : 0;
+      words.width[fits ? 0 : 1] += width[m];
+    }
+    return words;
+  }
+
+  /// Of the packed b[m] of `count` coefficients.
+  [[nodiscard]] std::size_t bytes(int count) const {
+    const auto widths = words().width;
+    return packed_bytes(widths[0], count) + packed_bytes(widths[1], count);
+  }
 };
+
+/// What one level of each packed b[m] stands for.
+using Steps = std::array<float, kMaxOrder>;
 
 /// The b[m] of the step before. Those from `order` on come out as zero.
 struct Past {
-  /// `b[m] = (word & mask) * step + offset`.
+  /// `b[m] = (words[word] & mask) * step + offset`.
   struct Field {
+    int word = 0;
     std::int32_t mask = 0;
     float step = 0;
     float offset = 0;
   };
 
   int order = 0;
-  Points newest;              ///< b[0].
-  Run<std::int32_t> words{};  ///< The later stages of a value share one word.
   std::array<Field, kMaxOrder> fields;
+  std::array<Run<std::int32_t>, 2> words{};
 };
 
-/// The b'[m] of this step, and their largest magnitudes. b'[0] is the group's values.
+/// The b'[m] of this step, and their largest magnitudes.
 struct Present {
-  std::array<Run<float>, kMaxOrder - 1> errors;
+  std::array<Run<float>, kMaxOrder> errors{};
   std::array<float, kMaxOrder> largest{};
 };
 
-/// From points to residuals, and the reverse. Both also set the values to what the receiver gets,
-/// and return a hash of the points, which shows that both ends predicted alike.
-std::uint32_t subtract_prediction(Group& group, const Past& past, const Tuning& tuning,
+/// From points to residuals, and the reverse, which also draws the dither of `key`. Both return
+/// the points' sum, which shows that both ends predicted alike.
+std::uint32_t subtract_prediction(Group& group, const Past& past, const Filter& filter,
                                   Present& present);
-std::uint32_t add_prediction(Group& group, const Past& past, const Tuning& tuning,
-                             Present& present);
+std::uint32_t add_prediction(Group& group, std::uint64_t key, const Past& past,
+                             const Filter& filter, Present& present);
+
+/// Packs `present` into `filter.bytes(count)`, and unpacks it a step later. `rescale` is the
+/// lattice's old spacing over its new one.
+Steps remember(const Present& present, const Filter& filter, int count, std::byte* packed);
+void recall(const std::byte* packed, const Filter& filter, const Steps& steps, float rescale,
+            int count, Past& past);
 
 /// Burg's fit of each stage to one step's points.
 struct Fit {

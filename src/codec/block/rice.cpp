@@ -3,9 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <utility>
-
-#include "codec/block/bit_stream.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "codec/block/rice.cpp"
@@ -14,23 +11,122 @@
 
 #include "codec/block/masks-inl.hpp"
 
+// The values are handled as bytes. Of each 64, value `16 j + lane` is at place `4 lane + j`.
 HWY_BEFORE_NAMESPACE();
 namespace sbx::codec::HWY_NAMESPACE {
 namespace {
 
-constexpr int kWidthBits = 5;
-constexpr int kRoundBits = 4;
-constexpr int kMostRounds = (1 << kRoundBits) - 1;
-constexpr int kCountBits = 8;
-constexpr int kExcessWidthBits = 4;
+constexpr int kMostSets = kGroupSize / kPlaces;
 
-// A round that fewer than one in this many survive costs more than a list of the survivors.
-constexpr int kSparse = 5;
+// A value's *head* is a byte with its quotient and at most this many of its low bits. A quotient
+// that outlasts the rounds would not fit, and is an escape.
+constexpr int kLowBitsInHead = 3;
+constexpr int kMostRounds = 15;
+constexpr std::uint32_t kLargestHead = 127;
 
-// 0, -1, 1, -2 ... become 0, 1, 2, 3 ...
-HWY_INLINE Words fold(Ints value) {
-  return hn::Xor(hn::ShiftLeft<1>(hn::BitCast(kU, value)),
-                 hn::BitCast(kU, hn::BroadcastSignBit(value)));
+// In a group's first byte, beside the number of low bits: a bit for each four places comes first.
+constexpr unsigned kSparse = 32;
+constexpr std::uint64_t kFirstOfFour = 0x1111111111111111;
+
+using Sets = std::array<std::uint64_t, kMostSets>;
+
+// One byte of each value, at its place.
+struct Slice {
+  std::int8_t* set(std::ptrdiff_t index) {
+    return reinterpret_cast<std::int8_t*>(&words[index * kLanes]);
+  }
+
+  template <class ByteOf>
+  HWY_INLINE void fill(const Run<std::uint32_t>& values, int sets, const ByteOf& byte_of) {
+    for (std::ptrdiff_t index = 0; index < sets; ++index) {
+      SBX_UNROLL for (std::ptrdiff_t lane = 0; lane < kLanes; lane += kN) {
+        auto word = byte_of(load(&values[index * kPlaces + lane]));
+        SBX_UNROLL for (int j = 1; j < 4; ++j) {
+          const auto byte = byte_of(load(&values[index * kPlaces + j * kLanes + lane]));
+          word = hn::Or(word, hn::ShiftLeftSame(byte, 8 * j));
+        }
+        store(word, &words[index * kLanes + lane]);
+      }
+    }
+  }
+
+  /// Calls `take(i, bytes)` for each vector of values.
+  template <class Take>
+  HWY_INLINE void spill(int sets, const Take& take) const {
+    for (std::ptrdiff_t index = 0; index < sets; ++index) {
+      SBX_UNROLL for (std::ptrdiff_t lane = 0; lane < kLanes; lane += kN) {
+        const auto word = load(&words[index * kLanes + lane]);
+        SBX_UNROLL for (int j = 0; j < 4; ++j) {
+          take(index * kPlaces + j * kLanes + lane,
+               hn::And(hn::ShiftRightSame(word, 8 * j), all(0xffU)));
+        }
+      }
+    }
+  }
+
+  HWY_INLINE std::byte* put_planes(int planes, int sets, std::byte* out) {
+    for (int plane = 0; plane < planes; ++plane) {
+      const auto bit = hn::Set(kBytes, static_cast<std::int8_t>(1 << plane));
+      for (int index = 0; index < sets; ++index, out += sizeof(std::uint64_t)) {
+        const auto places = places_where(
+            set(index), [bit](Bytes bytes) HWY_ATTR { return hn::TestBit(bytes, bit); });
+        std::memcpy(out, &places, sizeof(places));
+      }
+    }
+    return out;
+  }
+
+  HWY_INLINE const std::byte* get_planes(int planes, int sets, const std::byte* in) {
+    SBX_UNROLL for (std::size_t i = 0; i < words.size(); i += kN) store(hn::Zero(kU), &words[i]);
+    for (int plane = 0; plane < planes; ++plane) {
+      const auto bit = hn::Set(kBytes, static_cast<std::int8_t>(1 << plane));
+      for (int index = 0; index < sets; ++index, in += sizeof(std::uint64_t)) {
+        std::uint64_t places = 0;
+        std::memcpy(&places, in, sizeof(places));
+        add_at(places, bit, set(index));
+      }
+    }
+    return in;
+  }
+
+  HWY_INLINE std::uint64_t over(int index, int limit) {
+    return places_where(set(index), [limit](Bytes bytes) HWY_ATTR {
+      return hn::Gt(bytes, hn::Set(kBytes, static_cast<std::int8_t>(limit)));
+    });
+  }
+
+  alignas(64) std::array<std::uint32_t, kGroupSize / 4> words;
+};
+
+// Calls `visit` with the index of the value at each of these places.
+template <class Visit>
+HWY_INLINE void each_value(const Sets& places, int sets, const Visit& visit) {
+  for (int index = 0; index < sets; ++index) {
+    for (auto left = places[index]; left != 0; left &= left - 1) {
+      const int place = std::countr_zero(left);
+      visit(index * kPlaces + place % 4 * kLanes + place / 4);
+    }
+  }
+}
+
+// 0, -1, 1, -2 ... become 0, 1, 2, 3 ... Returns the low bits that leave quotients of about 1.
+HWY_INLINE int fold(const Run<std::int32_t>& values, int count, Run<std::uint32_t>& folded) {
+  auto sum = hn::Zero(kU);
+  auto any = hn::Zero(kU);
+#pragma GCC unroll 4
+  for (std::ptrdiff_t i = 0; i < count; i += kN) {
+    const auto value = load(&values[i]);
+    const auto size = hn::Xor(hn::ShiftLeft<1>(hn::BitCast(kU, value)),
+                              hn::BitCast(kU, hn::BroadcastSignBit(value)));
+    store(size, &folded[i]);
+    sum += size;
+    any = hn::Or(any, size);
+  }
+  // Where the sum may have wrapped, a few bits more hardly matter.
+  if (!hn::AllTrue(kU, hn::Eq(hn::ShiftRight<22>(any), hn::Zero(kU)))) {
+    return std::bit_width(max_of(any)) - 3;
+  }
+  return std::bit_width((folded_sum(sum) + count / 3) / count / 2);
 }
 
 HWY_INLINE Ints unfold(Words folded) {
@@ -38,131 +134,117 @@ HWY_INLINE Ints unfold(Words folded) {
   return hn::Xor(hn::BitCast(kI, hn::ShiftRight<1>(folded)), sign);
 }
 
-// The quotients then have a mean of about 1, and none reaches 2^15.
-HWY_INLINE int low_width_for(const Run<std::int32_t>& values, int count) {
-  auto sum = hn::Zero(kU);
-  auto any = hn::Zero(kU);
-  for (std::ptrdiff_t i = 0; i < count; i += kN) {
-    const auto folded = fold(hn::Load(kI, &values[i]));
-    sum += folded;
-    any = hn::Or(any, folded);
+// Narrows `alive` to the fours of places that hold a value, if a map of those pays.
+HWY_INLINE bool put_map(Slice& heads, int sets, Sets& alive, BitWriter& bits) {
+  Sets fours;
+  int count = 0;
+  for (int index = 0; index < sets; ++index) {
+    auto places = heads.over(index, 0);
+    places |= places >> 1;
+    fours[index] = (places | places >> 2) & kFirstOfFour;
+    count += std::popcount(fours[index]);
   }
-  // Where the sum may have wrapped, a few bits more hardly matter.
-  const int widest = std::bit_width(max_of(any));
-  if (widest > 23) return widest - 3;
-  return std::bit_width((sum_of(sum) + count / 3) / count / 2);
-}
-
-// The gaps between the places of `count` values in a group are coded with this many low bits.
-HWY_INLINE int gap_width(int count) { return std::bit_width(kGroupSize * 3U / 8 / count); }
-
-// Lists the quotients that outlast the rounds: a Rice code of each gap, and the excess.
-HWY_INLINE void put_survivors(const GroupMask& survivors, const Run<std::int32_t>& quotients,
-                              int rounds, BitWriter& out) {
-  const int count = count_of(survivors);
-  out.put(count > 0 ? 1 : 0, 1);
-  if (count == 0) return;
-  auto largest = hn::Zero(kI);
-  for (std::ptrdiff_t i = 0; i < kGroupSize; i += kN) {
-    largest = hn::Max(largest, hn::Load(kI, &quotients[i]));
-  }
-  const int width = std::bit_width(static_cast<unsigned>(max_of(largest) - rounds - 1));
-  const int low = gap_width(count);
-  out.put((count - 1) | width << kCountBits, kCountBits + kExcessWidthBits);
-  int next = 0;
-  for (int word = 0; word < kMaskWords; ++word) {
-    for (auto left = survivors[word]; left != 0; left &= left - 1) {
-      const int place = 64 * word + std::countr_zero(left);
-      const int gap = place - std::exchange(next, place + 1);
-      int zeros = gap >> low;
-      for (; zeros >= 32; zeros -= 32) out.put(0, 32);
-      const std::uint64_t rest = (gap & ((1 << low) - 1)) | (quotients[place] - rounds - 1) << low;
-      out.put((2 * rest + 1) << zeros, zeros + 1 + low + width);
-    }
-  }
-}
-
-HWY_INLINE bool get_survivors(BitReader& in, int end, Run<std::int32_t>& quotients) {
-  if (in.get(1) == 0) return true;
-  const int count = in.get(kCountBits) + 1;
-  const int width = in.get(kExcessWidthBits);
-  const int low = gap_width(count);
-  for (int left = count, place = 0; left > 0; --left, ++place) {
-    auto bits = in.peek();
-    for (; static_cast<std::uint32_t>(bits) == 0 && place < end; bits = in.peek()) {
-      in.position += 32;
-      place += 32 << low;
-    }
-    const int zeros = std::countr_zero(bits | 1ULL << 32);
-    const auto rest = bits >> (zeros + 1);
-    in.position += zeros + 1 + low + width;
-    place += zeros << low | static_cast<int>(rest & ((1U << low) - 1));
-    if (place >= end) return false;
-    quotients[place] += 1 + static_cast<int>(rest >> low & ((1U << width) - 1));
+  if (4 * count + kPlaces / 4 * sets >= kPlaces * sets) return false;
+  for (int index = 0; index < sets; ++index) {
+    bits.put(extract_bits(fours[index], kFirstOfFour), kPlaces / 4);
+    alive[index] = fours[index] * 15;
   }
   return true;
 }
+
+// `Count` is a constant for a whole group, so that its loops are unrolled.
+template <class Count>
+HWY_INLINE std::byte* put_group(const Run<std::int32_t>& values, Count sets, std::byte* out) {
+  Run<std::uint32_t> folded;
+  const int low_bits = fold(values, sets * kPlaces, folded);
+  const int in_head = std::min(low_bits, kLowBitsInHead);
+  const int in_tail = low_bits - in_head;
+  std::byte& first = *out++ = static_cast<std::byte>(low_bits);
+  Slice slice;
+  for (int done = 0; done < in_tail; done += 8) {
+    slice.fill(folded, sets, [shift = hn::Set(kU, done)](Words value) HWY_ATTR {
+      return hn::And(value >> shift, all(0xffU));
+    });
+    out = slice.put_planes(std::min(in_tail - done, 8), sets, out);
+  }
+  slice.fill(folded, sets, [shift = hn::Set(kU, in_tail)](Words value) HWY_ATTR {
+    return hn::Min(value >> shift, all(kLargestHead));
+  });
+  BitWriter bits(slice.put_planes(in_head, sets, out));
+  Sets alive;
+  alive.fill(~0ULL);
+  if (low_bits == 0 && put_map(slice, sets, alive, bits)) first |= std::byte{kSparse};
+  for (int round = 1; round <= kMostRounds; ++round) {
+    std::uint64_t any = 0;
+    for (int index = 0; index < sets; ++index) {
+      const auto next = slice.over(index, (round << in_head) - 1);
+      bits.put(extract_bits(next, alive[index]), std::popcount(alive[index]));
+      any |= alive[index] = next;
+    }
+    if (any == 0) return bits.end();
+  }
+  each_value(alive, sets, [&](int i) HWY_ATTR {
+    const std::uint64_t head = folded[i] >> in_tail;
+    const int width = std::bit_width(head) - 1;
+    bits.put(width | (head ^ 1ULL << width) << 5, 5 + width);
+  });
+  return bits.end();
+}
+
+template <class Count>
+HWY_INLINE const std::byte* get_group(const std::byte* in, Count sets, Run<std::int32_t>& values) {
+  const auto first = static_cast<unsigned>(*in++);
+  const int low_bits = first % kSparse;
+  const int in_head = std::min(low_bits, kLowBitsInHead);
+  const int in_tail = low_bits - in_head;
+  Run<std::uint32_t> tails;
+  Slice slice;
+  for (int done = 0; done < in_tail; done += 8) {
+    in = slice.get_planes(std::min(in_tail - done, 8), sets, in);
+    slice.spill(sets, [&](std::ptrdiff_t i, Words byte) HWY_ATTR {
+      store(done == 0 ? byte : hn::Or(load(&tails[i]), hn::ShiftLeftSame(byte, done)), &tails[i]);
+    });
+  }
+  BitReader bits(slice.get_planes(in_head, sets, in));
+  Sets alive;
+  alive.fill(~0ULL);
+  for (int index = 0; first >= kSparse && index < sets; ++index) {
+    alive[index] = deposit_bits(bits.take(kPlaces / 4), kFirstOfFour) * 15;
+  }
+  const auto unit = hn::Set(kBytes, static_cast<std::int8_t>(1 << in_head));
+  std::uint64_t any = 1;
+  for (int round = 1; round <= kMostRounds && any != 0; ++round) {
+    any = 0;
+    for (int index = 0; index < sets; ++index) {
+      any |= alive[index] = deposit_bits(bits.take(std::popcount(alive[index])), alive[index]);
+      add_at(alive[index], unit, slice.set(index));
+    }
+  }
+  slice.spill(sets, [&, shift = hn::Set(kU, in_tail)](std::ptrdiff_t i, Words head) HWY_ATTR {
+    store(unfold(in_tail == 0 ? head : hn::Or(head << shift, load(&tails[i]))), &values[i]);
+  });
+  if (any == 0) return bits.end();
+  each_value(alive, sets, [&](int i) HWY_ATTR {
+    const unsigned width = bits.take(5) % 32;
+    const std::uint32_t head = 1U << width | (bits.take(width) & ((1U << width) - 1));
+    const std::uint32_t folded = in_tail == 0 ? head : head << in_tail | tails[i];
+    values[i] = static_cast<std::int32_t>(folded >> 1 ^ -(folded & 1));
+  });
+  return bits.end();
+}
+
+using AllSets = std::integral_constant<int, kMostSets>;
 
 }  // namespace
 
-void encode_group(const Run<std::int32_t>& values, int count, BitWriter& stream,
-                  base::ByteWriter& low_out) {
-  const int width = low_width_for(values, count);
-  Run<std::int32_t> low;
-  Run<std::int32_t> quotients;
-  Run<std::int8_t> capped;
-  for (std::ptrdiff_t i = 0; i < kGroupSize; i += kN) {
-    const auto folded = i < count ? fold(hn::Load(kI, &values[i])) : hn::Zero(kU);
-    const auto quotient = hn::BitCast(kI, folded >> hn::Set(kU, width));
-    hn::Store(hn::BitCast(kI, hn::And(folded, hn::Set(kU, (1U << width) - 1))), kI, &low[i]);
-    hn::Store(quotient, kI, &quotients[i]);
-    hn::Store(hn::DemoteTo(kQuarter, quotient), kQuarter, &capped[i]);
-  }
-  if (width > 0) write_packed(low, count, {0, width}, low_out);
-
-  std::array<GroupMask, kMostRounds + 2> reached;
-  reached[0] = first_places(count);
-  int rounds = 0;
-  for (int alive = count;; ++rounds) {
-    reached[rounds + 1] = places_over(capped, rounds);
-    const int survivors = count_of(reached[rounds + 1]);
-    if (kSparse * survivors < alive || rounds == kMostRounds) break;
-    alive = survivors;
-  }
-  BitWriter out = stream;
-  out.put(width | rounds << kWidthBits, kWidthBits + kRoundBits);
-  for (int round = 0; round < rounds; ++round) {
-    for (int word = 0; word < kMaskWords; ++word) {
-      const auto alive = reached[round][word];
-      out.put(extract_bits(reached[round + 1][word], alive), std::popcount(alive));
-    }
-  }
-  put_survivors(reached[rounds + 1], quotients, rounds, out);
-  out.flush();
-  stream = out;
+std::byte* encode_group(const Run<std::int32_t>& values, int count, std::byte* out) {
+  return count == kGroupSize ? put_group(values, AllSets(), out)
+                             : put_group(values, std::min(count / kPlaces, kMostSets), out);
 }
 
-bool decode_group(BitReader& stream, base::ByteReader& low_in, int count,
-                  Run<std::int32_t>& values) {
-  BitReader in = stream;
-  const int width = in.get(kWidthBits);
-  PlaceCounter counter;
-  GroupMask alive = first_places(count);
-  for (int rounds = in.get(kRoundBits); rounds > 0; --rounds) {
-    for (auto& word : alive) word = deposit_bits(in.take(std::popcount(word)), word);
-    counter.add(alive);
-  }
-  Run<std::int32_t> quotients;
-  counter.store(quotients);
-  if (!get_survivors(in, count, quotients)) return false;
-  stream = in;
-
-  read_packed(low_in, count, {0, width}, values);
-  for (std::ptrdiff_t i = 0; i < count; i += kN) {
-    const auto high = hn::BitCast(kU, hn::Load(kI, &quotients[i])) << hn::Set(kU, width);
-    hn::Store(unfold(hn::Or(high, hn::BitCast(kU, hn::Load(kI, &values[i])))), kI, &values[i]);
-  }
-  return true;
+const std::byte* decode_group(const std::byte* in, int count, Run<std::int32_t>& values) {
+  return count == kGroupSize ? get_group(in, AllSets(), values)
+                             : get_group(in, std::min(count / kPlaces, kMostSets), values);
 }
 
 }  // namespace sbx::codec::HWY_NAMESPACE
@@ -176,53 +258,49 @@ HWY_EXPORT(decode_group);
 
 namespace {
 
-// More than any group takes, even a malformed one: a value has at most 15 bits in the rounds, and
-// 25 in the list.
-constexpr std::size_t kWordsOfGroup = kGroupSize;
+constexpr std::byte kSkipped{255};
 
-base::ByteReader read_part(base::ByteReader& in) {
-  return {in.get_bytes(in.get_varint()), "block"};
-}
+// Even a malformed group has at most 31 low bits for a value, 16 in the rounds, and 36 as escape.
+constexpr std::size_t kMostGroupBytes = kGroupSize * 11;
+
+[[noreturn]] void fail(std::string_view reason) { base::ByteReader({}, "block").fail(reason); }
 
 }  // namespace
 
-void RiceEncoder::put(const Run<std::int32_t>& values, int count) {
-  const auto full_words = bit_count_ / 64;
-  if (words_.size() < full_words + kWordsOfGroup) words_.resize(2 * full_words + 8 * kWordsOfGroup);
-  BitWriter bits{words_.data(), bit_count_, words_[full_words]};
-  base::ByteWriter low_out(low_bits_);
-  HWY_DYNAMIC_DISPATCH(encode_group)(values, count, bits, low_out);
-  bit_count_ = bits.position;
+std::byte* RiceEncoder::make_room() {
+  if (bytes_.size() < size_ + kMostGroupBytes) bytes_.resize(size_ + 4 * kMostGroupBytes);
+  return &bytes_[size_];
 }
 
-void RiceEncoder::finish(base::ByteWriter& out) const {
-  const auto quotients = std::as_bytes(std::span(words_)).first((bit_count_ + 7) / 8);
-  for (const auto part : {std::span(low_bits_), quotients}) {
-    out.put_varint(part.size());
-    out.put_bytes(part);
-  }
+std::size_t RiceEncoder::put(const Run<std::int32_t>& values, int count) {
+  std::byte* start = make_room();
+  const std::size_t taken = HWY_DYNAMIC_DISPATCH(encode_group)(values, count, start) - start;
+  size_ += taken;
+  return taken;
 }
 
-RiceDecoder::RiceDecoder(base::ByteReader& in) : low_bits_(read_part(in)) {
-  const auto bytes = read_part(in).rest();
-  byte_count_ = bytes.size();
-  words_.resize(byte_count_ / 8 + kWordsOfGroup);
-  std::ranges::copy(bytes, reinterpret_cast<std::byte*>(words_.data()));
+void RiceEncoder::skip() {
+  *make_room() = kSkipped;
+  ++size_;
 }
 
-void RiceDecoder::get(Run<std::int32_t>& values, int count) {
-  BitReader bits{words_.data(), position_};
-  if (!HWY_DYNAMIC_DISPATCH(decode_group)(bits, low_bits_, count, values)) {
-    low_bits_.fail("it codes a value that it does not have");
-  }
-  if (bits.position > 8 * byte_count_) low_bits_.fail("its coded values end early");
-  position_ = bits.position;
+void RiceDecoder::start(base::ByteReader& in) {
+  size_ = in.rest().size();
+  position_ = 0;
+  bytes_.resize(std::max(bytes_.size(), size_ + kMostGroupBytes));
+  std::ranges::copy(in.get_bytes(size_), bytes_.begin());
+}
+
+bool RiceDecoder::get(Run<std::int32_t>& values, int count) {
+  const std::byte* start = &bytes_[position_];
+  const bool sent = *start != kSkipped;
+  position_ += sent ? HWY_DYNAMIC_DISPATCH(decode_group)(start, count, values) - start : 1;
+  if (position_ > size_) fail("its coded values end early");
+  return sent;
 }
 
 void RiceDecoder::finish() const {
-  if ((position_ + 7) / 8 != byte_count_ || !low_bits_.rest().empty()) {
-    low_bits_.fail("its coded values do not end where they should");
-  }
+  if (position_ != size_) fail("its coded values do not end where they should");
 }
 
 }  // namespace sbx::codec

@@ -1,11 +1,12 @@
-// The entropy coder of the transform level: a Rice code that is written across a whole group.
+// A Rice code that is written across a whole group.
 //
-// A value's low bits are packed as they are, and the rest, its quotient, goes in unary. Round `n`
-// has one bit for each quotient that has reached `n`, so a round is a comparison and a `pext` for
-// 64 values, with no table and no chain from value to value.
+// A value's low bits go as bit planes, and the rest, its quotient, in unary. Round `n` has one bit
+// for each quotient that has reached `n`, so a round is a comparison and a `pext` for 64 values,
+// with no table and no chain from value to value.
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -15,34 +16,39 @@ namespace sbx::codec {
 
 class RiceEncoder {
  public:
-  /// Codes the first `count` values, a multiple of `kLanes`. They should be of about the same size.
-  void put(const Run<std::int32_t>& values, int count);
+  void clear() { size_ = 0; }
 
-  /// Appends the stream, which states its own length.
-  void finish(base::ByteWriter& out) const;
+  /// Codes the first `count` values, a multiple of 64, and returns the bytes that they took. They
+  /// should be of about the same size.
+  std::size_t put(const Run<std::int32_t>& values, int count);
+  /// Marks a group that is not sent.
+  void skip();
+
+  [[nodiscard]] std::span<const std::byte> bytes() const { return {bytes_.data(), size_}; }
 
  private:
-  std::vector<std::uint64_t> words_;
-  std::uint64_t bit_count_ = 0;
-  std::vector<std::byte> low_bits_;
+  std::byte* make_room();
+
+  std::vector<std::byte> bytes_;
+  std::size_t size_ = 0;
 };
 
 /// Throws on a stream that is malformed.
 class RiceDecoder {
  public:
-  explicit RiceDecoder(base::ByteReader& in);
+  /// Takes all that is left.
+  void start(base::ByteReader& in);
 
-  /// What it leaves past `count` is arbitrary.
-  void get(Run<std::int32_t>& values, int count);
+  /// False if the group was skipped. What it leaves past `count` is arbitrary.
+  bool get(Run<std::int32_t>& values, int count);
 
   /// Checks that the stream was used up exactly.
   void finish() const;
 
  private:
-  base::ByteReader low_bits_;
-  std::vector<std::uint64_t> words_;
-  std::uint64_t byte_count_ = 0;
-  std::uint64_t position_ = 0;
+  std::vector<std::byte> bytes_;  // With room after them, so that a group needs only one check.
+  std::size_t size_ = 0;
+  std::size_t position_ = 0;
 };
 
 }  // namespace sbx::codec

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "codec/block/run.cpp"
@@ -52,68 +51,38 @@ HWY_EXPORT(unpack_excess);
 
 namespace {
 
-// A short run ends with the last row of words that it uses.
-std::size_t stored_bytes(int width, int count) {
-  const int bits_in_lane = round_up(count, kLanes) / kLanes * width;
-  return std::min<std::size_t>(packed_bytes(width), round_up(bits_in_lane, 32) / 8 * kLanes);
-}
-
 struct alignas(64) PackedRun : std::array<std::byte, packed_bytes(32)> {};
 
 }  // namespace
 
-void pack_run(const Run<std::int32_t>& run, Range range, std::byte* out) {
-  HWY_DYNAMIC_DISPATCH(pack_excess)(run.data(), range, out);
+void pack_run(const Run<std::int32_t>& run, int count, Range range, std::byte* out) {
+  if (count == kGroupSize) return HWY_DYNAMIC_DISPATCH(pack_excess)(run.data(), range, out);
+  PackedRun whole;
+  pack_run(run, kGroupSize, range, whole.data());
+  std::copy_n(whole.data(), packed_bytes(range.width, count), out);
 }
 
-void unpack_run(const std::byte* in, Range range, Run<std::int32_t>& run) {
-  HWY_DYNAMIC_DISPATCH(unpack_excess)(in, range, run.data());
-}
-
-void write_packed(const Run<std::int32_t>& run, int count, Range range, base::ByteWriter& out) {
-  PackedRun packed;
-  pack_run(run, range, packed.data());
-  out.put_bytes(std::span(packed).first(stored_bytes(range.width, count)));
-}
-
-void read_packed(base::ByteReader& in, int count, Range range, Run<std::int32_t>& run) {
-  std::span stored = in.get_bytes(stored_bytes(range.width, count));
-  PackedRun padded;
-  if (stored.size() < packed_bytes(range.width)) {
-    std::memset(padded.data(), 0, packed_bytes(range.width));
-    std::memcpy(padded.data(), stored.data(), stored.size());
-    stored = padded;
-  }
-  unpack_run(stored.data(), range, run);
+void unpack_run(const std::byte* in, int count, Range range, Run<std::int32_t>& run) {
+  if (count == kGroupSize) return HWY_DYNAMIC_DISPATCH(unpack_excess)(in, range, run.data());
+  PackedRun whole{};
+  std::copy_n(in, packed_bytes(range.width, count), whole.data());
+  unpack_run(whole.data(), kGroupSize, range, run);
 }
 
 void write_run(const Run<std::int32_t>& run, int count, base::ByteWriter& out) {
   const Range range = HWY_DYNAMIC_DISPATCH(range_of)(run);
   out.put(static_cast<std::uint8_t>(range.width));
   out.put(range.least);
-  write_packed(run, count, range, out);
+  PackedRun packed;
+  pack_run(run, kGroupSize, range, packed.data());
+  out.put_bytes(std::span(packed).first(packed_bytes(range.width, count)));
 }
 
 void read_run(base::ByteReader& in, int count, Run<std::int32_t>& run) {
   const int width = in.get<std::uint8_t>();
   if (width > 32) in.fail("a run is over 32 bits wide");
-  read_packed(in, count, {in.get<std::int32_t>(), width}, run);
-}
-
-void StoredRun::store(const Run<std::int32_t>& run) {
-  const Range range = HWY_DYNAMIC_DISPATCH(range_of)(run);
-  if (empty() || range.width != range_.width) {
-    packed_.reset();
-    packed_ = std::make_unique_for_overwrite<std::byte[]>(packed_bytes(range.width));
-  }
-  range_ = range;
-  pack_run(run, range, packed_.get());
-}
-
-void StoredRun::load(Run<std::int32_t>& run) const { unpack_run(packed_.get(), range_, run); }
-
-std::int64_t StoredRun::heap_bytes() const {
-  return empty() ? 0 : kAllocatorBytes + static_cast<std::int64_t>(packed_bytes(range_.width));
+  const Range range{in.get<std::int32_t>(), width};
+  unpack_run(in.get_bytes(packed_bytes(width, count)).data(), count, range, run);
 }
 
 }  // namespace sbx::codec

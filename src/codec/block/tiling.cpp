@@ -1,170 +1,259 @@
 #include "codec/block/tiling.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <numeric>
 #include <tuple>
-#include <utility>
 
-#include "codec/block/planes.hpp"
+#include "base/assert.hpp"
+#include "base/checksum.hpp"
+#include "codec/block/cuts.hpp"
 #include "codec/block/shared_cache.hpp"
+#include "codec/modes/principal_modes.hpp"
+#include "codec/modes/taps.hpp"
 
 namespace sbx::codec {
 namespace {
 
-// Longer bricks save bits, at a cost in time that grows with their length.
-constexpr int kMostPlanes = 48;
-constexpr int kUsualRow = 32;
-constexpr int kLargestPlane = kLongestColumn * kUsualRow;
-static_assert(kMostPlanes * (kLargestPlane + kLanes) <= 1 << 16, "offsets have 16 bits");
+constexpr double kShellWidth = std::numbers::pi * std::numbers::sqrt3 / kShells;
 
-constexpr int kBands = 4;
+// Wavenumbers are rounded to this, so that their last bits cannot reorder a tile at one end.
+constexpr double kWavenumberUnit = 0x1p-12;
 
-// Small bricks are stacked up to this many values, so that groups are narrow in wavenumber.
-constexpr int kStackValues = 32768;
+// A lighter weight would save little, and leave that cosine far from its true value.
+constexpr double kLeastWeight = 0.05;
+constexpr int kWeightBands = 4;
 
-struct Segment {
-  std::int64_t start;
-  int size;
-  int count;  // Equal segments in a row.
+// A tile with more coefficients at k = 0 than this share sends only the first as it is.
+constexpr int kValuesPerSum = 128;
+
+// One index along an axis of a tile, after its transform.
+struct Mode {
+  double k2 = 0;
+  double weight = 1;
+  double band = 0;  // Modes whose sizes differ by design are kept in separate groups.
 };
 
-// As few segments as `longest` allows, differing by one at most, in stacks of `most` or fewer.
-std::vector<Segment> cut(std::int64_t length, int longest, int most = 1) {
-  std::vector<Segment> segments;
-  const auto parts = (length + longest - 1) / longest;
-  for (std::int64_t part = 0, start = 0; part < parts; ++part) {
-    const auto size = static_cast<int>(length / parts + (part < length % parts ? 1 : 0));
-    if (segments.empty() || segments.back().size != size || segments.back().count == most) {
-      segments.push_back({start, size, 0});
-    }
-    ++segments.back().count;
-    start += size;
+using Modes3 = std::array<std::vector<Mode>, 3>;
+
+template <class T>
+std::uint64_t digest(const std::vector<T>& values, std::uint64_t seed) {
+  return base::checksum(std::as_bytes(std::span(values)), seed);
+}
+
+// The norm of each cosine's convolution, over their rms.
+std::vector<double> weigh_cosines(std::span<const double> taps, int length) {
+  std::vector<double> correlation(length);
+  for (int lag = 0; lag < length; ++lag) {
+    for (int i = 0; i < std::ssize(taps); ++i)
+      correlation[lag] += taps[i] * circulant(taps, i, lag);
   }
-  return segments;
+  std::vector<double> weights(length, 1);
+  std::vector<double> cosine(length);
+  for (int j = 0; j < length && correlation[0] > 0; ++j) {
+    for (int i = 0; i < length; ++i) cosine[i] = unit_root(j * (2 * i + 1), 4 * length).real();
+    double squares = 0;
+    for (int a = 0; a < length; ++a) {
+      for (int b = 0; b < length; ++b) squares += cosine[a] * cosine[b] * correlation[abs(a - b)];
+    }
+    squares /= dot(cosine, cosine) * correlation[0];
+    weights[j] = std::sqrt(std::max(squares, kLeastWeight * kLeastWeight));
+  }
+  return weights;
 }
 
-// Rows are padded to whole vectors, and the padding costs as much time as values do.
-int longest_row(std::int64_t length) {
-  const auto padded = [length](int longest) {
-    const auto parts = (length + longest - 1) / longest;
-    return parts * round_up(static_cast<int>((length + parts - 1) / parts), kLanes);
-  };
-  return padded(kLongestRow) < padded(kUsualRow) ? kLongestRow : kUsualRow;
+std::vector<Mode> modes_along(const Axis& axis, const Cut& cut) {
+  const int parts = axis.complex ? 2 : 1;
+  const int length = cut.length / parts;
+  const auto weights = shared<std::vector<double>>(
+      digest(axis.taps, length), [&] { return weigh_cosines(axis.taps, length); });
+  std::vector<Mode> modes(cut.length * cut.count);
+  for (int i = 0; i < std::ssize(modes); ++i) {
+    const int j = i % cut.length / parts;
+    double k = 0;
+    if (axis.kind == Axis::Kind::spatial) {
+      k = axis.scale * std::numbers::pi * j / length;
+      modes[i].weight = (*weights)[j];
+      if (!axis.taps.empty()) modes[i].band = std::floor(kWeightBands * j / double(length));
+    } else if (axis.kind == Axis::Kind::spectral) {
+      k = axis.wavenumbers[cut.start + i];
+    } else {
+      modes[i].band = i;
+    }
+    k = std::round(k / kWavenumberUnit) * kWavenumberUnit;
+    modes[i].k2 = k * k;
+  }
+  return modes;
 }
 
-// Modes of axis 0 whose sizes differ by design are kept in separate bands.
-int band_of(int mode, int size, Role role, int rank) {
-  if (role == Role::back) return std::min(mode, rank + 1) / 2;
-  return role == Role::out ? kBands * mode / size : 0;
-}
-
-// A bundle, or a single coefficient.
+// A row or a strip.
 struct Item {
-  int band;
-  std::int64_t radius;
-  std::uint16_t offset;
-  int mode;
-  int size;
+  int band = 0;
+  double k2 = 0;
+  int index = 0;
 };
 
 // By band, then by wavenumber, up and down in turn so that no group joins two extremes.
-std::vector<Item> sorted_items(const BrickLayout& layout, Role role, int rank) {
-  const auto [n0, n1, n2] = layout.extent;
-  const auto squared = [](std::int64_t twice_mode, int size) {
-    return (twice_mode * twice_mode << 20) / (size * size);
-  };
-  std::vector<Item> all;
-  for (int i = 0; i < n0; ++i) {
-    const int band = band_of(i, n0, role, rank);
-    for (int row = 0; row < layout.plane_rows(); ++row) {
-      for (int k = 0; k < n2; k += all.back().size) {
-        const int size = k + kBundle <= n2 ? kBundle : 1;
-        const auto radius = (role == Role::back ? 0 : squared(2 * i, n0)) +
-                            squared(2 * (row % n1), n1) + squared(2 * k + size - 1, n2);
-        all.push_back({band, band % 2 == 0 ? radius : -radius,
-                       static_cast<std::uint16_t>(layout.offset(i, 0, row) + k), i, size});
+void sort(std::vector<Item>& items) {
+  std::ranges::sort(items, {}, [](const Item& item) {
+    return std::tuple(item.band, item.band % 2 == 0 ? item.k2 : -item.k2, item.index);
+  });
+}
+
+std::shared_ptr<const Cosines> cosines_of(std::span<const Mode> modes, int parts) {
+  std::vector<double> weights;
+  for (std::size_t i = 0; i < modes.size(); i += parts) weights.push_back(modes[i].weight);
+  if (weights.size() == 1) return nullptr;
+  return shared<Cosines>(digest(weights, 0), [&] { return Cosines(weights); });
+}
+
+TileLayout lay_out(const Geometry& geometry, const Modes3& modes, int row_length) {
+  TileLayout layout;
+  layout.row_length = row_length;
+  layout.complex = geometry.axes[2].complex;
+  for (int axis = 0; axis < 3; ++axis) {
+    layout.extent[axis] = static_cast<int>(modes[axis].size());
+    if (geometry.axes[axis].kind != Axis::Kind::spatial) continue;
+    const auto line = std::span(modes[axis]).first(axis == 2 ? row_length : layout.extent[axis]);
+    layout.cosines[axis] = cosines_of(line, geometry.axes[axis].complex ? 2 : 1);
+  }
+  // Strides of an odd number of cache lines spread a line of vectors over the cache's sets.
+  layout.pitch = round_up(layout.extent[2], kLanes);
+  if (layout.pitch % (8 * kLanes) == 0) layout.pitch += kLanes;
+  layout.plane = layout.pitch * layout.extent[1] | kLanes;
+
+  std::vector<Item> rows;
+  for (int i = 0; i < layout.extent[0]; ++i) {
+    for (int j = 0; j < layout.extent[1]; ++j) {
+      for (int k = 0; k < layout.extent[2]; k += row_length) {
+        const double along = modes[2][k + row_length / 2].k2 - modes[2][row_length / 2].k2;
+        rows.push_back({static_cast<int>(modes[0][i].band + modes[1][j].band),
+                        modes[0][i].k2 + modes[1][j].k2 + along,
+                        i * layout.plane + j * layout.pitch + k});
       }
     }
   }
-  std::ranges::sort(all, {}, [](const auto& c) { return std::tie(c.band, c.radius, c.offset); });
-  return all;
+  sort(rows);
+  layout.rows.resize(round_up(static_cast<int>(rows.size()), kLanes), layout.empty_row());
+  std::ranges::transform(rows, layout.rows.begin(), &Item::index);
+  return layout;
 }
 
-// Singles wait until they are as many as a bundle, so that every group but the last is full.
-std::vector<std::vector<Item>> fill_groups(const std::vector<Item>& items) {
-  std::vector<std::vector<Item>> groups;
-  std::vector<Item> waiting;
-  int placed = 0;
-  const auto place = [&](std::span<const Item> some) {
-    if (placed++ % (kGroupSize / kBundle) == 0) groups.emplace_back();
-    groups.back().insert(groups.back().end(), some.begin(), some.end());
-  };
-  for (const Item& item : items) {
-    if (item.size == kBundle) {
-      place({&item, 1});
-      continue;
+// Calls `visit(lane, mode)` for each coefficient of a strip.
+template <class Visit>
+void each_mode(const TileLayout& layout, const Modes3& modes, int strip, const Visit& visit) {
+  for (int lane = 0; lane < kLanes; ++lane) {
+    const int row = layout.rows[strip / layout.row_length * kLanes + lane];
+    if (row == layout.empty_row()) return;
+    const Mode& x = modes[0][row / layout.plane];
+    const Mode& y = modes[1][row % layout.plane / layout.pitch];
+    const Mode& z = modes[2][row % layout.plane % layout.pitch + strip % layout.row_length];
+    visit(lane, Mode{x.k2 + y.k2 + z.k2, x.weight * y.weight * z.weight, x.band + y.band + z.band});
+  }
+}
+
+struct Census {
+  double values = 0;
+  double k2 = 0;
+  double band = 0;
+  double squared_weights = 0;
+  double least_weight = INFINITY;
+
+  void add(const Census& more) {
+    values += more.values;
+    k2 += more.k2;
+    band += more.band;
+    squared_weights += more.squared_weights;
+    least_weight = std::min(least_weight, more.least_weight);
+  }
+};
+
+TileShape make_shape(std::shared_ptr<const TileLayout> layout, const Modes3& modes, int shells) {
+  TileShape shape;
+  std::vector<Census> strips(layout->strips());
+  std::vector<Item> items;
+  for (int strip = 0; strip < layout->strips(); ++strip) {
+    Census& census = strips[strip];
+    each_mode(*layout, modes, strip, [&](int lane, const Mode& mode) {
+      census.add({1, mode.k2, mode.band, mode.weight * mode.weight, mode.weight});
+      shape.largest_weight = std::max(shape.largest_weight, mode.weight);
+      if (mode.k2 == 0) shape.sums.push_back(strip * kLanes + lane);
+    });
+    items.push_back({static_cast<int>(std::round(census.band / census.values)),
+                     census.k2 / census.values, strip});
+  }
+  if (std::ssize(shape.sums) > std::max(layout->values() / kValuesPerSum, 2)) shape.sums.resize(1);
+  sort(items);
+
+  SBX_ASSERT(layout->strips() <= UINT16_MAX);
+  shape.strips.resize(round_up(layout->strips(), kGroupGranule / kLanes), layout->strips());
+  std::ranges::transform(items, shape.strips.begin(), &Item::index);
+  for (std::size_t first = 0; first < items.size(); first += kGroupStrips) {
+    Census census;
+    for (auto i = first; i < std::min(first + kGroupStrips, items.size()); ++i) {
+      census.add(strips[items[i].index]);
     }
-    waiting.push_back(item);
-    if (waiting.size() == kBundle) place(std::exchange(waiting, {}));
+    const double shell = std::min(std::sqrt(census.k2 / census.values) / kShellWidth, shells - 1.0);
+    shape.groups.push_back({static_cast<float>(census.values),
+                            static_cast<float>(1 / (census.least_weight * census.least_weight)),
+                            static_cast<std::uint8_t>(shell)});
+    shape.exposure[shape.groups.back().shell] += census.squared_weights;
   }
-  if (!waiting.empty()) place(waiting);
-  return groups;
-}
-
-void add_group(TileShape& shape, std::vector<Item> items, Role role) {
-  std::ranges::sort(items, {}, [](const Item& item) { return std::pair(-item.size, item.offset); });
-  GroupShape group{.first_offset = static_cast<int>(shape.offsets.size()), .error_gain = 0};
-  for (const Item& item : items) {
-    shape.offsets.push_back(item.offset);
-    ++(item.size == kBundle ? group.bundles : group.singles);
-    const double weight = role == Role::out ? shape.line->weights[item.mode] : 1;
-    group.error_gain = std::max(group.error_gain, static_cast<float>(1 / (weight * weight)));
-    group.planes = std::max(group.planes, item.mode + 1);
-    if (item.mode < shape.first_idle_plane) shape.first_idle_group = shape.groups.size() + 1;
+  shape.one_sum = shape.sums.size() == 1 && layout->row_length == layout->extent[2];
+  for (int axis = 0; axis < 3; ++axis) {
+    shape.one_sum &= layout->cosines[axis] != nullptr || layout->extent[axis] == 1;
   }
-  shape.groups.push_back(group);
-}
-
-TileShape make_shape(const BrickLayout& layout, Role role, const Pairing* pairing) {
-  const auto [n0, n1, n2] = layout.extent;
-  TileShape shape{layout, {}, wave_basis(n0), wave_basis(n1), wave_basis(n2), {}, {}};
-  if (role != Role::alone) {
-    shape.line = shared<LineModel>(std::pair(pairing->taps_checksum, n0),
-                                   [&] { return model_line(*pairing->taps, layout.extent[0]); });
-    shape.across = {shape.line, role == Role::out ? &shape.line->out : &shape.line->back};
-  }
-  const int rank = role == Role::back ? shape.line->rank : n0;
-  shape.first_idle_plane = std::min(round_up(rank, 2), n0);
-  for (auto& items : fill_groups(sorted_items(layout, role, rank))) {
-    add_group(shape, std::move(items), role);
-  }
-  shape.offsets.shrink_to_fit();
-  for (auto group = shape.first_idle_group; group < shape.groups.size(); ++group) {
-    shape.idle_count += shape.members(group).size();
-  }
+  shape.layout = std::move(layout);
   return shape;
+}
+
+std::shared_ptr<const TileShape> shape_of(const Geometry& geometry, const Modes3& modes,
+                                          int row_length, int shells) {
+  const auto& [x, y, z] = geometry.axes;
+  const std::vector<std::int64_t> sizes{
+      std::ssize(modes[0]),     std::ssize(modes[1]),     std::ssize(modes[2]),     row_length,
+      static_cast<int>(x.kind), static_cast<int>(y.kind), static_cast<int>(z.kind), z.complex};
+  const auto across = digest(modes[1], digest(modes[0], digest(sizes, 0)));
+  const auto whole = digest(modes[2], across);
+  // Tiles that differ only in their wavenumbers along a single row have the same order of rows.
+  const bool single = z.kind == Axis::Kind::spectral && row_length == std::ssize(modes[2]);
+  return shared<TileShape>(std::pair(whole, shells), [&] {
+    const auto make = [&] { return lay_out(geometry, modes, row_length); };
+    return make_shape(shared<TileLayout>(single ? across : whole, make), modes, shells);
+  });
 }
 
 }  // namespace
 
-Tiling cut_into_tiles(const Index3& extent, Role role, const Pairing* pairing) {
-  const std::uint64_t taps = role == Role::alone ? 0 : pairing->taps_checksum;
-  const int row = longest_row(extent[2]);
-  Tiling tiling;
-  for (const auto& x : cut(extent[0], kMostPlanes)) {
-    for (const auto& y : cut(extent[1], kLargestPlane / round_up(row, kLanes))) {
-      const int most = std::max(kStackValues / (x.size * y.size * round_up(row, kLanes)), 1);
-      for (const auto& z : cut(extent[2], row, most)) {
-        const BrickLayout layout{{x.size, y.size, z.size}, z.count, kBundle};
-        auto shape = shared<TileShape>(std::tuple(layout.extent, layout.count, role, taps),
-                                       [&] { return make_shape(layout, role, pairing); });
-        const Box box{{x.start, y.start, z.start},
-                      {x.size, y.size, std::int64_t{z.size} * z.count}};
-        tiling.tiles.push_back({box, tiling.groups, shape});
-        tiling.groups += shape->groups.size();
+Tiling::Tiling(const Geometry& geometry, int shells) {
+  for (int axis = 0; axis < 3; ++axis) {
+    const Axis& along = geometry.axes[axis];
+    SBX_ASSERT(along.kind != Axis::Kind::spectral ||
+               std::ssize(along.wavenumbers) == geometry.extent[axis]);
+    SBX_ASSERT(along.kind != Axis::Kind::modes || axis == 0);
+    SBX_ASSERT(!along.complex || (axis == 2 && geometry.extent[2] % 2 == 0));
+  }
+  const auto cuts = cut_into_tiles(geometry);
+  Modes3 modes;
+  for (const Cut& x : cuts[0]) {
+    modes[0] = modes_along(geometry.axes[0], x);
+    for (const Cut& y : cuts[1]) {
+      modes[1] = modes_along(geometry.axes[1], y);
+      for (const Cut& z : cuts[2]) {
+        modes[2] = modes_along(geometry.axes[2], z);
+        const Box box{{x.start, y.start, z.start}, {x.length, y.length, z.length * z.count}};
+        tiles.push_back({box, shape_of(geometry, modes, z.length, shells)});
       }
     }
   }
-  return tiling;
+  for (const Tile& tile : tiles) {
+    for (int shell = 0; shell < kShells; ++shell) exposure[shell] += tile.shape->exposure[shell];
+    for (const GroupShape& group : tile.shape->groups) {
+      values[group.shell] += group.values;
+      error_gain += group.error_gain * group.values / static_cast<double>(volume(geometry.extent));
+    }
+  }
 }
 
 }  // namespace sbx::codec

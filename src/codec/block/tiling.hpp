@@ -1,90 +1,84 @@
 // Cuts a block into tiles that fit the cache, and a tile's coefficients into groups that are alike.
+//
+// A *row* is a piece of a tile along axis 2. Once axes 0 and 1 are transformed, the rows are sorted
+// by wavenumber, and each `kLanes` of them are transposed. A *strip* is one position of those rows:
+// `kLanes` adjacent coefficients with nearly the same |k|. A *group* is a run of like strips.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <span>
-#include <type_traits>
 #include <vector>
 
-#include "codec/block/line_model.hpp"
-#include "codec/block/pairing.hpp"
-#include "codec/kernels/brick.hpp"
-#include "sbx/box.hpp"
+#include "codec/block/cosines.hpp"
+#include "codec/block/geometry.hpp"
+#include "codec/block/run.hpp"
 
 namespace sbx::codec {
 
-/// Which basis axis 0 uses. The paired axis, if there is one, has been made axis 0.
-enum class Role : std::uint8_t { alone, out, back };
+inline constexpr int kGroupStrips = kGroupSize / kLanes;
 
-/// Coefficients that are neighbours along axis 2 are moved this many at a time.
-inline constexpr int kBundle = 4;
+/// A group has a multiple of this many places. A tile's last one is filled up with an empty strip.
+inline constexpr int kGroupGranule = 64;
 
-/// Where a group's coefficients lie in the layout: its bundles, then those that fill no bundle.
-struct Members {
-  std::span<const std::uint16_t> bundles;
-  std::span<const std::uint16_t> singles;
+/// How a tile's values lie in the work space, and how they become strips.
+struct TileLayout {
+  std::array<int, 3> extent{};
+  int row_length = 0;  ///< It divides `extent[2]`.
+  int pitch = 0;       ///< The stride of axis 1,
+  int plane = 0;       ///< and of axis 0. One empty row follows the last plane.
+  bool complex = false;
+  std::array<std::shared_ptr<const Cosines>, 3> cosines;  ///< Null where none are taken.
+  /// Where each row starts, in their order. The empty row fills up the last `kLanes`.
+  std::vector<std::int32_t> rows;
 
-  [[nodiscard]] int size() const {
-    return static_cast<int>(kBundle * bundles.size() + singles.size());
-  }
-
-  /// Calls `visit(place in the group, offset in the layout, count)`.
-  template <class Visit>
-  void each(const Visit& visit) const {
-    int place = 0;
-#pragma GCC unroll 4
-    for (const int offset : bundles) {
-      visit(place, offset, std::integral_constant<int, kBundle>());
-      place += kBundle;
-    }
-#pragma GCC unroll 4
-    for (const int offset : singles) visit(place++, offset, std::integral_constant<int, 1>());
-  }
+  [[nodiscard]] int empty_row() const { return extent[0] * plane; }
+  [[nodiscard]] int values() const { return extent[0] * extent[1] * extent[2]; }
+  [[nodiscard]] int strips() const { return static_cast<int>(rows.size()) / kLanes * row_length; }
 };
 
 struct GroupShape {
-  int first_offset = 0;
-  int bundles = 0;
-  int singles = 0;
-  /// The most that a unit of squared error in the group adds to the plain squared error.
+  float values = 0;  ///< Its places that hold a coefficient.
+  /// What a unit of squared error in the group adds to the plain squared error, at most.
   float error_gain = 1;
-  int planes = 0;  ///< It has no mode of axis 0 from this one on.
+  std::uint8_t shell = 0;
 };
 
-struct TileShape {
-  BrickLayout layout;
-  std::shared_ptr<const LineModel> line;     ///< Null for `Role::alone`.
-  std::shared_ptr<const ExactBasis> across;  ///< The bases of axes 0, 1 and 2.
-  std::shared_ptr<const WaveBasis> columns;
-  std::shared_ptr<const WaveBasis> rows;
-  std::vector<std::uint16_t> offsets;  ///< The members of each group in turn.
-  std::vector<GroupShape> groups;
-  /// Of a returning block: the groups from here on, and the planes, that should hold only
-  /// round-off.
-  std::size_t first_idle_group = 0;
-  int first_idle_plane = 0;
-  int idle_count = 0;  ///< The coefficients in those groups.
+/// For each shell, the sum of its coefficients' squared weights. White noise of variance 1 in the
+/// values is that much noise to the shell.
+using Exposure = std::array<double, kShells>;
 
-  [[nodiscard]] Members members(std::size_t group) const {
-    const auto& shape = groups[group];
-    const auto own = std::span(offsets).subspan(shape.first_offset);
-    return {own.first(shape.bundles), own.subspan(shape.bundles, shape.singles)};
+struct TileShape {
+  std::shared_ptr<const TileLayout> layout;
+  std::vector<std::uint16_t> strips;  ///< Of each group in turn.
+  std::vector<GroupShape> groups;
+  /// The coefficients at k = 0, which are sent as they are. An error in the mean of a force meets
+  /// no restoring force, so the field's mean would wander.
+  std::vector<int> sums;
+  bool one_sum = false;  ///< There is just one, and it stands for the mean of the tile's values.
+  Exposure exposure{};
+  double largest_weight = 1;
+
+  [[nodiscard]] std::span<const std::uint16_t> strips_of(std::size_t group) const {
+    const auto rest = std::span(strips).subspan(group * kGroupStrips);
+    return rest.first(std::min<std::size_t>(rest.size(), kGroupStrips));
   }
 };
 
 struct Tile {
   Box box;
-  std::size_t first_group = 0;
   std::shared_ptr<const TileShape> shape;
 };
 
 struct Tiling {
-  std::vector<Tile> tiles;
-  std::size_t groups = 0;
-};
+  /// Shells from `shells` on are counted with the last one before.
+  Tiling(const Geometry& geometry, int shells);
 
-/// Both legs of a pair get the same boxes.
-Tiling cut_into_tiles(const Index3& extent, Role role, const Pairing* pairing);
+  std::vector<Tile> tiles;
+  std::array<double, kShells> values{};  ///< In each shell.
+  Exposure exposure{};
+  double error_gain = 0;  ///< The mean of the groups'.
+};
 
 }  // namespace sbx::codec

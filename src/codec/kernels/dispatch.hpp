@@ -6,7 +6,7 @@
 namespace sbx::codec {
 
 template <class T, class ForFloat, class ForDouble>
-auto& for_type(ForFloat& for_float, ForDouble& for_double) {
+auto for_type(ForFloat for_float, ForDouble for_double) {
   if constexpr (std::is_same_v<T, float>) {
     return for_float;
   } else {

@@ -37,7 +37,7 @@ HWY_INLINE Ints look_up(const std::uint32_t* table, Ints index) {
 
 // Where four registers hold the table, shuffles beat a gather.
 HWY_INLINE Ints look_up_symbol(const RansTable& table, Ints symbol) {
-#if HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_AVX3_DL
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
   const auto lane = hn::IndicesFromVec(kI, low_bits_of(symbol, 4));
   const auto quarter = [&](int q) HWY_ATTR {
     return hn::TableLookupLanes(load(&table.by_symbol[q * kN]), lane);
@@ -57,7 +57,7 @@ HWY_INLINE std::uint32_t bits_of(Mask mask) {
   return bits[0];
 }
 
-#if HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_AVX3_DL
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
 
 // Moves the lanes of `mask` to the front.
 HWY_INLINE Ints gather_front(Ints v, Mask mask) { return hn::Compress(v, mask); }

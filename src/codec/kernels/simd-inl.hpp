@@ -45,19 +45,26 @@ HWY_INLINE auto min_of(V v) {
   return hn::GetLane(hn::MinOfLanes(hn::DFromV<V>(), v));
 }
 
+template <class V>
+HWY_NOINLINE V fused_lane_by_lane(V a, V b, V c) {
+  constexpr hn::DFromV<V> kD;
+  hn::TFromV<V> lanes[3][hn::MaxLanes(kD)];
+  hn::StoreU(a, kD, lanes[0]);
+  hn::StoreU(b, kD, lanes[1]);
+  hn::StoreU(c, kD, lanes[2]);
+  for (std::size_t i = 0; i < hn::MaxLanes(kD); ++i) {
+    lanes[2][i] = std::fma(lanes[0][i], lanes[1][i], lanes[2][i]);
+  }
+  return hn::LoadU(kD, lanes[2]);
+}
+
 /// `c + kSign a b`, rounded once on every target, so that any CPU gives the same bits.
-template <int kSign = 1>
-HWY_INLINE Floats fused(Floats a, Floats b, Floats c) {
+template <int kSign = 1, class V>
+HWY_INLINE V fused(V a, V b, V c) {
 #if HWY_NATIVE_FMA && HWY_TARGET != HWY_SCALAR && HWY_TARGET != HWY_EMU128
   return kSign > 0 ? hn::MulAdd(a, b, c) : hn::NegMulAdd(a, b, c);
 #else
-  float lanes[3][kN];
-  hn::StoreU(a, kF, lanes[0]);
-  hn::StoreU(b, kF, lanes[1]);
-  hn::StoreU(c, kF, lanes[2]);
-  for (int i = 0; i < kN; ++i)
-    lanes[2][i] = std::fma(kSign * lanes[0][i], lanes[1][i], lanes[2][i]);
-  return hn::LoadU(kF, lanes[2]);
+  return fused_lane_by_lane(kSign > 0 ? a : hn::Neg(a), b, c);
 #endif
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "codec/block/general.hpp"
 #include "comm/machines.hpp"
 #include "run/access.hpp"
 #include "spectral/layout/lines.hpp"

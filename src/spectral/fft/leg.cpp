@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "codec/block/general.hpp"
+#include "codec/block/block_codec.hpp"
 #include "run/access.hpp"
 #include "sbx/complex.hpp"
 
@@ -61,7 +61,8 @@ template <class R>
 Leg<R>::Leg(Stages<R>& stages, Rounds rounds)
     : waits_(&stages.waits()),
       plan_(run::exchanger_of(stages.run())
-                .template plan<R>(rounds.layout, {.codec = codec::general_codec<R>()})),
+                .template plan<R>(rounds.layout,
+                                  {.codec = std::make_shared<codec::BlockCodec<R>>(nullptr, 1)})),
       sent_ends_(std::move(rounds.sent_ends)),
       received_ends_(std::move(rounds.received_ends)) {}
 

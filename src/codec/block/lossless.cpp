@@ -1,7 +1,6 @@
-#include "codec/block/exact.hpp"
+#include "codec/block/lossless.hpp"
 
 #include <bit>
-#include <cstring>
 
 #include "codec/block/cursor.hpp"
 
@@ -27,24 +26,6 @@ T from_magnitude(Bits<T> bits) {
 }
 
 }  // namespace
-
-template <class T>
-void encode_raw(View<const T> block, base::ByteWriter& out) {
-  Run<T> values;
-  for (Cursor cursor(block); const int count = cursor.next_count();) {
-    cursor.read(values);
-    out.put_bytes(std::as_bytes(std::span(values.data(), count)));
-  }
-}
-
-template <class T>
-void decode_raw(base::ByteReader& in, View<T> block) {
-  Run<T> values;
-  for (Cursor cursor(block); const int count = cursor.next_count();) {
-    std::memcpy(values.data(), in.get_bytes(count * sizeof(T)).data(), count * sizeof(T));
-    cursor.write(values);
-  }
-}
 
 template <class T>
 void encode_lossless(View<const T> block, base::ByteWriter& out) {
@@ -78,10 +59,6 @@ void decode_lossless(base::ByteReader& in, View<T> block) {
   }
 }
 
-template void encode_raw(View<const float>, base::ByteWriter&);
-template void encode_raw(View<const double>, base::ByteWriter&);
-template void decode_raw(base::ByteReader&, View<float>);
-template void decode_raw(base::ByteReader&, View<double>);
 template void encode_lossless(View<const float>, base::ByteWriter&);
 template void encode_lossless(View<const double>, base::ByteWriter&);
 template void decode_lossless(base::ByteReader&, View<float>);

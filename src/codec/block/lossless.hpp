@@ -1,15 +1,10 @@
-// The two levels that keep every bit.
+// The method that keeps every bit.
 #pragma once
 
 #include "base/bytes.hpp"
 #include "sbx/box.hpp"
 
 namespace sbx::codec {
-
-template <class T>
-void encode_raw(View<const T> block, base::ByteWriter& out);
-template <class T>
-void decode_raw(base::ByteReader& in, View<T> block);
 
 /// Drops the exponent bits that a run of values has in common. A noisy mantissa cannot shrink.
 template <class T>

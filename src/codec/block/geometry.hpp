@@ -1,0 +1,39 @@
+// What a coder knows of its block. Both ends must be given the same.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "sbx/box.hpp"
+
+namespace sbx::codec {
+
+/// Noise can be given for this many shells of |k|, which divide 0 to pi sqrt(3) evenly.
+inline constexpr int kShells = 16;
+
+struct Axis {
+  enum class Kind : std::uint8_t {
+    spatial,   ///< The codec takes cosines along it.
+    spectral,  ///< Each index is a wavenumber already.
+    modes,     ///< Each index is a plane of its own. Only for axis 0.
+  };
+
+  Kind kind = Kind::spatial;
+  /// Spectral: in radians a cell, for each index. Along axis 2, that is each real number.
+  std::vector<double> wavenumbers{};
+  /// Spatial: the grid's smallest spacing over this axis's.
+  double scale = 1;
+  /// Spatial: a periodic convolution along it, if the receiver uses nothing else of the block.
+  /// Each cosine then gets the more noise, the less of it the convolution passes.
+  std::vector<double> taps{};
+  /// Spatial axis 2 holds real and imaginary parts in turn.
+  bool complex = false;
+};
+
+struct Geometry {
+  Index3 extent{};
+  std::array<Axis, 3> axes{};
+};
+
+}  // namespace sbx::codec

@@ -1,0 +1,70 @@
+// Takes a tile's groups through the stages, and charges each for its error.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "codec/block/allocation.hpp"
+#include "codec/block/history.hpp"
+#include "codec/block/report.hpp"
+#include "codec/block/rice.hpp"
+
+namespace sbx::codec {
+
+/// What only the sender keeps of a group.
+struct GroupNotes {
+  std::array<Spacing, 2> shaped_on{};  ///< The lattices of the last two errors.
+  Spacing prepaid = Spacing::none;     ///< The coarsest on which its open errors were charged.
+  std::uint8_t usual_bits = 0;         ///< For a value, in quarters, at the last fit.
+  bool due = true;                     ///< For a new fit.
+};
+
+/// What all groups of a block share in one step.
+struct BlockStep {
+  std::array<Noise, kShells> noise;
+  Spacings spacings;
+  double gain = 0;
+  bool white = false;
+  Allocation& allocation;
+  base::ByteWriter side;  ///< For all but the residuals.
+  RiceEncoder& rice;
+
+  Report report{};
+  double plain_squares = 0;
+  std::uint64_t digest = 0;
+};
+
+/// A part that is far below the lattice is not worth sending in every step. But always leaving it
+/// out is an error that follows the field, and grows linearly. So it goes with this chance, divided
+/// by it: that is right on average, and the errors of two steps are independent again.
+/// `rms` is in units of the size at which the chance would reach 1.
+constexpr double chance_to_send(double rms) { return rms < 0.25 ? rms : 1; }
+
+class GroupEncoder {
+ public:
+  /// The tile was divided by its own chance, which is `1 / boost`. Its history is `age` steps old.
+  GroupEncoder(BlockStep& step, TileHistory& history, bool revised, double boost, int age)
+      : step_(step), pass_(history, revised), revised_(revised), boost_(boost), age_(age) {}
+
+  /// With `deliver`, the group's strips end up as the receiver's. False if they are too large.
+  template <class W>
+  bool encode(const GroupShape& shape, std::span<const std::uint16_t> which, std::uint64_t key,
+              GroupHistory& history, GroupNotes& notes, W* strips, bool deliver);
+
+  void finish() { pass_.finish(); }
+
+ private:
+  void charge(const GroupShape& shape, Spacing spacing, double harmful, double plain);
+  void round_shaped(const GroupShape& shape, Spacing spacing, std::uint64_t key, GroupNotes& notes);
+  Filter next_filter(const Filter& old, const Noise& noise, bool faint, GroupNotes& notes);
+  std::size_t send(const Filter& filter, Spacing spacing, GroupHistory& history);
+
+  BlockStep& step_;
+  Workspace& work_ = Workspace::of_thread();
+  TileHistory::Pass pass_;
+  bool revised_;
+  double boost_;
+  int age_;
+};
+
+}  // namespace sbx::codec

@@ -1,0 +1,50 @@
+// From a group's coefficients to points of a lattice of spacing 1, and back.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "codec/block/run.hpp"
+
+namespace sbx::codec {
+
+/// The work space for one group.
+struct Group {
+  int count = 0;
+  bool split = false;  ///< `points` holds the coefficients' whole parts, and `values` the rest.
+  Run<float> values{};
+  Run<float> dither{};
+  Run<std::int32_t> points{};
+  Run<std::int32_t> residuals{};
+  Run<std::int32_t> errors{};  ///< The last two rounding errors of each coefficient, in one word.
+};
+
+/// No group's coefficients may have a larger norm.
+inline constexpr double kLargestNorm = 0x1p30;
+
+inline constexpr int kErrorBits = 5;
+inline constexpr Range kErrorsRange{0, 2 * kErrorBits};
+
+/// Takes these strips times `scale`, and returns their sum of squares.
+template <class W>
+float gather(const W* strips, std::span<const std::uint16_t> which, double scale, Group& group);
+
+/// Rounds with dither, and returns the sum of the squared errors.
+float quantise(Group& group, std::uint64_t key);
+
+/// The same, but it first adds the last two errors, times `taps`. It moves `group.errors` on.
+float quantise_shaped(Group& group, std::uint64_t key, std::array<float, 2> taps);
+
+/// Writes the points less their dither, times `scale`.
+template <class W>
+void scatter(const Group& group, double scale, std::span<const std::uint16_t> which, W* strips);
+
+template <class W>
+void scatter_zeros(std::span<const std::uint16_t> which, W* strips) {
+  for (const int strip : which) {
+    for (int lane = 0; lane < kLanes; ++lane) strips[strip * kLanes + lane] = 0;
+  }
+}
+
+}  // namespace sbx::codec

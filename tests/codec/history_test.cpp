@@ -1,0 +1,107 @@
+#include <gtest/gtest.h>
+#include <malloc.h>
+
+#include "link.hpp"
+#include "sbx/error.hpp"
+
+namespace sbx::codec {
+namespace {
+
+constexpr Index3 kBlock{16, 12, 29};
+constexpr Request kAmple{.noise = {1e-4}, .memory_bytes = 1 << 24};
+
+double bits_after_learning(std::int64_t memory_bytes) {
+  Link<float> link(kBlock);
+  for (int step = 0; step < 60; ++step) {
+    link.send(Waves(6).at<float>(kBlock, step), {.noise = {1e-4}, .memory_bytes = memory_bytes});
+  }
+  return link.bits();
+}
+
+TEST(History, MoreMemorySavesMoreBits) {
+  const double none = bits_after_learning(0);
+  const double some = bits_after_learning(volume(kBlock));
+  const double ample = bits_after_learning(8 * volume(kBlock));
+  EXPECT_LT(some, 0.85 * none);
+  EXPECT_LT(ample, 0.75 * some);
+}
+
+std::int64_t heap_bytes() {
+  return static_cast<std::int64_t>(mallinfo2().uordblks + mallinfo2().hblkhd);
+}
+
+TEST(History, StaysInsideItsAllowanceWhenThatShrinks) {
+  constexpr Index3 kLarge{32, 32, 64};
+  const auto first = Waves(7).at<float>(kLarge, 0);
+  const auto second = Waves(7).at<float>(kLarge, 10);
+  auto values = first;
+  const auto run = [&](Link<float>& link, std::int64_t allowance) {
+    for (int step = 0; step < 20; ++step) {
+      const auto angle = 0.1F * static_cast<float>(link.step);
+      for (std::size_t i = 0; i < values.size(); ++i) {
+        values[i] = first[i] * std::cos(angle) + second[i] * std::sin(angle);
+      }
+      link.send(values, {.noise = {1e-6}, .memory_bytes = allowance});
+    }
+  };
+  Link<float> other(kLarge);
+  run(other, 400'000);  // Grows the thread's work space.
+  Link<float> link(kLarge);
+  run(link, 0);
+  const auto heap_at_start = heap_bytes();
+  for (const std::int64_t allowance : {200'000, 50'000}) {
+    run(link, allowance);
+    EXPECT_LT(heap_bytes() - heap_at_start, 2 * allowance + 20'000);
+  }
+}
+
+TEST(History, DoesNotChangeWhatArrives) {
+  Link<float> with(kBlock);
+  Link<float> without(kBlock);
+  for (int step = 0; step < 10; ++step) {
+    with.send(Waves(8).at<float>(kBlock, step), kAmple);
+    without.send(Waves(8).at<float>(kBlock, step), {.noise = {kAmple.noise.rms}});
+    ASSERT_TRUE(with.delivered == without.delivered);
+  }
+}
+
+TEST(History, SurvivesGapsAndChangesOfEffortAndSpacing) {
+  Link<float> link(kBlock);
+  std::mt19937 random(9);
+  for (int step = 0; step < 150; ++step) {
+    if (random() % 20 == 0) ++link.step;
+    Request request = kAmple;
+    request.noise.rms *= std::exp2(random() % 10 == 0 ? 12 : random() % 3);
+    if (random() % 20 == 0) request.effort = static_cast<Effort>(random() % 3);
+    const auto errors = link.send(Waves(9).at<float>(kBlock, step), request);
+    ASSERT_LE(errors.rms, link.bound_rms.value_or(0));
+  }
+}
+
+TEST(History, AMissedOrRepeatedBlockHalts) {
+  for (const bool repeat : {false, true}) {
+    Link<float> link(kBlock);
+    for (int step = 0; step < 5; ++step) link.send(Waves(11).at<float>(kBlock, step), kAmple);
+    if (!repeat) {
+      link.encode(Waves(11).at<float>(kBlock, 5), kAmple);
+      link.encode(Waves(11).at<float>(kBlock, 6), kAmple);
+    }
+    EXPECT_THROW(link.decode(), Error);
+  }
+}
+
+TEST(History, ABlockFromAnotherHistoryHalts) {
+  Link<float> ours(kBlock);
+  Link<float> theirs(kBlock);
+  for (int step = 0; step < 20; ++step) {
+    ours.send(Waves(12).at<float>(kBlock, step), kAmple);
+    theirs.send(Waves(12).at<float>(kBlock, step + 0.01), kAmple);
+  }
+  theirs.encode(Waves(12).at<float>(kBlock, 20.01), kAmple);
+  ours.payload = theirs.payload;
+  ours.step = theirs.step;
+  EXPECT_THROW(ours.decode(), Error);
+}
+
+}  // namespace
+}  // namespace sbx::codec

@@ -1,0 +1,166 @@
+// Where the noise goes, in wavenumber and in time, and whether the charge covers its harm.
+#include <gtest/gtest.h>
+
+#include <complex>
+
+#include "link.hpp"
+
+namespace sbx::codec {
+namespace {
+
+constexpr Index3 kBlock{24, 20, 32};
+
+double mean_square(const std::vector<float>& values) {
+  return std::inner_product(values.begin(), values.end(), values.begin(), 0.0) /
+         static_cast<double>(values.size());
+}
+
+// Of the difference between neighbours along axis 2, against the values': it rises with |k|.
+double roughness(const std::vector<float>& values) {
+  std::vector<float> differences;
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    if (i % kBlock[2] > 0) differences.push_back(values[i] - values[i - 1]);
+  }
+  return mean_square(differences) / mean_square(values);
+}
+
+TEST(Shells, TestNoiseHasTheSizeAndColourOfRealNoise) {
+  BlockCodec<float> codec;
+  const Site site{.box = {{}, kBlock}};
+  std::vector<double> counts(kShells);
+  codec.count(site, counts);
+  const auto values = Waves(1).at<float>(kBlock, 0, 1000);
+  std::vector<double> roughnesses;
+  for (const int shell : {4, 8, 12}) {
+    std::vector<double> rms(kShells, 0.003);
+    rms[shell] = 1;
+    std::vector<float> test(values.size());
+    codec.add_noise(site, 1, rms, dense_view<float>(test, kBlock));
+    EXPECT_NEAR(mean_square(test) * volume(kBlock) / counts[shell], 1, 0.12);
+
+    std::vector<Noise> noise;
+    for (const double one : rms) noise.push_back({one});
+    Link<float> link(kBlock);
+    link.encode(dense_view<const float>(values, kBlock), {.noise = noise, .white = true});
+    link.decode();
+    auto real = link.delivered;
+    std::ranges::transform(real, values, real.begin(), std::minus());
+    EXPECT_NEAR(link.charges[shell] / counts[shell], 1, 0.12);
+    EXPECT_NEAR(mean_square(real) / link.charge(), 1, 0.02);
+    EXPECT_NEAR(roughness(real) / roughness(test), 1, 0.1);
+    roughnesses.push_back(roughness(real));
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(roughnesses));
+}
+
+TEST(Weights, NoiseIsLouderWhereTheConvolutionIsBlindAndHarmsNoMore) {
+  constexpr int kLine = 72;
+  const auto taps = second_derivative(kLine);
+  Link<float> link(Geometry{kBlock, {Axis{.taps = taps}}});
+  const auto values = Waves(2).at<float>(kBlock, 0);
+  EXPECT_GT(link.send(values, {.noise = {1e-3}}).rms, 2e-3);
+  const auto plane = kBlock[1] * kBlock[2];
+  double squares = 0;
+  for (std::int64_t at = 0; at < kLine * plane; ++at) {
+    double sum = 0;
+    for (std::int64_t j = 0; j < kBlock[0]; ++j) {
+      const auto from = j * plane + at % plane;
+      sum += taps[(at / plane - j + kLine) % kLine] * (link.delivered[from] - values[from]);
+    }
+    squares += sum * sum;
+  }
+  const double gain = std::inner_product(taps.begin(), taps.end(), taps.begin(), 0.0);
+  EXPECT_NEAR(squares / gain / volume(kBlock) / link.charge(), 1, 0.05);
+}
+
+// Each value drives an oscillator of its own, whose energy is the harm.
+struct Oscillators {
+  static constexpr double kTurn = 0.5;
+  static constexpr double kSpread = 0.1;
+
+  static Noise noise(double rms, bool shaped) {
+    if (!shaped) return {rms};
+    const double tap = -2 * std::cos(kTurn);
+    const double off = tap + 2 * std::cos(kTurn + kSpread);
+    return {rms, {tap, 1}, off * off};
+  }
+
+  void drive(const std::vector<float>& delivered, const std::vector<float>& values) {
+    for (std::size_t i = 0; i < states.size(); ++i) {
+      states[i] = states[i] * std::polar(1.0, kTurn + kSpread) + double{delivered[i] - values[i]};
+    }
+  }
+
+  [[nodiscard]] double energy() const {
+    double sum = 0;
+    for (const auto state : states) sum += std::norm(state);
+    return sum / static_cast<double>(states.size());
+  }
+
+  std::vector<std::complex<double>> states = decltype(states)(volume(kBlock));
+};
+
+struct Outcome {
+  double bits = 0;
+  double energy = 0;
+  double charged = 0;
+};
+
+// The data cannot be predicted. The noise changes now and then, and a step in `gap` is missed.
+Outcome drive_oscillators(bool shaped, int gap) {
+  Link<float> link(kBlock);
+  Oscillators oscillators;
+  Outcome outcome;
+  auto values = Waves(3).at<float>(kBlock, 0);
+  std::mt19937 random(1);
+  for (int step = 0; step < 500; ++step) {
+    std::shuffle(values.begin(), values.end(), random);
+    if (step % gap == gap - 1) ++link.step;
+    const auto noise = Oscillators::noise(step / 7 % 2 == 0 ? 1e-3 : 1.3e-3, shaped);
+    const auto errors = link.send(values, {.noise = noise, .memory_bytes = 1 << 20});
+    EXPECT_LE(errors.rms, link.bound_rms);
+    oscillators.drive(link.delivered, values);
+    outcome = {link.bits(), oscillators.energy(), outcome.charged + link.charge()};
+    EXPECT_LT(outcome.energy, 1.05 * outcome.charged) << step;
+  }
+  return outcome;
+}
+
+TEST(Shaping, SavesBitsAndIsChargedItsHarmAtEveryStep) {
+  const Outcome plain = drive_oscillators(false, 1000);
+  const Outcome shaped = drive_oscillators(true, 1000);
+  EXPECT_LT(shaped.bits, plain.bits - 2.5);
+  EXPECT_LT(shaped.charged, 1.7 * plain.charged);
+  EXPECT_GT(shaped.energy, 0.8 * shaped.charged);
+}
+
+TEST(Shaping, IsChargedForTheErrorsThatAGapLeavesOpen) {
+  const Outcome outcome = drive_oscillators(true, 160);
+  EXPECT_GT(outcome.energy, 0.7 * outcome.charged);
+}
+
+TEST(Silence, AFaintTileTakesFewBytesAndArrivesOnAverageWithItsMean) {
+  constexpr int kSteps = 4000;
+  constexpr Index3 kExtent{8, 16, 16};
+  auto values = Waves(4).at<float>(kExtent, 0, 0.05);
+  for (auto& value : values) value += 0.01F;
+  Link<float> link(kExtent);
+  double along = 0;
+  double bytes = 0;
+  double squares = 0;
+  double charged = 0;
+  for (int step = 0; step < kSteps; ++step) {
+    const auto errors = link.send(values, {.noise = {1}});
+    ASSERT_LT(std::abs(errors.mean), 1e-6);
+    bytes += static_cast<double>(link.payload.size()) / kSteps;
+    along += std::inner_product(values.begin(), values.end(), link.delivered.begin(), 0.0);
+    squares += errors.rms * errors.rms;
+    charged += link.charge();
+  }
+  EXPECT_NEAR(along / kSteps / volume(kExtent) / mean_square(values), 1, 0.15);
+  EXPECT_NEAR(squares / charged, 1, 0.1);
+  EXPECT_LT(bytes, 40);
+}
+
+}  // namespace
+}  // namespace sbx::codec

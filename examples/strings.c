@@ -34,6 +34,13 @@ static sbx_status energy(void* context, double* share) {
   return SBX_OK;
 }
 
+/* One receiver, at the first node. */
+static sbx_status sample(void* context, double* samples) {
+  const int rank = *(const int*)context;
+  if (rank == 0) samples[0] = u[0];
+  return SBX_OK;
+}
+
 int main(int argc, char** argv) {
   int rank = 0, ranks = 0, threads = 0;
   MPI_Init_thread(&argc, &argv, MPI_THREAD_FUNNELED, &threads);
@@ -59,22 +66,12 @@ int main(int argc, char** argv) {
   field.values = v;
   sbx_check(sbx_protect_field(run, &field));
 
-  int64_t done = 0;
-  sbx_calibration calibration;
-  sbx_check(sbx_restore(run, &done));
-  if (done > STEPS) {
-    fputs("the store is past the last step\n", stderr);
-    MPI_Abort(MPI_COMM_WORLD, SBX_BAD_INPUT);
-  }
-  sbx_check(sbx_calibrate(run, &(sbx_experiment){.step = step, .energy = energy}, &calibration));
-  for (; done < STEPS; ++done) {
-    double share = 0;
-    step(NULL, done);
-    if (sbx_wants_energy(run)) energy(NULL, &share);
-    sbx_check(sbx_end_step(run, sbx_wants_energy(run) ? &share : NULL, NULL));
-  }
-  sbx_check(sbx_finish(run));
+  const sbx_traces traces = {.receivers = (int64_t[]){0}, .count = rank == 0, .sample = sample};
+  const sbx_solver solver = {.step = step, .energy = energy, .context = &rank, .traces = traces};
+  sbx_check(sbx_solve(run, &solver));
+  sbx_trace_table recorded;
+  sbx_check(sbx_get_traces(run, 0, 1, 0, &recorded));
+  if (rank == 0) printf("u = %.6f, and %.6f half way\n", u[0], recorded.samples[STEPS / 2 - 1]);
   sbx_run_destroy(run);
-  if (rank == 0) printf("u = %.6f\n", u[0]);
   MPI_Finalize();
 }

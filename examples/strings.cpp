@@ -51,15 +51,16 @@ void simulate(int rank, int ranks) {
     return sum / 2;
   };
 
-  std::int64_t done = run.restore();
-  if (done > steps) throw sbx::Error(sbx::Exit::bad_input, "the store is past the last step");
-  run.calibrate({.step = step, .energy = energy});
-  for (; done < steps; ++done) {
-    step(done);
-    run.end_step(run.wants_energy() ? std::optional(sbx::Energy{energy()}) : std::nullopt);
-  }
-  run.finish();
-  if (rank == 0) std::printf("u = %.6f\n", u[0]);
+  // One receiver, at the first node.
+  sbx::Traces traces{.sample = [&](std::span<double> samples) {
+    if (rank == 0) samples[0] = u[0];
+  }};
+  if (rank == 0) traces.receivers = {0};
+
+  run.solve({.step = step, .energy = energy, .traces = traces});
+  const auto recorded = run.traces();
+  if (rank == 0)
+    std::printf("u = %.6f, and %.6f half way\n", u[0], recorded.samples[steps / 2 - 1]);
 }
 
 }  // namespace
@@ -75,6 +76,7 @@ int main(int argc, char** argv) {
     simulate(rank, ranks);
   } catch (const sbx::Error& error) {
     std::fprintf(stderr, "sbx: %s\n", error.what());
+    sbx::note_exit(error.exit());
     MPI_Abort(MPI_COMM_WORLD, static_cast<int>(error.exit()));
   }
   MPI_Finalize();

@@ -24,17 +24,22 @@ contains
     call find_force()
     energy = sum(v**2 - (u - v) * force) / 2
   end function
+
+  ! One receiver, at the first node.
+  subroutine sample(samples)
+    real(8), intent(out) :: samples(:)
+    if (size(samples) > 0) samples(1) = u(1, 1, 1)
+  end subroutine
 end module
 
 program strings
-  use, intrinsic :: iso_fortran_env, only: error_unit
   use mpi_f08
   use string_model
   implicit none
   type(sbx_run) :: run
   type(sbx_box) :: rows, columns
-  type(sbx_calibration) :: calibration
-  integer :: rank, ranks, first, last, x, y, z, restored, done, threads
+  real(8), allocatable :: recorded(:, :)
+  integer :: rank, ranks, first, last, x, y, z, threads
 
   call MPI_Init_thread(MPI_THREAD_FUNNELED, threads)
   call MPI_Comm_rank(MPI_COMM_WORLD, rank)
@@ -50,27 +55,15 @@ program strings
   end do
 
   call run%create(MPI_COMM_WORLD, sbx_options(steps=steps, tolerance=1d-3))
-  out = run%plan_transpose(SBX_FLOAT64, rows, columns, 0d0)
-  back = run%plan_reverse(out, 0d0)
+  out = run%plan_transpose(SBX_FLOAT64, rows, columns)
+  back = run%plan_reverse(out)
   call run%protect_field("u", u, [n, n, n], rows)
   call run%protect_field("v", v, [n, n, n], rows)
 
-  call run%restore(restored)
-  if (restored > steps) then
-    write (error_unit, "(a)") "the store is past the last step"
-    call MPI_Abort(MPI_COMM_WORLD, SBX_BAD_INPUT)
-  end if
-  calibration = run%calibrate(step, energy)
-  do done = restored, steps - 1
-    call step(done)
-    if (run%wants_energy()) then
-      call run%end_step(energy())
-    else
-      call run%end_step()
-    end if
-  end do
-  call run%finish()
+  call run%solve(step, energy, receivers=pack([1], rank == 0), sample=sample)
+  call run%traces(recorded)
   call run%destroy()
-  if (rank == 0) print "(a, f9.6)", "u = ", u(1, 1, 1)
+  if (rank == 0) print "(2(a, f9.6), a)", "u = ", u(1, 1, 1), ", and ", recorded(1, steps / 2), &
+    " half way"
   call MPI_Finalize()
 end program

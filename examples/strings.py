@@ -40,15 +40,9 @@ with sbx.exit_on_error(), sbx.Run(comm, steps=STEPS, tolerance=1e-3) as run:
     back = run.plan_reverse(out)
     run.protect_field("u", u, (N, N, N), rows)
     run.protect_field("v", v, (N, N, N), rows)
+    receivers = [0] if comm.rank == 0 else []  # one, at the first node
+    run.solve(step, energy, sbx.Traces(receivers, lambda: u.flat[receivers]))
+    recorded = run.traces()
 
-    restored = run.restore()
-    if restored > STEPS:
-        raise sbx.Error("the store is past the last step", sbx.Exit.BAD_INPUT)
-    run.calibrate(step, energy)
-    for done in range(restored, STEPS):
-        step(done)
-        run.end_step(energy() if run.wants_energy() else None)
-    run.finish()
-
-if comm.rank == 0:
-    print(f"u = {u[0, 0, 0]:.6f}")
+if recorded is not None:
+    print(f"u = {u[0, 0, 0]:.6f}, and {recorded[STEPS // 2 - 1, 0]:.6f} half way")

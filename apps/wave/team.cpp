@@ -12,6 +12,7 @@
 #include <optional>
 #include <thread>
 
+#include "sbx/launcher.hpp"
 #include "sbx/run.hpp"
 
 namespace wave {
@@ -218,6 +219,7 @@ std::string machine_name() {
 sbx::Error as_error(const std::exception& exception) {
   if (const auto* error = dynamic_cast<const sbx::Error*>(&exception)) return *error;
   if (dynamic_cast<const std::bad_alloc*>(&exception) != nullptr) {
+    sbx::note_unfit("is short of memory");
     return {sbx::Exit::halted, "out of memory; use more machines or a smaller grid"};
   }
   return {sbx::Exit::halted, exception.what()};

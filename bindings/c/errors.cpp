@@ -30,5 +30,6 @@ void sbx_check(sbx_status status) {
   if (status == SBX_OK) return;
   std::fprintf(stderr, "sbx: %s\n", sbx_error_message());
   std::fflush(nullptr);
+  sbx::note_exit(static_cast<sbx::Exit>(status));
   MPI_Abort(MPI_COMM_WORLD, status);
 }

@@ -1,3 +1,5 @@
+#include <cstring>
+
 #include "c/handles.hpp"
 #include "common/protect.hpp"
 
@@ -29,7 +31,27 @@ Options options_of(const sbx_options& given) {
                          .tolerance = given.checkpoint_tolerance,
                          .copies = given.checkpoint_copies,
                          .archive = text_of(given.checkpoint_archive),
-                         .wall_time_limit_s = given.wall_time_limit_s}};
+                         .wall_time_limit_s = given.wall_time_limit_s},
+          .progress = given.progress};
+}
+
+/// `variable` is the address of the client's pointer, whose type is not known here.
+Locate locate_by(const void* variable) {
+  if (variable == nullptr) return {};
+  return [variable] {
+    void* data = nullptr;
+    std::memcpy(static_cast<void*>(&data), variable, sizeof data);
+    return data;
+  };
+}
+
+Array place_of(void* values, const void* variable, Type type) {
+  if (variable != nullptr && values != locate_by(variable)()) {
+    throw Error(Exit::bad_input,
+                "follow must be the address of a pointer to the array, as in .values = u, "
+                ".follow = &u");
+  }
+  return array_of(values, type);
 }
 
 AnyField field_of(const sbx_field& field) {
@@ -37,44 +59,28 @@ AnyField field_of(const sbx_field& field) {
   Array weights = array_of(field.weights, real_part(type));
   weights.size = field.weight_count;
   return {.name = text_of(field.name),
-          .values = array_of(field.values, type),
+          .values = place_of(field.values, field.follow, type),
           .grid = index_of(field.grid),
           .box = box_of(field.box),
           .norm = enumerator(field.norm, Norm::energy, "norm"),
           .bound = field.bound,
           .preserve_sum = field.preserve_sum != 0,
-          .weights = weights};
+          .weights = weights,
+          .locate = locate_by(field.follow)};
 }
 
 AnyWavePair pair_of(const sbx_wave_pair& pair) {
   const Type type = type_of(pair.type);
   return {.name = text_of(pair.name),
-          .u = array_of(pair.u, type),
-          .u_previous = array_of(pair.u_previous, type),
+          .u = place_of(pair.u, pair.follow_u, type),
+          .u_previous = place_of(pair.u_previous, pair.follow_u_previous, type),
           .c2_dt2 = array_of(pair.c2_dt2, type),
           .grid = index_of(pair.grid),
           .box = box_of(pair.box),
           .spacing_m = std::to_array(pair.spacing_m),
-          .dt_s = pair.dt_s};
-}
-
-void throw_unless_ok(sbx_status status) {
-  if (status != SBX_OK) throw Error(static_cast<Exit>(status), sbx_error_message());
-}
-
-Experiment experiment_of(const sbx_experiment& given) {
-  if (given.step == nullptr || given.energy == nullptr) {
-    throw Error(Exit::bad_input, "calibration needs both the step and the energy callback");
-  }
-  Experiment experiment;
-  experiment.step = [=](std::int64_t done) { throw_unless_ok(given.step(given.context, done)); };
-  experiment.energy = [=] {
-    double share = 0;
-    throw_unless_ok(given.energy(given.context, &share));
-    return share;
-  };
-  if (given.steps != 0) experiment.steps = given.steps;
-  return experiment;
+          .dt_s = pair.dt_s,
+          .locate_u = locate_by(pair.follow_u),
+          .locate_u_previous = locate_by(pair.follow_u_previous)};
 }
 
 }  // namespace
@@ -102,7 +108,8 @@ sbx_options sbx_default_options() {
           .checkpoint_every_steps = defaults.checkpoint.every_steps,
           .checkpoint_tolerance = defaults.checkpoint.tolerance,
           .checkpoint_copies = defaults.checkpoint.copies,
-          .wall_time_limit_s = defaults.checkpoint.wall_time_limit_s};
+          .wall_time_limit_s = defaults.checkpoint.wall_time_limit_s,
+          .progress = defaults.progress};
 }
 
 sbx_status sbx_run_create(MPI_Comm comm, const sbx_options* options, sbx_run** run) {
@@ -148,15 +155,6 @@ sbx_status sbx_keep(sbx_run* run, const sbx_field* field) {
 sbx_status sbx_recall(sbx_run* run, const sbx_field* field) {
   return guarded(
       [&] { recall(session_of(run).run, bindings::field_of(required(field, "the field"))); });
-}
-
-sbx_status sbx_calibrate(sbx_run* run, const sbx_experiment* experiment, sbx_calibration* result) {
-  return guarded([&] {
-    auto& answer = required(result, "the result");
-    const auto measured =
-        session_of(run).calibrate(bindings::experiment_of(required(experiment, "the experiment")));
-    answer = {.growth = measured.growth, .model_holds = measured.model_holds ? 1 : 0};
-  });
 }
 
 sbx_status sbx_progress(sbx_run* run) {

@@ -8,24 +8,35 @@ namespace sbx::bindings {
 namespace {
 
 template <class T>
+sbx::Array<T> followed(std::span<T> values, const Locate& locate, const std::string& name) {
+  if (!locate) return values;
+  return sbx::Array<T>(std::function([=] {
+    auto* data = static_cast<T*>(locate());
+    if (data != nullptr || values.empty()) return std::span(data, values.size());
+    throw Error(Exit::bad_input, fmt::format("an array of '{}' has moved to a null pointer", name));
+  }));
+}
+
+template <class T>
 Field<T> typed(const AnyField& field) {
   const Type type = field.values.type;
-  return {.name = field.name,
-          .values = field.values.reals<T>(volume(field.box.extent)),
-          .grid = in_reals(field.grid, type),
-          .box = in_reals(field.box, type),
-          .norm = field.norm,
-          .bound = field.bound,
-          .preserve_sum = field.preserve_sum,
-          .weights = field.weights.reals<T>(field.weights.size)};
+  return {
+      .name = field.name,
+      .values = followed(field.values.reals<T>(volume(field.box.extent)), field.locate, field.name),
+      .grid = in_reals(field.grid, type),
+      .box = in_reals(field.box, type),
+      .norm = field.norm,
+      .bound = field.bound,
+      .preserve_sum = field.preserve_sum,
+      .weights = field.weights.reals<T>(field.weights.size)};
 }
 
 template <class T>
 WavePair<T> typed(const AnyWavePair& pair) {
   const auto size = volume(pair.box.extent);
   return {.name = pair.name,
-          .u = pair.u.reals<T>(size),
-          .u_previous = pair.u_previous.reals<T>(size),
+          .u = followed(pair.u.reals<T>(size), pair.locate_u, pair.name),
+          .u_previous = followed(pair.u_previous.reals<T>(size), pair.locate_u_previous, pair.name),
           .grid = pair.grid,
           .box = pair.box,
           .spacing_m = pair.spacing_m,

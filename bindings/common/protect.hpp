@@ -1,6 +1,7 @@
 // The state of sbx/state.hpp, for arrays of any of the four types.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string>
 
@@ -8,6 +9,9 @@
 #include "sbx/run.hpp"
 
 namespace sbx::bindings {
+
+/// Says where an array that moves is now. Empty for one that stays.
+using Locate = std::function<void*()>;
 
 struct AnyField {
   std::string name;
@@ -18,6 +22,7 @@ struct AnyField {
   double bound = 0;
   bool preserve_sum = false;
   Array weights{};
+  Locate locate{};
 };
 
 struct AnyWavePair {
@@ -29,6 +34,8 @@ struct AnyWavePair {
   Box box{};
   std::array<double, 3> spacing_m{};
   double dt_s = 0;
+  Locate locate_u{};
+  Locate locate_u_previous{};
 };
 
 void protect(Run& run, const AnyField& field);

@@ -32,6 +32,7 @@ struct Session {
   comm::Communicator comm;
   Run run;
   std::deque<AnyPlan> plans;
+  TraceTable traces;  ///< What C was last given.
 };
 
 /// Frees a session after an error, without waiting for ranks that may never come. The run and its

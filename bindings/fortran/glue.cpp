@@ -10,6 +10,8 @@ namespace bindings = sbx::bindings;
 using bindings::guarded;
 using bindings::Type;
 
+extern "C" void* sbx_fortran_call_place(void* context);
+
 namespace {
 
 Type type_of(const CFI_cdesc_t& array) {
@@ -39,6 +41,16 @@ bindings::Array described(const CFI_cdesc_t* array) {
   }
   for (auto axis = array->rank; axis-- > 0;) result.shape.add_axis(array->dim[axis].extent);
   return result;
+}
+
+/// `follow` is the context of the client's function, or null for an array that stays.
+bindings::Locate locate_by(void* follow, const CFI_cdesc_t* array) {
+  if (follow == nullptr) return {};
+  if (described(array).size > 0 && sbx_fortran_call_place(follow) != array->base_addr) {
+    throw sbx::Error(sbx::Exit::bad_input,
+                     "follow must return c_loc of the array that is given beside it");
+  }
+  return [follow] { return sbx_fortran_call_place(follow); };
 }
 
 bindings::AnyField exact_field(const char* name, const CFI_cdesc_t* values, const int64_t* grid,
@@ -86,20 +98,22 @@ sbx_status sbx_fortran_start(sbx_plan* plan, const CFI_cdesc_t* from, const CFI_
 
 sbx_status sbx_fortran_protect_field(sbx_run* run, const char* name, const CFI_cdesc_t* values,
                                      const int64_t* grid, const sbx_box* box, int norm,
-                                     double bound, bool preserve_sum, const CFI_cdesc_t* weights) {
+                                     double bound, bool preserve_sum, const CFI_cdesc_t* weights,
+                                     void* follow) {
   return guarded([&] {
     protect(bindings::session_of(run).run,
             bindings::AnyField{name, described(values), bindings::index_of(grid),
                                bindings::box_of(*box),
                                bindings::enumerator(norm, sbx::Norm::energy, "norm"), bound,
-                               preserve_sum, described(weights)});
+                               preserve_sum, described(weights), locate_by(follow, values)});
   });
 }
 
 sbx_status sbx_fortran_protect_wave_pair(sbx_run* run, const char* name, const CFI_cdesc_t* u,
                                          const CFI_cdesc_t* u_previous, const CFI_cdesc_t* c2_dt2,
                                          const int64_t* grid, const sbx_box* box,
-                                         const double* spacing_m, double dt_s) {
+                                         const double* spacing_m, double dt_s, void* follow_u,
+                                         void* follow_u_previous) {
   return guarded([&] {
     protect(bindings::session_of(run).run,
             bindings::AnyWavePair{name,
@@ -109,7 +123,9 @@ sbx_status sbx_fortran_protect_wave_pair(sbx_run* run, const char* name, const C
                                   bindings::index_of(grid),
                                   bindings::box_of(*box),
                                   {spacing_m[0], spacing_m[1], spacing_m[2]},
-                                  dt_s});
+                                  dt_s,
+                                  locate_by(follow_u, u),
+                                  locate_by(follow_u_previous, u_previous)});
   });
 }
 

@@ -1,11 +1,13 @@
 ! The Fortran interface of sbx, for programs that use mpi or mpi_f08. sbx.h documents each call.
 !
-! Axes, shapes and boxes are in Fortran order, and boxes count from 1. Arrays are never copied, so
-! they must be contiguous. Give protected arrays the `target` attribute, and those of `start` the
-! `asynchronous` one. A call that fails ends the job with its cause, unless it is given `status`.
+! Axes, shapes and boxes are in Fortran order, and boxes and receivers count from 1.
+! Arrays are never copied, so they must be contiguous. Give protected arrays the `target` attribute,
+! and those of `start` the `asynchronous` one. A call that fails ends the job with its cause, unless
+! it is given `status`.
 module sbx
   use mpi_f08, only: MPI_Comm
   use sbx_c
+  use sbx_callbacks
   implicit none
   private
   public :: sbx_run, sbx_plan, sbx_box, sbx_statistics, sbx_calibration
@@ -34,6 +36,7 @@ module sbx
 
   type :: sbx_run
     type(c_ptr), private :: handle = c_null_ptr
+    type(callbacks), pointer, private :: kept => null()
   contains
     procedure, private :: create_f90, create_f08, alltoallv_f90, alltoallv_f08
     procedure, private :: subarrays_f90, subarrays_f08
@@ -42,6 +45,7 @@ module sbx
     generic :: plan_subarrays => subarrays_f90, subarrays_f08
     procedure :: plan_transpose, plan_reverse, pair
     procedure :: protect_field, protect_wave_pair, protect_memory, restore, keep, recall
+    procedure :: solve, record, traces
     procedure :: calibrate, progress, still_working, limit_error, audit, wants_energy, end_step
     procedure :: finish, statistics, destroy
   end type
@@ -57,19 +61,7 @@ module sbx
     character(4096) :: checkpoint_folder = "", checkpoint_fingerprint = "", checkpoint_archive = ""
     real(c_double), allocatable :: checkpoint_every_s, checkpoint_tolerance, wall_time_limit_s
     integer, allocatable :: checkpoint_every_steps, checkpoint_copies
-  end type
-
-  abstract interface
-    subroutine step_callback(steps_done)
-      integer, intent(in) :: steps_done
-    end subroutine
-    double precision function energy_callback()
-    end function
-  end interface
-
-  type :: callbacks
-    procedure(step_callback), pointer, nopass :: step
-    procedure(energy_callback), pointer, nopass :: energy
+    logical :: progress = .true.
   end type
 
 contains
@@ -104,6 +96,8 @@ contains
       c%checkpoint_tolerance = options%checkpoint_tolerance
     if (allocated(options%checkpoint_copies)) c%checkpoint_copies = options%checkpoint_copies
     if (allocated(options%wall_time_limit_s)) c%wall_time_limit_s = options%wall_time_limit_s
+    if (.not. options%progress) c%progress = c_null_ptr
+    allocate(run%kept)
     call report(sbx_fortran_create(comm, c, run%handle), status)
   end subroutine
 
@@ -117,17 +111,23 @@ contains
 
   subroutine destroy(run)
     class(sbx_run), intent(inout) :: run
+    type(callbacks), pointer :: first
     call sbx_run_destroy(run%handle)
     run%handle = c_null_ptr
+    do while (associated(run%kept))
+      first => run%kept
+      run%kept => first%next
+      deallocate(first)
+    end do
   end subroutine
 
   type(sbx_plan) function plan_transpose(run, type, from, to, sensitivity, status) result(plan)
     class(sbx_run), intent(in) :: run
     integer, intent(in) :: type
     type(sbx_box), intent(in) :: from, to
-    real(c_double), intent(in) :: sensitivity
+    real(c_double), intent(in), optional :: sensitivity
     integer, intent(out), optional :: status
-    call report(sbx_plan_transpose(run%handle, type, to_c(from), to_c(to), sensitivity, &
+    call report(sbx_plan_transpose(run%handle, type, to_c(from), to_c(to), or_0(sensitivity), &
       plan%handle), status)
   end function
 
@@ -137,13 +137,13 @@ contains
     class(sbx_run), intent(in) :: run
     integer, intent(in) :: type, comm
     integer, intent(in) :: send_counts(:), send_offsets(:), receive_counts(:), receive_offsets(:)
-    real(c_double), intent(in) :: sensitivity
+    real(c_double), intent(in), optional :: sensitivity
     integer, intent(out), optional :: status
     integer :: sizes(4), code
     sizes = [size(send_counts), size(send_offsets), size(receive_counts), size(receive_offsets)]
     code = sbx_fortran_check_lists(comm, minval(sizes), maxval(sizes))
     if (code == SBX_OK) code = sbx_fortran_alltoallv(run%handle, type, comm, send_counts, &
-      send_offsets, receive_counts, receive_offsets, sensitivity, plan%handle)
+      send_offsets, receive_counts, receive_offsets, or_0(sensitivity), plan%handle)
     call report(code, status)
   end function
 
@@ -153,7 +153,7 @@ contains
     integer, intent(in) :: type
     type(MPI_Comm), intent(in) :: comm
     integer, intent(in) :: send_counts(:), send_offsets(:), receive_counts(:), receive_offsets(:)
-    real(c_double), intent(in) :: sensitivity
+    real(c_double), intent(in), optional :: sensitivity
     integer, intent(out), optional :: status
     plan = run%plan_alltoallv(type, comm%MPI_VAL, send_counts, send_offsets, receive_counts, &
       receive_offsets, sensitivity, status)
@@ -164,12 +164,12 @@ contains
     class(sbx_run), intent(in) :: run
     integer, intent(in) :: type, comm, from_shape(3), to_shape(3)
     type(sbx_box), intent(in) :: send(:), receive(:)
-    real(c_double), intent(in) :: sensitivity
+    real(c_double), intent(in), optional :: sensitivity
     integer, intent(out), optional :: status
     integer :: code
     code = sbx_fortran_check_lists(comm, size(send), size(receive))
     if (code == SBX_OK) code = sbx_fortran_subarrays(run%handle, type, comm, reversed(from_shape), &
-      to_c(send), reversed(to_shape), to_c(receive), sensitivity, plan%handle)
+      to_c(send), reversed(to_shape), to_c(receive), or_0(sensitivity), plan%handle)
     call report(code, status)
   end function
 
@@ -179,7 +179,7 @@ contains
     integer, intent(in) :: type, from_shape(3), to_shape(3)
     type(MPI_Comm), intent(in) :: comm
     type(sbx_box), intent(in) :: send(:), receive(:)
-    real(c_double), intent(in) :: sensitivity
+    real(c_double), intent(in), optional :: sensitivity
     integer, intent(out), optional :: status
     plan = run%plan_subarrays(type, comm%MPI_VAL, from_shape, send, to_shape, receive, &
       sensitivity, status)
@@ -188,9 +188,9 @@ contains
   type(sbx_plan) function plan_reverse(run, out, sensitivity, status) result(back)
     class(sbx_run), intent(in) :: run
     type(sbx_plan), intent(in) :: out
-    real(c_double), intent(in) :: sensitivity
+    real(c_double), intent(in), optional :: sensitivity
     integer, intent(out), optional :: status
-    call report(sbx_plan_reverse(run%handle, out%handle, sensitivity, back%handle), status)
+    call report(sbx_plan_reverse(run%handle, out%handle, or_0(sensitivity), back%handle), status)
   end function
 
   subroutine pair(run, out, back, axis, taps, status)
@@ -255,7 +255,9 @@ contains
     passed = answer /= 0
   end subroutine
 
-  subroutine protect_field(run, name, values, grid, box, norm, bound, preserve_sum, weights, status)
+  ! For an array that is swapped, rotated or reallocated, `follow` returns c_loc of it as it is then.
+  subroutine protect_field(run, name, values, grid, box, norm, bound, preserve_sum, weights, &
+      status, follow)
     class(sbx_run), intent(in) :: run
     character(*), intent(in) :: name
     type(*), target :: values(..)
@@ -266,21 +268,20 @@ contains
     logical, intent(in), optional :: preserve_sum
     type(*), target, optional :: weights(..)
     integer, intent(out), optional :: status
+    procedure(place_callback), optional :: follow
     integer(c_int) :: c_norm
-    real(c_double) :: c_bound
     logical(c_bool) :: c_preserve_sum
 
     c_norm = SBX_NORM_LOSSLESS
-    c_bound = 0
     c_preserve_sum = .false.
     if (present(norm)) c_norm = norm
-    if (present(bound)) c_bound = bound
     if (present(preserve_sum)) c_preserve_sum = preserve_sum
     call report(sbx_fortran_protect_field(run%handle, c_text(name), values, reversed(grid), &
-      to_c(box), c_norm, c_bound, c_preserve_sum, weights), status)
+      to_c(box), c_norm, or_0(bound), c_preserve_sum, weights, followed(run, follow)), status)
   end subroutine
 
-  subroutine protect_wave_pair(run, name, u, u_previous, c2_dt2, grid, box, spacing_m, dt_s, status)
+  subroutine protect_wave_pair(run, name, u, u_previous, c2_dt2, grid, box, spacing_m, dt_s, &
+      status, follow_u, follow_u_previous)
     class(sbx_run), intent(in) :: run
     character(*), intent(in) :: name
     type(*), target :: u(..), u_previous(..), c2_dt2(..)
@@ -288,8 +289,10 @@ contains
     type(sbx_box), intent(in) :: box
     real(c_double), intent(in) :: spacing_m(3), dt_s
     integer, intent(out), optional :: status
+    procedure(place_callback), optional :: follow_u, follow_u_previous
     call report(sbx_fortran_protect_wave_pair(run%handle, c_text(name), u, u_previous, c2_dt2, &
-      reversed(grid), to_c(box), spacing_m(3:1:-1), dt_s), status)
+      reversed(grid), to_c(box), spacing_m(3:1:-1), dt_s, followed(run, follow_u), &
+      followed(run, follow_u_previous)), status)
   end subroutine
 
   ! `data` is a scalar or an array of any type that holds no pointers or allocatables.
@@ -333,6 +336,76 @@ contains
       status)
   end subroutine
 
+  ! `sample` fills in what each of this rank's `receivers` reads. Give both on every rank, or neither.
+  subroutine solve(run, step, energy, receivers, sample, after_step, before_steps, last_step, &
+      report_energy, status)
+    class(sbx_run), intent(in) :: run
+    procedure(step_callback) :: step
+    procedure(energy_callback) :: energy
+    integer, intent(in), optional :: receivers(:), last_step
+    procedure(sample_callback), optional :: sample
+    procedure(step_callback), optional :: after_step, before_steps
+    procedure(report_callback), optional :: report_energy
+    integer, intent(out), optional :: status
+    type(callbacks), pointer :: client
+    type(c_solver) :: solver
+
+    client => new_callbacks(run)
+    client%step => step
+    client%energy => energy
+    solver = c_solver(c_funloc(call_step), c_funloc(call_energy), c_loc(client), &
+      traces_of(client, receivers, sample))
+    if (present(last_step)) solver%last_step = last_step
+    if (present(after_step)) then
+      client%after_step => after_step
+      solver%after_step = c_funloc(call_after_step)
+    end if
+    if (present(before_steps)) then
+      client%before_steps => before_steps
+      solver%before_steps = c_funloc(call_before_steps)
+    end if
+    if (present(report_energy)) then
+      client%report => report_energy
+      solver%report = c_funloc(call_report)
+    end if
+    call report(sbx_solve(run%handle, solver), status)
+  end subroutine
+
+  subroutine record(run, receivers, sample, status)
+    class(sbx_run), intent(in) :: run
+    integer, intent(in) :: receivers(:)
+    procedure(sample_callback) :: sample
+    integer, intent(out), optional :: status
+    type(callbacks), pointer :: client
+    client => new_callbacks(run)
+    call report(sbx_record(run%handle, traces_of(client, receivers, sample), c_loc(client)), status)
+  end subroutine
+
+  ! `samples(receiver, step)` on rank `to_rank`, 0 by default. On the others it has no steps.
+  subroutine traces(run, samples, first_receiver, last_receiver, to_rank, status)
+    class(sbx_run), intent(in) :: run
+    real(c_double), allocatable, intent(out) :: samples(:, :)
+    integer, intent(in), optional :: first_receiver, last_receiver, to_rank
+    integer, intent(out), optional :: status
+    integer(c_int64_t) :: first, count
+    integer(c_int) :: rank
+    type(c_trace_table) :: table
+    real(c_double), pointer :: held(:, :)
+
+    first = 1
+    count = -1
+    rank = 0
+    if (present(first_receiver)) first = first_receiver
+    if (present(last_receiver)) count = max(last_receiver - first + 1, 0_c_int64_t)
+    if (present(to_rank)) rank = to_rank
+    call report(sbx_get_traces(run%handle, first - 1, count, rank, table), status)
+    if (.not. c_associated(table%samples)) table%steps = 0
+    allocate(samples(first:first + table%receivers - 1, table%steps))
+    if (table%steps == 0) return
+    call c_f_pointer(table%samples, held, shape(samples))
+    samples(:, :) = held
+  end subroutine
+
   type(sbx_calibration) function calibrate(run, step, energy, steps, status) result(measured)
     class(sbx_run), intent(in) :: run
     procedure(step_callback) :: step
@@ -346,24 +419,6 @@ contains
     experiment = c_experiment(c_funloc(call_step), c_funloc(call_energy), c_loc(solver), 0)
     if (present(steps)) experiment%steps = steps
     call report(sbx_calibrate(run%handle, experiment, measured), status)
-  end function
-
-  integer(c_int) function call_step(context, steps_done) bind(C, name="sbx_fortran_call_step")
-    type(c_ptr), value :: context
-    integer(c_int64_t), value :: steps_done
-    type(callbacks), pointer :: solver
-    call c_f_pointer(context, solver)
-    call solver%step(int(steps_done))
-    call_step = SBX_OK
-  end function
-
-  integer(c_int) function call_energy(context, share) bind(C, name="sbx_fortran_call_energy")
-    type(c_ptr), value :: context
-    real(c_double), intent(out) :: share
-    type(callbacks), pointer :: solver
-    call c_f_pointer(context, solver)
-    share = solver%energy()
-    call_energy = SBX_OK
   end function
 
   real(c_double) function sensitivity(plan)
@@ -410,6 +465,46 @@ contains
       call sbx_check(code)
     end if
   end subroutine
+
+  ! They last until the run is destroyed.
+  function new_callbacks(run) result(client)
+    class(sbx_run), intent(in) :: run
+    type(callbacks), pointer :: client
+    allocate(client)
+    if (.not. associated(run%kept)) return
+    client%next => run%kept%next
+    run%kept%next => client
+  end function
+
+  type(c_ptr) function followed(run, follow)
+    class(sbx_run), intent(in) :: run
+    procedure(place_callback), optional :: follow
+    type(callbacks), pointer :: client
+    followed = c_null_ptr
+    if (.not. present(follow)) return
+    client => new_callbacks(run)
+    client%place => follow
+    followed = c_loc(client)
+  end function
+
+  type(c_traces) function traces_of(client, receivers, sample) result(c)
+    type(callbacks), intent(inout), target :: client
+    integer, intent(in), optional :: receivers(:)
+    procedure(sample_callback), optional :: sample
+    allocate(client%receivers(0))
+    if (present(receivers)) client%receivers = receivers - 1
+    c%count = size(client%receivers)
+    if (c%count > 0) c%receivers = c_loc(client%receivers)
+    if (.not. present(sample)) return
+    client%sample => sample
+    c%sample = c_funloc(call_sample)
+  end function
+
+  pure real(c_double) function or_0(number)
+    real(c_double), intent(in), optional :: number
+    or_0 = 0
+    if (present(number)) or_0 = number
+  end function
 
   pure function c_text(text)
     character(*), intent(in) :: text

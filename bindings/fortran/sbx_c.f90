@@ -16,6 +16,7 @@ module sbx_c
     real(c_double) :: checkpoint_tolerance
     integer(c_int) :: checkpoint_copies
     real(c_double) :: wall_time_limit_s
+    type(c_ptr) :: progress
   end type
 
   type, bind(C) :: c_box
@@ -27,6 +28,26 @@ module sbx_c
     real(c_double) :: error_estimate, budget_used, checkpoint_ratio
     integer(c_int64_t) :: checkpoints_saved, restarts, steps_given_up
     integer(c_int) :: guard_tripped
+  end type
+
+  type, bind(C) :: c_traces
+    type(c_ptr) :: receivers = c_null_ptr
+    integer(c_int64_t) :: count = 0
+    type(c_funptr) :: sample = c_null_funptr
+  end type
+
+  type, bind(C) :: c_solver
+    type(c_funptr) :: step, energy
+    type(c_ptr) :: context
+    type(c_traces) :: traces
+    type(c_funptr) :: after_step = c_null_funptr, before_steps = c_null_funptr
+    integer(c_int64_t) :: last_step = 0
+    type(c_funptr) :: report = c_null_funptr
+  end type
+
+  type, bind(C) :: c_trace_table
+    integer(c_int64_t) :: steps = 0, receivers = 0
+    type(c_ptr) :: samples = c_null_ptr
   end type
 
   type, bind(C) :: c_experiment
@@ -150,9 +171,9 @@ module sbx_c
     end function
 
     integer(c_int) function sbx_fortran_protect_field(run, name, values, grid, box, norm, bound, &
-        preserve_sum, weights) bind(C)
+        preserve_sum, weights, follow) bind(C)
       import
-      type(c_ptr), value :: run
+      type(c_ptr), value :: run, follow
       character(kind=c_char), intent(in) :: name(*)
       type(*), target :: values(..)
       integer(c_int64_t), intent(in) :: grid(3)
@@ -163,9 +184,9 @@ module sbx_c
       type(*), target, optional :: weights(..)
     end function
     integer(c_int) function sbx_fortran_protect_wave_pair(run, name, u, u_previous, c2_dt2, grid, &
-        box, spacing_m, dt_s) bind(C)
+        box, spacing_m, dt_s, follow_u, follow_u_previous) bind(C)
       import
-      type(c_ptr), value :: run
+      type(c_ptr), value :: run, follow_u, follow_u_previous
       character(kind=c_char), intent(in) :: name(*)
       type(*), target :: u(..), u_previous(..), c2_dt2(..)
       integer(c_int64_t), intent(in) :: grid(3)
@@ -201,6 +222,23 @@ module sbx_c
       integer(c_int64_t), intent(out) :: steps_done
     end function
 
+    integer(c_int) function sbx_solve(run, solver) bind(C)
+      import
+      type(c_ptr), value :: run
+      type(c_solver), intent(in) :: solver
+    end function
+    integer(c_int) function sbx_record(run, traces, context) bind(C)
+      import
+      type(c_ptr), value :: run, context
+      type(c_traces), intent(in) :: traces
+    end function
+    integer(c_int) function sbx_get_traces(run, first_receiver, receivers, to_rank, table) bind(C)
+      import
+      type(c_ptr), value :: run
+      integer(c_int64_t), value :: first_receiver, receivers
+      integer(c_int), value :: to_rank
+      type(c_trace_table), intent(inout) :: table
+    end function
     integer(c_int) function sbx_calibrate(run, experiment, result) bind(C)
       import
       type(c_ptr), value :: run

@@ -6,37 +6,73 @@ namespace {
 
 using namespace pybind11::literals;  // NOLINT(google-build-using-namespace)
 
-bindings::Array kept(PyRun& run, py::handle array, Access access) {
+bindings::Array kept(PyRun& run, py::handle array) {
   run.keep_alive(array);
-  return described(array, access);
+  return described(array, Access::read);
+}
+
+/// A protected array as the client names it: itself, or a function that returns it.
+struct Place {
+  bindings::Array array;
+  bindings::Locate locate;
+};
+
+Place place_of(PyRun& run, const std::string& name, py::handle given, const Box& box) {
+  if (PyCallable_Check(given.ptr()) == 0) {
+    const auto array = described(given, Access::write);
+    run.watch(name, given);
+    return {array, {}};
+  }
+  // The list keeps the latest array alive, whatever the solver does with its own name for it.
+  const py::list latest = py::make_tuple(given());
+  run.keep_alive(given);
+  run.keep_alive(latest);
+  const auto first = described(latest[0], Access::write);
+  return {first, [=, latest = py::handle(latest), role = fmt::format("the array of '{}'", name)] {
+            const py::gil_scoped_acquire locked;
+            const py::object array = given();
+            const auto now = described(array, Access::write);
+            now.require_box(role, first.type, box);
+            if (array.ref_count() == 1 && py::array(array).owndata() && now.size > 0) {
+              throw Error(Exit::bad_input, role + " is a copy; return the solver's own");
+            }
+            latest[py::int_(0)] = array;
+            return now.data;
+          }};
 }
 
 void protect_field(PyRun& run, const std::string& name, py::handle values, const Index3& grid,
                    const PyBox& box, const std::string& norm, double bound, bool preserve_sum,
                    py::handle weights) {
+  const auto [array, locate] = place_of(run, name, values, box_of(box));
   const bindings::AnyField field{
       .name = name,
-      .values = kept(run, values, Access::write),
+      .values = array,
       .grid = grid,
       .box = box_of(box),
       .norm = named<Norm>(norm, {"lossless", "absolute", "relative", "l2", "gradient", "energy"}),
       .bound = bound,
       .preserve_sum = preserve_sum,
-      .weights = weights.is_none() ? bindings::Array{} : kept(run, weights, Access::read)};
+      .weights = weights.is_none() ? bindings::Array{} : kept(run, weights),
+      .locate = locate};
   protect(run.session().run, field);
 }
 
 void protect_wave_pair(PyRun& run, const std::string& name, py::handle u, py::handle u_previous,
                        py::handle c2_dt2, const Index3& grid, const PyBox& box,
                        const std::array<double, 3>& spacing_m, double dt_s) {
+  const Place now = place_of(run, name, u, box_of(box));
+  const Place before = place_of(run, name, u_previous, box_of(box));
   const bindings::AnyWavePair pair{.name = name,
-                                   .u = kept(run, u, Access::write),
-                                   .u_previous = kept(run, u_previous, Access::write),
-                                   .c2_dt2 = kept(run, c2_dt2, Access::read),
+                                   .u = now.array,
+                                   .u_previous = before.array,
+                                   .c2_dt2 = kept(run, c2_dt2),
                                    .grid = grid,
                                    .box = box_of(box),
                                    .spacing_m = spacing_m,
-                                   .dt_s = dt_s};
+                                   .dt_s = dt_s,
+                                   .locate_u = now.locate,
+                                   .locate_u_previous = before.locate};
   protect(run.session().run, pair);
 }
 
@@ -74,20 +110,60 @@ void recall(PyRun& run, const std::string& name, py::handle values, const Index3
 
 }  // namespace
 
+void PyRun::watch(const std::string& name, py::handle array) {
+  watched_.push_back({name, py::reinterpret_borrow<py::object>(array)});
+}
+
+void PyRun::note_arrays_in_use() {
+  for (auto& watched : watched_) watched.in_use = held_elsewhere(watched.array);
+}
+
+void PyRun::require_arrays_in_use() const {
+  const py::gil_scoped_acquire locked;
+  for (const auto& [name, array, in_use] : watched_) {
+    if (!in_use || held_elsewhere(array)) continue;
+    throw Error(
+        Exit::bad_input,
+        fmt::format("the solver no longer uses the array that was protected as '{}'. Update "
+                    "it in place, as in u[...] = new, or protect a function that returns "
+                    "it, as in lambda: solver.u",
+                    name));
+  }
+}
+
+// A view is also in use while the array that owns its memory is.
+bool PyRun::held_elsewhere(py::handle array) const {
+  const auto owner_of = [](py::handle view) { return py::detail::array_proxy(view.ptr())->base; };
+  const auto others_hold = [&](PyObject* object) {
+    const auto ours = [&](const Watched& watched) {
+      return watched.array.ptr() == object || owner_of(watched.array) == object;
+    };
+    return object != nullptr && Py_REFCNT(object) > std::ranges::count_if(watched_, ours);
+  };
+  PyObject* owner = owner_of(array);
+  const bool foreign = owner != nullptr && !py::isinstance<py::array>(owner);
+  return foreign || others_hold(array.ptr()) || others_hold(owner);
+}
+
 void define_checkpoints(RunClass& run) {
   run.def("protect_field", &protect_field, "name"_a, "values"_a, "grid"_a, "box"_a,
           "norm"_a = "lossless", "bound"_a = 0.0, "preserve_sum"_a = false,
           "weights"_a = py::none(),
-          "Adds an array that is dense over box to the checkpoints. Update it in place.");
+          "Adds an array that is dense over box to the state. Update it in place, or else give a "
+          "function that returns it.");
   run.def("protect_wave_pair", &protect_wave_pair, "name"_a, "u"_a, "u_previous"_a, "c2_dt2"_a,
           "grid"_a, "box"_a, "spacing_m"_a, "dt_s"_a,
-          "Adds two time levels of a leapfrog wave solver. Update them in place.");
+          "Adds two time levels of a leapfrog wave solver, each as for protect_field.");
   run.def(
       "protect_bytes", &protect_bytes, "name"_a, "save"_a, "load"_a,
       "Adds what save() returns. On a restart, load gets those of each rank r on rank r mod n.");
   run.def(
-      "restore", [](PyRun& self) { return self.session().run.restore(); },
-      py::call_guard<py::gil_scoped_release>(),
+      "restore",
+      [](PyRun& self) {
+        self.note_arrays_in_use();
+        const py::gil_scoped_release unlocked;
+        return self.session().run.restore();
+      },
       "Loads the newest saved checkpoint, if there is one. Returns the number of steps done.");
   run.def("keep", &keep, "name"_a, "values"_a, "grid"_a, "box"_a,
           "Stores a result that never changes, losslessly, with every later checkpoint.");

@@ -63,7 +63,7 @@ std::shared_ptr<PyRun> make_run(py::handle comm, std::int64_t steps, double tole
                                 std::optional<std::int64_t> memory_bytes, const Path& folder,
                                 const std::string& fingerprint, double every_s,
                                 std::int64_t every_steps, double checkpoint_tolerance, int copies,
-                                const Path& archive, double wall_time_limit_s) {
+                                const Path& archive, double wall_time_limit_s, bool progress) {
   const Options options{.tolerance = tolerance,
                         .steps = steps,
                         .round_off = round_off,
@@ -79,15 +79,9 @@ std::shared_ptr<PyRun> make_run(py::handle comm, std::int64_t steps, double tole
                                        .tolerance = checkpoint_tolerance,
                                        .copies = copies,
                                        .archive = archive.value_or(""),
-                                       .wall_time_limit_s = wall_time_limit_s}};
+                                       .wall_time_limit_s = wall_time_limit_s},
+                        .progress = progress ? stderr : nullptr};
   return std::make_shared<PyRun>(comm_of(comm), options);
-}
-
-Calibration calibrate(PyRun& run, const py::function& step, const py::function& energy,
-                      std::int64_t steps) {
-  return run.session().calibrate({.step = [&](std::int64_t done) { step(done); },
-                                  .energy = [&] { return py::float_(energy()).cast<double>(); },
-                                  .steps = steps});
 }
 
 void define_run(RunClass& run) {
@@ -101,14 +95,12 @@ void define_run(RunClass& run) {
           "checkpoint_every_steps"_a = checkpoint.every_steps,
           "checkpoint_tolerance"_a = checkpoint.tolerance,
           "checkpoint_copies"_a = checkpoint.copies, "checkpoint_archive"_a = py::none(),
-          "wall_time_limit_s"_a = checkpoint.wall_time_limit_s);
+          "wall_time_limit_s"_a = checkpoint.wall_time_limit_s, "progress"_a = true);
   run.def("close", &PyRun::close, "Frees the run and its plans.");
   run.def("__enter__", [](py::object self) { return self; });
   run.def("__exit__", [](PyRun& self, const py::args& exception) {
     exception[0].is_none() ? self.close() : self.close_after_error();
   });
-  run.def("calibrate", &calibrate, "step"_a, "energy"_a, "steps"_a = Experiment{}.steps,
-          "Measures every plan's sensitivity, and uses it from then on. Call it after restore.");
   run.def(
       "progress", [](PyRun& self) { self.session().run.progress(); },
       "Moves exchanges and saves along. Cheap, and not collective.");
@@ -128,6 +120,7 @@ void define_run(RunClass& run) {
   run.def(
       "end_step",
       [](PyRun& self, std::optional<double> energy, std::optional<double> net_input) {
+        self.require_arrays_in_use();
         self.session().end_step(energy, net_input);
       },
       "energy"_a = py::none(), "net_input"_a = py::none(), Unlocked(),
@@ -184,6 +177,8 @@ PYBIND11_MODULE(_native, module) {
   define_run(run);
   define_plans(module, run);
   define_checkpoints(run);
+  define_solve(run);
+  module.def("note_exit", [](int code) { note_exit(static_cast<Exit>(code)); });
 }
 
 }  // namespace sbx::python

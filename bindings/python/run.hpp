@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "common/session.hpp"
 
@@ -53,6 +54,13 @@ class PyRun {
     return *session_;
   }
   void keep_alive(py::handle object) { kept_.append(object); }
+
+  /// Holds a protected array that must stay in its place. After `u = u + v` nobody else holds it,
+  /// which is the only sign that the solver has gone on without it.
+  void watch(const std::string& name, py::handle array);
+  void note_arrays_in_use();
+  void require_arrays_in_use() const;
+
   void close() { session_.reset(); }
   void close_after_error() { bindings::free_after_error(std::move(session_)); }
 
@@ -60,6 +68,14 @@ class PyRun {
   py::dict in_flight;
 
  private:
+  struct Watched {
+    std::string name;
+    py::object array;
+    bool in_use = false;
+  };
+  [[nodiscard]] bool held_elsewhere(py::handle array) const;
+
+  std::vector<Watched> watched_;
   py::list kept_;
   std::unique_ptr<bindings::Session> session_;
 };
@@ -75,5 +91,6 @@ using RunClass = py::class_<PyRun, std::shared_ptr<PyRun>>;
 
 void define_plans(py::module_& module, RunClass& run);
 void define_checkpoints(RunClass& run);
+void define_solve(RunClass& run);
 
 }  // namespace sbx::python

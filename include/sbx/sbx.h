@@ -4,14 +4,9 @@
  *     options.steps = 50000;
  *     options.checkpoint_folder = "out";
  *     sbx_run_create(MPI_COMM_WORLD, &options, &run);
- *     sbx_plan_transpose(run, SBX_FLOAT32, rows_box, columns_box, sensitivity, &to_columns);
+ *     sbx_plan_transpose(run, SBX_FLOAT32, rows_box, columns_box, 0, &to_columns);
  *     sbx_protect_field(run, &field);
- *     for (sbx_restore(run, &step); step < options.steps; ++step) {
- *       sbx_exchange(to_columns, rows, columns);
- *       ...
- *       sbx_end_step(run, &energy, NULL);
- *     }
- *     sbx_finish(run);
+ *     sbx_solve(run, &(sbx_solver){.step = step, .energy = energy});
  *     sbx_run_destroy(run);
  *
  * Every call is collective over the run's communicator unless it says otherwise. Arrays are in C
@@ -23,6 +18,7 @@
 #include <mpi.h>
 #include <stddef.h>
 #include <stdint.h>
+#include <stdio.h>
 
 #ifdef __cplusplus
 extern "C" {
@@ -77,6 +73,8 @@ typedef struct sbx_options {
   double checkpoint_tolerance;        /* The most that one restart may add, in the energy norm. */
   int checkpoint_copies;              /* Machines that hold each piece. */
   double wall_time_limit_s;           /* Save and stop with SBX_RUN_AGAIN by then. 0: never. */
+
+  FILE* progress; /* Where rank 0 prints the progress line. Default: stderr. NULL: nowhere. */
 } sbx_options;
 
 sbx_options sbx_default_options(void);
@@ -88,11 +86,8 @@ sbx_status sbx_run_create(MPI_Comm comm, const sbx_options* options, sbx_run** r
 void sbx_run_destroy(sbx_run* run);
 
 /* ---- Plans ----
- * A plan is a repeated exchange, with the history that predicts it. So three fields that take the
- * same route compress best with three plans. A plan belongs to its run.
- *
- * `sensitivity` is the error energy that unit-variance noise in every real of the exchange, on all
- * ranks together, puts into the state. 0 means unknown, hence lossless until `sbx_calibrate`. */
+ * A plan is a repeated exchange, with a history for each of its uses in a step. It belongs to its
+ * run. Give 0 for `sensitivity`: sbx measures it, and a plan is exact until then. */
 
 typedef struct sbx_plan sbx_plan;
 
@@ -150,7 +145,7 @@ sbx_status sbx_progress(sbx_run* run);
 sbx_status sbx_still_working(sbx_run* run);
 
 /* ---- Checkpoints ----
- * Protect the whole state, then call `sbx_restore`. */
+ * Protect the whole state before `sbx_solve` or `sbx_restore`. */
 
 typedef enum sbx_norm {
   SBX_NORM_LOSSLESS,
@@ -173,6 +168,9 @@ typedef struct sbx_field {
   int preserve_sum;     /* Real fields only. */
   const void* weights;  /* For SBX_NORM_ENERGY: reals of the field's precision. */
   int64_t weight_count; /* One for each real of `values`, or one for all. */
+  /* For a solver that swaps or rotates its buffers: the address of its pointer to `values`. The
+   * array is then whatever that points to between two steps. */
+  const void* follow;
 } sbx_field;
 
 sbx_status sbx_protect_field(sbx_run* run, const sbx_field* field);
@@ -189,6 +187,8 @@ typedef struct sbx_wave_pair {
   sbx_box box;
   double spacing_m[3];
   double dt_s;
+  const void* follow_u; /* See `sbx_field`. */
+  const void* follow_u_previous;
 } sbx_wave_pair;
 
 sbx_status sbx_protect_wave_pair(sbx_run* run, const sbx_wave_pair* pair);
@@ -197,28 +197,77 @@ sbx_status sbx_protect_wave_pair(sbx_run* run, const sbx_wave_pair* pair);
  * so a restart on another number of ranks is refused. */
 sbx_status sbx_protect_memory(sbx_run* run, const char* name, void* data, size_t size);
 
-/* Loads the newest saved checkpoint, if there is one, and gives the number of steps done. That may
- * be more than the caller means to take, which it must check: `steps` is only the budget. */
-sbx_status sbx_restore(sbx_run* run, int64_t* steps_done);
-
 /* Stores a result that never changes, such as a snapshot, losslessly and in the background. It
- * belongs to every later checkpoint, and the same name again replaces it. Call it after
- * `sbx_restore`. The values may be changed as soon as it returns. */
+ * belongs to every later checkpoint, and the same name again replaces it. Call it between
+ * steps. The values may be changed as soon as it returns. */
 sbx_status sbx_keep(sbx_run* run, const sbx_field* field);
 
 /* Fills `values` from what was kept under the field's name, on any number of ranks. */
 sbx_status sbx_recall(sbx_run* run, const sbx_field* field);
 
-/* ---- Calibration ---- */
+/* ---- Solving ----
+ * All ranks are called back together. A function that fails returns the status of the sbx call that
+ * failed, or SBX_BAD_INPUT or SBX_HALTED of its own. */
 
-/* The solver, as calibration drives it. Its whole state must be in protected arrays. A callback
- * that fails passes on the status of the sbx call that failed. */
-typedef struct sbx_experiment {
-  /* Takes the protected arrays from `steps_done` steps to one more, through the plans. It is called
-   * many times for the same step, so it must record nothing, and not call `sbx_end_step`. */
-  sbx_status (*step)(void* context, int64_t steps_done);
+typedef sbx_status (*sbx_step_function)(void* context, int64_t steps_done);
+typedef sbx_status (*sbx_energy_function)(void* context, double* share);
+
+/* The results that every step adds to. sbx keeps them, checkpoints them and holds them to the
+ * tolerance. Give `sample` on every rank, also on one that has no receiver. */
+typedef struct sbx_traces {
+  const int64_t* receivers; /* This rank's, by their numbers among all, from 0. */
+  int64_t count;
+  /* Writes what each reads from the protected arrays. It must be linear in them. */
+  sbx_status (*sample)(void* context, double* samples);
+} sbx_traces;
+
+/* `step`, `energy` and `sample` are also called on test states, so they must depend on nothing but
+ * the protected arrays and their arguments, and record nothing. The rest may be left at zero. */
+typedef struct sbx_solver {
+  /* Takes the protected arrays from `steps_done` steps to one more, through the plans.
+   * `steps_done` is from 0 to `last_step - 1`, in any order. */
+  sbx_step_function step;
   /* This rank's share of the energy of whatever the protected arrays hold: a quadratic form. */
-  sbx_status (*energy)(void* context, double* share);
+  sbx_energy_function energy;
+  void* context;
+  sbx_traces traces;
+  /* For output: after each real step, before its checkpoint. */
+  sbx_step_function after_step;
+  /* Once the state is restored, and again with 0 if the steps are given up for a second pass. */
+  sbx_step_function before_steps;
+  int64_t last_step; /* 0: the options' `steps`. */
+  /* For a solver whose step yields the energy, or the sources' work less the losses since the last
+   * report. It follows each step during which `sbx_wants_energy` held. `net_input` may be left. */
+  sbx_status (*report)(void* context, double* energy, double* net_input);
+} sbx_solver;
+
+/* Takes the solver to its last step: restores, checks the solver, steps, saves, audits and
+ * finishes. The protected arrays must hold the state at step 0, also in a run that resumes. */
+sbx_status sbx_solve(sbx_run* run, const sbx_solver* solver);
+
+typedef struct sbx_trace_table {
+  int64_t steps;
+  int64_t receivers;
+  const double* samples; /* [steps][receivers] on one rank, until the next such call. Else NULL. */
+} sbx_trace_table;
+
+/* Brings some receivers' traces to one rank. A negative count means all from the first on. */
+sbx_status sbx_get_traces(sbx_run* run, int64_t first_receiver, int64_t receivers, int to_rank,
+                          sbx_trace_table* table);
+
+/* ---- A loop of your own ----
+ * Record, restore, calibrate, end each step, and finish. */
+
+/* `sbx_end_step` reads these traces, and the run is lossy only as far as they bear that already. */
+sbx_status sbx_record(sbx_run* run, const sbx_traces* traces, void* context);
+
+/* Loads the newest saved checkpoint, if there is one, and gives the number of steps done. */
+sbx_status sbx_restore(sbx_run* run, int64_t* steps_done);
+
+/* The solver, as `sbx_calibrate` checks it. See `sbx_solver`. */
+typedef struct sbx_experiment {
+  sbx_step_function step;
+  sbx_energy_function energy;
   void* context;
   int64_t steps; /* How long an error is followed. 0: the default of sbx/calibration.hpp. */
 } sbx_experiment;
@@ -228,15 +277,12 @@ typedef struct sbx_calibration {
   int model_holds; /* 0 if errors grow by themselves, as in chaos. The plans are then lossless. */
 } sbx_calibration;
 
-/* Measures every plan's sensitivity about the present state, and uses it from then on. Call it
- * after `sbx_restore`. It takes three copies of the protected arrays, and leaves them as they were.
- * The result is checkpointed, so a resumed run returns it at once. */
+/* Checks the solver, without which the run is exact. It leaves the protected arrays as they were,
+ * and never calls back once it has returned. */
 sbx_status sbx_calibrate(sbx_run* run, const sbx_experiment* experiment, sbx_calibration* result);
 
 /* What the plan was given, or what calibration measured. Not collective. */
 double sbx_sensitivity(const sbx_plan* plan);
-
-/* ---- Stepping ---- */
 
 /* A further cap on the run's error energy: see `Run::limit_error`. The same on every rank. */
 sbx_status sbx_limit_error(sbx_run* run, double error_energy);
@@ -255,6 +301,8 @@ sbx_status sbx_end_step(sbx_run* run, const double* energy, const double* net_in
 
 /* Saves the final state, waits for it and makes the statistics exact. */
 sbx_status sbx_finish(sbx_run* run);
+
+/* ---- Statistics ---- */
 
 /* Totals over all ranks and all restarts, a few steps old until `sbx_finish`. */
 typedef struct sbx_statistics {

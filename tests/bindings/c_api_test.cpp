@@ -116,9 +116,17 @@ TEST_F(CApi, ARunWithNoNoisePassesAnyAudit) {
 
 TEST_F(CApi, WithoutAStoreNothingKeptCanBeRecalled) {
   double value = 1;
-  const sbx_field field{
-      "value",           SBX_FLOAT64, &value, {ranks_, 1, 1}, {{rank_, 0, 0}, {1, 1, 1}},
-      SBX_NORM_LOSSLESS, 0,           0,      nullptr,        0};
+  const sbx_field field{"value",
+                        SBX_FLOAT64,
+                        &value,
+                        {ranks_, 1, 1},
+                        {{rank_, 0, 0}, {1, 1, 1}},
+                        SBX_NORM_LOSSLESS,
+                        0,
+                        0,
+                        nullptr,
+                        0,
+                        nullptr};
   EXPECT_EQ(sbx_keep(run_, &field), SBX_OK);
   EXPECT_EQ(sbx_still_working(run_), SBX_OK);
   EXPECT_EQ(sbx_recall(run_, &field), SBX_BAD_INPUT);
@@ -145,6 +153,77 @@ TEST_F(CApi, ACallbacksFailureComesOutOfCalibration) {
   sbx_calibration result{};
   EXPECT_EQ(sbx_calibrate(run_, &failing, &result), SBX_BAD_INPUT);
   EXPECT_THAT(sbx_error_message(), HasSubstr("the plan"));
+}
+
+/// Two numbers on each rank that change places in every step, by their pointers.
+struct Swapping {
+  explicit Swapping(int rank, int ranks) : receiver(rank), place{{rank, 0, 0}, {1, 1, 1}} {
+    for (auto [name, pointer] : {std::pair{"a", &a}, std::pair{"b", &b}}) {
+      fields.push_back({name,
+                        SBX_FLOAT64,
+                        *pointer,
+                        {ranks, 1, 1},
+                        place,
+                        SBX_NORM_LOSSLESS,
+                        0,
+                        0,
+                        nullptr,
+                        0,
+                        static_cast<const void*>(pointer)});
+    }
+    solver.context = this;
+    solver.last_step = 5;
+    solver.step = [](void* context, std::int64_t) {
+      std::swap(of(context).a, of(context).b);
+      return SBX_OK;
+    };
+    solver.energy = [](void* context, double* share) {
+      *share = std::norm(std::complex(*of(context).a, *of(context).b));
+      return SBX_OK;
+    };
+    solver.traces = {&receiver, 1, [](void* context, double* samples) {
+                       samples[0] = *of(context).a;
+                       return SBX_OK;
+                     }};
+  }
+  static Swapping& of(void* context) { return *static_cast<Swapping*>(context); }
+
+  std::int64_t receiver;
+  sbx_box place;
+  double first = 1;
+  double second = 10.0 + static_cast<double>(receiver);
+  double* a = &first;
+  double* b = &second;
+  std::vector<sbx_field> fields;
+  sbx_solver solver{};
+};
+
+TEST_F(CApi, SolveFollowsSwappedPointersAndKeepsTheTraces) {
+  Swapping swapping(rank_, ranks_);
+  for (const auto& field : swapping.fields) sbx_check(sbx_protect_field(run_, &field));
+  ASSERT_EQ(sbx_solve(run_, &swapping.solver), SBX_OK) << sbx_error_message();
+  EXPECT_EQ(*swapping.a, 10 + rank_);
+  sbx_trace_table table{};
+  sbx_check(sbx_get_traces(run_, 1, -1, 0, &table));
+  ASSERT_EQ(table.samples != nullptr, rank_ == 0);
+  if (rank_ == 0) {
+    EXPECT_THAT(std::vector(table.samples, table.samples + table.steps * table.receivers),
+                testing::ElementsAre(11, 12, 1, 1, 11, 12, 1, 1, 11, 12));
+  }
+  EXPECT_EQ(sbx_get_traces(run_, 2, 2, 0, &table), SBX_BAD_INPUT);
+}
+
+TEST_F(CApi, MistakesInASolverAreNamed) {
+  Swapping swapping(rank_, ranks_);
+  auto field = swapping.fields[0];
+  field.follow = field.values;
+  EXPECT_EQ(sbx_protect_field(run_, &field), SBX_BAD_INPUT);
+  EXPECT_THAT(sbx_error_message(), HasSubstr("address of a pointer"));
+
+  for (const auto& right : swapping.fields) sbx_check(sbx_protect_field(run_, &right));
+  swapping.solver.step = [](void*, std::int64_t) { return SBX_HALTED; };
+  EXPECT_EQ(sbx_solve(run_, &swapping.solver), SBX_HALTED);
+  EXPECT_THAT(sbx_error_message(), HasSubstr("the solver's step returned 70"));
 }
 
 }  // namespace

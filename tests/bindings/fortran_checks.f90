@@ -1,4 +1,53 @@
 ! Runs on three ranks, over two machines, with the module mpi. The argument is an empty folder.
+! Two arrays that change places in every step, by move_alloc.
+module swapping
+  use, intrinsic :: iso_c_binding, only: c_loc, c_ptr
+  implicit none
+  real, allocatable, target :: a(:, :, :), b(:, :, :)
+  integer :: first_seen, last_seen
+contains
+  subroutine swap(steps_done)
+    integer, intent(in) :: steps_done
+    real, allocatable :: spare(:, :, :)
+    call move_alloc(a, spare)
+    call move_alloc(b, a)
+    call move_alloc(spare, b)
+  end subroutine
+
+  real(8) function squares()
+    squares = sum(real(a, 8)**2 + real(b, 8)**2)
+  end function
+
+  subroutine report_squares(energy, net_input)
+    real(8), intent(out) :: energy, net_input
+    energy = squares()
+    net_input = 0
+  end subroutine
+
+  subroutine read_a(samples)
+    real(8), intent(out) :: samples(:)
+    samples = a(1, 1, 1)
+  end subroutine
+
+  type(c_ptr) function a_now()
+    a_now = c_loc(a)
+  end function
+
+  type(c_ptr) function b_now()
+    b_now = c_loc(b)
+  end function
+
+  subroutine note_first(steps_done)
+    integer, intent(in) :: steps_done
+    first_seen = steps_done
+  end subroutine
+
+  subroutine note_last(steps_done)
+    integer, intent(in) :: steps_done
+    last_seen = steps_done
+  end subroutine
+end module
+
 program fortran_checks
   use mpi
   use sbx
@@ -19,6 +68,8 @@ program fortran_checks
   call check_alltoallv()
   call check_restart(0)
   call check_restart(3)
+  call check_solve(0, 3)
+  call check_solve(3, 6)
   print *, "all passed"
   call MPI_Finalize(ierror)
 
@@ -167,5 +218,30 @@ contains
     call expect(all(abs(field - values(rows)) < 0.015), "field")
     call expect(all(abs(u - real(values(rows))) < 0.1), "wave pair")
     call expect(all(seeds == [rank, 7]), "memory")
+  end subroutine
+
+  subroutine check_solve(first, last)
+    use swapping
+    integer, intent(in) :: first, last
+    type(sbx_run) :: run
+    real(8), allocatable :: traces(:, :)
+    integer :: status
+
+    a = real(values(rows))
+    b = -a
+    call run%create(MPI_COMM_WORLD, &
+      sbx_options(steps=6, checkpoint_folder=trim(folder) // "/solve", progress=.false.))
+    call run%protect_field("a", a, grid, rows, follow=b_now, status=status)
+    call expect(status == SBX_BAD_INPUT .and. index(sbx_error_message(), "c_loc") > 0, "follow")
+    call run%protect_field("a", a, grid, rows, follow=a_now)
+    call run%protect_field("b", b, grid, rows, follow=b_now)
+    call run%solve(swap, squares, [rank + 1], read_a, before_steps=note_first, &
+      after_step=note_last, last_step=last, report_energy=report_squares)
+    call run%traces(traces, first_receiver=2, last_receiver=2, to_rank=1)
+    call run%destroy()
+    call expect(first_seen == first .and. last_seen == last, "callbacks")
+    call expect(all(a == (-1)**last * real(values(rows))), "swapped arrays")
+    call expect(size(traces, 2) == merge(last, 0, rank == 1), "steps of the traces")
+    if (rank == 1) call expect(all(traces(2, 1::2) == -abs(a(1, 1, 1))), "traces")
   end subroutine
 end program

@@ -134,6 +134,73 @@ def check_restart(folder: str) -> None:
     assert notes == [b"rank %d" % comm.rank]
 
 
+class Turning:
+    """Each node turns in the plane (a, b) by a twelfth of a circle, and makes new arrays to do so."""
+
+    def __init__(self) -> None:
+        self.a = values(slab(0), float)
+        self.b = 0 * self.a
+
+    def step(self, _: int) -> None:
+        self.a, self.b = self.b / 2 + self.a * 0.75**0.5, self.b * 0.75**0.5 - self.a / 2
+
+    def energy(self) -> float:
+        return float(np.sum(self.a**2 + self.b**2))
+
+    def protect(self, run: sbx.Run) -> None:
+        run.protect_field("a", lambda: self.a, GRID, slab(0))
+        run.protect_field("b", lambda: self.b, GRID, slab(0))
+
+    def traces(self) -> sbx.Traces:
+        return sbx.Traces([comm.size - 1 - comm.rank], lambda: [self.a[0, 0, 1]])
+
+
+def check_solve(folder: str) -> None:
+    for first, last in ((0, 15), (15, 24)):
+        solver, seen = Turning(), list[int]()
+        with sbx.Run(comm, steps=24, checkpoint_folder=folder, progress=False) as run:
+            solver.protect(run)
+            run.solve(solver.step, solver.energy, solver.traces(), last_step=last,
+                      before_steps=seen.append, after_step=seen.append,
+                      report=lambda: (solver.energy(), 0.0))
+            traces = run.traces(first_receiver=1, to_rank=1)
+        assert seen == list(range(first, last + 1))
+    assert np.allclose(solver.a, values(slab(0), float))
+    heights = [values(slab(0, rank), float)[0, 0, 1] for rank in (1, 0)]
+    assert (traces is not None) == (comm.rank == 1)
+    assert traces is None or np.allclose(traces, np.outer(np.cos(np.arange(1, 25) * np.pi / 6),
+                                                          heights))
+
+
+def check_mistakes_in_solve() -> None:
+    mistakes: list[tuple[dict[str, Any], str]] = [
+        ({"step": None}, "step must be a function"),
+        ({"energy": lambda: None}, "energy must return a real number"),
+        ({"traces": [0]}, "must be sbx.Traces"),
+        ({"traces": sbx.Traces([0], lambda: [0])}, "listed 3 times"),
+        ({"traces": sbx.Traces([comm.rank + 1], lambda: [0])}, "without a gap"),
+        ({"traces": sbx.Traces(np.ones((1, 3), int), lambda: [0])}, "not their positions"),
+        ({"traces": sbx.Traces([comm.rank], lambda: [0, 0])}, "each of this rank's 1 receivers"),
+        ({"traces": sbx.Traces([comm.rank], lambda: np.ones(1, complex))}, "a real number for")]
+    for mistake, cause in mistakes:
+        solver = Turning()
+        with pytest.raises(sbx.Error, match=cause), sbx.Run(comm, steps=10) as run:
+            solver.protect(run)
+            run.solve(**{"step": solver.step, "energy": solver.energy, **mistake})
+
+    with pytest.raises(sbx.Error, match="no longer uses the array"), sbx.Run(comm, steps=9) as run:
+        run.protect_field("a", solver.a.reshape(-1), GRID, slab(0))
+        run.restore()
+        run.end_step()
+        solver.step(0)
+        run.end_step()
+    with sbx.Run(comm, steps=10) as run:
+        with pytest.raises(sbx.Error, match="is a copy"):
+            run.protect_field("a", lambda: solver.a + 0, GRID, slab(0))
+        with pytest.raises(sbx.Error, match="given no traces"):
+            run.traces()
+
+
 if sys.argv[1] == "unchecked":
     with sbx.exit_on_error():
         sbx.Run(comm, steps=1, compress="zip")  # type: ignore[arg-type]
@@ -142,4 +209,6 @@ for kind in (np.float32, np.float64, np.complex64, np.complex128):
 check_refusals()
 check_shapes()
 check_restart(sys.argv[1])
+check_solve(f"{sys.argv[1]}/solve")
+check_mistakes_in_solve()
 print("all passed")

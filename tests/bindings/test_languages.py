@@ -1,23 +1,34 @@
 """The examples give the analytic answer, and each language's own checks pass."""
 
 import math
+import re
 from pathlib import Path
 
 import pytest
 
 from tests.support.mpirun import BUILD, PYTHON, ROOT, Command, mpirun, needs_open_mpi, run
 
-EXAMPLES = [
+TODAYS = [
     *(pytest.param([BUILD / f"examples/strings_{x}"], id=x) for x in ("cpp", "c", "fortran")),
     pytest.param([PYTHON, ROOT / "examples/strings.py"], id="python", marks=needs_open_mpi),
 ]
+RELEASED = [
+    *(pytest.param([BUILD / f"tests/release/released_strings_{x}"], id=f"released_{x}")
+      for x in ("cpp", "c", "fortran")),
+    pytest.param([PYTHON, ROOT / "tests/release/strings.py"], id="released_python",
+                 marks=needs_open_mpi),
+]
+EXAMPLES = TODAYS + RELEASED
 
 
 def expect_the_analytic_answer(output: str) -> None:
+    """The last state, and the trace half way if the example has one."""
     angle = math.acos(1 + (0.5 * math.cos(2 * math.pi / 32) - 0.51) / 2)
-    printed = [line for line in output.splitlines() if line.startswith("u = ")]
-    assert [float(line[4:]) for line in printed] == [
-        pytest.approx(math.cos(200.5 * angle) / math.cos(angle / 2), abs=3e-3)]
+    [line] = [line for line in output.splitlines() if line.startswith("u = ")]
+    printed = [float(number) for number in re.findall(r"-?\d*\.\d+", line)]
+    steps = (200, 100) if "half way" in line else (200,)
+    assert printed == pytest.approx([math.cos((n + 0.5) * angle) / math.cos(angle / 2)
+                                     for n in steps], abs=3e-3)
 
 
 @pytest.mark.parametrize("example", EXAMPLES)
@@ -35,7 +46,7 @@ def test_example_resumes_under_sbx_run(example: Command, tmp_path: Path) -> None
 
 
 @needs_open_mpi
-@pytest.mark.parametrize("example", EXAMPLES)
+@pytest.mark.parametrize("example", TODAYS)
 def test_example_refuses_a_store_that_is_past_its_last_step(example: Command,
                                                             tmp_path: Path) -> None:
     longer = tmp_path / "longer.py"
@@ -44,7 +55,7 @@ def test_example_refuses_a_store_that_is_past_its_last_step(example: Command,
                         "--store", tmp_path / "stores", "--"]
     run([*sbx_run, PYTHON, longer])
     refused = run([*sbx_run, *example], code=64)
-    assert "past the last step" in refused.stderr
+    assert "the store holds step 210" in refused.stderr
     assert "u = " not in refused.stdout
 
 

@@ -1,4 +1,5 @@
 """Results are data too: they survive restarts and lost machines, and are never seen half made."""
+import json
 import shutil
 import subprocess
 import time
@@ -123,13 +124,30 @@ def test_snapshots_of_another_problem_are_set_aside(tmp_path: Path) -> None:
     assert {path.name: path.read_bytes() for path in (out / "superseded").iterdir()} == others
 
 
+def test_a_snapshot_too_large_for_one_file_is_written_in_parts(tmp_path: Path) -> None:
+    run = write_run(tmp_path, small_shot(snapshot_file_limit_gb=1e-5, **SAVING))
+    solve(run, tmp_path / "out", [2, 2], steps=100, layout="pencils")
+    out = solve(run, tmp_path / "out", [2, 1])
+    truth = solve(run, tmp_path / "truth", [1, 1], snapshot_file_limit_gb=1)
+    assert len(list(out.glob("state_*.parts"))) == 3 and not list(out.glob("state_*.npy"))
+    for step in (50, 100, 130):
+        listed = json.loads((out / f"state_{step}.json").read_text())
+        whole = np.full([2, *listed["grid"]], np.nan, np.float32)
+        for part in listed["parts"]:
+            values = np.load(out / part["file"])
+            whole[(..., *(slice(o, o + n) for o, n in zip(part["origin"], values.shape[1:])))] = values
+        assert np.array_equal(whole, np.load(truth / f"state_{step}.npy"))
+        assert [part["machine"] for part in listed["parts"]] == ["m0", "m0", "m1"]
+
+
 def test_an_unfinished_extension_has_no_summary(tmp_path: Path) -> None:
     run = write_run(tmp_path, small_shot(checkpoint_every_s=600))
     out = solve(run, tmp_path / "out", [1, 1])
     refusal(start(run, out, [1, 1], steps=100))
-    assert summary(out)["steps"] == 130
+    assert summary(out)["steps"] == 130 and not (out / "UNFINISHED.txt").exists()
     wait(start(run, out, [1, 1], steps=1_000_000, wall_time_limit_s=0.001), RUN_AGAIN)
     assert not (out / "summary.json").exists()
+    assert "not the results of a finished run" in (out / "UNFINISHED.txt").read_text()
     assert summary(out / "superseded")["steps"] == 130
 
 

@@ -7,14 +7,16 @@ import contextlib
 import enum
 import sys
 import traceback
-from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import NamedTuple, SupportsIndex
 
 from mpi4py import MPI
+from numpy.typing import ArrayLike
 
-from ._native import Calibration, Plan, Run, Statistics, mpi_vendor
+from ._native import Calibration, Plan, Run, Statistics, mpi_vendor, note_exit
 
-__all__ = ["Box", "Calibration", "Error", "Exit", "Plan", "Run", "Statistics", "exit_on_error"]
+__all__ = ["Box", "Calibration", "Error", "Exit", "Plan", "Run", "Statistics", "Traces",
+           "exit_on_error"]
 
 if (MPI.get_vendor()[0] == "Open MPI") != (mpi_vendor == "Open MPI"):
     raise ImportError(
@@ -28,6 +30,16 @@ class Box(NamedTuple):
 
     origin: Sequence[int]
     extent: Sequence[int]
+
+
+class Traces(NamedTuple):
+    """This rank's receivers, by their numbers among all, and a function that reads them.
+
+    `sample` returns a number for each, and must be linear in the protected arrays.
+    """
+
+    receivers: Iterable[SupportsIndex]
+    sample: Callable[[], ArrayLike]
 
 
 class Exit(enum.IntEnum):
@@ -62,6 +74,7 @@ def exit_on_error() -> Iterator[None]:
     except Error as error:
         sys.stdout.flush()
         print(f"sbx: {error}", file=sys.stderr, flush=True)
+        note_exit(error.exit)
         MPI.COMM_WORLD.Abort(error.exit)
     except (Exception, KeyboardInterrupt):
         sys.stdout.flush()

@@ -1,0 +1,112 @@
+// The calls that call the client back.
+#include <fmt/format.h>
+
+#include "c/handles.hpp"
+
+namespace sbx::bindings {
+namespace {
+
+/// Calls one of the client's functions. It may pass on the failure of a call to sbx, or its own.
+template <class... Arguments>
+void call_back(const char* role, sbx_status (*function)(void*, Arguments...), void* context,
+               Arguments... arguments) {
+  last_call_failed = false;
+  const sbx_status status = function(context, arguments...);
+  if (status == SBX_OK) return;
+  if (last_call_failed) throw Error(static_cast<Exit>(status), sbx_error_message());
+  throw Error(
+      status == SBX_HALTED ? Exit::halted : Exit::bad_input,
+      fmt::format("the solver's {} returned {}, not SBX_OK", role, static_cast<int>(status)));
+}
+
+std::function<void(std::int64_t)> of_a_step(const char* role, sbx_step_function function,
+                                            void* context) {
+  if (function == nullptr) return {};
+  return [=](std::int64_t steps_done) { call_back(role, function, context, steps_done); };
+}
+
+std::function<double()> energy_of(sbx_energy_function function, void* context) {
+  if (function == nullptr) return {};
+  return [=] {
+    double share = 0;
+    call_back("energy", function, context, &share);
+    return share;
+  };
+}
+
+Traces traces_of(const sbx_traces& given, void* context) {
+  if (given.count < 0 || (given.count > 0 && given.receivers == nullptr)) {
+    throw Error(
+        Exit::bad_input,
+        fmt::format("the traces have a count of {}, but no such list of receivers", given.count));
+  }
+  Traces traces{.receivers = {given.receivers, given.receivers + given.count}};
+  if (given.sample == nullptr) return traces;
+  traces.sample = [sample = given.sample, context](std::span<double> samples) {
+    call_back("sample", sample, context, samples.data());
+  };
+  return traces;
+}
+
+Solver solver_of(const sbx_solver& given) {
+  Solver solver{.step = of_a_step("step", given.step, given.context),
+                .energy = energy_of(given.energy, given.context),
+                .traces = traces_of(given.traces, given.context),
+                .after_step = of_a_step("after_step", given.after_step, given.context),
+                .before_steps = of_a_step("before_steps", given.before_steps, given.context)};
+  if (given.last_step != 0) solver.last_step = given.last_step;
+  if (given.report == nullptr) return solver;
+  solver.report = [=] {
+    double energy = 0;
+    double net_input = NAN;
+    call_back("report", given.report, given.context, &energy, &net_input);
+    return Energy{energy, std::isnan(net_input) ? std::nullopt : std::optional(net_input)};
+  };
+  return solver;
+}
+
+Experiment experiment_of(const sbx_experiment& given) {
+  Experiment experiment{.step = of_a_step("step", given.step, given.context),
+                        .energy = energy_of(given.energy, given.context)};
+  if (given.steps != 0) experiment.steps = given.steps;
+  return experiment;
+}
+
+}  // namespace
+}  // namespace sbx::bindings
+
+namespace bindings = sbx::bindings;
+using bindings::guarded;
+using bindings::required;
+using bindings::session_of;
+
+sbx_status sbx_solve(sbx_run* run, const sbx_solver* solver) {
+  return guarded(
+      [&] { session_of(run).run.solve(bindings::solver_of(required(solver, "the solver"))); });
+}
+
+sbx_status sbx_record(sbx_run* run, const sbx_traces* traces, void* context) {
+  return guarded([&] {
+    session_of(run).run.record(bindings::traces_of(required(traces, "the traces"), context));
+  });
+}
+
+sbx_status sbx_get_traces(sbx_run* run, int64_t first_receiver, int64_t receivers, int to_rank,
+                          sbx_trace_table* table) {
+  return guarded([&] {
+    auto& answer = required(table, "the result");
+    auto& session = session_of(run);
+    const auto& held = session.traces = session.run.traces(
+        {first_receiver, receivers < 0 ? std::nullopt : std::optional(receivers), to_rank});
+    answer = {held.steps, held.receivers, held.samples.empty() ? nullptr : held.samples.data()};
+  });
+}
+
+sbx_status sbx_calibrate(sbx_run* run, const sbx_experiment* experiment, sbx_calibration* result) {
+  return guarded([&] {
+    auto& answer = required(result, "the result");
+    const auto measured =
+        session_of(run).calibrate(bindings::experiment_of(required(experiment, "the experiment")));
+    answer = {.growth = measured.growth, .model_holds = measured.model_holds ? 1 : 0};
+  });
+}

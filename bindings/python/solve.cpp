@@ -1,0 +1,134 @@
+// The calls that call the client back.
+#include "python/run.hpp"
+
+namespace sbx::python {
+namespace {
+
+using namespace pybind11::literals;  // NOLINT(google-build-using-namespace)
+
+void require_callable(py::handle function, const char* role) {
+  if (PyCallable_Check(function.ptr()) != 0) return;
+  throw Error(Exit::bad_input, fmt::format("{} must be a function, but is of type {}", role,
+                                           Py_TYPE(function.ptr())->tp_name));
+}
+
+double real_number(py::handle value, const char* role) {
+  const bool real = !py::isinstance(value, py::module_::import("numpy").attr("complexfloating"));
+  const double number = real ? PyFloat_AsDouble(value.ptr()) : 0;
+  if (real && PyErr_Occurred() == nullptr) return number;
+  PyErr_Clear();
+  throw Error(Exit::bad_input, fmt::format("{} must return a real number, but returned a {}", role,
+                                           Py_TYPE(value.ptr())->tp_name));
+}
+
+// The library calls all of these without the interpreter's lock.
+
+std::function<void(std::int64_t)> of_a_step(py::handle function, const char* role) {
+  require_callable(function, role);
+  return [function](std::int64_t steps_done) {
+    const py::gil_scoped_acquire locked;
+    function(steps_done);
+  };
+}
+
+std::function<double()> energy_of(py::handle function) {
+  require_callable(function, "energy");
+  return [function] {
+    const py::gil_scoped_acquire locked;
+    return real_number(function(), "energy");
+  };
+}
+
+std::function<Energy()> report_of(py::handle function) {
+  require_callable(function, "report");
+  return [function]() -> Energy {
+    const py::gil_scoped_acquire locked;
+    const py::object result = function();
+    if (!py::isinstance<py::tuple>(result) || py::len(result) != 2) {
+      return {real_number(result, "report")};
+    }
+    const py::tuple both(result);
+    return {real_number(both[0], "report"), real_number(both[1], "report")};
+  };
+}
+
+Traces traces_of(PyRun& run, py::handle given) {
+  if (!py::isinstance(given, py::module_::import("sbx").attr("Traces"))) {
+    throw Error(Exit::bad_input, "traces must be sbx.Traces(receivers, sample)");
+  }
+  run.keep_alive(given);
+  const py::handle sample = given.attr("sample");
+  require_callable(sample, "sample");
+  Traces traces;
+  for (const auto receiver : given.attr("receivers")) {
+    if (PyIndex_Check(receiver.ptr()) == 0 || py::hasattr(receiver, "__len__")) {
+      throw Error(Exit::bad_input, "receivers must list their numbers, not their positions");
+    }
+    traces.receivers.push_back(receiver.cast<std::int64_t>());
+  }
+  traces.sample = [sample](std::span<double> samples) {
+    const py::gil_scoped_acquire locked;
+    // Without `forcecast`, so that a complex sample does not lose its imaginary part.
+    const py::object result = sample();
+    const auto values = py::array_t<double, py::array::c_style>::ensure(result);
+    if (result.is_none() || !values || values.size() != std::ssize(samples)) {
+      throw Error(
+          Exit::bad_input,
+          fmt::format("sample must return a real number for each of this rank's {} receivers",
+                      samples.size()));
+    }
+    std::copy_n(values.data(), samples.size(), samples.begin());
+  };
+  return traces;
+}
+
+void solve(PyRun& run, py::handle step, py::handle energy, py::handle traces, py::handle after_step,
+           py::handle before_steps, std::optional<std::int64_t> last_step, py::handle report) {
+  Solver solver{
+      .step = of_a_step(step, "step"), .energy = energy_of(energy), .last_step = last_step};
+  if (!traces.is_none()) solver.traces = traces_of(run, traces);
+  if (!before_steps.is_none()) solver.before_steps = of_a_step(before_steps, "before_steps");
+  if (!report.is_none()) solver.report = report_of(report);
+  if (!after_step.is_none()) solver.after_step = of_a_step(after_step, "after_step");
+  solver.step = [&run, step = solver.step](std::int64_t steps_done) {
+    step(steps_done);
+    run.require_arrays_in_use();
+  };
+  run.note_arrays_in_use();
+  const py::gil_scoped_release unlocked;
+  run.session().run.solve(solver);
+}
+
+Calibration calibrate(PyRun& run, py::handle step, py::handle energy, std::int64_t steps) {
+  return run.session().calibrate(
+      {.step = of_a_step(step, "step"), .energy = energy_of(energy), .steps = steps});
+}
+
+py::object gather(PyRun& run, std::int64_t first_receiver, std::optional<std::int64_t> receivers,
+                  int to_rank) {
+  auto& session = run.session();
+  const auto table = session.run.traces({first_receiver, receivers, to_rank});
+  if (session.comm.rank() != to_rank) return py::none();
+  return py::array_t<double>({table.steps, table.receivers}, table.samples.data());
+}
+
+}  // namespace
+
+void define_solve(RunClass& run) {
+  run.def(
+      "solve", &solve, "step"_a, "energy"_a, "traces"_a = py::none(), py::kw_only(),
+      "after_step"_a = py::none(), "before_steps"_a = py::none(), "last_step"_a = py::none(),
+      "report"_a = py::none(),
+      "Takes the solver to its last step: restores, checks, steps, saves, audits and finishes.");
+  run.def(
+      "record",
+      [](PyRun& self, py::handle traces) { self.session().run.record(traces_of(self, traces)); },
+      "traces"_a, "Declares the traces of a loop of your own. Call it before restore.");
+  run.def("traces", &gather, "first_receiver"_a = 0, "receivers"_a = py::none(), "to_rank"_a = 0,
+          "The traces so far as [steps, receivers] on one rank, and None on the others.");
+  run.def(
+      "calibrate", &calibrate, "step"_a, "energy"_a, "steps"_a = Experiment{}.steps,
+      "Checks the solver of a loop of your own, which may then be lossy. Call it after restore.");
+}
+
+}  // namespace sbx::python

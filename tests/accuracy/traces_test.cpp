@@ -1,0 +1,88 @@
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <limits>
+#include <vector>
+
+#include "run/traces/noise.hpp"
+#include "run/traces/samples.hpp"
+#include "sbx/error.hpp"
+
+namespace sbx::run {
+namespace {
+
+struct Sample {
+  std::int64_t receiver;
+  std::int64_t step;
+  double value;
+  friend bool operator==(const Sample&, const Sample&) = default;
+};
+
+std::vector<Sample> samples_in(std::span<const std::byte> bytes) {
+  std::vector<Sample> all;
+  for (const auto& segment : read_segments(bytes)) {
+    segment.for_each([&](auto receiver, auto step, double x) {
+      all.push_back({receiver, step, x});
+    });
+  }
+  return all;
+}
+
+TEST(Samples, EachIsTakenOnceAndExactly) {
+  Samples samples({7, 2});
+  samples.add_row(10, std::vector{0.5, -1.0});
+  samples.add_row(11, std::vector{2.0, 3.0});
+  const auto floats = samples.take_new();
+  EXPECT_EQ(samples_in(floats),
+            (std::vector<Sample>{{7, 10, 0.5}, {7, 11, 2}, {2, 10, -1}, {2, 11, 3}}));
+  EXPECT_LT(floats.size(), 4 * sizeof(double));
+  EXPECT_TRUE(samples.take_new().empty());
+
+  samples.add_row(12, std::vector{0.1, 1e300});
+  EXPECT_EQ(samples_in(samples.take_new()), (std::vector<Sample>{{7, 12, 0.1}, {2, 12, 1e300}}));
+  EXPECT_EQ(samples_in(samples.pack(3, 8)),
+            (std::vector<Sample>{{7, 10, 0.5}, {7, 11, 2}, {7, 12, 0.1}}));
+  EXPECT_EQ(samples.totals()[7].squares, 4.26);
+}
+
+TEST(Samples, BytesThatAreCutShortAreRefused) {
+  Samples samples({0, 1});
+  samples.add_row(0, std::vector{1.0, 2.0});
+  const auto bytes = samples.take_new();
+  for (std::size_t size = 1; size < bytes.size(); ++size) {
+    EXPECT_THROW(read_segments(std::span(bytes).first(size)), Error) << size;
+  }
+}
+
+TraceNoise steady_noise() {
+  return {.level = {1, 1, 1},
+          .age_steps = 30,
+          .radians_a_step = 1,
+          .mean = {{0, 0, 0}},
+          .shortest_wave = {{0, 0, 0}}};
+}
+
+TEST(TraceNoise, TheFaintestTraceThatCountsSetsTheLimit) {
+  const auto bearable = [](double faintest) {
+    return bearable_exposure(steady_noise(), std::vector{1e6, 1e6, faintest}, {.steps = 100}, 1e-3);
+  };
+  EXPECT_DOUBLE_EQ(bearable(100), 4 * bearable(25));
+  EXPECT_DOUBLE_EQ(bearable(0), bearable(1));
+  EXPECT_LT(bearable(1), 1e-4);
+}
+
+TEST(TraceNoise, TracesThatMayBeAllNoiseBearNone) {
+  const Noisiness run{.steps = 100, .exposure = 5, .error_energy = 0.1};
+  EXPECT_EQ(bearable_exposure(steady_noise(), std::vector{5.0, 5.0, 5.0}, run, 0.1), 0);
+}
+
+TEST(TraceNoise, IsReadAsItWasWritten) {
+  auto noise = steady_noise();
+  noise.mean = {{1, 2, 3}, 4};
+  EXPECT_EQ(TraceNoise::read(noise.write()).write(), noise.write());
+  noise.growth = std::numeric_limits<double>::quiet_NaN();
+  EXPECT_THROW(TraceNoise::read(noise.write()), Error);
+}
+
+}  // namespace
+}  // namespace sbx::run

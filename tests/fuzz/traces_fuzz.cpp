@@ -1,0 +1,40 @@
+// Any bytes are either refused, or give segments and a noise that can be written and read again.
+#include <cstddef>
+#include <cstdint>
+
+#include "run/traces/noise.hpp"
+#include "run/traces/samples.hpp"
+#include "sbx/error.hpp"
+
+namespace {
+
+template <class Read, class Use>
+void if_accepted(const Read& read, const Use& use) {
+  bool accepted = false;
+  try {
+    const auto result = read();
+    accepted = true;
+    use(result);
+  } catch (const sbx::Error&) {
+    if (accepted) throw;
+  }
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  namespace run = sbx::run;
+  const auto bytes = std::as_bytes(std::span(data, size));
+  if_accepted([&] { return run::read_segments(bytes); },
+              [](const auto& segments) {
+                std::vector<std::byte> again;
+                sbx::base::ByteWriter out(again);
+                for (const auto& segment : segments) segment.write(out);
+                run::read_segments(again);
+              });
+  if_accepted([&] { return run::TraceNoise::read(bytes); },
+              [](const auto& noise) {
+                run::bearable_exposure(run::TraceNoise::read(noise.write()), noise.level, {}, 1e-3);
+              });
+  return 0;
+}

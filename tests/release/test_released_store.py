@@ -1,0 +1,40 @@
+"""A store that sbx-wave 0.1 wrote resumes, with its traces, energies and snapshot.
+
+It was made from run.toml on two machines: 40 steps on 2 and 1 ranks, and then up to step 90 on one
+rank each, so the traces lie in several segments. traces.npy is what that start wrote.
+"""
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from bench.accuracy import Medium, compare
+from tests.wave.solver import solve, summary
+
+HERE = Path(__file__).parent
+RUN = HERE / "run.toml"
+
+
+@pytest.fixture
+def out(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
+    monkeypatch.setenv("SBX_HOLDER_WAIT_S", "0.1")
+    shutil.unpack_archive(HERE / "stores.tar.gz", tmp_path / "out")
+    return tmp_path / "out"
+
+
+@pytest.mark.parametrize("compress", ["always", "off"])
+def test_it_resumes_on_other_ranks_and_again_after_that(out: Path, compress: str) -> None:
+    solve(RUN, out, [2, 3], steps=120, compress=compress)
+    assert (summary(out)["first_step"], summary(out)["steps_given_up"]) == (90, 0)
+    solve(RUN, out, [1, 2], compress=compress)
+    assert (summary(out)["first_step"], summary(out)["steps_given_up"]) == (120, 0)
+
+    assert np.array_equal(np.load(out / "traces.npy")[:90], np.load(HERE / "traces.npy"))
+    assert summary(out)["snapshot_steps"] == [40, 90, 120, 160]
+    assert len(summary(out)["step_s"]) == 160
+    raw = solve(RUN, out.parent / "raw", [1, 1], compress="off", snapshot_every_steps=10)
+    for path in raw.glob("state_*"):
+        if not (out / path.name).exists():
+            path.unlink()
+    assert compare(out, raw, Medium.of(RUN)).violations() == []

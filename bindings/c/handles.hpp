@@ -4,7 +4,7 @@
 #include <string>
 
 #include "common/session.hpp"
-#include "sbx/sbx.h"
+#include "sbx/spectral.h"
 
 namespace sbx::bindings {
 
@@ -42,6 +42,10 @@ inline const Session& session_of(const sbx_run* run) {
 inline AnyPlan& plan_of(sbx_plan* plan) {
   return required(reinterpret_cast<AnyPlan*>(plan), "the plan");
 }
+inline AnyOperator& operator_of(sbx_operator* op) {
+  return required(reinterpret_cast<AnyOperator*>(op), "the operator");
+}
+inline AnyFft& fft_of(sbx_fft* fft) { return required(reinterpret_cast<AnyFft*>(fft), "the FFT"); }
 
 inline Index3 index_of(const std::int64_t* values) { return {values[0], values[1], values[2]}; }
 inline Box box_of(const sbx_box& box) { return {index_of(box.origin), index_of(box.extent)}; }
@@ -56,6 +60,12 @@ Enum enumerator(int value, Enum last, const char* role) {
   return static_cast<Enum>(value);
 }
 inline Type type_of(sbx_type type) { return enumerator(type, Type::complex128, "type"); }
+
+inline std::vector<FftTerm> terms_of_symbol(int symbol, double shift_cells, double c_dt) {
+  if (enumerator(symbol, SBX_DIVERGENCE, "symbol") == SBX_LAPLACIAN)
+    return symbols::laplacian(c_dt);
+  return (symbol == SBX_GRADIENT ? symbols::gradient : symbols::divergence)(shift_cells, c_dt);
+}
 
 /// A C array, whose size nobody can check.
 inline Array array_of(const void* data, Type type) {

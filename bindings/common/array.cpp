@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <array>
+#include <utility>
 
 #include "sbx/error.hpp"
 
@@ -61,6 +62,22 @@ void Array::require_box(std::string_view role, Type expected, const Box& box) co
                 fmt::format("{} has the shape [{}], but its box has [{}], slowest axis first", role,
                             fmt::join(extents, ", "), fmt::join(box.extent, ", ")));
   }
+}
+
+Array Array::part(std::size_t place, std::size_t count) const {
+  const auto extents = shape.extents();
+  if (extents.empty() || std::cmp_not_equal(extents.front(), count)) {
+    throw Error(
+        Exit::bad_input,
+        fmt::format("one array for {0} fields needs a slowest axis of {0}, but has the shape "
+                    "[{1}], slowest axis first",
+                    count, fmt::join(extents, ", ")));
+  }
+  Array one{.type = type, .size = size / extents.front(), .contiguous = contiguous};
+  const auto element_bytes = reals_in(type) * (is_single(type) ? sizeof(float) : sizeof(double));
+  one.data = static_cast<std::byte*>(data) + place * one.size * element_bytes;
+  for (const auto extent : extents.subspan(1)) one.shape.add_axis(extent);
+  return one;
 }
 
 void require_floating_point(Type type) {

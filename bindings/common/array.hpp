@@ -28,7 +28,7 @@ constexpr Box in_reals(const Box& box, Type type) {
 }
 
 /// An array's extents, slowest first. Axes of length 1 mean nothing, and are left out.
-class Shape {
+class Extents {
  public:
   void add_axis(std::int64_t extent) {
     if (extent == 1) return;
@@ -54,7 +54,7 @@ struct Array {
   Type type = Type::other;
   std::int64_t size = 0;  ///< In elements.
   bool contiguous = true;
-  Shape shape{};  ///< Empty if unknown.
+  Extents shape{};  ///< Empty if unknown.
 
   /// Throws unless this is a contiguous array of at least `needed` elements of `expected`.
   void require(std::string_view role, Type expected, std::int64_t needed) const;
@@ -62,6 +62,9 @@ struct Array {
   /// The same, for an array that must fill `box` exactly. Its shape may be the box's with
   /// neighbouring axes merged, as in a flat array, or with axes split, as for a vector's parts.
   void require_box(std::string_view role, Type expected, const Box& box) const;
+
+  /// Part `place` along the slowest axis. Throws unless that has `count`.
+  [[nodiscard]] Array part(std::size_t place, std::size_t count) const;
 
   template <class T>
   [[nodiscard]] std::span<T> reals(std::int64_t elements) const {

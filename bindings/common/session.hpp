@@ -5,12 +5,19 @@
 
 #include "comm/communicator.hpp"
 #include "common/any_plan.hpp"
+#include "common/spectral.hpp"
 
 namespace sbx::bindings {
 
 /// A run that owns its plans, so that no language has to order their lifetimes.
 struct Session {
-  Session(MPI_Comm parent, const Options& options) : comm(parent), run(parent, options) {}
+  Session(MPI_Comm parent, const Options& given)
+      : comm(parent), options(given), run(parent, given) {}
+
+  /// This rank's box.
+  [[nodiscard]] Box decompose(const Index3& grid, const DecompositionOptions& wanted) const {
+    return sbx::decompose(comm.get(), grid, options, wanted).home(comm.rank());
+  }
 
   AnyPlan& plan(Type type, const Layout& layout, double sensitivity) {
     return plans.emplace_back(run, type, layout, sensitivity);
@@ -30,8 +37,11 @@ struct Session {
   }
 
   comm::Communicator comm;
+  Options options;
   Run run;
   std::deque<AnyPlan> plans;
+  std::deque<AnyFft> ffts;
+  std::deque<AnyOperator> operators;
   TraceTable traces;  ///< What C was last given.
 };
 

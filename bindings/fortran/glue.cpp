@@ -1,6 +1,8 @@
-// The calls that sbx.f90 cannot make through sbx.h: those with a communicator, and those with an
+// The calls that Fortran cannot make through sbx.h: those with a communicator, and those with an
 // array, whose descriptor lets its type, size and contiguity be checked without a copy.
 #include <ISO_Fortran_binding.h>
+
+#include <cstring>
 
 #include "c/handles.hpp"
 #include "common/layouts.hpp"
@@ -56,6 +58,20 @@ bindings::Locate locate_by(void* follow, const CFI_cdesc_t* array) {
 bindings::AnyField exact_field(const char* name, const CFI_cdesc_t* values, const int64_t* grid,
                                const sbx_box* box) {
   return {name, described(values), bindings::index_of(grid), bindings::box_of(*box)};
+}
+
+/// The Fortran type `sbx_array`, which carries an `Array` that it cannot read.
+struct Carried {
+  std::array<std::int64_t, 16> words;
+};
+static_assert(sizeof(Carried) >= sizeof(bindings::Array));
+
+std::vector<bindings::Array> arrays_in(const Carried* list, int count) {
+  std::vector<bindings::Array> arrays(count);
+  for (int i = 0; i < count; ++i) {
+    std::memcpy(static_cast<void*>(&arrays[i]), &list[i], sizeof(bindings::Array));
+  }
+  return arrays;
 }
 
 }  // namespace
@@ -150,6 +166,40 @@ sbx_status sbx_fortran_recall(sbx_run* run, const char* name, const CFI_cdesc_t*
                               const int64_t* grid, const sbx_box* box) {
   return guarded(
       [&] { recall(bindings::session_of(run).run, exact_field(name, values, grid, box)); });
+}
+
+void sbx_fortran_describe(const CFI_cdesc_t* values, void* carried) {
+  const auto array = described(values);
+  std::memcpy(carried, &array, sizeof array);
+}
+
+sbx_status sbx_fortran_apply(sbx_operator* op, const void* in, int inputs, const void* out,
+                             int outputs) {
+  return guarded([&] {
+    bindings::operator_of(op).apply(arrays_in(static_cast<const Carried*>(in), inputs),
+                                    arrays_in(static_cast<const Carried*>(out), outputs));
+  });
+}
+
+// A vector's first part is along Fortran's first axis, which is C's last.
+sbx_status sbx_fortran_plan_symbol(sbx_fft* fft, int symbol, double shift_cells, double c_dt,
+                                   sbx_operator** op) {
+  return guarded([&] {
+    auto terms = bindings::terms_of_symbol(symbol, shift_cells, c_dt);
+    for (std::size_t i = 0; i < terms.size() / 2; ++i) {
+      std::swap(terms[i].symbol, terms[terms.size() - 1 - i].symbol);
+    }
+    *op = reinterpret_cast<sbx_operator*>(&bindings::fft_of(fft).plan(terms));
+  });
+}
+
+sbx_status sbx_fortran_transform(sbx_fft* fft, bool forward, const CFI_cdesc_t* from,
+                                 const CFI_cdesc_t* to) {
+  return guarded([&] {
+    auto& plan = bindings::fft_of(fft);
+    forward ? plan.forward(described(from), described(to))
+            : plan.backward(described(from), described(to));
+  });
 }
 
 }  // extern "C"

@@ -14,8 +14,6 @@ PyPlan add_plan(const SharedRun& run, bindings::Type type, const Layout& layout,
   return {run, run->session().plans.size() - 1};
 }
 
-bindings::Type type_named(const py::object& dtype) { return type_of(py::dtype::from_args(dtype)); }
-
 bindings::Subarrays subarrays_of(const Index3& shape, const std::vector<PyBox>& parts) {
   bindings::Subarrays array{shape, std::vector<Box>(parts.size())};
   std::ranges::transform(parts, array.parts.begin(), box_of);

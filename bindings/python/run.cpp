@@ -178,6 +178,7 @@ PYBIND11_MODULE(_native, module) {
   define_plans(module, run);
   define_checkpoints(run);
   define_solve(run);
+  define_spectral(module, run);
   module.def("note_exit", [](int code) { note_exit(static_cast<Exit>(code)); });
 }
 

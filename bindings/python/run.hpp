@@ -25,6 +25,9 @@ inline Box box_of(const PyBox& box) { return {box.first, box.second}; }
 enum class Access { read, write };
 
 bindings::Type type_of(const py::dtype& dtype);
+inline bindings::Type type_named(const py::object& dtype) {
+  return type_of(py::dtype::from_args(dtype));
+}
 bindings::Array described(py::handle array, Access access);
 
 /// Sets Python's pending exception to an `sbx.Error`.
@@ -92,5 +95,6 @@ using RunClass = py::class_<PyRun, std::shared_ptr<PyRun>>;
 void define_plans(py::module_& module, RunClass& run);
 void define_checkpoints(RunClass& run);
 void define_solve(RunClass& run);
+void define_spectral(py::module_& module, RunClass& run);
 
 }  // namespace sbx::python

@@ -86,3 +86,11 @@ def test_python_package(tmp_path: Path) -> None:
     program: Command = [PYTHON, "-m", "mpi4py", ROOT / "tests/bindings/python_checks.py"]
     assert "all passed" in mpirun([*program, tmp_path]).stdout
     assert "sbx: 'zip' is none of" in mpirun([*program, "unchecked"], code=64).stderr
+
+
+@pytest.mark.parametrize("program", [
+    pytest.param([BUILD / "test-bin/fortran_spectral_checks"], id="fortran"),
+    pytest.param([PYTHON, "-m", "mpi4py", ROOT / "tests/bindings/python_spectral_checks.py"],
+                 id="python", marks=needs_open_mpi)])
+def test_the_fft_and_derivatives(program: Command) -> None:
+    assert "all passed" in mpirun(program).stdout

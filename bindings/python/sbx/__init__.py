@@ -13,10 +13,11 @@ from typing import NamedTuple, SupportsIndex
 from mpi4py import MPI
 from numpy.typing import ArrayLike
 
-from ._native import Calibration, Plan, Run, Statistics, mpi_vendor, note_exit
+from ._native import Calibration, Fft, Operator, Plan, Run, Statistics, mpi_vendor, note_exit
+from .spectral import FftTerm, Term
 
-__all__ = ["Box", "Calibration", "Error", "Exit", "Plan", "Run", "Statistics", "Traces",
-           "exit_on_error"]
+__all__ = ["Box", "Calibration", "Error", "Exit", "Fft", "FftTerm", "Operator", "Plan", "Run",
+           "Statistics", "Term", "Traces", "exit_on_error"]
 
 if (MPI.get_vendor()[0] == "Open MPI") != (mpi_vendor == "Open MPI"):
     raise ImportError(

@@ -1,15 +1,16 @@
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from os import PathLike
 from typing import Any, Literal
 
 from mpi4py.MPI import Comm
 from numpy.typing import DTypeLike, NDArray
 
-from . import Traces
+from . import Box, FftTerm, Term, Traces
 
 _Box = tuple[Sequence[int], Sequence[int]]
 _Numbers = Sequence[int] | NDArray[Any]
 _Protected = NDArray[Any] | Callable[[], NDArray[Any]]
+_Fields = NDArray[Any] | Sequence[NDArray[Any]]
 _OfAStep = Callable[[int], object]
 
 mpi_vendor: str
@@ -37,6 +38,20 @@ class Plan:
     def exchange(self, source: NDArray[Any], target: NDArray[Any], /) -> None: ...
     def start(self, source: NDArray[Any], target: NDArray[Any]) -> None: ...
     def finish(self) -> None: ...
+
+class Operator:
+    def apply(self, sources: _Fields, targets: _Fields) -> None: ...
+
+class Fft:
+    spectrum_shape: tuple[int, int, int]
+    def plan(self, terms: Iterable[FftTerm]) -> Operator: ...
+    def plan_laplacian(self, c_dt: float = ...) -> Operator: ...
+    def plan_gradient(self, shift_cells: float = ..., c_dt: float = ...) -> Operator: ...
+    def plan_divergence(self, shift_cells: float = ..., c_dt: float = ...) -> Operator: ...
+    def forward(self, field: NDArray[Any], spectrum: NDArray[Any]) -> None: ...
+    def backward(self, spectrum: NDArray[Any], field: NDArray[Any]) -> None: ...
+    def indices(self, axis: int) -> NDArray[Any]: ...
+    def wavenumbers(self, axis: int) -> NDArray[Any]: ...
 
 class Run:
     def __init__(
@@ -68,6 +83,17 @@ class Run:
     def pair(
         self, out: Plan, back: Plan, axis: int, taps: Sequence[float] | NDArray[Any]
     ) -> None: ...
+    def decompose(
+        self, grid: Sequence[int], method: Literal["transposes", "edges", "fft"] = ...,
+        shape: Literal["auto", "slabs", "pencils"] = ...,
+    ) -> Box: ...
+    def plan_fft(
+        self, dtype: DTypeLike, grid: Sequence[int], spacing: Sequence[float], box: _Box
+    ) -> Fft: ...
+    def plan_derivatives(
+        self, dtype: DTypeLike, grid: Sequence[int], spacing: Sequence[float], box: _Box,
+        terms: Iterable[Term], method: Literal["transposes", "edges"] = ...,
+    ) -> Operator: ...
     def protect_field(
         self, name: str, values: _Protected, grid: Sequence[int], box: _Box,
         norm: Literal["lossless", "absolute", "relative", "l2", "gradient", "energy"] = ...,

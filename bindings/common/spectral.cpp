@@ -1,0 +1,120 @@
+#include "common/spectral.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <memory>
+
+namespace sbx::bindings {
+namespace {
+
+template <class T>
+std::span<T> values(const Array& array, const Box& box) {
+  return {static_cast<T*>(array.data), static_cast<std::size_t>(volume(box.extent))};
+}
+
+template <class Variant>
+Variant make_fft(Run& run, Type type, const Domain& domain) {
+  require_floating_point(type);
+  if (type == Type::float32) return Fft<float>(run, domain);
+  if (type == Type::float64) return Fft<double>(run, domain);
+  if (type == Type::complex64) return Fft<std::complex<float>>(run, domain);
+  return Fft<std::complex<double>>(run, domain);
+}
+
+}  // namespace
+
+AnyOperator::AnyOperator(Run& run, Type type, const Domain& domain, std::span<const Term> terms,
+                         Method method)
+    : type_(type), box_(domain.box) {
+  if (type == Type::float32) {
+    hold<float>(Derivatives<float>(run, domain, terms, method), terms);
+  } else if (type == Type::float64) {
+    hold<double>(Derivatives<double>(run, domain, terms, method), terms);
+  } else {
+    throw Error(Exit::bad_input, "derivatives take float32 or float64; for complex, use the FFT");
+  }
+}
+
+template <class T>
+AnyOperator::AnyOperator(Fft<T>& fft, Type type, const Box& box, const std::vector<FftTerm>& terms)
+    : type_(type), box_(box) {
+  hold<T>(fft.plan(terms), terms);
+}
+
+template <class T, class Plan, class Terms>
+void AnyOperator::hold(Plan plan, const Terms& terms) {
+  for (const auto& term : terms) {
+    inputs_ = std::max<std::size_t>(inputs_, term.in + 1);
+    outputs_ = std::max<std::size_t>(outputs_, term.out + 1);
+  }
+  apply_ = [held = std::make_shared<Plan>(std::move(plan))](const AnyOperator& self, Arrays in,
+                                                            Arrays out) {
+    held->apply(self.fields<const T>(in, self.inputs_, "input"),
+                self.fields<T>(out, self.outputs_, "output"));
+  };
+}
+
+void AnyOperator::apply(Arrays in, Arrays out) { apply_(*this, in, out); }
+
+template <class T>
+std::vector<std::span<T>> AnyOperator::fields(Arrays arrays, std::size_t count,
+                                              const char* role) const {
+  const bool stacked = count > 1 && arrays.size() == 1;
+  if (!stacked && arrays.size() != count) {
+    throw Error(Exit::bad_input, fmt::format("the operator has {} {}s, but was given {}", count,
+                                             role, arrays.size()));
+  }
+  std::vector<std::span<T>> all;
+  for (std::size_t place = 0; place < count; ++place) {
+    const Array field = stacked ? arrays[0].part(place, count) : arrays[place];
+    field.require_box(role, type_, box_);
+    all.push_back(values<T>(field, box_));
+  }
+  return all;
+}
+
+AnyFft::AnyFft(Run& run, Type type, const Domain& domain)
+    : type_(type), box_(domain.box), fft_(make_fft<decltype(fft_)>(run, type, domain)) {
+  std::visit(
+      [&](const auto& fft) {
+        spectrum_.extent = fft.spectrum_extent();
+        for (const int axis : {0, 1, 2}) modes_[axis] = {fft.indices(axis), fft.wavenumbers(axis)};
+      },
+      fft_);
+}
+
+const AnyFft::Modes& AnyFft::modes(int axis) const {
+  if (axis < 0 || axis > 2) throw Error(Exit::bad_input, "the grid has no such axis");
+  return modes_[axis];
+}
+
+AnyOperator& AnyFft::plan(const std::vector<FftTerm>& terms) {
+  std::visit([&](auto& fft) { operators_.emplace_back(fft, type_, box_, terms); }, fft_);
+  return operators_.back();
+}
+
+void AnyFft::check(const Array& field, const Array& spectrum) const {
+  field.require_box("the field", type_, box_);
+  spectrum.require_box("the spectrum", spectrum_type(), spectrum_);
+}
+
+void AnyFft::forward(const Array& field, const Array& spectrum) {
+  check(field, spectrum);
+  std::visit(
+      [&]<class T>(Fft<T>& fft) {
+        fft.forward(values<T>(field, box_), values<typename Fft<T>::Complex>(spectrum, spectrum_));
+      },
+      fft_);
+}
+
+void AnyFft::backward(const Array& spectrum, const Array& field) {
+  check(field, spectrum);
+  std::visit(
+      [&]<class T>(Fft<T>& fft) {
+        fft.backward(values<typename Fft<T>::Complex>(spectrum, spectrum_), values<T>(field, box_));
+      },
+      fft_);
+}
+
+}  // namespace sbx::bindings

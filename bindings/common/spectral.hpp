@@ -1,0 +1,78 @@
+// `Fft` and `Derivatives` for arrays of any type, which they check.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <span>
+#include <variant>
+#include <vector>
+
+#include "common/array.hpp"
+#include "sbx/derivatives.hpp"
+#include "sbx/fft.hpp"
+
+namespace sbx::bindings {
+
+/// An FFT's `Operator`, or `Derivatives`.
+class AnyOperator {
+ public:
+  using Arrays = std::span<const Array>;
+
+  AnyOperator(Run& run, Type type, const Domain& domain, std::span<const Term> terms,
+              Method method);
+  template <class T>
+  AnyOperator(Fft<T>& fft, Type type, const Box& box, const std::vector<FftTerm>& terms);
+
+  [[nodiscard]] Type type() const { return type_; }
+  [[nodiscard]] std::size_t inputs() const { return inputs_; }
+  [[nodiscard]] std::size_t outputs() const { return outputs_; }
+
+  /// One array may stand for all inputs or all outputs, which are then its slowest axis.
+  void apply(Arrays in, Arrays out);
+
+ private:
+  template <class T, class Plan, class Terms>
+  void hold(Plan plan, const Terms& terms);
+  template <class T>
+  [[nodiscard]] std::vector<std::span<T>> fields(Arrays arrays, std::size_t count,
+                                                 const char* role) const;
+
+  Type type_;
+  Box box_;
+  std::size_t inputs_ = 0;
+  std::size_t outputs_ = 0;
+  std::function<void(const AnyOperator&, Arrays, Arrays)> apply_;
+};
+
+class AnyFft {
+ public:
+  struct Modes {
+    std::span<const std::int64_t> indices;
+    std::vector<double> wavenumbers;
+  };
+
+  AnyFft(Run& run, Type type, const Domain& domain);
+
+  [[nodiscard]] Type type() const { return type_; }
+  [[nodiscard]] Type spectrum_type() const {
+    return is_single(type_) ? Type::complex64 : Type::complex128;
+  }
+  [[nodiscard]] const Modes& modes(int axis) const;
+
+  AnyOperator& plan(const std::vector<FftTerm>& terms);
+  void forward(const Array& field, const Array& spectrum);
+  void backward(const Array& spectrum, const Array& field);
+
+ private:
+  void check(const Array& field, const Array& spectrum) const;
+
+  Type type_;
+  Box box_;
+  std::variant<Fft<float>, Fft<double>, Fft<std::complex<float>>, Fft<std::complex<double>>> fft_;
+  std::array<Modes, 3> modes_;
+  Box spectrum_;
+  std::deque<AnyOperator> operators_;
+};
+
+}  // namespace sbx::bindings

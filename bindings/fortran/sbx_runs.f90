@@ -1,0 +1,480 @@
+! Runs and their plans.
+module sbx_runs
+  use mpi_f08, only: MPI_Comm
+  use sbx_callbacks
+  use sbx_values
+  implicit none
+  private
+  public :: sbx_run, sbx_plan, sbx_box, sbx_statistics, sbx_calibration
+  public :: sbx_error_message, sbx_check
+
+  integer, parameter, public :: SBX_OK = 0, SBX_BAD_INPUT = 64, SBX_PROMISE_LOST = 65, &
+    SBX_FENCED = 66, SBX_HALTED = 70, SBX_RUN_AGAIN = 75
+  integer, parameter, public :: SBX_FLOAT32 = 0, SBX_FLOAT64 = 1, SBX_COMPLEX64 = 2, &
+    SBX_COMPLEX128 = 3
+  integer, parameter, public :: SBX_COMPRESS_AUTO = 0, SBX_COMPRESS_ALWAYS = 1, &
+    SBX_COMPRESS_LOSSLESS = 2, SBX_COMPRESS_OFF = 3
+  integer, parameter, public :: SBX_NORM_LOSSLESS = 0, SBX_NORM_ABSOLUTE = 1, &
+    SBX_NORM_RELATIVE = 2, SBX_NORM_L2 = 3, SBX_NORM_GRADIENT = 4, SBX_NORM_ENERGY = 5
+
+  type :: sbx_plan
+    type(c_ptr), private :: handle = c_null_ptr
+  contains
+    procedure :: exchange, start, sensitivity
+    procedure :: finish => finish_exchange
+  end type
+
+  type :: sbx_run
+    type(c_ptr) :: handle = c_null_ptr  ! The `sbx_run*` of C.
+    type(callbacks), pointer, private :: kept => null()
+  contains
+    procedure, private :: create_f90, create_f08, alltoallv_f90, alltoallv_f08
+    procedure, private :: subarrays_f90, subarrays_f08
+    generic :: create => create_f90, create_f08
+    generic :: plan_alltoallv => alltoallv_f90, alltoallv_f08
+    generic :: plan_subarrays => subarrays_f90, subarrays_f08
+    procedure :: plan_transpose, plan_reverse, pair
+    procedure :: protect_field, protect_wave_pair, protect_memory, restore, keep, recall
+    procedure :: solve, record, traces
+    procedure :: calibrate, progress, still_working, limit_error, audit, wants_energy, end_step
+    procedure :: finish, statistics, destroy
+  end type
+
+  ! Members that are left unset keep the defaults of sbx.h. Set them by keyword:
+  ! sbx_options(steps=50000, checkpoint_folder="out").
+  type, public :: sbx_options
+    integer :: steps
+    real(c_double), allocatable :: tolerance, round_off, noise_share
+    integer, allocatable :: compress
+    real(c_double), allocatable :: block_bound, time_budget_s
+    integer(c_int64_t), allocatable :: memory_bytes
+    character(4096) :: checkpoint_folder = "", checkpoint_fingerprint = "", checkpoint_archive = ""
+    real(c_double), allocatable :: checkpoint_every_s, checkpoint_tolerance, wall_time_limit_s
+    integer, allocatable :: checkpoint_every_steps, checkpoint_copies
+    logical :: progress = .true.
+  end type
+
+contains
+
+  subroutine create_f90(run, comm, options, status)
+    class(sbx_run), intent(out) :: run
+    integer, intent(in) :: comm
+    type(sbx_options), intent(in) :: options
+    integer, intent(out), optional :: status
+    character(:, kind=c_char), allocatable, target :: folder, fingerprint, archive
+    type(c_options) :: c
+
+    folder = c_text(options%checkpoint_folder)
+    fingerprint = c_text(options%checkpoint_fingerprint)
+    archive = c_text(options%checkpoint_archive)
+    c = sbx_default_options()
+    c%steps = options%steps
+    c%checkpoint_folder = c_loc(folder)
+    c%checkpoint_fingerprint = c_loc(fingerprint)
+    c%checkpoint_archive = c_loc(archive)
+    if (allocated(options%tolerance)) c%tolerance = options%tolerance
+    if (allocated(options%round_off)) c%round_off = options%round_off
+    if (allocated(options%noise_share)) c%noise_share = options%noise_share
+    if (allocated(options%compress)) c%compress = options%compress
+    if (allocated(options%block_bound)) c%block_bound = options%block_bound
+    if (allocated(options%time_budget_s)) c%time_budget_s = options%time_budget_s
+    if (allocated(options%memory_bytes)) c%memory_bytes = options%memory_bytes
+    if (allocated(options%checkpoint_every_s)) c%checkpoint_every_s = options%checkpoint_every_s
+    if (allocated(options%checkpoint_every_steps)) &
+      c%checkpoint_every_steps = options%checkpoint_every_steps
+    if (allocated(options%checkpoint_tolerance)) &
+      c%checkpoint_tolerance = options%checkpoint_tolerance
+    if (allocated(options%checkpoint_copies)) c%checkpoint_copies = options%checkpoint_copies
+    if (allocated(options%wall_time_limit_s)) c%wall_time_limit_s = options%wall_time_limit_s
+    if (.not. options%progress) c%progress = c_null_ptr
+    allocate(run%kept)
+    call report(sbx_fortran_create(comm, c, run%handle), status)
+  end subroutine
+
+  subroutine create_f08(run, comm, options, status)
+    class(sbx_run), intent(out) :: run
+    type(MPI_Comm), intent(in) :: comm
+    type(sbx_options), intent(in) :: options
+    integer, intent(out), optional :: status
+    call run%create(comm%MPI_VAL, options, status)
+  end subroutine
+
+  subroutine destroy(run)
+    class(sbx_run), intent(inout) :: run
+    type(callbacks), pointer :: first
+    call sbx_run_destroy(run%handle)
+    run%handle = c_null_ptr
+    do while (associated(run%kept))
+      first => run%kept
+      run%kept => first%next
+      deallocate(first)
+    end do
+  end subroutine
+
+  type(sbx_plan) function plan_transpose(run, type, from, to, sensitivity, status) result(plan)
+    class(sbx_run), intent(in) :: run
+    integer, intent(in) :: type
+    type(sbx_box), intent(in) :: from, to
+    real(c_double), intent(in), optional :: sensitivity
+    integer, intent(out), optional :: status
+    call report(sbx_plan_transpose(run%handle, type, to_c(from), to_c(to), or_0(sensitivity), &
+      plan%handle), status)
+  end function
+
+  ! The offsets count from 0, as those of MPI_Alltoallv do.
+  type(sbx_plan) function alltoallv_f90(run, type, comm, send_counts, send_offsets, &
+      receive_counts, receive_offsets, sensitivity, status) result(plan)
+    class(sbx_run), intent(in) :: run
+    integer, intent(in) :: type, comm
+    integer, intent(in) :: send_counts(:), send_offsets(:), receive_counts(:), receive_offsets(:)
+    real(c_double), intent(in), optional :: sensitivity
+    integer, intent(out), optional :: status
+    integer :: sizes(4), code
+    sizes = [size(send_counts), size(send_offsets), size(receive_counts), size(receive_offsets)]
+    code = sbx_fortran_check_lists(comm, minval(sizes), maxval(sizes))
+    if (code == SBX_OK) code = sbx_fortran_alltoallv(run%handle, type, comm, send_counts, &
+      send_offsets, receive_counts, receive_offsets, or_0(sensitivity), plan%handle)
+    call report(code, status)
+  end function
+
+  type(sbx_plan) function alltoallv_f08(run, type, comm, send_counts, send_offsets, &
+      receive_counts, receive_offsets, sensitivity, status) result(plan)
+    class(sbx_run), intent(in) :: run
+    integer, intent(in) :: type
+    type(MPI_Comm), intent(in) :: comm
+    integer, intent(in) :: send_counts(:), send_offsets(:), receive_counts(:), receive_offsets(:)
+    real(c_double), intent(in), optional :: sensitivity
+    integer, intent(out), optional :: status
+    plan = run%plan_alltoallv(type, comm%MPI_VAL, send_counts, send_offsets, receive_counts, &
+      receive_offsets, sensitivity, status)
+  end function
+
+  type(sbx_plan) function subarrays_f90(run, type, comm, from_shape, send, to_shape, receive, &
+      sensitivity, status) result(plan)
+    class(sbx_run), intent(in) :: run
+    integer, intent(in) :: type, comm, from_shape(3), to_shape(3)
+    type(sbx_box), intent(in) :: send(:), receive(:)
+    real(c_double), intent(in), optional :: sensitivity
+    integer, intent(out), optional :: status
+    integer :: code
+    code = sbx_fortran_check_lists(comm, size(send), size(receive))
+    if (code == SBX_OK) code = sbx_fortran_subarrays(run%handle, type, comm, reversed(from_shape), &
+      to_c(send), reversed(to_shape), to_c(receive), or_0(sensitivity), plan%handle)
+    call report(code, status)
+  end function
+
+  type(sbx_plan) function subarrays_f08(run, type, comm, from_shape, send, to_shape, receive, &
+      sensitivity, status) result(plan)
+    class(sbx_run), intent(in) :: run
+    integer, intent(in) :: type, from_shape(3), to_shape(3)
+    type(MPI_Comm), intent(in) :: comm
+    type(sbx_box), intent(in) :: send(:), receive(:)
+    real(c_double), intent(in), optional :: sensitivity
+    integer, intent(out), optional :: status
+    plan = run%plan_subarrays(type, comm%MPI_VAL, from_shape, send, to_shape, receive, &
+      sensitivity, status)
+  end function
+
+  type(sbx_plan) function plan_reverse(run, out, sensitivity, status) result(back)
+    class(sbx_run), intent(in) :: run
+    type(sbx_plan), intent(in) :: out
+    real(c_double), intent(in), optional :: sensitivity
+    integer, intent(out), optional :: status
+    call report(sbx_plan_reverse(run%handle, out%handle, or_0(sensitivity), back%handle), status)
+  end function
+
+  subroutine pair(run, out, back, axis, taps, status)
+    class(sbx_run), intent(in) :: run
+    type(sbx_plan), intent(in) :: out, back
+    integer, intent(in) :: axis
+    real(c_double), intent(in) :: taps(:)
+    integer, intent(out), optional :: status
+    call report(sbx_pair(run%handle, out%handle, back%handle, 3 - axis, taps, &
+      size(taps, kind=c_int64_t)), status)
+  end subroutine
+
+  subroutine exchange(plan, from, to, status)
+    class(sbx_plan), intent(in) :: plan
+    type(*), intent(in) :: from(..)
+    type(*), intent(inout) :: to(..)
+    integer, intent(out), optional :: status
+    call report(sbx_fortran_exchange(plan%handle, from, to), status)
+  end subroutine
+
+  subroutine start(plan, from, to, status)
+    class(sbx_plan), intent(in) :: plan
+    type(*), intent(in), asynchronous :: from(..)
+    type(*), intent(inout), asynchronous :: to(..)
+    integer, intent(out), optional :: status
+    call report(sbx_fortran_start(plan%handle, from, to), status)
+  end subroutine
+
+  subroutine finish_exchange(plan, status)
+    class(sbx_plan), intent(in) :: plan
+    integer, intent(out), optional :: status
+    call report(sbx_exchange_finish(plan%handle), status)
+  end subroutine
+
+  subroutine progress(run, status)
+    class(sbx_run), intent(in) :: run
+    integer, intent(out), optional :: status
+    call report(sbx_progress(run%handle), status)
+  end subroutine
+
+  subroutine still_working(run, status)
+    class(sbx_run), intent(in) :: run
+    integer, intent(out), optional :: status
+    call report(sbx_still_working(run%handle), status)
+  end subroutine
+
+  subroutine limit_error(run, error_energy, status)
+    class(sbx_run), intent(in) :: run
+    real(c_double), intent(in) :: error_energy
+    integer, intent(out), optional :: status
+    call report(sbx_limit_error(run%handle, error_energy), status)
+  end subroutine
+
+  subroutine audit(run, bearable, passed, status)
+    class(sbx_run), intent(in) :: run
+    real(c_double), intent(in) :: bearable
+    logical, intent(out) :: passed
+    integer, intent(out), optional :: status
+    integer(c_int) :: answer
+    answer = 0
+    call report(sbx_audit(run%handle, bearable, answer), status)
+    passed = answer /= 0
+  end subroutine
+
+  ! For an array that is swapped, rotated or reallocated, `follow` returns c_loc of it as it is then.
+  subroutine protect_field(run, name, values, grid, box, norm, bound, preserve_sum, weights, &
+      status, follow)
+    class(sbx_run), intent(in) :: run
+    character(*), intent(in) :: name
+    type(*), target :: values(..)
+    integer, intent(in) :: grid(3)
+    type(sbx_box), intent(in) :: box
+    integer, intent(in), optional :: norm
+    real(c_double), intent(in), optional :: bound
+    logical, intent(in), optional :: preserve_sum
+    type(*), target, optional :: weights(..)
+    integer, intent(out), optional :: status
+    procedure(place_callback), optional :: follow
+    integer(c_int) :: c_norm
+    logical(c_bool) :: c_preserve_sum
+
+    c_norm = SBX_NORM_LOSSLESS
+    c_preserve_sum = .false.
+    if (present(norm)) c_norm = norm
+    if (present(preserve_sum)) c_preserve_sum = preserve_sum
+    call report(sbx_fortran_protect_field(run%handle, c_text(name), values, reversed(grid), &
+      to_c(box), c_norm, or_0(bound), c_preserve_sum, weights, followed(run, follow)), status)
+  end subroutine
+
+  subroutine protect_wave_pair(run, name, u, u_previous, c2_dt2, grid, box, spacing_m, dt_s, &
+      status, follow_u, follow_u_previous)
+    class(sbx_run), intent(in) :: run
+    character(*), intent(in) :: name
+    type(*), target :: u(..), u_previous(..), c2_dt2(..)
+    integer, intent(in) :: grid(3)
+    type(sbx_box), intent(in) :: box
+    real(c_double), intent(in) :: spacing_m(3), dt_s
+    integer, intent(out), optional :: status
+    procedure(place_callback), optional :: follow_u, follow_u_previous
+    call report(sbx_fortran_protect_wave_pair(run%handle, c_text(name), u, u_previous, c2_dt2, &
+      reversed(grid), to_c(box), spacing_m(3:1:-1), dt_s, followed(run, follow_u), &
+      followed(run, follow_u_previous)), status)
+  end subroutine
+
+  ! `data` is a scalar or an array of any type that holds no pointers or allocatables.
+  subroutine protect_memory(run, name, data, status)
+    class(sbx_run), intent(in) :: run
+    character(*), intent(in) :: name
+    type(*), target :: data(..)
+    integer, intent(out), optional :: status
+    call report(sbx_fortran_protect_memory(run%handle, c_text(name), data), status)
+  end subroutine
+
+  subroutine restore(run, steps_done, status)
+    class(sbx_run), intent(in) :: run
+    integer, intent(out) :: steps_done
+    integer, intent(out), optional :: status
+    integer(c_int64_t) :: done
+    done = 0
+    call report(sbx_restore(run%handle, done), status)
+    steps_done = int(done)
+  end subroutine
+
+  subroutine keep(run, name, values, grid, box, status)
+    class(sbx_run), intent(in) :: run
+    character(*), intent(in) :: name
+    type(*), intent(in) :: values(..)
+    integer, intent(in) :: grid(3)
+    type(sbx_box), intent(in) :: box
+    integer, intent(out), optional :: status
+    call report(sbx_fortran_keep(run%handle, c_text(name), values, reversed(grid), to_c(box)), &
+      status)
+  end subroutine
+
+  subroutine recall(run, name, values, grid, box, status)
+    class(sbx_run), intent(in) :: run
+    character(*), intent(in) :: name
+    type(*), intent(inout) :: values(..)
+    integer, intent(in) :: grid(3)
+    type(sbx_box), intent(in) :: box
+    integer, intent(out), optional :: status
+    call report(sbx_fortran_recall(run%handle, c_text(name), values, reversed(grid), to_c(box)), &
+      status)
+  end subroutine
+
+  ! `sample` fills in what each of this rank's `receivers` reads. Give both on every rank, or neither.
+  subroutine solve(run, step, energy, receivers, sample, after_step, before_steps, last_step, &
+      report_energy, status)
+    class(sbx_run), intent(in) :: run
+    procedure(step_callback) :: step
+    procedure(energy_callback) :: energy
+    integer, intent(in), optional :: receivers(:), last_step
+    procedure(sample_callback), optional :: sample
+    procedure(step_callback), optional :: after_step, before_steps
+    procedure(report_callback), optional :: report_energy
+    integer, intent(out), optional :: status
+    type(callbacks), pointer :: client
+    type(c_solver) :: solver
+
+    client => new_callbacks(run)
+    client%step => step
+    client%energy => energy
+    solver = c_solver(c_funloc(call_step), c_funloc(call_energy), c_loc(client), &
+      traces_of(client, receivers, sample))
+    if (present(last_step)) solver%last_step = last_step
+    if (present(after_step)) then
+      client%after_step => after_step
+      solver%after_step = c_funloc(call_after_step)
+    end if
+    if (present(before_steps)) then
+      client%before_steps => before_steps
+      solver%before_steps = c_funloc(call_before_steps)
+    end if
+    if (present(report_energy)) then
+      client%report => report_energy
+      solver%report = c_funloc(call_report)
+    end if
+    call report(sbx_solve(run%handle, solver), status)
+  end subroutine
+
+  subroutine record(run, receivers, sample, status)
+    class(sbx_run), intent(in) :: run
+    integer, intent(in) :: receivers(:)
+    procedure(sample_callback) :: sample
+    integer, intent(out), optional :: status
+    type(callbacks), pointer :: client
+    client => new_callbacks(run)
+    call report(sbx_record(run%handle, traces_of(client, receivers, sample), c_loc(client)), status)
+  end subroutine
+
+  ! `samples(receiver, step)` on rank `to_rank`, 0 by default. On the others it has no steps.
+  subroutine traces(run, samples, first_receiver, last_receiver, to_rank, status)
+    class(sbx_run), intent(in) :: run
+    real(c_double), allocatable, intent(out) :: samples(:, :)
+    integer, intent(in), optional :: first_receiver, last_receiver, to_rank
+    integer, intent(out), optional :: status
+    integer(c_int64_t) :: first, count
+    integer(c_int) :: rank
+    type(c_trace_table) :: table
+    real(c_double), pointer :: held(:, :)
+
+    first = 1
+    count = -1
+    rank = 0
+    if (present(first_receiver)) first = first_receiver
+    if (present(last_receiver)) count = max(last_receiver - first + 1, 0_c_int64_t)
+    if (present(to_rank)) rank = to_rank
+    call report(sbx_get_traces(run%handle, first - 1, count, rank, table), status)
+    if (.not. c_associated(table%samples)) table%steps = 0
+    allocate(samples(first:first + table%receivers - 1, table%steps))
+    if (table%steps == 0) return
+    call c_f_pointer(table%samples, held, shape(samples))
+    samples(:, :) = held
+  end subroutine
+
+  type(sbx_calibration) function calibrate(run, step, energy, steps, status) result(measured)
+    class(sbx_run), intent(in) :: run
+    procedure(step_callback) :: step
+    procedure(energy_callback) :: energy
+    integer, intent(in), optional :: steps
+    integer, intent(out), optional :: status
+    type(callbacks), target :: solver
+    type(c_experiment) :: experiment
+    solver%step => step
+    solver%energy => energy
+    experiment = c_experiment(c_funloc(call_step), c_funloc(call_energy), c_loc(solver), 0)
+    if (present(steps)) experiment%steps = steps
+    call report(sbx_calibrate(run%handle, experiment, measured), status)
+  end function
+
+  real(c_double) function sensitivity(plan)
+    class(sbx_plan), intent(in) :: plan
+    sensitivity = sbx_sensitivity(plan%handle)
+  end function
+
+  logical function wants_energy(run)
+    class(sbx_run), intent(in) :: run
+    wants_energy = sbx_wants_energy(run%handle) /= 0
+  end function
+
+  subroutine end_step(run, energy, net_input, status)
+    class(sbx_run), intent(in) :: run
+    real(c_double), intent(in), optional :: energy, net_input
+    integer, intent(out), optional :: status
+    call report(sbx_end_step(run%handle, energy, net_input), status)
+  end subroutine
+
+  subroutine finish(run, status)
+    class(sbx_run), intent(in) :: run
+    integer, intent(out), optional :: status
+    call report(sbx_finish(run%handle), status)
+  end subroutine
+
+  type(sbx_statistics) function statistics(run)
+    class(sbx_run), intent(in) :: run
+    statistics = sbx_get_statistics(run%handle)
+  end function
+
+  function sbx_error_message() result(message)
+    character(:), allocatable :: message
+    message = from_c_text(c_error_message())
+  end function
+
+  ! They last until the run is destroyed.
+  function new_callbacks(run) result(client)
+    class(sbx_run), intent(in) :: run
+    type(callbacks), pointer :: client
+    allocate(client)
+    if (.not. associated(run%kept)) return
+    client%next => run%kept%next
+    run%kept%next => client
+  end function
+
+  type(c_ptr) function followed(run, follow)
+    class(sbx_run), intent(in) :: run
+    procedure(place_callback), optional :: follow
+    type(callbacks), pointer :: client
+    followed = c_null_ptr
+    if (.not. present(follow)) return
+    client => new_callbacks(run)
+    client%place => follow
+    followed = c_loc(client)
+  end function
+
+  type(c_traces) function traces_of(client, receivers, sample) result(c)
+    type(callbacks), intent(inout), target :: client
+    integer, intent(in), optional :: receivers(:)
+    procedure(sample_callback), optional :: sample
+    allocate(client%receivers(0))
+    if (present(receivers)) client%receivers = receivers - 1
+    c%count = size(client%receivers)
+    if (c%count > 0) c%receivers = c_loc(client%receivers)
+    if (.not. present(sample)) return
+    client%sample => sample
+    c%sample = c_funloc(call_sample)
+  end function
+end module

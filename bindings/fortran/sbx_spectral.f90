@@ -1,0 +1,292 @@
+! The 3D FFT and spectral derivatives. They belong to their run. For real fields, the spectrum has
+! half of the first axis.
+module sbx_spectral
+  use sbx_runs, only: sbx_run
+  use sbx_values
+  implicit none
+  private
+  public :: sbx_decompose, sbx_plan_fft, sbx_plan_derivatives, sbx_field
+
+  integer, parameter, public :: SBX_METHOD_TRANSPOSES = 0, SBX_METHOD_EDGES = 1, SBX_METHOD_FFT = 2
+  integer, parameter, public :: SBX_SHAPE_AUTO = 0, SBX_SHAPE_SLABS = 1, SBX_SHAPE_PENCILS = 2
+  integer, parameter, public :: SBX_FIRST = 0, SBX_FORWARD = 1, SBX_BACKWARD = 2, SBX_SECOND = 3
+  integer, parameter, public :: SBX_LAPLACIAN = 0, SBX_GRADIENT = 1, SBX_DIVERGENCE = 2
+
+  abstract interface
+    double precision function radial_factor(k)
+      double precision, intent(in) :: k
+    end function
+    complex(kind(0d0)) function any_factor(k)
+      double precision, intent(in) :: k(3)
+    end function
+  end interface
+
+  type, public :: sbx_term
+    integer :: axis, derivative = SBX_FIRST, in = 1, out = 1
+    real(c_double) :: scale = 1
+  end type
+
+  type, public :: sbx_fft_term
+    integer :: in = 1, out = 1
+    real(c_double) :: scale = 1
+    integer :: derivative(3) = 0
+    real(c_double) :: shift_cells(3) = 0
+    procedure(radial_factor), pointer, nopass :: radial => null()
+    procedure(any_factor), pointer, nopass :: any => null()
+  end type
+
+  ! One of the arrays of `apply_each`, as `sbx_field(array)` describes it.
+  type, bind(C), public :: sbx_array
+    integer(c_int64_t), private :: description(16)
+  end type
+
+  type, public :: sbx_operator
+    type(c_ptr), private :: handle = c_null_ptr
+  contains
+    procedure :: apply, apply_each
+  end type
+
+  type, public :: sbx_fft
+    type(c_ptr), private :: handle = c_null_ptr
+  contains
+    procedure :: plan, plan_symbol, forward, backward, indices, wavenumbers
+  end type
+
+  type, bind(C) :: c_domain
+    integer(c_int64_t) :: grid(3)
+    real(c_double) :: spacing(3)
+    type(c_box) :: box
+  end type
+
+  type, bind(C) :: c_term
+    integer(c_int) :: in, out, axis, derivative
+    real(c_double) :: scale
+  end type
+
+  type, bind(C) :: c_fft_term
+    integer(c_int) :: in, out
+    real(c_double) :: scale
+    integer(c_int) :: derivative(3)
+    real(c_double) :: shift_cells(3)
+    type(c_funptr) :: radial, any
+    type(c_ptr) :: context
+  end type
+
+  type, bind(C) :: c_modes
+    integer(c_int64_t) :: count
+    type(c_ptr) :: indices, wavenumbers
+  end type
+
+  interface
+    integer(c_int) function c_decompose(run, grid, method, shape, box) bind(C, name="sbx_decompose")
+      import
+      type(c_ptr), value :: run
+      integer(c_int64_t), intent(in) :: grid(3)
+      integer(c_int), value :: method, shape
+      type(c_box), intent(inout) :: box
+    end function
+    integer(c_int) function c_plan_derivatives(run, type, domain, terms, count, method, op) &
+        bind(C, name="sbx_plan_derivatives")
+      import
+      type(c_ptr), value :: run
+      integer(c_int), value :: type, count, method
+      type(c_domain), intent(in) :: domain
+      type(c_term), intent(in) :: terms(*)
+      type(c_ptr), intent(inout) :: op
+    end function
+    integer(c_int) function c_plan_fft(run, type, domain, fft) bind(C, name="sbx_plan_fft")
+      import
+      type(c_ptr), value :: run
+      integer(c_int), value :: type
+      type(c_domain), intent(in) :: domain
+      type(c_ptr), intent(inout) :: fft
+    end function
+    integer(c_int) function sbx_fft_plan(fft, terms, count, op) bind(C)
+      import
+      type(c_ptr), value :: fft
+      type(c_fft_term), intent(in) :: terms(*)
+      integer(c_int), value :: count
+      type(c_ptr), intent(inout) :: op
+    end function
+    integer(c_int) function sbx_fortran_plan_symbol(fft, symbol, shift_cells, c_dt, op) bind(C)
+      import
+      type(c_ptr), value :: fft
+      integer(c_int), value :: symbol
+      real(c_double), value :: shift_cells, c_dt
+      type(c_ptr), intent(inout) :: op
+    end function
+    integer(c_int) function sbx_fft_modes(fft, axis, modes) bind(C)
+      import
+      type(c_ptr), value :: fft
+      integer(c_int), value :: axis
+      type(c_modes), intent(out) :: modes
+    end function
+    integer(c_int) function sbx_fortran_transform(fft, forward, from, to) bind(C)
+      import
+      type(c_ptr), value :: fft
+      logical(c_bool), value :: forward
+      type(*), intent(in) :: from(..)
+      type(*), intent(inout) :: to(..)
+    end function
+    subroutine sbx_fortran_describe(values, array) bind(C)
+      import
+      type(*), target :: values(..)
+      type(sbx_array), intent(out) :: array
+    end subroutine
+    integer(c_int) function sbx_fortran_apply(op, in, inputs, out, outputs) bind(C)
+      import
+      type(c_ptr), value :: op
+      type(sbx_array), intent(in) :: in(*), out(*)
+      integer(c_int), value :: inputs, outputs
+    end function
+  end interface
+
+contains
+
+  type(sbx_box) function sbx_decompose(run, grid, method, shape, status) result(box)
+    class(sbx_run), intent(in) :: run
+    integer, intent(in) :: grid(3), method
+    integer, intent(in), optional :: shape
+    integer, intent(out), optional :: status
+    integer :: wanted
+    type(c_box) :: c
+    wanted = SBX_SHAPE_AUTO
+    if (present(shape)) wanted = shape
+    c = to_c(sbx_box())
+    call report(c_decompose(run%handle, reversed(grid), method, wanted, c), status)
+    box = sbx_box(int(c%origin(3:1:-1)) + 1, int(c%origin(3:1:-1) + c%extent(3:1:-1)))
+  end function
+
+  type(sbx_operator) function sbx_plan_derivatives(run, type, grid, spacing, box, terms, method, &
+      status) result(op)
+    class(sbx_run), intent(in) :: run
+    integer, intent(in) :: type, grid(3), method
+    real(c_double), intent(in) :: spacing(3)
+    type(sbx_box), intent(in) :: box
+    type(sbx_term), intent(in) :: terms(:)
+    integer, intent(out), optional :: status
+    integer :: i
+    call report(c_plan_derivatives(run%handle, type, domain_of(grid, spacing, box), &
+      [(c_term(terms(i)%in - 1, terms(i)%out - 1, 3 - terms(i)%axis, terms(i)%derivative, &
+               terms(i)%scale), i = 1, size(terms))], size(terms), method, op%handle), status)
+  end function
+
+  type(sbx_fft) function sbx_plan_fft(run, type, grid, spacing, box, status) result(fft)
+    class(sbx_run), intent(in) :: run
+    integer, intent(in) :: type, grid(3)
+    real(c_double), intent(in) :: spacing(3)
+    type(sbx_box), intent(in) :: box
+    integer, intent(out), optional :: status
+    call report(c_plan_fft(run%handle, type, domain_of(grid, spacing, box), fft%handle), status)
+  end function
+
+  type(sbx_operator) function plan(fft, terms, status) result(op)
+    class(sbx_fft), intent(in) :: fft
+    type(sbx_fft_term), intent(in), target :: terms(:)
+    integer, intent(out), optional :: status
+    type(c_fft_term) :: c(size(terms))
+    integer :: i
+    do i = 1, size(terms)
+      c(i) = c_fft_term(terms(i)%in - 1, terms(i)%out - 1, terms(i)%scale, &
+        terms(i)%derivative(3:1:-1), terms(i)%shift_cells(3:1:-1), c_null_funptr, c_null_funptr, &
+        c_loc(terms(i)))
+      if (associated(terms(i)%radial)) c(i)%radial = c_funloc(call_radial)
+      if (associated(terms(i)%any)) c(i)%any = c_funloc(call_any)
+    end do
+    call report(sbx_fft_plan(fft%handle, c, size(c), op%handle), status)
+  end function
+
+  type(sbx_operator) function plan_symbol(fft, symbol, shift_cells, c_dt, status) result(op)
+    class(sbx_fft), intent(in) :: fft
+    integer, intent(in) :: symbol
+    real(c_double), intent(in), optional :: shift_cells, c_dt
+    integer, intent(out), optional :: status
+    call report(sbx_fortran_plan_symbol(fft%handle, symbol, or_0(shift_cells), or_0(c_dt), &
+      op%handle), status)
+  end function
+
+  ! Several inputs or outputs are the last axis of one array.
+  subroutine apply(op, in, out, status)
+    class(sbx_operator), intent(in) :: op
+    type(*), intent(in), target :: in(..)
+    type(*), intent(inout), target :: out(..)
+    integer, intent(out), optional :: status
+    call op%apply_each([sbx_field(in)], [sbx_field(out)], status)
+  end subroutine
+
+  ! For separate arrays, which need the `target` attribute.
+  subroutine apply_each(op, in, out, status)
+    class(sbx_operator), intent(in) :: op
+    type(sbx_array), intent(in) :: in(:), out(:)
+    integer, intent(out), optional :: status
+    call report(sbx_fortran_apply(op%handle, in, size(in), out, size(out)), status)
+  end subroutine
+
+  type(sbx_array) function sbx_field(values)
+    type(*), target :: values(..)
+    call sbx_fortran_describe(values, sbx_field)
+  end function
+
+  subroutine forward(fft, field, spectrum, status)
+    class(sbx_fft), intent(in) :: fft
+    type(*), intent(in) :: field(..)
+    type(*), intent(inout) :: spectrum(..)
+    integer, intent(out), optional :: status
+    call report(sbx_fortran_transform(fft%handle, .true._c_bool, field, spectrum), status)
+  end subroutine
+
+  subroutine backward(fft, spectrum, field, status)
+    class(sbx_fft), intent(in) :: fft
+    type(*), intent(in) :: spectrum(..)
+    type(*), intent(inout) :: field(..)
+    integer, intent(out), optional :: status
+    call report(sbx_fortran_transform(fft%handle, .false._c_bool, spectrum, field), status)
+  end subroutine
+
+  ! The modes over which this rank's spectrum is dense. Mode 0 is the mean.
+  function indices(fft, axis)
+    class(sbx_fft), intent(in) :: fft
+    integer, intent(in) :: axis
+    integer, allocatable :: indices(:)
+    integer(c_int64_t), pointer :: held(:)
+    type(c_modes) :: modes
+    call sbx_check(sbx_fft_modes(fft%handle, 3 - axis, modes))
+    call c_f_pointer(modes%indices, held, [modes%count])
+    indices = int(held)
+  end function
+
+  function wavenumbers(fft, axis)
+    class(sbx_fft), intent(in) :: fft
+    integer, intent(in) :: axis
+    real(c_double), allocatable :: wavenumbers(:)
+    real(c_double), pointer :: held(:)
+    type(c_modes) :: modes
+    call sbx_check(sbx_fft_modes(fft%handle, 3 - axis, modes))
+    call c_f_pointer(modes%wavenumbers, held, [modes%count])
+    wavenumbers = held
+  end function
+
+  type(c_domain) function domain_of(grid, spacing, box)
+    integer, intent(in) :: grid(3)
+    real(c_double), intent(in) :: spacing(3)
+    type(sbx_box), intent(in) :: box
+    domain_of = c_domain(reversed(grid), spacing(3:1:-1), to_c(box))
+  end function
+
+  real(c_double) function call_radial(context, k) bind(C, name="sbx_fortran_call_radial")
+    type(c_ptr), value :: context
+    real(c_double), value :: k
+    type(sbx_fft_term), pointer :: term
+    call c_f_pointer(context, term)
+    call_radial = term%radial(k)
+  end function
+
+  subroutine call_any(context, k, parts) bind(C, name="sbx_fortran_call_any")
+    type(c_ptr), value :: context
+    real(c_double), intent(in) :: k(3)
+    complex(c_double_complex), intent(out) :: parts
+    type(sbx_fft_term), pointer :: term
+    call c_f_pointer(context, term)
+    parts = term%any([k(3), k(2), k(1)])
+  end subroutine
+end module

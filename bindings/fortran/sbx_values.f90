@@ -1,0 +1,54 @@
+! Boxes, texts and statuses, between Fortran's ways and C's.
+module sbx_values
+  use sbx_c
+  implicit none
+
+  ! The section (first(1):last(1), first(2):last(2), first(3):last(3)). It may be empty.
+  type :: sbx_box
+    integer :: first(3) = 1, last(3) = 0
+  end type
+
+contains
+
+  subroutine report(code, status)
+    integer(c_int), intent(in) :: code
+    integer, intent(out), optional :: status
+    if (present(status)) then
+      status = code
+    else
+      call sbx_check(code)
+    end if
+  end subroutine
+
+  pure real(c_double) function or_0(number)
+    real(c_double), intent(in), optional :: number
+    or_0 = 0
+    if (present(number)) or_0 = number
+  end function
+
+  pure function c_text(text)
+    character(*), intent(in) :: text
+    character(len_trim(text) + 1, kind=c_char) :: c_text
+    c_text = trim(text) // c_null_char
+  end function
+
+  function from_c_text(text) result(copy)
+    type(c_ptr), intent(in) :: text
+    character(:), allocatable :: copy
+    character(kind=c_char), pointer :: letters(:)
+    call c_f_pointer(text, letters, [strlen(text)])
+    copy = transfer(letters, repeat(" ", size(letters)))
+  end function
+
+  pure function reversed(numbers)
+    integer, intent(in) :: numbers(3)
+    integer(c_int64_t) :: reversed(3)
+    reversed = numbers(3:1:-1)
+  end function
+
+  elemental type(c_box) function to_c(box)
+    type(sbx_box), intent(in) :: box
+    to_c%origin = reversed(box%first - 1)
+    to_c%extent = reversed(max(box%last - box%first + 1, 0))
+  end function
+end module

@@ -1,0 +1,185 @@
+// The FFT and derivatives. sbx/spectral.py has their terms.
+#include <pybind11/complex.h>
+#include <pybind11/functional.h>
+
+#include "python/run.hpp"
+
+namespace sbx::python {
+namespace {
+
+using namespace pybind11::literals;  // NOLINT(google-build-using-namespace)
+using SharedRun = std::shared_ptr<PyRun>;
+using Spacing = std::array<double, 3>;
+
+/// Something that the run's session owns.
+template <class Part>
+struct Owned {
+  SharedRun run;
+  Part* part = nullptr;
+
+  [[nodiscard]] Part& get() const {
+    static_cast<void>(run->session());  // It throws once the run is closed.
+    return *part;
+  }
+};
+using PyOperator = Owned<bindings::AnyOperator>;
+using PyFft = Owned<bindings::AnyFft>;
+
+Method method_named(const std::string& name) {
+  return named<Method>(name, {"transposes", "edges", "fft"});
+}
+
+py::object decompose(PyRun& run, const Index3& grid, const std::string& method,
+                     const std::string& shape) {
+  const auto [origin, extent] = run.session().decompose(
+      grid, {method_named(method), named<Shape>(shape, {"auto", "slabs", "pencils"})});
+  return py::module_::import("sbx").attr("Box")(py::tuple(py::cast(origin)),
+                                                py::tuple(py::cast(extent)));
+}
+
+/// Calls `convert` on each of `terms`, which must be of the package's type of that name.
+template <class Convert>
+auto terms_of(const py::iterable& terms, const char* type, const Convert& convert) {
+  std::vector<decltype(convert(py::handle()))> all;
+  for (const auto term : terms) {
+    if (!py::isinstance(term, py::module_::import("sbx").attr(type))) {
+      throw Error(Exit::bad_input, fmt::format("each term must be an sbx.{}", type));
+    }
+    all.push_back(convert(term));
+  }
+  return all;
+}
+
+template <class T>
+void get(py::handle term, const char* member, T& value) {
+  value = term.attr(member).cast<T>();
+}
+
+Term term_of(py::handle given) {
+  Term term{.derivative = named<Derivative>(given.attr("derivative").cast<std::string>(),
+                                            {"first", "forward", "backward", "second"})};
+  get(given, "source", term.in);
+  get(given, "target", term.out);
+  get(given, "axis", term.axis);
+  get(given, "scale", term.scale);
+  return term;
+}
+
+FftTerm fft_term_of(py::handle given) {
+  FftTerm term;
+  get(given, "source", term.in);
+  get(given, "target", term.out);
+  get(given, "scale", term.symbol.scale);
+  get(given, "derivative", term.symbol.derivative);
+  get(given, "shift_cells", term.symbol.shift_cells);
+  get(given, "radial", term.symbol.radial);
+  get(given, "any", term.symbol.any);
+  return term;
+}
+
+PyOperator plan_derivatives(const SharedRun& run, const py::object& dtype, const Index3& grid,
+                            const Spacing& spacing, const PyBox& box, const py::iterable& terms,
+                            const std::string& method) {
+  auto& session = run->session();
+  return {run, &session.operators.emplace_back(session.run, type_named(dtype),
+                                               Domain{grid, spacing, box_of(box)},
+                                               terms_of(terms, "Term", term_of),
+                                               named<Method>(method, {"transposes", "edges"}))};
+}
+
+PyFft plan_fft(const SharedRun& run, const py::object& dtype, const Index3& grid,
+               const Spacing& spacing, const PyBox& box) {
+  auto& session = run->session();
+  return {run, &session.ffts.emplace_back(session.run, type_named(dtype),
+                                          Domain{grid, spacing, box_of(box)})};
+}
+
+PyOperator plan(const PyFft& fft, const std::vector<FftTerm>& terms) {
+  return {fft.run, &fft.get().plan(terms)};
+}
+
+std::vector<bindings::Array> arrays_of(py::handle given, Access access) {
+  if (!py::isinstance<py::list>(given) && !py::isinstance<py::tuple>(given)) {
+    return {described(given, access)};
+  }
+  std::vector<bindings::Array> arrays;
+  for (const auto array : given) arrays.push_back(described(array, access));
+  return arrays;
+}
+
+void apply(const PyOperator& op, py::handle sources, py::handle targets) {
+  const auto in = arrays_of(sources, Access::read);
+  const auto out = arrays_of(targets, Access::write);
+  auto& plan = op.get();
+  const py::gil_scoped_release unlocked;
+  plan.apply(in, out);
+}
+
+template <void (bindings::AnyFft::*Way)(const bindings::Array&, const bindings::Array&)>
+void transform(const PyFft& fft, py::handle source, py::handle target) {
+  const auto from = described(source, Access::read);
+  const auto to = described(target, Access::write);
+  auto& plan = fft.get();
+  const py::gil_scoped_release unlocked;
+  (plan.*Way)(from, to);
+}
+
+template <class List>
+auto as_array(const List& list) {
+  return py::array(std::ssize(list), list.data());
+}
+
+void define_fft(py::class_<PyFft>& fft) {
+  fft.def(
+      "plan",
+      [](const PyFft& self, const py::iterable& terms) {
+        return plan(self, terms_of(terms, "FftTerm", fft_term_of));
+      },
+      "terms"_a, "Forward FFTs, these terms and backward FFTs, as one operator.");
+  fft.def(
+      "plan_laplacian",
+      [](const PyFft& self, double c_dt) { return plan(self, symbols::laplacian(c_dt)); },
+      "c_dt"_a = 0.0, "c_dt, a reference speed times the time step, adds the k-space correction.");
+  for (const auto& [name, terms] : {std::pair{"plan_gradient", &symbols::gradient},
+                                    std::pair{"plan_divergence", &symbols::divergence}}) {
+    fft.def(
+        name,
+        [terms = terms](const PyFft& self, double shift_cells, double c_dt) {
+          return plan(self, terms(shift_cells, c_dt));
+        },
+        "shift_cells"_a = 0.0, "c_dt"_a = 0.0,
+        "Each derivative is taken shift_cells further along its axis.");
+  }
+  fft.def("forward", &transform<&bindings::AnyFft::forward>, "field"_a, "spectrum"_a);
+  fft.def("backward", &transform<&bindings::AnyFft::backward>, "spectrum"_a, "field"_a,
+          "As in FFTW, it does not divide by the number of nodes.");
+  fft.def(
+      "indices",
+      [](const PyFft& self, int axis) { return as_array(self.get().modes(axis).indices); },
+      "axis"_a, "The modes over which this rank's spectrum is dense. Not collective.");
+  fft.def(
+      "wavenumbers",
+      [](const PyFft& self, int axis) { return as_array(self.get().modes(axis).wavenumbers); },
+      "axis"_a, "The same in radians for each unit of the spacing.");
+  fft.def_property_readonly("spectrum_shape", [](const PyFft& self) {
+    const auto count = [&](int axis) { return self.get().modes(axis).indices.size(); };
+    return py::make_tuple(count(0), count(1), count(2));
+  });
+}
+
+}  // namespace
+
+void define_spectral(py::module_& module, RunClass& run) {
+  py::class_<PyOperator>(module, "Operator", "A linear map from some fields to others.")
+      .def("apply", &apply, "sources"_a, "targets"_a,
+           "Each is a list of arrays, or one array whose first axis counts the fields.");
+  py::class_<PyFft> fft(module, "Fft", "The 3D FFT of a periodic grid, under the run's tolerance.");
+  define_fft(fft);
+  run.def("decompose", &decompose, "grid"_a, "method"_a = "transposes", "shape"_a = "auto",
+          "This rank's box, such that the method sends the least.");
+  run.def("plan_fft", &plan_fft, "dtype"_a, "grid"_a, "spacing"_a, "box"_a);
+  run.def("plan_derivatives", &plan_derivatives, "dtype"_a, "grid"_a, "spacing"_a, "box"_a,
+          "terms"_a, "method"_a = "transposes", "Sums of spectral derivatives along the axes.");
+}
+
+}  // namespace sbx::python

@@ -1,0 +1,93 @@
+! The FFT and derivatives of one plane wave, whose wavenumber differs along each axis.
+module factors
+  implicit none
+contains
+  real(8) function squared(k)
+    real(8), intent(in) :: k
+    squared = k**2
+  end function
+
+  complex(8) function along_first(k)
+    real(8), intent(in) :: k(3)
+    along_first = cmplx(0, k(1), 8)
+  end function
+end module
+
+program fortran_spectral_checks
+  use factors
+  use mpi_f08
+  use sbx
+  implicit none
+  integer, parameter :: grid(3) = [12, 9, 7], mode(3) = [3, 1, 2]
+  real(8), parameter :: spacing(3) = [1d0, 2d0, 0.5d0]
+  real(8), parameter :: k(3) = 2 * acos(-1d0) * mode / (grid * spacing)
+  real(8), allocatable, target, dimension(:, :, :) :: phase, u, a, b
+  real(8), allocatable :: three(:, :, :, :), kx(:)
+  complex(8), allocatable :: spectrum(:, :, :)
+  type(sbx_run) :: run
+  type(sbx_fft) :: fft
+  type(sbx_operator) :: op
+  type(sbx_box) :: box
+  type(sbx_fft_term) :: terms(2)
+  integer :: x, y, z, axis, status
+
+  call MPI_Init()
+  call run%create(MPI_COMM_WORLD, sbx_options(steps=1, compress=SBX_COMPRESS_OFF))
+  box = sbx_decompose(run, grid, SBX_METHOD_FFT)
+  allocate(phase(box%first(1):box%last(1), box%first(2):box%last(2), box%first(3):box%last(3)))
+  do concurrent (x = box%first(1):box%last(1), y = box%first(2):box%last(2), &
+                 z = box%first(3):box%last(3))
+    phase(x, y, z) = sum(k * spacing * [x, y, z])
+  end do
+  u = sin(phase)
+  a = u
+  b = u
+  three = spread(u, 4, 3)
+
+  fft = sbx_plan_fft(run, SBX_FLOAT64, grid, spacing, box)
+  op = fft%plan_symbol(SBX_GRADIENT, shift_cells=0.5d0)
+  call op%apply(u, three)
+  do axis = 1, 3
+    call expect(three(:, :, :, axis), k(axis) * cos(phase + k(axis) * spacing(axis) / 2), "gradient")
+  end do
+  call op%apply(u, a, status)
+  if (status /= SBX_BAD_INPUT .or. index(sbx_error_message(), "3 fields") == 0) error stop "count"
+  op = fft%plan_symbol(SBX_DIVERGENCE, shift_cells=-0.5d0)
+  call op%apply(three, a)
+  call expect(a, -sum(k**2) * u, "divergence")
+
+  terms(1)%radial => squared
+  terms(2) = sbx_fft_term(out=2, derivative=[0, 0, 2])
+  terms(2)%any => along_first
+  op = fft%plan(terms)
+  call op%apply_each([sbx_field(u)], [sbx_field(a), sbx_field(b)])
+  call expect(a, sum(k**2) * u, "radial")
+  call expect(b, -k(3)**2 * k(1) * cos(phase), "any")
+
+  kx = fft%wavenumbers(1)
+  allocate(spectrum(size(kx), size(fft%indices(2)), size(fft%indices(3))))
+  call fft%forward(u, spectrum)
+  do x = 1, size(kx)
+    spectrum(x, :, :) = kx(x)**2 * spectrum(x, :, :) / product(grid)
+  end do
+  call fft%backward(spectrum, a)
+  call expect(a, k(1)**2 * u, "there and back")
+
+  op = sbx_plan_derivatives(run, SBX_FLOAT64, grid, spacing, box, &
+    [sbx_term(1, SBX_SECOND), sbx_term(3, out=2, scale=2d0)], SBX_METHOD_EDGES)
+  call op%apply_each([sbx_field(u)], [sbx_field(a), sbx_field(b)])
+  call expect(a, -k(1)**2 * u, "second derivative")
+  call expect(b, 2 * k(3) * cos(phase), "first derivative")
+
+  call run%destroy()
+  print *, "all passed"
+  call MPI_Finalize()
+
+contains
+
+  subroutine expect(got, wanted, what)
+    real(8), intent(in) :: got(:, :, :), wanted(:, :, :)
+    character(*), intent(in) :: what
+    if (.not. all(abs(got - wanted) < 1d-11)) error stop what
+  end subroutine
+end program

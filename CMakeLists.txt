@@ -84,7 +84,7 @@ if(SBX_TESTS)
   add_subdirectory(bench)
   foreach(part
       accuracy base bench bindings budget checkpoint codec comm derivatives exchange faults fft field launch layers
-      layout modes preload run wave)
+      layout modes preload release run wave)
     add_subdirectory(tests/${part})
   endforeach()
 endif()

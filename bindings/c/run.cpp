@@ -201,5 +201,15 @@ sbx_statistics sbx_get_statistics(const sbx_run* run) {
           .checkpoints_saved = totals.checkpoints_saved,
           .restarts = totals.restarts,
           .steps_given_up = totals.steps_given_up,
-          .guard_tripped = totals.guard_tripped ? 1 : 0};
+          .guard_tripped = totals.guard_tripped ? 1 : 0,
+          .checked = totals.checked ? 1 : 0,
+          .lossy_uses = totals.lossy_uses,
+          .lossy_checkpoints = totals.lossy_checkpoints ? 1 : 0,
+          .checks_s = totals.checks_s};
+}
+
+const char* sbx_why_exact(const sbx_run* run) {
+  thread_local std::string why;
+  why = run != nullptr ? session_of(run).run.statistics().why_exact : "";
+  return why.c_str();
 }

@@ -69,6 +69,7 @@ Experiment experiment_of(const sbx_experiment& given) {
   Experiment experiment{.step = of_a_step("step", given.step, given.context),
                         .energy = energy_of(given.energy, given.context)};
   if (given.steps != 0) experiment.steps = given.steps;
+  if (given.last_step != 0) experiment.last_step = given.last_step;
   return experiment;
 }
 

@@ -27,7 +27,10 @@ module sbx_c
     integer(c_int64_t) :: bytes_raw, bytes_sent
     real(c_double) :: error_estimate, budget_used, checkpoint_ratio
     integer(c_int64_t) :: checkpoints_saved, restarts, steps_given_up
-    integer(c_int) :: guard_tripped
+    integer(c_int) :: guard_tripped, checked
+    integer(c_int64_t) :: lossy_uses
+    integer(c_int) :: lossy_checkpoints
+    real(c_double) :: checks_s
   end type
 
   type, bind(C) :: c_traces
@@ -53,7 +56,7 @@ module sbx_c
   type, bind(C) :: c_experiment
     type(c_funptr) :: step, energy
     type(c_ptr) :: context
-    integer(c_int64_t) :: steps
+    integer(c_int64_t) :: steps = 0, last_step = 0
   end type
 
   type, bind(C) :: sbx_calibration
@@ -264,6 +267,10 @@ module sbx_c
       type(c_ptr), value :: run
     end function
     type(sbx_statistics) function sbx_get_statistics(run) bind(C)
+      import
+      type(c_ptr), value :: run
+    end function
+    type(c_ptr) function sbx_why_exact(run) bind(C)
       import
       type(c_ptr), value :: run
     end function

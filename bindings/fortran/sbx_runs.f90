@@ -37,7 +37,7 @@ module sbx_runs
     procedure :: protect_field, protect_wave_pair, protect_memory, restore, keep, recall
     procedure :: solve, record, traces
     procedure :: calibrate, progress, still_working, limit_error, audit, wants_energy, end_step
-    procedure :: finish, statistics, destroy
+    procedure :: finish, statistics, why_exact, destroy
   end type
 
   ! Members that are left unset keep the defaults of sbx.h. Set them by keyword:
@@ -396,17 +396,19 @@ contains
     samples(:, :) = held
   end subroutine
 
-  type(sbx_calibration) function calibrate(run, step, energy, steps, status) result(measured)
+  type(sbx_calibration) function calibrate(run, step, energy, steps, status, last_step) &
+      result(measured)
     class(sbx_run), intent(in) :: run
     procedure(step_callback) :: step
     procedure(energy_callback) :: energy
-    integer, intent(in), optional :: steps
+    integer, intent(in), optional :: steps, last_step
     integer, intent(out), optional :: status
     type(callbacks), target :: solver
     type(c_experiment) :: experiment
     solver%step => step
     solver%energy => energy
-    experiment = c_experiment(c_funloc(call_step), c_funloc(call_energy), c_loc(solver), 0)
+    experiment = c_experiment(c_funloc(call_step), c_funloc(call_energy), c_loc(solver))
+    if (present(last_step)) experiment%last_step = last_step
     if (present(steps)) experiment%steps = steps
     call report(sbx_calibrate(run%handle, experiment, measured), status)
   end function
@@ -437,6 +439,12 @@ contains
   type(sbx_statistics) function statistics(run)
     class(sbx_run), intent(in) :: run
     statistics = sbx_get_statistics(run%handle)
+  end function
+
+  function why_exact(run)
+    class(sbx_run), intent(in) :: run
+    character(:), allocatable :: why_exact
+    why_exact = from_c_text(sbx_why_exact(run%handle))
   end function
 
   function sbx_error_message() result(message)

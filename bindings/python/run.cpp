@@ -143,7 +143,12 @@ void define_results(py::module_& module) {
       .def_readonly("checkpoints_saved", &Statistics::checkpoints_saved)
       .def_readonly("restarts", &Statistics::restarts)
       .def_readonly("steps_given_up", &Statistics::steps_given_up)
-      .def_readonly("guard_tripped", &Statistics::guard_tripped);
+      .def_readonly("guard_tripped", &Statistics::guard_tripped)
+      .def_readonly("checked", &Statistics::checked)
+      .def_readonly("lossy_uses", &Statistics::lossy_uses)
+      .def_readonly("lossy_checkpoints", &Statistics::lossy_checkpoints)
+      .def_readonly("why_exact", &Statistics::why_exact)
+      .def_readonly("checks_s", &Statistics::checks_s);
   py::class_<Calibration>(module, "Calibration")
       .def_readonly("sensitivities", &Calibration::sensitivities)
       .def_readonly("growth", &Calibration::growth)

@@ -99,9 +99,12 @@ void solve(PyRun& run, py::handle step, py::handle energy, py::handle traces, py
   run.session().run.solve(solver);
 }
 
-Calibration calibrate(PyRun& run, py::handle step, py::handle energy, std::int64_t steps) {
-  return run.session().calibrate(
-      {.step = of_a_step(step, "step"), .energy = energy_of(energy), .steps = steps});
+Calibration calibrate(PyRun& run, py::handle step, py::handle energy, std::int64_t steps,
+                      std::optional<std::int64_t> last_step) {
+  return run.session().calibrate({.step = of_a_step(step, "step"),
+                                  .energy = energy_of(energy),
+                                  .steps = steps,
+                                  .last_step = last_step});
 }
 
 py::object gather(PyRun& run, std::int64_t first_receiver, std::optional<std::int64_t> receivers,
@@ -128,6 +131,7 @@ void define_solve(RunClass& run) {
           "The traces so far as [steps, receivers] on one rank, and None on the others.");
   run.def(
       "calibrate", &calibrate, "step"_a, "energy"_a, "steps"_a = Experiment{}.steps,
+      "last_step"_a = py::none(),
       "Checks the solver of a loop of your own, which may then be lossy. Call it after restore.");
 }
 

@@ -269,19 +269,20 @@ typedef struct sbx_experiment {
   sbx_step_function step;
   sbx_energy_function energy;
   void* context;
-  int64_t steps; /* How long an error is followed. 0: the default of sbx/calibration.hpp. */
+  int64_t steps;     /* With no last step, only the steps before this one are sampled. 0: 64. */
+  int64_t last_step; /* Where your loop ends, so that all its steps may be sampled. 0: unknown. */
 } sbx_experiment;
 
 typedef struct sbx_calibration {
-  double growth;   /* Of an error's energy, over the last half of the experiment. */
-  int model_holds; /* 0 if errors grow by themselves, as in chaos. The plans are then lossless. */
+  double growth;   /* Of an error's energy, over the last half of the test. */
+  int model_holds; /* 0 if a check failed. The run is then exact, and `sbx_why_exact` says why. */
 } sbx_calibration;
 
 /* Checks the solver, without which the run is exact. It leaves the protected arrays as they were,
  * and never calls back once it has returned. */
 sbx_status sbx_calibrate(sbx_run* run, const sbx_experiment* experiment, sbx_calibration* result);
 
-/* What the plan was given, or what calibration measured. Not collective. */
+/* What the plan was given, or what `sbx_calibrate` measured. Not collective. */
 double sbx_sensitivity(const sbx_plan* plan);
 
 /* A further cap on the run's error energy: see `Run::limit_error`. The same on every rank. */
@@ -315,10 +316,18 @@ typedef struct sbx_statistics {
   int64_t restarts;
   int64_t steps_given_up; /* By `sbx_audit`. */
   int guard_tripped;
+  int checked;           /* Whether sbx has tested the solver, in this start or an earlier one. */
+  int64_t lossy_uses;    /* The exchanges of a step that may now get noise. */
+  int lossy_checkpoints; /* Whether a checkpoint may now draw on the budget. */
+  double checks_s;       /* The time that this start has spent on tests. */
 } sbx_statistics;
 
 /* Not collective. */
 sbx_statistics sbx_get_statistics(const sbx_run* run);
+
+/* What keeps the run exact and what to do about it, or "". It lasts until this thread's next such
+ * call. Not collective. */
+const char* sbx_why_exact(const sbx_run* run);
 
 #ifdef __cplusplus
 }

@@ -62,31 +62,64 @@ TEST_F(CApi, AlltoallvMatchesMpiInEveryType) {
   expect_what_mpi_gives(SBX_COMPLEX128, MPI_C_DOUBLE_COMPLEX, std::complex(1.0, -2.0));
 }
 
-TEST_F(CApi, ASensitivityMakesAComplexPairLossyButClose) {
+/// A complex field that goes out and back in each step.
+struct RoundTrip {
+  sbx_plan* out = nullptr;
+  sbx_plan* back = nullptr;
+  std::vector<std::complex<double>> field;
+  std::vector<std::complex<double>> there;
+
+  static sbx_status step(void* context, std::int64_t /*steps_done*/) {
+    auto& trip = *static_cast<RoundTrip*>(context);
+    sbx_check(sbx_exchange(trip.out, trip.field.data(), trip.there.data()));
+    return sbx_exchange(trip.back, trip.there.data(), trip.field.data());
+  }
+  static sbx_status energy(void* context, double* share) {
+    *share = 0;
+    for (const auto value : static_cast<RoundTrip*>(context)->field) *share += std::norm(value);
+    return SBX_OK;
+  }
+};
+
+TEST_F(CApi, TheChecksMakeAComplexRoundTripLossyButClose) {
   const int whole = side * ranks_;
   const sbx_box rows{{side * rank_, 0, 0}, {side, side, whole}};
   const sbx_box columns{{0, 0, side * rank_}, {whole, side, side}};
-  sbx_plan* out = nullptr;
-  sbx_plan* back = nullptr;
-  sbx_check(sbx_plan_transpose(run_, SBX_COMPLEX128, columns, rows, 1, &out));
-  sbx_check(sbx_plan_reverse(run_, out, 1, &back));
-  std::vector<double> identity(whole);
-  identity[0] = 1;
-  sbx_check(sbx_pair(run_, out, back, 2, identity.data(), whole));
-
-  std::vector<std::complex<double>> from(side * side * whole);
-  for (std::size_t i = 0; i < from.size(); ++i) from[i] = std::polar(1.0, 0.01 * i + rank_);
-  auto there = from;
-  auto again = from;
+  std::vector<std::complex<double>> first(side * side * whole);
+  for (std::size_t i = 0; i < first.size(); ++i) first[i] = std::polar(1.0, 0.01 * i + rank_);
+  RoundTrip trip{.field = first, .there = first};
+  sbx_check(sbx_plan_transpose(run_, SBX_COMPLEX128, columns, rows, 0, &trip.out));
+  sbx_check(sbx_plan_reverse(run_, trip.out, 0, &trip.back));
+  const sbx_field field{"field",
+                        SBX_COMPLEX128,
+                        trip.field.data(),
+                        {whole, side, whole},
+                        columns,
+                        SBX_NORM_LOSSLESS,
+                        0,
+                        0,
+                        nullptr,
+                        0,
+                        nullptr};
+  sbx_check(sbx_protect_field(run_, &field));
   std::int64_t step = 0;
-  const double energy = 1;
-  for (sbx_check(sbx_restore(run_, &step)); step < 20; ++step) {
-    sbx_check(sbx_exchange(out, from.data(), there.data()));
-    sbx_check(sbx_exchange(back, there.data(), again.data()));
+  sbx_check(sbx_restore(run_, &step));
+  EXPECT_STRNE(sbx_why_exact(run_), "");
+
+  const sbx_experiment experiment{RoundTrip::step, RoundTrip::energy, &trip, 0, 20};
+  sbx_calibration calibration{};
+  sbx_check(sbx_calibrate(run_, &experiment, &calibration));
+  for (double energy = 0; step < 20; ++step) {
+    RoundTrip::step(&trip, step);
+    RoundTrip::energy(&trip, &energy);
     sbx_check(sbx_end_step(run_, &energy, nullptr));
   }
+  EXPECT_STREQ(sbx_why_exact(run_), "");
+  EXPECT_EQ(sbx_get_statistics(run_).lossy_uses, 2);
   double worst = 0;
-  for (std::size_t i = 0; i < from.size(); ++i) worst = std::max(worst, abs(again[i] - from[i]));
+  for (std::size_t i = 0; i < first.size(); ++i) {
+    worst = std::max(worst, abs(trip.field[i] - first[i]));
+  }
   EXPECT_GT(worst, 0);
   EXPECT_LT(worst, 1e-2);
 }
@@ -149,7 +182,7 @@ TEST_F(CApi, ACallbacksFailureComesOutOfCalibration) {
   sbx_check(sbx_restore(run_, &step));
   const sbx_experiment failing{[](void*, std::int64_t) { return sbx_exchange_finish(nullptr); },
                                [](void*, double*) { return sbx_exchange_finish(nullptr); }, nullptr,
-                               0};
+                               0, 0};
   sbx_calibration result{};
   EXPECT_EQ(sbx_calibrate(run_, &failing, &result), SBX_BAD_INPUT);
   EXPECT_THAT(sbx_error_message(), HasSubstr("the plan"));

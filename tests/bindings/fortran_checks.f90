@@ -224,6 +224,7 @@ contains
     use swapping
     integer, intent(in) :: first, last
     type(sbx_run) :: run
+    type(sbx_statistics) :: statistics
     real(8), allocatable :: traces(:, :)
     integer :: status
 
@@ -237,6 +238,9 @@ contains
     call run%protect_field("b", b, grid, rows, follow=b_now)
     call run%solve(swap, squares, [rank + 1], read_a, before_steps=note_first, &
       after_step=note_last, last_step=last, report_energy=report_squares)
+    statistics = run%statistics()
+    call expect(statistics%checked == 1 .and. statistics%checks_s > 0, "checked")
+    call expect(statistics%lossy_uses == 0 .and. len(run%why_exact()) > 0, "why exact")
     call run%traces(traces, first_receiver=2, last_receiver=2, to_rank=1)
     call run%destroy()
     call expect(first_seen == first .and. last_seen == last, "callbacks")

@@ -164,6 +164,7 @@ def check_solve(folder: str) -> None:
                       before_steps=seen.append, after_step=seen.append,
                       report=lambda: (solver.energy(), 0.0))
             traces = run.traces(first_receiver=1, to_rank=1)
+            assert run.statistics().checked
         assert seen == list(range(first, last + 1))
     assert np.allclose(solver.a, values(slab(0), float))
     heights = [values(slab(0, rank), float)[0, 0, 1] for rank in (1, 0)]

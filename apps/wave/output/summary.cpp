@@ -85,7 +85,9 @@ json summarise(const Team& team, const Settings& settings, const sbx::Statistics
                   {"checkpoints_saved", statistics.checkpoints_saved},
                   {"restarts", statistics.restarts},
                   {"steps_given_up", statistics.steps_given_up},
-                  {"guard_tripped", statistics.guard_tripped}});
+                  {"guard_tripped", statistics.guard_tripped},
+                  {"checks_s", statistics.checks_s},
+                  {"why_exact", statistics.why_exact}});
   return summary;
 }
 

@@ -27,6 +27,11 @@ class Statistics:
     restarts: int
     steps_given_up: int
     guard_tripped: bool
+    checked: bool
+    lossy_uses: int
+    lossy_checkpoints: bool
+    why_exact: str
+    checks_s: float
 
 class Calibration:
     sensitivities: list[float]
@@ -119,7 +124,8 @@ class Run:
     def keep(self, name: str, values: NDArray[Any], grid: Sequence[int], box: _Box) -> None: ...
     def recall(self, name: str, values: NDArray[Any], grid: Sequence[int], box: _Box) -> None: ...
     def calibrate(
-        self, step: _OfAStep, energy: Callable[[], float], steps: int = ...
+        self, step: _OfAStep, energy: Callable[[], float], steps: int = ...,
+        last_step: int | None = ...,
     ) -> Calibration: ...
     def progress(self) -> None: ...
     def still_working(self) -> None: ...

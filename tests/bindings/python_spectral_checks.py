@@ -53,7 +53,7 @@ def check_fft(dtype: Any) -> None:
         expect(one, [-K2], box)
 
         mistakes: list[tuple[Any, str]] = [
-            (one, "a slowest axis of 3"), ([one, one], "has 3 outputs, but was given 2"),
+            (three[:2], "a slowest axis of 3"), ([one, one], "has 3 outputs, but was given 2"),
             (np.zeros((3, 2), dtype), "elements, but needs"), (three.real.astype(int), "must hold")]
         gradient = fft.plan_gradient()
         for wrong, cause in mistakes:

@@ -1,13 +1,11 @@
 #include <algorithm>
 #include <cmath>
 #include <fstream>
-#include <map>
-#include <set>
-#include <tuple>
 
 #include "file.hpp"
 #include "model/npy.hpp"
 #include "problem.hpp"
+#include "report/events.hpp"
 #include "report/report.hpp"
 
 namespace report {
@@ -159,40 +157,10 @@ json read_results(const fs::path& out) {
   return data;
 }
 
-/// The logs in `folder` and in the folders directly below it.
-std::vector<fs::path> find_logs(const fs::path& folder) {
-  if (!fs::is_directory(folder)) throw bad_input("{} is not a folder", folder.string());
-  std::vector<fs::path> logs{folder / "events.jsonl"};
-  for (const auto& entry : fs::directory_iterator(folder))
-    logs.push_back(entry.path() / "events.jsonl");
-  std::error_code unreadable;
-  std::erase_if(logs, [&](const fs::path& log) { return !fs::is_regular_file(log, unreadable); });
-  return logs;
-}
-
-/// Every machine logs the same events, so each is kept once, with its earliest time.
-json read_events(const std::vector<fs::path>& folders) {
-  const std::set<json> shown{"run_started",       "restored",   "checkpoint_saved",
-                             "checkpoint_failed", "run_halted", "run_finished"};
-  std::map<std::tuple<json, json, json>, json> unique;
-  for (const auto& folder : folders) {
-    for (const auto& log : find_logs(folder)) {
-      std::ifstream file(log);
-      for (std::string line; std::getline(file, line);) {
-        // A crash may have cut a line short.
-        auto event = json::parse(line, nullptr, false);
-        if (!event.is_object() || !shown.contains(event["event"]) || !event["time"].is_number())
-          continue;
-        auto& kept = unique[{event["incarnation"], event["step"], event["event"]}];
-        if (kept.is_null() || event["time"] < kept["time"]) kept = event;
-      }
-    }
-  }
-  std::vector<json> events;
-  events.reserve(unique.size());
-  for (const auto& [key, event] : unique) events.push_back(event);
-  std::ranges::sort(events, {}, [](const json& event) { return event["time"].get<double>(); });
-  return events;
+/// A client of the library may have a summary.json of its own.
+bool has_results_of_sbx_wave(const fs::path& out) {
+  if (!fs::exists(out / "summary.json")) return false;
+  return json::parse(std::ifstream(out / "summary.json")).contains("by_rank");
 }
 
 }  // namespace
@@ -200,15 +168,15 @@ json read_events(const std::vector<fs::path>& folders) {
 json collect(const fs::path& out, const std::vector<fs::path>& stores) {
   auto folders = stores;
   folders.push_back(out);
-  json data{{"name", out.string()}, {"events", read_events(folders)}};
-  if (fs::exists(out / "summary.json")) {
-    try {
-      data.update(read_results(out));
-    } catch (const json::exception& error) {
-      throw bad_input("summary.json or energy.csv in {} is not as sbx-wave wrote it ({})",
-                      out.string(), error.what());
-    }
-  } else if (data["events"].empty()) {
+  const auto events = read_events(folders);
+  json data{{"name", out.string()}, {"events", milestones(events)}};
+  try {
+    data.update(has_results_of_sbx_wave(out) ? read_results(out) : results_in(events));
+  } catch (const json::exception& error) {
+    throw bad_input("summary.json, energy.csv or an event of {} is not as it was written ({})",
+                    out.string(), error.what());
+  }
+  if (!data.contains("summary") && events.empty()) {
     throw bad_input(
         "{} has no summary.json and no events; name a run's --out folder, and its stores with "
         "--store",

@@ -26,7 +26,9 @@ int write_report(const Arguments& arguments) {
 
 Action define(CLI::App& app) {
   auto arguments = std::make_shared<Arguments>();
-  app.add_option("out", arguments->out, "The run's --out folder")->required()->type_name("DIR");
+  app.add_option("out", arguments->out, "The run's output folder, or the folder of its stores")
+      ->required()
+      ->type_name("DIR");
   app.add_option("--store", arguments->stores,
                  "A store, or a folder of stores, whose events to show; those in --out always are")
       ->allow_extra_args(false)

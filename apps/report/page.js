@@ -122,14 +122,15 @@ function tint(level, grey = 255) {
 function drawGather(section) {
   if (!data.gather) return false;
   const { traces, step_stride: stepStride, receiver_stride: stride } = data.gather;
+  const stepSize = summary.dt_s ?? 1;
   const plot = chart(section, "Each trace is scaled to its own peak.", 330,
     { from: -0.5 * stride, to: (traces.length - 0.5) * stride, title: "receiver", whole: true },
-    { from: summary.steps * summary.dt_s, to: 0, title: "time (s)" });
+    { from: summary.steps * stepSize, to: 0, title: summary.dt_s ? "time (s)" : "step" });
   if (traces.length > 40) {
     return plot.picture(traces.length, traces[0].levels.length, (i, n) => tint(traces[i].levels[n] / 500));
   }
-  const timeOf = (n) => Math.min((n + 1) * stepStride, summary.steps) * summary.dt_s;
-  traces.forEach(({ levels }, i) => plot.line(levels.map((level, n) => [i + level / 2000, timeOf(n)]), BLUE, 1));
+  const timeOf = (n) => Math.min((n + 1) * stepStride, summary.steps) * stepSize;
+  traces.forEach(({ levels }, i) => plot.line(levels.map((level, n) => [(i + level / 2000) * stride, timeOf(n)]), BLUE, 1));
 }
 
 function drawSlice(section) {
@@ -195,7 +196,8 @@ function drawRanks(section) {
 
 function describe(event) {
   if (event.event === "run_started") return `started on ${count(event.ranks ?? 0, "rank")}`;
-  return event.event.replace("run_", "").replace("_", " ") + (event.reason ? `: ${event.reason}` : "");
+  return event.event.replace("run_", "").replace("_", " ") + (event.machine ? ` (${event.machine})` : "") +
+         (event.reason ? `: ${event.reason}` : "");
 }
 
 function drawTimeline(section) {
@@ -220,19 +222,22 @@ function drawTimeline(section) {
 function drawHeader() {
   document.title = document.querySelector("h1").textContent = `sbx report: ${data.name}`;
   const subtitle = document.getElementById("subtitle");
-  subtitle.textContent = !summary ? "This folder has no results, so only the stores' events are shown." :
-    `${summary.grid.join(" × ")} in ${summary.precision}, ${count(summary.steps, "step")}, ` +
-    `${count(summary.ranks, "rank")} on ${count(summary.machines, "machine")} in ${summary.layout}, ` +
-    `compress = ${summary.compress}`;
+  subtitle.textContent = !summary ? "No step has been reported, so only the stores' events are shown." : [
+    summary.grid && `${summary.grid.join(" × ")} in ${summary.precision}`,
+    count(summary.steps, "step") + (summary.unfinished ? " so far" : ""),
+    summary.ranks && `${count(summary.ranks, "rank")} on ${count(summary.machines, "machine")}`,
+    summary.layout && `${summary.layout}, compress = ${summary.compress}`,
+  ].filter(Boolean).join(", ");
   if (!summary) return;
-  Object.assign(document.getElementById("warning"), {
-    hidden: !summary.guard_tripped,
-    textContent: "The energy guard tripped: the error grew faster than its model, and lossy compression was stopped.",
-  });
+  const asked = ["off", "lossless"].includes(summary.compress);
+  const warning = summary.guard_tripped ?
+    "The energy guard tripped: the error grew faster than its model, and lossy compression was stopped." :
+    summary.why_exact && !asked && `The run is exact: ${summary.why_exact}.`;
+  Object.assign(document.getElementById("warning"), { hidden: !warning, textContent: warning || "" });
   const figures = {
     "wall time": duration(summary.wall_s),
     "median step": duration(summary.step_s_p50),
-    "p99 step": duration(summary.step_s_p99),
+    ...(summary.step_s_p99 && { "p99 step": duration(summary.step_s_p99) }),
     "exchange ratio": summary.bytes_sent ? `${number(summary.bytes_raw / summary.bytes_sent)}×` : "none sent",
     [`error estimate, of ${number(summary.tolerance)}`]: number(summary.error_estimate, 2),
     "checkpoint ratio": summary.checkpoint_ratio ? `${number(summary.checkpoint_ratio)}×` : "none saved",
@@ -249,7 +254,7 @@ drawHeader();
 for (const [id, draw, otherwise] of [
   ["gather", drawGather, "No traces were recorded."],
   ["slice", drawSlice, "No slice was written."],
-  ["energy", drawEnergy, "The field has no energy."],
+  ["energy", drawEnergy, "No energy was reported."],
   ["budget", drawBudget],
   ["ratio", drawRatio, "Nothing was sent between machines."],
   ["steps", drawSteps],
@@ -257,6 +262,8 @@ for (const [id, draw, otherwise] of [
   ["timeline", drawTimeline, "No events were found. Name the run's stores with --store."],
 ]) {
   const section = document.getElementById(id);
-  if (!summary && id !== "timeline") section.remove();
+  const needsWave = id === "slice" || id === "ranks";
+  if (summary && !summary.grid && id !== "timeline") section.classList.add("half");
+  if (summary ? needsWave && !summary.grid : id !== "timeline") section.remove();
   else if (draw(section) === false) add(section, "p", otherwise);
 }

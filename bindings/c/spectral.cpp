@@ -43,6 +43,7 @@ FftTerm term_of(const sbx_fft_term& term) {
 template <class Given>
 auto terms_of(const Given* given, int count) {
   std::vector<decltype(term_of(*given))> terms;
+  terms.reserve(std::max(count, 0));
   for (int i = 0; i < count; ++i) terms.push_back(term_of((&required(given, "the terms"))[i]));
   return terms;
 }

@@ -95,10 +95,8 @@ void Progress::publish(const Standing& standing) {
   checkpoint::Event event("progress", standing.steps_done + totals.steps_given_up);
   event.with("last_step", standing.last_step)
       .with("budget_steps", budget_steps_)
-      .with("steps_given_up", totals.steps_given_up)
       .with("tolerance", tolerance_)
       .with("error_estimate", totals.error_estimate)
-      .with("checkpoint_ratio", totals.checkpoint_ratio)
       .with("restarts", totals.restarts);
   for (std::size_t column = 0; column < kColumns.size(); ++column) {
     std::vector<double> values;

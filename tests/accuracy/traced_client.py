@@ -60,7 +60,8 @@ class Wave:
         return np.asarray(self.force + second_difference(u, 1) + second_difference(u, 2))
 
     def step(self, n: int) -> None:
-        self.u, self.previous = self.u + (self.u - self.previous + self.laplacian(self.u) / 4), self.u
+        change = self.u - self.previous + self.laplacian(self.u) / 4
+        self.u, self.previous = self.u + change, self.u
         if comm.rank == 0:
             q = (np.pi * (n - 25) / 16) ** 2
             self.u[2, 2, 2] += (1 - 2 * q) * np.exp(-q)
@@ -79,7 +80,7 @@ class Wave:
 
 
 def main(scenario: Scenario) -> None:
-    options = {"steps": scenario.steps, "memory_bytes": 1 << 26, **scenario.options}
+    options: dict[str, Any] = {"steps": scenario.steps, "memory_bytes": 1 << 26, **scenario.options}
     with sbx.exit_on_error(), sbx.Run(comm, checkpoint_folder=scenario.folder, **options) as run:
         wave = Wave(run, scenario)
         if scenario.own_loop:
@@ -96,7 +97,8 @@ def main(scenario: Scenario) -> None:
     if traces is not None:
         np.save(Path(scenario.folder, "traces.npy"), traces)
         Path(scenario.folder, "statistics.json").write_text(json.dumps({
-            "ratio": totals.bytes_raw / totals.bytes_sent, "steps_given_up": totals.steps_given_up}))
+            "ratio": totals.bytes_raw / totals.bytes_sent,
+            "steps_given_up": totals.steps_given_up}))
 
 
 if __name__ == "__main__":

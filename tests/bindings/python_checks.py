@@ -135,7 +135,7 @@ def check_restart(folder: str) -> None:
 
 
 class Turning:
-    """Each node turns in the plane (a, b) by a twelfth of a circle, and makes new arrays to do so."""
+    """Each node turns in the plane (a, b) by a twelfth of a circle, into new arrays."""
 
     def __init__(self) -> None:
         self.a = values(slab(0), float)
@@ -187,7 +187,8 @@ def check_mistakes_in_solve() -> None:
         solver = Turning()
         with pytest.raises(sbx.Error, match=cause), sbx.Run(comm, steps=10) as run:
             solver.protect(run)
-            run.solve(**{"step": solver.step, "energy": solver.energy, **mistake})
+            right: dict[str, Any] = {"step": solver.step, "energy": solver.energy}
+            run.solve(**right | mistake)
 
     with pytest.raises(sbx.Error, match="no longer uses the array"), sbx.Run(comm, steps=9) as run:
         run.protect_field("a", solver.a.reshape(-1), GRID, slab(0))

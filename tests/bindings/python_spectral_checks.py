@@ -18,14 +18,15 @@ WHOLE = random.normal(size=GRID) + 1j * random.normal(size=GRID)
 
 
 def part(whole: Array, box: sbx.Box, dtype: Any) -> Array:
-    values = whole[(..., *(slice(o, o + n) for o, n in zip(*box)))]
+    x, y, z = (slice(first, first + count) for first, count in zip(*box))
+    values = whole[..., x, y, z]
     return np.array(values if np.dtype(dtype).kind == "c" else values.real, dtype, order="C")
 
 
 def expect(result: Array, symbols: list[Any], box: sbx.Box) -> None:
     wanted = part(np.array([np.fft.ifftn(s * np.fft.fftn(WHOLE)) for s in symbols]), box,
                   result.dtype)
-    assert np.allclose(result, wanted, rtol=0, atol=1e3 * np.finfo(result.dtype).eps)
+    assert np.allclose(result, wanted, rtol=0, atol=1e3 * float(np.finfo(result.dtype).eps))
 
 
 def check_fft(dtype: Any) -> None:
@@ -74,7 +75,8 @@ def check_derivatives(dtype: Any) -> None:
         with pytest.raises(sbx.Error, match="for complex, use the FFT"):
             run.plan_derivatives(complex, GRID, SPACING, box, terms)
         with pytest.raises(sbx.Error, match="must be an sbx.Term"):
-            run.plan_derivatives(dtype, GRID, SPACING, box, [sbx.FftTerm()])  # type: ignore[list-item]
+            run.plan_derivatives(dtype, GRID, SPACING, box,
+                                 [sbx.FftTerm()])  # type: ignore[list-item]
 
 
 for kind in (np.float32, np.float64, np.complex64, np.complex128):

@@ -9,7 +9,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.wave.solver import BAD_INPUT, small_shot, solve, write_run
+from tests.accuracy.test_traces import NEAR, solve as traced
+from tests.support.mpirun import needs_open_mpi
+from tests.wave.solver import BAD_INPUT, small_shot, solve, summary, write_run
 
 HOSTILE = "<script>document.body.remove()</script><!--"
 
@@ -53,8 +55,23 @@ def test_the_page_shows_the_whole_run(restarted: Path) -> None:
     for name in ("energy", "budget", "ratio", "steps"):
         assert "<polyline" in sections[name]
     assert sections["ranks"].count("<tr>") == 1 + 3
-    assert sections["timeline"].count("step 60: restored") == 1
-    assert sections["timeline"].count("step 130: checkpoint saved") == 1
+    last = 130 + summary(restarted)["steps_given_up"]
+    assert sections["timeline"].count(": restored") == 1
+    assert sections["timeline"].count(f"step {last}: checkpoint saved") == 1
+
+
+@needs_open_mpi
+def test_a_client_of_the_library_gets_the_page_from_its_stores(tmp_path: Path) -> None:
+    (tmp_path / "summary.json").write_text('{"the client": "has its own"}')
+    for steps in (90, 150):
+        traced(tmp_path, receivers=NEAR, steps=steps, options={"steps": 150})
+    assert report(tmp_path).returncode == 0
+    sections = shown(tmp_path / "report.html")
+    assert sections.keys() == {"gather", "energy", "budget", "ratio", "steps", "timeline"}
+    assert sections["gather"].count("<polyline") == len(NEAR)
+    for name in ("energy", "budget", "ratio", "steps"):
+        assert sections[name].count(",") > 20
+    assert "step 90: restored" in sections["timeline"]
 
 
 def test_a_failed_run_shows_its_events_as_text(tmp_path: Path) -> None:

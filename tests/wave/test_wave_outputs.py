@@ -135,7 +135,8 @@ def test_a_snapshot_too_large_for_one_file_is_written_in_parts(tmp_path: Path) -
         whole = np.full([2, *listed["grid"]], np.nan, np.float32)
         for part in listed["parts"]:
             values = np.load(out / part["file"])
-            whole[(..., *(slice(o, o + n) for o, n in zip(part["origin"], values.shape[1:])))] = values
+            (x, y, z), (_, nx, ny, nz) = part["origin"], values.shape
+            whole[:, x:x + nx, y:y + ny, z:z + nz] = values
         assert np.array_equal(whole, np.load(truth / f"state_{step}.npy"))
         assert [part["machine"] for part in listed["parts"]] == ["m0", "m0", "m1"]
 

@@ -123,7 +123,7 @@ Listener::Numbers Listener::levels(const ErrorProbe& probe) const {
     for_each_array(probe, [](auto values, const auto& /*part*/, auto /*place*/) {
       constexpr double kNeverRepeats = 0.381966;
       const auto by = static_cast<std::int64_t>(kNeverRepeats * static_cast<double>(values.size()));
-      std::ranges::rotate(values, values.begin() + by);
+      std::rotate(values.begin(), values.begin() + by, values.end());
     });
     const auto samples = sample();
     for (std::size_t i = 0; i < here.size(); ++i) {

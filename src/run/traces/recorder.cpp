@@ -45,6 +45,18 @@ bool ceiling_is_due(std::int64_t steps_done) {
   return done % std::bit_floor(std::max<std::uint64_t>(done / 8, 2)) == 0;
 }
 
+/// The largest sample of each stretch, so that no arrival is lost, in thousandths of the peak.
+void add_levels(std::span<const double> trace, std::size_t stride, std::vector<double>& levels) {
+  const auto largest = [](std::span<const double> samples) {
+    return std::ranges::max(samples, {}, [](double sample) { return std::abs(sample); });
+  };
+  const double peak = trace.empty() ? 0 : std::abs(largest(trace));
+  for (std::size_t n = 0; n < trace.size(); n += stride) {
+    const double level = largest(trace.subspan(n, std::min(stride, trace.size() - n))) / peak;
+    levels.push_back(std::isfinite(level) ? std::round(1000 * level) : 0);
+  }
+}
+
 }  // namespace
 
 Recorder::Recorder(const comm::Communicator& comm, checkpoint::Checkpointer& checkpointer,
@@ -147,10 +159,24 @@ double Recorder::bearable_exposure(const Standing& standing) {
   return most;
 }
 
+// The event also has a small picture of the traces, from which the report draws its gather.
 void Recorder::finish(const Standing& standing) {
-  checkpointer_->log(
-      checkpoint::Event("traces_audited", steps_done_ + standing.statistics.steps_given_up)
-          .with("error_estimate_share", standing.exposure > 0 ? std::sqrt(borne_) : 0));
+  constexpr std::int64_t kMostTraces = 24;
+  constexpr std::int64_t kMostLevels = 400;
+  const auto receiver_stride =
+      std::max<std::int64_t>((receivers_ + kMostTraces - 1) / kMostTraces, 1);
+  const auto step_stride = std::max<std::int64_t>((steps_done_ + kMostLevels - 1) / kMostLevels, 1);
+  std::vector<double> levels;
+  for (std::int64_t receiver = 0; receiver < receivers_; receiver += receiver_stride) {
+    add_levels(gather({receiver, 1}).samples, step_stride, levels);
+  }
+  checkpoint::Event event("traces_audited", steps_done_ + standing.statistics.steps_given_up);
+  event.with("share_of_the_limit", standing.exposure > 0 ? std::sqrt(borne_) : 0)
+      .with("receiver_stride", receiver_stride)
+      .with("step_stride", step_stride)
+      .with("length", (steps_done_ + step_stride - 1) / step_stride)
+      .with("levels", levels);
+  checkpointer_->log(event);
 }
 
 double Recorder::bearable(const Noisiness& run) const {

@@ -1,0 +1,19 @@
+// What the stores' events tell of a run. They are all that a client of the library leaves.
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <vector>
+
+namespace report {
+
+/// Those of the stores in `folders` and directly below them, each once, in the order of time.
+std::vector<nlohmann::json> read_events(const std::vector<std::filesystem::path>& folders);
+
+/// The events for the time line.
+nlohmann::json milestones(const std::vector<nlohmann::json>& events);
+
+/// The page's summary, charts and gather, or nothing if no step was reported.
+nlohmann::json results_in(const std::vector<nlohmann::json>& events);
+
+}  // namespace report

@@ -1,4 +1,4 @@
-// sbx-acoustic: a second solver on the public interface, which derives no sensitivity.
+// sbx-acoustic: a k-space solver on `sbx::Fft` and `Run::solve`.
 #include <fmt/format.h>
 #include <mpi.h>
 
@@ -8,7 +8,7 @@
 #include <fstream>
 #include <map>
 #include <nlohmann/json.hpp>
-#include <numeric>
+#include <tuple>
 #include <utility>
 
 #include "sbx/sbx.hpp"
@@ -60,36 +60,26 @@ void write_file(const std::filesystem::path& path, std::span<const std::byte> by
 }
 
 /// Writes whole cubes of float32, one after the other.
-void write_cubes(const std::filesystem::path& path, std::initializer_list<const Scalar*> slabs) {
-  int ranks = 0;
-  MPI_Comm_size(MPI_COMM_WORLD, &ranks);
-  const int count = static_cast<int>((*slabs.begin())->size());
-  std::vector<int> counts(ranks);
-  MPI_Gather(&count, 1, MPI_INT, counts.data(), 1, MPI_INT, 0, MPI_COMM_WORLD);
-  std::vector<int> offsets(ranks + 1);
-  std::inclusive_scan(counts.begin(), counts.end(), offsets.begin() + 1);
-  Scalar cubes(slabs.size() * offsets.back());
-  for (float* cube = cubes.data(); const Scalar* slab : slabs) {
-    MPI_Gatherv(slab->data(), count, MPI_FLOAT, cube, counts.data(), offsets.data(), MPI_FLOAT, 0,
-                MPI_COMM_WORLD);
-    cube += offsets.back();
-  }
+void write_cubes(const std::filesystem::path& path, sbx::Plan<float>& to_root,
+                 std::initializer_list<const Scalar*> fields, std::int64_t cube) {
+  Scalar cubes(fields.size() * cube);
+  for (std::size_t i = 0; const Scalar* field : fields)
+    to_root.exchange(*field, std::span(cubes).subspan(cube * i++, cube));
   write_file(path, std::as_bytes(std::span(cubes)));
 }
 
-/// The traces are the pressure along the z axis, which rank 0 holds.
-sbx::Bytes protection_of(Scalar& traces) {
-  return {.name = "traces",
-          .save =
-              [&traces] {
-                const auto bytes = std::as_bytes(std::span(traces));
-                return std::vector(bytes.begin(), bytes.end());
-              },
-          .load =
-              [&traces](std::span<const std::byte> bytes) {
-                traces.resize(bytes.size() / sizeof(float));
-                std::memcpy(traces.data(), bytes.data(), bytes.size());
-              }};
+/// Version 0.1 kept the traces in its checkpoints itself.
+sbx::Bytes earlier_traces(sbx::Run& run, std::int64_t receivers) {
+  const auto load = [&run, receivers](std::span<const std::byte> bytes) {
+    Scalar rows(bytes.size() / sizeof(float));
+    std::memcpy(rows.data(), bytes.data(), rows.size() * sizeof(float));
+    for (std::int64_t receiver = 0; receiver < receivers; ++receiver) {
+      std::vector<double> samples;
+      for (auto at = receiver; at < std::ssize(rows); at += receivers) samples.push_back(rows[at]);
+      run.adopt({receiver, 0, samples});
+    }
+  };
+  return {.name = "traces", .save = {}, .load = load};
 }
 
 void simulate(Settings settings) {
@@ -98,55 +88,58 @@ void simulate(Settings settings) {
   const auto& out = options.checkpoint.folder;
   if (options.steps == 0) options.steps = settings.steps;
   options.checkpoint.fingerprint = fmt::format("sbx-acoustic {}", settings.side);
+  const sbx::Index3 grid{settings.side, settings.side, settings.side};
+  const auto box =
+      sbx::decompose(MPI_COMM_WORLD, grid, options, {sbx::Method::fft, sbx::Shape::pencils})
+          .home(world_rank());
 
   sbx::Run run(MPI_COMM_WORLD, options);
-  Solver solver(MPI_COMM_WORLD, run, settings.side);
-  Scalar traces;
-  run.protect(protection_of(traces));
-  auto step = run.restore();
-  if (step > settings.steps) {
-    throw sbx::Error(sbx::Exit::bad_input,
-                     fmt::format("the store holds step {}, but --steps is {}; raise it, or start "
-                                 "over with a new store and a new --out",
-                                 step, settings.steps));
-  }
-  sbx::Calibration calibration;
-  if (options.compress != sbx::Compress::off && options.compress != sbx::Compress::lossless) {
-    calibration = run.calibrate({.step = [&](std::int64_t n) { solver.step(n); },
-                                 .energy = [&] { return solver.energy(); }});
-  }
+  Solver solver(run, settings.side, box);
+  run.protect(earlier_traces(run, settings.side));
+  const sbx::Box whole{{}, world_rank() == 0 ? grid : sbx::Index3{}};
+  auto to_root = run.plan<float>(sbx::transpose(MPI_COMM_WORLD, box, whole));
+  const auto write_state = [&](std::int64_t step) {
+    write_cubes(out / fmt::format("state_{}.f32", step), to_root,
+                {&solver.p, &solver.v[0], &solver.v[1], &solver.v[2]}, sbx::volume(whole.extent));
+  };
 
-  const double loop_s = MPI_Wtime();
-  const auto& p = solver.pressure();
-  const auto& [vx, vy, vz] = solver.velocity();
-  for (double work = 0; step < settings.steps;) {
-    work += solver.step(step++);
-    if (world_rank() == 0) traces.insert(traces.end(), p.begin(), p.begin() + settings.side);
-    if (settings.snapshot_every > 0 && step % settings.snapshot_every == 0) {
-      write_cubes(out / fmt::format("state_{}.f32", step), {&p, &vx, &vy, &vz});
-    }
-    std::optional<sbx::Energy> report;
-    if (run.wants_energy()) report = {solver.energy_after_step(), std::exchange(work, 0)};
-    run.end_step(report);
-  }
-  const double steps_s = MPI_Wtime() - loop_s;
-  run.finish();
+  double loop_s = 0;
+  double steps_s = 0;
+  double last_work = 0;
+  double work = 0;
+  run.solve(
+      {.step = [&](std::int64_t n) { last_work = solver.step(n); },
+       .energy = [&] { return solver.energy(); },
+       .traces = solver.traces(),
+       .after_step =
+           [&](std::int64_t n) {
+             work += last_work;
+             if (settings.snapshot_every > 0 && n % settings.snapshot_every == 0) write_state(n);
+             steps_s = MPI_Wtime() - loop_s;
+           },
+       .before_steps = [&](std::int64_t) { std::tie(loop_s, work) = std::tuple(MPI_Wtime(), 0); },
+       .last_step = settings.steps,
+       .report =
+           [&] {
+             return sbx::Energy{solver.energy_after_step(),
+                                std::exchange(work, 0) + std::exchange(last_work, 0)};
+           }});
 
-  write_cubes(out / fmt::format("state_{}.f32", step), {&p, &vx, &vy, &vz});
-  write_cubes(out / "weights.f32", {&solver.pressure_weight(), &solver.velocity_weight()});
+  write_state(settings.steps);
+  write_cubes(out / "weights.f32", to_root, {&solver.p_weight, &solver.v_weight},
+              sbx::volume(whole.extent));
+  const auto samples = run.traces().samples;
+  const Scalar traces(samples.begin(), samples.end());
   write_file(out / "traces.f32", std::as_bytes(std::span(traces)));
   const auto statistics = run.statistics();
-  const auto summary = nlohmann::json{
-      {"wall_s", MPI_Wtime() - start_s},
-      {"steps_s", steps_s},
-      {"bytes_raw", statistics.bytes_raw},
-      {"bytes_sent", statistics.bytes_sent},
-      {"error_estimate", statistics.error_estimate},
-      {"guard_tripped", statistics.guard_tripped},
-      {"restarts", statistics.restarts},
-      {"sensitivities", calibration.sensitivities},
-      {"error_growth",
-       calibration.growth}}.dump(2);
+  const auto summary = nlohmann::json{{"wall_s", MPI_Wtime() - start_s},
+                                      {"steps_s", steps_s},
+                                      {"bytes_raw", statistics.bytes_raw},
+                                      {"bytes_sent", statistics.bytes_sent},
+                                      {"error_estimate", statistics.error_estimate},
+                                      {"guard_tripped", statistics.guard_tripped},
+                                      {"restarts", statistics.restarts}}
+                           .dump(2);
   write_file(out / "summary.json", std::as_bytes(std::span(summary)));
 }
 
@@ -156,9 +149,6 @@ int run_program(int argc, char** argv) {
   describe(app, settings);
   try {
     app.parse(argc, argv);
-    int ranks = 0;
-    MPI_Comm_size(MPI_COMM_WORLD, &ranks);
-    if (ranks > settings.side) throw sbx::Error(sbx::Exit::bad_input, "more ranks than --side");
     simulate(settings);
   } catch (const CLI::ParseError& error) {
     if (world_rank() == 0) app.exit(error);

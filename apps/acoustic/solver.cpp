@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstdlib>
 #include <numbers>
+#include <numeric>
 #include <random>
 #include <string>
 
@@ -29,7 +31,8 @@ std::vector<double> random_field(const sbx::Box& box, std::int64_t n, unsigned s
     for (double& k_axis : k) k_axis = 2 * kPi / side * std::round(uniform() * side / 16);
     const double phase = kPi * uniform();
     for (std::int64_t i = 0; i < std::ssize(field); ++i) {
-      const sbx::Index3 at{box.origin[0] + i / (n * n), i / n % n, i % n};
+      const auto [x, y] = std::div(i / n, box.extent[1]);
+      const sbx::Index3 at{box.origin[0] + x, box.origin[1] + y, i % n};
       field[i] += std::sin(phase + k[0] * at[0] + k[1] * at[1] + k[2] * at[2]);
     }
   }
@@ -39,21 +42,25 @@ std::vector<double> random_field(const sbx::Box& box, std::int64_t n, unsigned s
 
 }  // namespace
 
-Solver::Solver(MPI_Comm comm, sbx::Run& run, std::int64_t n)
-    : box_(slab(comm, n, 0)),
-      spectral_(comm, run, n, kSpacing_m, kMeanSpeed * kDt_s),
-      p_(sbx::volume(box_.extent)),
-      v_{p_, p_, p_} {
+Solver::Solver(sbx::Run& run, std::int64_t n, const sbx::Box& box)
+    : p(sbx::volume(box.extent)),
+      v{p, p, p},
+      box_(box),
+      fft_(run, {{n, n, n}, {kSpacing_m, kSpacing_m, kSpacing_m}, box}),
+      gradient_(fft_.plan(sbx::symbols::gradient(0.5, kMeanSpeed * kDt_s))),
+      divergence_(fft_.plan(sbx::symbols::divergence(-0.5, kMeanSpeed * kDt_s))),
+      derivatives_(v) {
   const auto speeds = random_field(box_, n, 1);
   const auto densities = random_field(box_, n, 2);
-  for (std::size_t i = 0; i < p_.size(); ++i) {
+  for (std::size_t i = 0; i < p.size(); ++i) {
     const double c = kMeanSpeed + 1500 * speeds[i];
     const double rho = 1900 + 900 * densities[i];
-    p_weight_.push_back(static_cast<float>(kHalfCell_m3 / (rho * c * c)));
-    v_weight_.push_back(static_cast<float>(kHalfCell_m3 * rho));
+    p_weight.push_back(static_cast<float>(kHalfCell_m3 / (rho * c * c)));
+    v_weight.push_back(static_cast<float>(kHalfCell_m3 * rho));
   }
-  const std::int64_t plane = 2 * n / 5 - box_.origin[0];
-  if (plane >= 0 && plane < box_.extent[0]) source_ = (plane * n + n / 2) * n + n / 8;
+  const auto [at, here] = sbx::intersect(box, {{2 * n / 5, n / 2, n / 8}, {1, 1, 1}});
+  if (sbx::volume(here) > 0)
+    source_ = ((at[0] - box.origin[0]) * box.extent[1] + at[1] - box.origin[1]) * n + at[2];
 
   const auto protect = [&](const std::string& name, Scalar& values, const Scalar& weights) {
     run.protect(sbx::Field<float>{.name = name,
@@ -63,45 +70,53 @@ Solver::Solver(MPI_Comm comm, sbx::Run& run, std::int64_t n)
                                   .norm = sbx::Norm::energy,
                                   .weights = weights});
   };
-  protect("p", p_, p_weight_);
-  for (int axis = 0; axis < 3; ++axis) protect({'v', "xyz"[axis]}, v_.at(axis), v_weight_);
+  protect("p", p, p_weight);
+  for (int axis = 0; axis < 3; ++axis) protect({'v', "xyz"[axis]}, v.at(axis), v_weight);
 }
 
 double Solver::step(std::int64_t steps_done) {
   constexpr auto kScale = static_cast<float>(kDt_s * kHalfCell_m3);
-  spectral_.gradient(p_, gradient_);
+  auto& d = derivatives_;
+  gradient_.apply({p}, {d[0], d[1], d[2]});
   for (std::size_t axis = 0; axis < 3; ++axis) {
-    for (std::size_t i = 0; i < p_.size(); ++i) {
-      v_[axis][i] -= kScale / v_weight_[i] * gradient_[axis][i];
+    for (std::size_t i = 0; i < p.size(); ++i) {
+      v[axis][i] -= kScale / v_weight[i] * d[axis][i];
     }
   }
-  spectral_.divergence(v_, divergence_);
-  for (std::size_t i = 0; i < p_.size(); ++i) p_[i] -= kScale / p_weight_[i] * divergence_[i];
+  divergence_.apply({v[0], v[1], v[2]}, {d[0]});
+  for (std::size_t i = 0; i < p.size(); ++i) p[i] -= kScale / p_weight[i] * d[0][i];
   return source_ < 0 ? 0 : fire(steps_done);
 }
 
 double Solver::fire(std::int64_t steps_done) {
   const double q = std::pow(kPi * (kPeak_hz * kDt_s * static_cast<double>(steps_done) - 1.5), 2);
-  const double before = p_[source_];
-  p_[source_] += static_cast<float>(1e6 * (1 - 2 * q) * std::exp(-q));
-  const double after = p_[source_];
+  const double before = p[source_];
+  p[source_] += static_cast<float>(1e6 * (1 - 2 * q) * std::exp(-q));
+  const double after = p[source_];
   return (after - before) *
-         (p_weight_[source_] * (after + before) + kHalfCell_m3 * kDt_s * divergence_[source_]);
+         (p_weight[source_] * (after + before) + kHalfCell_m3 * kDt_s * derivatives_[0][source_]);
 }
 
 double Solver::energy_after_step() const {
   double energy = 0;
-  for (std::size_t i = 0; i < p_.size(); ++i) {
-    const double p = p_[i];
-    energy += p * (p_weight_[i] * p + kHalfCell_m3 * kDt_s * divergence_[i]);
-    for (const auto& v : v_) energy += static_cast<double>(v_weight_[i]) * v[i] * v[i];
+  for (std::size_t i = 0; i < p.size(); ++i) {
+    energy += p[i] * (double{p_weight[i]} * p[i] + kHalfCell_m3 * kDt_s * derivatives_[0][i]);
+    for (const auto& along : v) energy += double{v_weight[i]} * along[i] * along[i];
   }
   return energy;
 }
 
 double Solver::energy() {
-  spectral_.divergence(v_, divergence_);
+  divergence_.apply({v[0], v[1], v[2]}, {derivatives_[0]});
   return energy_after_step();
+}
+
+sbx::Traces Solver::traces() const {
+  const bool here = box_.origin == sbx::Index3{} && !p.empty();
+  std::vector<std::int64_t> receivers(here ? box_.extent[2] : 0);
+  std::iota(receivers.begin(), receivers.end(), 0);
+  return {receivers,
+          [this](std::span<double> out) { std::copy_n(p.begin(), out.size(), out.begin()); }};
 }
 
 }  // namespace acoustic

@@ -1,20 +1,22 @@
 // Sound in a periodic cube of varying speed and density: v_t = -grad(p) / rho and
 // p_t = -rho c^2 div(v) + s, staggered in space and time. One source fires once.
+// Both derivatives have the k-space correction, which does not split by axis.
 #pragma once
 
-#include <mpi.h>
-
+#include <array>
 #include <cstdint>
+#include <vector>
 
 #include "sbx/sbx.hpp"
-#include "spectral.hpp"
 
 namespace acoustic {
 
+using Scalar = std::vector<float>;
+
 class Solver {
  public:
-  /// Plans its exchanges with `run`, and protects its state.
-  Solver(MPI_Comm comm, sbx::Run& run, std::int64_t n);
+  /// Plans its FFTs with `run`, and protects its state.
+  Solver(sbx::Run& run, std::int64_t n, const sbx::Box& box);
 
   /// Returns the source's work on this rank.
   double step(std::int64_t steps_done);
@@ -24,24 +26,24 @@ class Solver {
   [[nodiscard]] double energy_after_step() const;
   double energy();
 
-  [[nodiscard]] const Scalar& pressure() const { return p_; }
-  [[nodiscard]] const Vector& velocity() const { return v_; }
+  /// The pressure along the z axis.
+  [[nodiscard]] sbx::Traces traces() const;
+
+  Scalar p;
+  std::array<Scalar, 3> v;
   /// What `p^2` and `v^2` weigh in the energy.
-  [[nodiscard]] const Scalar& pressure_weight() const { return p_weight_; }
-  [[nodiscard]] const Scalar& velocity_weight() const { return v_weight_; }
+  Scalar p_weight;
+  Scalar v_weight;
 
  private:
   double fire(std::int64_t steps_done);
 
   sbx::Box box_;
-  Spectral spectral_;
-  Scalar p_weight_;
-  Scalar v_weight_;
-  Scalar p_;
-  Vector v_;
-  Vector gradient_;
-  Scalar divergence_;
-  std::int64_t source_ = -1;  ///< Its index in this rank's arrays, if it is here.
+  sbx::Fft<float> fft_;
+  sbx::Operator<float> gradient_;
+  sbx::Operator<float> divergence_;
+  std::array<Scalar, 3> derivatives_;  ///< The gradient; then the divergence, in the first.
+  std::int64_t source_ = -1;           ///< Its index in this rank's arrays, if it is here.
 };
 
 }  // namespace acoustic

@@ -1,6 +1,7 @@
 // Applies an operator's terms to one bundle of lines, or of blocks, of all its fields.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -30,6 +31,11 @@ class Convolver {
   [[nodiscard]] std::size_t outputs() const { return lines_.size(); }
   /// Whether every symbol is. If not, only the columns' whole lines can be convolved.
   [[nodiscard]] bool smooth() const { return smooth_; }
+  /// Whether what a block's neighbours along y add to it depends on the wavenumber along x.
+  [[nodiscard]] bool ties_y_to_kx() const {
+    return std::ranges::any_of(parts_,
+                               [](const Part& part) { return part.formula.ties_y_to_kx(); });
+  }
   /// The convolutions along `axis` that add to an output, on a line of `n`.
   [[nodiscard]] std::vector<std::vector<double>> taps(std::size_t output, int axis,
                                                       std::int64_t n) const;
@@ -45,6 +51,8 @@ class Convolver {
   void convolve_lines() { convolve({0, length_}, lines_); }
   /// The same for a part of them, as if it were periodic itself, for `block`.
   void convolve_block(Range range) { convolve(range, blocks_); }
+  /// Of what was convolved last.
+  const Point<R>* spectrum(std::size_t input) const { return spectra_[input].data(); }
   Point<R>* line(std::size_t output) { return lines_[output].data(); }
   Point<R>* block(std::size_t output) { return blocks_[output].data(); }
 

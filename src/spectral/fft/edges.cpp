@@ -79,7 +79,7 @@ Edges<R>::Edges(Stages<R>& stages, Convolver<R>& convolver, Route<R>& out, Route
   for (const auto* legs : {&out.row(), &out.column(), &column_, &row_}) {
     for (const auto& leg : *legs) plans_.push_back(leg.plan());
   }
-  if (!along_y_) return;
+  if (!along_y_ || !convolver.ties_y_to_kx()) return;
   std::int64_t largest = 0;
   for (const auto& band : stages.pencils().rows)
     largest = std::max(largest, band.extent[kX] * band.extent[kY] * band.width);
@@ -133,7 +133,7 @@ template <class R>
 Rounds Edges<R>::column_rounds(Output& output) const {
   const auto& pencils = stages_->pencils();
   Rounds rounds;
-  rounds.spectral = {true, true, true};
+  rounds.kinds = {codec::Axis::Kind::modes, codec::Axis::Kind::spectral};
   for (std::int64_t round = 0; round < pencils.rounds(); ++round) {
     for (std::size_t i = 0; i < pencils.peers[kX].size(); ++i) {
       const auto [start, size] = pencils.cuts[kX][i];
@@ -150,7 +150,7 @@ template <class R>
 Rounds Edges<R>::row_rounds(const Output& output) const {
   const auto& pencils = stages_->pencils();
   Rounds rounds;
-  rounds.spectral = {true, false, true};
+  rounds.kinds = {codec::Axis::Kind::modes, codec::Axis::Kind::spatial};
   for (std::int64_t round = 0; round < pencils.rounds(); ++round) {
     for (const int axis : {kX, kY}) {
       const auto& parts = axis == kX ? pencils.cuts[kY] : output.y_parts;
@@ -205,7 +205,6 @@ void Edges<R>::apply(std::span<const std::span<const R>> inputs) {
 template <class R>
 template <class Send>
 void Edges<R>::project_blocks(int axis, const Send& send) {
-  convolver_->convolve_lines();
   for (std::size_t part = 0; const auto& block : stages_->pencils().cuts[axis]) {
     convolver_->convolve_block(block);
     for (std::size_t output = 0; output < outputs_.size(); ++output) {
@@ -219,8 +218,35 @@ void Edges<R>::project_blocks(int axis, const Send& send) {
 }
 
 template <class R>
+void Edges<R>::project_along_y(const Bundle<R>& bundle, std::int64_t round) {
+  project_blocks(kY, [&](std::size_t output, std::size_t part, std::int64_t /*modes*/) {
+    const auto& places = outputs_[output];
+    bundle.scatter(modes_.data(), stages_->array(output, Place::row_edges).data(),
+                   places.in_rows[kY][round].part(kY, places.y_parts[part]));
+  });
+}
+
+template <class R>
 void Edges<R>::in_rows(std::int64_t round) {
   if (!along_y_) return out_->along_y(round);
+  if (convolver_->ties_y_to_kx()) return in_rows_by_kx(round);
+  const auto& pencils = stages_->pencils();
+  const auto& band = pencils.rows[round];
+  const auto array = [&](std::size_t input) { return stages_->array(input, Place::rows).data(); };
+  const std::vector<std::int64_t> any_kx(band.extent[kX]);
+  stages_->sweep(band, kY, [&](const Bundle<R>& bundle) {
+    convolver_->load(bundle, band, {1, any_kx}, array);
+    convolver_->convolve_lines();
+    for (std::size_t input = 0; input < convolver_->inputs(); ++input)
+      bundle.scatter(convolver_->spectrum(input), array(input), band, pencils.ky_order.data());
+    project_along_y(bundle, round);
+  });
+  out_->column().release(round);
+}
+
+// The modes go back from kx to x, as a block's own spectrum leaks and would take more bits.
+template <class R>
+void Edges<R>::in_rows_by_kx(std::int64_t round) {
   const auto& band = stages_->pencils().rows[round];
   auto spectra = band;
   spectra.offset = 0;
@@ -232,12 +258,14 @@ void Edges<R>::in_rows(std::int64_t round) {
   stages_->sweep(spectra, kY, [&](const Bundle<R>& bundle) {
     convolver_->load(bundle, spectra, {band.extent[kX]},
                      [&](std::size_t input) { return block_spectra_[input].data(); });
-    project_blocks(kY, [&](std::size_t output, std::size_t part, std::int64_t /*modes*/) {
-      const auto& places = outputs_[output];
-      bundle.scatter(modes_.data(), stages_->array(output, Place::row_edges).data(),
-                     places.in_rows[kY][round].part(kY, places.y_parts[part]));
-    });
+    convolver_->convolve_lines();
+    project_along_y(bundle, round);
   });
+  for (std::size_t output = 0; output < outputs_.size(); ++output) {
+    auto* array = stages_->array(output, Place::row_edges).data();
+    const auto& modes = outputs_[output].in_rows[kY][round];
+    stages_->along(kX, Direction::backward, array, modes, array, modes);
+  }
 }
 
 template <class R>
@@ -249,6 +277,7 @@ void Edges<R>::in_columns(std::int64_t round) {
   };
   stages_->sweep(band, kX, [&](const Bundle<R>& bundle) {
     convolver_->load(bundle, band, {pencils.grid[kY], pencils.own_ky()}, array);
+    convolver_->convolve_lines();
     project_blocks(kX, [&](std::size_t output, std::size_t part, std::int64_t modes) {
       bundle.scatter(modes_.data(), array(output),
                      band.part(kX, {pencils.cuts[kX][part].start, modes}));
@@ -257,14 +286,11 @@ void Edges<R>::in_columns(std::int64_t round) {
   column_.release(round);
 }
 
-// The modes of y go back to x itself, as a block's own spectrum leaks and would take more bits.
 template <class R>
 void Edges<R>::relay(std::int64_t round) {
   for (std::size_t output = 0; output < outputs_.size(); ++output) {
-    auto* array = stages_->array(output, Place::row_edges).data();
-    const auto& [x, y] = outputs_[output].in_rows;
-    stages_->along_y(Direction::backward, array, x[round]);
-    stages_->along(kX, Direction::backward, array, y[round], array, y[round]);
+    stages_->along_y(Direction::backward, stages_->array(output, Place::row_edges).data(),
+                     outputs_[output].in_rows[kX][round]);
     row_[output].release(round);
   }
 }

@@ -65,14 +65,16 @@ class Edges {
   Rounds row_rounds(const Output& output) const;
 
   void in_rows(std::int64_t round);
+  void in_rows_by_kx(std::int64_t round);
   void in_columns(std::int64_t round);
   void finish_in_rows(std::int64_t round);
   void relay(std::int64_t round);
   void finish_at_home(std::size_t band);
 
-  /// Finds the modes of each block of the loaded lines, and calls `send(output, part, count)`.
+  /// Finds the modes of each block of the convolved lines, and calls `send(output, part, count)`.
   template <class Send>
   void project_blocks(int axis, const Send& send);
+  void project_along_y(const Bundle<R>& bundle, std::int64_t round);
   /// Puts the own share of lines along `axis`, plus `scale` times their modes, in their place.
   void add_own_share(int axis, Place place, const Band& band, const Across& across,
                      std::size_t number, R scale);

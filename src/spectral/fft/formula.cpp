@@ -97,6 +97,16 @@ bool Formula::real() const {
          symbol_.shift_cells == std::array<double, 3>{};
 }
 
+bool Formula::ties_y_to_kx() const {
+  const auto has_factor = [&](int axis) {
+    return symbol_.derivative.at(client_axes_.at(axis)) != 0 ||
+           symbol_.shift_cells.at(client_axes_.at(axis)) != 0;
+  };
+  return static_cast<int>(has_factor(kX)) + static_cast<int>(has_factor(kY)) +
+             std::ssize(polynomial_) >
+         2;
+}
+
 std::vector<Factor> Formula::factors(int axis, std::int64_t n) const {
   std::vector<Factor> all;
   for (std::int64_t index = 0; index < n; ++index) {

@@ -23,6 +23,8 @@ class Formula {
   /// Whether the factors and the polynomial are the whole symbol.
   [[nodiscard]] bool smooth() const { return !polynomial_.empty(); }
   [[nodiscard]] bool real() const;
+  /// Whether the part of it that varies with ky also varies with kx.
+  [[nodiscard]] bool ties_y_to_kx() const;
   [[nodiscard]] std::span<const double> polynomial() const { return polynomial_; }
   /// At the wavenumbers of a line of `n` points, over `n`, which undoes the two transforms' gain.
   [[nodiscard]] std::vector<Factor> factors(int axis, std::int64_t n) const;

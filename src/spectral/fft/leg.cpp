@@ -1,5 +1,7 @@
 #include "spectral/fft/leg.hpp"
 
+#include <algorithm>
+#include <memory>
 #include <utility>
 
 #include "codec/block/block_codec.hpp"
@@ -9,19 +11,52 @@
 namespace sbx::spectral::fft {
 namespace {
 
-void add_block(std::vector<Block>& blocks, int peer, const Band& band, int first) {
+using Kind = codec::Axis::Kind;
+
+void add_block(std::vector<Block>& blocks, int peer, const Band& band, int first,
+               const Index3& origin) {
   const Block block{peer,
                     2 * band.offset,
                     {band.extent.at(first), band.extent.at(1 - first), 2 * band.width},
-                    {2 * band.stride.at(first), 2 * band.stride.at(1 - first), 1}};
+                    {2 * band.stride.at(first), 2 * band.stride.at(1 - first), 1},
+                    origin};
   if (volume(block.extent) > 0) blocks.push_back(block);
+}
+
+/// Tells the codec each chunk's wavenumbers, by which it sorts the loud values from the quiet.
+template <class R>
+exchange::Coding<R> coding_for(const Stages<R>& stages, std::array<Kind, 2> kinds) {
+  const auto& pencils = stages.pencils();
+  std::array<double, 3> scales{};
+  for (const int axis : {kX, kY, kZ}) {
+    const auto& spacing = stages.client_spacing();
+    scales.at(axis) = std::ranges::min(spacing) / spacing.at(pencils.client_axis(axis));
+  }
+  const auto describe = [=, &pencils](const codec::Site& site) {
+    std::array<codec::Axis, 3> axes{{{.kind = kinds[kX], .scale = scales[kX]},
+                                     {.kind = kinds[kY], .scale = scales[kY]},
+                                     {.kind = Kind::spectral, .scale = scales[kZ]}}};
+    for (const int axis : {kY, kZ}) {
+      auto& along = axes.at(axis);
+      for (std::int64_t i = 0; along.kind == Kind::spectral && i < site.box.extent.at(axis); ++i) {
+        const auto at = site.box.origin.at(axis) + i;
+        const auto index = axis == kY ? pencils.ky_order[at] : at / 2;
+        along.wavenumbers.push_back(along.scale * wavenumber(index, pencils.grid.at(axis)));
+      }
+    }
+    return axes;
+  };
+  // The noise of any wavenumber does about as much harm through the edge modes, so one group does.
+  return {.codec = std::make_shared<codec::BlockCodec<R>>(describe, 1)};
 }
 
 }  // namespace
 
 void Rounds::add(int peer, const Band& sent, const Band& received, bool turned) {
-  add_block(layout.send, peer, sent, turned ? kY : kX);
-  add_block(layout.receive, peer, received, turned ? kY : kX);
+  const bool hands = kinds[kY] == Kind::spectral;
+  for (const auto& [blocks, band] : {std::pair(&layout.send, &sent), {&layout.receive, &received}})
+    add_block(*blocks, peer, *band, turned ? kY : kX,
+              {0, hands ? band->origin[kY] : 0, 2 * band->first_kz});
 }
 
 void Rounds::end_round() {
@@ -29,7 +64,7 @@ void Rounds::end_round() {
   received_ends.push_back(layout.receive.size());
 }
 
-Rounds Rounds::reversed() const { return {reverse(layout), received_ends, sent_ends, spectral}; }
+Rounds Rounds::reversed() const { return {reverse(layout), received_ends, sent_ends, kinds}; }
 
 Rounds Rounds::along_row(const Pencils& pencils) {
   Rounds rounds;
@@ -46,7 +81,7 @@ Rounds Rounds::along_row(const Pencils& pencils) {
 
 Rounds Rounds::along_column(const Pencils& pencils) {
   Rounds rounds;
-  rounds.spectral[kY] = true;
+  rounds.kinds[kY] = Kind::spectral;
   for (std::int64_t round = 0; round < pencils.rounds(); ++round) {
     for (std::size_t i = 0; i < pencils.peers[kX].size(); ++i) {
       rounds.add(pencils.peers[kX][i], pencils.rows[round].part(kY, pencils.ky_hands[i]),
@@ -61,8 +96,7 @@ template <class R>
 Leg<R>::Leg(Stages<R>& stages, Rounds rounds)
     : waits_(&stages.waits()),
       plan_(run::exchanger_of(stages.run())
-                .template plan<R>(rounds.layout,
-                                  {.codec = std::make_shared<codec::BlockCodec<R>>(nullptr, 1)})),
+                .template plan<R>(rounds.layout, coding_for(stages, rounds.kinds))),
       sent_ends_(std::move(rounds.sent_ends)),
       received_ends_(std::move(rounds.received_ends)) {}
 

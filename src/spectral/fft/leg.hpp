@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "codec/block/geometry.hpp"
 #include "exchange/exchanger.hpp"
 #include "exchange/stream.hpp"
 #include "spectral/fft/stages.hpp"
@@ -21,7 +22,7 @@ struct Rounds {
   static Rounds along_row(const Pencils& pencils);
   static Rounds along_column(const Pencils& pencils);
 
-  /// Each band's x is the first axis of its block, unless it is `turned`.
+  /// The first axis of a block is the band's x, unless it is `turned`.
   void add(int peer, const Band& sent, const Band& received, bool turned = false);
   void end_round();
   [[nodiscard]] Rounds reversed() const;
@@ -29,7 +30,8 @@ struct Rounds {
   Layout layout;
   std::vector<std::size_t> sent_ends{0};
   std::vector<std::size_t> received_ends{0};
-  std::array<bool, 3> spectral{false, false, true};  ///< Which axes a codec need not transform.
+  /// What the first two axes of each block hold. A spectral one is a hand of `Pencils::ky_order`.
+  std::array<codec::Axis::Kind, 2> kinds{};
 };
 
 template <class R>

@@ -15,6 +15,7 @@ constexpr std::int64_t kLeastBlockValues = 8192;
 Band Band::part(int axis, Range range) const {
   auto result = *this;
   result.offset += range.start * stride.at(axis);
+  result.origin.at(axis) += range.start;
   result.extent.at(axis) = range.size;
   return result;
 }
@@ -87,6 +88,7 @@ Pencils::Pencils(const Index3& client_grid, bool real, Mesh mesh,
   }
   rows = parts(kY) == 1 ? home : stack(own, {block[kX], grid[kY]}, sizes[1]);
   columns = parts(kX) == 1 ? rows : stack(own, {grid[kX], own_hand.size}, sizes[2]);
+  for (auto& band : columns) band.origin[kY] = own_hand.start;
 }
 
 }  // namespace sbx::spectral::fft

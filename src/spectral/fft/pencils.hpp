@@ -22,6 +22,7 @@ struct Band {
   std::array<std::int64_t, 2> stride{};
   std::int64_t first_kz = 0;
   std::int64_t width = 0;
+  std::array<std::int64_t, 2> origin{};  ///< Of a part, within its band.
 
   [[nodiscard]] Band part(int axis, Range range) const;
 };

@@ -62,6 +62,7 @@ set(folders
   src/run
   src/spectral/layout
   src/spectral/fft
+  src/series
   src/spectral/derivatives
   bindings
 )
@@ -84,7 +85,7 @@ if(SBX_TESTS)
   add_subdirectory(bench)
   foreach(part
       accuracy base bench bindings budget checkpoint codec comm derivatives exchange faults fft field launch layers
-      layout modes preload release run wave)
+      layout modes preload release run series wave)
     add_subdirectory(tests/${part})
   endforeach()
 endif()

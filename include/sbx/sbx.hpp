@@ -4,4 +4,6 @@
 #include "sbx/complex.hpp"
 #include "sbx/decomposition.hpp"
 #include "sbx/fft.hpp"
+#include "sbx/reader.hpp"
 #include "sbx/run.hpp"
+#include "sbx/series.hpp"

@@ -4,12 +4,11 @@
 
 #include <algorithm>
 #include <cmath>
-#include <list>
-#include <set>
 
 #include "checkpoint/host/agreement.hpp"
 #include "checkpoint/host/mistakes.hpp"
 #include "checkpoint/host/stop_signals.hpp"
+#include "checkpoint/kept.hpp"
 #include "checkpoint/protocol/interval.hpp"
 #include "checkpoint/session.hpp"
 #include "pulse/pulse.hpp"
@@ -19,9 +18,6 @@ namespace {
 
 /// Copies are spread over a quarter of the interval, and no more steps than this.
 constexpr std::int64_t kMostSpreadSteps = 32;
-/// Appended records get a set of their own once they exceed this, and this share of the raw state.
-constexpr double kLeastRecordBytes = 64 << 10;
-constexpr double kRecordShare = 1.0 / 128;
 
 struct Resumption {
   std::int64_t restarts = 0;
@@ -29,9 +25,10 @@ struct Resumption {
   std::int64_t step = 0;
   std::optional<Summary> summary;
   std::vector<Item> items;
+  std::vector<SeriesIndex> series;
   double ratio = 0;
   static auto fields(auto& s) {
-    return std::tie(s.restarts, s.fruitless, s.step, s.summary, s.items, s.ratio);
+    return std::tie(s.restarts, s.fruitless, s.step, s.summary, s.items, s.series, s.ratio);
   }
 };
 
@@ -68,6 +65,7 @@ class Checkpointer::Impl {
         roots_(environment.roots),
         items_(items),
         session_(comm, environment),
+        kept_(session_, [this] { return spread_steps(); }),
         agreement_(session_.comm()),
         started_s_(now_s()) {
     if (const auto& at_s = environment.started_at_s) {
@@ -98,10 +96,6 @@ class Checkpointer::Impl {
     }
   }
 
-  void protect(const Appended& appended) {
-    items_.add(appendices_.emplace_back(appended).in_state());
-  }
-
   Parked park(std::span<const std::byte> bytes) {
     return {started_ ? &session_.member() : nullptr,
             fmt::format("parked-rank{}-{}", session_.comm().rank(), ++parked_count_), bytes};
@@ -119,18 +113,13 @@ class Checkpointer::Impl {
     tally_.ratio = found.ratio;
     last_begun_s_ = now_s();
     if (saves()) interval_ = Interval(options_.every_s, found.restarts, found.fruitless);
+    kept_.set_step(step_);
+    kept_.begin(found.series);
     if (!found.summary) return {{}, found.restarts};
 
     auto sums = items_.energy_sums();
     session_.comm().start_all_reduce(std::span(sums), MPI_SUM).wait();
     items_.check_energy(sums, found.items, *found.summary);
-    for (Appendix& appendix : appendices_) {
-      const Items records(appendix.in_kept());
-      session_.expect(records);
-      session_.await([item = records.wants().items[0]](Coordinator& coordinator) {
-        return coordinator.recall_records(item);
-      });
-    }
     changed_ = false;
     return {
         {found.step, found.summary->ledger, found.summary->energy, found.summary->error_energy()},
@@ -145,14 +134,15 @@ class Checkpointer::Impl {
   /// One save at a time: unless `must`, it is skipped while the last is under way.
   void save(const Moment& moment, bool must) {
     must |= stopping_;
-    if (must) session_.await(do_nothing);
+    if (must) session_.await();
     items_.relocate();
     auto sums = items_.floors();
     sums.push_back(saving_ ? 1 : 0);
     session_.comm().start_all_reduce(std::span(sums), MPI_SUM).wait();
     if (sums.back() > 0) return fall_behind(moment.step);
     sums.pop_back();
-    collect_records(moment.step);
+    kept_.set_step(moment.step);
+    kept_.settle(items_.raw_bytes());
 
     last_begun_s_ = now_s();
     std::optional<SetId> id;
@@ -161,13 +151,15 @@ class Checkpointer::Impl {
     }
     // Only now, since the client's own `Bytes::save` may have thrown.
     saving_ = session_.coordinator() != nullptr;
-    session_.enqueue(
-        [=, this](Coordinator& coordinator) { return commit(coordinator, id, moment); });
+    session_.enqueue([=, this, series = kept_.indexes()](Coordinator& coordinator) {
+      return commit(coordinator, id, moment, series);
+    });
   }
 
   void end_step(std::int64_t step) {
     if (!started_) return;
     step_ = step;
+    kept_.set_step(step);
     changed_ = true;
     if (!first_step_s_) first_step_s_ = now_s();
     if (stopping_) stop();
@@ -185,39 +177,18 @@ class Checkpointer::Impl {
   void finish(const Moment& moment) {
     if (!started_) return;
     agreement_.finish();
-    if (saves() && changed_) save(moment, true);
+    // Only a manifest makes a series readable, so it gets one even with checkpoints off.
+    if ((saves() && (changed_ || kept_.fields_changed())) || kept_.series_changed())
+      save(moment, true);
+    kept_.end();
     session_.await([this](Coordinator& coordinator) { return conclude(coordinator); });
     tally_ = session_.from_root<Tally>([this] { return tally_of(*session_.coordinator()); });
     started_ = false;
     reported_ = true;
   }
 
-  void keep(Items::Any field) {
-    const Items kept(std::move(field));
-    const Wants wants = kept.wants();
-    require_no_overlap(session_.comm(), wants);
-    if (!started_ || !saves()) {
-      dropped_.insert(wants.items[0].name);
-      return;
-    }
-    dropped_.erase(wants.items[0].name);
-    // Only one step's arrays wait in memory.
-    if (std::exchange(kept_step_, step_) != step_ &&
-        session_.from_root<bool>([this] { return keeping_ > 0; })) {
-      session_.await(do_nothing);
-    }
-    offer_kept(step_, kept);
-  }
-
-  void recall(Items::Any field) {
-    const Items wanted(std::move(field));
-    const std::string name = wanted.wants().items[0].name;
-    if (dropped_.contains(name)) {
-      throw Error(Exit::bad_input, name + " was not kept, since checkpoints were off or not begun");
-    }
-    session_.expect(wanted);
-    session_.await([name](Coordinator& coordinator) { return coordinator.recall(name); });
-  }
+  void keep(Items::Any field) { kept_.keep(std::move(field), saves()); }
+  Kept& kept() { return kept_; }
 
   void request_restart() { restart_requested_ = saves(); }
   Pace pace() const { return {agreement_.timed_steps(), agreement_.timed_s()}; }
@@ -226,11 +197,6 @@ class Checkpointer::Impl {
     if (!started_) return;
     session_.enqueue(
         [event](Coordinator& coordinator) { return coordinator.cluster().log(event); });
-  }
-
-  void forget_results() {
-    for (Appendix& appendix : appendices_) appendix.clear();
-    session_.enqueue([](Coordinator& coordinator) { return coordinator.forget_results(); });
   }
 
   /// One line for each machine, unless the error is of a kind that one rank may meet alone.
@@ -245,8 +211,6 @@ class Checkpointer::Impl {
   const Tally& tally() const { return tally_; }
 
  private:
-  static Task<> do_nothing(Coordinator& /*coordinator*/) { co_return; }
-
   static Task<> drain(Coordinator& coordinator) { co_await coordinator.drain(); }
 
   double now_s() { return session_.host().now_s(); }
@@ -262,26 +226,6 @@ class Checkpointer::Impl {
     double interval = interval_s() / agreement_.step_s();
     if (options_.every_steps > 0) interval = std::min<double>(interval, options_.every_steps);
     return static_cast<std::int64_t>(std::clamp<double>(interval / 4, 1, kMostSpreadSteps));
-  }
-
-  void offer_kept(std::int64_t step, const Items& kept) {
-    const std::vector<double> floors(1);
-    const SetId id = session_.offer(step, kept.encode(floors, 0), spread_steps());
-    changed_ = true;
-    ++keeping_;
-    session_.enqueue([this, id, item = kept.wants().items[0]](Coordinator& coordinator) {
-      return store_kept(coordinator, id, item);
-    });
-  }
-
-  void collect_records(std::int64_t step) {
-    for (Appendix& appendix : appendices_) {
-      const double excess = static_cast<double>(appendix.collect()) -
-                            kRecordShare * static_cast<double>(items_.raw_bytes());
-      if (session_.comm().all_reduce(excess, MPI_SUM) < kLeastRecordBytes) continue;
-      offer_kept(step, Items(appendix.in_kept()));
-      appendix.clear();
-    }
   }
 
   Wishes wishes() {
@@ -345,24 +289,22 @@ class Checkpointer::Impl {
       resumption_.step = newest->id().step;
       resumption_.summary = newest->summary;
       resumption_.items = newest->state().items;
+      resumption_.series = newest->series;
       resumption_.ratio = tally_of(coordinator).ratio;
     }
   }
 
-  Task<> commit(Coordinator& coordinator, std::optional<SetId> id, Moment moment) {
+  Task<> commit(Coordinator& coordinator, std::optional<SetId> id, Moment moment,
+                std::vector<SeriesIndex> series) {
     if (id) {
-      auto work = coordinator.save(*id, items_.saved(), {moment.ledger, moment.energy, {}});
+      auto work = coordinator.save(*id, items_.saved(), {moment.ledger, moment.energy, {}},
+                                   std::move(series));
       if (const bool saved = co_await work; saved) pulse::saved(moment.step);
     } else {
       auto work = coordinator.fail(moment.step, "the state holds NaN or Inf");
       co_await work;
     }
     saving_ = behind_ = false;
-  }
-
-  Task<> store_kept(Coordinator& coordinator, SetId id, Item item) {
-    co_await coordinator.keep(id, item);
-    --keeping_;
   }
 
   Task<> settle_stop(Coordinator& coordinator) const {
@@ -382,10 +324,9 @@ class Checkpointer::Impl {
 
   CheckpointOptions options_;
   Roots roots_;
-  std::set<std::string> dropped_;  ///< Given to `keep` while nothing could be stored.
   Items& items_;
-  std::list<Appendix> appendices_;
   Session session_;
+  Kept kept_;
   Agreement agreement_;
   std::optional<StopSignals> signals_;
   Interval interval_{0};
@@ -393,7 +334,6 @@ class Checkpointer::Impl {
   Tally tally_;
   std::int64_t step_ = 0;
   std::int64_t agreed_step_ = -1;
-  std::int64_t kept_step_ = -1;
   bool started_ = false;
   bool changed_ = true;  ///< Since the restore.
   std::int64_t parked_count_ = 0;
@@ -407,7 +347,6 @@ class Checkpointer::Impl {
   double started_s_;
   double last_begun_s_ = 0;
   bool saving_ = false;
-  int keeping_ = 0;
   bool behind_ = false;
   bool said_behind_ = false;
 };
@@ -446,7 +385,7 @@ void Checkpointer::protect(const Field<T>& field) {
 void Checkpointer::protect(const Bytes& bytes) { items_->add(bytes); }
 
 void Checkpointer::protect(const Appended& appended) {
-  if (impl_) impl_->protect(appended);
+  if (impl_) items_->add(impl_->kept().protect(appended));
 }
 
 void Checkpointer::make_exact(const std::string& name) { items_->make_exact(name); }
@@ -507,12 +446,14 @@ void Checkpointer::keep(const Field<T>& field) {
 template <class T>
 void Checkpointer::recall(const Field<T>& field) {
   if (!impl_) throw Error(Exit::bad_input, field.name + " was never kept: the run has no store");
-  impl_->recall(field);
+  impl_->kept().recall(field);
 }
 
 void Checkpointer::forget_results() {
-  if (impl_) impl_->forget_results();
+  if (impl_) impl_->kept().forget_results();
 }
+
+Kept* Checkpointer::kept() { return impl_ ? &impl_->kept() : nullptr; }
 
 std::int64_t Checkpointer::saved_count() const { return impl_ ? impl_->tally().saved_count : 0; }
 double Checkpointer::ratio() const { return impl_ ? impl_->tally().ratio : 0; }

@@ -19,6 +19,7 @@
 namespace sbx::checkpoint {
 
 class Items;
+class Kept;
 
 /// The run as a whole at the step that is saved. The same on every rank.
 struct Moment {
@@ -108,6 +109,8 @@ class Checkpointer {
   void recall(const Field<T>& field);
   /// Drops what was kept after the first step, since those steps are given up.
   void forget_results();
+  /// For series. Null with no store. Not collective.
+  Kept* kept();
 
   /// Saves completed by this incarnation, and raw over stored bytes of the last. Not collective.
   [[nodiscard]] std::int64_t saved_count() const;

@@ -47,14 +47,19 @@ Task<> Session::after(Task<> earlier, Work work) {
 }
 
 void Session::enqueue(Work work) {
+  hook_.require_own_thread();
   if (coordinator_) background_ = after(std::move(background_), std::move(work));
 }
 
 void Session::await(Work work) {
+  enqueue(std::move(work));
+  await();
+}
+
+void Session::await() {
   hook_.require_own_thread();
   hurry();
   allow_step();
-  enqueue(std::move(work));
   share([this] {
     comm::wait_until([this] { return !busy(); });
     std::exchange(background_, {}).result();
@@ -79,10 +84,14 @@ Buffer Session::share(const std::function<Buffer()>& compute) {
 }
 
 void Session::expect(const Items& items) {
-  hook_.require_own_thread();
-  member_.expect(items.wants(), [this, items](const PieceId& id, auto& stored, auto& sections) {
+  expect(items.wants(), [this, items](const PieceId& id, auto& stored, auto& sections) {
     items.load(stored, sections, id.rank % comm_.size() == comm_.rank());
   });
+}
+
+void Session::expect(Wants wants, Member::Loader loader) {
+  hook_.require_own_thread();
+  member_.expect(std::move(wants), std::move(loader));
   // A rank that is still in an earlier wait would answer rank 0 with what it expected before.
   comm_.barrier();
 }

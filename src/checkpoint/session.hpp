@@ -21,6 +21,7 @@ class Session {
   Session(MPI_Comm comm, const Environment& environment);
 
   const comm::Communicator& comm() const { return comm_; }
+  const Settings& settings() const { return settings_; }
   Host& host() { return host_; }
   Member& member() { return member_; }
   /// Null except on rank 0.
@@ -31,6 +32,8 @@ class Session {
   /// Whether rank 0 has work left. Always false elsewhere.
   bool busy() const { return !background_.done(); }
 
+  /// Waits for its work so far. Collective.
+  void await();
   /// Waits for rank 0 to do `work`, with nothing paced. Collective; throws its error on all ranks.
   void await(Work work);
   /// Gives every rank what `compute` returns or throws on rank 0. Collective.
@@ -41,6 +44,7 @@ class Session {
 
   /// Lets the next `Load` fill `items`. Collective.
   void expect(const Items& items);
+  void expect(Wants wants, Member::Loader loader);
   /// Offers this rank's piece, whose copies then leave over about `steps` steps.
   SetId offer(std::int64_t step, Coded coded, std::int64_t steps);
   /// Lets the copies of the pieces on offer go at full speed.

@@ -15,5 +15,5 @@ function(sbx_commands)
 endfunction()
 
 sbx_commands(SOURCES checkpoint_report.cpp export.cpp ls.cpp verify.cpp
-  LINK sbx_checkpoint_store sbx_field)
+  LINK sbx_reader)
 sbx_commands(SOURCES launch_commands.cpp status.cpp LINK sbx_launch)

@@ -1,9 +1,5 @@
 #include "cli/checkpoint_report.hpp"
 
-#include <fmt/format.h>
-
-#include "sbx/error.hpp"
-
 namespace sbx::cli {
 
 using checkpoint::Catalog;
@@ -15,18 +11,6 @@ void StoreArguments::add_to(CLI::App& app) {
   app.add_option("--folder", folder,
                  "Of several runs in the stores, the one with this output folder");
   app.add_flag("--json", json, "Print JSON");
-}
-
-std::vector<const Catalog::Checkpoint*> StoreArguments::choose(const Catalog& catalog) const {
-  std::vector<const Catalog::Checkpoint*> chosen;
-  for (const auto& checkpoint : catalog.checkpoints()) {
-    if (!step || checkpoint.id.step == *step) chosen.push_back(&checkpoint);
-  }
-  if (step && chosen.empty()) {
-    throw Error(Exit::bad_input,
-                fmt::format("step {} has no checkpoint; sbx ls lists them", *step));
-  }
-  return chosen;
 }
 
 Json describe(const Catalog::Checkpoint& checkpoint) {
@@ -44,13 +28,18 @@ Json describe(const Catalog::Checkpoint& checkpoint) {
   json["bytes_raw"] = raw_bytes(manifest.state());
   json["energy"] = manifest.summary.energy;
   json["error_energy"] = manifest.summary.error_energy();
-  json["items"] = json["kept"] = Json::array();
+  json["items"] = json["kept"] = json["series"] = Json::array();
   for (std::size_t i = 0; i < manifest.state().items.size(); ++i) {
     json["items"].push_back({{"name", manifest.state().items[i].name},
                              {"max_error", manifest.summary.items[i].max_error}});
   }
-  for (const auto& set : std::span(manifest.sets).subspan(1))
-    json["kept"].push_back(set.items[0].name);
+  for (const auto& set : std::span(manifest.sets).subspan(1)) {
+    if (set.items[0].kind == checkpoint::ItemKind::field) json["kept"].push_back(set.items[0].name);
+  }
+  for (const auto& index : manifest.series) {
+    json["series"].push_back(
+        {{"name", index.item.name}, {"frames", index.frames().size()}, {"copies", index.copies}});
+  }
   return json;
 }
 

@@ -12,9 +12,6 @@ namespace sbx::cli {
 struct StoreArguments {
   /// Adds the stores, `--step`, `--folder` and `--json`.
   void add_to(CLI::App& app);
-  /// Those of `step` if that is given, which throws `Exit::bad_input` if there is none.
-  std::vector<const checkpoint::Catalog::Checkpoint*> choose(
-      const checkpoint::Catalog& catalog) const;
 
   std::vector<checkpoint::Path> paths;
   checkpoint::Path folder;

@@ -18,7 +18,7 @@ Json list_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint) {
   if (!checkpoint.manifest) return json;
   std::vector<int> copies;
   for (const auto& set : checkpoint.manifest->sets) {
-    for (int p = 0; p < std::ssize(set.pieces); ++p)
+    for (int p = 0; p < std::ssize(set.pieces) && !set.is_of_series(); ++p)
       copies.push_back(catalog.count_copies({set.id, p}));
   }
   json["pieces"] = copies.size();
@@ -46,12 +46,16 @@ void print_table(const Json& checkpoints) {
                fmt::format("{}/{}", whole("pieces_found"), whole("pieces")), whole("copies"),
                row["kept"].size());
   }
+  for (const Json& series : checkpoints.front().value("series", Json::array())) {
+    fmt::print("series {}: {} frames\n", series["name"].get<std::string>(),
+               series["frames"].dump());
+  }
 }
 
 int list(const StoreArguments& arguments) {
   const Catalog catalog(arguments.paths, arguments.folder);
   Json checkpoints = Json::array();
-  for (const auto* checkpoint : arguments.choose(catalog)) {
+  for (const auto* checkpoint : catalog.select(arguments.step)) {
     checkpoints.push_back(list_one(catalog, *checkpoint));
   }
   if (arguments.json) {

@@ -11,20 +11,29 @@ namespace {
 
 using checkpoint::Catalog;
 
+/// A series that is erased after the run's end stays in the last manifest, with no piece left.
+bool was_erased(const Catalog& catalog, const checkpoint::PieceSet& set) {
+  int copies = 0;
+  for (int p = 0; p < std::ssize(set.pieces); ++p) copies += catalog.count_copies({set.id, p});
+  return set.is_of_series() && copies == 0;
+}
+
 Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint) {
   Json json = describe(checkpoint);
   std::vector<Catalog::Copy> damaged = checkpoint.damaged_manifests;
-  json["missing"] = json["short_of_copies"] = json["damaged"] = Json::array();
+  json["missing"] = json["missing_of_series"] = json["short_of_copies"] = json["damaged"] =
+      Json::array();
   int good_copies = 0;
   if (checkpoint.manifest) {
     for (const auto& set : checkpoint.manifest->sets) {
+      if (was_erased(catalog, set)) continue;
       for (int p = 0; p < std::ssize(set.pieces); ++p) {
         const Catalog::Piece piece = catalog.read(set, p);
         std::ranges::copy(piece.damaged, std::back_inserter(damaged));
         good_copies += piece.good_copies;
         const std::string name = checkpoint::piece_name({set.id, p});
         if (piece.good_copies == 0) {
-          json["missing"].push_back(name);
+          json[set.is_of_series() ? "missing_of_series" : "missing"].push_back(name);
         } else if (piece.good_copies == 1 && set.pieces[p].holders.size() > 1) {
           json["short_of_copies"].push_back(name);
         }
@@ -46,9 +55,10 @@ bool passes(const Catalog& catalog, bool named_one_store, const Json& checkpoint
     return false;
   const Json& newest = checkpoints.front();
   if (!newest.contains("machines")) return false;
-  if (catalog.stores().size() == 1 && catalog.has_archive()) return newest["restorable"];
+  const bool is_whole = newest["restorable"] && newest["missing_of_series"].empty();
+  if (catalog.stores().size() == 1 && catalog.has_archive()) return is_whole;
   if (named_one_store && newest["machines"].size() > 1) return newest["good_copies"] > 0;
-  return newest["restorable"] && newest["short_of_copies"].empty();
+  return is_whole && newest["short_of_copies"].empty();
 }
 
 void print_one(const Json& checkpoint) {
@@ -63,6 +73,9 @@ void print_one(const Json& checkpoint) {
     fmt::print("restorable; {} good copies; {} pieces are short of a second\n",
                checkpoint["good_copies"].dump(), checkpoint["short_of_copies"].size());
   }
+  if (const auto count = checkpoint["missing_of_series"].size(); count > 0) {
+    fmt::print("  {} pieces of series have no good copy in these stores\n", count);
+  }
   for (const Json& copy : checkpoint["damaged"]) {
     fmt::print("  DAMAGED in {}: {}\n", copy["store"].get<std::string>(),
                copy["file"].get<std::string>());
@@ -72,7 +85,7 @@ void print_one(const Json& checkpoint) {
 int verify(const StoreArguments& arguments) {
   const Catalog catalog(arguments.paths, arguments.folder);
   Json checkpoints = Json::array();
-  for (const auto* checkpoint : arguments.choose(catalog)) {
+  for (const auto* checkpoint : catalog.select(arguments.step)) {
     checkpoints.push_back(verify_one(catalog, *checkpoint));
   }
   const bool named_one_store = arguments.paths.size() == 1 &&

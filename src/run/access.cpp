@@ -16,6 +16,8 @@ const comm::Communicator& comm_of(Run& run) { return Access::impl(run).comm(); }
 
 const Options& options_of(Run& run) { return Access::impl(run).options(); }
 
+checkpoint::Checkpointer& checkpointer_of(Run& run) { return Access::impl(run).checkpointer(); }
+
 bool is_exact(Run& run) { return Access::impl(run).exact_for_good(); }
 
 void charge_bias(Run& run, double error_a_step) {

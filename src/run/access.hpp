@@ -2,6 +2,7 @@
 #pragma once
 
 #include "budget/ledger.hpp"
+#include "checkpoint/checkpointer.hpp"
 #include "comm/communicator.hpp"
 #include "exchange/exchanger.hpp"
 #include "sbx/run.hpp"
@@ -16,6 +17,7 @@ const budget::Terms& terms_of(Run& run);
 
 const comm::Communicator& comm_of(Run& run);
 const Options& options_of(Run& run);
+checkpoint::Checkpointer& checkpointer_of(Run& run);
 /// Whether no exchange will lose anything from now on, as was asked or as a check has found.
 /// The same on every rank.
 bool is_exact(Run& run);

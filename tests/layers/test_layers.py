@@ -22,14 +22,15 @@ BELOW = {
     "src/checkpoint": "src/base src/pulse src/comm src/codec/field",
     "src/run": "src/base src/pulse src/comm src/budget src/exchange src/checkpoint",
     "src/spectral/lines": "src/base src/codec/kernels",
-    "src/spectral/layout": "src/base src/comm",
+    "src/spectral/layout": "src/base src/comm src/exchange",
     "src/spectral/fft": "src/base src/comm src/codec/kernels src/codec/modes src/codec/block "
                         "src/exchange src/run src/spectral/lines src/spectral/layout",
     "src/spectral/derivatives": "src/base src/comm src/codec/kernels src/codec/modes "
                                 "src/codec/block src/exchange src/run src/spectral/lines "
                                 "src/spectral/layout",
+    "src/series": "src/base src/comm src/codec/field src/checkpoint src/run",
     "src/launch": "src/base src/pulse",
-    "src/cli": "src/base src/codec/field src/checkpoint src/launch",
+    "src/cli": "src/base src/codec/field src/checkpoint src/series src/launch",
     "apps/wave": "",
     "apps/acoustic": "",
     "apps/plan": "src/cli apps/wave",

@@ -8,12 +8,11 @@
 
 namespace sbx::checkpoint {
 
-inline constexpr std::uint32_t kFormatVersion = 1;
-
 /// `magic` has eight letters.
-void write_header(base::ByteWriter& out, std::string_view magic);
+void write_header(base::ByteWriter& out, std::string_view magic, std::uint32_t version = 1);
 
-/// Throws `Exit::halted` for another kind of file, and `Exit::bad_input` for a later format.
-void read_header(base::ByteReader& in, std::string_view magic);
+/// Returns the version. Throws `Exit::halted` for another kind of file, and `Exit::bad_input` for a
+/// format after `latest`.
+std::uint32_t read_header(base::ByteReader& in, std::string_view magic, std::uint32_t latest = 1);
 
 }  // namespace sbx::checkpoint

@@ -44,7 +44,13 @@ bool consistent(const PieceSet& set, std::size_t machines) {
 bool consistent(const Manifest& manifest) {
   const auto whole = [&](const PieceSet& set) { return consistent(set, manifest.machines.size()); };
   const auto single = [](const PieceSet& set) { return set.items.size() == 1; };
-  return !manifest.sets.empty() && std::ranges::all_of(manifest.sets, whole) &&
+  const auto indexed = [&](const PieceSet& set) {
+    const SeriesIndex* index =
+        set.is_of_series() ? manifest.series_named(set.items[0].name) : nullptr;
+    return !set.is_of_series() || (index != nullptr && index->item == set.items[0]);
+  };
+  return std::ranges::all_of(manifest.sets, indexed) && !manifest.sets.empty() &&
+         !manifest.state().is_of_series() && std::ranges::all_of(manifest.sets, whole) &&
          std::all_of(manifest.sets.begin() + 1, manifest.sets.end(), single) &&
          manifest.summary.items.size() == manifest.state().items.size();
 }
@@ -58,8 +64,13 @@ template <class Record>
 Buffer seal(const Record& record) {
   Buffer bytes;
   base::ByteWriter out(bytes);
-  write_header(out, Record::kMagic);
+  bool has_series = false;
+  if constexpr (requires { record.series; }) has_series = !record.series.empty();
+  write_header(out, Record::kMagic, has_series ? 2 : 1);
   serial::write(out, record);
+  if constexpr (requires { record.series; }) {
+    if (has_series) serial::write(out, record.series);
+  }
   out.put(base::checksum(bytes));
   return bytes;
 }
@@ -72,8 +83,14 @@ Record unseal(std::span<const std::byte> bytes) {
   if (file.get<std::uint64_t>() != base::checksum(body)) file.fail("its checksum is wrong");
 
   base::ByteReader in(body, Record::kWhat);
-  read_header(in, Record::kMagic);
-  auto record = from_bytes<Record>(in.rest(), Record::kWhat);
+  Record record{};
+  constexpr bool kMayHaveSeries = requires { record.series; };
+  const auto version = read_header(in, Record::kMagic, kMayHaveSeries ? 2 : 1);
+  serial::read(in, record);
+  if constexpr (kMayHaveSeries) {
+    if (version == 2) serial::read(in, record.series);
+  }
+  in.expect_end();
   if (!consistent(record)) in.fail("its parts disagree");
   return record;
 }
@@ -97,6 +114,22 @@ template Mark unseal(std::span<const std::byte>);
 template std::optional<Manifest> unseal_if_whole(std::span<const std::byte>);
 template std::optional<Roster> unseal_if_whole(std::span<const std::byte>);
 template std::optional<Mark> unseal_if_whole(std::span<const std::byte>);
+
+std::map<std::int64_t, SeriesIndex::Frame> SeriesIndex::frames() const {
+  std::map<std::int64_t, Frame> found;
+  for (const Part& part : parts) {
+    for (std::int64_t n = 0; n < std::ssize(part.steps); ++n) {
+      if (const auto step = part.steps[n]) found[*step] = {part.set, n};
+    }
+  }
+  return found;
+}
+
+const SeriesIndex* Manifest::series_named(const std::string& name) const {
+  const auto found =
+      std::ranges::find(series, name, [](const auto& index) { return index.item.name; });
+  return found == series.end() ? nullptr : &*found;
+}
 
 double Summary::error_energy() const {
   double total = 0;

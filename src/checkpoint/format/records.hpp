@@ -1,6 +1,7 @@
 // The small files of a store. Each is written once, whole, and ends in its own checksum.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -11,7 +12,7 @@
 
 namespace sbx::checkpoint {
 
-enum class ItemKind : std::uint8_t { bytes, field, wave_pair, last = wave_pair };
+enum class ItemKind : std::uint8_t { bytes, field, wave_pair, series, last = series };
 
 /// Something that the client protects.
 struct Item {
@@ -38,6 +39,7 @@ struct PieceSet {
   std::vector<Item> items;
   std::vector<PieceEntry> pieces;  ///< By saving rank.
 
+  bool is_of_series() const { return !items.empty() && items[0].kind == ItemKind::series; }
   static auto fields(auto& s) { return std::tie(s.id, s.items, s.pieces); }
 };
 
@@ -48,6 +50,29 @@ struct Measures {
   double kinetic_energy = 0;  ///< Of a wave pair, before it was coded.
 
   static auto fields(auto& s) { return std::tie(s.max_error, s.error_energy, s.kinetic_energy); }
+};
+
+/// Where the frames of a series are.
+struct SeriesIndex {
+  /// A set of frames. A manifest that lacks the set has lost them.
+  struct Part {
+    SetId set;
+    std::vector<std::optional<std::int64_t>> steps;  ///< Of each frame; none once it is erased.
+    static auto fields(auto& s) { return std::tie(s.set, s.steps); }
+  };
+  struct Frame {
+    SetId set;
+    std::int64_t number = 0;
+  };
+
+  Item item;
+  int copies = 0;
+  double peak = 0;  ///< The largest squared norm so far.
+  std::vector<Part> parts;
+
+  /// By step.
+  std::map<std::int64_t, Frame> frames() const;
+  static auto fields(auto& s) { return std::tie(s.item, s.copies, s.peak, s.parts); }
 };
 
 /// The run as a whole at a checkpoint.
@@ -69,10 +94,14 @@ struct Manifest {
   std::optional<SetId> parent;
   Summary summary;
   std::vector<std::string> machines;
-  std::vector<PieceSet> sets;  ///< The state, then the kept arrays.
+  std::vector<PieceSet> sets;  ///< The state, then the kept ones.
+  /// They follow the other fields in format 2, which only a manifest that has any uses.
+  std::vector<SeriesIndex> series;
 
   const PieceSet& state() const { return sets.front(); }
   const SetId& id() const { return state().id; }
+  /// Null if there is none of that name.
+  const SeriesIndex* series_named(const std::string& name) const;
   static auto fields(auto& s) {
     return std::tie(s.fingerprint, s.parent, s.summary, s.machines, s.sets);
   }

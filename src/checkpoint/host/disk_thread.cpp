@@ -5,8 +5,15 @@
 #include <deque>
 #include <mutex>
 
+#include "pulse/pulse.hpp"
+#include "sbx/error.hpp"
+
 namespace sbx::checkpoint {
 
+namespace {
+
+/// On a network file system, a client's handler without `SA_RESTART` would make `open` or `fsync`
+/// fail with `EINTR`, and a good disk would pass for a failing one.
 void leave_signals_to_other_threads() {
   sigset_t set;
   sigfillset(&set);
@@ -14,9 +21,23 @@ void leave_signals_to_other_threads() {
   pthread_sigmask(SIG_BLOCK, &set, nullptr);
 }
 
+}  // namespace
+
+std::thread start_thread(std::function<void()> work) {
+  try {
+    return std::thread([work = std::move(work)] {
+      leave_signals_to_other_threads();
+      work();
+    });
+  } catch (const std::system_error&) {
+    const std::string why = "is short of memory or of processes, and cannot start a thread";
+    pulse::unfit(why);
+    throw Error(Exit::halted, "this machine " + why);
+  }
+}
+
 struct DiskThread::Shared {
   void serve() {
-    leave_signals_to_other_threads();
     const auto files = posix_file_system();
     std::unique_lock lock(mutex);
     while (true) {
@@ -40,7 +61,8 @@ struct DiskThread::Shared {
 };
 
 DiskThread::DiskThread()
-    : shared_(std::make_shared<Shared>()), thread_([shared = shared_] { shared->serve(); }) {}
+    : shared_(std::make_shared<Shared>()),
+      thread_(start_thread([shared = shared_] { shared->serve(); })) {}
 
 DiskThread::~DiskThread() {
   std::unique_lock lock(shared_->mutex);

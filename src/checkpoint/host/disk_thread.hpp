@@ -8,9 +8,9 @@
 
 namespace sbx::checkpoint {
 
-/// For sbx's own threads. On a network file system, a client's handler without `SA_RESTART` would
-/// make `open` or `fsync` fail with `EINTR`, and a good disk would pass for a failing one.
-void leave_signals_to_other_threads();
+/// Starts one of sbx's own threads, which takes no signal that is meant for the client. Throws
+/// `Exit::halted`, and tells the launcher, if this machine cannot.
+std::thread start_thread(std::function<void()> work);
 
 /// Runs jobs on the real file system, in order. It never calls MPI.
 class DiskThread {

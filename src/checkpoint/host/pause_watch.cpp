@@ -26,22 +26,31 @@ struct PauseWatch::Ticks {
     return pauses;
   }
 
+  void run() {
+    std::unique_lock lock(mutex);
+    while (!changed.wait_for(lock, kTick, [this] { return closing; })) count_pauses();
+  }
+
   std::mutex mutex;
-  std::condition_variable_any stopped;
+  std::condition_variable changed;
+  bool closing = false;
   Clock::time_point last = Clock::now();
   std::int64_t pauses = 0;
 };
 
 PauseWatch::PauseWatch()
-    : ticks_(std::make_shared<Ticks>()), thread_([ticks = ticks_](const std::stop_token& stop) {
-        leave_signals_to_other_threads();
-        std::unique_lock lock(ticks->mutex);
-        while (!stop.stop_requested()) {
-          ticks->stopped.wait_for(lock, stop, kTick, [] { return false; });
-          ticks->count_pauses();
-        }
-        ++ticks->pauses;
-      }) {}
+    : ticks_(std::make_shared<Ticks>()),
+      thread_(start_thread([ticks = ticks_] { ticks->run(); })) {}
+
+PauseWatch::~PauseWatch() {
+  {
+    const std::scoped_lock lock(ticks_->mutex);
+    ticks_->closing = true;
+    ++ticks_->pauses;
+  }
+  ticks_->changed.notify_all();
+  thread_.join();
+}
 
 Lease PauseWatch::lease() const {
   const auto pauses = [ticks = ticks_] {

@@ -11,6 +11,9 @@ namespace sbx::checkpoint {
 class PauseWatch {
  public:
   PauseWatch();
+  PauseWatch(const PauseWatch&) = delete;
+  PauseWatch& operator=(const PauseWatch&) = delete;
+  ~PauseWatch();
 
   /// Holds until the process is stopped for a second, or this object goes.
   Lease lease() const;
@@ -18,7 +21,7 @@ class PauseWatch {
  private:
   struct Ticks;
   std::shared_ptr<Ticks> ticks_;
-  std::jthread thread_;
+  std::thread thread_;
 };
 
 }  // namespace sbx::checkpoint

@@ -269,7 +269,7 @@ Task<> Cluster::replicate(PieceSet& set, int wanted, const Fallback& fallback, O
     }
   }
 
-  const auto needed = std::min<std::size_t>(settings_.copies, names_.size());
+  const auto needed = std::min<std::size_t>(std::min(settings_.copies, wanted), names_.size());
   for (const PieceEntry& piece : set.pieces) {
     if (piece.holders.size() >= needed) continue;
     throw Error(Exit::halted, fmt::format("a piece of step {} has {} of its {} copies ({})",

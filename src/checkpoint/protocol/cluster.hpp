@@ -77,7 +77,8 @@ class Cluster {
   /// Whether losing any two machines must cost at most one checkpoint.
   bool outlives_two() const { return settings_.copies == 2 && names_.size() >= 4; }
   /// Adds holders until each piece has `wanted`, and cannot be lost together with `fallback`. It
-  /// goes round machines that fail. Throws if a piece is left with fewer than `Settings::copies`.
+  /// goes round machines that fail. Throws if a piece is left with fewer than that or than
+  /// `Settings::copies`.
   Task<> replicate(PieceSet& set, int wanted, const Fallback& fallback, Origin origin, int shift,
                    double deadline_s);
 

@@ -26,7 +26,8 @@ Task<std::int64_t> Coordinator::start() {
   co_return beginning.restarts;
 }
 
-Task<bool> Coordinator::save(SetId id, std::vector<Item> items, Summary summary) {
+Task<bool> Coordinator::save(SetId id, std::vector<Item> items, Summary summary,
+                             std::vector<SeriesIndex> series) {
   const double began_s = cluster_.world().now_s();
   horizon_ = id;
   PieceSet state;
@@ -36,7 +37,7 @@ Task<bool> Coordinator::save(SetId id, std::vector<Item> items, Summary summary)
   std::optional<Manifest> saved;
   std::string failure;
   try {
-    auto work = commit(std::move(state), std::move(summary));
+    auto work = commit(std::move(state), std::move(summary), std::move(series));
     saved = co_await work;
   } catch (const Error& error) {
     if (error.exit() == Exit::fenced) throw;
@@ -71,7 +72,8 @@ Task<bool> Coordinator::save(SetId id, std::vector<Item> items, Summary summary)
   co_return true;
 }
 
-Task<Manifest> Coordinator::commit(PieceSet state, Summary summary) {
+Task<Manifest> Coordinator::commit(PieceSet state, Summary summary,
+                                   std::vector<SeriesIndex> series) {
   const double deadline_s = cluster_.deadline_s();
   // Rounds go side by side where they can, since each may take the ranks a step.
   auto begun = cluster_.log(Event("checkpoint_begun", state.id.step));
@@ -91,6 +93,7 @@ Task<Manifest> Coordinator::commit(PieceSet state, Summary summary) {
   manifest.fingerprint = cluster_.settings().fingerprint;
   if (parent) manifest.parent = parent->id();
   manifest.summary = std::move(summary);
+  manifest.series = std::move(series);
   manifest.machines = cluster_.names();
   manifest.sets.push_back(std::move(state));
   std::ranges::copy(kept_, std::back_inserter(manifest.sets));
@@ -119,17 +122,16 @@ Task<std::vector<Measures>> Coordinator::describe(PieceSet& set, double deadline
 
 Task<> Coordinator::store_kept(double deadline_s) {
   while (!unstored_.empty()) {
-    PieceSet& set = unstored_.front();
+    Unstored& set = unstored_.front();
     const int shift = cluster_.placement().shift_like(set);
     const Fallback none;
     co_await describe(set, deadline_s);
-    co_await cluster_.replicate(set, copies_of_kept(cluster_.settings()), none,
-                                Cluster::Origin::memory, shift, deadline_s);
+    co_await cluster_.replicate(set, set.copies, none, Cluster::Origin::memory, shift, deadline_s);
     co_await release(set.id);
     std::erase_if(kept_, [&](const PieceSet& old) {
       return is_field_named(old, set.items[0].name) && set.items[0].kind == ItemKind::field;
     });
-    kept_.push_back(std::move(set));
+    kept_.push_back(std::move(static_cast<PieceSet&>(set)));
     unstored_.erase(unstored_.begin());
   }
 }
@@ -175,9 +177,10 @@ Task<> Coordinator::fail(std::int64_t step, std::string reason) {
                                         failed_in_a_row_, fallback, reason));
 }
 
-Task<> Coordinator::keep(SetId id, Item item) {
+Task<> Coordinator::keep(SetId id, Item item, std::optional<int> copies) {
   horizon_ = id;
-  PieceSet& set = unstored_.emplace_back();
+  Unstored& set = unstored_.emplace_back();
+  set.copies = copies.value_or(copies_of_kept(cluster_.settings()));
   set.id = id;
   set.items.push_back(item);
   try {
@@ -208,8 +211,30 @@ Task<> Coordinator::recall_records(Item item) {
   if (!sets.empty()) co_await cluster_.load(sets);
 }
 
+Task<bool> Coordinator::recall_part(SetId id) {
+  co_await store_kept(cluster_.deadline_s());
+  const auto set = std::ranges::find(kept_, id, &PieceSet::id);
+  if (set == kept_.end()) co_return false;
+  co_await cluster_.load(*set);
+  co_return true;
+}
+
+Task<> Coordinator::drop_parts(std::vector<SetId> ids, bool now) {
+  const auto is_listed = [&](const SetId& id) { return std::ranges::count(ids, id) > 0; };
+  const auto is_dropped = [&](const PieceSet& set) { return is_listed(set.id); };
+  for (const PieceSet& set : unstored_) {
+    if (is_dropped(set)) co_await release(set.id);
+  }
+  std::erase_if(unstored_, is_dropped);
+  std::erase_if(kept_, is_dropped);
+  if (now && newest_) std::erase_if(newest_->sets, is_dropped);
+  if (now && parent_) std::erase_if(parent_->sets, is_dropped);
+  if (now) std::erase_if(inherited_.pieces, is_listed);
+  co_await prune();
+}
+
 Task<> Coordinator::forget_results() {
-  const auto is_result = [](const PieceSet& set) { return set.id.step > 0; };
+  const auto is_result = [](const PieceSet& set) { return set.id.step > 0 && !set.is_of_series(); };
   for (const PieceSet& set : unstored_) {
     if (is_result(set)) co_await release(set.id);
   }

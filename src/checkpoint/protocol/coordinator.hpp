@@ -20,17 +20,22 @@ class Coordinator {
   /// Commits the set that the members offer, and fills in `summary.items` from their pieces.
   /// Returns whether it is saved. Throws `Exit::fenced`, or
   /// `Exit::halted` once too many saves in a row have failed.
-  Task<bool> save(SetId id, std::vector<Item> items, Summary summary);
+  Task<bool> save(SetId id, std::vector<Item> items, Summary summary,
+                  std::vector<SeriesIndex> series = {});
   /// Reports and counts a failed save.
   Task<> fail(std::int64_t step, std::string reason);
 
   /// Stores what the members offer, for every later checkpoint. A field replaces the one of its
   /// name. If that fails, each save tries again, and fails with it.
-  Task<> keep(SetId id, Item item);
+  Task<> keep(SetId id, Item item, std::optional<int> copies = {});
   /// Loads a kept array into what the members expect.
   Task<> recall(std::string name);
   /// Loads all the bytes that were kept as `item`.
   Task<> recall_records(Item item);
+  /// Loads a set of a series. Returns false if it has been lost.
+  Task<bool> recall_part(SetId id);
+  /// Leaves sets of a series out of later checkpoints. With `now`, the saved ones lose them too.
+  Task<> drop_parts(std::vector<SetId> ids, bool now);
   /// Leaves the arrays that were kept after the first step out of later checkpoints.
   Task<> forget_results();
 
@@ -43,10 +48,15 @@ class Coordinator {
   double longest_save_s() const;
 
  private:
+  /// A kept set that is still only in memory.
+  struct Unstored : PieceSet {
+    int copies = 0;
+  };
+
   /// Lists the pieces that the members offer, and returns the measures over all of them.
   Task<std::vector<Measures>> describe(PieceSet& set, double deadline_s);
   Task<> store_kept(double deadline_s);
-  Task<Manifest> commit(PieceSet state, Summary summary);
+  Task<Manifest> commit(PieceSet state, Summary summary, std::vector<SeriesIndex> series);
   Task<> leave_marks(SetId id);
   Task<> abandon(SetId id);
   Task<> release(SetId id);
@@ -61,7 +71,7 @@ class Coordinator {
   Retention
       inherited_;  ///< Until then: what the restart chose, its parent, and what it passed over.
   std::vector<PieceSet> kept_;
-  std::vector<PieceSet> unstored_;  ///< Kept arrays that are still only in memory.
+  std::vector<Unstored> unstored_;
   int failed_in_a_row_ = 0;
   bool marks_fail_ = false;
   std::int64_t saved_count_ = 0;

@@ -128,7 +128,9 @@ class Restorer {
 
   Task<std::int64_t> count_lost(Manifest& manifest) {
     std::int64_t lost = 0;
-    for (PieceSet& set : manifest.sets) lost += co_await count_lost(set);
+    for (PieceSet& set : manifest.sets) {
+      if (!set.is_of_series()) lost += co_await count_lost(set);
+    }
     co_return lost;
   }
 
@@ -255,18 +257,56 @@ class Restorer {
     fallback.add(holders);
     if (!parent) co_return fallback;
     std::erase_if(parent->sets, [&](const PieceSet& set) {
-      return std::ranges::count(child.sets, set.id, &PieceSet::id) > 0;
+      return set.is_of_series() || std::ranges::count(child.sets, set.id, &PieceSet::id) > 0;
     });
     for (PieceSet& set : parent->sets) co_await find_holders(set);
     fallback.add(*parent);
     co_return fallback;
   }
 
+  /// A series may be far larger than the state, so its copies are counted by name, and checked when
+  /// they are read. Its user chose how many there are, so the run goes on if some frames have none.
+  Task<> restore_series(Manifest& manifest, Cluster::Origin origin) {
+    const Fallback none;
+    std::set<PieceId> archived;
+    if (found_.archive)
+      archived.insert(found_.archive->pieces.begin(), found_.archive->pieces.end());
+    std::string failure = "they were erased after the run's end, or their machines are gone";
+    for (PieceSet& set : manifest.sets) {
+      if (!set.is_of_series()) continue;
+      bool is_whole = true;
+      for (int p = 0; p < std::ssize(set.pieces); ++p) {
+        set.pieces[p].holders = copies_[{set.id, p}];
+        is_whole &= !set.pieces[p].holders.empty() || archived.contains({set.id, p});
+      }
+      if (!is_whole) continue;
+      try {
+        co_await cluster_.replicate(set, manifest.series_named(set.items[0].name)->copies, none,
+                                    origin, cluster_.placement().shift_like(set),
+                                    cluster_.long_deadline_s());
+      } catch (const Error& error) {
+        if (error.exit() != Exit::halted) throw;
+        failure = error.what();
+      }
+    }
+    const auto has_no_copy = [](const PieceEntry& piece) { return piece.holders.empty(); };
+    const auto lost = std::erase_if(manifest.sets, [&](const PieceSet& set) {
+      return set.is_of_series() && std::ranges::any_of(set.pieces, has_no_copy);
+    });
+    if (lost == 0) co_return;
+    co_await await_absent(cluster_.settings().holder_wait_s);
+    auto note = cluster_.warn(Event("frames_lost", manifest.id().step),
+                              fmt::format("{} parts of series cannot be read: {}", lost, failure));
+    co_await note;
+  }
+
   Task<> restore(Manifest& manifest) {
     co_await clear_abandoned_saves(manifest);
     const Fallback fallback = co_await inspect_parent(manifest);
     const auto origin = found_.archive ? Cluster::Origin::archive : Cluster::Origin::holders;
+    co_await restore_series(manifest, origin);
     for (PieceSet& set : manifest.sets) {
+      if (set.is_of_series()) continue;
       const bool kept = &set != &manifest.state();
       const int copies = kept ? copies_of_kept(cluster_.settings()) : cluster_.settings().copies;
       const int shift = cluster_.placement().shift_like(set);

@@ -24,6 +24,7 @@ std::set<Path> find_stores(const std::vector<Path>& paths) {
   const auto is_store = [](const Path& path) {
     return fs::is_directory(path / kCheckpointsFolder);
   };
+  if (paths.empty()) throw Error(Exit::bad_input, "no store was given");
   std::set<Path> stores;
   for (const Path& path : paths) {
     if (!fs::exists(path)) refuse(path);
@@ -93,14 +94,29 @@ int Catalog::count_copies(const PieceId& id) const {
 bool Catalog::is_complete(const Checkpoint& checkpoint) const {
   if (!checkpoint.manifest) return false;
   for (const PieceSet& set : checkpoint.manifest->sets) {
-    for (int p = 0; p < std::ssize(set.pieces); ++p) {
+    for (int p = 0; p < std::ssize(set.pieces) && !set.is_of_series(); ++p) {
       if (count_copies({set.id, p}) == 0) return false;
     }
   }
   return true;
 }
 
-void Catalog::require_no_intruder(const SetId& id) const {
+std::vector<const Catalog::Checkpoint*> Catalog::select(std::optional<std::int64_t> step) const {
+  std::vector<const Checkpoint*> chosen;
+  for (const auto& checkpoint : checkpoints_) {
+    if (!step || checkpoint.id.step == *step) chosen.push_back(&checkpoint);
+  }
+  if (step && chosen.empty()) {
+    throw Error(Exit::bad_input,
+                fmt::format("step {} has no checkpoint; sbx ls lists them", *step));
+  }
+  return chosen;
+}
+
+bool Catalog::is_usable(const Checkpoint& checkpoint, bool is_named) const {
+  if (is_named) return checkpoint.manifest.has_value();
+  if (!is_complete(checkpoint)) return false;
+  const SetId& id = checkpoint.id;
   for (const SetId& own : holdings_.displaced_by(id)) {
     const auto displaced = std::ranges::find(checkpoints_, own, &Checkpoint::id);
     if (displaced == checkpoints_.end() || !is_complete(*displaced)) continue;
@@ -109,9 +125,10 @@ void Catalog::require_no_intruder(const SetId& id) const {
                             "{} from another job. Leave those out, or name the step",
                             own.step, id.step));
   }
+  return true;
 }
 
-Catalog::Piece Catalog::read(const PieceSet& set, int saving_rank) const {
+Catalog::Piece Catalog::read(const PieceSet& set, int saving_rank, Copies wanted) const {
   Piece piece;
   const PieceEntry& entry = set.pieces[saving_rank];
   const auto copies = pieces_.find({set.id, saving_rank});
@@ -122,6 +139,7 @@ Catalog::Piece Catalog::read(const PieceSet& set, int saving_rank) const {
     if (std::ssize(*bytes) == entry.size && piece_checksum(*bytes) == entry.checksum) {
       piece.file = std::move(*bytes);
       ++piece.good_copies;
+      if (wanted == Copies::first_good) break;
     } else {
       piece.damaged.push_back(copy);
     }

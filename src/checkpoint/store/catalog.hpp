@@ -12,6 +12,9 @@
 
 namespace sbx::checkpoint {
 
+inline constexpr const char* kNothingWhole =
+    "no checkpoint can be read whole; give the stores of all machines";
+
 class Catalog {
  public:
   /// One store's copy of a file.
@@ -42,15 +45,20 @@ class Catalog {
   const std::vector<Checkpoint>& checkpoints() const { return checkpoints_; }
   /// Whether a store was given that is meant to hold whole checkpoints.
   bool has_archive() const { return holdings_.archive.has_value(); }
-  /// Throws `Exit::bad_input` where a restart would, since `id` is another job's and would replace
-  /// the stores' own checkpoints.
-  void require_no_intruder(const SetId& id) const;
+  /// Those of `step`, if that is given. Throws `Exit::bad_input` if it has none.
+  std::vector<const Checkpoint*> select(std::optional<std::int64_t> step) const;
+  /// Whether to read from it. Unless the user named it, a restart's rules apply: it must be
+  /// complete, and it throws `Exit::bad_input` if it is another job's and would replace the stores'
+  /// own.
+  bool is_usable(const Checkpoint& checkpoint, bool is_named) const;
 
   /// Going by names alone.
   int count_copies(const PieceId& id) const;
+  /// As a restart needs it, which is without its series.
   bool is_complete(const Checkpoint& checkpoint) const;
-  /// Reads and checks every copy.
-  Piece read(const PieceSet& set, int saving_rank) const;
+  enum class Copies : std::uint8_t { all, first_good };
+  /// Reads and checks them.
+  Piece read(const PieceSet& set, int saving_rank, Copies wanted = Copies::all) const;
 
  private:
   void add_store(const Path& root, std::map<SetId, Checkpoint>& found);

@@ -1,5 +1,6 @@
 sbx_part(field
-  SOURCES axis.cpp bytes.cpp channel.cpp exact.cpp field_codec.cpp header.cpp loops.cpp
+  SOURCES axis.cpp bytes.cpp channel.cpp clip_decoder.cpp clip_encoder.cpp exact.cpp
+    field_codec.cpp frames.cpp header.cpp loops.cpp rows.cpp
     segment_decoder.cpp segment_encoder.cpp shape.cpp source.cpp
   LINK sbx_base sbx_kernels fmt::fmt PkgConfig::zstd)
 # Lets square roots vectorise. It changes no result.

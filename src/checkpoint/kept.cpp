@@ -1,0 +1,164 @@
+#include "checkpoint/kept.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "checkpoint/host/mistakes.hpp"
+
+namespace sbx::checkpoint {
+namespace {
+
+/// Appended records get a set of their own once they exceed this, and this share of the raw state.
+constexpr double kLeastRecordBytes = 64 << 10;
+constexpr double kRecordShare = 1.0 / 128;
+
+Coded exactly(const Items& one) { return one.encode(std::array{0.0}, 0); }
+
+}  // namespace
+
+void Kept::begin(std::vector<SeriesIndex> series) {
+  phase_ = Phase::running;
+  for (SeriesIndex& index : series) indexes_[index.item.name] = std::move(index);
+  for (Appendix& appendix : appendices_) {
+    const Items records(appendix.in_kept());
+    session_->expect(records);
+    session_->await([item = records.wants().items[0]](Coordinator& coordinator) {
+      return coordinator.recall_records(item);
+    });
+  }
+}
+
+void Kept::settle(std::int64_t state_bytes) {
+  for (const auto& [name, writer] : writers_) writer->flush();
+  for (Appendix& appendix : appendices_) {
+    const double excess =
+        static_cast<double>(appendix.collect()) - kRecordShare * static_cast<double>(state_bytes);
+    if (session_->comm().all_reduce(excess, MPI_SUM) < kLeastRecordBytes) continue;
+    const Items records(appendix.in_kept());
+    offer(records.wants().items[0], exactly(records));
+    appendix.clear();
+  }
+}
+
+std::vector<SeriesIndex> Kept::indexes() const {
+  std::vector<SeriesIndex> all;
+  for (const auto& [name, index] : indexes_) all.push_back(index);
+  return all;
+}
+
+void Kept::forget_results() {
+  for (Appendix& appendix : appendices_) appendix.clear();
+  for (const auto& [name, writer] : writers_)
+    writer->erase(1, std::numeric_limits<std::int64_t>::max());
+  session_->enqueue([](Coordinator& coordinator) { return coordinator.forget_results(); });
+}
+
+void Kept::keep(Items::Any field, bool stores) {
+  const Items kept(std::move(field));
+  const Item& item = kept.wants().items[0];
+  require_no_overlap(session_->comm(), kept.wants());
+  if (phase_ != Phase::running || !stores) {
+    dropped_.insert(item.name);
+    return;
+  }
+  dropped_.erase(item.name);
+  // Only one step's arrays wait in memory.
+  if (std::exchange(kept_step_, step_) != step_) limit_backlog(0);
+  fields_changed_ = true;
+  offer(item, exactly(kept));
+}
+
+void Kept::recall(Items::Any field) {
+  const Items wanted(std::move(field));
+  const std::string name = wanted.wants().items[0].name;
+  if (dropped_.contains(name)) {
+    throw Error(Exit::bad_input, name + " was not kept, since checkpoints were off or not begun");
+  }
+  session_->expect(wanted);
+  session_->await([name](Coordinator& coordinator) { return coordinator.recall(name); });
+}
+
+void Kept::attach(const std::string& name, std::shared_ptr<SeriesWriter> writer) {
+  if (writers_.try_emplace(name, std::move(writer)).second) return;
+  throw Error(Exit::bad_input,
+              fmt::format("the run has a series named {} already; use that one", name));
+}
+
+SeriesIndex& Kept::index_of(const Item& item, std::optional<int> copies) {
+  if (phase_ == Phase::before_restore) {
+    throw Error(Exit::bad_input,
+                fmt::format("the series {} was used before the run was restored. Use it "
+                            "in or after solve, or after restore",
+                            item.name));
+  }
+  SeriesIndex& index = indexes_[item.name];
+  if (index.parts.empty()) index.item = item;
+  if (index.item != item) {
+    throw Error(
+        Exit::bad_input,
+        fmt::format(
+            "the series {} was stored as {} of float{}, but the program asks for {} of float{}",
+            item.name, fmt::join(index.item.grid, " x "), 8 * index.item.value_bytes,
+            fmt::join(item.grid, " x "), 8 * item.value_bytes));
+  }
+  index.copies = copies.value_or(session_->settings().copies);
+  return index;
+}
+
+SetId Kept::offer_part(const SeriesIndex& index, const Box& box, Buffer stream) {
+  limit_backlog(1);
+  Coded coded{{box}, {{}}, {}};
+  coded.sections.push_back(std::move(stream));
+  return offer(index.item, std::move(coded), index.copies);
+}
+
+bool Kept::load_part(const SeriesIndex& index, const SetId& set, const Box& box,
+                     const std::function<void(std::span<const std::byte>)>& take) {
+  session_->expect({{index.item}, {box}}, [take](auto& /*id*/, auto& /*items*/, auto& sections) {
+    if (!sections.at(0).empty()) take(sections[0]);
+  });
+  session_->await([this, set](Coordinator& coordinator) { return recall_part(coordinator, set); });
+  return session_->from_root<bool>([this] { return part_was_found_; });
+}
+
+void Kept::drop_empty_parts(SeriesIndex& index) {
+  std::vector<SetId> empty;
+  std::erase_if(index.parts, [&](const SeriesIndex::Part& part) {
+    if (std::ranges::any_of(part.steps, [](const auto& step) { return step.has_value(); }))
+      return false;
+    empty.push_back(part.set);
+    return true;
+  });
+  if (empty.empty()) return;
+  // No checkpoint follows the end, and nothing else would then free the space.
+  const bool now = phase_ == Phase::finished;
+  session_->enqueue(
+      [empty, now](Coordinator& coordinator) { return coordinator.drop_parts(empty, now); });
+  if (now) session_->await();
+}
+
+SetId Kept::offer(const Item& item, Coded coded, std::optional<int> copies) {
+  const SetId id = session_->offer(step_, std::move(coded), spread_steps_());
+  ++backlog_;
+  session_->enqueue(
+      [=, this](Coordinator& coordinator) { return store(coordinator, id, item, copies); });
+  return id;
+}
+
+void Kept::limit_backlog(std::int64_t most) {
+  if (session_->from_root<bool>([&] { return backlog_ > most; })) session_->await();
+}
+
+Task<> Kept::store(Coordinator& coordinator, SetId id, Item item, std::optional<int> copies) {
+  co_await coordinator.keep(id, item, copies);
+  --backlog_;
+}
+
+Task<> Kept::recall_part(Coordinator& coordinator, SetId id) {
+  part_was_found_ = co_await coordinator.recall_part(id);
+}
+
+}  // namespace sbx::checkpoint

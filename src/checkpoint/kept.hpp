@@ -1,0 +1,92 @@
+// What is written once and then belongs to every later checkpoint: kept fields, appended records
+// and the frames of series.
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "checkpoint/appendix.hpp"
+#include "checkpoint/session.hpp"
+
+namespace sbx::checkpoint {
+
+/// Holds frames that are in no set yet.
+class SeriesWriter {
+ public:
+  virtual ~SeriesWriter() = default;
+  /// Offers them. Collective.
+  virtual void flush() = 0;
+  /// Collective.
+  virtual void erase(std::int64_t first_step, std::int64_t last_step) = 0;
+};
+
+/// Every call is collective, and every rank has the same indexes.
+class Kept {
+ public:
+  enum class Phase : std::uint8_t { before_restore, running, finished };
+
+  /// `spread_steps` says over how many steps the copies of a set should leave.
+  Kept(Session& session, std::function<std::int64_t()> spread_steps)
+      : session_(&session), spread_steps_(std::move(spread_steps)) {}
+
+  /// Returns the item that the state needs for it.
+  Bytes protect(const Appended& appended) { return appendices_.emplace_back(appended).in_state(); }
+  /// Loads the appended records, once the state is restored.
+  void begin(std::vector<SeriesIndex> series);
+  void set_step(std::int64_t step) { step_ = step; }
+  /// Offers what a save at this step must hold, beside a state of `state_bytes` on this rank.
+  void settle(std::int64_t state_bytes);
+  std::vector<SeriesIndex> indexes() const;
+  void end() { phase_ = Phase::finished; }
+  /// Drops what the steps after the first have added.
+  void forget_results();
+
+  Phase phase() const { return phase_; }
+  /// Whether anything has been kept, or any series been changed, since the restore.
+  bool fields_changed() const { return fields_changed_; }
+  bool series_changed() const { return series_changed_; }
+
+  /// Unless it `stores`, it only notes that the field cannot be recalled.
+  void keep(Items::Any field, bool stores);
+  void recall(Items::Any field);
+
+  /// Holds the writer until the run goes, so its frames are saved whatever becomes of the client's
+  /// handle. Throws `Exit::bad_input` if the name is taken.
+  void attach(const std::string& name, std::shared_ptr<SeriesWriter> writer);
+  /// A new index, unless the checkpoint has one. Throws `Exit::bad_input` if that is another kind.
+  SeriesIndex& index_of(const Item& item, std::optional<int> copies);
+  void note_series_change() { series_changed_ = true; }
+  SetId offer_part(const SeriesIndex& index, const Box& box, Buffer stream);
+  /// Calls `take` with each stream of the set that overlaps `box`. Returns false if it is lost.
+  bool load_part(const SeriesIndex& index, const SetId& set, const Box& box,
+                 const std::function<void(std::span<const std::byte>)>& take);
+  /// Removes the parts whose frames are all erased.
+  void drop_empty_parts(SeriesIndex& index);
+
+ private:
+  SetId offer(const Item& item, Coded coded, std::optional<int> copies = {});
+  /// Waits for the store if more than `most` sets are still in memory.
+  void limit_backlog(std::int64_t most);
+  Task<> store(Coordinator& coordinator, SetId id, Item item, std::optional<int> copies);
+  Task<> recall_part(Coordinator& coordinator, SetId id);
+
+  Session* session_;
+  std::function<std::int64_t()> spread_steps_;
+  Phase phase_ = Phase::before_restore;
+  std::int64_t step_ = 0;
+  std::int64_t kept_step_ = -1;
+  bool fields_changed_ = false;
+  bool series_changed_ = false;
+  std::set<std::string> dropped_;  ///< Given to `keep` while nothing could be stored.
+  std::list<Appendix> appendices_;
+  std::map<std::string, SeriesIndex> indexes_;
+  std::map<std::string, std::shared_ptr<SeriesWriter>> writers_;
+
+  // Rank 0's.
+  std::int64_t backlog_ = 0;
+  bool part_was_found_ = false;
+};
+
+}  // namespace sbx::checkpoint

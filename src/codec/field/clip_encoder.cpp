@@ -1,0 +1,213 @@
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <numeric>
+
+#include "base/assert.hpp"
+#include "codec/field/clip.hpp"
+#include "codec/field/loops.hpp"
+
+namespace sbx::codec::field {
+namespace {
+
+// A frame's error has three parts, whose norms add at worst: the rows that are dropped early, the
+// transforms' round-off, and the rounding. These limits hold the first two to a fifth each.
+constexpr float kNegligible = 0.01F / 12;  // The mean square of a row that may be dropped.
+constexpr double kRoundOff = 1e-6;
+constexpr double kMostRoundOff = 0.1;
+constexpr double kMostSpread = 4;  // Of the allowances in one clip.
+
+constexpr double kAim = 0.75;
+constexpr float kLargestSquares = 0x1p38F;  // Of a brick. It keeps the levels below 2^30.
+constexpr double kFinestStep = 0x1p-8;      // Even if all the error fell in one frame.
+
+/// Rounding towards zero saves more bits than it costs, the more so where most levels are zero.
+float threshold_for(float magnitude) {
+  static const float a = std::getenv("TA") ? atof(std::getenv("TA")) : 0.7F;
+  static const float b = std::getenv("TB") ? atof(std::getenv("TB")) : 0.55F;
+  static const float c = std::getenv("TC") ? atof(std::getenv("TC")) : 0.5F;
+  return magnitude < c * kRow ? a : b;
+}
+
+/// It grows as the bits that the rows would take.
+float cost_of(const float* rows, int count, float scale) {
+  float cost = 0;
+  for (int i = 0; i < count; ++i) {
+    const float mean = row_magnitude(rows + i * kRow) * scale / kRow;
+    if (mean > 0.05F) cost += std::log2(1 + 16 * mean * mean);
+  }
+  return cost;
+}
+
+}  // namespace
+
+/// One attempt at a clip.
+struct ClipEncoder::Pass {
+  Pass(int frames, double step)
+      : scale(static_cast<float>(1 / step)),
+        own(frames * kRow),
+        modes(frames * kRow),
+        errors(frames) {}
+
+  float scale;
+  AlignedVector<float> own;
+  AlignedVector<float> modes;
+  std::vector<double> errors;  ///< For each frame, in squared steps.
+  /// Of one segment. The coder is a stack, so all goes in from the last.
+  RansEncoder levels;
+  std::vector<std::vector<Tile>> tiles;
+};
+
+ClipEncoder::ClipEncoder(const FieldInfo& piece)
+    : header_(plan_header(piece)),
+      shapes_(header_),
+      values_(buffer_size(header_)),
+      space_(values_.size() + kRow),
+      spectrum_(values_.size()) {
+  header_.info.max_error = std::numeric_limits<double>::infinity();
+}
+
+std::optional<ClipEncoder::Frame> ClipEncoder::analyse(const Input& input, double unit) {
+  Frame frame;
+  for (std::int64_t index = 0; index < header_.segment_count(); ++index) {
+    for (const Box& brick : header_.segment(index)) {
+      const Shape& shape = shapes_.of(brick.extent);
+      std::visit([&](auto view) { gather(view.part(brick), shape.layout, values_.data()); }, input);
+      narrow(shape.layout, values_.data(), 0, 1 / unit, space_.data());
+      const double squares = sum_of_squares(shape.layout, space_.data());
+      if (!(squares <= kLargestSquares)) return std::nullopt;
+      frame.squares += squares;
+      auto& kept = frame.bricks.emplace_back();
+      if (squares <= kNegligible * kRow && shape.nodes() >= kRow) {
+        frame.dropped += squares;
+        continue;
+      }
+
+      analyse_brick(shape, space_.data(), spectrum_.data());
+      int end = round_up(shape.nodes(), kRow);
+      for (int i = 0; i < shape.nodes(); ++i) space_[i] = spectrum_[shape.order[i]];
+      std::fill(&space_[shape.nodes()], &space_[end], 0.0F);
+      for (; end > 0; end -= kRow) {
+        const float last = row_squares(&space_[end - kRow]);
+        if (last > kNegligible * static_cast<float>(std::min(kRow, shape.nodes() + kRow - end)))
+          break;
+        frame.dropped += last;
+      }
+      kept.assign(space_.begin(), space_.begin() + end);
+    }
+  }
+  return frame;
+}
+
+bool ClipEncoder::add(const Input& input, double allowed) {
+  const auto nodes = static_cast<double>(volume(header_.info.box.extent));
+  const double unit = frames_.empty() ? std::sqrt(12 * kAim * allowed / nodes) : unit_;
+  const bool is_single = header_.info.value_bytes == sizeof(float);
+  if (!(unit >= (is_single ? 1e-30 : 1e-100) && unit <= (is_single ? 1e25 : 1e100))) return false;
+  allowed /= unit * unit;
+  const auto is_unlike = [&](const Frame& other) {
+    return !(allowed <= kMostSpread * other.allowed && other.allowed <= kMostSpread * allowed);
+  };
+  if (frames() == kMostClipFrames || std::ranges::any_of(frames_, is_unlike)) return false;
+
+  auto frame = analyse(input, unit);
+  if (!frame || kRoundOff * std::sqrt(frame->squares) > kMostRoundOff * std::sqrt(allowed)) {
+    return false;
+  }
+  frame->allowed = allowed;
+  for (const auto& brick : frame->bricks) held_bytes_ += std::ssize(brick) * sizeof(float);
+  frames_.push_back(std::move(*frame));
+  unit_ = unit;
+  return true;
+}
+
+Tile ClipEncoder::encode_tile(Pass& pass) {
+  const Basis& time = axis_of(frames()).folded;
+  time.analyse({pass.own.data(), kRow}, {pass.modes.data(), kRow}, kRow);
+  Tile tile{cost_of(pass.modes.data(), frames(), pass.scale) <
+            cost_of(pass.own.data(), frames(), pass.scale)};
+
+  auto& rows = tile.along_time ? pass.modes : pass.own;
+  std::array<std::int32_t, kRow> levels{};
+  for (int i = frames(); i-- > 0;) {
+    float* row = &rows[i * kRow];
+    const float threshold = threshold_for(row_magnitude(row) * pass.scale);
+    if (round_row(row, pass.scale, threshold, levels.data()) == 0) continue;
+    tile.rows |= std::uint64_t{1} << i;
+    pass.levels.push(levels);
+  }
+  if (tile.along_time) {
+    time.synthesise({pass.modes.data(), kRow}, {pass.own.data(), kRow}, kRow, frames());
+  }
+  for (int i = 0; i < frames(); ++i) pass.errors[i] += row_squares(&pass.own[i * kRow]);
+  tile.along_time &= tile.rows != 0;
+  return tile;
+}
+
+void ClipEncoder::encode_brick(std::size_t brick, Pass& pass) {
+  std::size_t longest = 0;
+  for (const Frame& frame : frames_) longest = std::max(longest, frame.bricks[brick].size());
+  auto& tiles = pass.tiles.emplace_back(longest / kRow);
+  for (std::size_t n = tiles.size(); n-- > 0;) {
+    for (int i = 0; i < frames(); ++i) {
+      const auto& kept = frames_[i].bricks[brick];
+      if (n * kRow < kept.size()) {
+        std::copy_n(&kept[n * kRow], kRow, &pass.own[i * kRow]);
+      } else {
+        std::fill_n(&pass.own[i * kRow], kRow, 0.0F);
+      }
+    }
+    tiles[n] = encode_tile(pass);
+  }
+  while (!tiles.empty() && tiles.back().rows == 0) tiles.pop_back();
+}
+
+std::vector<std::byte> ClipEncoder::finish() {
+  const double round_off =
+      kRoundOff * std::sqrt(std::ranges::max_element(frames_, {}, &Frame::squares)->squares);
+  double step = std::sqrt(std::ranges::min_element(frames_, {}, &Frame::allowed)->allowed /
+                          frames_.front().allowed);
+  for (int attempt = 1;; ++attempt) {
+    SBX_ASSERT(step > kFinestStep);
+    std::vector<std::byte> bytes;
+    base::ByteWriter out(bytes);
+    Pass pass(frames(), step);
+    write_header(header_, out);
+    out.put(unit_ / pass.scale);
+    for (std::int64_t index = 0, first = 0; index < header_.segment_count(); ++index) {
+      const auto count = std::ssize(header_.segment(index));
+      for (auto n = count; n-- > 0;) encode_brick(first + n, pass);
+      first += count;
+
+      std::vector<std::byte> map;
+      base::ByteWriter map_writer(map);
+      for (; !pass.tiles.empty(); pass.tiles.pop_back()) {
+        map_writer.put_varint(pass.tiles.back().size());
+        for (const Tile& tile : pass.tiles.back())
+          map_writer.put_varint(2 * tile.rows + (tile.along_time ? 1 : 0));
+      }
+      std::vector<std::byte> body;
+      base::ByteWriter body_writer(body);
+      const auto packed = pack_bytes(map);
+      body_writer.put_varint(packed.size());
+      body_writer.put_bytes(packed);
+      std::exchange(pass.levels, {}).finish(body_writer);
+      out.put_varint(body.size());
+      out.put_bytes(body);
+    }
+
+    double excess = 0;
+    for (int i = 0; i < frames(); ++i) {
+      const double left = std::sqrt(frames_[i].allowed) - std::sqrt(frames_[i].dropped) - round_off;
+      excess = std::max(excess, 1.001 * std::sqrt(pass.errors[i]) * step / left);
+    }
+    if (excess <= 1) {
+      frames_.clear();
+      held_bytes_ = 0;
+      return bytes;
+    }
+    step /= std::min(std::pow(1.05 * excess, attempt), 2.0);
+  }
+}
+
+}  // namespace sbx::codec::field

@@ -1,0 +1,49 @@
+#include "sbx/reader.hpp"
+
+#include "base/arithmetic.hpp"
+#include "series/arrays.hpp"
+
+namespace sbx {
+namespace {
+
+const checkpoint::Manifest& first_of(const checkpoint::Catalog& catalog,
+                                     std::optional<std::int64_t> step) {
+  for (const auto* checkpoint : catalog.select(step)) {
+    if (catalog.is_usable(*checkpoint, step.has_value())) return checkpoint->manifest.value();
+  }
+  throw Error(Exit::bad_input, checkpoint::kNothingWhole);
+}
+
+}  // namespace
+
+struct Reader::Impl {
+  Impl(const std::vector<std::filesystem::path>& stores, const ReaderOptions& options)
+      : catalog(stores, options.folder),
+        manifest(first_of(catalog, options.step)),
+        arrays(catalog, manifest) {}
+
+  checkpoint::Catalog catalog;
+  const checkpoint::Manifest& manifest;
+  series::Arrays arrays;
+};
+
+Reader::Reader(const std::vector<std::filesystem::path>& stores, const ReaderOptions& options)
+    : impl_(std::make_unique<Impl>(stores, options)) {}
+Reader::Reader(Reader&&) noexcept = default;
+Reader& Reader::operator=(Reader&&) noexcept = default;
+Reader::~Reader() = default;
+
+std::int64_t Reader::step() const { return impl_->manifest.id().step; }
+const std::vector<StoredArray>& Reader::arrays() const { return impl_->arrays.all(); }
+
+template <class T>
+void Reader::read(const std::string& name, std::int64_t frame, const Box& box,
+                  std::span<T> values) {
+  const base::DefaultArithmetic arithmetic;
+  impl_->arrays.read(name, frame, box, values);
+}
+
+template void Reader::read(const std::string&, std::int64_t, const Box&, std::span<float>);
+template void Reader::read(const std::string&, std::int64_t, const Box&, std::span<double>);
+
+}  // namespace sbx

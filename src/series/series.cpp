@@ -1,0 +1,58 @@
+#include "sbx/series.hpp"
+
+#include "base/arithmetic.hpp"
+#include "run/access.hpp"
+#include "series/shelf.hpp"
+
+namespace sbx {
+
+template <class T>
+Series<T>::Series(Run& run, const SeriesOptions& options) {
+  checkpoint::Kept* kept = run::checkpointer_of(run).kept();
+  if (kept == nullptr) {
+    throw Error(Exit::bad_input,
+                "the series " + options.name + " needs a store: give the run a checkpoint folder");
+  }
+  const auto shelf = std::make_shared<series::Shelf>(run::comm_of(run), *kept, options, sizeof(T));
+  kept->attach(options.name, shelf);
+  shelf_ = shelf;
+}
+
+template <class T>
+series::Shelf& Series<T>::shelf() const {
+  if (const auto shelf = shelf_.lock()) return *shelf;
+  throw Error(Exit::bad_input, "a series was used after its run was destroyed");
+}
+
+template <class T>
+void Series<T>::append(std::int64_t step, std::span<const T> values) {
+  const base::DefaultArithmetic arithmetic;
+  shelf().append(step, values);
+}
+
+template <class T>
+void Series<T>::read(std::int64_t step, const Box& box, std::span<T> values) {
+  const base::DefaultArithmetic arithmetic;
+  shelf().read(step, box, values);
+}
+
+template <class T>
+void Series<T>::read(std::int64_t step, std::span<T> values) {
+  read(step, shelf().box(), values);
+}
+
+template <class T>
+void Series<T>::erase(std::int64_t first, std::int64_t last) {
+  const base::DefaultArithmetic arithmetic;
+  shelf().erase(first, last);
+}
+
+template <class T>
+std::vector<std::int64_t> Series<T>::steps() const {
+  return shelf().steps();
+}
+
+template class Series<float>;
+template class Series<double>;
+
+}  // namespace sbx

@@ -1,0 +1,185 @@
+#include "series/shelf.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "checkpoint/host/mistakes.hpp"
+#include "series/arrays.hpp"
+
+namespace sbx::series {
+namespace {
+
+/// A part costs a file for each copy of each rank's piece, and a place in every manifest. A reader
+/// holds one whole.
+constexpr double kPartBytes = 4 << 20;
+constexpr std::int64_t kLeastMemoryBytes = 128 << 20;
+
+std::string complaint_about(const SeriesOptions& options) {
+  if (options.name.empty()) return "it needs a name";
+  if (std::ranges::min(options.grid) < 1) return "its grid needs a node along each axis";
+  if (!lies_in(options.box, options.grid)) return "its box must lie in the grid";
+  if (options.norm > Norm::l2) return "its norm must be lossless, absolute, relative or l2";
+  if (!(options.bound >= 0 && std::isfinite(options.bound))) return "its bound must be 0 or more";
+  if (!(options.floor >= 0 && options.floor <= 1)) return "its floor must be from 0 to 1";
+  if (options.copies && *options.copies < 1) return "it needs 1 copy or more";
+  return {};
+}
+
+template <class T>
+double sum_of_squares(std::span<const T> values) {
+  std::array<double, 16> sums{};
+  const std::size_t whole = values.size() / sums.size() * sums.size();
+  for (std::size_t i = 0; i < whole; i += sums.size()) {
+    for (std::size_t j = 0; j < sums.size(); ++j) sums[j] += double{values[i + j]} * values[i + j];
+  }
+  for (const double value : values.subspan(whole)) sums[0] += value * value;
+  return std::reduce(sums.begin(), sums.end());
+}
+
+}  // namespace
+
+Shelf::Shelf(const comm::Communicator& comm, checkpoint::Kept& kept, const SeriesOptions& options,
+             int value_bytes)
+    : comm_(&comm),
+      kept_(&kept),
+      options_(options),
+      item_{options.name, checkpoint::ItemKind::series, value_bytes, options.grid},
+      encoder_(options.memory_bytes.value_or(
+          std::max(kLeastMemoryBytes, 3 * value_bytes * volume(options.box.extent)))) {
+  const std::string own = fmt::format(
+      "{} {} {} {} {} {} {}", options.name, fmt::join(options.grid, " "), value_bytes,
+      static_cast<int>(options.norm), options.bound, options.floor, options.copies.value_or(0));
+  std::string complaint = complaint_about(options);
+  if (comm.broadcast(own, 0) != own) complaint = "its options differ from rank to rank";
+  comm.refuse_together(
+      complaint.empty() ? "" : fmt::format("the series {}: {}", options.name, complaint));
+  if (volume(options_.box.extent) == 0) options_.box = {};
+  if (options_.bound == 0) options_.norm = Norm::lossless;
+  checkpoint::require_no_overlap(comm, {{item_}, {options_.box}});
+}
+
+checkpoint::SeriesIndex& Shelf::index() {
+  if (index_ == nullptr) {
+    index_ = &kept_->index_of(item_, options_.copies);
+    stored_ = index_->frames();
+  }
+  return *index_;
+}
+
+std::vector<std::int64_t> Shelf::steps() {
+  index();
+  std::vector<std::int64_t> all;
+  for (const auto& [step, frame] : stored_) all.push_back(step);
+  for (const auto& step : open_steps_) {
+    if (step) all.push_back(*step);
+  }
+  std::ranges::sort(all);
+  return all;
+}
+
+std::array<double, 2> Shelf::agree(std::int64_t step, const Box& box, std::size_t size,
+                                   std::array<double, 2> own) const {
+  const std::string complaint = step < 0 ? fmt::format("{}: step {} is negative", item_.name, step)
+                                         : complaint_of_box(item_, box, size);
+  // The steps are equal if their variance is zero. Small numbers keep these sums exact.
+  const auto digit = static_cast<double>(step % 1021);
+  std::array sums{own[0], own[1], complaint.empty() ? 0.0 : 1.0, digit, digit * digit};
+  comm_->start_all_reduce(std::span<double>(sums), MPI_SUM).wait();
+  if (sums[2] > 0) comm_->refuse_together(complaint);
+  if (sums[3] * sums[3] != comm_->size() * sums[4]) {
+    throw Error(Exit::bad_input, fmt::format("{}: the ranks gave different steps; this one gave {}",
+                                             item_.name, step));
+  }
+  return {sums[0], sums[1]};
+}
+
+template <class T>
+void Shelf::append(std::int64_t step, std::span<const T> values) {
+  double& peak = index().peak;
+  if (kept_->phase() == checkpoint::Kept::Phase::finished) {
+    throw Error(Exit::bad_input, fmt::format("{}: the frame of step {} comes after the run's end, "
+                                             "and would never be saved",
+                                             item_.name, step));
+  }
+  const auto [squares, coded_bytes] = agree(step, options_.box, values.size(),
+                                            {options_.norm == Norm::l2 ? sum_of_squares(values) : 0,
+                                             static_cast<double>(encoder_.coded_bytes())});
+  if (coded_bytes >= kPartBytes * comm_->size()) flush();
+  if (stored_.contains(step) || std::ranges::count(open_steps_, step) > 0) erase(step, step);
+
+  double allowed = 0;
+  if (std::isfinite(squares)) {
+    peak = std::max(peak, squares);
+    allowed =
+        options_.bound * options_.bound * std::max(squares, options_.floor * options_.floor * peak);
+  }
+  // A field's span is mutable only for a restore.
+  const std::span<T> unchanged(const_cast<T*>(values.data()), values.size());
+  encoder_.add(
+      Field<T>{item_.name, unchanged, item_.grid, options_.box, options_.norm, options_.bound},
+      codec::share_of(allowed, options_.box, item_.grid));
+  open_steps_.emplace_back(step);
+  kept_->note_series_change();
+}
+
+void Shelf::flush() {
+  if (open_steps_.empty()) return;
+  const auto set = kept_->offer_part(index(), options_.box, encoder_.finish());
+  for (std::int64_t n = 0; n < std::ssize(open_steps_); ++n) {
+    if (const auto step = open_steps_[n]) stored_[*step] = {set, n};
+  }
+  index().parts.push_back({set, std::exchange(open_steps_, {})});
+  kept_->drop_empty_parts(index());
+}
+
+void Shelf::erase(std::int64_t first_step, std::int64_t last_step) {
+  const auto is_erased = [&](const std::optional<std::int64_t>& step) {
+    return step && *step >= first_step && *step <= last_step;
+  };
+  std::ranges::replace_if(open_steps_, is_erased, std::optional<std::int64_t>());
+  for (auto& part : index().parts) {
+    std::ranges::replace_if(part.steps, is_erased, std::optional<std::int64_t>());
+  }
+  if (first_step <= last_step)
+    stored_.erase(stored_.lower_bound(first_step), stored_.upper_bound(last_step));
+  kept_->drop_empty_parts(index());
+  kept_->note_series_change();
+}
+
+void Shelf::load(std::int64_t step, const checkpoint::SetId& set, const Box& box) {
+  loaded_.reset();
+  // The loader may outlive this call if it fails.
+  const auto pieces = std::make_shared<std::vector<codec::FramesDecoder>>();
+  const auto take = [pieces, grid = item_.grid](auto stream) {
+    pieces->emplace_back(stream, grid);
+  };
+  if (!kept_->load_part(index(), set, box, take)) throw lost_frame(item_.name, step);
+  loaded_ = {set, box, std::move(*pieces)};
+}
+
+template <class T>
+void Shelf::read(std::int64_t step, const Box& box, std::span<T> values) {
+  index();
+  auto frame = stored_.find(step);
+  const bool is_loaded = frame != stored_.end() && loaded_ && loaded_->set == frame->second.set &&
+                         (values.empty() || intersect(box, loaded_->box) == box);
+  if (agree(step, box, values.size(), {is_loaded ? 0.0 : 1.0, 0})[0] > 0) {
+    if (std::ranges::count(open_steps_, step) > 0) flush();
+    frame = stored_.find(step);
+    if (frame == stored_.end()) throw no_such_frame(item_.name, step, steps());
+    load(step, frame->second.set, values.empty() ? Box{} : box);
+  }
+  if (values.empty()) return;
+  for (auto& piece : loaded_.value().pieces) piece.decode(frame->second.number, box, values);
+}
+
+template void Shelf::append(std::int64_t, std::span<const float>);
+template void Shelf::append(std::int64_t, std::span<const double>);
+template void Shelf::read(std::int64_t, const Box&, std::span<float>);
+template void Shelf::read(std::int64_t, const Box&, std::span<double>);
+
+}  // namespace sbx::series

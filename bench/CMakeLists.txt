@@ -26,5 +26,4 @@ add_executable(combine_bench exchange/combine_bench.cpp)
 target_link_libraries(combine_bench PRIVATE sbx_comm)
 
 add_executable(large_array exchange/large_array.cpp)
-target_include_directories(large_array PRIVATE ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(large_array PRIVATE sbx fmt::fmt)
+target_link_libraries(large_array PRIVATE sbx_exchange sbx fmt::fmt)

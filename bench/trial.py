@@ -116,7 +116,7 @@ class Trial:
             self._workload.name, str(network), side.name, steps, step_s, times_s,
             saving=self._saving(outcome, times_s),
             levels=dict(collections.Counter(seen["level"] for seen in rounds)),
-            busy_s=statistics.median([seen["step_s"] - seen["idle_s"] for seen in rounds] or [0]),
+            busy_s=statistics.median([seen["solver_s"] + seen["work_s"] for seen in rounds] or [0]),
             step_bytes=sent / steps, link_s=self._link_s(sent / steps, network), ratio=ratio,
             bits=8 * np.dtype(self._workload.precision).itemsize / ratio,
             memory_bytes=summary["stepping_rss_bytes"] - self._idle_bytes, errors=errors,

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "exchange/exchanger.hpp"
 #include "exchange/stopwatch.hpp"
 #include "sbx/run.hpp"
 
@@ -49,24 +50,25 @@ bool report(const char* what, std::vector<float>& values, const sbx::Index3& gri
 
 /// From rank 0 to rank 1, as one block.
 bool exchange(int rank, std::vector<float>& values, const sbx::Index3& grid) {
-  sbx::Run run(MPI_COMM_WORLD, {.tolerance = 0.1,
-                                .steps = 2,
-                                .compress = sbx::Compress::always,
-                                .block_bound = kBound,
-                                .memory_bytes = 0});
+  sbx::exchange::Exchanger exchanger(
+      MPI_COMM_WORLD,
+      {.compress = sbx::Compress::always, .block_bound = kBound, .memory_bytes = 0});
   sbx::Layout layout;
   (rank == 0 ? layout.send : layout.receive)
       .push_back({1 - rank, 0, grid, sbx::dense_strides(grid)});
-  auto plan = run.plan<float>(layout, {.sensitivity = 1});
-  run.end_step(sbx::Energy{1});  // Without an energy the exchange would be lossless.
+  auto plan = exchanger.plan<float>(layout);
+  const std::size_t groups = exchanger.census(0).lossy_shares.size();
+  exchanger.set_noise({}, std::vector<sbx::codec::Noise>(groups, {kBound}));
 
   std::vector<float> received(rank == 1 ? sbx::volume(grid) : 0);
   const sbx::exchange::Stopwatch watch;
+  exchanger.begin_step();
   plan.exchange(values, received);
-  run.end_step(sbx::Energy{1});
-  run.finish();
-  const auto sent = run.statistics();
-  return report("exchanged", received, grid, 1.0 * sent.bytes_raw / sent.bytes_sent, watch);
+  exchanger.end_step();
+  const auto sent = exchanger.take_traffic();
+  double ratio = rank == 0 ? 1.0 * sent.bytes_raw / sent.bytes_sent : 0;
+  MPI_Bcast(&ratio, 1, MPI_DOUBLE, 0, MPI_COMM_WORLD);
+  return report("exchanged", received, grid, ratio, watch);
 }
 
 /// Saves the values if the folder is new, and else restores them. Returns the checkpoint's ratio.

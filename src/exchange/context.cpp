@@ -24,9 +24,4 @@ bool Context::compresses() const {
   return allows_loss() && setting.effort && options.time_budget_s != 0.0;
 }
 
-bool Context::relieves(int peer) const {
-  const auto slow = [this](int rank) { return slow_machines[placement.machines[rank]] != 0; };
-  return setting.relief && (slow(placement.rank) || slow(peer));
-}
-
 }  // namespace sbx::exchange

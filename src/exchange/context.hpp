@@ -26,8 +26,6 @@ struct Context {
   [[nodiscard]] bool allows_loss() const;
   /// Whether the setting does too.
   [[nodiscard]] bool compresses() const;
-  /// Whether this rank or its `peer` is on a machine that gets relief.
-  [[nodiscard]] bool relieves(int peer) const;
 
   comm::Communicator comm;
   Options options;
@@ -47,7 +45,6 @@ struct Context {
   bool strict_noise = false;        ///< See `codec::Order::strict`.
   std::optional<double> latency_s;  ///< Between machines; known from the first plan that needs it.
   Setting setting;
-  std::vector<int> slow_machines;  ///< While the setting has relief: 1 for each that gets it.
   MemoryRates memory;
 
   Meter meter;

@@ -9,7 +9,8 @@ namespace sbx::exchange {
 
 /// What this rank has done in this step.
 struct Meter {
-  Observation step;   ///< Its idle time is that in `start` and `finish` which was not work.
+  Observation step;
+  double idle_s = 0;  ///< The time in exchanges that was not work.
   double work_s = 0;  ///< Coding, copying and checking chunks, on any route.
 };
 
@@ -37,7 +38,7 @@ class Waiting {
   explicit Waiting(Meter& meter) : meter_(&meter), work_before_s_(meter.work_s) {}
   Waiting(const Waiting&) = delete;
   Waiting& operator=(const Waiting&) = delete;
-  ~Waiting() { meter_->step.idle_s += watch_.seconds() - (meter_->work_s - work_before_s_); }
+  ~Waiting() { meter_->idle_s += watch_.seconds() - (meter_->work_s - work_before_s_); }
 
  private:
   Meter* meter_;

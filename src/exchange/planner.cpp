@@ -86,7 +86,7 @@ void Planner::meet_link(const Layout& layout, int value_bytes,
   Context& context = *context_;
   LinkTimer timer(context.comm, context.placement, layout, value_bytes,
                   relay ? &relay->across : nullptr);
-  context.latency_s = std::min(timer.latency_s(), hop_latency_s(context));
+  context.latency_s = timer.latency_s();
   if (context.options.compress == Compress::automatic && !imposed_codec<float>() &&
       !imposed_codec<double>()) {
     chooser_.emplace(context, std::move(timer));

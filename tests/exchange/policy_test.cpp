@@ -27,17 +27,13 @@ struct World {
   double transform_size = 0.1;
   double latency_s = 0;
 
-  [[nodiscard]] Observation step(Level level, bool relief = false) const {
-    const bool raw = level == kRaw;
-    const bool packed = level == kQuick;
-    const double share = packed ? 1 : relief ? 1.0 / kRelievedOneIn : 0;
-    const double work_s = slowdown * (raw ? 0.5e-3 : std::lerp(6e-3, 1.5e-3, share));
-    const double bytes =
-        kRawBytes * (raw ? 1 : std::lerp(transform_size, std::max(transform_size, 0.45), share));
+  [[nodiscard]] Observation step(Level level) const {
+    const double work_s = slowdown * (level == kRaw ? 0.5e-3 : level == kQuick ? 1.5e-3 : 6e-3);
+    const double size = level == kQuick ? std::max(transform_size, 0.45) : transform_size;
+    const double bytes = kRawBytes * (level == kRaw ? 1 : size);
     const double idle_s =
         std::max(bytes * link_s_per_byte() - work_s - slowdown * 1e-3, 0.0) + latency_s;
-    return {
-        slowdown * 2e-3 + work_s + idle_s, idle_s, work_s, kRawBytes, bytes, slowdown * 2e-3, 2e-3};
+    return {slowdown * 2e-3 + work_s + idle_s, work_s, slowdown * 2e-3, kRawBytes, bytes};
   }
   [[nodiscard]] double link_s_per_byte() const { return 1e-6 / link_mb_s; }
   [[nodiscard]] double raw_s() const { return step(kRaw).step_s; }
@@ -56,7 +52,7 @@ class Simulation {
     double total_s = 0;
     const int rounds = steps / kRoundSteps;
     for (int round = 0; round < rounds; ++round) {
-      Observation seen = world.step(level(), relief());
+      Observation seen = world.step(level());
       total_s += kRoundSteps * seen.step_s;
       if (skipped_++ < policy_.rounds_to_skip()) continue;
       skipped_ = 0;
@@ -71,7 +67,6 @@ class Simulation {
     return total_s / (rounds * kRoundSteps);
   }
   [[nodiscard]] Level level() const { return policy_.setting().effort; }
-  [[nodiscard]] bool relief() const { return policy_.setting().relief; }
 
  private:
   Policy policy_;
@@ -121,19 +116,6 @@ TEST(Policy, NeverDropsAHistoryOnAStarvedLink) {
   EXPECT_LT(simulation.run(world, 3000), 1.01 * world.best_s());
 }
 
-TEST(Policy, RelievesASlowMachineForAsLongAsItIsSlow) {
-  const World healthy{25, 1, 0.06};
-  const World slow{25, 7, 0.06};
-  Simulation simulation(healthy, 6);
-  simulation.run(healthy, 400);
-  EXPECT_FALSE(simulation.relief());
-  simulation.run(slow, 100);
-  EXPECT_LT(simulation.run(slow, 400), 0.9 * slow.step(kFull).step_s);
-  EXPECT_TRUE(simulation.relief());
-  simulation.run(healthy, 100);
-  EXPECT_LT(simulation.run(healthy, 400), 1.02 * healthy.best_s());
-}
-
 TEST(Policy, CompressesOnceTheDataLetsIt) {
   Simulation simulation({25}, 4);
   simulation.run({25, 1, 1.0}, 500);
@@ -147,7 +129,6 @@ std::vector<Level> levels_after(const World& world, std::initializer_list<double
   std::vector<Level> levels;
   for (const double slowdown : slowdowns) {
     Observation seen = world.step(policy.setting().effort);
-    seen.idle_s += (slowdown - 1) * seen.step_s;
     seen.step_s *= slowdown;
     const double misread = slowdown > 1 ? 100 : 1;
     policy.observe(seen, policy.wants_link_timed(seen)

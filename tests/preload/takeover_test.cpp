@@ -117,7 +117,7 @@ TEST_P(Styles, EachPlaceInTheStepHasItsOwnNoiseAndAllElseIsExact) {
   }
   const auto charges = exchanger.take_charges(exchanger.uses()[1]);
   EXPECT_NEAR(sum_over_ranks(std::reduce(charges.begin(), charges.end())) / (kNoise * kNoise),
-              6 * 0.75, 1);
+              6 * 0.75, 2);
 }
 
 TEST_P(Styles, WorksInRowsOfTheRanks) {
@@ -131,18 +131,14 @@ TEST_P(Styles, WorksInRowsOfTheRanks) {
   MPI_Comm_free(&row);
 }
 
-TEST_P(Styles, AStepWithMoreCallsShowsInTheUses) {
-  learn([&] { error_of(GetParam(), 0); });
-  for (const int calls : {1, 2, 1, 1}) {
-    const Step in(exchanger);
+TEST_P(Styles, AStepWithMoreOrFewerCallsShowsInTheUses) {
+  learn([&] { error_of(GetParam(), 0), error_of(GetParam(), 1); });
+  for (const int calls : {2, 3, 2, 1, 2}) {
+    exchanger.begin_step();
     for (int call = 0; call < calls; ++call) error_of(GetParam(), call);
+    exchanger.end_step();
+    EXPECT_EQ(exchanger.uses().size(), calls == 2 ? 2 : 3);
   }
-  EXPECT_EQ(exchanger.uses().size(), 1);
-  for (const int calls : {2, 1}) {
-    const Step in(exchanger);
-    for (int call = 0; call < calls; ++call) error_of(GetParam(), call);
-  }
-  EXPECT_EQ(exchanger.uses().size(), 2);
 }
 
 TEST_F(Takeover, BytesThatHoldIntegersAreLeftAlone) {

@@ -30,7 +30,6 @@ class Chooser {
 
   void share();
   void decide();
-  void find_slow_machines(const Observation& seen);
 
   Context* context_;
   LinkTimer link_timer_;
@@ -42,7 +41,6 @@ class Chooser {
   Stopwatch watch_;
   std::array<Figures, kMeasuredSteps> steps_{};
   Figures shared_{};
-  double own_solver_s_ = 0;
   comm::Request sharing_;
 };
 

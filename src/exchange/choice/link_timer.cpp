@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
+#include <numeric>
 
 #include "exchange/stopwatch.hpp"
 #include "exchange/transport/tags.hpp"
@@ -38,8 +40,29 @@ LinkTimer::LinkTimer(const comm::Communicator& comm, const Placement& placement,
     out_ = far_traffic(parcels->send, placement, 1);
     in_ = far_traffic(parcels->receive, placement, 1);
   }
-  latency_s_ = std::min({rehearse(0), rehearse(0), rehearse(0)});
-  last_overhead_s_ = latency_s_;
+  last_overhead_s_ = std::min({rehearse(0), rehearse(0), rehearse(0)});
+  // Among many machines an exchange of no size takes far longer than one message.
+  latency_s_ = std::min(last_overhead_s_, hop_s(placement));
+}
+
+double LinkTimer::hop_s(const Placement& placement) const {
+  const auto barrier_s = [this] {
+    const Stopwatch watch;
+    comm_->barrier();
+    return watch.seconds();
+  };
+  // The first one opens connections. A barrier doubles its reach with each hop.
+  barrier_s();
+  const double seconds = std::min({barrier_s(), barrier_s(), barrier_s()});
+  const double hops = 1 + std::log2(1 + std::ranges::max(placement.machines));
+  // Under load a message takes several times as long as in a barrier.
+  constexpr double kUnderLoad = 4;
+  return kUnderLoad * comm_->all_reduce(seconds, MPI_MAX) / hops;
+}
+
+double LinkTimer::first_seconds_per_byte() {
+  const double first = seconds_per_byte();
+  return std::min(first, seconds_per_byte());
 }
 
 LinkTimer::Traffic LinkTimer::far_traffic(const std::vector<Block>& blocks,
@@ -56,7 +79,7 @@ LinkTimer::Traffic LinkTimer::far_traffic(const std::vector<Block>& blocks,
 
 double LinkTimer::seconds_per_byte() {
   comm_->barrier();
-  // Every level pays for the messages themselves. The lesser of two timings is safe from a hiccup.
+  // Every effort pays for the messages themselves. The lesser of two timings is safe from a hiccup.
   const double now_s = rehearse(0);
   const double overhead_s = std::min(now_s, std::exchange(last_overhead_s_, now_s));
   const double most_bytes = std::clamp(all_bytes_, kBytesPastABurst, kMostBytes);
@@ -90,6 +113,21 @@ double LinkTimer::rehearse(double part) const {
   for (; due > 0; --due) comm_->receive(sink, MPI_ANY_SOURCE, kRehearsalTag).wait();
   for (comm::Request& send : sends) send.wait();
   return comm_->all_reduce(watch.seconds(), MPI_MAX);
+}
+
+double ring_seconds_per_byte(const comm::Communicator& comm, const std::vector<int>& machines) {
+  // In machine order, a shift by one machine's ranks crosses every link.
+  std::vector<int> order(comm.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](int rank) { return machines[rank]; });
+  const auto place = std::ranges::find(order, comm.rank()) - order.begin();
+  const auto shift = std::ranges::count(machines, 0);
+  const auto block_with = [&](std::int64_t at) {
+    const Index3 extent{1, 1, static_cast<std::int64_t>(kMostBytes)};
+    return std::vector{Block{order[(at + comm.size()) % comm.size()], 0, extent, extent}};
+  };
+  const Layout ring{block_with(place + shift), block_with(place - shift)};
+  return LinkTimer(comm, {comm.rank(), machines}, ring, 1, nullptr).first_seconds_per_byte();
 }
 
 }  // namespace sbx::exchange

@@ -18,7 +18,9 @@ class LinkTimer {
 
   /// Collective, and the same on every rank: the time for each byte that the busiest rank sends.
   double seconds_per_byte();
-  /// What an exchange of no size takes, at best.
+  /// The better of two timings, for when there are no steps yet to show up a hiccup.
+  double first_seconds_per_byte();
+  /// The time that one message may take between machines.
   [[nodiscard]] double latency_s() const { return latency_s_; }
 
  private:
@@ -27,6 +29,7 @@ class LinkTimer {
 
   static Traffic far_traffic(const std::vector<Block>& blocks, const Placement& placement,
                              int value_bytes);
+  [[nodiscard]] double hop_s(const Placement& placement) const;
   /// Sends `part` times the traffic, and at least a byte to each peer. Returns the longest time.
   [[nodiscard]] double rehearse(double part) const;
 
@@ -38,5 +41,8 @@ class LinkTimer {
   double latency_s_ = 0;
   double last_overhead_s_ = 0;
 };
+
+/// Collective. The same timing with no plan yet: each rank sends to one on the next machine.
+double ring_seconds_per_byte(const comm::Communicator& comm, const std::vector<int>& machines);
 
 }  // namespace sbx::exchange

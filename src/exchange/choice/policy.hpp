@@ -1,7 +1,9 @@
-// Chooses the level for `Compress::automatic`. It has no clock and no MPI: every rank feeds it the
+// Chooses the effort for `Compress::automatic`. It has no clock and no MPI: every rank feeds it the
 // same observations, and so gets the same settings.
 //
-// A model only nominates a level. A trial then runs it, and the measured step time decides.
+// The rule: run whatever is expected to give the shortest step. A model gives the expectation, each
+// switch corrects the model by what the step then took, and what is not measured again fades back
+// to a hopeful guess. So a loser is retried, the later the worse it lost.
 #pragma once
 
 #include <array>
@@ -14,14 +16,9 @@
 
 namespace sbx::exchange {
 
-/// With relief, one in this many of the chunks to and from a slow machine goes packed. Its link has
-/// time to spare, and its CPUs have none.
-constexpr std::int64_t kRelievedOneIn = 3;
-
 /// How chunks go for now.
 struct Setting {
   std::optional<codec::Effort> effort = codec::Effort::full;  ///< Nothing means raw.
-  bool relief = false;                                        ///< Only with the transform.
   /// The link's time for each byte that a rank sends, which is the break-even pace for encoding.
   double link_s_per_byte = std::numeric_limits<double>::infinity();
 };
@@ -29,19 +26,12 @@ struct Setting {
 /// A typical step of one round, on the rank for which each figure is largest.
 struct Observation {
   double step_s = 0;
-  /// Waiting, on the rank that waited *least*. The others may have waited for it, not for the link.
-  double idle_s = 0;
   /// Of the chunks between machines: coding, copying and checking them, both ways.
   double work_s = 0;
+  double solver_s = 0;  ///< All but that and the waits.
   double bytes_raw = 0;
   double bytes_sent = 0;
-  /// All other work, which no level changes: the most, and the least on a rank that uses the link.
-  double solver_s = 0;
-  double least_solver_s = 0;
 };
-
-/// Whether a rank whose solver took `solver_s` is one of those that hold the others up.
-bool is_slow(double solver_s, const Observation& seen);
 
 class Policy {
  public:
@@ -51,7 +41,7 @@ class Policy {
   [[nodiscard]] Setting setting() const;
 
   /// How many rounds go unobserved before the next one that is. Sharing figures takes time too.
-  [[nodiscard]] std::int64_t rounds_to_skip() const { return rounds_to_skip_; }
+  [[nodiscard]] std::int64_t rounds_to_skip() const;
 
   /// Whether the link should be timed before `observe`.
   [[nodiscard]] bool wants_link_timed(const Observation& seen) const;
@@ -59,49 +49,30 @@ class Policy {
   void observe(const Observation& seen, std::optional<double> link_s_per_byte);
 
  private:
-  enum class Choice : std::uint8_t { raw, packed, relieved, transform };
-  static constexpr std::array kChoices{Choice::raw, Choice::packed, Choice::relieved,
-                                       Choice::transform};
+  enum Choice : std::uint8_t { raw, quick, full };
+  static constexpr std::array kChoices{raw, quick, full};
 
-  /// What is known of a choice.
-  struct Arm {
+  struct Belief {
     double work_s;  ///< For each raw byte.
     double size;    ///< Bytes sent for each raw byte.
-    /// After a lost trial it rests until this round, or until it promises clearly more than then.
-    std::int64_t rests_until = 0;
-    double failed_promise = 0;
+    double scale;   ///< Of the model's step, against that of the choice in use.
   };
-  struct Trial {
-    Choice home;
-    double home_step_s;
-    double promise;  ///< The part of a step that it might have saved.
-    std::int64_t began;
-  };
-  /// What a step asks of the busiest rank, whatever the choice.
-  struct Load {
-    double bytes_raw = 1;
-    double other_work_s = 0;
-    bool straggling = false;
+  struct Switch {
+    Choice from;
+    double step_s;  ///< Before it.
   };
 
-  static Arm first_guess(Choice choice);
-  Arm& arm(Choice choice) { return arms_[static_cast<std::size_t>(choice)]; }
-  [[nodiscard]] bool transforms() const { return choice_ >= Choice::relieved; }
+  static Belief hope(Choice choice);
   void learn(const Observation& seen);
-  void judge(const Trial& trial, const Observation& seen);
-  void nominate(const Observation& seen, bool steady);
-  [[nodiscard]] Load load_of(const Observation& seen) const;
-  [[nodiscard]] double model_s(Choice choice, const Load& load) const;
+  [[nodiscard]] Choice best(const Observation& seen) const;
+  [[nodiscard]] double model_s(Choice choice, const Observation& seen) const;
 
-  Choice choice_ = Choice::raw;
+  Choice choice_ = raw;
   double link_s_per_byte_;
-  std::array<Arm, kChoices.size()> arms_{};
-  std::optional<Trial> trial_;
-  std::int64_t round_ = 0;
-  std::int64_t rounds_to_skip_ = 0;
-  double last_step_s_ = 0;
-  std::int64_t timed_round_ = 0;
-  double timed_step_s_ = std::numeric_limits<double>::infinity();  ///< The best since then.
+  std::array<Belief, kChoices.size()> beliefs_{hope(raw), hope(quick), hope(full)};
+  std::optional<Switch> switch_;  ///< If the round under way is the first since.
+  std::int64_t rounds_since_timing_ = 0;
+  double best_step_s_ = 0;  ///< Since then.
 };
 
 }  // namespace sbx::exchange

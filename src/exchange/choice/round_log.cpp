@@ -9,7 +9,6 @@ namespace sbx::exchange {
 namespace {
 
 const char* name_of(const Setting& setting) {
-  if (setting.relief) return "relieved";
   if (!setting.effort) return "raw";
   return setting.effort == codec::Effort::full ? "transform" : "packed";
 }
@@ -24,9 +23,9 @@ void RoundLog::write(std::int64_t step, const Setting& setting, const Observatio
                      bool link_timed) {
   if (path_.empty() || seen.bytes_raw <= 0) return;
   lines_ << fmt::format(
-                R"({{"step":{},"level":"{}","step_s":{:.4g},"idle_s":{:.4g},"work_s":{:.4g},)"
+                R"({{"step":{},"level":"{}","step_s":{:.4g},"solver_s":{:.4g},"work_s":{:.4g},)"
                 R"("bytes_raw":{},"bytes_sent":{},"link_s_per_byte":{:.4g},"link_timed":{}}})",
-                step, name_of(setting), seen.step_s, seen.idle_s, seen.work_s, seen.bytes_raw,
+                step, name_of(setting), seen.step_s, seen.solver_s, seen.work_s, seen.bytes_raw,
                 seen.bytes_sent, setting.link_s_per_byte, link_timed)
          << std::endl;
   if (lines_) return;

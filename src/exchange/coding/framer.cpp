@@ -220,11 +220,6 @@ std::optional<double> Framer::encode(std::size_t slot, std::byte* delivered) {
   const Chunk& chunk = sent_.chunks[slot];
   if (!context_->codes(chunk.route)) return std::nullopt;
   auto effort = coarse_ && coarsen(chunk) ? Effort::quick : effort_;
-  // Both legs of a pair have one place, so no history is kept for a block that comes back quickly.
-  if (effort == Effort::full && context_->relieves(chunk.block.peer) &&
-      place_of(chunk) % kRelievedOneIn == 0) {
-    effort = Effort::quick;
-  }
   effort = time_budget_.afford(effort);
 
   const Stopwatch watch;

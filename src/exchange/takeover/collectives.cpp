@@ -55,7 +55,8 @@ void Collectives::adopt(std::span<const Plane> planes) {
   const auto& comm = planner_->context().comm;
   script_.clear();
   plans_.clear();
-  scripted_calls_ = calls_;
+  scripted_calls_.clear();
+  whole_run_ = true;
   // Each rank's n-th call is part of the n-th plan. A rank with fewer has no blocks in the rest.
   const auto count = comm.all_reduce<std::uint64_t>(noted_.size(), MPI_MAX);
   const std::size_t own = noted_.size();
@@ -69,7 +70,11 @@ void Collectives::adopt(std::span<const Plane> planes) {
   for (std::size_t n = 0; n < count; ++n) {
     auto plan = balance[n] == 0 ? plan_for(noted_[n], evidence[n], planes) : nullptr;
     if (!plan) continue;
-    if (n < own) script_[noted_[n].place] = {noted_[n].arguments, plan.get()};
+    if (const Place& place = noted_[n].place; n < own) {
+      script_[place] = {noted_[n].arguments, plan.get()};
+      scripted_calls_[place.first] = calls_[place.first];
+    }
+    whole_run_ &= (evidence[n] & kPartOfRun) == 0;
     plans_.push_back(std::move(plan));
   }
   matched_ = script_.size();
@@ -130,7 +135,7 @@ bool Collectives::exchange(const AllToAll& call, bool as_scripted, Pipeline& pla
 Departures Collectives::end_step() {
   Departures departures{.missing = script_.size() - std::exchange(matched_, 0)};
   for (const auto& [comm, scripted] : scripted_calls_) {
-    if (calls_[comm] > scripted) ++departures.extra;
+    departures.shifts += calls_[comm] ^ scripted;
   }
   noted_.clear();
   calls_.clear();

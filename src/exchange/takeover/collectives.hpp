@@ -27,6 +27,8 @@ class Collectives {
   /// Returns how the step departed from the script.
   Departures end_step();
 
+  /// Whether all ranks take part in each call, so that all see the same shifts.
+  [[nodiscard]] bool whole_run() const { return whole_run_; }
   void list_plans(std::vector<Pipeline*>& plans) const;
 
  private:
@@ -58,6 +60,7 @@ class Collectives {
   std::map<Place, Scripted> script_;
   std::vector<std::unique_ptr<Pipeline>> plans_;
   std::size_t matched_ = 0;
+  bool whole_run_ = true;
 };
 
 }  // namespace sbx::exchange

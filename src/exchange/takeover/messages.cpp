@@ -165,7 +165,7 @@ Departures Messages::end_step() {
   for (Half* half : {&out_, &in_}) {
     departures.missing += half->script.size() - std::exchange(half->matched, 0);
     for (const auto& [channel, scripted] : half->scripted_calls) {
-      if (half->calls[channel] > scripted) ++departures.extra;
+      departures.shifts += half->calls[channel] ^ scripted;
     }
     half->noted.clear();
     half->calls.clear();

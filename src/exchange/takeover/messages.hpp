@@ -41,6 +41,7 @@ class Messages {
   /// Returns how the step departed from the script.
   Departures end_step();
 
+  [[nodiscard]] bool empty() const { return couriers_.empty(); }
   void list_plans(std::vector<Pipeline*>& plans) const;
 
  private:

@@ -12,7 +12,9 @@ namespace sbx::exchange {
 /// How this rank's calls in one step departed from the script.
 struct Departures {
   std::uint64_t missing = 0;
-  std::uint64_t extra = 0;  ///< Like the script's, and after them: so they may really be others.
+  /// More or fewer calls than the script's on its communicators and channels. The calls in the
+  /// script's places may then have been others.
+  std::uint64_t shifts = 0;
 };
 
 /// Collective. A plan with one use in each step, for the peers and blocks of `blueprint`.

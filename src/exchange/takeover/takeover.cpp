@@ -66,19 +66,27 @@ void Takeover::end_step() {
   ++steps_;
   // This wait also keeps a rank that only sends from getting two steps ahead.
   reporting_.wait();
-  const auto [missing, extra] = departures_;
-  steps_amiss_ = missing > 0 ? steps_amiss_ + 1 : 0;
+  steps_amiss_ = departures_[0] > 0 ? steps_amiss_ + 1 : 0;
   if (listening_) adopt();
   for (Pipeline* plan : plans_) context_->uses.push_back({plan->framer().number(), 0});
-  if (extra > 0 && !listening_) context_->uses.push_back({plans_[0]->framer().number(), 1});
-
   const Departures of_collectives = collectives_.end_step();
   const Departures of_messages = messages_.end_step();
   departures_ = {of_collectives.missing + of_messages.missing,
-                 plans_.empty() ? 0 : of_collectives.extra + of_messages.extra};
-  if (!plans_.empty()) {
-    reporting_ = context_->comm.start_all_reduce(std::span<std::uint64_t>(departures_), MPI_SUM);
+                 of_collectives.shifts + of_messages.shifts};
+  if (!plans_.empty()) report();
+}
+
+// Noise may have gone to other calls than it was measured on. Its owner must learn that at once,
+// and does from a use that no other kind of step has.
+void Takeover::report() {
+  std::uint64_t shifts = departures_[1];
+  reporting_ = context_->comm.start_all_reduce(std::span<std::uint64_t>(departures_), MPI_SUM);
+  if (!wanted_) return;
+  if (!collectives_.whole_run() || !messages_.empty()) {
+    reporting_.wait();
+    shifts = departures_[1];
   }
+  if (shifts > 0) context_->uses.push_back({plans_[0]->framer().number(), shifts});
 }
 
 void Takeover::finish() {

@@ -21,7 +21,7 @@ class Takeover final : public StepCalls {
   ~Takeover() override;
 
   void begin_step();
-  /// Collective, but it stalls only while it makes a script. Adds the script's uses to the step's.
+  /// Collective. Adds the script's uses to the step's.
   void end_step();
   /// Leaves all further calls to MPI.
   void finish();
@@ -38,6 +38,7 @@ class Takeover final : public StepCalls {
   /// Forgets the calls of a step that begins again.
   void set_aside();
   void adopt();
+  void report();
 
   Context* context_;
   Preload* preload_;

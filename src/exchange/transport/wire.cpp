@@ -1,24 +1,6 @@
 #include "exchange/transport/wire.hpp"
 
-#include <algorithm>
-#include <cmath>
-
 namespace sbx::exchange {
-
-double hop_latency_s(const Context& context) {
-  const auto barrier_s = [&] {
-    const Stopwatch watch;
-    context.comm.barrier();
-    return watch.seconds();
-  };
-  // The first one opens connections. A barrier doubles its reach with each hop.
-  barrier_s();
-  const double seconds = std::min({barrier_s(), barrier_s(), barrier_s()});
-  const double hops = 1 + std::log2(1 + std::ranges::max(context.placement.machines));
-  // Under load a message takes several times as long as in a barrier.
-  constexpr double kUnderLoad = 4;
-  return kUnderLoad * context.comm.all_reduce(seconds, MPI_MAX) / hops;
-}
 
 Wire::Wire(Context& context, const Side& sent, const Side& received, int value_bytes, Reach reach)
     : context_(&context), sent_(&sent), inbox_(received.chunks, value_bytes, reach) {

@@ -14,10 +14,6 @@
 
 namespace sbx::exchange {
 
-/// Collective, and the same on every rank: the time that one message may take between machines. An
-/// exchange of no size takes far longer among many machines, as it pays for each of its messages.
-double hop_latency_s(const Context& context);
-
 class Wire {
  public:
   /// Makes the message for the chunk at a slot.

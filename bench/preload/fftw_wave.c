@@ -95,6 +95,7 @@ static void take_steps(int steps) {
   sbx_run* run = NULL;
   sbx_options options = sbx_default_options();
   options.steps = 50000;
+  if (getenv("WAVE_ALWAYS")) options.compress = SBX_COMPRESS_ALWAYS;
   sbx_check(sbx_run_create(MPI_COMM_WORLD, &options, &run));
   sbx_field field = {.name = "u",
                      .type = sizeof(real) == 4 ? SBX_FLOAT32 : SBX_FLOAT64,
@@ -104,23 +105,11 @@ static void take_steps(int steps) {
   sbx_check(sbx_protect_field(run, &field));
   field.name = "v", field.values = v;
   sbx_check(sbx_protect_field(run, &field));
-  int64_t done = 0;
-  sbx_calibration calibration;
-  sbx_check(sbx_restore(run, &done));
-  sbx_check(sbx_calibrate(run, &(sbx_experiment){.step = step, .energy = energy}, &calibration));
-  double t = MPI_Wtime();
-  for (; done < steps; ++done) {
-    double share = 0;
-    step(NULL, done);
-    if (sbx_wants_energy(run)) energy(NULL, &share);
-    sbx_check(sbx_end_step(run, sbx_wants_energy(run) ? &share : NULL, NULL));
-  }
-  sbx_check(sbx_finish(run));
-  const sbx_statistics statistics = sbx_get_statistics(run);
+  sbx_check(sbx_solve(run, &(sbx_solver){.step = step, .energy = energy, .last_step = steps}));
+  const sbx_statistics seen = sbx_get_statistics(run);
   if (first_plane == 0 && planes > 0) {
-    printf("sbx preload: %.2fx smaller, estimate %.2g loop %g\n",
-           (double)statistics.bytes_raw / fmax(statistics.bytes_sent, 1), statistics.error_estimate,
-           MPI_Wtime() - t);
+    printf("the run: %.2fx smaller, estimate %.2g, checks %.2f s\n",
+           (double)seen.bytes_raw / fmax(seen.bytes_sent, 1), seen.error_estimate, seen.checks_s);
   }
   sbx_run_destroy(run);
 }

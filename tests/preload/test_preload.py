@@ -59,6 +59,31 @@ def test_a_bound_takes_in_place_fftw_too(tmp_path: Path) -> None:
     assert "went around" not in summary
 
 
+def fftw_under_run(out: Path) -> Command:
+    return [BUILD / "test-bin/fftw_run_float32", "30", "140", out]
+
+
+def fftw_in_place_under_run(out: Path) -> Command:
+    return [*fftw_under_run(out), "in-place"]
+
+
+def mpi4py_fft_under_run(out: Path) -> Command:
+    return [PYTHON, ROOT / "tests/preload/pencil_wave.py", out, "140"]
+
+
+@needs_open_mpi
+@pytest.mark.parametrize("program", [fftw_under_run, fftw_in_place_under_run, mpi4py_fft_under_run])
+def test_a_run_takes_the_transposes_and_no_other_bound_counts(
+        program: Callable[[Path], Command], tmp_path: Path) -> None:
+    mpirun(program(tmp_path / "plain"), (2, 2))
+    result = mpirun(program(tmp_path / "taken"), (2, 2),
+                    env={**ALWAYS, "WAVE_ALWAYS": "1", "SBX_RELATIVE_ERROR": "0.1"})
+    plain, taken = (np.fromfile(tmp_path / name, np.float32) for name in ("plain", "taken"))
+    assert 0 < np.linalg.norm(taken - plain) / np.linalg.norm(plain) < 1e-3 * np.sqrt(140 / 50_000)
+    assert float(re.findall(r"(\S+)x smaller", result.stdout)[0]) > 2
+    assert "the stated bound was ignored" in result.stderr
+
+
 @pytest.mark.parametrize("bound", [0, 1e-3])
 def test_fortran_loses_only_floating_point_digits(bound: float) -> None:
     result = mpirun(FORTRAN, env={**ALWAYS, "SBX_ABSOLUTE_ERROR": str(bound)})

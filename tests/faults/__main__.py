@@ -22,6 +22,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="draws the medium, shapes and victims")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3),
                         help="scenarios at a time")
+    parser.add_argument("--laplacian", default="transposes", help="the run file's key")
     parser.add_argument("--keep", action="store_true", help="keep the files of those that pass")
     parser.add_argument("--list", action="store_true", help="only print the names")
     return parser.parse_args()
@@ -36,7 +37,7 @@ def main() -> int:
 
     began = time.monotonic()
     folder = Path(tempfile.mkdtemp(prefix="sbx-faults-"))
-    problem = Problem.solve(folder / "problem", given.seed)
+    problem = Problem.solve(folder / "problem", given.seed, given.laplacian)
     # Those that wait for timeouts then run beside those that compute.
     random.Random(given.seed).shuffle(names)
     total, failed, skipped = Verdict(), [], 0
@@ -53,7 +54,7 @@ def main() -> int:
     print(f"\nchecked: {total.checked()}\nseed {given.seed}: {len(names)} scenarios, "
           f"{len(failed)} failed, {skipped} skipped, in {time.monotonic() - began:.0f} s")
     if failed:
-        print(f"again: scripts/faults --seed {given.seed} {' '.join(failed)}")
+        print(f"again: scripts/faults --seed {given.seed} --laplacian {given.laplacian}", *failed)
     if failed or given.keep:
         print(f"the files are in {folder}")
     else:

@@ -121,6 +121,7 @@ class Start:
         else:
             share = float(np.sqrt(np.mean(((after.astype(np.float64) - before) / bound)**2)))
             self._require(share <= 1, 3, f"{_describe(key)} is off by {share:.9g} of its bound")
+            self.verdict.counts["lossy blocks"] += 1
             self.verdict.measure("block error / bound", share)
 
     def _require(self, holds: bool, promise: int, problem: str) -> None:

@@ -45,7 +45,8 @@ def judge(trial: Trial) -> None:
     if finished:
         _check_last_checkpoint(trial, last, np.load(finished[-1] / f"state_{steps}.npy"))
     _check_nothing_is_left(trial, last)
-    for name in MUST_COUNT:
+    # A run that the checks on the solver made exact would prove nothing about the bounds.
+    for name in (*MUST_COUNT, *(["lossy blocks"] if trial.compress == "always" else [])):
         verdict.require(verdict.counts[name], "record", f"there are no {name} to check")
 
 

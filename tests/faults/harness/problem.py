@@ -11,6 +11,9 @@ from tests.accuracy.cases import SHADOW
 
 STEPS = 800
 KEYS = {"budget_steps": STEPS, "snapshot_every_steps": 80, "checkpoint_every_steps": 20}
+# Each of 8 ranks has over 256 KiB for other machines, which a relay takes in two rounds, and its
+# block is thick enough to travel as edge modes.
+LARGE_GRID = (112, 80, 88)
 TOLERANCE = 1e-3
 # Two passes of the shadow count up to STEPS. Two snapshots between saves mean that none is skipped.
 TURN = STEPS // 2
@@ -24,26 +27,29 @@ class Problem:
     medium: Medium
     steps: int
     keys: dict[str, int]
+    laplacian: str
 
     @staticmethod
-    def solve(folder: Path, seed: int, grid: tuple[int, int, int] = (40, 32, 36)) -> "Problem":
+    def solve(folder: Path, seed: int, laplacian: str = "transposes",
+              grid: tuple[int, int, int] = (40, 32, 36)) -> "Problem":
         """A closed box keeps every error, and the seed draws its medium."""
         workload = Workload("box", grid, random_medium(1500, 4500, 0), FOUR_SHOTS, 1, 1,
                             steps=STEPS)
-        return Problem._solved(workload.write(folder, seed), STEPS, KEYS)
+        return Problem._solved(workload.write(folder, seed), STEPS, KEYS, laplacian)
 
     @staticmethod
-    def shadow(folder: Path) -> "Problem":
+    def shadow(folder: Path, laplacian: str) -> "Problem":
         """Its trace fails the audit at step TURN, so a lossy run starts over."""
         folder.mkdir()
         step = SHADOW.share_of_stable_step * SHADOW.keys["steps"] / TURN
         case = replace(SHADOW, keys=SHADOW.keys | {"steps": TURN}, share_of_stable_step=step)
-        return Problem._solved(case.write(folder), TURN, SHADOW_KEYS)
+        return Problem._solved(case.write(folder), TURN, SHADOW_KEYS, laplacian)
 
     @staticmethod
-    def _solved(run_file: Path, steps: int, keys: dict[str, int]) -> "Problem":
+    def _solved(run_file: Path, steps: int, keys: dict[str, int], laplacian: str) -> "Problem":
         folder = run_file.parent
-        problem = Problem(run_file, folder / "reference", Medium.of(run_file), steps, keys)
+        problem = Problem(run_file, folder / "reference", Medium.of(run_file), steps, keys,
+                          laplacian)
         raw = {"compress": "off", "checkpoint_every_steps": 0, "checkpoint_copies": 1}
         subprocess.run([BUILD / "bin/sbx", "run", "--machines=1", "--ranks=1", "--store",
                         folder / "store", "--", *problem.command(problem.reference, raw)],
@@ -52,5 +58,6 @@ class Problem:
         return problem
 
     def command(self, out: Path, keys: dict[str, object]) -> list[str]:
+        keys = {**self.keys, "laplacian": self.laplacian, **keys}
         return [str(BUILD / "bin/sbx-wave"), str(self.run_file), "--out", str(out),
-                *(f"--set={key}={as_toml(value)}" for key, value in (self.keys | keys).items())]
+                *(f"--set={key}={as_toml(value)}" for key, value in keys.items())]

@@ -20,7 +20,7 @@ from tests.faults.checker.verdict import Verdict
 from tests.faults.harness import processes
 from tests.faults.harness.jobs import Job, Nodes, Site
 from tests.faults.harness.probe import ANY_MACHINE, RESTORE_STAGES, STAGES, Probe
-from tests.faults.harness.problem import STEPS, Problem
+from tests.faults.harness.problem import LARGE_GRID, STEPS, Problem
 
 # Every wait ends as soon as its condition holds, so this only bounds a failing scenario.
 PATIENCE_S = 200
@@ -57,6 +57,10 @@ class Trial:
     @property
     def job(self) -> Job:
         return self.jobs[-1]
+
+    def enlarge(self, laplacian: str = "") -> None:
+        self.problem = Problem.solve(self.site.root / "problem", self.rng.randrange(1000),
+                                     laplacian or self.problem.laplacian, LARGE_GRID)
 
     def prepare(self, kind: type[Job], machines: int | Sequence[int] = 4, ranks: int = 0,
                 spares: int = 0, options: Sequence[str] = (),

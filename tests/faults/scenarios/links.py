@@ -2,13 +2,10 @@
 import json
 
 from tests.faults.harness.jobs import Nodes
-from tests.faults.harness.problem import Problem
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios.network import others
 from tests.faults.scenarios.registry import scenario
 
-# Each of 8 ranks has over 256 KiB for other machines, which a relay takes in two rounds.
-GRID = (112, 80, 88)
 BYTES_PER_S = 50e6
 
 
@@ -28,7 +25,7 @@ def strike(trial: Trial, fault: str, machine: int) -> None:
 
 
 def launch_capped(trial: Trial, compress: str, environment: dict[str, str]) -> None:
-    trial.problem = Problem.solve(trial.site.root / "problem", trial.rng.randrange(1000), GRID)
+    trial.enlarge()
     trial.compress = compress
     trial.prepare(Nodes, 4, 8, environment=environment, layout="slabs")
     assert trial.rig

@@ -13,7 +13,7 @@ AROUND_THE_TURN = [TURN - 100, TURN, TURN + 100]
 
 
 def in_the_shadow(trial: Trial) -> None:
-    trial.problem = Problem.shadow(trial.site.root / "problem")
+    trial.problem = Problem.shadow(trial.site.root / "problem", trial.problem.laplacian)
     trial.compress = "always"
     trial.steps_given_up = TURN
 

@@ -5,9 +5,7 @@ import time
 
 from tests.faults.harness import processes
 from tests.faults.harness.jobs import Nodes
-from tests.faults.harness.problem import Problem
 from tests.faults.harness.trial import Trial
-from tests.faults.scenarios.links import GRID
 from tests.faults.scenarios.registry import RUN_AGAIN, scenario
 
 
@@ -39,7 +37,7 @@ def expect_drained(trial: Trial, machine: int) -> None:
 @scenario(machine=[0, 2], spares=[0, 1], megabytes=[8, 48])
 def short_of_memory(trial: Trial, machine: int, spares: int, megabytes: int) -> None:
     """With less its ranks die as they start, and with more as they make their arrays."""
-    trial.problem = Problem.solve(trial.site.root / "problem", trial.rng.randrange(1000), GRID)
+    trial.enlarge()
     job = trial.prepare(Nodes, 4, 4, spares)
     trial.note(f"{machine} has {megabytes} MB")
     job.wrappers[machine] = ["prlimit", f"--data={megabytes << 20}"]
@@ -66,7 +64,7 @@ def ranks_of_one_machine_keep_dying(trial: Trial) -> None:
 @scenario(how=["processor", "loss", "link"], spares=[0, 1])
 def slow_machine_is_replaced(trial: Trial, how: str, spares: int) -> None:
     if how != "link":
-        trial.problem = Problem.solve(trial.site.root / "problem", trial.rng.randrange(1000), GRID)
+        trial.enlarge()
     trial.launch(Nodes, 4, 4, spares, layout="slabs")
     trial.running(after=20)
     assert trial.rig

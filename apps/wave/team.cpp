@@ -177,6 +177,8 @@ void Team::agree(const std::function<void()>& work, const std::function<void()>&
     work();
   } catch (const std::exception& exception) {
     error = as_error(exception);
+    if (error->exit() == sbx::Exit::halted)
+      sbx::note_unfit(fmt::format("failed: {}", error->what()));
   }
   if (meanwhile) {
     MPI_Request request = MPI_REQUEST_NULL;
@@ -219,7 +221,6 @@ std::string machine_name() {
 sbx::Error as_error(const std::exception& exception) {
   if (const auto* error = dynamic_cast<const sbx::Error*>(&exception)) return *error;
   if (dynamic_cast<const std::bad_alloc*>(&exception) != nullptr) {
-    sbx::note_unfit("is short of memory");
     return {sbx::Exit::halted, "out of memory; use more machines or a smaller grid"};
   }
   return {sbx::Exit::halted, exception.what()};

@@ -6,8 +6,9 @@
 
 namespace sbx {
 
-/// Says that this rank is about to fail through a fault of its machine, so the next start should do
-/// without that. `why` follows the machine's name, as in "is short of memory".
+/// Says that the coming failure arose on this rank's machine, which the launcher cannot see when
+/// all ranks fail together. A machine that fails twice in a row is left out. `why` follows its
+/// name, as in "is short of memory".
 void note_unfit(std::string_view why);
 
 }  // namespace sbx

@@ -78,17 +78,21 @@ TEST_F(CheckpointerTest, SavesByTheClockAndKeepsOnlyTwo) {
   EXPECT_EQ(kinds[".draft"], 0);
 }
 
-/// As during a long snapshot: the ranks stay within reach, but no step ends.
+/// As during a long snapshot: the ranks stay within reach, but no step ends. Paced, the copies
+/// would take 32 s.
 TEST_F(CheckpointerTest, PacingDoesNotMakeASaveMissItsDeadline) {
   options_.compress = Compress::off;
   options_.checkpoint.every_steps = 128;
-  setenv("SBX_SAVE_DEADLINE_S", "6", 1);
+  setenv("SBX_SAVE_DEADLINE_S", "20", 1);
   Client client(MPI_COMM_WORLD, options_);
   unsetenv("SBX_SAVE_DEADLINE_S");
   client.restore();
   while (client.step < 128) client.take_step();
-  const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(7);
-  comm::wait_until([&] { return std::chrono::steady_clock::now() > end; });
+  comm::wait_until([&] {
+    std::ifstream file(store(world_.rank()) / "events.jsonl");
+    const std::string log(std::istreambuf_iterator<char>(file), {});
+    return log.find("checkpoint_saved") != log.npos || log.find("checkpoint_failed") != log.npos;
+  });
   client.run_to(129);
   EXPECT_EQ(client.checkpointer.saved_count(), 2);
 }

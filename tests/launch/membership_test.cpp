@@ -220,13 +220,13 @@ TEST(Membership, FailuresWithProgressBetweenThemNeverEndTheJob) {
 }
 
 TEST(Membership, AMachineThatFailuresFollowIsReplaced) {
-  for (const auto& [ailment, starts] : {std::pair{Ailment::crashes, 3}, {Ailment::says_so, 2}}) {
+  for (const Ailment ailment : {Ailment::crashes, Ailment::says_so}) {
     Running cluster(5, 1);
     cluster.sick[1] = ailment;
     ASSERT_TRUE(cluster.run_until_step(3s));
     EXPECT_THAT(cluster.seats(), ElementsAre(0, 4, 2, 3));
-    EXPECT_EQ(cluster.views().size(), starts);
-    EXPECT_THAT(cluster.last_view().drained_for, HasSubstr("m1 is"));
+    EXPECT_EQ(cluster.views().size(), 3);
+    EXPECT_THAT(cluster.last_view().drained_for, HasSubstr("pointed at m1"));
     cluster.finish();
   }
 }

@@ -88,18 +88,18 @@ def test_a_node_that_is_started_early_does_not_report_the_last_jobs_success(make
     assert nodes.wait() == [70] and "no majority" in nodes.log(1)
 
 
-@pytest.mark.parametrize(("failure", "count"), [("segv", 3), ("unfit", 2)])
-def test_a_spare_replaces_a_machine_that_failures_follow(make: Make, failure: str,
-                                                         count: int) -> None:
+@pytest.mark.parametrize("failure", ["segv", "unfit"])
+def test_a_spare_replaces_a_machine_that_failures_follow(make: Make, failure: str) -> None:
     nodes = make(4)
     nodes.options = ["--ranks", 3, "--spares", 1]
     nodes.program += ["at=2", "machine=m1", f"do={failure}"]
     nodes.start()
     wait_for(lambda: step(nodes.folder) > 5)
-    assert machines(nodes.folder) == ["m0", "m3", "m2"] and len(incarnations(nodes.folder)) == count
+    assert machines(nodes.folder) == ["m0", "m3", "m2"] and len(incarnations(nodes.folder)) == 3
     wait_for(lambda: ": drained" in sbx("status", nodes.store(1)).stdout)
-    why = "is short of memory" if failure == "unfit" else "is behind repeated failures"
-    assert f"{nodes.addresses[1][1]} {why}" in sbx("status", nodes.store(1)).stdout
+    why = "is short of memory" if failure == "unfit" else "was killed by SIGSEGV"
+    status = sbx("status", nodes.store(1)).stdout
+    assert "pointed at {}:{}".format(*nodes.addresses[1]) in status and why in status
 
 
 def test_a_silent_final_code_is_not_lost_among_the_failures_of_its_peers(make: Make) -> None:

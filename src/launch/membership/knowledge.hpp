@@ -30,8 +30,9 @@ enum class Trouble : std::uint8_t {
   crash,            ///< A rank failed.
   stall,            ///< No rank made progress.
   interference,     ///< A rank was killed or stopped from outside.
+  unfit,            ///< A rank failed, and blames its machine.
   migration,        ///< The ranks have saved, so as to go on with other machines.
-  unfit,            ///< The ranks say that a machine is at fault.
+  slow,             ///< The same, and they have found a machine slow.
   cut,              ///< Two live machines cannot reach each other.
   lost,             ///< A machine is silent, or was restarted.
   missing_holders,  ///< The restart needs pieces that an idle member may hold.

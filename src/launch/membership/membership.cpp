@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "launch/membership/seating.hpp"
 #include "launch/membership/verdict.hpp"
 #include "sbx/error.hpp"
 
@@ -202,9 +203,11 @@ void Membership::follow_view() {
   if (ranks_up_ && (!known_.running() || followed_ != view.round)) {
     if (followed_ == view.round && !pulses_.unfit.empty()) {
       known_.activity.unfit.insert(self_);
-      report({.trouble = Trouble::unfit,
+      const Seating seating(settings_, view.active);
+      report({.trouble = pulses_.migrating ? Trouble::slow : Trouble::unfit,
               .cause = settings_.members[self_] + " " + pulses_.unfit,
-              .where = self_});
+              .where = self_,
+              .rank = seating.first_rank(seating.seat_of(self_))});
     }
     ranks_up_ = false;
     effects_.stop_ranks(known_.report.ends_job() && known_.report.incarnation == followed_);

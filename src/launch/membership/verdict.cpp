@@ -28,9 +28,9 @@ bool are_few(const MemberSet& members, const View& view) {
   return 2 * members.common(view.active) <= view.active.size();
 }
 
-bool is_programs_fault(const Knowledge& known, Trouble trouble) {
+bool is_programs_fault(Trouble trouble) {
   return trouble == Trouble::bystander || trouble == Trouble::crash || trouble == Trouble::stall ||
-         !are_few(known.activity.unfit, known.view);
+         trouble == Trouble::unfit;
 }
 
 /// The crashes that drained a machine were its own, unless they follow the rank to the next one.
@@ -76,22 +76,22 @@ MemberSet accused(const Knowledge& known, const Report& report, const MemberSet&
 }
 
 /// A fault that follows one machine is that machine's, not the job's. So a member is drained when
-/// two failures in a row point at it, or when its own ranks say that it is unfit.
+/// two failures in a row point at it, or when the ranks have measured it and found it slow.
 void drain(const Settings& settings, const Knowledge& known, const Report& report,
            const MemberSet& named, View& next) {
   next.suspects = named.size() > 0 ? named : known.view.suspects;
   next.drained = known.view.drained;
   next.drained_for = known.view.drained_for;
   for (const MemberId member : named.list()) {
-    const bool unfit = known.activity.unfit.contains(member);
-    if (!unfit && !known.view.suspects.contains(member)) continue;
+    const bool reported = member == report.where;
+    const bool slow = reported && report.trouble == Trouble::slow;
+    if (!slow && !known.view.suspects.contains(member)) continue;
     next.drained.insert(member);
-    if (member == report.where && report.trouble == Trouble::crash)
-      next.drained_at_rank = report.rank;
-    next.drained_for =
-        unfit && report.where == member
-            ? next.cause
-            : fmt::format("{} is behind repeated failures", settings.members[member]);
+    if (reported && is_programs_fault(report.trouble)) next.drained_at_rank = report.rank;
+    next.drained_for = slow ? next.cause
+                            : fmt::format("two failures in a row pointed at {}; the last time, {}",
+                                          settings.members[member], next.cause)
+                                  .substr(0, kMaxText);
   }
 }
 
@@ -166,7 +166,7 @@ Proposal verdict(const Settings& settings, const Knowledge& known, JobId new_job
     next.saved_step = std::max(known.view.saved_step, activity.saved_step);
     const bool got_on =
         next.best_step > known.view.best_step || next.saved_step > known.view.saved_step;
-    const bool own_fault = is_programs_fault(known, report.trouble);
+    const bool own_fault = is_programs_fault(report.trouble);
     next.strikes =
         (got_on ? 0 : strikes_carried(known.view, report)) + (own_fault ? kStrikesPerFailure : 1);
     next.cause = report.cause.substr(0, kMaxText);

@@ -1,10 +1,12 @@
 """Machines that are alive and no good. Their faults must not become the job's."""
 import contextlib
+import errno
 import signal
 import time
 
 from tests.faults.harness import processes
 from tests.faults.harness.jobs import Nodes
+from tests.faults.harness.problem import STEPS
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios.registry import RUN_AGAIN, scenario
 
@@ -45,6 +47,18 @@ def short_of_memory(trial: Trial, machine: int, spares: int, megabytes: int) -> 
     trial.running()
     expect_drained(trial, machine)
     trial.expect_machines(3 + spares)
+    trial.finish()
+
+
+@scenario()
+def out_fails_on_one_machine(trial: Trial) -> None:
+    """All ranks fail together, though the fault is one machine's."""
+    trial.launch(Nodes, spares=1)
+    trial.running()
+    trial.note("--out fails on 0")
+    trial.probe.set("disk", "write outs/machine0/*", errno=errno.EIO)
+    trial.trap("saved", after=STEPS - 100)
+    expect_drained(trial, 0)
     trial.finish()
 
 

@@ -1,4 +1,7 @@
 // When a run saves, and when it stops.
+#include <random>
+
+#include "checkpoint/host/transport.hpp"
 #include "checkpointer_fixture.hpp"
 
 namespace sbx::checkpoint {
@@ -86,6 +89,13 @@ TEST_F(CheckpointerTest, PacingDoesNotMakeASaveMissItsDeadline) {
   setenv("SBX_SAVE_DEADLINE_S", "20", 1);
   Client client(MPI_COMM_WORLD, options_);
   unsetenv("SBX_SAVE_DEADLINE_S");
+  const auto noise = [] {
+    std::vector<std::byte> bytes(64 * Transport::kFrameBytes);
+    std::ranges::generate(
+        bytes, [random = std::mt19937(1)]() mutable { return static_cast<std::byte>(random()); });
+    return bytes;
+  };
+  client.checkpointer.protect(Bytes{"ballast", noise, [](std::span<const std::byte>) {}});
   client.restore();
   while (client.step < 128) client.take_step();
   comm::wait_until([&] {

@@ -170,9 +170,9 @@ class EdgeRoute final : public Route<T> {
         lines_(std::max(kernel_.room(), mix_.columns())),
         rows_(std::max({send_.rows(), receive_.columns() + kept_, mix_.rows()})),
         modes_(kernel_.modes()),
-        out_(context.exchanger.plan<T>(wiring.out, context.coding_for_modes<T>(axis))) {
+        out_(context.exchanger.plan<T>(wiring.out, context.coding<T>(axis))) {
     if (context.comm.all_reduce(mix_.rows(), MPI_MAX) > 0) {
-      back_ = context.exchanger.plan<T>(wiring.back, context.coding_for_modes<T>(axis));
+      back_ = context.exchanger.plan<T>(wiring.back, context.coding<T>(axis));
     }
     context.charge_cut();
   }

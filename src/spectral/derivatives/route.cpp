@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "codec/block/block_codec.hpp"
 #include "comm/machines.hpp"
 #include "run/access.hpp"
 #include "spectral/layout/lines.hpp"
@@ -52,8 +53,15 @@ Context::Context(Run& its_run, const Domain& domain)
 void Context::charge_cut() const { run::charge_bias(run, kBiasPerCut * cut); }
 
 template <class T>
-exchange::Coding<T> Context::coding_for_modes(int /*axis*/) const {
-  return {};
+exchange::Coding<T> Context::coding(std::optional<int> modes_along) const {
+  std::array<codec::Axis, 3> axes;
+  for (int axis = 0; axis < 3; ++axis)
+    axes.at(axis).scale = std::ranges::min(spacing) / spacing.at(axis);
+  if (modes_along) {
+    const auto [a, b] = across(*modes_along);
+    axes = {codec::Axis{codec::Axis::Kind::modes}, axes.at(a), axes.at(b)};
+  }
+  return {std::make_shared<codec::BlockCodec<T>>([axes](const codec::Site&) { return axes; })};
 }
 
 void Context::worked_on(std::int64_t values) {
@@ -68,8 +76,8 @@ std::unique_ptr<Route<T>> local_route(Context& context, const Term& term) {
   return std::make_unique<LocalRoute<T>>(context, term);
 }
 
-template exchange::Coding<float> Context::coding_for_modes(int) const;
-template exchange::Coding<double> Context::coding_for_modes(int) const;
+template exchange::Coding<float> Context::coding(std::optional<int>) const;
+template exchange::Coding<double> Context::coding(std::optional<int>) const;
 template std::unique_ptr<Route<float>> local_route(Context&, const Term&);
 template std::unique_ptr<Route<double>> local_route(Context&, const Term&);
 

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "comm/communicator.hpp"
@@ -27,9 +28,9 @@ class Context {
   /// Declares what `cut` does to one more term.
   void charge_cut() const;
 
-  /// For blocks whose axis 0 counts modes along `axis`, and whose others are the grid's.
+  /// For blocks of the grid, or else for planes of the modes along one axis.
   template <class T>
-  [[nodiscard]] exchange::Coding<T> coding_for_modes(int axis) const;
+  [[nodiscard]] exchange::Coding<T> coding(std::optional<int> modes_along) const;
 
   /// Runs `work`, and counts its time as the exchange's.
   template <class Work>

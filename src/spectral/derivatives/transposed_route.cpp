@@ -21,15 +21,12 @@ class TransposedRoute final : public Route<T> {
         trip_(plan_trip(context, term.axis, !run::is_exact(context.run))),
         whole_(context.symbol(term)),
         lines_(volume(trip_.lines.extent)),
-        out_(context.exchanger.plan<T>(trip_.out, {.whole_blocks = true})),
-        back_(
-            context.exchanger.plan<T>(reverse(trip_.out), {.whole_blocks = true, .adds = adds_})) {
+        out_(context.exchanger.plan<T>(trip_.out, in_stages(context.coding<T>({})))),
+        back_(context.exchanger.plan<T>(reverse(trip_.out), in_stages({.adds = adds_}))) {
     const auto& shares = context.exchanger.census(number(out_)).lossy_shares;
     if (run::is_exact(context.run) || std::ranges::max(shares) == 0) return;
     modes_.emplace(context, term, trip_, lines_);
-    auto coding = context.coding_for_modes<T>(axis_);
-    coding.whole_blocks = true;
-    modes_back_ = context.exchanger.plan<T>(modes_->layout(), coding);
+    modes_back_ = context.exchanger.plan<T>(modes_->layout(), in_stages(context.coding<T>(axis_)));
     context.exchanger.stand_in(number(*modes_back_), number(back_));
   }
 
@@ -72,6 +69,11 @@ class TransposedRoute final : public Route<T> {
   }
 
  private:
+  /// The blocks are cut into chunks already.
+  static exchange::Coding<T> in_stages(exchange::Coding<T> coding) {
+    coding.whole_blocks = true;
+    return coding;
+  }
   static std::size_t number(const Plan<T>& plan) { return exchange::Exchanger::number(plan); }
   static View<const T> read_only(View<T> view) { return {view.data, view.extent, view.stride}; }
 

@@ -114,7 +114,7 @@ extern "C" {
 /// See `sbx::exchange::kPreloadSymbol`. This library's own exchangers get nothing.
 [[gnu::visibility("default")]] sbx::exchange::Preload* sbx_preload_1() {
   if (preload::routes == nullptr || preload::inside) return nullptr;
-  return &preload::preload_for_runs(preload::routes->settings());
+  return &preload::preload_for_runs();
 }
 
 int PMPI_Init(int* argc, char*** argv) {

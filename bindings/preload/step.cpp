@@ -27,8 +27,6 @@ std::atomic<bool> added_noise;
 
 class ForRuns final : public exchange::Preload {
  public:
-  explicit ForRuns(const Settings& settings) : settings_(&settings) {}
-
   bool yield_to_run() override {
     run_began = true;
     return !added_noise;
@@ -37,12 +35,6 @@ class ForRuns final : public exchange::Preload {
     thread_local std::vector<MPI_Request> pending;
     step = {calls, &pending};
   }
-  [[nodiscard]] std::span<const exchange::Plane> planes() const override {
-    return settings_->planes;
-  }
-
- private:
-  const Settings* settings_;
 };
 
 int is_libsbx(dl_phdr_info* library, std::size_t /*size*/, void* /*state*/) {
@@ -85,8 +77,8 @@ int never_cancel(void* /*state*/, int /*complete*/) { return MPI_SUCCESS; }
 
 }  // namespace
 
-exchange::Preload& preload_for_runs(const Settings& settings) {
-  static auto* const preload = new ForRuns(settings);
+exchange::Preload& preload_for_runs() {
+  static auto* const preload = new ForRuns;
   return *preload;
 }
 

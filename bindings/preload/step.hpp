@@ -8,12 +8,11 @@
 
 #include "exchange/takeover/calls.hpp"
 #include "preload/call.hpp"
-#include "preload/settings.hpp"
 
 namespace sbx::preload {
 
-/// What a run finds. `settings` must outlive every run.
-exchange::Preload& preload_for_runs(const Settings& settings);
+/// What a run finds.
+exchange::Preload& preload_for_runs();
 
 /// Whether a run has begun or, as its library is loaded, may. Nothing else may then add noise.
 bool yields_to_runs();

@@ -4,13 +4,10 @@
 
 #include <mpi.h>
 
-#include <array>
 #include <compare>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <optional>
-#include <span>
 
 #include "sbx/plan.hpp"
 
@@ -18,9 +15,6 @@ namespace sbx::exchange {
 
 /// The `value_bytes` of `MPI_BYTE`, which may hold anything.
 constexpr int kUntyped = 1;
-
-/// Rows, and reals a row, of the planes that a block is made of though MPI sees it as flat.
-using Plane = std::array<std::int64_t, 2>;
 
 /// This rank's part in a collective all-to-all.
 struct AllToAll {
@@ -83,7 +77,6 @@ class Preload {
   virtual bool yield_to_run() = 0;
   /// This thread's calls go to `step` from now on. Null means that no step is under way.
   virtual void hand_calls_to(StepCalls* step) = 0;
-  [[nodiscard]] virtual std::span<const Plane> planes() const = 0;
 };
 
 /// A function of the preload library that returns its `Preload*`, or null if it is switched off.

@@ -51,7 +51,7 @@ void Collectives::note(const AllToAll& call, std::span<const int> members) {
   }
 }
 
-void Collectives::adopt(std::span<const Plane> planes) {
+void Collectives::adopt() {
   const auto& comm = planner_->context().comm;
   script_.clear();
   plans_.clear();
@@ -68,7 +68,7 @@ void Collectives::adopt(std::span<const Plane> planes) {
   comm.start_all_reduce(std::span(evidence), MPI_BOR).wait();
   comm.start_all_reduce(std::span(balance), MPI_SUM).wait();
   for (std::size_t n = 0; n < count; ++n) {
-    auto plan = balance[n] == 0 ? plan_for(noted_[n], evidence[n], planes) : nullptr;
+    auto plan = balance[n] == 0 ? plan_for(noted_[n], evidence[n]) : nullptr;
     if (!plan) continue;
     if (const Place& place = noted_[n].place; n < own) {
       script_[place] = {noted_[n].arguments, plan.get()};
@@ -80,15 +80,14 @@ void Collectives::adopt(std::span<const Plane> planes) {
   matched_ = script_.size();
 }
 
-std::unique_ptr<Pipeline> Collectives::plan_for(const Noted& call, int evidence,
-                                                std::span<const Plane> planes) {
+std::unique_ptr<Pipeline> Collectives::plan_for(const Noted& call, int evidence) {
   const auto& comm = planner_->context().comm;
   const int value_bytes = value_bytes_from(evidence);
   if (value_bytes == 0 || (evidence & kCoded) == 0) return nullptr;
   Layout counted = call.layout;
   const bool sound = recount(counted, call.value_bytes, value_bytes) && !overlap(counted.receive);
   if (comm.all_reduce(sound ? 1 : 0, MPI_MIN) == 0) return nullptr;
-  const auto layout = with_common_shapes(comm, std::move(counted), planes);
+  const auto layout = with_common_shapes(comm, std::move(counted));
   if (!layout) return nullptr;
   return scripted_plan(*planner_, {.agreed = agree_on(comm, *layout, value_bytes),
                                    .value_bytes = value_bytes,

@@ -23,7 +23,7 @@ class Collectives {
   /// call.
   bool take(const AllToAll& call, bool wanted);
   /// Collective. Makes the calls noted in this step the script.
-  void adopt(std::span<const Plane> planes);
+  void adopt();
   /// Returns how the step departed from the script.
   Departures end_step();
 
@@ -49,8 +49,7 @@ class Collectives {
     Pipeline* plan = nullptr;
   };
 
-  std::unique_ptr<Pipeline> plan_for(const Noted& call, int evidence,
-                                     std::span<const Plane> planes);
+  std::unique_ptr<Pipeline> plan_for(const Noted& call, int evidence);
   static bool exchange(const AllToAll& call, bool as_scripted, Pipeline& plan);
 
   Planner* planner_;

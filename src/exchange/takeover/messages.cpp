@@ -84,7 +84,7 @@ void Messages::finish() {
   for (Courier& courier : couriers_) courier.end();
 }
 
-void Messages::adopt(std::span<const Plane> planes) {
+void Messages::adopt() {
   couriers_.clear();
   for (Half* half : {&out_, &in_}) {
     half->script.clear();
@@ -95,7 +95,7 @@ void Messages::adopt(std::span<const Plane> planes) {
   if (std::ranges::count(value_bytes, 0) == std::ssize(value_bytes)) return;
   match_ends();
   for (std::int64_t round = 0; round < std::ssize(value_bytes); ++round) {
-    if (value_bytes[round] > 0) plan_round(round, value_bytes[round], planes);
+    if (value_bytes[round] > 0) plan_round(round, value_bytes[round]);
   }
   for (Half* half : {&out_, &in_}) half->matched = half->script.size();
 }
@@ -134,13 +134,13 @@ void Messages::match_ends() {
   for (Noted& sent : out_.noted) sent.round = offers.at(sent.peer).at(next[sent.peer]++).round;
 }
 
-void Messages::plan_round(std::int64_t round, int value_bytes, std::span<const Plane> planes) {
+void Messages::plan_round(std::int64_t round, int value_bytes) {
   const auto& comm = planner_->context().comm;
   Layout layout;
   for (const auto& [half, blocks] : {std::pair(&out_, &layout.send), {&in_, &layout.receive}}) {
     for (const Noted& noted : half->noted) {
       if (noted.round != round) continue;
-      const Index3 extent = flat_extent(noted.terms.bytes / value_bytes, planes);
+      const Index3 extent{1, 1, noted.terms.bytes / value_bytes};
       blocks->push_back({noted.peer, 0, extent, dense_strides(extent)});
     }
   }

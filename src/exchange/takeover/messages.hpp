@@ -37,7 +37,7 @@ class Messages {
   /// Waits for the messages that were taken.
   void finish();
   /// Collective. Makes the calls noted in this step the script.
-  void adopt(std::span<const Plane> planes);
+  void adopt();
   /// Returns how the step departed from the script.
   Departures end_step();
 
@@ -89,7 +89,7 @@ class Messages {
   std::vector<int> type_rounds();
   /// Collective. Leaves a round only to the messages whose ends agree, and tells it to receivers.
   void match_ends();
-  void plan_round(std::int64_t round, int value_bytes, std::span<const Plane> planes);
+  void plan_round(std::int64_t round, int value_bytes);
 
   Planner* planner_;
   Half out_;

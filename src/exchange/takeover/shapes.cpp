@@ -23,6 +23,13 @@ Shape shape_of(const Block& block) {
 
 bool is_flat(const Shape& shape) { return shape.extent[2] == volume(shape.extent); }
 
+Index3 flat_extent(std::int64_t values, std::span<const Plane> planes) {
+  for (const auto [rows, reals] : planes) {
+    if (values % (rows * reals) == 0) return {values / (rows * reals), rows, reals};
+  }
+  return {1, 1, values};
+}
+
 /// Both ends of a block compute this, from the same arguments.
 std::optional<Index3> common_extent(const Shape& sent, const Shape& received,
                                     std::span<const Plane> planes) {
@@ -81,13 +88,6 @@ int evidence_as(const std::byte* array, const Block& bytes, int against) {
 }
 
 }  // namespace
-
-Index3 flat_extent(std::int64_t values, std::span<const Plane> planes) {
-  for (const auto [rows, reals] : planes) {
-    if (values % (rows * reals) == 0) return {values / (rows * reals), rows, reals};
-  }
-  return {1, 1, values};
-}
 
 std::optional<Layout> with_common_shapes(const comm::Communicator& comm, Layout layout,
                                          std::span<const Plane> planes) {

@@ -98,8 +98,8 @@ void Takeover::finish() {
 }
 
 void Takeover::adopt() {
-  collectives_.adopt(preload_->planes());
-  messages_.adopt(preload_->planes());
+  collectives_.adopt();
+  messages_.adopt();
   plans_.clear();
   collectives_.list_plans(plans_);
   messages_.list_plans(plans_);

@@ -17,7 +17,6 @@ constexpr Level kRaw = std::nullopt;
 constexpr Level kQuick = codec::Effort::quick;
 constexpr Level kFull = codec::Effort::full;
 
-constexpr int kRoundSteps = 8;
 constexpr double kRawBytes = 2.5e6;
 constexpr std::array kLinksMbS{25.0, 60.0, 200.0, 500.0, 1000.0, 2000.0, 20'000.0};
 
@@ -57,10 +56,10 @@ class Simulation {
       if (skipped_++ < policy_.rounds_to_skip()) continue;
       skipped_ = 0;
       seen.step_s *= noise_(random_);
-      std::optional<double> link;
+      std::optional<LinkTiming> link;
       if (policy_.wants_link_timed(seen)) {
-        link = world.link_s_per_byte() * std::pow(noise_(random_), 10);
-        total_s += 3e-3 + world.latency_s;
+        link = {world.link_s_per_byte() * std::pow(noise_(random_), 10), 3e-3 + world.latency_s};
+        total_s += link->cost_s;
       }
       policy_.observe(seen, link);
     }
@@ -132,7 +131,7 @@ std::vector<Level> levels_after(const World& world, std::initializer_list<double
     seen.step_s *= slowdown;
     const double misread = slowdown > 1 ? 100 : 1;
     policy.observe(seen, policy.wants_link_timed(seen)
-                             ? std::optional(misread * world.link_s_per_byte())
+                             ? std::optional(LinkTiming{misread * world.link_s_per_byte()})
                              : std::nullopt);
     levels.push_back(policy.setting().effort);
   }

@@ -43,11 +43,10 @@ void Chooser::share() {
 void Chooser::decide() {
   sharing_.wait();
   const auto seen = std::bit_cast<Observation>(shared_);
-  std::optional<double> link_s_per_byte;
-  if (policy_.wants_link_timed(seen)) link_s_per_byte = link_timer_.seconds_per_byte();
-  log_.write(context_->first_step + steps_done_, policy_.setting(), seen,
-             link_s_per_byte.has_value());
-  policy_.observe(seen, link_s_per_byte);
+  std::optional<LinkTiming> link;
+  if (policy_.wants_link_timed(seen)) link = link_timer_.time();
+  log_.write(context_->first_step + steps_done_, policy_.setting(), seen, link.has_value());
+  policy_.observe(seen, link);
   context_->setting = policy_.setting();
   steps_to_skip_ = policy_.rounds_to_skip() * std::int64_t{kRoundSteps};
 }

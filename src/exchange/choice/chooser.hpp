@@ -24,8 +24,7 @@ class Chooser {
 
  private:
   /// In a round's first step the setting takes hold, and in its last two the figures travel.
-  static constexpr std::size_t kMeasuredSteps = 5;
-  static constexpr std::size_t kRoundSteps = 8;
+  static constexpr int kMeasuredSteps = 5;
   using Figures = std::array<double, sizeof(Observation) / sizeof(double)>;
 
   void share();
@@ -37,7 +36,7 @@ class Chooser {
   RoundLog log_;
   std::int64_t steps_done_ = 0;
   std::int64_t steps_to_skip_ = 0;
-  std::size_t step_ = 0;  ///< Within the round.
+  int step_ = 0;  ///< Within the round.
   Stopwatch watch_;
   std::array<Figures, kMeasuredSteps> steps_{};
   Figures shared_{};

@@ -61,8 +61,8 @@ double LinkTimer::hop_s(const Placement& placement) const {
 }
 
 double LinkTimer::first_seconds_per_byte() {
-  const double first = seconds_per_byte();
-  return std::min(first, seconds_per_byte());
+  const double first = time().s_per_byte;
+  return std::min(first, time().s_per_byte);
 }
 
 LinkTimer::Traffic LinkTimer::far_traffic(const std::vector<Block>& blocks,
@@ -77,17 +77,19 @@ LinkTimer::Traffic LinkTimer::far_traffic(const std::vector<Block>& blocks,
   return traffic;
 }
 
-double LinkTimer::seconds_per_byte() {
+LinkTiming LinkTimer::time() {
   comm_->barrier();
   // Every effort pays for the messages themselves. The lesser of two timings is safe from a hiccup.
   const double now_s = rehearse(0);
   const double overhead_s = std::min(now_s, std::exchange(last_overhead_s_, now_s));
   const double most_bytes = std::clamp(all_bytes_, kBytesPastABurst, kMostBytes);
-  while (true) {
+  // The barrier and each sum take about as long as the empty exchange.
+  for (double cost_s = 3 * overhead_s;;) {
     const double bytes = bytes_;
     const double seconds = std::max(rehearse(bytes / all_bytes_) - overhead_s, 0.0);
+    cost_s += seconds + 2 * overhead_s;
     if (seconds > 2 * kGrowth * kLongEnoughS) bytes_ = std::max(bytes / kGrowth, kFirstBytes);
-    if (seconds >= kLongEnoughS || bytes >= most_bytes) return seconds / bytes;
+    if (seconds >= kLongEnoughS || bytes >= most_bytes) return {seconds / bytes, cost_s};
     bytes_ = std::min(bytes * kGrowth, most_bytes);
   }
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "comm/communicator.hpp"
+#include "exchange/choice/policy.hpp"
 #include "exchange/layout/chunks.hpp"
 
 namespace sbx::exchange {
@@ -17,7 +18,7 @@ class LinkTimer {
             int value_bytes, const Layout* parcels);
 
   /// Collective, and the same on every rank: the time for each byte that the busiest rank sends.
-  double seconds_per_byte();
+  LinkTiming time();
   /// The better of two timings, for when there are no steps yet to show up a hiccup.
   double first_seconds_per_byte();
   /// The time that one message may take between machines.

@@ -15,7 +15,8 @@ constexpr double kDoubt = 1.5;
 constexpr double kFading = 0.02;
 constexpr std::int64_t kSkippedWhenSettled = 2;
 /// A faster link does not show in compressed steps, so it is looked for. A slower one always shows.
-constexpr std::int64_t kRoundsBetweenTimings = 9;
+constexpr double kLeastRoundsBetweenTimings = 9;
+constexpr double kMostTimingShare = 0.005;
 
 /// Goes by ratio. Like all here, it rounds alike on every rank's CPU, which `pow` would not.
 void fade(double& belief, double hope) {
@@ -45,16 +46,17 @@ std::int64_t Policy::rounds_to_skip() const {
 }
 
 bool Policy::wants_link_timed(const Observation& seen) const {
-  const bool due = choice_ != raw && rounds_since_timing_ >= kRoundsBetweenTimings;
+  const bool due = choice_ != raw && rounds_to_timing_ <= 0;
   return seen.bytes_raw > 0 && (due || seen.step_s > kDoubt * best_step_s_);
 }
 
-void Policy::observe(const Observation& seen, std::optional<double> link_s_per_byte) {
+void Policy::observe(const Observation& seen, std::optional<LinkTiming> link) {
   if (seen.bytes_sent <= 0 || seen.step_s <= 0) return;
-  best_step_s_ = link_s_per_byte ? seen.step_s : std::min(best_step_s_, seen.step_s);
-  if (link_s_per_byte) {
-    link_s_per_byte_ = *link_s_per_byte;
-    rounds_since_timing_ = 0;
+  best_step_s_ = link ? seen.step_s : std::min(best_step_s_, seen.step_s);
+  if (link) {
+    link_s_per_byte_ = link->s_per_byte;
+    rounds_to_timing_ = std::max(kLeastRoundsBetweenTimings,
+                                 link->cost_s / (kMostTimingShare * kRoundSteps * seen.step_s));
   }
   learn(seen);
   switch_.reset();
@@ -62,7 +64,7 @@ void Policy::observe(const Observation& seen, std::optional<double> link_s_per_b
     switch_ = {choice_, seen.step_s};
     choice_ = next;
   }
-  rounds_since_timing_ += 1 + rounds_to_skip();
+  rounds_to_timing_ -= static_cast<double>(1 + rounds_to_skip());
 }
 
 void Policy::learn(const Observation& seen) {

@@ -16,6 +16,8 @@
 
 namespace sbx::exchange {
 
+constexpr int kRoundSteps = 8;
+
 /// How chunks go for now.
 struct Setting {
   std::optional<codec::Effort> effort = codec::Effort::full;  ///< Nothing means raw.
@@ -33,6 +35,11 @@ struct Observation {
   double bytes_sent = 0;
 };
 
+struct LinkTiming {
+  double s_per_byte = 0;
+  double cost_s = 0;  ///< What the timing itself took.
+};
+
 class Policy {
  public:
   explicit Policy(double link_s_per_byte);
@@ -46,7 +53,7 @@ class Policy {
   /// Whether the link should be timed before `observe`.
   [[nodiscard]] bool wants_link_timed(const Observation& seen) const;
   /// Ends the round that ran with `setting`.
-  void observe(const Observation& seen, std::optional<double> link_s_per_byte);
+  void observe(const Observation& seen, std::optional<LinkTiming> link);
 
  private:
   enum Choice : std::uint8_t { raw, quick, full };
@@ -71,8 +78,8 @@ class Policy {
   double link_s_per_byte_;
   std::array<Belief, kChoices.size()> beliefs_{hope(raw), hope(quick), hope(full)};
   std::optional<Switch> switch_;  ///< If the round under way is the first since.
-  std::int64_t rounds_since_timing_ = 0;
-  double best_step_s_ = 0;  ///< Since then.
+  double rounds_to_timing_ = 0;
+  double best_step_s_ = 0;  ///< Since the last timing.
 };
 
 }  // namespace sbx::exchange

@@ -102,13 +102,29 @@ struct Belief {
   }
 };
 
+/// Calls `visit(receiver, digest)` for each of this rank's beliefs. Matching ones cancel under xor.
+template <class Visit>
+void for_each_belief(const Layout& layout, int rank, int value_bytes, const Visit& visit) {
+  for (const auto* blocks : {&layout.send, &layout.receive}) {
+    for (auto block = blocks->begin(); block != blocks->end();) {
+      const auto [sender, receiver] =
+          blocks == &layout.send ? std::pair(rank, block->peer) : std::pair(block->peer, rank);
+      const Belief belief(*blocks, block->peer, sender, value_bytes);
+      visit(receiver, base::checksum(std::as_bytes(std::span(&receiver, 1)), belief.digest));
+      block += belief.blocks;
+    }
+  }
+}
+
 /// The first rank that expects other blocks than it is sent, or the number of ranks.
 int first_misled_rank(const comm::Communicator& comm, const Layout& layout, int value_bytes) {
+  std::uint64_t all = 0;
+  for_each_belief(layout, comm.rank(), value_bytes, [&](int, std::uint64_t one) { all ^= one; });
+  if (comm.all_reduce(all, MPI_BXOR) == 0) return comm.size();
+
   std::vector<std::uint64_t> balance(comm.size());
-  for (int peer = 0; peer < comm.size(); ++peer) {
-    balance[peer] ^= Belief(layout.send, peer, comm.rank(), value_bytes).digest;
-    balance[comm.rank()] ^= Belief(layout.receive, peer, peer, value_bytes).digest;
-  }
+  for_each_belief(layout, comm.rank(), value_bytes,
+                  [&](int receiver, std::uint64_t one) { balance[receiver] ^= one; });
   comm.start_all_reduce(std::span(balance), MPI_BXOR).wait();
   const auto first = std::ranges::find_if(balance, [](std::uint64_t sum) { return sum != 0; });
   return static_cast<int>(first - balance.begin());

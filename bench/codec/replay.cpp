@@ -37,8 +37,8 @@ struct Tally {
   double values = 0;
   double bytes = 0;
   double spent = 0;
-  double encode_s = 0;
-  double decode_s = 0;
+  std::vector<double> encode_s;  // Of each step.
+  std::vector<double> decode_s;
 };
 
 template <class Work>
@@ -88,15 +88,15 @@ void replay(const Settings& settings) {
     if (step == steps - kTimedSteps) tally = {};
     read<float>(file, recorded);
     for (auto& field : fields) field.assign(recorded.begin(), recorded.end());
-    tally.encode_s += seconds_for([&] {
+    tally.encode_s.push_back(seconds_for([&] {
       for (int i = 0; i < std::ssize(links); ++i) {
         const Box box{{i % blocks * geometry.extent[0], 0, 0}, geometry.extent};
         links[i].encode(dense_view<const T>(fields[i / blocks], grid).part(box), order);
       }
-    });
-    tally.decode_s += seconds_for([&] {
+    }));
+    tally.decode_s.push_back(seconds_for([&] {
       for (auto& link : links) link.decode();
-    });
+    }));
     for (const auto& link : links) {
       tally.values += values;
       tally.bytes += static_cast<double>(link.payload.size());
@@ -105,10 +105,15 @@ void replay(const Settings& settings) {
       }
     }
   }
-  const double gigabytes = 1e-9 * tally.values * sizeof(T);
-  fmt::print("{:.3f} bits, charged {:.2f} of the noise, {:.2f} / {:.2f} GB/s\n",
-             8 * tally.bytes / tally.values, tally.spent / tally.values, gigabytes / tally.encode_s,
-             gigabytes / tally.decode_s);
+  const double gigabytes = 1e-9 * tally.values * sizeof(T) / kTimedSteps;
+  const auto speed = [&](const std::vector<double>& times_s) {
+    return fmt::format("{:.2f} GB/s (best {:.2f})",
+                       gigabytes * kTimedSteps / std::reduce(times_s.begin(), times_s.end()),
+                       gigabytes / std::ranges::min(times_s));
+  };
+  fmt::print("{:.3f} bits, charged {:.2f} of the noise, encode {}, decode {}\n",
+             8 * tally.bytes / tally.values, tally.spent / tally.values, speed(tally.encode_s),
+             speed(tally.decode_s));
 }
 
 }  // namespace

@@ -81,7 +81,16 @@ HWY_INLINE V nearest(V values) {
   return hn::Round(values);
 }
 
-HWY_INLINE Ints to_ints(Floats values) { return hn::NearestInt(values); }
+/// They must be in range. Highway's own also saturates, in three more instructions.
+HWY_INLINE Ints to_ints(Floats values) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  return Ints{_mm512_cvtps_epi32(values.raw)};
+#elif HWY_ARCH_X86 && HWY_TARGET == HWY_AVX2
+  return Ints{_mm256_cvtps_epi32(values.raw)};
+#else
+  return hn::NearestInt(values);
+#endif
+}
 
 #endif
 

@@ -24,10 +24,10 @@ class Stage {
  public:
   Stage() = default;
   HWY_INLINE Stage(const Past& past, int m)
-      : words_(past.words[past.fields[m].word].data()),
-        mask_(all(past.fields[m].mask)),
-        step_(all(past.fields[m].step)),
-        offset_(all(past.fields[m].offset)) {}
+      : words_(past.words[past.word[m]].data()),
+        mask_(all(past.mask[m])),
+        step_(all(past.step[m])),
+        offset_(all(past.offset[m])) {}
 
   [[nodiscard]] HWY_INLINE Floats at(std::ptrdiff_t i) const {
     return fused(hn::ConvertTo(kF, hn::And(load(words_ + i), mask_)), step_, offset_);
@@ -71,21 +71,20 @@ std::uint32_t run_filter(Group& group, std::uint64_t key, const Past& past, cons
   for (std::ptrdiff_t i = 0, count = group.count; i < count; i += kN) {
     const auto offset = kSubtract ? load(&group.dither[i]) : dither(kF, key, i);
     if constexpr (!kSubtract) store(offset, &group.dither[i]);
-    auto prediction = offset;
     Floats old[kMaxOrder];
-    SBX_UNROLL for (int m = kOrder - 1; m >= 0; --m) {
-      old[m] = stages[m].at(i);
-      prediction = fused(k[m], old[m], prediction);
-    }
-    const auto points = join<kSubtract>(group, i, prediction);
-    total += points;
-    auto forward = hn::ConvertTo(kF, hn::BitCast(kI, points)) - offset;
-    auto backward = forward;
+    Floats prediction[kMaxOrder + 1]{offset};  // By the first m stages.
     SBX_UNROLL for (int m = 0; m < kOrder; ++m) {
+      old[m] = stages[m].at(i);
+      prediction[m + 1] = fused(k[m], old[m], prediction[m]);
+    }
+    const auto points = join<kSubtract>(group, i, prediction[kOrder]);
+    total += points;
+    const auto point = hn::ConvertTo(kF, hn::BitCast(kI, points));
+    SBX_UNROLL for (int m = 0; m < kOrder; ++m) {
+      const auto backward =
+          m == 0 ? point - offset : fused<-1>(k[m - 1], point - prediction[m - 1], old[m - 1]);
       peaks[m] = hn::Max(peaks[m], hn::Abs(backward));
       store(backward, &present.errors[m][i]);
-      backward = fused<-1>(k[m], forward, old[m]);
-      forward = fused<-1>(k[m], old[m], forward);
     }
   }
   SBX_UNROLL for (int m = 0; m < kOrder; ++m) present.largest[m] = max_of(peaks[m]);
@@ -175,6 +174,15 @@ HWY_EXPORT(points_of_residuals);
 HWY_EXPORT(pack_errors);
 HWY_EXPORT(fit_lattice);
 
+namespace {
+
+// So that a prediction always fits an integer.
+constexpr float kLargestStage = 0x1.fp28F;
+
+float power_of_two(int exponent) { return std::bit_cast<float>((127 + exponent) << 23); }
+
+}  // namespace
+
 std::uint32_t subtract_prediction(Group& group, const Past& past, const Filter& filter,
                                   Present& present) {
   return HWY_DYNAMIC_DISPATCH(residuals_of_points)(group, 0, past, filter, present);
@@ -186,20 +194,24 @@ std::uint32_t add_prediction(Group& group, std::uint64_t key, const Past& past,
 }
 
 Steps remember(const Present& present, const Filter& filter, int count, std::byte* packed) {
-  Steps steps{};
-  Steps gains{};
-  for (int m = 0; m < filter.order; ++m) {
-    const float top_level = static_cast<float>(1 << filter.width[m]) / 2 - 0.75F;
-    gains[m] = top_level / std::max(present.largest[m], 0x1p-10F);
-    steps[m] = 1 / gains[m];
-  }
+  if (filter.order == 0) return {};
   const auto words = filter.words();
-  const std::array<int, 3> ends{0, words.first_stages, filter.order};
-  for (int word = 0; word < 2 && words.width[word] > 0; ++word) {
-    const int m = ends[word];
-    const auto errors = std::span(present.errors).subspan(m, ends[word + 1] - m);
-    HWY_DYNAMIC_DISPATCH(pack_errors)(errors, &gains[m], &filter.width[m], count, packed);
-    packed += packed_bytes(words.width[word], count);
+  Steps steps;
+  Steps gains;
+  int first = 0;
+  for (int m = 0; m < kMaxOrder; ++m) {
+    const float top_level = power_of_two(filter.width[m] - 1) - 0.75F;
+    const float largest = std::max(present.largest[m], 0x1p-10F);
+    gains[m] = top_level / largest;
+    steps[m] = m < filter.order ? largest / top_level : 0;
+    first += m < filter.order ? 1 - words.of(m) : 0;
+  }
+  const auto errors = std::span(present.errors).first(filter.order);
+  const auto pack = HWY_DYNAMIC_DISPATCH(pack_errors);
+  pack(errors.first(first), gains.data(), filter.width.data(), count, packed);
+  if (first < filter.order) {
+    packed += packed_bytes(words.width[0], count);
+    pack(errors.subspan(first), &gains[first], &filter.width[first], count, packed);
   }
   return steps;
 }
@@ -207,20 +219,18 @@ Steps remember(const Present& present, const Filter& filter, int count, std::byt
 void recall(const std::byte* packed, const Filter& filter, const Steps& steps, float rescale,
             int count, Past& past) {
   const auto words = filter.words();
+  past.order = filter.order;
+  for (int m = 0; m < kMaxOrder; ++m) {
+    const int shift = words.width[0] + words.of(m) * words.width[1] - words.ends[m];
+    const float step = std::min(kLargestStage * power_of_two(1 - filter.width[m]), steps[m] * rescale);
+    past.word[m] = words.of(m);
+    past.mask[m] = ((1 << filter.width[m]) - 1) << shift;
+    past.step[m] = step * power_of_two(-shift);
+    past.offset[m] = -step * power_of_two(filter.width[m] - 1);
+  }
   for (int word = 0; word < 2 && words.width[word] > 0; ++word) {
     unpack_run(packed, count, {0, words.width[word]}, past.words[word]);
     packed += packed_bytes(words.width[word], count);
-  }
-  past.order = filter.order;
-  past.fields = {};
-  auto below = words.width;
-  for (int m = 0; m < filter.order; ++m) {
-    const int word = m < words.first_stages ? 0 : 1;
-    const int levels = 1 << filter.width[m];
-    const int shift = below[word] -= filter.width[m];
-    const float step = steps[m] * rescale;
-    past.fields[m] = {word, (levels - 1) << shift, step / static_cast<float>(1 << shift),
-                      -step * static_cast<float>(levels >> 1)};
   }
 }
 

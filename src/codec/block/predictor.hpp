@@ -23,24 +23,27 @@ inline constexpr float kReflectionUnit = 1.0F / 32767;
 struct Filter {
   std::uint8_t order = 0;
   bool shaped = false;                               ///< From the next step on.
-  std::array<std::uint8_t, kMaxOrder> width{};       ///< The bits that a value of b[m] keeps.
+  std::array<std::uint8_t, kMaxOrder> width{};       ///< The bits that a value of b[m] keeps, or 0.
   std::array<std::int16_t, kMaxOrder> reflection{};  ///< k[m], in `kReflectionUnit`.
 
   friend bool operator==(const Filter&, const Filter&) = default;
 
-  /// A coefficient's stages share two words. The first takes as many as fit.
+  /// A coefficient's stages share two words. The first takes as many as fit, from its top down.
   struct Words {
-    int first_stages = 0;
     std::array<int, 2> width{};
+    std::array<int, kMaxOrder> ends{};  ///< Of each stage, in bits from the first one's start.
+
+    [[nodiscard]] int of(int stage) const { return ends[stage] > kWordBits ? 1 : 0; }
   };
 
   [[nodiscard]] Words words() const {
     Words words;
-    for (int m = 0; m < order; ++m) {
-      const bool fits = words.first_stages == m && words.width[0] + width[m] <= kWordBits;
-      words.first_stages += fits ? 1 : 0;
-      words.width[fits ? 0 : 1] += width[m];
+    int end = 0;
+    for (int m = 0; m < kMaxOrder; ++m) {
+      words.ends[m] = end += width[m];
+      words.width[0] = end > kWordBits ? words.width[0] : end;
     }
+    words.width[1] = end - words.width[0];
     return words;
   }
 
@@ -56,16 +59,12 @@ using Steps = std::array<float, kMaxOrder>;
 
 /// The b[m] of the step before. Those from `order` on come out as zero.
 struct Past {
-  /// `b[m] = (words[word] & mask) * step + offset`.
-  struct Field {
-    int word = 0;
-    std::int32_t mask = 0;
-    float step = 0;
-    float offset = 0;
-  };
-
   int order = 0;
-  std::array<Field, kMaxOrder> fields;
+  /// `b[m] = (words[word[m]] & mask[m]) * step[m] + offset[m]`.
+  std::array<int, kMaxOrder> word{};
+  std::array<std::int32_t, kMaxOrder> mask{};
+  Steps step{};
+  Steps offset{};
   std::array<Run<std::int32_t>, 2> words{};
 };
 

@@ -17,7 +17,8 @@ struct alignas(64) Run : std::array<T, kGroupSize> {};
 
 /// A short run ends with the last row of words that it uses.
 constexpr std::size_t packed_bytes(int width, int count = kGroupSize) {
-  return round_up(round_up(count, kLanes) / kLanes * width, 32) / 8 * kLanes;
+  const auto rows = (static_cast<unsigned>(count) + kLanes - 1) / kLanes;
+  return std::size_t{(rows * width + 31) / 32} * sizeof(std::uint32_t) * kLanes;
 }
 
 /// The integers from `least` to `least + 2^width - 1`, modulo 2^32.

@@ -20,6 +20,7 @@ struct Settings {
   std::string file;
   Index3 block{32, 32, 32};
   int copies = 1;
+  int passes = 1;
   double memory_bits = 32;
   double coarser = 1;
   Effort effort = Effort::full;
@@ -84,8 +85,11 @@ void replay(const Settings& settings) {
   std::vector<float> recorded(volume(grid));
   std::vector<std::vector<T>> fields(settings.copies);
   Tally tally;
-  for (int step = 0; step < steps; ++step) {
-    if (step == steps - kTimedSteps) tally = {};
+  const auto first = file.tellg();
+  for (std::int64_t step = 0; step < settings.passes * steps; ++step) {
+    if (step == settings.passes * steps - kTimedSteps) tally = {};
+    const auto at = step / steps % 2 == 0 ? step % steps : steps - 1 - step % steps;
+    file.seekg(first + static_cast<std::streamoff>(at * recorded.size() * sizeof(float)));
     read<float>(file, recorded);
     for (auto& field : fields) field.assign(recorded.begin(), recorded.end());
     tally.encode_s.push_back(seconds_for([&] {
@@ -125,6 +129,7 @@ int main(int argc, char** argv) {
   app.add_option("record", settings.file)->required()->check(CLI::ExistingFile);
   app.add_option("--block", settings.block, "A block's extent");
   app.add_option("--copies", settings.copies, "Of the field, to put it past the caches");
+  app.add_option("--passes", settings.passes, "Through the record, forwards and backwards in turn");
   app.add_option("--memory-bits", settings.memory_bits, "For each value, at each end");
   app.add_option("--coarser", settings.coarser, "Multiplies the noise");
   app.add_option("--effort", settings.effort, "0 lossless, 1 quick, 2 full");

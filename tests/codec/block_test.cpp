@@ -46,6 +46,7 @@ std::vector<T> hard_data(std::mt19937& random, const Index3& extent, double ampl
 
 Geometry any_geometry(std::mt19937& random, const Index3& extent) {
   Geometry geometry{extent};
+  if (random() % 4 == 0) return {extent, {}, Geometry::Place()};
   for (int axis = 0; axis < 3; ++axis) {
     if (random() % 3 == 0) geometry.axes[axis] = spectral_axis(extent[axis], random() % 2);
   }
@@ -68,7 +69,7 @@ TYPED_TEST(Block, EveryBlockMeetsItsBoundsWhateverItsShapeAndScale) {
     const double amplitude = amplitudes[trial % 2 == 0 ? 0 : random() % amplitudes.size()];
     Request request{kLossyEfforts[random() % 2], {amplitude * std::pow(1e-10, uniform(random))}};
     if (trial % 3 == 0) request.max_error = request.noise.rms * 10 * uniform(random);
-    for (int step = 0; step < 6; ++step) {
+    for (int step = 0; step < (trial % 4 == 0 ? 14 : 5); ++step) {
       request.memory_bytes = random() % (8 * volume(extent));
       const auto values = hard_data<TypeParam>(random, extent, amplitude, step);
       auto foreseen = values;

@@ -14,7 +14,7 @@ namespace {
 
 constexpr auto kGoldenFile = SBX_GOLDEN_FOLDER "/blocks.tape";
 constexpr int kSteps = 14;
-constexpr std::uint64_t kDeliveredChecksum = 16137583185180035194U;
+constexpr std::uint64_t kDeliveredChecksum = 14939103539095685320U;
 
 // Rounded, so that the last bits of the C library's cosine do not matter.
 template <class T>
@@ -36,8 +36,8 @@ void record(Link<T>& link, int step, base::ByteWriter& out) {
 }
 
 std::vector<std::byte> record_tape() {
-  Link<float> floats(tape_geometry());
-  Link<double> doubles(tape_geometry());
+  Link<float> floats(tape_geometry<float>());
+  Link<double> doubles(tape_geometry<double>());
   std::vector<std::byte> tape;
   base::ByteWriter out(tape);
   for (int step = 1; step <= kSteps; ++step) {

@@ -73,6 +73,28 @@ TEST(Weights, NoiseIsLouderWhereTheConvolutionIsBlindAndHarmsNoMore) {
   EXPECT_NEAR(squares / gain / volume(kBlock) / link.charge(), 1, 0.05);
 }
 
+// Waves along axes 0 and 1, with a spectrum that falls steeply along axis 2.
+std::vector<float> half_transformed(int step) {
+  auto values = Waves(5).at<float>(kBlock, step);
+  std::mt19937 random(1);
+  std::vector<float> sizes(kBlock[2]);
+  for (int k = 0; k < kBlock[2]; ++k) sizes[k] = std::exp2(-0.4F * k) * (random() % 2 ? 1 : -1);
+  for (std::size_t i = 0; i < values.size(); ++i) values[i] *= sizes[i % kBlock[2]];
+  return values;
+}
+
+TEST(Readings, AnUnknownBlockFindsItsSpectralAxisAndKeepsItsChargeAndSum) {
+  Link<float> told(kBlock);
+  Link<float> unknown(Geometry{kBlock, {}, Geometry::Place()});
+  for (int step = 0; step < 20; ++step) {
+    told.send(half_transformed(step), {.noise = {1e-4}});
+    const auto errors = unknown.send(half_transformed(step), {.noise = {1e-4}});
+    EXPECT_NEAR(errors.rms * errors.rms / unknown.charge(), 1, 0.05);
+    EXPECT_LT(std::abs(errors.mean), 1e-8);  // Rounding alone would leave 1e-6.
+  }
+  EXPECT_LT(unknown.bits(), told.bits() - 2);
+}
+
 // Each value drives an oscillator of its own, whose energy is the harm.
 struct Oscillators {
   static constexpr double kTurn = 0.5;

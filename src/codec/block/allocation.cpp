@@ -10,10 +10,12 @@
 namespace sbx::codec {
 namespace {
 
-float P(const char* n, float d) { return getenv(n) ? atof(getenv(n)) : d; }
 constexpr double kLeastPrice = 0.004;
-const float kBitsForTime = P("BT", 0.06F);  // What a stage must save to be worth its time.
-const float kOn = P("ON", 0.2F), kC = P("C", 0.5F), kOff = P("OFF", 0.0F);
+constexpr double kMostPrice = 0.5;
+
+// What a stage, and shaping, must save to be worth their time.
+constexpr float kBitsForStage = 0.06F;
+constexpr float kBitsForShaping = 0.2F;
 
 // To 0.005, with no help from the C library, whose last bits depend on the CPU.
 float log2_of(float x) {
@@ -22,9 +24,9 @@ float log2_of(float x) {
   return steps + 0.3466F * rest * (1 - rest);
 }
 
-// Of a Gaussian residual. The dither's part of the variance is known to both ends, and is free.
-float wire_bits(float variance) {
-  return log2_of(1 + 17 * std::max(variance - float{kRoundingVariance}, 0.0F)) / 2;
+// The dither's part of the variance is known to both ends, and is free.
+float residual_bits(float variance) {
+  return wire_bits(std::max(variance - float{kRoundingVariance}, 0.0F));
 }
 
 // Only the sender keeps the errors of shaping, and each rank is as often the receiver.
@@ -72,7 +74,7 @@ struct Response {
 // with the price.
 void choose_widths(Filter& filter, const Fit& fit, float price) {
   const auto gains = Response(filter).stage_gains;
-  const float share = std::min(price, 0.5F / static_cast<float>(filter.order)) / 2;
+  const float share = std::min(price, 0.5F / static_cast<float>(filter.order)) * 0.8F;
   const float noise = share * fit.variance[std::min<int>(filter.order, fit.order)];
   filter.width = {};
   for (int m = 0; m < filter.order; ++m) {
@@ -86,7 +88,7 @@ void choose_widths(Filter& filter, const Fit& fit, float price) {
 }
 
 float stage_cost(int width, float price) {
-  return price * static_cast<float>(width) + kBitsForTime;
+  return price * static_cast<float>(width) + kBitsForStage;
 }
 
 // Drops the last stages if they do not pay. The first is kept until a second has been tried,
@@ -94,11 +96,11 @@ float stage_cost(int width, float price) {
 int order_that_pays(const Filter& old, const Fit& fit, float price) {
   if (fit.order < 2) return fit.order;
   int best = fit.order;
-  float best_cost = wire_bits(fit.variance[fit.order]);
+  float best_cost = residual_bits(fit.variance[fit.order]);
   float saved = 0;
   for (int order = fit.order - 1; order >= 0; --order) {
     saved += stage_cost(old.width[order], price);
-    const float cost = wire_bits(fit.variance[order]) - saved;
+    const float cost = residual_bits(fit.variance[order]) - saved;
     if (cost < best_cost) {
       best = order;
       best_cost = cost;
@@ -109,9 +111,9 @@ int order_that_pays(const Filter& old, const Fit& fit, float price) {
 
 // What one more stage might save, judged by the last two.
 float hope(const Fit& fit) {
-  const float now = wire_bits(fit.variance[fit.order]);
+  const float now = residual_bits(fit.variance[fit.order]);
   if (fit.order < 2) return std::min(now / 4, 2.0F);
-  return std::min(0.3F * (wire_bits(fit.variance[fit.order - 2]) - now), now / 3);
+  return std::min(0.3F * (residual_bits(fit.variance[fit.order - 2]) - now), now / 3);
 }
 
 // A coarser lattice shrinks what the filter cannot predict of the signal. But the errors that are
@@ -124,19 +126,21 @@ bool shaping_pays(const Filter& filter, float variance, const Noise& noise, floa
   const float shaped_noise = response.rounding_variance(noise.taps);
   const float signal = std::max(variance - (filter.shaped ? shaped_noise : plain_noise), 0.0F);
   const float plain = filter.shaped ? signal / harm + plain_noise : variance;
-  const float shaped = filter.shaped ? variance : signal * harm + kC * shaped_noise;
-  const float saved = wire_bits(plain) - wire_bits(shaped);
+  const float shaped = filter.shaped ? variance : signal * harm + shaped_noise / 2;
+  const float saved = residual_bits(plain) - residual_bits(shaped);
   const float memory = kErrorBits - saved * static_cast<float>(filter.order);
-  return saved > price * memory + (filter.shaped ? kOff : kOn);
+  return saved > price * memory + (filter.shaped ? 0 : kBitsForShaping);
 }
 
 }  // namespace
 
+float wire_bits(float variance) { return log2_of(1 + 17 * variance) / 2; }
+
 void Allocation::begin_step(std::int64_t allowance_bytes) {
   allowance_bytes_ = allowance_bytes;
   const double use = static_cast<double>(used_bytes_) / static_cast<double>(allowance_bytes + 1);
-  price_ *= use > 0.96 ? 1.02 : use < 0.92 ? 0.98 : 1;
-  price_ = std::clamp(price_, kLeastPrice, 0.5);
+  price_ *= use > 0.97 ? 1.02 : use < 0.94 ? 0.98 : 1;
+  price_ = std::clamp(price_, kLeastPrice, kMostPrice);
 }
 
 Filter Allocation::revise(const Filter& old, const Fit& fit, int count, const Noise* noise) {
@@ -145,7 +149,7 @@ Filter Allocation::revise(const Filter& old, const Fit& fit, int count, const No
   filter.order = order_that_pays(old, fit, price);
   filter.shaped =
       noise != nullptr && shaping_pays(filter, fit.variance[filter.order], *noise, price);
-  const int new_width = fit.order < 2 ? 5 : std::max(old.width[fit.order - 1] - 1, 3);
+  const int new_width = fit.order < 2 ? 3 : std::max(old.width[fit.order - 1] - 1, 3);
   if (filter.order == fit.order && fit.order < kMaxOrder &&
       hope(fit) > stage_cost(new_width, price)) {
     ++filter.order;

@@ -8,6 +8,9 @@
 
 namespace sbx::codec {
 
+/// For each of many Gaussian values, with this variance on the lattice.
+float wire_bits(float variance);
+
 class Allocation {
  public:
   /// Call at the start of each step. It moves the price of memory towards using the allowance.

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/assert.hpp"
 #include "codec/block/dither.hpp"
 #include "codec/block/lossless.hpp"
 #include "codec/block/packed.hpp"
+#include "codec/block/readings.hpp"
 #include "codec/block/tile_decoder.hpp"
 #include "codec/block/tile_encoder.hpp"
 #include "codec/block/views.hpp"
@@ -25,33 +27,95 @@ Method first_method(const Order& order, std::int64_t values) {
                                                                      : Method::packed;
 }
 
-// Packing adds noise that is white in the values, and each shell gets its share of that.
-template <class T>
-std::optional<Report> pack(View<const T> values, std::uint64_t key, const Order& order,
-                           const Tiling& tiling, base::ByteWriter& out) {
-  const auto count = static_cast<double>(volume(values.extent));
-  const double rms = std::sqrt(count / share_spent(tiling.exposure, order.noise));
-  const auto errors = encode_packed(values, key, rms, order, out);
-  if (!errors) return std::nullopt;
-  Report report{errors->bound_rms};
-  for (int shell = 0; shell < kShells; ++shell) {
-    report.charges[shell] = errors->variance * tiling.exposure[shell];
+// The readings are tried again at doubling intervals.
+constexpr std::int64_t kFirstTrial = 8;
+constexpr std::int64_t kMostStepsToTrial = 512;
+
+// Another reading than the described one gives up the shaping of each shell.
+constexpr double kBitsOfShaping = 1;
+
+// The tiles of a block, as it is read at present.
+template <class TileCoder>
+struct Tiles {
+  Tiles(Geometry block, int shells)
+      : geometry(std::move(block)), groups(shells), tiling(geometry, groups) {}
+
+  void read_as(const Readings& now) {
+    if (now == readings) return;
+    readings = now;
+    coder.forget();
+    tiling = {codec::read_as(geometry, now), now == Readings() ? groups : 1};
   }
-  return report;
-}
+
+  Geometry geometry;
+  int groups;
+  Readings readings{};
+  Tiling tiling;
+  TileCoder coder{tiling};
+};
 
 }  // namespace
 
 template <class T>
 struct BlockEncoder<T>::State {
-  Tiling tiling;
+  State(const Geometry& geometry, std::uint64_t dither_seed, int groups)
+      : seed(dither_seed), tiles(geometry, groups), exposure(tiles.tiling.exposure) {}
+
+  // Noise that is white in the values does the same harm in any basis. Each shell gets its share.
+  [[nodiscard]] double white_rms(const Order& order) const {
+    return std::sqrt(values() / share_spent(exposure, order.noise));
+  }
+  [[nodiscard]] Report white_report(double bound_rms, double variance) const {
+    Report report{bound_rms};
+    for (int shell = 0; shell < kShells; ++shell)
+      report.charges[shell] = variance * exposure[shell];
+    return report;
+  }
+  [[nodiscard]] double values() const { return static_cast<double>(volume(tiles.geometry.extent)); }
+
+  void try_readings(View<const T> block, std::uint64_t step, const Order& order) {
+    if (step != std::exchange(next_step, step + 1)) age = next_trial = 0;
+    if (!tiles.geometry.unknown || age++ < next_trial) return;
+    const auto interval = std::clamp(age, kFirstTrial, kMostStepsToTrial);
+    next_trial = age + interval / 2 + static_cast<std::int64_t>(step_key(seed, step) % interval);
+    if (age == 1) return;
+    const auto shapes = [](const Noise& noise) { return harm_left(noise) < 0.5; };
+    const bool loses = order.noise.size() > 1 && std::ranges::any_of(order.noise, shapes);
+    tiles.read_as(best_readings(block, tiles.geometry, white_rms(order), tiles.readings,
+                                loses ? kBitsOfShaping : 0));
+  }
+
+  std::optional<Report> encode_tiles(View<const T> block, std::uint64_t step, Order order,
+                                     base::ByteWriter& out, View<T> delivered) {
+    try_readings(block, step, order);
+    write_readings(tiles.readings, out);
+    const Noise white{white_rms(order)};
+    const bool whiten = tiles.readings != Readings() && order.noise.size() > 1;
+    if (whiten) order.noise = {&white, 1};
+    const auto report =
+        tiles.coder.encode(block, step, step_key(seed, step), order, out, delivered);
+    if (!report || !whiten) return report;
+    return white_report(report->bound_rms, report->charges[0] / values());
+  }
+
+  std::optional<Report> pack(View<const T> block, std::uint64_t step, const Order& order,
+                             base::ByteWriter& out) const {
+    const auto errors = encode_packed(block, step_key(seed, step), white_rms(order), order, out);
+    if (!errors) return std::nullopt;
+    return white_report(errors->bound_rms, errors->variance);
+  }
+
   std::uint64_t seed;
-  TileEncoder<T> tiles{tiling};
+  Tiles<TileEncoder<T>> tiles;
+  Exposure exposure;  // Of the block as it was described.
+  std::uint64_t next_step = 0;
+  std::int64_t age = 0;  // The steps since the last gap.
+  std::int64_t next_trial = 0;
 };
 
 template <class T>
 BlockEncoder<T>::BlockEncoder(const Geometry& geometry, std::uint64_t seed, int groups)
-    : state_(new State{{geometry, groups}, seed}) {}
+    : state_(std::make_unique<State>(geometry, seed, groups)) {}
 
 template <class T>
 BlockEncoder<T>::~BlockEncoder() = default;
@@ -61,7 +125,6 @@ std::optional<double> BlockEncoder<T>::encode(View<const T> values, std::uint64_
                                               const Order& order, std::span<double> squared_errors,
                                               std::vector<std::byte>& payload, View<T> delivered) {
   SBX_ASSERT(order.noise.size() <= std::min<std::size_t>(squared_errors.size(), kShells));
-  const auto key = step_key(state_->seed, step);
   const auto start = payload.size();
   base::ByteWriter out(payload);
   const auto attempt = [&](Method method, const auto& code) {
@@ -75,15 +138,15 @@ std::optional<double> BlockEncoder<T>::encode(View<const T> values, std::uint64_
   const Method first = first_method(order, volume(values.extent));
   std::optional<Report> report;
   if (first == Method::tiles) {
-    report = attempt(
-        first, [&] { return state_->tiles.encode(values, step, key, order, out, delivered); });
+    report =
+        attempt(first, [&] { return state_->encode_tiles(values, step, order, out, delivered); });
   }
-  if (!report) state_->tiles.forget();
+  if (!report) state_->tiles.coder.forget();
   if (!report && first != Method::lossless) {
-    report = attempt(Method::packed, [&] { return pack(values, key, order, state_->tiling, out); });
+    report = attempt(Method::packed, [&] { return state_->pack(values, step, order, out); });
     if (report && delivered.data != nullptr) {
       base::ByteReader in({&payload[start + 1], payload.size() - start - 1}, "block");
-      decode_packed(in, key, delivered);
+      decode_packed(in, step_key(state_->seed, step), delivered);
     }
   }
   if (!report) {
@@ -102,14 +165,13 @@ std::optional<double> BlockEncoder<T>::encode(View<const T> values, std::uint64_
 
 template <class T>
 struct BlockDecoder<T>::State {
-  Tiling tiling;
   std::uint64_t seed;
-  TileDecoder<T> tiles{tiling};
+  Tiles<TileDecoder<T>> tiles;
 };
 
 template <class T>
 BlockDecoder<T>::BlockDecoder(const Geometry& geometry, std::uint64_t seed, int groups)
-    : state_(new State{{geometry, groups}, seed}) {}
+    : state_(new State{seed, {geometry, groups}}) {}
 
 template <class T>
 BlockDecoder<T>::~BlockDecoder() = default;
@@ -120,10 +182,11 @@ void BlockDecoder<T>::decode(std::span<const std::byte> payload, std::uint64_t s
   const auto key = step_key(state_->seed, step);
   base::ByteReader in(payload, "block");
   const auto method = in.get<Method>();
-  if (method != Method::tiles) state_->tiles.forget();
+  if (method != Method::tiles) state_->tiles.coder.forget();
   switch (method) {
     case Method::tiles:
-      state_->tiles.decode(in, step, key, values);
+      state_->tiles.read_as(read_readings(in, state_->tiles.geometry));
+      state_->tiles.coder.decode(in, step, key, values);
       break;
     case Method::packed:
       decode_packed(in, key, values);
@@ -145,7 +208,8 @@ BlockCodec<T>::BlockCodec(Describe describe, int groups)
 
 template <class T>
 Geometry BlockCodec<T>::geometry(const Site& site) const {
-  return {site.box.extent, describe_ ? describe_(site) : std::array<Axis, 3>()};
+  if (describe_) return {site.box.extent, describe_(site)};
+  return {site.box.extent, {}, {{site.box.origin, site.grid}}};
 }
 
 template <class T>

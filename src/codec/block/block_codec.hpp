@@ -54,7 +54,7 @@ class BlockCodec : public Codec<T> {
  public:
   using Describe = std::function<std::array<Axis, 3>(const Site&)>;
 
-  /// With no `describe`, all axes are spatial. `groups` is 1, or `kShells` for shells of |k|.
+  /// With no `describe`, the axes are unknown. `groups` is 1, or `kShells` for shells of |k|.
   explicit BlockCodec(Describe describe = {}, int groups = kShells);
 
   [[nodiscard]] Geometry geometry(const Site& site) const;

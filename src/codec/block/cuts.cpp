@@ -1,7 +1,6 @@
 #include "codec/block/cuts.hpp"
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "codec/block/cosines.hpp"
 #include "codec/kernels/aligned.hpp"
@@ -11,7 +10,7 @@ namespace {
 
 // What flows in over a tile's faces cannot be predicted, so larger tiles take fewer bits. These
 // still fit the second cache.
-const std::int64_t kMostValues = getenv("MV") ? atoi(getenv("MV")) : 65536;
+constexpr std::int64_t kMostValues = 65536;
 
 // A tile needs this many rows for its strips to be narrow in wavenumber.
 constexpr std::int64_t kLeastRows = 256;
@@ -25,7 +24,7 @@ std::int64_t divide_up(std::int64_t a, std::int64_t b) { return (a + b - 1) / b;
 
 // How many pieces each axis is cut into. Cutting a spectral axis loses nothing, so it goes first.
 Index3 count_pieces(const Geometry& geometry) {
-  const auto& [extent, axes] = geometry;
+  const auto& [extent, axes, unknown] = geometry;
   Index3 pieces;
   for (int axis = 0; axis < 3; ++axis) pieces[axis] = divide_up(extent[axis], kLongestLine);
   if (axes[0].kind == Axis::Kind::modes) {
@@ -82,7 +81,7 @@ std::vector<Cut> best_cut(std::int64_t extent, std::int64_t pieces, const Axis& 
 }  // namespace
 
 std::array<std::vector<Cut>, 3> cut_into_tiles(const Geometry& geometry) {
-  const auto& [extent, axes] = geometry;
+  const auto& [extent, axes, unknown] = geometry;
   if (volume(extent) == 0) return {};
   const auto pieces = count_pieces(geometry);
   auto x = best_cut(extent[0], pieces[0], axes[0], 0);

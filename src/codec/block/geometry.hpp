@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "sbx/box.hpp"
@@ -34,6 +35,14 @@ struct Axis {
 struct Geometry {
   Index3 extent{};
   std::array<Axis, 3> axes{};
+
+  struct Place {
+    Index3 origin{};
+    Index3 grid{};
+  };
+
+  /// Set if nobody has said what the axes are. The encoder may then find that some are spectral.
+  std::optional<Place> unknown{};
 };
 
 }  // namespace sbx::codec

@@ -106,7 +106,7 @@ void pack_fields(std::span<const Run<float>> errors, const float* gains, const s
   int width = 0;
   SBX_UNROLL for (int m = 0; m < kFields; ++m) {
     gain[m] = all(gains[m]);
-    middle[m] = all(kRounder + static_cast<float>(1 << (widths[m] - 1)));
+    middle[m] = all(static_cast<float>(1 << (widths[m] - 1)) - 0.5F);
     shift[m] = hn::Set(kU, widths[m]);
     exponents = (exponents << widths[m]) + std::bit_cast<std::uint32_t>(kRounder);
     width += widths[m];
@@ -116,7 +116,8 @@ void pack_fields(std::span<const Run<float>> errors, const float* gains, const s
   for (std::ptrdiff_t i = 0; i < kGroupSize; i += kN) {
     auto word = hn::Zero(kU);
     SBX_UNROLL for (int m = 0; m < kFields; ++m) {
-      const auto level = hn::BitCast(kU, fused(load(&errors[m][i]), gain[m], middle[m]));
+      const auto exact = fused(load(&errors[m][i]), gain[m], middle[m]);
+      const auto level = hn::BitCast(kU, exact + all(kRounder));
       word = m == 0 ? level : (word << shift[m]) + level;
     }
     store(hn::BitCast(kI, word), &words[i]);
@@ -200,7 +201,7 @@ Steps remember(const Present& present, const Filter& filter, int count, std::byt
   Steps gains;
   int first = 0;
   for (int m = 0; m < kMaxOrder; ++m) {
-    const float top_level = power_of_two(filter.width[m] - 1) - 0.75F;
+    const float top_level = power_of_two(filter.width[m] - 1) * 0.999F;
     const float largest = std::max(present.largest[m], 0x1p-10F);
     gains[m] = top_level / largest;
     steps[m] = m < filter.order ? largest / top_level : 0;
@@ -222,11 +223,12 @@ void recall(const std::byte* packed, const Filter& filter, const Steps& steps, f
   past.order = filter.order;
   for (int m = 0; m < kMaxOrder; ++m) {
     const int shift = words.width[0] + words.of(m) * words.width[1] - words.ends[m];
-    const float step = std::min(kLargestStage * power_of_two(1 - filter.width[m]), steps[m] * rescale);
+    const float step =
+        std::min(kLargestStage * power_of_two(1 - filter.width[m]), steps[m] * rescale);
     past.word[m] = words.of(m);
     past.mask[m] = ((1 << filter.width[m]) - 1) << shift;
     past.step[m] = step * power_of_two(-shift);
-    past.offset[m] = -step * power_of_two(filter.width[m] - 1);
+    past.offset[m] = step * (0.5F - power_of_two(filter.width[m] - 1));
   }
   for (int word = 0; word < 2 && words.width[word] > 0; ++word) {
     unpack_run(packed, count, {0, words.width[word]}, past.words[word]);

@@ -34,7 +34,8 @@ void TileDecoder<T>::decode_tile(std::size_t index, bool revised, View<T> values
   const auto key = derive_key(job.key, index);
   auto& space = TileSpace<W>::of_thread(*shape.layout);
   auto& work = Workspace::of_thread();
-  base::ByteReader sums(job.side.get_bytes(shape.sums.size() * sizeof(W)), "block");
+  std::vector<W> means(shape.means());
+  for (W& mean : means) mean = job.side.template get<W>();
   TileHistory& tile = tiles_[index];
   tile.groups.resize(shape.groups.size());
   TileHistory::Pass pass(tile, revised);
@@ -57,7 +58,7 @@ void TileDecoder<T>::decode_tile(std::size_t index, bool revised, View<T> values
     remember(filter, spacing, work, pass, history);
   }
   pass.finish();
-  for (const int place : shape.sums) space.strips[place] = sums.get<W>();
+  restore_means(shape, means, space.strips.data());
   synthesise(*shape.layout, key, space);
   store_tile(space, *shape.layout, job.gain, values);
 }
@@ -89,7 +90,8 @@ void TileDecoder<T>::decode(base::ByteReader& in, std::uint64_t step, std::uint6
     }
     if ((flags & (kSilent | kFresh)) != 0) tiles_[index] = {};
     if (flags == kSilent) {
-      fill(block.part(box), shape->one_sum ? job.side.template get<T>() : 0);
+      const bool with_mean = shape->shortcut == TileShape::Shortcut::mean;
+      fill(block.part(box), with_mean ? job.side.template get<T>() : 0);
     } else if ((flags & kPrecise) != 0) {
       decode_tile<double>(index, (flags & kRevised) != 0, block.part(box), job);
     } else {
@@ -121,7 +123,7 @@ void add_rounding_noise(const Tiling& tiling, std::span<const double> rms, std::
       quantise(group, key = derive_key(key, 0));
       scatter(group, rms[shape->groups[index].shell] / largest, which, space.strips.data());
     }
-    for (const int place : shape->sums) space.strips[place] = 0;
+    restore_means(*shape, std::vector<float>(shape->means()), space.strips.data());
     synthesise(layout, key, space);
     const auto scale = static_cast<T>(largest / std::sqrt(kRoundingVariance));
     const auto add = [&](T* values, const float* noise) {

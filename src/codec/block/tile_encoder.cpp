@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
-#include <utility>
 
 #include "codec/block/dither.hpp"
 #include "codec/block/lattice.hpp"
@@ -12,8 +11,7 @@
 namespace sbx::codec {
 namespace {
 
-const int kRevisionPeriod =
-    getenv("RP") ? atoi(getenv("RP")) : 32;  // Steps, on average. A filter costs 3 bytes a stage.
+constexpr int kRevisionPeriod = 32;  // Steps, on average. A filter costs 3 bytes a stage.
 
 // Errors are close to Gaussian in space. Rarely one is further out, and the order is not met.
 constexpr double kSigmasToCap = 8;
@@ -108,9 +106,8 @@ bool TileEncoder<T>::encode_groups(std::size_t index, double boost, bool deliver
   const bool revised = boost == 1 && std::ranges::any_of(tile.notes, &GroupNotes::due);
   job.step.side.template put<std::uint8_t>((std::is_same_v<W, double> ? kPrecise : 0) |
                                            (revised ? kRevised : 0) | (fresh ? kFresh : 0));
-  std::vector<W> sums;
-  for (const int place : shape.sums) sums.push_back(std::exchange(strips[place], W{}));
-  job.step.side.put_bytes(std::as_bytes(std::span(sums)));
+  const auto means = take_means(shape, strips);
+  job.step.side.put_bytes(std::as_bytes(std::span(means)));
 
   GroupEncoder groups(job.step, tile.history, revised, boost, tile.age);
   for (std::size_t group = 0; group < shape.groups.size(); ++group) {
@@ -121,7 +118,7 @@ bool TileEncoder<T>::encode_groups(std::size_t index, double boost, bool deliver
   }
   groups.finish();
   tile.age = std::min(tile.age + 1, 1 << 20);
-  for (std::size_t i = 0; i < sums.size(); ++i) strips[shape.sums[i]] = sums[i];
+  if (deliver) restore_means(shape, means, strips);
   return true;
 }
 
@@ -144,16 +141,17 @@ bool TileEncoder<T>::encode_tile(std::size_t index, View<const T> values, View<T
 
   // Without its transform, a tile is charged as if all of it lay where noise harms most.
   const double finest = step.spacings.finest();
-  const bool may_skip = !step.white && (shape.sums.empty() || shape.one_sum || rms == 0);
+  const bool may_skip = !step.white && (shape.shortcut != TileShape::Shortcut::none || rms == 0);
   const double chance = may_skip ? chance_to_send(8 * rms * shape.largest_weight / finest) : 1;
   const double worst_round_off = RoundOff<T, W>::kWorst * (rms + finest);
   job.worst_round_off_squares += worst_round_off * worst_round_off * layout.values();
   if (chance < 1) drop_history(index);
   if (!draw(derive_key(~job.key, index), chance)) {
-    const auto mean = static_cast<T>(shape.one_sum ? moments.sum / layout.values() / step.gain : 0);
+    const bool with_mean = shape.shortcut == TileShape::Shortcut::mean;
+    const auto mean = static_cast<T>(with_mean ? moments.sum / layout.values() / step.gain : 0);
     const double squares = rms * rms * layout.values();
     step.side.put(kSilent);
-    if (shape.one_sum) step.side.put(mean);
+    if (with_mean) step.side.put(mean);
     step.plain_squares += squares;
     step.report.charges[step.spacings.finest_shell()] +=
         squares * shape.largest_weight * shape.largest_weight;

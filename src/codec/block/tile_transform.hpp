@@ -2,6 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
+#include <utility>
+#include <vector>
 
 #include "codec/block/tiling.hpp"
 #include "codec/kernels/aligned.hpp"
@@ -36,5 +39,31 @@ template <class W>
 void analyse(const TileLayout& layout, std::uint64_t key, TileSpace<W>& space);
 template <class W>
 void synthesise(const TileLayout& layout, std::uint64_t key, TileSpace<W>& space);
+
+template <class W>
+W sum_at(std::span<const int> places, const W* strips) {
+  double sum = 0;
+  for (const int place : places) sum += strips[place];
+  return static_cast<W>(sum);
+}
+
+/// What a tile's means need: its exact coefficients, then the sum of its flat ones if it has any.
+/// The first leaves zeros in place of the exact ones.
+template <class W>
+std::vector<W> take_means(const TileShape& shape, W* strips) {
+  std::vector<W> means;
+  for (const int place : shape.exact) means.push_back(std::exchange(strips[place], W{}));
+  if (!shape.flat.empty()) means.push_back(sum_at<W>(shape.flat, strips));
+  return means;
+}
+
+template <class W>
+void restore_means(const TileShape& shape, const std::vector<W>& means, W* strips) {
+  for (std::size_t i = 0; i < shape.exact.size(); ++i) strips[shape.exact[i]] = means[i];
+  if (shape.flat.empty()) return;
+  const W shift =
+      (means.back() - sum_at<W>(shape.flat, strips)) / static_cast<W>(shape.flat.size());
+  for (const int place : shape.flat) strips[place] += shift;
+}
 
 }  // namespace sbx::codec

@@ -25,8 +25,8 @@ constexpr double kWavenumberUnit = 0x1p-12;
 constexpr double kLeastWeight = 0.05;
 constexpr int kWeightBands = 4;
 
-// A tile with more coefficients at k = 0 than this share sends only the first as it is.
-constexpr int kValuesPerSum = 128;
+// A tile with more coefficients at k = 0 than this share sends only the first, and their sum.
+constexpr int kValuesPerExact = 128;
 
 // One index along an axis of a tile, after its transform.
 struct Mode {
@@ -140,19 +140,6 @@ TileLayout lay_out(const Geometry& geometry, const Modes3& modes, int row_length
   return layout;
 }
 
-// Calls `visit(lane, mode)` for each coefficient of a strip.
-template <class Visit>
-void each_mode(const TileLayout& layout, const Modes3& modes, int strip, const Visit& visit) {
-  for (int lane = 0; lane < kLanes; ++lane) {
-    const int row = layout.rows[strip / layout.row_length * kLanes + lane];
-    if (row == layout.empty_row()) return;
-    const Mode& x = modes[0][row / layout.plane];
-    const Mode& y = modes[1][row % layout.plane / layout.pitch];
-    const Mode& z = modes[2][row % layout.plane % layout.pitch + strip % layout.row_length];
-    visit(lane, Mode{x.k2 + y.k2 + z.k2, x.weight * y.weight * z.weight, x.band + y.band + z.band});
-  }
-}
-
 struct Census {
   double values = 0;
   double k2 = 0;
@@ -169,21 +156,90 @@ struct Census {
   }
 };
 
-TileShape make_shape(std::shared_ptr<const TileLayout> layout, const Modes3& modes, int shells) {
-  TileShape shape;
-  std::vector<Census> strips(layout->strips());
-  std::vector<Item> items;
-  for (int strip = 0; strip < layout->strips(); ++strip) {
-    Census& census = strips[strip];
-    each_mode(*layout, modes, strip, [&](int lane, const Mode& mode) {
-      census.add({1, mode.k2, mode.band, mode.weight * mode.weight, mode.weight});
-      shape.largest_weight = std::max(shape.largest_weight, mode.weight);
-      if (mode.k2 == 0) shape.sums.push_back(strip * kLanes + lane);
-    });
-    items.push_back({static_cast<int>(std::round(census.band / census.values)),
-                     census.k2 / census.values, strip});
+// The modes of a row along axes 0 and 1 together, and where it starts along axis 2.
+struct Row {
+  Mode mode;
+  int start = 0;
+  bool flat = false;  // It has the first cosine of both.
+};
+
+std::vector<Row> rows_of(const TileLayout& layout, const Modes3& modes) {
+  std::vector<Row> rows;
+  for (const int row : layout.rows) {
+    if (row == layout.empty_row()) break;
+    const int i = row / layout.plane;
+    const int j = row % layout.plane / layout.pitch;
+    const Mode& x = modes[0][i];
+    const Mode& y = modes[1][j];
+    rows.push_back({{x.k2 + y.k2, x.weight * y.weight, x.band + y.band},
+                    row % layout.plane % layout.pitch,
+                    (i == 0 || !layout.cosines[0]) && (j == 0 || !layout.cosines[1])});
   }
-  if (std::ssize(shape.sums) > std::max(layout->values() / kValuesPerSum, 2)) shape.sums.resize(1);
+  return rows;
+}
+
+// Rows that start alike differ from strip to strip only by one mode, so they are counted together.
+std::vector<Census> count_strips(std::span<const Row> rows, std::span<const Mode> along,
+                                 int length) {
+  std::vector<Census> strips(round_up(static_cast<int>(rows.size()), kLanes) / kLanes * length);
+  Census alike;
+  for (std::size_t i = 0; i < rows.size(); ++i) {
+    const Mode& mode = rows[i].mode;
+    alike.add({1, mode.k2, mode.band, mode.weight * mode.weight, mode.weight});
+    if ((i + 1) % kLanes > 0 && i + 1 < rows.size() && rows[i + 1].start == rows[i].start) continue;
+    for (int k = 0; k < length; ++k) {
+      const Mode& z = along[rows[i].start + k];
+      strips[i / kLanes * length + k].add(
+          {alike.values, alike.k2 + alike.values * z.k2, alike.band + alike.values * z.band,
+           alike.squared_weights * z.weight * z.weight, alike.least_weight * z.weight});
+    }
+    alike = {};
+  }
+  return strips;
+}
+
+void find_means(std::span<const Row> rows, std::span<const Mode> along, bool guessed,
+                TileShape& shape) {
+  const TileLayout& layout = *shape.layout;
+  const int parts = layout.complex ? 2 : 1;
+  int flat_places = 0;
+  for (int i = 0; i < std::ssize(rows); ++i) {
+    for (int k = 0; rows[i].flat && k < (layout.cosines[2] ? parts : layout.row_length); ++k) {
+      const int place = (i / kLanes * layout.row_length + k) * kLanes + i % kLanes;
+      ++flat_places;
+      if (rows[i].mode.k2 + along[rows[i].start + k].k2 == 0) {
+        shape.exact.push_back(place);
+      } else if (guessed) {
+        shape.flat.push_back(place);
+      }
+    }
+  }
+  if (std::ssize(shape.exact) > std::max(layout.values() / kValuesPerExact, 2)) {
+    shape.flat.insert(shape.flat.end(), shape.exact.begin() + 1, shape.exact.end());
+    shape.exact.resize(1);
+  }
+  using enum TileShape::Shortcut;
+  if (shape.exact.empty()) {
+    shape.shortcut = guessed ? mean : zero;
+  } else if (flat_places == 1) {
+    shape.shortcut = mean;
+  }
+}
+
+TileShape make_shape(const std::shared_ptr<const TileLayout>& layout, const Modes3& modes,
+                     int shells, bool guessed) {
+  TileShape shape;
+  shape.layout = layout;
+  const auto rows = rows_of(*layout, modes);
+  find_means(rows, modes[2], guessed, shape);
+  for (const auto& axis : modes)
+    shape.largest_weight *= std::ranges::max(axis, {}, &Mode::weight).weight;
+  const auto strips = count_strips(rows, modes[2], layout->row_length);
+  std::vector<Item> items;
+  for (const Census& census : strips) {
+    items.push_back({static_cast<int>(std::round(census.band / census.values)),
+                     census.k2 / census.values, static_cast<int>(items.size())});
+  }
   sort(items);
 
   SBX_ASSERT(layout->strips() <= UINT16_MAX);
@@ -200,11 +256,6 @@ TileShape make_shape(std::shared_ptr<const TileLayout> layout, const Modes3& mod
                             static_cast<std::uint8_t>(shell)});
     shape.exposure[shape.groups.back().shell] += census.squared_weights;
   }
-  shape.one_sum = shape.sums.size() == 1 && layout->row_length == layout->extent[2];
-  for (int axis = 0; axis < 3; ++axis) {
-    shape.one_sum &= layout->cosines[axis] != nullptr || layout->extent[axis] == 1;
-  }
-  shape.layout = std::move(layout);
   return shape;
 }
 
@@ -215,12 +266,13 @@ std::shared_ptr<const TileShape> shape_of(const Geometry& geometry, const Modes3
       std::ssize(modes[0]),     std::ssize(modes[1]),     std::ssize(modes[2]),     row_length,
       static_cast<int>(x.kind), static_cast<int>(y.kind), static_cast<int>(z.kind), z.complex};
   const auto across = digest(modes[1], digest(modes[0], digest(sizes, 0)));
+  const bool guessed = geometry.unknown.has_value();
   const auto whole = digest(modes[2], across);
   // Tiles that differ only in their wavenumbers along a single row have the same order of rows.
   const bool single = z.kind == Axis::Kind::spectral && row_length == std::ssize(modes[2]);
-  return shared<TileShape>(std::pair(whole, shells), [&] {
+  return shared<TileShape>(std::tuple(whole, shells, guessed), [&] {
     const auto make = [&] { return lay_out(geometry, modes, row_length); };
-    return make_shape(shared<TileLayout>(single ? across : whole, make), modes, shells);
+    return make_shape(shared<TileLayout>(single ? across : whole, make), modes, shells, guessed);
   });
 }
 

@@ -53,13 +53,18 @@ struct TileShape {
   std::shared_ptr<const TileLayout> layout;
   std::vector<std::uint16_t> strips;  ///< Of each group in turn.
   std::vector<GroupShape> groups;
-  /// The coefficients at k = 0, which are sent as they are. An error in the mean of a force meets
-  /// no restoring force, so the field's mean would wander.
-  std::vector<int> sums;
-  bool one_sum = false;  ///< There is just one, and it stands for the mean of the tile's values.
+  /// An error in the mean of a force meets no restoring force, so the field's mean would wander.
+  /// The coefficients at k = 0 are therefore sent as they are.
+  std::vector<int> exact;
+  /// An axis that was only guessed to be spectral may be spatial. The tile's mean is then the sum
+  /// of these coefficients, which is restored.
+  std::vector<int> flat;
+  /// If so, a faint tile may be sent as the mean of its values.
+  enum class Shortcut : std::uint8_t { none, zero, mean } shortcut = Shortcut::none;
   Exposure exposure{};
   double largest_weight = 1;
 
+  [[nodiscard]] std::size_t means() const { return exact.size() + (flat.empty() ? 0 : 1); }
   [[nodiscard]] std::span<const std::uint16_t> strips_of(std::size_t group) const {
     const auto rest = std::span(strips).subspan(group * kGroupStrips);
     return rest.first(std::min<std::size_t>(rest.size(), kGroupStrips));

@@ -37,10 +37,11 @@ endif()
 
 if(SBX_PYTHON)
   sbx_install(sbx_python ${SBX_PYTHON_INSTALL_DIR}/sbx)
+  sbx_install(sbx_python_reader ${SBX_PYTHON_INSTALL_DIR}/sbx)
   install(DIRECTORY ../bindings/python/sbx DESTINATION ${SBX_PYTHON_INSTALL_DIR}
     PATTERN __pycache__ EXCLUDE)
   # What bindings/python/setup.py adds to the wheel.
-  install(TARGETS sbx_python DESTINATION sbx COMPONENT wheel EXCLUDE_FROM_ALL)
+  install(TARGETS sbx_python sbx_python_reader DESTINATION sbx COMPONENT wheel EXCLUDE_FROM_ALL)
   install(FILES $<TARGET_FILE:sbx> RENAME $<TARGET_SONAME_FILE_NAME:sbx>
     DESTINATION sbx COMPONENT wheel EXCLUDE_FROM_ALL)
 endif()

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "c/handles.hpp"
+#include "c/series.hpp"
 #include "common/layouts.hpp"
 #include "common/protect.hpp"
 
@@ -200,6 +201,16 @@ sbx_status sbx_fortran_transform(sbx_fft* fft, bool forward, const CFI_cdesc_t* 
     forward ? plan.forward(described(from), described(to))
             : plan.backward(described(from), described(to));
   });
+}
+
+sbx_status sbx_fortran_series_append(sbx_series* series, int64_t step, const CFI_cdesc_t* values) {
+  return guarded([&] { bindings::series_of(series).append(step, described(values)); });
+}
+
+sbx_status sbx_fortran_series_read(sbx_series* series, int64_t step, const sbx_box* box,
+                                   const CFI_cdesc_t* values) {
+  return guarded(
+      [&] { bindings::series_of(series).read(step, bindings::box_of(*box), described(values)); });
 }
 
 }  // extern "C"

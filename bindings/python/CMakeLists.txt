@@ -5,9 +5,14 @@ set(SBX_PYTHON_INSTALL_DIR lib/python${Python_VERSION_MAJOR}.${Python_VERSION_MI
 
 # With build/python on PYTHONPATH, the package can be used where it was built.
 set(package ${PROJECT_BINARY_DIR}/python/sbx)
-pybind11_add_module(sbx_python NO_EXTRAS checkpoints.cpp plans.cpp run.cpp solve.cpp spectral.cpp)
+pybind11_add_module(sbx_python NO_EXTRAS checkpoints.cpp plans.cpp run.cpp series.cpp solve.cpp spectral.cpp)
 set_target_properties(sbx_python PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package})
 target_link_libraries(sbx_python PRIVATE sbx_binding)
-foreach(file __init__.py _native.pyi py.typed spectral.py)
+pybind11_add_module(sbx_python_reader NO_EXTRAS reader.cpp)
+set_target_properties(sbx_python_reader PROPERTIES
+  OUTPUT_NAME _reader LIBRARY_OUTPUT_DIRECTORY ${package})
+target_include_directories(sbx_python_reader PRIVATE ..)
+target_link_libraries(sbx_python_reader PRIVATE sbx_reader -Wl,--exclude-libs,ALL)
+foreach(file __init__.py _native.pyi _reader.pyi py.typed spectral.py stored.py)
   configure_file(sbx/${file} ${package}/${file} COPYONLY)
 endforeach()

@@ -40,11 +40,6 @@ bindings::Array described(py::handle array, Access access) {
   return result;
 }
 
-void raise(const Error& error) {
-  const auto type = py::module_::import("sbx").attr("Error");
-  PyErr_SetObject(type.ptr(), type(error.what(), static_cast<int>(error.exit())).ptr());
-}
-
 MPI_Comm comm_of(py::handle comm) { return MPI_Comm_f2c(comm.attr("py2f")().cast<MPI_Fint>()); }
 
 namespace {
@@ -156,14 +151,6 @@ void define_results(py::module_& module) {
 }
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): pybind11 fixes the signature.
-void translate(std::exception_ptr thrown) {
-  try {
-    if (thrown) std::rethrow_exception(thrown);
-  } catch (const Error& error) {
-    raise(error);
-  }
-}
-
 std::string mpi_vendor() {
 #ifdef OPEN_MPI
   return "Open MPI";
@@ -184,6 +171,7 @@ PYBIND11_MODULE(_native, module) {
   define_checkpoints(run);
   define_solve(run);
   define_spectral(module, run);
+  define_series(module);
   module.def("note_exit", [](int code) { note_exit(static_cast<Exit>(code)); });
 }
 

@@ -13,10 +13,9 @@
 #include <vector>
 
 #include "common/session.hpp"
+#include "python/errors.hpp"
 
 namespace sbx::python {
-
-namespace py = pybind11;
 
 using PyBox = std::pair<Index3, Index3>;
 
@@ -29,9 +28,6 @@ inline bindings::Type type_named(const py::object& dtype) {
   return type_of(py::dtype::from_args(dtype));
 }
 bindings::Array described(py::handle array, Access access);
-
-/// Sets Python's pending exception to an `sbx.Error`.
-void raise(const Error& error);
 
 /// Of an mpi4py communicator, whose Fortran handle spares us its headers.
 MPI_Comm comm_of(py::handle comm);
@@ -95,6 +91,7 @@ using RunClass = py::class_<PyRun, std::shared_ptr<PyRun>>;
 void define_plans(py::module_& module, RunClass& run);
 void define_checkpoints(RunClass& run);
 void define_solve(RunClass& run);
+void define_series(py::module_& module);
 void define_spectral(py::module_& module, RunClass& run);
 
 }  // namespace sbx::python

@@ -8,22 +8,35 @@ import enum
 import sys
 import traceback
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import NamedTuple, SupportsIndex
+from types import ModuleType
+from typing import TYPE_CHECKING, NamedTuple, SupportsIndex
 
-from mpi4py import MPI
 from numpy.typing import ArrayLike
 
-from ._native import Calibration, Fft, Operator, Plan, Run, Statistics, mpi_vendor, note_exit
 from .spectral import FftTerm, Term
+from .stored import open as open
 
 __all__ = ["Box", "Calibration", "Error", "Exit", "Fft", "FftTerm", "Operator", "Plan", "Run",
-           "Statistics", "Term", "Traces", "exit_on_error"]
+           "Series", "Statistics", "Term", "Traces", "exit_on_error"]
 
-if (MPI.get_vendor()[0] == "Open MPI") != (mpi_vendor == "Open MPI"):
-    raise ImportError(
-        f"sbx was built for {mpi_vendor}, but mpi4py for {MPI.get_vendor()[0]}: "
-        "build both for the same MPI"
-    )
+if TYPE_CHECKING:
+    from ._native import Calibration, Fft, Operator, Plan, Run, Series, Statistics
+else:
+    def __getattr__(name):
+        if name not in __all__:
+            raise AttributeError(f"module 'sbx' has no attribute {name!r}")
+        return globals().setdefault(name, getattr(_with_mpi(), name))
+
+
+def _with_mpi() -> ModuleType:
+    """MPI starts only once it is needed, so that `open` works where there is none."""
+    from mpi4py import MPI
+
+    from . import _native
+    if (MPI.get_vendor()[0] == "Open MPI") != (_native.mpi_vendor == "Open MPI"):
+        raise ImportError(f"sbx was built for {_native.mpi_vendor}, but mpi4py for "
+                          f"{MPI.get_vendor()[0]}: build both for the same MPI")
+    return _native
 
 
 class Box(NamedTuple):
@@ -70,12 +83,13 @@ def exit_on_error() -> Iterator[None]:
 
     Any other exception is printed too, and ends the job with 1.
     """
+    from mpi4py import MPI
     try:
         yield
     except Error as error:
         sys.stdout.flush()
         print(f"sbx: {error}", file=sys.stderr, flush=True)
-        note_exit(error.exit)
+        _with_mpi().note_exit(error.exit)
         MPI.COMM_WORLD.Abort(error.exit)
     except (Exception, KeyboardInterrupt):
         sys.stdout.flush()

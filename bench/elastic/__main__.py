@@ -9,6 +9,7 @@ import statistics
 import sys
 import tempfile
 from pathlib import Path
+from typing import NamedTuple
 
 from bench.rig import BUILD, Command, Job, Rig, RigError
 
@@ -16,6 +17,11 @@ TOLERANCE = 1e-3
 BUDGET_STEPS = 50_000
 
 Summary = dict[str, float]
+
+
+class Side(NamedTuple):
+    command: Command
+    raw: str  # the side that it is held against
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -29,6 +35,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--repeats", type=int, default=3, help="turns of each side")
     parser.add_argument("--water", action="store_true", help="a layer with no shear strength")
     parser.add_argument("--plans", type=int, nargs="*", default=[4, 36], help="a side for each")
+    parser.add_argument("--derivatives", nargs="*", default=[], choices=["transposes", "edges"],
+                        help="a side for each, on the library's plan; it has a raw side of its own")
     parser.add_argument("--other", type=Path, help="the solver built against another sbx")
     return parser.parse_args()
 
@@ -58,25 +66,31 @@ def main() -> bool:
     problem = ["--side", str(given.side), "--steps", str(given.steps), "--checkpoint-every-steps",
                str(given.steps // 5), *["--water"] * given.water]
     solver = BUILD / "bench-bin/elastic"
-    sides: dict[str, Command] = {"raw": [solver, "--compress", "off"]}
-    sides |= {f"{plans} plans": [solver, "--plans", str(plans)] for plans in given.plans}
+    sides: dict[str, Side] = {}
+    if given.plans or given.other:
+        sides["raw"] = Side([solver, "--compress", "off"], "raw")
+    sides |= {f"{n} plans": Side([solver, "--plans", str(n)], "raw") for n in given.plans}
     if given.other:
-        sides["other, 36 plans"] = [given.other.resolve(), "--plans", "36"]
+        sides["other, 36 plans"] = Side([given.other.resolve(), "--plans", "36"], "raw")
+    if given.derivatives:
+        sides["raw by axis"] = Side([solver, "--derivatives", "transposes", "--compress", "off"],
+                                    "raw by axis")
+    sides |= {way: Side([solver, "--derivatives", way], "raw by axis") for way in given.derivatives}
 
     runs: dict[str, list[Summary]] = {name: [] for name in sides}
     with Rig(given.machines, given.rate * 1e6 * given.ranks / given.machines or None) as rig:
         for _ in range(given.repeats):
             with tempfile.TemporaryDirectory(prefix="sbx-elastic-") as scratch:
-                for place, (name, command) in enumerate(sides.items()):
-                    against = ["--against", f"{scratch}/0/out"] if place > 0 else []
-                    runs[name].append(run_side(rig, Path(scratch, str(place)), given.ranks,
+                for name, (command, raw) in sides.items():
+                    against = ["--against", f"{scratch}/{raw}/out"] if name != raw else []
+                    runs[name].append(run_side(rig, Path(scratch, name), given.ranks,
                                                [*command, *problem, *against]))
     limit = TOLERANCE * math.sqrt(given.steps / BUDGET_STEPS)
     print("| Side | Late step, ms | Over raw | Worst | Checks, s | Whole, s | Bits a value"
           " | Memory over raw | Error over its limit |\n" + "| --- " * 9 + "|")
-    for name in sides:
-        print(describe(name, runs[name], runs["raw"], limit))
-    return all(run.get("error", 0) <= limit for side in runs.values() for run in side)
+    for name, side in sides.items():
+        print(describe(name, runs[name], runs[side.raw], limit))
+    return all(run.get("error", 0) <= limit for turns in runs.values() for run in turns)
 
 
 if __name__ == "__main__":

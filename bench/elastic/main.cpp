@@ -8,11 +8,16 @@
 #include <fstream>
 #include <iostream>
 #include <map>
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <sbx/sbx.hpp>
 
 #include "fourier.hpp"
 #include "solver.hpp"
+
+#if __has_include(<sbx/derivatives.hpp>)
+#include "by_axis.hpp"
+#endif
 
 namespace elastic {
 namespace {
@@ -23,6 +28,7 @@ struct Arguments {
   std::int64_t side = 112;
   std::int64_t steps = 200;
   int plans = 4;
+  std::string derivatives = "own";
   bool water = false;
   bool own_loop = false;
   fs::path out;
@@ -40,6 +46,8 @@ void define(CLI::App& app, Arguments& given) {
   app.add_option("--side", given.side, "Nodes along each axis")->check(CLI::Range(8, 2048));
   app.add_option("--steps", given.steps)->check(CLI::PositiveNumber);
   app.add_option("--plans", given.plans, "For 36 transposes")->check(CLI::IsMember({4, 36}));
+  app.add_option("--derivatives", given.derivatives, "By its own FFTs, or by the library's plan")
+      ->check(CLI::IsMember({"own", "transposes", "edges"}));
   app.add_flag("--water", given.water, "A layer with no shear strength");
   app.add_flag("--own-loop", given.own_loop, "Use calibrate and end_step, not solve");
   app.add_option("--budget-steps", given.options.steps);
@@ -113,57 +121,77 @@ void subtract_state(Solver& solver, const fs::path& path) {
   }
 }
 
-/// The solver with its own run, plans and arrays.
-struct Simulation {
-  Simulation(const Arguments& given, const sbx::Options& options)
-      : pencils(MPI_COMM_WORLD, given.side),
-        run(MPI_COMM_WORLD, options),
-        calculus(MPI_COMM_WORLD, run, pencils, kSpacingM, given.plans / 4),
-        solver(given.side, pencils.real, given.water, calculus) {}
-
-  Pencils pencils;
-  sbx::Run run;
-  Fourier calculus;
-  Solver solver;
+struct Discretisation {
+  sbx::Box box;
+  std::unique_ptr<Calculus> calculus;
 };
 
-nlohmann::json simulate(Arguments given, const fs::path& own_file) {
-  const double idle_bytes = peak_rss_bytes();
-  const double start_s = MPI_Wtime();
-  given.options.checkpoint.folder = given.out;
-  given.options.checkpoint.fingerprint = "elastic " + std::to_string(given.side);
-  Simulation simulation(given, given.options);
-  simulation.solver.protect(simulation.run);
-  const double ready_s = MPI_Wtime();
-  const auto times_s = take_steps(given, simulation.run, simulation.solver);
-  const auto late = std::span(times_s).subspan(times_s.size() / 2);
-  const auto totals = simulation.run.statistics();
-  nlohmann::json summary{
-      {"wall_s", MPI_Wtime() - start_s},
-      {"checks_s", times_s.front() - ready_s},
-      {"late_step_s", (late.back() - late.front()) / std::max<double>(late.size() - 1, 1)},
-      {"bytes_raw", totals.bytes_raw},
-      {"bytes_sent", totals.bytes_sent},
-      {"error_estimate", totals.error_estimate},
-      {"restarts", totals.restarts},
-      {"memory_bytes", sum(peak_rss_bytes() - idle_bytes)}};
-  write_state(simulation.solver, given.out / own_file);
-  return summary;
+Discretisation in_pencils(const Arguments& given, sbx::Run& run) {
+  const Pencils pencils(MPI_COMM_WORLD, given.side);
+  return {pencils.real,
+          std::make_unique<Fourier>(MPI_COMM_WORLD, run, pencils, kSpacingM, given.plans / 4)};
 }
 
-/// Adds the last state's energy, and its error, as a fresh run that is exact measures them.
-void measure(const Arguments& given, const fs::path& own_file, nlohmann::json& summary) {
-  Simulation simulation(given, {.compress = sbx::Compress::off, .checkpoint = {.every_s = 0}});
-  Solver& solver = simulation.solver;
+Discretisation discretise(const Arguments& given, sbx::Run& run, [[maybe_unused]] int rank) {
+  if (given.derivatives == "own") return in_pencils(given, run);
+#if __has_include(<sbx/derivatives.hpp>)
+  const auto method = given.derivatives == "edges" ? sbx::Method::edges : sbx::Method::transposes;
+  const sbx::Index3 grid{given.side, given.side, given.side};
+  const auto box = sbx::decompose(MPI_COMM_WORLD, grid, given.options, {method}).home(rank);
+  const sbx::Domain domain{grid, {kSpacingM, kSpacingM, kSpacingM}, box};
+  return {box, std::make_unique<ByAxis>(run, domain, method)};
+#else
+  throw sbx::Error(sbx::Exit::bad_input, "this sbx has no plan for derivatives");
+#endif
+}
+
+struct Outcome {
+  nlohmann::json summary;
+  sbx::Box box;
+  std::vector<Values> fields{};
+};
+
+Outcome simulate(const Arguments& given, int rank) {
+  const double idle_bytes = peak_rss_bytes();
+  const double start_s = MPI_Wtime();
+  sbx::Run run(MPI_COMM_WORLD, given.options);
+  const auto [box, calculus] = discretise(given, run, rank);
+  Solver solver(given.side, box, given.water, *calculus);
+  solver.protect(run);
+  const double ready_s = MPI_Wtime();
+  const auto times_s = take_steps(given, run, solver);
+  const auto late = std::span(times_s).subspan(times_s.size() / 2);
+  const auto totals = run.statistics();
+  Outcome outcome{
+      {{"wall_s", MPI_Wtime() - start_s},
+       {"checks_s", times_s.front() - ready_s},
+       {"late_step_s", (late.back() - late.front()) / std::max<double>(late.size() - 1, 1)},
+       {"bytes_raw", totals.bytes_raw},
+       {"bytes_sent", totals.bytes_sent},
+       {"error_estimate", totals.error_estimate},
+       {"restarts", totals.restarts},
+       {"memory_bytes", sum(peak_rss_bytes() - idle_bytes)}},
+      box};
+  for (const auto field : solver.fields()) outcome.fields.emplace_back(field.begin(), field.end());
+  return outcome;
+}
+
+/// Writes the last state in pencils. Adds its energy and its error, by the solver's own FFTs.
+void measure(const Arguments& given, int rank, Outcome& outcome) {
+  sbx::Run run(MPI_COMM_WORLD, {.compress = sbx::Compress::off, .checkpoint = {.every_s = 0}});
+  const auto [box, calculus] = in_pencils(given, run);
+  Solver solver(given.side, box, given.water, *calculus);
   const double first_energy = sum(solver.energy());
-  for (const auto field : solver.fields()) std::ranges::fill(field, 0);
-  subtract_state(solver, given.out / own_file);
-  summary["energy_change"] = sum(solver.energy()) / first_energy - 1;
+  auto to_pencils = run.plan<float>(sbx::transpose(MPI_COMM_WORLD, outcome.box, box));
+  for (std::size_t i = 0; i < outcome.fields.size(); ++i) {
+    to_pencils.exchange(outcome.fields[i], solver.fields()[i]);
+  }
+  const auto own_file = "state_" + std::to_string(rank) + ".f32";
+  write_state(solver, given.out / own_file);
+  outcome.summary["energy_change"] = sum(solver.energy()) / first_energy - 1;
   if (given.against.empty()) return;
-  for (const auto field : solver.fields())
-    std::ranges::transform(field, field.begin(), std::negate{});
   subtract_state(solver, given.against / own_file);
-  summary["error"] = std::sqrt(std::abs(sum(solver.energy())) / first_energy);
+  outcome.summary["error"] = std::sqrt(std::abs(sum(solver.energy())) / first_energy);
 }
 
 }  // namespace
@@ -178,12 +206,13 @@ int main(int argc, char** argv) try {
   int rank = 0;
   MPI_Init_thread(&argc, &argv, MPI_THREAD_FUNNELED, &threads);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  const auto own_file = "state_" + std::to_string(rank) + ".f32";
-  auto summary = elastic::simulate(given, own_file);
-  elastic::measure(given, own_file, summary);
+  given.options.checkpoint.folder = given.out;
+  given.options.checkpoint.fingerprint = "elastic " + std::to_string(given.side);
+  auto outcome = elastic::simulate(given, rank);
+  elastic::measure(given, rank, outcome);
   if (rank == 0) {
-    std::ofstream(given.out / "summary.json") << summary << '\n';
-    std::cout << summary << '\n';
+    std::ofstream(given.out / "summary.json") << outcome.summary << '\n';
+    std::cout << outcome.summary << '\n';
   }
   MPI_Finalize();
 } catch (const std::exception& exception) {

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <memory>
 
+#include "base/npy_header.hpp"
 #include "cli/checkpoint_report.hpp"
 #include "cli/command.hpp"
 #include "sbx/error.hpp"
@@ -34,15 +35,6 @@ struct Selection {
   }
 };
 
-/// Version 1.0, padded to a fixed size that fits any shape.
-std::string npy_header(const Selection& selection) {
-  constexpr int kTextBytes = 182;
-  const auto text = fmt::format("{{'descr': '<f{}', 'fortran_order': False, 'shape': ({})}}",
-                                selection.array.value_bytes, fmt::join(selection.shape(), ", "));
-  return fmt::format("\x93NUMPY\1{0}{1}{0}{2:<{3}}\n", '\0', static_cast<char>(kTextBytes), text,
-                     kTextBytes - 1);
-}
-
 /// One piece at a time, so the array need not fit in memory.
 template <class T>
 void write_frame(std::ostream& file, std::int64_t offset, series::Arrays& arrays,
@@ -65,7 +57,7 @@ void write_frame(std::ostream& file, std::int64_t offset, series::Arrays& arrays
 bool write_array(series::Arrays& arrays, const Selection& selection, const Path& path) {
   const StoredArray& array = selection.array;
   const auto write = array.value_bytes == 4 ? write_frame<float> : write_frame<double>;
-  const std::string header = npy_header(selection);
+  const std::string header = base::npy_header(selection.array.value_bytes, selection.shape());
   std::ofstream file(path, std::ios::binary);
   file << header;
   std::int64_t offset = std::ssize(header);

@@ -34,7 +34,7 @@ struct Half {
 Votes migrate(std::span<const std::byte> bytes) {
   base::ByteReader in(bytes, "vote file");
   Votes votes;
-  std::apply([&](auto&... field) { (wire::Reader(in).get(field), ...); },
+  std::apply([&](auto&... field) { (wire::Serial::read(in, field), ...); },
              std::tie(votes.serial, votes.member, votes.members, votes.command, votes.self,
                       votes.scratch, votes.record.promised));
   return votes;
@@ -43,7 +43,7 @@ Votes migrate(std::span<const std::byte> bytes) {
 std::optional<Votes> parse_half(std::span<const std::byte> bytes) try {
   base::ByteReader in(bytes, "vote file");
   Half half;
-  wire::Reader(in).get(half);
+  wire::Serial::read(in, half);
   if (half.format != kFormat && half.format != kFormat1) return std::nullopt;
   if (half.checksum != base::checksum(half.votes)) return std::nullopt;
   auto votes =

@@ -41,7 +41,7 @@ std::vector<std::byte> write_record(const Books& books, const Dossier& dossier) 
   out.put(books.bytes_raw);
   out.put(books.bytes_sent);
   out.put(books.steps_given_up);
-  checkpoint::serial::write(out, dossier);
+  checkpoint::Serial::write(out, dossier);
   return bytes;
 }
 
@@ -55,7 +55,7 @@ std::optional<Dossier> read_record(std::span<const std::byte> bytes, Books& book
   books.steps_given_up = version >= 3 ? in.get<std::int64_t>() : 0;
   std::optional<Dossier> dossier;
   if (version >= 4) {
-    checkpoint::serial::read(in, dossier.emplace());
+    checkpoint::Serial::read(in, dossier.emplace());
     if (!well_formed(*dossier)) in.fail("its lists do not match");
   } else {
     skip_calibration(in);

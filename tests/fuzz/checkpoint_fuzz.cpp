@@ -40,7 +40,7 @@ void fuzz(std::span<const std::byte> bytes) {
     base::ByteReader in(bytes, "piece");
     in.get_bytes(12);
     PieceId id;
-    serial::read(in, id);
+    Serial::read(in, id);
     parse_piece(bytes, id);
   });
   refusing_cleanly([&] { from_bytes<Request>(bytes, "request"); });

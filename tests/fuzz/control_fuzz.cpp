@@ -44,7 +44,7 @@ void deliver(sbx::base::ByteReader& in, launch::Membership& member, Probe& probe
   // The decoder finds the message's end, which spares the fuzzer from matching a length.
   sbx::base::ByteReader ahead = in;
   launch::Message unchecked;
-  launch::wire::Reader(ahead).get(unchecked);
+  launch::wire::Serial::read(ahead, unchecked);
   const auto message =
       launch::decode_message(in.get_bytes(in.rest().size() - ahead.rest().size()), kMembers);
   if (const auto* gossip = std::get_if<launch::Gossip>(&message)) {

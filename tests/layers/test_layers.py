@@ -9,6 +9,7 @@ ROOT = Path(__file__).resolve().parents[2]
 
 # What each folder may include, besides itself and the public headers. Lower layers come first.
 BELOW = {
+    "src/base/npy_header.hpp": "",
     "src/base": "",
     "src/pulse": "",
     "src/codec/coder.hpp": "",
@@ -31,7 +32,7 @@ BELOW = {
     "src/series": "src/base src/comm src/codec/field src/checkpoint src/run",
     "src/launch": "src/base src/pulse",
     "src/cli": "src/base src/codec/field src/checkpoint src/series src/launch",
-    "apps/wave": "",
+    "apps/wave": "src/base/npy_header.hpp",
     "apps/acoustic": "",
     "apps/plan": "src/cli apps/wave",
     "apps/report": "src/cli apps/wave",

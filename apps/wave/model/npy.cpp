@@ -170,15 +170,4 @@ ArrayHeader parse_npy_header(std::string_view start, const std::string& name) {
   return header;
 }
 
-std::string npy_header(int sample_bytes, const std::vector<std::int64_t>& shape) {
-  auto text = fmt::format("{{'descr': '{}f{}', 'fortran_order': False, 'shape': ({},), }}",
-                          kBigEndianHost ? '>' : '<', sample_bytes, fmt::join(shape, ", "));
-  // The data starts at a multiple of 64 bytes, after a newline.
-  text.resize((10 + text.size() + 64) / 64 * 64 - 11, ' ');
-  text += '\n';
-  const std::array version_and_length{'\1', '\0', static_cast<char>(text.size() & 255),
-                                      static_cast<char>(text.size() >> 8)};
-  return fmt::format("{}{}{}", kMagic, fmt::join(version_and_length, ""), text);
-}
-
 }  // namespace wave

@@ -36,7 +36,4 @@ constexpr std::int64_t kMaxNpyHeaderBytes = 1 << 16;
 /// Parses the start of a .npy file. Throws `Exit::bad_input`, with `name` in the message.
 ArrayHeader parse_npy_header(std::string_view start, const std::string& name);
 
-/// The header of an array of floating-point numbers in C order and this machine's byte order.
-std::string npy_header(int sample_bytes, const std::vector<std::int64_t>& shape);
-
 }  // namespace wave

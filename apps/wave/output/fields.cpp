@@ -6,8 +6,8 @@
 #include <set>
 #include <system_error>
 
+#include "base/npy_header.hpp"
 #include "file.hpp"
-#include "model/npy.hpp"
 
 namespace wave {
 namespace {
@@ -51,7 +51,7 @@ class NpyFile {
   NpyFile(const fs::path& path, int value_bytes, const std::vector<std::int64_t>& shape,
           sbx::Run& run)
       : file_(File::create(path)), run_(run) {
-    const auto header = npy_header(value_bytes, shape);
+    const auto header = sbx::base::npy_header(value_bytes, shape);
     append(std::as_bytes(std::span(header)));
   }
 

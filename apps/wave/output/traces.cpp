@@ -1,11 +1,12 @@
 #include "output/traces.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <vector>
 
+#include "base/npy_header.hpp"
 #include "file.hpp"
-#include "model/npy.hpp"
 #include "output/cbor.hpp"
 #include "output/segy_traces.hpp"
 
@@ -52,7 +53,7 @@ void write_traces(sbx::Run& run, const OutputFolder* folder, const Problem& prob
                   std::int64_t steps) {
   const auto receivers = std::ssize(problem.receivers);
   if (folder == nullptr) return for_each_batch(run, receivers, steps, [](auto&&...) {});
-  const auto header = npy_header(sizeof(T), {steps, receivers});
+  const auto header = sbx::base::npy_header(sizeof(T), std::array{steps, receivers});
   const auto npy = File::create(folder->staged("traces.npy"));
   npy.write(0, std::as_bytes(std::span(header)));
   SegyTraces segy(folder->staged("traces.sgy"), problem, steps);

@@ -25,7 +25,7 @@ PieceImage::PieceImage(const PieceId& id, std::vector<Buffer> sections)
   for (const Buffer& section : parts_) table.sizes.push_back(std::ssize(section));
   base::ByteWriter out(*parts_.emplace(parts_.begin()));
   write_header(out, kMagic);
-  serial::write(out, table);
+  Serial::write(out, table);
   for (const Buffer& part : parts_) size_ += std::ssize(part);
 }
 
@@ -59,7 +59,7 @@ Sections parse_piece(std::span<const std::byte> file, const PieceId& id) {
   base::ByteReader in(file, "piece");
   read_header(in, kMagic);
   Table table;
-  serial::read(in, table);
+  Serial::read(in, table);
   if (table.id != id) in.fail("it is " + piece_name(table.id));
   Sections sections;
   for (const std::int64_t size : table.sizes) sections.push_back(in.get_bytes(size));

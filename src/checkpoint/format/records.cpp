@@ -67,9 +67,9 @@ Buffer seal(const Record& record) {
   bool has_series = false;
   if constexpr (requires { record.series; }) has_series = !record.series.empty();
   write_header(out, Record::kMagic, has_series ? 2 : 1);
-  serial::write(out, record);
+  Serial::write(out, record);
   if constexpr (requires { record.series; }) {
-    if (has_series) serial::write(out, record.series);
+    if (has_series) Serial::write(out, record.series);
   }
   out.put(base::checksum(bytes));
   return bytes;
@@ -86,9 +86,9 @@ Record unseal(std::span<const std::byte> bytes) {
   Record record{};
   constexpr bool kMayHaveSeries = requires { record.series; };
   const auto version = read_header(in, Record::kMagic, kMayHaveSeries ? 2 : 1);
-  serial::read(in, record);
+  Serial::read(in, record);
   if constexpr (kMayHaveSeries) {
-    if (version == 2) serial::read(in, record.series);
+    if (version == 2) Serial::read(in, record.series);
   }
   in.expect_end();
   if (!consistent(record)) in.fail("its parts disagree");

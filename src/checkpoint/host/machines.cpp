@@ -46,7 +46,7 @@ std::vector<Machine> gather_machines(const comm::Communicator& comm) {
   base::ByteReader in(all, "list of machines");
   for (int rank = 0; !in.rest().empty(); ++rank) {
     Address address;
-    serial::read(in, address);
+    Serial::read(in, address);
     const auto [entry, is_new] = numbers.try_emplace(address.machine, machines.size());
     if (is_new) machines.push_back({address.machine, address.rack, {}});
     machines[entry->second].ranks.push_back(rank);

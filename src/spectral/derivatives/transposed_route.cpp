@@ -24,14 +24,17 @@ class TransposedRoute final : public Route<T> {
         out_(context.exchanger.plan<T>(trip_.out, in_stages(context.coding<T>({})))),
         back_(context.exchanger.plan<T>(reverse(trip_.out), in_stages({.adds = adds_}))) {
     const auto& shares = context.exchanger.census(number(out_)).lossy_shares;
-    if (run::is_exact(context.run) || std::ranges::max(shares) == 0) return;
+    const bool all_raw = run::options_of(context.run).time_budget_s == 0.0;
+    if (run::is_exact(context.run) || all_raw || std::ranges::max(shares) == 0) return;
     modes_.emplace(context, term, trip_, lines_);
     modes_back_ = context.exchanger.plan<T>(modes_->layout(), in_stages(context.coding<T>(axis_)));
     context.exchanger.stand_in(number(*modes_back_), number(back_));
   }
 
   void start(View<const T> in) override {
-    returns_modes_ = modes_back_ && context_.exchanger.noisy(number(*modes_back_));
+    // Noise on the way out is priced for a return of modes, so it must never meet whole blocks.
+    const auto noisy = [&](const Plan<T>& plan) { return context_.exchanger.noisy(number(plan)); };
+    returns_modes_ = modes_back_ && (noisy(out_) || noisy(*modes_back_));
     context_.exchanging([&] {
       arrivals_.emplace(out_, std::span(in.data, volume(in.extent)), std::span(lines_));
       for (std::size_t block = 0; block < trip_.out.send.size(); ++block) arrivals_->release(block);

@@ -51,9 +51,7 @@ Layout alltoallv(std::span<const std::int64_t> send_counts,
 Layout reverse(const Layout& layout);
 
 struct PlanOptions {
-  /// The error energy that unit-variance noise in every value of this exchange, on all ranks
-  /// together, puts into the state. The same on every rank. 0 means unknown, hence lossless.
-  double sensitivity = 0;
+  double sensitivity = 0;  ///< Ignored: the checks on the solver measure it.
 };
 
 /// What a solver does between two exchanges: a periodic convolution along one axis,

@@ -45,7 +45,7 @@ struct Order {
   std::span<const Noise> noise;  ///< One for each group; empty with `Effort::lossless`.
   /// A cap on each value's absolute error.
   double max_error = std::numeric_limits<double>::infinity();
-  /// What the chunk's history may take, at each end. For a pair: what both legs may take together.
+  /// What the chunk's history may take, at each end.
   std::int64_t memory_bytes = 0;
   /// Faint groups are otherwise sent by chance, which is faster but puts their error along the
   /// data.

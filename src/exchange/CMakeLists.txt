@@ -3,7 +3,7 @@ sbx_part(exchange
     context.cpp exchanger.cpp pipeline.cpp plan.cpp planner.cpp stream.cpp
     layout/agreement.cpp layout/chunks.cpp layout/layouts.cpp layout/schedule.cpp
     coding/coders.cpp coding/frame.cpp coding/framer.cpp coding/memory.cpp
-    coding/operator_check.cpp coding/recorder.cpp coding/time_budget.cpp
+    coding/operator_check.cpp coding/recorder.cpp coding/time_budget.cpp coding/treatment.cpp
     transport/direct.cpp transport/inbox.cpp transport/outbox.cpp transport/pacer.cpp transport/parcel.cpp
     transport/relay.cpp transport/tags.cpp transport/teams.cpp transport/transfer.cpp
     transport/wire.cpp

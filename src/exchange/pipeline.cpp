@@ -57,7 +57,8 @@ void Pipeline::start(std::span<const std::byte> from, std::span<std::byte> to) {
   open(from, to);
   const Waiting waiting(context_->meter);
   guarded([this] {
-    framer_.release_all();
+    framer_.checklist().release_all();
+    framer_.check_return();
     return keep_wire_busy();
   });
 }
@@ -91,13 +92,14 @@ void Pipeline::release(std::size_t sent_block) {
   require_usable();
   const Waiting waiting(context_->meter);
   guarded([&] {
-    framer_.release(sent_block);
+    framer_.checklist().release(sent_block);
+    if (framer_.checklist().all_released()) framer_.check_return();
     return keep_wire_busy();
   });
 }
 
 void Pipeline::wait_for(std::size_t received_block) {
-  wait_until([&] { return framer_.arrived(received_block); });
+  wait_until([&] { return framer_.checklist().arrived(received_block); });
 }
 
 void Pipeline::wait_until(const std::function<bool()>& done) {
@@ -109,7 +111,7 @@ void Pipeline::wait_until(const std::function<bool()>& done) {
 }
 
 void Pipeline::finish() {
-  SBX_ASSERT(framer_.all_released());
+  SBX_ASSERT(framer_.checklist().all_released());
   wait_until([this] { return done(); });
   hook_.reset();
   std::erase(context_->in_flight, this);

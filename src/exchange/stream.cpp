@@ -21,7 +21,7 @@ void Stream::release(std::size_t sent_block) {
 }
 
 bool Stream::arrived(std::size_t received_block) const {
-  return pipeline_->framer().arrived(received_block);
+  return pipeline_->framer().checklist().arrived(received_block);
 }
 
 void Stream::wait_for(std::size_t received_block) { pipeline_->wait_for(received_block); }

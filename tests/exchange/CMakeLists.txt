@@ -8,7 +8,7 @@ sbx_mpi_test(exchange_teams_test RANKS 28 MACHINES 3 SOURCES teams_test.cpp LINK
 sbx_mpi_test(exchange_large_test RANKS 2 MACHINES 2 SOURCES large_test.cpp LINK sbx_exchange)
 
 sbx_test(exchange_unit_test
-  SOURCES chunks_test.cpp frame_test.cpp memory_test.cpp pacer_test.cpp policy_test.cpp
+  SOURCES chunks_test.cpp frame_test.cpp pacer_test.cpp policy_test.cpp
     time_budget_test.cpp
   LINK sbx_exchange)
 target_compile_definitions(exchange_unit_test

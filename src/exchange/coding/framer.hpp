@@ -1,4 +1,4 @@
-// Turns one plan's chunks into messages and back: picks each one's effort, codes it and frames it.
+// Turns one plan's chunks into messages and back, and records them.
 #pragma once
 
 #include <cstddef>
@@ -10,9 +10,10 @@
 
 #include "exchange/coding/coders.hpp"
 #include "exchange/coding/operator_check.hpp"
-#include "exchange/coding/time_budget.hpp"
+#include "exchange/coding/treatment.hpp"
 #include "exchange/context.hpp"
 #include "exchange/layout/agreement.hpp"
+#include "exchange/layout/checklist.hpp"
 #include "exchange/layout/schedule.hpp"
 
 namespace sbx::exchange {
@@ -37,25 +38,22 @@ class Framer {
   Framer& operator=(const Framer&) = delete;
   ~Framer();
 
-  /// Collective. Cuts both plans alike, and holds them to the operator. Does nothing, and returns
-  /// false, if some rank could not check the operator.
+  /// Collective. Keeps `out`'s chunks whole along the operator's axis, and holds both plans to it.
+  /// Does nothing, and returns false, if some rank could not check the operator.
   static bool pair(Framer& out, Framer& back, const LineOperator& between);
   /// Collective. Counts the values that the account's coders may add noise to.
   void take_census();
 
   /// Starts the next exchange, with no block released.
   void begin(const std::byte* from, std::byte* to);
-  // Blocks are named by their positions in the client's layout.
-  void release(std::size_t sent_block);
-  void release_all();
-  [[nodiscard]] bool arrived(std::size_t received_block) const;
-  [[nodiscard]] bool all_released() const { return unreleased_ == 0; }
-
-  [[nodiscard]] std::size_t sent_block(std::size_t slot) const;
-  [[nodiscard]] std::size_t received_block(std::size_t slot) const;
+  Checklist& checklist() { return checklist_; }
+  /// Once all is released: holds the second leg of a pair to its operator.
+  void check_return();
 
   /// Whether the chunk at `slot` of `sent` may be packed or kept.
-  [[nodiscard]] bool ready(std::size_t slot) const;
+  [[nodiscard]] bool ready(std::size_t slot) const {
+    return checklist_.released(sent_.chunks[slot]);
+  }
   /// The message for the chunk at `slot` of `sent`.
   Buffer pack(std::size_t slot);
   /// Checks the message for the chunk at `slot` of `received`, and delivers its values.
@@ -92,20 +90,10 @@ class Framer {
 
  private:
   void cut_chunks(int whole_axis);
-  void take_up_use();
-  void check_return();
   [[nodiscard]] Identity identity_of(const Side& side, std::size_t slot) const;
   [[nodiscard]] Piece piece_of(const Side& side, std::size_t slot, std::size_t use) const;
-  /// Counts up among the chunks; the same for both legs of a pair at both ends.
-  [[nodiscard]] std::int64_t place_of(const Chunk& chunk) const;
-  [[nodiscard]] std::int64_t memory_bytes(const Chunk& chunk) const;
-  /// The declared bound, or nothing if the chunk is to go raw.
-  std::optional<double> encode(std::size_t slot, std::byte* delivered);
-  /// Gives the order a noise from the chunk's own size, if that is finite and not 0.
-  bool coarsen(const Chunk& chunk);
   /// Calls `Coding::on_sent`. `lossy` is the dense chunk as it was coded, or empty if it is exact.
   void show_sent(std::size_t slot, Buffer& lossy);
-  [[nodiscard]] bool gets_test_noise(const Chunk& chunk) const;
   /// The chunk's values are in `block` of `array`: in `to`, or staged to be added to it.
   void deliver(std::size_t slot, std::byte* array, const Block& block);
   /// `frame` holds `block` of `array`.
@@ -114,7 +102,6 @@ class Framer {
   /// Records a chunk that had no frame, as if it had had one.
   void record(const Side& side, std::size_t slot, const std::byte* array, const Block& block);
   void count_traffic(std::int64_t bytes_raw, std::int64_t bytes_sent);
-  void note_arrival(const Chunk& chunk);
 
   Context* context_;
   Account* account_;
@@ -124,26 +111,14 @@ class Framer {
   std::int64_t coded_values_sent_ = 0;
   std::shared_ptr<OperatorCheck> check_;  ///< Set in both legs of a pair.
   bool returns_ = false;                  ///< It is the second leg.
-  Turns outward_turns_;                   ///< Then those at which the first leg came.
 
   // Of the exchange under way.
   std::uint64_t sequence_ = 0;
   const std::byte* from_ = nullptr;
   std::byte* to_ = nullptr;
   std::uint64_t stamp_ = 0;
-  std::size_t use_index_ = 0;
-  UseAccount* use_ = nullptr;  ///< Null unless it has noise of either kind.
-  std::size_t coders_index_ = 0;
-  bool lossy_ = false;   ///< The use has noise.
-  bool coarse_ = false;  ///< It has none, but see `Exchanger::coarsen`.
-  codec::Order order_;
-  std::optional<codec::Effort> effort_;  ///< Nothing means raw.
-  std::vector<bool> released_;           ///< By the client's block.
-  std::size_t unreleased_ = 0;
-  std::vector<std::int64_t> chunks_due_;    ///< By the client's block.
-  std::vector<codec::Noise> coarse_noise_;  ///< Of the chunk being encoded.
-  std::vector<double> uncharged_;
-  TimeBudget time_budget_;
+  Checklist checklist_;
+  Treatment treatment_;
   Tally sent_tally_;
   Tally delivered_tally_;
 };

@@ -26,9 +26,4 @@ struct MemoryRates {
 /// Collective. Chunks within a machine get only what those between machines cannot use.
 MemoryRates share_memory(const comm::Communicator& comm, double allowance_bytes, Demand demand);
 
-/// The bytes for each value of a chunk that goes out and comes back, for both legs together.
-/// Pairing is worthless below a least size, so a low `rate` is spent on a few chunks: evenly spaced
-/// ones, by a `place` that counts up among each rank's chunks.
-double rate_for_pair(double rate, std::int64_t place);
-
 }  // namespace sbx::exchange

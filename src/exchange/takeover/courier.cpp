@@ -14,7 +14,7 @@ Courier::Courier(Context& context, std::unique_ptr<Pipeline> plan)
       slots_of_block_(framer().layout().send.size()),
       inbox_(framer().received().chunks, framer().value_bytes(), Reach{}) {
   for (std::size_t slot = 0; slot < framer().sent().chunks.size(); ++slot) {
-    slots_of_block_[framer().sent_block(slot)].push_back(slot);
+    slots_of_block_[framer().checklist().sent_block(framer().sent().chunks[slot])].push_back(slot);
   }
 }
 
@@ -25,7 +25,7 @@ void Courier::begin() {
 }
 
 void Courier::send(std::size_t block, std::uint64_t stamp, const std::byte* data) {
-  framer().release(block);
+  framer().checklist().release(block);
   for (const std::size_t slot : slots_of_block_[block]) {
     reap();
     const Chunk& chunk = framer().sent().chunks[slot];
@@ -56,12 +56,13 @@ bool Courier::poll() {
 }
 
 bool Courier::deliver(Transfer& frame) {
-  const auto found = expected_.find(framer().received_block(frame.slot));
+  const auto found =
+      expected_.find(framer().checklist().received_block(framer().received().chunks[frame.slot]));
   if (found == expected_.end()) return false;
   framer().aim(nullptr, found->second.data, found->second.stamp);
   framer().unpack(frame.slot, frame.bytes);
   context_->buffers.give(std::move(frame.bytes));
-  if (framer().arrived(found->first)) expected_.extract(found).mapped().arrived();
+  if (framer().checklist().arrived(found->first)) expected_.extract(found).mapped().arrived();
   return true;
 }
 

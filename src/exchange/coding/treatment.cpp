@@ -1,0 +1,84 @@
+#include "exchange/coding/treatment.hpp"
+
+#include <cmath>
+#include <limits>
+
+#include "base/assert.hpp"
+#include "exchange/stopwatch.hpp"
+
+namespace sbx::exchange {
+namespace {
+
+using codec::Effort;
+
+constexpr std::size_t kNoUse = std::numeric_limits<std::size_t>::max();
+
+}  // namespace
+
+void Treatment::begin(std::int64_t coded_values) {
+  Account& user = account_->stands_in_for != nullptr ? *account_->stands_in_for : *account_;
+  index_ = user.scripted ? 0 : kNoUse;
+  if (context_->in_step && !user.scripted) {
+    index_ = user.starts++;
+    context_->uses.push_back({user.number, index_});
+  }
+  const auto found = account_->uses.find(index_);
+  use_ = found != account_->uses.end() && context_->allows_loss() ? &found->second : nullptr;
+  coarse_ = !lossy() && context_->coarse_share > 0 && context_->compresses();
+  effort_ = context_->setting.effort;
+  if (effort_ && !lossy()) effort_ = Effort::lossless;
+  uncharged_.resize(account_->census.lossy_shares.size());
+
+  const auto stated_s = context_->options.time_budget_s;
+  const double break_even_s = context_->setting.link_s_per_byte *
+                              static_cast<double>(coded_values * account_->census.value_bytes);
+  time_budget_.begin(stated_s.value_or(break_even_s),
+                     stated_s ? TimeBudget::Kind::stated : TimeBudget::Kind::break_even,
+                     coded_values);
+}
+
+std::size_t Treatment::coders() const { return lossy() ? index_ : kNoUse; }
+
+std::span<const double> Treatment::test_rms(Route route) const {
+  if (use_ == nullptr || !context_->codes(route)) return {};
+  return use_->test_rms;
+}
+
+std::vector<codec::Noise> Treatment::coarse_noise(const Block& block,
+                                                  const std::byte* array) const {
+  const double squares = sum_of_squares(array, block, account_->census.value_bytes);
+  const double rms =
+      context_->coarse_share * std::sqrt(squares / static_cast<double>(volume(block.extent)));
+  return std::vector<codec::Noise>(std::isnormal(rms) ? uncharged_.size() : 0, {rms});
+}
+
+std::optional<double> Treatment::encode(const Piece& piece, Route route, const std::byte* array,
+                                        std::byte* delivered) {
+  if (!context_->codes(route)) return std::nullopt;
+  const auto coarse = coarse_ ? coarse_noise(piece.block, array) : std::vector<codec::Noise>();
+  const auto effort = time_budget_.afford(coarse.empty() ? effort_ : Effort::quick);
+  const std::int64_t values = volume(piece.block.extent);
+
+  const Stopwatch watch;
+  std::optional<double> bound_rms;
+  if (effort) {
+    const codec::Order order{
+        .effort = *effort,
+        .noise = lossy() ? use_->noise : coarse,
+        .max_error = context_->options.block_bound.value_or(codec::Order().max_error),
+        .memory_bytes =
+            static_cast<std::int64_t>(context_->memory.of(route) * static_cast<double>(values)),
+        .white = context_->white_noise,
+        .strict = context_->strict_noise};
+    Buffer& payload = context_->scratch;
+    payload.clear();
+    bound_rms = account_->holdings.coders->encode(
+        piece, array, order, lossy() ? use_->squared_errors : uncharged_, payload, delivered);
+    SBX_ASSERT(!bound_rms || std::ssize(payload) <= 1 + values * account_->census.value_bytes);
+    SBX_ASSERT(effort != Effort::lossless || bound_rms.value_or(0) == 0);
+  }
+  time_budget_.record(effort, values, watch.seconds());
+  return bound_rms;
+}
+
+}  // namespace sbx::exchange

@@ -1,0 +1,52 @@
+// How a plan's chunks are coded in the exchange under way: as which use, with what noise, and with
+// how much effort.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "exchange/coding/coders.hpp"
+#include "exchange/coding/time_budget.hpp"
+#include "exchange/context.hpp"
+
+namespace sbx::exchange {
+
+class Treatment {
+ public:
+  Treatment(Context& context, Account& account) : context_(&context), account_(&account) {}
+
+  /// Takes up the plan's next use, in an exchange that has `coded_values` to encode.
+  void begin(std::int64_t coded_values);
+
+  /// The index of the use, or a number that no use has.
+  [[nodiscard]] std::size_t use() const { return index_; }
+  /// Whose coders serve. Exact exchanges keep no history, so they all share one set.
+  [[nodiscard]] std::size_t coders() const;
+  [[nodiscard]] bool may_lose() const { return lossy() || coarse_; }
+  /// Empty for none.
+  [[nodiscard]] std::span<const double> test_rms(Route route) const;
+
+  /// Leaves the payload in the context's scratch buffer, and returns its declared bound. Nothing
+  /// means that the chunk is to go raw. See `Coders::encode` for `delivered`.
+  std::optional<double> encode(const Piece& piece, Route route, const std::byte* array,
+                               std::byte* delivered);
+
+ private:
+  [[nodiscard]] bool lossy() const { return use_ != nullptr && !use_->noise.empty(); }
+  /// From the block's own size, if that is finite and not 0. See `Exchanger::coarsen`.
+  std::vector<codec::Noise> coarse_noise(const Block& block, const std::byte* array) const;
+
+  Context* context_;
+  Account* account_;
+  std::size_t index_ = 0;
+  UseAccount* use_ = nullptr;  ///< Null unless it has noise of either kind.
+  bool coarse_ = false;
+  std::optional<codec::Effort> effort_;  ///< Nothing means raw.
+  std::vector<double> uncharged_;
+  TimeBudget time_budget_;
+};
+
+}  // namespace sbx::exchange

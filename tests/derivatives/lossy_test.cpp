@@ -73,14 +73,19 @@ Outcome sound(const Index3& grid, const Box& box, Method method, Compress compre
 class LossyRun : public testing::TestWithParam<Method> {};
 
 TEST_P(LossyRun, StaysWithinTheToleranceAndRepeatsItsBits) {
-  const Index3 long_x{14 * ranks() + 3, 12, 20};
-  const Index3 cube{44, 40, 36};
+  const Index3 long_x{14 * ranks() + 3, 40, 48};
+  const Index3 cube{52, 60, 56};
   for (const auto& [grid, box] :
        {std::pair(long_x, slab(long_x, 0)), {cube, crooked_brick(cube)}}) {
     const auto exact = sound(grid, box, GetParam(), Compress::off);
     const auto lossy = sound(grid, box, GetParam(), Compress::always);
     EXPECT_LT(distance(lossy.state, exact.state), 1e-3);
     EXPECT_EQ(lossy.state, sound(grid, box, GetParam(), Compress::always).state);
+    // Every derivative sums to 0, so noise must leave the mean pressure alone.
+    double drift = 0;
+    for (std::size_t i = 0; i < exact.state.size() / 4; ++i)
+      drift += lossy.state[i] - exact.state[i];
+    EXPECT_LT(std::abs(sum_over_ranks(drift)), 3e-5 * std::sqrt(volume(grid)));
     if (ranks() == 1) continue;
     EXPECT_GT(distance(lossy.state, exact.state), 2e-4) << "most of the budget should be used";
     EXPECT_LT(2 * lossy.statistics.bytes_sent, exact.statistics.bytes_sent);

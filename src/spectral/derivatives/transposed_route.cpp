@@ -48,8 +48,11 @@ class TransposedRoute final : public Route<T> {
     }
     const std::span result(out.data, volume(out.extent));
     if (adds_ && how == Write::replace) std::ranges::fill(result, 0);
-    answer(back_, lines_, result, [&](const Sheaf& /*sheaf*/, View<T> lines) {
-      whole_.differentiate(context_, axis_, read_only(lines), lines, Write::replace);
+    answer(back_, lines_, result, [&](const Stage& stage, View<T> all) {
+      for (const Sheaf& sheaf : stage.sheaves) {
+        const auto lines = part_of(all, trip_.lines, sheaf.box);
+        whole_.differentiate(context_, axis_, read_only(lines), lines, Write::replace);
+      }
     });
     blocks_awaited_ = true;
   }
@@ -60,8 +63,8 @@ class TransposedRoute final : public Route<T> {
 
   void relay() override {
     if (!returns_modes_) return;
-    answer(*modes_back_, modes_->from(), modes_->to(), [&](const Sheaf& sheaf, View<T> lines) {
-      modes_->find_modes(sheaf, read_only(lines), whole_);
+    answer(*modes_back_, modes_->from(), modes_->to(), [&](const Stage& stage, View<T> lines) {
+      modes_->find_modes(stage, read_only(lines), whole_);
     });
   }
 
@@ -90,7 +93,7 @@ class TransposedRoute final : public Route<T> {
         for (auto block = stage.first_block; block < stage.end_block; ++block)
           arrivals_->wait_for(block);
       });
-      for (const Sheaf& sheaf : stage.sheaves) work(sheaf, part_of(lines, trip_.lines, sheaf.box));
+      work(stage, lines);
       context_.exchanging([&] {
         for (auto block = stage.first_block; block < stage.end_block; ++block)
           answers.release(block);

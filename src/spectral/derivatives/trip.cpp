@@ -43,7 +43,9 @@ std::vector<Segment> common_cuts(std::span<const Block> blocks, int axis) {
   return pieces;
 }
 
-std::vector<Sheaf> sheaves_of(Box box, std::span<const Block> blocks, int axis) {
+/// Of the blocks from `first` on.
+std::vector<Sheaf> sheaves_of(Box box, std::span<const Block> all, std::size_t first, int axis) {
+  const auto blocks = all.subspan(first);
   const auto [a, b] = across(axis);
   std::vector<Sheaf> sheaves;
   for (const Segment& outer : common_cuts(blocks, a)) {
@@ -51,9 +53,9 @@ std::vector<Sheaf> sheaves_of(Box box, std::span<const Block> blocks, int axis) 
       std::tie(box.origin[a], box.extent[a]) = std::tie(outer.start, outer.size);
       std::tie(box.origin[b], box.extent[b]) = std::tie(inner.start, inner.size);
       Sheaf& sheaf = sheaves.emplace_back(box);
-      for (const Block& block : blocks) {
-        const Box common = intersect(box, {block.origin, block.extent});
-        if (volume(common.extent) > 0) sheaf.segments.push_back(segment_of(common, axis));
+      for (auto i = first; i < all.size(); ++i) {
+        if (volume(intersect(box, {all[i].origin, all[i].extent}).extent) > 0)
+          sheaf.blocks.push_back(i);
       }
     }
   }
@@ -88,8 +90,7 @@ Trip plan_trip(const Context& context, int axis, bool lossy) {
     const auto first = received.size();
     for (const int peer : row.ranks)
       add_overlap(received, peer, trip.lines, context.homes[peer], box);
-    trip.stages.push_back(
-        {first, received.size(), sheaves_of(box, std::span(received).subspan(first), axis)});
+    trip.stages.push_back({first, received.size(), sheaves_of(box, received, first, axis)});
   }
   return trip;
 }

@@ -12,7 +12,7 @@ namespace sbx::spectral::by_axis {
 /// Lines that all pass through the same blocks.
 struct Sheaf {
   Box box;
-  std::vector<Segment> segments;
+  std::vector<std::size_t> blocks;  ///< Among those received.
 };
 
 struct Stage {

@@ -13,12 +13,10 @@ namespace sbx::codec {
 struct BrickLayout {
   std::array<int, 3> extent{};
   int count = 1;
-  /// Rows are padded to a multiple of this. The transforms below need whole vectors.
-  int row_unit = kLanes;
 
-  [[nodiscard]] int row_stride() const { return std::max(round_up(extent[2], row_unit), kLanes); }
+  [[nodiscard]] int row_stride() const { return round_up(extent[2], kLanes); }
   [[nodiscard]] int plane_rows() const { return count * extent[1]; }
-  [[nodiscard]] int plane_width() const { return round_up(plane_rows() * row_stride(), kLanes); }
+  [[nodiscard]] int plane_width() const { return plane_rows() * row_stride(); }
   /// An odd number of cache lines, so that planes do not compete for the same cache sets.
   [[nodiscard]] int plane_stride() const { return plane_width() | kLanes; }
   [[nodiscard]] int buffer_size() const { return extent[0] * plane_stride(); }

@@ -41,7 +41,4 @@ struct ProductShape {
 /// `c = a b`. Every CPU gives the same bits.
 void multiply(Rows<const float> a, Rows<const float> b, Rows<float> c, ProductShape shape);
 
-/// `c += a b`.
-void multiply_add(Rows<const float> a, Rows<const float> b, Rows<float> c, ProductShape shape);
-
 }  // namespace sbx::codec

@@ -27,38 +27,30 @@ class Panel {
     }
   }
 
-  /// Adds `weight(i, k, v)` times row `k` of `b` to row `i`. Unless `kPortable`, a CPU that cannot
-  /// fuse rounds twice.
-  template <bool kPortable = false, class Weight>
-  HWY_INLINE void add_weighted(const Weight& weight, Rows<const float> b, int depth) {
+  /// Adds `a b`, taking every `kStep`th column of `a`. Unless `kPortable`, a CPU that cannot fuse
+  /// rounds twice.
+  template <int kStep = 1, bool kPortable = false>
+  HWY_INLINE void add(Rows<const float> a, Rows<const float> b, int depth) {
     for (std::ptrdiff_t k = 0; k < depth; ++k) {
       Floats from_b[kVectors];
       for (int v = 0; v < kVectors; ++v) from_b[v] = hn::LoadU(kF, b.data + k * b.stride + v * kN);
       for (int i = 0; i < kHeight; ++i) {
+        const auto weight = hn::Set(kF, a.data[i * a.stride + kStep * k]);
         for (int v = 0; v < kVectors; ++v) {
-          sums_[i][v] = kPortable ? fused(weight(i, k, v), from_b[v], sums_[i][v])
-                                  : hn::MulAdd(weight(i, k, v), from_b[v], sums_[i][v]);
+          sums_[i][v] = kPortable ? fused(weight, from_b[v], sums_[i][v])
+                                  : hn::MulAdd(weight, from_b[v], sums_[i][v]);
         }
       }
     }
   }
 
-  /// Adds `a b`, taking every `kStep`th column of `a`.
-  template <int kStep = 1, bool kPortable = false>
-  HWY_INLINE void add(Rows<const float> a, Rows<const float> b, int depth) {
-    const auto weight = [a](int i, std::ptrdiff_t k, int /*v*/)
-                            HWY_ATTR { return hn::Set(kF, a.data[i * a.stride + kStep * k]); };
-    add_weighted<kPortable>(weight, b, depth);
-  }
-
   /// The last vector of each row goes `overlap` places to the left.
-  template <bool kAdd = false>
   HWY_INLINE void store(Rows<float> c, std::ptrdiff_t overlap = 0) const {
 #pragma GCC unroll 8
     for (int i = 0; i < kHeight; ++i) {
       for (int v = 0; v < kVectors; ++v) {
         float* to = c.data + i * c.stride + v * kN - (v == kVectors - 1 ? overlap : 0);
-        hn::StoreU(kAdd ? sums_[i][v] + hn::LoadU(kF, to) : sums_[i][v], kF, to);
+        hn::StoreU(sums_[i][v], kF, to);
       }
     }
   }

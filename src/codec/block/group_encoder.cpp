@@ -63,7 +63,7 @@ Filter GroupEncoder::next_filter(const Filter& old, const Noise& noise, bool fai
 std::size_t GroupEncoder::send(const Filter& filter, Spacing spacing, GroupHistory& history) {
   Group& group = work_.group;
   if (revised_) write_filter(filter, history.filter, step_.side);
-  const auto sum = subtract_prediction(group, work_.past, filter, work_.present, work_.ahead);
+  const auto sum = subtract_prediction(group, work_.past, filter, work_.present);
   step_.digest = derive_key(step_.digest, sum);
   if (filter.shaped) {
     const auto bytes = packed_bytes(kErrorsRange.width, group.count);

@@ -7,6 +7,9 @@
 namespace sbx::codec {
 namespace {
 
+// A history is touched once a step, so it is never in the cache.
+constexpr std::size_t kBytesAhead = 2048;
+
 constexpr std::uint8_t kKept = 255;
 constexpr std::uint8_t kShaped = 8;
 
@@ -18,12 +21,17 @@ AlignedVector<std::byte>& revision_of_thread() {
 }  // namespace
 
 TileHistory::Pass::Pass(TileHistory& history, bool revised)
-    : history_(history), revision_(revised ? &revision_of_thread() : nullptr) {}
+    : history_(history), revision_(revised ? &revision_of_thread() : nullptr) {
+  read(0);
+}
 
 const std::byte* TileHistory::Pass::read(std::size_t bytes) {
   const auto& packed = history_.packed_;
   read_ += bytes;
   SBX_ASSERT(read_ <= packed.size());
+  const auto ahead = std::min(read_ + kBytesAhead, packed.size());
+  prefetch_bytes(packed.data() + prefetched_, ahead - prefetched_);
+  prefetched_ = ahead;
   return packed.data() + read_ - bytes;
 }
 
@@ -47,13 +55,6 @@ void TileHistory::Pass::finish() {
     packed.reserve(written_ + written_ / 48);
   }
   packed.assign(revision_->data(), revision_->data() + written_);
-}
-
-Prefetcher TileHistory::prefetcher() const {
-  constexpr int kLinesOfGroup = 48;
-  Prefetcher prefetcher(View<const std::byte>{packed_.data(), {1, 1, std::ssize(packed_)}});
-  prefetcher.next_lines(kLinesOfGroup);
-  return prefetcher;
 }
 
 Workspace& Workspace::of_thread() {

@@ -43,11 +43,9 @@ class TileHistory {
     TileHistory& history_;
     AlignedVector<std::byte>* revision_;
     std::size_t read_ = 0;
+    std::size_t prefetched_ = 0;
     std::size_t written_ = 0;
   };
-
-  /// It has asked for the first group's bits already.
-  [[nodiscard]] Prefetcher prefetcher() const;
 
   std::vector<GroupHistory> groups;  ///< Empty while the tile is silent.
 
@@ -62,7 +60,6 @@ struct Workspace {
   Group group;
   Past past;
   Present present;
-  Lookahead ahead;
 };
 
 /// Unpacks a group's past, for a step on this lattice.

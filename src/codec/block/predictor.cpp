@@ -53,10 +53,10 @@ HWY_INLINE Words join(Group& group, std::ptrdiff_t i, Floats prediction) {
 // One pass reads the past, predicts, and moves the filter on.
 template <bool kSubtract, int kOrder = kMaxOrder>
 std::uint32_t run_filter(Group& group, std::uint64_t key, const Past& past, const Filter& filter,
-                         Present& present, Lookahead& ahead) {
+                         Present& present) {
   if constexpr (kOrder > 0) {
     if (filter.order < kOrder) {
-      return run_filter<kSubtract, kOrder - 1>(group, key, past, filter, present, ahead);
+      return run_filter<kSubtract, kOrder - 1>(group, key, past, filter, present);
     }
   }
   Stage stages[kMaxOrder];
@@ -68,12 +68,7 @@ std::uint32_t run_filter(Group& group, std::uint64_t key, const Past& past, cons
     peaks[m] = hn::Zero(kF);
   }
   auto total = hn::Zero(kU);
-  auto [history, values] = ahead;
   for (std::ptrdiff_t i = 0, count = group.count; i < count; i += kN) {
-    if (i % kLanes == 0) {
-      history.next_lines(2);
-      values.next_line();
-    }
     const auto offset = kSubtract ? load(&group.dither[i]) : dither(kF, key, i);
     if constexpr (!kSubtract) store(offset, &group.dither[i]);
     Floats old[kMaxOrder];
@@ -92,7 +87,6 @@ std::uint32_t run_filter(Group& group, std::uint64_t key, const Past& past, cons
       store(backward, &present.errors[m][i]);
     }
   }
-  ahead = {history, values};
   SBX_UNROLL for (int m = 0; m < kOrder; ++m) present.largest[m] = max_of(peaks[m]);
   return folded_sum(total);
 }
@@ -191,13 +185,13 @@ float power_of_two(int exponent) { return std::bit_cast<float>((127 + exponent) 
 }  // namespace
 
 std::uint32_t subtract_prediction(Group& group, const Past& past, const Filter& filter,
-                                  Present& present, Lookahead& ahead) {
-  return HWY_DYNAMIC_DISPATCH(residuals_of_points)(group, 0, past, filter, present, ahead);
+                                  Present& present) {
+  return HWY_DYNAMIC_DISPATCH(residuals_of_points)(group, 0, past, filter, present);
 }
 
 std::uint32_t add_prediction(Group& group, std::uint64_t key, const Past& past,
-                             const Filter& filter, Present& present, Lookahead& ahead) {
-  return HWY_DYNAMIC_DISPATCH(points_of_residuals)(group, key, past, filter, present, ahead);
+                             const Filter& filter, Present& present) {
+  return HWY_DYNAMIC_DISPATCH(points_of_residuals)(group, key, past, filter, present);
 }
 
 Steps remember(const Present& present, const Filter& filter, int count, std::byte* packed) {

@@ -9,7 +9,6 @@
 #include <array>
 #include <cstdint>
 
-#include "codec/block/prefetcher.hpp"
 #include "codec/block/quantiser.hpp"
 
 namespace sbx::codec {
@@ -75,18 +74,12 @@ struct Present {
   std::array<float, kMaxOrder> largest{};
 };
 
-/// What the predictor's loop brings into the cache as it goes.
-struct Lookahead {
-  Prefetcher history;
-  Prefetcher values;
-};
-
 /// From points to residuals, and the reverse, which also draws the dither of `key`. Both return
 /// the points' sum, which shows that both ends predicted alike.
 std::uint32_t subtract_prediction(Group& group, const Past& past, const Filter& filter,
-                                  Present& present, Lookahead& ahead);
+                                  Present& present);
 std::uint32_t add_prediction(Group& group, std::uint64_t key, const Past& past,
-                             const Filter& filter, Present& present, Lookahead& ahead);
+                             const Filter& filter, Present& present);
 
 /// Packs `present` into `filter.bytes(count)`, and unpacks it a step later. `rescale` is the
 /// lattice's old spacing over its new one.

@@ -36,4 +36,13 @@ void unpack_run(const std::byte* in, int count, Range range, Run<std::int32_t>& 
 void write_run(const Run<std::int32_t>& run, int count, base::ByteWriter& out);
 void read_run(base::ByteReader& in, int count, Run<std::int32_t>& run);
 
+/// Starts loading these bytes into the nearest cache. A hint for a further one was mostly lost.
+inline void prefetch_bytes(const void* start, std::size_t count) {
+  if (count == 0) return;
+  const auto* bytes = static_cast<const std::byte*>(start);
+  for (std::size_t at = 0; at < count; at += 64) __builtin_prefetch(bytes + at);
+  __builtin_prefetch(bytes + count - 1);
+  asm volatile("");  // GCC drops the call to a function that only prefetches.
+}
+
 }  // namespace sbx::codec

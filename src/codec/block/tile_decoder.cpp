@@ -38,7 +38,6 @@ void TileDecoder<T>::decode_tile(std::size_t index, bool revised, View<T> values
   for (W& mean : means) mean = job.side.template get<W>();
   TileHistory& tile = tiles_[index];
   tile.groups.resize(shape.groups.size());
-  work.ahead = {tile.prefetcher(), Prefetcher(values)};
   TileHistory::Pass pass(tile, revised);
   for (std::size_t group = 0; group < shape.groups.size(); ++group) {
     GroupHistory& history = tile.groups[group];
@@ -53,7 +52,7 @@ void TileDecoder<T>::decode_tile(std::size_t index, bool revised, View<T> values
     const Filter filter = revised ? read_filter(job.side, history.filter) : history.filter;
     recall(history, spacing, pass, work);
     const auto sum =
-        add_prediction(work.group, derive_key(key, group), work.past, filter, work.present, work.ahead);
+        add_prediction(work.group, derive_key(key, group), work.past, filter, work.present);
     job.digest = derive_key(job.digest, sum);
     scatter(work.group, size_of(spacing) * job.gain, which, space.strips.data());
     remember(filter, spacing, work, pass, history);

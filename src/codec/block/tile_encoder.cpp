@@ -109,7 +109,6 @@ bool TileEncoder<T>::encode_groups(std::size_t index, double boost, bool deliver
   const auto means = take_means(shape, strips);
   job.step.side.put_bytes(std::as_bytes(std::span(means)));
 
-  Workspace::of_thread().ahead.history = tile.history.prefetcher();
   GroupEncoder groups(job.step, tile.history, revised, boost, tile.age);
   for (std::size_t group = 0; group < shape.groups.size(); ++group) {
     if (!groups.encode(shape.groups[group], shape.strips_of(group), derive_key(key, group),
@@ -189,9 +188,6 @@ bool TileEncoder<T>::encode_tiles(View<const T> block, View<T> delivered, const 
       trial.resize(volume(box.extent));
       result = {trial.data(), box.extent, dense_strides(box.extent)};
     }
-    const bool last = index + 1 == tiles_.size();
-    Workspace::of_thread().ahead.values =
-        last ? Prefetcher(result) : Prefetcher(block.part(tiling_.tiles[index + 1].box));
     const bool met = tiles_[index].precise
                          ? encode_tile<double>(index, block.part(box), result, job)
                          : encode_tile<float>(index, block.part(box), result, job);

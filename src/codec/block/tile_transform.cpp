@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "codec/block/prefetcher.hpp"
 #include "codec/kernels/dispatch.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -18,7 +17,33 @@ HWY_BEFORE_NAMESPACE();
 namespace sbx::codec::HWY_NAMESPACE {
 namespace {
 
-constexpr int kLinesAhead = 32;
+// Of the tile's rows in the client's array, which the hardware's prefetcher takes to be unrelated.
+constexpr std::int64_t kBytesAhead = 2048;
+
+// Walks some rows ahead of a copy.
+template <class T>
+class Prefetcher {
+ public:
+  explicit Prefetcher(View<T> tile) : tile_(tile), row_(tile.data) {
+    for (std::int64_t bytes = 0; bytes < kBytesAhead; bytes += tile.extent[2] * sizeof(T)) next();
+  }
+
+  HWY_INLINE void next() {
+    if (i_ == tile_.extent[0]) return;
+    prefetch_bytes(row_, tile_.extent[2] * sizeof(T));
+    if (++j_ < tile_.extent[1]) {
+      row_ += tile_.stride[1];
+    } else if (j_ = 0; ++i_ < tile_.extent[0]) {
+      row_ = tile_.row(i_, 0);
+    }
+  }
+
+ private:
+  View<T> tile_;
+  T* row_;
+  std::int64_t i_ = 0;
+  std::int64_t j_ = 0;
+};
 
 // The first `count` lanes, and zeros. It reads nothing from `end` on.
 template <class D, class T>
@@ -43,10 +68,9 @@ Moments load_values(View<const T> tile, double gain, const TileLayout& layout, W
   Sum<decltype(to)> sum;
   Sum<decltype(to)> squares;
   Prefetcher ahead(tile);
-  ahead.next_lines(kLinesAhead);
   for (int i = 0; i < layout.extent[0]; ++i) {
     for (int j = 0; j < layout.extent[1]; ++j) {
-      ahead.next_row();
+      ahead.next();
       const T* row = tile.row(i, j);
       W* out = values + i * layout.plane + j * layout.pitch;
       for (std::ptrdiff_t k = 0; k < padded; k += kStep) {
@@ -73,10 +97,9 @@ void store_values(const W* values, const TileLayout& layout, double gain, View<T
   const auto scale = static_cast<Wide>(1 / gain);
   const std::ptrdiff_t length = layout.extent[2];
   Prefetcher ahead(tile);
-  ahead.next_lines(kLinesAhead);
   for (int i = 0; i < layout.extent[0]; ++i) {
     for (int j = 0; j < layout.extent[1]; ++j) {
-      ahead.next_row();
+      ahead.next();
       const W* in = values + i * layout.plane + j * layout.pitch;
       T* row = tile.row(i, j);
       if (length < kStep) {

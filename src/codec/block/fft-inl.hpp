@@ -14,6 +14,10 @@ namespace sbx::codec::HWY_NAMESPACE {
 
 template <class W>
 struct Complex {
+  // A constructor that the compiler writes would not be compiled for this target.
+  HWY_INLINE Complex() {}  // NOLINT(modernize-use-equals-default)
+  HWY_INLINE Complex(Vector<W> real, Vector<W> imaginary) : re(real), im(imaginary) {}
+
   Vector<W> re;
   Vector<W> im;
 

@@ -22,7 +22,7 @@ namespace {
 // Holds its own copy of the constants, so that no store can seem to change them.
 class Stage {
  public:
-  Stage() = default;
+  HWY_INLINE Stage() {}  // NOLINT(modernize-use-equals-default): as for `Complex`.
   HWY_INLINE Stage(const Past& past, int m)
       : words_(past.words[past.word[m]].data()),
         mask_(all(past.mask[m])),

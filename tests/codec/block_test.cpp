@@ -169,6 +169,20 @@ TYPED_TEST(Block, ChargesTheErrorThatArrivesAndKeepsTheSum) {
   }
 }
 
+TYPED_TEST(Block, KeepsTheSumOfEachPlaneOfModes) {
+  constexpr Index3 kModes{12, 5, 16};
+  Geometry geometry{kModes};
+  geometry.axes[0].kind = Axis::Kind::modes;
+  const auto values = Waves(3).at<TypeParam>(kModes, 0);
+  for (const auto effort : kLossyEfforts) {
+    Link<TypeParam> link(geometry);
+    EXPECT_GT(link.send(values, {effort, {1e-2}}).rms, 5e-3);
+    std::vector<double> sums(kModes[0]);
+    for (std::size_t i = 0; i < values.size(); ++i) sums[i / 80] += link.delivered[i] - values[i];
+    for (const double sum : sums) EXPECT_LT(std::abs(sum), 2e-5);  // Rounding alone leaves 0.1.
+  }
+}
+
 TYPED_TEST(Block, ErrorsOfAStaticFieldAddLikeWhiteNoise) {
   constexpr int kSteps = 200;
   const auto values = Waves(4).at<TypeParam>(kBlock, 0);

@@ -27,6 +27,23 @@ Method first_method(const Order& order, std::int64_t values) {
                                                                      : Method::packed;
 }
 
+// Each keeps its own sum.
+std::vector<Box> packed_parts(const Geometry& geometry) {
+  const auto [planes, rows, columns] = geometry.extent;
+  if (geometry.axes[0].kind != Axis::Kind::modes) return {{{}, geometry.extent}};
+  std::vector<Box> parts;
+  for (std::int64_t i = 0; i < planes; ++i) parts.push_back({{i, 0, 0}, {1, rows, columns}});
+  return parts;
+}
+
+template <class T>
+void unpack(base::ByteReader& in, const Geometry& geometry, std::uint64_t key, View<T> block) {
+  std::uint64_t index = 0;
+  for (const Box& part : packed_parts(geometry)) {
+    decode_packed(in, derive_key(key, index++), block.part(part));
+  }
+}
+
 // The readings are tried again at doubling intervals.
 constexpr std::int64_t kFirstTrial = 8;
 constexpr std::int64_t kMostStepsToTrial = 512;
@@ -99,10 +116,18 @@ struct BlockEncoder<T>::State {
   }
 
   std::optional<Report> pack(View<const T> block, std::uint64_t step, const Order& order,
-                             base::ByteWriter& out) const {
-    const auto errors = encode_packed(block, step_key(seed, step), white_rms(order), order, out);
-    if (!errors) return std::nullopt;
-    return white_report(errors->bound_rms, errors->variance);
+                             std::vector<std::byte>& payload) const {
+    const auto parts = packed_parts(tiles.geometry);
+    PackedErrors sum;
+    for (std::size_t i = 0; i < parts.size(); ++i) {
+      const auto key = derive_key(step_key(seed, step), i);
+      const auto errors =
+          encode_packed(block.part(parts[i]), key, white_rms(order), order, payload);
+      if (!errors) return std::nullopt;
+      sum.bound_rms = std::max(sum.bound_rms, errors->bound_rms);
+      sum.variance += errors->variance / static_cast<double>(parts.size());
+    }
+    return white_report(sum.bound_rms, sum.variance);
   }
 
   std::uint64_t seed;
@@ -143,10 +168,10 @@ std::optional<double> BlockEncoder<T>::encode(View<const T> values, std::uint64_
   }
   if (!report) state_->tiles.coder.forget();
   if (!report && first != Method::lossless) {
-    report = attempt(Method::packed, [&] { return state_->pack(values, step, order, out); });
+    report = attempt(Method::packed, [&] { return state_->pack(values, step, order, payload); });
     if (report && delivered.data != nullptr) {
       base::ByteReader in({&payload[start + 1], payload.size() - start - 1}, "block");
-      decode_packed(in, step_key(state_->seed, step), delivered);
+      unpack(in, state_->tiles.geometry, step_key(state_->seed, step), delivered);
     }
   }
   if (!report) {
@@ -189,7 +214,7 @@ void BlockDecoder<T>::decode(std::span<const std::byte> payload, std::uint64_t s
       state_->tiles.coder.decode(in, step, key, values);
       break;
     case Method::packed:
-      decode_packed(in, key, values);
+      unpack(in, state_->tiles.geometry, key, values);
       break;
     case Method::lossless:
       decode_lossless(in, values);

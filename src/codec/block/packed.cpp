@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 
 #include "codec/block/cursor.hpp"
 #include "codec/block/lattice.hpp"
@@ -82,11 +83,14 @@ constexpr double kLargestPoint = sizeof(T) == 4 ? 0x1p22 : 0x1p30;
 
 template <class T>
 std::optional<PackedErrors> encode_packed(View<const T> block, std::uint64_t key, double noise_rms,
-                                          const Order& order, base::ByteWriter& out) {
+                                          const Order& order, std::vector<std::byte>& payload) {
   const auto gain = gain_for_spacing<T>(
       std::min(noise_rms / std::sqrt(kRoundingVariance), kSpacingPerCap * order.max_error));
   if (!gain) return std::nullopt;
+  base::ByteWriter out(payload);
   out.put(*gain);
+  const auto mean_at = payload.size();
+  out.put(0.0F);
 
   Run<T> values;
   Run<std::int32_t> points;
@@ -106,7 +110,7 @@ std::optional<PackedErrors> encode_packed(View<const T> block, std::uint64_t key
   }
   const auto count = static_cast<double>(volume(block.extent));
   const auto mean_error = static_cast<float>(total.sum / count);
-  out.put(mean_error);
+  std::memcpy(&payload[mean_at], &mean_error, sizeof(mean_error));
 
   // Four roundings in `T` lie between a value and what arrives.
   constexpr double kRoundOff = 2 * std::numeric_limits<T>::epsilon();
@@ -124,23 +128,21 @@ std::optional<PackedErrors> encode_packed(View<const T> block, std::uint64_t key
 template <class T>
 void decode_packed(base::ByteReader& in, std::uint64_t key, View<T> block) {
   const T gain = read_gain<T>(in);
-  base::ByteReader runs(in.get_bytes(in.rest().size() - sizeof(float)), "block");
   const T mean_error = in.get<float>();
   Run<T> values;
   Run<std::int32_t> points;
   for (Cursor cursor(block); const int count = cursor.next_count();) {
-    read_run(runs, count, points);
+    read_run(in, count, points);
     key = derive_key(key, 0);
     SBX_DISPATCH_FOR(T, restore_run)(points, gain, mean_error, key, values);
     cursor.write(values);
   }
-  runs.expect_end();
 }
 
 template std::optional<PackedErrors> encode_packed(View<const float>, std::uint64_t, double,
-                                                   const Order&, base::ByteWriter&);
+                                                   const Order&, std::vector<std::byte>&);
 template std::optional<PackedErrors> encode_packed(View<const double>, std::uint64_t, double,
-                                                   const Order&, base::ByteWriter&);
+                                                   const Order&, std::vector<std::byte>&);
 template void decode_packed(base::ByteReader&, std::uint64_t, View<float>);
 template void decode_packed(base::ByteReader&, std::uint64_t, View<double>);
 

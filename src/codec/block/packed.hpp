@@ -14,11 +14,11 @@ struct PackedErrors {
   double variance = 0;
 };
 
-/// Adds white noise of this rms, and keeps to the order's `max_error` and `strict`. Gives nothing,
-/// after writing part of the block, if it cannot.
+/// Adds white noise of this rms, keeps the block's sum, and keeps to the order's `max_error` and
+/// `strict`. Gives nothing, after writing part of the block, if it cannot.
 template <class T>
 std::optional<PackedErrors> encode_packed(View<const T> block, std::uint64_t key, double noise_rms,
-                                          const Order& order, base::ByteWriter& out);
+                                          const Order& order, std::vector<std::byte>& payload);
 
 template <class T>
 void decode_packed(base::ByteReader& in, std::uint64_t key, View<T> block);

@@ -26,6 +26,7 @@ constexpr double kLeastWeight = 0.05;
 constexpr int kWeightBands = 4;
 
 // A tile with more coefficients at k = 0 than this share sends only the first, and their sum.
+// Each plane of modes keeps its own, though.
 constexpr int kValuesPerExact = 128;
 
 // One index along an axis of a tile, after its transform.
@@ -198,10 +199,11 @@ std::vector<Census> count_strips(std::span<const Row> rows, std::span<const Mode
   return strips;
 }
 
-void find_means(std::span<const Row> rows, std::span<const Mode> along, bool guessed,
+void find_means(std::span<const Row> rows, std::span<const Mode> along, const Geometry& geometry,
                 TileShape& shape) {
   const TileLayout& layout = *shape.layout;
   const int parts = layout.complex ? 2 : 1;
+  const bool guessed = geometry.unknown.has_value();
   int flat_places = 0;
   for (int i = 0; i < std::ssize(rows); ++i) {
     for (int k = 0; rows[i].flat && k < (layout.cosines[2] ? parts : layout.row_length); ++k) {
@@ -214,7 +216,8 @@ void find_means(std::span<const Row> rows, std::span<const Mode> along, bool gue
       }
     }
   }
-  if (std::ssize(shape.exact) > std::max(layout.values() / kValuesPerExact, 2)) {
+  const bool many = std::ssize(shape.exact) > std::max(layout.values() / kValuesPerExact, 2);
+  if (many && geometry.axes[0].kind != Axis::Kind::modes) {
     shape.flat.insert(shape.flat.end(), shape.exact.begin() + 1, shape.exact.end());
     shape.exact.resize(1);
   }
@@ -227,11 +230,11 @@ void find_means(std::span<const Row> rows, std::span<const Mode> along, bool gue
 }
 
 TileShape make_shape(const std::shared_ptr<const TileLayout>& layout, const Modes3& modes,
-                     int shells, bool guessed) {
+                     int shells, const Geometry& geometry) {
   TileShape shape;
   shape.layout = layout;
   const auto rows = rows_of(*layout, modes);
-  find_means(rows, modes[2], guessed, shape);
+  find_means(rows, modes[2], geometry, shape);
   for (const auto& axis : modes)
     shape.largest_weight *= std::ranges::max(axis, {}, &Mode::weight).weight;
   const auto strips = count_strips(rows, modes[2], layout->row_length);
@@ -272,7 +275,7 @@ std::shared_ptr<const TileShape> shape_of(const Geometry& geometry, const Modes3
   const bool single = z.kind == Axis::Kind::spectral && row_length == std::ssize(modes[2]);
   return shared<TileShape>(std::tuple(whole, shells, guessed), [&] {
     const auto make = [&] { return lay_out(geometry, modes, row_length); };
-    return make_shape(shared<TileLayout>(single ? across : whole, make), modes, shells, guessed);
+    return make_shape(shared<TileLayout>(single ? across : whole, make), modes, shells, geometry);
   });
 }
 

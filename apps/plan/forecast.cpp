@@ -4,10 +4,9 @@
 #include <array>
 #include <cfloat>
 #include <cmath>
+#include <numbers>
 #include <vector>
 
-#include "error_terms.hpp"
-#include "physics/leapfrog.hpp"
 #include "sbx/decomposition.hpp"
 
 namespace sbx::cli {
@@ -53,16 +52,16 @@ double value_bits(const wave::Settings& settings) {
   return settings.problem.precision == wave::Precision::float32 ? 32 : 64;
 }
 
-/// A run is lossless if round-off would take 60% of its budget. That depends a little on the
-/// model's highest speed, which is taken to be the one for a usual step.
+/// A run is lossless if round-off would take 60% of its budget. Against the energy, rounding `u`
+/// costs the more the less `u` changes in a step.
 bool may_lose(const wave::Settings& settings) {
-  const auto& problem = settings.problem;
-  const double max_speed_m_per_s = 0.85 * wave::stable_dt_s(problem, 1) / problem.dt_s;
-  const double unit = (value_bits(settings) == 32 ? FLT_EPSILON : DBL_EPSILON) / 2;
-  const auto steps = settings.options.steps;
-  const double a_step =
-      unit * wave::round_off(problem, std::max(settings.steps, steps), max_speed_m_per_s);
-  return settings.lossy() && a_step * std::sqrt(steps / 0.6) < settings.options.tolerance;
+  double units = settings.options.round_off;
+  for (const auto& source : settings.problem.sources) {
+    units = std::max(units, 1 / (2 * std::numbers::pi * source.peak_hz * settings.problem.dt_s));
+  }
+  const double a_step = units * (value_bits(settings) == 32 ? FLT_EPSILON : DBL_EPSILON) / 2;
+  return settings.lossy() &&
+         a_step * std::sqrt(settings.options.steps / 0.6) < settings.options.tolerance;
 }
 
 bool exchanges_may_lose(const wave::Settings& settings) {

@@ -11,7 +11,7 @@ target_link_libraries(sbx_wave_files PUBLIC fmt::fmt)
 
 # The solver without libsbx itself, so that the benchmark can link it to rival codecs.
 add_library(sbx_wave STATIC
-  error_terms.cpp job.cpp memory.cpp
+  job.cpp memory.cpp
   program.cpp setup.cpp team.cpp input/entry.cpp input/settings.cpp
   input/model_entry.cpp model/array_file.cpp model/builtin.cpp model/geometry.cpp
   model/hdf5_file.cpp model/model.cpp model/netcdf_file.cpp model/segy_file.cpp

@@ -8,9 +8,7 @@
 #include <cmath>
 #include <cstdio>
 #include <numbers>
-#include <numeric>
 
-#include "error_terms.hpp"
 #include "memory.hpp"
 #include "physics/leapfrog.hpp"
 #include "sbx/run.hpp"
@@ -21,7 +19,6 @@ namespace {
 /// The model's speeds.
 struct Rock {
   double least_m_per_s = 0;
-  double rms_m_per_s = 0;
   double most_m_per_s = 0;
 };
 
@@ -72,10 +69,8 @@ void check_scale(const Settings& settings, const Rock& rock) {
       byte_order_advice(settings.model));
 }
 
-Rock measure_rock(const Team& team, const Problem& problem, const std::vector<double>& c) {
-  const double sum_c2 = team.sum(std::inner_product(c.begin(), c.end(), c.begin(), 0.0));
+Rock measure_rock(const Team& team, const std::vector<double>& c) {
   return {.least_m_per_s = -team.max(c.empty() ? -HUGE_VAL : -std::ranges::min(c)),
-          .rms_m_per_s = std::sqrt(sum_c2 / sbx::volume(problem.grid)),
           .most_m_per_s = team.max(c.empty() ? 0 : std::ranges::max(c))};
 }
 
@@ -111,7 +106,7 @@ Setup prepare(const Team& team, const Settings& settings, const std::filesystem:
     setup.speeds = read_repeated(settings.model, settings.model_grid, problem, setup.home);
   });
   check_copies(team, settings.model, machines);
-  const auto rock = measure_rock(team, problem, setup.speeds);
+  const auto rock = measure_rock(team, setup.speeds);
   check_stability(settings, rock.most_m_per_s);
   check_scale(settings, rock);
   if (team.is_root()) {
@@ -122,10 +117,6 @@ Setup prepare(const Team& team, const Settings& settings, const std::filesystem:
   }
 
   setup.options = settings.options;
-  const auto most_steps = std::max(settings.steps, settings.options.steps);
-  setup.options.round_off = round_off(problem, most_steps, rock.most_m_per_s);
-  setup.options.noise_share =
-      settings.noise_share.value_or(noise_share(problem, settings.steps, rock.rms_m_per_s));
   setup.options.progress = stdout;
   setup.options.checkpoint.folder = out;
   setup.options.checkpoint.fingerprint =

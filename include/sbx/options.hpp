@@ -33,11 +33,12 @@ struct CheckpointOptions {
 struct Options {
   double tolerance = 1e-3;  ///< The whole run's error in the energy norm, against the peak energy.
   std::int64_t steps = 0;   ///< The error budget is spread over this many steps.
-  /// What one step's rounding adds to the difference of two runs, in the energy norm and in units
-  /// of the type's round-off. A tolerance that this alone would use up means lossless.
+  /// The least that a step's rounding is taken to add, in the energy norm and in units of the
+  /// type's round-off. sbx measures it too, so this only spares a run that will round far more
+  /// later a second pass.
   double round_off = 8;
-  /// Exchanges add only this share of the error energy that they may. It is for a field
-  /// that fades, since noise outlives it. Unlike a lower tolerance, it never makes a run lossless.
+  /// Exchanges add only this share of the error energy that they may. Unlike a lower tolerance, it
+  /// never makes a run lossless.
   double noise_share = 1;
   Compress compress = Compress::automatic;
   /// A cap on each exchanged value's absolute error. 0 makes every block bit-exact.
@@ -47,6 +48,9 @@ struct Options {
   /// What this rank may spend on compression. Default: the size of the arrays that its plans send.
   std::optional<std::int64_t> memory_bytes{};
   CheckpointOptions checkpoint{};
+  /// In an absorbing run, the tolerance follows the energy down to so many dB under its peak.
+  /// Default: 60 with `float`, and 80 with only `double`. 0 sends fewer bytes.
+  std::optional<double> fading_db{};
   std::FILE* progress = stderr;  ///< Where rank 0 prints the progress line. Null: nowhere.
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace sbx::budget {
 namespace {
@@ -21,23 +22,42 @@ constexpr std::int64_t kStepsToSettle = 32;
 
 // An error e changes the energy by E(e) + 2 <u, e>. The second term is near its bound only where
 // few modes carry the error.
-auto EnergyWatch::compare(const Reading& before, const Reading& now, double error_energy) const
-    -> Surprise {
+double EnergyWatch::slack(double energy, std::int64_t steps, double error_energy) const {
   const double alignment = std::min(kDeviations * std::max(expected_.spread, kLeastSpread), 1.0);
-  const double drift =
-      kMostDrift * expected_.precision * static_cast<double>(now.step - before.step);
-  const double slack = 2 * error_energy + (kSumError + drift) * before.energy +
-                       2 * alignment * std::sqrt(error_energy) * std::sqrt(before.energy);
-  const double wobble = watching_ && !expected_.conserves ? kMostWobble : 1;
-  if (!(now.energy <= wobble * before.energy + slack)) return Surprise::rise;
-  return expected_.conserves && now.energy < before.energy - slack ? Surprise::fall
-                                                                   : Surprise::none;
+  const double drift = kMostDrift * expected_.precision * static_cast<double>(steps);
+  return 2 * error_energy + (kSumError + drift) * energy +
+         2 * alignment * std::sqrt(error_energy) * std::sqrt(energy);
 }
 
-auto EnergyWatch::note(std::int64_t step, double energy, double error_energy) -> Surprise {
-  const Reading now{step, energy};
-  const Reading last = last_;
-  last_ = now;
+bool EnergyWatch::balances(const Reading& before, const Reading& now, double error_energy) {
+  const double input = now.net_input.value_or(0);
+  const double change = now.energy - before.energy - input;
+  imbalance_ += change;
+  turnover_ = std::max({turnover_, before.energy, now.energy, std::abs(input)});
+  balanced_steps_ += now.step - before.step;
+  return std::abs(change) <= slack(turnover_, now.step - before.step, error_energy) &&
+         std::abs(imbalance_) <= slack(turnover_, balanced_steps_, error_energy);
+}
+
+auto EnergyWatch::compare(const Reading& before, const Reading& now, double error_energy) const
+    -> Surprise {
+  const double room = slack(before.energy, now.step - before.step, error_energy);
+  const double wobble = watching_ && !expected_.conserves ? kMostWobble : 1;
+  if (!(now.energy <= wobble * before.energy + room)) return Surprise::rise;
+  return expected_.conserves && now.energy < before.energy - room ? Surprise::fall : Surprise::none;
+}
+
+auto EnergyWatch::note(const Reading& now, double error_energy) -> Surprise {
+  const auto [step, energy, net_input] = now;
+  const Reading last = std::exchange(last_, now);
+  if (net_input) {
+    settled_ = now;
+    calm_since_ = step;
+    watching_ = false;
+    // Exact steps have no error to show, and may be so faint that their type underflows.
+    const bool judged = error_energy > 0 && last.energy > 0;
+    return judged && !balances(last, now, error_energy) ? Surprise::imbalance : Surprise::none;
+  }
   Surprise surprise = Surprise::none;
   if (last.energy > 0) surprise = compare(settled_, now, error_energy);
   if (last.energy > 0 && expected_.conserves && surprise == Surprise::none) {

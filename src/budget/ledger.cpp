@@ -7,8 +7,6 @@
 namespace sbx::budget {
 namespace {
 
-/// The bounds follow a fading field down to 60 dB under its peak.
-constexpr double kFaintest = 1e-6;
 constexpr std::int64_t kStepsToLast = 50;
 
 }  // namespace
@@ -36,9 +34,17 @@ bool Ledger::round_off_leaves_room() const {
   return round_off_fits_tolerance() && round_off_needs() * peak_energy() < ceiling_;
 }
 
-// Noise outlives the waves in an absorbing run, so it is the early noise that spoils a faded field.
-// Following the energy all the way down would cost half as many bits again, and gain little.
-double Ledger::fading() const { return std::sqrt(std::max(energy_ / peak_energy(), kFaintest)); }
+double Ledger::limit_when_faded() const {
+  const double lowest = std::min(energy_, fading_.lowest * peak_energy());
+  return terms_.tolerance * terms_.tolerance * std::max(lowest, fading_.floor * peak_energy());
+}
+
+// Noise under a quarter of the bound on round-off would gain little, at a bit for each factor of 4.
+double Ledger::step_cap() const {
+  const double round_off = rounding() * energy_;
+  return std::max(kStepShare * limit_when_faded() / fading_.lifetime_steps - round_off,
+                  round_off / 4);
+}
 
 double Ledger::step_allowance(std::int64_t step) const {
   if (energy_ == 0 || !round_off_leaves_room()) return 0;
@@ -54,9 +60,9 @@ double Ledger::step_allowance(std::int64_t step) const {
   // A share of 1/step of what is left never runs out, and costs a bit a value for each doubling.
   const double overtime = (kOvertimeShare * spendable() + std::min(left, 0.0)) /
                           static_cast<double>(std::max({terms_.steps, step, 2 * kMostUnbooked}));
-  return terms_.noise_share * std::max(std::max(planned, overtime) * fading() -
-                                           (rounding() + bias_ * bias_ * steps) * energy_,
-                                       0.0);
+  const double for_noise =
+      std::max(planned, overtime) - (rounding() + bias_ * bias_ * steps) * energy_;
+  return terms_.noise_share * std::max(std::min(for_noise, step_cap()), 0.0);
 }
 
 double Ledger::restart_allowance() const {
@@ -67,7 +73,10 @@ double Ledger::restart_allowance() const {
   // `tolerance * sqrt(step / steps)`. An eighth at a time makes it last for ever.
   const double earned =
       reserve * static_cast<double>(steps_booked_) / static_cast<double>(terms_.steps);
-  return std::clamp(earned - on_restarts_, left / 4096, left / 8);
+  const double round_off = rounding() * peak_energy() *
+                           std::min(fading_.dwell_steps, static_cast<double>(steps_booked_));
+  const double cap = std::max(kRestartShare * limit_when_faded(), round_off / 4) / 4;
+  return std::min(std::clamp(earned - on_restarts_, left / 4096, left / 8), cap);
 }
 
 void Ledger::book_steps(std::int64_t steps, double charge) {
@@ -80,8 +89,10 @@ void Ledger::book_steps(std::int64_t steps, double charge) {
       static_cast<double>(steps) * static_cast<double>(2 * steps_booked_ - steps);
   if (charge > 0)
     on_steps_ += new_squares * bias_ * bias_ * std::sqrt(energy_) * std::sqrt(peak_energy());
-  const double offer = energy_ > 0 ? terms_.noise_share * kStepShare * limit() * fading() : 0;
-  offered_ += offer * static_cast<double>(steps) / static_cast<double>(terms_.steps);
+  // A lower tolerance would not lower a cap that round-off has set.
+  double offer = kStepShare * limit() / static_cast<double>(terms_.steps);
+  if (step_cap() > rounding() * energy_) offer = std::min(offer, step_cap());
+  if (energy_ > 0) offered_ += terms_.noise_share * offer * static_cast<double>(steps);
   exposure_ += static_cast<double>(steps) * (before + spent()) / 2;
 }
 
@@ -115,6 +126,7 @@ void Ledger::start_over(double share) {
   next.terms_.tolerance = next.most_tolerance_ = terms_.tolerance * std::sqrt(share * used);
   next.precision_ = precision_;
   next.bias_ = bias_;
+  next.fading_ = fading_;
   *this = next;
 }
 
@@ -140,6 +152,13 @@ void Ledger::load(base::ByteReader& in, int version) {
   } else {
     highest_energy_ = peak_energy();
     exposure_ = std::fmin(spent() * static_cast<double>(steps_booked_), DBL_MAX);
+  }
+  if (version < 4) {
+    // These held the energy balance. If that had failed, the error is what it showed.
+    in.get<double>();
+    for (int skipped = version >= 2 ? 5 : 4; skipped > 0; --skipped) get_amount(in);
+    const double shown = version >= 2 ? get_amount(in) : 0;
+    if (in.get<std::uint8_t>() >= 3) on_steps_ = std::max(on_steps_, shown);
   }
   terms_.tolerance = std::min(terms_.tolerance, most_tolerance_);
   if (stretch_start_ < 0 || stretch_start_ > steps_booked_ || steps_booked_ >> 62 != 0) {

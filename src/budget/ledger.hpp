@@ -7,6 +7,7 @@
 #include <cstdint>
 
 #include "base/bytes.hpp"
+#include "budget/fading.hpp"
 
 namespace sbx::budget {
 
@@ -49,6 +50,8 @@ class Ledger {
   void note_round_off(double error_energy);
   /// An error that each lossy step repeats, in the energy norm and against the present energy.
   void note_bias(double error_a_step) { bias_ += error_a_step; }
+  /// Holds the tolerance against the energy that will remain, as far as round-off lets that count.
+  void expect(const Fading& fading) { fading_ = fading; }
   /// See `Run::limit_error`. It is not saved.
   void set_ceiling(double error_energy);
   /// Forgets every step, and lowers the tolerance for good, so that the same steps again would
@@ -69,6 +72,12 @@ class Ledger {
   /// a moment, and a user who samples the energy would not see that peak.
   [[nodiscard]] double peak_energy() const { return std::max(lasting_peak_, energy_); }
   [[nodiscard]] double spent() const { return on_steps_ + on_restarts_; }
+  /// In the energy norm, against the peak energy.
+  [[nodiscard]] double error_estimate() const {
+    return peak_energy() > 0 ? std::sqrt(spent() / peak_energy()) : 0;
+  }
+  /// From 0 to 1, where the promise is lost.
+  [[nodiscard]] double used() const { return limit() > 0 ? std::min(spent() / limit(), 1.0) : 0; }
   /// The error's energy summed over the steps: what a recording of the field has heard of it.
   [[nodiscard]] double exposure() const { return exposure_; }
   /// The error energy at which promise 5 is lost.
@@ -85,13 +94,16 @@ class Ledger {
  private:
   [[nodiscard]] double round_off_needs() const;
   [[nodiscard]] bool round_off_leaves_room() const;
-  [[nodiscard]] double fading() const;
+  /// The error energy at which the faintest field to come would lose the tolerance.
+  [[nodiscard]] double limit_when_faded() const;
+  [[nodiscard]] double step_cap() const;
   [[nodiscard]] double spendable() const { return std::min(limit(), ceiling_); }
 
   Terms terms_;
   double precision_ = 0;
   double measured_round_off_ = 0;
   double bias_ = 0;
+  Fading fading_;
   double ceiling_ = HUGE_VAL;
   double most_tolerance_ = 1;
   std::int64_t steps_booked_ = 0;

@@ -5,7 +5,7 @@
 namespace sbx::budget {
 namespace {
 
-double stake(const Claim& claim) { return claim.sensitivity > 0 ? claim.weight * claim.coded : 0; }
+double stake(const Claim& claim) { return claim.sensitivity > 0 ? claim.coded : 0; }
 
 }  // namespace
 
@@ -17,7 +17,7 @@ std::vector<double> unit_noise(std::span<const Claim> claims) {
   // A group with no values gets noise too, since a block with an exact group is exact.
   for (const Claim& claim : claims) {
     const bool lossy = claim.sensitivity > 0 && stakes > 0;
-    rms.push_back(lossy ? std::sqrt(claim.weight * claim.values / stakes / claim.sensitivity) : 0);
+    rms.push_back(lossy ? std::sqrt(claim.values / stakes / claim.sensitivity) : 0);
   }
   return rms;
 }

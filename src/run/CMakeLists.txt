@@ -11,6 +11,7 @@ add_library(sbx SHARED
   checks/checks.cpp
   checks/identity.cpp
   checks/noise_checks.cpp
+  checks/pricer.cpp
   checks/step_checks.cpp
   checks/trial.cpp
   checks/unit_gauge.cpp

@@ -10,7 +10,7 @@ struct Access {
 
 exchange::Exchanger& exchanger_of(Run& run) { return Access::impl(run).exchanger(); }
 
-const budget::Terms& terms_of(Run& run) { return Access::impl(run).budget().ledger().terms(); }
+const budget::Terms& terms_of(Run& run) { return Access::impl(run).ledger().terms(); }
 
 const comm::Communicator& comm_of(Run& run) { return Access::impl(run).comm(); }
 
@@ -21,7 +21,7 @@ checkpoint::Checkpointer& checkpointer_of(Run& run) { return Access::impl(run).c
 bool is_exact(Run& run) { return Access::impl(run).exact_for_good(); }
 
 void charge_bias(Run& run, double error_a_step) {
-  Access::impl(run).budget().note_bias(error_a_step);
+  Access::impl(run).ledger().note_bias(error_a_step);
 }
 
 }  // namespace sbx::run

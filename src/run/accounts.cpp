@@ -12,18 +12,17 @@ static_assert(kStepsInABatch + kStepsToSum <= budget::kMostUnbooked);
 }  // namespace
 
 Accounts::Accounts(const comm::Communicator& comm, const budget::Terms& terms)
-    : comm_(&comm), books_{budget::Budget(terms)} {}
+    : comm_(&comm), books_{budget::Ledger(terms)} {}
 
 auto Accounts::end_step(std::int64_t step, const Spending& spending,
-                        const std::optional<Energy>& share, bool asked) -> std::optional<Reading> {
+                        const std::optional<Energy>& share, bool asked)
+    -> std::optional<budget::Reading> {
   ++open_.steps;
-  open_.per_value += spending.noise.per_value;
-  open_.items[charge] += spending.noise.charge;
+  open_.items[charge] += spending.charge;
   open_.items[bytes_raw] += static_cast<double>(spending.bytes_raw);
   open_.items[bytes_sent] += static_cast<double>(spending.bytes_sent);
   if (spending.round_off > 0) open_.items[round_off] = spending.round_off;
   energy_ = share ? std::optional(share->energy) : std::nullopt;
-  if (share) gives_net_input_ = share->net_input.has_value();
   if (share && net_input_) {
     net_input_ = share->net_input ? std::optional(*net_input_ + *share->net_input) : std::nullopt;
   }
@@ -33,7 +32,7 @@ auto Accounts::end_step(std::int64_t step, const Spending& spending,
     in_flight_.push_back(start_sum(asked && share));
     in_flight_.back()->last_step = step;
     // Until there is some energy every step is lossless, which takes longer than this wait.
-    const bool urgent = asked && books_.budget.ledger().peak_energy() == 0;
+    const bool urgent = asked && books_.ledger.peak_energy() == 0;
     in_flight_.back()->due_step = urgent ? step : step + kStepsToSum;
     open_ = {};
     energy_.reset();
@@ -43,13 +42,14 @@ auto Accounts::end_step(std::int64_t step, const Spending& spending,
     net_input_ = 0;
   }
 
-  std::optional<Reading> reading;
+  std::optional<budget::Reading> reading;
   for (; !in_flight_.empty() && in_flight_.front()->due_step <= step; in_flight_.pop_front()) {
-    const auto totals = book(*in_flight_.front(), books_);
-    if (!totals.energy) continue;
-    cadence_.note_energy(*totals.energy);
-    const Batch& batch = *in_flight_.front();
-    reading = {batch.last_step, *totals.energy, batch.items[givers] == batch.items[reports]};
+    const auto booked = book(*in_flight_.front(), books_);
+    if (!booked) continue;
+    cadence_.note_energy(booked->energy);
+    const bool skips_one = reading.has_value();
+    reading = booked;
+    if (skips_one) reading->net_input.reset();
   }
   return reading;
 }
@@ -65,7 +65,7 @@ void Accounts::start_over(const Books& books, std::int64_t steps, double share) 
   wait();
   in_flight_.clear();
   books_ = books;
-  books_.budget.start_over(share);
+  books_.ledger.start_over(share);
   books_.steps_given_up = steps;
   cadence_.start_over();
   open_ = {};
@@ -78,19 +78,18 @@ void Accounts::wait() {
 }
 
 std::unique_ptr<Accounts::Batch> Accounts::start_sum(bool with_energy) const {
-  auto batch = std::make_unique<Batch>(Batch{open_.steps, open_.per_value, open_.items});
+  auto batch = std::make_unique<Batch>(Batch{open_.steps, open_.items});
   if (with_energy) {
     batch->items[energy] = energy_.value_or(0);
     batch->items[net_input] = net_input_.value_or(0);
     batch->items[reports] = 1;
-    batch->items[givers] = gives_net_input_ ? 1 : 0;
     batch->items[balances] = net_input_ ? 1 : 0;
   }
   batch->request = comm_->start_all_reduce(std::span<double>(batch->items), MPI_SUM);
   return batch;
 }
 
-budget::Totals Accounts::book(Batch& batch, Books& books) const {
+std::optional<budget::Reading> Accounts::book(Batch& batch, Books& books) const {
   batch.request.wait();
   const Items& sum = batch.items;
   const auto ranks = static_cast<double>(comm_->size());
@@ -100,14 +99,14 @@ budget::Totals Accounts::book(Batch& batch, Books& books) const {
                             "same steps, with 0 from a rank that holds nothing",
                             sum[reports], ranks));
   }
-  budget::Totals totals{.steps = batch.steps, .noise = {sum[charge], batch.per_value}};
-  if (sum[reports] == ranks) totals.energy = sum[energy];
-  if (sum[round_off] > 0) totals.round_off = sum[round_off];
-  if (sum[balances] == ranks) totals.net_input = sum[net_input];
-  books.budget.book(totals);
+  books.ledger.book_steps(batch.steps, sum[charge]);
+  if (sum[round_off] > 0) books.ledger.note_round_off(sum[round_off]);
   books.bytes_raw += static_cast<std::int64_t>(sum[bytes_raw]);
   books.bytes_sent += static_cast<std::int64_t>(sum[bytes_sent]);
-  return totals;
+  if (sum[reports] == 0) return {};
+  books.ledger.note_energy(sum[energy]);
+  return budget::Reading{batch.last_step, sum[energy],
+                         sum[balances] == ranks ? std::optional(sum[net_input]) : std::nullopt};
 }
 
 }  // namespace sbx::run

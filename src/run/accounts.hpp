@@ -8,8 +8,9 @@
 #include <memory>
 #include <optional>
 
-#include "budget/budget.hpp"
 #include "budget/cadence.hpp"
+#include "budget/energy_watch.hpp"
+#include "budget/ledger.hpp"
 #include "comm/communicator.hpp"
 #include "run/record.hpp"
 #include "sbx/run.hpp"
@@ -18,7 +19,7 @@ namespace sbx::run {
 
 /// What this rank's exchanges did in one step.
 struct Spending {
-  budget::Noise noise{};  ///< `per_value` is the whole run's, and the same on every rank.
+  double charge = 0;  ///< The error energy that they added.
   std::int64_t bytes_raw = 0;
   std::int64_t bytes_sent = 0;
   double round_off = 0;  ///< The error energy that rounding added, if it was measured in this step.
@@ -42,16 +43,10 @@ class Accounts {
   /// The net input so far includes that of test steps.
   void forget_net_input() { net_input_.reset(); }
 
-  /// A total of the ranks' energies.
-  struct Reading {
-    std::int64_t step = 0;
-    double energy = 0;
-    bool balanced = false;  ///< It came with a net input, so the guard has judged it.
-  };
   /// `asked` is the same on every rank: whether the energy was wanted for the bounds. Returns the
   /// total that was booked now, if any.
-  std::optional<Reading> end_step(std::int64_t step, const Spending& spending,
-                                  const std::optional<Energy>& share, bool asked);
+  std::optional<budget::Reading> end_step(std::int64_t step, const Spending& spending,
+                                          const std::optional<Energy>& share, bool asked);
 
   /// The books up to the last step. It waits for all ranks, but changes no later bound: so a
   /// checkpoint that is due by the clock leaves the run's bits as they were.
@@ -72,7 +67,6 @@ class Accounts {
     energy,
     net_input,
     reports,
-    givers,
     balances
   };
   using Items = std::array<double, balances + 1>;
@@ -80,7 +74,6 @@ class Accounts {
   /// Some consecutive steps. `items` are this rank's until `request` has summed them.
   struct Batch {
     std::int64_t steps = 0;
-    double per_value = 0;
     Items items{};
     std::int64_t last_step = 0;
     std::int64_t due_step = 0;
@@ -88,14 +81,13 @@ class Accounts {
   };
 
   [[nodiscard]] std::unique_ptr<Batch> start_sum(bool with_energy) const;
-  budget::Totals book(Batch& batch, Books& books) const;
+  std::optional<budget::Reading> book(Batch& batch, Books& books) const;
 
   const comm::Communicator* comm_;
   Books books_;
   budget::Cadence cadence_;
   Batch open_;
-  std::optional<double> energy_;  ///< After the last step, if it was reported.
-  bool gives_net_input_ = false;
+  std::optional<double> energy_;         ///< After the last step, if it was reported.
   std::optional<double> net_input_ = 0;  ///< Since the last energy that was summed.
   std::deque<std::unique_ptr<Batch>> in_flight_;
 };

@@ -1,6 +1,5 @@
 #include "run/allotment.hpp"
 
-#include <algorithm>
 #include <numeric>
 
 #include "budget/split.hpp"
@@ -23,8 +22,7 @@ Allotment::Allotment(exchange::Exchanger& exchanger, std::span<const UseCost> co
     for (std::size_t group = 0; group < cost.groups.size(); ++group) {
       claims.push_back({.sensitivity = unit * cost.groups[group].sensitivity,
                         .values = census.values,
-                        .coded = census.values * census.lossy_shares.at(group),
-                        .weight = census.returns_a_pair ? budget::kBackLegWeight : 1});
+                        .coded = census.values * census.lossy_shares.at(group)});
     }
   }
   const auto rms = budget::unit_noise(claims);
@@ -32,24 +30,23 @@ Allotment::Allotment(exchange::Exchanger& exchanger, std::span<const UseCost> co
   std::size_t next = 0;
   for (const UseCost& cost : costs) {
     Share& share = shares_.emplace_back(Share{{cost.plan, cost.index}, {}, {}});
-    double per_value = 0;
     for (const GroupCost& group : cost.groups) {
       const budget::Claim& claim = claims[next];
       share.sensitivities.push_back(claim.sensitivity);
       share.unit_noise.push_back({rms[next], {group.first_tap, group.second_tap}, group.harm});
-      per_value = std::max(per_value, claim.sensitivity * rms[next] * rms[next] / claim.values);
       ++next;
     }
-    unit_per_value_ += per_value;
   }
 }
 
-void Allotment::allow(double error) {
-  allowed_ = error;
+void Allotment::allow(double error, Shaped shaped) {
   std::vector<codec::Noise> noise;
   for (const Share& share : shares_) {
     noise = share.unit_noise;
-    for (codec::Noise& group : noise) group.rms *= error;
+    for (codec::Noise& group : noise) {
+      group.rms *= error;
+      if (shaped == Shaped::no) group = {group.rms};
+    }
     exchanger_->set_noise(share.use, noise);
   }
 }
@@ -62,14 +59,14 @@ void Allotment::inject(double error) {
   }
 }
 
-budget::Noise Allotment::take_noise() {
-  budget::Noise noise{.per_value = unit_per_value_ * allowed_ * allowed_};
+double Allotment::take_charge() {
+  double charge = 0;
   for (const Share& share : shares_) {
     const auto charges = exchanger_->take_charges(share.use);
-    noise.charge +=
+    charge +=
         std::transform_reduce(charges.begin(), charges.end(), share.sensitivities.begin(), 0.0);
   }
-  return noise;
+  return charge;
 }
 
 }  // namespace sbx::run

@@ -5,7 +5,6 @@
 #include <span>
 #include <vector>
 
-#include "budget/guard.hpp"
 #include "exchange/exchanger.hpp"
 #include "run/findings.hpp"
 
@@ -16,17 +15,19 @@ double mean_sensitivity(const UseCost& cost, const exchange::Census& census);
 
 class Allotment {
  public:
+  enum class Shaped : bool { no, yes };
+
   /// `unit` is the caller's energy for a unit of that in `costs`.
   Allotment(exchange::Exchanger& exchanger, std::span<const UseCost> costs, double unit = 1);
 
   [[nodiscard]] std::size_t uses() const { return shares_.size(); }
 
   /// From the next step on, the exchanges of each add at most the square of `error`.
-  void allow(double error);
+  void allow(double error, Shaped shaped = Shaped::yes);
   /// The same with test noise, which is sure to be added, and is not charged.
   void inject(double error);
-  /// Since the last call. The charge is this rank's, and `per_value` is for one step.
-  budget::Noise take_noise();
+  /// The error energy that this rank's exchanges have added since the last call.
+  double take_charge();
 
  private:
   struct Share {
@@ -37,8 +38,6 @@ class Allotment {
 
   exchange::Exchanger* exchanger_;
   std::vector<Share> shares_;
-  double unit_per_value_ = 0;
-  double allowed_ = 0;
 };
 
 }  // namespace sbx::run

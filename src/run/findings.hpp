@@ -8,6 +8,7 @@
 #include <tuple>
 #include <vector>
 
+#include "budget/fading.hpp"
 #include "run/sketch.hpp"
 
 namespace sbx::run {
@@ -72,6 +73,7 @@ struct Findings {
   std::string why_exact{};
   /// Whether an error that the run has had already may grow past any bound.
   bool unbounded = false;
+  bool guard_tripped = false;
   bool varies = false;  ///< The step changes with time.
 
   /// Of the test states that drown the sources.
@@ -87,9 +89,11 @@ struct Findings {
   bool energy_is_dear = false;
 
   std::vector<UseCost> costs{};
+  std::uint32_t bands = 2;  ///< The most into which a use's groups were split to measure those.
   /// The standard deviation of an error's energy, over its mean.
   double spread = 0;
   double growth = 1;
+  budget::Losses losses{};
   /// The energy in a unit of the protected items' own. 0: checkpoints are exact.
   double item_unit = 0;
   std::vector<std::string> exact_items{};
@@ -97,9 +101,10 @@ struct Findings {
   double report_unit = 0;
 
   static auto fields(auto& s) {
-    return std::tie(s.last_step, s.layout, s.why_exact, s.unbounded, s.varies, s.amplitude,
-                    s.shares, s.outputs, s.round_off, s.conserves, s.driven, s.energy_is_dear,
-                    s.costs, s.spread, s.growth, s.item_unit, s.exact_items, s.report_unit);
+    return std::tie(s.last_step, s.layout, s.why_exact, s.unbounded, s.varies, s.guard_tripped,
+                    s.amplitude, s.shares, s.outputs, s.round_off, s.conserves, s.driven,
+                    s.energy_is_dear, s.costs, s.bands, s.spread, s.growth, s.losses, s.item_unit,
+                    s.exact_items, s.report_unit);
   }
 };
 

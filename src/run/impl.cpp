@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <exception>
 #include <limits>
-#include <numeric>
 #include <utility>
 
 #include "checkpoint/host/environment.hpp"
@@ -21,15 +20,8 @@ namespace {
 /// Measuring it takes a pass over the state.
 constexpr std::int64_t kMostStepsBetweenRoundOffs = 64;
 
-/// See `budget::Scatter::contrast`. None if no rank holds any of the wave. Collective.
-template <class T>
-std::optional<double> contrast_of(const comm::Communicator& comm, std::span<const T> costs) {
-  const double most = comm.all_reduce(costs.empty() ? 0.0 : std::ranges::max(costs), MPI_MAX);
-  std::array sums{std::accumulate(costs.begin(), costs.end(), 0.0),
-                  static_cast<double>(costs.size())};
-  comm.start_all_reduce(std::span<double>(sums), MPI_SUM).wait();
-  return sums[0] > 0 ? std::optional(most * sums[1] / sums[0]) : std::nullopt;
-}
+/// A field that is still building up may round far more, for its energy, than it will later.
+constexpr std::int64_t kStepsToJudgeRoundOff = 512;
 
 }  // namespace
 
@@ -83,8 +75,7 @@ void Run::Impl::protect(const WavePair<T>& pair) {
   for (const auto& level : {pair.u, pair.u_previous}) {
     state_.add({pair.name, level, pair.grid, pair.box, run::Rounding::by_the_budget});
   }
-  budget().note_precision(std::numeric_limits<T>::epsilon() / 2);
-  if (const auto contrast = contrast_of(comm_, pair.c2_dt2)) budget().note_contrast(*contrast);
+  ledger().note_precision(std::numeric_limits<T>::epsilon() / 2);
 }
 
 template <class T>
@@ -94,7 +85,7 @@ void Run::Impl::protect(const Field<T>& field) {
   if (field.norm == Norm::lossless) rounding = run::Rounding::never;
   if (field.norm == Norm::energy) rounding = run::Rounding::by_the_budget;
   state_.add({field.name, field.values, field.grid, field.box, rounding});
-  budget().note_precision(std::numeric_limits<T>::epsilon() / 2);
+  ledger().note_precision(std::numeric_limits<T>::epsilon() / 2);
   // An error where the weights are 0 costs nothing at first, but it may drive the rest for ever.
   const bool blind = field.norm == Norm::energy && std::ranges::count(field.weights, 0) > 0;
   if (comm_.all_reduce(blind ? 1 : 0, MPI_MAX) > 0) checkpointer_.make_exact(field.name);
@@ -133,6 +124,7 @@ std::int64_t Run::Impl::restore() {
   if (restored_ || step_ > 0) {
     throw Error(Exit::bad_input, "restore must be called once, before the first step");
   }
+  exchanger_.allow_memory(state_.bytes());
   checks_.before_restore(solving_);
   const auto [moment, restarts] = checkpointer_.restore();
   restored_ = true;
@@ -141,7 +133,7 @@ std::int64_t Run::Impl::restore() {
   std::optional<run::Dossier> stored;
   if (!moment.ledger.empty()) stored = run::read_record(moment.ledger, accounts_.books());
   if (moment.error_energy > 0) {
-    budget().book_restart(std::max(moment.error_energy, stored ? stored->restart_cost : 0));
+    ledger().book_restart(std::max(moment.error_energy, stored ? stored->restart_cost : 0));
   }
 
   // A client's loop may pass its budget, but one that has lowered it means to end there.
@@ -159,8 +151,7 @@ std::int64_t Run::Impl::restore() {
   checks_.dossier().identity.budget_steps = options_.steps;
 
   exchanger_.begin(restarts_, step_);
-  heed_guard(accounts_.books());
-  if (budget().ledger().overdrawn() && !solving_) {
+  if (ledger().overdrawn() && !solving_) {
     warn(
         fmt::format("the error so far is over the tolerance of {}, so this pass will not count. "
                     "To keep it, start again with a higher tolerance",
@@ -183,12 +174,9 @@ void Run::Impl::limit_error(double error_energy) {
 }
 
 std::string Run::Impl::doom(const run::Books& books) const {
-  const auto& budget = books.budget;
   const auto& findings = checks_.findings();
-  if (findings && findings->unbounded && budget.ledger().spent() > 0) return findings->why_exact;
-  if (budget.ledger().overdrawn()) return "round-off or an earlier start has used up the tolerance";
-  return budget.promise_lost() ? "the energy balance shows more error than the tolerance allows"
-                               : "";
+  if (findings && findings->unbounded && books.ledger.spent() > 0) return findings->why_exact;
+  return books.ledger.overdrawn() ? "round-off or an earlier start has used up the tolerance" : "";
 }
 
 bool Run::Impl::audit(double bearable) {
@@ -198,7 +186,7 @@ bool Run::Impl::audit(double bearable) {
     throw Error(Exit::bad_input, fmt::format("audit was given {}; it must be 0 or more", bearable));
   }
   const auto books = accounts_.exact();
-  const double exposure = books.budget.exposure();
+  const double exposure = books.ledger.exposure();
   std::string cause = doom(books);
   double share = 0;
   if (cause.empty()) {
@@ -213,7 +201,7 @@ bool Run::Impl::audit(double bearable) {
   accounts_.start_over(books, step_, share);
   checkpointer_.forget_results();
   warn(fmt::format("the run starts over at a tolerance of {:.2g}, since {}",
-                   budget().ledger().terms().tolerance, cause));
+                   ledger().terms().tolerance, cause));
   next_round_off_step_ = 0;
   checks_.start_over();
   for (const auto& observer : observers_) observer->begin(0);
@@ -224,7 +212,7 @@ bool Run::Impl::audit(double bearable) {
 // Until something is lost, a run with exact exchanges needs the energy only for its checkpoints.
 bool Run::Impl::bounds_want_energy(std::int64_t step) const {
   const bool in_use =
-      !exact_for_good() && (allotment_.uses() > 0 || latest_books().budget.ledger().spent() > 0);
+      !exact_for_good() && (allotment_.uses() > 0 || latest_books().ledger.spent() > 0);
   return (in_use || energy_is_free_) && accounts_.wants_energy(step);
 }
 
@@ -249,14 +237,11 @@ void Run::Impl::close_step(const std::optional<Energy>& share) {
   auto spending = take_spending(asked || (allotment_.uses() == 0 && checkpoint_due(step_)));
   exchanger_.adapt();
   checks_.after_step(steps_done(), share);
-  spending.noise.charge += (checks_.undercharge() - 1) * step_allowance_ / comm_.size();
+  spending.charge += (checks_.undercharge() - 1) * step_allowance_ / comm_.size();
   const auto reading = accounts_.end_step(steps_done(), spending, share, asked);
-  if (reading && !reading->balanced) {
-    checks_.note_energy(steps_done(), reading->step, reading->energy, budget().ledger().spent());
-  }
+  if (reading) checks_.note_energy(steps_done(), *reading, ledger().spent());
   heed_checks();
-  heed_guard(accounts_.books());
-  if (budget().guard().suspicious()) exchanger_.whiten_noise();
+  if (!solving_ && guard_tripped() && ledger().spent() > 0) throw_promise_lost(why_exact());
   say_what_is_exact();
   const auto now = standing(accounts_.books());
   for (const auto& observer : observers_) observer->after_step(now);
@@ -268,7 +253,11 @@ void Run::Impl::close_step(const std::optional<Energy>& share) {
 
 run::Spending Run::Impl::take_spending(bool with_round_off) {
   const auto traffic = exchanger_.take_traffic();
-  run::Spending spending{allotment_.take_noise(), traffic.bytes_raw, traffic.bytes_sent};
+  run::Spending spending{allotment_.take_charge(), traffic.bytes_raw, traffic.bytes_sent};
+  // A lossy step may take another route than an exact one, and so round differently from then on.
+  if (step_allowance_ > 0 && allotment_.uses() > 0 && exchanger_.compresses()) {
+    spending.charge += std::numeric_limits<double>::denorm_min();
+  }
   const auto& findings = checks_.findings();
   if (with_round_off && findings && findings->why_exact.empty() &&
       steps_done() >= next_round_off_step_) {
@@ -293,9 +282,9 @@ void Run::Impl::heed_checks() {
   for (const auto& item : findings->exact_items) checkpointer_.make_exact(item);
   if (const double unit = findings->item_unit * findings->report_unit; unit > 0)
     checkpointer_.set_unit(unit);
-  for (const run::UseCost& cost : lossy ? findings->costs : std::vector<run::UseCost>()) {
-    budget().note_size(exchanger_.census(cost.plan).values);
-  }
+  const double fading_db = options_.fading_db.value_or(ledger().precision() > 1e-10 ? 60 : 80);
+  ledger().expect(budget::forecast(fading_db > 0 ? findings->losses : budget::Losses{}, last_step_,
+                                   std::pow(10, -fading_db / 10)));
   if (findings->energy_is_dear && solving_ && !energy_is_free_) accounts_.ask_seldom();
   if (lossy && findings->report_unit == 0) return;
 
@@ -305,31 +294,31 @@ void Run::Impl::heed_checks() {
                         .with("lossy_checkpoints", std::int64_t{now.lossy_checkpoints ? 1 : 0})
                         .with("why_exact", now.why_exact)
                         .with("growth", findings->growth)
+                        .with("early_loss_rate", findings->losses.early_rate)
+                        .with("loss_rate", findings->losses.late_rate)
+                        .with("quiet_steps", findings->losses.quiet_steps)
                         .with("spread", findings->spread)
                         .with("test_steps", checks_.test_steps())
                         .with("seconds", now.checks_s));
 }
 
-void Run::Impl::heed_guard(const run::Books& books) {
-  const auto& budget = books.budget;
-  if (solving_ || !budget.promise_lost()) return;
+bool Run::Impl::guard_tripped() const {
+  const auto& findings = checks_.findings();
+  return findings && findings->guard_tripped;
+}
+
+void Run::Impl::throw_promise_lost(const std::string& cause) const {
   throw Error(Exit::promise_lost,
-              fmt::format("the error may be {:.2g}, over the tolerance of {}: {}",
-                          budget.error_estimate(), terms_.tolerance, why_exact()));
+              fmt::format("the error may be past the tolerance of {}, since {}. Run::solve would "
+                          "take the steps again, and Run::audit lets your loop do so",
+                          terms_.stated_tolerance, cause));
 }
 
 std::string Run::Impl::why_exact() const {
-  const auto& budget = latest_books().budget;
-  const auto& ledger = budget.ledger();
+  const auto& ledger = latest_books().ledger;
   if (ledger.terms().tolerance == 0) {
     return terms_.tolerance == 0 ? "that was asked for"
                                  : "this pass replaces one that lost too much";
-  }
-  if (const auto& guard = budget.guard(); guard.tripped()) {
-    return fmt::format(
-        "the guard saw up to {:.2g} times the error energy that the noise explains. "
-        "Check net_input, and that every step is the same",
-        guard.observed_error() / guard.expected_error());
   }
   const auto& findings = checks_.findings();
   if (!checks_.examined() || !findings) {
@@ -345,15 +334,15 @@ std::string Run::Impl::why_exact() const {
 }
 
 bool Run::Impl::exact_for_good() const {
-  const auto& budget = latest_books().budget;
   const auto& findings = checks_.findings();
-  return budget.ledger().terms().tolerance == 0 || budget.guard().tripped() ||
+  return latest_books().ledger.terms().tolerance == 0 ||
          (findings && !findings->why_exact.empty()) || (step_ > 0 && !checks_.examined());
 }
 
 void Run::Impl::say_what_is_exact() {
-  if (terms_.tolerance == 0 || budget().ledger().terms().tolerance == 0) return;
+  if (terms_.tolerance == 0 || ledger().terms().tolerance == 0) return;
   if (exchanger_.plans() == 0 && !stores_) return;
+  if (!exact_for_good() && steps_done() < std::min(last_step_, kStepsToJudgeRoundOff)) return;
   auto why = why_exact();
   // A cause is said once, though its figures may move.
   constexpr std::size_t kOpening = 12;
@@ -365,9 +354,9 @@ void Run::Impl::say_what_is_exact() {
 void Run::Impl::set_bounds() {
   double ceiling = ceiling_;
   for (const auto& observer : observers_) ceiling = std::min(ceiling, observer->error_ceiling());
-  budget().set_ceiling(ceiling);
+  ledger().set_ceiling(ceiling);
   step_allowance_ =
-      checks_.allows_loss(steps_done()) ? budget().step_allowance(steps_done() + 1) : 0;
+      checks_.allows_loss(steps_done()) ? ledger().step_allowance(steps_done() + 1) : 0;
   allotment_.allow(std::sqrt(step_allowance_));
   if (!solving_) exchanger_.begin_step();
 }
@@ -379,30 +368,24 @@ void Run::Impl::finish() {
   const auto moment = moment_of(books);
   std::string cause = doom(books);
   for (const auto& observer : observers_) {
-    if (cause.empty() && books.budget.exposure() > observer->bearable_exposure(standing(books))) {
+    if (cause.empty() && books.ledger.exposure() > observer->bearable_exposure(standing(books))) {
       cause = "the traces are too faint for the noise that the run has had";
     }
   }
-  if (!cause.empty()) {
-    throw Error(Exit::promise_lost,
-                fmt::format("the error may be past the tolerance of {}, since {}. Run::solve would "
-                            "take the steps again, and Run::audit lets your loop do so",
-                            terms_.stated_tolerance, cause));
-  }
+  if (!cause.empty()) throw_promise_lost(cause);
   for (const auto& observer : observers_) observer->finish(standing(books));
   if (restored_) checkpointer_.finish(moment);
   settle();
 }
 
 checkpoint::Moment Run::Impl::moment_of(const run::Books& books) {
-  heed_guard(books);
-  const double energy = books.budget.ledger().energy();
+  const double energy = books.ledger.energy();
   const double tolerance = options_.checkpoint.tolerance;
   const auto& findings = checks_.findings();
   const bool lossy = checks_.allows_loss(steps_done()) && findings && findings->item_unit > 0;
   auto& dossier = checks_.dossier();
   dossier.restart_cost =
-      lossy ? std::min(books.budget.restart_allowance(), tolerance * tolerance * energy) : 0;
+      lossy ? std::min(books.ledger.restart_allowance(), tolerance * tolerance * energy) : 0;
   return {.step = step_,
           .ledger = run::write_record(books, dossier),
           .energy = energy,
@@ -428,13 +411,13 @@ void Run::Impl::warn(const std::string& message) const {
 }
 
 run::Standing Run::Impl::standing(const run::Books& books) const {
-  const auto& ledger = books.budget.ledger();
+  const auto& ledger = books.ledger;
   return {.steps_done = steps_done(),
           .last_step = last_step_,
           .energy = ledger.energy(),
           .peak_energy = ledger.peak_energy(),
           .error_energy = ledger.spent(),
-          .exposure = books.budget.exposure(),
+          .exposure = books.ledger.exposure(),
           .round_off = ledger.rounding() * ledger.peak_energy(),
           .statistics = statistics()};
 }
@@ -447,13 +430,13 @@ Statistics Run::Impl::statistics() const {
   const bool lossy = why.empty();
   return {.bytes_raw = books.bytes_raw,
           .bytes_sent = books.bytes_sent,
-          .error_estimate = books.budget.error_estimate(),
-          .budget_used = books.budget.used(),
+          .error_estimate = books.ledger.error_estimate(),
+          .budget_used = books.ledger.used(),
           .checkpoint_ratio = checkpointer_.ratio(),
           .checkpoints_saved = checkpointer_.saved_count(),
           .restarts = restarts_,
           .steps_given_up = books.steps_given_up,
-          .guard_tripped = books.budget.guard().tripped(),
+          .guard_tripped = guard_tripped(),
           .checked = checks_.examined(),
           .lossy_uses = lossy ? static_cast<std::int64_t>(allotment_.uses()) : 0,
           .lossy_checkpoints = lossy && stores_ && findings && findings->item_unit > 0,

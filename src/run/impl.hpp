@@ -68,7 +68,7 @@ class Run::Impl {
   [[nodiscard]] const Options& options() const { return options_; }
   checkpoint::Checkpointer& checkpointer() { return checkpointer_; }
   exchange::Exchanger& exchanger() { return exchanger_; }
-  budget::Budget& budget() { return accounts_.books().budget; }
+  budget::Ledger& ledger() { return accounts_.books().ledger; }
 
  private:
   /// The client's count. `step_` never goes back, so that a later checkpoint has a higher step.
@@ -83,6 +83,7 @@ class Run::Impl {
   [[nodiscard]] bool bounds_want_energy(std::int64_t step) const;
   /// Why the steps so far cannot count, or nothing.
   [[nodiscard]] std::string doom(const run::Books& books) const;
+  [[nodiscard]] bool guard_tripped() const;
   [[nodiscard]] std::string why_exact() const;
 
   template <class Item>
@@ -93,7 +94,7 @@ class Run::Impl {
   void close_step(const std::optional<Energy>& share);
   run::Spending take_spending(bool with_round_off);
   void heed_checks();
-  void heed_guard(const run::Books& books);
+  [[noreturn]] void throw_promise_lost(const std::string& cause) const;
   void say_what_is_exact();
   void set_bounds();
   checkpoint::Moment moment_of(const run::Books& books);

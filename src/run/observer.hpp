@@ -55,7 +55,8 @@ class Observer {
   [[nodiscard]] virtual bool wants_noise() const { return false; }
   /// After each step of the experiment that follows exchange noise, with the error energy that the
   /// ledger would have booked for that noise. The arrays are left alone.
-  virtual void hear_noise(const ErrorProbe& /*probe*/, double /*error_energy*/) {}
+  virtual void hear_noise(const ErrorProbe& /*probe*/, std::int64_t /*age*/,
+                          double /*error_energy*/) {}
   /// After the last of those. The arrays are overwritten, and a few more steps taken.
   virtual void study_noise(const ErrorProbe& /*probe*/) {}
 

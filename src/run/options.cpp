@@ -31,6 +31,7 @@ void require_alike(const comm::Communicator& comm, const Options& options) {
       {"steps", fmt::to_string(options.steps)},
       {"round_off", digits(options.round_off)},
       {"noise_share", digits(options.noise_share)},
+      {"fading_db", options.fading_db ? digits(*options.fading_db) : "not set"},
       {"compress", fmt::to_string(static_cast<int>(options.compress))},
       {"block_bound", options.block_bound ? digits(*options.block_bound) : "not set"},
       {"the checkpoint interval in steps", fmt::to_string(checkpoint.every_steps)},
@@ -59,6 +60,8 @@ budget::Terms agree_on_terms(const comm::Communicator& comm, const Options& opti
           options.round_off, "be finite and not negative");
   require(options.noise_share > 0 && options.noise_share <= 1, "noise_share", options.noise_share,
           "be over 0 and at most 1");
+  const double fading_db = options.fading_db.value_or(0);
+  require(fading_db >= 0 && fading_db <= 300, "fading_db", fading_db, "be from 0 to 300");
   const bool exact = options.compress == Compress::lossless || options.compress == Compress::off;
   const double tolerance = exact ? 0 : options.tolerance;
   require(options.steps > 0 || (options.steps == 0 && tolerance == 0), "steps",

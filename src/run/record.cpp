@@ -37,7 +37,7 @@ std::vector<std::byte> write_record(const Books& books, const Dossier& dossier) 
   std::vector<std::byte> bytes;
   base::ByteWriter out(bytes);
   out.put(kFormatVersion);
-  books.budget.save(out);
+  books.ledger.save(out);
   out.put(books.bytes_raw);
   out.put(books.bytes_sent);
   out.put(books.steps_given_up);
@@ -49,7 +49,7 @@ std::optional<Dossier> read_record(std::span<const std::byte> bytes, Books& book
   base::ByteReader in(bytes, "ledger");
   const auto version = in.get<std::uint8_t>();
   if (version == 0 || version > kFormatVersion) in.fail("a newer sbx wrote it");
-  books.budget.load(in, version);
+  books.ledger.load(in, version);
   books.bytes_raw = in.get<std::int64_t>();
   books.bytes_sent = in.get<std::int64_t>();
   books.steps_given_up = version >= 3 ? in.get<std::int64_t>() : 0;

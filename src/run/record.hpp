@@ -8,7 +8,7 @@
 #include <tuple>
 #include <vector>
 
-#include "budget/budget.hpp"
+#include "budget/ledger.hpp"
 #include "run/findings.hpp"
 #include "sbx/error.hpp"
 
@@ -16,7 +16,7 @@ namespace sbx::run {
 
 /// Totals over all ranks and all restarts.
 struct Books {
-  budget::Budget budget;
+  budget::Ledger ledger;
   std::int64_t bytes_raw = 0;
   std::int64_t bytes_sent = 0;
   std::int64_t steps_given_up = 0;  ///< By `Run::audit`.

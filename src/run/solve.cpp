@@ -101,11 +101,11 @@ void Run::Impl::examine(const Solver& solver, std::int64_t last_step, bool last_
       whole ? "" : "a solver needs a step, an energy and protected arrays, on every rank");
   for (std::size_t plan = 0; plan < exchanger_.plans(); ++plan) {
     if (exchanger_.census(plan).value_bytes == sizeof(float)) {
-      budget().note_precision(std::numeric_limits<float>::epsilon() / 2);
+      ledger().note_precision(std::numeric_limits<float>::epsilon() / 2);
     }
   }
-  const auto& ledger = budget().ledger();
-  const bool lossy = ledger.terms().tolerance > 0 || (ledger.spent() > 0 && !checks_.findings());
+  const bool lossy =
+      ledger().terms().tolerance > 0 || (ledger().spent() > 0 && !checks_.findings());
   if (last_step > 0 && (lossy || stores_ || solving_)) {
     const bool listens = lossy && recorder_ != nullptr && recorder_->wants_noise();
     checks_.examine({.solver = &solver,
@@ -115,7 +115,7 @@ void Run::Impl::examine(const Solver& solver, std::int64_t last_step, bool last_
                      .lasting = solving_,
                      .lossy = lossy,
                      .bytes = bytes_,
-                     .precision = ledger.precision(),
+                     .precision = ledger().precision(),
                      .arithmetic = clients_arithmetic_,
                      .listener = listens ? recorder_ : nullptr});
   }

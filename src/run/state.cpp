@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <numeric>
 
 namespace sbx::run {
@@ -51,6 +52,12 @@ void State::add_white(std::span<const double> sizes, std::uint64_t seed) {
   });
 }
 
+std::int64_t State::bytes() {
+  std::int64_t bytes = 0;
+  for_each([&](auto values, std::size_t /*array*/) { bytes += std::ssize(std::as_bytes(values)); });
+  return bytes;
+}
+
 Sketch State::sketch() {
   std::vector<double> sums(size() * Sketch::kSums);
   for (std::size_t array = 0; array < size(); ++array) {
@@ -83,10 +90,14 @@ bool State::at_rest() { return std::ranges::count(largest(), 0) == std::ssize(pa
 
 double State::highest_squares(std::span<const double> weights) {
   double highest = 0;
-  for_each([&](auto values, std::size_t array) {
+  for_each([&]<class T>(std::span<T> values, std::size_t array) {
     if (weights[array] == 0) return;
-    const double squares = std::transform_reduce(values.begin(), values.end(), 0.0, std::plus{},
-                                                 [](double value) { return value * value; });
+    // Near the end of its type's range a value, or what a step makes of it, rounds as one this
+    // large.
+    const double least = 0x1p10 * std::numeric_limits<T>::min();
+    const double squares = std::transform_reduce(
+        values.begin(), values.end(), least * least * static_cast<double>(values.size()),
+        std::plus{}, [](double value) { return value * value; });
     highest = std::max(highest, weights[array] * squares);
   });
   return highest;
@@ -108,11 +119,13 @@ void Shelf::put_back(std::size_t array) const {
   state_->visit(array, [&](auto values) { arrays_[array].read(std::as_writable_bytes(values)); });
 }
 
-void Shelf::subtract_from_state() const {
+void Shelf::add_to_state(double factor) const {
   state_->for_each([&]<class T>(std::span<T> values, std::size_t array) {
     std::vector<T> copy(values.size());
     arrays_[array].read(std::as_writable_bytes(std::span(copy)));
-    std::ranges::transform(values, copy, values.begin(), std::minus{});
+    std::ranges::transform(values, copy, values.begin(), [=](double value, double copied) {
+      return static_cast<T>(value + factor * copied);
+    });
   });
 }
 

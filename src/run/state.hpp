@@ -59,6 +59,7 @@ class State {
   /// Adds noise that is uniform within each array's size, and the same on any number of ranks.
   void add_white(std::span<const double> sizes, std::uint64_t seed);
 
+  [[nodiscard]] std::int64_t bytes();
   [[nodiscard]] Sketch sketch();
   /// Of each array's absolute values, over all ranks. 0 for a constant.
   [[nodiscard]] std::vector<double> largest();
@@ -78,7 +79,7 @@ class Shelf {
 
   void put_back() const;
   void put_back(std::size_t array) const;
-  void subtract_from_state() const;
+  void add_to_state(double factor) const;
 
  private:
   State* state_;

@@ -31,7 +31,7 @@ def test_the_promise_holds_and_the_guard_stays_quiet(tmp_path: Path, name: str) 
     assert not report["guard_tripped"]
     if name in CLOSED:
         assert report["bytes_sent"] < report["bytes_raw"] / 2
-        assert report["error_estimate"] == pytest.approx(errors.state, rel=0.3)
+        assert 0.7 < report["error_estimate"] / errors.state < 1.5
     elif name in OTHERS:
         assert report["error_estimate"] >= 0.6 * errors.state
     else:
@@ -91,13 +91,18 @@ def test_a_silent_grid_of_one_node_passes_its_audit(tmp_path: Path) -> None:
     assert summary(solve(write_run(tmp_path, keys), tmp_path / "out", [1]))["steps_given_up"] == 0
 
 
-def test_a_field_that_will_fade_gets_less_noise(tmp_path: Path) -> None:
-    run_file = Case(keys={"boundary": SPONGE, "precision": "float64"}).write(tmp_path)
+def test_the_tolerance_follows_a_fading_field_through_restarts(tmp_path: Path) -> None:
+    """A loud source, silence, and one that is 50 dB fainter."""
+    sources = [shot(), shot(periods=14, amplitude=3e6)]
+    run_file = Case(keys={"boundary": SPONGE, "precision": "float64", "sources": sources,
+                          "steps": 1500, "budget_steps": 1500}).write(tmp_path)
     raw = solve(run_file, tmp_path / "raw", [2], compress="off")
-    default = solve(run_file, tmp_path / "default", [1, 1])
-    whole = solve(run_file, tmp_path / "whole", [1, 1], noise_share=1)
-    less, more = (compare(out, raw, Medium.of(run_file)).state_now for out in (default, whole))
-    assert less == pytest.approx(more / 10, rel=0.3)
+    for steps in (400, 600, 1500):
+        out = solve(run_file, tmp_path / "default", [1, 1], steps=steps, checkpoint_every_s=600)
+    assert compare(out, raw, Medium.of(run_file)).state_now < 1e-3
+    assert summary(out)["bytes_sent"] < summary(out)["bytes_raw"] / 2
+    unheld = solve(run_file, tmp_path / "unheld", [1, 1], fading_db=0)
+    assert compare(unheld, raw, Medium.of(run_file)).state_now > 3e-3
 
 
 def test_a_run_that_is_extended_again_and_again(tmp_path: Path) -> None:

@@ -29,7 +29,7 @@ Ledger reloaded(const Ledger& ledger, const Terms& terms) {
   ledger.save(out);
   base::ByteReader in(bytes, "ledger");
   Ledger loaded(terms);
-  loaded.load(in, 3);
+  loaded.load(in, 4);
   in.expect_end();
   return loaded;
 }

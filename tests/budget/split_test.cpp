@@ -21,7 +21,6 @@ std::vector<Claim> random_claims(unsigned seed) {
     claim.sensitivity = std::pow(10, 40 * uniform(random) - 20);
     claim.values = 1e6 * uniform(random);
     claim.coded = claim.values * uniform(random);
-    claim.weight = uniform(random);
   }
   return claims;
 }
@@ -40,7 +39,7 @@ TEST(Split, MovingBudgetBetweenPlansOnlyCostsBits) {
     const auto claims = random_claims(seed);
     const auto bits = [&](std::size_t i, double extra) {
       const double share = cost(claims[i], unit_noise(claims)[i]) + extra;
-      return -claims[i].weight * claims[i].coded * std::log2(share) / 2;
+      return -claims[i].coded * std::log2(share) / 2;
     };
     for (const double moved : {-1e-5, 1e-5}) {
       EXPECT_GT(bits(0, moved) + bits(1, -moved), bits(0, 0) + bits(1, 0));

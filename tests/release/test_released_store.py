@@ -23,7 +23,7 @@ def out(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
     return tmp_path / "out"
 
 
-@pytest.mark.parametrize("compress", ["always"])
+@pytest.mark.parametrize("compress", ["always", "off"])
 def test_it_resumes_on_other_ranks_and_again_after_that(out: Path, compress: str) -> None:
     solve(RUN, out, [2, 3], steps=120, compress=compress)
     assert (summary(out)["first_step"], summary(out)["steps_given_up"]) == (90, 0)

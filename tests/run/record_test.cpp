@@ -15,9 +15,11 @@ std::vector<std::byte> documented(std::uint8_t version) {
   if (version >= 3) {
     for (const double amount : {0.0, (12e-8 + 4e-8) * 100, 4.0, 0.0, 1.0}) out.put(amount);
   }
-  for (const double amount : {-1e-7, 11e-8, 1e-6, 2e-6, 5.0}) out.put(amount);
-  for (int i = 0; i < (version >= 2 ? 2 : 0); ++i) out.put(0.0);
-  out.put<std::uint8_t>(0);
+  if (version < 4) {
+    for (const double amount : {-1e-7, 11e-8, 1e-6, 2e-6, 5.0}) out.put(amount);
+    for (int i = 0; i < (version >= 2 ? 2 : 0); ++i) out.put(0.0);
+    out.put<std::uint8_t>(0);
+  }
   for (const std::int64_t sent : {8000, 900}) out.put(sent);
   if (version >= 3) out.put<std::int64_t>(0);
   if (version >= 4) {
@@ -38,9 +40,9 @@ std::vector<std::byte> documented(std::uint8_t version) {
 
 TEST(Record, ReadsEveryVersionAndWritesTheLast) {
   for (const std::uint8_t version : {1, 2, 3, 4}) {
-    Books books{budget::Budget({.tolerance = 1e-3, .steps = 1000})};
+    Books books{budget::Ledger({.tolerance = 1e-3, .steps = 1000})};
     const auto dossier = read_record(documented(version), books);
-    EXPECT_DOUBLE_EQ(books.budget.error_estimate(), 2e-4);
+    EXPECT_DOUBLE_EQ(books.ledger.error_estimate(), 2e-4);
     EXPECT_EQ(books.bytes_sent, 900);
     EXPECT_EQ(dossier.has_value(), version == 4);
     const Dossier same{.identity = {.budget_steps = 1000}, .restart_cost = 3e-9};
@@ -49,7 +51,7 @@ TEST(Record, ReadsEveryVersionAndWritesTheLast) {
 }
 
 TEST(Record, RefusesANewerVersionAndEveryCut) {
-  Books books{budget::Budget({})};
+  Books books{budget::Ledger({})};
   EXPECT_THROW(read_record(documented(5), books), Error);
   for (const auto& bytes : {documented(3), documented(4)}) {
     for (std::size_t size = 0; size < bytes.size(); ++size) {

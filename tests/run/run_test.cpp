@@ -62,21 +62,10 @@ TEST(Run, ExtraEnergyReportsChangeNoBit) {
   EXPECT_EQ(chatty.error_against(plain), 0);
 }
 
-TEST(Run, NoticesNoiseThatCostsFarMoreThanItDidInTheChecks) {
-  Oscillators run({.tolerance = 1e-3, .steps = 1000, .compress = Compress::always},
-                  {.late_gain = 16});
-  try {
-    run.advance_to(1000);
-  } catch (const Error& error) {
-    EXPECT_EQ(error.exit(), Exit::promise_lost);
-  }
-  EXPECT_TRUE(run.run.statistics().guard_tripped);
-  EXPECT_GT(run.run.statistics().error_estimate, 1e-3);
-}
-
-TEST(Run, HaltsOnceAWrongSensitivityHasLostThePromise) {
+TEST(Run, HaltsOnceTheEnergyShowsMoreNoiseThanWasBooked) {
   Oscillators run(lossy, {.late_gain = 256});
   EXPECT_THAT([&] { run.advance_to(steps); }, throws(Exit::promise_lost));
+  EXPECT_TRUE(run.run.statistics().guard_tripped);
 }
 
 TEST(Run, RefusesOptionsThatMakeNoSense) {

@@ -140,7 +140,7 @@ Settings parse_settings(std::string_view text, const fs::path& path,
              "memory_factor", "checkpoint_every_s", "checkpoint_every_steps",
              "checkpoint_tolerance", "checkpoint_copies", "archive", "wall_time_limit_s",
              "snapshot_every_steps", "snapshot_file_limit_gb",
-             "laplacian", "layout", "message_cost_bytes", "noise_share"});
+             "laplacian", "layout", "message_cost_bytes", "noise_share", "fading_db"});
   // clang-format on
   Settings settings;
   settings.problem = read_problem(run);
@@ -161,8 +161,9 @@ Settings parse_settings(std::string_view text, const fs::path& path,
   if (const auto e = run.find("memory_factor")) settings.memory_factor = e->at_least(1);
   if (const auto e = run.find("noise_share")) {
     if (e->positive() > 1) e->refuse("must be at most 1");
-    settings.noise_share = e->number();
+    settings.options.noise_share = e->number();
   }
+  if (const auto e = run.find("fading_db")) settings.options.fading_db = e->number();
   if (const auto e = run.find("laplacian")) {
     using enum LaplacianKind;
     settings.laplacian =

@@ -87,8 +87,8 @@ void Checks::examine(const Request& request) {
   if (!lasting_) subject_.solver = nullptr;
   silent_ = identity.amplitude > 0 && (stores_ || lasting_) && subject_.state->at_rest();
   news_.findings_changed = true;
-  // With its sources sampled over the whole run, a rise in a client's loop is most likely theirs.
-  if (findings && (lasting_ || !request.last_step_is_known || !findings->driven)) {
+  if (findings) {
+    trusts_sources_ = !lasting_ && request.last_step_is_known && findings->driven;
     watch_.emplace(budget::EnergyWatch::Expectation{findings->conserves, findings->driven,
                                                     findings->spread, subject_.precision});
   }
@@ -130,6 +130,10 @@ void Checks::examine_anew(Trial& trial, const Request& request) {
   if (findings.why_exact.empty() && noise.check_energy()) {
     noise.measure(stores_, steps.odd_steps(), request.listener);
     steps.require_same_source();
+    if (findings.losses.at_the_walls()) {
+      findings.losses.quiet_steps =
+          request.last_step_is_known ? steps.longest_quiet() : subject_.budget_steps;
+    }
   }
   findings.layout = layout_of(findings);
   dossier_.findings = std::move(findings);
@@ -170,7 +174,7 @@ bool Checks::allows_loss(std::int64_t steps_done) const {
 
 void Checks::start_over() {
   if (initial_ && surely_initial_) initial_->put_back();
-  if (watch_) watch_->note(0, 0, 0);
+  if (watch_) watch_->note({}, 0);
   watch_from_ = 0;
 }
 

@@ -48,10 +48,9 @@ class Checks {
   void examine(const Request& request);
 
   /// Call these in this order after each real step. The first takes this rank's report, and the
-  /// second the ledger's latest total, if there is a new one that the guard does not watch.
+  /// second the ledger's latest total, if there is a new one.
   void after_step(std::int64_t steps_done, const std::optional<Energy>& share);
-  void note_energy(std::int64_t steps_done, std::int64_t reported_at, double energy,
-                   double error_energy);
+  void note_energy(std::int64_t steps_done, const budget::Reading& reading, double error_energy);
   void before_step(std::int64_t steps_done) const;
   /// Puts the initial state back, after `before_restore(true)`.
   void start_over();
@@ -82,6 +81,7 @@ class Checks {
   void examine_anew(Trial& trial, const Request& request);
   [[nodiscard]] std::uint64_t layout_of(const Findings& findings) const;
   void listen_for_first_sound(std::int64_t steps_done, bool marked);
+  void look_again(std::int64_t steps_done);
   void note_pattern(std::int64_t steps_done);
   void explain(budget::EnergyWatch::Surprise surprise, std::int64_t from, std::int64_t to);
   void give_up(std::string why);
@@ -95,6 +95,8 @@ class Checks {
   bool examined_ = false;
   bool lossy_ = false;
   bool lasting_ = false;
+  /// With its steps sampled to the end, a rise in a client's loop is most likely a source's.
+  bool trusts_sources_ = false;
   bool testing_ = false;
   bool silent_ = false;
   std::optional<UnitGauge> gauge_;

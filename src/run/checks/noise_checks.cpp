@@ -9,11 +9,13 @@
 
 #include "budget/ledger.hpp"
 #include "run/allotment.hpp"
+#include "run/checks/pricer.hpp"
 #include "run/checks/step_checks.hpp"
 
 namespace sbx::run {
 namespace {
 
+constexpr std::int64_t kEarlyAge = 4;
 constexpr std::int64_t kStepsToFollow = 32;
 constexpr std::int64_t kMostStepsToFollow = 256;
 /// A followed error travels compressed, and each step adds this share to its energy.
@@ -23,6 +25,10 @@ constexpr double kMostGrowth = 16;
 constexpr std::size_t kMostDraws = 12;
 
 double sum_of(std::span<const double> values) { return std::reduce(values.begin(), values.end()); }
+
+/// An error's energy is a chi-squared sum over the modes that carry it, in a measurement as in the
+/// run. It passes this factor of its mean with a chance under e^-8.
+double luck_for(double spread) { return 1 + 4 * spread + 8 * spread * spread; }
 
 }  // namespace
 
@@ -67,7 +73,13 @@ void NoiseChecks::measure(bool stores, std::span<const std::int64_t> odd_steps,
   // Checkpoints are tested even with no store, so that having one changes no bit of the run.
   if (findings_->costs.empty() && !stores) return;
   auto checkpoint = checkpoint_error();
-  if (findings_->costs.empty() && !checkpoint) return;
+  if (findings_->costs.empty() && !checkpoint) {
+    if (listener == nullptr) return;
+    // An exact start has no noise of its own to stand for what earlier starts left.
+    trial_->load_rest();
+    trial_->add_probe(identity_->sizes, findings_->amplitude);
+    checkpoint.emplace(trial_->shelve());
+  }
 
   Course course = follow(checkpoint ? &*checkpoint : nullptr, listener);
   // A step that uses the plans in another order has given noise to the wrong data.
@@ -83,6 +95,7 @@ void NoiseChecks::measure(bool stores, std::span<const std::int64_t> odd_steps,
     if (!findings_->costs.empty()) course = follow(nullptr, listener);
   }
   findings_->growth = course.growth;
+  findings_->losses = course.losses;
   findings_->conserves = findings_->conserves && course.last > 1 - kRoughShare;
   if (!course.bounded) {
     findings_->unbounded = true;
@@ -104,54 +117,61 @@ void NoiseChecks::measure_exchanges() {
   auto& exchanger = trial_->exchanger();
   const std::vector uses(exchanger.uses().begin(), exchanger.uses().end());
   patterns_.insert(uses);
+  Pricer pricer(*trial_, *findings_, identity_->typical_step);
   for (const exchange::Use use : uses) {
-    const auto& shares = exchanger.census(use.plan).lossy_shares;
-    const double cost = sum_of(shares) > 0 ? sensitivity(use, identity_->typical_step) : 0;
-    if (cost == 0) continue;
-    findings_->costs.push_back({static_cast<std::uint32_t>(use.plan),
-                                static_cast<std::uint32_t>(use.index),
-                                std::vector(shares.size(), GroupCost{cost})});
+    if (auto cost = pricer.cost(use, findings_->bands))
+      findings_->costs.push_back(std::move(*cost));
   }
   if (!findings_->costs.empty()) allow_for_luck();
+  for (UseCost& cost : findings_->costs) allow_for_luck_in_shaping(cost);
 }
 
-// Nothing tells the scale of an exchange's data, so the noise is searched for.
-double NoiseChecks::sensitivity(exchange::Use use, std::int64_t n) {
-  constexpr int kAttempts = 4;
-  constexpr int kStepsToShow = 3;
-  auto& exchanger = trial_->exchanger();
-  const auto& shares = exchanger.census(use.plan).lossy_shares;
-  const double amplitude = findings_->amplitude;
-  const double largest =
-      exchanger.census(use.plan).value_bytes == sizeof(float) ? 0x1p110 : 0x1p500;
-  const double least_energy = 1e-9 * probe_energy();
-  double rms = 1;
-  for (int attempt = 0; attempt < kAttempts && rms * amplitude < largest; ++attempt) {
-    trial_->load_rest();
-    exchanger.set_test_noise(use, std::vector(shares.size(), rms * amplitude));
-    trial_->rough_step(n);
-    exchanger.set_test_noise(use, {});
-    double energy = trial_->rough_energy(amplitude);
-    // A scheme that keeps past right-hand sides shows an error only some steps later.
-    if (attempt > 0 && energy < least_energy) {
-      for (int step = 0; step < kStepsToShow; ++step) trial_->step(n);
-      energy = trial_->rough_energy(amplitude);
-    }
-    if (energy >= least_energy && std::isfinite(energy)) return energy / rms / rms / sum_of(shares);
-    rms *= std::isfinite(energy) ? 0x1p20 : 0x1p-40;
+// Shaping leaves the harm to fewer modes still.
+void NoiseChecks::allow_for_luck_in_shaping(UseCost& cost) const {
+  for (GroupCost& group : cost.groups) {
+    group.harm *= luck_for(findings_->spread);
+    if (group.harm >= 1) group = {group.sensitivity};
   }
-  return 0;
+}
+
+// Finer bands share out the same total, so they keep the margins that it has been given.
+void NoiseChecks::refine(std::uint32_t bands) {
+  findings_->bands = bands;
+  Pricer pricer(*trial_, *findings_, identity_->typical_step);
+  for (UseCost& cost : findings_->costs) {
+    const auto& census = trial_->exchanger().census(cost.plan);
+    const bool shaped = std::ranges::min(cost.groups, {}, &GroupCost::harm).harm < 1;
+    auto finer = cost.groups.size() > 1 && shaped ? pricer.cost({cost.plan, cost.index}, bands)
+                                                  : std::nullopt;
+    if (!finer) continue;
+    const double margin = mean_sensitivity(cost, census) / mean_sensitivity(*finer, census);
+    for (GroupCost& group : finer->groups)
+      group.sensitivity *= std::max(margin, luck_for(findings_->spread));
+    allow_for_luck_in_shaping(*finer);
+    cost = std::move(*finer);
+  }
+}
+
+void NoiseChecks::drop_shaping() {
+  for (UseCost& cost : findings_->costs) {
+    for (GroupCost& group : cost.groups) group = {group.sensitivity};
+  }
 }
 
 double NoiseChecks::cover_step(std::int64_t n) {
-  const double luck = 1 + 4 * findings_->spread + 8 * findings_->spread * findings_->spread;
+  const double luck = luck_for(findings_->spread);
+  Pricer pricer(*trial_, *findings_, n);
   double highest = 1;
+  double lowest = 1;
   for (UseCost& cost : findings_->costs) {
     const double known = mean_sensitivity(cost, trial_->exchanger().census(cost.plan));
-    const double factor = std::max(luck * sensitivity({cost.plan, cost.index}, n) / known, 1.0);
-    for (GroupCost& group : cost.groups) group.sensitivity *= factor;
+    const double factor = luck * pricer.sensitivity({cost.plan, cost.index}) / known;
+    for (GroupCost& group : cost.groups) group.sensitivity *= std::max(factor, 1.0);
+    lowest = std::min(lowest, factor);
     highest = std::max(highest, factor);
   }
+  // Where a use has carried other data, its error is not cancelled by the next step's.
+  if (highest > 2 || lowest < 0.5) drop_shaping();
   patterns_.emplace(trial_->exchanger().uses().begin(), trial_->exchanger().uses().end());
   return highest;
 }
@@ -165,26 +185,27 @@ void NoiseChecks::kick() {
   allotment.inject(0);
 }
 
-// An error's energy is a chi-squared sum over the modes that carry it, in a measurement as in the
-// run. With a spread s, it passes 1 + 4 s + 8 s^2 times its mean with a chance under e^-8.
 void NoiseChecks::allow_for_luck() {
-  std::vector<double> draws{1};
+  constexpr double kCloseSpread = 0.0125;
+  std::vector<double> draws;
   double mean = 1;
   double spread = 0;
   const auto count = [&] { return static_cast<double>(draws.size()); };
   // Few draws agree closely only if the modes are many.
-  while (draws.size() < 3 || (draws.size() < kMostDraws && spread > 0.0125 * (count() - 1))) {
+  while (draws.size() < 3 || (draws.size() < kMostDraws && spread > kCloseSpread * (count() - 1))) {
     kick();
     draws.push_back(trial_->rough_energy(findings_->amplitude) / probe_energy());
+    // The uses' own measurements add up to a draw too, unless one's noise changes what another's
+    // does.
+    if (draws.size() == 1 && std::abs(draws[0] - 1) < 2 * kCloseSpread) draws.push_back(1);
     mean = sum_of(draws) / count();
     double squares = 0;
     for (const double draw : draws) squares += std::pow(draw / mean - 1, 2);
-    spread = std::sqrt(squares / (count() - 1));
+    spread = std::sqrt(squares / std::max(count() - 1, 1.0));
   }
   if (!std::isfinite(spread)) return findings_->costs.clear();
   findings_->spread = spread = spread * (1 + 1 / std::sqrt(count() - 1));
-  const double luck =
-      (1 + 2 * spread / std::sqrt(count())) * (1 + 4 * spread + 8 * spread * spread);
+  const double luck = (1 + 2 * spread / std::sqrt(count())) * luck_for(spread);
   scale_costs(mean * std::max(luck / (1 + budget::kSlackShare), 1.0));
 }
 
@@ -204,7 +225,7 @@ std::optional<Shelf> NoiseChecks::checkpoint_error() {
     const Shelf probe = trial_->shelve();
     checkpointer.set_unit(1);
     stated = checkpointer.round_trip(*trial_->subject().comm, DBL_MAX);
-    probe.subtract_from_state();
+    probe.add_to_state(-1);
   }
   const double energy = stated > 0 ? trial_->rough_energy() : 0;
   if (!(energy > 0) || !std::isfinite(energy)) return {};
@@ -222,11 +243,11 @@ auto NoiseChecks::follow(const Shelf* checkpoint_error, Observer* listener) -> C
   const double amplitude = findings_->amplitude;
   Allotment allotment(trial_->exchanger(), findings_->costs);
   kick();
-  if (checkpoint_error != nullptr) checkpoint_error->subtract_from_state();
+  if (checkpoint_error != nullptr) checkpoint_error->add_to_state(1);
   const double start = trial_->rough_energy(amplitude);
   if (!(start > 0)) return {.bounded = start == 0};
 
-  allotment.allow(amplitude * std::sqrt(kTravelNoise * start));
+  allotment.allow(amplitude * std::sqrt(kTravelNoise * start), Allotment::Shaped::no);
   const double rough = findings_->energy_is_dear ? kRoughShare : 0;
   const double least_spread = std::sqrt(2 / static_cast<double>(volume(trial_->state()[0].grid)));
   Course course;
@@ -239,23 +260,28 @@ auto NoiseChecks::follow(const Shelf* checkpoint_error, Observer* listener) -> C
     const auto uses = trial_->exchanger().uses();
     if (patterns_.emplace(uses.begin(), uses.end()).second) uncovered_steps_.push_back(n);
     if (listener != nullptr && age <= kStepsToFollow) {
-      listener->hear_noise(error_probe(), start * amplitude * amplitude);
+      listener->hear_noise(error_probe(), age, start * amplitude * amplitude);
     }
-    const bool early = age == 4 || age == kStepsToFollow / 2;
+    const bool early = age == kEarlyAge || age == kStepsToFollow / 2;
     if ((age & (age - 1)) != 0 || (age < kStepsToFollow && (!early || findings_->conserves)))
       continue;
 
-    added += subject.comm->all_reduce(allotment.take_noise().charge, MPI_SUM) / amplitude /
-             amplitude / start;
+    added +=
+        subject.comm->all_reduce(allotment.take_charge(), MPI_SUM) / amplitude / amplitude / start;
     const double before =
         std::exchange(course.last, trial_->rough_energy(amplitude) / start - added);
     const double earlier_rise = std::exchange(rise, course.last - before);
     course.growth = course.last / before;
+    if (age == kEarlyAge) course.losses.early_rate = -std::log(course.last) / kEarlyAge;
+    if (age == kStepsToFollow)
+      course.losses.late_rate = -std::log(course.growth) / (kStepsToFollow / 2.0);
     course.highest = std::max(course.highest, course.last);
     course.bounded = course.last <= kMostGrowth;
     const double chance =
         6 * std::max(findings_->spread, least_spread) * (std::sqrt(added) + rough) + added / 4 +
         16 * subject.precision * static_cast<double>(age);
+    if (age == kStepsToFollow && !(rise < -chance && std::isfinite(course.losses.late_rate)))
+      course.losses = {};
     if (!course.bounded || (age >= kStepsToFollow && rise <= chance)) break;
     if (age < kMostStepsToFollow) continue;
 

@@ -1,6 +1,4 @@
-// What an error costs, and whether it stays at that. The step is known to be affine by now, so
-// noise on a state at rest is the error itself, and at the findings' amplitude it drowns the
-// sources.
+// What an error costs, and whether it stays at that.
 #pragma once
 
 #include <cstdint>
@@ -25,6 +23,8 @@ class NoiseChecks {
   /// Fills in the costs of the exchanges and of a checkpoint.
   /// `odd_steps` use the plans in their own ways. The `listener` may be null.
   void measure(bool stores, std::span<const std::int64_t> odd_steps, Observer* listener);
+  /// Measures the costs again, in so many bands of groups.
+  void refine(std::uint32_t bands);
   /// Raises each cost to that in step `n`. Returns the highest factor.
   double cover_step(std::int64_t n);
 
@@ -35,9 +35,11 @@ class NoiseChecks {
     double last = 1;
     double growth = 1;  ///< Over the last half.
     bool bounded = true;
+    budget::Losses losses{};
   };
 
-  double sensitivity(exchange::Use use, std::int64_t n);
+  void allow_for_luck_in_shaping(UseCost& cost) const;
+  void drop_shaping();
   void measure_exchanges();
   void kick();
   void allow_for_luck();

@@ -148,18 +148,43 @@ bool StepChecks::affine_along_real_state() {
   return false;
 }
 
+double StepChecks::amplitude_of_source(const Sketch& sketch, bool spread_out) const {
+  std::vector<double> norms;
+  for (std::size_t array = 0; array < sketch.arrays(); ++array) {
+    const auto nodes = static_cast<double>(volume((*state_)[array].grid));
+    norms.push_back(sketch.norm(array) / (spread_out ? std::sqrt(nodes) : 1));
+  }
+  return amplitude_of(norms);
+}
+
+// A sample may fall between two wavelets, so it counts as loud if one near it is.
+std::int64_t StepChecks::longest_quiet() {
+  constexpr std::int64_t kSamples = 24;
+  constexpr std::int64_t kNear = 2;
+  const auto last_step = trial_->subject().last_step;
+  if (!findings_->driven) return last_step;
+  std::vector<double> levels;
+  for (std::int64_t sample = 1; sample <= kSamples; ++sample) {
+    levels.push_back(amplitude_of_source(source((last_step - 1) * sample / kSamples)));
+  }
+  double loudest = 0;
+  for (const auto& [step, sketch] : sources_)
+    loudest = std::max(loudest, amplitude_of_source(sketch));
+  std::int64_t longest = 0;
+  for (std::int64_t sample = 0, quiet = 0; sample < kSamples; ++sample) {
+    const double nearby =
+        *std::max_element(levels.begin() + std::max<std::int64_t>(sample - kNear, 0),
+                          levels.begin() + std::min(sample + kNear + 1, kSamples));
+    quiet = levels[sample] > 1e-12 * loudest && nearby > 1e-2 * loudest ? 0 : quiet + 1;
+    longest = std::max(longest, quiet);
+  }
+  return last_step * longest / kSamples;
+}
+
 void StepChecks::choose_amplitudes() {
-  const auto amplitude_of_source = [this](const Sketch& sketch, bool spread_out) {
-    std::vector<double> norms;
-    for (std::size_t array = 0; array < sketch.arrays(); ++array) {
-      const auto nodes = static_cast<double>(volume((*state_)[array].grid));
-      norms.push_back(sketch.norm(array) / (spread_out ? std::sqrt(nodes) : 1));
-    }
-    return amplitude_of(norms);
-  };
   double loudest = 0;
   for (const auto& [step, sketch] : sources_) {
-    loudest = std::max(loudest, amplitude_of_source(sketch, false));
+    loudest = std::max(loudest, amplitude_of_source(sketch));
   }
   const double real = amplitude_of(real_largest_);
   findings_->driven = loudest > 0 || real == 0;
@@ -291,7 +316,7 @@ bool StepChecks::only_filters(std::int64_t n) {
     before.put_back();
     trial_->step(n);
     const double loss = typical - trial_->energy(amplitude);
-    typical_result.subtract_from_state();
+    typical_result.add_to_state(-1);
     const double change = std::abs(trial_->energy(amplitude));
     if (change <= std::pow(round_off_share(trial_->subject().precision), 2) * typical) return true;
     const double chance = 6 * std::sqrt(typical) * std::sqrt(change / nodes);

@@ -35,6 +35,8 @@ class StepChecks {
   /// Whether step `n` is the typical one, or that with a filter added. If not, says so in the
   /// findings. It may be asked at any later time.
   bool check_like_typical(std::int64_t n);
+  /// The most steps on end in which no source is loud, as far as some samples show.
+  std::int64_t longest_quiet();
   /// Whether another array or the energy depends on this one.
   bool matters(std::size_t array);
   /// Those that were sampled and found to add a filter.
@@ -45,6 +47,8 @@ class StepChecks {
   void weigh_arrays();
   bool affine_along_real_state();
   void choose_amplitudes();
+  /// That of a probe with the source's norm: at one node, or `spread_out` over all.
+  [[nodiscard]] double amplitude_of_source(const Sketch& sketch, bool spread_out = false) const;
   bool passes_ladder(std::span<const std::int64_t, 3> steps);
   void measure_round_off(const Sketch& residual);
   bool only_filters(std::int64_t n);

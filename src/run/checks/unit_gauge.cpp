@@ -36,7 +36,7 @@ UnitGauge::UnitGauge(Trial& trial, std::span<const double> sizes, std::int64_t s
   }
   ++due_step_;
   sketch_ = state_->sketch();
-  after_two.subtract_from_state();
+  after_two.add_to_state(-1);
   marker_after_step_.emplace(trial.shelve());
 }
 
@@ -47,7 +47,7 @@ void UnitGauge::prepare(std::int64_t steps_done) const {
 double UnitGauge::read(double share) const {
   constexpr double kMostMisfit = 0.02;
   const bool foretold = alike(sketch_, state_->sketch(), kMostMisfit);
-  if (marker_after_step_) marker_after_step_->subtract_from_state();
+  if (marker_after_step_) marker_after_step_->add_to_state(-1);
   const double unit = comm_->all_reduce(share, MPI_SUM) / energy_;
   if (!foretold || !(unit > 0) || !std::isfinite(unit)) return 0;
   return std::abs(unit - 1) < kMostMisfit ? 1 : unit;

@@ -35,8 +35,25 @@ void Checks::after_step(std::int64_t steps_done, const std::optional<Energy>& sh
   if (allows_loss(steps_done - 1) && (lasting_ || !share)) note_pattern(steps_done);
   if (silent_) listen_for_first_sound(steps_done, gauged);
   if (lasting_ && allows_loss(steps_done) && steps_done % kStepsBetweenLooks == 0) {
-    explain(budget::EnergyWatch::Surprise::none, steps_done, steps_done);
+    look_again(steps_done);
   }
+}
+
+// A finer band takes as long to measure as a dozen steps. Those left can spare a two-hundredth.
+void Checks::look_again(std::int64_t steps_done) {
+  constexpr std::int64_t kStepsForABand = 12 * 200;
+  auto& findings = dossier_.findings;
+  if (!findings) return;
+  const auto uses = std::max<std::int64_t>(std::ssize(findings->costs), 1);
+  const auto bands = static_cast<std::uint32_t>(
+      std::min<std::int64_t>((subject_.last_step - steps_done) / kStepsForABand / uses, 1024));
+  with_trial([&](Trial& trial) {
+    const bool steady =
+        StepChecks(trial, dossier_.identity, *findings).check_like_typical(steps_done - 1);
+    news_.findings_changed |= !steady || bands > findings->bands;
+    if (steady && bands > findings->bands)
+      NoiseChecks(trial, dossier_.identity, *findings).refine(bands);
+  });
 }
 
 void Checks::before_step(std::int64_t steps_done) const {
@@ -82,17 +99,26 @@ void Checks::note_pattern(std::int64_t steps_done) {
   news_.findings_changed = true;
 }
 
-void Checks::note_energy(std::int64_t steps_done, std::int64_t reported_at, double energy,
+void Checks::note_energy(std::int64_t steps_done, const budget::Reading& reading,
                          double error_energy) {
   if (!watch_ || !allows_loss(steps_done)) return;
   const auto calm_step = watch_->last_calm_step();
-  const auto surprise = watch_->note(reported_at, energy, error_energy);
-  if (surprise == budget::EnergyWatch::Surprise::none || steps_done < watch_from_) return;
+  const auto surprise = watch_->note(reading, error_energy);
+  if (surprise == budget::EnergyWatch::Surprise::imbalance && dossier_.findings) {
+    dossier_.findings->unbounded = dossier_.findings->guard_tripped = true;
+    return give_up(fmt::format(
+        "by step {} the energy had changed by more than the net input and the noise explain. "
+        "Check net_input, and that every step is the same",
+        reading.step));
+  }
+  if (surprise == budget::EnergyWatch::Surprise::none || trusts_sources_ ||
+      steps_done < watch_from_)
+    return;
   if (lasting_) return explain(surprise, calm_step, steps_done);
   give_up(fmt::format(
       "by step {} the energy had changed in a way that the checked steps do not explain, so either "
       "a source has fired or the step has changed. Use Run::solve, or give Experiment::last_step",
-      reported_at));
+      reading.step));
 }
 
 void Checks::explain(budget::EnergyWatch::Surprise surprise, std::int64_t from, std::int64_t to) {
@@ -112,7 +138,7 @@ void Checks::explain(budget::EnergyWatch::Surprise surprise, std::int64_t from, 
     watch_from_ = 2 * to + kStepsBetweenLooks / 8;
   } else if (surprise == Surprise::fall && watch_) {
     watch_->expect_losses();
-  } else if (surprise == Surprise::rise) {
+  } else {
     findings->unbounded = true;
     give_up(
         fmt::format("the energy rose between steps {} and {} with no source firing, so errors "

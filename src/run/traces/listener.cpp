@@ -60,7 +60,8 @@ double white_energy(const ErrorProbe& probe, std::span<const double> rms, int se
 
 }  // namespace
 
-void Listener::hear(const ErrorProbe& probe, double error_energy) {
+void Listener::hear(const ErrorProbe& probe, std::int64_t age, double error_energy) {
+  if (age == 1) heard_.clear();
   if (!(error_energy > 0)) return;
   Heard& heard = heard_.emplace_back(Heard{sample(), {}, 1 / std::sqrt(error_energy)});
   for (double& value : heard.samples) value *= heard.scale;

@@ -18,7 +18,7 @@ class Listener {
   Listener(const comm::Communicator& comm, const Traces& traces, std::int64_t receivers)
       : comm_(&comm), traces_(&traces), receivers_(receivers) {}
 
-  void hear(const ErrorProbe& probe, double error_energy);
+  void hear(const ErrorProbe& probe, std::int64_t age, double error_energy);
   /// Returns nothing if the samples are not linear in the protected arrays.
   std::optional<TraceNoise> study(const ErrorProbe& probe);
 

@@ -116,8 +116,8 @@ void Recorder::require_whole_traces() const {
                           whole, steps_done_, receivers_));
 }
 
-void Recorder::hear_noise(const ErrorProbe& probe, double error_energy) {
-  if (listener_) listener_->hear(probe, error_energy);
+void Recorder::hear_noise(const ErrorProbe& probe, std::int64_t age, double error_energy) {
+  if (listener_) listener_->hear(probe, age, error_energy);
 }
 
 void Recorder::study_noise(const ErrorProbe& probe) {

@@ -33,7 +33,7 @@ class Recorder : public Observer {
 
   void begin(std::int64_t steps_done) override;
   [[nodiscard]] bool wants_noise() const override { return listener_.has_value(); }
-  void hear_noise(const ErrorProbe& probe, double error_energy) override;
+  void hear_noise(const ErrorProbe& probe, std::int64_t age, double error_energy) override;
   void study_noise(const ErrorProbe& probe) override;
   void after_step(const Standing& standing) override;
   [[nodiscard]] double error_ceiling() const override { return ceiling_; }

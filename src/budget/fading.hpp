@@ -1,0 +1,36 @@
+// In an absorbing box the waves leave, and some of the noise stays. What spoils a faded field is
+// therefore the noise from when it was loud, so the run must know beforehand how far it may fade.
+#pragma once
+
+#include <cstdint>
+#include <tuple>
+
+namespace sbx::budget {
+
+/// What the checks have measured.
+struct Losses {
+  /// The share of its energy that noise all over the box loses in a step: at first, and once the
+  /// noise that began in the absorbers is gone.
+  double early_rate = 0;
+  double late_rate = 0;
+  /// The longest stretch of the run in which no source is loud.
+  std::int64_t quiet_steps = 0;
+
+  /// Whether waves are lost at the walls, rather than wherever they are.
+  [[nodiscard]] bool at_the_walls() const { return late_rate > 0 && late_rate < 0.9 * early_rate; }
+  static auto fields(auto& s) { return std::tie(s.early_rate, s.late_rate, s.quiet_steps); }
+};
+
+/// The energies are shares of the peak.
+struct Fading {
+  double floor = 1;   ///< The tolerance follows the energy down to this.
+  double lowest = 1;  ///< How far the field may fall before today's noise has left.
+  /// The noise of so many steps is there at once.
+  double lifetime_steps = 1;
+  /// The waves of a source stay for so many.
+  double dwell_steps = 1;
+};
+
+Fading forecast(const Losses& losses, std::int64_t steps, double floor);
+
+}  // namespace sbx::budget

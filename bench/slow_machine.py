@@ -11,7 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from bench.rig import BUILD, Job, Rig
+from bench.rig import BUILD, Command, Job, Rig
 from bench.workloads import FOUR_SHOTS, Workload, random_medium
 
 MACHINES = 4
@@ -23,8 +23,8 @@ def run(fault: str, run_file: Path, rate: float, after_s: float) -> str:
     folder = run_file.parent / fault
     with Rig(MACHINES + 1, rate) as rig, contextlib.ExitStack() as faults:
         began = time.monotonic()
-        job = Job(rig, folder, MACHINES, [BUILD / "bin/sbx-wave", run_file, "--out", folder / "out"],
-                  ["--spares", "1"])
+        program: Command = [BUILD / "bin/sbx-wave", run_file, "--out", folder / "out"]
+        job = Job(rig, folder, MACHINES, program, ["--spares", "1"])
         time.sleep(after_s)
         struck = time.time()
         if fault == "processor":

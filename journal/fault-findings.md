@@ -194,4 +194,65 @@ Models that wrote none of them read these changes, one those of `1555d4c` and an
 Other scenarios still demand an abort's code of plain `mpirun`, and can fail through the same crash.
 
 At `1555d4c` a run on 8 separate machines also lost power twice, with no violation;
-[fault-tests.md](../docs/fault-tests.md#power-loss) has its figures.
+its figures are below.
+
+## The first release's runs, as its manual gave them
+
+### On separate machines
+
+Two runs were made once each, at commit `4fa7507`, on 8 two-core virtual machines under `sbx node`. Each
+is `marmousi_closed` on 16 ranks at 25 MB/s a rank. It spends its whole error budget in 4,000 steps, with
+a checkpoint every 40 steps, ten snapshots and no spares. They were judged as in
+[Checking a run of your own](../docs/fault-tests.md#checking-a-run-of-your-own), with `--stores` and `--run-file`, against an
+uncompressed run. The checker found no violation, no saved checkpoint was lost, and every surviving node
+exited with 0. [scaling.md](../docs/scaling.md) has the faults at 1,000 machines.
+
+#### Power loss
+
+With `compress = "always"`, the probe held a save at a chosen stage. Then a machine's processes were
+killed without closing their connections, its disk dropped its unsynced writes, and its node was started
+again. The record of events and blocks was kept on another disk.
+
+| Power lost on | Held at | Last save that it had logged | Resumed from |
+| --- | --- | --- | --- |
+| Rank 0's machine | Pieces of step 520 written, not synced | 480 | 480 |
+| One machine | Its manifest of step 1,000 written, not synced | 960 | 1,000 |
+| One machine | Step 1,480 just reported | 1,480 | 1,480 |
+| All | Pieces of step 2,120 written, not synced | 2,080 | 2,080 |
+| All | Manifests of step 2,680 written, not synced | 2,640 | 2,640 |
+| All | Step 3,320 just reported | 3,320 | 3,320 |
+
+The losses were real: unsynced drafts were gone. The record has 100 saves, 17,612 exchanges that agree by digest,
+and 246 sampled blocks within their bounds. Another 17 exchanges lack some rank's record and were not judged.
+The worst state error is 8.6e-4.
+
+A further such run, at commit `1555d4c`, lost power on rank 0's machine with the pieces of step 1,040 written but not synced,
+then on all with the manifests of step 2,680 written but not synced, and resumed from the last saves, of steps 1,000 and 2,640.
+The checker found no violation in 101 saves, 16,432 exchanges, 290 sampled blocks and ten states, and the worst state error is 8.4e-4.
+
+#### A pause, a split and a destroyed machine
+
+This run used `compress = "auto"`.
+
+| Fault | Until the ranks were restored | Resumed from the last save, of step | Machines after |
+| --- | --- | --- | --- |
+| One machine paused for 14 s | 6.7 s | 560 | 7 |
+| Three cut off for 24 s, that one among them | 6.9 s | 920 | 5 |
+| Rank 0's machine destroyed, with its piece of step 2,880 written and not synced | 8.8 s | 2,840 | 7 |
+
+The record has 96 saves, 16,430 exchanges that agree by digest, and 239 sampled blocks within their bounds.
+Another 34 exchanges were not judged. The new rank 0 wrote all ten snapshots, and the worst state error is 8.4e-4.
+
+### Checking a run of your own
+### The launcher
+
+With the default timeouts. The host is a 32-core virtual machine that other work kept at a load of 100 or more.
+
+| Case | Result | Method |
+| --- | --- | --- |
+| Start and end of 16 ranks on 8 nodes | 0.43 s; `mpirun` 0.53 s | `sbx run -- fake_solver`, median of 7, at real-time priority |
+| Silent machine to next step, 16 machines | 7.2, 7.2 and 10.6 s | Network namespaces, `fake_solver`; the timeout is 5 s of it |
+| 300 nodes on the host | 0.25% of a core and 44 descriptors each | Idle ranks; no false death |
+| Simulated, 1,000 and 10,000 nodes | 5.6 and 5.7 s to recover; at most 54 and 62 contacts with an eighth cut off | `membership_test --gtest_also_run_disabled_tests`; MPI's start is taken as 0.3 s |
+
+[scaling.md](../docs/scaling.md) has the runs on 8 to 1,000 separate machines.

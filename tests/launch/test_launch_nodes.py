@@ -105,7 +105,8 @@ def test_a_spare_replaces_a_machine_that_failures_follow(make: Make, failure: st
 def test_a_silent_final_code_is_not_lost_among_the_failures_of_its_peers(make: Make) -> None:
     nodes = make(3)
     # The peers fail a moment after rank 1, as Open MPI 5 makes them.
-    script = ('cd "$0"; test $PMIX_RANK = 1 && { sleep 0.5; touch gone$SBX_INCARNATION; exit 64; }; '
+    script = ('cd "$0"; test $PMIX_RANK = 1 && { sleep 0.5; touch gone$SBX_INCARNATION; '
+              "exit 64; }; "
               "until test -e gone$SBX_INCARNATION; do sleep 0.01; done; sleep 0.05; exit 14")
     nodes.program = ["sh", "-c", script, nodes.folder]
     nodes.start()

@@ -22,7 +22,7 @@ constexpr double kConfirmAfter_s = 6;
 constexpr double kRevisit_s = 60;
 /// Healthy processors differ by up to 2. A link's figure is noisier.
 constexpr double kSlowProcessor = 2.3;
-constexpr double kSlowLink = 4;
+constexpr double kSlowLink = 3;
 /// Without a spare, some core may have to take a second rank.
 constexpr double kCrowding = 2;
 
@@ -45,10 +45,12 @@ std::vector<Straggler> stragglers_among(std::span<const Speeds> machines) {
     const Speeds& own = machines[m];
     // A machine that was given more ranks than the others may have to share its cores among them.
     const double slowness = processor / own.processor / std::max(own.ranks / ranks, 1.0);
-    if (slowness >= kSlowProcessor) {
+    const double link_slowness = link > 0 ? link / own.link_bytes_per_s : 1;
+    // Slow processors slow the link's test as much, and no more.
+    if (link_slowness >= kSlowLink * std::max(slowness, 1.0)) {
+      found.push_back({m, Straggler::Part::link, link_slowness});
+    } else if (slowness >= kSlowProcessor) {
       found.push_back({m, Straggler::Part::processor, slowness});
-    } else if (link > kSlowLink * own.link_bytes_per_s) {
-      found.push_back({m, Straggler::Part::link, link / own.link_bytes_per_s});
     }
   }
   return found;

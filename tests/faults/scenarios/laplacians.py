@@ -1,4 +1,4 @@
-"""One scenario of each kind with the other ways to take the Laplacian. --laplacian runs them all."""
+"""A sample of the scenarios with the other Laplacians. --laplacian runs them all."""
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios import batch, crashes, network, pauses  # noqa: F401
 from tests.faults.scenarios.registry import SCENARIOS, scenario

@@ -63,6 +63,18 @@ def out_fails_on_one_machine(trial: Trial) -> None:
 
 
 @scenario()
+def vote_folder_cannot_be_synced(trial: Trial) -> None:
+    """The vote could vanish with its file's name, so it must not be cast."""
+    trial.note("the store of 2 cannot be synced")
+    trial.probe.set("disk", "sync_folder stores/machine2 ", errno=errno.EIO)
+    trial.launch(Nodes, options=["--timeout=2"])
+    trial.wait_until(lambda: "cannot write its vote" in trial.logs(), "word of the failure")
+    trial.expect(not trial.events("run_started"), "the job began without that vote")
+    trial.probe.drop("disk")
+    trial.finish()
+
+
+@scenario()
 def ranks_of_one_machine_keep_dying(trial: Trial) -> None:
     trial.launch(Nodes, spares=1)
     for _ in range(2):

@@ -33,12 +33,15 @@ mended together.
 - A stream rides out loss, since only a lost last packet waits for the 200 ms timer. So small pings go first. With 24, one benchmark in seven saw no loss
   on one of its two paths; there are now 64.
 - One miss reset the count of four, and a miss at the first benchmark made the slow pace the new normal. A miss now takes one off
-  the count, and a slowdown of over 2 gets a second look.
+  the count, and a slowdown of over 2 takes two clean benchmarks in a row.
 - The policy's clock was the sum of the last agreed step time. With spiky steps a fast round is followed by a long one, so that clock ran
   several times slow. The ranks now agree on totals.
 
 One further run of that scenario lost a node two seconds in, with no line in its log and none in the kernel's. Its cause was not found.
 The scenario was then stopping and continuing that machine's processes for no reason, which it no longer does, and it now reports the nodes' exit codes.
+
+Each test can mislead about the other. On a busy host a lossy machine once also read 3.1 times slow in its processors, and a machine throttled 20 times read
+300 times slow in its link. So the parts are counted apart, and processors that are slow every time come first.
 
 The first rule for "it pays" compared the latest step time with the best since the last clean benchmark. Noise alone made that a gain of
 a few percent, which over a long run paid for a restart. The steps must now have slowed by a quarter.

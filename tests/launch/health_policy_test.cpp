@@ -133,6 +133,18 @@ TEST(HealthPolicy, NoneGoesWithoutTheLaunchersLeave) {
   }
 }
 
+TEST(HealthPolicy, ThePartThatIsAlwaysSlowIsNamed) {
+  for (const int slow_from : {0, 3}) {
+    Policy policy;
+    std::optional<Straggler> found;
+    for (int run = 0; run < 4; ++run) {
+      found = policy.judge({{{1, run < slow_from ? 1 : 0.1, 1e3}, {1, 1, 1e6}, {1, 1, 1e6}}});
+    }
+    ASSERT_TRUE(found);
+    EXPECT_EQ(found->part, slow_from == 0 ? Straggler::Part::processor : Straggler::Part::link);
+  }
+}
+
 TEST(HealthPolicy, AMachineWithMoreRanksIsNotSlow) {
   Policy policy;
   const std::vector<Speeds> speeds{{2, 0.25, 0}, {1, 1, 0}, {1, 1, 0}};

@@ -45,15 +45,17 @@ std::vector<Straggler> stragglers_among(std::span<const Speeds> machines) {
     const Speeds& own = machines[m];
     // A machine that was given more ranks than the others may have to share its cores among them.
     const double slowness = processor / own.processor / std::max(own.ranks / ranks, 1.0);
-    const double link_slowness = link > 0 ? link / own.link_bytes_per_s : 1;
-    // Slow processors slow the link's test as much, and no more.
-    if (link_slowness >= kSlowLink * std::max(slowness, 1.0)) {
-      found.push_back({m, Straggler::Part::link, link_slowness});
-    } else if (slowness >= kSlowProcessor) {
-      found.push_back({m, Straggler::Part::processor, slowness});
+    if (slowness >= kSlowProcessor) found.push_back({m, Straggler::Part::processor, slowness});
+    if (link > kSlowLink * own.link_bytes_per_s) {
+      found.push_back({m, Straggler::Part::link, link / own.link_bytes_per_s});
     }
   }
   return found;
+}
+
+/// Slow processors make the link look slow too, so they come first.
+bool is_worse(const Straggler& a, const Straggler& b) {
+  return a.part == b.part ? a.slowness > b.slowness : a.part == Straggler::Part::processor;
 }
 
 int busiest(int ranks, int machines) { return (ranks + machines - 1) / machines; }
@@ -78,21 +80,20 @@ bool Policy::advance(std::int64_t steps, double seconds, std::int64_t steps_left
 
 std::optional<Straggler> Policy::judge(std::span<const Speeds> machines) {
   std::optional<Straggler> worst;
-  std::map<int, int> counts;
-  for (const auto& [machine, count] : counts_) {
-    if (count > 1) counts[machine] = count - 1;
+  Counts counts;
+  for (const auto& [key, count] : counts_) {
+    if (count > 1) counts[key] = count - 1;
   }
   for (const Straggler& straggler : stragglers_among(machines)) {
-    const int count = std::min(counts_[straggler.machine] + 1, kConfirmations);
-    counts[straggler.machine] = count;
-    if (count == kConfirmations && (!worst || straggler.slowness > worst->slowness))
-      worst = straggler;
+    const std::pair key(straggler.machine, straggler.part);
+    counts[key] = std::min(counts_[key] + 1, kConfirmations);
+    if (counts[key] == kConfirmations && (!worst || is_worse(straggler, *worst))) worst = straggler;
   }
   counts_ = std::move(counts);
 
   // Loss is a matter of chance, so one benchmark does not clear all machines of a steep slowdown.
-  unexplained_ = !unexplained_ && recent_s_ > kSteep * expected_s_;
-  const bool healthy = counts_.empty() && !unexplained_;
+  const bool healthy = counts_.empty() && (looks_again_ || recent_s_ <= kSteep * healthy_s_);
+  looks_again_ = counts_.empty() && !healthy;
   lost_s_ = 0;
   expected_s_ = recent_s_;
   benchmark_at_s_ = now_s_ + (healthy ? kRoutine_s : worst ? kRevisit_s : kConfirmAfter_s);

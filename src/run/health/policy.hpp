@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "pulse/page.hpp"
 
@@ -46,6 +47,9 @@ class Policy {
   [[nodiscard]] bool pays_to_grow(const Prospect& prospect) const;
 
  private:
+  /// By machine and part, the benchmarks that found it slow, less those since that did not.
+  using Counts = std::map<std::pair<int, Straggler::Part>, int>;
+
   [[nodiscard]] bool pays(double step_after_s, const Prospect& prospect) const;
 
   static constexpr double kFirstBenchmark_s = 30;
@@ -58,10 +62,9 @@ class Policy {
   double expected_s_ = HUGE_VAL;  ///< The shortest such time since the last benchmark.
   double healthy_s_ = HUGE_VAL;   ///< The same, since the last that found no slow machine.
   bool seen_healthy_ = false;
-  bool unexplained_ = false;
+  bool looks_again_ = false;
   double lost_s_ = 0;  ///< To steps that were longer than expected.
-  /// By machine, the benchmarks that found it slow, less those since that did not.
-  std::map<int, int> counts_;
+  Counts counts_;
 };
 
 }  // namespace sbx::run::health

@@ -60,4 +60,13 @@ since the ranks agree on a stop in the background.
 
 ## Measured
 
-MEASURED
+All on one 32-core virtual machine that other work shared.
+
+The benchmark's noise, from 140 runs on five healthy one-rank machines at a load of 65: one reading of 700 passed the processors' threshold
+(2.67), and the links stayed within 2.25 uncapped and 1.31 at 100 MB/s. The links' threshold began at 4 and came down to 3 on that evidence.
+
+`bench.slow_machine`, with the healthy and the sick run side by side:
+
+| Load | Healthy | One machine 3 times slower from 120 s | Replaced after | It read as |
+| --- | --- | --- | --- | --- |
+| 25 to 100 | 511 s | 531 s | 40 s | 2.5 times slower |

@@ -14,12 +14,12 @@
 namespace sbx::codec {
 namespace {
 
-using Values = std::vector<std::int32_t>;
+using Values = std::vector<std::uint32_t>;
 
 std::vector<std::byte> write_all(const std::vector<Values>& groups) {
   RiceEncoder encoder;
   for (const auto& group : groups) {
-    Run<std::int32_t> run;
+    Run<std::uint32_t> run;
     run.fill(12345);
     std::ranges::copy(group, run.begin());
     encoder.put(run, static_cast<int>(group.size()));
@@ -34,7 +34,7 @@ std::vector<Values> read_all(std::span<const std::byte> bytes, const std::vector
   decoder.start(in);
   std::vector<Values> groups;
   for (const auto& group : like) {
-    Run<std::int32_t> run;
+    Run<std::uint32_t> run;
     decoder.get(run, static_cast<int>(group.size()));
     groups.emplace_back(run.begin(), run.begin() + std::ssize(group));
   }
@@ -45,26 +45,29 @@ std::vector<Values> read_all(std::span<const std::byte> bytes, const std::vector
 
 Values bell(std::mt19937& random, double sigma, int count = kGroupSize) {
   Values values(count);
-  std::ranges::generate(values,
-                        [&] { return std::lround(std::normal_distribution(0.0, sigma)(random)); });
+  std::ranges::generate(values, [&] {
+    const double point = std::normal_distribution(0.0, sigma)(random);
+    const double prediction = std::uniform_real_distribution(-0.5, 0.5)(random);
+    return static_cast<std::uint32_t>(2 * std::abs(std::round(point + prediction) - prediction));
+  });
   return values;
 }
 
 // Every scale and size, with outliers anywhere, and the ends of the range.
 std::vector<Values> awkward_groups() {
-  using Limits = std::numeric_limits<std::int32_t>;
+  using Limits = std::numeric_limits<std::uint32_t>;
   std::mt19937 random(1);
-  std::vector<Values> groups{Values(kGroupSize, Limits::min()), Values(64, Limits::max())};
+  std::vector<Values> groups{Values(kGroupSize, Limits::max()), Values(64, 1U << 31)};
   for (int i = 0; i < 1280; ++i) {
-    auto group = bell(random, std::exp2(i / 40.0 - 4), 64 * static_cast<int>(1 + random() % 8));
+    auto group = bell(random, std::exp2(i / 42.0 - 4), 64 * static_cast<int>(1 + random() % 8));
     for (int outliers = i % 4 * (i % 7); outliers > 0; --outliers) {
-      group[random() % group.size()] = static_cast<std::int32_t>(random()) >> (random() % 32);
+      group[random() % group.size()] = static_cast<std::uint32_t>(random()) >> (random() % 32);
     }
     groups.push_back(group);
   }
   for (const int place : {0, kGroupSize - 1}) groups.emplace_back(kGroupSize).at(place) = 1 << 21;
   groups.emplace_back(kGroupSize).back() = 1;
-  std::fill_n(groups.back().begin(), 45, -1);
+  std::fill_n(groups.back().begin(), 45, 1);
   return groups;
 }
 
@@ -82,7 +85,7 @@ TEST(Rice, ComesCloseToTheEntropyAtEveryScale) {
   std::mt19937 random(2);
   for (double sigma = 0.2; sigma < 50; sigma *= 1.2) {
     std::vector<Values> groups(200);
-    std::map<std::int32_t, double> shares;
+    std::map<std::uint32_t, double> shares;
     for (auto& group : groups) {
       group = bell(random, sigma);
       for (const auto value : group) shares[value] += 1.0 / (200 * kGroupSize);

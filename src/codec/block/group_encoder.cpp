@@ -63,13 +63,13 @@ Filter GroupEncoder::next_filter(const Filter& old, const Noise& noise, bool fai
 std::size_t GroupEncoder::send(const Filter& filter, Spacing spacing, GroupHistory& history) {
   Group& group = work_.group;
   if (revised_) write_filter(filter, history.filter, step_.side);
-  const auto sum = subtract_prediction(group, work_.past, filter, work_.present);
+  const auto sum = rank_points(group, work_.past, filter, work_.present);
   step_.digest = derive_key(step_.digest, sum);
   if (filter.shaped) {
     const auto bytes = packed_bytes(kErrorsRange.width, group.count);
     pack_run(group.errors, group.count, kErrorsRange, pass_.write(bytes));
   }
-  const auto bytes = step_.rice.put(group.residuals, group.count);
+  const auto bytes = step_.rice.put(group.ranks, group.count);
   remember(filter, spacing, work_, pass_, history);
   return bytes;
 }

@@ -26,7 +26,7 @@ struct BlockStep {
   double gain = 0;
   bool white = false;
   Allocation& allocation;
-  base::ByteWriter side;  ///< For all but the residuals.
+  base::ByteWriter side;  ///< For all but the ranks.
   RiceEncoder& rice;
 
   Report report{};

@@ -40,23 +40,36 @@ class Stage {
   Floats offset_;
 };
 
-// Gives the points at `i`, and finds whichever of points and residuals the group lacks.
-template <bool kSubtract>
+// Gives the points at `i`, and finds whichever of points and ranks the group lacks. A point's rank
+// is its distance from the prediction in half spacings, rounded down. The sign is left out, since
+// only one of the two places at that distance is on the lattice.
+template <bool kToRanks>
 HWY_INLINE Words join(Group& group, std::ptrdiff_t i, Floats prediction) {
-  const auto predicted = hn::BitCast(kU, to_ints(prediction));
-  const auto given = hn::BitCast(kU, load(&(kSubtract ? group.points : group.residuals)[i]));
-  const auto found = kSubtract ? given - predicted : given + predicted;
-  store(hn::BitCast(kI, found), &(kSubtract ? group.residuals : group.points)[i]);
-  return kSubtract ? given : found;
+  const auto above = hn::BitCast(kU, to_ints(fused(prediction, all(2.0F), all(0.5F))));
+  const auto flip = [](Words bits, Words sign) HWY_ATTR {
+    return hn::Xor(bits, hn::BitCast(kU, hn::BroadcastSignBit(hn::BitCast(kI, sign))));
+  };
+  if constexpr (kToRanks) {
+    const auto points = hn::BitCast(kU, load(&group.points[i]));
+    const auto halves = points + points - above;
+    store(flip(halves, halves), &group.ranks[i]);
+    return points;
+  } else {
+    const auto ranks = load(&group.ranks[i]);
+    const auto halves = flip(ranks, hn::ShiftLeft<31>(ranks + above));
+    const auto points = hn::ShiftRight<1>(hn::BitCast(kI, halves + above));
+    store(points, &group.points[i]);
+    return hn::BitCast(kU, points);
+  }
 }
 
 // One pass reads the past, predicts, and moves the filter on.
-template <bool kSubtract, int kOrder = kMaxOrder>
+template <bool kToRanks, int kOrder = kMaxOrder>
 std::uint32_t run_filter(Group& group, std::uint64_t key, const Past& past, const Filter& filter,
                          Present& present) {
   if constexpr (kOrder > 0) {
     if (filter.order < kOrder) {
-      return run_filter<kSubtract, kOrder - 1>(group, key, past, filter, present);
+      return run_filter<kToRanks, kOrder - 1>(group, key, past, filter, present);
     }
   }
   Stage stages[kMaxOrder];
@@ -69,15 +82,15 @@ std::uint32_t run_filter(Group& group, std::uint64_t key, const Past& past, cons
   }
   auto total = hn::Zero(kU);
   for (std::ptrdiff_t i = 0, count = group.count; i < count; i += kN) {
-    const auto offset = kSubtract ? load(&group.dither[i]) : dither(kF, key, i);
-    if constexpr (!kSubtract) store(offset, &group.dither[i]);
+    const auto offset = kToRanks ? load(&group.dither[i]) : dither(kF, key, i);
+    if constexpr (!kToRanks) store(offset, &group.dither[i]);
     Floats old[kMaxOrder];
     Floats prediction[kMaxOrder + 1]{offset};  // By the first m stages.
     SBX_UNROLL for (int m = 0; m < kOrder; ++m) {
       old[m] = stages[m].at(i);
       prediction[m + 1] = fused(k[m], old[m], prediction[m]);
     }
-    const auto points = join<kSubtract>(group, i, prediction[kOrder]);
+    const auto points = join<kToRanks>(group, i, prediction[kOrder]);
     total += points;
     const auto point = hn::ConvertTo(kF, hn::BitCast(kI, points));
     SBX_UNROLL for (int m = 0; m < kOrder; ++m) {
@@ -127,8 +140,8 @@ void pack_fields(std::span<const Run<float>> errors, const float* gains, const s
 
 }  // namespace
 
-constexpr auto& residuals_of_points = run_filter<true>;
-constexpr auto& points_of_residuals = run_filter<false>;
+constexpr auto& ranks_of_points = run_filter<true>;
+constexpr auto& points_of_ranks = run_filter<false>;
 constexpr auto& pack_errors = pack_fields<>;
 
 Fit fit_lattice(const Group& group, const Past& past) {
@@ -170,28 +183,27 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace sbx::codec {
 
-HWY_EXPORT(residuals_of_points);
-HWY_EXPORT(points_of_residuals);
+HWY_EXPORT(ranks_of_points);
+HWY_EXPORT(points_of_ranks);
 HWY_EXPORT(pack_errors);
 HWY_EXPORT(fit_lattice);
 
 namespace {
 
 // So that a prediction always fits an integer.
-constexpr float kLargestStage = 0x1.fp28F;
+constexpr float kLargestStage = 0x1.fp27F;
 
 float power_of_two(int exponent) { return std::bit_cast<float>((127 + exponent) << 23); }
 
 }  // namespace
 
-std::uint32_t subtract_prediction(Group& group, const Past& past, const Filter& filter,
-                                  Present& present) {
-  return HWY_DYNAMIC_DISPATCH(residuals_of_points)(group, 0, past, filter, present);
+std::uint32_t rank_points(Group& group, const Past& past, const Filter& filter, Present& present) {
+  return HWY_DYNAMIC_DISPATCH(ranks_of_points)(group, 0, past, filter, present);
 }
 
-std::uint32_t add_prediction(Group& group, std::uint64_t key, const Past& past,
-                             const Filter& filter, Present& present) {
-  return HWY_DYNAMIC_DISPATCH(points_of_residuals)(group, key, past, filter, present);
+std::uint32_t find_points(Group& group, std::uint64_t key, const Past& past, const Filter& filter,
+                          Present& present) {
+  return HWY_DYNAMIC_DISPATCH(points_of_ranks)(group, key, past, filter, present);
 }
 
 Steps remember(const Present& present, const Filter& filter, int count, std::byte* packed) {

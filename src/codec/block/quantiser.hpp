@@ -16,12 +16,12 @@ struct Group {
   Run<float> values{};
   Run<float> dither{};
   Run<std::int32_t> points{};
-  Run<std::int32_t> residuals{};
+  Run<std::uint32_t> ranks{};  ///< Of each point, by its distance from its prediction.
   Run<std::int32_t> errors{};  ///< The last two rounding errors of each coefficient, in one word.
 };
 
 /// No group's coefficients may have a larger norm.
-inline constexpr double kLargestNorm = 0x1p30;
+inline constexpr double kLargestNorm = 0x1.fp29;
 
 inline constexpr int kErrorBits = 5;
 inline constexpr Range kErrorsRange{0, 2 * kErrorBits};

@@ -109,29 +109,20 @@ HWY_INLINE void each_value(const Sets& places, int sets, const Visit& visit) {
   }
 }
 
-// 0, -1, 1, -2 ... become 0, 1, 2, 3 ... Returns the low bits that leave quotients of about 1.
-HWY_INLINE int fold(const Run<std::int32_t>& values, int count, Run<std::uint32_t>& folded) {
+// As many as leave quotients of about 1.
+HWY_INLINE int low_bits_for(const Run<std::uint32_t>& values, int count) {
   auto sum = hn::Zero(kU);
   auto any = hn::Zero(kU);
 #pragma GCC unroll 4
   for (std::ptrdiff_t i = 0; i < count; i += kN) {
-    const auto value = load(&values[i]);
-    const auto size = hn::Xor(hn::ShiftLeft<1>(hn::BitCast(kU, value)),
-                              hn::BitCast(kU, hn::BroadcastSignBit(value)));
-    store(size, &folded[i]);
-    sum += size;
-    any = hn::Or(any, size);
+    sum += load(&values[i]);
+    any = hn::Or(any, load(&values[i]));
   }
   // Where the sum may have wrapped, a few bits more hardly matter.
   if (!hn::AllTrue(kU, hn::Eq(hn::ShiftRight<22>(any), hn::Zero(kU)))) {
     return std::bit_width(max_of(any)) - 3;
   }
   return std::bit_width((folded_sum(sum) + count / 3) / count / 2);
-}
-
-HWY_INLINE Ints unfold(Words folded) {
-  const auto sign = hn::BroadcastSignBit(hn::BitCast(kI, hn::ShiftLeft<31>(folded)));
-  return hn::Xor(hn::BitCast(kI, hn::ShiftRight<1>(folded)), sign);
 }
 
 // Narrows `alive` to the fours of places that hold a value, if a map of those pays.
@@ -154,20 +145,19 @@ HWY_INLINE bool put_map(Slice& heads, int sets, Sets& alive, BitWriter& bits) {
 
 // `Count` is a constant for a whole group, so that its loops are unrolled.
 template <class Count>
-HWY_INLINE std::byte* put_group(const Run<std::int32_t>& values, Count sets, std::byte* out) {
-  Run<std::uint32_t> folded;
-  const int low_bits = fold(values, sets * kPlaces, folded);
+HWY_INLINE std::byte* put_group(const Run<std::uint32_t>& values, Count sets, std::byte* out) {
+  const int low_bits = low_bits_for(values, sets * kPlaces);
   const int in_head = std::min(low_bits, kLowBitsInHead);
   const int in_tail = low_bits - in_head;
   std::byte& first = *out++ = static_cast<std::byte>(low_bits);
   Slice slice;
   for (int done = 0; done < in_tail; done += 8) {
-    slice.fill(folded, sets, [shift = hn::Set(kU, done)](Words value) HWY_ATTR {
+    slice.fill(values, sets, [shift = hn::Set(kU, done)](Words value) HWY_ATTR {
       return hn::And(value >> shift, all(0xffU));
     });
     out = slice.put_planes(std::min(in_tail - done, 8), sets, out);
   }
-  slice.fill(folded, sets, [shift = hn::Set(kU, in_tail)](Words value) HWY_ATTR {
+  slice.fill(values, sets, [shift = hn::Set(kU, in_tail)](Words value) HWY_ATTR {
     return hn::Min(value >> shift, all(kLargestHead));
   });
   BitWriter bits(slice.put_planes(in_head, sets, out));
@@ -184,7 +174,7 @@ HWY_INLINE std::byte* put_group(const Run<std::int32_t>& values, Count sets, std
     if (any == 0) return bits.end();
   }
   each_value(alive, sets, [&](int i) HWY_ATTR {
-    const std::uint64_t head = folded[i] >> in_tail;
+    const std::uint64_t head = values[i] >> in_tail;
     const int width = std::bit_width(head) - 1;
     bits.put(width | (head ^ 1ULL << width) << 5, 5 + width);
   });
@@ -192,7 +182,7 @@ HWY_INLINE std::byte* put_group(const Run<std::int32_t>& values, Count sets, std
 }
 
 template <class Count>
-HWY_INLINE const std::byte* get_group(const std::byte* in, Count sets, Run<std::int32_t>& values) {
+HWY_INLINE const std::byte* get_group(const std::byte* in, Count sets, Run<std::uint32_t>& values) {
   const auto first = static_cast<unsigned>(*in++);
   const int low_bits = first % kSparse;
   const int in_head = std::min(low_bits, kLowBitsInHead);
@@ -221,14 +211,13 @@ HWY_INLINE const std::byte* get_group(const std::byte* in, Count sets, Run<std::
     }
   }
   slice.spill(sets, [&, shift = hn::Set(kU, in_tail)](std::ptrdiff_t i, Words head) HWY_ATTR {
-    store(unfold(in_tail == 0 ? head : hn::Or(head << shift, load(&tails[i]))), &values[i]);
+    store(in_tail == 0 ? head : hn::Or(head << shift, load(&tails[i])), &values[i]);
   });
   if (any == 0) return bits.end();
   each_value(alive, sets, [&](int i) HWY_ATTR {
     const unsigned width = bits.take(5) % 32;
     const std::uint32_t head = 1U << width | (bits.take(width) & ((1U << width) - 1));
-    const std::uint32_t folded = in_tail == 0 ? head : head << in_tail | tails[i];
-    values[i] = static_cast<std::int32_t>(folded >> 1 ^ -(folded & 1));
+    values[i] = in_tail == 0 ? head : head << in_tail | tails[i];
   });
   return bits.end();
 }
@@ -237,12 +226,12 @@ using AllSets = std::integral_constant<int, kMostSets>;
 
 }  // namespace
 
-std::byte* encode_group(const Run<std::int32_t>& values, int count, std::byte* out) {
+std::byte* encode_group(const Run<std::uint32_t>& values, int count, std::byte* out) {
   return count == kGroupSize ? put_group(values, AllSets(), out)
                              : put_group(values, std::min(count / kPlaces, kMostSets), out);
 }
 
-const std::byte* decode_group(const std::byte* in, int count, Run<std::int32_t>& values) {
+const std::byte* decode_group(const std::byte* in, int count, Run<std::uint32_t>& values) {
   return count == kGroupSize ? get_group(in, AllSets(), values)
                              : get_group(in, std::min(count / kPlaces, kMostSets), values);
 }
@@ -272,7 +261,7 @@ std::byte* RiceEncoder::make_room() {
   return &bytes_[size_];
 }
 
-std::size_t RiceEncoder::put(const Run<std::int32_t>& values, int count) {
+std::size_t RiceEncoder::put(const Run<std::uint32_t>& values, int count) {
   std::byte* start = make_room();
   const std::size_t taken = HWY_DYNAMIC_DISPATCH(encode_group)(values, count, start) - start;
   size_ += taken;
@@ -291,7 +280,7 @@ void RiceDecoder::start(base::ByteReader& in) {
   std::ranges::copy(in.get_bytes(size_), bytes_.begin());
 }
 
-bool RiceDecoder::get(Run<std::int32_t>& values, int count) {
+bool RiceDecoder::get(Run<std::uint32_t>& values, int count) {
   const std::byte* start = &bytes_[position_];
   const bool sent = *start != kSkipped;
   position_ += sent ? HWY_DYNAMIC_DISPATCH(decode_group)(start, count, values) - start : 1;

@@ -20,7 +20,7 @@ class RiceEncoder {
 
   /// Codes the first `count` values, a multiple of 64, and returns the bytes that they took. They
   /// should be of about the same size.
-  std::size_t put(const Run<std::int32_t>& values, int count);
+  std::size_t put(const Run<std::uint32_t>& values, int count);
   /// Marks a group that is not sent.
   void skip();
 
@@ -40,7 +40,7 @@ class RiceDecoder {
   void start(base::ByteReader& in);
 
   /// False if the group was skipped. What it leaves past `count` is arbitrary.
-  bool get(Run<std::int32_t>& values, int count);
+  bool get(Run<std::uint32_t>& values, int count);
 
   /// Checks that the stream was used up exactly.
   void finish() const;

@@ -43,7 +43,7 @@ void TileDecoder<T>::decode_tile(std::size_t index, bool revised, View<T> values
     GroupHistory& history = tile.groups[group];
     const auto which = shape.strips_of(group);
     work.group.count = static_cast<int>(which.size()) * kLanes;
-    if (!job.rice.get(work.group.residuals, work.group.count)) {
+    if (!job.rice.get(work.group.ranks, work.group.count)) {
       if (history.filter != Filter()) job.side.fail("it skips a group that has a history");
       scatter_zeros(which, space.strips.data());
       continue;
@@ -52,7 +52,7 @@ void TileDecoder<T>::decode_tile(std::size_t index, bool revised, View<T> values
     const Filter filter = revised ? read_filter(job.side, history.filter) : history.filter;
     recall(history, spacing, pass, work);
     const auto sum =
-        add_prediction(work.group, derive_key(key, group), work.past, filter, work.present);
+        find_points(work.group, derive_key(key, group), work.past, filter, work.present);
     job.digest = derive_key(job.digest, sum);
     scatter(work.group, size_of(spacing) * job.gain, which, space.strips.data());
     remember(filter, spacing, work, pass, history);

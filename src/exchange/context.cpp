@@ -1,5 +1,7 @@
 #include "exchange/context.hpp"
 
+#include <algorithm>
+
 #include "comm/machines.hpp"
 
 namespace sbx::exchange {
@@ -18,6 +20,13 @@ bool Context::codes(Route route) const {
 bool Context::allows_loss() const {
   return options.compress != Compress::off && options.compress != Compress::lossless &&
          options.block_bound != 0.0;
+}
+
+bool Context::has_noise() const {
+  return allows_loss() && std::ranges::any_of(accounts, [](const Account& account) {
+           return std::ranges::any_of(account.uses,
+                                      [](const auto& use) { return !use.second.noise.empty(); });
+         });
 }
 
 bool Context::compresses() const {

@@ -26,6 +26,8 @@ struct Context {
   [[nodiscard]] bool allows_loss() const;
   /// Whether the setting does too.
   [[nodiscard]] bool compresses() const;
+  /// Whether any use has been given noise.
+  [[nodiscard]] bool has_noise() const;
 
   comm::Communicator comm;
   Options options;
@@ -41,7 +43,6 @@ struct Context {
   std::vector<Pipeline*> in_flight;
 
   double coarse_share = 0;          ///< See `Exchanger::coarsen`.
-  bool white_noise = false;         ///< See `codec::Order::white`.
   bool strict_noise = false;        ///< See `codec::Order::strict`.
   std::optional<double> latency_s;  ///< Between machines; known from the first plan that needs it.
   Setting setting;

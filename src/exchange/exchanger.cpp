@@ -198,8 +198,6 @@ void Exchanger::coarsen(double share) { impl_->context.coarse_share = share; }
 
 bool Exchanger::compresses() const { return impl_->context.compresses(); }
 
-void Exchanger::whiten_noise() { impl_->context.white_noise = true; }
-
 void Exchanger::hold_to_noise() { impl_->context.strict_noise = true; }
 
 void Exchanger::adapt() {

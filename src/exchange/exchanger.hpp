@@ -31,7 +31,6 @@ struct Census {
   int value_bytes = 0;
   /// For each noise group, the part of `values` that may get noise. All 0 if none can.
   std::vector<double> lossy_shares;
-  bool returns_a_pair = false;  ///< It is the `back` of `Exchanger::pair`.
 };
 
 /// What this rank sent to other machines.
@@ -123,8 +122,6 @@ class Exchanger {
   void coarsen(double share);
   /// Whether a use that is given noise would now go lossily. The same on every rank.
   [[nodiscard]] bool compresses() const;
-  /// Makes the noise of every plan white, at some cost in time.
-  void whiten_noise();
   /// For an owner with no ledger to pay for round-off: a block is held close to its use's noise.
   void hold_to_noise();
 

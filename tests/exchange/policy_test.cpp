@@ -32,7 +32,7 @@ struct World {
     const double bytes = kRawBytes * (level == kRaw ? 1 : size);
     const double idle_s =
         std::max(bytes * link_s_per_byte() - work_s - slowdown * 1e-3, 0.0) + latency_s;
-    return {slowdown * 2e-3 + work_s + idle_s, work_s, slowdown * 2e-3, kRawBytes, bytes};
+    return {slowdown * 2e-3 + work_s + idle_s, work_s, slowdown * 2e-3, kRawBytes, bytes, 1};
   }
   [[nodiscard]] double link_s_per_byte() const { return 1e-6 / link_mb_s; }
   [[nodiscard]] double raw_s() const { return step(kRaw).step_s; }
@@ -113,6 +113,19 @@ TEST(Policy, NeverDropsAHistoryOnAStarvedLink) {
     ASSERT_EQ(simulation.level(), kFull);
   }
   EXPECT_LT(simulation.run(world, 3000), 1.01 * world.best_s());
+}
+
+TEST(Policy, IsNotPutOffByExactStepsOrByAHistoryThatIsStillCold) {
+  const World world{25};
+  Policy policy(world.link_s_per_byte());
+  const auto observe = [&](double size, bool lossy) {
+    Observation seen = World{25, 1, size}.step(kFull);
+    seen.lossy = lossy ? 1 : 0;
+    policy.observe(seen, std::nullopt);
+    EXPECT_EQ(policy.setting().effort, kFull) << size;
+  };
+  for (int round = 0; round < 5; ++round) observe(0.95, false);
+  for (const double size : {0.9, 0.7, 0.5, 0.3, 0.2, 0.2}) observe(size, true);
 }
 
 TEST(Policy, CompressesOnceTheDataLetsIt) {

@@ -19,6 +19,7 @@ void Chooser::end_step() {
   Observation step = meter.step;
   step.step_s = std::exchange(watch_, {}).seconds();
   step.solver_s = step.step_s - meter.idle_s - step.work_s;
+  step.lossy = context_->has_noise() ? 1 : 0;
   ++steps_done_;
   if (steps_to_skip_ > 0) {
     --steps_to_skip_;

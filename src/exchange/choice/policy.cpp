@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace sbx::exchange {
 namespace {
@@ -13,6 +14,8 @@ constexpr double kDoubt = 1.5;
 /// The part of a belief's distance from its hope that goes in each observed round. Lost trials then
 /// cost about 1% of the run.
 constexpr double kFading = 0.02;
+/// Lossless coding takes about 1 ns a byte, and saves a tenth of them.
+constexpr double kLosslessSPerByteSaved = 1e-8;
 constexpr std::int64_t kSkippedWhenSettled = 2;
 /// A faster link does not show in compressed steps, so it is looked for. A slower one always shows.
 constexpr double kLeastRoundsBetweenTimings = 9;
@@ -36,14 +39,12 @@ Policy::Policy(double link_s_per_byte) : link_s_per_byte_(link_s_per_byte) {
 }
 
 Setting Policy::setting() const {
-  if (choice_ == raw) return {std::nullopt, link_s_per_byte_};
-  return {choice_ == full ? codec::Effort::full : codec::Effort::quick, link_s_per_byte_};
+  std::optional<codec::Effort> effort;
+  if (choice_ != raw) effort = choice_ == full ? codec::Effort::full : codec::Effort::quick;
+  return {effort, link_s_per_byte_ > kLosslessSPerByteSaved, link_s_per_byte_};
 }
 
-std::int64_t Policy::rounds_to_skip() const {
-  const bool settled = best_step_s_ > 0 && !switch_;
-  return settled ? kSkippedWhenSettled : 0;
-}
+std::int64_t Policy::rounds_to_skip() const { return settled_ ? kSkippedWhenSettled : 0; }
 
 bool Policy::wants_link_timed(const Observation& seen) const {
   const bool due = choice_ != raw && rounds_to_timing_ <= 0;
@@ -58,31 +59,39 @@ void Policy::observe(const Observation& seen, std::optional<LinkTiming> link) {
     rounds_to_timing_ = std::max(kLeastRoundsBetweenTimings,
                                  link->cost_s / (kMostTimingShare * kRoundSteps * seen.step_s));
   }
-  learn(seen);
-  switch_.reset();
-  if (const Choice next = best(seen); next != choice_) {
-    switch_ = {choice_, seen.step_s};
+  settled_ = seen.lossy == 0 || learn(seen);
+  if (const Choice next = best(seen); settled_ && next != choice_) {
+    if (seen.lossy > 0) switch_ = {choice_, seen.step_s};
     choice_ = next;
+    cold_ = true;
+    settled_ = false;
   }
   rounds_to_timing_ -= static_cast<double>(1 + rounds_to_skip());
 }
 
-void Policy::learn(const Observation& seen) {
-  const bool data_changed = kDoubt * seen.bytes_sent < beliefs_[choice_].size * seen.bytes_raw;
+bool Policy::learn(const Observation& seen) {
+  const double size = seen.bytes_sent / seen.bytes_raw;
+  const double change = size / beliefs_[choice_].size;
   for (const Choice choice : kChoices) {
-    if (data_changed) beliefs_[choice].size = hope(choice).size;
+    // The data have changed, and so may what the others make of them.
+    if (kDoubt * change < 1) beliefs_[choice].size = hope(choice).size;
     for (const auto part : {&Belief::work_s, &Belief::size, &Belief::scale}) {
       fade(beliefs_[choice].*part, hope(choice).*part);
     }
   }
-  beliefs_[choice_] = {seen.work_s / seen.bytes_raw, seen.bytes_sent / seen.bytes_raw, 1};
+  beliefs_[choice_] = {seen.work_s / seen.bytes_raw, size, 1};
+  beliefs_[full].size = std::min(beliefs_[full].size, choice_ == quick ? size : 1);
   // The link did carry this step, whatever a hiccup made of its timing. Only a full effort's bytes
   // can be so uneven that the busiest rank has its machine's link to itself.
   if (choice_ != full) link_s_per_byte_ = std::min(link_s_per_byte_, seen.step_s / seen.bytes_sent);
-  if (!switch_) return;
-  const double then_s = model_s(choice_, seen) + switch_->step_s - seen.step_s;
-  beliefs_[switch_->from].scale =
-      std::clamp(then_s / model_s(switch_->from, seen), 1 / kDoubt, kDoubt);
+
+  // The full effort has a history to build.
+  if ((std::exchange(cold_, false) || change < 1 - kNoise) && choice_ == full) return false;
+  if (const auto last = std::exchange(switch_, std::nullopt)) {
+    const double then_s = model_s(choice_, seen) + last->step_s - seen.step_s;
+    beliefs_[last->from].scale = std::clamp(then_s / model_s(last->from, seen), 1 / kDoubt, kDoubt);
+  }
+  return true;
 }
 
 Policy::Choice Policy::best(const Observation& seen) const {

@@ -21,6 +21,7 @@ constexpr int kRoundSteps = 8;
 /// How chunks go for now.
 struct Setting {
   std::optional<codec::Effort> effort = codec::Effort::full;  ///< Nothing means raw.
+  bool lossless_pays = true;  ///< Or else a use with no noise goes raw.
   /// The link's time for each byte that a rank sends, which is the break-even pace for encoding.
   double link_s_per_byte = std::numeric_limits<double>::infinity();
 };
@@ -33,6 +34,7 @@ struct Observation {
   double solver_s = 0;  ///< All but that and the waits.
   double bytes_raw = 0;
   double bytes_sent = 0;
+  double lossy = 0;  ///< 1 if some use had noise. Other steps say nothing of the efforts.
 };
 
 struct LinkTiming {
@@ -70,14 +72,17 @@ class Policy {
   };
 
   static Belief hope(Choice choice);
-  void learn(const Observation& seen);
+  /// Returns false while the choice in use is still getting better.
+  bool learn(const Observation& seen);
   [[nodiscard]] Choice best(const Observation& seen) const;
   [[nodiscard]] double model_s(Choice choice, const Observation& seen) const;
 
   Choice choice_ = raw;
   double link_s_per_byte_;
   std::array<Belief, kChoices.size()> beliefs_{hope(raw), hope(quick), hope(full)};
-  std::optional<Switch> switch_;  ///< If the round under way is the first since.
+  std::optional<Switch> switch_;  ///< Until the choice that it led to has been judged.
+  bool cold_ = true;              ///< The choice in use has not been observed yet.
+  bool settled_ = false;
   double rounds_to_timing_ = 0;
   double best_step_s_ = 0;  ///< Since the last timing.
 };

@@ -72,7 +72,7 @@ void Framer::take_census() {
   const double values = counts.back();
   counts.pop_back();
   for (double& count : counts) count /= std::max(values, 1.0);
-  account_->census = {values, value_bytes(), std::move(counts), returns_};
+  account_->census = {values, value_bytes(), std::move(counts)};
 }
 
 void Framer::begin(const std::byte* from, std::byte* to) {

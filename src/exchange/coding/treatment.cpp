@@ -26,7 +26,9 @@ void Treatment::begin(std::int64_t coded_values) {
   use_ = found != account_->uses.end() && context_->allows_loss() ? &found->second : nullptr;
   coarse_ = !lossy() && context_->coarse_share > 0 && context_->compresses();
   effort_ = context_->setting.effort;
-  if (effort_ && !lossy()) effort_ = Effort::lossless;
+  if (!lossy()) {
+    effort_ = context_->setting.lossless_pays ? std::optional(Effort::lossless) : std::nullopt;
+  }
   uncharged_.resize(account_->census.lossy_shares.size());
 
   const auto stated_s = context_->options.time_budget_s;
@@ -68,7 +70,6 @@ std::optional<double> Treatment::encode(const Piece& piece, Route route, const s
         .max_error = context_->options.block_bound.value_or(codec::Order().max_error),
         .memory_bytes =
             static_cast<std::int64_t>(context_->memory.of(route) * static_cast<double>(values)),
-        .white = context_->white_noise,
         .strict = context_->strict_noise};
     Buffer& payload = context_->scratch;
     payload.clear();

@@ -35,6 +35,7 @@ bool Pacer::allows(const Fragment& fragment, const Intake& intake, double bytes_
 }
 
 void Pacer::learn(std::int64_t bytes_sent, double seconds, double latency_s) {
+  if (seconds <= 0) return;
   const double rate = static_cast<double>(bytes_sent) / seconds;
   const double queued = std::max(rate * kWindowS, kLeastWindowBytes);
   window_bytes_ = std::min(queued + rate * kLatenciesInFlight * latency_s, kMostWindowBytes);

@@ -12,17 +12,25 @@ void Wire::begin(int tag) {
   far_.begin(tag);
   near_.begin(tag);
   inbox_.begin(tag);
-  since_begin_ = {};
+  since_first_.reset();
 }
 
 bool Wire::send_one(const Pack& pack, const Ready& ready) {
-  return send_one(far_, pack, ready) || send_one(near_, pack, ready);
+  return note(send_one(far_, pack, ready)) || send_one(near_, pack, ready);
+}
+
+bool Wire::accept_one() { return note(inbox_.accept(context_->comm, context_->buffers)); }
+
+bool Wire::note(bool moved) {
+  if (moved && since_first_) busy_s_ = since_first_->seconds();
+  return moved;
 }
 
 bool Wire::send_one(Outbox& outbox, const Pack& pack, const Ready& ready) {
   auto slot = outbox.wanted(context_->buffers);
   if (slot && ready && !ready(*slot)) slot.reset();
   if (slot) {
+    if (!since_first_) since_first_.emplace();
     const Chunk& chunk = sent_->chunks[*slot];
     // Else a rank could get more than one exchange ahead of a peer that sends it nothing.
     const bool confirmed = chunk.index == 0 && !inbox_.hears_from(chunk.block.peer);
@@ -39,7 +47,9 @@ bool Wire::deliver_one(const std::function<void(std::size_t, std::span<const std
   return true;
 }
 
-void Wire::end() { far_.end(since_begin_.seconds(), context_->latency_s.value_or(0)); }
+void Wire::end() {
+  if (since_first_) far_.end(busy_s_, context_->latency_s.value_or(0));
+}
 
 void Wire::list_awaited(std::vector<int>& peers) const {
   inbox_.list_awaited(peers);

@@ -27,7 +27,7 @@ class Wire {
   void begin(int tag);
   // Each returns whether it found anything to do.
   bool send_one(const Pack& pack, const Ready& ready = {});
-  bool accept_one() { return inbox_.accept(context_->comm, context_->buffers); }
+  bool accept_one();
   /// Hands a whole message, with the slot of its chunk, to `unpack`.
   bool deliver_one(const std::function<void(std::size_t, std::span<const std::byte>)>& unpack);
   void end();
@@ -37,6 +37,8 @@ class Wire {
   void list_awaited(std::vector<int>& peers) const;
 
  private:
+  /// Returns `moved`.
+  bool note(bool moved);
   bool send_one(Outbox& outbox, const Pack& pack, const Ready& ready);
 
   Context* context_;
@@ -44,7 +46,9 @@ class Wire {
   Outbox far_;
   Outbox near_;
   Inbox inbox_;
-  Stopwatch since_begin_;
+  /// The link is timed from the first message made to the last one accepted or sent.
+  std::optional<Stopwatch> since_first_;
+  double busy_s_ = 0;
 };
 
 }  // namespace sbx::exchange

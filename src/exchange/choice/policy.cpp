@@ -19,7 +19,7 @@ constexpr double kLosslessSPerByteSaved = 1e-8;
 constexpr std::int64_t kSkippedWhenSettled = 2;
 /// A faster link does not show in compressed steps, so it is looked for. A slower one always shows.
 constexpr double kLeastRoundsBetweenTimings = 9;
-constexpr double kMostTimingShare = 0.005;
+constexpr double kMostTimingShare = 0.01;
 
 /// Goes by ratio. Like all here, it rounds alike on every rank's CPU, which `pow` would not.
 void fade(double& belief, double hope) {
@@ -29,13 +29,20 @@ void fade(double& belief, double hope) {
 }  // namespace
 
 Policy::Belief Policy::hope(Choice choice) {
-  if (choice == raw) return {.work_s = 0.2e-9, .size = 1, .scale = 1 / kDoubt};
-  if (choice == quick) return {.work_s = 0.5e-9, .size = 0.5, .scale = 1};
-  return {.work_s = 1.5e-9, .size = 0.07, .scale = 1};
+  if (choice == raw) return {.work_s = 0.2e-9, .size = 1, .bias_s = 0};
+  if (choice == quick) return {.work_s = 0.5e-9, .size = 0.5, .bias_s = 0};
+  return {.work_s = 1.5e-9, .size = 0.07, .bias_s = 0};
 }
 
 Policy::Policy(double link_s_per_byte) : link_s_per_byte_(link_s_per_byte) {
-  choice_ = best({.bytes_raw = 1});
+  choice_ = first_choice();
+}
+
+// With no trial behind it, a codec must promise far more than raw.
+Policy::Choice Policy::first_choice() const {
+  const Observation unit{.bytes_raw = 1};
+  const Choice codec = model_s(full, unit) < model_s(quick, unit) ? full : quick;
+  return kDoubt * model_s(codec, unit) < link_s_per_byte_ ? codec : raw;
 }
 
 Setting Policy::setting() const {
@@ -60,7 +67,8 @@ void Policy::observe(const Observation& seen, std::optional<LinkTiming> link) {
                                  link->cost_s / (kMostTimingShare * kRoundSteps * seen.step_s));
   }
   settled_ = seen.lossy == 0 || learn(seen);
-  if (const Choice next = best(seen); settled_ && next != choice_) {
+  const Choice next = seen.lossy > 0 ? best(seen) : first_choice();
+  if (settled_ && next != choice_) {
     if (seen.lossy > 0) switch_ = {choice_, seen.step_s};
     choice_ = next;
     cold_ = true;
@@ -75,11 +83,11 @@ bool Policy::learn(const Observation& seen) {
   for (const Choice choice : kChoices) {
     // The data have changed, and so may what the others make of them.
     if (kDoubt * change < 1) beliefs_[choice].size = hope(choice).size;
-    for (const auto part : {&Belief::work_s, &Belief::size, &Belief::scale}) {
+    for (const auto part : {&Belief::work_s, &Belief::size, &Belief::bias_s}) {
       fade(beliefs_[choice].*part, hope(choice).*part);
     }
   }
-  beliefs_[choice_] = {seen.work_s / seen.bytes_raw, size, 1};
+  beliefs_[choice_] = {seen.work_s / seen.bytes_raw, size, 0};
   beliefs_[full].size = std::min(beliefs_[full].size, choice_ == quick ? size : 1);
   // The link did carry this step, whatever a hiccup made of its timing. Only a full effort's bytes
   // can be so uneven that the busiest rank has its machine's link to itself.
@@ -89,7 +97,8 @@ bool Policy::learn(const Observation& seen) {
   if ((std::exchange(cold_, false) || change < 1 - kNoise) && choice_ == full) return false;
   if (const auto last = std::exchange(switch_, std::nullopt)) {
     const double then_s = model_s(choice_, seen) + last->step_s - seen.step_s;
-    beliefs_[last->from].scale = std::clamp(then_s / model_s(last->from, seen), 1 / kDoubt, kDoubt);
+    const double most_s = (kDoubt - 1) * seen.step_s;
+    beliefs_[last->from].bias_s = std::min(then_s - model_s(last->from, seen), most_s);
   }
   return true;
 }
@@ -97,15 +106,16 @@ bool Policy::learn(const Observation& seen) {
 Policy::Choice Policy::best(const Observation& seen) const {
   return std::ranges::min(kChoices, {}, [&](Choice choice) {
     const double doubt_s = choice == choice_ || choice == raw ? 0 : kNoise * seen.step_s;
-    return beliefs_[choice].scale * model_s(choice, seen) + doubt_s;
+    return model_s(choice, seen) + beliefs_[choice].bias_s + doubt_s;
   });
 }
 
-// The processor and the link overlap only in part.
+// What the exchanges add to a step. The processor and the link overlap only in part.
 double Policy::model_s(Choice choice, const Observation& seen) const {
   const double work_s = seen.solver_s + beliefs_[choice].work_s * seen.bytes_raw;
   const double link_s = link_s_per_byte_ * beliefs_[choice].size * seen.bytes_raw;
-  return std::sqrt(work_s * work_s + link_s * link_s);
+  const double exchange_s = std::sqrt(work_s * work_s + link_s * link_s) - seen.solver_s;
+  return choice == raw && choice_ != raw ? exchange_s / kDoubt : exchange_s;
 }
 
 }  // namespace sbx::exchange

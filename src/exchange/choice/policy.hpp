@@ -64,7 +64,7 @@ class Policy {
   struct Belief {
     double work_s;  ///< For each raw byte.
     double size;    ///< Bytes sent for each raw byte.
-    double scale;   ///< Of the model's step, against that of the choice in use.
+    double bias_s;  ///< What its step took beyond the model, against that of the choice in use.
   };
   struct Switch {
     Choice from;
@@ -74,6 +74,7 @@ class Policy {
   static Belief hope(Choice choice);
   /// Returns false while the choice in use is still getting better.
   bool learn(const Observation& seen);
+  [[nodiscard]] Choice first_choice() const;
   [[nodiscard]] Choice best(const Observation& seen) const;
   [[nodiscard]] double model_s(Choice choice, const Observation& seen) const;
 

@@ -62,6 +62,11 @@ void Policy::observe(const Observation& seen, std::optional<LinkTiming> link) {
   if (seen.bytes_sent <= 0 || seen.step_s <= 0) return;
   best_step_s_ = link ? seen.step_s : std::min(best_step_s_, seen.step_s);
   if (link) {
+    // What the model got wrong on another link says nothing of this one.
+    const auto [faster, slower] = std::minmax(link_s_per_byte_, link->s_per_byte);
+    if (slower > kDoubt * faster) {
+      for (Belief& belief : beliefs_) belief.bias_s = 0;
+    }
     link_s_per_byte_ = link->s_per_byte;
     rounds_to_timing_ = std::max(kLeastRoundsBetweenTimings,
                                  link->cost_s / (kMostTimingShare * kRoundSteps * seen.step_s));

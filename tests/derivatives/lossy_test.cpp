@@ -73,8 +73,8 @@ Outcome sound(const Index3& grid, const Box& box, Method method, Compress compre
 class LossyRun : public testing::TestWithParam<Method> {};
 
 TEST_P(LossyRun, StaysWithinTheToleranceAndRepeatsItsBits) {
-  const Index3 long_x{14 * ranks() + 3, 40, 48};
-  const Index3 cube{52, 60, 56};
+  const Index3 long_x{14 * ranks() + 3, 12, 20};
+  const Index3 cube{44, 40, 36};
   for (const auto& [grid, box] :
        {std::pair(long_x, slab(long_x, 0)), {cube, crooked_brick(cube)}}) {
     const auto exact = sound(grid, box, GetParam(), Compress::off);

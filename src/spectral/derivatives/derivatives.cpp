@@ -15,6 +15,7 @@ namespace {
 
 namespace by_axis = spectral::by_axis;
 using by_axis::Route;
+using by_axis::Travel;
 using spectral::Write;
 
 /// The mean thickness of the boxes along `axis`.
@@ -63,16 +64,18 @@ class Derivatives<T>::Impl {
 
     // The last term to have written to each result, which may not have settled.
     std::vector<Route<T>*> writers(out.size());
-    // The last term usually crosses the network, so it goes first.
-    for (auto step = steps_.rbegin(); step != steps_.rend(); ++step) {
-      step->route->start(field(*step));
+    for (const auto& turn : turns()) {
+      // The last term usually crosses the network, so it starts first.
+      for (auto step = turn.rbegin(); step != turn.rend(); ++step)
+        (*step)->route->start(field(**step));
+      for (const Step* step : turn) {
+        auto* last = std::exchange(writers[step->term.out], step->route.get());
+        if (last != nullptr) last->settle();
+        step->route->work(field(*step), result(*step),
+                          last != nullptr ? Write::add : Write::replace);
+      }
+      for (const Step* step : turn) step->route->relay();
     }
-    for (const Step& step : steps_) {
-      auto* last = std::exchange(writers[step.term.out], step.route.get());
-      if (last != nullptr) last->settle();
-      step.route->work(field(step), result(step), last != nullptr ? Write::add : Write::replace);
-    }
-    for (const Step& step : steps_) step.route->relay();
     for (const Step& step : steps_) {
       writers[step.term.out]->settle();
       step.route->finish(result(step));
@@ -87,24 +90,35 @@ class Derivatives<T>::Impl {
     std::unique_ptr<Route<T>> route;
   };
 
-  /// Terms are added in the order given, on which an exact run's bits depend. Only those that go by
-  /// edge modes come earlier, so that the others hide their exchange.
+  /// An exact run's bits depend on the order of the terms, so it keeps that. Otherwise whole
+  /// blocks, which then stay within a machine, take a second turn while the last modes cross the
+  /// network.
+  [[nodiscard]] std::array<std::vector<const Step*>, 2> turns() const {
+    const auto travel = [](const Step& step) { return step.route->travel(); };
+    const bool any_modes = std::ranges::count(steps_, Travel::modes, travel) > 0;
+    std::array<std::vector<const Step*>, 2> both;
+    for (const Step& step : steps_) {
+      both.at(any_modes && travel(step) == Travel::blocks ? 1 : 0).push_back(&step);
+    }
+    return both;
+  }
+
+  /// Terms that go by edge modes come first, so that the others hide their exchange.
   void plan_routes(Method method) {
-    const bool lossy = !run::is_exact(context.run);
+    const bool edges = method == Method::edges && !run::is_exact(context.run);
     steps_.clear();
-    std::ptrdiff_t edge_terms = 0;
+    by_edges_ = false;
     for (const Term& term : terms_) {
       if (!is_cut(context, term.axis)) {
         steps_.push_back({term, by_axis::local_route<T>(context, term)});
-      } else if (lossy && method == Method::edges && suits_edges(context, term.axis)) {
+      } else if (edges && suits_edges(context, term.axis)) {
         steps_.insert(steps_.begin(), {term, by_axis::edge_route<T>(context, term)});
-        ++edge_terms;
+        by_edges_ = true;
       } else {
         const bool shares_result = std::ranges::count(terms_, term.out, &Term::out) > 1;
         steps_.push_back({term, by_axis::transposed_route<T>(context, term, shares_result)});
       }
     }
-    by_edges_ = edge_terms > 0;
   }
 
   std::vector<Term> terms_;

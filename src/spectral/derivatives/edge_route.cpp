@@ -177,6 +177,8 @@ class EdgeRoute final : public Route<T> {
     context.charge_cut();
   }
 
+  [[nodiscard]] Travel travel() const override { return Travel::modes; }
+
   void work(View<const T> in, View<T> out, Write how) override {
     kernel_.round();
     send_.round();

@@ -28,6 +28,8 @@ class LocalRoute final : public Route<T> {
   LocalRoute(Context& context, const Term& term)
       : context_(context), axis_(term.axis), lines_(context.symbol(term)) {}
 
+  [[nodiscard]] Travel travel() const override { return Travel::none; }
+
   void work(View<const T> in, View<T> out, Write how) override {
     lines_.differentiate(context_, axis_, in, out, how);
   }

@@ -64,12 +64,21 @@ class Context {
   std::int64_t since_progress_ = 0;
 };
 
+enum class Travel : std::uint8_t {
+  none,
+  modes,   ///< What it waits for, it waits for in `relay` and `finish`.
+  blocks,  ///< Out and back, exactly. It waits in `work`.
+};
+
 /// A sum calls `start` on all of its terms, then `work`, then `relay` and then `finish`, so that
 /// the work on each hides the waits of the others. All views are dense over the home.
 template <class T>
 class Route {
  public:
   virtual ~Route() = default;
+
+  /// How the coming use will go. The same on every rank.
+  [[nodiscard]] virtual Travel travel() const = 0;
 
   virtual void start(View<const T> /*in*/) {}
   /// Writes every value of `out`, by the time that `settle` returns.

@@ -31,10 +31,14 @@ class TransposedRoute final : public Route<T> {
     context.exchanger.stand_in(number(*modes_back_), number(back_));
   }
 
-  void start(View<const T> in) override {
-    // Noise on the way out is priced for a return of modes, so it must never meet whole blocks.
+  /// Noise on the way out is priced for a return of modes, so it must never meet whole blocks.
+  [[nodiscard]] Travel travel() const override {
     const auto noisy = [&](const Plan<T>& plan) { return context_.exchanger.noisy(number(plan)); };
-    returns_modes_ = modes_back_ && (noisy(out_) || noisy(*modes_back_));
+    return modes_back_ && (noisy(out_) || noisy(*modes_back_)) ? Travel::modes : Travel::blocks;
+  }
+
+  void start(View<const T> in) override {
+    returns_modes_ = travel() == Travel::modes;
     context_.exchanging([&] {
       arrivals_.emplace(out_, std::span(in.data, volume(in.extent)), std::span(lines_));
       for (std::size_t block = 0; block < trip_.out.send.size(); ++block) arrivals_->release(block);

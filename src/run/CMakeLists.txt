@@ -9,6 +9,7 @@ add_library(sbx SHARED
   accounts.cpp
   allotment.cpp
   checks/checks.cpp
+  checks/energy_check.cpp
   checks/identity.cpp
   checks/noise_checks.cpp
   checks/pricer.cpp

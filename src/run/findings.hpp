@@ -65,6 +65,7 @@ struct UseCost {
 
 /// Energies are in the units of `Solver::energy`.
 struct Findings {
+  std::int64_t first_lossy_step = 1;
   /// They hold for steps before this one, and for plans and machines with this digest.
   std::int64_t last_step = 0;
   std::uint64_t layout = 0;
@@ -101,10 +102,10 @@ struct Findings {
   double report_unit = 0;
 
   static auto fields(auto& s) {
-    return std::tie(s.last_step, s.layout, s.why_exact, s.unbounded, s.varies, s.guard_tripped,
-                    s.amplitude, s.shares, s.outputs, s.round_off, s.conserves, s.driven,
-                    s.energy_is_dear, s.costs, s.bands, s.spread, s.growth, s.losses, s.item_unit,
-                    s.exact_items, s.report_unit);
+    return std::tie(s.first_lossy_step, s.last_step, s.layout, s.why_exact, s.unbounded, s.varies,
+                    s.guard_tripped, s.amplitude, s.shares, s.outputs, s.round_off, s.conserves,
+                    s.driven, s.energy_is_dear, s.costs, s.bands, s.spread, s.growth, s.losses,
+                    s.item_unit, s.exact_items, s.report_unit);
   }
 };
 

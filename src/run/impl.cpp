@@ -316,16 +316,14 @@ void Run::Impl::throw_promise_lost(const std::string& cause) const {
 
 std::string Run::Impl::why_exact() const {
   const auto& ledger = latest_books().ledger;
-  if (ledger.terms().tolerance == 0) {
-    return terms_.tolerance == 0 ? "that was asked for"
-                                 : "this pass replaces one that lost too much";
-  }
   const auto& findings = checks_.findings();
+  if (terms_.tolerance == 0) return "that was asked for";
+  if (findings && !findings->why_exact.empty()) return findings->why_exact;
+  if (ledger.terms().tolerance == 0) return "this pass replaces one that lost too much";
   if (!checks_.examined() || !findings) {
     return "sbx has no solver to check. Give it your step and energy, with Run::solve or "
            "Run::calibrate, and it can be lossy within the tolerance";
   }
-  if (!findings->why_exact.empty()) return findings->why_exact;
   if (ledger.round_off_fits_tolerance()) return {};
   return fmt::format(
       "round-off alone would part two runs by {:.1g} over {} steps, once either had lost a bit. "

@@ -34,8 +34,9 @@ struct ErrorProbe {
   };
   /// Where the protected arrays are now.
   std::function<std::vector<Part>()> parts;
-  /// Takes them one exact step on, less what that step does to a zero state.
-  std::function<void()> step;
+  /// Takes them one step on, less what that step does to a zero state.
+  /// If `rough`, its exchanges may be off by a percent, and take far fewer bytes.
+  std::function<void(bool rough)> step;
   /// Their energy, over all ranks.
   std::function<double()> energy;
 };

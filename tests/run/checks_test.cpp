@@ -118,6 +118,13 @@ TEST(Checks, FindAStepThatChangesWithTime) {
   }
 }
 
+TEST(Checks, LetASchemeStartUpInItsOwnWay) {
+  for (const std::int64_t steps : {1, 3}) {
+    expect_compressed_and_right(
+        outcome_of({.time_step = [=](auto n) { return n < steps ? 0.5 : 1; }}));
+  }
+}
+
 TEST(Checks, StartOverIfTheStepChangesBetweenTheSamples) {
   const auto dip = [](std::int64_t n) { return n > 130 && n < 180 ? 0.5 : 1; };
   const auto outcome = outcome_of({.time_step = dip});

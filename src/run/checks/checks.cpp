@@ -8,6 +8,7 @@
 #include "base/bytes.hpp"
 #include "base/checksum.hpp"
 #include "comm/machines.hpp"
+#include "run/checks/energy_check.hpp"
 #include "run/checks/identity.hpp"
 #include "run/checks/noise_checks.hpp"
 #include "run/checks/step_checks.hpp"
@@ -15,7 +16,7 @@
 namespace sbx::run {
 namespace {
 
-constexpr std::int64_t kFewestSteps = 2 * kFirstLossyStep;
+constexpr std::int64_t kFewestSteps = 2 * kStartUpSteps;
 
 }  // namespace
 
@@ -127,7 +128,7 @@ void Checks::examine_anew(Trial& trial, const Request& request) {
     subject_.checkpointer->make_exact(part.item);
   }
   NoiseChecks noise(trial, identity, findings);
-  if (findings.why_exact.empty() && noise.check_energy()) {
+  if (findings.why_exact.empty() && check_energy(trial, identity, findings)) {
     noise.measure(stores_, steps.odd_steps(), request.listener);
     steps.require_same_source();
     if (findings.losses.at_the_walls()) {
@@ -169,7 +170,7 @@ void Checks::with_trial(const std::function<void(Trial&)>& work) {
 bool Checks::allows_loss(std::int64_t steps_done) const {
   const auto& findings = dossier_.findings;
   return lossy_ && findings && findings->why_exact.empty() && findings->report_unit > 0 &&
-         steps_done >= kFirstLossyStep;
+         steps_done >= findings->first_lossy_step;
 }
 
 void Checks::start_over() {

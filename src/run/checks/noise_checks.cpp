@@ -34,38 +34,6 @@ double luck_for(double spread) { return 1 + 4 * spread + 8 * spread * spread; }
 
 double NoiseChecks::probe_energy() const { return sum_of(findings_->shares); }
 
-bool NoiseChecks::check_energy() {
-  constexpr double kLouder = 64;
-  const double amplitude = findings_->amplitude;
-  trial_->load_rest();
-  trial_->add_probe(identity_->sizes, amplitude);
-  trial_->exchanger().take_traffic();
-  const double before = trial_->energy(amplitude / kLouder) / (kLouder * kLouder);
-  const auto& comm = *trial_->subject().comm;
-  findings_->energy_is_dear =
-      comm.all_reduce(trial_->exchanger().take_traffic().bytes_raw, MPI_MAX) > 0;
-  if (!(before > probe_energy() / 8 && before < probe_energy() * 8)) {
-    findings_->why_exact = fmt::format(
-        "the energy is no quadratic form: a state {} times as large has {:.3g} times as much. Give "
-        "the sum of squares, with no root and no other power",
-        kLouder, kLouder * kLouder * before / probe_energy());
-    return false;
-  }
-
-  trial_->step(identity_->typical_step);
-  const double reported =
-      trial_->subject().solver->report ? trial_->report() / amplitude / amplitude : 0;
-  const double after = trial_->energy(amplitude);
-  findings_->conserves =
-      std::abs(after / before - 1) <= std::max(16 * trial_->subject().precision, 1e-11);
-  if (!trial_->subject().solver->report) return true;
-  findings_->report_unit = reported / after;
-  if (findings_->report_unit > 0 && std::isfinite(findings_->report_unit)) return true;
-  findings_->why_exact =
-      fmt::format("report gave {:.3g} for a state whose energy is {:.3g}", reported, after);
-  return false;
-}
-
 void NoiseChecks::measure(bool stores, std::span<const std::int64_t> odd_steps,
                           Observer* listener) {
   measure_exchanges();
@@ -254,8 +222,8 @@ auto NoiseChecks::follow(const Shelf* checkpoint_error, Observer* listener) -> C
   double added = 0;
   double rise = 0;
   for (std::int64_t age = 1;; ++age) {
-    const auto n = kFirstLossyStep + (identity_->typical_step - kFirstLossyStep + age) %
-                                         (subject.last_step - kFirstLossyStep);
+    const auto n = kStartUpSteps + (identity_->typical_step - kStartUpSteps + age) %
+                                       (subject.last_step - kStartUpSteps);
     trial_->step(n);
     const auto uses = trial_->exchanger().uses();
     if (patterns_.emplace(uses.begin(), uses.end()).second) uncovered_steps_.push_back(n);
@@ -307,7 +275,11 @@ ErrorProbe NoiseChecks::error_probe() const {
     return all;
   };
   return {.parts = parts,
-          .step = [this] { trial_->step(identity_->typical_step); },
+          .step =
+              [this](bool rough) {
+                rough ? trial_->rough_step(identity_->typical_step)
+                      : trial_->step(identity_->typical_step);
+              },
           .energy =
               [this] {
                 return trial_->rough_energy(findings_->amplitude) * findings_->amplitude *

@@ -18,8 +18,6 @@ class NoiseChecks {
   NoiseChecks(Trial& trial, const Identity& identity, Findings& findings)
       : trial_(&trial), identity_(&identity), findings_(&findings) {}
 
-  /// Takes the energy of the probe before and after a step. Returns whether it is a quadratic form.
-  bool check_energy();
   /// Fills in the costs of the exchanges and of a checkpoint.
   /// `odd_steps` use the plans in their own ways. The `listener` may be null.
   void measure(bool stores, std::span<const std::int64_t> odd_steps, Observer* listener);

@@ -18,11 +18,11 @@ constexpr std::int64_t kStepsForAnotherSample = 8192;
 /// A run from rest gives no scale, so its probes range from the inverse of this up to this.
 constexpr double kWideRange = 0x1p30;
 
-/// Steps from the first lossy one to the last, in an order that fills the gaps evenly.
+/// Steps after the start-up, in an order that fills the gaps evenly.
 std::int64_t sampled_step(std::int64_t sample, std::int64_t last_step) {
-  const auto span = static_cast<double>(last_step - kFirstLossyStep);
+  const auto span = static_cast<double>(last_step - kStartUpSteps);
   const double place = std::fmod(static_cast<double>(sample) * 0.6180339887, 1.0);
-  return kFirstLossyStep + static_cast<std::int64_t>(place * span);
+  return kStartUpSteps + static_cast<std::int64_t>(place * span);
 }
 
 }  // namespace
@@ -50,7 +50,7 @@ bool StepChecks::identify(bool fresh) {
   }
 
   source(identity_->typical_step);
-  for (auto n = kFirstLossyStep; n < last_step; n *= 2) source(n);
+  for (auto n = kStartUpSteps; n < last_step; n *= 2) source(n);
   source(last_step - 1);
   choose_amplitudes();
   identity_->amplitude = least_amplitude_;
@@ -229,7 +229,7 @@ void StepChecks::require_same_source() {
 void StepChecks::check_affine_and_steady() {
   const auto last_step = trial_->subject().last_step;
   const auto typical = identity_->typical_step;
-  const std::array samples{last_step - 1, sampled_step(0, last_step), sampled_step(1, last_step)};
+  std::array samples{last_step - 1, findings_->first_lossy_step, sampled_step(1, last_step)};
   if (!passes_ladder(samples)) {
     require_replay();
     if (!passes_ladder(std::array{typical, typical, typical})) {
@@ -237,6 +237,7 @@ void StepChecks::check_affine_and_steady() {
           "the step is not linear: its answers to two states, or to one in two sizes, do "
           "not add up");
     }
+    if (!is_typical(samples[1])) samples[1] = findings_->first_lossy_step = kStartUpSteps;
     if (!std::ranges::all_of(samples, [this](auto n) { return check_like_typical(n); })) return;
   }
   for (std::int64_t more = 0; more < last_step / kStepsForAnotherSample; ++more) {
@@ -279,16 +280,16 @@ void StepChecks::measure_round_off(const Sketch& residual) {
   }
 }
 
+bool StepChecks::is_typical(std::int64_t n) {
+  return identity_->answer && is_round_off(response(n, findings_->amplitude) - *identity_->answer);
+}
+
 bool StepChecks::check_like_typical(std::int64_t n) {
   const auto typical = identity_->typical_step;
-  const auto as_before = [this](std::int64_t step) {
-    return identity_->answer &&
-           is_round_off(response(step, findings_->amplitude) - *identity_->answer);
-  };
-  if (as_before(n)) return true;
+  if (is_typical(n)) return true;
   // A filter comes now and then, so the step beside it is a typical one.
-  const auto beside = n > kFirstLossyStep ? n - 1 : n + 1;
-  if (n != typical && as_before(beside) && only_filters(n)) {
+  const auto beside = n > kStartUpSteps ? n - 1 : n + 1;
+  if (n != typical && is_typical(beside) && only_filters(n)) {
     odd_steps_.push_back(n);
     return true;
   }

@@ -12,8 +12,8 @@
 
 namespace sbx::run {
 
-/// Schemes start up in their own ways, so the steps before this one are exact, and never sampled.
-inline constexpr std::int64_t kFirstLossyStep = 4;
+/// A scheme may start up in its own way for so many steps, which are then exact.
+inline constexpr std::int64_t kStartUpSteps = 4;
 
 /// A check that fails sets `Findings::why_exact`, or throws `Exit::bad_input` if no run of this
 /// solver could be restarted.
@@ -51,6 +51,7 @@ class StepChecks {
   [[nodiscard]] double amplitude_of_source(const Sketch& sketch, bool spread_out = false) const;
   bool passes_ladder(std::span<const std::int64_t, 3> steps);
   void measure_round_off(const Sketch& residual);
+  bool is_typical(std::int64_t n);
   bool only_filters(std::int64_t n);
 
   void load_gentle_state();

@@ -80,8 +80,11 @@ double Trial::rough_energy(double amplitude) {
   return total;
 }
 
-double Trial::report() {
-  return subject_.comm->all_reduce(call_solver(subject_.solver->report).energy, MPI_SUM);
+Energy Trial::report() {
+  const Energy share = call_solver(subject_.solver->report);
+  const bool balanced = subject_.comm->all_reduce(share.net_input ? 1 : 0, MPI_MIN) == 1;
+  return {subject_.comm->all_reduce(share.energy, MPI_SUM),
+          balanced ? std::optional(0.0) : std::nullopt};
 }
 
 Sketch Trial::source(std::int64_t n) {

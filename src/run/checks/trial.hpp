@@ -62,8 +62,8 @@ class Trial {
   /// The energy of the state divided by `amplitude`, a power of two, which keeps the solver's sums
   /// in the range of their type.
   double energy(double amplitude = 1);
-  /// `Solver::report` after the last step.
-  double report();
+  /// The total of `Solver::report` after the last step. Any net input is given as 0.
+  Energy report();
 
   /// What step `n` makes of a state at rest.
   Sketch source(std::int64_t n);

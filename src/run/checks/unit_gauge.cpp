@@ -10,6 +10,9 @@ constexpr std::uint64_t kSeed = 3;
 
 }  // namespace
 
+// Two definitions of one energy differ most for a rough state, and too high a unit only costs bits.
+double safe_unit(double ratio) { return ratio > 0.25 && ratio < 1.02 ? 1 : ratio; }
+
 // The client may have no step past those that it has taken, so the last of them stands in.
 UnitGauge::UnitGauge(Trial& trial, std::span<const double> sizes, std::int64_t steps_done)
     : comm_(trial.subject().comm), state_(&trial.state()), due_step_(steps_done + 1) {
@@ -50,7 +53,7 @@ double UnitGauge::read(double share) const {
   if (marker_after_step_) marker_after_step_->add_to_state(-1);
   const double unit = comm_->all_reduce(share, MPI_SUM) / energy_;
   if (!foretold || !(unit > 0) || !std::isfinite(unit)) return 0;
-  return std::abs(unit - 1) < kMostMisfit ? 1 : unit;
+  return safe_unit(unit);
 }
 
 }  // namespace sbx::run

@@ -12,6 +12,9 @@
 
 namespace sbx::run {
 
+/// The unit to go by, if a report was `ratio` times the energy.
+double safe_unit(double ratio);
+
 /// A state at rest has no energy to compare. It gets a marker for one step, far too faint to
 /// matter.
 class UnitGauge {

@@ -101,7 +101,7 @@ void Checks::note_pattern(std::int64_t steps_done) {
 
 void Checks::note_energy(std::int64_t steps_done, const budget::Reading& reading,
                          double error_energy) {
-  if (!watch_ || !allows_loss(steps_done)) return;
+  if (!watch_ || !allows_loss(reading.step - 1)) return;
   const auto calm_step = watch_->last_calm_step();
   const auto surprise = watch_->note(reading, error_energy);
   if (surprise == budget::EnergyWatch::Surprise::imbalance && dossier_.findings) {

@@ -205,7 +205,8 @@ Drift Listener::drift(const ErrorProbe& probe, const Numbers& rms, const std::ve
   const auto first = sample();
   Numbers heights(kDriftSteps + 1);
   for (int step = 0; step <= kDriftSteps; ++step) {
-    if (step > 0) probe.step();
+    // A constant compresses exactly. The shortest wave does not, and white noise hardly moves it.
+    if (step > 0) probe.step(sign < 0);
     for_each_array(probe, [&](auto values, const auto& part, auto place) {
       if (!read[place] || rms[place] == 0) return;
       double sum = 0;

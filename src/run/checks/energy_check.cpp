@@ -1,0 +1,73 @@
+#include "run/checks/energy_check.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "run/checks/unit_gauge.hpp"
+
+namespace sbx::run {
+namespace {
+
+constexpr double kLouder = 64;
+
+struct Energies {
+  double before = 0;
+  double after = 0;
+  std::optional<Energy> report{};
+
+  [[nodiscard]] double change() const { return std::abs(after / before - 1); }
+};
+
+// The first is taken at another size than any other energy, which shows a root or another power.
+Energies around_a_step(Trial& trial, const Identity& identity, Findings& findings, bool rough) {
+  const auto energy = [&](double amplitude) {
+    return rough ? trial.rough_energy(amplitude) : trial.energy(amplitude);
+  };
+  const double amplitude = findings.amplitude;
+  trial.load_rest();
+  trial.add_probe(identity.sizes, amplitude);
+  trial.exchanger().take_traffic();
+  Energies energies{.before = energy(amplitude / kLouder) / (kLouder * kLouder)};
+  const auto bytes = trial.exchanger().take_traffic().bytes_raw;
+  findings.energy_is_dear = trial.subject().comm->all_reduce(bytes, MPI_MAX) > 0;
+  rough ? trial.rough_step(identity.typical_step) : trial.step(identity.typical_step);
+  if (trial.subject().solver->report) energies.report = trial.report();
+  energies.after = energy(amplitude);
+  return energies;
+}
+
+}  // namespace
+
+bool check_energy(Trial& trial, const Identity& identity, Findings& findings) {
+  // The energy watch needs a verdict to round-off, unless it will have the net input.
+  Energies energies =
+      around_a_step(trial, identity, findings, trial.subject().solver->report != nullptr);
+  double level = std::max(16 * trial.subject().precision, 1e-11);
+  if (energies.report && energies.report->net_input) {
+    level = kRoughShare / 10;
+  } else if (energies.report && energies.change() < kRoughShare) {
+    energies = around_a_step(trial, identity, findings, false);
+  }
+  findings.conserves = energies.change() <= level;
+
+  const double expected = std::reduce(findings.shares.begin(), findings.shares.end());
+  if (!(energies.before > expected / 8 && energies.before < expected * 8)) {
+    findings.why_exact = fmt::format(
+        "the energy is no quadratic form: a state {} times as large has {:.3g} times as much. Give "
+        "the sum of squares, with no root and no other power",
+        kLouder, kLouder * kLouder * energies.before / expected);
+    return false;
+  }
+  if (!energies.report) return true;
+  const double reported = energies.report->energy / findings.amplitude / findings.amplitude;
+  findings.report_unit = safe_unit(reported / energies.after);
+  if (findings.report_unit > 0 && std::isfinite(findings.report_unit)) return true;
+  findings.why_exact = fmt::format("report gave {:.3g} for a state whose energy is {:.3g}",
+                                   reported, energies.after);
+  return false;
+}
+
+}  // namespace sbx::run

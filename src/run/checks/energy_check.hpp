@@ -1,0 +1,12 @@
+#pragma once
+
+#include "run/checks/trial.hpp"
+#include "run/findings.hpp"
+
+namespace sbx::run {
+
+/// Takes the probe's energy before and after a step, to learn whether the step conserves it and in
+/// which units it is reported. Returns whether it is a quadratic form. If not, the findings say so.
+bool check_energy(Trial& trial, const Identity& identity, Findings& findings);
+
+}  // namespace sbx::run

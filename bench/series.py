@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from mpi4py import MPI
 from numpy.typing import NDArray
-from scipy.ndimage import correlate1d, gaussian_filter
+from scipy.ndimage import correlate1d, gaussian_filter, laplace
 
 import sbx
 from bench.checkpoint.peers import within_bound
@@ -70,7 +70,7 @@ def rough_3d() -> list[Shot]:
     """Dipping layers with 6% of scatter, and about 3 nodes to the shortest wave."""
     x, y, z = np.ogrid[:112, :104, :96]
     scatter = gaussian_filter(np.random.default_rng(1).normal(size=(112, 104, 96)), 2)
-    layers = 2000 + 350 * np.clip((z + 0.15 * x - 0.1 * y) // 14 - 1, 0, None)
+    layers = 2000 + 200 * np.clip((z + 0.15 * x - 0.1 * y) // 14 - 1, 0, None)
     return [shoot(layers * (1 + 0.06 * scatter / scatter.std()), (50, 55), 720, 4, 25.0, 16)]
 
 
@@ -100,20 +100,22 @@ def with_peer(name: str, together: int) -> Callable[[Frames, float], Outcome]:
         absolute = bound * float(np.abs(frames).max())
         results = [within_bound(name, frames[at:at + together].squeeze(), absolute)
                    for at in range(0, len(frames), together)]
-        sizes, decoded, write_s, read_s = zip(*(vars(result).values() for result in results))
-        back = np.concatenate([each.reshape(-1, *frames.shape[1:]) for each in decoded])
-        return Outcome(back, sum(sizes), sum(write_s), sum(read_s))
+        back = np.concatenate([each.values.reshape(-1, *frames.shape[1:]) for each in results])
+        return Outcome(back.astype(np.float32), sum(each.size for each in results),
+                       sum(each.encode_s for each in results),
+                       sum(each.decode_s for each in results))
     return store
 
 
 def at_the_image_error(shots: list[Shot], store: Callable[[Frames, float], Outcome],
-                       bound: float) -> str:
+                       bound: float, depths: slice) -> str:
     """Interpolates between two real bounds, a factor of 2 apart, on either side of the error."""
     def image(sources: list[Frames]) -> NDArray[np.float64]:
-        return np.asarray(sum(np.einsum("t...,t...", source, shot[1], dtype=np.float64)
-                              for source, shot in zip(sources, shots)))
+        return np.asarray(laplace(sum(np.einsum("t...,t...", source, shot[1], dtype=np.float64)
+                                      for source, shot in zip(sources, shots))))[..., depths]
 
     exact = image([source for source, _ in shots])
+    assert np.isfinite(exact).all(), "the solver is unstable"
     tried: dict[bool, list[float]] = {}
     while len(tried) < 2:
         frames, *totals = zip(*(store(source, bound) for source, _ in shots))
@@ -134,6 +136,7 @@ def main() -> None:
     parser.add_argument("workload", choices=workloads)
     parser.add_argument("cache", type=Path, help="a folder for the wavefields, up to 2 GB")
     parser.add_argument("--thin", type=int, default=1, help="keep only every nth frame")
+    parser.add_argument("--mute", type=int, default=0, help="leave out so many nodes at the top")
     parser.add_argument("--only", default="", help="the codecs whose names start so")
     given = parser.parse_args()
     cache = given.cache / f"{given.workload}.npy"
@@ -147,8 +150,10 @@ def main() -> None:
               "SZ3, 48 frames": (with_peer("SZ3", 48), 5e-5)}
     print("| Codec | Bound | Ratio | Written, MB/s | Read, MB/s |")
     for name, (store, first_bound) in codecs.items():
-        if name.startswith(given.only):
-            print(f"| {name} | {at_the_image_error(shots, store, first_bound)} |", flush=True)
+        crashes = name == "SZ3, 48 frames" and min(shots[0][0].shape) > 1  # in four dimensions
+        if name.startswith(given.only) and not crashes:
+            row = at_the_image_error(shots, store, first_bound, slice(given.mute, None))
+            print(f"| {name} | {row} |", flush=True)
 
 
 if __name__ == "__main__":

@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 from mpi4py import MPI
 from numpy.typing import NDArray
-from scipy.ndimage import correlate1d, gaussian_filter
+from scipy.ndimage import correlate1d, gaussian_filter, laplace
 
 import sbx
 
@@ -27,7 +27,7 @@ first, end = NX * comm.rank // comm.size, NX * (comm.rank + 1) // comm.size
 # Faulted layers over a dome. Model 0 is the smooth one that migrates; model 1 makes the data.
 x, z = np.ogrid[:NX, :NZ]
 depth = z + 25 * np.exp(-((x - 150) / 60)**2) * z / NZ - 12 * (x > 300 - 0.4 * z)
-speed = 1800 + 330 * np.clip(depth // 22 - 2, 0, None) + 0.0
+speed = 1800 + 200 * np.clip(depth // 22 - 2, 0, None) + 0.0
 c2_dt2 = np.stack([gaussian_filter(speed, 10), speed])[:, first:end]**2 * (DT_S / SPACING_M)**2
 edge = np.minimum(np.minimum(x, NX - 1 - x), np.minimum(z, NZ - 1 - z))[first:end]
 damping = np.exp(-0.08 * np.clip(1 - edge / (SURFACE - 2), 0, None)**2)
@@ -73,8 +73,8 @@ def migrate(shot_x: int, folder: Path, bound: float) -> Array:
 
 
 if __name__ == "__main__":
-    out, bound = Path(sys.argv[1]), float(sys.argv[2]) if len(sys.argv) > 2 else 5e-3
+    out, bound = Path(sys.argv[1]), float(sys.argv[2]) if len(sys.argv) > 2 else 1.5e-3
     with sbx.exit_on_error():
         parts = comm.gather(sum(migrate(at, out / f"shot{at}", bound) for at in SHOTS_X))
-    if parts:
-        np.save(out / "image.npy", np.concatenate(parts))
+    if parts:  # The Laplacian takes out what waves that travel together have left.
+        np.save(out / "image.npy", -laplace(np.concatenate(parts)))

@@ -98,6 +98,27 @@ INSTANTIATE_TEST_SUITE_P(Simulation, CrashAtEveryCall,
                                                           Crash::power_of_all),
                                           testing::Bool()));
 
+/// Parts are added and erased between the saves, and one disk is lost with the crash.
+TEST(Simulation, ASeriesHasTheFramesOfItsCheckpointAfterAnyCrash) {
+  bool crashed = true;
+  for (int call = 0; crashed; ++call) {
+    Schedule schedule(call, 3, 0);
+    schedule.plan.has_series = true;
+    schedule.plan.saves = 2;
+    const auto history = [&] {
+      schedule.run();
+      Job& job = schedule.launch();
+      schedule.at_call(job, call, [&](int machine) { schedule.crash(Crash(call % 3), machine); });
+      schedule.await(job);
+      crashed = !job.finished();
+      schedule.wipe(call / 3 % 3);
+      schedule.plan.ranks = 5;
+      EXPECT_EQ(schedule.run().failure(), "");
+    };
+    ASSERT_EQ(verdict(schedule, history), "") << "call " << call;
+  }
+}
+
 TEST(Simulation, LosingAnyTwoOfFourOrMoreCostsAtMostOneCheckpoint) {
   for (int machines = 4; machines <= 7; ++machines) {
     for (int lost = 0; lost < machines * machines; ++lost) {

@@ -4,8 +4,12 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <filesystem>
+#include <fstream>
 #include <numeric>
 
+#include "../codec/targets.hpp"
+#include "base/checksum.hpp"
 #include "codec/field/field_codec.hpp"
 #include "sbx/error.hpp"
 #include "states.hpp"
@@ -97,6 +101,25 @@ TYPED_TEST(FramesTest, FramesThatAreCloseInTimeCostFarLessThanAlone) {
     const auto together = encode(movie, grid, 3e-3);
     expect_within(movie, together, grid, 3e-3);
     EXPECT_LT(2 * together.size(), encode(movie, grid, 3e-3, 0).size());
+  }
+}
+
+// Never change these: the parts in tests/series/golden, and the XXH3 of their frames.
+TEST(Frames, GoldenPartsDecodeToTheSameBitsOnEveryTarget) {
+  const Index3 grid{3, 131, 70};
+  const std::filesystem::path path = SBX_GOLDEN_FOLDER "/../../series/golden/1_clips.part";
+  std::vector<std::byte> bytes(std::filesystem::file_size(path));
+  std::ifstream(path, std::ios::binary).read(reinterpret_cast<char*>(bytes.data()), std::ssize(bytes));
+  for (const auto target : targets()) {
+    const OnTarget on(target);
+    FramesDecoder decoder(bytes, grid);
+    std::vector<float> frame(volume(grid));
+    std::uint64_t digest = 0;
+    for (int t = 0; t < 9; ++t) {
+      decoder.decode<float>(t, {.extent = grid}, frame);
+      digest = base::checksum(std::as_bytes(std::span(frame)), digest);
+    }
+    EXPECT_EQ(digest, 3352204008019844312U);
   }
 }
 

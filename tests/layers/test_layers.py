@@ -16,7 +16,7 @@ BELOW = {
     "src/codec/kernels": "src/base",
     "src/codec/modes": "src/base",
     "src/codec/block": "src/base src/codec/coder.hpp src/codec/kernels src/codec/modes",
-    "src/codec/field": "src/base src/codec/kernels",
+    "src/codec/field": "src/base src/codec/kernels src/codec/modes",
     "src/budget": "src/base",
     "src/comm": "src/base src/pulse",
     "src/exchange": "src/base src/comm src/codec/coder.hpp src/codec/block",

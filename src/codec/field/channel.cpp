@@ -57,16 +57,6 @@ int layers_for(double reach, double step) {
   return layers;
 }
 
-void analyse_brick(const Shape& shape, float* space, float* spectrum) {
-  analyse_planes(shape.layout, shape.axes[1]->folded, shape.axes[2]->folded, space);
-  analyse_across_planes(shape.layout, shape.axes[0]->folded, space, spectrum);
-}
-
-void synthesise_brick(const Shape& shape, const float* spectrum, float* space) {
-  transform_across_planes(shape.layout, shape.axes[0]->basis.synthesis, spectrum, space);
-  synthesise_planes(shape.layout, shape.axes[1]->basis, shape.axes[2]->basis, space);
-}
-
 ChannelCoder::ChannelCoder(int buffer_size)
     : space_(buffer_size), spectrum_(buffer_size), levels_(buffer_size + kRansLanes) {}
 
@@ -76,7 +66,8 @@ void ChannelCoder::encode(const Shape& shape, bool graded, double* values, doubl
   for (int layer = plan.layers - 1; layer >= 0; --layer) {
     const double step = step_of(plan, layer);
     narrow(layout, values, mean, 1 / step, space_.data());
-    analyse_brick(shape, space_.data(), spectrum_.data());
+    analyse_planes(layout, shape.axes[1]->folded, shape.axes[2]->folded, space_.data());
+    analyse_across_planes(layout, shape.axes[0]->folded, space_.data(), spectrum_.data());
 
     std::fill_n(&levels_[shape.nodes()], kRansLanes, 0);
     const int used = quantise(spectrum_.data(), shape.order,
@@ -113,7 +104,8 @@ void ChannelCoder::synthesise(const Shape& shape, bool graded, int count) {
   if (count < shape.nodes()) std::fill_n(spectrum_.data(), layout.buffer_size(), 0.0F);
   dequantise(levels_.data(), std::span(shape.order).first(std::min(count, shape.nodes())),
              graded ? shape.spacing.data() : nullptr, spectrum_.data());
-  synthesise_brick(shape, spectrum_.data(), space_.data());
+  transform_across_planes(layout, shape.axes[0]->basis.synthesis, spectrum_.data(), space_.data());
+  synthesise_planes(layout, shape.axes[1]->basis, shape.axes[2]->basis, space_.data());
 }
 
 double ChannelCoder::bound_gradient(const Shape& shape, const std::array<float, 3>& axis_weights,

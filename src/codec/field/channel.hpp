@@ -28,10 +28,6 @@ struct ChannelPlan {
 /// The layers that values within `reach` of their mean need; over `kMostLayers` if none will do.
 int layers_for(double reach, double step);
 
-/// Between a brick's values and its coefficients. The first spoils its input.
-void analyse_brick(const Shape& shape, float* space, float* spectrum);
-void synthesise_brick(const Shape& shape, const float* spectrum, float* space);
-
 class ChannelCoder {
  public:
   explicit ChannelCoder(int buffer_size);

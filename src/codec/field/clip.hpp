@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "codec/field/lapping.hpp"
 #include "codec/field/rows.hpp"
 #include "codec/field/segment_decoder.hpp"
 
@@ -19,6 +20,25 @@ struct Tile {
   bool along_time = false;  ///< Whether the rows are modes in time, or else the frames' own.
   std::uint64_t rows = 0;   ///< A bit for each row that is not all zeros.
 };
+
+/// The brick in a work buffer.
+inline View<float> view_of(const BrickLayout& layout, float* buffer) {
+  const auto [planes, rows, columns] = layout.extent;
+  return {buffer, {planes, rows, columns}, {layout.plane_stride(), layout.row_stride(), 1}};
+}
+
+inline void copy_row(const float* from, std::int64_t count, float* to) {
+  std::copy_n(from, count, to);
+}
+
+/// Calls `copy(from, count, to)` for each row of two views of one extent.
+template <class From, class To, class Copy>
+void each_row(View<From> from, View<To> to, const Copy& copy) {
+  for (std::int64_t i = 0; i < to.extent[0]; ++i) {
+    for (std::int64_t j = 0; j < to.extent[1]; ++j)
+      copy(from.row(i, j), to.extent[2], to.row(i, j));
+  }
+}
 
 class ClipEncoder {
  public:
@@ -49,8 +69,9 @@ class ClipEncoder {
   Tile encode_tile(Pass& pass);
 
   Header header_;
+  Lapping lapping_;
   Shapes shapes_;
-  AlignedVector<double> values_;
+  std::vector<float> folded_;  ///< A whole frame.
   AlignedVector<float> space_;
   AlignedVector<float> spectrum_;
   std::vector<Frame> frames_;
@@ -74,14 +95,15 @@ class ClipDecoder {
   };
 
   std::vector<Brick> read_segment(const Segment& segment, std::span<const std::byte> bytes) const;
-  void synthesise(const Shape& shape, const Brick& brick, int frame);
+  void synthesise(const Box& box, const Brick& brick, int frame, View<float> to);
 
   base::ByteReader in_;
   Header header_;
   int frames_;
   double step_;
+  Lapping lapping_;
   Shapes shapes_;
-  AlignedVector<double> values_;
+  std::vector<float> folded_;  ///< The bricks that a box depends on.
   AlignedVector<float> space_;
   AlignedVector<float> spectrum_;
   std::vector<std::span<const std::byte>> segments_;

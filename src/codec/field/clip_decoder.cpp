@@ -3,7 +3,6 @@
 
 #include "base/assert.hpp"
 #include "codec/field/clip.hpp"
-#include "codec/field/loops.hpp"
 
 namespace sbx::codec::field {
 namespace {
@@ -17,10 +16,10 @@ ClipDecoder::ClipDecoder(std::span<const std::byte> bytes, int frames)
       header_(read_header(in_)),
       frames_(frames),
       step_(in_.get<double>()),
+      lapping_(header_),
       shapes_(header_),
-      values_(buffer_size(header_)),
-      space_(values_.size()),
-      spectrum_(values_.size()) {
+      space_(buffer_size(header_)),
+      spectrum_(space_.size()) {
   SBX_ASSERT(frames >= 1 && frames <= kMostClipFrames);
   if (header_.info.arrays != 1) in_.fail("it holds two arrays");
   for (std::int64_t index = 0; index < header_.segment_count(); ++index) {
@@ -61,11 +60,12 @@ std::vector<ClipDecoder::Brick> ClipDecoder::read_segment(const Segment& segment
   return bricks;
 }
 
-void ClipDecoder::synthesise(const Shape& shape, const Brick& brick, int frame) {
+void ClipDecoder::synthesise(const Box& box, const Brick& brick, int frame, View<float> to) {
   if (brick.tiles.empty()) {
-    std::fill_n(values_.begin(), shape.layout.buffer_size(), 0.0);
-    return;
+    return each_row(to, to,
+                    [](auto /*from*/, auto count, float* row) { std::fill_n(row, count, 0.0F); });
   }
+  const Shape& shape = shapes_.of(box.extent);
   const Matrix& time = axis_of(frames_).basis.synthesis;
   std::fill_n(spectrum_.begin(), shape.layout.buffer_size(), 0.0F);
   const float* rows = brick.rows.data();
@@ -85,21 +85,32 @@ void ClipDecoder::synthesise(const Shape& shape, const Brick& brick, int frame) 
         std::span(shape.order).subspan(n * kRow, std::min(kRow, shape.nodes() - n * kRow));
     for (std::size_t i = 0; i < places.size(); ++i) spectrum_[places[i]] = row[i];
   }
-  synthesise_brick(shape, spectrum_.data(), space_.data());
-  widen(shape.layout, space_.data(), step_, false, values_.data());
+  lapping_.synthesise(box, spectrum_.data(), space_.data());
+  each_row(view_of(shape.layout, space_.data()), to, copy_row);
 }
 
 void ClipDecoder::decode(int frame, const Destination& to) {
   SBX_ASSERT(frame >= 0 && frame < frames_);
+  const Box wanted = intersect(to.box, {.extent = header_.info.box.extent});
+  if (volume(wanted.extent) == 0) return;
+  const Box region = lapping_.support_of(wanted);
+  folded_.resize(volume(region.extent));
+  const View<float> folded{folded_.data(), region.extent, dense_strides(region.extent)};
   for (std::size_t index = 0; index < segments_.size(); ++index) {
     const Segment segment = header_.segment(static_cast<std::int64_t>(index));
     for (std::size_t n = 0; n < segment.size(); ++n) {
-      if (volume(intersect(segment[n], to.box).extent) == 0) continue;
+      if (volume(intersect(segment[n], region).extent) == 0) continue;
       if (decoded_[index].empty()) decoded_[index] = read_segment(segment, segments_[index]);
-      synthesise(shapes_.of(segment[n].extent), decoded_[index][n], frame);
-      deliver(values_.data(), segment[n], to, 0);
+      synthesise(segment[n], decoded_[index][n], frame, folded.part(within(segment[n], region)));
     }
   }
+  lapping_.unfold(region, folded.data);
+  const auto deliver = [&](auto view) {
+    each_row(
+        folded.part(within(wanted, region)), view.part(within(wanted, to.box)),
+        [this](const float* from, auto count, auto* row) { rescale(from, count, step_, row); });
+  };
+  std::visit(deliver, to.arrays[0]);
 }
 
 }  // namespace sbx::codec::field

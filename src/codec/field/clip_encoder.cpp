@@ -17,17 +17,12 @@ constexpr double kRoundOff = 1e-6;
 constexpr double kMostRoundOff = 0.1;
 constexpr double kMostSpread = 4;  // Of the allowances in one clip.
 
-constexpr double kAim = 0.75;
-constexpr float kLargestSquares = 0x1p38F;  // Of a brick. It keeps the levels below 2^30.
-constexpr double kFinestStep = 0x1p-8;      // Even if all the error fell in one frame.
-
-/// Rounding towards zero saves more bits than it costs, the more so where most levels are zero.
-float threshold_for(float magnitude) {
-  static const float a = std::getenv("TA") ? atof(std::getenv("TA")) : 0.7F;
-  static const float b = std::getenv("TB") ? atof(std::getenv("TB")) : 0.55F;
-  static const float c = std::getenv("TC") ? atof(std::getenv("TC")) : 0.5F;
-  return magnitude < c * kRow ? a : b;
-}
+constexpr double kAim = 0.8;
+/// In one frame the error of the modes in time can pile up, so later attempts do without them. Then a
+/// step of a sixth always holds, and no level of a brick with these squares reaches 2^30.
+constexpr int kAttemptsAlongTime = 2;
+constexpr float kLargestSquares = 0x1p48F;
+constexpr double kFinestStep = 1.0 / 16;
 
 /// It grows as the bits that the rows would take.
 float cost_of(const float* rows, int count, float scale) {
@@ -43,13 +38,14 @@ float cost_of(const float* rows, int count, float scale) {
 
 /// One attempt at a clip.
 struct ClipEncoder::Pass {
-  Pass(int frames, double step)
-      : scale(static_cast<float>(1 / step)),
+  Pass(int frames, double step, bool use_time)
+      : scale(static_cast<float>(1 / step)), may_use_time(use_time),
         own(frames * kRow),
         modes(frames * kRow),
         errors(frames) {}
 
   float scale;
+  bool may_use_time;
   AlignedVector<float> own;
   AlignedVector<float> modes;
   std::vector<double> errors;  ///< For each frame, in squared steps.
@@ -60,20 +56,25 @@ struct ClipEncoder::Pass {
 
 ClipEncoder::ClipEncoder(const FieldInfo& piece)
     : header_(plan_header(piece)),
+      lapping_(header_),
       shapes_(header_),
-      values_(buffer_size(header_)),
-      space_(values_.size() + kRow),
-      spectrum_(values_.size()) {
+      folded_(volume(piece.box.extent)),
+      space_(buffer_size(header_) + kRow),
+      spectrum_(space_.size()) {
   header_.info.max_error = std::numeric_limits<double>::infinity();
 }
 
 std::optional<ClipEncoder::Frame> ClipEncoder::analyse(const Input& input, double unit) {
+  const Index3& extent = header_.info.box.extent;
+  const View<float> folded{folded_.data(), extent, dense_strides(extent)};
+  std::visit([&](auto view) { rescale(view.data, volume(extent), 1 / unit, folded.data); }, input);
+  lapping_.fold({.extent = extent}, folded.data);
+
   Frame frame;
   for (std::int64_t index = 0; index < header_.segment_count(); ++index) {
     for (const Box& brick : header_.segment(index)) {
       const Shape& shape = shapes_.of(brick.extent);
-      std::visit([&](auto view) { gather(view.part(brick), shape.layout, values_.data()); }, input);
-      narrow(shape.layout, values_.data(), 0, 1 / unit, space_.data());
+      each_row(folded.part(brick), view_of(shape.layout, space_.data()), copy_row);
       const double squares = sum_of_squares(shape.layout, space_.data());
       if (!(squares <= kLargestSquares)) return std::nullopt;
       frame.squares += squares;
@@ -83,7 +84,7 @@ std::optional<ClipEncoder::Frame> ClipEncoder::analyse(const Input& input, doubl
         continue;
       }
 
-      analyse_brick(shape, space_.data(), spectrum_.data());
+      lapping_.analyse(brick, space_.data(), spectrum_.data());
       int end = round_up(shape.nodes(), kRow);
       for (int i = 0; i < shape.nodes(); ++i) space_[i] = spectrum_[shape.order[i]];
       std::fill(&space_[shape.nodes()], &space_[end], 0.0F);
@@ -124,15 +125,14 @@ bool ClipEncoder::add(const Input& input, double allowed) {
 Tile ClipEncoder::encode_tile(Pass& pass) {
   const Basis& time = axis_of(frames()).folded;
   time.analyse({pass.own.data(), kRow}, {pass.modes.data(), kRow}, kRow);
-  Tile tile{cost_of(pass.modes.data(), frames(), pass.scale) <
+  Tile tile{pass.may_use_time && cost_of(pass.modes.data(), frames(), pass.scale) <
             cost_of(pass.own.data(), frames(), pass.scale)};
 
   auto& rows = tile.along_time ? pass.modes : pass.own;
   std::array<std::int32_t, kRow> levels{};
   for (int i = frames(); i-- > 0;) {
     float* row = &rows[i * kRow];
-    const float threshold = threshold_for(row_magnitude(row) * pass.scale);
-    if (round_row(row, pass.scale, threshold, levels.data()) == 0) continue;
+    if (!round_row(row, pass.scale, levels.data())) continue;
     tile.rows |= std::uint64_t{1} << i;
     pass.levels.push(levels);
   }
@@ -171,7 +171,7 @@ std::vector<std::byte> ClipEncoder::finish() {
     SBX_ASSERT(step > kFinestStep);
     std::vector<std::byte> bytes;
     base::ByteWriter out(bytes);
-    Pass pass(frames(), step);
+    Pass pass(frames(), step, attempt <= kAttemptsAlongTime);
     write_header(header_, out);
     out.put(unit_ / pass.scale);
     for (std::int64_t index = 0, first = 0; index < header_.segment_count(); ++index) {

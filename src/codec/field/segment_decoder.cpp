@@ -61,15 +61,6 @@ Box within(const Box& inner, const Box& outer) {
   return box;
 }
 
-void deliver(const double* values, const Box& brick, const Destination& to, int array) {
-  const Box common = intersect(brick, to.box);
-  const BrickLayout layout = layout_of(brick.extent);
-  const auto [i, j, k] = within(common, brick).origin;
-  const double* first = values + layout.offset(static_cast<int>(i), 0, static_cast<int>(j)) + k;
-  std::visit([&](auto view) { scatter(first, layout, view.part(within(common, to.box))); },
-             to.arrays[array]);
-}
-
 void decode_transformed(const Header& header, const Segment& segment, base::ByteReader& in,
                         Workspace& work, const Destination& to) {
   SegmentDecoder decoder(header, work, in);
@@ -80,7 +71,14 @@ void decode_transformed(const Header& header, const Segment& segment, base::Byte
     decoder.read_channels(shape, volume(common.extent) > 0);
     if (volume(common.extent) == 0) continue;
     decoder.apply(shape, patch);
-    for (int n = 0; n < header.info.arrays; ++n) deliver(work.decoded[n].data(), brick, to, n);
+    const auto [i, j, k] = within(common, brick).origin;
+    const auto first = shape.layout.offset(static_cast<int>(i), 0, static_cast<int>(j)) + k;
+    for (int n = 0; n < header.info.arrays; ++n) {
+      const auto copy = [&](auto view) {
+        scatter(&work.decoded[n][first], shape.layout, view.part(within(common, to.box)));
+      };
+      std::visit(copy, to.arrays[n]);
+    }
   }
   decoder.finish();
 }

@@ -65,9 +65,6 @@ struct Destination {
 /// `inner` in the coordinates of `outer`.
 Box within(const Box& inner, const Box& outer);
 
-/// Copies what `to` wants of a brick from a work buffer, into its array of that number.
-void deliver(const double* values, const Box& brick, const Destination& to, int array);
-
 void decode_transformed(const Header& header, const Segment& segment, base::ByteReader& in,
                         Workspace& work, const Destination& to);
 

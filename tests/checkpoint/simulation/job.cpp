@@ -217,6 +217,15 @@ void Job::check_loaded(const SetId& id) const {
   }
 }
 
+Task<> Job::extend_series(SeriesIndex& series, std::int64_t step) {
+  series.parts.push_back({offer(step), {step}});
+  co_await coordinator_->keep(series.parts.back().set, series.item, series.copies);
+  if (series.parts.size() <= 2) co_return;
+  const std::vector oldest(1, series.parts.front().set);
+  series.parts.erase(series.parts.begin());
+  co_await coordinator_->drop_parts(oldest, false);
+}
+
 Task<> Job::client() {
   try {
     co_await work();
@@ -239,7 +248,19 @@ Task<> Job::work() {
   if (newest()) check_loaded(newest()->id());
   note("runs as " + folder_name(incarnation()));
   observer_.started(*this);
-  if (newest() && newest()->sets.size() > 1) {
+  std::vector<SeriesIndex> series;
+  if (plan_.has_series) {
+    series = newest()
+                 ? newest()->series
+                 : std::vector(
+                       1, SeriesIndex{{"frames", ItemKind::series, 4, {1, 1, kCells}}, 2, 0, {}});
+    for (const auto& part : series.at(0).parts) {
+      expect(series[0].item);
+      const bool found = co_await coordinator_->recall_part(part.set);
+      if (!found) throw Violation{"a checkpoint's frames were lost"};
+      check_loaded(part.set);
+    }
+  } else if (newest() && newest()->sets.size() > 1) {
     const PieceSet kept = newest()->sets.back();
     expect(kept.items[0]);
     co_await coordinator_->recall(kept.items[0].name);
@@ -255,8 +276,9 @@ Task<> Job::work() {
       const Item snapshot = item_named(fmt::format("snapshot {}", site_.below(3)));
       co_await coordinator_->keep(offer(step), snapshot);
     }
+    if (plan_.has_series) co_await extend_series(series[0], step);
     const double begun_s = site_.now_s();
-    const bool saved = co_await coordinator_->save(offer(step), items, summary);
+    const bool saved = co_await coordinator_->save(offer(step), items, summary, series);
     if (!saved) continue;
     note("saved " + set_name(newest()->id()));
     observer_.saved(*this, begun_s);

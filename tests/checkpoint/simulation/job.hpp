@@ -27,6 +27,7 @@ struct JobPlan {
   int ranks = 0;
   int saves = 3;
   double keep_rate = 0;            ///< Of a kept array before each save.
+  bool has_series = false;         ///< With a new part before each save, and at most two parts.
   std::int64_t padding_bytes = 0;  ///< In each piece.
   double hung_after_s = 2;
   bool shared_out = false;
@@ -73,6 +74,7 @@ class Job {
   Task<> client();
   Task<> work();
   SetId offer(std::int64_t step);
+  Task<> extend_series(SeriesIndex& series, std::int64_t step);
   void expect(const Item& item);
   void check_loaded(const SetId& id) const;
 

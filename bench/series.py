@@ -45,6 +45,7 @@ def shoot(speed: NDArray[np.float64], source: tuple[int, int], steps: int, every
         laplacian = sum(correlate1d(u, migration.TAPS, 1 + axis, mode="wrap") for axis in axes)
         return damping * (2 * u - previous + c2_dt2[:len(u)] * laplacian), damping * u
 
+    near = np.exp(-(np.hypot(nodes[0] - source[0], nodes[1] - source[1])[..., 0] / 60)**4)
     forward, backward, data = [], [], []
     u = previous = np.zeros_like(c2_dt2)
     for step in range(steps):
@@ -56,7 +57,7 @@ def shoot(speed: NDArray[np.float64], source: tuple[int, int], steps: int, every
     u = previous = np.zeros_like(c2_dt2[:1])
     for step in reversed(range(steps)):
         u, previous = advance(u, previous)
-        u[0, ..., surface] += data[step]
+        u[0, ..., surface] += data[step] * near
         backward += [u[0].copy()] if step % every == 0 else []
     return np.array(forward), np.array(backward[::-1])
 

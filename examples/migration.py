@@ -44,6 +44,7 @@ def advance(u: Array, previous: Array) -> None:
 
 def migrate(shot_x: int, folder: Path, bound: float) -> Array:
     state = np.zeros((5, end - first, NZ), np.float32)
+    near = np.exp(-((x[first:end, 0] - shot_x) / 60)**4)  # Far receivers hear mostly head waves.
     u, previous, image = state[0:2], state[2:4], state[4]
     with sbx.Run(comm, steps=2 * STEPS, checkpoint_folder=folder, checkpoint_copies=1) as run:
         run.protect_field("state", state, (5, NX, NZ), ((0, first, 0), state.shape))
@@ -64,7 +65,7 @@ def migrate(shot_x: int, folder: Path, bound: float) -> Array:
                     state[...] = 0
                 time = 2 * STEPS - 1 - step
                 advance(u[:1], previous[:1])
-                u[0, :, SURFACE] += data.read(time).ravel()
+                u[0, :, SURFACE] += data.read(time).ravel() * near
                 if time % EVERY == 0:
                     image += wavefield.read(time)[0] * u[0]
             run.end_step()
@@ -73,7 +74,7 @@ def migrate(shot_x: int, folder: Path, bound: float) -> Array:
 
 
 if __name__ == "__main__":
-    out, bound = Path(sys.argv[1]), float(sys.argv[2]) if len(sys.argv) > 2 else 1.5e-3
+    out, bound = Path(sys.argv[1]), float(sys.argv[2]) if len(sys.argv) > 2 else 1e-3
     with sbx.exit_on_error():
         parts = comm.gather(sum(migrate(at, out / f"shot{at}", bound) for at in SHOTS_X))
     if parts:  # The Laplacian takes out what waves that travel together have left.

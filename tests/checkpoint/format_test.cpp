@@ -55,6 +55,17 @@ TEST(Golden, WritingGivesTheSameBytes) {
   EXPECT_EQ(image.checksum(), manifest.state().pieces[1].checksum);
 }
 
+TEST(Golden, AManifestOfFormat2ListsItsSeries) {
+  const Buffer bytes = posix_file_system()->read(kGolden / "series.manifest", 0, kMostRecordBytes);
+  const auto manifest = unseal<Manifest>(bytes);
+  EXPECT_EQ(seal(manifest), bytes);
+  const SeriesIndex& index = manifest.series.at(0);
+  EXPECT_EQ(index.item, (Item{"field", ItemKind::series, 4, {7, 9, 12}}));
+  EXPECT_THAT(index.parts.at(0).steps,
+              testing::ElementsAre(10, std::nullopt, std::nullopt, 40, 50));
+  EXPECT_EQ(index.frames().at(40).set, manifest.sets.at(1).id);
+}
+
 TEST(Records, EveryFlippedBitAndEveryCutIsDamage) {
   Buffer bytes = seal(golden_manifest());
   for (std::size_t at = 0; at < bytes.size(); ++at) {

@@ -109,7 +109,8 @@ TEST(Frames, GoldenPartsDecodeToTheSameBitsOnEveryTarget) {
   const Index3 grid{3, 131, 70};
   const std::filesystem::path path = SBX_GOLDEN_FOLDER "/../../series/golden/1_clips.part";
   std::vector<std::byte> bytes(std::filesystem::file_size(path));
-  std::ifstream(path, std::ios::binary).read(reinterpret_cast<char*>(bytes.data()), std::ssize(bytes));
+  std::ifstream(path, std::ios::binary)
+      .read(reinterpret_cast<char*>(bytes.data()), std::ssize(bytes));
   for (const auto target : targets()) {
     const OnTarget on(target);
     FramesDecoder decoder(bytes, grid);

@@ -139,7 +139,7 @@ Settings parse_settings(std::string_view text, const fs::path& path,
              "receivers_m", "tolerance", "budget_steps", "compress", "block_bound", "time_budget_s",
              "memory_factor", "checkpoint_every_s", "checkpoint_every_steps",
              "checkpoint_tolerance", "checkpoint_copies", "archive", "wall_time_limit_s",
-             "snapshot_every_steps", "snapshot_file_limit_gb",
+             "snapshot_every_steps", "snapshot_bound", "snapshot_file_limit_gb",
              "laplacian", "layout", "message_cost_bytes", "noise_share", "fading_db"});
   // clang-format on
   Settings settings;
@@ -155,6 +155,7 @@ Settings parse_settings(std::string_view text, const fs::path& path,
   if (const auto e = run.find("snapshot_every_steps")) {
     settings.snapshot_every_steps = e->integer(0, kMaxCount);
   }
+  if (const auto e = run.find("snapshot_bound")) settings.snapshot_bound = e->at_least(0);
   if (const auto e = run.find("snapshot_file_limit_gb")) {
     settings.snapshot_file_limit_gb = e->at_least(0);
   }

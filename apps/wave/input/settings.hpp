@@ -23,6 +23,7 @@ struct Settings {
   Index3 model_grid{};  ///< The model repeats from there on, if that is less than the grid.
   std::int64_t steps = 0;
   std::int64_t snapshot_every_steps = 0;  ///< 0: none.
+  std::optional<double> snapshot_bound;   ///< With it, all but the last are only a series of `u`.
   double snapshot_file_limit_gb = 16;     ///< A larger snapshot is written in parts.
   double memory_factor = 1.5;
   LaplacianKind laplacian = LaplacianKind::transposes;

@@ -29,6 +29,10 @@ Results<T>::Results(const Team& team, const Settings& settings, const Setup& set
   run.protect(traces_of_version_1<T>(run));
   run.protect(energies_.checkpointed());
   run.protect(history_.checkpointed());
+  if (const auto bound = settings.snapshot_bound) {
+    series_.emplace(run, sbx::SeriesOptions{
+                             .name = "u", .grid = state.grid, .box = state.box, .bound = *bound});
+  }
 }
 
 template <class T>
@@ -99,6 +103,8 @@ sbx::Field<T> Results<T>::snapshot_level(std::int64_t step, int level, std::span
 
 template <class T>
 void Results<T>::take_snapshot(std::int64_t step) {
+  if (series_) timed(snapshot_s_, [&] { series_->append(step, state_.u); });
+  if (series_ && step != settings_.steps) return;
   timed(snapshot_s_, [&] {
     fields_.write_state<T>(step, state_.u, state_.u_previous);
     run_.keep(snapshot_level(step, 0, state_.u));

@@ -12,6 +12,7 @@
 #include "output/history.hpp"
 #include "output/summary.hpp"
 #include "sbx/run.hpp"
+#include "sbx/series.hpp"
 #include "setup.hpp"
 
 namespace wave {
@@ -54,6 +55,7 @@ class Results {
   Energies energies_;
   History history_;
   FieldWriter fields_;
+  std::optional<sbx::Series<T>> series_;
   std::vector<std::int64_t> earlier_snapshots_;  ///< The steps of those that were restored.
   Stopwatch since_last_step_;
   std::optional<double> startup_s_;

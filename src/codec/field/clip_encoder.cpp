@@ -18,8 +18,8 @@ constexpr double kMostRoundOff = 0.1;
 constexpr double kMostSpread = 4;  // Of the allowances in one clip.
 
 constexpr double kAim = 0.8;
-/// In one frame the error of the modes in time can pile up, so later attempts do without them. Then a
-/// step of a sixth always holds, and no level of a brick with these squares reaches 2^30.
+/// In one frame the error of the modes in time can pile up, so later attempts do without them. Then
+/// a step of a sixth always holds, and no level of a brick with these squares reaches 2^30.
 constexpr int kAttemptsAlongTime = 2;
 constexpr float kLargestSquares = 0x1p48F;
 constexpr double kFinestStep = 1.0 / 16;
@@ -39,7 +39,8 @@ float cost_of(const float* rows, int count, float scale) {
 /// One attempt at a clip.
 struct ClipEncoder::Pass {
   Pass(int frames, double step, bool use_time)
-      : scale(static_cast<float>(1 / step)), may_use_time(use_time),
+      : scale(static_cast<float>(1 / step)),
+        may_use_time(use_time),
         own(frames * kRow),
         modes(frames * kRow),
         errors(frames) {}
@@ -126,7 +127,7 @@ Tile ClipEncoder::encode_tile(Pass& pass) {
   const Basis& time = axis_of(frames()).folded;
   time.analyse({pass.own.data(), kRow}, {pass.modes.data(), kRow}, kRow);
   Tile tile{pass.may_use_time && cost_of(pass.modes.data(), frames(), pass.scale) <
-            cost_of(pass.own.data(), frames(), pass.scale)};
+                                     cost_of(pass.own.data(), frames(), pass.scale)};
 
   auto& rows = tile.along_time ? pass.modes : pass.own;
   std::array<std::int32_t, kRow> levels{};

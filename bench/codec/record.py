@@ -33,7 +33,7 @@ def shaping(courant: Array) -> Array:
 
 
 def record(run_file: Path, start: int, out: Path) -> None:
-    """Writes four int64 (steps, x, y, z), a codec::Noise on the force for each shell, and fields."""
+    """Writes int64 steps, x, y and z, each shell's codec::Noise on the force, and the fields."""
     keys = tomllib.loads(run_file.read_text())
     dt_s, spacing_m = keys["dt_s"], keys["spacing_m"][0]
     medium = Medium(Medium.of(run_file).speeds[:, :THICKNESS], (spacing_m,) * 3, dt_s)

@@ -47,9 +47,6 @@ struct Order {
   double max_error = std::numeric_limits<double>::infinity();
   /// What the chunk's history may take, at each end.
   std::int64_t memory_bytes = 0;
-  /// Faint groups are otherwise sent by chance, which is faster but puts their error along the
-  /// data.
-  bool white = false;
   /// Holds the rms error, round-off and bad luck included, to 1.1 times the noise's.
   bool strict = false;
 };

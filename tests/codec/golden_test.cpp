@@ -20,8 +20,8 @@ constexpr std::uint64_t kDeliveredChecksum = 4998795329934413141U;
 template <class T>
 std::vector<T> field(int step) {
   const auto waves = Waves(1).at<double>(kTapeExtent, step);
-  std::vector<T> values;
-  for (const double value : waves) values.push_back(static_cast<T>(std::round(value * 0x1p16)));
+  std::vector<T> values(waves.size());
+  std::ranges::transform(waves, values.begin(), [](double x) { return std::round(x * 0x1p16); });
   return values;
 }
 

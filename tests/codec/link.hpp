@@ -98,7 +98,7 @@ struct Link {
   void encode(const std::vector<T>& values, const Request& request, View<T> foreseen = {}) {
     const std::vector noise(kShells, request.noise);
     encode(dense_view<const T>(values, extent),
-           {request.effort, noise, request.max_error, request.memory_bytes, false, request.strict},
+           {request.effort, noise, request.max_error, request.memory_bytes, request.strict},
            foreseen);
   }
   void decode() {

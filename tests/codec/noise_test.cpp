@@ -29,7 +29,8 @@ TEST(Shells, TestNoiseHasTheSizeAndColourOfRealNoise) {
   const Site site{.box = {{}, kBlock}};
   std::vector<double> counts(kShells);
   codec.count(site, counts);
-  const auto values = Waves(1).at<float>(kBlock, 0, 1000);
+  auto values = Waves(1).at<float>(kBlock, 0, 100);
+  std::shuffle(values.begin(), values.end(), std::mt19937(1));  // No shell is faint.
   std::vector<double> roughnesses;
   for (const int shell : {4, 8, 12}) {
     std::vector<double> rms(kShells, 0.003);
@@ -38,10 +39,10 @@ TEST(Shells, TestNoiseHasTheSizeAndColourOfRealNoise) {
     codec.add_noise(site, 1, rms, dense_view<float>(test, kBlock));
     EXPECT_NEAR(mean_square(test) * volume(kBlock) / counts[shell], 1, 0.12);
 
-    std::vector<Noise> noise;
-    for (const double one : rms) noise.push_back({one});
+    std::vector<Noise> noise(kShells, {rms[0]});
+    noise[shell] = {1};
     Link<float> link(kBlock);
-    link.encode(dense_view<const float>(values, kBlock), {.noise = noise, .white = true});
+    link.encode(dense_view<const float>(values, kBlock), {.noise = noise});
     link.decode();
     auto real = link.delivered;
     std::ranges::transform(real, values, real.begin(), std::minus());

@@ -44,7 +44,7 @@ void unpack(base::ByteReader& in, const Geometry& geometry, std::uint64_t key, V
   }
 }
 
-// The readings are tried again at doubling intervals.
+// The readings are tried again at growing intervals.
 constexpr std::int64_t kFirstTrial = 8;
 constexpr std::int64_t kMostStepsToTrial = 512;
 
@@ -61,7 +61,7 @@ struct Tiles {
     if (now == readings) return;
     readings = now;
     coder.forget();
-    tiling = {codec::read_as(geometry, now), now == Readings() ? groups : 1};
+    tiling = {codec::read_as(geometry, now), now == kAsDescribed ? groups : 1};
   }
 
   Geometry geometry;
@@ -94,7 +94,7 @@ struct BlockEncoder<T>::State {
     if (step != std::exchange(next_step, step + 1)) age = next_trial = 0;
     if (!tiles.geometry.unknown || age++ < next_trial) return;
     const auto interval = std::clamp(age, kFirstTrial, kMostStepsToTrial);
-    next_trial = age + interval / 2 + static_cast<std::int64_t>(step_key(seed, step) % interval);
+    next_trial = age + interval + static_cast<std::int64_t>(step_key(seed, step) % interval);
     if (age == 1) return;
     const auto shapes = [](const Noise& noise) { return harm_left(noise) < 0.5; };
     const bool loses = order.noise.size() > 1 && std::ranges::any_of(order.noise, shapes);
@@ -107,7 +107,7 @@ struct BlockEncoder<T>::State {
     try_readings(block, step, order);
     write_readings(tiles.readings, out);
     const Noise white{white_rms(order)};
-    const bool whiten = tiles.readings != Readings() && order.noise.size() > 1;
+    const bool whiten = tiles.readings != kAsDescribed && order.noise.size() > 1;
     if (whiten) order.noise = {&white, 1};
     const auto report =
         tiles.coder.encode(block, step, step_key(seed, step), order, out, delivered);

@@ -24,8 +24,7 @@ void GroupEncoder::charge(const GroupShape& shape, Spacing spacing, double harmf
 
 // At any step, the last two errors still wait for what cancels them, and do the harm of white
 // noise. That is charged in advance, so the history may be lost at any time at no further cost.
-void GroupEncoder::round_shaped(const GroupShape& shape, Spacing spacing, std::uint64_t key,
-                                GroupNotes& notes) {
+void GroupEncoder::round_shaped(const GroupShape& shape, Spacing spacing, GroupNotes& notes) {
   Group& group = work_.group;
   const Noise& noise = step_.noise[shape.shell];
   const auto bytes = packed_bytes(kErrorsRange.width, group.count);
@@ -33,7 +32,7 @@ void GroupEncoder::round_shaped(const GroupShape& shape, Spacing spacing, std::u
   const auto tap = [&](int lag) {
     return static_cast<float>(noise.taps[lag] * size_of(notes.shaped_on[lag]) / size_of(spacing));
   };
-  const float squares = quantise_shaped(group, key, {tap(0), tap(1)});
+  const float squares = quantise_shaped(group, {tap(0), tap(1)});
   const double unpaid = std::max(1 - square(size_of(notes.prepaid) / size_of(spacing)), 0.0);
   const double open = 1 + square(std::abs(noise.taps[1]) + std::sqrt(noise.harm));
   const double harm = harm_left(noise) + unpaid * open;
@@ -96,10 +95,11 @@ bool GroupEncoder::encode(const GroupShape& shape, std::span<const std::uint16_t
     return true;
   }
   if (chance < 1) gather(strips, which, boost_ / chance / unit, group);
+  draw_dither(key, group);
   if (old.shaped) {
-    round_shaped(shape, spacing, key, notes);
+    round_shaped(shape, spacing, notes);
   } else {
-    const double rounding = quantise(group, key);
+    const double rounding = quantise(group);
     const double excess = square(boost_ / chance - 1) * true_squares;
     charge(shape, spacing, excess + rounding * shape.values / group.count,
            excess + rounding + 2 * std::sqrt(excess * rounding));

@@ -24,7 +24,7 @@ struct BlockStep {
   std::array<Noise, kShells> noise;
   Spacings spacings;
   double gain = 0;
-  bool white = false;
+  bool white = false;  ///< Nothing is sent by chance.
   Allocation& allocation;
   base::ByteWriter side;  ///< For all but the ranks.
   RiceEncoder& rice;
@@ -55,7 +55,7 @@ class GroupEncoder {
 
  private:
   void charge(const GroupShape& shape, Spacing spacing, double harmful, double plain);
-  void round_shaped(const GroupShape& shape, Spacing spacing, std::uint64_t key, GroupNotes& notes);
+  void round_shaped(const GroupShape& shape, Spacing spacing, GroupNotes& notes);
   Filter next_filter(const Filter& old, const Noise& noise, bool faint, GroupNotes& notes);
   std::size_t send(const Filter& filter, Spacing spacing, GroupHistory& history);
 

@@ -10,7 +10,6 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "codec/block/dither-inl.hpp"
 #include "codec/block/lanes-inl.hpp"
 
 // Both ends must hold the same bits. So all of this works on each value alone, and fuses alike on
@@ -65,11 +64,10 @@ HWY_INLINE Words join(Group& group, std::ptrdiff_t i, Floats prediction) {
 
 // One pass reads the past, predicts, and moves the filter on.
 template <bool kToRanks, int kOrder = kMaxOrder>
-std::uint32_t run_filter(Group& group, std::uint64_t key, const Past& past, const Filter& filter,
-                         Present& present) {
+std::uint32_t run_filter(Group& group, const Past& past, const Filter& filter, Present& present) {
   if constexpr (kOrder > 0) {
     if (filter.order < kOrder) {
-      return run_filter<kToRanks, kOrder - 1>(group, key, past, filter, present);
+      return run_filter<kToRanks, kOrder - 1>(group, past, filter, present);
     }
   }
   Stage stages[kMaxOrder];
@@ -82,8 +80,7 @@ std::uint32_t run_filter(Group& group, std::uint64_t key, const Past& past, cons
   }
   auto total = hn::Zero(kU);
   for (std::ptrdiff_t i = 0, count = group.count; i < count; i += kN) {
-    const auto offset = kToRanks ? load(&group.dither[i]) : dither(kF, key, i);
-    if constexpr (!kToRanks) store(offset, &group.dither[i]);
+    const auto offset = load(&group.dither[i]);
     Floats old[kMaxOrder];
     Floats prediction[kMaxOrder + 1]{offset};  // By the first m stages.
     SBX_UNROLL for (int m = 0; m < kOrder; ++m) {
@@ -198,12 +195,11 @@ float power_of_two(int exponent) { return std::bit_cast<float>((127 + exponent) 
 }  // namespace
 
 std::uint32_t rank_points(Group& group, const Past& past, const Filter& filter, Present& present) {
-  return HWY_DYNAMIC_DISPATCH(ranks_of_points)(group, 0, past, filter, present);
+  return HWY_DYNAMIC_DISPATCH(ranks_of_points)(group, past, filter, present);
 }
 
-std::uint32_t find_points(Group& group, std::uint64_t key, const Past& past, const Filter& filter,
-                          Present& present) {
-  return HWY_DYNAMIC_DISPATCH(points_of_ranks)(group, key, past, filter, present);
+std::uint32_t find_points(Group& group, const Past& past, const Filter& filter, Present& present) {
+  return HWY_DYNAMIC_DISPATCH(points_of_ranks)(group, past, filter, present);
 }
 
 Steps remember(const Present& present, const Filter& filter, int count, std::byte* packed) {

@@ -74,11 +74,10 @@ struct Present {
   std::array<float, kMaxOrder> largest{};
 };
 
-/// From points to ranks, and the reverse, which also draws the dither of `key`. Both return
+/// From points to ranks, and the reverse. Both return
 /// the points' sum, which shows that both ends predicted alike.
 std::uint32_t rank_points(Group& group, const Past& past, const Filter& filter, Present& present);
-std::uint32_t find_points(Group& group, std::uint64_t key, const Past& past, const Filter& filter,
-                          Present& present);
+std::uint32_t find_points(Group& group, const Past& past, const Filter& filter, Present& present);
 
 /// Packs `present` into `filter.bytes(count)`, and unpacks it a step later. `rescale` is the
 /// lattice's old spacing over its new one.

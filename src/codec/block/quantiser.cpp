@@ -47,7 +47,7 @@ float gather_strips(const W* strips, std::span<const std::uint16_t> which, doubl
 }
 
 template <bool kShaped>
-float round_values(Group& group, std::uint64_t key, std::array<float, 2> taps) {
+float round_values(Group& group, std::array<float, 2> taps) {
   const float newer = taps[0] / kErrorGain;
   const float older = taps[1] / kErrorGain;
   const bool split = group.split;
@@ -58,8 +58,7 @@ float round_values(Group& group, std::uint64_t key, std::array<float, 2> taps) {
     // value that stands still would be rounded the same way in every step.
     const auto whole = nearest(load(&group.values[i]));
     const auto value = load(&group.values[i]) - whole;
-    const auto offset = dither(kF, key, i);
-    store(offset, &group.dither[i]);
+    const auto offset = load(&group.dither[i]);
     auto push = offset;
     auto last = hn::Zero(kI);
     if constexpr (kShaped) {
@@ -103,6 +102,13 @@ void scatter_strips(const Group& group, double scale, std::span<const std::uint1
 
 }  // namespace
 
+void fill_dither(std::uint64_t key, Group& group) {
+#pragma GCC unroll 4
+  for (std::ptrdiff_t i = 0, count = group.count; i < count; i += kN) {
+    store(dither(kF, key, i), &group.dither[i]);
+  }
+}
+
 SBX_INSTANTIATE_BOTH(gather_strips);
 SBX_INSTANTIATE_BOTH(scatter_strips);
 constexpr auto& round_plainly = round_values<false>;
@@ -116,6 +122,7 @@ namespace sbx::codec {
 
 SBX_EXPORT_BOTH(gather_strips);
 SBX_EXPORT_BOTH(scatter_strips);
+HWY_EXPORT(fill_dither);
 HWY_EXPORT(round_plainly);
 HWY_EXPORT(round_shaped);
 
@@ -124,12 +131,12 @@ float gather(const W* strips, std::span<const std::uint16_t> which, double scale
   return SBX_DISPATCH_FOR(W, gather_strips)(strips, which, scale, group);
 }
 
-float quantise(Group& group, std::uint64_t key) {
-  return HWY_DYNAMIC_DISPATCH(round_plainly)(group, key, {});
-}
+void draw_dither(std::uint64_t key, Group& group) { HWY_DYNAMIC_DISPATCH(fill_dither)(key, group); }
 
-float quantise_shaped(Group& group, std::uint64_t key, std::array<float, 2> taps) {
-  return HWY_DYNAMIC_DISPATCH(round_shaped)(group, key, taps);
+float quantise(Group& group) { return HWY_DYNAMIC_DISPATCH(round_plainly)(group, {}); }
+
+float quantise_shaped(Group& group, std::array<float, 2> taps) {
+  return HWY_DYNAMIC_DISPATCH(round_shaped)(group, taps);
 }
 
 template <class W>

@@ -30,11 +30,13 @@ inline constexpr Range kErrorsRange{0, 2 * kErrorBits};
 template <class W>
 float gather(const W* strips, std::span<const std::uint16_t> which, double scale, Group& group);
 
-/// Rounds with dither, and returns the sum of the squared errors.
-float quantise(Group& group, std::uint64_t key);
+void draw_dither(std::uint64_t key, Group& group);
+
+/// Rounds with the dither, and returns the sum of the squared errors.
+float quantise(Group& group);
 
 /// The same, but it first adds the last two errors, times `taps`. It moves `group.errors` on.
-float quantise_shaped(Group& group, std::uint64_t key, std::array<float, 2> taps);
+float quantise_shaped(Group& group, std::array<float, 2> taps);
 
 /// Writes the points less their dither, times `scale`.
 template <class W>

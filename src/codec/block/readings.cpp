@@ -23,7 +23,7 @@ bool spectral(Reading reading) {
 
 // No transpose comes after the last of an FFT's three passes.
 bool possible(const Readings& readings, const Geometry& geometry) {
-  if (!geometry.unknown) return readings == Readings();
+  if (!geometry.unknown) return readings == kAsDescribed;
   return readings[0] != Reading::complex && readings[1] != Reading::complex &&
          (readings[2] != Reading::complex || geometry.extent[2] % 2 == 0) &&
          !std::ranges::all_of(readings, spectral);
@@ -74,7 +74,7 @@ Readings best_readings(View<const T> block, const Geometry& geometry, double noi
                        const Readings& present, double handicap_bits) {
   const auto cost = [&](const Readings& readings) {
     return bits_for(block, read_as(geometry, readings), noise_rms) +
-           (readings == Readings() ? 0 : handicap_bits);
+           (readings == kAsDescribed ? 0 : handicap_bits);
   };
   const double to_beat = cost(present) - kBitsToChange;
   Readings best = present;

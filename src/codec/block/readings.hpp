@@ -18,8 +18,10 @@ enum class Reading : std::uint8_t {
   complex,        ///< Spatial, along axis 2.
 };
 
-/// Value-initialised, they leave a geometry as it is.
 using Readings = std::array<Reading, 3>;
+
+/// They leave a geometry as it is.
+inline constexpr Readings kAsDescribed{};
 
 Geometry read_as(Geometry geometry, const Readings& readings);
 

@@ -51,8 +51,8 @@ void TileDecoder<T>::decode_tile(std::size_t index, bool revised, View<T> values
     const Spacing spacing = spacings_.of(shape.groups[group].shell, history.filter.shaped);
     const Filter filter = revised ? read_filter(job.side, history.filter) : history.filter;
     recall(history, spacing, pass, work);
-    const auto sum =
-        find_points(work.group, derive_key(key, group), work.past, filter, work.present);
+    draw_dither(derive_key(key, group), work.group);
+    const auto sum = find_points(work.group, work.past, filter, work.present);
     job.digest = derive_key(job.digest, sum);
     scatter(work.group, size_of(spacing) * job.gain, which, space.strips.data());
     remember(filter, spacing, work, pass, history);
@@ -112,15 +112,14 @@ void add_rounding_noise(const Tiling& tiling, std::span<const double> rms, std::
   const double largest = std::ranges::max(rms);
   if (!(largest > 0)) return;
   Group& group = Workspace::of_thread().group;
-  group.values.fill(0);
-  group.split = false;
+  group.points.fill(0);
   for (const auto& [box, shape] : tiling.tiles) {
     const TileLayout& layout = *shape->layout;
     auto& space = TileSpace<float>::of_thread(layout);
     for (std::size_t index = 0; index < shape->groups.size(); ++index) {
       const auto which = shape->strips_of(index);
       group.count = static_cast<int>(which.size()) * kLanes;
-      quantise(group, key = derive_key(key, 0));
+      draw_dither(key = derive_key(key, 0), group);
       scatter(group, rms[shape->groups[index].shell] / largest, which, space.strips.data());
     }
     restore_means(*shape, std::vector<float>(shape->means()), space.strips.data());

@@ -217,7 +217,7 @@ std::optional<Report> TileEncoder<T>::encode(View<const T> block, std::uint64_t 
   allocation_.begin_step(std::max<std::int64_t>(order.memory_bytes - notes_bytes, 0));
 
   auto& [side, rice] = Buffers::of_thread();
-  const bool white = order.white || (order.strict && values < kLeastToGamble);
+  const bool white = order.strict && values < kLeastToGamble;
   Job job{{noise, spacings, spacings.gain(key), white, allocation_, base::ByteWriter(side), rice},
           key,
           order.strict};

@@ -17,42 +17,20 @@ HWY_BEFORE_NAMESPACE();
 namespace sbx::codec::HWY_NAMESPACE {
 namespace {
 
-// Of the tile's rows in the client's array, which the hardware's prefetcher takes to be unrelated.
-constexpr std::int64_t kBytesAhead = 2048;
+// The hardware's prefetcher takes the rows of a client's array to be unrelated. So each row asks
+// for its like in a plane that is this far on.
+constexpr std::int64_t kValuesAhead = 512;
 
-// Walks some rows ahead of a copy.
 template <class T>
-class Prefetcher {
- public:
-  explicit Prefetcher(View<T> tile) : tile_(tile), row_(tile.data) {
-    for (std::int64_t bytes = 0; bytes < kBytesAhead; bytes += tile.extent[2] * sizeof(T)) next();
-  }
+std::int64_t stride_ahead(View<T> tile) {
+  return tile.stride[0] * (1 + kValuesAhead / (tile.extent[1] * tile.extent[2]));
+}
 
-  HWY_INLINE void next() {
-    if (i_ == tile_.extent[0]) return;
-    prefetch_bytes(row_, tile_.extent[2] * sizeof(T));
-    if (++j_ < tile_.extent[1]) {
-      row_ += tile_.stride[1];
-    } else if (j_ = 0; ++i_ < tile_.extent[0]) {
-      row_ = tile_.row(i_, 0);
-    }
-  }
-
- private:
-  View<T> tile_;
-  T* row_;
-  std::int64_t i_ = 0;
-  std::int64_t j_ = 0;
-};
-
-// The first `count` lanes, and zeros. It reads nothing from `end` on.
-template <class D, class T>
-HWY_INLINE auto load_some(D d, const T* from, std::ptrdiff_t count, const T* end) {
-  constexpr std::ptrdiff_t kStep = hn::MaxLanes(D());
-  if (end - from >= kStep) return hn::IfThenElseZero(hn::FirstN(d, count), hn::LoadU(d, from));
-  T lanes[kStep]{};
-  std::copy_n(from, count, lanes);
-  return hn::LoadU(d, lanes);
+// The address need not exist.
+template <class T>
+HWY_INLINE void prefetch(const T* row, std::int64_t offset) {
+  const auto address = reinterpret_cast<std::uintptr_t>(row) + offset * sizeof(T);
+  __builtin_prefetch(reinterpret_cast<const void*>(address));  // NOLINT(performance-no-int-to-ptr)
 }
 
 template <class T, class W>
@@ -61,56 +39,69 @@ Moments load_values(View<const T> tile, double gain, const TileLayout& layout, W
   const Tag<Wide> wide;
   const hn::Rebind<T, Tag<Wide>> from;
   const hn::Rebind<W, Tag<Wide>> to;
-  constexpr auto kStep = kWidth<Wide>;
-  const std::ptrdiff_t length = layout.extent[2];
-  const std::ptrdiff_t padded = round_up(layout.extent[2], kLanes);
-  const T* end = tile.row(tile.extent[0] - 1, tile.extent[1] - 1) + length;
+  const auto scale = all(static_cast<Wide>(gain));
+  const auto [planes, rows, length] = tile.extent;
+  const auto whole = length / kLanes * kLanes;
+  const auto ahead = stride_ahead(tile);
+  const T* end = tile.row(planes - 1, rows - 1) + length;
   Sum<decltype(to)> sum;
   Sum<decltype(to)> squares;
-  Prefetcher ahead(tile);
-  for (int i = 0; i < layout.extent[0]; ++i) {
-    for (int j = 0; j < layout.extent[1]; ++j) {
-      ahead.next();
-      const T* row = tile.row(i, j);
-      W* out = values + i * layout.plane + j * layout.pitch;
-      for (std::ptrdiff_t k = 0; k < padded; k += kStep) {
-        const auto given = k + kStep <= length ? hn::LoadU(from, row + k)
-                           : k < length        ? load_some(from, row + k, length - k, end)
-                                               : hn::Zero(from);
-        const auto scaled = converted(to, converted(wide, given) * all(static_cast<Wide>(gain)));
-        sum.add(scaled);
-        squares.add_product(scaled, scaled);
-        hn::Store(scaled, to, out + k);
+  const auto copy = [&](const T* in, std::int64_t count, W* out) HWY_ATTR {
+    SBX_UNROLL for (std::int64_t lane = 0; lane < kLanes; lane += kWidth<Wide>) {
+      const auto inside = hn::FirstN(from, std::max<std::int64_t>(count - lane, 0));
+      const auto all_lanes = hn::LoadU(from, in + lane);
+      const auto given = count == kLanes ? all_lanes : hn::IfThenElseZero(inside, all_lanes);
+      const auto scaled = converted(to, converted(wide, given) * scale);
+      sum.add(scaled);
+      squares.add_product(scaled, scaled);
+      hn::Store(scaled, to, out + lane);
+    }
+  };
+  T last[kLanes]{};  // A copy of a row's end, where a strip would reach past the tile's.
+  for (std::int64_t i = 0; i < planes; ++i) {
+    const T* row = tile.row(i, 0);
+    W* out = values + i * layout.plane;
+    for (std::int64_t j = 0, pitch = layout.pitch; j < rows; ++j, out += pitch) {
+      for (std::int64_t k = 0; k < whole; k += kLanes) {
+        prefetch(row, ahead + k);
+        copy(row + k, kLanes, out + k);
       }
+      prefetch(row, ahead + length - 1);
+      if (whole < length) {
+        prefetch(row, ahead + whole);
+        const bool fits = end - row >= whole + kLanes;
+        if (!fits) std::copy(row + whole, row + length, last);
+        copy(fits ? row + whole : last, length % kLanes, out + whole);
+      }
+      if (j + 1 < rows) row += tile.stride[1];
     }
   }
   return {sum.total(), squares.total()};
 }
 
-template <class T, class W>
+// With the widest vectors that fit a row. Its last one overlaps the one before.
+template <class T, class W, class D = Tag<std::common_type_t<T, W>>>
 void store_values(const W* values, const TileLayout& layout, double gain, View<T> tile) {
-  using Wide = std::common_type_t<T, W>;
-  const Tag<Wide> wide;
-  const hn::Rebind<W, Tag<Wide>> from;
-  const hn::Rebind<T, Tag<Wide>> to;
-  constexpr auto kStep = kWidth<Wide>;
-  const auto scale = static_cast<Wide>(1 / gain);
-  const std::ptrdiff_t length = layout.extent[2];
-  Prefetcher ahead(tile);
-  for (int i = 0; i < layout.extent[0]; ++i) {
-    for (int j = 0; j < layout.extent[1]; ++j) {
-      ahead.next();
-      const W* in = values + i * layout.plane + j * layout.pitch;
+  constexpr std::int64_t kStep = hn::MaxLanes(D());
+  const auto [planes, rows, length] = tile.extent;
+  if constexpr (kStep > 1) {
+    if (length < kStep) return store_values<T, W, hn::Half<D>>(values, layout, gain, tile);
+  }
+  const hn::Rebind<W, D> from;
+  const hn::Rebind<T, D> to;
+  const auto scale = hn::Set(D(), static_cast<hn::TFromD<D>>(1 / gain));
+  const auto ahead = stride_ahead(tile);
+  const auto last = length - kStep;
+  for (std::int64_t i = 0; i < planes; ++i) {
+    for (std::int64_t j = 0, pitch = layout.pitch; j < rows; ++j) {
+      const W* in = values + i * layout.plane + j * pitch;
       T* row = tile.row(i, j);
-      if (length < kStep) {
-        for (std::ptrdiff_t k = 0; k < length; ++k) row[k] = static_cast<T>(in[k] * scale);
-        continue;
+      for (std::int64_t next = 0; next < length; next += kStep) {
+        const auto k = std::min(next, last);
+        prefetch(row, ahead + k);
+        hn::StoreU(converted(to, converted(D(), hn::LoadU(from, in + k)) * scale), to, row + k);
       }
-      for (std::ptrdiff_t next = 0; next < length; next += kStep) {
-        const auto k = std::min(next, length - kStep);
-        const auto scaled = converted(wide, hn::LoadU(from, in + k)) * all(scale);
-        hn::StoreU(converted(to, scaled), to, row + k);
-      }
+      prefetch(row, ahead + length - 1);
     }
   }
 }

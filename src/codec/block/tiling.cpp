@@ -1,6 +1,7 @@
 #include "codec/block/tiling.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <numbers>
 #include <numeric>
@@ -88,19 +89,17 @@ std::vector<Mode> modes_along(const Axis& axis, const Cut& cut) {
   return modes;
 }
 
-// A row or a strip.
-struct Item {
-  int band = 0;
-  double k2 = 0;
-  int index = 0;
-};
+// Rows and strips are sorted by band, then by wavenumber, up and down in turn so that no group
+// joins two extremes. The key ends with the item's index.
+constexpr int kIndexBits = 24;
 
-// By band, then by wavenumber, up and down in turn so that no group joins two extremes.
-void sort(std::vector<Item>& items) {
-  std::ranges::sort(items, {}, [](const Item& item) {
-    return std::tuple(item.band, item.band % 2 == 0 ? item.k2 : -item.k2, item.index);
-  });
+std::uint64_t sort_key(int band, double k2, int index) {
+  const auto size = std::bit_cast<std::uint32_t>(static_cast<float>(k2)) >> 4;
+  const std::uint64_t place = (band % 2 == 0 ? size : ~size) & 0xfffffff;
+  return (static_cast<std::uint64_t>(band) << 28 | place) << kIndexBits | index;
 }
+
+int index_of(std::uint64_t key) { return static_cast<int>(key % (1 << kIndexBits)); }
 
 std::shared_ptr<const Cosines> cosines_of(std::span<const Mode> modes, int parts) {
   std::vector<double> weights;
@@ -124,20 +123,20 @@ TileLayout lay_out(const Geometry& geometry, const Modes3& modes, int row_length
   if (layout.pitch % (8 * kLanes) == 0) layout.pitch += kLanes;
   layout.plane = layout.pitch * layout.extent[1] | kLanes;
 
-  std::vector<Item> rows;
+  std::vector<std::uint64_t> rows;
   for (int i = 0; i < layout.extent[0]; ++i) {
     for (int j = 0; j < layout.extent[1]; ++j) {
       for (int k = 0; k < layout.extent[2]; k += row_length) {
-        const double along = modes[2][k + row_length / 2].k2 - modes[2][row_length / 2].k2;
-        rows.push_back({static_cast<int>(modes[0][i].band + modes[1][j].band),
-                        modes[0][i].k2 + modes[1][j].k2 + along,
-                        i * layout.plane + j * layout.pitch + k});
+        const double along = layout.extent[2] > row_length ? modes[2][k + row_length / 2].k2 : 0;
+        rows.push_back(sort_key(static_cast<int>(modes[0][i].band + modes[1][j].band),
+                                modes[0][i].k2 + modes[1][j].k2 + along,
+                                i * layout.plane + j * layout.pitch + k));
       }
     }
   }
-  sort(rows);
+  std::ranges::sort(rows);
   layout.rows.resize(round_up(static_cast<int>(rows.size()), kLanes), layout.empty_row());
-  std::ranges::transform(rows, layout.rows.begin(), &Item::index);
+  std::ranges::transform(rows, layout.rows.begin(), index_of);
   return layout;
 }
 
@@ -238,20 +237,21 @@ TileShape make_shape(const std::shared_ptr<const TileLayout>& layout, const Mode
   for (const auto& axis : modes)
     shape.largest_weight *= std::ranges::max(axis, {}, &Mode::weight).weight;
   const auto strips = count_strips(rows, modes[2], layout->row_length);
-  std::vector<Item> items;
-  for (const Census& census : strips) {
-    items.push_back({static_cast<int>(std::round(census.band / census.values)),
-                     census.k2 / census.values, static_cast<int>(items.size())});
+  std::vector<std::uint64_t> items(strips.size());
+  for (int i = 0; i < std::ssize(strips); ++i) {
+    const Census& census = strips[i];
+    items[i] = sort_key(static_cast<int>(std::lrint(census.band / census.values)),
+                        census.k2 / census.values, i);
   }
-  sort(items);
+  std::ranges::sort(items);
 
   SBX_ASSERT(layout->strips() <= UINT16_MAX);
   shape.strips.resize(round_up(layout->strips(), kGroupGranule / kLanes), layout->strips());
-  std::ranges::transform(items, shape.strips.begin(), &Item::index);
+  std::ranges::transform(items, shape.strips.begin(), index_of);
   for (std::size_t first = 0; first < items.size(); first += kGroupStrips) {
     Census census;
     for (auto i = first; i < std::min(first + kGroupStrips, items.size()); ++i) {
-      census.add(strips[items[i].index]);
+      census.add(strips[index_of(items[i])]);
     }
     const double shell = std::min(std::sqrt(census.k2 / census.values) / kShellWidth, shells - 1.0);
     shape.groups.push_back({static_cast<float>(census.values),

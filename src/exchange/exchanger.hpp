@@ -7,7 +7,6 @@
 #include <compare>
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -47,9 +46,7 @@ struct Coding {
   bool whole_blocks = false;
   int whole_axis = -1;  ///< No chunk is cut along this axis.
   bool adds = false;    ///< What arrives is added to `to`.
-  /// Shown each chunk of `send`, own ones too, with the very values that its receiver gets. It is
-  /// called once in each exchange, while they are in the cache, and must not wait.
-  std::function<void(const codec::Site&, View<const T> delivered)> on_sent{};
+};
 };
 
 /// Plans are numbered from 0 in the order of `plan`. A number stays valid after its `Plan` is gone.

@@ -26,7 +26,7 @@ template <class T>
 std::unique_ptr<Coders> coders_of(Coding<T> coding) {
   if (imposed_codec<T>()) coding.codec = imposed_codec<T>();
   if (!coding.codec) coding.codec = std::make_shared<codec::BlockCodec<T>>();
-  return Coders::make(std::move(coding));
+  return Coders::make(std::move(coding.codec));
 }
 
 template std::shared_ptr<codec::Codec<float>>& imposed_codec();

@@ -285,35 +285,16 @@ TEST(Exchange, AStreamSendsEachBlockAsItIsReleased) {
   }
 }
 
-TEST(Exchange, AddsWhatTheSenderWasShown) {
+TEST(Exchange, CanAddWhatArrives) {
   const Slabs slabs({20, 12, 11'000});
-  for (const Compress compress : {Compress::automatic, Compress::always, Compress::off}) {
+  for (const Compress compress : {Compress::lossless, Compress::always, Compress::off}) {
     Exchanger exchanger(MPI_COMM_WORLD, {.compress = compress});
-    std::vector<double> shown(volume(slabs.from.extent));
-    const auto keep = [&](const codec::Site& site, View<const double> values) {
-      Box box = site.box;
-      box.origin[0] -= slabs.from.origin[0];
-      const auto place =
-          View<double>{shown.data(), slabs.from.extent, dense_strides(slabs.from.extent)}.part(box);
-      for (std::int64_t i = 0; i < box.extent[0]; ++i) {
-        for (std::int64_t j = 0; j < box.extent[1]; ++j) {
-          std::copy_n(values.row(i, j), box.extent[2], place.row(i, j));
-        }
-      }
-    };
-    auto plan = exchanger.plan<double>(slabs.layout, {.adds = true, .on_sent = keep});
-    auto exact = exchanger.plan<double>(slabs.layout);
-    for (int step = 0; step < 4; ++step) {
-      allow(exchanger, {}, step < 3 ? kNoise : 0);
-      add_test_noise(exchanger, {}, step > 1 ? kNoise : 0);
-      const Step in(exchanger);
-      std::vector<double> sums(volume(slabs.to.extent), 3);
-      std::vector<double> expected(sums.size());
-      plan.exchange(wave<double>(slabs.from, step), sums);
-      exact.exchange(shown, expected);
-      for (double& value : expected) value += 3;
-      EXPECT_TRUE(sums == expected);
-    }
+    auto plan = exchanger.plan<double>(slabs.layout, {.adds = true});
+    std::vector<double> sums(volume(slabs.to.extent), 3);
+    plan.exchange(wave<double>(slabs.from, 0), sums);
+    auto expected = wave<double>(slabs.to, 0);
+    for (double& value : expected) value += 3;
+    EXPECT_TRUE(sums == expected);
   }
 }
 

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "codec/coder.hpp"
-#include "exchange/exchanger.hpp"
+#include "sbx/plan.hpp"
 
 namespace sbx::exchange {
 
@@ -26,25 +26,21 @@ struct Piece {
 class Coders {
  public:
   template <class T>
-  static std::unique_ptr<Coders> make(Coding<T> coding);
+  static std::unique_ptr<Coders> make(std::shared_ptr<codec::Codec<T>> codec);
 
   Coders() = default;
   Coders(const Coders&) = delete;
   Coders& operator=(const Coders&) = delete;
   virtual ~Coders() = default;
 
-  // These are the codec's own, on the piece's block of `array`. `delivered` is dense, or null.
+  // These are the codec's own, on the piece's block of `array`.
   [[nodiscard]] virtual std::size_t groups() const = 0;
   virtual void count(const codec::Site& site, std::span<double> values) const = 0;
   virtual std::optional<double> encode(const Piece& piece, const std::byte* array,
                                        const codec::Order& order, std::span<double> squared_errors,
-                                       std::vector<std::byte>& payload, std::byte* delivered) = 0;
+                                       std::vector<std::byte>& payload) = 0;
   virtual void decode(const Piece& piece, std::span<const std::byte> payload, std::byte* array) = 0;
   virtual void add_noise(const Piece& piece, std::span<const double> rms, std::byte* array) = 0;
-
-  /// See `Coding::on_sent`.
-  [[nodiscard]] virtual bool watched() const = 0;
-  virtual void on_sent(const Piece& piece, const std::byte* array) = 0;
 
   /// Frees every coder, with its history.
   virtual void forget() = 0;

@@ -128,54 +128,27 @@ Piece Framer::piece_of(const Side& side, std::size_t slot, std::size_t use) cons
 Buffer Framer::pack(std::size_t slot) {
   SBX_ASSERT(ready(slot));
   const Chunk& chunk = sent_.chunks[slot];
-  const std::size_t raw_bytes = chunk.values() * value_bytes();
-  const bool wants_copy = account_->holdings.coders->watched() && treatment_.may_lose();
-  Buffer lossy = wants_copy ? context_->buffers.take(raw_bytes) : Buffer();
-  Buffer message;
-  {
-    const Working working(context_->meter, chunk.route);
-    const auto bound_rms =
-        treatment_.encode(piece_of(sent_, slot, treatment_.coders()), chunk.route, from_,
-                          wants_copy ? lossy.data() : nullptr);
-    message =
-        context_->buffers.take(kHeaderBytes + (bound_rms ? context_->scratch.size() : raw_bytes));
-    std::byte* payload = message.data() + kHeaderBytes;
-    if (bound_rms) {
-      std::ranges::copy(context_->scratch, payload);
-    } else {
-      copy_block(from_, chunk.block, payload, dense(chunk.block), value_bytes());
-      lossy.clear();
-    }
-    record(sent_, slot, seal(message, identity_of(sent_, slot), bound_rms), from_, chunk.block);
-    if (chunk.route == Route::far) count_traffic(0, std::ssize(message));
+  const Working working(context_->meter, chunk.route);
+  const auto bound_rms =
+      treatment_.encode(piece_of(sent_, slot, treatment_.coders()), chunk.route, from_);
+  const std::size_t payload_bytes =
+      bound_rms ? context_->scratch.size() : chunk.values() * value_bytes();
+  Buffer message = context_->buffers.take(kHeaderBytes + payload_bytes);
+  std::byte* payload = message.data() + kHeaderBytes;
+  if (bound_rms) {
+    std::ranges::copy(context_->scratch, payload);
+  } else {
+    copy_block(from_, chunk.block, payload, dense(chunk.block), value_bytes());
   }
-  show_sent(slot, lossy);
+  record(sent_, slot, seal(message, identity_of(sent_, slot), bound_rms), from_, chunk.block);
+  if (chunk.route == Route::far) count_traffic(0, std::ssize(message));
   return message;
 }
 
 const std::byte* Framer::lend(std::size_t slot) {
   const Block& block = sent_.chunks[slot].block;
   record(sent_, slot, from_, block);
-  Buffer exact;
-  show_sent(slot, exact);
   return from_ + block.offset * value_bytes();
-}
-
-void Framer::show_sent(std::size_t slot, Buffer& lossy) {
-  Coders& coders = *account_->holdings.coders;
-  if (!coders.watched()) return;
-  const Working working(context_->meter, Route::self);
-  const Chunk& chunk = sent_.chunks[slot];
-  const auto test_rms = treatment_.test_rms(chunk.route);
-  if (!test_rms.empty() && lossy.empty()) {
-    lossy.resize(chunk.values() * value_bytes());
-    copy_block(from_, chunk.block, lossy.data(), dense(chunk.block), value_bytes());
-  }
-  Piece piece = piece_of(sent_, slot, treatment_.use());
-  if (!lossy.empty()) piece.block = dense(chunk.block);
-  if (!test_rms.empty()) coders.add_noise(piece, test_rms, lossy.data());
-  coders.on_sent(piece, lossy.empty() ? from_ : lossy.data());
-  if (lossy.capacity() > 0) context_->buffers.give(std::move(lossy));
 }
 
 void Framer::count_traffic(std::int64_t bytes_raw, std::int64_t bytes_sent) {
@@ -237,8 +210,6 @@ void Framer::deliver(std::size_t slot, std::byte* array, const Block& block) {
 }
 
 void Framer::keep(std::size_t slot) {
-  Buffer exact;
-  show_sent(slot, exact);
   const Chunk& chunk = sent_.chunks[slot];
   const Working working(context_->meter, chunk.route);
   const auto first = std::ranges::lower_bound(received_.chunks, chunk.block.peer, {},

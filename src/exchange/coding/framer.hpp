@@ -92,8 +92,6 @@ class Framer {
   void cut_chunks(int whole_axis);
   [[nodiscard]] Identity identity_of(const Side& side, std::size_t slot) const;
   [[nodiscard]] Piece piece_of(const Side& side, std::size_t slot, std::size_t use) const;
-  /// Calls `Coding::on_sent`. `lossy` is the dense chunk as it was coded, or empty if it is exact.
-  void show_sent(std::size_t slot, Buffer& lossy);
   /// The chunk's values are in `block` of `array`: in `to`, or staged to be added to it.
   void deliver(std::size_t slot, std::byte* array, const Block& block);
   /// `frame` holds `block` of `array`.

@@ -54,8 +54,7 @@ std::vector<codec::Noise> Treatment::coarse_noise(const Block& block,
   return std::vector<codec::Noise>(std::isnormal(rms) ? uncharged_.size() : 0, {rms});
 }
 
-std::optional<double> Treatment::encode(const Piece& piece, Route route, const std::byte* array,
-                                        std::byte* delivered) {
+std::optional<double> Treatment::encode(const Piece& piece, Route route, const std::byte* array) {
   if (!context_->codes(route)) return std::nullopt;
   const auto coarse = coarse_ ? coarse_noise(piece.block, array) : std::vector<codec::Noise>();
   const auto effort = time_budget_.afford(coarse.empty() ? effort_ : Effort::quick);
@@ -74,7 +73,7 @@ std::optional<double> Treatment::encode(const Piece& piece, Route route, const s
     Buffer& payload = context_->scratch;
     payload.clear();
     bound_rms = account_->holdings.coders->encode(
-        piece, array, order, lossy() ? use_->squared_errors : uncharged_, payload, delivered);
+        piece, array, order, lossy() ? use_->squared_errors : uncharged_, payload);
     SBX_ASSERT(!bound_rms || std::ssize(payload) <= 1 + values * account_->census.value_bytes);
     SBX_ASSERT(effort != Effort::lossless || bound_rms.value_or(0) == 0);
   }

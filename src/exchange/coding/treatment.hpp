@@ -25,14 +25,12 @@ class Treatment {
   [[nodiscard]] std::size_t use() const { return index_; }
   /// Whose coders serve. Exact exchanges keep no history, so they all share one set.
   [[nodiscard]] std::size_t coders() const;
-  [[nodiscard]] bool may_lose() const { return lossy() || coarse_; }
   /// Empty for none.
   [[nodiscard]] std::span<const double> test_rms(Route route) const;
 
   /// Leaves the payload in the context's scratch buffer, and returns its declared bound. Nothing
-  /// means that the chunk is to go raw. See `Coders::encode` for `delivered`.
-  std::optional<double> encode(const Piece& piece, Route route, const std::byte* array,
-                               std::byte* delivered);
+  /// means that the chunk is to go raw.
+  std::optional<double> encode(const Piece& piece, Route route, const std::byte* array);
 
  private:
   [[nodiscard]] bool lossy() const { return use_ != nullptr && !use_->noise.empty(); }

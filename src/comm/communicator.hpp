@@ -107,9 +107,11 @@ class Communicator {
   [[nodiscard]] std::map<int, std::vector<T>> deliver(const std::map<int, std::vector<T>>& lists,
                                                       int tag) const {
     std::vector<int> receivers;
+    receivers.reserve(lists.size());
     for (const auto& [peer, list] : lists) receivers.push_back(peer);
     const int senders = count_senders(receivers);
     std::vector<Request> sends;
+    sends.reserve(lists.size());
     for (const auto& [peer, list] : lists)
       sends.push_back(send(std::as_bytes(std::span(list)), peer, tag));
     std::map<int, std::vector<T>> delivered;

@@ -23,7 +23,8 @@ class Exchanger::Impl {
       : planner(comm, options), context(planner.context()), takeover(Takeover::find(planner)) {}
 
   /// Returns the operator that all ranks agree on, or nothing if the plans stay apart.
-  std::optional<LineOperator> pair(Pipeline& out, Pipeline& back, const LineOperator& between) {
+  std::optional<LineOperator> pair(Pipeline& out, Pipeline& back,
+                                   const LineOperator& between) const {
     const bool free = &out != &back && out.fresh() && back.fresh() && !out.framer().paired() &&
                       !back.framer().paired();
     context.comm.refuse_together(
@@ -64,8 +65,8 @@ template <class T>
 Plan<T> Exchanger::plan(const Layout& layout, const Coding<T>& coding) {
   const base::DefaultArithmetic arithmetic;
   Blueprint blueprint{agree_on(impl_->context.comm, layout, sizeof(T)), sizeof(T),
-                      coding.whole_blocks, coding.whole_axis, coding.adds};
-  return Plan<T>(impl_->planner.plan(std::move(blueprint), coders_of(coding)));
+                      coding.whole_blocks, coding.adds};
+  return Plan<T>(impl_->planner.plan(std::move(blueprint), coders_of(coding.codec)));
 }
 
 template <class T>
@@ -84,8 +85,7 @@ void Exchanger::pair(Plan<T>& out, Plan<T>& back, const LineOperator& between) {
     return axes;
   };
   Framer& framer = out.pipeline_->framer();
-  framer.account().holdings.coders =
-      coders_of(Coding<T>{std::make_shared<codec::BlockCodec<T>>(describe)});
+  framer.account().holdings.coders = coders_of<T>(std::make_shared<codec::BlockCodec<T>>(describe));
   framer.take_census();
 }
 

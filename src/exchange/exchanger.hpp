@@ -44,9 +44,7 @@ struct Coding {
   std::shared_ptr<codec::Codec<T>> codec{};  ///< Null: the codec for blocks of unknown use.
   /// Makes each block one chunk, which should then have at most `kMostChunkValues`.
   bool whole_blocks = false;
-  int whole_axis = -1;  ///< No chunk is cut along this axis.
-  bool adds = false;    ///< What arrives is added to `to`.
-};
+  bool adds = false;  ///< What arrives is added to `to`.
 };
 
 /// Plans are numbered from 0 in the order of `plan`. A number stays valid after its `Plan` is gone.

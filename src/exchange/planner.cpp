@@ -23,16 +23,16 @@ std::shared_ptr<codec::Codec<T>>& imposed_codec() {
 }
 
 template <class T>
-std::unique_ptr<Coders> coders_of(Coding<T> coding) {
-  if (imposed_codec<T>()) coding.codec = imposed_codec<T>();
-  if (!coding.codec) coding.codec = std::make_shared<codec::BlockCodec<T>>();
-  return Coders::make(std::move(coding.codec));
+std::unique_ptr<Coders> coders_of(std::shared_ptr<codec::Codec<T>> codec) {
+  if (imposed_codec<T>()) codec = imposed_codec<T>();
+  if (!codec) codec = std::make_shared<codec::BlockCodec<T>>();
+  return Coders::make(std::move(codec));
 }
 
 template std::shared_ptr<codec::Codec<float>>& imposed_codec();
 template std::shared_ptr<codec::Codec<double>>& imposed_codec();
-template std::unique_ptr<Coders> coders_of(Coding<float>);
-template std::unique_ptr<Coders> coders_of(Coding<double>);
+template std::unique_ptr<Coders> coders_of(std::shared_ptr<codec::Codec<float>>);
+template std::unique_ptr<Coders> coders_of(std::shared_ptr<codec::Codec<double>>);
 
 Planner::Planner(MPI_Comm comm, const Options& options)
     : context_(std::make_shared<Context>(comm, options)) {}

@@ -16,8 +16,9 @@ namespace sbx::exchange {
 template <class T>
 std::shared_ptr<codec::Codec<T>>& imposed_codec();
 
+/// Null stands for the codec for blocks of unknown use.
 template <class T>
-std::unique_ptr<Coders> coders_of(Coding<T> coding);
+std::unique_ptr<Coders> coders_of(std::shared_ptr<codec::Codec<T>> codec);
 
 class Planner {
  public:

@@ -12,7 +12,7 @@ GRID = (24, 25, 26)
 comm = MPI.COMM_WORLD
 fft = PFFT(comm, GRID, dtype=np.float32, planner_effort="FFTW_ESTIMATE")
 cells, modes = fft.local_slice(False), fft.local_slice(True)
-axes = [np.fft.fftfreq(GRID[0]), np.fft.fftfreq(GRID[1]), np.fft.rfftfreq(GRID[2])]
+axes = [np.minimum(np.arange(n), n - np.arange(n)) / n for n in GRID]
 k2 = sum((2 * np.pi * k) ** 2 for k in np.ix_(*(k[own] for k, own in zip(axes, modes))))
 x, _, z = np.ogrid[cells]
 courant2 = (0.1 * (2 + np.sin(2 * np.pi * z / GRID[2] + np.sin(2 * np.pi * x / GRID[0])))) ** 2

@@ -20,7 +20,7 @@ Framer::Framer(Context& context, Account& account, Blueprint blueprint, bool rel
     sent_.turns = sending_turns(layout().send, context.placement);
     received_.turns = swap_turns(context.comm, sent_.turns, layout().receive);
   }
-  cut_chunks(blueprint_.whole_axis);
+  cut_chunks(kNoAxis);
   Holdings& holdings = account.holdings;
   for (const Chunk& chunk : sent_.chunks) {
     holdings.array_bytes += chunk.values() * value_bytes();

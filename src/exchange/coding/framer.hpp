@@ -24,7 +24,6 @@ struct Blueprint {
   int value_bytes = 0;
   // See `Coding`.
   bool whole_blocks = false;
-  int whole_axis = kNoAxis;
   bool adds = false;
   /// Every rank is in each exchange at once, so that some can relay for others.
   bool all_take_part = true;

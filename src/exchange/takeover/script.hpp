@@ -19,8 +19,8 @@ struct Departures {
 
 /// Collective. A plan with one use in each step, for the peers and blocks of `blueprint`.
 inline std::unique_ptr<Pipeline> scripted_plan(Planner& planner, Blueprint blueprint) {
-  auto coders = blueprint.value_bytes == sizeof(float) ? coders_of(Coding<float>{})
-                                                       : coders_of(Coding<double>{});
+  auto coders = blueprint.value_bytes == sizeof(float) ? coders_of<float>(nullptr)
+                                                       : coders_of<double>(nullptr);
   auto plan = planner.plan(std::move(blueprint), std::move(coders));
   plan->framer().account().scripted = true;
   return plan;

@@ -28,7 +28,7 @@ std::deque<Direct::Queue> Direct::queues_of(const Side& side) {
     const int peer = side.chunks[first.slot].block.peer;
     std::size_t end = first.slot;
     while (end < side.chunks.size() && side.chunks[end].block.peer == peer) ++end;
-    queues.emplace_back(peer, first.slot, end, end);
+    queues.push_back({peer, first.slot, end, end});
   }
   return queues;
 }

@@ -24,7 +24,12 @@ itself and then fails to vote.
 | Drain at once when the rank itself says "out of memory" | Built first (8ae4831). The campaign then met a machine that could not start a thread: no `bad_alloc`, and the solver made all ranks fail together, so nothing pointed anywhere. Any halting error now names its origin, which is too common to drain on at once |
 | Intersect the sets of machines whose ranks failed | Under Open MPI 5 a dead rank's peers abort within a millisecond, so they are in every set. Instead a mute `MPI_Abort` ranks below any other report |
 | Forgive all strikes when a machine is drained | A bug that always hits rank 2 would drain a minority of the cluster, 20 machines at the least limit |
-| Forgive none | The simulation (seed 1076) ended a job with three sick machines of nine. Now the two strikes are refunded if the next failure is on another rank: the crash stayed with the machine and did not follow the rank |
+| Forgive none | The simulation (seed 1076) ended a job with three sick machines of nine |
+| Refund a drained machine's two strikes if the next failure is on another rank | Built (8ae4831), and passed 3,000 seeds. Seeds 3151 and 8672 had a sick spare take the same rank, and a patch for the first failed both |
+
+So there are two counts. A crash that points at a machine costs the job a quarter of a failure, and the crashes of one rank in a row are counted in full,
+except in a start that took in drained holders (seed 1151).
+A bug that follows a rank still ends the job after `--max-failures` starts. One that wanders from rank to rank now gets four times as many.
 
 The simulation also found a loop (seed 32). A restart that misses pieces takes in every holder, drained ones too, until it makes a step;
 with two sick holders it never did. A drained holder now gets ranks only in the start that was asked for.

@@ -70,3 +70,6 @@ The benchmark's noise, from 140 runs on five healthy one-rank machines at a load
 | Load | Healthy | One machine 3 times slower from 120 s | Replaced after | It read as |
 | --- | --- | --- | --- | --- |
 | 25 to 100 | 511 s | 531 s | 40 s | 2.5 times slower |
+| 20 to 50 | 296 s | 322 s | 27 s | 3.4 times slower |
+
+The second run was meant to last ten minutes too, but the host had become quieter and the codec faster. The loss is a fixed 20 to 26 s, nearly all of it the wait to be sure.

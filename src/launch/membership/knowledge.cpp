@@ -49,7 +49,8 @@ bool merge_activity(Activity& mine, const Activity& other) {
 bool fits(const View& view, int members) {
   return is_count(view.round) && view.active.fits(members) && is_count(view.best_step) &&
          view.strikes >= 0 && view.strikes < (1 << 24) && view.cause.size() <= kMaxText &&
-         is_count(view.saved_step) && view.suspects.fits(members) && view.drained.fits(members) &&
+         view.rank_failures >= 0 && view.rank_failures < (1 << 24) && is_count(view.saved_step) &&
+         view.suspects.fits(members) && view.drained.fits(members) &&
          view.drained_for.size() <= kMaxText && (view.round == 0 || view.active.size() > 0);
 }
 

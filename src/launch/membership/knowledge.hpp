@@ -71,7 +71,8 @@ struct View {
   MemberSet suspects{};       ///< The last failure that pointed at any members pointed at these.
   MemberSet drained{};        ///< Faults have followed them, so they get no ranks for a while.
   std::string drained_for{};  ///< Why the last of them was.
-  std::int32_t drained_at_rank = -1;  ///< If this view has drained one for that rank's crashes.
+  std::int32_t failed_rank = -1;
+  std::int32_t rank_failures = 0;  ///< In a row of that rank, since either step last grew.
 
   /// Tells two views of one round apart: those of two jobs, or of members that forgot their votes.
   [[nodiscard]] auto identity() const { return std::tie(round, job, active); }
@@ -81,7 +82,7 @@ struct View {
   static auto fields(auto& self) {
     return std::tie(self.round, self.active, self.unanimous, self.widened, self.best_step,
                     self.saved_step, self.strikes, self.cause, self.job, self.suspects,
-                    self.drained, self.drained_for, self.drained_at_rank);
+                    self.drained, self.drained_for, self.failed_rank, self.rank_failures);
   }
 };
 
@@ -142,7 +143,7 @@ struct Activity {
   std::int64_t saved_step = 0;
   bool misses_holders = false;
   MemberSet done{};     ///< All their ranks have exited with 0.
-  MemberSet failing{};  ///< Their ranks met an error, or their node was restarted.
+  MemberSet failing{};  ///< Their ranks crashed or met an error, or their node was restarted.
   MemberSet unfit{};    ///< Their ranks blame the machine.
   MemberSet standby{};  ///< Idle, and ready for ranks.
 

@@ -16,7 +16,7 @@ Knowledge recall(const Birth& birth) {
   known.roll_call.round = std::max<Round>(birth.record.promised, 1);
   known.view = birth.record.view;
   // Someone gave the command again, so the job gets a fresh allowance of failures.
-  known.view.strikes = 0;
+  known.view.strikes = known.view.rank_failures = 0;
   known.ending = birth.record.ending;
   if (birth.same_command) known.proposal = birth.record.proposal;
   return known;
@@ -159,6 +159,7 @@ void Membership::ranks_failed(Report failure) {
         {.trouble = Trouble::migration, .cause = "the ranks have saved to change machines"});
   }
   failure.where = self_;
+  if (failure.trouble == Trouble::crash) known_.activity.failing.insert(self_);
   report(std::move(failure));
 }
 

@@ -33,10 +33,24 @@ bool is_programs_fault(Trouble trouble) {
          trouble == Trouble::unfit;
 }
 
-/// The crashes that drained a machine were its own, unless they follow the rank to the next one.
-int strikes_carried(const View& view, const Report& report) {
-  const bool machines_own = view.drained_at_rank >= 0 && view.drained_at_rank != report.rank;
-  return std::max(view.strikes - (machines_own ? 2 * (kStrikesPerFailure - 1) : 0), 0);
+/// A crash that points at a machine may be that machine's, so it costs the job less. But the same
+/// rank's crashes are counted too: those that follow it from machine to machine are the program's.
+void count_failure(const View& last, const Report& report, const MemberSet& named, View& next) {
+  if (next.best_step == last.best_step && next.saved_step == last.saved_step) {
+    next.strikes = last.strikes;
+    next.failed_rank = last.failed_rank;
+    next.rank_failures = last.rank_failures;
+  }
+  if (!is_programs_fault(report.trouble)) {
+    ++next.strikes;
+  } else if (report.where == kNobody || !named.contains(report.where)) {
+    next.strikes += kStrikesPerFailure;
+  } else {
+    next.strikes += 2;
+    if (std::exchange(next.failed_rank, report.rank) != report.rank) next.rank_failures = 0;
+    // A start that needs every holder gives ranks to machines that are known to be sick.
+    next.rank_failures += last.widened ? 0 : 1;
+  }
 }
 
 /// A few members that between them touch every cut link, picked greedily.
@@ -83,11 +97,9 @@ void drain(const Settings& settings, const Knowledge& known, const Report& repor
   next.drained = known.view.drained;
   next.drained_for = known.view.drained_for;
   for (const MemberId member : named.list()) {
-    const bool reported = member == report.where;
-    const bool slow = reported && report.trouble == Trouble::slow;
+    const bool slow = member == report.where && report.trouble == Trouble::slow;
     if (!slow && !known.view.suspects.contains(member)) continue;
     next.drained.insert(member);
-    if (reported && is_programs_fault(report.trouble)) next.drained_at_rank = report.rank;
     next.drained_for = slow ? next.cause
                             : fmt::format("two failures in a row pointed at {}; the last time, {}",
                                           settings.members[member], next.cause)
@@ -164,20 +176,19 @@ Proposal verdict(const Settings& settings, const Knowledge& known, JobId new_job
 
     next.best_step = std::max(known.view.best_step, activity.step);
     next.saved_step = std::max(known.view.saved_step, activity.saved_step);
-    const bool got_on =
-        next.best_step > known.view.best_step || next.saved_step > known.view.saved_step;
-    const bool own_fault = is_programs_fault(report.trouble);
-    next.strikes =
-        (got_on ? 0 : strikes_carried(known.view, report)) + (own_fault ? kStrikesPerFailure : 1);
+    named = accused(known, report, cut_out);
+    count_failure(known.view, report, named, next);
     next.cause = report.cause.substr(0, kMaxText);
     // Until the ranks have made a step, they still need whatever they needed.
     next.widened =
         report.trouble == Trouble::missing_holders || (known.view.widened && activity.step == 0);
-    if (next.strikes >= settings.limits.failures * kStrikesPerFailure) {
+    if (std::max(next.strikes / kStrikesPerFailure, next.rank_failures) >=
+        settings.limits.failures) {
       const int code = report.exit_code != 0 ? report.exit_code : static_cast<int>(Exit::halted);
-      return end_with(known, code, gave_up(next.best_step, own_fault, report.cause), report.quote);
+      return end_with(known, code,
+                      gave_up(next.best_step, is_programs_fault(report.trouble), report.cause),
+                      report.quote);
     }
-    named = accused(known, report, cut_out);
     drain(settings, known, report, named, next);
   }
   choose_active(settings, known, named, cut_out, next);

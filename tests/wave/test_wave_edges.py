@@ -1,0 +1,46 @@
+"""sbx-wave by edge modes, against the same run by whole transposes."""
+from pathlib import Path
+
+import pytest
+
+from bench import accuracy
+from tests.wave.solver import Keys, exact_outputs, small_shot, solve, summary, write_run
+
+
+def cube(**changes: object) -> Keys:
+    return small_shot(**{"grid": [37, 36, 41], "snapshot_every_steps": 130, **changes})
+
+
+def errors(run: Path, out: Path, exact: Path) -> accuracy.Errors:
+    return accuracy.compare(out, exact, accuracy.Medium.of(run))
+
+
+def test_an_exact_run_takes_whole_transposes(tmp_path: Path) -> None:
+    run = write_run(tmp_path, cube())
+    whole = solve(run, tmp_path / "whole", [2, 2])
+    for compress in ("off", "lossless"):
+        out = solve(run, tmp_path / compress, [2, 2], laplacian="edges", compress=compress)
+        assert exact_outputs(out) == exact_outputs(whole)
+        assert summary(out)["bytes_raw"] == summary(whole)["bytes_raw"]
+
+
+@pytest.mark.parametrize("key", ["block_bound", "time_budget_s"])
+def test_modes_with_no_codec_give_the_transposed_answer(tmp_path: Path, key: str) -> None:
+    run = write_run(tmp_path, cube(precision="float64", **{key: 0}))
+    whole = solve(run, tmp_path / "whole", [1])
+    out = solve(run, tmp_path / "edges", [1] * 8, laplacian="edges", compress="always")
+    assert summary(out)["layout"] == "bricks"
+    assert 0 < errors(run, out, whole).state < 130 * 1e-8 * 3 / 8  # what the cut is charged
+
+
+def test_a_store_resumes_under_any_laplacian(tmp_path: Path) -> None:
+    run = write_run(tmp_path, cube(budget_steps=130, checkpoint_every_steps=1000))
+    whole = solve(run, tmp_path / "whole", [1])
+    out = tmp_path / "out"
+    stores = [tmp_path / name for name in "ab"]
+    starts = [("edges", 40), ("transposes", 70), ("fft", 100), ("edges", 130)]
+    for done, (laplacian, steps) in zip([0, 40, 70, 100], starts):
+        solve(run, out, [2, 2], stores, laplacian=laplacian, steps=steps, compress="always")
+        assert summary(out)["first_step"] == done
+    found = errors(run, out, whole)
+    assert 1e-4 < found.state < 1e-3 and found.traces < 2e-3

@@ -30,3 +30,22 @@ Python's extra time over C++, from `bench.languages` on 4 ranks:
 
 We had guessed that pybind11 would be fast enough. It still serves every other call. Communicators
 cross as their Fortran handles, so the build needs no header of mpi4py's.
+
+## Arrays that move
+
+C++ follows a variable. The other three each needed their own form of that.
+
+| Language | Form | What lost |
+| --- | --- | --- |
+| C | The address of the client's pointer, beside the pointer | A flag that changes what `values` means: a mistake would then read the field as an address |
+| Fortran | A function that returns `c_loc` | Keeping a pointer's descriptor, which the standard does not allow past the call. A call after each swap, which is easy to forget |
+| Python | A function that returns the array, checked each time | An object and an attribute's name, which leaves out lists and locals |
+
+After `u = u + v` in Python, C++ sees only an array that has stopped changing. But the binding then holds the
+last reference to it, so a reference count refuses that in one step, with or without callbacks.
+
+## One operator type
+
+The FFT's operators and the derivatives both map some fields to others, so the three languages have one type
+for them. Fortran cannot make a list of arrays of any type. Its `apply` takes the fields as one array's last
+axis, and `apply_each` takes opaque descriptions that the C++ side makes from the descriptors.

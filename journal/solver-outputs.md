@@ -44,3 +44,24 @@ With the offset field filled in, `segyio.open` could not find a sorting and refu
 to ignore its geometry. The field is now 0, and the coordinates give the offset. segyio 1.8.3 also swaps
 neighbouring 16-bit samples when it *creates* a little-endian file, which first looked like a bug in our
 reader.
+
+## Snapshots that no machine can hold
+
+Rank 0 already held only a few megabytes, but the whole snapshot crossed its link and landed on its disk: 69 GB
+takes 12 minutes at 100 MB/s.
+
+| Option | Result |
+| --- | --- |
+| All ranks write into one file | Needs a shared file system, and a replaced rank that wakes could still write in it |
+| Leave it in the stores, for `sbx export` | The export is the same gather, later |
+| **A file for each rank, and a list from rank 0** | Chosen above 16 GB. The parts' folder is named after the start, so it needs no fence; only the list does |
+
+Below that size the file is now assembled in windows of 2 MB and written front to back. With bricks, writing each
+rank's rows in place would have taken a system call for every few hundred bytes.
+
+## A report for any client
+
+We thought of having the library write `summary.json`, `energy.csv` and `traces.npy` for everyone. That would have
+overwritten clients' own files of those names, and brought the folder's fence into the library. The events are
+already on every machine, survive the loss of rank 0, and exist while the run is going. So the charts' points go
+there, with each progress line.

@@ -1,0 +1,80 @@
+# Traces in the library
+
+## The problem
+
+Only sbx-wave kept the promise on traces, by [a formula from the wave equation](trace-audit.md). A
+client of the library that followed the manual had a trace 174% off. And sbx-wave saved all its samples
+in every checkpoint: with 4,000 receivers, 267 MB beside 0.8 MB of field.
+
+## Who reads the receivers
+
+| Option | Why, or why not |
+| --- | --- |
+| Nodes of protected arrays, which sbx reads itself | Linear by construction, but no pressure from three stresses and no interpolation |
+| Shares from several ranks, summed like the energy | A norm then needs the summed samples, so every audit would move all of them |
+| **A callback, and one owner for each receiver** | Chosen. Sums of squares add across restarts on other ranks. Linearity has to be tested, which takes no step: scale the arrays by -2, and then zero them one by one |
+
+Zeroing one by one also shows which arrays the traces read, so a PML's memory that grows does not count.
+
+## What noise does to a trace
+
+The checks follow an error for 32 steps anyway. We first meant only to listen to it. Three things were missing.
+
+1. **Too few samples.** One receiver hears about six independent values in that time, and one estimate in
+   twenty would be four times too low. Pooling all receivers fails when they have different units. So the
+   error is rotated past the receivers 16 times, with no step taken.
+2. **Long waves are not built up yet.** Noise enters as a velocity, and a trace hears `1 / k^2` of it. The
+   growth cannot be read from the traces, whose exponent would scatter by 0.5, or 30 times over 50,000 steps.
+   The arrays have millions of samples. We carry their power law on. Ratios of successive differences would
+   have told a plane from a cube more sharply, but one chance fluctuation then reads as free drift.
+   On rods the power law is far too high, since it does not know that the rod ends.
+3. **One mode among millions hides for thousands of steps.** The mean and the shortest wave at the stability limit
+   grow as the time, with no energy. Each is kicked alone. Its trace gives the rate, and the second
+   difference of its projection says how long it keeps moving.
+
+True trace error over the estimate, in the 200 runs `tests.accuracy.search any 0 200`:
+
+| Estimate | Median | Worst |
+| --- | --- | --- |
+| The formula, on 400 other runs | 0.32 | 0.66 |
+| Measured on the solver, old codec, 48 steps | 0.25 | 0.64 |
+| The same with the new codec and edge modes back, 32 steps | 0.07 | 0.33, and one of 0.95 |
+
+The 0.95 was a fault of the exchange, not of the estimate. The audit takes it that exchanges keep the sum
+of a result, and the return leg by edge modes did not, so its noise set the mean drifting under a weak sponge.
+
+## The forecast against the second pass
+
+A forecast needs the model, so a library cannot have one. Two rules need none. Bytes are a share of one
+raw pass, as the mean over those 200 runs, half of which end before the waves have arrived.
+
+| Rule | Bytes | Second passes |
+| --- | --- | --- |
+| The release's forecast, and a second pass if that fails | 0.471 | 15 |
+| **The whole budget, and a second pass**, with the same codec | 0.464 | 90 |
+
+So the forecast's 250 lines bought nothing in bytes. Later, with the new codec:
+
+| Steps | Runs | Second pass | Only what the traces bear so far |
+| --- | --- | --- | --- |
+| Under 100 | 72 | 0.79, with 61 second passes | 0.77 |
+| To 300 | 30 | 0.63, with 22 | 0.73 |
+| To 1,000 | 43 | 0.37, with 13 | 0.51 |
+| To 5,000 | 55 | 0.29, with 3 | 0.44 |
+
+`solve` takes the first. A client's own loop cannot be made to start over, so it takes the second, which needed
+no second pass in any of the 200. Switching `solve` to it under 100 steps would gain a few percent on runs that
+take a second, and was left out.
+
+A failed first pass's traces may be mostly noise, which made them look as if they could bear it. The
+estimate is now subtracted first, and no run took a third pass.
+
+## Round-off and the mean
+
+In NumPy, six forms of float32 leapfrog kicked the mean by 0.35 to 1.46 units of the round-off of `u` a step, for
+two runs. After 50,000 steps that breaks the promise in a typical run of 21^3, and at three deviations up to 44^3.
+No noise budget can help, so such a run is taken again exactly.
+
+Our first version replayed good runs of sbx-wave up to 90^3, for two reasons. The solver takes the drift out every
+128 steps, and six test steps did not meet that. And the ledger's round-off has a floor of 8 units, which is
+several times the truth here. Holding the mean in every step would have cost six reductions a step.

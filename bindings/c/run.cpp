@@ -32,6 +32,7 @@ Options options_of(const sbx_options& given) {
                          .copies = given.checkpoint_copies,
                          .archive = text_of(given.checkpoint_archive),
                          .wall_time_limit_s = given.wall_time_limit_s},
+          .fading_db = unless_negative(given.fading_db),
           .progress = given.progress};
 }
 
@@ -109,7 +110,8 @@ sbx_options sbx_default_options() {
           .checkpoint_tolerance = defaults.checkpoint.tolerance,
           .checkpoint_copies = defaults.checkpoint.copies,
           .wall_time_limit_s = defaults.checkpoint.wall_time_limit_s,
-          .progress = defaults.progress};
+          .progress = defaults.progress,
+          .fading_db = -1};
 }
 
 sbx_status sbx_run_create(MPI_Comm comm, const sbx_options* options, sbx_run** run) {

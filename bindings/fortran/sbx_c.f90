@@ -17,6 +17,7 @@ module sbx_c
     integer(c_int) :: checkpoint_copies
     real(c_double) :: wall_time_limit_s
     type(c_ptr) :: progress
+    real(c_double) :: fading_db
   end type
 
   type, bind(C) :: c_box

@@ -52,6 +52,7 @@ module sbx_runs
     real(c_double), allocatable :: checkpoint_every_s, checkpoint_tolerance, wall_time_limit_s
     integer, allocatable :: checkpoint_every_steps, checkpoint_copies
     logical :: progress = .true.
+    real(c_double), allocatable :: fading_db
   end type
 
 contains
@@ -75,6 +76,7 @@ contains
     if (allocated(options%tolerance)) c%tolerance = options%tolerance
     if (allocated(options%round_off)) c%round_off = options%round_off
     if (allocated(options%noise_share)) c%noise_share = options%noise_share
+    if (allocated(options%fading_db)) c%fading_db = options%fading_db
     if (allocated(options%compress)) c%compress = options%compress
     if (allocated(options%block_bound)) c%block_bound = options%block_bound
     if (allocated(options%time_budget_s)) c%time_budget_s = options%time_budget_s

@@ -58,7 +58,8 @@ std::shared_ptr<PyRun> make_run(py::handle comm, std::int64_t steps, double tole
                                 std::optional<std::int64_t> memory_bytes, const Path& folder,
                                 const std::string& fingerprint, double every_s,
                                 std::int64_t every_steps, double checkpoint_tolerance, int copies,
-                                const Path& archive, double wall_time_limit_s, bool progress) {
+                                const Path& archive, double wall_time_limit_s, bool progress,
+                                std::optional<double> fading_db) {
   const Options options{.tolerance = tolerance,
                         .steps = steps,
                         .round_off = round_off,
@@ -75,6 +76,7 @@ std::shared_ptr<PyRun> make_run(py::handle comm, std::int64_t steps, double tole
                                        .copies = copies,
                                        .archive = archive.value_or(""),
                                        .wall_time_limit_s = wall_time_limit_s},
+                        .fading_db = fading_db,
                         .progress = progress ? stderr : nullptr};
   return std::make_shared<PyRun>(comm_of(comm), options);
 }
@@ -90,7 +92,8 @@ void define_run(RunClass& run) {
           "checkpoint_every_steps"_a = checkpoint.every_steps,
           "checkpoint_tolerance"_a = checkpoint.tolerance,
           "checkpoint_copies"_a = checkpoint.copies, "checkpoint_archive"_a = py::none(),
-          "wall_time_limit_s"_a = checkpoint.wall_time_limit_s, "progress"_a = true);
+          "wall_time_limit_s"_a = checkpoint.wall_time_limit_s, "progress"_a = true,
+          "fading_db"_a = py::none());
   run.def("close", &PyRun::close, "Frees the run and its plans.");
   run.def("__enter__", [](py::object self) { return self; });
   run.def("__exit__", [](PyRun& self, const py::args& exception) {

@@ -57,9 +57,8 @@ typedef enum sbx_compress {
 typedef struct sbx_options {
   double tolerance; /* The whole run's error in the energy norm, against the peak energy. */
   int64_t steps;    /* The error budget is spread over this many steps. */
-  double round_off; /* One step's rounding error in the energy norm, in units of the type's. */
-  double
-      noise_share; /* Of the error energy that exchanges may add. Under 1 for a field that fades. */
+  double round_off; /* The least that a step's rounding is taken to add, in units of the type's. */
+  double noise_share; /* Of the error energy that exchanges may add. */
   sbx_compress compress;
   double block_bound;   /* A cap on each exchanged real's absolute error. Negative: none. */
   double time_budget_s; /* Encoding time for one exchange. Negative: the break-even point. */
@@ -75,6 +74,8 @@ typedef struct sbx_options {
   double wall_time_limit_s;           /* Save and stop with SBX_RUN_AGAIN by then. 0: never. */
 
   FILE* progress; /* Where rank 0 prints the progress line. Default: stderr. NULL: nowhere. */
+  /* The tolerance follows a fading energy down to so many dB. Negative: 60, or 80 in float64. */
+  double fading_db;
 } sbx_options;
 
 sbx_options sbx_default_options(void);

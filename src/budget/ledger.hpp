@@ -65,6 +65,10 @@ class Ledger {
   [[nodiscard]] double round_off() const;
   /// The error energy that one step's round-off adds, as a share of the energy.
   [[nodiscard]] double rounding() const;
+  /// The same without the floor of `Terms::round_off`, once it has been measured.
+  [[nodiscard]] double measured_rounding() const {
+    return measured_round_off_ > 0 && energy_ > 0 ? measured_round_off_ / energy_ : rounding();
+  }
   /// Whether it would leave enough of the budget for any loss to be worth having.
   [[nodiscard]] bool round_off_fits_tolerance() const;
   [[nodiscard]] double energy() const { return energy_; }

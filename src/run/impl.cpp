@@ -416,7 +416,7 @@ run::Standing Run::Impl::standing(const run::Books& books) const {
           .peak_energy = ledger.peak_energy(),
           .error_energy = ledger.spent(),
           .exposure = books.ledger.exposure(),
-          .round_off = ledger.rounding() * ledger.peak_energy(),
+          .round_off = ledger.measured_rounding() * ledger.peak_energy(),
           .statistics = statistics()};
 }
 

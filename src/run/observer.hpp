@@ -5,6 +5,7 @@
 #include <cmath>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <variant>
 #include <vector>
@@ -21,7 +22,7 @@ struct Standing {
   double peak_energy = 0;
   double error_energy = 0;  ///< What the ledger has booked.
   double exposure = 0;      ///< That, summed over the steps.
-  double round_off = 0;     ///< The error energy that a step's rounding adds at the peak energy.
+  double round_off = 0;     ///< What a step's rounding was measured to add, at the peak energy.
   Statistics statistics{};
 };
 
@@ -34,9 +35,10 @@ struct ErrorProbe {
   };
   /// Where the protected arrays are now.
   std::function<std::vector<Part>()> parts;
-  /// Takes them one step on, less what that step does to a zero state.
-  /// If `rough`, its exchanges may be off by a percent, and take far fewer bytes.
-  std::function<void(bool rough)> step;
+  std::int64_t last_step = 0;
+  /// Takes them through that step, or a typical one. They are so loud that no source counts. A
+  /// `rough` step is far quicker, and adds a little white noise.
+  std::function<void(std::optional<std::int64_t> steps_done, bool rough)> step;
   /// Their energy, over all ranks.
   std::function<double()> energy;
 };

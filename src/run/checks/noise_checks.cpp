@@ -275,10 +275,11 @@ ErrorProbe NoiseChecks::error_probe() const {
     return all;
   };
   return {.parts = parts,
+          .last_step = trial_->subject().last_step,
           .step =
-              [this](bool rough) {
-                rough ? trial_->rough_step(identity_->typical_step)
-                      : trial_->step(identity_->typical_step);
+              [this](std::optional<std::int64_t> steps_done, bool rough) {
+                const auto n = steps_done.value_or(identity_->typical_step);
+                rough ? trial_->rough_step(n) : trial_->step(n);
               },
           .energy =
               [this] {

@@ -1,6 +1,7 @@
 #include "run/traces/listener.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <numbers>
 #include <numeric>
@@ -56,6 +57,17 @@ double white_energy(const ErrorProbe& probe, std::span<const double> rms, int se
     for (T& value : values) value = random() > std::minstd_rand::max() / 2 ? size : -size;
   });
   return probe.energy();
+}
+
+/// A solver that takes the drift out of its mean does so every so many steps, so the mean is also
+/// taken through the steps on either side of two round numbers.
+std::optional<std::int64_t> round_step(int turn, std::int64_t last_step) {
+  constexpr std::array<std::int64_t, 2> kRound{kRoundestStep, 100};
+  if (turn < 2 || turn > 5) return {};
+  std::int64_t round = kRound[turn / 2 - 1];
+  if (round >= last_step) return {};
+  while (2 * round < last_step) round *= turn < 4 || 10 * round >= last_step ? 2 : 10;
+  return round - 1 + turn % 2;
 }
 
 }  // namespace
@@ -206,7 +218,7 @@ Drift Listener::drift(const ErrorProbe& probe, const Numbers& rms, const std::ve
   Numbers heights(kDriftSteps + 1);
   for (int step = 0; step <= kDriftSteps; ++step) {
     // A constant compresses exactly. The shortest wave does not, and white noise hardly moves it.
-    if (step > 0) probe.step(sign < 0);
+    if (step > 0) probe.step(sign > 0 ? round_step(step, probe.last_step) : std::nullopt, sign < 0);
     for_each_array(probe, [&](auto values, const auto& part, auto place) {
       if (!read[place] || rms[place] == 0) return;
       double sum = 0;

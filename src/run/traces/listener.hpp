@@ -12,6 +12,9 @@
 
 namespace sbx::run {
 
+/// A run must be longer than this for the listener to see a solver that corrects its mean.
+inline constexpr std::int64_t kRoundestStep = 128;
+
 /// Every call is collective. See `Observer` for their order.
 class Listener {
  public:

@@ -98,7 +98,9 @@ void Recorder::begin(std::int64_t steps_done) {
   comm_->broadcast(measured, 0);
   if (!measured.empty()) noise_ = TraceNoise::read(measured);
   if (noise_ && std::ssize(noise_->level) != receivers_) noise_.reset();
-  if (!noise_) listener_.emplace(*comm_, traces_, receivers_);
+  // A start of a few steps has not seen all that the solver does.
+  if (!noise_ || (steps_done > 0 && steps_done <= kRoundestStep))
+    listener_.emplace(*comm_, traces_, receivers_);
   set_ceiling(0);
 }
 

@@ -77,4 +77,12 @@ No noise budget can help, so such a run is taken again exactly.
 
 Our first version replayed good runs of sbx-wave up to 90^3, for two reasons. The solver takes the drift out every
 128 steps, and six test steps did not meet that. And the ledger's round-off has a floor of 8 units, which is
-several times the truth here. Holding the mean in every step would have cost six reductions a step.
+several times the truth here. Holding the mean in every step would have cost six reductions a step. So the mean's
+test steps now straddle a multiple of 128 and one of 100, and the measured round-off counts. For a solver that
+corrects nothing, the estimate is four times the true variance, which moves the line from 44^3 to about 70^3.
+
+## sbx-wave as a client
+
+Bytes sent in whole runs with `compress = "always"`, at 8d8bf67 (the checks, and the release's codec) over the release's:
+`marmousi_shot` 0.996, `uneven` 1.001, `rough` 1.005 and `low_contrast` 1.004. None took a second pass, and
+the traces' estimate was 1 to 6% of the limit. The checks added 0.8 to 1.6 s to the start.

@@ -85,6 +85,15 @@ def test_a_start_that_does_not_compress_audits_the_steps_before_it(tmp_path: Pat
     assert exact_outputs(out) == exact_outputs(raw)
 
 
+def test_a_solver_that_corrects_its_mean_is_not_taken_again_for_its_drift(tmp_path: Path) -> None:
+    run_file = OTHERS["long_in_a_small_box"].write(tmp_path)
+    for steps in (100, 15_000):
+        out = solve(run_file, tmp_path / "out", [1, 1], steps=steps, budget_steps=15_000,
+                    tolerance=1e-3, checkpoint_every_s=600)
+    assert summary(out)["steps_given_up"] == 0
+    assert summary(out)["bytes_sent"] < summary(out)["bytes_raw"] / 2
+
+
 def test_a_silent_grid_of_one_node_passes_its_audit(tmp_path: Path) -> None:
     keys = small_shot(grid=[1, 1, 1], boundary={"kind": "periodic"}, sources=[],
                       receivers_m=[[0.0, 0.0, 0.0]], compress="auto")

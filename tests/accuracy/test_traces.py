@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from bench.accuracy import Array
-from tests.support.mpirun import PYTHON, ROOT, mpirun, needs_open_mpi
+from tests.support.mpirun import BUILD, PYTHON, ROOT, mpirun, needs_open_mpi
 
 pytestmark = needs_open_mpi
 BAD_INPUT = 64
@@ -92,3 +92,10 @@ def test_a_store_with_other_receivers_is_refused(tmp_path: Path) -> None:
     solve(tmp_path, receivers=NEAR, steps=60)
     said = start(tmp_path, code=BAD_INPUT, receivers=NEAR[:3], steps=80)
     assert "this run has 3 receivers" in said
+
+
+def test_no_exchange_sets_the_mean_drifting() -> None:
+    """White noise in the mean would make it over half of the error."""
+    shares = json.loads(mpirun([PYTHON, "-m", "mpi4py", "-m", "tests.accuracy.mean_client"], (1, 1),
+                               env={"PYTHONPATH": f"{BUILD}/python:{ROOT}"}).stdout)
+    assert len(shares) == 4 and max(shares.values()) < 0.05, shares

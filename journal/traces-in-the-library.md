@@ -30,7 +30,9 @@ The checks follow an error for 32 steps anyway. We first meant only to listen to
    On rods the power law is far too high, since it does not know that the rod ends.
 3. **One mode among millions hides for thousands of steps.** The mean and the shortest wave at the stability limit
    grow as the time, with no energy. Each is kicked alone. Its trace gives the rate, and the second
-   difference of its projection says how long it keeps moving.
+   difference of its projection says how long it keeps moving. To save time we took the shortest wave's steps with
+   exchanges that were off by a percent. That error braked the mode, and a run at the limit passed its audit with
+   traces 12 times over. Rough steps now only decide whether exact ones are needed.
 
 True trace error over the estimate, in the 200 runs `tests.accuracy.search any 0 200`:
 

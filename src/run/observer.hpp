@@ -37,7 +37,7 @@ struct ErrorProbe {
   std::function<std::vector<Part>()> parts;
   std::int64_t last_step = 0;
   /// Takes them through that step, or a typical one. They are so loud that no source counts. A
-  /// `rough` step is far quicker, and adds a little white noise.
+  /// `rough` step takes far fewer bytes, and its exchanges may be off by a percent.
   std::function<void(std::optional<std::int64_t> steps_done, bool rough)> step;
   /// Their energy, over all ranks.
   std::function<double()> energy;

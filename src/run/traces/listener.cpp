@@ -97,8 +97,13 @@ std::optional<TraceNoise> Listener::study(const ErrorProbe& probe) {
     rms[place] /= heard_.back().scale;
   });
   const double white = white_energy(probe, rms, comm_->rank());
-  noise.mean = drift(probe, rms, *read, white, 1);
-  noise.shortest_wave = drift(probe, rms, *read, white, -1);
+  // A constant compresses exactly. The shortest wave does not, so it takes rough steps first. But
+  // their error is a brake, so if it moves on at all, only exact ones can say for how long.
+  noise.mean = drift(probe, rms, *read, white, Kick::mean);
+  noise.shortest_wave = drift(probe, rms, *read, white, Kick::shortest_wave_roughly);
+  if (noise.shortest_wave.steps > 0.5) {
+    noise.shortest_wave = drift(probe, rms, *read, white, Kick::shortest_wave);
+  }
   const auto total = [](const Numbers& list) { return std::reduce(list.begin(), list.end()); };
   const double all = total(noise.level) + total(noise.mean.squared_rate) +
                      total(noise.shortest_wave.squared_rate) + noise.growth + noise.radians_a_step;
@@ -203,7 +208,8 @@ double Listener::growth(const std::vector<bool>& read) const {
 
 // One mode among millions hides in the noise for thousands of steps, so it is kicked by itself.
 Drift Listener::drift(const ErrorProbe& probe, const Numbers& rms, const std::vector<bool>& read,
-                      double white_energy, int sign) const {
+                      double white_energy, Kick kind) const {
+  const int sign = kind == Kick::mean ? 1 : -1;
   // Each array gets a kick of another size, or two time levels would cancel.
   double kick = 1;
   double nodes = 1;
@@ -217,8 +223,8 @@ Drift Listener::drift(const ErrorProbe& probe, const Numbers& rms, const std::ve
   const auto first = sample();
   Numbers heights(kDriftSteps + 1);
   for (int step = 0; step <= kDriftSteps; ++step) {
-    // A constant compresses exactly. The shortest wave does not, and white noise hardly moves it.
-    if (step > 0) probe.step(sign > 0 ? round_step(step, probe.last_step) : std::nullopt, sign < 0);
+    const auto which = kind == Kick::mean ? round_step(step, probe.last_step) : std::nullopt;
+    if (step > 0) probe.step(which, kind == Kick::shortest_wave_roughly);
     for_each_array(probe, [&](auto values, const auto& part, auto place) {
       if (!read[place] || rms[place] == 0) return;
       double sum = 0;

@@ -28,6 +28,9 @@ class Listener {
  private:
   using Numbers = std::vector<double>;
 
+  /// The shortest wave changes its sign at each node and each step.
+  enum class Kick : std::uint8_t { mean, shortest_wave, shortest_wave_roughly };
+
   /// The error after one step, divided by the root of its energy.
   struct Heard {
     Numbers samples;
@@ -45,9 +48,8 @@ class Listener {
   /// For each array, whether the traces read it. It leaves them all zero.
   [[nodiscard]] std::optional<std::vector<bool>> arrays_read(const ErrorProbe& probe) const;
   [[nodiscard]] double growth(const std::vector<bool>& read) const;
-  /// `sign` is 1 for the mean, and -1 for the wave whose sign changes at each node and each step.
   [[nodiscard]] Drift drift(const ErrorProbe& probe, const Numbers& rms,
-                            const std::vector<bool>& read, double white_energy, int sign) const;
+                            const std::vector<bool>& read, double white_energy, Kick kind) const;
 
   const comm::Communicator* comm_;
   const Traces* traces_;

@@ -18,7 +18,10 @@ const Options& options_of(Run& run) { return Access::impl(run).options(); }
 
 checkpoint::Checkpointer& checkpointer_of(Run& run) { return Access::impl(run).checkpointer(); }
 
-bool is_exact(Run& run) { return Access::impl(run).exact_for_good(); }
+bool is_exact(Run& run) {
+  auto& impl = Access::impl(run);
+  return impl.exact_for_good() || !impl.ledger().round_off_fits_tolerance();
+}
 
 void charge_bias(Run& run, double error_a_step) {
   Access::impl(run).ledger().note_bias(error_a_step);

@@ -18,8 +18,8 @@ const budget::Terms& terms_of(Run& run);
 const comm::Communicator& comm_of(Run& run);
 const Options& options_of(Run& run);
 checkpoint::Checkpointer& checkpointer_of(Run& run);
-/// Whether no exchange will lose anything from now on, as was asked or as a check has found.
-/// The same on every rank.
+/// Whether the coming step must be bit-exact: that was asked for, the solver failed the checks, or
+/// round-off alone would use up the tolerance. The same on every rank.
 bool is_exact(Run& run);
 
 /// Declares an error that each lossy step repeats, so that it grows with the steps and not with

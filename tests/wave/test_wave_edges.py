@@ -22,6 +22,9 @@ def test_an_exact_run_takes_whole_transposes(tmp_path: Path) -> None:
         out = solve(run, tmp_path / compress, [2, 2], laplacian="edges", compress=compress)
         assert exact_outputs(out) == exact_outputs(whole)
         assert summary(out)["bytes_raw"] == summary(whole)["bytes_raw"]
+    below_round_off = solve(run, tmp_path / "tight", [4], laplacian="edges", compress="auto",
+                            tolerance=1e-7)
+    assert exact_outputs(below_round_off) == exact_outputs(whole)
 
 
 @pytest.mark.parametrize("key", ["block_bound", "time_budget_s"])

@@ -1,6 +1,7 @@
 #include "sbx/derivatives.hpp"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/arithmetic.hpp"
@@ -36,7 +37,7 @@ bool is_cut(const by_axis::Context& context, int axis) {
 /// A hub's work on a value grows as the blocks of a line over their thickness.
 bool suits_edges(const by_axis::Context& context, int axis) {
   const double planes = planes_of(context, axis);
-  return planes >= spectral::kLeastPlanesForEdges &&
+  return is_cut(context, axis) && planes >= spectral::kLeastPlanesForEdges &&
          static_cast<double>(context.grid[axis]) <= 4 * planes * planes;
 }
 
@@ -46,15 +47,16 @@ template <class T>
 class Derivatives<T>::Impl {
  public:
   Impl(Run& run, const Domain& domain, std::span<const Term> terms, Method method)
-      : context(run, domain), terms_(terms.begin(), terms.end()) {
+      : context(run, domain), terms_(terms.begin(), terms.end()), method_(method) {
     by_axis::check_request(context, terms, method, sizeof(T));
-    plan_routes(method);
+    const auto by_edges = [&](const Term& term) { return suits_edges(context, term.axis); };
+    if (std::ranges::none_of(terms_, by_edges)) method_ = Method::transposes;
+    steps();
   }
 
   void apply(std::span<const std::span<const T>> in, std::span<const std::span<T>> out) {
     const auto& extent = context.home().extent;
     by_axis::check_arrays<T>(terms_, volume(extent), in, out);
-    if (by_edges_ && run::is_exact(context.run)) plan_routes(Method::transposes);
     const auto field = [&](const Step& step) {
       return by_axis::dense_view(in[step.term.in].data(), extent);
     };
@@ -62,9 +64,10 @@ class Derivatives<T>::Impl {
       return by_axis::dense_view(out[step.term.out].data(), extent);
     };
 
+    const auto& all = steps();
     // The last term to have written to each result, which may not have settled.
     std::vector<Route<T>*> writers(out.size());
-    for (const auto& turn : turns()) {
+    for (const auto& turn : turns_of(all)) {
       // The last term usually crosses the network, so it starts first.
       for (auto step = turn.rbegin(); step != turn.rend(); ++step)
         (*step)->route->start(field(**step));
@@ -76,7 +79,7 @@ class Derivatives<T>::Impl {
       }
       for (const Step* step : turn) step->route->relay();
     }
-    for (const Step& step : steps_) {
+    for (const Step& step : all) {
       writers[step.term.out]->settle();
       step.route->finish(result(step));
     }
@@ -93,37 +96,43 @@ class Derivatives<T>::Impl {
   /// An exact run's bits depend on the order of the terms, so it keeps that. Otherwise whole
   /// blocks, which then stay within a machine, take a second turn while the last modes cross the
   /// network.
-  [[nodiscard]] std::array<std::vector<const Step*>, 2> turns() const {
+  static std::array<std::vector<const Step*>, 2> turns_of(const std::vector<Step>& all) {
     const auto travel = [](const Step& step) { return step.route->travel(); };
-    const bool any_modes = std::ranges::count(steps_, Travel::modes, travel) > 0;
+    const bool any_modes = std::ranges::count(all, Travel::modes, travel) > 0;
     std::array<std::vector<const Step*>, 2> both;
-    for (const Step& step : steps_) {
+    for (const Step& step : all) {
       both.at(any_modes && travel(step) == Travel::blocks ? 1 : 0).push_back(&step);
     }
     return both;
   }
 
+  /// Each method is planned when it is first needed, since a run may turn out to be exact.
+  const std::vector<Step>& steps() {
+    const Method method = run::is_exact(context.run) ? Method::transposes : method_;
+    auto& all = steps_[method];
+    if (all.empty()) all = plan(method);
+    return all;
+  }
+
   /// Terms that go by edge modes come first, so that the others hide their exchange.
-  void plan_routes(Method method) {
-    const bool edges = method == Method::edges && !run::is_exact(context.run);
-    steps_.clear();
-    by_edges_ = false;
+  std::vector<Step> plan(Method method) {
+    std::vector<Step> all;
     for (const Term& term : terms_) {
       if (!is_cut(context, term.axis)) {
-        steps_.push_back({term, by_axis::local_route<T>(context, term)});
-      } else if (edges && suits_edges(context, term.axis)) {
-        steps_.insert(steps_.begin(), {term, by_axis::edge_route<T>(context, term)});
-        by_edges_ = true;
+        all.push_back({term, by_axis::local_route<T>(context, term)});
+      } else if (method == Method::edges && suits_edges(context, term.axis)) {
+        all.insert(all.begin(), {term, by_axis::edge_route<T>(context, term)});
       } else {
         const bool shares_result = std::ranges::count(terms_, term.out, &Term::out) > 1;
-        steps_.push_back({term, by_axis::transposed_route<T>(context, term, shares_result)});
+        all.push_back({term, by_axis::transposed_route<T>(context, term, shares_result)});
       }
     }
+    return all;
   }
 
   std::vector<Term> terms_;
-  std::vector<Step> steps_;
-  bool by_edges_ = false;
+  Method method_;
+  std::map<Method, std::vector<Step>> steps_;
 };
 
 template <class T>

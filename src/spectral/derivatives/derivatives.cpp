@@ -6,6 +6,7 @@
 
 #include "base/arithmetic.hpp"
 #include "run/access.hpp"
+#include "spectral/derivatives/faces.hpp"
 #include "spectral/derivatives/requests.hpp"
 #include "spectral/derivatives/route.hpp"
 #include "spectral/derivatives/sweep.hpp"
@@ -21,11 +22,9 @@ using spectral::Write;
 
 /// The mean thickness of the boxes along `axis`.
 double planes_of(const by_axis::Context& context, int axis) {
-  double lines = 0;
-  for (const Box& box : context.homes) {
-    if (volume(box.extent) > 0) lines += static_cast<double>(volume(box.extent) / box.extent[axis]);
-  }
-  return static_cast<double>(volume(context.grid)) / lines;
+  std::int64_t lines = 0;
+  for (const Box& box : context.homes) lines += volume(by_axis::face_of(box, axis).extent);
+  return static_cast<double>(volume(context.grid)) / static_cast<double>(lines);
 }
 
 bool is_cut(const by_axis::Context& context, int axis) {

@@ -36,7 +36,7 @@ std::string complaint_about_terms(std::span<const Term> terms, Method method) {
 }
 
 std::string complaint_about_domain(const Context& context) {
-  const auto& [grid, home] = std::tie(context.grid, context.home());
+  const Index3& grid = context.grid;
   if (std::ranges::min(grid) < 1 || std::ranges::max(grid) > kLongestLine) {
     return fmt::format("the grid is [{}]; each size must be from 1 to {}", fmt::join(grid, ", "),
                        kLongestLine);
@@ -60,7 +60,7 @@ std::string complaint_about_domain(const Context& context) {
     nodes += volume(box.extent);
   }
   for (int other = 0; other < context.comm.size(); ++other) {
-    if (other != rank && volume(intersect(context.homes[other], home).extent) > 0) {
+    if (other != rank && volume(intersect(context.homes[other], context.home()).extent) > 0) {
       return fmt::format("the boxes of ranks {} and {} overlap; give them without halos", rank,
                          other);
     }

@@ -52,7 +52,7 @@ std::vector<Sheaf> sheaves_of(Box box, std::span<const Block> all, std::size_t f
     for (const Segment& inner : common_cuts(blocks, b)) {
       std::tie(box.origin[a], box.extent[a]) = std::tie(outer.start, outer.size);
       std::tie(box.origin[b], box.extent[b]) = std::tie(inner.start, inner.size);
-      Sheaf& sheaf = sheaves.emplace_back(box);
+      Sheaf& sheaf = sheaves.emplace_back(Sheaf{box, {}});
       for (auto i = first; i < all.size(); ++i) {
         if (volume(intersect(box, {all[i].origin, all[i].extent}).extent) > 0)
           sheaf.blocks.push_back(i);

@@ -76,7 +76,7 @@ Estimate estimate(const Index3& grid, const RankGrid& ranks, double message_byte
     const auto row = static_cast<double>(ranks.parts()[axis]);
     if (row == 1) continue;
     const auto near = static_cast<double>(ranks.tile[axis]);
-    const auto lines = static_cast<double>(volume(brick) / brick[axis]);
+    const auto lines = static_cast<double>(volume(brick)) / static_cast<double>(brick[axis]);
     const bool hubs = row > kMostRanksWithoutHubs;
     const double far = std::min(std::max(row - 3, 0.0), 4.0);
     const double remote_neighbours = near < row ? 2 / near : 0;

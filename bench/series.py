@@ -124,7 +124,7 @@ def at_the_image_error(shots: list[Shot], store: Callable[[Frames, float], Outco
         tried[error > IMAGE_ERROR] = np.log([error, bound, *map(sum, totals)]).tolist()
         bound *= 0.5 if error > IMAGE_ERROR else 2
     errors, *columns = zip(tried[False], tried[True])
-    bound, size, write_s, read_s = (np.exp(np.interp(np.log(IMAGE_ERROR), errors, column))
+    bound, size, write_s, read_s = (float(np.exp(np.interp(np.log(IMAGE_ERROR), errors, column)))
                                     for column in columns)
     raw = sum(source.nbytes for source, _ in shots)
     return (f"{bound:.2g} | {raw / size:.1f} | {raw / write_s / 1e6:.0f} | "

@@ -70,7 +70,7 @@ def migrate(shot_x: int, folder: Path, bound: float) -> Array:
                     image += wavefield.read(time)[0] * u[0]
             run.end_step()
         run.finish()
-    return image
+    return np.array(image)
 
 
 if __name__ == "__main__":

@@ -82,3 +82,96 @@ cell.
   look like 1.5.
 - Building a brick's sort order took 15% of the time on small pieces, until it became a counting sort
   over vectorised keys.
+
+## The full tables of release 0.1
+
+The manual keeps a few rows of these. They were measured at 6c14728, and the streams have not changed since, but for the
+offset of a weighted field.
+
+Compression ratios in float32 at a true error of 1e-4 in the energy norm, with the pieces of each
+workload's own run. The peers code the same mean and difference.
+
+| Field | Step | sbx | zfp | SZ3 | SPERR | Against the best peer |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Filled** | | | | | | **1.295** (geometric mean) |
+| marmousi_closed | 3,000 | 5.96 | 3.33 | 3.33 | 4.11 | 1.45 |
+| low_contrast | 3,000 | 4.34 | 2.26 | 2.64 | 2.99 | 1.45 |
+| rough | 3,000 | 3.95 | 2.93 | 3.00 | 3.60 | 1.10 |
+| long_run | 50,000 | 3.79 | 3.07 | 2.13 | 3.11 | 1.22 |
+| **With a sponge** | | | | | | **1.17** |
+| marmousi_shot | 1,200 | 7.38 | 3.67 | 4.73 | 5.64 | 1.31 |
+| marmousi_shot | 3,000 | 5.09 | 3.20 | 3.83 | 4.72 | 1.08 |
+| uneven | 1,200 | 4.67 | 3.45 | 3.51 | 4.09 | 1.14 |
+| uneven | 3,000 | 4.60 | 3.41 | 3.47 | 4.03 | 1.14 |
+| **Early** | | | | | | **1.01** |
+| marmousi_shot | 300 | 116 | 72 | 59 | 116 | 1.00 |
+| marmousi_closed | 300 | 15.6 | 8.9 | 7.9 | 14.3 | 1.09 |
+| low_contrast | 300 | 4.56 | 2.56 | 2.84 | 3.49 | 1.31 |
+| rough | 300 | 6.47 | 6.20 | 5.12 | 7.99 | 0.81 |
+| uneven | 300 | 14.9 | 12.8 | 10.4 | 16.2 | 0.92 |
+
+In float64 the streams have the same sizes to 1%, so the ratios are twice these.
+
+At other errors, on the four filled boxes (geometric means):
+
+| Error | 1e-2 | 1e-3 | 1e-4 | 1e-5 | 1e-6 |
+| --- | --- | --- | --- | --- | --- |
+| sbx's ratio | 20.8 | 8.08 | 4.44 | 3.03 | 2.28 |
+| Against the best peer | 1.90 | 1.51 | 1.295 | 1.20 | 1.15 |
+| The same on the worst box | 1.31 | 1.16 | 1.10 | 1.07 | 1.05 |
+
+By the shape of the pieces, at 1e-4. The best peer's ratio is in brackets.
+
+| Pieces | marmousi_closed | low_contrast | rough |
+| --- | --- | --- | --- |
+| Slabs of 2 planes | 4.87 (3.45) | 3.78 (2.68) | 3.60 (3.15) |
+| Slabs of 4 planes | 5.33 (3.45) | 4.06 (2.68) | 3.75 (3.15) |
+| Slabs of 16 planes | 5.96 (4.11) | 4.45 (3.02) | 3.94 (3.52) |
+| Pencils, about 32 wide | 6.26 (3.96) | 4.55 (2.98) | 3.95 (3.57) |
+| The whole box | 6.26 (4.51) | 4.56 (3.09) | 3.95 (3.57) |
+
+One array, `u` of the filled boxes, under the other norms, again with the best peer in brackets:
+
+| Bound | marmousi_closed | low_contrast | rough |
+| --- | --- | --- | --- |
+| Absolute, 1e-3 of the range | 34.1 (19.4) | 15.4 (7.37) | 18.8 (14.7) |
+| Absolute, 1e-5 of the range | 7.55 (5.04) | 4.17 (2.96) | 4.01 (3.76) |
+| Relative, 1e-3 | 2.52 | 2.43 | 2.52 |
+| Lossless | 1.22 | 1.20 | 1.22 |
+
+### Speed
+
+MB/s of raw float32 on one core, at 1e-4: the median of five, and the worst in brackets. The survey is
+the pass that finds the energy and any NaN. The peers do not verify.
+
+| Filled box | Encode and verify | With the survey | Decode | zfp, encode / decode | SPERR |
+| --- | --- | --- | --- | --- | --- |
+| marmousi_closed | 558 (520) | 508 (467) | 1,386 (1,358) | 213 / 275 | 26 / 43 |
+| low_contrast | 522 (497) | 481 (457) | 1,298 (1,278) | 179 / 221 | 28 / 40 |
+| rough | 574 (502) | 527 (463) | 1,290 (1,224) | 197 / 250 | 22 / 35 |
+| long_run (pieces of 0.26 MB) | 340 (239) | 313 (227) | 835 (792) | 96 / 115 | 31 / 40 |
+
+### The time that checkpoints add
+
+A checkpoint every 120 steps ran on 8 separate machines with 16 ranks, each disk capped at
+5 MiB/s a rank, over steps 3,060 to 3,660:
+
+| Workload | Pairs | Step | Time added | The same, against each run's median step |
+| --- | --- | --- | --- | --- |
+| marmousi_closed | 5 | 20 ms | -0.4% (-7.0 to 15.0) | -1.3% (-1.8 to 3.5) |
+
+Each figure is the median, with the range in brackets. The drift is larger than the effect, so this shows no cost but cannot bound it at 3%. The five
+runs with checkpoints took 12.4 to 12.9 s, and those without 11.1 to 13.4 s. The last two pairs were added
+because the first gave 15%. No save was skipped. In one run each took 0.7 to 0.9 s of the 2.5 s between
+them, and wrote under 3 MB a machine. The cap lets bursts of a few MiB through, so it may have been looser
+than its figure.
+
+`scripts/rig marmousi_closed --set steps=1320 --set checkpoint_every_steps=120`, three times,
+alternated with `checkpoint_every_s=0`: 16 ranks on 8 machines at 25 MB/s a rank, on one 32-core
+AMD EPYC host that was also running other work.
+
+| Figure | Median | Worst |
+| --- | --- | --- |
+| The step that saves; others take 11 ms | 24 ms | 24 ms |
+| `Run::finish`, which waits for one save and makes another | 0.11 s | 0.12 s |
+| Peak memory added to a rank, with the codec's scratch, for 2.9 MB of state | 3.8 MB | 4.1 MB |

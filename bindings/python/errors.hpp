@@ -17,7 +17,7 @@ inline void raise(const Error& error) {
 
 inline void translate(std::exception_ptr thrown) {
   try {
-    if (thrown) std::rethrow_exception(thrown);
+    if (thrown) std::rethrow_exception(std::move(thrown));
   } catch (const Error& error) {
     raise(error);
   }

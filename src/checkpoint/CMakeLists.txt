@@ -9,7 +9,7 @@ target_link_libraries(sbx_checkpoint_store PRIVATE nlohmann_json::nlohmann_json)
 # Saving, restoring and fencing, with no MPI, thread or clock of its own.
 sbx_part(checkpoint_protocol
   SOURCES protocol/archiver.cpp protocol/calls.cpp protocol/cluster.cpp protocol/coordinator.cpp
-    protocol/disks.cpp protocol/fence.cpp protocol/interval.cpp protocol/member.cpp
+    protocol/disks.cpp protocol/fence.cpp protocol/interval.cpp protocol/participant.cpp
     protocol/placement.cpp protocol/restore.cpp protocol/scheduler.cpp
   LINK sbx_checkpoint_store)
 

@@ -97,7 +97,7 @@ class Checkpointer::Impl {
   }
 
   Parked park(std::span<const std::byte> bytes) {
-    return {started_ ? &session_.member() : nullptr,
+    return {started_ ? &session_.participant() : nullptr,
             fmt::format("parked-rank{}-{}", session_.comm().rank(), ++parked_count_), bytes};
   }
 
@@ -147,7 +147,8 @@ class Checkpointer::Impl {
     last_begun_s_ = now_s();
     std::optional<SetId> id;
     if (std::ranges::none_of(sums, [](double sum) { return std::isnan(sum); })) {
-      id = session_.offer(moment.step, items_.encode(sums, moment.error_energy), spread_steps());
+      id = session_.offer(moment.step, items_.encode(sums, moment.error_energy), options_.copies,
+                          spread_steps());
     }
     // Only now, since the client's own `Bytes::save` may have thrown.
     saving_ = session_.coordinator() != nullptr;
@@ -202,7 +203,8 @@ class Checkpointer::Impl {
   /// One line for each machine, unless the error is of a kind that one rank may meet alone.
   void halted(const Error& error, bool on_all_ranks) {
     const bool may_be_alone = !on_all_ranks && error.exit() == Exit::halted;
-    if (std::exchange(reported_, true) || !(session_.member().is_keeper() || may_be_alone)) return;
+    if (std::exchange(reported_, true) || !(session_.participant().is_keeper() || may_be_alone))
+      return;
     session_.log_now(Event("run_halted", step_)
                          .with("exit", static_cast<std::int64_t>(error.exit()))
                          .with("reason", std::string(error.what())));

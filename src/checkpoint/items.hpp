@@ -6,7 +6,7 @@
 #include <variant>
 #include <vector>
 
-#include "checkpoint/protocol/member.hpp"
+#include "checkpoint/protocol/participant.hpp"
 #include "codec/field/field_codec.hpp"
 #include "sbx/state.hpp"
 

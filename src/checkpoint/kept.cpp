@@ -38,7 +38,7 @@ void Kept::settle(std::int64_t state_bytes) {
         static_cast<double>(appendix.collect()) - kRecordShare * static_cast<double>(state_bytes);
     if (session_->comm().all_reduce(excess, MPI_SUM) < kLeastRecordBytes) continue;
     const Items records(appendix.in_kept());
-    offer(records.wants().items[0], exactly(records));
+    offer(records.wants().items[0], exactly(records), copies_of_kept(session_->settings()));
     appendix.clear();
   }
 }
@@ -68,7 +68,7 @@ void Kept::keep(Items::Any field, bool stores) {
   // Only one step's arrays wait in memory.
   if (std::exchange(kept_step_, step_) != step_) limit_backlog(0);
   fields_changed_ = true;
-  offer(item, exactly(kept));
+  offer(item, exactly(kept), copies_of_kept(session_->settings()));
 }
 
 void Kept::recall(Items::Any field) {
@@ -81,8 +81,8 @@ void Kept::recall(Items::Any field) {
   session_->await([name](Coordinator& coordinator) { return coordinator.recall(name); });
 }
 
-void Kept::attach(const std::string& name, std::shared_ptr<SeriesWriter> writer) {
-  if (writers_.try_emplace(name, std::move(writer)).second) return;
+void Kept::attach(const std::string& name, const std::shared_ptr<SeriesWriter>& writer) {
+  if (writers_.try_emplace(name, writer).second) return;
   throw Error(Exit::bad_input,
               fmt::format("the run has a series named {} already; use that one", name));
 }
@@ -140,8 +140,11 @@ void Kept::drop_empty_parts(SeriesIndex& index) {
   if (now) session_->await();
 }
 
-SetId Kept::offer(const Item& item, Coded coded, std::optional<int> copies) {
-  const SetId id = session_->offer(step_, std::move(coded), spread_steps_());
+SetId Kept::offer(const Item& item, Coded coded, int copies) {
+  // The copies should have left before the next set comes.
+  if (offer_steps_[1] != step_) offer_steps_ = {offer_steps_[1], step_};
+  const auto steps = std::clamp<std::int64_t>((step_ - offer_steps_[0]) / 2, 1, spread_steps_());
+  const SetId id = session_->offer(step_, std::move(coded), copies, steps);
   ++backlog_;
   session_->enqueue(
       [=, this](Coordinator& coordinator) { return store(coordinator, id, item, copies); });
@@ -152,7 +155,7 @@ void Kept::limit_backlog(std::int64_t most) {
   if (session_->from_root<bool>([&] { return backlog_ > most; })) session_->await();
 }
 
-Task<> Kept::store(Coordinator& coordinator, SetId id, Item item, std::optional<int> copies) {
+Task<> Kept::store(Coordinator& coordinator, SetId id, Item item, int copies) {
   co_await coordinator.keep(id, item, copies);
   --backlog_;
 }

@@ -54,7 +54,7 @@ class Kept {
 
   /// Holds the writer until the run goes, so its frames are saved whatever becomes of the client's
   /// handle. Throws `Exit::bad_input` if the name is taken.
-  void attach(const std::string& name, std::shared_ptr<SeriesWriter> writer);
+  void attach(const std::string& name, const std::shared_ptr<SeriesWriter>& writer);
   /// A new index, unless the checkpoint has one. Throws `Exit::bad_input` if that is another kind.
   SeriesIndex& index_of(const Item& item, std::optional<int> copies);
   void note_series_change() { series_changed_ = true; }
@@ -66,10 +66,10 @@ class Kept {
   void drop_empty_parts(SeriesIndex& index);
 
  private:
-  SetId offer(const Item& item, Coded coded, std::optional<int> copies = {});
+  SetId offer(const Item& item, Coded coded, int copies);
   /// Waits for the store if more than `most` sets are still in memory.
   void limit_backlog(std::int64_t most);
-  Task<> store(Coordinator& coordinator, SetId id, Item item, std::optional<int> copies);
+  Task<> store(Coordinator& coordinator, SetId id, Item item, int copies);
   Task<> recall_part(Coordinator& coordinator, SetId id);
 
   Session* session_;
@@ -77,6 +77,7 @@ class Kept {
   Phase phase_ = Phase::before_restore;
   std::int64_t step_ = 0;
   std::int64_t kept_step_ = -1;
+  std::array<std::int64_t, 2> offer_steps_{};  ///< The last two steps at which sets were offered.
   bool fields_changed_ = false;
   bool series_changed_ = false;
   std::set<std::string> dropped_;  ///< Given to `keep` while nothing could be stored.

@@ -5,7 +5,7 @@
 
 #include "base/assert.hpp"
 #include "base/checksum.hpp"
-#include "checkpoint/protocol/member.hpp"
+#include "checkpoint/protocol/participant.hpp"
 #include "comm/wait.hpp"
 
 namespace sbx::checkpoint {
@@ -34,11 +34,11 @@ T wait_for(Task<T> task) {
 
 }  // namespace
 
-Parked::Parked(Member* member, std::string name, std::span<const std::byte> bytes)
-    : member_(std::ssize(bytes) < kLeastForDisk ? nullptr : member),
+Parked::Parked(Participant* participant, std::string name, std::span<const std::byte> bytes)
+    : participant_(std::ssize(bytes) < kLeastForDisk ? nullptr : participant),
       name_(std::move(name)),
       segments_((bytes.size() + kSegmentBytes - 1) / kSegmentBytes) {
-  bool disk_works = member_ != nullptr;
+  bool disk_works = participant_ != nullptr;
   std::int64_t file_size = 0;
   for (std::int64_t i = 0; i < std::ssize(segments_); ++i) {
     const auto part = segment_of(bytes, i);
@@ -49,7 +49,7 @@ Parked::Parked(Member* member, std::string name, std::span<const std::byte> byte
       continue;
     }
     try {
-      wait_for(member_->disks().run(kBrisk, &Store::stash, name_, std::move(copy)));
+      wait_for(participant_->disks().run(kBrisk, &Store::stash, name_, std::move(copy)));
       segments_[i] = {{}, file_size, base::checksum(part)};
       file_size += std::ssize(part);
     } catch (const Error&) {
@@ -60,9 +60,9 @@ Parked::Parked(Member* member, std::string name, std::span<const std::byte> byte
 }
 
 Parked::~Parked() {
-  if (member_ == nullptr || segments_.empty()) return;
+  if (participant_ == nullptr || segments_.empty()) return;
   // The job is queued at once, and needs no task to wait for it.
-  std::ignore = member_->disks().run(Place::machine, &Store::discard, name_, std::uint64_t{0});
+  std::ignore = participant_->disks().run(Place::machine, &Store::discard, name_, std::uint64_t{0});
 }
 
 void Parked::read(std::span<std::byte> bytes) const {
@@ -71,8 +71,8 @@ void Parked::read(std::span<std::byte> bytes) const {
     const auto part = segment_of(bytes, i);
     const auto& [held, offset, checksum] = segments_[i];
     if (offset) {
-      const Buffer stored = wait_for(member_->disks().run(Place::machine, &Store::read_stash, name_,
-                                                          *offset, std::ssize(part)));
+      const Buffer stored = wait_for(participant_->disks().run(Place::machine, &Store::read_stash,
+                                                               name_, *offset, std::ssize(part)));
       if (stored.size() != part.size() || base::checksum(stored) != checksum) {
         throw Error(Exit::halted, "this machine's disk has damaged the state that waited on it");
       }

@@ -9,15 +9,15 @@
 
 namespace sbx::checkpoint {
 
-class Member;
+class Participant;
 
 /// A copy of an array that takes little memory. Zeros take none, and the rest of a large array
 /// waits on the machine's disk, or else in memory where that fails. It must not outlive its
 /// checkpointer.
 class Parked {
  public:
-  /// With no `member` there is no disk.
-  Parked(Member* member, std::string name, std::span<const std::byte> bytes);
+  /// With no `participant` there is no disk.
+  Parked(Participant* participant, std::string name, std::span<const std::byte> bytes);
   Parked(Parked&& other) noexcept = default;
   Parked& operator=(Parked&&) = delete;
   ~Parked();
@@ -32,7 +32,7 @@ class Parked {
     std::uint64_t checksum = 0;
   };
 
-  Member* member_;
+  Participant* participant_;
   std::string name_;
   std::vector<Segment> segments_;
 };

@@ -29,7 +29,7 @@ struct Outcome {
 Session::Session(MPI_Comm comm, const Environment& environment)
     : comm_(comm),
       host_(comm_),
-      member_(host_, comm_.rank(), environment.roots, environment.disk_patience_s),
+      participant_(host_, comm_.rank(), environment.roots, environment.disk_patience_s),
       settings_(environment.settings),
       visited_s_(host_.now_s()),
       step_began_s_(visited_s_),
@@ -37,7 +37,7 @@ Session::Session(MPI_Comm comm, const Environment& environment)
   auto machines = gather_machines(comm_);
   if (comm_.rank() != 0) return;
   coordinator_ =
-      std::make_unique<Coordinator>(host_, member_, Placement(std::move(machines)), settings_);
+      std::make_unique<Coordinator>(host_, participant_, Placement(std::move(machines)), settings_);
 }
 
 Task<> Session::after(Task<> earlier, Work work) {
@@ -89,16 +89,16 @@ void Session::expect(const Items& items) {
   });
 }
 
-void Session::expect(Wants wants, Member::Loader loader) {
+void Session::expect(Wants wants, Participant::Loader loader) {
   hook_.require_own_thread();
-  member_.expect(std::move(wants), std::move(loader));
+  participant_.expect(std::move(wants), std::move(loader));
   // A rank that is still in an earlier wait would answer rank 0 with what it expected before.
   comm_.barrier();
 }
 
-SetId Session::offer(std::int64_t step, Coded coded, std::int64_t steps) {
-  const SetId id = member_.offer(step, std::move(coded));
-  step_bytes_ = 1 + member_.offered_bytes() * (settings_.copies - 1) / steps;
+SetId Session::offer(std::int64_t step, Coded coded, int copies, std::int64_t steps) {
+  const SetId id = participant_.offer(step, std::move(coded));
+  step_bytes_ = 1 + participant_.offered_bytes() * (std::max(copies, settings_.copies) - 1) / steps;
   if (away_s() > 0) step_bytes_ = std::max(step_bytes_, std::int64_t(kIdleLink_bytes_s * away_s()));
   linger_left_s_ = 2 * away_s();
   offered_s_ = host_.now_s();
@@ -121,11 +121,11 @@ void Session::end_step() {
   linger();
   step_began_s_ = host_.now_s();
   longest_gap_s_ = 0;
-  if (!member_.is_keeper() || host_.now_s() < watched_s_ + kWatchEvery_s) return;
+  if (!participant_.is_keeper() || host_.now_s() < watched_s_ + kWatchEvery_s) return;
   watched_s_ = host_.now_s();
-  if (watch_machine_.done()) watch_machine_ = member_.watch_fence(Place::machine);
+  if (watch_machine_.done()) watch_machine_ = participant_.watch_fence(Place::machine);
   if (coordinator_ && settings_.has_archive && watch_archive_.done()) {
-    watch_archive_ = member_.watch_fence(Place::archive);
+    watch_archive_ = participant_.watch_fence(Place::archive);
   }
 }
 
@@ -136,7 +136,7 @@ void Session::linger() {
   const double stay_s = std::clamp(linger_left_s_, away_s() / 20, away_s());
   awaiting_ = true;
   comm::wait_until(
-      [&] { return member_.offered_bytes() == 0 || host_.now_s() >= began_s + stay_s; });
+      [&] { return participant_.offered_bytes() == 0 || host_.now_s() >= began_s + stay_s; });
   awaiting_ = false;
   linger_left_s_ -= host_.now_s() - began_s;
 }
@@ -144,16 +144,18 @@ void Session::linger() {
 bool Session::progress() {
   const double now_s = host_.now_s();
   longest_gap_s_ = std::max(longest_gap_s_, now_s - std::exchange(visited_s_, now_s));
-  if (!awaiting_ && member_.scheduler().idle() && now_s < polled_s_ + kIdlePoll_s) return false;
+  if (!awaiting_ && participant_.scheduler().idle() && now_s < polled_s_ + kIdlePoll_s)
+    return false;
   polled_s_ = now_s;
   // Pacing only spares the steps, so it ends long before it could cost the save its deadline.
   const bool late = now_s > offered_s_ + settings_.deadline_s / 4;
   if (late) hurry();
   if (late || now_s > allowed_s_ + kLongStep_s) allow_step();
   // Messages first: a reply that is already here must not be taken for late.
-  const bool moved = host_.transport().poll(
-      [this](int sender, std::span<const std::byte> message) { member_.deliver(sender, message); });
-  return member_.scheduler().run() || moved;
+  const bool moved = host_.transport().poll([this](int sender, std::span<const std::byte> message) {
+    participant_.deliver(sender, message);
+  });
+  return participant_.scheduler().run() || moved;
 }
 
 std::optional<Error> Session::failure() {
@@ -162,7 +164,7 @@ std::optional<Error> Session::failure() {
   } catch (const Error& error) {
     return error;
   }
-  return member_.fenced();
+  return participant_.fenced();
 }
 
 void Session::throw_failure() {
@@ -175,11 +177,11 @@ void Session::throw_failure() {
 
 void Session::log_now(const Event& event) {
   const double deadline_s = host_.now_s() + kLastWords_s;
-  const Task<> logged = member_.log(event, Sync::yes, kUntilHung);
+  const Task<> logged = participant_.log(event, Sync::yes, kUntilHung);
   // MPI may be what failed, so only the disk is waited for.
   while (!logged.done() && host_.now_s() < deadline_s) {
     std::this_thread::sleep_for(std::chrono::microseconds(200));
-    member_.scheduler().run();
+    participant_.scheduler().run();
   }
 }
 

@@ -11,8 +11,8 @@
 
 namespace sbx::checkpoint {
 
-/// Runs the protocol under an MPI program: a member on each rank and the coordinator on rank 0,
-/// all on the client's thread, whenever that waits or calls `Run::progress`.
+/// Runs the protocol under an MPI program: a participant on each rank and the coordinator on rank
+/// 0, all on the client's thread, whenever that waits or calls `Run::progress`.
 class Session {
  public:
   using Work = std::function<Task<>(Coordinator&)>;
@@ -23,7 +23,7 @@ class Session {
   const comm::Communicator& comm() const { return comm_; }
   const Settings& settings() const { return settings_; }
   Host& host() { return host_; }
-  Member& member() { return member_; }
+  Participant& participant() { return participant_; }
   /// Null except on rank 0.
   const Coordinator* coordinator() const { return coordinator_.get(); }
 
@@ -44,9 +44,9 @@ class Session {
 
   /// Lets the next `Load` fill `items`. Collective.
   void expect(const Items& items);
-  void expect(Wants wants, Member::Loader loader);
+  void expect(Wants wants, Participant::Loader loader);
   /// Offers this rank's piece, whose copies then leave over about `steps` steps.
-  SetId offer(std::int64_t step, Coded coded, std::int64_t steps);
+  SetId offer(std::int64_t step, Coded coded, int copies, std::int64_t steps);
   /// Lets the copies of the pieces on offer go at full speed.
   void hurry() { step_bytes_ = Transport::kUnlimited; }
 
@@ -71,7 +71,7 @@ class Session {
 
   comm::Communicator comm_;
   Host host_;
-  Member member_;
+  Participant participant_;
   std::unique_ptr<Coordinator> coordinator_;
   Settings settings_;
   std::int64_t step_bytes_ = Transport::kUnlimited;

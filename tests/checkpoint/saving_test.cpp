@@ -90,7 +90,7 @@ TEST_F(CheckpointerTest, PacingDoesNotMakeASaveMissItsDeadline) {
   Client client(MPI_COMM_WORLD, options_);
   unsetenv("SBX_SAVE_DEADLINE_S");
   const auto noise = [] {
-    std::vector<std::byte> bytes(64 * Transport::kFrameBytes);
+    std::vector<std::byte> bytes(64 * Transport::kPacketBytes);
     std::ranges::generate(
         bytes, [random = std::mt19937(1)]() mutable { return static_cast<std::byte>(random()); });
     return bytes;

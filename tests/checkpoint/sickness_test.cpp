@@ -95,6 +95,14 @@ TEST(SickDisk, WhenItsPartnerDiesTheParentIsRestoredAfterOneWait) {
   }
 }
 
+TEST(SickDisk, IfItHoldsTheOutputFolderTheLauncherIsToldWhoseItIs) {
+  Schedule schedule(1, 4, 0);
+  schedule.run();
+  schedule.site().machines[0].failure_rate = 1;
+  EXPECT_FALSE(schedule.run().finished());
+  EXPECT_THAT(schedule.site().story, testing::HasSubstr("machine 0 has a failed disk"));
+}
+
 /// The successor runs without one machine, and so cannot fence its store. Only a call that had
 /// begun may end.
 TEST(ReplacedRanks, DeleteNothingOnWaking) {

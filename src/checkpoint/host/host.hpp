@@ -26,6 +26,7 @@ class Host final : public World {
   void say(const std::string& text) override;
   void working() override;
   void missing_machines() override;
+  void unfit(const std::string& why) override;
 
  private:
   Transport transport_;

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "checkpoint/protocol/member.hpp"
+#include "checkpoint/protocol/participant.hpp"
 #include "comm/communicator.hpp"
 
 namespace sbx::checkpoint {

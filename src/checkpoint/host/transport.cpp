@@ -9,40 +9,40 @@ namespace {
 
 constexpr std::size_t kMostInFlight = 32;
 
-/// The flags in a frame's last byte.
+/// The flags in a packet's last byte.
 constexpr std::byte kBulk{1};
 constexpr std::byte kEndsMessage{2};
 
 }  // namespace
 
 Transport::Transport(const comm::Communicator& comm) : comm_(&comm) {
-  incoming_.bytes.resize(kFrameBytes + 1);
+  incoming_.bytes.resize(kPacketBytes + 1);
   incoming_.request = comm.receive(incoming_.bytes, MPI_ANY_SOURCE, kTag);
 }
 
 Transport::~Transport() {
-  for (Frame& frame : in_flight_) comm::abandon(std::move(frame.bytes));
+  for (Packet& packet : in_flight_) comm::abandon(std::move(packet.bytes));
   if (!incoming_.request.cancel()) comm::abandon(std::move(incoming_.bytes));
 }
 
-std::int64_t Transport::send_frame(Outgoing& outgoing, Traffic traffic) {
+std::int64_t Transport::send_packet(Outgoing& outgoing, Traffic traffic) {
   const auto rest = std::span(outgoing.message).subspan(outgoing.sent);
-  const auto count = std::min(std::ssize(rest), kFrameBytes);
+  const auto count = std::min(std::ssize(rest), kPacketBytes);
   outgoing.sent += count;
 
-  Frame& frame = in_flight_.emplace_back();
-  frame.bytes.reserve(count + 1);
-  frame.bytes.assign(rest.begin(), rest.begin() + count);
-  frame.bytes.push_back((traffic == Traffic::bulk ? kBulk : std::byte{}) |
-                        (count == std::ssize(rest) ? kEndsMessage : std::byte{}));
-  frame.request = comm_->send(frame.bytes, outgoing.rank, kTag);
+  Packet& packet = in_flight_.emplace_back();
+  packet.bytes.reserve(count + 1);
+  packet.bytes.assign(rest.begin(), rest.begin() + count);
+  packet.bytes.push_back((traffic == Traffic::bulk ? kBulk : std::byte{}) |
+                         (count == std::ssize(rest) ? kEndsMessage : std::byte{}));
+  packet.request = comm_->send(packet.bytes, outgoing.rank, kTag);
   return count;
 }
 
 void Transport::send(int rank, Buffer message, Traffic traffic) {
   Outgoing outgoing{rank, std::move(message)};
   if (traffic == Traffic::bulk) return bulk_.push_back(std::move(outgoing));
-  while (outgoing.sent < outgoing.message.size()) send_frame(outgoing, traffic);
+  while (outgoing.sent < outgoing.message.size()) send_packet(outgoing, traffic);
 }
 
 void Transport::allow(std::int64_t bytes) {
@@ -53,7 +53,7 @@ void Transport::allow(std::int64_t bytes) {
 bool Transport::send_bulk() {
   bool moved = false;
   while (!bulk_.empty() && allowance_ > 0 && in_flight_.size() < kMostInFlight) {
-    allowance_ -= send_frame(bulk_.front(), Traffic::bulk);
+    allowance_ -= send_packet(bulk_.front(), Traffic::bulk);
     if (bulk_.front().sent == bulk_.front().message.size()) bulk_.pop_front();
     moved = true;
   }
@@ -64,11 +64,11 @@ bool Transport::poll(const Receiver& receiver) {
   bool moved = false;
   for (; incoming_.request.test(); moved = true) {
     const int sender = incoming_.request.source();
-    const auto frame = std::span(incoming_.bytes).first(incoming_.request.received_bytes());
-    const std::byte flags = frame.back();
+    const auto packet = std::span(incoming_.bytes).first(incoming_.request.received_bytes());
+    const std::byte flags = packet.back();
     const std::pair key(sender, (flags & kBulk) == kBulk ? Traffic::bulk : Traffic::control);
     Buffer& message = partial_[key];
-    message.insert(message.end(), frame.begin(), frame.end() - 1);
+    message.insert(message.end(), packet.begin(), packet.end() - 1);
     incoming_.request = comm_->receive(incoming_.bytes, MPI_ANY_SOURCE, kTag);
     if ((flags & kEndsMessage) == kEndsMessage) receiver(sender, partial_.extract(key).mapped());
   }

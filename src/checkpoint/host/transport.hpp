@@ -11,12 +11,12 @@
 
 namespace sbx::checkpoint {
 
-/// Carries messages of any size over MPI, in frames that are too small to hold an exchange up.
-/// Bulk frames leave only as fast as `allow` says.
+/// Carries messages of any size over MPI, in packets that are too small to hold an exchange up.
+/// Bulk packets leave only as fast as `allow` says.
 class Transport {
  public:
-  /// Under Open MPI's eager limit for TCP, so a frame needs no round trip; 1.3 ms at 25 MB/s.
-  static constexpr std::int64_t kFrameBytes = 32 << 10;
+  /// Under Open MPI's eager limit for TCP, so a packet needs no round trip; 1.3 ms at 25 MB/s.
+  static constexpr std::int64_t kPacketBytes = 32 << 10;
   static constexpr int kTag = 0;
   static constexpr std::int64_t kUnlimited = std::numeric_limits<std::int64_t>::max();
 
@@ -39,20 +39,20 @@ class Transport {
     Buffer message;
     std::size_t sent = 0;
   };
-  struct Frame {
+  struct Packet {
     Buffer bytes;
     comm::Request request;
   };
 
   /// Returns the bytes sent.
-  std::int64_t send_frame(Outgoing& outgoing, Traffic traffic);
+  std::int64_t send_packet(Outgoing& outgoing, Traffic traffic);
   bool send_bulk();
 
   const comm::Communicator* comm_;
   std::deque<Outgoing> bulk_;
   std::int64_t allowance_ = kUnlimited;
-  std::list<Frame> in_flight_;
-  Frame incoming_;
+  std::list<Packet> in_flight_;
+  Packet incoming_;
   std::map<std::pair<int, Traffic>, Buffer> partial_;
 };
 

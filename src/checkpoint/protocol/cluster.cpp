@@ -76,9 +76,9 @@ std::vector<int> pieces_for(const Wants& wants, const PieceSet& set, int rank, i
 
 }  // namespace
 
-Cluster::Cluster(World& world, Member& member, Placement placement, Settings settings)
+Cluster::Cluster(World& world, Participant& participant, Placement placement, Settings settings)
     : world_(&world),
-      member_(&member),
+      participant_(&participant),
       placement_(std::move(placement)),
       settings_(std::move(settings)),
       ranks_(placement_.rank_count()) {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "checkpoint/protocol/member.hpp"
+#include "checkpoint/protocol/participant.hpp"
 #include "checkpoint/protocol/placement.hpp"
 
 namespace sbx::checkpoint {
@@ -30,11 +30,11 @@ enum class Haste : std::uint8_t { brisk, patient };
 /// Each throws `Exit::fenced` if any store has a successor.
 class Cluster {
  public:
-  Cluster(World& world, Member& member, Placement placement, Settings settings);
+  Cluster(World& world, Participant& participant, Placement placement, Settings settings);
 
   World& world() const { return *world_; }
-  Scheduler& scheduler() const { return member_->scheduler(); }
-  Calls& calls() const { return member_->calls(); }
+  Scheduler& scheduler() const { return participant_->scheduler(); }
+  Calls& calls() const { return participant_->calls(); }
   const Placement& placement() const { return placement_; }
   const Settings& settings() const { return settings_; }
   const std::vector<int>& ranks() const { return ranks_; }
@@ -97,7 +97,7 @@ class Cluster {
   Task<Replies<R>> ask_disks(std::vector<int> keepers, R request, R again, Haste haste) const;
 
   World* world_;
-  Member* member_;
+  Participant* participant_;
   Placement placement_;
   Settings settings_;
   std::vector<int> ranks_;

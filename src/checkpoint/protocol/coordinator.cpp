@@ -13,8 +13,9 @@ bool is_field_named(const PieceSet& kept, const std::string& name) {
 
 }  // namespace
 
-Coordinator::Coordinator(World& world, Member& member, Placement placement, Settings settings)
-    : cluster_(world, member, std::move(placement), std::move(settings)) {}
+Coordinator::Coordinator(World& world, Participant& participant, Placement placement,
+                         Settings settings)
+    : cluster_(world, participant, std::move(placement), std::move(settings)) {}
 
 Task<std::int64_t> Coordinator::start() {
   Beginning beginning = co_await begin_incarnation(cluster_);
@@ -177,10 +178,10 @@ Task<> Coordinator::fail(std::int64_t step, std::string reason) {
                                         failed_in_a_row_, fallback, reason));
 }
 
-Task<> Coordinator::keep(SetId id, Item item, std::optional<int> copies) {
+Task<> Coordinator::keep(SetId id, Item item, int copies) {
   horizon_ = id;
   Unstored& set = unstored_.emplace_back();
-  set.copies = copies.value_or(copies_of_kept(cluster_.settings()));
+  set.copies = copies;
   set.id = id;
   set.items.push_back(item);
   try {

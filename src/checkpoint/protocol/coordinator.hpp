@@ -9,15 +9,15 @@ namespace sbx::checkpoint {
 /// Run its tasks one at a time.
 class Coordinator {
  public:
-  Coordinator(World& world, Member& member, Placement placement, Settings settings);
+  Coordinator(World& world, Participant& participant, Placement placement, Settings settings);
 
-  /// Loads the newest checkpoint into what the members expect. Returns the number of restarts.
+  /// Loads the newest checkpoint into what the participants expect. Returns the number of restarts.
   Task<std::int64_t> start();
   const Incarnation& incarnation() const { return horizon_.incarnation; }
   /// The checkpoint that a restart would load.
   const std::optional<Manifest>& newest() const { return newest_; }
 
-  /// Commits the set that the members offer, and fills in `summary.items` from their pieces.
+  /// Commits the set that the participants offer, and fills in `summary.items` from their pieces.
   /// Returns whether it is saved. Throws `Exit::fenced`, or
   /// `Exit::halted` once too many saves in a row have failed.
   Task<bool> save(SetId id, std::vector<Item> items, Summary summary,
@@ -25,10 +25,10 @@ class Coordinator {
   /// Reports and counts a failed save.
   Task<> fail(std::int64_t step, std::string reason);
 
-  /// Stores what the members offer, for every later checkpoint. A field replaces the one of its
-  /// name. If that fails, each save tries again, and fails with it.
-  Task<> keep(SetId id, Item item, std::optional<int> copies = {});
-  /// Loads a kept array into what the members expect.
+  /// Stores what the participants offer, for every later checkpoint. A field replaces the one of
+  /// its name. If that fails, each save tries again, and fails with it.
+  Task<> keep(SetId id, Item item, int copies);
+  /// Loads a kept array into what the participants expect.
   Task<> recall(std::string name);
   /// Loads all the bytes that were kept as `item`.
   Task<> recall_records(Item item);
@@ -53,7 +53,7 @@ class Coordinator {
     int copies = 0;
   };
 
-  /// Lists the pieces that the members offer, and returns the measures over all of them.
+  /// Lists the pieces that the participants offer, and returns the measures over all of them.
   Task<std::vector<Measures>> describe(PieceSet& set, double deadline_s);
   Task<> store_kept(double deadline_s);
   Task<Manifest> commit(PieceSet state, Summary summary, std::vector<SeriesIndex> series);

@@ -11,7 +11,7 @@ std::size_t count_in(const std::vector<std::string>& group, const std::set<std::
   return std::ranges::count_if(group, [&](const auto& name) { return names.contains(name); });
 }
 
-/// Asks every store for its inventory, with a `Survey` or a `Claim`.
+/// Asks every store for its inventory, with an `Inspect` or a `TakeOver`.
 template <class R>
 Task<Findings> visit_stores(const Cluster& cluster) {
   const Settings& settings = cluster.settings();
@@ -19,7 +19,7 @@ Task<Findings> visit_stores(const Cluster& cluster) {
   const std::vector<int> none;
   // Only rank 0 writes in the output folder, but without a shared file system any machine may have
   // been rank 0's.
-  const auto& out_ranks = std::is_same_v<R, request::Survey> ? cluster.keepers() : root;
+  const auto& out_ranks = std::is_same_v<R, request::Inspect> ? cluster.keepers() : root;
   const auto visit = [&](const std::vector<int>& ranks, Place place) {
     return cluster.calls().ask_all(ranks, R{place}, cluster.deadline_s());
   };
@@ -46,7 +46,10 @@ Task<Findings> visit_stores(const Cluster& cluster) {
     found.machines.back() = std::move(reply.value);
   }
   for (auto& reply : out_replies) {
-    // Rank 0's may hold the only sign of an earlier run.
+    // Rank 0's may hold the only sign of an earlier run. If its store fails too, another must lead.
+    if (reply.rank == 0 && reply.error && !found.machines.front()) {
+      cluster.world().unfit("has a failed disk, which holds the output folder");
+    }
     if (reply.rank == 0 || !reply.error) found.outs.push_back(std::move(reply.get()));
   }
   // Without the archive's claim, a job on other machines could take it and run beside this one.
@@ -160,7 +163,7 @@ const char* new_places(const Cluster& cluster) {
 }
 
 Task<Findings> claim_stores(Cluster& cluster) {
-  Findings seen = co_await visit_stores<request::Survey>(cluster);
+  Findings seen = co_await visit_stores<request::Inspect>(cluster);
   co_await fetch_last_roster(cluster, seen);
   require_right_to_start(cluster, seen);
 
@@ -177,7 +180,7 @@ Task<Findings> claim_stores(Cluster& cluster) {
   for (auto& reply : joined) reply.get();
 
   // Only what is read after the claim counts: until then, a predecessor could still write.
-  Findings found = co_await visit_stores<request::Claim>(cluster);
+  Findings found = co_await visit_stores<request::TakeOver>(cluster);
   found.incarnation = join.incarnation;
   for (int m = 0; m < std::ssize(found.machines); ++m) {
     if (!found.machines[m]) cluster.exclude(m);
@@ -190,7 +193,7 @@ Task<Findings> claim_stores(Cluster& cluster) {
 }
 
 Task<> check_not_replaced(const Cluster& cluster, Incarnation incarnation) {
-  const Findings now = co_await visit_stores<request::Survey>(cluster);
+  const Findings now = co_await visit_stores<request::Inspect>(cluster);
   for (const Inventory* inventory : now.inventories()) {
     if (inventory->owner > incarnation) throw Error(Exit::fenced, kTakenOver);
   }

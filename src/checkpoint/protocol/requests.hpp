@@ -53,7 +53,7 @@ using Failures = std::vector<std::string>;
 namespace request {
 
 /// Looks at a store without changing it.
-struct Survey {
+struct Inspect {
   using Reply = Inventory;
   Place place = Place::machine;
   static auto fields(auto& s) { return std::tie(s.place); }
@@ -66,7 +66,7 @@ struct Join {
   static auto fields(auto& s) { return std::tie(s.incarnation); }
 };
 
-struct Claim {
+struct TakeOver {
   using Reply = Inventory;
   Place place = Place::machine;
   static auto fields(auto& s) { return std::tie(s.place); }
@@ -160,7 +160,7 @@ struct Log {
 
 }  // namespace request
 
-using Request = std::variant<request::Survey, request::Join, request::Claim, request::GetRecord,
+using Request = std::variant<request::Inspect, request::Join, request::TakeOver, request::GetRecord,
                              request::PutRecord, request::GetSegment, request::Describe,
                              request::Release, request::Copy, request::Want, request::Load,
                              request::Renew, request::Prune, request::Log>;

@@ -30,7 +30,7 @@ class World {
   virtual double unix_time_s() const = 0;
   virtual std::uint64_t random() = 0;
 
-  /// The message may be lost, late or repeated. It arrives through `Member::deliver`.
+  /// The message may be lost, late or repeated. It arrives through `Participant::deliver`.
   virtual void send(int rank, Buffer message, Traffic traffic) = 0;
   /// Runs `job` later, maybe on another thread, after the earlier jobs for that place.
   virtual void submit(Place place, std::function<void(FileSystem&)> job) = 0;
@@ -43,6 +43,8 @@ class World {
   /// These two tell the launcher that a disk did some work, and that holders are awaited.
   virtual void working() = 0;
   virtual void missing_machines() = 0;
+  /// Tells it that the coming halt is this machine's fault.
+  virtual void unfit(const std::string& why) = 0;
 };
 
 }  // namespace sbx::checkpoint

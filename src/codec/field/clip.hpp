@@ -46,7 +46,7 @@ class ClipEncoder {
 
   /// Takes a frame whose squared error may be `allowed`. It declines one that needs a step of its
   /// own, and an empty clip declines one that float32 cannot transform finely enough.
-  bool add(const Input& frame, double allowed);
+  bool add(const Input& input, double allowed);
   [[nodiscard]] int frames() const { return static_cast<int>(frames_.size()); }
   /// The memory that the frames take.
   [[nodiscard]] std::int64_t held_bytes() const { return held_bytes_; }
@@ -62,11 +62,11 @@ class ClipEncoder {
     double dropped = 0;  ///< The squares of those rows.
     double squares = 0;
   };
-  struct Pass;
+  struct Attempt;
 
   std::optional<Frame> analyse(const Input& input, double unit);
-  void encode_brick(std::size_t brick, Pass& pass);
-  Tile encode_tile(Pass& pass);
+  void encode_brick(std::size_t brick, Attempt& attempt) const;
+  Tile encode_tile(Attempt& attempt) const;
 
   Header header_;
   Lapping lapping_;

@@ -36,9 +36,8 @@ float cost_of(const float* rows, int count, float scale) {
 
 }  // namespace
 
-/// One attempt at a clip.
-struct ClipEncoder::Pass {
-  Pass(int frames, double step, bool use_time)
+struct ClipEncoder::Attempt {
+  Attempt(int frames, double step, bool use_time)
       : scale(static_cast<float>(1 / step)),
         may_use_time(use_time),
         own(frames * kRow),
@@ -123,42 +122,42 @@ bool ClipEncoder::add(const Input& input, double allowed) {
   return true;
 }
 
-Tile ClipEncoder::encode_tile(Pass& pass) {
+Tile ClipEncoder::encode_tile(Attempt& attempt) const {
   const Basis& time = axis_of(frames()).folded;
-  time.analyse({pass.own.data(), kRow}, {pass.modes.data(), kRow}, kRow);
-  Tile tile{pass.may_use_time && cost_of(pass.modes.data(), frames(), pass.scale) <
-                                     cost_of(pass.own.data(), frames(), pass.scale)};
+  time.analyse({attempt.own.data(), kRow}, {attempt.modes.data(), kRow}, kRow);
+  Tile tile{attempt.may_use_time && cost_of(attempt.modes.data(), frames(), attempt.scale) <
+                                        cost_of(attempt.own.data(), frames(), attempt.scale)};
 
-  auto& rows = tile.along_time ? pass.modes : pass.own;
+  auto& rows = tile.along_time ? attempt.modes : attempt.own;
   std::array<std::int32_t, kRow> levels{};
   for (int i = frames(); i-- > 0;) {
     float* row = &rows[i * kRow];
-    if (!round_row(row, pass.scale, levels.data())) continue;
+    if (!round_row(row, attempt.scale, levels.data())) continue;
     tile.rows |= std::uint64_t{1} << i;
-    pass.levels.push(levels);
+    attempt.levels.push(levels);
   }
   if (tile.along_time) {
-    time.synthesise({pass.modes.data(), kRow}, {pass.own.data(), kRow}, kRow, frames());
+    time.synthesise({attempt.modes.data(), kRow}, {attempt.own.data(), kRow}, kRow, frames());
   }
-  for (int i = 0; i < frames(); ++i) pass.errors[i] += row_squares(&pass.own[i * kRow]);
+  for (int i = 0; i < frames(); ++i) attempt.errors[i] += row_squares(&attempt.own[i * kRow]);
   tile.along_time &= tile.rows != 0;
   return tile;
 }
 
-void ClipEncoder::encode_brick(std::size_t brick, Pass& pass) {
+void ClipEncoder::encode_brick(std::size_t brick, Attempt& attempt) const {
   std::size_t longest = 0;
   for (const Frame& frame : frames_) longest = std::max(longest, frame.bricks[brick].size());
-  auto& tiles = pass.tiles.emplace_back(longest / kRow);
+  auto& tiles = attempt.tiles.emplace_back(longest / kRow);
   for (std::size_t n = tiles.size(); n-- > 0;) {
     for (int i = 0; i < frames(); ++i) {
       const auto& kept = frames_[i].bricks[brick];
       if (n * kRow < kept.size()) {
-        std::copy_n(&kept[n * kRow], kRow, &pass.own[i * kRow]);
+        std::copy_n(&kept[n * kRow], kRow, &attempt.own[i * kRow]);
       } else {
-        std::fill_n(&pass.own[i * kRow], kRow, 0.0F);
+        std::fill_n(&attempt.own[i * kRow], kRow, 0.0F);
       }
     }
-    tiles[n] = encode_tile(pass);
+    tiles[n] = encode_tile(attempt);
   }
   while (!tiles.empty() && tiles.back().rows == 0) tiles.pop_back();
 }
@@ -168,23 +167,23 @@ std::vector<std::byte> ClipEncoder::finish() {
       kRoundOff * std::sqrt(std::ranges::max_element(frames_, {}, &Frame::squares)->squares);
   double step = std::sqrt(std::ranges::min_element(frames_, {}, &Frame::allowed)->allowed /
                           frames_.front().allowed);
-  for (int attempt = 1;; ++attempt) {
+  for (int tries = 1;; ++tries) {
     SBX_ASSERT(step > kFinestStep);
     std::vector<std::byte> bytes;
     base::ByteWriter out(bytes);
-    Pass pass(frames(), step, attempt <= kAttemptsAlongTime);
+    Attempt attempt(frames(), step, tries <= kAttemptsAlongTime);
     write_header(header_, out);
-    out.put(unit_ / pass.scale);
+    out.put(unit_ / attempt.scale);
     for (std::int64_t index = 0, first = 0; index < header_.segment_count(); ++index) {
       const auto count = std::ssize(header_.segment(index));
-      for (auto n = count; n-- > 0;) encode_brick(first + n, pass);
+      for (auto n = count; n-- > 0;) encode_brick(first + n, attempt);
       first += count;
 
       std::vector<std::byte> map;
       base::ByteWriter map_writer(map);
-      for (; !pass.tiles.empty(); pass.tiles.pop_back()) {
-        map_writer.put_varint(pass.tiles.back().size());
-        for (const Tile& tile : pass.tiles.back())
+      for (; !attempt.tiles.empty(); attempt.tiles.pop_back()) {
+        map_writer.put_varint(attempt.tiles.back().size());
+        for (const Tile& tile : attempt.tiles.back())
           map_writer.put_varint(2 * tile.rows + (tile.along_time ? 1 : 0));
       }
       std::vector<std::byte> body;
@@ -192,7 +191,7 @@ std::vector<std::byte> ClipEncoder::finish() {
       const auto packed = pack_bytes(map);
       body_writer.put_varint(packed.size());
       body_writer.put_bytes(packed);
-      std::exchange(pass.levels, {}).finish(body_writer);
+      std::exchange(attempt.levels, {}).finish(body_writer);
       out.put_varint(body.size());
       out.put_bytes(body);
     }
@@ -200,14 +199,14 @@ std::vector<std::byte> ClipEncoder::finish() {
     double excess = 0;
     for (int i = 0; i < frames(); ++i) {
       const double left = std::sqrt(frames_[i].allowed) - std::sqrt(frames_[i].dropped) - round_off;
-      excess = std::max(excess, 1.001 * std::sqrt(pass.errors[i]) * step / left);
+      excess = std::max(excess, 1.001 * std::sqrt(attempt.errors[i]) * step / left);
     }
     if (excess <= 1) {
       frames_.clear();
       held_bytes_ = 0;
       return bytes;
     }
-    step /= std::min(std::pow(1.05 * excess, attempt), 2.0);
+    step /= std::min(std::pow(1.05 * excess, tries), 2.0);
   }
 }
 

@@ -14,7 +14,7 @@ constexpr std::string_view kName = "part of a series";
 /// Moves the grid's axes of one node to the front. No value moves, and rows become long.
 Box squeezed(const Box& box, const Index3& grid) {
   std::array axes{0, 1, 2};
-  std::ranges::stable_partition(axes, [&](int axis) { return grid[axis] == 1; });
+  std::stable_partition(axes.begin(), axes.end(), [&](int axis) { return grid[axis] == 1; });
   Box result;
   for (int a = 0; a < 3; ++a) {
     result.origin[a] = box.origin[axes[a]];

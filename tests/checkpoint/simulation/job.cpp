@@ -30,7 +30,7 @@ class Job::Rank final : public World {
  public:
   Rank(Job& job, int number, int place)
       : machine(job.plan_.machines[place]),
-        member(*this, number, {{"/a/store", "/out/.sbx", "/archive"}}, job.plan_.hung_after_s),
+        participant(*this, number, {{"/a/store", "/out/.sbx", "/archive"}}, job.plan_.hung_after_s),
         job_(job),
         site_(job.site_),
         number_(number) {
@@ -48,6 +48,9 @@ class Job::Rank final : public World {
   }
   void working() override {}
   void missing_machines() override {}
+  void unfit(const std::string& why) override {
+    job_.note(fmt::format("machine {} {}", machine, why));
+  }
 
   void send(int rank, Buffer message, Traffic /*traffic*/) override {
     Rank& to = *job_.ranks_[rank];
@@ -58,7 +61,7 @@ class Job::Rank final : public World {
     do {
       const double delay_s = site_.uniform(0, site_.chance(site_.late_rate) ? 60 : 1e-3);
       job_.later(now_s() + delay_s, to,
-                 [&to, shared, from = number_] { to.member.deliver(from, *shared); });
+                 [&to, shared, from = number_] { to.participant.deliver(from, *shared); });
     } while (site_.chance(site_.repeat_rate));
   }
 
@@ -70,8 +73,8 @@ class Job::Rank final : public World {
 
   /// Runs the rank's tasks, and sets an alarm for their next deadline.
   void wake() {
-    member.scheduler().run();
-    const double next_s = member.scheduler().next_deadline_s();
+    participant.scheduler().run();
+    const double next_s = participant.scheduler().next_deadline_s();
     if (std::isinf(next_s) || (alarm_s_ > now_s() && alarm_s_ <= next_s)) return;
     alarm_s_ = next_s;
     job_.later(next_s, *this, [] {});
@@ -81,7 +84,7 @@ class Job::Rank final : public World {
   Box box;
   std::vector<Stamp> loaded;
   std::set<int> peers;
-  Member member;
+  Participant participant;
 
  private:
   Volume& volume(Place place) {
@@ -138,7 +141,7 @@ Job::Job(Site& site, JobPlan plan, Observer& observer)
   }
   if (site.bug == Bug::no_majority_rule) plan_.settings.forced = true;
   if (site.bug == Bug::one_copy) plan_.settings.copies = 1;
-  coordinator_ = std::make_unique<Coordinator>(*ranks_[0], ranks_[0]->member,
+  coordinator_ = std::make_unique<Coordinator>(*ranks_[0], ranks_[0]->participant,
                                                Placement(std::move(machines)), plan_.settings);
   note(fmt::format("starts on {}, with vote {}", fmt::join(plan_.machines, " "),
                    plan_.settings.vote));
@@ -189,7 +192,7 @@ SetId Job::offer(std::int64_t step) {
     Coded coded{{rank->box}, {{}}, {to_bytes(Stamp{id, rank->box, Buffer(plan_.padding_bytes)})}};
     // The other ranks get there a little later than rank 0.
     later(site_.now_s() + 2e-3, *rank,
-          [&member = rank->member, step, coded] { member.offer(step, coded); });
+          [&participant = rank->participant, step, coded] { participant.offer(step, coded); });
   }
   return id;
 }
@@ -197,10 +200,10 @@ SetId Job::offer(std::int64_t step) {
 void Job::expect(const Item& item) {
   for (const auto& rank : ranks_) {
     rank->loaded.clear();
-    rank->member.expect({{item}, {rank->box}},
-                        [&loaded = rank->loaded](auto&, auto&, auto& sections) {
-                          loaded.push_back(from_bytes<Stamp>(sections[0], "stamp"));
-                        });
+    rank->participant.expect({{item}, {rank->box}},
+                             [&loaded = rank->loaded](auto&, auto&, auto& sections) {
+                               loaded.push_back(from_bytes<Stamp>(sections[0], "stamp"));
+                             });
   }
 }
 
@@ -270,11 +273,11 @@ Task<> Job::work() {
   const Summary summary;
   std::int64_t step = newest() ? newest()->id().step : 0;
   for (int save = 0; save < plan_.saves; ++save) {
-    co_await ranks_[0]->member.scheduler().sleep(site_.uniform(0.01, 1));
+    co_await ranks_[0]->participant.scheduler().sleep(site_.uniform(0.01, 1));
     step += 1 + site_.below(20);
     if (site_.chance(plan_.keep_rate)) {
       const Item snapshot = item_named(fmt::format("snapshot {}", site_.below(3)));
-      co_await coordinator_->keep(offer(step), snapshot);
+      co_await coordinator_->keep(offer(step), snapshot, copies_of_kept(plan_.settings));
     }
     if (plan_.has_series) co_await extend_series(series[0], step);
     const double begun_s = site_.now_s();

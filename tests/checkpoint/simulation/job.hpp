@@ -1,5 +1,5 @@
-// One start of the ranks: the real members and coordinator, under a client whose every byte tells
-// which set it belongs to.
+// One start of the ranks: the real participants and coordinator, under a client whose every byte
+// tells which set it belongs to.
 #pragma once
 
 #include <deque>

@@ -18,13 +18,13 @@ struct Coded {
 };
 
 /// One rank's side of the protocol: it carries requests out on its stores and its client's memory.
-class Member {
+class Participant {
  public:
   /// Decodes one piece, which has a section for each of `items`.
   using Loader = std::function<void(const PieceId& id, const std::vector<Item>& items,
                                     const Sections& sections)>;
 
-  Member(World& world, int rank, Roots roots, double hung_after_s);
+  Participant(World& world, int rank, Roots roots, double hung_after_s);
 
   void deliver(int sender, std::span<const std::byte> message) { calls_.deliver(sender, message); }
   Scheduler& scheduler() { return scheduler_; }
@@ -57,9 +57,9 @@ class Member {
   template <class R>
   Task<Buffer> answer(R request, double deadline_s);
 
-  Task<Inventory> handle(const request::Survey& survey, double deadline_s);
+  Task<Inventory> handle(const request::Inspect& inspect, double deadline_s);
   Task<Done> handle(const request::Join& join, double deadline_s);
-  Task<Inventory> handle(const request::Claim& claim, double deadline_s);
+  Task<Inventory> handle(const request::TakeOver& take, double deadline_s);
   Task<Buffer> handle(const request::GetRecord& get, double deadline_s);
   Task<double> handle(const request::PutRecord& put, double deadline_s);
   Task<Buffer> handle(const request::GetSegment& get, double deadline_s);

@@ -1,4 +1,4 @@
-#include "checkpoint/protocol/member.hpp"
+#include "checkpoint/protocol/participant.hpp"
 
 #include <fmt/format.h>
 
@@ -26,7 +26,7 @@ Task<> from_any_source(const Order& order, std::function<Task<>(const Source&)> 
 
 }  // namespace
 
-Member::Member(World& world, int rank, Roots roots, double hung_after_s)
+Participant::Participant(World& world, int rank, Roots roots, double hung_after_s)
     : world_(&world),
       rank_(rank),
       scheduler_(world),
@@ -36,7 +36,7 @@ Member::Member(World& world, int rank, Roots roots, double hung_after_s)
                           any);
       }) {}
 
-SetId Member::offer(std::int64_t step, Coded coded) {
+SetId Participant::offer(std::int64_t step, Coded coded) {
   const SetId set{incarnation_.value(), ++serial_, step};
   PieceImage image({set, rank_}, std::move(coded.sections));
   Description description{{std::move(coded.boxes), image.size(), image.checksum(), {}},
@@ -46,19 +46,19 @@ SetId Member::offer(std::int64_t step, Coded coded) {
   return set;
 }
 
-std::int64_t Member::offered_bytes() const {
+std::int64_t Participant::offered_bytes() const {
   std::int64_t total = 0;
   for (const auto& [set, offer] : offers_) total += offer.image.size();
   return total;
 }
 
-void Member::expect(Wants wants, Loader loader) {
+void Participant::expect(Wants wants, Loader loader) {
   wants_ = std::move(wants);
   loader_ = std::move(loader);
 }
 
 /// A slow disk's log is not synced, so that it keeps up.
-Task<> Member::append(const Event& event, Sync sync, double patience_s) {
+Task<> Participant::append(const Event& event, Sync sync, double patience_s) {
   if (disks_.is_slow(Place::machine)) sync = Sync::no;
   if (sync == Sync::yes && !std::exchange(log_is_named_, true)) sync = Sync::with_name;
   return disks_.run(Errand{Place::machine, patience_s, true}, &Store::add_line, kEventsName,
@@ -66,12 +66,12 @@ Task<> Member::append(const Event& event, Sync sync, double patience_s) {
 }
 
 /// Later jobs queue behind it, so there is no need to wait.
-void Member::note_tenant() {
+void Participant::note_tenant() {
   if (disks_.tenant().folder.empty() || std::exchange(tenant_is_noted_, true)) return;
   std::ignore = disks_.run(Place::machine, &Store::note_tenant, disks_.tenant().line());
 }
 
-Task<> Member::log(Event event, Sync sync, double patience_s) {
+Task<> Participant::log(Event event, Sync sync, double patience_s) {
   if (!incarnation_) co_return;
   auto work = append(event, sync, patience_s);
   try {
@@ -81,7 +81,7 @@ Task<> Member::log(Event event, Sync sync, double patience_s) {
   }
 }
 
-Task<> Member::watch_fence(Place place) {
+Task<> Participant::watch_fence(Place place) {
   try {
     co_await disks_.run(place, &Store::check_fence);
   } catch (const Error& error) {
@@ -90,24 +90,24 @@ Task<> Member::watch_fence(Place place) {
 }
 
 template <class R>
-Task<Buffer> Member::answer(R request, double deadline_s) {
+Task<Buffer> Participant::answer(R request, double deadline_s) {
   const typename R::Reply reply = co_await handle(request, deadline_s);
   co_return to_bytes(reply);
 }
 
-Task<Inventory> Member::handle(const request::Survey& survey, double /*deadline_s*/) {
-  return disks_.run(survey.place, &Store::inventory);
+Task<Inventory> Participant::handle(const request::Inspect& inspect, double /*deadline_s*/) {
+  return disks_.run(inspect.place, &Store::inventory);
 }
 
-Task<Done> Member::handle(const request::Join& join, double /*deadline_s*/) {
+Task<Done> Participant::handle(const request::Join& join, double /*deadline_s*/) {
   incarnation_ = join.incarnation;
   disks_.set_incarnation(join.incarnation);
   co_return Done{};
 }
 
-Task<Inventory> Member::handle(const request::Claim& claim, double /*deadline_s*/) {
-  Inventory inventory = co_await disks_.run(claim.place, &Store::claim);
-  if (claim.place != Place::machine) co_return inventory;
+Task<Inventory> Participant::handle(const request::TakeOver& take, double /*deadline_s*/) {
+  Inventory inventory = co_await disks_.run(take.place, &Store::claim);
+  if (take.place != Place::machine) co_return inventory;
   keeper_ = true;
   const Event event("store_claimed", 0);
   co_await log(event, Sync::no, kUntilHung);
@@ -116,11 +116,11 @@ Task<Inventory> Member::handle(const request::Claim& claim, double /*deadline_s*
   co_return inventory;
 }
 
-Task<Buffer> Member::handle(const request::GetRecord& get, double /*deadline_s*/) {
+Task<Buffer> Participant::handle(const request::GetRecord& get, double /*deadline_s*/) {
   return disks_.run(get.place, &Store::read_record, get.name);
 }
 
-Task<double> Member::handle(const request::PutRecord& put, double /*deadline_s*/) {
+Task<double> Participant::handle(const request::PutRecord& put, double /*deadline_s*/) {
   const auto set = put.place == Place::machine ? parse_manifest_name(put.name) : std::nullopt;
   if (set && set->incarnation == incarnation_) note_tenant();
   // A late manifest could name pieces that are gone by then.
@@ -133,7 +133,7 @@ Task<double> Member::handle(const request::PutRecord& put, double /*deadline_s*/
   co_return disks_.take_longest_stall_s(put.place);
 }
 
-Task<Buffer> Member::handle(const request::GetSegment& get, double /*deadline_s*/) {
+Task<Buffer> Participant::handle(const request::GetSegment& get, double /*deadline_s*/) {
   if (const auto offer = offers_.find(get.id.set); offer != offers_.end() && get.id.rank == rank_) {
     co_return offer->second.image.segment(get.offset);
   }
@@ -141,7 +141,7 @@ Task<Buffer> Member::handle(const request::GetSegment& get, double /*deadline_s*
   co_return co_await work;
 }
 
-Task<Description> Member::handle(const request::Describe& describe, double deadline_s) {
+Task<Description> Participant::handle(const request::Describe& describe, double deadline_s) {
   // Rank 0 may have got to the save first.
   while (serial_ < describe.set.serial && world_->now_s() < deadline_s) {
     offered_ = false;
@@ -155,12 +155,12 @@ Task<Description> Member::handle(const request::Describe& describe, double deadl
   co_return offer->second.description;
 }
 
-Task<Done> Member::handle(const request::Release& release, double /*deadline_s*/) {
+Task<Done> Participant::handle(const request::Release& release, double /*deadline_s*/) {
   offers_.erase(release.set);
   co_return Done{};
 }
 
-Task<Failures> Member::handle(const request::Copy& copy, double deadline_s) {
+Task<Failures> Participant::handle(const request::Copy& copy, double deadline_s) {
   const Sink discard = [](std::int64_t, const Buffer&) { return nothing(); };
   Failures failures;
   for (const Order& order : copy.orders) {
@@ -181,11 +181,11 @@ Task<Failures> Member::handle(const request::Copy& copy, double deadline_s) {
   co_return failures;
 }
 
-Task<Wants> Member::handle(const request::Want& /*want*/, double /*deadline_s*/) {
+Task<Wants> Participant::handle(const request::Want& /*want*/, double /*deadline_s*/) {
   co_return wants_;
 }
 
-Task<Done> Member::handle(const request::Load& request, double deadline_s) {
+Task<Done> Participant::handle(const request::Load& request, double deadline_s) {
   const Loader loader = std::exchange(loader_, nullptr);
   if (!loader) throw Error(Exit::halted, fmt::format("rank {} expects no checkpoint", rank_));
   for (const Order& order : request.orders) {
@@ -203,14 +203,14 @@ Task<Done> Member::handle(const request::Load& request, double deadline_s) {
   co_return Done{};
 }
 
-Task<Done> Member::handle(const request::Renew& renew, double /*deadline_s*/) {
+Task<Done> Participant::handle(const request::Renew& renew, double /*deadline_s*/) {
   leases_[static_cast<std::size_t>(renew.place)] = world_->lease();
   const Errand errand{Place::machine, renew.patience_s};
   co_await disks_.run(errand, &Store::check_fence);
   co_return Done{};
 }
 
-Task<bool> Member::handle(const request::Prune& prune, double /*deadline_s*/) {
+Task<bool> Participant::handle(const request::Prune& prune, double /*deadline_s*/) {
   const Lease lease = leases_[static_cast<std::size_t>(prune.place)];
   if (!lease) co_return false;
   const Errand errand{prune.place, prune.patience_s, true};
@@ -221,7 +221,7 @@ Task<bool> Member::handle(const request::Prune& prune, double /*deadline_s*/) {
   co_return lease();
 }
 
-Task<Done> Member::handle(const request::Log& entry, double /*deadline_s*/) {
+Task<Done> Participant::handle(const request::Log& entry, double /*deadline_s*/) {
   if (!incarnation_) co_return Done{};
   auto work = entry.event ? append(*entry.event, entry.sync, entry.patience_s)
                           : disks_.run(Place::machine, &Store::check_fence);
@@ -230,8 +230,8 @@ Task<Done> Member::handle(const request::Log& entry, double /*deadline_s*/) {
 }
 
 /// Throws, after the sink has had every segment, unless they are the piece that the order names.
-Task<> Member::stream(const Order& order, const Source& source, const Sink& sink,
-                      double deadline_s) {
+Task<> Participant::stream(const Order& order, const Source& source, const Sink& sink,
+                           double deadline_s) {
   std::uint64_t sum = 0;
   bool whole = true;
   for (std::int64_t offset = 0; whole && offset < order.size; offset += kSegmentBytes) {
@@ -250,7 +250,8 @@ Task<> Member::stream(const Order& order, const Source& source, const Sink& sink
   }
 }
 
-Task<> Member::store(const Order& order, const Source& source, Errand errand, double deadline_s) {
+Task<> Participant::store(const Order& order, const Source& source, Errand errand,
+                          double deadline_s) {
   const std::string name = piece_name(order.id);
   const std::uint64_t nonce = world_->random();
   const Sink write = [&](std::int64_t offset, Buffer segment) {

@@ -48,7 +48,8 @@ def main() -> None:
                     fields.append(np.fromfile(folder / "u", given.precision).astype(float))
                 seconds[name].append(float(re.findall(r"seconds (\S+)", log)[0]))
                 error = np.linalg.norm(fields[-1] - fields[0]) / np.linalg.norm(fields[0])
-                notes[name] = [f"error {error:.2g}", *re.findall(r"(?:sbx preload|the run): (.*)", log)]
+                said = re.findall(r"(?:sbx preload|the run): (.*)", log)
+                notes[name] = [f"error {error:.2g}", *said]
 
     for name, times in seconds.items():
         gains = [plain / own for plain, own in zip(seconds["no preload"], times)]

@@ -25,6 +25,9 @@ constexpr std::chrono::microseconds kNap{50};
 constexpr int kCrowded = 4;
 constexpr int kMostCrowding = 40;
 constexpr std::chrono::milliseconds kNamePeerEvery{50};
+constexpr int kRestPerPoll = 30;
+/// Well inside the 2 ms of data that an exchange keeps queued for the link.
+constexpr std::chrono::microseconds kLongestRest{500};
 
 std::atomic<int> ranks_a_core = 1;
 
@@ -55,7 +58,7 @@ void Hook::require_own_thread() const {
               "made the run");
 }
 
-bool progress() {
+bool run_hooks() {
   const base::DefaultArithmetic arithmetic;
   bool moved = false;
   // NOLINTNEXTLINE(modernize-loop-convert): a hook may add or remove others.
@@ -73,6 +76,14 @@ bool progress() {
   return moved;
 }
 
+void progress() {
+  thread_local Clock::time_point rest_until;
+  const auto start = Clock::now();
+  if (start < rest_until || run_hooks()) return;
+  const auto end = Clock::now();
+  rest_until = end + std::min<Clock::duration>(kRestPerPoll * (end - start), kLongestRest);
+}
+
 void share_cores_among(std::int64_t ranks) {
   const std::int64_t crowding = ranks / std::max(std::thread::hardware_concurrency(), 1U);
   ranks_a_core =
@@ -85,7 +96,7 @@ void wait_until(const std::function<bool()>& done, const std::function<int()>& a
   auto name_peer_at = last_moved + kNamePeerEvery;
   bool named = false;
   while (!done()) {
-    const bool moved = progress();
+    const bool moved = run_hooks();
     const auto now = Clock::now();
     if (awaited && now > name_peer_at) {
       name_peer_at = now + kNamePeerEvery;

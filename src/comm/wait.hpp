@@ -22,14 +22,18 @@ class Hook {
   void require_own_thread() const;
 
  private:
-  friend bool progress();
+  friend bool run_hooks();
   std::function<bool()> work_;
   std::vector<Hook*>* peers_;  ///< All the hooks of its thread.
   bool running_ = false;
 };
 
 /// Runs each hook once. Returns whether any got something done.
-bool progress();
+bool run_hooks();
+
+/// The same from amid other work, as often as is convenient. Each poll of MPI is a system call or
+/// two, so once the hooks have found nothing they rest, and take only a small share of the time.
+void progress();
 
 /// Says how many ranks this machine has. Where they crowd its cores, waits nap at once, and longer.
 void share_cores_among(std::int64_t ranks);

@@ -80,7 +80,7 @@ The last test allows a mean gain error of 4e-9. For its three shapes:
 | Static | 2.2e-8, 4.1e-8, 5.8e-8 | 1.7e-8, 4.5e-9, 6.3e-9 |
 
 So a field that never changes is still scaled the same way in every step, by up to 1.7e-8, and no
-test bounds that.
+test bounds that. [The tile codec](tile-codec.md#the-static-field) found the cause, and has the test again.
 
 ## The last 6,000 lines
 

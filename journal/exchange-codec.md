@@ -1,5 +1,7 @@
 # The exchange codec
 
+This is the first release's. [tile-codec.md](tile-codec.md) has what replaced its transform level.
+
 ## The problem
 
 At 25 MB/s a rank, a raw step of `marmousi_shot` spends 100 ms on the link and under 2 ms computing.

@@ -104,6 +104,7 @@ plain sum is restored as well.
 - **A price of memory that follows the revised share,** to remove the lag. It was steadier, and no better: 11.5,
   9.8, 7.8 and 5.9 bits at the first four sizes above. Moving the simple one by 5% a step, not 2%, made it swing, and
   cost up to 1.6 bits.
+- Clipping the history at a few sigma, not scaling it by its peak: within 2% at low memory, and up to 15% worse with more.
 - We guessed that the history's 2- and 3-bit stages lost much by not using all their levels. Using them saved under 2%.
 - The rule for when shaping pays has two constants. Changing them by half moved the bits by under 0.5%.
 - Adding 2^23 rounds a float, but not one just below zero: the sum falls where floats are twice as dense. One

@@ -40,12 +40,11 @@ class Rival : public codec::Codec<T> {
 
     std::optional<double> encode(View<const T> values, std::uint64_t /*step*/,
                                  const codec::Order& order, std::span<double> squared_errors,
-                                 std::vector<std::byte>& payload, View<T> delivered) override {
+                                 std::vector<std::byte>& payload) override {
       if (order.effort == codec::Effort::lossless) return std::nullopt;
       const double rms = order.noise[0].rms;
       rival_->encode(values, rms, payload);
       if (payload.size() > volume(values.extent) * sizeof(T)) return std::nullopt;
-      if (delivered.data != nullptr) rival_->decode(payload, delivered);
       squared_errors[0] += rms * rms * static_cast<double>(volume(values.extent));
       return rms;
     }

@@ -63,11 +63,10 @@ class Encoder {
 
   /// Appends at most one byte more than the values take, and adds to `squared_errors` each group's
   /// sum of squares of white noise of equal harm. Returns the declared bound on the plain rms
-  /// error; or nothing, having charged nothing, to have the values sent raw. Unless
-  /// `delivered.data` is null, it gets the very values that the decoder will give.
+  /// error; or nothing, having charged nothing, to have the values sent raw.
   virtual std::optional<double> encode(View<const T> values, std::uint64_t step, const Order& order,
                                        std::span<double> squared_errors,
-                                       std::vector<std::byte>& payload, View<T> delivered) = 0;
+                                       std::vector<std::byte>& payload) = 0;
 };
 
 template <class T>

@@ -71,15 +71,10 @@ TYPED_TEST(Block, EveryBlockMeetsItsBoundsWhateverItsShapeAndScale) {
     if (trial % 3 == 0) request.max_error = request.noise.rms * 10 * uniform(random);
     for (int step = 0; step < (trial % 4 == 0 ? 14 : 5); ++step) {
       request.memory_bytes = random() % (8 * volume(extent));
-      const auto values = hard_data<TypeParam>(random, extent, amplitude, step);
-      auto foreseen = values;
-      link.encode(values, request, dense_view<TypeParam>(foreseen, extent));
-      link.decode();
-      const auto errors = errors_of(link.delivered, values);
+      const auto errors = link.send(hard_data<TypeParam>(random, extent, amplitude, step), request);
       ASSERT_LE(errors.rms, link.bound_rms.value_or(0)) << trial;
       ASSERT_LE(errors.largest, request.max_error) << trial;
       ASSERT_LE(errors.rms, 3 * request.noise.rms) << trial;
-      ASSERT_TRUE(!link.bound_rms || same_bits(foreseen, link.delivered)) << trial;
       ASSERT_LE(std::ssize(link.payload), 1 + volume(extent) * std::int64_t{sizeof(TypeParam)})
           << trial;
     }

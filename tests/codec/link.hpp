@@ -86,20 +86,19 @@ struct Link {
         delivered(volume(extent)) {}
   explicit Link(const Index3& block_extent) : Link(Geometry{block_extent}) {}
 
-  void encode(View<const T> values, const Order& order, View<T> foreseen = {}) {
+  void encode(View<const T> values, const Order& order) {
     payload.clear();
     charges = {};
-    bound_rms = encoder.encode(values, ++step, order, charges, payload, foreseen);
+    bound_rms = encoder.encode(values, ++step, order, charges, payload);
     if (!bound_rms) {
       each_row([&](const T* from, T* to) { std::copy_n(from, extent[2], to); }, values,
                dense_view<T>(delivered, extent));
     }
   }
-  void encode(const std::vector<T>& values, const Request& request, View<T> foreseen = {}) {
+  void encode(const std::vector<T>& values, const Request& request) {
     const std::vector noise(kShells, request.noise);
     encode(dense_view<const T>(values, extent),
-           {request.effort, noise, request.max_error, request.memory_bytes, request.strict},
-           foreseen);
+           {request.effort, noise, request.max_error, request.memory_bytes, request.strict});
   }
   void decode() {
     if (bound_rms) decoder.decode(payload, step, dense_view<T>(delivered, extent));

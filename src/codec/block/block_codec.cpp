@@ -11,7 +11,6 @@
 #include "codec/block/readings.hpp"
 #include "codec/block/tile_decoder.hpp"
 #include "codec/block/tile_encoder.hpp"
-#include "codec/block/views.hpp"
 
 namespace sbx::codec {
 namespace {
@@ -103,14 +102,13 @@ struct BlockEncoder<T>::State {
   }
 
   std::optional<Report> encode_tiles(View<const T> block, std::uint64_t step, Order order,
-                                     base::ByteWriter& out, View<T> delivered) {
+                                     base::ByteWriter& out) {
     try_readings(block, step, order);
     write_readings(tiles.readings, out);
     const Noise white{white_rms(order)};
     const bool whiten = tiles.readings != kAsDescribed && order.noise.size() > 1;
     if (whiten) order.noise = {&white, 1};
-    const auto report =
-        tiles.coder.encode(block, step, step_key(seed, step), order, out, delivered);
+    const auto report = tiles.coder.encode(block, step, step_key(seed, step), order, out);
     if (!report || !whiten) return report;
     return white_report(report->bound_rms, report->charges[0] / values());
   }
@@ -148,7 +146,7 @@ BlockEncoder<T>::~BlockEncoder() = default;
 template <class T>
 std::optional<double> BlockEncoder<T>::encode(View<const T> values, std::uint64_t step,
                                               const Order& order, std::span<double> squared_errors,
-                                              std::vector<std::byte>& payload, View<T> delivered) {
+                                              std::vector<std::byte>& payload) {
   SBX_ASSERT(order.noise.size() <= std::min<std::size_t>(squared_errors.size(), kShells));
   const auto start = payload.size();
   base::ByteWriter out(payload);
@@ -163,24 +161,15 @@ std::optional<double> BlockEncoder<T>::encode(View<const T> values, std::uint64_
   const Method first = first_method(order, volume(values.extent));
   std::optional<Report> report;
   if (first == Method::tiles) {
-    report =
-        attempt(first, [&] { return state_->encode_tiles(values, step, order, out, delivered); });
+    report = attempt(first, [&] { return state_->encode_tiles(values, step, order, out); });
   }
   if (!report) state_->tiles.coder.forget();
   if (!report && first != Method::lossless) {
     report = attempt(Method::packed, [&] { return state_->pack(values, step, order, payload); });
-    if (report && delivered.data != nullptr) {
-      base::ByteReader in({&payload[start + 1], payload.size() - start - 1}, "block");
-      unpack(in, state_->tiles.geometry, step_key(state_->seed, step), delivered);
-    }
   }
   if (!report) {
     report = attempt(Method::lossless, [&] { return encode_lossless(values, out), Report(); });
     if (!report) return std::nullopt;
-    if (delivered.data != nullptr) {
-      each_row([&](const T* from, T* to) { std::copy_n(from, values.extent[2], to); }, values,
-               delivered);
-    }
   }
   for (std::size_t shell = 0; shell < order.noise.size(); ++shell) {
     squared_errors[shell] += report->charges[shell];

@@ -26,10 +26,9 @@ class BlockEncoder final : public Encoder<T> {
   BlockEncoder(const Geometry& geometry, std::uint64_t seed, int groups = kShells);
   ~BlockEncoder() override;
 
-  /// `delivered` must not overlap `values`.
   std::optional<double> encode(View<const T> values, std::uint64_t step, const Order& order,
-                               std::span<double> squared_errors, std::vector<std::byte>& payload,
-                               View<T> delivered) override;
+                               std::span<double> squared_errors,
+                               std::vector<std::byte>& payload) override;
 
  private:
   struct State;

@@ -175,16 +175,13 @@ bool TileEncoder<T>::encode_tile(std::size_t index, View<const T> values, View<T
 }
 
 template <class T>
-bool TileEncoder<T>::encode_tiles(View<const T> block, View<T> delivered, const Order& order,
-                                  Job& job) {
+bool TileEncoder<T>::encode_tiles(View<const T> block, const Order& order, Job& job) {
   const bool capped = std::isfinite(order.max_error);
   std::vector<T> trial;
   for (std::size_t index = 0; index < tiles_.size(); ++index) {
     const Box& box = tiling_.tiles[index].box;
     View<T> result;
-    if (delivered.data != nullptr) {
-      result = delivered.part(box);
-    } else if (capped) {
+    if (capped) {
       trial.resize(volume(box.extent));
       result = {trial.data(), box.extent, dense_strides(box.extent)};
     }
@@ -202,7 +199,7 @@ bool TileEncoder<T>::encode_tiles(View<const T> block, View<T> delivered, const 
 template <class T>
 std::optional<Report> TileEncoder<T>::encode(View<const T> block, std::uint64_t step,
                                              std::uint64_t key, const Order& order,
-                                             base::ByteWriter& out, View<T> delivered) {
+                                             base::ByteWriter& out) {
   const auto noise = usable_noise(order);
   const double cap =
       order.max_error / kSigmasToCap / std::sqrt(kRoundingVariance * tiling_.error_gain);
@@ -221,7 +218,7 @@ std::optional<Report> TileEncoder<T>::encode(View<const T> block, std::uint64_t 
   Job job{{noise, spacings, spacings.gain(key), white, allocation_, base::ByteWriter(side), rice},
           key,
           order.strict};
-  if (!encode_tiles(block, delivered, order, job)) return std::nullopt;
+  if (!encode_tiles(block, order, job)) return std::nullopt;
 
   out.put<std::uint8_t>(fresh ? 1 : 0);
   spacings.write(spacings_, out);

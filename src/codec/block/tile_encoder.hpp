@@ -16,10 +16,9 @@ class TileEncoder {
  public:
   explicit TileEncoder(const Tiling& tiling) : tiling_(tiling) {}
 
-  /// Gives nothing if it cannot meet the order. Unless `delivered` is null, it gets what the
-  /// receiver will.
+  /// Gives nothing if it cannot meet the order.
   std::optional<Report> encode(View<const T> block, std::uint64_t step, std::uint64_t key,
-                               const Order& order, base::ByteWriter& out, View<T> delivered);
+                               const Order& order, base::ByteWriter& out);
 
   /// Frees the history. The next step starts afresh.
   void forget();
@@ -35,7 +34,8 @@ class TileEncoder {
 
   struct Job;
 
-  bool encode_tiles(View<const T> block, View<T> delivered, const Order& order, Job& job);
+  bool encode_tiles(View<const T> block, const Order& order, Job& job);
+  /// Unless `delivered` is null, it gets what the receiver will.
   template <class W>
   bool encode_tile(std::size_t index, View<const T> values, View<T> delivered, Job& job);
   template <class W>

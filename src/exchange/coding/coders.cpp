@@ -27,7 +27,7 @@ class TypedCoders final : public Coders {
     auto& encoder = encoders_[{piece.site.use, piece.slot}];
     if (!encoder) encoder = codec_->encoder(piece.site);
     return encoder->encode(view_of<const T>(array, piece.block), piece.step, order, squared_errors,
-                           payload, {});
+                           payload);
   }
 
   void decode(const Piece& piece, std::span<const std::byte> payload, std::byte* array) override {

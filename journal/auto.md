@@ -102,3 +102,21 @@ not change on a link where raw is twice as fast.
 At the final code, medians of three pairs at 1,000 MB/s gave 0.83 on `uneven` and 0.94 on `low_contrast`. Ten more pairs of each
 gave 1.07 and 1.08, with standard errors of 0.06 and 0.07. With no cap, `rough` gave 0.93 and then 0.94, although it sends raw
 blocks; 13 pairs at `91852fa` had given 1.03. So it may lose a few percent, and we did not find where. The other five gave 1.02 to 1.04.
+
+## One rule
+
+The policy had grown to 18 constants: promises, rests, warm-ups, hiccups, and relief for a slow machine. Commit
+9b71b1e replaced it: run what is expected to be quickest, let each switch correct the model, and let old
+beliefs fade. It passes the same simulated worlds, less relief, with seven constants and the first guesses. Relief
+had gained 13% on one workload and nothing on another; a slow machine is now replaced.
+
+The simulation missed three things that real runs showed within the hour:
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| Packed for ever at 25 MB/s: FFTW shrank 3.1x and not 4.3x, and the 3D FFT sent 9 bits on 16 machines | The first steps are exact, so the transform was measured at 0.92 of raw, and that faded by 2% in 24 steps | Only lossy steps teach. The transform is judged once its size has stopped falling, and is never believed larger than packed |
+| A raw round on a starved link | The correction was a factor on the whole step, so a slow solver made raw look hopeful | It is a sum, and raw's benefit of the doubt covers only the exchange |
+| Slow to go raw once the link was fast, in the simulation after that change | A correction from the slow link | A new link speed clears them |
+
+Timing the link takes several round trips, so its period now grows until it costs 1%. The choice of layout had a
+timer of its own, and now uses this one.

@@ -1,5 +1,7 @@
 # The preload library
 
+This is the library with no run. [takeover.md](takeover.md) has its use under one, which replaced the search for a period.
+
 ## The problem
 
 An unmodified program gives us nothing but its MPI calls: no plan, no step, no sensitivity. Each rank

@@ -69,9 +69,13 @@ set(folders
 if(NOT SBX_LIBRARY_ONLY)
   list(APPEND folders src/launch src/cli apps/wave apps/plan apps/report apps/acoustic)
 endif()
-foreach(folder ${folders} examples packaging)
-  add_subdirectory(${folder})
-endforeach()
+block()
+  set(CMAKE_CXX_VISIBILITY_PRESET hidden)
+  set(CMAKE_VISIBILITY_INLINES_HIDDEN ON)
+  foreach(folder ${folders} examples packaging)
+    add_subdirectory(${folder})
+  endforeach()
+endblock()
 
 # Everything so far: what a user runs or links, without tests and benchmarks.
 sbx_folder_targets(product_targets ${PROJECT_SOURCE_DIR})

@@ -18,7 +18,7 @@ add_executable(sbx-wave-rival rivals/main.cpp)
 set_target_properties(sbx-wave-rival PROPERTIES
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench-bin)
 target_compile_options(sbx-wave-rival PRIVATE -march=native)
-target_link_libraries(sbx-wave-rival PRIVATE sbx_rivals sbx_wave sbx)
+target_link_libraries(sbx-wave-rival PRIVATE sbx_rivals sbx_wave sbx_whole)
 add_subdirectory(languages)
 add_subdirectory(preload)
 
@@ -26,4 +26,4 @@ add_executable(combine_bench exchange/combine_bench.cpp)
 target_link_libraries(combine_bench PRIVATE sbx_comm)
 
 add_executable(large_array exchange/large_array.cpp)
-target_link_libraries(large_array PRIVATE sbx_exchange sbx fmt::fmt)
+target_link_libraries(large_array PRIVATE sbx_whole fmt::fmt)

@@ -1,5 +1,17 @@
 find_package(GTest REQUIRED)
 
+# All of libsbx, for tests and benchmarks that reach below its interface.
+add_library(sbx_whole STATIC $<TARGET_OBJECTS:sbx>)
+foreach(part ${product_targets})
+  get_target_property(type ${part} TYPE)
+  get_target_property(folder ${part} SOURCE_DIR)
+  file(RELATIVE_PATH folder ${PROJECT_SOURCE_DIR} ${folder})
+  if(type STREQUAL STATIC_LIBRARY AND folder MATCHES "^src/" AND NOT folder MATCHES "launch|cli")
+    target_sources(sbx_whole PRIVATE $<TARGET_OBJECTS:${part}>)
+    target_link_libraries(sbx_whole PUBLIC ${part})
+  endif()
+endforeach()
+
 # sbx_test(NAME SOURCES ... LINK ...) adds a GoogleTest program that needs no MPI.
 function(sbx_test name)
   cmake_parse_arguments(ARG "" "" "SOURCES;LINK" ${ARGN})

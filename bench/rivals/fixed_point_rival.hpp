@@ -28,19 +28,19 @@ class FixedPointRival final : public Rival<T> {
         points[k] = static_cast<std::int32_t>(std::nearbyint(row[k] * gain));
       }
     });
-    bytes_.resize(sizeof spacing + groups(block.extent) * (1 + sizeof(Group)));
+    bytes_.resize(sizeof spacing + group_count(block.extent) * (1 + sizeof(Group)));
     std::memcpy(bytes_.data(), &spacing, sizeof spacing);
     std::byte* end = bytes_.data() + sizeof spacing;
-    for (std::size_t g = 0; g < groups(block.extent); ++g) end = pack(group(g), end);
+    for (std::size_t g = 0; g < group_count(block.extent); ++g) end = pack(group(g), end);
     payload.insert(payload.end(), bytes_.data(), end);
   }
 
   void decode(std::span<const std::byte> payload, View<T> block) override {
     T spacing = 0;
     std::memcpy(&spacing, payload.data(), sizeof spacing);
-    points_.resize(1 + groups(block.extent) * kGroup);
+    points_.resize(1 + group_count(block.extent) * kGroup);
     const std::byte* next = payload.data() + sizeof spacing;
-    for (std::size_t g = 0; g < groups(block.extent); ++g) next = unpack(next, group(g));
+    for (std::size_t g = 0; g < group_count(block.extent); ++g) next = unpack(next, group(g));
     for_each_row(block, [spacing](T* row, const std::int32_t* points, std::int64_t count) {
       for (std::int64_t k = 0; k < count; ++k) row[k] = static_cast<T>(points[k]) * spacing;
     });
@@ -51,7 +51,9 @@ class FixedPointRival final : public Rival<T> {
   static constexpr unsigned kDifferences = 0x80;  // Beside the bit width, in a group's first byte.
   using Group = std::array<std::uint32_t, kGroup>;
 
-  static std::size_t groups(const Index3& extent) { return (volume(extent) + kGroup - 1) / kGroup; }
+  static std::size_t group_count(const Index3& extent) {
+    return (volume(extent) + kGroup - 1) / kGroup;
+  }
   static std::uint32_t zigzag(std::int32_t n) { return (n << 1) ^ (n >> 31); }
 
   /// A zero comes before the first group, so that every point has one before it.
@@ -59,7 +61,7 @@ class FixedPointRival final : public Rival<T> {
 
   template <class Value, class Visit>
   void for_each_row(View<Value> block, Visit visit) {
-    points_.resize(1 + groups(block.extent) * kGroup);
+    points_.resize(1 + group_count(block.extent) * kGroup);
     std::int32_t* points = group(0);
     for (std::int64_t i = 0; i < block.extent[0]; ++i) {
       for (std::int64_t j = 0; j < block.extent[1]; ++j, points += block.extent[2]) {

@@ -1,6 +1,7 @@
 #include <cstdio>
 
 #include "c/handles.hpp"
+#include "sbx/version.hpp"
 
 static_assert(SBX_BAD_INPUT == static_cast<int>(sbx::Exit::bad_input) &&
               SBX_PROMISE_LOST == static_cast<int>(sbx::Exit::promise_lost) &&
@@ -23,6 +24,8 @@ sbx_status sbx::bindings::status_of_exception() noexcept {
     return SBX_HALTED;
   }
 }
+
+const char* sbx_version() { return sbx::version(); }
 
 const char* sbx_error_message() { return last_message.c_str(); }
 

@@ -4,12 +4,13 @@
 #include <string>
 
 #include "common/session.hpp"
+#include "sbx/export.h"
 #include "sbx/spectral.h"
 
 namespace sbx::bindings {
 
 /// Call from a `catch` block. Keeps the message for `sbx_error_message`.
-sbx_status status_of_exception() noexcept;
+SBX_EXPORT sbx_status status_of_exception() noexcept;
 
 /// A run that is destroyed next may be alone in that, and must not wait for the others.
 inline thread_local bool last_call_failed = false;

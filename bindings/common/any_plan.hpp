@@ -3,12 +3,13 @@
 #include <variant>
 
 #include "common/array.hpp"
+#include "sbx/export.h"
 #include "sbx/run.hpp"
 
 namespace sbx::bindings {
 
 /// A `Plan` of any of the four types, which checks the arrays that it is given.
-class AnyPlan {
+class SBX_EXPORT AnyPlan {
  public:
   /// `layout` counts elements of `type`.
   AnyPlan(Run& run, Type type, Layout layout, double sensitivity);

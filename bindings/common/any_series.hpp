@@ -3,12 +3,13 @@
 #include <variant>
 
 #include "common/array.hpp"
+#include "sbx/export.h"
 #include "sbx/series.hpp"
 
 namespace sbx::bindings {
 
 /// A series whose type is known only at run time. Its grid and boxes count elements.
-class AnySeries {
+class SBX_EXPORT AnySeries {
  public:
   AnySeries(Run& run, Type type, const SeriesOptions& options);
 

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "sbx/box.hpp"
+#include "sbx/export.h"
 
 namespace sbx::bindings {
 
@@ -61,7 +62,7 @@ struct Array {
 
   /// The same, for an array that must fill `box` exactly. Its shape may be the box's with
   /// neighbouring axes merged, as in a flat array, or with axes split, as for a vector's parts.
-  void require_box(std::string_view role, Type expected, const Box& box) const;
+  SBX_EXPORT void require_box(std::string_view role, Type expected, const Box& box) const;
 
   /// Part `place` along the slowest axis. Throws unless that has `count`.
   [[nodiscard]] Array part(std::size_t place, std::size_t count) const;
@@ -73,6 +74,6 @@ struct Array {
 };
 
 /// Throws unless sbx can carry `type`.
-void require_floating_point(Type type);
+SBX_EXPORT void require_floating_point(Type type);
 
 }  // namespace sbx::bindings

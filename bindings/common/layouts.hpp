@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "sbx/export.h"
 #include "sbx/plan.hpp"
 
 namespace sbx::bindings {
@@ -21,10 +22,10 @@ struct Subarrays {
   std::vector<Box> parts;
 };
 
-Layout layout_of(MPI_Comm part, const Segments& send, const Segments& receive);
-Layout layout_of(MPI_Comm part, const Subarrays& send, const Subarrays& receive);
+SBX_EXPORT Layout layout_of(MPI_Comm part, const Segments& send, const Segments& receive);
+SBX_EXPORT Layout layout_of(MPI_Comm part, const Subarrays& send, const Subarrays& receive);
 
-std::size_t size_of(MPI_Comm comm);
-void require_one_for_each_rank(MPI_Comm part, std::initializer_list<std::size_t> sizes);
+SBX_EXPORT std::size_t size_of(MPI_Comm comm);
+SBX_EXPORT void require_one_for_each_rank(MPI_Comm part, std::initializer_list<std::size_t> sizes);
 
 }  // namespace sbx::bindings

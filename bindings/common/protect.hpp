@@ -6,6 +6,7 @@
 #include <string>
 
 #include "common/array.hpp"
+#include "sbx/export.h"
 #include "sbx/run.hpp"
 
 namespace sbx::bindings {
@@ -38,13 +39,13 @@ struct AnyWavePair {
   Locate locate_u_previous{};
 };
 
-void protect(Run& run, const AnyField& field);
-void protect(Run& run, const AnyWavePair& pair);
-void keep(Run& run, const AnyField& field);
-void recall(Run& run, const AnyField& field);
+SBX_EXPORT void protect(Run& run, const AnyField& field);
+SBX_EXPORT void protect(Run& run, const AnyWavePair& pair);
+SBX_EXPORT void keep(Run& run, const AnyField& field);
+SBX_EXPORT void recall(Run& run, const AnyField& field);
 
 /// Memory of a fixed size, which only a run on the same number of ranks can restore.
-void protect_memory(Run& run, std::size_t ranks, const std::string& name,
-                    std::span<std::byte> memory);
+SBX_EXPORT void protect_memory(Run& run, std::size_t ranks, const std::string& name,
+                               std::span<std::byte> memory);
 
 }  // namespace sbx::bindings

@@ -11,8 +11,7 @@ namespace sbx::bindings {
 
 /// A run that owns its plans, so that no language has to order their lifetimes.
 struct Session {
-  Session(MPI_Comm parent, const Options& given)
-      : comm(parent), options(given), run(parent, given) {}
+  SBX_EXPORT Session(MPI_Comm parent, const Options& given);
 
   /// This rank's box.
   [[nodiscard]] Box decompose(const Index3& grid, const DecompositionOptions& wanted) const {

@@ -10,12 +10,13 @@
 
 #include "common/array.hpp"
 #include "sbx/derivatives.hpp"
+#include "sbx/export.h"
 #include "sbx/fft.hpp"
 
 namespace sbx::bindings {
 
 /// An FFT's `Operator`, or `Derivatives`.
-class AnyOperator {
+class SBX_EXPORT AnyOperator {
  public:
   using Arrays = std::span<const Array>;
 
@@ -45,7 +46,7 @@ class AnyOperator {
   std::function<void(const AnyOperator&, Arrays, Arrays)> apply_;
 };
 
-class AnyFft {
+class SBX_EXPORT AnyFft {
  public:
   struct Modes {
     std::span<const std::int64_t> indices;

@@ -69,6 +69,9 @@ module sbx_c
     type(c_ptr) function c_error_message() bind(C, name="sbx_error_message")
       import
     end function
+    type(c_ptr) function c_version() bind(C, name="sbx_version")
+      import
+    end function
     integer(c_size_t) function strlen(text) bind(C)
       import
       type(c_ptr), value :: text

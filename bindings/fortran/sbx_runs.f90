@@ -6,7 +6,7 @@ module sbx_runs
   implicit none
   private
   public :: sbx_run, sbx_plan, sbx_box, sbx_statistics, sbx_calibration
-  public :: sbx_error_message, sbx_check
+  public :: sbx_version, sbx_error_message, sbx_check
 
   integer, parameter, public :: SBX_OK = 0, SBX_BAD_INPUT = 64, SBX_PROMISE_LOST = 65, &
     SBX_FENCED = 66, SBX_HALTED = 70, SBX_RUN_AGAIN = 75
@@ -447,6 +447,11 @@ contains
     class(sbx_run), intent(in) :: run
     character(:), allocatable :: why_exact
     why_exact = from_c_text(sbx_why_exact(run%handle))
+  end function
+
+  function sbx_version() result(version)
+    character(:), allocatable :: version
+    version = from_c_text(c_version())
   end function
 
   function sbx_error_message() result(message)

@@ -2,6 +2,8 @@
 
 #include <pybind11/stl/filesystem.h>
 
+#include "sbx/version.hpp"
+
 namespace sbx::python {
 
 using bindings::Type;
@@ -167,6 +169,7 @@ std::string mpi_vendor() {
 PYBIND11_MODULE(_native, module) {
   py::register_exception_translator(translate);
   module.attr("mpi_vendor") = mpi_vendor();
+  module.def("version", version, "Of the library that is loaded.");
   define_results(module);
   RunClass run(module, "Run", "One simulation: its error budget, exchanges and checkpoints.");
   define_run(run);

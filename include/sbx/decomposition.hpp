@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "sbx/box.hpp"
+#include "sbx/export.h"
 #include "sbx/options.hpp"
 
 namespace sbx {
@@ -46,7 +47,7 @@ struct Load {
 };
 
 /// A box for each rank, which may be empty. The boxes of a machine's ranks are neighbours.
-class Decomposition {
+class SBX_EXPORT Decomposition {
  public:
   /// Calls no MPI. `coded` says that what crosses machines will be compressed.
   Decomposition(const Index3& grid, std::span<const int> machine_of_rank, bool coded,
@@ -69,7 +70,7 @@ class Decomposition {
 
 /// The decomposition for a run with these options. Collective. Under `Compress::automatic` it may
 /// time the links, for about 20 ms.
-Decomposition decompose(MPI_Comm comm, const Index3& grid, const Options& run,
-                        const DecompositionOptions& options = {});
+SBX_EXPORT Decomposition decompose(MPI_Comm comm, const Index3& grid, const Options& run,
+                                   const DecompositionOptions& options = {});
 
 }  // namespace sbx

@@ -8,6 +8,7 @@
 
 #include "sbx/box.hpp"
 #include "sbx/decomposition.hpp"
+#include "sbx/export.h"
 
 namespace sbx {
 
@@ -31,16 +32,16 @@ struct Term {
 };
 
 /// From one field to one.
-std::vector<Term> laplacian();
+SBX_EXPORT std::vector<Term> laplacian();
 /// From one field to three.
-std::vector<Term> gradient(Derivative derivative = Derivative::first);
+SBX_EXPORT std::vector<Term> gradient(Derivative derivative = Derivative::first);
 /// From three fields to one.
-std::vector<Term> divergence(Derivative derivative = Derivative::first);
+SBX_EXPORT std::vector<Term> divergence(Derivative derivative = Derivative::first);
 
 /// Sums of derivatives of `float` or `double` fields, as a plan under a run's error budget. In an
 /// exact run the results have the same bits on any boxes. It must not outlive its `Run`.
 template <class T>
-class Derivatives {
+class SBX_EXPORT Derivatives {
  public:
   /// Collective, with the same arguments on every rank except for the box.
   Derivatives(Run& run, const Domain& domain, std::span<const Term> terms,
@@ -61,7 +62,7 @@ class Derivatives {
   [[nodiscard]] double exchange_s() const;
 
  private:
-  class Impl;
+  class SBX_HIDDEN Impl;
   std::unique_ptr<Impl> impl_;
 };
 

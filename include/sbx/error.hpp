@@ -3,6 +3,8 @@
 #include <stdexcept>
 #include <string>
 
+#include "sbx/export.h"
+
 namespace sbx {
 
 /// Why a program ends. The values are exit codes, which `sbx node` and `sbx supervise` act on.
@@ -15,7 +17,7 @@ enum class Exit : int {
 };
 
 /// Everything that sbx throws. The message names the cause and, where there is one, the fix.
-class Error : public std::runtime_error {
+class SBX_EXPORT Error : public std::runtime_error {
  public:
   Error(Exit exit, const std::string& message) : std::runtime_error(message), exit_(exit) {}
   [[nodiscard]] Exit exit() const noexcept { return exit_; }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "sbx/decomposition.hpp"
+#include "sbx/export.h"
 #include "sbx/run.hpp"
 
 namespace sbx {
@@ -38,11 +39,11 @@ struct FftTerm {
 /// `c_dt` is a reference speed times the time step. Each first derivative then has the k-space
 /// correction `sinc(c_dt |k| / 2)`, which makes leapfrog exact at that speed.
 namespace symbols {
-std::vector<FftTerm> laplacian(double c_dt = 0);
+SBX_EXPORT std::vector<FftTerm> laplacian(double c_dt = 0);
 /// One input and three outputs, each of which lies `shift_cells` further along its own axis.
-std::vector<FftTerm> gradient(double shift_cells = 0, double c_dt = 0);
+SBX_EXPORT std::vector<FftTerm> gradient(double shift_cells = 0, double c_dt = 0);
 /// Three inputs and one output. It is minus the adjoint of `gradient(-shift_cells, c_dt)`.
-std::vector<FftTerm> divergence(double shift_cells = 0, double c_dt = 0);
+SBX_EXPORT std::vector<FftTerm> divergence(double shift_cells = 0, double c_dt = 0);
 }  // namespace symbols
 
 namespace spectral::fft {
@@ -59,7 +60,7 @@ class Fft;
 
 /// A forward FFT of each input, the terms, and a backward FFT of each output, in one pipeline.
 template <class T>
-class Operator {
+class SBX_EXPORT Operator {
  public:
   Operator(Operator&&) noexcept;
   Operator& operator=(Operator&&) noexcept;
@@ -79,7 +80,7 @@ class Operator {
 /// For fields of `float`, `double` or their `std::complex`. Every call is collective over the run's
 /// ranks, unless it is `const`. Results have the same bits on any ranks, while the run is exact.
 template <class T>
-class Fft {
+class SBX_EXPORT Fft {
  public:
   using Real = decltype(std::real(T{}));
   using Complex = std::complex<Real>;

@@ -4,11 +4,13 @@
 
 #include <string_view>
 
+#include "sbx/export.h"
+
 namespace sbx {
 
 /// Says that the coming failure arose on this rank's machine, which the launcher cannot see when
 /// all ranks fail together. A machine that fails twice in a row is left out. `why` follows its
 /// name, as in "is short of memory".
-void note_unfit(std::string_view why);
+SBX_EXPORT void note_unfit(std::string_view why);
 
 }  // namespace sbx

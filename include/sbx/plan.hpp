@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "sbx/box.hpp"
+#include "sbx/export.h"
 
 namespace sbx {
 
@@ -39,16 +40,16 @@ struct Layout {
 /// The exchange that turns each rank's dense box `from` into its dense box `to`. Collective over
 /// `comm`, which may be a part of the run's communicator. Each cell of a `to` box must lie in
 /// exactly one `from` box.
-Layout transpose(MPI_Comm comm, const Box& from, const Box& to);
+SBX_EXPORT Layout transpose(MPI_Comm comm, const Box& from, const Box& to);
 
 /// The exchange of `MPI_Alltoallv`. Blocks with a known shape compress better.
-Layout alltoallv(std::span<const std::int64_t> send_counts,
-                 std::span<const std::int64_t> send_offsets,
-                 std::span<const std::int64_t> receive_counts,
-                 std::span<const std::int64_t> receive_offsets);
+SBX_EXPORT Layout alltoallv(std::span<const std::int64_t> send_counts,
+                            std::span<const std::int64_t> send_offsets,
+                            std::span<const std::int64_t> receive_counts,
+                            std::span<const std::int64_t> receive_offsets);
 
 /// The exchange that takes the data back.
-Layout reverse(const Layout& layout);
+SBX_EXPORT Layout reverse(const Layout& layout);
 
 struct PlanOptions {
   double sensitivity = 0;  ///< Ignored: the checks on the solver measure it.
@@ -70,7 +71,7 @@ class Stream;
 /// A repeated exchange of `float` or `double`, with the history that predicts it.
 /// Each of its starts within a step has a history of its own. It is refused once its `Run` is gone.
 template <class T>
-class Plan {
+class SBX_EXPORT Plan {
  public:
   Plan(Plan&&) noexcept;
   Plan& operator=(Plan&&) noexcept;

@@ -12,6 +12,7 @@
 
 #include "sbx/box.hpp"
 #include "sbx/error.hpp"
+#include "sbx/export.h"
 
 namespace sbx {
 
@@ -36,7 +37,7 @@ struct ReaderOptions {
   std::optional<std::int64_t> step{};
 };
 
-class Reader {
+class SBX_EXPORT Reader {
  public:
   /// Each path is a store, an archive, or a folder with stores inside it.
   explicit Reader(const std::vector<std::filesystem::path>& stores,

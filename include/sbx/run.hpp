@@ -10,6 +10,7 @@
 
 #include "sbx/calibration.hpp"
 #include "sbx/error.hpp"
+#include "sbx/export.h"
 #include "sbx/options.hpp"
 #include "sbx/plan.hpp"
 #include "sbx/solver.hpp"
@@ -43,7 +44,7 @@ struct Statistics {
 
 /// One simulation: its error budget, its exchanges and its checkpoints. Every call is collective
 /// unless it says otherwise, and MPI is called only from the calling thread.
-class Run {
+class SBX_EXPORT Run {
  public:
   Run(MPI_Comm comm, const Options& options);
   Run(const Run&) = delete;
@@ -130,16 +131,16 @@ class Run {
 
  private:
   friend struct run::Access;
-  class Impl;
+  class SBX_HIDDEN Impl;
   std::unique_ptr<Impl> impl_;
 };
 
 /// A number for each rank's machine, counted from 0 in order of first rank. Collective.
 /// A machine is a host, unless `SBX_MACHINE` names several on one host.
-std::vector<int> machine_of_each_rank(MPI_Comm comm);
+SBX_EXPORT std::vector<int> machine_of_each_rank(MPI_Comm comm);
 
 /// Tells `sbx supervise` the code that this rank is about to end with, in case the launcher crashes
 /// and loses it. A `Run` does so for its own errors. Not collective.
-void note_exit(Exit exit);
+SBX_EXPORT void note_exit(Exit exit);
 
 }  // namespace sbx

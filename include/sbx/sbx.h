@@ -23,6 +23,10 @@
 #ifdef __cplusplus
 extern "C" {
 #endif
+#pragma GCC visibility push(default)
+
+/* Of the library that is loaded, such as "0.2.0". Not collective. */
+const char* sbx_version(void);
 
 /* ---- Errors ---- */
 
@@ -330,6 +334,7 @@ sbx_statistics sbx_get_statistics(const sbx_run* run);
  * call. Not collective. */
 const char* sbx_why_exact(const sbx_run* run);
 
+#pragma GCC visibility pop
 #ifdef __cplusplus
 }
 #endif

@@ -3,7 +3,10 @@
 
 #include "sbx/complex.hpp"
 #include "sbx/decomposition.hpp"
+#include "sbx/derivatives.hpp"
 #include "sbx/fft.hpp"
+#include "sbx/launcher.hpp"
 #include "sbx/reader.hpp"
 #include "sbx/run.hpp"
 #include "sbx/series.hpp"
+#include "sbx/version.hpp"

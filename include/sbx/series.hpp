@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "sbx/export.h"
 #include "sbx/run.hpp"
 
 namespace sbx {
@@ -39,7 +40,7 @@ struct SeriesOptions {
 /// Make it at any time, and use it once the run is restored, also after its end.
 /// Every call is collective. `T` is `float` or `double`.
 template <class T>
-class Series {
+class SBX_EXPORT Series {
  public:
   Series(Run& run, const SeriesOptions& options);
 

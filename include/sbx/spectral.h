@@ -8,6 +8,7 @@
 #ifdef __cplusplus
 extern "C" {
 #endif
+#pragma GCC visibility push(default)
 
 /* The grid, and this rank's part of it. The ranks' boxes hold each node once. */
 typedef struct sbx_domain {
@@ -101,6 +102,7 @@ typedef struct sbx_modes {
 /* The lists last as long as the run. Not collective. */
 sbx_status sbx_fft_modes(sbx_fft* fft, int axis, sbx_modes* modes);
 
+#pragma GCC visibility pop
 #ifdef __cplusplus
 }
 #endif

@@ -25,11 +25,15 @@ add_library(sbx SHARED
   state.cpp
   swap_watch.cpp
   traces/listener.cpp
-  traces/recorder.cpp)
+  traces/recorder.cpp
+  version.cpp)
+set_property(SOURCE version.cpp PROPERTY COMPILE_DEFINITIONS SBX_VERSION="${PROJECT_VERSION}")
 add_library(sbx::sbx ALIAS sbx)
-set_target_properties(sbx PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
+set_target_properties(sbx PROPERTIES VERSION ${PROJECT_VERSION}
+  SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 target_compile_features(sbx PUBLIC cxx_std_20)
 target_include_directories(sbx PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+target_link_options(sbx PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 if(NOT SBX_SANITIZE)
   target_link_options(sbx PRIVATE LINKER:--no-undefined)
 endif()

@@ -1,1 +1,1 @@
-sbx_pytest(test_layers.py)
+sbx_pytest(test_exports.py test_layers.py)

@@ -15,6 +15,7 @@ _OfAStep = Callable[[int], object]
 
 mpi_vendor: str
 
+def version() -> str: ...
 def note_exit(code: int, /) -> None: ...
 
 class Statistics:

@@ -1,0 +1,3 @@
+#include "sbx/version.hpp"
+
+const char* sbx::version() { return SBX_VERSION; }

@@ -22,6 +22,7 @@ Summary = dict[str, float]
 class Side(NamedTuple):
     command: Command
     raw: str  # the side that it is held against
+    checks_uncapped: bool = False  # in a start of one step, where they would take minutes
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -63,28 +64,34 @@ def describe(name: str, runs: list[Summary], raw: list[Summary], limit: float) -
 
 def main() -> bool:
     given = parse_arguments()
-    problem = ["--side", str(given.side), "--steps", str(given.steps), "--checkpoint-every-steps",
-               str(given.steps // 5), *["--water"] * given.water]
+    problem = ["--side", str(given.side), "--checkpoint-every-steps", str(given.steps // 5),
+               *["--water"] * given.water]
     solver = BUILD / "bench-bin/elastic"
     sides: dict[str, Side] = {}
     if given.plans or given.other:
         sides["raw"] = Side([solver, "--compress", "off"], "raw")
     sides |= {f"{n} plans": Side([solver, "--plans", str(n)], "raw") for n in given.plans}
     if given.other:
-        sides["other, 36 plans"] = Side([given.other.resolve(), "--plans", "36"], "raw")
+        sides["other, 36 plans"] = Side([given.other.resolve(), "--plans", "36"], "raw", True)
     if given.derivatives:
         sides["raw by axis"] = Side([solver, "--derivatives", "transposes", "--compress", "off"],
                                     "raw by axis")
     sides |= {way: Side([solver, "--derivatives", way], "raw by axis") for way in given.derivatives}
 
     runs: dict[str, list[Summary]] = {name: [] for name in sides}
-    with Rig(given.machines, given.rate * 1e6 * given.ranks / given.machines or None) as rig:
+    rate = given.rate * 1e6 * given.ranks / given.machines or None
+    with Rig(given.machines) as rig:
         for _ in range(given.repeats):
             with tempfile.TemporaryDirectory(prefix="sbx-elastic-") as scratch:
-                for name, (command, raw) in sides.items():
+                for name, (command, raw, checks_uncapped) in sides.items():
+                    folder = Path(scratch, name)
+                    if checks_uncapped:
+                        rig.set_rate(None)
+                        run_side(rig, folder, given.ranks, [*command, *problem, "--steps", "1"])
+                    rig.set_rate(rate)
                     against = ["--against", f"{scratch}/{raw}/out"] if name != raw else []
-                    runs[name].append(run_side(rig, Path(scratch, name), given.ranks,
-                                               [*command, *problem, *against]))
+                    runs[name].append(run_side(rig, folder, given.ranks, [
+                        *command, *problem, "--steps", str(given.steps), *against]))
     limit = TOLERANCE * math.sqrt(given.steps / BUDGET_STEPS)
     print("| Side | Late step, ms | Over raw | Worst | Checks, s | Whole, s | Bits a value"
           " | Memory over raw | Error over its limit |\n" + "| --- " * 9 + "|")

@@ -88,3 +88,10 @@ corrects nothing, the estimate is four times the true variance, which moves the 
 Bytes sent in whole runs with `compress = "always"`, at 8d8bf67 (the checks, and the release's codec) over the release's:
 `marmousi_shot` 0.996, `uneven` 1.001, `rough` 1.005 and `low_contrast` 1.004. None took a second pass, and
 the traces' estimate was 1 to 6% of the limit. The checks added 0.8 to 1.6 s to the start.
+
+With 4,000 receivers on 48 x 48 x 44 nodes, 16,000 raw steps and a checkpoint every 1,000, once each on a busy host:
+
+| | The last checkpoint writes | Whole run | Peak memory |
+| --- | --- | --- | --- |
+| The release | 238 MB | 19.1 s | 1,182 MB |
+| Appended segments | 0.7 MB of state, and 15 MB of new samples | 12.0 s | 406 MB |

@@ -36,8 +36,8 @@ static sbx_status energy(void* context, double* share) {
 
 /* One receiver, at the first node. */
 static sbx_status sample(void* context, double* samples) {
-  const int rank = *(const int*)context;
-  if (rank == 0) samples[0] = u[0];
+  (void)context;
+  samples[0] = u[0];
   return SBX_OK;
 }
 
@@ -66,8 +66,9 @@ int main(int argc, char** argv) {
   field.values = v;
   sbx_check(sbx_protect_field(run, &field));
 
-  const sbx_traces traces = {.receivers = (int64_t[]){0}, .count = rank == 0, .sample = sample};
-  const sbx_solver solver = {.step = step, .energy = energy, .context = &rank, .traces = traces};
+  const int64_t receiver = 0;
+  sbx_solver solver = {.step = step, .energy = energy};
+  if (rank == 0) solver.traces = (sbx_traces){.receivers = &receiver, .count = 1, .sample = sample};
   sbx_check(sbx_solve(run, &solver));
   sbx_trace_table recorded;
   sbx_check(sbx_get_traces(run, 0, 1, 0, &recorded));

@@ -52,10 +52,8 @@ void simulate(int rank, int ranks) {
   };
 
   // One receiver, at the first node.
-  sbx::Traces traces{.sample = [&](std::span<double> samples) {
-    if (rank == 0) samples[0] = u[0];
-  }};
-  if (rank == 0) traces.receivers = {0};
+  sbx::Traces traces;
+  if (rank == 0) traces = {{0}, [&](std::span<double> samples) { samples[0] = u[0]; }};
 
   run.solve({.step = step, .energy = energy, .traces = traces});
   const auto recorded = run.traces();

@@ -328,7 +328,7 @@ contains
       status)
   end subroutine
 
-  ! `sample` fills in what each of this rank's `receivers` reads. Give both on every rank, or neither.
+  ! `sample` fills in what each of this rank's `receivers` reads.
   subroutine solve(run, step, energy, receivers, sample, after_step, before_steps, last_step, &
       report_energy, status)
     class(sbx_run), intent(in) :: run

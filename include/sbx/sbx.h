@@ -218,7 +218,7 @@ typedef sbx_status (*sbx_step_function)(void* context, int64_t steps_done);
 typedef sbx_status (*sbx_energy_function)(void* context, double* share);
 
 /* The results that every step adds to. sbx keeps them, checkpoints them and holds them to the
- * tolerance. Give `sample` on every rank, also on one that has no receiver. */
+ * tolerance. A rank with no receiver may leave all this at zero. */
 typedef struct sbx_traces {
   const int64_t* receivers; /* This rank's, by their numbers among all, from 0. */
   int64_t count;

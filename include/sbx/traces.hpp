@@ -14,8 +14,9 @@ struct Traces {
   /// Those on this rank, by their numbers among all receivers, from 0. Each is on one rank, which
   /// may be another after a restart. There may be 2^24 in all.
   std::vector<std::int64_t> receivers{};
-  /// Writes what each of them reads from the protected arrays. sbx calls it on all ranks after each
-  /// step, and also on errors: so it must be linear in those arrays, and record nothing.
+  /// Writes what each of them reads from the protected arrays. sbx calls it after each step, and
+  /// also on errors: so it must be linear in those arrays, and record nothing. A rank with no
+  /// receiver may leave it out.
   std::function<void(std::span<double> samples)> sample{};
 };
 

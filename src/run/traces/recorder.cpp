@@ -20,7 +20,8 @@ Buffer stored(const std::optional<TraceNoise>& noise) { return noise ? noise->wr
 
 /// How many there are on all ranks. Refuses any numbering but 0, 1, 2 and so on, each once.
 std::int64_t count_receivers(const comm::Communicator& comm, const Traces& traces) {
-  comm.refuse_together(traces.sample ? "" : "the traces need a sample function on every rank");
+  comm.refuse_together(
+      traces.sample || traces.receivers.empty() ? "" : "the receivers have no sample function");
   const std::int64_t count = comm.all_reduce(std::ssize(traces.receivers), MPI_SUM);
   if (count > kMostReceivers) {
     throw Error(Exit::bad_input,
@@ -70,6 +71,7 @@ Recorder::Recorder(const comm::Communicator& comm, checkpoint::Checkpointer& che
       loop_(loop),
       samples_(traces_.receivers),
       row_(traces_.receivers.size()) {
+  if (!traces_.sample) traces_.sample = [](auto /*none*/) {};
   const auto load_samples = [this](std::span<const std::byte> bytes) {
     for (auto& segment : read_segments(bytes)) samples_.add(std::move(segment), true);
   };

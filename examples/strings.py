@@ -41,7 +41,7 @@ with sbx.exit_on_error(), sbx.Run(comm, steps=STEPS, tolerance=1e-3) as run:
     run.protect_field("u", u, (N, N, N), rows)
     run.protect_field("v", v, (N, N, N), rows)
     receivers = [0] if comm.rank == 0 else []  # one, at the first node
-    run.solve(step, energy, sbx.Traces(receivers, lambda: u.take(receivers)))
+    run.solve(step, energy, sbx.Traces(receivers, lambda: [u.flat[i] for i in receivers]))
     recorded = run.traces()
 
 if recorded is not None:

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from typing import Any, Literal
 
 import numpy as np
+import scipy.fft
 
 import sbx
 from tests.accuracy.traced_client import Array, comm, second_difference, slab
@@ -33,7 +34,8 @@ def plan_laplacian(run: sbx.Run, way: Any) -> Callable[[Array, Array], None]:
 
 
 def solve(way: str, compress: Literal["off", "always"]) -> Array:
-    k2 = sum(k**2 for k in np.ix_(*(2 * np.pi * np.fft.fftfreq(n) for n in GRID)))
+    x, y, z = np.ix_(*(2 * np.pi * scipy.fft.fftfreq(n) for n in GRID))
+    k2 = x**2 + y**2 + z**2
     white = np.fft.fftn(np.random.default_rng(1).normal(size=GRID))
     u = np.fft.ifftn(white * k2 * np.exp(-k2)).real[BOX.origin[0]:][:BOX.extent[0]].copy()
     previous, force = u.copy(), np.zeros_like(u)

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, NamedTuple, SupportsIndex
 from numpy.typing import ArrayLike
 
 from .spectral import FftTerm, Term
-from .stored import open as open  # noqa: F401 
+from .stored import open as open  # noqa: F401
 
 __all__ = ["Box", "Calibration", "Error", "Exit", "Fft", "FftTerm", "Operator", "Plan", "Run",
            "Series", "Statistics", "Term", "Traces", "exit_on_error", "version"]

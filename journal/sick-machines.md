@@ -31,6 +31,9 @@ So there are two counts. A crash that points at a machine costs the job a quarte
 except in a start that took in drained holders (seed 1151).
 A bug that follows a rank still ends the job after `--max-failures` starts. One that wanders from rank to rank now gets four times as many.
 
+Seeds 0 to 12,847 pass. Seed 12848 does not: three sick machines take the same rank one after another, with no step between. That is five failures of one rank on three
+machines, which is just what a bug looks like, so the job ends. Only a higher `--max-failures` helps.
+
 The simulation also found a loop (seed 32). A restart that misses pieces takes in every holder, drained ones too, until it makes a step;
 with two sick holders it never did. A drained holder now gets ranks only in the start that was asked for.
 

@@ -178,24 +178,21 @@ void Edges<R>::apply(std::span<const std::span<const R>> inputs) {
   };
   column_.open(in(Place::columns), in(Place::row_edges));
   along_y_ ? row_.open(in(Place::row_edges), in(Place::home_edges)) : back_->open_row();
-  out_->forward(
-      inputs, [&](auto round) { in_columns(round); }, [&](auto round) { in_rows(round); });
+  out_->take(inputs);
 
   std::ranges::fill(sums_, 0);
   comm::Request summing;
-  const auto after = [&](std::int64_t round) {
+  const auto finish = [&](std::int64_t round) {
+    for (std::int64_t j = 0; j < pencils.parts(kY) && along_y_; ++j)
+      finish_at_home(pencils.band_of(round, j));
+    if (!along_y_) finish_in_rows(round);
     if (round == 0) summing = stages_->comm().start_all_reduce(as_reals(sums_), MPI_SUM);
   };
-  for (std::int64_t round = 0; round < pencils.rounds(); ++round) {
-    column_.wait_for(round);
-    along_y_ ? relay(round) : finish_in_rows(round);
-    if (!along_y_) after(round);
-  }
-  for (std::int64_t round = 0; round < pencils.rounds() && along_y_; ++round) {
-    row_.wait_for(round);
-    for (std::int64_t j = 0; j < pencils.parts(kY); ++j) finish_at_home(pencils.band_of(round, j));
-    after(round);
-  }
+  std::vector<Step<R>> steps{{&out_->row(), [&](auto round) { in_rows(round); }},
+                             {&out_->column(), [&](auto round) { in_columns(round); }}};
+  if (along_y_) steps.push_back({&column_, [&](auto round) { relay(round); }});
+  steps.push_back({along_y_ ? &row_ : &column_, finish});
+  flow(steps, pencils.rounds());
   for (auto* legs : {&out_->row(), &out_->column(), &column_, along_y_ ? &row_ : &back_->row()})
     legs->close();
   stages_->waits().timed([&] { summing.wait(); });

@@ -50,7 +50,8 @@ class Convolution {
     };
     back_.open_column();
     back_.open_row();
-    out_.forward(in, [&](std::int64_t round) {
+    out_.take(in);
+    const auto in_columns = [&](std::int64_t round) {
       const auto& band = pencils.columns[round];
       stages_->sweep(band, kX, [&](const Bundle<R>& bundle) {
         convolver_.load(bundle, band, {pencils.grid[kY], pencils.own_ky()}, array);
@@ -59,8 +60,10 @@ class Convolution {
           bundle.scatter(convolver_.line(output), array(output), band);
       });
       back_.column().release(round);
-    });
-    back_.return_through_rows();
+    };
+    flow<R>({out_.through_rows(), {&out_.column(), in_columns}, back_.through_rows()},
+            pencils.rounds());
+    back_.close();
     out_.close();
   }
 
@@ -171,10 +174,13 @@ void Fft<T>::forward(std::span<const T> field, std::span<Complex> spectrum) {
   const std::array fields{reals(field)};
   stages_->check_field(fields[0].size());
   check_spectrum(spectrum.size(), spectrum_extent());
-  forward_->forward(fields, [&](std::int64_t round) {
+  forward_->take(fields);
+  const auto in_columns = [&](std::int64_t round) {
     stages_->along(spectral::kX, Direction::forward, stages_->array(0, Place::columns).data(),
                    stages_->pencils().columns[round], spectrum.data(), stages_->spectrum()[round]);
-  });
+  };
+  spectral::fft::flow<Real>({forward_->through_rows(), {&forward_->column(), in_columns}},
+                            stages_->pencils().rounds());
   forward_->close();
 }
 
@@ -186,12 +192,14 @@ void Fft<T>::backward(std::span<const Complex> spectrum, std::span<T> field) {
   check_spectrum(spectrum.size(), spectrum_extent());
   backward_->open_column();
   backward_->open_row();
-  for (std::int64_t round = 0; round < stages_->pencils().rounds(); ++round) {
+  const auto in_columns = [&](std::int64_t round) {
     stages_->along(spectral::kX, Direction::backward, spectrum.data(), stages_->spectrum()[round],
                    stages_->array(0, Place::columns).data(), stages_->pencils().columns[round]);
     backward_->column().release(round);
-  }
-  backward_->return_through_rows();
+  };
+  spectral::fft::flow<Real>({{nullptr, in_columns}, backward_->through_rows()},
+                            stages_->pencils().rounds());
+  backward_->close();
   backward_->deliver(fields);
 }
 

@@ -112,6 +112,14 @@ void Leg<R>::release(std::int64_t round) {
 }
 
 template <class R>
+bool Leg<R>::arrived(std::int64_t round) const {
+  for (auto block = received_ends_[round]; block < received_ends_[round + 1]; ++block) {
+    if (!stream_.value().arrived(block)) return false;
+  }
+  return true;
+}
+
+template <class R>
 void Leg<R>::wait_for(std::int64_t round) {
   for (auto block = received_ends_[round]; block < received_ends_[round + 1]; ++block)
     waits_->timed([&] { stream_.value().wait_for(block); });

@@ -1,6 +1,7 @@
 // One field's transpose between two stages of the FFT, a round of bands at a time.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <complex>
 #include <cstddef>
@@ -44,6 +45,7 @@ class Leg {
 
   void open(std::span<const std::complex<R>> from, std::span<std::complex<R>> to);
   void release(std::int64_t round);
+  [[nodiscard]] bool arrived(std::int64_t round) const;
   void wait_for(std::int64_t round);
   void close();
 
@@ -70,6 +72,9 @@ struct Legs : std::vector<Leg<R>> {
   }
   void release(std::int64_t round) {
     for (auto& leg : *this) leg.release(round);
+  }
+  [[nodiscard]] bool arrived(std::int64_t round) const {
+    return std::ranges::all_of(*this, [&](const auto& leg) { return leg.arrived(round); });
   }
   void wait_for(std::int64_t round) {
     for (auto& leg : *this) leg.wait_for(round);

@@ -56,35 +56,22 @@ void Route<R>::along_y(std::int64_t round) {
 }
 
 template <class R>
-void Route<R>::forward(std::span<const std::span<const R>> fields, const Work& in_columns,
-                       const Work& in_rows) {
+Step<R> Route<R>::through_rows() {
+  return {direction_ == Direction::forward ? &row_ : &column_,
+          [this](std::int64_t round) { along_y(round); }};
+}
+
+template <class R>
+void Route<R>::take(std::span<const std::span<const R>> fields) {
   SBX_ASSERT(direction_ == Direction::forward && fields.size() == fields_);
-  const auto rounds = stages_->pencils().rounds();
   open_row();
   open_column();
   for (std::size_t field = 0; field < fields_; ++field) {
     if (reshape_) reshape_->exchange(fields[field], stages_->reshaped());
     stages_->forward_along_z(reshape_ ? stages_->reshaped() : fields[field], field);
-    for (std::int64_t round = 0; round < rounds && !row_.empty(); ++round)
+    for (std::int64_t round = 0; round < stages_->pencils().rounds() && !row_.empty(); ++round)
       row_[field].release(round);
   }
-  for (std::int64_t round = 0; round < rounds; ++round) {
-    row_.wait_for(round);
-    in_rows ? in_rows(round) : along_y(round);
-  }
-  for (std::int64_t round = 0; round < rounds; ++round) {
-    column_.wait_for(round);
-    in_columns(round);
-  }
-}
-
-template <class R>
-void Route<R>::return_through_rows() {
-  for (std::int64_t round = 0; round < stages_->pencils().rounds(); ++round) {
-    column_.wait_for(round);
-    along_y(round);
-  }
-  close();
 }
 
 template <class R>

@@ -8,6 +8,7 @@ target_link_libraries(sbx_rivals INTERFACE ${ZFP_LIBRARY})
 add_subdirectory(checkpoint)
 add_subdirectory(codec)
 add_subdirectory(elastic)
+add_subdirectory(fft)
 add_subdirectory(derivatives)
 
 add_executable(transpose_bench exchange/transpose_bench.cpp)

@@ -78,7 +78,7 @@ class SBX_EXPORT Operator {
 };
 
 /// For fields of `float`, `double` or their `std::complex`. Every call is collective over the run's
-/// ranks, unless it is `const`. Results have the same bits on any ranks, while the run is exact.
+/// ranks, unless it is `const`. Exact results have the same bits on any boxes from `decompose`.
 template <class T>
 class SBX_EXPORT Fft {
  public:

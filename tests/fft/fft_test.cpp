@@ -160,6 +160,25 @@ TEST(Fft, KeepsNoiseOutOfTheMean) {
   }
 }
 
+TEST(Fft, GivesTheBitsOfOneRank) {
+  for (const auto& grid : grids) {
+    const auto terms = symbols::gradient(0.5, 0.8);
+    const auto in = random_inputs<float>(terms, grid);
+    sbx::Run alone(MPI_COMM_SELF, raw);
+    auto single = Fft<float>(alone, {grid, kSpacing, {{}, grid}}).plan(terms);
+    const auto expected = apply<float>(single, in, 3, grid, {{}, grid});
+    for (const auto shape : {Shape::automatic, Shape::slabs, Shape::pencils}) {
+      const auto box =
+          decompose(MPI_COMM_WORLD, grid, raw, {Method::fft, shape}).home(world_rank());
+      sbx::Run run(MPI_COMM_WORLD, raw);
+      auto op = Fft<float>(run, {grid, kSpacing, box}).plan(terms);
+      const auto out = apply<float>(op, in, 3, grid, box);
+      for (std::size_t i = 0; i < 3; ++i)
+        EXPECT_EQ(out[i], part_of<float>({expected[i].begin(), expected[i].end()}, grid, box));
+    }
+  }
+}
+
 TEST(Fft, WorksInPlaceAndAgain) {
   const Index3 grid{20, 18, 34};
   const auto box = boxes_for(grid).front();

@@ -94,15 +94,20 @@ Division divide_into_mesh(const Index3& grid, const Starts& machines, bool coded
   for (int at = 0; at < ranks; ++at) machine_at[at] = seat(machines, at).group;
 
   Division division{.homes = std::vector<Box>(ranks), .parts = {1, 1, 1}};
-  std::tuple least{true, true, HUGE_VAL};
+  std::tuple least{true, 2 * ranks, HUGE_VAL};
   const auto most_columns = options.shape == Shape::slabs ? 1 : std::min(ranks, grid[kY]);
   for (std::int64_t columns = 1; columns <= most_columns; ++columns) {
     const auto rows = std::min(ranks / columns, grid[kX]);
+    // A single row would have x transformed before y, and so give other bits than any other mesh.
+    if (rows == 1 && columns > 1 && grid[kX] > 1) break;
     Mesh mesh{{std::vector<Range>(rows), std::vector<Range>(columns)},
               std::vector<int>(rows * columns)};
     std::iota(mesh.ranks.begin(), mesh.ranks.end(), 0);
-    const std::tuple candidate{rows * columns < ranks,
-                               options.shape == Shape::pencils && std::min(rows, columns) == 1,
+    // Pencils that are asked for are square, unless their rows can stay within machines.
+    const bool pencils = options.shape == Shape::pencils;
+    const bool free = !pencils || (columns > 1 && rows > 1 && machines.size() > 2 &&
+                                   mesh.stays_local(kY, machine_at));
+    const std::tuple candidate{rows * columns < ranks, free ? 0 : rows + columns,
                                cost_of(grid, mesh, machine_at, coded, options.message_bytes)};
     if (candidate < least) division.parts = {rows, columns, 1};
     least = std::min(least, candidate);

@@ -8,7 +8,6 @@
 
 #include "spectral/fft/pencils.hpp"
 #include "spectral/lines/gather.hpp"
-#include "spectral/lines/lookahead.hpp"
 
 namespace sbx::spectral::fft {
 
@@ -28,43 +27,35 @@ struct Bundle {
               const std::int64_t* order = nullptr) const {
     // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): one description serves both ways.
     Bundles<R>::gather_points(in(const_cast<std::complex<R>*>(array), band, order), points);
-    fetch_next(array, band);
   }
   void scatter(const Point<R>* points, std::complex<R>* array, const Band& band,
                const std::int64_t* order = nullptr) const {
     Bundles<R>::scatter_points(points, in(array, band, order));
   }
-  void fetch_next(const std::complex<R>* array, const Band& band) const {
-    for (const auto& half : next) {
-      if (half.count == 0) break;
-      lookahead->add(array + place(half, band) + half.count - 1, band.extent[axis],
-                     band.stride[axis] * sizeof(*array));
-    }
-  }
 
   int axis = kX;
-  Lookahead* lookahead = nullptr;
   std::int64_t number = 0;  ///< Within the band.
-  std::array<Half, 2> halves{};
-  std::array<Half, 2> next{};
+  std::array<Half, 2> halves;
+  Half next;  ///< Where the bundle after it starts.
 
  private:
-  [[nodiscard]] std::int64_t place(const Half& half, const Band& band) const {
-    return band.offset + half.across * band.stride[1 - axis] + half.column;
-  }
   ComplexColumns<R> in(std::complex<R>* array, const Band& band, const std::int64_t* order) const {
-    return {{array + place(halves[0], band), array + place(halves[1], band)},
+    const auto place = [&](const Half& half) {
+      return band.offset + half.across * band.stride[1 - axis] + half.column;
+    };
+    return {{array + place(halves[0]), array + place(halves[1])},
             {halves[0].count, halves[1].count},
             band.extent[axis],
             band.stride[axis],
-            order};
+            order,
+            place(next) - place(halves[0])};
   }
 };
 
 /// Calls `work` with each bundle of the lines along `axis`. It may use it on any band that is as
 /// wide and has as many lines.
 template <class R, class Work>
-void for_each_bundle(const Band& band, int axis, Lookahead& lookahead, const Work& work) {
+void for_each_bundle(const Band& band, int axis, const Work& work) {
   using Half = typename Bundle<R>::Half;
   constexpr auto kHalf = Bundle<R>::kHalf;
   const auto rows = band.width > 0 && band.extent.at(axis) > 0 ? band.extent.at(1 - axis) : 0;
@@ -74,11 +65,10 @@ void for_each_bundle(const Band& band, int axis, Lookahead& lookahead, const Wor
     half.count = half.across < rows ? std::min(kHalf, band.width - half.column) : 0;
     return half;
   };
-  Bundle<R> bundle{.axis = axis, .lookahead = &lookahead, .next = {after({}), after(after({}))}};
-  for (; bundle.next[0].count > 0; ++bundle.number) {
-    bundle.halves = bundle.next;
-    bundle.next = {after(bundle.halves[1]), after(after(bundle.halves[1]))};
-    lookahead.restart();
+  Bundle<R> bundle{.axis = axis, .number = 0, .halves = {}, .next = after({})};
+  for (; bundle.next.count > 0; ++bundle.number) {
+    bundle.halves = {bundle.next, after(bundle.next)};
+    bundle.next = after(bundle.halves[1]);
     work(bundle);
   }
 }

@@ -62,7 +62,7 @@ Stages<R>::Stages(Run& run, const Domain& domain, bool real)
       spacing_(domain.spacing),
       pencils_(place(domain.grid)),
       bundle_(std::ranges::max(domain.grid) + 1) {
-  if (real) real_z_.emplace(domain.grid[kZ], &lookahead_);
+  if (real) real_z_.emplace(domain.grid[kZ]);
   describe_spectrum();
 }
 
@@ -138,52 +138,46 @@ auto Stages<R>::array(std::size_t field, Place place) -> std::span<Complex> {
 }
 
 template <class R>
-template <class Values, class Work>
-void Stages<R>::for_each_z_bundle(Values* values, std::size_t field, const Work& work) {
-  constexpr auto kLines = kBundleLines<R>;
+template <class Work>
+void Stages<R>::for_each_z_bundle(const Work& work) {
   const auto lines = pencils_.block[kX] * pencils_.block[kY];
-  const auto length = pencils_.grid[kZ] * (real_ ? 1 : 2);
-  R* home = as_reals(array(field, Place::home)).data();
-  for (std::int64_t first = 0; first < lines; first += kLines) {
-    const auto count = std::min(kLines, lines - first);
-    const auto in_band = [&](const Band& band) {
-      const auto row = 2 * band.width;
-      return Strip<R>{home + 2 * band.offset + first * row, count, row, row, false};
-    };
-    // A bundle of rows fills as many cache lines as a row has values.
-    lookahead_.restart();
-    if (first + 2 * kLines <= lines) {
-      lookahead_.add(values + (first + kLines) * length, length);
-      for (const auto& band : pencils_.home)
-        lookahead_.add(in_band(band).first + kLines * 2 * band.width, 2 * band.width);
-    }
-    work(Strip<Values>{values + first * length, count, length, length, false}, in_band);
+  for (std::int64_t first = 0; first < lines; first += kBundleLines<R>) {
+    work(first, std::min(kBundleLines<R>, lines - first));
     waits_.after(pencils_.grid[kZ]);
   }
 }
 
 template <class R>
 void Stages<R>::forward_along_z(std::span<const R> values, std::size_t field) {
+  const auto length = pencils_.grid[kZ] * (real_ ? 1 : 2);
+  R* home = as_reals(array(field, Place::home)).data();
   auto* bundle = bundle_.data();
-  for_each_z_bundle(values.data(), field, [&](const auto& lines, const auto& in_band) {
-    Bundles<R>::gather_rows(lines, as_lanes(bundle));
-    real_z_ ? real_z_->forward(bundle) : transform(pencils_.grid[kZ]).forward(bundle, bundle);
-    for (const auto& band : pencils_.home)
-      Bundles<R>::scatter_rows(as_lanes(bundle + band.first_kz), in_band(band), Write::replace);
+  for_each_z_bundle([&](std::int64_t first, std::int64_t count) {
+    Bundles<R>::gather_rows({&values[first * length], count, length, length}, as_lanes(bundle));
+    real_z_ ? real_z_->forward(bundle) : transform(length / 2).forward(bundle, bundle);
+    for (const auto& band : pencils_.home) {
+      const auto row = 2 * band.width;
+      Bundles<R>::scatter_rows(as_lanes(bundle + band.first_kz),
+                               {home + 2 * band.offset + first * row, count, row, row},
+                               Write::replace);
+    }
   });
 }
 
 template <class R>
 void Stages<R>::backward_along_z(std::size_t field, std::span<R> values) {
+  const auto length = pencils_.grid[kZ] * (real_ ? 1 : 2);
+  const R* home = as_reals(array(field, Place::home)).data();
   auto* bundle = bundle_.data();
-  for_each_z_bundle(values.data(), field, [&](const auto& lines, const auto& in_band) {
+  for_each_z_bundle([&](std::int64_t first, std::int64_t count) {
     for (const auto& band : pencils_.home) {
-      const auto [first, count, length, stride, ahead] = in_band(band);
-      Bundles<R>::gather_rows({first, count, length, stride, ahead},
+      const auto row = 2 * band.width;
+      Bundles<R>::gather_rows({home + 2 * band.offset + first * row, count, row, row},
                               as_lanes(bundle + band.first_kz));
     }
-    real_z_ ? real_z_->backward(bundle) : transform(pencils_.grid[kZ]).backward(bundle, bundle);
-    Bundles<R>::scatter_rows(as_lanes(bundle), lines, Write::replace);
+    real_z_ ? real_z_->backward(bundle) : transform(length / 2).backward(bundle, bundle);
+    Bundles<R>::scatter_rows(as_lanes(bundle), {&values[first * length], count, length, length},
+                             Write::replace);
   });
 }
 
@@ -204,7 +198,6 @@ void Stages<R>::along(int axis, Direction direction, const Complex* from, const 
                       Complex* to, const Band& target) {
   sweep(source, axis, [&](const Bundle<R>& lines) {
     lines.gather(from, source, bundle_.data());
-    if (to != from) lines.fetch_next(to, target);
     transform(source.extent[axis]).run(direction, bundle_.data(), bundle_.data());
     lines.scatter(bundle_.data(), to, target);
   });

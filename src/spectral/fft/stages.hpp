@@ -57,14 +57,12 @@ class Stages {
   /// Makes an array at least this long. What it held is lost.
   void reserve(std::size_t field, Place place, std::int64_t size);
   std::span<Complex> array(std::size_t field, Place place);
-  Transform<R>& transform(std::int64_t n) {
-    return transforms_.try_emplace(n, n, &lookahead_).first->second;
-  }
+  Transform<R>& transform(std::int64_t n) { return transforms_.try_emplace(n, n).first->second; }
 
   /// `for_each_bundle`, with the exchanges moving meanwhile.
   template <class Work>
   void sweep(const Band& band, int axis, const Work& work) {
-    for_each_bundle<R>(band, axis, lookahead_, [&](const Bundle<R>& bundle) {
+    for_each_bundle<R>(band, axis, [&](const Bundle<R>& bundle) {
       work(bundle);
       waits_.after(band.extent[axis]);
     });
@@ -82,15 +80,12 @@ class Stages {
  private:
   Pencils place(const Index3& grid);
   void describe_spectrum();
-  /// Calls `work` with where each bundle lies among `values`, and a function for the same in a
-  /// band.
-  template <class Values, class Work>
-  void for_each_z_bundle(Values* values, std::size_t field, const Work& work);
+  template <class Work>
+  void for_each_z_bundle(const Work& work);
 
   Run* run_;
   comm::Communicator comm_;
   Waits waits_;
-  Lookahead lookahead_;
   bool real_;
   Box box_;
   std::array<double, 3> spacing_;

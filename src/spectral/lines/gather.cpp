@@ -19,7 +19,7 @@ HWY_INLINE void for_each_square(const Strip<Values>& rows, const Move& move) {
   const T* next = rows.first + kBundleLines<T> * rows.stride;
   for (std::int64_t line = 0; line < kBundleLines<T>; line += kSide) {
     for (std::int64_t j = 0; j < rows.length; j += kSide, next += kSide * kSide) {
-      if (rows.fetches_ahead) prefetch(next, kSide * kSide);
+      prefetch(next, kSide * kSide);
       if (line + kSide <= rows.count && j + kSide <= rows.length) {
         move(line, j, kSide, kSide);
       } else {
@@ -112,6 +112,7 @@ template <class T>
 void gather_points(const ComplexColumns<T> columns, Point<T>* bundle) {
   for (std::int64_t j = 0; j < columns.length; ++j) {
     const Row<T> row(columns, j);
+    for (const T* half : row.halves) __builtin_prefetch(half + 2 * columns.ahead, 0, 2);
     auto& point = bundle[columns.order ? columns.order[j] : j];
 #pragma GCC unroll 4
     for (std::int64_t line = 0; line < kBundleLines<T>; line += kN<T>) {

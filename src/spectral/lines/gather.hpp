@@ -16,7 +16,6 @@ struct Strip {
   std::int64_t count;
   std::int64_t length;
   std::int64_t stride;
-  bool fetches_ahead = true;  ///< For the rows that follow. Not if a `Lookahead` does.
 };
 
 /// A bundle of complex lines, as two halves whose lines lie side by side.
@@ -28,11 +27,12 @@ struct ComplexColumns {
   std::int64_t stride;
   /// Which point of the bundle each value of a line is. Null means the same.
   const std::int64_t* order = nullptr;
+  std::int64_t ahead = 0;  ///< How far on the bundle lies that is gathered next.
 };
 
 template <class T>
 struct Bundles {
-  /// Up to a bundle of lines whose values are adjacent.
+  /// Up to a bundle of lines whose values are adjacent. It fetches ahead for the lines that follow.
   static void gather_rows(const Strip<const T>& rows, Lanes<T>* bundle);
   static void scatter_rows(const Lanes<T>* bundle, const Strip<T>& rows, Write how);
 

@@ -100,7 +100,7 @@ HWY_INLINE void butterfly(int radix, const ComplexConstant<T>* roots, Complex<T>
 /// where in a point the part lies that counts as real.
 template <int kRoom, class T>
 HWY_NOINLINE void butterflies(const Pass<T>& pass, std::int64_t re, std::int64_t points,
-                              const T* in, T* out, Lookahead::Lines fetch) {
+                              const T* in, T* out) {
   constexpr auto kPoint = 2 * kBundleLines<T>;
   const auto im = kBundleLines<T> - re;
   const int radix = kRoom == kMaxRadix ? pass.radix : kRoom;
@@ -109,13 +109,9 @@ HWY_NOINLINE void butterflies(const Pass<T>& pass, std::int64_t re, std::int64_t
   const bool last = span == 1;
   const auto* wavenumbers = pass.wavenumbers.data();
   const auto out_span = last ? points / radix : span;
-  const auto fetches = (std::ssize(fetch) * radix + points - 1) / points;
-  auto next = fetch.begin();
   for (std::int64_t j = 0; j < span; ++j) {
     const auto* twiddles = pass.twiddles.data() + j * (radix - 1);
     for (auto at = j; at < points; at += radix * span) {
-      for (auto i = std::min(fetches, fetch.end() - next); i > 0; --i)
-        __builtin_prefetch(*next++, 0, 2);
       const auto out_at = last ? *wavenumbers++ : at;
       for (std::int64_t line = 0; line < kBundleLines<T>; line += kN<T>) {
         Complex<T> x[kRoom];
@@ -145,10 +141,10 @@ HWY_INLINE auto butterflies_of(int radix) {
 
 template <class T>
 void run_pass(const Pass<T>& pass, Direction direction, std::int64_t points, const Point<T>* in,
-              Point<T>* out, Lookahead::Lines fetch) {
+              Point<T>* out) {
   butterflies_of<T, 2, 3, 4, 5, 6, 7, 8, 10, 12>(pass.radix)(
       pass, direction == Direction::forward ? 0 : kBundleLines<T>, points, in->re.line,
-      out->re.line, fetch);
+      out->re.line);
 }
 
 template <class T>
@@ -192,8 +188,8 @@ SBX_EXPORT_BOTH(untangle);
 
 template <class T>
 void run_pass(const Pass<T>& pass, Direction direction, std::int64_t points, const Point<T>* in,
-              Point<T>* out, Lookahead::Lines fetch) {
-  SBX_DISPATCH_FOR(T, run_pass)(pass, direction, points, in, out, fetch);
+              Point<T>* out) {
+  SBX_DISPATCH_FOR(T, run_pass)(pass, direction, points, in, out);
 }
 
 template <class T>
@@ -208,9 +204,9 @@ void untangle(std::span<const ComplexConstant<T>> twiddles, T weight, std::int64
 }
 
 template void run_pass(const Pass<float>&, Direction, std::int64_t, const Point<float>*,
-                       Point<float>*, Lookahead::Lines);
+                       Point<float>*);
 template void run_pass(const Pass<double>&, Direction, std::int64_t, const Point<double>*,
-                       Point<double>*, Lookahead::Lines);
+                       Point<double>*);
 template void multiply(std::span<const ComplexConstant<float>>, const Point<float>*, Point<float>*);
 template void multiply(std::span<const ComplexConstant<double>>, const Point<double>*,
                        Point<double>*);

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "spectral/lines/bundle.hpp"
-#include "spectral/lines/lookahead.hpp"
 
 namespace sbx::spectral {
 
@@ -32,7 +31,7 @@ enum class Direction : std::uint8_t { forward, backward };
 /// `in` and `out` may be the same, except in a last pass of several butterflies.
 template <class T>
 void run_pass(const Pass<T>& pass, Direction direction, std::int64_t points, const Point<T>* in,
-              Point<T>* out, Lookahead::Lines fetch);
+              Point<T>* out);
 
 /// `out[i] = in[i] factors[i]`.
 template <class T>

@@ -98,7 +98,7 @@ std::vector<std::complex<double>> transformed(std::span<const std::complex<doubl
 }
 
 template <class T>
-Transform<T>::Transform(std::int64_t n, Lookahead* lookahead) : n_(n), lookahead_(lookahead) {
+Transform<T>::Transform(std::int64_t n) : n_(n) {
   SBX_ASSERT(n > 0);
   const auto length = std::isfinite(direct_cost(n)) ? n : quickest_length(2 * n - 1);
   passes_ = make_passes<T>(length);
@@ -120,9 +120,7 @@ void Transform<T>::run_passes(Direction direction, const Point<T>* in, Point<T>*
   if (passes_.empty()) *out = *in;
   for (const auto& pass : passes_) {
     auto* to = pass.span == 1 ? out : scratch_.data();
-    const auto points = std::ssize(scratch_);
-    run_pass(pass, direction, points, in, to,
-             lookahead_ != nullptr ? lookahead_->take(points) : Lookahead::Lines{});
+    run_pass(pass, direction, std::ssize(scratch_), in, to);
     in = to;
   }
 }
@@ -141,8 +139,8 @@ void Transform<T>::run(Direction direction, const Point<T>* in, Point<T>* out) {
 }
 
 template <class T>
-RealTransform<T>::RealTransform(std::int64_t n, Lookahead* lookahead)
-    : n_(n), complex_(n % 2 == 0 ? n / 2 : n, lookahead), whole_(n % 2 == 0 ? 0 : n) {
+RealTransform<T>::RealTransform(std::int64_t n)
+    : n_(n), complex_(n % 2 == 0 ? n / 2 : n), whole_(n % 2 == 0 ? 0 : n) {
   for (std::int64_t k = 0; n % 2 == 0 && 4 * k <= n; ++k) {
     const auto twiddle = std::complex(0.0, -1.0) * root(-k, n);
     forward_twiddles_.emplace_back(twiddle / 2.0);

@@ -25,7 +25,7 @@ std::vector<std::complex<double>> transformed(std::span<const std::complex<doubl
 template <class T>
 class Transform {
  public:
-  explicit Transform(std::int64_t n, Lookahead* lookahead = nullptr);
+  explicit Transform(std::int64_t n);
 
   [[nodiscard]] std::int64_t size() const { return n_; }
 
@@ -38,7 +38,6 @@ class Transform {
   void run_passes(Direction direction, const Point<T>* in, Point<T>* out);
 
   std::int64_t n_;
-  Lookahead* lookahead_;
   std::vector<Pass<T>> passes_;
   std::vector<Point<T>> scratch_;  ///< As long as the passes' transform.
 
@@ -52,7 +51,7 @@ class Transform {
 template <class T>
 class RealTransform {
  public:
-  explicit RealTransform(std::int64_t n, Lookahead* lookahead = nullptr);
+  explicit RealTransform(std::int64_t n);
 
   [[nodiscard]] std::int64_t size() const { return n_; }
   [[nodiscard]] std::int64_t wavenumbers() const { return n_ / 2 + 1; }

@@ -1,5 +1,6 @@
 #include "codec/block/cosines.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <climits>
 #include <cmath>
@@ -12,9 +13,11 @@ namespace {
 
 int odd_part(int n) { return n >> std::countr_zero(static_cast<unsigned>(n)); }
 
-// A pass pays for its loads, stores and twiddles, and for its butterfly.
+// A pass pays for its loads, stores and twiddles, for its butterfly, and for what spills from the
+// registers.
 int pass_cost(int radix) {
-  return 8 + 2 * std::countr_zero(static_cast<unsigned>(radix)) + odd_part(radix) / 2 * 2;
+  const int butterfly = 2 * std::countr_zero(static_cast<unsigned>(radix)) + odd_part(radix) - 1;
+  return 8 + butterfly + std::min(radix * radix / 24, 6);
 }
 
 struct Choice {

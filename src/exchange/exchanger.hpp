@@ -108,8 +108,8 @@ class Exchanger {
   std::vector<double> take_charges(Use use);
   Traffic take_traffic();
 
-  /// Where `Options::memory_bytes` does not say, histories may take this much, or the size of the
-  /// four largest arrays that the plans send if that is more.
+  /// The size of the state. Where `Options::memory_bytes` does not say, histories may take that and
+  /// up to 3 MiB more, or the size of the four largest arrays that the plans send.
   void allow_memory(std::int64_t bytes);
   /// For steps whose result may be rough. While `share` is positive, an exchange with no noise of
   /// its own, in a step or not, may add that share of each chunk's rms, uncharged and with no

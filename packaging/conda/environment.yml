@@ -17,7 +17,6 @@ dependencies:
   - nlohmann_json
   - xxhash
   - zstd
-  - eigen
 
   # The Python package.
   - python >=3.11

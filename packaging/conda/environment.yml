@@ -36,7 +36,6 @@ dependencies:
   - fftw =*=mpi_openmpi*
   - gmock
   - gtest
-  - benchmark
   - zfp
   - pytest
   - scipy

@@ -1,4 +1,4 @@
-#include "codec/block/rice.hpp"
+#include "codec/block/groups/rice.hpp"
 
 #include <gtest/gtest.h>
 

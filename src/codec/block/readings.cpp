@@ -4,10 +4,10 @@
 #include <cmath>
 #include <numbers>
 
-#include "codec/block/allocation.hpp"
-#include "codec/block/history.hpp"
+#include "codec/block/groups/allocation.hpp"
+#include "codec/block/groups/history.hpp"
 #include "codec/block/lattice.hpp"
-#include "codec/block/tile_transform.hpp"
+#include "codec/block/transform/tile_transform.hpp"
 
 namespace sbx::codec {
 namespace {

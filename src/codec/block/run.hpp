@@ -1,4 +1,4 @@
-// A run is 512 values that share a width, a scale or a predictor.
+// A run is 512 values that share a width, a lattice or a predictor.
 #pragma once
 
 #include <array>

@@ -4,9 +4,9 @@
 #include <cmath>
 
 #include "codec/block/dither.hpp"
+#include "codec/block/groups/rice.hpp"
 #include "codec/block/lattice.hpp"
-#include "codec/block/rice.hpp"
-#include "codec/block/tile_transform.hpp"
+#include "codec/block/transform/tile_transform.hpp"
 #include "codec/block/views.hpp"
 
 namespace sbx::codec {

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "codec/block/history.hpp"
+#include "codec/block/groups/history.hpp"
 
 namespace sbx::codec {
 

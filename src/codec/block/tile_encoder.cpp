@@ -135,8 +135,9 @@ bool TileEncoder<T>::encode_tile(std::size_t index, View<const T> values, View<T
   const double share = rms * rms * share_spent(shape.exposure, step.noise);
   const bool precise = needs_double(moments, layout.values(), share / layout.values(), job.strict);
   tiles_[index].precise = precise;
-  if (precise && std::is_same_v<W, float>)
+  if (precise && std::is_same_v<W, float>) {
     return encode_tile<double>(index, values, delivered, job);
+  }
   if (!std::isfinite(moments.squares)) return false;
 
   // Without its transform, a tile is charged as if all of it lay where noise harms most.

@@ -5,9 +5,9 @@
 #include <optional>
 #include <vector>
 
-#include "codec/block/group_encoder.hpp"
+#include "codec/block/groups/group_encoder.hpp"
 #include "codec/block/report.hpp"
-#include "codec/block/tile_transform.hpp"
+#include "codec/block/transform/tile_transform.hpp"
 
 namespace sbx::codec {
 

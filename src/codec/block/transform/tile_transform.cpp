@@ -1,4 +1,4 @@
-#include "codec/block/tile_transform.hpp"
+#include "codec/block/transform/tile_transform.hpp"
 
 #include <algorithm>
 #include <optional>
@@ -6,12 +6,12 @@
 #include "codec/kernels/dispatch.hpp"
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "codec/block/tile_transform.cpp"
+#define HWY_TARGET_INCLUDE "codec/block/transform/tile_transform.cpp"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "codec/block/cosines-inl.hpp"
-#include "codec/block/transpose-inl.hpp"
+#include "codec/block/transform/cosines-inl.hpp"
+#include "codec/block/transform/transpose-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace sbx::codec::HWY_NAMESPACE {

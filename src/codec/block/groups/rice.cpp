@@ -1,15 +1,15 @@
-#include "codec/block/rice.hpp"
+#include "codec/block/groups/rice.hpp"
 
 #include <algorithm>
 #include <array>
 #include <bit>
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "codec/block/rice.cpp"
+#define HWY_TARGET_INCLUDE "codec/block/groups/rice.cpp"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "codec/block/masks-inl.hpp"
+#include "codec/block/groups/masks-inl.hpp"
 
 // The values are handled as bytes. Of each 64, value `16 j + lane` is at place `4 lane + j`.
 HWY_BEFORE_NAMESPACE();

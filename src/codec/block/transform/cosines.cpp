@@ -1,4 +1,4 @@
-#include "codec/block/cosines.hpp"
+#include "codec/block/transform/cosines.hpp"
 
 #include <algorithm>
 #include <bit>

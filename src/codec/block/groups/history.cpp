@@ -1,4 +1,4 @@
-#include "codec/block/history.hpp"
+#include "codec/block/groups/history.hpp"
 
 #include <algorithm>
 

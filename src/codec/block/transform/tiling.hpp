@@ -11,9 +11,9 @@
 #include <span>
 #include <vector>
 
-#include "codec/block/cosines.hpp"
 #include "codec/block/geometry.hpp"
 #include "codec/block/run.hpp"
+#include "codec/block/transform/cosines.hpp"
 
 namespace sbx::codec {
 

@@ -9,7 +9,7 @@
 #include <array>
 #include <cstdint>
 
-#include "codec/block/quantiser.hpp"
+#include "codec/block/groups/quantiser.hpp"
 
 namespace sbx::codec {
 

@@ -8,7 +8,7 @@
 #include <span>
 
 #include "base/bytes.hpp"
-#include "codec/block/tiling.hpp"
+#include "codec/block/transform/tiling.hpp"
 #include "codec/coder.hpp"
 
 namespace sbx::codec {

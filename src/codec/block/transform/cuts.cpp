@@ -1,8 +1,8 @@
-#include "codec/block/cuts.hpp"
+#include "codec/block/transform/cuts.hpp"
 
 #include <algorithm>
 
-#include "codec/block/cosines.hpp"
+#include "codec/block/transform/cosines.hpp"
 #include "codec/kernels/aligned.hpp"
 
 namespace sbx::codec {

@@ -6,8 +6,8 @@
 #define SBX_FFT_INL
 #endif
 
-#include "codec/block/cosines.hpp"
 #include "codec/block/lanes-inl.hpp"
+#include "codec/block/transform/cosines.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace sbx::codec::HWY_NAMESPACE {

@@ -1,11 +1,11 @@
-#include "codec/block/allocation.hpp"
+#include "codec/block/groups/allocation.hpp"
 
 #include <algorithm>
 #include <bit>
 #include <cmath>
 
+#include "codec/block/groups/spacings.hpp"
 #include "codec/block/lattice.hpp"
-#include "codec/block/spacings.hpp"
 
 namespace sbx::codec {
 namespace {

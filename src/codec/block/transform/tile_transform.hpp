@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "codec/block/tiling.hpp"
+#include "codec/block/transform/tiling.hpp"
 #include "codec/kernels/aligned.hpp"
 
 namespace sbx::codec {

@@ -1,4 +1,4 @@
-#include "codec/block/tiling.hpp"
+#include "codec/block/transform/tiling.hpp"
 
 #include <algorithm>
 #include <bit>
@@ -9,8 +9,8 @@
 
 #include "base/assert.hpp"
 #include "base/checksum.hpp"
-#include "codec/block/cuts.hpp"
-#include "codec/block/shared_cache.hpp"
+#include "codec/block/transform/cuts.hpp"
+#include "codec/block/transform/shared_cache.hpp"
 #include "codec/modes/principal_modes.hpp"
 #include "codec/modes/taps.hpp"
 

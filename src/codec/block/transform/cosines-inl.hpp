@@ -11,7 +11,7 @@
 #include <utility>
 
 #include "codec/block/dither.hpp"
-#include "codec/block/fft-inl.hpp"
+#include "codec/block/transform/fft-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace sbx::codec::HWY_NAMESPACE {

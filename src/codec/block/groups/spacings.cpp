@@ -1,10 +1,10 @@
-#include "codec/block/spacings.hpp"
+#include "codec/block/groups/spacings.hpp"
 
 #include <algorithm>
 #include <cmath>
 
+#include "codec/block/groups/quantiser.hpp"
 #include "codec/block/lattice.hpp"
-#include "codec/block/quantiser.hpp"
 
 namespace sbx::codec {
 namespace {

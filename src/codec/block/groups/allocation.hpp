@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "codec/block/predictor.hpp"
+#include "codec/block/groups/predictor.hpp"
 #include "codec/coder.hpp"
 
 namespace sbx::codec {

@@ -1,9 +1,9 @@
-#include "codec/block/quantiser.hpp"
+#include "codec/block/groups/quantiser.hpp"
 
 #include "codec/kernels/dispatch.hpp"
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "codec/block/quantiser.cpp"
+#define HWY_TARGET_INCLUDE "codec/block/groups/quantiser.cpp"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 

@@ -4,10 +4,10 @@
 #include <array>
 #include <cstdint>
 
-#include "codec/block/allocation.hpp"
-#include "codec/block/history.hpp"
+#include "codec/block/groups/allocation.hpp"
+#include "codec/block/groups/history.hpp"
+#include "codec/block/groups/rice.hpp"
 #include "codec/block/report.hpp"
-#include "codec/block/rice.hpp"
 
 namespace sbx::codec {
 

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/bytes.hpp"
-#include "codec/block/predictor.hpp"
-#include "codec/block/spacings.hpp"
+#include "codec/block/groups/predictor.hpp"
+#include "codec/block/groups/spacings.hpp"
 
 namespace sbx::codec {
 

@@ -1,4 +1,4 @@
-#include "codec/block/group_encoder.hpp"
+#include "codec/block/groups/group_encoder.hpp"
 
 #include <algorithm>
 #include <cmath>

@@ -1,4 +1,4 @@
-#include "codec/block/predictor.hpp"
+#include "codec/block/groups/predictor.hpp"
 
 #include <algorithm>
 #include <bit>
@@ -6,7 +6,7 @@
 #include <utility>
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "codec/block/predictor.cpp"
+#define HWY_TARGET_INCLUDE "codec/block/groups/predictor.cpp"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 

@@ -51,3 +51,31 @@ precision, and never the promise.
 
 Restarts keep their whole reserve. A tenth of the error would cost every early checkpoint 3 bits a value,
 for a restart that seldom comes.
+
+## The forecast from measured losses
+
+On models that it had not seen, the fitted forecast left 9 to 39 times the tolerance against what remained, and it served
+only `sbx-wave`. The checks now take a loss rate from the error that they follow anyway, from step 16 to 32. It counts only if a
+face of the grid has emptied meanwhile. We first asked just that the rate had slowed since step 4, but so it does where RK4
+damps the shortest waves, and that cost a closed box 12 bits a value for nothing.
+
+| Question | Rule |
+| --- | --- |
+| How far may the field fall? | To the floor once the sources have been quiet for 1.3 mean free paths, the longest way out from a cube's middle. 24 steps of a state at rest find the quiet stretch |
+| How long does noise stay? | `1 / (1 + rate t)` of it is left, as if the modes' rates were spread exponentially. `marmousi_shot` kept 1/40, where this gives about 1/25 |
+| How little noise is worth having? | A quarter of the bound on round-off |
+
+Tried on 64 x 56 x 60 over 2,000 steps, as the error against what remains, in tolerances:
+
+| Rule | Rough, float64 | Weak sponge, float64 | Rough, float32 | Weak sponge, float32 |
+| --- | --- | --- | --- | --- |
+| None | 889 | 136 | 103 | 136 |
+| Noise in proportion to the present energy (by an earlier codec) | 19 | 4.0 | 4.1 | 4.0 |
+| The forecast, with noise no lower than the bound on round-off | 0.50 | 0.06 | 0.82 | 1.05 |
+| **With a quarter of that** | 0.40 | 0.05 | 0.56 | 0.60 |
+
+We feared 13 more bits a value in float64, since the noise falls by 1e8. It costs 2: most tiles are silent while the field is
+loud. The weak sponge shows the forecast's waste, at 58 dB where it planned for 80.
+
+Measuring each shell's rate was the plan, and was not built. What stays is a few slow or trapped modes, which 32 steps cannot
+tell from the rest in any shell. So noise that a fast body traps can still outlast this forecast.

@@ -22,26 +22,28 @@ constexpr std::int64_t kStepsToSettle = 32;
 
 // An error e changes the energy by E(e) + 2 <u, e>. The second term is near its bound only where
 // few modes carry the error.
-double EnergyWatch::slack(double energy, std::int64_t steps, double error_energy) const {
-  const double alignment = std::min(kDeviations * std::max(expected_.spread, kLeastSpread), 1.0);
+double EnergyWatch::slack(double energy, std::int64_t steps, double error_energy,
+                          double alignment) const {
   const double drift = kMostDrift * expected_.precision * static_cast<double>(steps);
   return 2 * error_energy + (kSumError + drift) * energy +
          2 * alignment * std::sqrt(error_energy) * std::sqrt(energy);
 }
 
+// A source that has just begun has few modes, whatever the noise has later.
 bool EnergyWatch::balances(const Reading& before, const Reading& now, double error_energy) {
   const double input = now.net_input.value_or(0);
   const double change = now.energy - before.energy - input;
   imbalance_ += change;
   turnover_ = std::max({turnover_, before.energy, now.energy, std::abs(input)});
   balanced_steps_ += now.step - before.step;
-  return std::abs(change) <= slack(turnover_, now.step - before.step, error_energy) &&
-         std::abs(imbalance_) <= slack(turnover_, balanced_steps_, error_energy);
+  return std::abs(change) <= slack(turnover_, now.step - before.step, error_energy, 1) &&
+         std::abs(imbalance_) <= slack(turnover_, balanced_steps_, error_energy, 1);
 }
 
 auto EnergyWatch::compare(const Reading& before, const Reading& now, double error_energy) const
     -> Surprise {
-  const double room = slack(before.energy, now.step - before.step, error_energy);
+  const double alignment = std::min(kDeviations * std::max(expected_.spread, kLeastSpread), 1.0);
+  const double room = slack(before.energy, now.step - before.step, error_energy, alignment);
   const double wobble = watching_ && !expected_.conserves ? kMostWobble : 1;
   if (!(now.energy <= wobble * before.energy + room)) return Surprise::rise;
   return expected_.conserves && now.energy < before.energy - room ? Surprise::fall : Surprise::none;

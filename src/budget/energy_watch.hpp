@@ -39,7 +39,8 @@ class EnergyWatch {
   void expect_losses() { expected_.conserves = false; }
 
  private:
-  [[nodiscard]] double slack(double energy, std::int64_t steps, double error_energy) const;
+  [[nodiscard]] double slack(double energy, std::int64_t steps, double error_energy,
+                             double alignment) const;
   [[nodiscard]] bool balances(const Reading& before, const Reading& now, double error_energy);
   [[nodiscard]] Surprise compare(const Reading& before, const Reading& now,
                                  double error_energy) const;

@@ -15,11 +15,11 @@ constexpr double kLongestPath = 1.3;
 Fading forecast(const Losses& losses, std::int64_t steps, double floor) {
   const auto all_steps = static_cast<double>(std::max<std::int64_t>(steps, 1));
   // Where waves are lost alike everywhere, old noise fades as the field does.
-  if (!losses.at_the_walls()) return {floor, 1, all_steps, all_steps};
+  if (!(losses.wall_rate > 0)) return {floor, 1, all_steps, all_steps};
 
   // Each mode leaves at its own rate, and some hardly at all. With rates spread exponentially,
   // 1 / (1 + rate t) of the noise is left after t steps.
-  const double rate = losses.late_rate;
+  const double rate = losses.wall_rate;
   const double paths = std::min(rate * static_cast<double>(losses.quiet_steps) / kLongestPath, 1.0);
   return {floor, std::pow(floor, paths * paths), std::log1p(rate * all_steps) / rate,
           std::min(1 / rate, all_steps)};

@@ -9,16 +9,13 @@ namespace sbx::budget {
 
 /// What the checks have measured.
 struct Losses {
-  /// The share of its energy that noise all over the box loses in a step: at first, and once the
-  /// noise that began in the absorbers is gone.
-  double early_rate = 0;
-  double late_rate = 0;
+  /// The share of its energy that noise all over the box loses in a step, once that which began in
+  /// the absorbers is gone. 0 if the box has none at its walls.
+  double wall_rate = 0;
   /// The longest stretch of the run in which no source is loud.
   std::int64_t quiet_steps = 0;
 
-  /// Whether waves are lost at the walls, rather than wherever they are.
-  [[nodiscard]] bool at_the_walls() const { return late_rate > 0 && late_rate < 0.9 * early_rate; }
-  static auto fields(auto& s) { return std::tie(s.early_rate, s.late_rate, s.quiet_steps); }
+  static auto fields(auto& s) { return std::tie(s.wall_rate, s.quiet_steps); }
 };
 
 /// The energies are shares of the peak.

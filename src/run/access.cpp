@@ -27,4 +27,6 @@ void charge_bias(Run& run, double error_a_step) {
   Access::impl(run).ledger().note_bias(error_a_step);
 }
 
+void lose_without_noise(Run& run) { Access::impl(run).lose_without_noise(); }
+
 }  // namespace sbx::run

@@ -27,4 +27,8 @@ bool is_exact(Run& run);
 /// on every rank, before the first step. Several add up.
 void charge_bias(Run& run, double error_a_step);
 
+/// Declares that steps differ from exact ones even when no exchange gets noise, until `is_exact`.
+/// Their bias and round-off are then booked from the first step.
+void lose_without_noise(Run& run);
+
 }  // namespace sbx::run

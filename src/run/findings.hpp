@@ -86,11 +86,12 @@ struct Findings {
   /// For `State::highest_squares`: the error energy that a step's rounding adds.
   std::vector<double> round_off{};
   bool conserves = false;
+  bool has_net_input = false;  ///< If so, the energy is the scheme's own, and does not wobble.
   bool driven = false;
   bool energy_is_dear = false;
 
   std::vector<UseCost> costs{};
-  std::uint32_t bands = 2;  ///< The most into which a use's groups were split to measure those.
+  std::uint32_t bands = 0;  ///< The most that a use has, each with its own shaping.
   /// The standard deviation of an error's energy, over its mean.
   double spread = 0;
   double growth = 1;
@@ -104,8 +105,8 @@ struct Findings {
   static auto fields(auto& s) {
     return std::tie(s.first_lossy_step, s.last_step, s.layout, s.why_exact, s.unbounded, s.varies,
                     s.guard_tripped, s.amplitude, s.shares, s.outputs, s.round_off, s.conserves,
-                    s.driven, s.energy_is_dear, s.costs, s.bands, s.spread, s.growth, s.losses,
-                    s.item_unit, s.exact_items, s.report_unit);
+                    s.has_net_input, s.driven, s.energy_is_dear, s.costs, s.bands, s.spread,
+                    s.growth, s.losses, s.item_unit, s.exact_items, s.report_unit);
   }
 };
 

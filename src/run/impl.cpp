@@ -124,7 +124,8 @@ std::int64_t Run::Impl::restore() {
   if (restored_ || step_ > 0) {
     throw Error(Exit::bad_input, "restore must be called once, before the first step");
   }
-  exchanger_.allow_memory(state_.bytes());
+  // With its model, work arrays and saves, a spectral solver holds four times its state or more.
+  exchanger_.allow_memory(2 * state_.bytes());
   checks_.before_restore(solving_);
   const auto [moment, restarts] = checkpointer_.restore();
   restored_ = true;
@@ -255,7 +256,8 @@ run::Spending Run::Impl::take_spending(bool with_round_off) {
   const auto traffic = exchanger_.take_traffic();
   run::Spending spending{allotment_.take_charge(), traffic.bytes_raw, traffic.bytes_sent};
   // A lossy step may take another route than an exact one, and so round differently from then on.
-  if (step_allowance_ > 0 && allotment_.uses() > 0 && exchanger_.compresses()) {
+  const bool noisy = step_allowance_ > 0 && allotment_.uses() > 0 && exchanger_.compresses();
+  if (noisy || (loses_without_noise_ && !exact_for_good() && ledger().round_off_fits_tolerance())) {
     spending.charge += std::numeric_limits<double>::denorm_min();
   }
   const auto& findings = checks_.findings();
@@ -294,8 +296,7 @@ void Run::Impl::heed_checks() {
                         .with("lossy_checkpoints", std::int64_t{now.lossy_checkpoints ? 1 : 0})
                         .with("why_exact", now.why_exact)
                         .with("growth", findings->growth)
-                        .with("early_loss_rate", findings->losses.early_rate)
-                        .with("loss_rate", findings->losses.late_rate)
+                        .with("wall_rate", findings->losses.wall_rate)
                         .with("quiet_steps", findings->losses.quiet_steps)
                         .with("spread", findings->spread)
                         .with("test_steps", checks_.test_steps())

@@ -57,6 +57,7 @@ class Run::Impl {
 
   std::int64_t restore();
   void limit_error(double error_energy);
+  void lose_without_noise() { loses_without_noise_ = true; }
   bool audit(double bearable);
   [[nodiscard]] bool wants_energy() const;
   void end_step(const std::optional<Energy>& share);
@@ -128,6 +129,7 @@ class Run::Impl {
   std::int64_t restarts_ = 0;
   bool solving_ = false;
   bool energy_is_free_ = false;
+  bool loses_without_noise_ = false;
   bool protects_ = false;
   bool restored_ = false;
   bool ended_ = false;

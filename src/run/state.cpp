@@ -29,6 +29,12 @@ void for_each_node(std::span<T> values, const Part& part, std::uint64_t seed, co
   }
 }
 
+template <class T>
+double sum_of_squares(std::span<T> values) {
+  return std::transform_reduce(values.begin(), values.end(), 0.0, std::plus{},
+                               [](double value) { return value * value; });
+}
+
 }  // namespace
 
 void State::set_zero() {
@@ -88,6 +94,42 @@ std::vector<double> State::largest() {
 
 bool State::at_rest() { return std::ranges::count(largest(), 0) == std::ssize(parts_); }
 
+auto State::loudness_at_faces(std::span<const double> shares, std::span<const double> sizes)
+    -> Faces {
+  constexpr std::int64_t kPlanes = 2;
+  std::array<double, 7> means{};
+  for_each([&]<class T>(std::span<T> values, std::size_t array) {
+    const Part& part = parts_[array];
+    const auto add_mean = [&](double& mean, const Box& region) {
+      Box mine = intersect(region, part.box);
+      if (volume(mine.extent) == 0) return;
+      for (std::size_t axis = 0; axis < 3; ++axis) mine.origin[axis] -= part.box.origin[axis];
+      const auto view =
+          View<T>{values.data(), part.box.extent, dense_strides(part.box.extent)}.part(mine);
+      double squares = 0;
+      for (std::int64_t row = 0; row < mine.extent[0] * mine.extent[1]; ++row) {
+        squares += sum_of_squares(
+            std::span(view.row(row / mine.extent[1], row % mine.extent[1]), mine.extent[2]));
+      }
+      mean += squares / sizes[array] / sizes[array] / static_cast<double>(volume(region.extent));
+    };
+    if (shares[array] == 0) return;
+    add_mean(means.back(), {{}, part.grid});
+    for (std::size_t face = 0; face + 1 < means.size(); ++face) {
+      const std::size_t axis = face / 2;
+      Box planes{{}, part.grid};
+      planes.extent[axis] = kPlanes;
+      planes.origin[axis] = face % 2 == 0 ? 0 : part.grid[axis] - kPlanes;
+      if (part.grid[axis] > 4 * kPlanes) add_mean(means[face], planes);
+    }
+  });
+  comm_->start_all_reduce(std::span<double>(means), MPI_SUM).wait();
+  Faces faces{};
+  std::ranges::transform(std::span(means).first(faces.size()), faces.begin(),
+                         [&](double mean) { return mean / means.back(); });
+  return faces;
+}
+
 double State::highest_squares(std::span<const double> weights) {
   double highest = 0;
   for_each([&]<class T>(std::span<T> values, std::size_t array) {
@@ -95,9 +137,8 @@ double State::highest_squares(std::span<const double> weights) {
     // Near the end of its type's range a value, or what a step makes of it, rounds as one this
     // large.
     const double least = 0x1p10 * std::numeric_limits<T>::min();
-    const double squares = std::transform_reduce(
-        values.begin(), values.end(), least * least * static_cast<double>(values.size()),
-        std::plus{}, [](double value) { return value * value; });
+    const double squares =
+        sum_of_squares(values) + least * least * static_cast<double>(values.size());
     highest = std::max(highest, weights[array] * squares);
   });
   return highest;

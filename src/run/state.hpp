@@ -1,6 +1,7 @@
 // The protected arrays, as one vector that can be filled, scaled, compared and put aside.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -64,6 +65,11 @@ class State {
   /// Of each array's absolute values, over all ranks. 0 for a constant.
   [[nodiscard]] std::vector<double> largest();
   [[nodiscard]] bool at_rest();
+  /// For each face of the grid, the mean square in its outer planes over that in the whole. Arrays
+  /// count by their `sizes`, and not at all with a share of 0. A thin axis gives 0.
+  using Faces = std::array<double, 6>;
+  [[nodiscard]] Faces loudness_at_faces(std::span<const double> shares,
+                                        std::span<const double> sizes);
   /// This rank's highest `weight * sum(value^2)` among the arrays.
   [[nodiscard]] double highest_squares(std::span<const double> weights);
 

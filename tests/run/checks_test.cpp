@@ -71,6 +71,13 @@ TEST(Checks, LetARightSolverSpendMostOfItsBudget) {
   }
 }
 
+// The checks look again at step 4,096, and then measure finer bands.
+TEST(Checks, KeepThePromiseWithShapedNoiseThroughALongRun) {
+  const auto outcome = outcome_of({.grid = {18, 18, 16}, .steps = 19'000, .contrast = 2}, {5000});
+  expect_compressed_and_right(outcome);
+  EXPECT_GT(outcome.error, 0.6 * kTolerance);
+}
+
 TEST(Checks, WorkAtAnyScale) {
   for (const double size : {1e-100, 1e100}) {
     expect_compressed_and_right(outcome_of({.amplitude = size}));

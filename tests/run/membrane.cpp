@@ -139,7 +139,7 @@ void Membrane<T>::step(std::int64_t n) {
   time_step_ = traits_.time_step ? traits_.time_step(n) : 1;
   const auto h = static_cast<T>(time_step_);
   take_laplacian(u_);
-  const double time = static_cast<double>(traits_.own_clock ? clock_++ : n);
+  const auto time = static_cast<double>(traits_.own_clock ? clock_++ : n);
   const double q = std::pow((time - traits_.source_delay) / 4, 2);
   if (world_rank() == 0 && q < 50) {
     v_[traits_.source_node] += static_cast<T>(traits_.source * (1 - 2 * q) * std::exp(-q));

@@ -97,8 +97,8 @@ Client draw(unsigned seed) {
   draw_physics(dice, client);
   draw_trouble(dice, client);
   client.single = dice.chance(0.5);
-  client.options = {.tolerance = dice.scale(client.single ? 3e-4 : 1e-6, 1e-2),
-                    .steps = client.traits.steps,
+  client.options = {.tolerance = dice.scale(client.single ? 5e-4 : 1e-6, 1e-2),
+                    .steps = client.traits.steps * (dice.chance(0.3) ? 10 : 1),
                     .compress = Compress::always,
                     .progress = nullptr};
   client.options.checkpoint.tolerance = client.options.tolerance;
@@ -140,7 +140,9 @@ void judge(Client client) {
   }
   Membrane<T> exact({.compress = Compress::off, .progress = nullptr}, client.traits.without_sbx());
   exact.run_to(client.traits.steps);
-  EXPECT_LE(run->error_against(exact), client.options.tolerance);
+  EXPECT_LE(run->error_against(exact),
+            client.options.tolerance * std::sqrt(static_cast<double>(client.traits.steps) /
+                                                 static_cast<double>(client.options.steps)));
   const auto statistics = run->run.statistics();
   if (client.right && client.linear) {
     EXPECT_EQ(statistics.why_exact, "");

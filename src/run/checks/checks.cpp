@@ -49,6 +49,7 @@ void Checks::after_restore(std::optional<Dossier> stored, std::int64_t steps_don
 void Checks::examine(const Request& request) {
   subject_.solver = request.solver;
   subject_.last_step = request.last_step;
+  subject_.run_steps = request.last_step_is_known ? request.last_step : subject_.budget_steps;
   subject_.bytes = request.bytes;
   subject_.precision = request.precision;
   subject_.arithmetic = request.arithmetic;
@@ -67,13 +68,7 @@ void Checks::examine(const Request& request) {
     if (identity.knows_solver()) {
       require_same_solver(identity, trial, request.steps_done, initial_ ? &*initial_ : nullptr);
     }
-    const bool wanted = request.listener != nullptr && findings && findings->why_exact.empty();
-    if (findings && request.lossy &&
-        (findings->layout != layout_of(*findings) || wanted ||
-         (request.last_step_is_known && request.last_step > findings->last_step))) {
-      // What the run itself has shown stays true.
-      if (findings->why_exact.empty()) findings.reset();
-    }
+    if (findings && request.lossy && !still_hold(*findings, request)) findings.reset();
     if (request.lossy ? !findings : !identity.knows_solver()) examine_anew(trial, request);
     if (!request.lossy || !findings || !findings->why_exact.empty() || findings->report_unit > 0)
       return;
@@ -88,11 +83,24 @@ void Checks::examine(const Request& request) {
   if (!lasting_) subject_.solver = nullptr;
   silent_ = identity.amplitude > 0 && (stores_ || lasting_) && subject_.state->at_rest();
   news_.findings_changed = true;
-  if (findings) {
-    trusts_sources_ = !lasting_ && request.last_step_is_known && findings->driven;
-    watch_.emplace(budget::EnergyWatch::Expectation{findings->conserves, findings->driven,
-                                                    findings->spread, subject_.precision});
-  }
+  trusts_sources_ = !lasting_ && request.last_step_is_known && findings && findings->driven;
+  begin_watch();
+}
+
+void Checks::begin_watch() {
+  const auto& findings = dossier_.findings;
+  if (!findings) return;
+  watch_.emplace(budget::EnergyWatch::Expectation{findings->conserves, findings->driven,
+                                                  findings->spread, subject_.precision});
+  watch_from_ = 0;
+}
+
+// A fault of the step stays true. Any other may have been mended since.
+bool Checks::still_hold(const Findings& findings, const Request& request) const {
+  if (findings.unbounded) return true;
+  return findings.why_exact.empty() && request.listener == nullptr &&
+         !(request.last_step_is_known && request.last_step > findings.last_step) &&
+         findings.layout == layout_of(findings);
 }
 
 void Checks::examine_anew(Trial& trial, const Request& request) {
@@ -131,7 +139,7 @@ void Checks::examine_anew(Trial& trial, const Request& request) {
   if (findings.why_exact.empty() && check_energy(trial, identity, findings)) {
     noise.measure(stores_, steps.odd_steps(), request.listener);
     steps.require_same_source();
-    if (findings.losses.at_the_walls()) {
+    if (findings.losses.wall_rate > 0) {
       findings.losses.quiet_steps =
           request.last_step_is_known ? steps.longest_quiet() : subject_.budget_steps;
     }
@@ -175,8 +183,7 @@ bool Checks::allows_loss(std::int64_t steps_done) const {
 
 void Checks::start_over() {
   if (initial_ && surely_initial_) initial_->put_back();
-  if (watch_) watch_->note({}, 0);
-  watch_from_ = 0;
+  begin_watch();
 }
 
 }  // namespace sbx::run

@@ -78,9 +78,11 @@ class Checks {
 
  private:
   void with_trial(const std::function<void(Trial&)>& work);
+  [[nodiscard]] bool still_hold(const Findings& findings, const Request& request) const;
   void examine_anew(Trial& trial, const Request& request);
   [[nodiscard]] std::uint64_t layout_of(const Findings& findings) const;
   void listen_for_first_sound(std::int64_t steps_done, bool marked);
+  void begin_watch();
   void look_again(std::int64_t steps_done);
   void note_pattern(std::int64_t steps_done);
   void explain(budget::EnergyWatch::Surprise surprise, std::int64_t from, std::int64_t to);

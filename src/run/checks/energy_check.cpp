@@ -46,7 +46,8 @@ bool check_energy(Trial& trial, const Identity& identity, Findings& findings) {
   Energies energies =
       around_a_step(trial, identity, findings, trial.subject().solver->report != nullptr);
   double level = std::max(16 * trial.subject().precision, 1e-11);
-  if (energies.report && energies.report->net_input) {
+  findings.has_net_input = energies.report && energies.report->net_input;
+  if (findings.has_net_input) {
     level = kRoughShare / 10;
   } else if (energies.report && energies.change() < kRoughShare) {
     energies = around_a_step(trial, identity, findings, false);

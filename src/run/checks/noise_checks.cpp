@@ -30,6 +30,13 @@ double sum_of(std::span<const double> values) { return std::reduce(values.begin(
 /// run. It passes this factor of its mean with a chance under e^-8.
 double luck_for(double spread) { return 1 + 4 * spread + 8 * spread * spread; }
 
+/// An absorber empties its side of the box. A scheme that damps short waves does so everywhere, and
+/// takes the noise away sooner than the field.
+bool empties(const State::Faces& before, const State::Faces& after) {
+  return !std::ranges::equal(before, after,
+                             [](double early, double late) { return !(late < 0.7 * early); });
+}
+
 }  // namespace
 
 double NoiseChecks::probe_energy() const { return sum_of(findings_->shares); }
@@ -63,7 +70,7 @@ void NoiseChecks::measure(bool stores, std::span<const std::int64_t> odd_steps,
     if (!findings_->costs.empty()) course = follow(nullptr, listener);
   }
   findings_->growth = course.growth;
-  findings_->losses = course.losses;
+  findings_->losses.wall_rate = course.wall_rate;
   findings_->conserves = findings_->conserves && course.last > 1 - kRoughShare;
   if (!course.bounded) {
     findings_->unbounded = true;
@@ -85,6 +92,12 @@ void NoiseChecks::measure_exchanges() {
   auto& exchanger = trial_->exchanger();
   const std::vector uses(exchanger.uses().begin(), exchanger.uses().end());
   patterns_.insert(uses);
+  // A shaped band takes a dozen steps' time to measure, and saves a tenth of the bytes at first,
+  // and a twentieth for the second. It also spends some hundred steps' budget at once.
+  const auto steps_a_use =
+      trial_->subject().run_steps / std::max<std::int64_t>(std::ssize(uses), 1);
+  const bool shapes = trial_->subject().budget_steps >= 1000 && steps_a_use >= 120;
+  findings_->bands = shapes ? (steps_a_use >= 240 ? 2 : 1) : 0;
   Pricer pricer(*trial_, *findings_, identity_->typical_step);
   for (const exchange::Use use : uses) {
     if (auto cost = pricer.cost(use, findings_->bands))
@@ -218,6 +231,10 @@ auto NoiseChecks::follow(const Shelf* checkpoint_error, Observer* listener) -> C
   allotment.allow(amplitude * std::sqrt(kTravelNoise * start), Allotment::Shaped::no);
   const double rough = findings_->energy_is_dear ? kRoughShare : 0;
   const double least_spread = std::sqrt(2 / static_cast<double>(volume(trial_->state()[0].grid)));
+  const auto faces = [this] {
+    return trial_->state().loudness_at_faces(findings_->shares, identity_->sizes);
+  };
+  State::Faces early_faces{};
   Course course;
   double added = 0;
   double rise = 0;
@@ -230,6 +247,7 @@ auto NoiseChecks::follow(const Shelf* checkpoint_error, Observer* listener) -> C
     if (listener != nullptr && age <= kStepsToFollow) {
       listener->hear_noise(error_probe(), age, start * amplitude * amplitude);
     }
+    if (age == kEarlyAge) early_faces = faces();
     const bool early = age == kEarlyAge || age == kStepsToFollow / 2;
     if ((age & (age - 1)) != 0 || (age < kStepsToFollow && (!early || findings_->conserves)))
       continue;
@@ -240,16 +258,15 @@ auto NoiseChecks::follow(const Shelf* checkpoint_error, Observer* listener) -> C
         std::exchange(course.last, trial_->rough_energy(amplitude) / start - added);
     const double earlier_rise = std::exchange(rise, course.last - before);
     course.growth = course.last / before;
-    if (age == kEarlyAge) course.losses.early_rate = -std::log(course.last) / kEarlyAge;
-    if (age == kStepsToFollow)
-      course.losses.late_rate = -std::log(course.growth) / (kStepsToFollow / 2.0);
     course.highest = std::max(course.highest, course.last);
     course.bounded = course.last <= kMostGrowth;
     const double chance =
         6 * std::max(findings_->spread, least_spread) * (std::sqrt(added) + rough) + added / 4 +
         16 * subject.precision * static_cast<double>(age);
-    if (age == kStepsToFollow && !(rise < -chance && std::isfinite(course.losses.late_rate)))
-      course.losses = {};
+    if (age == kStepsToFollow && rise < -chance && course.last > 0 &&
+        empties(early_faces, faces())) {
+      course.wall_rate = -std::log(course.growth) / (kStepsToFollow / 2.0);
+    }
     if (!course.bounded || (age >= kStepsToFollow && rise <= chance)) break;
     if (age < kMostStepsToFollow) continue;
 

@@ -33,7 +33,7 @@ class NoiseChecks {
     double last = 1;
     double growth = 1;  ///< Over the last half.
     bool bounded = true;
-    budget::Losses losses{};
+    double wall_rate = 0;  ///< See `budget::Losses`.
   };
 
   void allow_for_luck_in_shaping(UseCost& cost) const;

@@ -9,9 +9,6 @@
 namespace sbx::run {
 namespace {
 
-/// Shaping spends some hundred steps' budget at once, and takes a few steps to measure.
-constexpr std::int64_t kFewestStepsToShape = 1000;
-
 double sum_of(std::span<const double> values) { return std::reduce(values.begin(), values.end()); }
 
 }  // namespace
@@ -20,20 +17,19 @@ double Pricer::sensitivity(exchange::Use use) {
   return kick(use, {0, trial_->exchanger().census(use.plan).lossy_shares.size()});
 }
 
-std::optional<UseCost> Pricer::cost(exchange::Use use, std::size_t most_bands) {
+std::optional<UseCost> Pricer::cost(exchange::Use use, std::size_t shaped_bands) {
   const std::span shares = trial_->exchanger().census(use.plan).lossy_shares;
   std::vector<std::size_t> filled;
   for (std::size_t group = 0; group < shares.size(); ++group) {
     if (shares[group] > 0) filled.push_back(group);
   }
-  const bool long_run = trial_->subject().budget_steps >= kFewestStepsToShape;
-  const std::size_t bands = std::min(long_run ? most_bands : 1, filled.size());
+  const std::size_t bands = std::min(std::max<std::size_t>(shaped_bands, 1), filled.size());
   UseCost cost{static_cast<std::uint32_t>(use.plan), static_cast<std::uint32_t>(use.index), {}};
   for (std::size_t band = 1; band <= bands; ++band) {
     const std::size_t end = band < bands ? filled[filled.size() * band / bands] : shares.size();
     GroupCost group{kick(use, {cost.groups.size(), end})};
     if (group.sensitivity == 0) return {};
-    if (long_run) find_shaping(group);
+    if (shaped_bands > 0) find_shaping(group);
     cost.groups.resize(end, group);
   }
   return bands > 0 ? std::optional(cost) : std::nullopt;
@@ -91,6 +87,11 @@ void Pricer::find_shaping(GroupCost& cost) {
     change.add_to_state(2 + taps[0]);
     error.add_to_state(1 + taps[0] + taps[1]);
     harm = trial_->rough_energy(findings_->amplitude) / kick_energy_;
+    // An energy that is not the scheme's own wobbles with the waves' phases.
+    if (!findings_->has_net_input) {
+      trial_->rough_step(n_);
+      harm = std::max(harm, trial_->rough_energy(findings_->amplitude) / kick_energy_);
+    }
   }
   // The coder pays in advance for the errors that wait to be cancelled: some 2 / harm steps' worth.
   harm = std::max(harm + kRoughShare * kRoughShare,

@@ -20,8 +20,9 @@ class Pricer {
 
   /// With the same noise in every group. 0 if none gets any, or if the energy does not show it.
   double sensitivity(exchange::Use use);
-  /// In a run that is long enough, with a sensitivity and a shaping for each band of groups.
-  std::optional<UseCost> cost(exchange::Use use, std::size_t most_bands);
+  /// With a sensitivity and a shaping for each of so many bands of groups. With 0, it has one
+  /// sensitivity and no shaping.
+  std::optional<UseCost> cost(exchange::Use use, std::size_t shaped_bands);
 
  private:
   /// The groups from `first` up to `end`.

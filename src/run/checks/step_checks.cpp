@@ -30,9 +30,8 @@ std::int64_t sampled_step(std::int64_t sample, std::int64_t last_step) {
 bool StepChecks::identify(bool fresh) {
   const auto last_step = trial_->subject().last_step;
   const bool known_affine = identity_->amplitude > 0;
-  if (identity_->typical_step >= last_step || !identity_->knows_solver()) {
-    identity_->typical_step = std::min(kTypicalStep, last_step - 1);
-  }
+  const auto typical = std::min(kTypicalStep, last_step - 1);
+  if (std::exchange(identity_->typical_step, typical) != typical) identity_->answer.reset();
   findings_->outputs.assign(state_->size(), 0);
   findings_->round_off.assign(state_->size(), 0);
   if (!identity_->knows_solver()) find_constants();

@@ -28,6 +28,7 @@ struct Subject {
   /// `Solver::step` may be called with the steps before this one.
   std::int64_t last_step = 0;
   std::int64_t budget_steps = 0;
+  std::int64_t run_steps = 0;  ///< The run's last step if that is known, or else the budget's.
   /// The unit round-off of the coarsest type in the state or the plans.
   double precision = 0;
   /// The client's own, such as flushing subnormal numbers.

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "run/access.hpp"
 #include "spectral/derivatives/block_kernel.hpp"
 #include "spectral/derivatives/faces.hpp"
 #include "spectral/derivatives/route.hpp"
@@ -175,6 +176,7 @@ class EdgeRoute final : public Route<T> {
       back_ = context.exchanger.plan<T>(wiring.back, context.coding<T>(axis));
     }
     context.charge_cut();
+    run::lose_without_noise(context.run);
   }
 
   [[nodiscard]] Travel travel() const override { return Travel::modes; }

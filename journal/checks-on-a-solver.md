@@ -1,0 +1,96 @@
+# The checks on a solver
+
+## The problem
+
+More than twenty small clients ended with code 0 and up to 1,500 times outside the tolerance. The ledger is right for a
+step that is affine, steady and gives errors no energy, and the release took that on trust. Its twins (journal/calibration.md)
+saw only growth within 64 steps, and took three copies of the state.
+
+## Choices
+
+**Sketches, not copies.** A state is compared through 32 signed sums an array, picked by a hash of the node. They are
+linear, the same on any ranks, and give a norm to an eighth. That is enough to tell round-off from 100 times round-off,
+and it makes the store's identity the same object as the linearity test. The real state waits in the store.
+
+**One relation for three questions.** An exact step takes as long as ten compressed ones, and linearity needs exact steps.
+So four steps differ in size, step number and probe all at once, and must add up. Only a failure is taken apart.
+
+**Drown the sources instead of subtracting them.** Probes are 2^24 times the loudest source sampled, and are scaled back
+by a power of two for `energy`. Then no step needs a stored `step(0)`. A run that starts from a state and has no source
+gets only 16 times that state, since some solvers stop themselves on large values. A state that is not at rest is first
+scaled by an eighth either way, so that a nonlinear solver never sees a zero density.
+
+**Not built: steps with no exchange.** Linearity, steadiness and hidden state could be tested with any fixed map in place
+of the exchange, at the cost of the physics alone. An iterative solver would not converge on it, and might never return.
+
+**The older loop samples only steps that surely exist.** Calling `step(Options::steps - 1)` would find a ramp in the time
+step, but it reads past a shorter wavelet. So without `last_step` the energy is watched instead. A change that it cannot
+explain makes the run exact, though a second source looks the same. A late ramp in a box that absorbs is missed: that is
+the one assumption. We looked for a gauge that needs no callback, and each needed the step's adjoint.
+
+**The units of a loop's reports** are measured by foretelling one report. From rest there is none to foretell, and a
+source may fire after the 64 steps that can be called. Estimating the energy from the arrays' norms is good only to a
+factor of five. So the state gets a marker of 1e-17 (1e-120 in double) for one step, whose result is then subtracted.
+
+**A restart is charged its whole allowance.** The codec's own figure rests on the client's weights, each of which may be
+wrong by its own factor.
+
+**The guard's model is gone** (last in 8d8bf67). It told wrong sensitivities from right ones by the jitter of the energy,
+with five fitted factors. Shaped noise tripped it by a factor of 180 on a right run, and so did a field 150 dB down. With
+sensitivities measured, `net_input` only has to show a changed step, and the bound `2 sqrt(E e) + e` does that.
+
+**Not taken: spending what silent tiles leave.** Edge modes charge only 45 to 75% of their allowance, and scaling up would
+save some 15% of their bytes. But a sensitivity is a mean over the grid. A field that sits in fast rock is safe only
+because no step is ever allowed more than its even share.
+
+## What went wrong
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| A 1% ripple in c^2 passed for a filter, and the run ended 223 times over | On a white probe, a lower c^2 takes energy at first order | The step beside it must be typical, and four states in turn must all lose |
+| A background of 300 was called nonlinear | The velocity's round-off comes from the size of `u` | Each array's round-off is held against the largest, in the probe's units |
+| Draws scattered by 52% | Priced alone, the out leg took the exact route back, and cost 2.6 times more | A route is lossy if either leg is; the sum of the uses counts as a draw only if it agrees |
+| A subnormal field ended 0.21 off with nothing charged | The lossy route rounds otherwise, even when its blocks go exactly | Round-off has an absolute floor, and counts from the first lossy step |
+| The balance failed at step 3 of a right run | We blamed the few modes of a young source, and widened the bound. It was a second pass, which had inherited the first's imbalance | The watch starts afresh |
+| A store changed a run's bits | Only runs with a store tested a checkpoint | All do |
+| A clock in the solver fired the source early | Its test steps ran the clock on | A state of rest is repeated after each stage, and `solve` repeats the first real sound |
+
+The last is still open in the older loop, if the source is exactly zero through all test steps.
+
+## Cost
+
+`sbx-wave` on 128^3, four machines of the rig at 25 MB/s, where a raw step takes 126 ms and a compressed one 11 ms:
+
+| Part | First version, ms |
+| --- | --- |
+| Four exact steps for linearity | 450 |
+| The energy before and after a step, exactly | 340 |
+| The traces' shortest wave, exactly | 550 |
+| Sensitivities and shaping, two bands for each of two uses, at 1% | 550 |
+| Following an error for 32 steps, at 1.3 bits a value | 330 |
+| Zero states, sketches and the rest | 450 |
+
+The second and third now go at 1% where that decides the matter.
+
+## Shaping
+
+Three energies give the harm's autocorrelation: those of an error `f`, of `(A - 1) f` and of `(A - 1)^2 f`. Differences keep
+their digits under exchanges at 1%, where the lags themselves would not. They fix the harm only in an energy that the step
+conserves, so in any other the shaped error's energy is taken too. Bands partition the shells, so every band's harm is
+measured on the very noise that it gets. Interpolating between a few shells would have needed a test of its own.
+
+Bits a value on 96 x 48 x 48, 1,000 steps of a budget of 50,000, two ranks, with memory to spare:
+
+| | No shaping | 1 band | 2 | 4 | Every shell |
+| --- | --- | --- | --- | --- | --- |
+| Transposes, low contrast | 3.69 | 3.34 | 3.21 | 3.15 | 2.99 |
+| Transposes, rough | 2.56 | 2.57 | 2.49 | 2.51 | 2.44 |
+| Edges, low contrast | 5.65 | 5.11 | 5.04 | 4.93 | 4.90 |
+| Edges, rough | 3.49 | 3.45 | 3.38 | 3.41 | 3.41 |
+| FFT, low contrast (one group) | 2.47 | 2.41 | | | |
+| Test steps, transposes | 68 | 72 | 78 | 90 | 144 |
+
+We expected over a bit from a harm of 0.11. The elastic solver, 300 steps on 64^3 with little memory, gained nothing at all
+(8.43 against 8.45), for twice the checks' time. So the bands follow the run's length for each use, and a long run measures
+finer ones at step 4,096. For that solver memory is the lever: twice the state for histories sends 8.75 bits in 1.37 times
+raw's memory, and once the state 9.66 in 1.18 (112^3, 16 ranks).

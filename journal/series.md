@@ -63,14 +63,14 @@ In the real codec, on the filtered 2D image and the unmuted 3D one:
 | And rows of 64 (924c90a) | 120.0 | 240 |
 | Rows of 32 instead | 128.5 | 240 |
 
-Rows of 32 about halved the speed on dense data, so 64 stays. Lapping loses on the unmuted 3D image. That image is mostly the spike at the source, and its bound
+Rows of 32 were 40% slower on dense data, in one noisy run, so 64 stays. Lapping loses on the unmuted 3D image. That image is mostly the spike at the source, and its bound
 of 0.04 is one that nobody would store at, so the muted image was added as the 3D measure after this was seen. Both are in the manual.
 The example and the 3D shot then got an offset taper, which made the picture a picture of the layers; the manual's figures are from after that.
 
 ## Left on the table
 
 - Lapping in time too: 1.15 to 1.35 times in the model. Clips would then depend on each other across checkpoints.
-- Coding each coefficient in the context of its neighbours: 1.3 to 1.7 times in the model, but not in vector code.
+- Coding each coefficient in the context of its neighbours: 1.25 to 1.7 times in the model, but not in vector code.
 - Where a bound is tight and the spectrum full, clips gain little: 20.5 against 18.5 for single frames, at 1e-4 in the rough 3D shot.
 - Quiet regions do not spend their share, so the true error is 0.3 to 0.9 of the bound. Even noise is what an image wants.
 - Lapping was not tried on checkpoints, whose energy bound is proved brick by brick. Their size is as in the release.

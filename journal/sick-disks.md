@@ -75,6 +75,14 @@ longest absence is over half of its step stays for up to two such absences in ea
 save's reduction, so they linger together. The measure takes the smaller of the last two steps, because coding the piece is
 itself a long absence. Pacing also kept a small piece to one packet a step, so such a rank may send 10 MB for each second away.
 
+Steps from the save's beginning to its report, for 32 KB on each of four machines under a solver that sleeps, at a load of 80:
+
+| Step | The release | Now |
+| --- | --- | --- |
+| 10 ms | 20, 19, 19 | 7, 2, 2 |
+| 50 ms | 13, 17, 19 | 0, 0, 0 |
+| 300 ms | 13 | 0 |
+
 ## Deleting after a pause
 
 The gate fences only stores that the successor reaches. An order to prune that lay in a socket during the pause looks

@@ -194,6 +194,8 @@ Traffic Exchanger::take_traffic() { return std::exchange(impl_->context.traffic,
 
 void Exchanger::allow_memory(std::int64_t bytes) { impl_->planner.allow_memory(bytes); }
 
+void Exchanger::set_aside(std::int64_t bytes) { impl_->planner.set_aside(bytes); }
+
 void Exchanger::coarsen(double share) { impl_->context.coarse_share = share; }
 
 bool Exchanger::compresses() const { return impl_->context.compresses(); }

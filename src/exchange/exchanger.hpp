@@ -111,6 +111,8 @@ class Exchanger {
   /// The size of the state. Where `Options::memory_bytes` does not say, histories may take that and
   /// up to 3 MiB more, or the size of the four largest arrays that the plans send.
   void allow_memory(std::int64_t bytes);
+  /// Takes arrays that only lossy steps need off what histories may take. Collective.
+  void set_aside(std::int64_t bytes);
   /// For steps whose result may be rough. While `share` is positive, an exchange with no noise of
   /// its own, in a step or not, may add that share of each chunk's rms, uncharged and with no
   /// history.

@@ -34,6 +34,7 @@ class Planner {
   /// The same on every rank, since dividing the memory is collective.
   void note_new_history() { memory_is_stale_ = true; }
   void allow_memory(std::int64_t bytes);
+  void set_aside(std::int64_t bytes);
   /// Collective, if there is a new plan, history or allowance.
   void divide_memory();
 
@@ -50,6 +51,7 @@ class Planner {
   std::shared_ptr<Context> context_;
   std::optional<Chooser> chooser_;
   std::optional<std::int64_t> memory_bytes_;
+  std::int64_t bytes_set_aside_ = 0;
   bool memory_is_stale_ = false;
 };
 

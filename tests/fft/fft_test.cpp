@@ -4,6 +4,7 @@
 
 #include "reference.hpp"
 #include "run/access.hpp"
+#include "tests/codec/targets.hpp"
 
 namespace sbx::test {
 namespace {
@@ -102,12 +103,19 @@ TYPED_TEST(Fields, AppliesAnySymbols) {
   }
 }
 
+template <class T>
+struct Problem {
+  std::vector<FftTerm> terms;
+  Index3 grid;
+  std::vector<Whole> in = random_inputs<T>(terms, grid);
+  std::vector<Whole> expected = reference(terms, in, grid, kSpacing);
+};
+
 /// Applies the terms within a step in which every leg gets this much noise, and gives the error.
 template <class T>
-double error_with_edge_modes(const std::vector<FftTerm>& terms, const Index3& grid, const Box& box,
-                             Compress compress, double noise_rms) {
-  const auto in = random_inputs<T>(terms, grid);
-  const auto expected = reference(terms, in, grid, kSpacing);
+double error_with_edge_modes(const Problem<T>& problem, const Box& box, Compress compress,
+                             double noise_rms) {
+  const auto& [terms, grid, in, expected] = problem;
   Run run(MPI_COMM_WORLD, {.steps = 1'000'000, .compress = compress, .time_budget_s = HUGE_VAL});
   auto op = Fft<T>(run, {grid, kSpacing, box}).plan(terms);
   auto& exchanger = run::exchanger_of(run);
@@ -138,12 +146,13 @@ TYPED_TEST(Fields, ReturnsEdgeModesThatMakeTheSameOperator) {
       symbols::gradient(0.5, 0.8),
       symbols::divergence(),
       {{0, 1, {.derivative = {1, 1, 0}}}, {1, 0, {.derivative = {0, 0, 1}}}}};
-  for (const auto& grid : {Index3{150, 131, 10}, Index3{12, 10, 16}, Index3{5, 2, 1}}) {
+  for (const auto& grid : {Index3{130, 101, 4}, Index3{12, 10, 16}, Index3{5, 2, 1}}) {
     const auto boxes = boxes_for(grid);
     for (const auto& terms : operators) {
+      const Problem<TypeParam> problem{terms, grid};
       for (const auto& box : {boxes[0], boxes[2], boxes[4], boxes[6]}) {
         for (const auto compress : {Compress::always, Compress::automatic}) {
-          EXPECT_LT(error_with_edge_modes<TypeParam>(terms, grid, box, compress, 1e-14),
+          EXPECT_LT(error_with_edge_modes(problem, box, compress, 1e-14),
                     std::max(6 * kRoundOff<TypeParam>, 1e-9));
         }
       }
@@ -151,10 +160,20 @@ TYPED_TEST(Fields, ReturnsEdgeModesThatMakeTheSameOperator) {
   }
 }
 
+TEST(Fft, IsTheSameOnEveryTarget) {
+  const Problem<float> problem{symbols::gradient(0.5, 0.8), {70, 45, 12}};
+  for (const auto target : codec::targets()) {
+    const codec::OnTarget on(target);
+    EXPECT_LT(
+        error_with_edge_modes(problem, boxes_for(problem.grid).front(), Compress::always, 1e-14),
+        6 * kRoundOff<float>);
+  }
+}
+
 TEST(Fft, KeepsNoiseOutOfTheMean) {
   const Index3 grid{90, 70, 12};
   for (const auto compress : {Compress::always, Compress::automatic}) {
-    const double error = error_with_edge_modes<double>(symbols::laplacian(), grid,
+    const double error = error_with_edge_modes<double>({symbols::laplacian(), grid},
                                                        boxes_for(grid).front(), compress, 1e-3);
     EXPECT_EQ(error > 1e-5, world_size() > 1);
   }

@@ -8,9 +8,9 @@ import pytest
 from bench.accuracy import Medium, compare
 from bench.workloads import random_medium
 from tests.accuracy.cases import GRID, SPONGE, Case
-from tests.wave.solver import solve, summary
+from tests.wave.solver import Keys, solve, summary
 
-FFT = {"laplacian": "fft", "layout": "pencils"}
+FFT: Keys = {"laplacian": "fft", "layout": "pencils"}
 APART = Case(keys=FFT, ranks=(1, 1, 1, 1))
 CASES = {
     "apart": APART,
@@ -31,13 +31,13 @@ def test_the_promise_holds(tmp_path: Path, name: str) -> None:
 
 
 def test_no_bias_shows_in_a_nearly_uniform_medium(tmp_path: Path) -> None:
-    """Transforms with rounded constants would drift apart by about 2e-4 here."""
+    """Against another method in float64, at a tolerance that leaves a drift no room."""
     keys = {**FFT, "tolerance": 1e-4, "steps": 6000, "snapshot_every_steps": 2000}
     run_file = Case(random_medium(2985, 3015, 1)(GRID, 1), keys).write(tmp_path)
     raw = solve(run_file, tmp_path / "raw", [1], compress="off", precision="float64",
                 laplacian="transposes", checkpoint_copies=1)
     for steps in (2000, 6000):
-        out = solve(run_file, tmp_path / "lossy", APART.ranks, steps=steps, budget_steps=6000,
+        out = solve(run_file, tmp_path / "lossy", [1] * 4, steps=steps, budget_steps=6000,
                     checkpoint_every_s=600)
     assert compare(out, raw, Medium.of(run_file)).violations(1e-4) == []
     assert summary(out)["bytes_sent"] < summary(out)["bytes_raw"] * 0.6
@@ -45,10 +45,10 @@ def test_no_bias_shows_in_a_nearly_uniform_medium(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("keys", [{"compress": "lossless"}, {"block_bound": 0},
                                   {"time_budget_s": 0}])
-def test_exact_exchanges_give_the_bits_of_raw(tmp_path: Path, keys: dict[str, object]) -> None:
+def test_exact_exchanges_give_the_bits_of_raw(tmp_path: Path, keys: Keys) -> None:
     run_file = Case(keys={**FFT, "steps": 200}).write(tmp_path)
     states = [np.load(folder / "state_200.npy") for folder in (
-        solve(run_file, tmp_path / "exact", APART.ranks, **keys),
+        solve(run_file, tmp_path / "exact", [1] * 4, **keys),
         solve(run_file, tmp_path / "raw", [3], compress="off", checkpoint_copies=1))]
     assert states[0].any()
     assert np.array_equal(*states)

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "spectral/derivatives/line_model.hpp"
-#include "spectral/derivatives/matrix.hpp"
 #include "spectral/lines/filter.hpp"
+#include "spectral/lines/matrix.hpp"
 
 namespace sbx::spectral::by_axis {
 

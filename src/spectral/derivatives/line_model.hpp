@@ -11,7 +11,7 @@
 
 #include "codec/modes/edge_modes.hpp"
 #include "sbx/derivatives.hpp"
-#include "spectral/derivatives/dense.hpp"
+#include "spectral/lines/dense.hpp"
 
 namespace sbx::spectral::by_axis {
 

@@ -1,10 +1,7 @@
 #include "spectral/fft/edges.hpp"
 
 #include <algorithm>
-#include <cfloat>
-#include <numeric>
 
-#include "codec/modes/edge_modes.hpp"
 #include "run/access.hpp"
 #include "sbx/complex.hpp"
 
@@ -19,27 +16,6 @@ constexpr double kBiasOfCut = 0.1;
 double cut_for(const budget::Terms& terms) {
   const auto steps = static_cast<double>(std::max<std::int64_t>(terms.steps, 1));
   return std::clamp(0.01 / kBiasOfCut * terms.tolerance / steps, 1e-15, 1e-7);
-}
-
-using Family = std::vector<std::vector<double>>;
-
-/// What some convolutions give a block on the whole line, less what they give it alone. There is at
-/// least one mode, since its arrival is what shows that the block has left.
-codec::Modes modes_between(const Family& on_line, const Family& on_block, double cut) {
-  const auto n = std::ssize(on_line.front());
-  const auto size = std::ssize(on_block.front());
-  std::vector<double> weights;
-  for (const auto& taps : on_line) weights.push_back(1 / std::max(codec::norm_of(taps), DBL_MIN));
-  const auto fill = [&](std::int64_t column, std::span<double> values) {
-    const auto member = column / n;
-    const auto from = column % n;
-    codec::coupling(on_line[member], {0, size}, {0, n}).fill(from, values);
-    for (std::int64_t i = 0; i < size; ++i) {
-      const double alone = from < size ? codec::circulant(on_block[member], i, from) : 0;
-      values[i] = (values[i] - alone) * weights[member];
-    }
-  };
-  return codec::mirrored_modes({size, n * std::ssize(on_line), fill}, cut, 1);
 }
 
 template <class R>
@@ -67,6 +43,7 @@ Edges<R>::Edges(Stages<R>& stages, Convolver<R>& convolver, Route<R>& out, Route
   auto& exchanger = run::exchanger_of(stages.run());
   const double cut = cut_for(run::terms_of(stages.run()));
   run::charge_bias(stages.run(), kBiasOfCut * cut);
+  const auto bytes_before = stages.bytes();
   for (std::size_t output = 0; output < outputs_.size(); ++output) {
     find_modes(output, cut);
     lay_out(output);
@@ -79,11 +56,14 @@ Edges<R>::Edges(Stages<R>& stages, Convolver<R>& convolver, Route<R>& out, Route
   for (const auto* legs : {&out.row(), &out.column(), &column_, &row_}) {
     for (const auto& leg : *legs) plans_.push_back(leg.plan());
   }
-  if (!along_y_ || !convolver.ties_y_to_kx()) return;
-  std::int64_t largest = 0;
-  for (const auto& band : stages.pencils().rows)
-    largest = std::max(largest, band.extent[kX] * band.extent[kY] * band.width);
-  block_spectra_.assign(convolver.inputs(), codec::AlignedVector<Complex>(largest));
+  if (along_y_ && convolver.ties_y_to_kx()) {
+    std::int64_t largest = 0;
+    for (const auto& band : stages.pencils().rows)
+      largest = std::max(largest, band.extent[kX] * band.stride[kX]);
+    for (std::size_t input = 0; input < convolver.inputs(); ++input)
+      stages.reserve(input, Place::by_kx, largest);
+  }
+  exchanger.set_aside(stages.bytes() - bytes_before);
 }
 
 template <class R>
@@ -92,12 +72,8 @@ void Edges<R>::find_modes(std::size_t output, double cut) {
     auto& bases = outputs_[output].bases.at(axis);
     const auto on_line = convolver_->taps(output, axis, stages_->pencils().grid.at(axis));
     for (const auto& [start, size] : stages_->pencils().cuts.at(axis)) {
-      if (bases.contains(size)) continue;
-      const auto modes = modes_between(on_line, convolver_->taps(output, axis, size), cut);
-      std::vector<double> sums;
-      for (std::int64_t mode = 0; mode < modes.count(); ++mode)
-        sums.push_back(std::accumulate(modes[mode].begin(), modes[mode].end(), 0.0));
-      bases.emplace(size, Basis{{size, modes.vectors}, sums});
+      if (!bases.contains(size))
+        bases.try_emplace(size, on_line, convolver_->taps(output, axis, size), cut);
       stages_->run().still_working();
     }
   }
@@ -108,7 +84,7 @@ void Edges<R>::lay_out(std::size_t output) {
   const auto& pencils = stages_->pencils();
   auto& [bases, y_parts, in_rows, at_home] = outputs_[output];
   const auto modes = [&](int axis, std::int64_t size) {
-    return size == 0 ? 0 : outputs_[output].along(axis, size).modes();
+    return size == 0 ? 0 : outputs_[output].along(axis, size).count();
   };
   const auto [x, y] = pencils.block;
   std::int64_t size = 0;
@@ -138,7 +114,7 @@ Rounds Edges<R>::column_rounds(Output& output) const {
     for (std::size_t i = 0; i < pencils.peers[kX].size(); ++i) {
       const auto [start, size] = pencils.cuts[kX][i];
       rounds.add(pencils.peers[kX][i],
-                 pencils.columns[round].part(kX, {start, output.along(kX, size).modes()}),
+                 pencils.columns[round].part(kX, {start, output.along(kX, size).count()}),
                  output.in_rows[kX][round].part(kY, pencils.ky_hands[i]));
     }
     rounds.end_round();
@@ -176,6 +152,11 @@ void Edges<R>::apply(std::span<const std::span<const R>> inputs) {
   const auto in = [&](Place place) {
     return [this, place](std::size_t field) { return stages_->array(field, place); };
   };
+  for (auto& output : outputs_) {
+    for (auto& along : output.bases) {
+      for (auto& [size, modes] : along) modes.round();
+    }
+  }
   column_.open(in(Place::columns), in(Place::row_edges));
   along_y_ ? row_.open(in(Place::row_edges), in(Place::home_edges)) : back_->open_row();
   out_->take(inputs);
@@ -205,10 +186,10 @@ void Edges<R>::project_blocks(int axis, const Send& send) {
   for (std::size_t part = 0; const auto& block : stages_->pencils().cuts[axis]) {
     convolver_->convolve_block(block);
     for (std::size_t output = 0; output < outputs_.size(); ++output) {
-      auto& projection = outputs_[output].along(axis, block.size);
-      projection.project(convolver_->line(output) + block.start, convolver_->block(output),
-                         modes_.data());
-      send(output, part, projection.modes());
+      auto& modes = outputs_[output].along(axis, block.size);
+      modes.project(convolver_->line(output) + block.start, convolver_->block(output),
+                    modes_.data());
+      send(output, part, modes.count());
     }
     ++part;
   }
@@ -247,14 +228,14 @@ void Edges<R>::in_rows_by_kx(std::int64_t round) {
   const auto& band = stages_->pencils().rows[round];
   auto spectra = band;
   spectra.offset = 0;
-  for (std::size_t input = 0; input < block_spectra_.size(); ++input) {
+  for (std::size_t input = 0; input < convolver_->inputs(); ++input) {
     stages_->along(kX, Direction::forward, stages_->array(input, Place::rows).data(), band,
-                   block_spectra_[input].data(), spectra);
+                   stages_->array(input, Place::by_kx).data(), spectra);
   }
   out_->along_y(round);
   stages_->sweep(spectra, kY, [&](const Bundle<R>& bundle) {
     convolver_->load(bundle, spectra, {band.extent[kX]},
-                     [&](std::size_t input) { return block_spectra_[input].data(); });
+                     [&](std::size_t input) { return stages_->array(input, Place::by_kx).data(); });
     convolver_->convolve_lines();
     project_along_y(bundle, round);
   });
@@ -358,7 +339,7 @@ template <class R>
 void Edges<R>::add_to_sum(std::size_t output, int axis, Place place, const Band& modes,
                           double weight) {
   if (modes.first_kz != 0 || modes.width == 0 || modes.extent[axis] == 0) return;
-  const auto& sums = outputs_[output].bases[axis].at(stages_->pencils().block[axis]).sums;
+  const auto sums = outputs_[output].along(axis, stages_->pencils().block[axis]).sums();
   const auto array = stages_->array(output, place).subspan(modes.offset);
   for (std::int64_t mode = 0; mode < modes.extent[axis]; ++mode) {
     for (std::int64_t i = 0; i < modes.extent[1 - axis]; ++i) {

@@ -18,11 +18,10 @@
 #include <span>
 #include <vector>
 
-#include "codec/kernels/aligned.hpp"
+#include "spectral/fft/block_modes.hpp"
 #include "spectral/fft/convolver.hpp"
 #include "spectral/fft/leg.hpp"
 #include "spectral/fft/route.hpp"
-#include "spectral/lines/projection.hpp"
 
 namespace sbx::spectral::fft {
 
@@ -44,19 +43,14 @@ class Edges {
  private:
   using Complex = std::complex<R>;
 
-  struct Basis {
-    Projection<R> projection;
-    std::vector<double> sums;  ///< Of each mode.
-  };
-
   /// One output's modes, and where they lie. Each pair is for x and y.
   struct Output {
-    std::array<std::map<std::int64_t, Basis>, 2> bases;  ///< By the size of a block.
+    std::array<std::map<std::int64_t, BlockModes<R>>, 2> bases;  ///< By the size of a block.
     std::vector<Range> y_parts;                ///< Of each block's modes among those of a row.
     std::array<std::vector<Band>, 2> in_rows;  ///< By round.
     std::array<std::vector<Band>, 2> at_home;  ///< By band.
 
-    Projection<R>& along(int axis, std::int64_t size) { return bases[axis].at(size).projection; }
+    BlockModes<R>& along(int axis, std::int64_t size) { return bases[axis].at(size); }
   };
 
   void find_modes(std::size_t output, double cut);
@@ -69,7 +63,7 @@ class Edges {
   void in_columns(std::int64_t round);
   void finish_in_rows(std::int64_t round);
   void relay(std::int64_t round);
-  void finish_at_home(std::size_t band);
+  void finish_at_home(std::size_t number);
 
   /// Finds the modes of each block of the convolved lines, and calls `send(output, part, count)`.
   template <class Send>
@@ -90,8 +84,7 @@ class Edges {
   std::vector<Output> outputs_;
   Legs<R> column_;
   Legs<R> row_;
-  std::vector<std::size_t> plans_;                            ///< All that may get noise.
-  std::vector<codec::AlignedVector<Complex>> block_spectra_;  ///< One band of each input's rows.
+  std::vector<std::size_t> plans_;  ///< All that may get noise.
   std::vector<Point<R>> modes_;
   std::vector<std::complex<double>> sums_;  ///< What noise has added to each output.
 };

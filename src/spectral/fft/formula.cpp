@@ -57,7 +57,7 @@ std::vector<double> fit(const std::function<double(double)>& f, double accuracy,
     largest = std::max(largest, std::abs(points.back().second));
   }
   for (int degree = 0; degree <= kHighestDegree; ++degree) {
-    const auto polynomial = interpolate(f, degree);
+    auto polynomial = interpolate(f, degree);
     const auto near = [&](const auto& point) {
       const auto [s, value] = point;
       return std::abs(evaluate(polynomial, s) - value) <=

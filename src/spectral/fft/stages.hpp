@@ -22,8 +22,9 @@
 
 namespace sbx::spectral::fft {
 
-/// The arrays that each field in flight has. The last two hold edge modes.
-enum class Place : std::uint8_t { home, rows, columns, row_edges, home_edges };
+/// The arrays that each field in flight has. The last three serve edge modes: those in the rows and
+/// at home, and one band of the rows after a block's FFT along x.
+enum class Place : std::uint8_t { home, rows, columns, row_edges, home_edges, by_kx };
 
 /// Wavenumber `index` of a line of `n` points that lie 1 apart, from -pi to below pi.
 double wavenumber(std::int64_t index, std::int64_t n);
@@ -94,7 +95,7 @@ class Stages {
   Pencils pencils_;
   std::array<std::vector<std::int64_t>, 3> indices_;
   std::vector<Band> spectrum_;
-  std::vector<std::array<codec::AlignedVector<Complex>, 5>> arrays_;
+  std::vector<std::array<codec::AlignedVector<Complex>, 6>> arrays_;
   std::map<std::int64_t, Transform<R>> transforms_;
   std::optional<RealTransform<R>> real_z_;
   std::vector<Point<R>> bundle_;

@@ -1,4 +1,4 @@
-// Small matrices of `double`, for the set-up of a derivative.
+// Small matrices of `double`, for the set-up of an operator.
 #pragma once
 
 #include <cstdint>

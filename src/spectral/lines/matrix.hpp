@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "spectral/derivatives/dense.hpp"
 #include "spectral/lines/bundle.hpp"
+#include "spectral/lines/dense.hpp"
 
 namespace sbx::spectral {
 
@@ -35,6 +35,7 @@ class Matrix {
   void round();
   /// `in` and `out` must not overlap.
   void apply(const Lanes<T>* in, Lanes<T>* out, Write how = Write::replace) const;
+  void apply(const Point<T>* in, Point<T>* out) const;
 
  private:
   std::int64_t rows_ = 0;
@@ -49,6 +50,9 @@ class Matrix {
 /// Even modes then see only the first half of a line, and odd modes the second. `out` may be `in`.
 template <class T>
 void fold(const Lanes<T>* in, Lanes<T>* out, std::int64_t length);
+/// The same for complex lines, times `scale`.
+template <class T>
+void fold(const Point<T>* in, Point<T>* out, std::int64_t length, T scale, Write how);
 
 /// The matrix that does to folded lines what `matrix` does to plain ones.
 Dense for_folded_input(const Dense& matrix);

@@ -1,4 +1,4 @@
-#include "spectral/derivatives/dense.hpp"
+#include "spectral/lines/dense.hpp"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "spectral/derivatives/matrix.hpp"
+#include "spectral/lines/matrix.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -7,7 +7,7 @@
 #include "codec/kernels/dispatch.hpp"
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "spectral/derivatives/matrix.cpp"
+#define HWY_TARGET_INCLUDE "spectral/lines/matrix.cpp"
 #include <hwy/foreach_target.h>
 // foreach_target.h comes first.
 #include "spectral/lines/simd-inl.hpp"
@@ -15,51 +15,53 @@
 HWY_BEFORE_NAMESPACE();
 namespace sbx::spectral::HWY_NAMESPACE {
 
+// `width` is the number of values from one point of a bundle to the next.
+
 template <class T, int kRows>
-HWY_INLINE void apply_panel(const Panel& panel, const T* entries, const Lanes<T>* in, Lanes<T>* out,
-                            Write how) {
+HWY_INLINE void apply_panel(const Panel& panel, const T* entries, std::int64_t width, const T* in,
+                            T* out, Write how) {
   if constexpr (kRows > 1) {
-    if (panel.rows < kRows) return apply_panel<T, kRows - 1>(panel, entries, in, out, how);
+    if (panel.rows < kRows) return apply_panel<T, kRows - 1>(panel, entries, width, in, out, how);
   }
   const Tag<T> tag;
-  for (std::int64_t line = 0; line < kBundleLines<T>; line += kN<T>) {
+  for (std::int64_t line = 0; line < width; line += kN<T>) {
     Vector<T> sums[kRows];
 #pragma GCC unroll 12
     for (int i = 0; i < kRows; ++i) sums[i] = hn::Zero(tag);
     for (std::int64_t j = 0; j < panel.columns; ++j) {
-      const auto values = hn::Load(tag, in[j].line + line);
+      const auto values = hn::Load(tag, in + j * width + line);
 #pragma GCC unroll 12
       for (int i = 0; i < kRows; ++i) {
         sums[i] = hn::MulAdd(hn::Set(tag, entries[j * kRows + i]), values, sums[i]);
       }
     }
 #pragma GCC unroll 12
-    for (int i = 0; i < kRows; ++i) write(sums[i], out[i].line + line, kN<T>, how);
+    for (int i = 0; i < kRows; ++i) write(sums[i], out + i * width + line, kN<T>, how);
   }
 }
 
 template <class T>
-void apply_panels(std::span<const Panel> panels, const T* entries, const Lanes<T>* in,
-                  Lanes<T>* out, Write how) {
+void apply_panels(std::span<const Panel> panels, const T* entries, std::int64_t width, const T* in,
+                  T* out, Write how) {
   for (const Panel panel : panels) {
-    apply_panel<T, Panel::kMostRows>(panel, entries, in + panel.first_column, out + panel.first_row,
-                                     how);
+    apply_panel<T, Panel::kMostRows>(panel, entries, width, in + panel.first_column * width,
+                                     out + panel.first_row * width, how);
     entries += panel.rows * panel.columns;
   }
 }
 
 template <class T>
-void fold_lines(const Lanes<T>* in, Lanes<T>* out, std::int64_t length) {
+void fold_lines(std::int64_t width, const T* in, T* out, std::int64_t length, T scale, Write how) {
   const Tag<T> tag;
-  for (std::int64_t i = 0, image = length - 1; i < image; ++i, --image) {
-    for (std::int64_t line = 0; line < kBundleLines<T>; line += kN<T>) {
-      const auto a = hn::Load(tag, in[i].line + line);
-      const auto b = hn::Load(tag, in[image].line + line);
-      hn::Store(hn::Add(a, b), tag, out[i].line + line);
-      hn::Store(hn::Sub(a, b), tag, out[image].line + line);
+  const auto factor = hn::Set(tag, scale);
+  for (std::int64_t i = 0, image = (length - 1) * width; i <= image; i += width, image -= width) {
+    for (std::int64_t line = 0; line < width; line += kN<T>) {
+      const auto a = hn::Load(tag, in + i + line);
+      const auto b = hn::Load(tag, in + image + line);
+      write(hn::Mul(i < image ? hn::Add(a, b) : a, factor), out + i + line, kN<T>, how);
+      if (i < image) write(hn::Mul(hn::Sub(a, b), factor), out + image + line, kN<T>, how);
     }
   }
-  if (length % 2 == 1) out[length / 2] = in[length / 2];
 }
 
 SBX_INSTANTIATE_BOTH(apply_panels);
@@ -132,12 +134,25 @@ void Matrix<T>::round() {
 
 template <class T>
 void Matrix<T>::apply(const Lanes<T>* in, Lanes<T>* out, Write how) const {
-  SBX_DISPATCH_FOR(T, apply_panels)(panels_, rounded_.data(), in, out, how);
+  SBX_DISPATCH_FOR(T, apply_panels)
+  (panels_, rounded_.data(), kBundleLines<T>, in->line, out->line, how);
+}
+
+template <class T>
+void Matrix<T>::apply(const Point<T>* in, Point<T>* out) const {
+  SBX_DISPATCH_FOR(T, apply_panels)
+  (panels_, rounded_.data(), 2 * kBundleLines<T>, in->re.line, out->re.line, Write::replace);
 }
 
 template <class T>
 void fold(const Lanes<T>* in, Lanes<T>* out, std::int64_t length) {
-  SBX_DISPATCH_FOR(T, fold_lines)(in, out, length);
+  SBX_DISPATCH_FOR(T, fold_lines)(kBundleLines<T>, in->line, out->line, length, 1, Write::replace);
+}
+
+template <class T>
+void fold(const Point<T>* in, Point<T>* out, std::int64_t length, T scale, Write how) {
+  SBX_DISPATCH_FOR(T, fold_lines)
+  (2 * kBundleLines<T>, in->re.line, out->re.line, length, scale, how);
 }
 
 Dense for_folded_input(const Dense& matrix) {
@@ -159,6 +174,8 @@ template class Matrix<float>;
 template class Matrix<double>;
 template void fold(const Lanes<float>*, Lanes<float>*, std::int64_t);
 template void fold(const Lanes<double>*, Lanes<double>*, std::int64_t);
+template void fold(const Point<float>*, Point<float>*, std::int64_t, float, Write);
+template void fold(const Point<double>*, Point<double>*, std::int64_t, double, Write);
 
 }  // namespace sbx::spectral
 #endif

@@ -81,6 +81,34 @@ Over these 40,000 steps the noise alone leaves up to 0.4e-9. The first spacing i
 - In a whole run at 2.3 bits, the Rice code was 0.14 bit over the entropy, and the filters took 0.01. Two fifths of
   the values were in groups that hold only old noise, at 1.7 bits. That floor, not the code, is what is left.
 
+## Speed
+
+The aim was 3 GB/s with AVX-512 and 1.8 with AVX2, past the caches. We missed it. Medians of three alternations on the
+busy Zen 5, in GB/s to encode / decode, with the best step in brackets:
+
+| | AVX-512 | AVX2 |
+| --- | --- | --- |
+| The release, unpaired, in the third cache | 1.2 / 1.5 (1.7 / 2.0) | 0.6 / 0.7 (1.1 / 1.3) |
+| This codec, unshaped, in the third cache | 1.6 / 1.8 (2.5 / 2.8) | 0.9 / 1.1 (1.5 / 1.7) |
+| Shaped, past the caches | 1.6 / 2.2 (1.9 / 2.5) | 1.1 / 1.4 (1.3 / 1.7) |
+
+So it is about 1.5 times as fast, and twice against the release's paired way out. A silent tile goes at over 20 GB/s.
+We had counted 125 instructions a vector from the prototype, which had two transforms, three stages and no bounds. Ours takes about
+twice that. The profile is flat: transforms 36%, history 27%, Rice code 12%, copies 12%, rounding 10%. The next step
+would be a history in 16-bit integers for faint groups, which might save a tenth.
+
+## Whole runs
+
+50,000 steps of `sbx-wave` in float32, 64 x 64 x 32, speeds within 5% of their mean, two machines, against the run uncompressed:
+
+| Laplacian | Bits | Error | The ledger's | With three restarts |
+| --- | --- | --- | --- | --- |
+| Transposes | 2.39 | 7.5e-4 | 8.5e-4 | 8.0e-4 |
+| FFT | 2.48 | 7.9e-4 | 8.4e-4 | 8.1e-4 |
+| Edges | 1.80 | 7.1e-4 | 7.0e-4 | |
+
+The traces were off by 2.7e-4 at most. The first 900 steps of `uneven`, in four slabs, sent 666 MB against the release's 1,043.
+
 ## Blocks of unknown use
 
 An FFT library's blocks are spectral along one or two axes. On the elastic solver (56^3, 4 ranks, next to no
@@ -96,6 +124,10 @@ memory), cosines along all three took 12.5 bits, and the right axes 10.0.
 White noise is white in any orthonormal basis, so the ledger does not need to know. Such a block gives up its shells and
 their shaping, so another reading must win by a bit where those exist. A guess may be wrong, so the tile's
 plain sum is restored as well.
+
+At 70^3, a history of the state's size gave 8.8 bits in 1.25 times the raw run's memory, and twice that gave 7.5 in 1.46
+times. The release took 7.7 at 56^3, with four times the state. So this solver gains memory and time in the codec, but
+hardly any bytes.
 
 ## What failed
 

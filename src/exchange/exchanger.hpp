@@ -108,8 +108,8 @@ class Exchanger {
   std::vector<double> take_charges(Use use);
   Traffic take_traffic();
 
-  /// The size of the state. Where `Options::memory_bytes` does not say, histories may take that and
-  /// up to 3 MiB more, or the size of the four largest arrays that the plans send.
+  /// Where `Options::memory_bytes` does not say, histories may take this much, or the size of the
+  /// four largest arrays that the plans send if that is more.
   void allow_memory(std::int64_t bytes);
   /// Takes arrays that only lossy steps need off what histories may take. Collective.
   void set_aside(std::int64_t bytes);

@@ -14,9 +14,6 @@ namespace {
 /// A solver with more plans than a 3D FFT's four shares its work arrays among them.
 constexpr std::size_t kArraysHeld = 4;
 
-/// A rank takes 10 MB or so whatever its state, for MPI's buffers, plans and checkpoints.
-constexpr std::int64_t kShareOfOverhead = 3 << 20;
-
 }  // namespace
 
 template <class T>
@@ -97,7 +94,7 @@ void Planner::meet_link(const Layout& layout, int value_bytes,
 }
 
 void Planner::allow_memory(std::int64_t bytes) {
-  memory_bytes_ = bytes + std::min(bytes * 3 / 2, kShareOfOverhead);
+  memory_bytes_ = bytes;
   memory_is_stale_ = true;
 }
 

@@ -1,0 +1,129 @@
+# The 3D FFT
+
+## The problem
+
+The lab's solver takes full 3D FFTs in pencils: four transposes for a Laplacian. The release coded each
+as a block of unknown use, at about 10 bits a value, and was about 3x faster than raw at 25 MB/s a rank. The
+aim was 8x. A prototype had reached 2.8 bits with a lattice and a shaping filter for each shell of `|k|`,
+and a return of "the symbol times what was sent, plus edge modes".
+
+## Where a block's own share comes from
+
+Write `L` for the operator on whole periodic lines, and `B` for the same symbol on a block as if that were
+periodic. `L - B` depends only on what lies outside the block, so it lies in about 20 edge modes. In pencils,
+
+    (L, L) = (B, B) + [(L, L) - (B, L)] + [(B, L) - (B, B)],
+
+where the columns find the first bracket and the rows the second.
+
+| Option | Noise on the way out meets | Needs |
+| --- | --- | --- |
+| Whole blocks back | The whole symbol | Nothing |
+| The prototype: `(B, B)` from an echo of what was sent, in cosines | The whole symbol | The echo, shells, and an even symbol |
+| **Chosen: `(B, B)` from the owner's exact values, by a block FFT** | Only `L - B` | Nothing more |
+
+The third was not in the plan. It came from asking why the owner should use a noisy copy of what it has
+exactly. `L - B` has a squared norm of about 20 for each line, whatever the block's length, where `L` has about
+120 for each point. So the same budget allows a far coarser lattice. Its harm is also flat in `k`, so shells
+have nothing to do: with 16 of them the bits were 2.03 against 2.03.
+
+Bits a value, as the mean of four legs, for 192^3 on 2 x 2 pencils in a filled rough box that holds the noise
+of 50,000 steps. The memory is `memory_factor`.
+
+| Return | Memory 1.0 | 1.1 | 1.25 |
+| --- | --- | --- | --- |
+| Whole blocks, one noise group | | | 7.7 |
+| The prototype, by its own count, at 1.5 | | | 2.8 |
+| Chosen | 4.1 | 2.5 | 2.0 |
+
+The echo design was not built here. On other grids the chosen return took 2.8 bits against the whole
+blocks' 5.4 for blocks of 24, 4.6 against 5.6 for 8, and 7.2 against 6.6 for 4. So it loses a little for the
+thinnest blocks, which was not worth a second rule.
+
+**This is where much of the gain comes from, and it is a choice.** Every value of a block still travels
+within one declared bound, and the columns take the full FFT of it. But the result depends on a block's
+middle only weakly. Spending bits on the edges alone would be `sbx::Derivatives`, and no transpose.
+The bound was 9e-5 of the field's rms on the first leg and 1.3e-4 on the second. Against a chunk's own rms it
+ran from 3e-5 to 5e-2, in the bands that hold only old noise.
+
+A block FFT serves any symbol, where cosines serve only even ones, and it is the transform that the
+library has. It costs about half a bit on the way out against an own share that is padded with zeros, since
+a block's noise reaches the result twice: through its neighbour, and through its own wrap. Padding would have
+made the owner's work four times as large, and was not built.
+
+Where a row lies within one machine its leg is exact, so the rows own the blocks and only x has modes.
+
+## The modes
+
+They were first taken from a model line of four blocks, on the guess that its far columns span any line's.
+With a cut of 1e-10 that left an error of 1.6e-9. They now come from `L - B` itself, at up to four values of
+the wavenumber across.
+
+The edge modes add up to nothing over the grid, so what they do add is noise, and a second-order solver's
+mean would gather that as `steps^1.5`. One sum over the ranks takes it out. It starts after the first band,
+which holds `kz = 0`, and ends before the last transform.
+
+## Symbols without tables
+
+A symbol is needed at five sets of wavenumbers, and five tables would take 2.5 fields of memory. So a
+symbol is a factor for each axis times a polynomial in `|k|^2`, which is fitted to the client's function,
+and worked out in `double` for each bundle. That takes 0.08 ns a value for the Laplacian and 0.21 for a
+k-space derivative. A failed fit is also the test for a symbol that has no edge modes. Finding a low-rank
+form of a black-box symbol would have cost about a second of calls at each start, and was not built.
+
+## No bias in float
+
+A rounded twiddle gives a wave the same wrong gain in every step. The edge-mode path and the exact one
+use transforms of other lengths, so they would drift apart: 1.6e-3 after 50,000 steps in the prototype.
+
+- Rounding the constants anew for each step is free, but an exact run must repeat its bits after a restart,
+  so every transform would need the step's number.
+- Searching nearby floats for twiddles of norm 1 fails at 45 degrees, and leaves the symbol's own rounding.
+- **Chosen: each constant is a sum of two floats.** A twiddle takes 8 operations in place of 4. The high part
+  is 0.9998 of the value: with a high part of exactly 0.5, the sum would absorb the low part of its partner.
+
+The bias of a filter is now under 2e-9, which a test holds. Butterflies of 6, 10 and 12 points, with no
+twiddles inside, won back the time. An exact run in a medium within 0.5% was 5.4e-5 from float64 after
+50,000 steps. One core, in cache, in ns a real value:
+
+| Points | 32 | 96 | 192 | 384 | 2,048 | 6,300 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Zen 5, AVX-512 | 0.11 | 0.13 | 0.16 | 0.21 | 0.65 | 0.43 |
+| The same, AVX2 | 0.21 | 0.30 | 0.31 | 0.40 | 0.77 | 0.76 |
+
+With compression and lossy restarts, against the exact run, at a tolerance of 1e-3 in that medium:
+
+| Blocks | Restarts | After 5,000 steps | 20,000 | 25,000 | 35,000 | 50,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 48 x 40 | 3 | 2.3e-4 | 4.7e-4 | | 6.4e-4 | 7.9e-4 |
+| 12 x 5 | 1 | | | 6.0e-4 | | 8.9e-4 |
+
+## The order of the work
+
+Bands of 8 wavenumbers of z are dealt to the ranks of a row to and fro, and the wavenumbers of y one by one
+from the longest wave, so that every rank has its share of the loud ones. A band is then a problem of its own.
+
+The first version finished each stage before it began the next. The links were busy, but the owners' work
+all came after the last byte. A fixed software pipeline was written next, which held back the first leg so that
+early bands could finish. It could deadlock: a relay needs all of a leg's blocks before it sends any. **Now a
+rank takes the earliest stage whose band has arrived, and waits only for a leg that it has sent in full.** On a
+quiet Zen 3 host, 384^3 on 8 x 2 pencils took 282 ms a step against 313 at 25 MB/s, where the link needed 228.
+That is one run each, on a host whose runs differ by up to 20%.
+
+At 200 MB/s the cores set the step. On that host, with AVX2, half of it was the transforms with the solver's
+update, and half was coding and waiting. Sixteen ranks ran an exact Laplacian at half the speed of four, so
+memory traffic matters as much as arithmetic. The transform along z and the update cannot overlap the link,
+which keeps raw from the link's limit at such rates.
+
+Leads: 4.1 bits with no history would suit 200 MB/s, and skip the prediction. For a Laplacian, a block's own
+term in the rows and columns could be one small matrix, in place of two transforms.
+
+## What did not pay
+
+- Huge pages for the work arrays, strides padded to an odd number of cache lines, and prefetching 512 bytes
+  of each row: on 16 ranks of a quiet host, none left the spread of three runs (19 to 26 ns a point).
+- Fetching the next bundle's cache lines a few at a time during the butterflies (a9e33bc) was 10 to 20% slower.
+- A cut of 2e-8 in place of 2e-9 gave 2.09 bits against 2.03.
+- Finishing each part of a long transform on its own took 2,048 points from 0.65 to 0.48 ns, and did nothing
+  up to 512 or at 6,300.
+- Codec tiles of a whole 96 x 96 block, in place of at most 65,536 values: 2.02 bits against 2.03.

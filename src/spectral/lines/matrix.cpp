@@ -17,35 +17,50 @@ namespace sbx::spectral::HWY_NAMESPACE {
 
 // `width` is the number of values from one point of a bundle to the next.
 
+/// Narrow vectors go two at a time, so that each entry that is loaded serves both.
+template <class T>
+constexpr int kVectors = kN<T> < kBundleLines<T> ? 2 : 1;
+
+/// `rows` of a panel, from `entries` on.
 template <class T, int kRows>
-HWY_INLINE void apply_panel(const Panel& panel, const T* entries, std::int64_t width, const T* in,
-                            T* out, Write how) {
+HWY_INLINE void apply_rows(const Panel& panel, int rows, const T* entries, std::int64_t width,
+                           const T* in, T* out, Write how) {
   if constexpr (kRows > 1) {
-    if (panel.rows < kRows) return apply_panel<T, kRows - 1>(panel, entries, width, in, out, how);
+    if (rows < kRows) return apply_rows<T, kRows - 1>(panel, rows, entries, width, in, out, how);
   }
+  constexpr int kSums = kRows * kVectors<T>;
+  const int stride = kVectors<T> == 1 ? kRows : panel.rows;
   const Tag<T> tag;
-  for (std::int64_t line = 0; line < width; line += kN<T>) {
-    Vector<T> sums[kRows];
+  for (std::int64_t line = 0; line < width; line += kVectors<T> * kN<T>) {
+    Vector<T> sums[kSums];
 #pragma GCC unroll 12
-    for (int i = 0; i < kRows; ++i) sums[i] = hn::Zero(tag);
+    for (int i = 0; i < kSums; ++i) sums[i] = hn::Zero(tag);
     for (std::int64_t j = 0; j < panel.columns; ++j) {
-      const auto values = hn::Load(tag, in + j * width + line);
 #pragma GCC unroll 12
-      for (int i = 0; i < kRows; ++i) {
-        sums[i] = hn::MulAdd(hn::Set(tag, entries[j * kRows + i]), values, sums[i]);
+      for (int i = 0; i < kSums; ++i) {
+        const auto entry = hn::Set(tag, entries[j * stride + i / kVectors<T>]);
+        sums[i] = hn::MulAdd(entry, hn::Load(tag, in + j * width + line + i % kVectors<T> * kN<T>),
+                             sums[i]);
       }
     }
 #pragma GCC unroll 12
-    for (int i = 0; i < kRows; ++i) write(sums[i], out + i * width + line, kN<T>, how);
+    for (int i = 0; i < kSums; ++i) {
+      write(sums[i], out + i / kVectors<T> * width + line + i % kVectors<T> * kN<T>, kN<T>, how);
+    }
   }
 }
 
 template <class T>
 void apply_panels(std::span<const Panel> panels, const T* entries, std::int64_t width, const T* in,
                   T* out, Write how) {
+  constexpr int kMostRows = Panel::kMostRows / kVectors<T>;
   for (const Panel panel : panels) {
-    apply_panel<T, Panel::kMostRows>(panel, entries, width, in + panel.first_column * width,
-                                     out + panel.first_row * width, how);
+    const int at_once = panel.rows > kMostRows ? (panel.rows + 1) / 2 : panel.rows;
+    for (int row = 0; row < panel.rows; row += at_once) {
+      apply_rows<T, kMostRows>(panel, std::min(at_once, panel.rows - row), entries + row, width,
+                               in + panel.first_column * width,
+                               out + (panel.first_row + row) * width, how);
+    }
     entries += panel.rows * panel.columns;
   }
 }

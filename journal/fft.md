@@ -33,10 +33,10 @@ of 50,000 steps. The memory is `memory_factor`.
 | Return | Memory 1.0 | 1.1 | 1.25 |
 | --- | --- | --- | --- |
 | Whole blocks, one noise group | | | 7.7 |
-| The prototype, by its own count, at 1.5 | | | 2.8 |
 | Chosen | 4.1 | 2.5 | 2.0 |
 
-The echo design was not built here. On other grids the chosen return took 2.8 bits against the whole
+The echo design was not built here; the prototype counted 2.8 bits for it, at a memory of 1.5.
+ On other grids the chosen return took 2.8 bits against the whole
 blocks' 5.4 for blocks of 24, 4.6 against 5.6 for 8, and 7.2 against 6.6 for 4. So it loses a little for the
 thinnest blocks, which was not worth a second rule.
 

@@ -8,7 +8,7 @@
 #include <fstream>
 #include <map>
 #include <nlohmann/json.hpp>
-#include <tuple>
+#include <optional>
 #include <utility>
 
 #include "sbx/sbx.hpp"
@@ -103,27 +103,31 @@ void simulate(Settings settings) {
                 {&solver.p, &solver.v[0], &solver.v[1], &solver.v[2]}, sbx::volume(whole.extent));
   };
 
-  double loop_s = 0;
+  std::optional<double> loop_s;  // The first pass's start.
   double steps_s = 0;
   double last_work = 0;
   double work = 0;
-  run.solve(
-      {.step = [&](std::int64_t n) { last_work = solver.step(n); },
-       .energy = [&] { return solver.energy(); },
-       .traces = solver.traces(),
-       .after_step =
-           [&](std::int64_t n) {
-             work += last_work;
-             if (settings.snapshot_every > 0 && n % settings.snapshot_every == 0) write_state(n);
-             steps_s = MPI_Wtime() - loop_s;
-           },
-       .before_steps = [&](std::int64_t) { std::tie(loop_s, work) = std::tuple(MPI_Wtime(), 0); },
-       .last_step = settings.steps,
-       .report =
-           [&] {
-             return sbx::Energy{solver.energy_after_step(),
-                                std::exchange(work, 0) + std::exchange(last_work, 0)};
-           }});
+  run.solve({.step = [&](std::int64_t n) { last_work = solver.step(n); },
+             .energy = [&] { return solver.energy(); },
+             .traces = solver.traces(),
+             .after_step =
+                 [&](std::int64_t n) {
+                   work += last_work;
+                   if (settings.snapshot_every > 0 && n % settings.snapshot_every == 0)
+                     write_state(n);
+                   steps_s = MPI_Wtime() - loop_s.value();
+                 },
+             .before_steps =
+                 [&](std::int64_t) {
+                   loop_s = loop_s.value_or(MPI_Wtime());
+                   work = 0;
+                 },
+             .last_step = settings.steps,
+             .report =
+                 [&] {
+                   return sbx::Energy{solver.energy_after_step(),
+                                      std::exchange(work, 0) + std::exchange(last_work, 0)};
+                 }});
 
   write_state(settings.steps);
   write_cubes(out / "weights.f32", to_root, {&solver.p_weight, &solver.v_weight},
@@ -138,7 +142,8 @@ void simulate(Settings settings) {
                                       {"bytes_sent", statistics.bytes_sent},
                                       {"error_estimate", statistics.error_estimate},
                                       {"guard_tripped", statistics.guard_tripped},
-                                      {"restarts", statistics.restarts}}
+                                      {"restarts", statistics.restarts},
+                                      {"steps_given_up", statistics.steps_given_up}}
                            .dump(2);
   write_file(out / "summary.json", std::as_bytes(std::span(summary)));
 }

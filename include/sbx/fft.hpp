@@ -79,6 +79,7 @@ class SBX_EXPORT Operator {
 
 /// For fields of `float`, `double` or their `std::complex`. Every call is collective over the run's
 /// ranks, unless it is `const`. Exact results have the same bits on any boxes from `decompose`.
+/// Neither it nor its operators may be used once their `Run` is gone.
 template <class T>
 class SBX_EXPORT Fft {
  public:

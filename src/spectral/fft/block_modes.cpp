@@ -29,7 +29,7 @@ codec::Modes modes_between(const Family& on_line, const Family& on_block, double
 }  // namespace
 
 template <class R>
-BlockModes<R>::BlockModes(const Family& on_line, const Family& on_block, double cut)
+BlockModes<R>::BlockModes(const Family& on_line, const Family& on_block, double cut, double scale)
     : folded_(on_block.front().size()) {
   const auto modes = modes_between(on_line, on_block, cut);
   // The even modes go first, as each kind sees only one half of a folded block.
@@ -41,6 +41,9 @@ BlockModes<R>::BlockModes(const Family& on_line, const Family& on_block, double 
     }
   }
   analysis_ = Matrix<R>(for_folded_input(rows));
+  for (std::int64_t mode = 0; mode < count(); ++mode) {
+    for (double& value : rows[mode]) value *= scale;
+  }
   synthesis_ = Matrix<R>(for_folded_output(rows.transposed()));
 }
 
@@ -58,9 +61,9 @@ void BlockModes<R>::project(const Point<R>* block, const Point<R>* less, Point<R
 }
 
 template <class R>
-void BlockModes<R>::expand(const Point<R>* modes, R scale, Point<R>* block) {
+void BlockModes<R>::expand(const Point<R>* modes, Point<R>* block) {
   synthesis_.apply(modes, folded_.data());
-  fold(folded_.data(), block, std::ssize(folded_), scale, Write::add);
+  fold<R>(folded_.data(), block, std::ssize(folded_), 1, Write::add);
 }
 
 template class BlockModes<float>;

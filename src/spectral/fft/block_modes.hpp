@@ -17,7 +17,7 @@ class BlockModes {
  public:
   /// Those of what each convolution gives a block on the whole line, less what it gives it alone.
   /// There is at least one, since its arrival is what shows that the block has left.
-  BlockModes(const Family& on_line, const Family& on_block, double cut);
+  BlockModes(const Family& on_line, const Family& on_block, double cut, double scale);
 
   [[nodiscard]] std::int64_t count() const { return std::ssize(sums_); }
   /// Of each mode's values.
@@ -27,8 +27,8 @@ class BlockModes {
   void round();
   /// Finds the modes of `block - less`.
   void project(const Point<R>* block, const Point<R>* less, Point<R>* modes);
-  /// Adds `scale` times the modes to `block`.
-  void expand(const Point<R>* modes, R scale, Point<R>* block);
+  /// Adds the modes, times the constructor's `scale`, to `block`.
+  void expand(const Point<R>* modes, Point<R>* block);
 
  private:
   std::vector<double> sums_;

@@ -70,10 +70,13 @@ template <class R>
 void Edges<R>::find_modes(std::size_t output, double cut) {
   for (int axis = kX; axis <= (along_y_ ? kY : kX); ++axis) {
     auto& bases = outputs_[output].bases.at(axis);
+    // At home the modes of y go through a transform along x and back, which multiplies them.
+    const auto gain = axis == kY ? std::max<std::int64_t>(stages_->pencils().block[kX], 1) : 1;
+    const double scale = 1 / static_cast<double>(gain);
     const auto on_line = convolver_->taps(output, axis, stages_->pencils().grid.at(axis));
     for (const auto& [start, size] : stages_->pencils().cuts.at(axis)) {
       if (!bases.contains(size))
-        bases.try_emplace(size, on_line, convolver_->taps(output, axis, size), cut);
+        bases.try_emplace(size, on_line, convolver_->taps(output, axis, size), cut, scale);
       stages_->run().still_working();
     }
   }
@@ -275,7 +278,7 @@ void Edges<R>::relay(std::int64_t round) {
 
 template <class R>
 void Edges<R>::add_own_share(int axis, Place place, const Band& band, const Across& across,
-                             std::size_t number, R scale) {
+                             std::size_t number) {
   const auto array = [&](std::size_t field) { return stages_->array(field, place).data(); };
   const bool home = place == Place::home;
   stages_->sweep(band, axis, [&](const Bundle<R>& bundle) {
@@ -285,7 +288,7 @@ void Edges<R>::add_own_share(int axis, Place place, const Band& band, const Acro
       auto& places = outputs_[output];
       bundle.gather(stages_->array(output, home ? Place::home_edges : Place::row_edges).data(),
                     (home ? places.at_home : places.in_rows)[axis][number], modes_.data());
-      places.along(axis, band.extent[axis]).expand(modes_.data(), scale, convolver_->line(output));
+      places.along(axis, band.extent[axis]).expand(modes_.data(), convolver_->line(output));
       bundle.scatter(convolver_->line(output), array(output), band);
     }
   });
@@ -299,8 +302,7 @@ void Edges<R>::finish_in_rows(std::int64_t round) {
     add_to_sum(output, kX, Place::row_edges, outputs_[output].in_rows[kX][round].part(kY, {0, 1}),
                static_cast<double>(pencils.grid[kY]));
   }
-  add_own_share(kX, Place::rows, pencils.rows[round], {pencils.grid[kY], pencils.ky_order}, round,
-                1);
+  add_own_share(kX, Place::rows, pencils.rows[round], {pencils.grid[kY], pencils.ky_order}, round);
   back_->along_y(round);
 }
 
@@ -320,7 +322,7 @@ void Edges<R>::finish_at_home(std::size_t number) {
     auto* array = stages_->array(output, Place::home_edges).data();
     stages_->along(kX, Direction::forward, array, y[number], array, y[number]);
   }
-  add_own_share(kY, Place::home, band, {length}, number, 1 / static_cast<R>(length));
+  add_own_share(kY, Place::home, band, {length}, number);
   for (std::size_t output = 0; output < outputs_.size(); ++output) {
     auto* array = stages_->array(output, Place::home).data();
     auto* line = convolver_->line(output);
@@ -329,7 +331,7 @@ void Edges<R>::finish_at_home(std::size_t number) {
       stages_->transform(length).backward(line, line);
       bundle.gather(stages_->array(output, Place::home_edges).data(),
                     outputs_[output].at_home[kX][number], modes_.data());
-      outputs_[output].along(kX, length).expand(modes_.data(), 1, line);
+      outputs_[output].along(kX, length).expand(modes_.data(), line);
       bundle.scatter(line, array, band);
     });
   }

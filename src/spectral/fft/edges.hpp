@@ -69,9 +69,9 @@ class Edges {
   template <class Send>
   void project_blocks(int axis, const Send& send);
   void project_along_y(const Bundle<R>& bundle, std::int64_t round);
-  /// Puts the own share of lines along `axis`, plus `scale` times their modes, in their place.
+  /// Puts the own share of lines along `axis`, plus the modes of band `number`, in their place.
   void add_own_share(int axis, Place place, const Band& band, const Across& across,
-                     std::size_t number, R scale);
+                     std::size_t number);
   /// Adds what the modes of a band with `kz = 0` put into the sum of an output.
   void add_to_sum(std::size_t output, int axis, Place place, const Band& modes, double weight);
   void remove_means();

@@ -74,9 +74,11 @@ class LossyRun : public testing::TestWithParam<Method> {};
 
 TEST_P(LossyRun, StaysWithinTheToleranceAndRepeatsItsBits) {
   const Index3 long_x{14 * ranks() + 3, 12, 20};
+  const Index3 long_y{10, 53 * ranks() + 3, 24};
   const Index3 cube{44, 40, 36};
-  for (const auto& [grid, box] :
-       {std::pair(long_x, slab(long_x, 0)), {cube, crooked_brick(cube)}}) {
+  for (const auto& [grid, box] : {std::pair(long_x, slab(long_x, 0)),
+                                  {long_y, slab(long_y, 1)},
+                                  {cube, crooked_brick(cube)}}) {
     const auto exact = sound(grid, box, GetParam(), Compress::off);
     const auto lossy = sound(grid, box, GetParam(), Compress::always);
     EXPECT_LT(distance(lossy.state, exact.state), 1e-3);

@@ -31,7 +31,7 @@ foresees: 42 bits a line, against 36 for all of `edges`. Late steps of a filled 
 | Rough, the same | 2.97 | 2.37 | 0.75 |
 | Rough, 128 x 96 x 96, with noise shaping | 3.27 | 2.51 | 0.76 |
 
-## Two faults that this brought
+## Three faults that this brought
 
 **The price of the noise.** The checks price one use at a time, with the others exact. An exact return
 went as whole blocks, so the way out was priced a hundred times too dear. The reverse would have been
@@ -49,6 +49,21 @@ puts its mean back.
 | **Carry each block's sum in the mean of one mode** | No bits, and one row more of a matrix |
 
 The figure is now 0.0003.
+
+**Errors that follow the data.** Only noise at a block's faces harms, and the ledger assumes that it is
+spread evenly. Rounding noise is. But a faint group is sent by chance, and its error has the shape of
+the data, which in a quiet block is old noise near the faces. A line of 2,048 in 16 blocks, with four
+shots, ended at 9.8e-4 where the ledger said 7.1e-4. With 1,024 in 8 blocks:
+
+| Sent by chance | State error | The ledger's | Bits a cell |
+| --- | --- | --- | --- |
+| As for any block | 8.5e-4 | 7.0e-4 | 3.03 |
+| Tiles only if 16 times fainter | 8.5e-4 | 7.1e-4 | 3.03 |
+| **Groups only if 4 times fainter** | 7.5e-4 | 7.5e-4 | 3.08 |
+| Nothing | 7.6e-4 | 7.8e-4 | 3.13 |
+
+Such a group errs by at most a twentieth of the allowance, which about covers an error that lies
+wholly in one plane of a tile. In a filled box it costs 0.3% of the bytes.
 
 ## Where a step goes
 

@@ -1,6 +1,7 @@
 """sbx-wave by edge modes, against the same run by whole transposes."""
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from bench import accuracy
@@ -34,6 +35,18 @@ def test_modes_with_no_codec_give_the_transposed_answer(tmp_path: Path, key: str
     out = solve(run, tmp_path / "edges", [1] * 8, laplacian="edges", compress="always")
     assert summary(out)["layout"] == "bricks"
     assert 0 < errors(run, out, whole).state < 130 * 1e-8 * 3 / 8  # what the cut is charged
+
+
+def test_the_ledger_holds_where_the_field_lies_at_the_faces_of_thick_blocks(tmp_path: Path) -> None:
+    """By transposes only the faces' noise harms, and in quiet blocks old noise gathers there."""
+    shot = small_shot()["sources"][0]
+    run = write_run(tmp_path, cube(
+        grid=[512, 24, 24], steps=300, snapshot_every_steps=300, receivers_m=[shot["position_m"]],
+        model={"kind": "uniform", "speed_m_per_s": 3000.0}, boundary={"kind": "periodic"}))
+    whole = solve(run, tmp_path / "whole", [1])
+    out = solve(run, tmp_path / "out", [1] * 4, compress="always")
+    medium = accuracy.Medium(np.full((512, 24, 24), 3000.0), (20.0, 25.0, 15.0), 0.0015)
+    assert accuracy.compare(out, whole, medium).state < 1.05 * summary(out)["error_estimate"]
 
 
 def test_a_store_resumes_under_any_laplacian(tmp_path: Path) -> None:

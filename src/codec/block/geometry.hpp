@@ -30,6 +30,9 @@ struct Axis {
   std::vector<double> taps{};
   /// Spatial axis 2 holds real and imaginary parts in turn.
   bool complex = false;
+  /// Noise harms only at the two ends of this axis. An error that follows the data may lie wholly
+  /// there, so a group must be as faint as a tile before it is sent by chance.
+  bool ends_matter = false;
 };
 
 struct Geometry {

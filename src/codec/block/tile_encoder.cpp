@@ -16,6 +16,9 @@ constexpr int kRevisionPeriod = 32;  // Steps, on average. A filter costs 3 byte
 // Errors are close to Gaussian in space. Rarely one is further out, and the order is not met.
 constexpr double kSigmasToCap = 8;
 
+// What is sent by chance on this scale errs by a twentieth of what rounding does, in energy.
+constexpr double kWaryScale = 8;
+
 // In a smaller block, one group that is sent by chance can break a strict order.
 constexpr std::int64_t kLeastToGamble = 8192;
 
@@ -143,7 +146,8 @@ bool TileEncoder<T>::encode_tile(std::size_t index, View<const T> values, View<T
   // Without its transform, a tile is charged as if all of it lay where noise harms most.
   const double finest = step.spacings.finest();
   const bool may_skip = !step.white && (shape.shortcut != TileShape::Shortcut::none || rms == 0);
-  const double chance = may_skip ? chance_to_send(8 * rms * shape.largest_weight / finest) : 1;
+  const double chance =
+      may_skip ? chance_to_send(kWaryScale * rms * shape.largest_weight / finest) : 1;
   const double worst_round_off = RoundOff<T, W>::kWorst * (rms + finest);
   job.worst_round_off_squares += worst_round_off * worst_round_off * layout.values();
   if (chance < 1) drop_history(index);
@@ -219,6 +223,7 @@ std::optional<Report> TileEncoder<T>::encode(View<const T> block, std::uint64_t 
   Job job{{noise, spacings, spacings.gain(key), white, allocation_, base::ByteWriter(side), rice},
           key,
           order.strict};
+  if (tiling_.ends_matter) job.step.faint_scale = kWaryScale;
   if (!encode_tiles(block, order, job)) return std::nullopt;
 
   out.put<std::uint8_t>(fresh ? 1 : 0);

@@ -171,9 +171,9 @@ class EdgeRoute final : public Route<T> {
         lines_(std::max(kernel_.room(), mix_.columns())),
         rows_(std::max({send_.rows(), receive_.columns() + kept_, mix_.rows()})),
         modes_(kernel_.modes()),
-        out_(context.exchanger.plan<T>(wiring.out, context.coding<T>(axis))) {
+        out_(context.exchanger.plan<T>(wiring.out, context.coding<T>(axis, Cargo::modes))) {
     if (context.comm.all_reduce(mix_.rows(), MPI_MAX) > 0) {
-      back_ = context.exchanger.plan<T>(wiring.back, context.coding<T>(axis));
+      back_ = context.exchanger.plan<T>(wiring.back, context.coding<T>(axis, Cargo::modes));
     }
     context.charge_cut();
     run::lose_without_noise(context.run);

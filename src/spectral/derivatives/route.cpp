@@ -55,12 +55,12 @@ Context::Context(Run& its_run, const Domain& domain)
 void Context::charge_cut() const { run::charge_bias(run, kBiasPerCut * cut); }
 
 template <class T>
-exchange::Coding<T> Context::coding(std::optional<int> modes_along) const {
+exchange::Coding<T> Context::coding(int axis, Cargo cargo) const {
   std::array<codec::Axis, 3> axes;
-  for (int axis = 0; axis < 3; ++axis)
-    axes.at(axis).scale = std::ranges::min(spacing) / spacing.at(axis);
-  if (modes_along) {
-    const auto [a, b] = across(*modes_along);
+  for (int i = 0; i < 3; ++i) axes.at(i).scale = std::ranges::min(spacing) / spacing.at(i);
+  axes.at(axis).ends_matter = true;
+  if (cargo == Cargo::modes) {
+    const auto [a, b] = across(axis);
     axes = {codec::Axis{codec::Axis::Kind::modes}, axes.at(a), axes.at(b)};
   }
   return {std::make_shared<codec::BlockCodec<T>>([axes](const codec::Site&) { return axes; })};
@@ -78,8 +78,8 @@ std::unique_ptr<Route<T>> local_route(Context& context, const Term& term) {
   return std::make_unique<LocalRoute<T>>(context, term);
 }
 
-template exchange::Coding<float> Context::coding(std::optional<int>) const;
-template exchange::Coding<double> Context::coding(std::optional<int>) const;
+template exchange::Coding<float> Context::coding(int, Cargo) const;
+template exchange::Coding<double> Context::coding(int, Cargo) const;
 template std::unique_ptr<Route<float>> local_route(Context&, const Term&);
 template std::unique_ptr<Route<double>> local_route(Context&, const Term&);
 

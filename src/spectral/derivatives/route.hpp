@@ -3,7 +3,6 @@
 
 #include <chrono>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "comm/communicator.hpp"
@@ -14,6 +13,8 @@
 #include "spectral/lines/filter.hpp"
 
 namespace sbx::spectral::by_axis {
+
+enum class Cargo : std::uint8_t { blocks, modes };
 
 /// What the terms of one sum have in common.
 class Context {
@@ -28,9 +29,9 @@ class Context {
   /// Declares what `cut` does to one more term.
   void charge_cut() const;
 
-  /// For blocks of the grid, or else for planes of the modes along one axis.
+  /// For a derivative along `axis`.
   template <class T>
-  [[nodiscard]] exchange::Coding<T> coding(std::optional<int> modes_along) const;
+  [[nodiscard]] exchange::Coding<T> coding(int axis, Cargo cargo) const;
 
   /// Runs `work`, and counts its time as the exchange's.
   template <class Work>

@@ -21,13 +21,15 @@ class TransposedRoute final : public Route<T> {
         trip_(plan_trip(context, term.axis, !run::is_exact(context.run))),
         whole_(context.symbol(term)),
         lines_(volume(trip_.lines.extent)),
-        out_(context.exchanger.plan<T>(trip_.out, in_stages(context.coding<T>({})))),
+        out_(context.exchanger.plan<T>(trip_.out,
+                                       in_stages(context.coding<T>(axis_, Cargo::blocks)))),
         back_(context.exchanger.plan<T>(reverse(trip_.out), in_stages({.adds = adds_}))) {
     const auto& shares = context.exchanger.census(number(out_)).lossy_shares;
     const bool all_raw = run::options_of(context.run).time_budget_s == 0.0;
     if (run::is_exact(context.run) || all_raw || std::ranges::max(shares) == 0) return;
     modes_.emplace(context, term, trip_, lines_);
-    modes_back_ = context.exchanger.plan<T>(modes_->layout(), in_stages(context.coding<T>(axis_)));
+    modes_back_ = context.exchanger.plan<T>(modes_->layout(),
+                                            in_stages(context.coding<T>(axis_, Cargo::modes)));
     context.exchanger.stand_in(number(*modes_back_), number(back_));
   }
 

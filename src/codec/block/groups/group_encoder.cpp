@@ -84,7 +84,8 @@ bool GroupEncoder::encode(const GroupShape& shape, std::span<const std::uint16_t
   const double squares = gather(strips, which, boost_ / unit, group);
   if (!(squares < square(kLargestNorm))) return false;
 
-  const double faintness = step_.white ? 1 : chance_to_send(2 * std::sqrt(squares / shape.values));
+  const double faintness =
+      step_.white ? 1 : chance_to_send(step_.faint_scale * std::sqrt(squares / shape.values));
   const double chance = old.order == 0 && !old.shaped ? faintness : 1;
   const double true_squares = squares / square(boost_);
   if (!draw(derive_key(key, 0), chance)) {

@@ -32,6 +32,7 @@ struct BlockStep {
   Report report{};
   double plain_squares = 0;
   std::uint64_t digest = 0;
+  double faint_scale = 2;  ///< From a group's rms to the argument of `chance_to_send`.
 };
 
 /// A part that is far below the lattice is not worth sending in every step. But always leaving it

@@ -288,6 +288,7 @@ Tiling::Tiling(const Geometry& geometry, int shells) {
                std::ssize(along.wavenumbers) == geometry.extent[axis]);
     SBX_ASSERT(along.kind != Axis::Kind::modes || axis == 0);
     SBX_ASSERT(!along.complex || (axis == 2 && geometry.extent[2] % 2 == 0));
+    ends_matter = ends_matter || along.ends_matter;
   }
   const auto cuts = cut_into_tiles(geometry);
   Modes3 modes;

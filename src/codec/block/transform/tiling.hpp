@@ -83,7 +83,8 @@ struct Tiling {
   std::vector<Tile> tiles;
   std::array<double, kShells> values{};  ///< In each shell.
   Exposure exposure{};
-  double error_gain = 0;  ///< The mean of the groups'.
+  double error_gain = 0;     ///< The mean of the groups'.
+  bool ends_matter = false;  ///< On any axis.
 };
 
 }  // namespace sbx::codec

@@ -3,6 +3,7 @@
 It shares no code with the solver, so it is also the tests' judge of the promise on whole runs.
 """
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -33,8 +34,10 @@ class Medium:
         """The energy that leapfrog conserves, of a state [u, u_previous]."""
         u, u_previous = np.asarray(state, np.float64)
         v = (u - u_previous) / self.dt_s
-        kinetic = float(np.sum((v / self.speeds) ** 2))
-        potential = self._stiffness((u + u_previous) / 2) - self.dt_s**2 / 4 * self._stiffness(v)
+        with ThreadPoolExecutor() as pool:
+            of_mean, of_v = (pool.submit(self._stiffness, f) for f in ((u + u_previous) / 2, v))
+            kinetic = float(np.sum((v / self.speeds) ** 2))
+        potential = of_mean.result() - self.dt_s**2 / 4 * of_v.result()
         return float(np.prod(self.spacing_m)) / 2 * (kinetic + potential)
 
     def _stiffness(self, field: Array) -> float:
@@ -87,8 +90,8 @@ def compare(out: Path, reference: Path, medium: Medium, last_step: int | None = 
     for path in out.glob("state_*.npy"):
         if (reference / path.name).exists():
             true_state = np.load(reference / path.name).astype(np.float64)
-            error = medium.energy(np.load(path) - true_state)
-            now = medium.energy(true_state)
+            with ThreadPoolExecutor() as pool:
+                error, now = pool.map(medium.energy, (np.load(path) - true_state, true_state))
             earlier = true_energy[steps <= int(path.stem.removeprefix("state_"))]
             against_peak.append(_ratio(error, earlier.max(initial=now)))
             against_now.append(_ratio(error, now))

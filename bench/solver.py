@@ -1,9 +1,10 @@
 """One run of the wave solver on a rig, by sbx, raw or through a rival's codec."""
 import contextlib
 import json
+import os
 import shutil
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
@@ -37,6 +38,7 @@ class Side:
     keys: Mapping[str, object] = field(default_factory=dict)
     rival: tuple[str, ...] = ()
     usual_ratio: float = 0  # without a fault, where a fault needs it
+    checks_uncapped: bool = False  # for a side that chooses nothing by the link's speed
 
     def setting(self, **keys: object) -> "Side":
         return replace(self, keys={**self.keys, **keys})
@@ -80,7 +82,10 @@ def _read_lines(path: Path) -> list[dict[str, Any]]:
 
 def solve(workload: Workload, run_file: Path, folder: Path, side: Side,
           network: Network = Network(), resume: Outcome | None = None) -> Outcome:
-    """Runs in an emptied `folder`, from rest or from a copy of the stores of `resume`."""
+    """Runs in an emptied `folder`, from rest or from a copy of the stores of `resume`.
+
+    A resumed run is timed by its steps, so its links lose their caps when its snapshot begins.
+    """
     shutil.rmtree(folder, ignore_errors=True)
     if resume:
         for store in resume.folder.glob("store*"):
@@ -94,7 +99,8 @@ def solve(workload: Workload, run_file: Path, folder: Path, side: Side,
 
     rate = network.rate_mb_s * 1e6 * workload.ranks / workload.machines
     with contextlib.ExitStack() as stack:
-        rig = stack.enter_context(Rig(workload.machines, rate or None))
+        rig = stack.enter_context(
+            Rig(workload.machines, rate if rate and not side.checks_uncapped else None))
         if network.poor_ratio and side.usual_ratio > network.poor_ratio:
             # Its bytes take as long to leave as they would at the poor ratio.
             rig.set_rate(rate * network.poor_ratio / side.usual_ratio, [workload.machines - 1],
@@ -104,9 +110,30 @@ def solve(workload: Workload, run_file: Path, folder: Path, side: Side,
         if network.slow_cpu != 1:
             _await_ranks(job, workload.machines - 1, workload.ranks // workload.machines)
             stack.enter_context(rig.slowed(workload.machines - 1, network.slow_cpu))
+        if resume:
+            if side.checks_uncapped:
+                earlier = _checks(resume.folder)
+                _await(job, lambda: _checks(folder) > earlier)
+                rig.set_rate(rate)
+            _await(job, lambda: any("state_" in name for _, _, names in os.walk(folder / "out")
+                                    for name in names))
+            rig.set_rate(None)
         job.wait(TIMEOUT_S)
         wall_s = time.perf_counter() - begin
     return Outcome(folder, wall_s)
+
+
+def _checks(folder: Path) -> int:
+    """How often the run in this folder has checked its solver. The log may end in half a line."""
+    return (folder / "store0/events.jsonl").read_text().count('"checked"')
+
+
+def _await(job: Job, happened: Callable[[], bool]) -> None:
+    """Also returns once a node has exited, or at the timeout; `Job.wait` then says why."""
+    deadline = time.monotonic() + TIMEOUT_S
+    while (all(node.poll() is None for node in job.nodes.values())
+           and time.monotonic() < deadline and not happened()):
+        time.sleep(0.02)
 
 
 def _await_ranks(job: Job, machine: int, count: int) -> None:
@@ -116,6 +143,4 @@ def _await_ranks(job: Job, machine: int, count: int) -> None:
             return Path(f"/proc/{pid}/comm").read_text().startswith("sbx-wave")
         return False
 
-    while job.nodes[machine].poll() is None and sum(map(is_rank,
-                                                        job.rig.processes(machine))) < count:
-        time.sleep(0.01)
+    _await(job, lambda: sum(map(is_rank, job.rig.processes(machine))) >= count)

@@ -17,6 +17,7 @@ from bench.workloads import BUDGET_STEPS, Workload
 TOLERANCE = 1e-3
 PARTS = 6  # A whole run saves after each part. A sample of a window is one part or more.
 SAMPLE_S = 3.0  # Without history all steps are alike, so raw's sample lasts about this long.
+SLOW_STEP_S = 0.15  # From here on, the caps can be set within about one of raw's steps.
 
 
 @dataclass(frozen=True)
@@ -81,7 +82,10 @@ class Trial:
             side = self._best_form(side.name, network)
         elif network.poor_ratio and not steady:
             side = replace(side, usual_ratio=self._usual_ratio(side, network.rate_mb_s))
-        return self._measure(side, network, self._sample(network) if steady else self._steps)
+        if not steady:
+            return self._measure(side, network, self._steps)
+        slow = not self._whole and self._raw_s(network) / self._steps > SLOW_STEP_S
+        return self._measure(replace(side, checks_uncapped=slow), network, self._sample(network))
 
     def prepare(self, sides: Sequence[Side]) -> None:
         """Makes the untimed runs that the rivals among `sides` need."""
@@ -170,8 +174,11 @@ class Trial:
         rate = network.rate_mb_s * 1e6 * self._workload.ranks
         return sent_bytes / rate if rate else 0
 
+    def _raw_s(self, network: Network) -> float:
+        return self._link_s(self._since_start(self._reference, "bytes_raw"), network)
+
     def _sample(self, network: Network) -> int:
-        raw_s = self._link_s(self._since_start(self._reference, "bytes_raw"), network)
+        raw_s = self._raw_s(network)
         if self._whole or raw_s <= SAMPLE_S:
             return self._steps
         return self._part * max(1, round(PARTS * SAMPLE_S / raw_s))
@@ -185,7 +192,9 @@ class Trial:
     def _forms(self, codec: str) -> list[Form]:
         kept = self._folder / f"{'whole-' * self._whole}{codec}.json"
         if not kept.exists():
-            forms = [self._match(codec, layout) for layout in ("slabs", "pencils")]
+            # An FFT's pencils stand for a run with more ranks than planes.
+            layouts = ["pencils"] if self._workload.laplacian == "fft" else ["slabs", "pencils"]
+            forms = [self._match(codec, layout) for layout in layouts]
             kept.write_text(json.dumps([asdict(form) for form in forms]))
         return [Form(**form) for form in json.loads(kept.read_text())]
 

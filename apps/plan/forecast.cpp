@@ -23,6 +23,20 @@ constexpr double kCodedBlockS = 35e-6;
 constexpr double kLosslessExchangeRatio = 1.14;
 constexpr double kLosslessCheckpointRatio = 1.2;
 constexpr double kLosslessCodecShare = 0.15;
+constexpr double kEdgeModes = 20;  // For each line of a block.
+
+/// What a Laplacian costs. The times are shares of `Cluster`'s, which are those of transposes.
+struct Costs {
+  double bits;  ///< A value, in a filled box of rough rock with 1e-3 spread over 50,000 steps.
+  double compute;
+  double codec;
+};
+
+Costs costs_of(Method method) {
+  if (method == Method::fft) return {.bits = 2.3, .compute = 1.5, .codec = 1};
+  if (method == Method::edges) return {.bits = 2, .compute = 1, .codec = 2};
+  return {.bits = 2.3, .compute = 1, .codec = 1};
+}
 
 /// The link and the cores work at once for most of a step, but not at its turns.
 double overlapped(double link_s, double work_s) {
@@ -32,8 +46,8 @@ double overlapped(double link_s, double work_s) {
 /// What a rank of the first machine sends to other machines in a step.
 struct Traffic {
   int slabs = 0;
+  Method method = Method::transposes;
   Load load;
-  double values = 0;
   double planes = 0;  ///< The thickness of its blocks along the axis that the exchange gathers.
 };
 
@@ -43,9 +57,12 @@ Traffic traffic(const wave::Settings& settings, const Cluster& cluster, bool cod
     machine[rank] = static_cast<int>(rank * cluster.machines / cluster.ranks);
   }
   const auto& grid = settings.problem.grid;
-  const Decomposition layout(grid, machine, coded && settings.lossy(), settings.layout);
+  const bool lossy = coded && settings.lossy();
+  auto options = settings.layout;
+  if (!lossy && options.method == Method::edges) options.method = Method::transposes;
+  const Decomposition layout(grid, machine, lossy, options);
   const auto slabs = static_cast<int>(layout.parts()[0]);
-  return {slabs, layout.load(), layout.load().values, static_cast<double>(grid[0]) / slabs};
+  return {slabs, layout.method(), layout.load(), static_cast<double>(grid[0]) / slabs};
 }
 
 double value_bits(const wave::Settings& settings) {
@@ -68,20 +85,25 @@ bool exchanges_may_lose(const wave::Settings& settings) {
   return may_lose(settings) && settings.options.block_bound != 0.0;
 }
 
-/// Measured on a filled box of rough rock, with 1e-3 spread over 50,000 steps. Each halving of the
-/// noise that a step may add costs a bit.
-double exchange_bits(const wave::Settings& settings, double planes) {
+/// Each halving of the noise that a step may add costs a bit for each value that travels.
+double exchange_bits(const wave::Settings& settings, const Traffic& sent) {
   if (!exchanges_may_lose(settings)) return value_bits(settings) / kLosslessExchangeRatio;
-  constexpr std::array kFactor{1.0, 1.1, 1.25, 1.5, 2.0};
-  constexpr std::array kBits{10.2, 3.5, 2.5, 2.5, 2.5};
+  const auto steps = static_cast<double>(std::max<std::int64_t>(settings.options.steps, 1));
+  const double halvings = std::log2(1e-3 / settings.options.tolerance * std::sqrt(steps / 50'000));
+  const double usual = costs_of(sent.method).bits;
+  if (sent.method == Method::edges) return usual + halvings;
+
+  constexpr std::array kFactor{1.0, 1.1, 1.25, 1.5};
+  constexpr std::array kMoreBits{4.0, 1.0, 0.0, 0.0};
   constexpr double kMoreAt6Planes = 1.3;  // Than at 24.
   const double factor = std::clamp(settings.memory_factor, kFactor.front(), kFactor.back());
   const auto i = std::lower_bound(kFactor.begin() + 1, kFactor.end(), factor) - kFactor.begin();
   const double between = (factor - kFactor[i - 1]) / (kFactor[i] - kFactor[i - 1]);
-  const double thinness = std::sqrt(24 / std::clamp(planes, 1.0, 32.0)) - 1;
-  const auto steps = static_cast<double>(std::max<std::int64_t>(settings.options.steps, 1));
-  const double halvings = std::log2(1e-3 / settings.options.tolerance * std::sqrt(steps / 50'000));
-  return std::lerp(kBits[i - 1], kBits[i], between) + kMoreAt6Planes * thinness + halvings;
+  const double thinness = std::sqrt(24 / std::clamp(sent.planes, 1.0, 96.0)) - 1;
+  // The bits count whole blocks both ways, but only edge modes come back.
+  const double travelling = (1 + std::min(kEdgeModes / sent.planes, 1.0)) / 2;
+  return usual + std::lerp(kMoreBits[i - 1], kMoreBits[i], between) + kMoreAt6Planes * thinness +
+         travelling * halvings;
 }
 
 /// A restart may cost an eighth of 12% of the budget, which is 0.12 of the tolerance.
@@ -115,13 +137,14 @@ Forecast forecast(const wave::Settings& settings, const Cluster& cluster, bool c
   const auto coded = [&](double bits) { return std::clamp(bits, 1.0, raw_bits); };
 
   Forecast run{.slabs = sent.slabs, .bits = raw_bits};
-  if (code_exchanges) run.bits = coded(cluster.bits.value_or(exchange_bits(settings, sent.planes)));
-  run.link_s = sent.values * run.bits / 8 / link;
+  if (code_exchanges) run.bits = coded(cluster.bits.value_or(exchange_bits(settings, sent)));
+  run.link_s = sent.load.values * run.bits / 8 / link;
   const double block_s = code_exchanges ? kCodedBlockS : kRawBlockS;
+  const Costs costs = costs_of(sent.method);
   const double codec_ns =
-      cluster.codec_ns * (exchanges_may_lose(settings) ? 1 : kLosslessCodecShare);
-  run.cpu_s = crowding * (1e-9 * (points * cluster.compute_ns * raw_bits / 32 +
-                                  (code_exchanges ? sent.values * codec_ns : 0)) +
+      cluster.codec_ns * costs.codec * (exchanges_may_lose(settings) ? 1 : kLosslessCodecShare);
+  run.cpu_s = crowding * (1e-9 * (points * cluster.compute_ns * costs.compute * raw_bits / 32 +
+                                  (code_exchanges ? sent.load.values * codec_ns : 0)) +
                           sent.load.blocks * block_s);
   const double sending_s = 1e-6 * cluster.message_us * sent.load.messages;
   const double waiting_s = 1e-3 * cluster.latency_ms * sent.load.exchanges;
@@ -142,8 +165,9 @@ Forecast forecast(const wave::Settings& settings, const Cluster& cluster, bool c
   if (saves > 0) run.total_s += (saves - 1) * (encode_s + copy_s) + run.save_s;
 
   // Five fields for the solver, two for a save's copy, and fixed buffers.
+  const bool keeps_blocks = code_exchanges && sent.method != Method::edges;
   run.memory_bytes = (saves > 0 ? 7 * field_bytes + 8e6 : 5 * field_bytes + 3e6) *
-                     (code_exchanges ? settings.memory_factor : 1);
+                     (keeps_blocks ? settings.memory_factor : 1);
   return run;
 }
 

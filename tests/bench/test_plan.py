@@ -19,14 +19,14 @@ receivers_m = [[0.0, 0.0, 0.0]]
 FIELD_BYTES = 4 * 6400 * 6400 * 6144
 
 
-def run_plan(folder: Path, *options: str) -> "subprocess.CompletedProcess[str]":
+def run_plan(folder: Path, *options: str, machines: int = 16) -> "subprocess.CompletedProcess[str]":
     (folder / "run.toml").write_text(RUN)
-    return subprocess.run(["sbx", "plan", folder / "run.toml", "--machines", "16", "--ranks", "64",
-                           *options], capture_output=True, text=True, timeout=120)
+    return subprocess.run(["sbx", "plan", folder / "run.toml", "--machines", str(machines),
+                           "--ranks", "64", *options], capture_output=True, text=True, timeout=120)
 
 
-def plan(folder: Path, *options: str) -> Any:
-    return json.loads(run_plan(folder, "--json", *options).stdout)
+def plan(folder: Path, *options: str, machines: int = 16) -> Any:
+    return json.loads(run_plan(folder, "--json", *options, machines=machines).stdout)
 
 
 @pytest.mark.parametrize("layout", ["slabs", "pencils"])
@@ -58,10 +58,28 @@ def test_ranks_that_share_cores_take_longer(tmp_path: Path) -> None:
     assert shared == pytest.approx(4 * own)
 
 
-def test_half_the_tolerance_costs_a_bit(tmp_path: Path) -> None:
-    usual, strict = (plan(tmp_path, "--link", "1", "--set", f"tolerance={tolerance}")["sbx"]["bits"]
+def test_half_the_tolerance_costs_a_bit_on_the_way_out(tmp_path: Path) -> None:
+    usual, strict = (plan(tmp_path, "--link", "1", "--set", "layout=slabs",
+                          "--set", f"tolerance={tolerance}")["sbx"]["bits"]
                      for tolerance in (1e-3, 5e-4))
-    assert strict == pytest.approx(usual + 1)
+    # For each line of 100 values that goes out, 20 modes come back.
+    assert strict == pytest.approx(usual + (100 + 20) / 200)
+
+
+def test_an_fft_in_pencils_crosses_the_network_four_times(tmp_path: Path) -> None:
+    forecast = plan(tmp_path, "--link", "1", "--set", "laplacian=fft", "--set", "layout=pencils",
+                    machines=64)
+    assert forecast["raw"]["slabs"] == 8
+    assert forecast["raw"]["step_s"] == pytest.approx(4 * FIELD_BYTES * 7 / 8 / 64 / 0.95e6,
+                                                      rel=0.01)
+
+
+def test_edges_send_a_surface_and_are_transposes_when_raw(tmp_path: Path) -> None:
+    transposes, edges, twice = (plan(tmp_path, "--link", "1", *options) for options in (
+        [], ["--set", "laplacian=edges"],
+        ["--set", "laplacian=edges", "--set", "grid=[12800,12800,12288]"]))
+    assert edges["raw"] == transposes["raw"]
+    assert twice["sbx"]["link_s"] == pytest.approx(4 * edges["sbx"]["link_s"])
 
 
 @pytest.mark.parametrize("setting, exchange_ratio, checkpoint_ratio", [

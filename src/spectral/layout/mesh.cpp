@@ -33,6 +33,22 @@ double cost_of(const Index3& grid, const Mesh& mesh, std::span<const int> machin
   return cost;
 }
 
+/// The first rank's transposes along its row and its column, out and back.
+Load load_of(const Division& division, std::int64_t ranks_here) {
+  const auto [rows, columns, whole] = division.parts;
+  const auto values = static_cast<double>(volume(division.homes.front().extent));
+  Load load;
+  for (const auto& [parts, here] :
+       {std::pair{rows, divide_up(ranks_here, columns)}, std::pair{columns, ranks_here}}) {
+    const auto remote = static_cast<double>(std::max<std::int64_t>(parts - here, 0));
+    load.blocks += 2 * static_cast<double>(parts - 1);
+    load.messages += 2 * remote * static_cast<double>(ranks_here);
+    load.values += 2 * values * remote / static_cast<double>(parts);
+    if (remote > 0) load.exchanges += 2;
+  }
+  return load;
+}
+
 }  // namespace
 
 std::optional<Mesh> Mesh::of(const Index3& grid, std::span<const Box> boxes) {
@@ -117,6 +133,7 @@ Division divide_into_mesh(const Index3& grid, const Starts& machines, bool coded
     const auto slab = cut({{}, grid}, kX, at / columns, at / columns + 1, rows);
     division.homes[at] = cut(slab, kY, at % columns, at % columns + 1, columns);
   }
+  division.load = load_of(division, machines[1]);
   return division;
 }
 

@@ -50,7 +50,7 @@ program fortran_spectral_checks
   do axis = 1, 3
     call expect(three(:, :, :, axis), k(axis) * cos(phase + k(axis) * spacing(axis) / 2), "gradient")
   end do
-  call op%apply(u, a, status)
+  call op%apply(u, three(:, :, :, :2), status)
   if (status /= SBX_BAD_INPUT .or. index(sbx_error_message(), "3 fields") == 0) error stop "count"
   op = fft%plan_symbol(SBX_DIVERGENCE, shift_cells=-0.5d0)
   call op%apply(three, a)

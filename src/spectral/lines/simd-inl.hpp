@@ -92,6 +92,10 @@ HWY_INLINE void prefetch(const T* values, std::int64_t count) {
 /// One complex value of each of `kN` lines.
 template <class T>
 struct Complex {
+  // GCC would compile an implicit constructor without this target's instructions.
+  HWY_INLINE Complex() {}  // NOLINT(modernize-use-equals-default,*-member-init)
+  HWY_INLINE Complex(Vector<T> real, Vector<T> imaginary) : re(real), im(imaginary) {}
+
   Vector<T> re;
   Vector<T> im;
 };

@@ -142,6 +142,31 @@ class Schedule {
     }
   }
 
+  /// A member is cut off with a roll call that lacks only one answer. The others go on, and then
+  /// the one whose answer it lacks forgets that round, and meets it alone. Storms seldom draw this.
+  void stale_roll_call() {
+    cluster_.program.steps = 1'000'000;
+    cluster_.boot_all();
+    if (!cluster_.run_until_step(2s)) throw Violation("the job did not start");
+    const Round next = cluster_.last_view().round + 1;
+    const MemberId last = members_ - 1;
+    cluster_.pause(0, 100ms + cluster_.draw(300ms));
+    cluster_.fail_rank(1, Trouble::crash);
+    cluster_.run_until(
+        [&] {
+          const RollCall& roll_call = cluster_.known(last).roll_call;
+          return roll_call.round == next && roll_call.present.size() == last;
+        },
+        1s);
+    isolate(last, true, true);
+    cluster_.run_for(cluster_.draw(3s));
+    cluster_.crash(0);
+    cluster_.boot(0, cluster_.chance(0.5) ? Disk::old : Disk::empty);
+    cuts_.clear();
+    isolate(1, true, true);
+    cluster_.run_for(5s);
+  }
+
   [[nodiscard]] bool had_rivals() const { return cluster_.had_rivals(); }
 
  private:
@@ -273,6 +298,7 @@ int main(int argc, char** argv) {
       sbx::launch::sim::Schedule beyond_votes(seed, count == 1);
       seed % 5 < 2 ? beyond_votes.amnesiac() : beyond_votes.two_jobs();
       if (seed % 3 == seed / 12 % 3) sbx::launch::sim::Schedule(seed, count == 1).ailing();
+      if (seed % 12 == 1) sbx::launch::sim::Schedule(seed, count == 1).stale_roll_call();
       with_rivals += beyond_votes.had_rivals() ? 1 : 0;
     } catch (const sbx::launch::sim::Violation& violation) {
       fmt::print("violation with seed {}: {}\n", seed, violation.what());

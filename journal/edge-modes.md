@@ -86,6 +86,9 @@ Real runs of 50,000 steps, 48 x 32 x 32 in float32 on two ranks, in a medium wit
 | Transposes | 1e-3 | 7.9e-4 | 8.5e-4 |
 | Transposes | 2e-4 | 1.4e-4 | 1.7e-4 |
 
+With four restarts, one of them onto three ranks, they ended at 7.5e-4 and 8.0e-4. In float64 at a
+tolerance of 1e-7, 48 x 28 x 24 ended at 8.5e-8 and 7.9e-8.
+
 Edges leave a third of the budget unused, since silent planes are allowed noise that they don't add.
 Handing it to the loud planes would save about a tenth of the bytes. It was left, because the ledger's
 costs are means over the grid, and rely on no step spending more than its even share.

@@ -91,3 +91,24 @@ A client's own operator may differ from its stated taps by 1e-5, and has its own
 return cannot be cut to edge modes without a bias. Coding the whole rest needs the block at both ends:
 64 bits a value outside the codec, which is all of the default allowance. So `Run::pair` now only
 weights the way out, and a solver that wants the short return calls `Derivatives`.
+
+## What it gains
+
+Late steps of boxes filled by 171 shots, in ms, at 25 MB/s a rank on the rig. Each is one run of 600
+steps on a 32-core machine that ran nothing else, and whose cores were about half as quick as those
+above. The accuracy was checked in other runs.
+
+| Workload | The release | Modes back | Edges | Edges with no codec | Raw's bytes need |
+| --- | --- | --- | --- | --- | --- |
+| `marmousi_closed` | 18.5 | 17.7 | 9.7 | 41.5 | 100 |
+| `rough` | 13.3 | 12.3 | 6.4 | 22.8 | 61 |
+| `low_contrast` | 12.4 | 12.1 | 6.2 | 19.6 | 61 |
+
+**The aim of 1.5 times the release was missed.** In the first row the codec's time fell from 12.0 ms to
+7.3, but the arithmetic rose from 3.1 to 5.6: the own share and the modes moved there, and FFTs with no
+bias cost more. On the 16 machines the step went from 40 ms to 34, before the exchange within a
+machine was moved; that was not timed there.
+
+What is left, each worth a few percent by the profile: the lines' FFT could give way to the coupling
+matrices, and the own share could share a pass with the modes that come back. Edge modes within a
+machine would save about a sixth, but a client that asked for transposes did not ask for them.

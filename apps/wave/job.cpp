@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "memory.hpp"
 #include "output/results.hpp"
 #include "physics/solver.hpp"
 #include "setup.hpp"
@@ -30,8 +29,7 @@ void run_as(const Team& team, const Settings& settings, const std::filesystem::p
   Setup setup = prepare(team, settings, out);
   Leapfrog<T> leapfrog(settings.problem, setup.home, std::exchange(setup.speeds, {}));
   const auto state = leapfrog.state();
-  setup.options.memory_bytes = usage.allowance_bytes =
-      memory_allowance(settings, 2 * leapfrog.bytes(), state.u.size_bytes());
+  usage.allowance_bytes = setup.options.memory_bytes.value_or(0);
 
   sbx::Run run(team.comm(), setup.options);
   run.protect(state);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "input/settings.hpp"
 
@@ -10,9 +11,8 @@ namespace wave {
 /// Throws unless the machine can hold `ranks_here` ranks like this one, whose home is `box`.
 void check_memory(const Settings& settings, const Box& box, std::int64_t ranks_here);
 
-/// What `memory_factor` leaves for compression, on a rank whose arrays take `array_bytes` in all
-/// and `field_bytes` for one time level.
-std::int64_t memory_allowance(const Settings& settings, std::int64_t array_bytes,
-                              std::int64_t field_bytes);
+/// What `memory_factor` leaves for compression on `rank`.
+std::int64_t memory_allowance(const Settings& settings, const sbx::Decomposition& decomposition,
+                              std::span<const int> machine_of_rank, int rank);
 
 }  // namespace wave

@@ -117,6 +117,8 @@ Setup prepare(const Team& team, const Settings& settings, const std::filesystem:
   }
 
   setup.options = settings.options;
+  setup.options.memory_bytes =
+      memory_allowance(settings, setup.decomposition, machines, team.rank());
   setup.options.progress = stdout;
   setup.options.checkpoint.folder = out;
   setup.options.checkpoint.fingerprint =

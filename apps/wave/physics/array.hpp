@@ -20,7 +20,6 @@ class Array {
 
   [[nodiscard]] T* data() const { return data_.get(); }
   [[nodiscard]] std::span<T> span() const { return {data(), size_}; }
-  [[nodiscard]] std::int64_t bytes() const { return span().size_bytes(); }
   T& operator[](std::int64_t i) const { return data_[i]; }
 
  private:

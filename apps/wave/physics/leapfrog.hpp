@@ -34,7 +34,6 @@ class Leapfrog {
   [[nodiscard]] double energy(std::span<const T> laplacian) const;
 
   [[nodiscard]] sbx::WavePair<T> state() const;
-  [[nodiscard]] std::int64_t bytes() const { return 3 * u_.bytes(); }
 
  private:
   struct LocalSource {

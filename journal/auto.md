@@ -120,3 +120,7 @@ The simulation missed three things that real runs showed within the hour:
 
 Timing the link takes several round trips, so its period now grows until it costs 1%. The choice of layout had a
 timer of its own, and now uses this one.
+
+With no cap on a quiet 32-core host, three alternations of 600 steps: the median step of `auto` over raw's was 0.92 to 0.95
+on `rough`, which packs, and 0.82 to 1.08 on `long_run`. The whole runs were 4 to 14% longer, mostly by the checks on the
+solver, which take 1.2 s against 0.2 on `rough`. They could wait until the link is slow enough to compress.

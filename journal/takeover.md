@@ -58,6 +58,15 @@ We had expected planes to help, as they did the old codec. Stating them is now l
 The search for a period in the data (last in commit 6c14728). A program with no run that sends three fields through
 one call loses by it: [preload.md](preload.md) measured 8.9x with the period and 3.6x without. A run gives it back.
 
+## FFTW
+
+The first measurement gave 2.5x, as `auto` stayed packed ([auto.md](auto.md)). It is now 4.07x out of place and 2.63x in
+place. There each swap is encoded, sent and decoded before the next begins, so the link and the codec never overlap.
+Chunks of a message would overlap, but these messages are one chunk each.
+
+Over a real 50,000 steps in float32 (32^3, three ranks, `always`, resumed at steps 12,000 and 30,000) the error in the
+energy norm was 8.8e-4, estimated 8.9e-4, and the energy differed by 4e-6. The in-place run had the same error in u.
+
 ## Other libraries
 
 Built from their own sources, with a small wave solver on each. 64^3 on 8 ranks and 4 machines at 25 MB/s, 300 steps,

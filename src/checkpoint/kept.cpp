@@ -53,10 +53,12 @@ void Kept::forget_results() {
   for (Appendix& appendix : appendices_) appendix.clear();
   for (const auto& [name, writer] : writers_)
     writer->erase(1, std::numeric_limits<std::int64_t>::max());
+  for (auto& [name, index] : indexes_) index.peak = 0;
   session_->enqueue([](Coordinator& coordinator) { return coordinator.forget_results(); });
 }
 
 void Kept::keep(Items::Any field, bool stores) {
+  if (testing_) return;
   const Items kept(std::move(field));
   const Item& item = kept.wants().items[0];
   require_no_overlap(session_->comm(), kept.wants());

@@ -1,4 +1,4 @@
-sbx_mpi_test(series_test RANKS 4 MACHINES 4 SOURCES c_series_test.cpp series_test.cpp LINK sbx)
+sbx_mpi_test(series_test RANKS 4 MACHINES 4 SOURCES c_series_test.cpp series_test.cpp LINK sbx_whole)
 sbx_fuzzer(series_fuzz SOURCES ../fuzz/series_fuzz.cpp LINK sbx_field SEEDS golden)
 
 if(SBX_FORTRAN AND SBX_PYTHON AND NOT SBX_LIBRARY_ONLY)

@@ -1,4 +1,4 @@
-// Series through the public interface, on real files. Each rank is a machine of its own.
+// Series in a real run, on real files. Each rank is a machine of its own.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
@@ -7,6 +7,7 @@
 #include <functional>
 #include <numeric>
 
+#include "run/access.hpp"
 #include "sbx/sbx.hpp"
 
 namespace sbx {
@@ -223,6 +224,48 @@ TEST_F(SeriesTest, APointwiseBoundHolds) {
   std::vector<float> values(volume(client.box.extent));
   client.series.read(2, values);
   EXPECT_THAT(values, testing::Pointwise(testing::FloatNear(1e-3F), wave_at(2, client.box)));
+}
+
+// The checks of a resumed run take old steps again, on test states.
+TEST_F(SeriesTest, TestStepsReplaceNoFrameAndNoKeptField) {
+  described_.box = slab_of(MPI_COMM_WORLD, 0);
+  described_.bound = 0;
+  const auto results_after = [&](std::int64_t last_step) {
+    auto u = wave_at(0, described_.box);
+    const Field<float> field{"u", u, kGrid, described_.box};
+    auto kept = field;
+    kept.name = "u at 38";
+    sbx::Run run(MPI_COMM_WORLD, options_);
+    run.protect(field);
+    Series<float> series(run, described_);
+    const auto step = [&](std::int64_t steps_done) {
+      for (float& value : u) value = -value;
+      series.append(steps_done + 1, u);
+      if (steps_done + 1 == 38) run.keep(kept);
+    };
+    run.solve({.step = step,
+               .energy = [&] { return std::inner_product(u.begin(), u.end(), u.begin(), 0.0); },
+               .last_step = last_step});
+    run.recall(kept);
+    std::vector<std::vector<float>> results{u};
+    for (std::int64_t at = 1; at <= 60; ++at) series.read(at, results.emplace_back(u.size()));
+    return results;
+  };
+  for (const std::int64_t last_step : {60, 90}) {
+    const auto results = results_after(last_step);
+    for (std::size_t at = 0; at < results.size(); at += 2) {
+      EXPECT_TRUE(results[at] == wave_at(0, described_.box)) << at << " of " << last_step;
+    }
+  }
+}
+
+TEST_F(SeriesTest, ASecondPassForgetsHowLoudTheFirstWas) {
+  described_.floor = 1;
+  Client client(MPI_COMM_WORLD, options_, described_);
+  client.series.append(1, std::vector(volume(client.box.extent), 1e6F));
+  run::checkpointer_of(client.run).forget_results();
+  client.run_to(2);
+  EXPECT_LE(client.error_at(1), 1.1e-3);
 }
 
 TEST_F(SeriesTest, MistakesAreRefusedOnEveryRank) {

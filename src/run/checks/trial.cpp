@@ -6,6 +6,7 @@
 
 #include "base/arithmetic.hpp"
 #include "base/assert.hpp"
+#include "checkpoint/kept.hpp"
 #include "pulse/pulse.hpp"
 
 namespace sbx::run {
@@ -19,6 +20,11 @@ Trial::Trial(const Subject& subject) : subject_(subject), real_(shelve()) {
       saved_bytes_.push_back({&item, std::move(bytes)});
     }
   }
+  if (auto* kept = subject_.checkpointer->kept()) kept->set_testing(true);
+}
+
+Trial::~Trial() {
+  if (auto* kept = subject_.checkpointer->kept()) kept->set_testing(false);
 }
 
 void Trial::close() {

@@ -35,10 +35,14 @@ struct Subject {
   std::fenv_t arithmetic{};
 };
 
-/// Every call is collective. Exchanges are exact unless a check gives them noise.
+/// Every call is collective. Exchanges are exact unless a check gives them noise, and nothing that
+/// the solver keeps or appends to a series is stored.
 class Trial {
  public:
   explicit Trial(const Subject& subject);
+  Trial(const Trial&) = delete;
+  Trial& operator=(const Trial&) = delete;
+  ~Trial();
 
   /// Gives the solver its real state back.
   void close();

@@ -60,15 +60,6 @@ struct Problem {
   std::vector<Source> sources{};
   std::vector<Index3> receivers{};
 
-  /// The sponge's `g`, averaged over the grid.
-  [[nodiscard]] double mean_g_per_s() const {
-    double mean = 0;
-    for (const auto n : grid) {
-      for (std::int64_t i = 0; i < n; ++i) mean += std::pow(sponge.depth(i, n), 2) / n;
-    }
-    return sponge.g_max_per_s * mean;
-  }
-
   [[nodiscard]] double cell_volume() const { return spacing_m[0] * spacing_m[1] * spacing_m[2]; }
 };
 

@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "base/stopwatch.hpp"
 #include "exchange/exchanger.hpp"
-#include "exchange/stopwatch.hpp"
 #include "sbx/run.hpp"
 
 namespace {
@@ -34,7 +34,7 @@ void for_each_value(std::vector<float>& values, const sbx::Index3& grid, const V
 
 /// Returns whether the values, if this rank has any, are within the bound.
 bool report(const char* what, std::vector<float>& values, const sbx::Index3& grid, double ratio,
-            const sbx::exchange::Stopwatch& watch) {
+            const sbx::base::Stopwatch& watch) {
   if (values.empty()) return true;
   const double seconds = watch.seconds();
   double worst = 0;
@@ -61,7 +61,7 @@ bool exchange(int rank, std::vector<float>& values, const sbx::Index3& grid) {
   exchanger.set_noise({}, std::vector<sbx::codec::Noise>(groups, {kBound}));
 
   std::vector<float> received(rank == 1 ? sbx::volume(grid) : 0);
-  const sbx::exchange::Stopwatch watch;
+  const sbx::base::Stopwatch watch;
   exchanger.begin_step();
   plan.exchange(values, received);
   exchanger.end_step();
@@ -103,7 +103,7 @@ int main(int argc, char** argv) {
   for_each_value(values, grid, [](float& value, float expected) { value = expected; });
   bool right = exchange(rank, values, grid);
 
-  const sbx::exchange::Stopwatch watch;
+  const sbx::base::Stopwatch watch;
   const double ratio = checkpoint(values, grid, argv[1]);
   // The other rank restores it, into fresh memory.
   values = std::vector<float>();

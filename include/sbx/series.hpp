@@ -16,7 +16,7 @@
 namespace sbx {
 
 namespace series {
-class Shelf;
+class OpenSeries;
 }
 
 /// The same on every rank, except for `box` and `memory_bytes`.
@@ -60,9 +60,9 @@ class SBX_EXPORT Series {
   [[nodiscard]] std::vector<std::int64_t> steps() const;
 
  private:
-  [[nodiscard]] series::Shelf& shelf() const;
+  [[nodiscard]] series::OpenSeries& opened() const;
 
-  std::weak_ptr<series::Shelf> shelf_;
+  std::weak_ptr<series::OpenSeries> open_;
 };
 
 }  // namespace sbx

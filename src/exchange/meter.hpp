@@ -1,9 +1,9 @@
 // Where a rank's time goes.
 #pragma once
 
+#include "base/stopwatch.hpp"
 #include "exchange/choice/policy.hpp"
 #include "exchange/layout/chunks.hpp"
-#include "exchange/stopwatch.hpp"
 
 namespace sbx::exchange {
 
@@ -29,7 +29,7 @@ class Working {
  private:
   Meter* meter_;
   Route route_;
-  Stopwatch watch_;
+  base::Stopwatch watch_;
 };
 
 /// Adds the part of its lifetime that was not work to the meter's idle time.
@@ -43,7 +43,7 @@ class Waiting {
  private:
   Meter* meter_;
   double work_before_s_;
-  Stopwatch watch_;
+  base::Stopwatch watch_;
 };
 
 }  // namespace sbx::exchange

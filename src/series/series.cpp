@@ -2,7 +2,7 @@
 
 #include "base/arithmetic.hpp"
 #include "run/access.hpp"
-#include "series/shelf.hpp"
+#include "series/open_series.hpp"
 
 namespace sbx {
 
@@ -13,43 +13,44 @@ Series<T>::Series(Run& run, const SeriesOptions& options) {
     throw Error(Exit::bad_input,
                 "the series " + options.name + " needs a store: give the run a checkpoint folder");
   }
-  const auto shelf = std::make_shared<series::Shelf>(run::comm_of(run), *kept, options, sizeof(T));
-  kept->attach(options.name, shelf);
-  shelf_ = shelf;
+  const auto open =
+      std::make_shared<series::OpenSeries>(run::comm_of(run), *kept, options, sizeof(T));
+  kept->attach(options.name, open);
+  open_ = open;
 }
 
 template <class T>
-series::Shelf& Series<T>::shelf() const {
-  if (const auto shelf = shelf_.lock()) return *shelf;
+series::OpenSeries& Series<T>::opened() const {
+  if (const auto open = open_.lock()) return *open;
   throw Error(Exit::bad_input, "a series was used after its run was destroyed");
 }
 
 template <class T>
 void Series<T>::append(std::int64_t step, std::span<const T> values) {
   const base::DefaultArithmetic arithmetic;
-  shelf().append(step, values);
+  opened().append(step, values);
 }
 
 template <class T>
 void Series<T>::read(std::int64_t step, const Box& box, std::span<T> values) {
   const base::DefaultArithmetic arithmetic;
-  shelf().read(step, box, values);
+  opened().read(step, box, values);
 }
 
 template <class T>
 void Series<T>::read(std::int64_t step, std::span<T> values) {
-  read(step, shelf().box(), values);
+  read(step, opened().box(), values);
 }
 
 template <class T>
 void Series<T>::erase(std::int64_t first, std::int64_t last) {
   const base::DefaultArithmetic arithmetic;
-  shelf().erase(first, last);
+  opened().erase(first, last);
 }
 
 template <class T>
 std::vector<std::int64_t> Series<T>::steps() const {
-  return shelf().steps();
+  return opened().steps();
 }
 
 template class Series<float>;

@@ -4,11 +4,11 @@
 #include <array>
 #include <cstddef>
 
+#include "base/stopwatch.hpp"
 #include "exchange/choice/link_timer.hpp"
 #include "exchange/choice/policy.hpp"
 #include "exchange/choice/round_log.hpp"
 #include "exchange/context.hpp"
-#include "exchange/stopwatch.hpp"
 
 namespace sbx::exchange {
 
@@ -37,7 +37,7 @@ class Chooser {
   std::int64_t steps_done_ = 0;
   std::int64_t steps_to_skip_ = 0;
   int step_ = 0;  ///< Within the round.
-  Stopwatch watch_;
+  base::Stopwatch watch_;
   std::array<Figures, kMeasuredSteps> steps_{};
   Figures shared_{};
   comm::Request sharing_;

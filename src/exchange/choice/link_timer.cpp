@@ -5,7 +5,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "exchange/stopwatch.hpp"
+#include "base/stopwatch.hpp"
 #include "exchange/transport/tags.hpp"
 #include "exchange/transport/transfer.hpp"
 
@@ -47,7 +47,7 @@ LinkTimer::LinkTimer(const comm::Communicator& comm, const Placement& placement,
 
 double LinkTimer::hop_s(const Placement& placement) const {
   const auto barrier_s = [this] {
-    const Stopwatch watch;
+    const base::Stopwatch watch;
     comm_->barrier();
     return watch.seconds();
   };
@@ -105,7 +105,7 @@ double LinkTimer::rehearse(double part) const {
   };
   static const std::array<std::byte, kFragmentBytes> zeros{};
   static std::array<std::byte, kFragmentBytes> sink;
-  const Stopwatch watch;
+  const base::Stopwatch watch;
   std::vector<comm::Request> sends;
   for_each_fragment(out_, [&](int peer, std::size_t bytes) {
     sends.push_back(comm_->send(std::span(zeros).first(bytes), peer, kRehearsalTag));

@@ -4,7 +4,7 @@
 #include <limits>
 
 #include "base/assert.hpp"
-#include "exchange/stopwatch.hpp"
+#include "base/stopwatch.hpp"
 
 namespace sbx::exchange {
 namespace {
@@ -60,7 +60,7 @@ std::optional<double> Treatment::encode(const Piece& piece, Route route, const s
   const auto effort = time_budget_.afford(coarse.empty() ? effort_ : Effort::quick);
   const std::int64_t values = volume(piece.block.extent);
 
-  const Stopwatch watch;
+  const base::Stopwatch watch;
   std::optional<double> bound_rms;
   if (effort) {
     const codec::Order order{

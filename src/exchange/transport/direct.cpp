@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/stopwatch.hpp"
 #include "comm/abandon.hpp"
-#include "exchange/stopwatch.hpp"
 #include "exchange/transport/tags.hpp"
 #include "sbx/error.hpp"
 
@@ -97,7 +97,7 @@ bool Direct::deliver_one() {
 
 void Direct::settle() noexcept try {
   constexpr double kPatienceS = 0.5;
-  const Stopwatch watch;
+  const base::Stopwatch watch;
   for (Queue& queue : in_) {
     if (!queue.flying.empty() && queue.flying.front().cancel()) queue.flying.clear();
   }

@@ -40,7 +40,7 @@ bool Inbox::accept(const comm::Communicator& comm, BufferPool& pool) {
   if (unseen_ == 0 || (found_nothing_ && found_nothing_->seconds() < kRestS * comm.size()))
     return false;
   const auto envelope = comm.probe(MPI_ANY_SOURCE, tag_);
-  found_nothing_ = envelope ? std::nullopt : std::optional(Stopwatch());
+  found_nothing_ = envelope ? std::nullopt : std::optional(base::Stopwatch());
   if (!envelope) return false;
   Sender& sender = sender_of(*envelope);
   const Chunk& chunk = chunks_[sender.next];

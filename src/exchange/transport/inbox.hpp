@@ -7,9 +7,9 @@
 #include <span>
 #include <vector>
 
+#include "base/stopwatch.hpp"
 #include "comm/communicator.hpp"
 #include "exchange/layout/chunks.hpp"
-#include "exchange/stopwatch.hpp"
 #include "exchange/transport/pacer.hpp"
 #include "exchange/transport/transfer.hpp"
 
@@ -51,7 +51,7 @@ class Inbox {
   int tag_ = 0;
   std::size_t unseen_ = 0;
   std::int64_t held_bytes_ = 0;
-  std::optional<Stopwatch> found_nothing_;
+  std::optional<base::Stopwatch> found_nothing_;
   Intake intake_;
   Transfers arriving_;
 };

@@ -6,9 +6,9 @@
 #include <optional>
 #include <vector>
 
+#include "base/stopwatch.hpp"
 #include "exchange/context.hpp"
 #include "exchange/layout/schedule.hpp"
-#include "exchange/stopwatch.hpp"
 #include "exchange/transport/inbox.hpp"
 #include "exchange/transport/outbox.hpp"
 
@@ -47,7 +47,7 @@ class Wire {
   Outbox near_;
   Inbox inbox_;
   /// The link is timed from the first message made to the last one accepted or sent.
-  std::optional<Stopwatch> since_first_;
+  std::optional<base::Stopwatch> since_first_;
   double busy_s_ = 0;
 };
 

@@ -1,15 +1,13 @@
 #include "run/health/benchmark.hpp"
 
 #include <algorithm>
-#include <chrono>
 
+#include "base/stopwatch.hpp"
 #include "comm/machines.hpp"
 #include "comm/wait.hpp"
 
 namespace sbx::run::health {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 /// Two periods of a control group's quota.
 constexpr double kSpin_s = 0.2;
@@ -22,29 +20,25 @@ constexpr std::size_t kFirstBurstBytes = 32 << 10;
 constexpr std::size_t kLastBurstBytes = 64 << 20;
 constexpr std::size_t kMessageBytes = 512 << 10;
 
-double seconds_since(Clock::time_point start) {
-  return std::chrono::duration<double>(Clock::now() - start).count();
-}
-
 /// Rounds a second of a chain of dependent multiplications. That follows the clock and this rank's
 /// share of a core, and differs little between healthy processors.
 double spin() {
-  const auto start = Clock::now();
+  const base::Stopwatch watch;
   volatile std::uint64_t result = 1;
   double rounds = 0;
-  for (; seconds_since(start) < kSpin_s; ++rounds) {
+  for (; watch.seconds() < kSpin_s; ++rounds) {
     std::uint64_t value = result;
     for (int i = 0; i < 10'000; ++i) value = value * value + 1;
     result = value;
   }
-  return rounds / seconds_since(start);
+  return rounds / watch.seconds();
 }
 
 /// Sends ever longer bursts, so that a link of any speed takes about the same time.
 double stream_to(const comm::Communicator& comm, int peer) {
   const std::vector<std::byte> zeros(kMessageBytes);
   const auto burst = [&](std::size_t bytes) {
-    const auto start = Clock::now();
+    const base::Stopwatch watch;
     std::vector<comm::Request> sends;
     for (std::size_t sent = 0; sent < bytes; sent += kMessageBytes) {
       sends.push_back(comm.send(std::span(zeros).first(std::min(bytes, kMessageBytes)), peer, 0));
@@ -52,12 +46,12 @@ double stream_to(const comm::Communicator& comm, int peer) {
     // The peer takes one message at a time, so this one is done when all have arrived.
     comm.send_synchronous(std::span(zeros).first(1), peer, 0).wait();
     for (comm::Request& send : sends) send.wait();
-    return seconds_since(start);
+    return watch.seconds();
   };
   burst(0);  // It may have to connect.
   double seconds = 0;
-  const auto start = Clock::now();
-  for (int ping = 0; ping < kPings && seconds_since(start) < kLostPing_s; ++ping) {
+  const base::Stopwatch watch;
+  for (int ping = 0; ping < kPings && watch.seconds() < kLostPing_s; ++ping) {
     if (const double took_s = burst(0); took_s > kLostPing_s) seconds = took_s;
   }
   double bytes = 0;

@@ -3,17 +3,16 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <chrono>
+#include <cmath>
 #include <utility>
 
+#include "base/stopwatch.hpp"
 #include "pulse/pulse.hpp"
 
 namespace sbx::run::health {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
-const Clock::time_point kProcessStart = Clock::now();
+const base::Stopwatch kSinceProcessStart;
 /// For the launcher to stop the ranks and vote.
 constexpr double kVote_s = 2;
 
@@ -41,7 +40,7 @@ Monitor::Monitor(const comm::Communicator& comm, checkpoint::Checkpointer& check
 
 void Monitor::begin(std::int64_t /*steps_done*/) {
   if (start_up_s_ > 0) return;
-  start_up_s_ = std::chrono::duration<double>(Clock::now() - kProcessStart).count();
+  start_up_s_ = kSinceProcessStart.seconds();
 }
 
 void Monitor::after_step(const Standing& standing) {

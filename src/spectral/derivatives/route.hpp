@@ -1,10 +1,10 @@
 // The ways in which one term of a sum of derivatives can be worked out.
 #pragma once
 
-#include <chrono>
 #include <memory>
 #include <vector>
 
+#include "base/stopwatch.hpp"
 #include "comm/communicator.hpp"
 #include "exchange/exchanger.hpp"
 #include "sbx/derivatives.hpp"
@@ -36,9 +36,9 @@ class Context {
   /// Runs `work`, and counts its time as the exchange's.
   template <class Work>
   void exchanging(const Work& work) {
-    const auto start = std::chrono::steady_clock::now();
+    const base::Stopwatch watch;
     work();
-    exchange_s += std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+    exchange_s += watch.seconds();
   }
   /// Moves the exchanges along, once enough values have been worked on since it last did.
   void worked_on(std::int64_t values);

@@ -3,8 +3,8 @@
 
 #include <cstdint>
 
+#include "base/stopwatch.hpp"
 #include "comm/wait.hpp"
-#include "exchange/stopwatch.hpp"
 
 namespace sbx::spectral::fft {
 
@@ -12,7 +12,7 @@ class Waits {
  public:
   template <class Exchange>
   void timed(const Exchange& exchange) {
-    const exchange::Stopwatch watch;
+    const base::Stopwatch watch;
     exchange();
     seconds_ += watch.seconds();
   }

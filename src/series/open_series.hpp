@@ -12,10 +12,10 @@ namespace sbx::series {
 
 /// One rank's side of a series. Frames gather in an open part, which becomes a kept set once it is
 /// large or a checkpoint needs it. Every call is collective, and every rank decides alike.
-class Shelf final : public checkpoint::SeriesWriter {
+class OpenSeries final : public checkpoint::SeriesWriter {
  public:
-  Shelf(const comm::Communicator& comm, checkpoint::Kept& kept, const SeriesOptions& options,
-        int value_bytes);
+  OpenSeries(const comm::Communicator& comm, checkpoint::Kept& kept, const SeriesOptions& options,
+             int value_bytes);
 
   const Box& box() const { return options_.box; }
   std::vector<std::int64_t> steps();

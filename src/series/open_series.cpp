@@ -1,4 +1,4 @@
-#include "series/shelf.hpp"
+#include "series/open_series.hpp"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -42,8 +42,8 @@ double sum_of_squares(std::span<const T> values) {
 
 }  // namespace
 
-Shelf::Shelf(const comm::Communicator& comm, checkpoint::Kept& kept, const SeriesOptions& options,
-             int value_bytes)
+OpenSeries::OpenSeries(const comm::Communicator& comm, checkpoint::Kept& kept,
+                       const SeriesOptions& options, int value_bytes)
     : comm_(&comm),
       kept_(&kept),
       options_(options),
@@ -62,7 +62,7 @@ Shelf::Shelf(const comm::Communicator& comm, checkpoint::Kept& kept, const Serie
   checkpoint::require_no_overlap(comm, {{item_}, {options_.box}});
 }
 
-checkpoint::SeriesIndex& Shelf::index() {
+checkpoint::SeriesIndex& OpenSeries::index() {
   if (index_ == nullptr) {
     index_ = &kept_->index_of(item_, options_.copies);
     stored_ = index_->frames();
@@ -70,7 +70,7 @@ checkpoint::SeriesIndex& Shelf::index() {
   return *index_;
 }
 
-std::vector<std::int64_t> Shelf::steps() {
+std::vector<std::int64_t> OpenSeries::steps() {
   index();
   std::vector<std::int64_t> all;
   for (const auto& [step, frame] : stored_) all.push_back(step);
@@ -81,8 +81,8 @@ std::vector<std::int64_t> Shelf::steps() {
   return all;
 }
 
-std::array<double, 2> Shelf::agree(std::int64_t step, const Box& box, std::size_t size,
-                                   std::array<double, 2> own) const {
+std::array<double, 2> OpenSeries::agree(std::int64_t step, const Box& box, std::size_t size,
+                                        std::array<double, 2> own) const {
   const std::string complaint = step < 0 ? fmt::format("{}: step {} is negative", item_.name, step)
                                          : complaint_of_box(item_, box, size);
   // The steps are equal if their variance is zero. Small numbers keep these sums exact.
@@ -98,7 +98,7 @@ std::array<double, 2> Shelf::agree(std::int64_t step, const Box& box, std::size_
 }
 
 template <class T>
-void Shelf::append(std::int64_t step, std::span<const T> values) {
+void OpenSeries::append(std::int64_t step, std::span<const T> values) {
   if (kept_->testing()) return;
   double& peak = index().peak;
   if (kept_->phase() == checkpoint::Kept::Phase::finished) {
@@ -127,7 +127,7 @@ void Shelf::append(std::int64_t step, std::span<const T> values) {
   kept_->note_series_change();
 }
 
-void Shelf::flush() {
+void OpenSeries::flush() {
   if (open_steps_.empty()) return;
   const auto set = kept_->offer_part(index(), options_.box, encoder_.finish());
   for (std::int64_t n = 0; n < std::ssize(open_steps_); ++n) {
@@ -137,7 +137,7 @@ void Shelf::flush() {
   kept_->drop_empty_parts(index());
 }
 
-void Shelf::erase(std::int64_t first_step, std::int64_t last_step) {
+void OpenSeries::erase(std::int64_t first_step, std::int64_t last_step) {
   if (kept_->testing()) return;
   const auto is_erased = [&](const std::optional<std::int64_t>& step) {
     return step && *step >= first_step && *step <= last_step;
@@ -152,7 +152,7 @@ void Shelf::erase(std::int64_t first_step, std::int64_t last_step) {
   kept_->note_series_change();
 }
 
-void Shelf::load(std::int64_t step, const checkpoint::SetId& set, const Box& box) {
+void OpenSeries::load(std::int64_t step, const checkpoint::SetId& set, const Box& box) {
   loaded_.reset();
   // The loader may outlive this call if it fails.
   const auto pieces = std::make_shared<std::vector<codec::FramesDecoder>>();
@@ -164,7 +164,7 @@ void Shelf::load(std::int64_t step, const checkpoint::SetId& set, const Box& box
 }
 
 template <class T>
-void Shelf::read(std::int64_t step, const Box& box, std::span<T> values) {
+void OpenSeries::read(std::int64_t step, const Box& box, std::span<T> values) {
   index();
   auto frame = stored_.find(step);
   const bool is_loaded = frame != stored_.end() && loaded_ && loaded_->set == frame->second.set &&
@@ -179,9 +179,9 @@ void Shelf::read(std::int64_t step, const Box& box, std::span<T> values) {
   for (auto& piece : loaded_.value().pieces) piece.decode(frame->second.number, box, values);
 }
 
-template void Shelf::append(std::int64_t, std::span<const float>);
-template void Shelf::append(std::int64_t, std::span<const double>);
-template void Shelf::read(std::int64_t, const Box&, std::span<float>);
-template void Shelf::read(std::int64_t, const Box&, std::span<double>);
+template void OpenSeries::append(std::int64_t, std::span<const float>);
+template void OpenSeries::append(std::int64_t, std::span<const double>);
+template void OpenSeries::read(std::int64_t, const Box&, std::span<float>);
+template void OpenSeries::read(std::int64_t, const Box&, std::span<double>);
 
 }  // namespace sbx::series

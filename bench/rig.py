@@ -196,8 +196,11 @@ class Job:
     def start_node(self, machine: int) -> None:
         command: Command = [BUILD / "bin/sbx", "node", "--self", self._members[machine],
                             "--store", self.folder / f"store{machine}", *self._arguments]
-        log = None if self._echo else self.folder / f"node{machine}.log"
+        log = None if self._echo else self.log(machine)
         self.nodes[machine] = self.rig.start(machine, command, log, self._env)
+
+    def log(self, machine: int) -> Path:
+        return self.folder / f"node{machine}.log"
 
     def kill(self, machine: int) -> None:
         """Crashes the machine. `wait` leaves it out, unless `start_node` brings it back."""

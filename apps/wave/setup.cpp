@@ -84,8 +84,7 @@ void check_copies(const Team& team, const Model& model, std::span<const int> mac
   team.agree([&] { own = digest_file(file->path, part, std::ranges::count(machines, machine)); });
   std::vector<std::uint64_t> digests(std::ranges::max(machines) + 1);
   digests[machine] = own;
-  MPI_Allreduce(MPI_IN_PLACE, digests.data(), static_cast<int>(digests.size()), MPI_UINT64_T,
-                MPI_SUM, team.comm());
+  team.sum_each(digests);
   team.agree([&] {
     if (digests[machine] == digests[0]) return;
     throw bad_input("{} differs between the machines of ranks 0 and {}; copy one file to all",

@@ -19,8 +19,14 @@ namespace wave {
 namespace {
 
 template <class T>
+void all_reduce_each(std::span<T> values, MPI_Datatype type, MPI_Op operation, MPI_Comm comm) {
+  MPI_Allreduce(MPI_IN_PLACE, values.data(), static_cast<int>(values.size()), type, operation,
+                comm);
+}
+
+template <class T>
 T all_reduce(T value, MPI_Datatype type, MPI_Op operation, MPI_Comm comm) {
-  MPI_Allreduce(MPI_IN_PLACE, &value, 1, type, operation, comm);
+  all_reduce_each(std::span(&value, 1), type, operation, comm);
   return value;
 }
 
@@ -100,6 +106,10 @@ double Team::sum(double value) const { return all_reduce(value, MPI_DOUBLE, MPI_
 
 std::uint64_t Team::sum(std::uint64_t value) const {
   return all_reduce(value, MPI_UINT64_T, MPI_SUM, comm_);
+}
+
+void Team::sum_each(std::span<std::uint64_t> values) const {
+  all_reduce_each(values, MPI_UINT64_T, MPI_SUM, comm_);
 }
 
 // Integers add in any order.

@@ -31,6 +31,7 @@ class Team {
 
   [[nodiscard]] double sum(double value) const;
   [[nodiscard]] std::uint64_t sum(std::uint64_t value) const;
+  void sum_each(std::span<std::uint64_t> values) const;
   [[nodiscard]] double max(double value) const;
   /// The sum of all ranks' `values`, with the same bits however they are dealt out. It is good to
   /// 2^-62 of the largest, times their number on all ranks.

@@ -40,11 +40,12 @@ def main() -> None:
                 with tempfile.TemporaryDirectory(prefix="sbx-preload-") as scratch:
                     folder = Path(scratch)
                     program = "fftw_run" if "run" in variables else "fftw_wave"
-                    Job(rig, folder, given.ranks,
-                        ["env", *(word for word in variables if word != "run"),
-                         BUILD / f"test-bin/{program}_{given.precision}", str(given.size),
-                         str(given.steps), folder / "u", *["in-place"] * given.in_place]).wait(3600)
-                    log = (folder / "node0.log").read_text()
+                    job = Job(rig, folder, given.ranks,
+                              ["env", *(word for word in variables if word != "run"),
+                               BUILD / f"test-bin/{program}_{given.precision}", str(given.size),
+                               str(given.steps), folder / "u", *["in-place"] * given.in_place])
+                    job.wait(3600)
+                    log = job.log(0).read_text()
                     fields.append(np.fromfile(folder / "u", given.precision).astype(float))
                 seconds[name].append(float(re.findall(r"seconds (\S+)", log)[0]))
                 error = np.linalg.norm(fields[-1] - fields[0]) / np.linalg.norm(fields[0])

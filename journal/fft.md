@@ -51,6 +51,11 @@ library has. It costs about half a bit on the way out against an own share that 
 a block's noise reaches the result twice: through its neighbour, and through its own wrap. Padding would have
 made the owner's work four times as large, and was not built.
 
+It has a trap. The codec sends a faint group only by chance, so that group's error has the shape of its
+data. In a quiet block the data is old noise at the faces, which is just where noise harms. On 1024 x 24 x 24
+in 8 slabs the true error was 1.21 times the ledger's. The legs out now tell the codec that their ends matter,
+and it is 0.98.
+
 Where a row lies within one machine its leg is exact, so the rows own the blocks and only x has modes.
 
 ## The modes
@@ -96,7 +101,11 @@ With compression and lossy restarts, against the exact run, at a tolerance of 1e
 | Blocks | Restarts | After 5,000 steps | 20,000 | 25,000 | 35,000 | 50,000 |
 | --- | --- | --- | --- | --- | --- | --- |
 | 48 x 40 | 3 | 2.3e-4 | 4.7e-4 | | 6.4e-4 | 7.9e-4 |
-| 12 x 5 | 1 | | | 6.0e-4 | | 8.9e-4 |
+| 12 x 5 | 1 | | | 5.7e-4 | | 8.0e-4 |
+| 32 x 24, with waves 12 times as long | 1 | | | 3.8e-4 | | 5.1e-4 |
+
+The thin blocks first ended at 8.9e-4. One factor, one over the block's length, had been rounded to `float`.
+`sbx-acoustic` at 40^3 ended at 7.4e-4, with two restarts and 13 times fewer bytes.
 
 ## The order of the work
 
@@ -114,6 +123,20 @@ At 200 MB/s the cores set the step. On that host, with AVX2, half of it was the 
 update, and half was coding and waiting. Sixteen ranks ran an exact Laplacian at half the speed of four, so
 memory traffic matters as much as arithmetic. The transform along z and the update cannot overlap the link,
 which keeps raw from the link's limit at such rates.
+
+With no cap, on that host, the median ms for a forward and a backward transform (`fft_bench`, one run). FFTW-MPI
+has measured plans, slabs and a transposed spectrum, and applies no symbol.
+
+| Ranks, grid | Fused, float / double | Forward and backward | FFTW-MPI |
+| --- | --- | --- | --- |
+| 16, 256^3, slabs | 21 / 40 | 25 / 47 | 26 / 52 |
+| 16, 384^3, pencils | 93 / 176 | 114 / 213 | 101 / 200 |
+| 8, 127 x 131 x 137 | 13 / 18 | 10 / 19 | 26 / 30 |
+| 16, 16 x 512 x 512 | 4.1 / 9.2 | 4.8 / 10.7 | 4.4 / 7.7 |
+| 8, 32^3 | 0.098 / 0.13 | 0.065 / 0.12 | 0.045 / 0.12 |
+
+On 4 ranks of a busy Zen 5, heFFTe 2.4.1 at the best of its eight settings took 2.1 to 3.1 times as long at 127^3
+and 192^3. At 32^3 it took 0.8 to 1.0 times as long.
 
 Leads: 4.1 bits with no history would suit 200 MB/s, and skip the prediction. For a Laplacian, a block's own
 term in the rows and columns could be one small matrix, in place of two transforms.

@@ -7,7 +7,7 @@ import pytest
 
 from bench.accuracy import Medium, compare
 from bench.workloads import random_medium
-from tests.accuracy.cases import GRID, SPONGE, Case
+from tests.accuracy.cases import GRID, SPONGE, Case, shot
 from tests.wave.solver import Keys, solve, summary
 
 FFT: Keys = {"laplacian": "fft", "layout": "pencils"}
@@ -52,3 +52,12 @@ def test_exact_exchanges_give_the_bits_of_raw(tmp_path: Path, keys: Keys) -> Non
         solve(run_file, tmp_path / "raw", [3], compress="off", checkpoint_copies=1))]
     assert states[0].any()
     assert np.array_equal(*states)
+
+
+def test_the_ledger_holds_for_thick_and_mostly_quiet_blocks(tmp_path: Path) -> None:
+    """Only noise at the faces harms, and that is where a quiet block's old noise lies."""
+    grid, node = [1024, 24, 24], [200.0, 200.0, 40.0]
+    keys = {**FFT, "layout": "slabs", "grid": grid, "steps": 300, "receivers_m": [node],
+            "snapshot_every_steps": 300, "sources": [{**shot(20), "position_m": node}]}
+    errors, report = Case(np.full(grid, 3000.0), keys, ranks=(1,) * 8).measure(tmp_path)
+    assert 0 < errors.state < 1.05 * report["error_estimate"]

@@ -36,6 +36,8 @@ exchange::Coding<R> coding_for(const Stages<R>& stages, std::array<Kind, 2> kind
     std::array<codec::Axis, 3> axes{{{.kind = kinds[kX], .scale = scales[kX]},
                                      {.kind = kinds[kY], .scale = scales[kY]},
                                      {.kind = Kind::spectral, .scale = scales[kZ]}}};
+    axes[kX].ends_matter = kinds[kX] == Kind::spatial;
+    axes[kY].ends_matter = axes[kX].ends_matter && kinds[kY] == Kind::spatial;
     for (const int axis : {kY, kZ}) {
       auto& along = axes.at(axis);
       for (std::int64_t i = 0; along.kind == Kind::spectral && i < site.box.extent.at(axis); ++i) {

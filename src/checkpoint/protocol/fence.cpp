@@ -13,7 +13,7 @@ std::size_t count_in(const std::vector<std::string>& group, const std::set<std::
 
 /// Asks every store for its inventory, with an `Inspect` or a `TakeOver`.
 template <class R>
-Task<Findings> visit_stores(const Cluster& cluster) {
+Task<StoresFound> visit_stores(const Cluster& cluster) {
   const Settings& settings = cluster.settings();
   const std::vector<int> root(1, 0);
   const std::vector<int> none;
@@ -32,7 +32,7 @@ Task<Findings> visit_stores(const Cluster& cluster) {
   throw_if_final(machine_replies);
   throw_if_final(out_replies);
 
-  Findings found;
+  StoresFound found;
   for (std::size_t m = 0; m < machine_replies.size(); ++m) {
     auto& reply = machine_replies[m];
     const std::string& name = cluster.names()[m];
@@ -58,7 +58,7 @@ Task<Findings> visit_stores(const Cluster& cluster) {
 }
 
 /// The roster is fetched from one store only, since it grows with the number of machines.
-Task<> fetch_last_roster(const Cluster& cluster, Findings& found) {
+Task<> fetch_last_roster(const Cluster& cluster, StoresFound& found) {
   std::optional<Incarnation> newest;
   Source source;
   const auto consider = [&](const std::optional<Inventory>& inventory, Source where) {
@@ -77,7 +77,7 @@ Task<> fetch_last_roster(const Cluster& cluster, Findings& found) {
   found.last = unseal<Roster>(bytes);
 }
 
-std::int64_t highest_vote(const Findings& found) {
+std::int64_t highest_vote(const StoresFound& found) {
   std::int64_t vote = 0;
   for (const auto& inventory : found.machines) {
     if (inventory && inventory->start) vote = std::max(vote, inventory->start->vote);
@@ -86,7 +86,7 @@ std::int64_t highest_vote(const Findings& found) {
 }
 
 /// Stores that have the last roster belong to its machines, whatever those are called today.
-bool has_renamed_majority(const Cluster& cluster, const Findings& found, const Roster& last,
+bool has_renamed_majority(const Cluster& cluster, const StoresFound& found, const Roster& last,
                           const std::set<std::string>& present) {
   std::size_t stores = 0;
   for (std::size_t m = 0; m < found.machines.size(); ++m) {
@@ -97,7 +97,7 @@ bool has_renamed_majority(const Cluster& cluster, const Findings& found, const R
   return last.groups.size() == 1 && 2 * stores > last.groups[0].size();
 }
 
-void require_quorum(const Cluster& cluster, const Findings& found,
+void require_quorum(const Cluster& cluster, const StoresFound& found,
                     const std::set<std::string>& present) {
   const Settings& settings = cluster.settings();
   const bool archive_claimed = found.archive && found.archive->start;
@@ -119,13 +119,13 @@ void require_quorum(const Cluster& cluster, const Findings& found,
 }
 
 /// The run that a start will most likely go on with, if there is one.
-std::optional<std::uint64_t> likely_run(const Findings& found) {
+std::optional<std::uint64_t> likely_run(const StoresFound& found) {
   const std::vector<SetId> candidates = found.candidates();
   if (!candidates.empty()) return candidates.front().incarnation.run();
   return found.last ? std::optional(found.last->start.incarnation.run()) : std::nullopt;
 }
 
-void require_right_to_start(const Cluster& cluster, const Findings& found) {
+void require_right_to_start(const Cluster& cluster, const StoresFound& found) {
   for (const Inventory* inventory : found.inventories()) {
     if (inventory->start) require_same_problem(cluster, inventory->start->fingerprint);
     if (inventory->mark) require_same_problem(cluster, inventory->mark->fingerprint);
@@ -162,8 +162,8 @@ const char* new_places(const Cluster& cluster) {
                                         : "a new store and a new output folder";
 }
 
-Task<Findings> claim_stores(Cluster& cluster) {
-  Findings seen = co_await visit_stores<request::Inspect>(cluster);
+Task<StoresFound> claim_stores(Cluster& cluster) {
+  StoresFound seen = co_await visit_stores<request::Inspect>(cluster);
   co_await fetch_last_roster(cluster, seen);
   require_right_to_start(cluster, seen);
 
@@ -180,7 +180,7 @@ Task<Findings> claim_stores(Cluster& cluster) {
   for (auto& reply : joined) reply.get();
 
   // Only what is read after the claim counts: until then, a predecessor could still write.
-  Findings found = co_await visit_stores<request::TakeOver>(cluster);
+  StoresFound found = co_await visit_stores<request::TakeOver>(cluster);
   found.incarnation = join.incarnation;
   for (int m = 0; m < std::ssize(found.machines); ++m) {
     if (!found.machines[m]) cluster.exclude(m);
@@ -193,13 +193,13 @@ Task<Findings> claim_stores(Cluster& cluster) {
 }
 
 Task<> check_not_replaced(const Cluster& cluster, Incarnation incarnation) {
-  const Findings now = co_await visit_stores<request::Inspect>(cluster);
+  const StoresFound now = co_await visit_stores<request::Inspect>(cluster);
   for (const Inventory* inventory : now.inventories()) {
     if (inventory->owner > incarnation) throw Error(Exit::fenced, kTakenOver);
   }
 }
 
-Task<std::int64_t> record_roster(Cluster& cluster, const Findings& found) {
+Task<std::int64_t> record_roster(Cluster& cluster, const StoresFound& found) {
   Roster roster;
   roster.start.incarnation = found.incarnation;
   roster.start.fingerprint = cluster.settings().fingerprint;

@@ -13,7 +13,7 @@ inline constexpr const char* kTakenOver =
     "another job has taken over a store of this one, which stops";
 
 /// What a start finds in the stores that it can reach.
-struct Findings : Holdings {
+struct StoresFound : Holdings {
   Incarnation incarnation;     ///< The new one.
   std::optional<Roster> last;  ///< The newest roster.
 
@@ -30,13 +30,13 @@ bool is_quorum(const std::vector<std::string>& group, const std::set<std::string
 
 /// Looks, then takes every store over. Another problem's store, or a start without a majority, a
 /// vote, the archive's claim or the operator's word, is refused before anything is touched.
-Task<Findings> claim_stores(Cluster& cluster);
+Task<StoresFound> claim_stores(Cluster& cluster);
 
 /// Throws `Exit::fenced` if a later start has taken a store meanwhile.
 Task<> check_not_replaced(const Cluster& cluster, Incarnation incarnation);
 
 /// Records the incarnation's machines durably. Returns the number of earlier starts.
-Task<std::int64_t> record_roster(Cluster& cluster, const Findings& found);
+Task<std::int64_t> record_roster(Cluster& cluster, const StoresFound& found);
 
 /// Throws `Exit::bad_input` unless `fingerprint` is the run's.
 void require_same_problem(const Cluster& cluster, const std::string& fingerprint);

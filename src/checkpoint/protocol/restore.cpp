@@ -16,7 +16,7 @@ constexpr double kLeastWait_s = 5;
 
 class Restorer {
  public:
-  Restorer(Cluster& cluster, Findings found, double began_s)
+  Restorer(Cluster& cluster, StoresFound found, double began_s)
       : cluster_(cluster), found_(std::move(found)), began_s_(began_s) {
     for (int m = 0; m < std::ssize(found_.machines); ++m) {
       const auto& inventory = found_.machines[m];
@@ -333,7 +333,7 @@ class Restorer {
   }
 
   Cluster& cluster_;
-  Findings found_;
+  StoresFound found_;
   std::map<SetId, std::vector<Source>> manifests_;
   std::map<PieceId, std::vector<int>> copies_;
   Retention retention_;  ///< What was chosen or passed over stays until the next save.
@@ -353,7 +353,7 @@ void retain(Retention& retention, const Manifest& manifest) {
 
 Task<Beginning> begin_incarnation(Cluster& cluster) {
   const double began_s = cluster.world().now_s();
-  Findings found = co_await claim_stores(cluster);
+  StoresFound found = co_await claim_stores(cluster);
   Restorer restorer(cluster, std::move(found), began_s);
   co_return co_await restorer.run();
 }

@@ -22,7 +22,6 @@ add_library(sbx_wave STATIC
   physics/solver.cpp physics/update.cpp)
 # Results must not depend on where the compiler chooses to fuse a multiplication and an addition.
 target_compile_options(sbx_wave PRIVATE -ffp-contract=off)
-target_compile_definitions(sbx_wave PRIVATE HWY_DISABLED_TARGETS=HWY_SSSE3)
 target_link_libraries(sbx_wave
   PUBLIC sbx_wave_files sbx_layout MPI::MPI_CXX nlohmann_json::nlohmann_json PkgConfig::hwy
   PRIVATE tomlplusplus::tomlplusplus HDF5::HDF5 ${HDF5_HL_LIBRARIES} PkgConfig::netcdf

@@ -86,7 +86,8 @@ std::optional<TraceNoise> Listener::study(const ErrorProbe& probe) {
   if (heard_.empty()) return {};
   TraceNoise noise{.level = by_receiver(levels(probe)),
                    .age_steps = 0.75 * static_cast<double>(heard_.size()),
-                   .radians_a_step = radians_a_step()};
+                   .radians_a_step = radians_a_step(),
+                   .last_step = static_cast<double>(probe.last_step)};
   const auto read = arrays_read(probe);
   if (!read) return {};
   noise.growth = growth(*read);

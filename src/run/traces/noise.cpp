@@ -36,7 +36,7 @@ double drift_gain(const Drift& drift, double steps) {
 /// Calls `visit` on each number that is stored, in their order.
 void for_each_number(auto& noise, const auto& visit) {
   for (auto* number : {&noise.age_steps, &noise.growth, &noise.radians_a_step, &noise.mean.steps,
-                       &noise.shortest_wave.steps}) {
+                       &noise.shortest_wave.steps, &noise.last_step}) {
     visit(*number);
   }
   for (auto* list : {&noise.level, &noise.mean.squared_rate, &noise.shortest_wave.squared_rate}) {

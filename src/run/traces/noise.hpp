@@ -27,6 +27,7 @@ struct TraceNoise {
   double radians_a_step = 0;  ///< How fast the samples of that noise change.
   Drift mean{};               ///< Exchanges keep their sums, so only round-off kicks this.
   Drift shortest_wave{};      ///< It has no energy at the limit of stability.
+  double last_step = 0;       ///< Of the start that measured all this.
 
   [[nodiscard]] std::vector<std::byte> write() const;
   /// Throws `Exit::halted` if the bytes are malformed.

@@ -101,7 +101,8 @@ void Recorder::begin(std::int64_t steps_done) {
   if (!measured.empty()) noise_ = TraceNoise::read(measured);
   if (noise_ && std::ssize(noise_->level) != receivers_) noise_.reset();
   // A start of a few steps has not seen all that the solver does.
-  if (!noise_ || (steps_done > 0 && steps_done <= kRoundestStep))
+  if (!noise_ ||
+      (steps_done > 0 && steps_done <= kRoundestStep && noise_->last_step <= kRoundestStep))
     listener_.emplace(*comm_, traces_, receivers_);
   set_ceiling(0);
 }

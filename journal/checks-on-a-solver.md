@@ -52,10 +52,15 @@ because no step is ever allowed more than its even share.
 | Draws scattered by 52% | Priced alone, the out leg took the exact route back, and cost 2.6 times more | A route is lossy if either leg is; the sum of the uses counts as a draw only if it agrees |
 | A subnormal field ended 0.21 off with nothing charged | The lossy route rounds otherwise, even when its blocks go exactly | Round-off has an absolute floor, and counts from the first lossy step |
 | The balance failed at step 3 of a right run | We blamed the few modes of a young source, and widened the bound. It was a second pass, which had inherited the first's imbalance | The watch starts afresh |
+| Weights of 1 for stress and velocity alike ended 56 times over after a restart | The test's error in the velocity was the whole field, which hid the unit | It is lowered until it is as faint as a real one |
+| A thermostat passed for linear, and ended 3.5 times over | Sizes evenly spread over 2^34 stepped over those at which it shows | Two of the four sizes follow the run's own |
+| A ripple just after a restart went unseen | The watch was waiting for the sources to end again, and later tested only the last step | `solve` watches at once, and tests every seventh step since the energy was level |
+| A background of 100 halted the older loop | Step 2 was lossy before round-off had been measured | It is measured first, also on a resume |
 | A store changed a run's bits | Only runs with a store tested a checkpoint | All do |
 | A clock in the solver fired the source early | Its test steps ran the clock on | A state of rest is repeated after each stage, and `solve` repeats the first real sound |
 
-The last is still open in the older loop, if the source is exactly zero through all test steps.
+A nonlinear solver gets no state of rest, so `solve` repeats its real step now and then. The older loop first steps a
+state at rest until its source fires. A clock is still open there if the run starts from a state and its source is late.
 
 ## Cost
 

@@ -58,7 +58,6 @@ class Ledger {
   /// make at most `share` of the error energy that they made.
   void start_over(double share);
 
-  [[nodiscard]] std::int64_t steps_booked() const { return steps_booked_; }
   [[nodiscard]] const Terms& terms() const { return terms_; }
   [[nodiscard]] double precision() const { return precision_; }
   /// `Terms::round_off`, or what was measured if that is more.
@@ -75,6 +74,7 @@ class Ledger {
   /// The highest energy that has lasted, or the present one. A firing source holds much energy for
   /// a moment, and a user who samples the energy would not see that peak.
   [[nodiscard]] double peak_energy() const { return std::max(lasting_peak_, energy_); }
+  [[nodiscard]] bool energy_has_lasted() const { return lasting_peak_ > energy_ / 2; }
   [[nodiscard]] double spent() const { return on_steps_ + on_restarts_; }
   /// In the energy norm, against the peak energy.
   [[nodiscard]] double error_estimate() const {

@@ -20,9 +20,6 @@ namespace {
 /// Measuring it takes a pass over the state.
 constexpr std::int64_t kMostStepsBetweenRoundOffs = 64;
 
-/// A field that is still building up may round far more, for its energy, than it will later.
-constexpr std::int64_t kStepsToJudgeRoundOff = 512;
-
 }  // namespace
 
 Run::Impl::Impl(MPI_Comm comm, const Options& options)
@@ -203,6 +200,7 @@ bool Run::Impl::audit(double bearable) {
   checkpointer_.forget_results();
   warn(fmt::format("the run starts over at a tolerance of {:.2g}, since {}",
                    ledger().terms().tolerance, cause));
+  second_pass_cause_ = std::move(cause);
   next_round_off_step_ = 0;
   checks_.start_over();
   for (const auto& observer : observers_) observer->begin(0);
@@ -235,9 +233,14 @@ void Run::Impl::end_step(const std::optional<Energy>& share) {
 void Run::Impl::close_step(const std::optional<Energy>& share) {
   const bool asked = bounds_want_energy(steps_done() + 1);
   pulse::step(++step_);
-  auto spending = take_spending(asked || (allotment_.uses() == 0 && checkpoint_due(step_)));
+  auto spending = take_spending();
   exchanger_.adapt();
   checks_.after_step(steps_done(), share);
+  if ((asked || (allotment_.uses() == 0 && checkpoint_due(step_))) &&
+      steps_done() >= next_round_off_step_) {
+    spending.round_off = measure_round_off();
+    next_round_off_step_ = steps_done() + std::min(steps_done() / 8, kMostStepsBetweenRoundOffs);
+  }
   spending.charge += (checks_.undercharge() - 1) * step_allowance_ / comm_.size();
   const auto reading = accounts_.end_step(steps_done(), spending, share, asked);
   if (reading) checks_.note_energy(steps_done(), *reading, ledger().spent());
@@ -252,23 +255,21 @@ void Run::Impl::close_step(const std::optional<Energy>& share) {
   set_bounds();
 }
 
-run::Spending Run::Impl::take_spending(bool with_round_off) {
+run::Spending Run::Impl::take_spending() {
   const auto traffic = exchanger_.take_traffic();
   run::Spending spending{allotment_.take_charge(), traffic.bytes_raw, traffic.bytes_sent};
   // A lossy step may take another route than an exact one, and so round differently from then on.
   const bool noisy = step_allowance_ > 0 && allotment_.uses() > 0 && exchanger_.compresses();
   if (noisy || (loses_without_noise_ && !exact_for_good() && ledger().round_off_fits_tolerance())) {
-    spending.charge += std::numeric_limits<double>::denorm_min();
-  }
-  const auto& findings = checks_.findings();
-  if (with_round_off && findings && findings->why_exact.empty() &&
-      steps_done() >= next_round_off_step_) {
-    spending.round_off = findings->report_unit * state_.highest_squares(findings->round_off);
-    if (findings->report_unit > 0) {
-      next_round_off_step_ = steps_done() + std::min(steps_done() / 8, kMostStepsBetweenRoundOffs);
-    }
+    spending.charge += std::numeric_limits<double>::min();
   }
   return spending;
+}
+
+double Run::Impl::measure_round_off() {
+  const auto& findings = checks_.findings();
+  if (!findings || !findings->why_exact.empty()) return 0;
+  return findings->report_unit * state_.highest_squares(findings->round_off);
 }
 
 void Run::Impl::heed_checks() {
@@ -320,7 +321,9 @@ std::string Run::Impl::why_exact() const {
   const auto& findings = checks_.findings();
   if (terms_.tolerance == 0) return "that was asked for";
   if (findings && !findings->why_exact.empty()) return findings->why_exact;
-  if (ledger.terms().tolerance == 0) return "this pass replaces one that lost too much";
+  if (latest_books().steps_given_up > 0 && !ledger.round_off_fits_tolerance()) {
+    return "this pass replaces one in which " + second_pass_cause_;
+  }
   if (!checks_.examined() || !findings) {
     return "sbx has no solver to check. Give it your step and energy, with Run::solve or "
            "Run::calibrate, and it can be lossy within the tolerance";
@@ -341,7 +344,8 @@ bool Run::Impl::exact_for_good() const {
 void Run::Impl::say_what_is_exact() {
   if (terms_.tolerance == 0 || ledger().terms().tolerance == 0) return;
   if (exchanger_.plans() == 0 && !stores_) return;
-  if (!exact_for_good() && steps_done() < std::min(last_step_, kStepsToJudgeRoundOff)) return;
+  // A field that is still building up may round far more, for its energy, than it will later.
+  if (!exact_for_good() && !ledger().energy_has_lasted() && steps_done() < last_step_) return;
   auto why = why_exact();
   // A cause is said once, though its figures may move.
   constexpr std::size_t kOpening = 12;

@@ -93,7 +93,9 @@ class Run::Impl {
   void examine(const Solver& solver, std::int64_t last_step, bool last_step_is_known);
   void take_step(const Solver& solver);
   void close_step(const std::optional<Energy>& share);
-  run::Spending take_spending(bool with_round_off);
+  run::Spending take_spending();
+  /// This rank's share of the error energy that a step's rounding adds to the present state.
+  double measure_round_off();
   void heed_checks();
   [[noreturn]] void throw_promise_lost(const std::string& cause) const;
   void say_what_is_exact();
@@ -121,6 +123,7 @@ class Run::Impl {
   std::optional<run::Books> final_books_;
   std::fenv_t clients_arithmetic_{};
   std::string said_;
+  std::string second_pass_cause_ = "the traces or round-off left no room for the noise";
   double ceiling_ = HUGE_VAL;
   double step_allowance_ = 0;
   std::int64_t step_ = 0;

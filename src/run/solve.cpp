@@ -119,6 +119,8 @@ void Run::Impl::examine(const Solver& solver, std::int64_t last_step, bool last_
                      .arithmetic = clients_arithmetic_,
                      .listener = listens ? recorder_ : nullptr});
   }
+  // A resumed run knows its energy already, and must not lose a bit before it knows this.
+  ledger().note_round_off(comm_.all_reduce(measure_round_off(), MPI_SUM));
   heed_checks();
   say_what_is_exact();
   set_bounds();

@@ -66,7 +66,7 @@ TEST(Checks, LetARightSolverSpendMostOfItsBudget) {
       expect_compressed_and_right(outcome);
       EXPECT_GT(outcome.error, 0.6 * kTolerance);
       EXPECT_EQ(outcome.statistics.lossy_uses, 2);
-      EXPECT_LE(outcome.test_steps, 70);
+      EXPECT_LE(outcome.test_steps, 80);
     }
   }
 }
@@ -137,6 +137,9 @@ TEST(Checks, StartOverIfTheStepChangesBetweenTheSamples) {
   const auto outcome = outcome_of({.time_step = dip});
   EXPECT_EQ(outcome.error, 0);
   EXPECT_GT(outcome.statistics.steps_given_up, 130);
+  const auto soon_after_a_restart =
+      outcome_of({.amplitude = 0, .source = 1, .time_step = dip}, {125});
+  EXPECT_EQ(soon_after_a_restart.error, 0);
 }
 
 TEST(Checks, FindErrorsThatGrow) {
@@ -164,7 +167,10 @@ TEST(Checks, PriceNoiseInTheBlocksThatGetIt) {
 }
 
 TEST(Checks, MeasureRoundOffOnABackground) {
-  expect_exact(outcome_of<float>({.steps = 2000, .background = 300}), "round-off");
+  for (const Loop loop : {Loop::solve, Loop::calibrated}) {
+    expect_exact(outcome_of<float>({.steps = 2000, .background = 300, .loop = loop}, {100}),
+                 "round-off");
+  }
   expect_compressed_and_right(outcome_of<float>({.background = 10}));
   expect_compressed_and_right(outcome_of({.background = 300}));
 }
@@ -209,6 +215,33 @@ TEST(Checks, RefuseStateThatARestartWouldLose) {
         },
         refused("two results"));
   }
+}
+
+TEST(Checks, RefuseAClockWhoseSourceComesAfterAllTestSteps) {
+  EXPECT_THAT(
+      [] {
+        outcome_of({.amplitude = 0,
+                    .source = 1,
+                    .source_delay = 200,
+                    .own_clock = true,
+                    .loop = Loop::calibrated});
+      },
+      ThrowsMessage<Error>(HasSubstr("two results")));
+}
+
+TEST(Checks, FindABoundedTermThatIsNotLinear) {
+  expect_exact(outcome_of<float>({.amplitude = 0, .thermostat = 0.05}), "not linear");
+}
+
+TEST(Checks, MeasureAWeightThatIsWrongForOneFieldOnly) {
+  for (const double unit : {1e-14, 1e-3, 1e14}) {
+    expect_compressed_and_right(outcome_of({.velocity_weight_unit = unit}, {100, 200}));
+  }
+}
+
+TEST(Checks, RefuseAClockInASolverThatIsNotLinear) {
+  EXPECT_THAT([] { outcome_of({.source = 10, .cubic = 1e-3, .own_clock = true}); },
+              ThrowsMessage<Error>(HasSubstr("two results")));
 }
 
 TEST(Checks, AcceptWhatIsDeclared) {

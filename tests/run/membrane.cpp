@@ -76,7 +76,7 @@ Membrane<T>::Membrane(const Options& options, const Traits& traits)
     const bool stays = j >= columns_.origin[1] && j < columns_.origin[1] + columns_.extent[1];
     c2_[i] = static_cast<T>(
         0.2 * (stays ? std::min(1 / traits.contrast, 1.0) : std::min(traits.contrast, 1.0)));
-    weights_[i] = static_cast<T>(traits.weight_unit / 2 / c2_[i]);
+    weights_[i] = static_cast<T>(traits.weight_unit * traits.velocity_weight_unit / 2 / c2_[i]);
   }
   protect();
 }
@@ -155,6 +155,7 @@ void Membrane<T>::step(std::int64_t n) {
     if (traits_.memory != Memory::none) memory_[i] = (memory_[i] + laplacian_[i] / 64) / 2;
     const T pull = cubic == 0 ? 0 : cubic * u_[i] * u_[i] * u_[i];
     v_[i] = keep * v_[i] + h * c2_[i] * (laplacian_[i] - memory_[i] - pull) + idle_force_[i];
+    if (u_[i] < 10 * traits_.thermostat) v_[i] += static_cast<T>(traits_.thermostat);
     (traits_.buffers == Buffers::in_place ? u_ : spare_)[i] = u_[i] + h * v_[i];
     if (traits_.tracks_peak) peak_[i] = std::max(peak_[i], std::abs(v_[i]));
   }

@@ -33,7 +33,8 @@ struct Traits {
   double contrast = 1;
 
   double cubic = 0;
-  double gain = 0;                                  ///< Of the shortest wave along z, in each step.
+  double thermostat = 0;  ///< A push on each node whose `u` is under ten times that.
+  double gain = 0;        ///< Of the shortest wave along z, in each step.
   std::function<double(std::int64_t)> time_step{};  ///< Default: 1.
   std::int64_t filter_every = 0;  ///< It comes first in the step, through the same plans.
   Memory memory = Memory::none;   ///< Of a relaxing medium.
@@ -48,6 +49,7 @@ struct Traits {
   Reports reports = Reports::shares;
   double report_unit = 1;
   double weight_unit = 1;
+  double velocity_weight_unit = 1;
   std::optional<double> own_bound{};  ///< For `u`, under `Norm::l2`.
 
   /// The same physics, with none of the ways to get sbx wrong.

@@ -50,6 +50,7 @@ void draw_physics(Dice& dice, Client& client) {
       static_cast<std::size_t>(3 * dice.uniform()));
   if (dice.chance(0.2)) traits.report_unit = dice.scale(1e-4, 1e4);
   if (dice.chance(0.3)) traits.weight_unit = dice.scale(1e-4, 1e4);
+  if (dice.chance(0.2)) traits.velocity_weight_unit = dice.scale(1e-12, 1e12);
   if (dice.chance(0.15)) traits.reports = Reports::totals;
   if (dice.chance(0.1)) traits.own_bound = 0.01;
   if (dice.chance(0.1)) traits.idle_force_weight = dice.chance(0.5) ? 0 : dice.scale(1e-3, 1e3);
@@ -86,7 +87,8 @@ void draw_trouble(Dice& dice, Client& client) {
   // Once the callbacks are gone, nothing can tell a clock that is ahead from a source that is
   // early.
   const bool clock_shows =
-      traits.loop == Loop::solve || (traits.loop != Loop::unchecked && traits.source_delay < 50);
+      traits.loop == Loop::solve ||
+      (traits.loop != Loop::unchecked && traits.source_delay < 50 && traits.cubic == 0);
   if (clock_shows && strikes(client.right)) traits.own_clock = true;
   if (traits.loop != Loop::solve && strikes(client.right)) traits.reports = Reports::only_rank_0;
 }

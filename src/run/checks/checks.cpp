@@ -84,13 +84,14 @@ void Checks::examine(const Request& request) {
   silent_ = identity.amplitude > 0 && (stores_ || lasting_) && subject_.state->at_rest();
   news_.findings_changed = true;
   trusts_sources_ = !lasting_ && request.last_step_is_known && findings && findings->driven;
-  begin_watch();
+  // A surprise is cheap to explain, so a resumed run does not wait for its sources to end again.
+  begin_watch(lasting_ && request.steps_done > 0);
 }
 
-void Checks::begin_watch() {
+void Checks::begin_watch(bool at_once) {
   const auto& findings = dossier_.findings;
   if (!findings) return;
-  watch_.emplace(budget::EnergyWatch::Expectation{findings->conserves, findings->driven,
+  watch_.emplace(budget::EnergyWatch::Expectation{findings->conserves, findings->driven && !at_once,
                                                   findings->spread, subject_.precision});
   watch_from_ = 0;
 }
@@ -107,8 +108,16 @@ void Checks::examine_anew(Trial& trial, const Request& request) {
   Identity& identity = dossier_.identity;
   Findings findings{.last_step = request.last_step};
   StepChecks steps(trial, identity, findings);
+  if (!lasting_ && subject_.state->at_rest() && request.steps_done == 0) {
+    steps.await_first_source(
+        std::min<std::int64_t>(subject_.run_steps, request.last_step_is_known ? 4096 : 512));
+  }
   const bool affine = steps.identify(request.steps_done == 0);
-  if (findings.why_exact.empty() && !trial.changed_bytes().empty()) {
+  if (!trial.changed_bytes().empty()) {
+    // Its answers depend on bytes that a restart will have changed.
+    identity.amplitude = 0;
+    identity.answer.reset();
+    identity.sources.clear();
     findings.why_exact = fmt::format(
         "the step changes {}, whose errors sbx cannot follow. Take the "
         "time from the step's argument",
@@ -183,7 +192,7 @@ bool Checks::allows_loss(std::int64_t steps_done) const {
 
 void Checks::start_over() {
   if (initial_ && surely_initial_) initial_->put_back();
-  begin_watch();
+  begin_watch(false);
 }
 
 }  // namespace sbx::run

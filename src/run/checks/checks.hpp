@@ -82,7 +82,8 @@ class Checks {
   void examine_anew(Trial& trial, const Request& request);
   [[nodiscard]] std::uint64_t layout_of(const Findings& findings) const;
   void listen_for_first_sound(std::int64_t steps_done, bool marked);
-  void begin_watch();
+  void begin_watch(bool at_once);
+  void replay_now_and_then(std::int64_t steps_done);
   void look_again(std::int64_t steps_done);
   void note_pattern(std::int64_t steps_done);
   void explain(budget::EnergyWatch::Surprise surprise, std::int64_t from, std::int64_t to);

@@ -199,17 +199,23 @@ void NoiseChecks::scale_costs(double factor) {
 /// What a real save and restore do to the probe, scaled up to the probe's energy.
 std::optional<Shelf> NoiseChecks::checkpoint_error() {
   auto& checkpointer = *trial_->subject().checkpointer;
-  trial_->load_rest();
-  trial_->add_probe(identity_->sizes, 1);
+  checkpointer.set_unit(1);
+  double allowed = DBL_MAX;
   double stated = 0;
-  {
+  double energy = 0;
+  // Where weights are far too low, a field's error is the whole field, and says nothing of their
+  // unit. So the error is lowered until it is as faint as a real checkpoint's.
+  for (std::size_t attempt = 0; attempt == 0 || energy > 1e-5 * probe_energy(); ++attempt) {
+    if (attempt == kMostDraws) return {};
+    trial_->load_rest();
+    trial_->add_probe(identity_->sizes, 1);
     const Shelf probe = trial_->shelve();
-    checkpointer.set_unit(1);
-    stated = checkpointer.round_trip(*trial_->subject().comm, DBL_MAX);
+    stated = checkpointer.round_trip(*trial_->subject().comm, allowed);
     probe.add_to_state(-1);
+    energy = stated > 0 ? trial_->rough_energy() : 0;
+    if (!(energy > 0) || !std::isfinite(energy)) return {};
+    allowed = stated * (1e-7 * probe_energy() / energy);
   }
-  const double energy = stated > 0 ? trial_->rough_energy() : 0;
-  if (!(energy > 0) || !std::isfinite(energy)) return {};
   // The codec states a bound, which a real state may come nearer to than the probe does.
   const double unit = energy / stated;
   findings_->item_unit = unit > 0.5 && unit < 1 + budget::kSlackShare ? 1 : 2 * unit;

@@ -61,6 +61,20 @@ bool StepChecks::identify(bool fresh) {
   return true;
 }
 
+// Test steps would run a clock of the solver's own past its source, which may be late. So they wait
+// for the source first, in the run's own order, and then take its step again.
+void StepChecks::await_first_source(std::int64_t most_steps) {
+  for (std::int64_t call = 0; call < most_steps; ++call) {
+    const auto n = std::min(call, trial_->subject().last_step - 1);
+    trial_->load_rest();
+    trial_->step(n);
+    if (state_->at_rest()) continue;
+    const Sketch first = state_->sketch();
+    if (!alike(first, source(n), kReplayShare)) refuse_hidden_state();
+    return;
+  }
+}
+
 // A model that is protected along with the state is never rounded, and is not zero.
 void StepChecks::find_constants() {
   auto sizes = state_->largest();
@@ -184,8 +198,10 @@ void StepChecks::choose_amplitudes() {
   double loudest = 0;
   for (const auto& [step, sketch] : sources_) {
     loudest = std::max(loudest, amplitude_of_source(sketch));
+    own_amplitude_ = std::max(own_amplitude_, amplitude_of_source(sketch, true));
   }
   const double real = amplitude_of(real_largest_);
+  own_amplitude_ = std::max(own_amplitude_, real / 32);
   findings_->driven = loudest > 0 || real == 0;
 
   // Sources may be far louder between the samples, and add up for the whole run.
@@ -249,12 +265,17 @@ void StepChecks::check_affine_and_steady() {
 // The sizes rise, so that a solver that is not linear is spared the largest.
 bool StepChecks::passes_ladder(std::span<const std::int64_t, 3> steps) {
   const double most = findings_->amplitude;
-  const auto between = [&](double share) {
-    return power_of_two_above(std::pow(least_amplitude_, 1 - share) * std::pow(most, share));
+  // A term that is bounded, such as a thermostat's, shows only at sizes near the run's own.
+  const auto between = [&](double share, double over_own) {
+    const double even = std::pow(least_amplitude_, 1 - share) * std::pow(most, share);
+    const bool known = own_amplitude_ > 0 && findings_->driven;
+    return power_of_two_above(known ? std::clamp(over_own * own_amplitude_, least_amplitude_,
+                                                 std::max(most, least_amplitude_))
+                                    : even);
   };
-  const Sketch first = response(steps[0], -between(0.5));
+  const Sketch first = response(steps[0], -between(0.5, 0x1p7));
   if (!identity_->answer || !is_round_off(first - *identity_->answer)) return false;
-  const Sketch second = response(steps[1], between(0.75), {2});
+  const Sketch second = response(steps[1], between(0.75, 0x1p14), {2});
   const Sketch residual = first + second - response(steps[2], most, {1, 2});
   measure_round_off(residual);
   return is_round_off(residual);

@@ -22,6 +22,8 @@ class StepChecks {
   StepChecks(Trial& trial, Identity& identity, Findings& findings)
       : trial_(&trial), state_(&trial.state()), identity_(&identity), findings_(&findings) {}
 
+  /// For a run from rest whose solver cannot be called later. It comes before any other step.
+  void await_first_source(std::int64_t most_steps);
   /// Finds the constants and the scale of each array, and fills in the identity. The real state is
   /// the initial one if `fresh`. Returns whether the step may still be affine.
   bool identify(bool fresh);
@@ -71,6 +73,7 @@ class StepChecks {
   std::map<std::int64_t, Sketch> sources_;
   std::vector<std::int64_t> odd_steps_;
   double least_amplitude_ = 0;
+  double own_amplitude_ = 0;  ///< Of a step's sources, or a little under the real state's.
 };
 
 }  // namespace sbx::run

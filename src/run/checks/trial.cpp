@@ -20,6 +20,11 @@ Trial::Trial(const Subject& subject) : subject_(subject), real_(shelve()) {
       saved_bytes_.push_back({&item, std::move(bytes)});
     }
   }
+  // Large ones, such as a log, take too long to compare after every step.
+  std::int64_t size = 0;
+  for (const auto& saved : saved_bytes_) size += std::ssize(saved.bytes);
+  size = subject.comm->all_reduce(size, MPI_MAX);
+  few_bytes_ = size > 0 && size <= 65'536;
   if (auto* kept = subject_.checkpointer->kept()) kept->set_testing(true);
 }
 
@@ -63,7 +68,7 @@ void Trial::step(std::int64_t steps_done) {
   exchanger().begin_step();
   call_solver([&] { subject_.solver->step(steps_done); });
   exchanger().end_step();
-  if (++steps_taken_ == 1 || !changed_bytes_.empty()) put_bytes_back();
+  if (++steps_taken_ == 1 || few_bytes_ || !changed_bytes_.empty()) put_bytes_back();
 }
 
 double Trial::energy(double amplitude) {

@@ -93,6 +93,7 @@ class Trial {
   Subject subject_;
   Shelf real_;
   std::vector<SavedBytes> saved_bytes_;
+  bool few_bytes_ = false;
   std::string changed_bytes_;
   std::int64_t steps_taken_ = 0;
 };

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "run/checks/checks.hpp"
 #include "run/checks/identity.hpp"
@@ -33,10 +34,24 @@ void Checks::after_step(std::int64_t steps_done, const std::optional<Energy>& sh
   }
   // In a client's loop, the exchanges of its energy look like a part of the step.
   if (allows_loss(steps_done - 1) && (lasting_ || !share)) note_pattern(steps_done);
+  if (lasting_ && dossier_.identity.amplitude == 0) replay_now_and_then(steps_done);
   if (silent_) listen_for_first_sound(steps_done, gauged);
   if (lasting_ && allows_loss(steps_done) && steps_done % kStepsBetweenLooks == 0) {
     look_again(steps_done);
   }
+}
+
+// A solver that never gets a state of rest shows a clock of its own only while a source is loud.
+void Checks::replay_now_and_then(std::int64_t steps_done) {
+  const auto steps = static_cast<std::uint64_t>(steps_done);
+  if (steps < 8 || steps >> std::countr_zero(steps) > 3) return;
+  with_trial([&](Trial& trial) {
+    trial.step(steps_done - 1);
+    const Sketch first = trial.state().sketch();
+    trial.load_real_state();
+    trial.step(steps_done - 1);
+    if (!alike(first, trial.state().sketch(), kReplayShare)) refuse_hidden_state();
+  });
 }
 
 // A finer band takes as long to measure as a dozen steps. Those left can spare a two-hundredth.
@@ -127,11 +142,16 @@ void Checks::explain(budget::EnergyWatch::Surprise surprise, std::int64_t from, 
   if (!findings) return;
   bool fired = false;
   with_trial([&](Trial& trial) {
-    if (!StepChecks(trial, dossier_.identity, *findings).check_like_typical(to - 1)) return;
     for (auto n = from; n < to && !fired; ++n) {
       trial.source(n);
       fired = !trial.state().at_rest();
     }
+    // With no source to blame, the step may have changed and changed back.
+    constexpr std::int64_t kStride = 7;
+    StepChecks steps(trial, dossier_.identity, *findings);
+    auto n = to - 1;
+    while (steps.check_like_typical(n) && !fired && n - kStride >= std::max(from, kStartUpSteps))
+      n -= kStride;
   });
   news_.findings_changed |= !findings->why_exact.empty();
   if (fired) {

@@ -56,6 +56,7 @@ because no step is ever allowed more than its even share.
 | A thermostat passed for linear, and ended 3.5 times over | Sizes evenly spread over 2^34 stepped over those at which it shows | Two of the four sizes follow the run's own |
 | A ripple just after a restart went unseen | The watch was waiting for the sources to end again, and later tested only the last step | `solve` watches at once, and tests every seventh step since the energy was level |
 | A background of 100 halted the older loop | Step 2 was lossy before round-off had been measured | It is measured first, also on a resume |
+| RK2's shortest waves grew by 4e-4 a step, and a run ended 43 times over | On a small grid the followed error's own travel noise hid that | That noise is set from the run's length and the spread |
 | A store changed a run's bits | Only runs with a store tested a checkpoint | All do |
 | A clock in the solver fired the source early | Its test steps ran the clock on | A state of rest is repeated after each stage, and `solve` repeats the first real sound |
 

@@ -149,6 +149,12 @@ TEST(Checks, FindErrorsThatGrow) {
   }
 }
 
+TEST(Checks, FindGrowthThatTakesTheWholeRunToShow) {
+  Membrane<float> run(lossy(20'000), {.gain = 5e-4, .loop = Loop::calibrated});
+  run.run_to(70);
+  EXPECT_THAT(run.run.statistics().why_exact, HasSubstr("errors gain energy"));
+}
+
 TEST(Checks, KeepCompressingPastALateSourceAndAFilter) {
   expect_compressed_and_right(outcome_of({.source = 30, .source_delay = 200}));
   expect_compressed_and_right(
@@ -192,6 +198,11 @@ TEST(Checks, ConvertTheUnitsOfEnergy) {
   }
   EXPECT_THAT([] { outcome_of({.loop = Loop::calibrated, .reports = Reports::only_rank_0}); },
               ThrowsMessage<Error>(HasSubstr("only 1 of 3 ranks")));
+}
+
+TEST(Checks, FindAnEnergyThatLeavesRanksOut) {
+  expect_compressed_and_right(outcome_of({.reports = Reports::only_rank_0}));
+  expect_exact(outcome_of({.reports = Reports::share_of_rank_0}), "leaves out");
 }
 
 TEST(Checks, RefuseStateThatARestartWouldLose) {

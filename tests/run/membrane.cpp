@@ -192,6 +192,10 @@ void Membrane<T>::run_to(std::int64_t last) {
                 .before_steps = [this](std::int64_t done) { steps_begun_at = done; },
                 .last_step = last};
   if (traits_.reports == Reports::totals) solver.energy = [this] { return total(energy()); };
+  if (traits_.reports == Reports::only_rank_0)
+    solver.energy = [this] { return total(energy()) * (world_rank() == 0 ? 1 : 0); };
+  if (traits_.reports == Reports::share_of_rank_0)
+    solver.energy = [this] { return energy() * (world_rank() == 0 ? 1 : 0); };
   if (traits_.report_unit != 1)
     solver.report = [this] { return Energy{traits_.report_unit * energy()}; };
   run.solve(solver);

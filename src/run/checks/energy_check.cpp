@@ -39,6 +39,15 @@ Energies around_a_step(Trial& trial, const Identity& identity, Findings& finding
   return energies;
 }
 
+// A rank may rightly give 0, if another gives its part.
+bool leaves_ranks_out(Trial& trial, const Identity& identity) {
+  const bool mute = trial.last_share() == 0 && trial.state().bytes() > 0;
+  if (trial.subject().comm->all_reduce(mute ? 1 : 0, MPI_MAX) == 0) return false;
+  trial.load_rest();
+  if (mute) trial.add_probe(identity.sizes, 1);
+  return trial.energy() == 0;
+}
+
 }  // namespace
 
 bool check_energy(Trial& trial, const Identity& identity, Findings& findings) {
@@ -60,6 +69,10 @@ bool check_energy(Trial& trial, const Identity& identity, Findings& findings) {
         "the energy is no quadratic form: a state {} times as large has {:.3g} times as much. Give "
         "the sum of squares, with no root and no other power",
         kLouder, kLouder * kLouder * energies.before / expected);
+    return false;
+  }
+  if (leaves_ranks_out(trial, identity)) {
+    findings.why_exact = "the energy leaves out what some ranks hold. Each must give its own share";
     return false;
   }
   if (!energies.report) return true;

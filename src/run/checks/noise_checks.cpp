@@ -18,10 +18,12 @@ namespace {
 constexpr std::int64_t kEarlyAge = 4;
 constexpr std::int64_t kStepsToFollow = 32;
 constexpr std::int64_t kMostStepsToFollow = 256;
-/// A followed error travels compressed, and each step adds this share to its energy.
+/// A followed error travels compressed, and each step adds at most this share to its energy.
 constexpr double kTravelNoise = 1e-5;
 /// An error that may grow by more than this factor in energy is not worth a budget.
 constexpr double kMostGrowth = 16;
+/// A scheme's shortest waves grow this much faster than all do on average.
+constexpr double kFastestOverMean = 8;
 constexpr std::size_t kMostDraws = 12;
 
 double sum_of(std::span<const double> values) { return std::reduce(values.begin(), values.end()); }
@@ -32,9 +34,12 @@ double luck_for(double spread) { return 1 + 4 * spread + 8 * spread * spread; }
 
 /// An absorber empties its side of the box. A scheme that damps short waves does so everywhere, and
 /// takes the noise away sooner than the field.
-bool empties(const State::Faces& before, const State::Faces& after) {
+bool empties(const State::Faces& before, const State::Faces& after, const Index3& grid) {
+  // A small face is a few samples of the noise, which differ by chance.
+  const auto fewest_nodes = static_cast<double>(volume(grid) / std::ranges::max(grid));
+  const double left = std::clamp(1 - 6 / std::sqrt(fewest_nodes), 0.25, 0.7);
   return !std::ranges::equal(before, after,
-                             [](double early, double late) { return !(late < 0.7 * early); });
+                             [=](double early, double late) { return !(late < left * early); });
 }
 
 }  // namespace
@@ -62,7 +67,9 @@ void NoiseChecks::measure(bool stores, std::span<const std::int64_t> odd_steps,
     double factor = 1;
     for (const auto n : std::exchange(uncovered_steps_, {}))
       factor = std::max(factor, cover_step(n));
-    if (factor > 2) course = follow(checkpoint ? &*checkpoint : nullptr, listener);
+    // The listener studies the followed error, which the pricing has overwritten.
+    if (factor > 2 || listener != nullptr)
+      course = follow(checkpoint ? &*checkpoint : nullptr, listener);
   }
   if (!course.bounded && checkpoint) {
     checkpoint.reset();
@@ -231,12 +238,24 @@ auto NoiseChecks::follow(const Shelf* checkpoint_error, Observer* listener) -> C
   Allotment allotment(trial_->exchanger(), findings_->costs);
   kick();
   if (checkpoint_error != nullptr) checkpoint_error->add_to_state(1);
-  const double start = trial_->rough_energy(amplitude);
+  // Growth that matters over the whole run must stand out over half of the test, unless the step is
+  // known to conserve. Noise of energy e hides up to 6 s sqrt(e) of it.
+  const double least_spread = std::sqrt(2 / static_cast<double>(volume(trial_->state()[0].grid)));
+  const double deviations = 6 * std::max(findings_->spread, least_spread);
+  const double least_rise = findings_->conserves ? 1
+                                                 : kStepsToFollow / kFastestOverMean /
+                                                       static_cast<double>(subject.run_steps);
+  const double travel_noise =
+      std::min({kTravelNoise, std::pow(least_rise / deviations / 2, 2) / kStepsToFollow,
+                least_rise / kStepsToFollow});
+  const bool rough = findings_->energy_is_dear && 2 * deviations * kRoughShare < least_rise;
+  const auto energy = [&] {
+    return rough ? trial_->rough_energy(amplitude) : trial_->energy(amplitude);
+  };
+  const double start = energy();
   if (!(start > 0)) return {.bounded = start == 0};
 
-  allotment.allow(amplitude * std::sqrt(kTravelNoise * start), Allotment::Shaped::no);
-  const double rough = findings_->energy_is_dear ? kRoughShare : 0;
-  const double least_spread = std::sqrt(2 / static_cast<double>(volume(trial_->state()[0].grid)));
+  allotment.allow(amplitude * std::sqrt(travel_noise * start), Allotment::Shaped::no);
   const auto faces = [this] {
     return trial_->state().loudness_at_faces(findings_->shares, identity_->sizes);
   };
@@ -260,25 +279,22 @@ auto NoiseChecks::follow(const Shelf* checkpoint_error, Observer* listener) -> C
 
     added +=
         subject.comm->all_reduce(allotment.take_charge(), MPI_SUM) / amplitude / amplitude / start;
-    const double before =
-        std::exchange(course.last, trial_->rough_energy(amplitude) / start - added);
+    const double before = std::exchange(course.last, energy() / start - added);
     const double earlier_rise = std::exchange(rise, course.last - before);
     course.growth = course.last / before;
     course.highest = std::max(course.highest, course.last);
     course.bounded = course.last <= kMostGrowth;
-    const double chance =
-        6 * std::max(findings_->spread, least_spread) * (std::sqrt(added) + rough) + added / 4 +
-        16 * subject.precision * static_cast<double>(age);
+    const double chance = deviations * (std::sqrt(added) + (rough ? kRoughShare : 0)) + added / 4 +
+                          16 * subject.precision * static_cast<double>(age);
     if (age == kStepsToFollow && rise < -chance && course.last > 0 &&
-        empties(early_faces, faces())) {
+        empties(early_faces, faces(), trial_->state()[0].grid)) {
       course.wall_rate = -std::log(course.growth) / (kStepsToFollow / 2.0);
     }
     if (!course.bounded || (age >= kStepsToFollow && rise <= chance)) break;
     if (age < kMostStepsToFollow) continue;
 
-    // The fastest mode grows faster than the mean.
     const double halves =
-        4 * static_cast<double>(subject.budget_steps) / (kMostStepsToFollow / 2.0);
+        kFastestOverMean * static_cast<double>(subject.run_steps) / (kMostStepsToFollow / 2.0);
     course.highest *= rise < earlier_rise / 2 ? course.growth : std::pow(course.growth, halves);
     course.bounded = course.highest <= kMostGrowth;
     break;

@@ -75,6 +75,7 @@ double Trial::energy(double amplitude) {
   state().scale(1 / amplitude);
   const double share = call_solver(subject_.solver->energy);
   state().scale(amplitude);
+  last_share_ = share;
   return subject_.comm->all_reduce(share, MPI_SUM);
 }
 

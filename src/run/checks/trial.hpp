@@ -67,6 +67,8 @@ class Trial {
   /// The energy of the state divided by `amplitude`, a power of two, which keeps the solver's sums
   /// in the range of their type.
   double energy(double amplitude = 1);
+  /// This rank's part in the last of those energies. Not collective.
+  [[nodiscard]] double last_share() const { return last_share_; }
   /// The total of `Solver::report` after the last step. Any net input is given as 0.
   Energy report();
 
@@ -93,6 +95,7 @@ class Trial {
   Subject subject_;
   Shelf real_;
   std::vector<SavedBytes> saved_bytes_;
+  double last_share_ = 0;
   bool few_bytes_ = false;
   std::string changed_bytes_;
   std::int64_t steps_taken_ = 0;

@@ -75,9 +75,10 @@ def test_an_fft_in_pencils_crosses_the_network_four_times(tmp_path: Path) -> Non
 
 
 def test_edges_send_a_surface_and_are_transposes_when_raw(tmp_path: Path) -> None:
-    transposes, edges, twice = (plan(tmp_path, "--link", "1", *options) for options in (
-        [], ["--set", "laplacian=edges"],
-        ["--set", "laplacian=edges", "--set", "grid=[12800,12800,12288]"]))
+    transposes = plan(tmp_path, "--link", "1")
+    by_edges = ("--link", "1", "--set", "laplacian=edges")
+    edges = plan(tmp_path, *by_edges)
+    twice = plan(tmp_path, *by_edges, "--set", "grid=[12800,12800,12288]")
     assert edges["raw"] == transposes["raw"]
     assert twice["sbx"]["link_s"] == pytest.approx(4 * edges["sbx"]["link_s"])
 

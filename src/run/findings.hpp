@@ -22,6 +22,14 @@ struct SourceSample {
   static auto fields(auto& s) { return std::tie(s.step, s.sketch, s.only_heard); }
 };
 
+/// What the solver's other callbacks make of a probe.
+struct Readings {
+  double energy = 0;
+  /// Of the receivers' samples, as if they were one array. None if there are no receivers.
+  std::optional<Sketch> samples{};
+  static auto fields(auto& s) { return std::tie(s.energy, s.samples); }
+};
+
 /// Tells one problem from another, to round-off and on any number of ranks.
 struct Identity {
   /// None if the solver sets its initial state after `restore`, and so only on a fresh start.
@@ -37,11 +45,12 @@ struct Identity {
   double amplitude = 0;
   std::optional<Sketch> answer{};
   std::vector<SourceSample> sources{};
+  std::optional<Readings> readings{};
 
   [[nodiscard]] bool knows_solver() const { return !sizes.empty(); }
   static auto fields(auto& s) {
     return std::tie(s.initial, s.budget_steps, s.typical_step, s.sizes, s.amplitude, s.answer,
-                    s.sources);
+                    s.sources, s.readings);
   }
 };
 

@@ -147,6 +147,13 @@ std::int64_t Run::Impl::restore() {
   }
   checks_.after_restore(std::move(stored), steps_done());
   checks_.dossier().identity.budget_steps = options_.steps;
+  if (checks_.start_unknown() && options_.checkpoint.fingerprint.empty()) {
+    warn(
+        fmt::format("resuming at step {}, but sbx cannot compare the store's initial state with "
+                    "this run's. Set that before restore in every start, or name it in "
+                    "checkpoint.fingerprint",
+                    steps_done()));
+  }
 
   exchanger_.begin(restarts_, step_);
   if (ledger().overdrawn() && !solving_) {

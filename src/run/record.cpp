@@ -23,8 +23,10 @@ bool well_formed(const Dossier& dossier) {
   const auto arrays = identity.sizes.size();
   const auto fits = [&](const Sketch& one) { return one.well_formed() && one.arrays() == arrays; };
   const auto& findings = dossier.findings;
+  const auto& readings = identity.readings;
   return (!identity.initial || identity.initial->well_formed()) &&
          (!identity.answer || fits(*identity.answer)) &&
+         (!readings || !readings->samples || readings->samples->well_formed()) &&
          std::ranges::all_of(identity.sources, fits, &SourceSample::sketch) &&
          (!findings || (findings->shares.size() == arrays && findings->outputs.size() == arrays &&
                         findings->round_off.size() == arrays)) &&

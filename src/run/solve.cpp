@@ -78,7 +78,9 @@ Calibration Run::Impl::calibrate(const Experiment& experiment) {
   last_step_ = experiment.last_step.value_or(last_step_);
   const auto surely_taken =
       options_.steps > 0 ? std::min(experiment.steps, options_.steps) : experiment.steps;
-  examine({.step = experiment.step, .energy = experiment.energy},
+  examine({.step = experiment.step,
+           .energy = experiment.energy,
+           .traces = recorder_ != nullptr ? recorder_->traces() : Traces{}},
           experiment.last_step.value_or(std::max(surely_taken, steps_done())),
           experiment.last_step.has_value());
 

@@ -26,7 +26,7 @@ std::vector<std::byte> documented(std::uint8_t version) {
     // No initial state, a budget of 1,000 steps, no solver, no findings, and the restart's cost.
     for (const int count : {0, 1000, 0, 0}) out.put_varint(count);
     out.put(0.0);
-    for (const int count : {0, 0, 0}) out.put_varint(count);
+    for (const int count : {0, 0, 0, 0}) out.put_varint(count);
     out.put(3e-9);
     return bytes;
   }

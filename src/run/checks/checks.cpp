@@ -34,6 +34,8 @@ void Checks::after_restore(std::optional<Dossier> stored, std::int64_t steps_don
     if (steps_done > 0 && !surely_initial_) initial.reset();
     return;
   }
+  start_unknown_ = steps_done > 0 &&
+                   (!stored->identity.initial || (unset && !stored->identity.initial->is_zero()));
   if (initial && !unset) require_same_start(stored->identity, *initial);
   if (unset && stored->identity.initial && !stored->identity.initial->is_zero()) initial_.reset();
   dossier_ = std::move(*stored);
@@ -65,17 +67,32 @@ void Checks::examine(const Request& request) {
   }
 
   with_trial([&](Trial& trial) {
+    const Shelf* initial = initial_ ? &*initial_ : nullptr;
+    bool same_energy = true;
     if (identity.knows_solver()) {
-      require_same_solver(identity, trial, request.steps_done, initial_ ? &*initial_ : nullptr);
+      require_same_solver(identity, trial, request.steps_done, initial);
+      if (request.steps_done > 0) same_energy = require_same_readings(dossier_, trial, initial);
     }
     if (findings && request.lossy && !still_hold(*findings, request)) findings.reset();
-    if (request.lossy ? !findings : !identity.knows_solver()) examine_anew(trial, request);
-    if (!request.lossy || !findings || !findings->why_exact.empty() || findings->report_unit > 0)
-      return;
-    if (lasting_) {
-      findings->report_unit = 1;
-    } else {
+    const bool anew = request.lossy ? !findings : !identity.knows_solver();
+    if (anew) examine_anew(trial, request);
+    // With no store too, so that having one changes no bit of a lossy run.
+    if ((stores_ || request.lossy) && (anew || request.steps_done == 0)) {
+      identity.readings = take_readings(identity, trial, initial);
+    }
+    if (!request.lossy || !findings) return;
+    if (!same_energy) {
+      findings->unbounded = true;
+      give_up(
+          "the energy function has changed since the store was written, so the highest energy so "
+          "far is not known. Start over with a new store");
+    }
+    if (!findings->why_exact.empty()) return;
+    if (!lasting_) {
       gauge_.emplace(trial, identity.sizes, request.steps_done);
+    } else if (!anew || findings->report_unit == 0) {
+      findings->report_unit =
+          std::max(findings->report_unit, measure_report_unit(trial, identity, *findings));
     }
   });
 
@@ -186,8 +203,8 @@ void Checks::with_trial(const std::function<void(Trial&)>& work) {
 
 bool Checks::allows_loss(std::int64_t steps_done) const {
   const auto& findings = dossier_.findings;
-  return lossy_ && findings && findings->why_exact.empty() && findings->report_unit > 0 &&
-         steps_done >= findings->first_lossy_step;
+  return lossy_ && !gauge_ && findings && findings->why_exact.empty() &&
+         findings->report_unit > 0 && steps_done >= findings->first_lossy_step;
 }
 
 void Checks::start_over() {

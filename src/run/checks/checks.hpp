@@ -64,6 +64,8 @@ class Checks {
   }
   /// After `after_step`: that step's noise cost up to this many times what the costs had said.
   [[nodiscard]] double undercharge() const { return undercharge_; }
+  /// Whether a store was resumed whose initial state could not be held against this run's.
+  [[nodiscard]] bool start_unknown() const { return start_unknown_; }
   [[nodiscard]] bool examined() const { return examined_; }
   [[nodiscard]] double seconds() const { return seconds_; }
   [[nodiscard]] std::int64_t test_steps() const { return test_steps_; }
@@ -95,6 +97,7 @@ class Checks {
   Dossier dossier_;
   std::optional<Shelf> initial_;
   bool surely_initial_ = false;
+  bool start_unknown_ = false;
   bool examined_ = false;
   bool lossy_ = false;
   bool lasting_ = false;

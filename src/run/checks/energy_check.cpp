@@ -48,7 +48,17 @@ bool leaves_ranks_out(Trial& trial, const Identity& identity) {
   return trial.energy() == 0;
 }
 
+double reported(const Energy& report, const Findings& findings) {
+  return report.energy / findings.amplitude / findings.amplitude;
+}
+
 }  // namespace
+
+double measure_report_unit(Trial& trial, const Identity& identity, Findings& findings) {
+  if (!trial.subject().solver->report) return 1;
+  const Energies energies = around_a_step(trial, identity, findings, true);
+  return energies.report ? safe_unit(reported(*energies.report, findings) / energies.after) : 1;
+}
 
 bool check_energy(Trial& trial, const Identity& identity, Findings& findings) {
   // The energy watch needs a verdict to round-off, unless it will have the net input.
@@ -76,11 +86,11 @@ bool check_energy(Trial& trial, const Identity& identity, Findings& findings) {
     return false;
   }
   if (!energies.report) return true;
-  const double reported = energies.report->energy / findings.amplitude / findings.amplitude;
-  findings.report_unit = safe_unit(reported / energies.after);
+  const double report = reported(*energies.report, findings);
+  findings.report_unit = safe_unit(report / energies.after);
   if (findings.report_unit > 0 && std::isfinite(findings.report_unit)) return true;
-  findings.why_exact = fmt::format("report gave {:.3g} for a state whose energy is {:.3g}",
-                                   reported, energies.after);
+  findings.why_exact =
+      fmt::format("report gave {:.3g} for a state whose energy is {:.3g}", report, energies.after);
   return false;
 }
 

@@ -9,4 +9,7 @@ namespace sbx::run {
 /// which units it is reported. Returns whether it is a quadratic form. If not, the findings say so.
 bool check_energy(Trial& trial, const Identity& identity, Findings& findings);
 
+/// What `Run::solve` is told for a unit of energy. It may change from one start to the next.
+double measure_report_unit(Trial& trial, const Identity& identity, Findings& findings);
+
 }  // namespace sbx::run

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
+#include <vector>
 
 namespace sbx::run {
 namespace {
@@ -12,12 +15,31 @@ namespace {
 constexpr double kFloatShare = 1e-5;
 /// Two ways to work out one operator agree to this share, whatever the type.
 constexpr double kLeastShare = 1e-6;
+/// A lone sample may be small by chance, while its round-off is not.
+constexpr double kSampleShare = 1e-3;
+/// The budget's slack covers this.
+constexpr double kEnergyShare = 0.02;
 
 [[noreturn]] void refuse(std::string_view difference) {
   throw Error(Exit::bad_input,
               fmt::format("the store holds another problem: {}. Give each problem a checkpoint "
                           "folder of its own, or remove the store to start over",
                           difference));
+}
+
+/// A weight for each receiver shows two that have changed places.
+Sketch sketch_of_samples(const Subject& subject, std::int64_t receivers) {
+  const Traces& traces = subject.solver->traces;
+  std::vector<double> samples(traces.receivers.size());
+  if (traces.sample) traces.sample(samples);
+  std::vector<double> sums(Sketch::kSums);
+  for (std::size_t i = 0; i < samples.size(); ++i) {
+    const auto receiver = traces.receivers[i];
+    const double weight = 1 + static_cast<double>(receiver) / static_cast<double>(receivers);
+    sums[receiver % std::ssize(sums)] += weight * samples[i];
+  }
+  subject.comm->start_all_reduce(std::span(sums), MPI_SUM).wait();
+  return Sketch(std::move(sums));
 }
 
 }  // namespace
@@ -67,6 +89,61 @@ void require_same_solver(const Identity& stored, Trial& trial, std::int64_t step
              std::max(round_off_share(trial.subject().precision), kLeastShare))) {
     refuse("its step gave another result, as with another model or time step");
   }
+}
+
+// A step comes first, since the callbacks may read its time or its work arrays.
+std::optional<Readings> take_readings(const Identity& identity, Trial& trial,
+                                      const Shelf* initial) {
+  constexpr double kOverTheSource = 64;
+  const Subject& subject = trial.subject();
+  const bool affine = identity.amplitude > 0;
+  if (!identity.answer || identity.typical_step >= subject.last_step) return {};
+  if (!affine && initial == nullptr) return {};
+  const std::int64_t receivers =
+      subject.comm->all_reduce(std::ssize(subject.solver->traces.receivers), MPI_SUM);
+  const auto load_probe = [&](double amplitude) {
+    trial.load_rest();
+    trial.add_probe(identity.sizes, amplitude);
+  };
+  const auto samples_at = [&](double amplitude) {
+    load_probe(amplitude);
+    if (affine) trial.step(identity.typical_step);
+    return sketch_of_samples(subject, receivers);
+  };
+
+  if (!affine) {
+    initial->put_back();
+    trial.step(identity.typical_step);
+  } else if (receivers == 0) {
+    trial.source(identity.typical_step);
+  }
+  Readings readings;
+  if (receivers > 0) {
+    const Sketch at_rest = samples_at(0);
+    readings.samples = samples_at(affine ? kOverTheSource * identity.amplitude : 1) - at_rest;
+  }
+  load_probe(1);
+  readings.energy = trial.energy();
+  return readings;
+}
+
+bool require_same_readings(const Dossier& stored, Trial& trial, const Shelf* initial) {
+  const auto& then = stored.identity.readings;
+  if (!then) return true;
+  const auto now = take_readings(stored.identity, trial, initial);
+  if (!now) return true;
+  if (then->samples && now->samples && !alike(*then->samples, *now->samples, kSampleShare)) {
+    refuse("its receivers read a test state otherwise, as when one has moved");
+  }
+  const bool changed = std::abs(now->energy - then->energy) > kEnergyShare * std::abs(then->energy);
+  if (changed && stored.findings && stored.findings->why_exact.empty()) {
+    throw Error(Exit::bad_input,
+                fmt::format("the energy of a test state is {:.3g} times what it was when the store "
+                            "was written, and the error budget is kept in the old units. Resume "
+                            "with the same energy function, or remove the store to start over",
+                            now->energy / then->energy));
+  }
+  return !changed;
 }
 
 }  // namespace sbx::run

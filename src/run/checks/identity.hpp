@@ -1,9 +1,10 @@
 // Whether a store is this problem's. A fingerprint says what the client remembered to put in it;
-// the initial state, the sources and the step's answer to a probe say the rest.
+// the initial state, the sources and the step's answer to a probe say the rest, with what
+// the energy and the receivers read in it.
 #pragma once
 
 #include "run/checks/trial.hpp"
-#include "run/findings.hpp"
+#include "run/record.hpp"
 
 namespace sbx::run {
 
@@ -13,6 +14,12 @@ void require_same_start(const Identity& stored, const Sketch& initial);
 /// is not known.
 void require_same_solver(const Identity& stored, Trial& trial, std::int64_t steps_done,
                          const Shelf* initial);
+
+/// None if a later start could not repeat them.
+std::optional<Readings> take_readings(const Identity& identity, Trial& trial, const Shelf* initial);
+/// Throws if the receivers differ, or the energy that the stored findings were measured in. Returns
+/// whether the energy is the same.
+bool require_same_readings(const Dossier& stored, Trial& trial, const Shelf* initial);
 
 /// An iterative solver may remember its last answer, and repeat a step only to this share.
 inline constexpr double kReplayShare = 1e-5;

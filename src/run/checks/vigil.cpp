@@ -23,7 +23,9 @@ void Checks::after_step(std::int64_t steps_done, const std::optional<Energy>& sh
   undercharge_ = 1;
   const bool gauged = gauge_ && gauge_->due_step() == steps_done;
   if (gauged && findings) {
-    findings->report_unit = gauge_->read(share ? share->energy : 0);
+    // After a restart the ledger holds reports in the old unit too, so the higher is the safe one.
+    findings->report_unit =
+        std::max(findings->report_unit, gauge_->read(share ? share->energy : 0));
     gauge_.reset();
     news_.findings_changed = true;
     if (findings->report_unit == 0) {

@@ -28,6 +28,7 @@ class Recorder : public Observer {
   Recorder(const comm::Communicator& comm, checkpoint::Checkpointer& checkpointer,
            const Options& options, Traces traces, Loop loop);
 
+  [[nodiscard]] const Traces& traces() const { return traces_; }
   void adopt(const EarlierSamples& earlier);
   TraceTable gather(const TraceWindow& window);
 

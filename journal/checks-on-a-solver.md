@@ -76,7 +76,8 @@ state at rest until its source fires. A clock is still open there if the run sta
 | Following an error for 32 steps, at 1.3 bits a value | 330 |
 | Zero states, sketches and the rest | 450 |
 
-The second and third now go at 1% where that decides the matter.
+The second and third now go at 1% where that decides the matter. The whole took 245 compressed steps at first, and 182 at the
+end, on a loaded host. The aim was 120: the four exact steps and the following alone are 70.
 
 ## Shaping
 

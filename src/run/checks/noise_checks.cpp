@@ -36,7 +36,8 @@ double luck_for(double spread) { return 1 + 4 * spread + 8 * spread * spread; }
 /// takes the noise away sooner than the field.
 bool empties(const State::Faces& before, const State::Faces& after, const Index3& grid) {
   // A small face is a few samples of the noise, which differ by chance.
-  const auto fewest_nodes = static_cast<double>(volume(grid) / std::ranges::max(grid));
+  const auto fewest_nodes =
+      static_cast<double>(volume(grid)) / static_cast<double>(std::ranges::max(grid));
   const double left = std::clamp(1 - 6 / std::sqrt(fewest_nodes), 0.25, 0.7);
   return !std::ranges::equal(before, after,
                              [=](double early, double late) { return !(late < left * early); });
@@ -103,7 +104,8 @@ void NoiseChecks::measure_exchanges() {
   // and a twentieth for the second. It also spends some hundred steps' budget at once.
   const auto steps_a_use =
       trial_->subject().run_steps / std::max<std::int64_t>(std::ssize(uses), 1);
-  const bool shapes = trial_->subject().budget_steps >= 1000 && steps_a_use >= 120;
+  const bool shapes =
+      trial_->subject().budget_steps >= 1000 && steps_a_use >= 120 && exchanger.compresses();
   findings_->bands = shapes ? (steps_a_use >= 240 ? 2 : 1) : 0;
   Pricer pricer(*trial_, *findings_, identity_->typical_step);
   for (const exchange::Use use : uses) {
@@ -260,6 +262,11 @@ auto NoiseChecks::follow(const Shelf* checkpoint_error, Observer* listener) -> C
     return trial_->state().loudness_at_faces(findings_->shares, identity_->sizes);
   };
   State::Faces early_faces{};
+  // A wobble may hide a slow rise at first, so a long run spares a few more steps.
+  const bool level = findings_->conserves || findings_->has_net_input;
+  const auto least_age =
+      level ? kStepsToFollow
+            : std::clamp(subject.run_steps / 64, kStepsToFollow, kMostStepsToFollow / 2);
   Course course;
   double added = 0;
   double rise = 0;
@@ -290,7 +297,7 @@ auto NoiseChecks::follow(const Shelf* checkpoint_error, Observer* listener) -> C
         empties(early_faces, faces(), trial_->state()[0].grid)) {
       course.wall_rate = -std::log(course.growth) / (kStepsToFollow / 2.0);
     }
-    if (!course.bounded || (age >= kStepsToFollow && rise <= chance)) break;
+    if (!course.bounded || (age >= least_age && rise <= chance)) break;
     if (age < kMostStepsToFollow) continue;
 
     const double halves =

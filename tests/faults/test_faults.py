@@ -26,6 +26,7 @@ def problem(tmp_path_factory: pytest.TempPathFactory) -> Problem:
     "one_disk/full/0",
     "stop_signal/run/sigterm",
     "slow_machine_is_replaced/link/0",
+    "series/kill_all/mpirun/always",
 ])
 def test_the_promises_hold(name: str, problem: Problem, tmp_path: Path) -> None:
     outcome = run_scenario(name, SEED, problem, tmp_path)

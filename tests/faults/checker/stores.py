@@ -32,8 +32,8 @@ class Manifest:
 
     def __init__(self, data: bytes) -> None:
         sealed = struct.pack("<Q", xxhash.xxh3_64_intdigest(data[:-8])) == data[-8:]
-        if not sealed or data[:12] != b"SBXMANIF\1\0\0\0":
-            raise ValueError("not a whole manifest of format 1")
+        if not sealed or data[:12] not in (b"SBXMANIF\1\0\0\0", b"SBXMANIF\2\0\0\0"):
+            raise ValueError("not a whole manifest of format 1 or 2")
         self._data, self._at = data, 12
         self._string()  # the fingerprint
         self.parent = self._set_id() if self._count() else None

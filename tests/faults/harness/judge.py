@@ -2,6 +2,7 @@
 import json
 import subprocess
 import time
+from typing import Any
 
 import numpy as np
 
@@ -11,8 +12,9 @@ from tests.faults.checker.disks import check_disks
 from tests.faults.checker.events import Event, SetId, check_events, named, read_events
 from tests.faults.checker.outputs import check_outputs
 from tests.faults.checker.stores import Manifest, check_stores, files_of
+from tests.faults.checker.verdict import Verdict
 from tests.faults.harness.jobs import SBX
-from tests.faults.harness.problem import TOLERANCE
+from tests.faults.harness.problem import FRAMES, SERIES_BOUND, TOLERANCE
 from tests.faults.harness.trial import Trial
 
 LINGER_S = 20
@@ -35,28 +37,73 @@ def judge(trial: Trial) -> None:
                     f"the last saved step is {last['step']}")
     check_stores(trial.site.stores(), SetId.of(last["checkpoint"]), verdict)
 
+    if trial.client:
+        trial.client.check(trial.site.out(0), verdict, trial.compress == "lossless")
+    else:
+        _check_results(trial, last)
+    _check_nothing_is_left(trial, last)
+    for name in MUST_COUNT:
+        verdict.require(verdict.counts[name], "record", f"there are no {name} to check")
+    if trial.compress == "always":
+        _check_it_was_lossy(events, verdict)
+
+
+def _check_it_was_lossy(events: list[Event], verdict: Verdict) -> None:
+    """An exact run proves nothing about the bounds, and even it has lossy blocks in its checks."""
+    lossy, compared = verdict.counts["lossy blocks"], verdict.counts["blocks by value"]
+    verdict.require(lossy > compared / 4, "record", f"only {lossy} of {compared} blocks are lossy")
+    for event in named(events, "checked"):
+        verdict.require(not event["why_exact"] and event["lossy_checkpoints"], "record",
+                        f"start {event['incarnation']} is exact: {event['why_exact']}")
+
+
+def _check_results(trial: Trial, last: Event) -> None:
+    problem, verdict = trial.problem, trial.verdict
     finished = [out for out in trial.site.outs() if (out / "summary.json").exists()]
     for out in finished:
-        check_outputs(out, trial.problem.reference, trial.problem.medium, verdict,
+        check_outputs(out, problem.reference, problem.medium, verdict,
                       0 if trial.compress == "lossless" else TOLERANCE)
-        given_up = json.loads((out / "summary.json").read_text())["steps_given_up"]
-        verdict.require(given_up == trial.steps_given_up, "results",
-                        f"the summary says that {given_up} steps were given up")
-    if finished:
-        _check_last_checkpoint(trial, last, np.load(finished[-1] / f"state_{steps}.npy"))
-    _check_nothing_is_left(trial, last)
-    # A run that the checks on the solver made exact would prove nothing about the bounds.
-    for name in (*MUST_COUNT, *(["lossy blocks"] if trial.compress == "always" else [])):
-        verdict.require(verdict.counts[name], "record", f"there are no {name} to check")
+        summary = json.loads((out / "summary.json").read_text())
+        verdict.require(summary["steps_given_up"] == trial.steps_given_up, "results",
+                        f"the summary says that {summary['steps_given_up']} steps were given up")
+        verdict.require(not summary["guard_tripped"], "results", "a fault tripped the guard")
+    if not finished:
+        return
+    state = np.load(finished[-1] / f"state_{problem.steps}.npy")
+    _check_last_checkpoint(trial, last, state)
+    if "snapshot_bound" in problem.keys:
+        _check_series(trial, state)
+
+
+def _export(trial: Trial, *options: str) -> tuple[Array, dict[str, Any]]:
+    exported = trial.site.root / "exported.npy"
+    export = subprocess.run([SBX, "export", *trial.site.stores(), *options, "--json", "-o",
+                             exported], capture_output=True, text=True)
+    trial.expect(export.returncode == 0, export.stderr)
+    return np.load(exported).astype(np.float64), json.loads(export.stdout)
+
+
+def _check_series(trial: Trial, last_state: Array) -> None:
+    """Only the last frame of a lossy run has a known original. The others may add the run's error,
+    which is far less than a frame of another step would have."""
+    frames, told = _export(trial, "--item=u")
+    truths = {int(path.stem.removeprefix("state_")): path
+              for path in (trial.problem.reference / FRAMES).iterdir()}
+    trial.expect(told["frames"] == sorted(truths), f"the series has the steps {told['frames']}")
+    for step, frame in zip(told["frames"], frames):
+        is_last = step == trial.problem.steps
+        true = (last_state if is_last else np.load(truths[step]))[0].astype(np.float64)
+        known = is_last or trial.compress == "lossless"
+        share = float(np.linalg.norm(frame - true) / np.linalg.norm(true)) / SERIES_BOUND
+        trial.verdict.require(share <= 1 + (0 if known else 10 * TOLERANCE / SERIES_BOUND),
+                              "series", f"frame {step} is off by {share:.3g} of its bound")
+        trial.verdict.measure("frame error / bound" if known else "with the run's error", share)
+        trial.verdict.counts["frames"] += 1
 
 
 def _check_last_checkpoint(trial: Trial, event: Event, state: Array) -> None:
     """Promise 2, by decoding: the snapshot of the last step is what that checkpoint was made of."""
-    exported = trial.site.root / "exported.npy"
-    export = subprocess.run([SBX, "export", *trial.site.stores(), f"--step={event['step']}",
-                             "-o", exported], capture_output=True, text=True)
-    trial.expect(export.returncode == 0, export.stderr)
-    decoded, energy = np.load(exported).astype(np.float64), trial.problem.medium.energy
+    decoded, energy = _export(trial, f"--step={event['step']}")[0], trial.problem.medium.energy
     trial.verdict.require(energy(decoded - state) <= event["error_energy"], "promise 2",
                           "the last checkpoint's error is over what it declares")
     trial.verdict.require(abs(energy(decoded) / energy(state) - 1) <= 1e-3, "promise 2",

@@ -1,6 +1,7 @@
 """The simulations that the scenarios run, and their uncompressed answers."""
 import shutil
 import subprocess
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from tests.accuracy.cases import SHADOW
 
 STEPS = 800
 KEYS = {"budget_steps": STEPS, "snapshot_every_steps": 80, "checkpoint_every_steps": 20}
+SMALL_GRID = (40, 32, 36)
 # Each of 8 ranks has over 256 KiB for other machines, which a relay takes in two rounds, and its
 # block is thick enough to travel as edge modes.
 LARGE_GRID = (112, 80, 88)
@@ -18,6 +20,8 @@ TOLERANCE = 1e-3
 # Two passes of the shadow count up to STEPS. Two snapshots between saves mean that none is skipped.
 TURN = STEPS // 2
 SHADOW_KEYS = {"budget_steps": TURN, "snapshot_every_steps": 40, "checkpoint_every_steps": 100}
+SERIES_BOUND = 1e-3
+FRAMES = "frames"  # in the reference: the true states of a series
 
 
 @dataclass(frozen=True)
@@ -26,16 +30,26 @@ class Problem:
     reference: Path
     medium: Medium
     steps: int
-    keys: dict[str, int]
+    keys: Mapping[str, float]
     laplacian: str
 
     @staticmethod
     def solve(folder: Path, seed: int, laplacian: str = "transposes",
-              grid: tuple[int, int, int] = (40, 32, 36)) -> "Problem":
+              grid: tuple[int, int, int] = SMALL_GRID, **keys: float) -> "Problem":
         """A closed box keeps every error, and the seed draws its medium."""
         workload = Workload("box", grid, random_medium(1500, 4500, 0), FOUR_SHOTS, 1, 1,
                             steps=STEPS)
-        return Problem._solved(workload.write(folder, seed), STEPS, KEYS, laplacian)
+        return Problem._solved(workload.write(folder, seed), STEPS, {**KEYS, **keys}, laplacian)
+
+    @staticmethod
+    def series(folder: Path, seed: int, laplacian: str) -> "Problem":
+        """Several frames come between two saves, and only the last is also a file."""
+        problem = Problem.solve(folder, seed, laplacian, SMALL_GRID, snapshot_every_steps=4)
+        (frames := problem.reference / FRAMES).mkdir()
+        for path in list(problem.reference.glob("state_*.npy")):
+            path.rename(frames / path.name)
+        shutil.copy(frames / f"state_{STEPS}.npy", problem.reference)
+        return replace(problem, keys={**problem.keys, "snapshot_bound": SERIES_BOUND})
 
     @staticmethod
     def shadow(folder: Path, laplacian: str) -> "Problem":
@@ -46,7 +60,8 @@ class Problem:
         return Problem._solved(case.write(folder), TURN, SHADOW_KEYS, laplacian)
 
     @staticmethod
-    def _solved(run_file: Path, steps: int, keys: dict[str, int], laplacian: str) -> "Problem":
+    def _solved(run_file: Path, steps: int, keys: Mapping[str, float],
+                laplacian: str) -> "Problem":
         folder = run_file.parent
         problem = Problem(run_file, folder / "reference", Medium.of(run_file), steps, keys,
                           laplacian)

@@ -29,7 +29,7 @@ class Process(NamedTuple):
 
     @property
     def is_rank(self) -> bool:
-        return self.arguments[0].endswith("sbx-wave")
+        return self.arguments[0].endswith(("/sbx-wave", "/sbx-acoustic", "/elastic"))
 
     @property
     def shared_memory(self) -> list[Path]:

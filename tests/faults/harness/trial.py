@@ -18,6 +18,7 @@ from tests.faults.checker.disks import parse_journal
 from tests.faults.checker.events import Event, SetId, identity, named
 from tests.faults.checker.verdict import Verdict
 from tests.faults.harness import processes
+from tests.faults.harness.clients import Client
 from tests.faults.harness.jobs import Job, Nodes, Site
 from tests.faults.harness.probe import ANY_MACHINE, RESTORE_STAGES, STAGES, Probe
 from tests.faults.harness.problem import LARGE_GRID, STEPS, Problem
@@ -36,6 +37,7 @@ class Trial:
     def __init__(self, root: Path, problem: Problem, rng: random.Random) -> None:
         root.mkdir(parents=True)
         self.site, self.problem, self.rng = Site(root), problem, rng
+        self.client: Client | None = None  # runs in place of sbx-wave
         self.probe = Probe(root)
         self.verdict = Verdict()
         self.faults: list[str] = []
@@ -72,8 +74,10 @@ class Trial:
         variables = {**self.probe.environment(), "SBX_HISTORY": str(self.site.root / "history"),
                      "SBX_HISTORY_VALUES": str(VALUES_EVERY), **(environment or {})}
         keys = {"compress": self.compress, **keys}
+        program = self.client or self.problem
+        ranks = (self.client and self.client.ranks) or ranks
         ranks = ranks or len(members) - spares + self.rng.choice([0, 1, 2, 4])
-        self.jobs.append(kind(self.site, lambda out: self.problem.command(out, keys), members,
+        self.jobs.append(kind(self.site, lambda out: program.command(out, keys), members,
                               ranks, spares, options, variables, self.rig))
         self.note(f"{kind.__name__.lower()} {ranks} ranks on {len(members) - spares}"
                   + (f"+{spares}" if spares else ""))

@@ -85,6 +85,7 @@ def ranks_of_one_machine_keep_dying(trial: Trial) -> None:
     expect_drained(trial, 1)
     trial.expect_machines(4)
     trial.finish()
+    trial.expect("went silent" not in trial.logs(), "a healthy machine got the blame")
 
 
 @scenario(how=["processor", "loss", "link"], spares=[0, 1])

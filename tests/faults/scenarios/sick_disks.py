@@ -31,10 +31,25 @@ def slow_disk(trial: Trial, kind: type[Job], sync_s: int, machine: int) -> None:
     trial.finish()
 
 
-@scenario(ailment=["dead", "hung"], machine=[0, 2])
-def disk_then_its_partner(trial: Trial, ailment: str, machine: int) -> None:
+@scenario(sync_s=[2, 10])
+def steps_pass_a_slow_disk(trial: Trial, sync_s: int) -> None:
+    """Waiting for it at each of the ten snapshots would take minutes."""
+    trial.launch(Nodes, 5)
+    trial.reach("saved", after=20)
+    trial.note(f"each sync on 2 takes {sync_s} s")
+    trial.probe.set("disk", "sync* stores/machine2/*", delay_s=sync_s)
+    began = time.monotonic()
+    trial.reach("saved", after=STEPS - 100)
+    trial.expect(time.monotonic() - began < 60, "the steps waited for the disk")
+    trial.probe.drop("disk")
+    trial.finish()
+    trial.expect_no_restart()
+
+
+@scenario(ailment=["dead", "hung"], machine=[0, 2], spares=[0, 1])
+def disk_then_its_partner(trial: Trial, ailment: str, machine: int, spares: int) -> None:
     """The newest checkpoint is lost with the two, and its parent is whole."""
-    trial.launch(Nodes, 4, spares=1)
+    trial.launch(Nodes, 5 - spares, spares=spares)
     trial.running()
     trial.reach("begun", after=20)
     parent, newest = trial.saved()[-2:]

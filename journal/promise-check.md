@@ -1,0 +1,56 @@
+# The promises, checked under faults
+
+A model that wrote none of the product listed what the brief and the manual promise, read the campaign against that list,
+added what was missing, and ran it. [fault-tests.md](../docs/fault-tests.md) says how the record is made and judged.
+
+## Each promise and its evidence
+
+| Promise | Faults | What is held against it |
+| --- | --- | --- |
+| Saved means two durable copies and a majority of manifests | Kills at 16 stages of a save; wiped, full, failing, slow and hung disks; replaced ranks that wake | Every write, sync, rename and deletion, in order |
+| A restart is one whole checkpoint, within its bound and 0.1% of its energy | Kills at 12 stages of a restore; damaged, swapped and old files; other rank counts; 30 restarts | The events, and the last checkpoint decoded. Earlier ones count only through the states that follow them |
+| A block is within its bound, or exact | All, by transposes; samples by FFT and edge modes | Every 29th exchange by value, at both ends |
+| No step on missing or stale data | Pauses, cuts one way and both, splits, two jobs on a store | Every exchange's digest |
+| The run and its traces are within the tolerance | All; also second passes | Ten states, energies and traces against a raw run; the same bits if lossless |
+| The checks on a solver leave the real state alone | Kills, a pause, a cut and SIGTERM among their exchanges, in a first start and in a restart; a full, unreadable or hung disk under the waiting state | As above. The scenario fails if the checks were over before the fault |
+| A restart has exactly its checkpoint's frames | Kills in saves and repairs, wiped disks, other ranks, the archive, 30 restarts | All 200 frames. In a lossless run each is held to its bound; in a lossy run the last is, and the others to 1.1e-2 |
+| They hold for every client | Kills, a pause, a cut, stops, 30 restarts | `sbx-acoustic` (`Fft`, `solve`) against an independent energy; `bench/elastic` (own FFTs, own loop) by its own measure of the last state |
+| Nothing waits for a slow disk | Syncs of 2 and 10 s | The saves' and the steps' time |
+| A sick machine is drained, and no healthy one | Short memory, dying ranks, a failing `--out`, hiccups | `sbx status`, and the starts' machines |
+| A slow machine is replaced, and a returned one taken back, with no step lost | Slow processors, a slow link, 10% loss | The step of the stop is the step restored |
+
+Not tried with real faults: the preload library, the other languages but for a series from Python, a series through a second pass,
+and float64. The elastic solver's first start is left out of the blocks' record, since its exchanges before a restore and those of its
+second `Run` all carry that start's number.
+
+## The record had a hole
+
+"A lossy run must have lossy blocks" was met by exact runs too. At `tolerance = 1e-5`, which is exact, 16 of 496 sampled blocks were lossy:
+the checks' own rough steps. Now over a quarter must be, each start's `checked` event must allow loss, and the guard must not have tripped.
+
+## Tests that changed since the release
+
+| Change | Verdict |
+| --- | --- |
+| The pacing test's deadline went from 6 s to 20 s | As strict: with the rule that it guards taken out, it fails |
+| A node started alone after the end expects 70, not 0 (two tests) | The promise changed, and the new one is the safer |
+| A repeating failure is expected on machine2 | The same three starts; the third follows a drain |
+| `in_touch` accepts a drained node | Only a wait. Exit codes and machine counts are still checked |
+| A second `Run` on a launcher's store | Two tests: it gets its own store, or is refused. Neither lets it resume the first |
+| The schedules `ailing` and `stale_roll_call`, slow disks and series in the simulations | Additions. The older schedules draw as before |
+| Three unreleased scenarios on disks were dropped for similar ones | **Less strict.** Lost were the steps' time beside a slow disk, a dead disk and partner with no spare, and "no healthy machine went silent". All three are back |
+
+## What the first run found
+
+Seed 4127 on eceaa05: 420 of 423 scenarios passed. There was no wrong answer, and two faults that cost a whole pass.
+
+- **`compress = auto` took needless second passes** (`kill_one_exchanging/auto`). My first guess was scatter in the measured noise. But the level was
+  1.6e-5 against 1.5e-7 to 3.5e-7 with `always`. The chooser changes the order of uses while an error is followed; pricing that step
+  overwrote the arrays, and the traces' audit then listened to what was left.
+- **A restart early in a second pass led to a third** (`two_passes_kill_all/500/saved`). It measured the noise again, on 4 ranks in place of 8,
+  and got 3.9 times as much. The second pass aims only 30% low. That scatter, for one receiver in a shadow, is over the audit's slack of 2.
+
+`slow_machine_is_replaced/loss/0` failed on a host with a load of 100 on 32 cores. The machine was named, but its loss had slowed the steps by
+under 2 against an already slow pace, so without a spare it was kept, as the manual says. The scenario is unchanged.
+
+`membership_schedules 12848 1` ends the job with 70, as the manual says of a rank that fails on three machines in turn. No answer is lost.

@@ -19,11 +19,15 @@ AWKWARD = [
     "Leapfrog,slows=300", "Leapfrog,hard_source=90", "Leapfrog,kinetic_only",
     "Leapfrog,own_loop,substeps=2", "Maxwell,omit_hx,omit_hy,omit_hz", "Schroedinger,cubic=1e-4",
     "Heat,heat_content", "Advection,squeeze=1.2", "Burgers", "Shear",
+    "Elastic,unit_weights", "Heat,heater=0.05,thermostat=0.5", "Leapfrog,pumped=40",
+    "Leapfrog,saved_counter", "Maxwell,window=16", "Advection,heun,speed=0.06,steps=20000",
 ]
 REFUSED = {
     "Leapfrog,unfollowed": "two results", "Leapfrog,counter": "two results",
     "Pml,forget_ax": "two results", "ShallowWater,unfollowed": "no longer uses",
     "Leapfrog,then_shot=1": "another problem", "Heat,then_width=4.01": "another problem",
+    "Leapfrog,counter,late=500,own_loop": "two results", "Leapfrog,then_units=100": "old units",
+    "Leapfrog,traces,then_moved=3": "its receivers",
 }
 
 

@@ -19,6 +19,7 @@ struct Choices {
   std::size_t receiver_node = 3;
   double energy_unit = 1;
   double cubic = 0;
+  bool takes_root = false;  ///< Of an energy whose arrays are in very different units.
   bool sets_state_late = false;
 };
 
@@ -52,7 +53,9 @@ Ending swing(const Choices& choices, const Folder& folder, std::int64_t last) {
   solver.energy = [&] {
     double sum = 0;
     for (std::size_t i = 0; i < kNodes; ++i) sum += v[i] * v[i] + 0.1 * u[i] * (u[i] - v[i]);
-    return choices.energy_unit * sum;
+    if (!choices.takes_root) return choices.energy_unit * sum;
+    for (const double value : v) sum += 0x1p24 * value * value;
+    return std::sqrt(sum);
   };
   if (world_rank() == 0) {
     solver.traces.receivers = {0};
@@ -123,6 +126,11 @@ TEST(Resume, StaysWithinTheToleranceIfReportsChangeTheirUnits) {
     exact.run_to(300);
     EXPECT_LT(run.error_against(exact), 1e-3);
   }
+}
+
+TEST(Resume, StillNamesARootAsTheCause) {
+  const Choices root{.takes_root = true};
+  EXPECT_THAT(resume(root, root).statistics.why_exact, HasSubstr("no quadratic form"));
 }
 
 TEST(Resume, SaysWhenItCannotCompareTheInitialState) {

@@ -73,7 +73,13 @@ bool check_energy(Trial& trial, const Identity& identity, Findings& findings) {
   }
   findings.conserves = energies.change() <= level;
 
-  const double expected = std::reduce(findings.shares.begin(), findings.shares.end());
+  double expected = std::reduce(findings.shares.begin(), findings.shares.end());
+  // The shares were scaled as squares, so a root may match them by chance.
+  if (energies.after > 8 * energies.before) {
+    trial.load_rest();
+    trial.add_probe(identity.sizes, 1);
+    expected = trial.energy();
+  }
   if (!(energies.before > expected / 8 && energies.before < expected * 8)) {
     findings.why_exact = fmt::format(
         "the energy is no quadratic form: a state {} times as large has {:.3g} times as much. Give "

@@ -63,6 +63,13 @@ because no step is ever allowed more than its even share.
 A nonlinear solver gets no state of rest, so `solve` repeats its real step now and then. The older loop first steps a
 state at rest until its source fires. A clock is still open there if the run starts from a state and its source is late.
 
+Also open: growth in a few modes that the others' losses hide. The search found it once in some 4,000 clients (seed 5019, 1.03
+times over after 482 steps), and a longer run would be further off. Only following an error for much of the run would show
+it, as a twin does at twice the cost.
+
+The same search found buffers that swapped unseen, since a filter every fifth step broke their exact beat. The watch now
+asks only that an array keeps resting for a step or two.
+
 ## Cost
 
 `sbx-wave` on 128^3, four machines of the rig at 25 MB/s, where a raw step takes 126 ms and a compressed one 11 ms:

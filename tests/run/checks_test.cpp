@@ -219,6 +219,9 @@ TEST(Checks, RefuseStateThatARestartWouldLose) {
   }
   EXPECT_THAT([] { outcome_of({.buffers = Buffers::swapped, .loop = Loop::unchecked}); },
               refused("swaps or rebinds"));
+  EXPECT_THAT(
+      [] { outcome_of({.filter_every = 5, .buffers = Buffers::swapped, .loop = Loop::unchecked}); },
+      refused("swaps or rebinds"));
   for (const double delay : {40, 200}) {
     EXPECT_THAT(
         [=] {

@@ -68,7 +68,7 @@ times over after 482 steps), and a longer run would be further off. Only followi
 it, as a twin does at twice the cost.
 
 The same search found buffers that swapped unseen, since a filter every fifth step broke their exact beat. The watch now
-asks only that an array keeps resting for a step or two.
+asks only that an array with energy in it keeps resting for a step or two. Asking that of any array refused a peak tracker.
 
 ## Cost
 

@@ -49,15 +49,20 @@ void SwapWatch::judge() const {
 
   for (std::size_t array = 0; array < changes.size(); ++array) {
     const auto steps = changes[array];
-    // It rests for one or two steps at a time, though a filter may change it out of turn.
+    const auto beats = [&](int period) {
+      return steps != 0 && steps != every_step && steps >> period == (steps & every_step >> period);
+    };
+    // A filter may change an array out of turn. But one that gathers a peak also rests now and
+    // then, so any but an array with energy in it must keep the exact beat.
     const auto rests = ~steps & every_step;
     const bool takes_turns =
+        (*state_)[array].rounding == Rounding::by_the_budget &&
         (rests & rests >> 1 & rests >> 2) == 0 &&
         std::popcount(rests & ~(rests >> 1)) >= std::max(std::popcount(every_step) / 4, 2);
     const std::string& item = (*state_)[array].item;
     const bool half_frozen = array > 0 && (*state_)[array - 1].item == item &&
                              (steps ^ changes[array - 1]) == every_step;
-    if (!takes_turns && !half_frozen) continue;
+    if (!beats(2) && !beats(3) && !takes_turns && !half_frozen) continue;
     throw Error(Exit::bad_input,
                 fmt::format("the memory protected as {} does not change in every step, so the "
                             "solver swaps or rebinds its arrays, and a restart would mix them up. "

@@ -3,10 +3,10 @@
 A model that wrote none of the code did this review, by reading. It covered the change from the release (6c14728) to
 d9c973f, some 45,000 added lines, in under an hour. So it is a sample.
 
-**Read:** `src/run` with its checks, traces and health; `src/series`; the checkpointer, kept sets and coordinator; the
+**Read:** `src/run` with its checks, traces and health; `src/series`; the checkpointer, kept sets, coordinator and restore; the
 exchange's planner, framer, pipeline, choice and takeover; the block codec's top level and the clips; the FFT's and the
 derivatives' routes; most of the bindings; the job, outputs and model readers of `sbx-wave`.
-**Not read:** the SIMD kernels, the groups of the block codec, the line models, the restore and placement, most of the
+**Not read:** the SIMD kernels, the groups of the block codec, the line models, the placement of copies, most of the
 launcher, and most tests.
 
 ## Bugs
@@ -44,6 +44,5 @@ No overflow at 4,096 ranks and 2048^3, no use after free and no disagreement bet
   one function would change bits.
 - `Run::solve` keeps the initial state for a second pass. It is parked before the store is open, so unless it is 0 it
   stays in memory: one more copy of the state.
-- `Series::read` leaves alone the values that no rank's box held, while `Reader::read` sets them to 0.
 - `apps/wave` has its own stopwatch and file class, as it may use only the public headers.
 - `PlanOptions::sensitivity` is ignored, and stays so that the release's programs compile.

@@ -53,4 +53,9 @@ Seed 4127 on eceaa05: 420 of 423 scenarios passed. There was no wrong answer, an
 `slow_machine_is_replaced/loss/0` failed on a host with a load of 100 on 32 cores. The machine was named, but its loss had slowed the steps by
 under 2 against an already slow pace, so without a spare it was kept, as the manual says. The scenario is unchanged.
 
+`random_mix/1` with seed 911 showed a mistake in the checker. A machine was paused once a save's pieces were durable. Its successors went on without it
+and deleted those pieces; it woke, and put the manifest in its own store, which nobody had taken over. No protocol can prevent that call, the
+save was never reported, and a restart passes such a manifest over. The checker demanded the pieces at that moment. It now excuses only a replaced
+start's own manifest, short of a majority, whose pieces had all been durable.
+
 `membership_schedules 12848 1` ends the job with 70, as the manual says of a rank that fails on three machines in turn. No answer is lost.

@@ -43,6 +43,7 @@ class Disks:
         self.synced: set[str] = set()
         self.renamed: dict[str, set[str]] = defaultdict(set)  # by store, until its folder's sync
         self.holders: dict[str, set[str]] = defaultdict(set)  # by file name
+        self.once_durable: set[str] = set()  # files that have been on two machines at a time
         self.folders: dict[str, str] = defaultdict(str)  # by store, that of its latest owner
         self.fenced: set[tuple[str, str]] = set()  # renames that a replaced start has tried
         self.harmed: list[tuple[str, str]] = []
@@ -93,6 +94,8 @@ class Disks:
                 self._require(entry.detail in self.synced, f"{entry.path} appears before its sync")
                 if name.endswith(".manifest") and store == ARCHIVE:
                     self._require_pieces(SetId.of(name), "archived", in_archive=True)
+                elif name.endswith(".manifest") and self._is_too_late(entry, store, name):
+                    self.verdict.counts["manifests after a takeover"] += 1
                 elif name.endswith(".manifest"):
                     self._require_pieces(SetId.of(name), "given a manifest")
                 self.renamed[store].add(name)
@@ -106,6 +109,8 @@ class Disks:
             case "sync_folder":
                 for renamed in self.renamed.pop(store, ()):
                     self.holders[renamed].add(store)
+                    if len(self.holders[renamed] - {ARCHIVE}) >= 2:
+                        self.once_durable.add(renamed)
                     if renamed.endswith(".manifest"):
                         self._manifest_is_durable(SetId.of(renamed), store)
             case "remove" if _is_final(name):
@@ -120,6 +125,22 @@ class Disks:
             case "plant":
                 self.harmed = [file for file in self.harmed if file != (store, name)]
                 self.holders[name].add(store)
+
+    def _is_too_late(self, rename: Entry, store: str, name: str) -> bool:
+        """A start that slept after its pieces were durable cannot know that its successor has
+        deleted them. It may still put the manifest in a store that was left out, short of a
+        majority. A report of that save is judged as any other."""
+        checkpoint = SetId.of(name)
+        start = self.starts[checkpoint.incarnation]
+        own_folder = f"/checkpoints/i{checkpoint.incarnation:06}-" in rename.path
+        manifests = len((self.holders[name] | self._renamed_in(name) | {store}) - {ARCHIVE})
+        return (own_folder and checkpoint.incarnation < max(self.starts)
+                and manifests <= start["machines"] // 2
+                and all(f"{checkpoint}-rank{rank}.piece" in self.once_durable
+                        for rank in range(start["ranks"])))
+
+    def _renamed_in(self, name: str) -> set[str]:
+        return {store for store, names in self.renamed.items() if name in names}
 
     def _manifest_is_durable(self, checkpoint: SetId, store: str) -> None:
         if store == ARCHIVE:

@@ -32,7 +32,8 @@ template <class T>
 HWY_INLINE Vector<T> read(const T* from, std::int64_t count) {
   if (HWY_LIKELY(count >= kN<T>)) return hn::LoadU(Tag<T>{}, from);
   count = std::max<std::int64_t>(count, 0);
-#if HWY_MEM_OPS_MIGHT_FAULT
+// The scalar target claims not to fault, but reads its one lane even if that is masked.
+#if HWY_MEM_OPS_MIGHT_FAULT || HWY_TARGET == HWY_SCALAR
   T lanes[kN<T>] = {};
   std::copy_n(from, count, lanes);
   return hn::LoadU(Tag<T>{}, lanes);

@@ -147,10 +147,16 @@ void Matrix<T>::round() {
   }
 }
 
+/// An empty bundle may have no address.
+template <class Bundle>
+static auto* values_of(Bundle* bundle) {
+  return bundle == nullptr ? nullptr : &bundle->line[0];
+}
+
 template <class T>
 void Matrix<T>::apply(const Lanes<T>* in, Lanes<T>* out, Write how) const {
   SBX_DISPATCH_FOR(T, apply_panels)
-  (panels_, rounded_.data(), kBundleLines<T>, in->line, out->line, how);
+  (panels_, rounded_.data(), kBundleLines<T>, values_of(in), values_of(out), how);
 }
 
 template <class T>
@@ -161,7 +167,8 @@ void Matrix<T>::apply(const Point<T>* in, Point<T>* out) const {
 
 template <class T>
 void fold(const Lanes<T>* in, Lanes<T>* out, std::int64_t length) {
-  SBX_DISPATCH_FOR(T, fold_lines)(kBundleLines<T>, in->line, out->line, length, 1, Write::replace);
+  SBX_DISPATCH_FOR(T, fold_lines)
+  (kBundleLines<T>, values_of(in), values_of(out), length, 1, Write::replace);
 }
 
 template <class T>

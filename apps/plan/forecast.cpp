@@ -33,9 +33,9 @@ struct Costs {
 };
 
 Costs costs_of(Method method) {
-  if (method == Method::fft) return {.bits = 2.3, .compute = 1.5, .codec = 1};
-  if (method == Method::edges) return {.bits = 2, .compute = 1, .codec = 2};
-  return {.bits = 2.3, .compute = 1, .codec = 1};
+  if (method == Method::fft) return {.bits = 2.1, .compute = 1.2, .codec = 1};
+  if (method == Method::edges) return {.bits = 1.1, .compute = 0.9, .codec = 1};
+  return {.bits = 2.1, .compute = 1, .codec = 1};
 }
 
 /// The link and the cores work at once for most of a step, but not at its turns.
@@ -94,12 +94,12 @@ double exchange_bits(const wave::Settings& settings, const Traffic& sent) {
   if (sent.method == Method::edges) return usual + halvings;
 
   constexpr std::array kFactor{1.0, 1.1, 1.25, 1.5};
-  constexpr std::array kMoreBits{4.0, 1.0, 0.0, 0.0};
+  constexpr std::array kMoreBits{3.1, 2.0, 0.1, 0.0};
   constexpr double kMoreAt6Planes = 1.3;  // Than at 24.
   const double factor = std::clamp(settings.memory_factor, kFactor.front(), kFactor.back());
   const auto i = std::lower_bound(kFactor.begin() + 1, kFactor.end(), factor) - kFactor.begin();
   const double between = (factor - kFactor[i - 1]) / (kFactor[i] - kFactor[i - 1]);
-  const double thinness = std::sqrt(24 / std::clamp(sent.planes, 1.0, 96.0)) - 1;
+  const double thinness = std::sqrt(24 / std::clamp(sent.planes, 1.0, 32.0)) - 1;
   // The bits count whole blocks both ways, but only edge modes come back.
   const double travelling = (1 + std::min(kEdgeModes / sent.planes, 1.0)) / 2;
   return usual + std::lerp(kMoreBits[i - 1], kMoreBits[i], between) + kMoreAt6Planes * thinness +

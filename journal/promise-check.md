@@ -59,3 +59,16 @@ save was never reported, and a restart passes such a manifest over. The checker 
 start's own manifest, short of a majority, whose pieces had all been durable.
 
 `membership_schedules 12848 1` ends the job with 70, as the manual says of a rank that fails on three machines in turn. No answer is lost.
+
+## The last run
+
+On 34d52bb, with both faults mended, on 32 shared cores at a load of 90 to 146. The seeds are those that had failed.
+
+| Command | Passed | Saves | Restores | Exchanges | Lossy blocks by value | Worst state error |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--seed 4127`, all | 486 of 486 | 14,164 | 847 | 1,937,315 | 555,317 | 8.9e-4 |
+| `--seed 911 --laplacian fft`, a sample | 53 of 53 | 1,626 | 143 | 183,624 | 59,228 | 8.3e-4 |
+| `--seed 911 --laplacian edges`, the same sample | 53 of 53 | 1,290 | 143 | 134,628 | 36,373 | 8.3e-4 |
+
+Nothing was done about `slow_machine_is_replaced/loss/0`, so its pass is no fix: it depends on the host's load. Nor was the scatter in the
+traces' measured noise reduced; a second pass only keeps its first figure.

@@ -25,17 +25,17 @@ constexpr double kLosslessCheckpointRatio = 1.2;
 constexpr double kLosslessCodecShare = 0.15;
 constexpr double kEdgeModes = 20;  // For each line of a block.
 
-/// What a Laplacian costs. The times are shares of `Cluster`'s, which are those of transposes.
+/// What a Laplacian costs. `compute` is a share of `Cluster`'s, which is that of transposes.
 struct Costs {
   double bits;  ///< A value, in a filled box of rough rock with 1e-3 spread over 50,000 steps.
   double compute;
-  double codec;
+  double fields;  ///< Of memory, without a save's.
 };
 
 Costs costs_of(Method method) {
-  if (method == Method::fft) return {.bits = 2.1, .compute = 1.2, .codec = 1};
-  if (method == Method::edges) return {.bits = 1.1, .compute = 0.9, .codec = 1};
-  return {.bits = 2.1, .compute = 1, .codec = 1};
+  if (method == Method::fft) return {.bits = 2.1, .compute = 1.2, .fields = 8};
+  if (method == Method::edges) return {.bits = 1.1, .compute = 0.9, .fields = 5};
+  return {.bits = 2.1, .compute = 1, .fields = 5};
 }
 
 /// The link and the cores work at once for most of a step, but not at its turns.
@@ -142,7 +142,7 @@ Forecast forecast(const wave::Settings& settings, const Cluster& cluster, bool c
   const double block_s = code_exchanges ? kCodedBlockS : kRawBlockS;
   const Costs costs = costs_of(sent.method);
   const double codec_ns =
-      cluster.codec_ns * costs.codec * (exchanges_may_lose(settings) ? 1 : kLosslessCodecShare);
+      cluster.codec_ns * (exchanges_may_lose(settings) ? 1 : kLosslessCodecShare);
   run.cpu_s = crowding * (1e-9 * (points * cluster.compute_ns * costs.compute * raw_bits / 32 +
                                   (code_exchanges ? sent.load.values * codec_ns : 0)) +
                           sent.load.blocks * block_s);
@@ -164,9 +164,9 @@ Forecast forecast(const wave::Settings& settings, const Cluster& cluster, bool c
   run.total_s = settings.steps * run.step_s;
   if (saves > 0) run.total_s += (saves - 1) * (encode_s + copy_s) + run.save_s;
 
-  // Five fields for the solver, two for a save's copy, and fixed buffers.
+  // Two more fields for a save's copy, and fixed buffers.
   const bool keeps_blocks = code_exchanges && sent.method != Method::edges;
-  run.memory_bytes = (saves > 0 ? 7 * field_bytes + 8e6 : 5 * field_bytes + 3e6) *
+  run.memory_bytes = (costs.fields * field_bytes + (saves > 0 ? 2 * field_bytes + 8e6 : 3e6)) *
                      (keeps_blocks ? settings.memory_factor : 1);
   return run;
 }

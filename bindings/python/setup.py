@@ -19,7 +19,7 @@ class CMakeBuild(build_ext):  # type: ignore[misc]
         for arguments in (
             ["-S", ROOT, "-B", build, "-G", "Ninja", "-DSBX_LIBRARY_ONLY=ON",
              "-DSBX_FORTRAN=OFF", f"-DPython_EXECUTABLE={sys.executable}"],
-            ["--build", build, "--parallel", jobs, "--target", "sbx_python"],
+            ["--build", build, "--parallel", jobs, "--target", "sbx_python", "sbx_python_reader"],
             ["--install", build, "--component", "wheel", "--prefix", self.build_lib, "--strip"],
         ):
             subprocess.run(["cmake", *map(str, arguments)], check=True)

@@ -33,3 +33,10 @@ With GCC 12 and full debug information the tile transform takes many minutes to 
 ## Not tried
 
 Spack, for which we had no package. Real aarch64 hardware. The thread sanitizer on this version.
+
+## A hang that Open MPI 5 showed
+
+`exchange_test` hung once in the conda build, in the link timer of a new `Exchanger`. The test before it gives up an exchange in flight
+and frees its communicator. Repeated, the two tests together hung, and the second alone did not. We infer that the next communicator
+gets the same context and the stale messages. The test now keeps that exchanger. The library still frees it, so a client that
+catches such an error and starts another `Run`, against the manual, could hang too. The cure is to keep any communicator on which an exchange was given up.

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include <functional>
 
 #include "exchange/exchanger.hpp"
@@ -99,7 +101,10 @@ TEST(Refusal, OfBadPairs) {
 
 TEST(Refusal, OfMisuse) {
   const Slabs slabs(kGrid);
-  Exchanger exchanger(MPI_COMM_WORLD, {});
+  // A program ends after these errors, but the tests go on. Were the communicator freed, the next
+  // one could get its context, and with it the messages of the exchange that is given up.
+  static std::deque<Exchanger> kept;
+  Exchanger& exchanger = kept.emplace_back(MPI_COMM_WORLD, Options{});
   auto plan = exchanger.plan<float>(slabs.layout);
   std::vector<float> from(volume(slabs.from.extent));
   std::vector<float> to(volume(slabs.to.extent));

@@ -9,7 +9,7 @@ target_include_directories(sbx_fortran INTERFACE $<BUILD_INTERFACE:${PROJECT_BIN
 target_link_libraries(sbx_fortran PUBLIC MPI::MPI_Fortran PRIVATE sbx_binding)
 
 # ISO_Fortran_binding.h belongs to the Fortran compiler, so other tools must be told where it is.
-find_path(SBX_FORTRAN_BINDING_DIR ISO_Fortran_binding.h REQUIRED
+find_path(SBX_FORTRAN_BINDING_DIR ISO_Fortran_binding.h REQUIRED NO_CMAKE_FIND_ROOT_PATH
   HINTS ${CMAKE_Fortran_IMPLICIT_INCLUDE_DIRECTORIES})
 set_source_files_properties(glue.cpp PROPERTIES COMPILE_OPTIONS -idirafter${SBX_FORTRAN_BINDING_DIR})
 

@@ -11,27 +11,25 @@ namespace {
 
 /// Starts `call(arguments..., &handle)` and takes ownership of the handle.
 template <class Call, class... Arguments>
-Request start(Request::Kind kind, Peer peer, const char* name, Call call, Arguments... arguments) {
+Request start(const std::shared_ptr<Lease>& lease, Request::Kind kind, int peer, const char* name,
+              Call call, Arguments... arguments) {
   MPI_Request handle = MPI_REQUEST_NULL;
   check(call(arguments..., &handle), name);
-  return {handle, kind, peer};
+  if (kind == Request::Kind::send) ++lease->sent;
+  return {handle, kind, lease, peer};
 }
 
 /// Starts `call(bytes, &handle)` on a copy of `bytes`: a hook may throw in any wait, and the
 /// caller's buffer then goes while MPI is still at work.
 template <class Call>
-Request start_collective(std::shared_ptr<MPI_Comm> comm, std::span<std::byte> bytes,
-                         const char* name, const Call& call) {
+Request start_collective(std::shared_ptr<Lease> lease, std::span<std::byte> bytes, const char* name,
+                         const Call& call) {
+  if (lease) ++lease->collectives;
   auto collective = std::make_unique<Collective>(
-      Collective{std::move(comm), {bytes.begin(), bytes.end()}, bytes});
+      Collective{std::move(lease), {bytes.begin(), bytes.end()}, bytes});
   MPI_Request handle = MPI_REQUEST_NULL;
   check(call(collective->bytes.data(), &handle), name);
   return {handle, std::move(collective)};
-}
-
-void free_communicator(MPI_Comm* handle) {
-  if (*handle != MPI_COMM_NULL && !finalized()) MPI_Comm_free(handle);
-  delete handle;
 }
 
 }  // namespace
@@ -44,38 +42,38 @@ Request start_sum(MPI_Comm comm, std::span<int> values) {
   return start_collective(nullptr, std::as_writable_bytes(values), "MPI_Iallreduce", call);
 }
 
-Communicator::Communicator(MPI_Comm parent)
-    : handle_(new MPI_Comm(MPI_COMM_NULL), free_communicator) {
-  start_collective(handle_, {}, "MPI_Comm_idup", [&](void*, MPI_Request* request) {
-    return MPI_Comm_idup(parent, handle_.get(), request);
+Communicator::Communicator(MPI_Comm parent) : lease_(make_lease()) {
+  start_collective(lease_, {}, "MPI_Comm_idup", [&](void*, MPI_Request* request) {
+    return MPI_Comm_idup(parent, &lease_->comm, request);
   }).wait();
   check(MPI_Comm_set_errhandler(get(), MPI_ERRORS_RETURN), "MPI_Comm_set_errhandler");
   check(MPI_Comm_rank(get(), &rank_), "MPI_Comm_rank");
   check(MPI_Comm_size(get(), &size_), "MPI_Comm_size");
+  lease_->id = free_retired(*this);
 }
 
 Request Communicator::send(std::span<const std::byte> bytes, int peer, int tag) const {
-  return start(Request::Kind::send, {get(), peer}, "MPI_Isend", MPI_Isend, bytes.data(),
+  return start(lease_, Request::Kind::send, peer, "MPI_Isend", MPI_Isend, bytes.data(),
                to_count(bytes.size()), MPI_BYTE, peer, tag, get());
 }
 
 Request Communicator::send_synchronous(std::span<const std::byte> bytes, int peer, int tag) const {
-  return start(Request::Kind::send, {get(), peer}, "MPI_Issend", MPI_Issend, bytes.data(),
+  return start(lease_, Request::Kind::send, peer, "MPI_Issend", MPI_Issend, bytes.data(),
                to_count(bytes.size()), MPI_BYTE, peer, tag, get());
 }
 
 Request Communicator::receive(std::span<std::byte> bytes, int peer, int tag) const {
-  return start(Request::Kind::receive, {get(), peer}, "MPI_Irecv", MPI_Irecv, bytes.data(),
+  return start(lease_, Request::Kind::receive, peer, "MPI_Irecv", MPI_Irecv, bytes.data(),
                to_count(bytes.size()), MPI_BYTE, peer, tag, get());
 }
 
 Request Communicator::send(const std::byte* first, const Shape& shape, int peer, int tag) const {
-  return start(Request::Kind::send, {get(), peer}, "MPI_Isend", MPI_Isend, first, 1, shape.get(),
+  return start(lease_, Request::Kind::send, peer, "MPI_Isend", MPI_Isend, first, 1, shape.get(),
                peer, tag, get());
 }
 
 Request Communicator::receive(std::byte* first, const Shape& shape, int peer, int tag) const {
-  return start(Request::Kind::receive, {get(), peer}, "MPI_Irecv", MPI_Irecv, first, 1, shape.get(),
+  return start(lease_, Request::Kind::receive, peer, "MPI_Irecv", MPI_Irecv, first, 1, shape.get(),
                peer, tag, get());
 }
 
@@ -90,14 +88,14 @@ std::optional<Envelope> Communicator::probe(int peer, int tag) const {
 }
 
 Request Communicator::start_barrier() const {
-  return start_collective(handle_, {}, "MPI_Ibarrier", [&](void*, MPI_Request* request) {
+  return start_collective(lease_, {}, "MPI_Ibarrier", [&](void*, MPI_Request* request) {
     return MPI_Ibarrier(get(), request);
   });
 }
 
 Request Communicator::start_all_reduce(std::span<std::byte> values, std::size_t count,
                                        MPI_Datatype type, MPI_Op op) const {
-  return start_collective(handle_, values, "MPI_Iallreduce", [&](void* own, MPI_Request* request) {
+  return start_collective(lease_, values, "MPI_Iallreduce", [&](void* own, MPI_Request* request) {
     return MPI_Iallreduce(MPI_IN_PLACE, own, to_count(count), type, op, get(), request);
   });
 }
@@ -123,13 +121,6 @@ int Communicator::count_senders(std::span<const int> receivers) const {
   return senders[rank_];
 }
 
-void Communicator::broadcast(std::vector<std::byte>& bytes, int root) const {
-  std::uint64_t count = bytes.size();
-  broadcast_in_place(std::as_writable_bytes(std::span(&count, 1)), root);
-  bytes.resize(count);
-  broadcast_in_place(bytes, root);
-}
-
 std::string Communicator::broadcast(const std::string& text, int root) const {
   const auto mine = std::as_bytes(std::span(text));
   std::vector<std::byte> bytes(mine.begin(), mine.end());
@@ -143,7 +134,7 @@ void Communicator::refuse_together(const std::string& complaint) const {
 }
 
 void Communicator::broadcast_in_place(std::span<std::byte> bytes, int root) const {
-  start_collective(handle_, bytes, "MPI_Ibcast", [&](void* own, MPI_Request* request) {
+  start_collective(lease_, bytes, "MPI_Ibcast", [&](void* own, MPI_Request* request) {
     return MPI_Ibcast(own, to_count(bytes.size()), MPI_BYTE, root, get(), request);
   }).wait();
 }

@@ -46,7 +46,8 @@ struct Envelope {
 Request start_sum(MPI_Comm comm, std::span<int> values);
 
 /// A private duplicate of a communicator. MPI's errors on it become `Error`, and every call that
-/// blocks does so in `wait_until`. One message holds less than 2 GiB.
+/// blocks does so in `wait_until`. One message holds less than 2 GiB. No message of one ever
+/// reaches another: see lease.hpp.
 class Communicator {
  public:
   /// Collective.
@@ -55,7 +56,9 @@ class Communicator {
   Communicator& operator=(Communicator&&) noexcept = default;
   ~Communicator() = default;
 
-  [[nodiscard]] MPI_Comm get() const { return *handle_; }
+  [[nodiscard]] MPI_Comm get() const { return lease_->comm; }
+  /// The same on all its ranks, and that of no other communicator.
+  [[nodiscard]] std::uint64_t id() const { return lease_->id; }
   [[nodiscard]] int rank() const { return rank_; }
   [[nodiscard]] int size() const { return size_; }
 
@@ -120,8 +123,14 @@ class Communicator {
     return delivered;
   }
 
-  /// Makes `bytes` equal to the root's.
-  void broadcast(std::vector<std::byte>& bytes, int root) const;
+  /// Makes `items` equal to the root's.
+  template <Plain T>
+  void broadcast(std::vector<T>& items, int root) const {
+    std::uint64_t count = items.size();
+    broadcast_in_place(std::as_writable_bytes(std::span(&count, 1)), root);
+    items.resize(count);
+    broadcast_in_place(std::as_writable_bytes(std::span(items)), root);
+  }
   /// The root's `text`.
   [[nodiscard]] std::string broadcast(const std::string& text, int root) const;
 
@@ -138,7 +147,7 @@ class Communicator {
   /// Gives every rank `all`, of which each knows the part at its `offset`.
   void fill_in(std::span<const std::byte> mine, std::size_t offset, std::span<std::byte> all) const;
 
-  std::shared_ptr<MPI_Comm> handle_;  ///< Shared with the collectives in flight.
+  std::shared_ptr<Lease> lease_;
   int rank_ = 0;
   int size_ = 0;
 };

@@ -60,6 +60,39 @@ TEST(Communicator, ACollectiveThatAHookCutsShortTouchesNothingOfTheCaller) {
   EXPECT_EQ(value, 1);
 }
 
+TEST(Communicator, AMessageThatNobodyReceivedNeverReachesALaterOne) {
+  const int one = 1;
+  for (int round = 0; round < 20; ++round) {
+    const Communicator comm(MPI_COMM_WORLD);
+    comm.barrier();
+    EXPECT_FALSE(comm.probe());
+    comm.barrier();
+    if (comm.rank() == round % 4) comm.send(std::as_bytes(std::span(&one, 1)), 3, 0).wait();
+  }
+}
+
+TEST(Communicator, AQuietOneIsFreedOnceAllItsRanksHaveLetGo) {
+  int freed = 0;
+  int key = MPI_KEYVAL_INVALID;
+  const auto count = [](MPI_Comm, int, void* counter, void*) {
+    ++*static_cast<int*>(counter);
+    return MPI_SUCCESS;
+  };
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, count, &key, nullptr);
+  auto first = std::make_unique<Communicator>(MPI_COMM_WORLD);
+  MPI_Comm_set_attr(first->get(), key, &freed);
+  first->send({}, first->rank() ^ 1, 0).wait();
+  first->receive({}, first->rank() ^ 1, 0).wait();
+  static_cast<void>(first->receive({}, MPI_ANY_SOURCE, 1));
+  if (first->rank() < 3) first.reset();
+  const Communicator second(MPI_COMM_WORLD);
+  EXPECT_EQ(freed, 0);
+  first.reset();
+  const Communicator third(MPI_COMM_WORLD);
+  EXPECT_EQ(freed, 1);
+  EXPECT_NE(second.id(), third.id());
+}
+
 TEST(Request, ACancelledReceiveLetsGoOfItsBuffer) {
   const Communicator comm(MPI_COMM_WORLD);
   Request request = comm.receive({}, MPI_ANY_SOURCE, 0);

@@ -22,7 +22,7 @@ std::vector<std::byte> sealed(double bound_rms = 0.001) {
 }
 
 TEST(Frame, IsTheGoldenFile) {
-  std::ifstream file(GOLDEN_FOLDER "/version2.frame", std::ios::binary);
+  std::ifstream file(GOLDEN_FOLDER "/version3.frame", std::ios::binary);
   const std::vector<char> golden(std::istreambuf_iterator<char>(file), {});
   EXPECT_TRUE(std::ranges::equal(sealed(), std::as_bytes(std::span(golden))));
 }
@@ -61,8 +61,8 @@ TEST(Frame, IsRefusedInAnyOtherPlace) {
       EXPECT_THROW(open(message, other), Error);
     }
   };
-  for (auto field :
-       {&Identity::incarnation, &Identity::plan, &Identity::sequence, &Identity::use}) {
+  for (auto field : {&Identity::incarnation, &Identity::plan, &Identity::sequence, &Identity::use,
+                     &Identity::run}) {
     expect_refused_with_other(field);
   }
   for (auto field : {&Identity::sender, &Identity::receiver, &Identity::chunk}) {

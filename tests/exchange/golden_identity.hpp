@@ -11,6 +11,7 @@ constexpr Identity kGoldenIdentity{.incarnation = 0x10007,
                                    .sender = 5,
                                    .receiver = 4095,
                                    .chunk = 3,
-                                   .use = 1};
+                                   .use = 1,
+                                   .run = 0x1234'5678'9abc'def0};
 
 }  // namespace sbx::exchange::test

@@ -1,0 +1,80 @@
+#include "comm/lease.hpp"
+
+#include <map>
+#include <mutex>
+#include <random>
+#include <vector>
+
+#include "base/checksum.hpp"
+#include "comm/communicator.hpp"
+
+namespace sbx::comm {
+namespace {
+
+struct Retired {
+  std::mutex mutex;
+  std::map<std::uint64_t, Lease> by_id;
+};
+
+/// Never destroyed: a static `Run` may end after any destructor.
+Retired& retired() {
+  static auto* const all = new Retired;
+  return *all;
+}
+
+void retire(Lease* lease) {
+  const std::unique_ptr<Lease> owned(lease);
+  const std::scoped_lock lock(retired().mutex);
+  if (lease->id != 0) retired().by_id.emplace(lease->id, *lease);
+}
+
+/// Sums to 0 over a communicator's ranks if all have retired it, all began the same number of
+/// collectives, and every message was received. Otherwise it does so with a chance of 2^-64.
+std::uint64_t balance_of(const Lease& lease) {
+  int rank = 0;
+  int size = 0;
+  check(MPI_Comm_rank(lease.comm, &rank), "MPI_Comm_rank");
+  check(MPI_Comm_size(lease.comm, &size), "MPI_Comm_size");
+  const auto mark = base::checksum(std::as_bytes(std::span(&lease.collectives, 1)), lease.id);
+  return lease.sent - lease.received + (rank == 0 ? mark * (size - 1) : -mark);
+}
+
+/// A new id, and then those of this rank's retired communicators.
+std::vector<std::uint64_t> proposal() {
+  std::random_device device;
+  std::vector ids{std::uniform_int_distribution<std::uint64_t>(1)(device)};
+  const std::scoped_lock lock(retired().mutex);
+  for (const auto& [id, lease] : retired().by_id) ids.push_back(id);
+  return ids;
+}
+
+}  // namespace
+
+std::shared_ptr<Lease> make_lease() { return {new Lease, retire}; }
+
+std::uint64_t free_retired(const Communicator& fresh) {
+  auto ids = fresh.rank() == 0 ? proposal() : std::vector<std::uint64_t>();
+  fresh.broadcast(ids, 0);
+  if (ids.size() == 1) return ids[0];
+
+  // They leave the list meanwhile, so that no other thread counts them too.
+  std::map<std::size_t, Lease> own;
+  std::vector<std::uint64_t> balances(ids.size());
+  for (std::size_t i = 1; i < ids.size(); ++i) {
+    const std::scoped_lock lock(retired().mutex);
+    if (const auto found = retired().by_id.extract(ids[i])) {
+      balances[i] = balance_of(own[i] = found.mapped());
+    }
+  }
+  fresh.start_all_reduce(std::span(balances), MPI_SUM).wait();
+  for (auto& [i, lease] : own) {
+    if (balances[i] == 0) {
+      check(MPI_Comm_free(&lease.comm), "MPI_Comm_free");
+    } else {
+      retire(new Lease(lease));
+    }
+  }
+  return ids[0];
+}
+
+}  // namespace sbx::comm

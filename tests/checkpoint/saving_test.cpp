@@ -161,6 +161,28 @@ TEST_F(CheckpointerTest, AStartThatSavedNothingMakesTheNextSaveEarly) {
   EXPECT_EQ(client.checkpointer.saved_count(), 2);
 }
 
+/// A launcher's numbers have gaps. An early save would be due within the last start's two seconds.
+TEST_F(CheckpointerTest, ResumingAfterGoodEndsSavesNoEarlierThanAsked) {
+  options_.checkpoint.every_steps = 0;
+  for (int start = 1; start <= 4; ++start) {
+    setenv("SBX_INCARNATION", std::to_string(10 * start).c_str(), 1);
+    Client client(MPI_COMM_WORLD, options_);
+    unsetenv("SBX_INCARNATION");
+    client.restore();
+    if (start == 2) {
+      client.checkpointer.request_restart();
+      EXPECT_EQ(client.run_to_halt().exit(), Exit::run_again);
+      continue;
+    }
+    for (int step = 0; start == 4 && step < 100; ++step) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+      client.take_step();
+    }
+    client.run_to(client.step + 5);
+    EXPECT_EQ(client.checkpointer.saved_count(), 1);
+  }
+}
+
 TEST_F(CheckpointerTest, OneRanksRequestSavesAndStopsAll) {
   options_.checkpoint.every_steps = 0;
   std::int64_t stopped_at = 0;

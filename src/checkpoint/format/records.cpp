@@ -58,19 +58,41 @@ bool consistent(const Manifest& manifest) {
 bool consistent(const Roster& roster) { return !roster.groups.empty(); }
 bool consistent(const Mark& /*mark*/) { return true; }
 
+/// The lowest format that can hold the record.
+std::uint32_t version_of(const Manifest& manifest) { return manifest.series.empty() ? 1 : 2; }
+std::uint32_t version_of(const Roster& roster) { return roster.failed.count == 0 ? 1 : 2; }
+std::uint32_t version_of(const Mark& /*mark*/) { return 1; }
+
+/// What each format after the first appends to the one before.
+template <class Record>
+auto additions(Record& record) {
+  using Plain = std::remove_const_t<Record>;
+  if constexpr (std::same_as<Plain, Manifest>) {
+    return std::tie(record.series);
+  } else if constexpr (std::same_as<Plain, Roster>) {
+    return std::tie(record.failed);
+  } else {
+    return std::tuple();
+  }
+}
+
+template <class Record>
+void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
+  [[maybe_unused]] std::uint32_t format = 1;
+  std::apply([&](auto&... added) { ((++format <= version ? visit(added) : void()), ...); },
+             additions(record));
+}
+
 }  // namespace
 
 template <class Record>
 Buffer seal(const Record& record) {
   Buffer bytes;
   base::ByteWriter out(bytes);
-  bool has_series = false;
-  if constexpr (requires { record.series; }) has_series = !record.series.empty();
-  write_header(out, Record::kMagic, has_series ? 2 : 1);
+  const std::uint32_t version = version_of(record);
+  write_header(out, Record::kMagic, version);
   Serial::write(out, record);
-  if constexpr (requires { record.series; }) {
-    if (has_series) Serial::write(out, record.series);
-  }
+  visit_additions(record, version, [&](const auto& added) { Serial::write(out, added); });
   out.put(base::checksum(bytes));
   return bytes;
 }
@@ -84,12 +106,10 @@ Record unseal(std::span<const std::byte> bytes) {
 
   base::ByteReader in(body, Record::kWhat);
   Record record{};
-  constexpr bool kMayHaveSeries = requires { record.series; };
-  const auto version = read_header(in, Record::kMagic, kMayHaveSeries ? 2 : 1);
+  const auto version =
+      read_header(in, Record::kMagic, 1 + std::tuple_size_v<decltype(additions(record))>);
   Serial::read(in, record);
-  if constexpr (kMayHaveSeries) {
-    if (version == 2) Serial::read(in, record.series);
-  }
+  visit_additions(record, version, [&](auto& added) { Serial::read(in, added); });
   in.expect_end();
   if (!consistent(record)) in.fail("its parts disagree");
   return record;

@@ -117,6 +117,14 @@ struct Start {
   static auto fields(auto& s) { return std::tie(s.incarnation, s.fingerprint, s.vote, s.restarts); }
 };
 
+/// The starts that have failed since the last one that ended in good order.
+struct FailedStarts {
+  std::int64_t count = 0;
+  std::int64_t fruitless = 0;  ///< The latest of them, which saved nothing.
+
+  static auto fields(auto& s) { return std::tie(s.count, s.fruitless); }
+};
+
 /// The machines of an incarnation, recorded before its first step.
 struct Roster {
   static constexpr std::string_view kMagic = "SBXROSTR";
@@ -126,6 +134,8 @@ struct Roster {
   /// The next start needs a majority of each group. The first is this incarnation's machines. Those
   /// of earlier ones follow until a majority of the first has the roster.
   std::vector<std::vector<std::string>> groups;
+  /// With this start, until it ends in good order. It follows the other fields in format 2.
+  FailedStarts failed;
 
   static auto fields(auto& s) { return std::tie(s.start, s.groups); }
 };

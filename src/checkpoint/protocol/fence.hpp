@@ -35,8 +35,11 @@ Task<StoresFound> claim_stores(Cluster& cluster);
 /// Throws `Exit::fenced` if a later start has taken a store meanwhile.
 Task<> check_not_replaced(const Cluster& cluster, Incarnation incarnation);
 
-/// Records the incarnation's machines durably. Returns the number of earlier starts.
-Task<std::int64_t> record_roster(Cluster& cluster, const StoresFound& found);
+/// Records the incarnation's machines durably. It counts as failed, after `earlier`, until
+/// `record_good_end`.
+Task<Roster> record_roster(Cluster& cluster, const StoresFound& found, FailedStarts earlier);
+/// If this fails, the next start only saves earlier than it need.
+Task<> record_good_end(Cluster& cluster, Roster roster);
 
 /// Throws `Exit::bad_input` unless `fingerprint` is the run's.
 void require_same_problem(const Cluster& cluster, const std::string& fingerprint);

@@ -8,17 +8,17 @@ namespace sbx::checkpoint {
 namespace {
 
 constexpr double kNever = std::numeric_limits<double>::infinity();
-/// Divided by the restarts, and halved for each of the latest that saved nothing.
+/// Divided by the failures, and halved for each of the latest that saved nothing.
 constexpr double kFirst_s = 2;
 constexpr std::int64_t kMostHalvings = 8;
 
 }  // namespace
 
 // One failure is bad luck, unless it came before any save.
-Interval::Interval(double every_s, std::int64_t restarts, std::int64_t fruitless)
+Interval::Interval(double every_s, std::int64_t failures, std::int64_t fruitless)
     : longest_s_(every_s > 0 ? every_s : kNever),
-      first_s_(restarts > 1 || fruitless > 0
-                   ? std::ldexp(kFirst_s / static_cast<double>(restarts),
+      first_s_(failures > 1 || fruitless > 0
+                   ? std::ldexp(kFirst_s / static_cast<double>(failures),
                                 -static_cast<int>(std::min(fruitless, kMostHalvings)))
                    : kNever) {}
 

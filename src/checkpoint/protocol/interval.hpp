@@ -11,7 +11,7 @@ class Interval {
  public:
   /// `every_s` of 0 means not by the clock. `fruitless` counts the latest starts that saved
   /// nothing.
-  explicit Interval(double every_s, std::int64_t restarts = 0, std::int64_t fruitless = 0);
+  explicit Interval(double every_s, std::int64_t failures = 0, std::int64_t fruitless = 0);
 
   /// After a save that began `age_s` after the first step. It may be infinite.
   double after_s(double age_s, double longest_save_s) const;

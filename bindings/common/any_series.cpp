@@ -7,6 +7,7 @@ std::variant<Series<float>, Series<double>> typed(Run& run, Type type, SeriesOpt
   require_floating_point(type);
   options.grid = in_reals(options.grid, type);
   options.box = in_reals(options.box, type);
+  options.is_complex = is_complex(type);
   if (is_single(type)) return Series<float>(run, options);
   return Series<double>(run, options);
 }

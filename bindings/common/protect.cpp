@@ -28,7 +28,8 @@ Field<T> typed(const AnyField& field) {
       .norm = field.norm,
       .bound = field.bound,
       .preserve_sum = field.preserve_sum,
-      .weights = field.weights.reals<T>(field.weights.size)};
+      .weights = field.weights.reals<T>(field.weights.size),
+      .is_complex = is_complex(type)};
 }
 
 template <class T>

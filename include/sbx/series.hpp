@@ -34,6 +34,8 @@ struct SeriesOptions {
   std::optional<int> copies{};  ///< Machines that hold each frame. Default: as for checkpoints.
   /// For the frames that wait to be coded together. Default: 128 MiB, or three frames if more.
   std::optional<std::int64_t> memory_bytes{};
+  /// Makes readers give complex values. Frames, grid and boxes count reals: see `as_reals`.
+  bool is_complex = false;
 };
 
 /// It lives in the run's stores. A restart gives back the frames that it had at the checkpoint.

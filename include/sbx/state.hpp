@@ -85,6 +85,8 @@ struct Field {
   double bound = 0;
   bool preserve_sum = false;
   std::span<const T> weights{};  ///< For `Norm::energy`: one for each value, or one for all.
+  /// Makes readers give complex values. The array, grid and box count reals: see `as_reals`.
+  bool is_complex = false;
 };
 
 /// The client's own bytes, stored losslessly. They may differ in size from save to save.

@@ -1,5 +1,6 @@
 // Turns structs into bytes and back, for files and messages alike. A struct lists its members once,
-// in `fields`, and an enum that is a varint names its highest value `last`.
+// in `fields`, and an enum that is a varint names its highest value `last`. A struct with another
+// form in bytes gives that from `stored`, and is made of it again by `from_stored`.
 #pragma once
 
 #include <array>
@@ -51,6 +52,8 @@ class Serial {
     } else if constexpr (kIs<T, std::variant>) {
       out.put_varint(value.index());
       std::visit([&](const auto& alternative) { write(out, alternative); }, value);
+    } else if constexpr (requires { T::from_stored; }) {
+      write(out, value.stored());
     } else {
       std::apply([&](const auto&... member) { (write(out, member), ...); }, members(value));
     }
@@ -82,6 +85,10 @@ class Serial {
       value = std::move(pointee);
     } else if constexpr (kIs<T, std::variant>) {
       read_alternative(in, value);
+    } else if constexpr (requires { T::from_stored; }) {
+      auto stored = value.stored();
+      read(in, stored);
+      value = T::from_stored(std::move(stored));
     } else {
       std::apply([&](auto&... member) { (read(in, member), ...); }, members(value));
     }

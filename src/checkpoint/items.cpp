@@ -48,7 +48,10 @@ std::pair<Item, Box> describe(const Field<T>& field) {
                             "of the {}, but has {}",
                             field.name, field.values.size(), weights));
   }
-  return {{field.name, ItemKind::field, sizeof(T), field.grid}, tidy(field.box)};
+  if (field.is_complex && !holds_pairs(field.grid, field.box)) {
+    throw Error(Exit::bad_input, fmt::format("{}: {}", field.name, kNotInPairs));
+  }
+  return {{field.name, ItemKind::field, sizeof(T), field.grid, field.is_complex}, tidy(field.box)};
 }
 
 /// Whether the item's error is paid from the run's budget.

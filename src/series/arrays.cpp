@@ -49,7 +49,7 @@ Arrays::Arrays(const checkpoint::Catalog& catalog, const checkpoint::Manifest& m
   for (const PieceSet& set : manifest.sets) {
     if (set.is_of_series()) parts[set.id] = &set;
     for (std::size_t i = 0; i < set.items.size(); ++i) {
-      const auto& [name, kind, value_bytes, grid] = set.items[i];
+      const auto& [name, kind, value_bytes, grid, is_complex] = set.items[i];
       if (kind != ItemKind::field && kind != ItemKind::wave_pair) continue;
       all_.push_back({name,
                       kind == ItemKind::field ? Kind::field : Kind::wave_pair,

@@ -85,6 +85,20 @@ void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
 
 }  // namespace
 
+Item::Stored Item::stored() const {
+  using enum Stored::Code;
+  const auto complex = kind == ItemKind::series ? complex_series : complex_field;
+  return {name, is_complex ? complex : static_cast<Stored::Code>(kind), value_bytes, grid};
+}
+
+Item Item::from_stored(Stored stored) {
+  using enum Stored::Code;
+  const bool is_complex = stored.code >= complex_field;
+  const auto complex = stored.code == complex_series ? ItemKind::series : ItemKind::field;
+  return {std::move(stored.name), is_complex ? complex : static_cast<ItemKind>(stored.code),
+          stored.value_bytes, stored.grid, is_complex};
+}
+
 template <class Record>
 Buffer seal(const Record& record) {
   Buffer bytes;

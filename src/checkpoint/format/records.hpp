@@ -20,10 +20,33 @@ struct Item {
   ItemKind kind = ItemKind::bytes;
   int value_bytes = 1;
   Index3 grid{};
+  /// Tells readers that the values pair up along the last axis. All else here counts reals.
+  bool is_complex = false;
 
-  bool operator==(const Item&) const = default;
-  static auto fields(auto& s) { return std::tie(s.name, s.kind, s.value_bytes, s.grid); }
+  /// Whether the one loads into the other. Stores of 0.2 have complex data with no mark.
+  bool operator==(const Item& other) const {
+    return std::tie(name, kind, value_bytes, grid) ==
+           std::tie(other.name, other.kind, other.value_bytes, other.grid);
+  }
+
+  struct Stored {
+    enum class Code : std::uint8_t { complex_field = 4, complex_series, last = complex_series };
+    std::string name;
+    Code code{};  ///< An `ItemKind`, if the item is not complex.
+    int value_bytes = 1;
+    Index3 grid{};
+    static auto fields(auto& s) { return std::tie(s.name, s.code, s.value_bytes, s.grid); }
+  };
+  Stored stored() const;
+  static Item from_stored(Stored stored);
 };
+
+/// Whether a grid and a box that count reals could be complex.
+constexpr bool holds_pairs(const Index3& grid, const Box& box) {
+  return grid[2] % 2 == 0 && box.origin[2] % 2 == 0 && box.extent[2] % 2 == 0;
+}
+inline constexpr const char* kNotInPairs =
+    "it is complex, so its grid and its box must count reals: use sbx::as_reals on both";
 
 struct PieceEntry {
   std::vector<Box> boxes;  ///< One for each item. That of n bytes is 1 x 1 x n.

@@ -37,6 +37,7 @@ T wait_for(Task<T> task) {
 Parked::Parked(Participant* participant, std::string name, std::span<const std::byte> bytes)
     : participant_(std::ssize(bytes) < kLeastForDisk ? nullptr : participant),
       name_(std::move(name)),
+      size_(bytes.size()),
       segments_((bytes.size() + kSegmentBytes - 1) / kSegmentBytes) {
   bool disk_works = participant_ != nullptr;
   std::int64_t file_size = 0;
@@ -66,7 +67,7 @@ Parked::~Parked() {
 }
 
 void Parked::read(std::span<std::byte> bytes) const {
-  SBX_ASSERT((bytes.size() + kSegmentBytes - 1) / kSegmentBytes == segments_.size());
+  SBX_ASSERT(bytes.size() == size_);
   for (std::int64_t i = 0; i < std::ssize(segments_); ++i) {
     const auto part = segment_of(bytes, i);
     const auto& [held, offset, checksum] = segments_[i];

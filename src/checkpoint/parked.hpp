@@ -22,6 +22,7 @@ class Parked {
   Parked& operator=(Parked&&) = delete;
   ~Parked();
 
+  [[nodiscard]] std::size_t size() const { return size_; }
   /// Throws `Exit::halted` if the disk does not give the bytes back.
   void read(std::span<std::byte> bytes) const;
 
@@ -34,6 +35,7 @@ class Parked {
 
   Participant* participant_;
   std::string name_;
+  std::size_t size_;
   std::vector<Segment> segments_;
 };
 

@@ -34,14 +34,13 @@ void Progress::begin(std::int64_t /*steps_done*/) {
 void Progress::after_step(const Standing& standing) {
   const auto now = Clock::now();
   if (last_step_ended_ == Clock::time_point{}) {
-    published_ = now;
+    if (step_s_.empty()) published_ = now;
   } else {
     timed_s_ += step_s_.emplace_back(seconds(now - last_step_ended_));
     ++timed_steps_;
   }
   last_step_ended_ = now;
-  // Often at first, so that a mistake shows early, and later seldom, so that the log stays short.
-  const bool due = seconds(now - published_) >= std::clamp(seconds(now - started_) / 10, 2.0, 60.0);
+  const bool due = is_due(published_);
   if (standing.steps_done == standing.last_step) return;
   const auto stretch =
       standing.last_step > 0
@@ -56,6 +55,27 @@ void Progress::finish(const Standing& standing) {
   publish(standing);
 }
 
+void Progress::test_step(std::string_view phase, std::int64_t taken, std::int64_t expected) {
+  last_step_ended_ = {};
+  if (!is_due(std::max(published_, test_published_))) return;
+  test_published_ = Clock::now();
+  write(fmt::format("{}: test step {}{}\n", phase, taken,
+                    expected > 0 ? fmt::format("/{}", expected) : ""));
+}
+
+// Often at first, so that a mistake shows early, and later seldom, so that the log stays short.
+bool Progress::is_due(Clock::time_point last_line) const {
+  const auto now = Clock::now();
+  return seconds(now - last_line) >= std::clamp(seconds(now - started_) / 10, 2.0, 60.0);
+}
+
+// Not fmt::print, which throws if the stream is closed.
+void Progress::write(const std::string& line) const {
+  if (stream_ == nullptr) return;
+  std::fputs(line.c_str(), stream_);
+  std::fflush(stream_);
+}
+
 void Progress::add_point(const Standing& standing) {
   if (step_s_.empty()) return;
   std::ranges::sort(step_s_);
@@ -67,7 +87,7 @@ void Progress::add_point(const Standing& standing) {
 }
 
 void Progress::print(const Standing& standing) const {
-  if (stream_ == nullptr || timed_steps_ == 0) return;
+  if (timed_steps_ == 0) return;
   const Statistics& totals = standing.statistics;
   const double step_s = timed_s_ / static_cast<double>(timed_steps_);
   const double ratio = totals.bytes_sent > 0 ? static_cast<double>(totals.bytes_raw) /
@@ -80,13 +100,8 @@ void Progress::print(const Standing& standing) const {
   const auto left = steps_left < 0 ? ""
                                    : fmt::format("  {}:{:02}:{:02} left", left_s / 3600,
                                                  left_s / 60 % 60, left_s % 60);
-  // Not fmt::print, which throws if the stream is closed.
-  std::fputs(
-      fmt::format("step {}{}  {:.2f} ms a step  ratio {:.2f}  budget used {:.1f}%{}\n",
-                  standing.steps_done, end, 1e3 * step_s, ratio, 100 * totals.budget_used, left)
-          .c_str(),
-      stream_);
-  std::fflush(stream_);
+  write(fmt::format("step {}{}  {:.2f} ms a step  ratio {:.2f}  budget used {:.1f}%{}\n",
+                    standing.steps_done, end, 1e3 * step_s, ratio, 100 * totals.budget_used, left));
 }
 
 void Progress::publish(const Standing& standing) {

@@ -5,6 +5,8 @@
 #include <chrono>
 #include <cstdint>
 #include <cstdio>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "checkpoint/checkpointer.hpp"
@@ -20,10 +22,14 @@ class Progress : public Observer {
   void begin(std::int64_t steps_done) override;
   void after_step(const Standing& standing) override;
   void finish(const Standing& standing) override;
+  /// `expected` is 0 if it is not known.
+  void test_step(std::string_view phase, std::int64_t taken, std::int64_t expected);
 
  private:
   using Clock = std::chrono::steady_clock;
 
+  [[nodiscard]] bool is_due(Clock::time_point last_line) const;
+  void write(const std::string& line) const;
   /// Ends the stretch of steps that makes one point of the report's charts.
   void add_point(const Standing& standing);
   void print(const Standing& standing) const;
@@ -36,7 +42,8 @@ class Progress : public Observer {
 
   Clock::time_point started_ = Clock::now();
   Clock::time_point published_ = started_;
-  Clock::time_point last_step_ended_{};  ///< Unset before the first, which may include the checks.
+  Clock::time_point test_published_ = started_;
+  Clock::time_point last_step_ended_{};  ///< Unset before the first, and after test steps.
   std::vector<double> step_s_;           ///< Of this stretch.
   double timed_s_ = 0;                   ///< Of the steps since the last line.
   std::int64_t timed_steps_ = 0;

@@ -36,6 +36,7 @@ class OpenSeries final : public checkpoint::SeriesWriter {
   };
 
   checkpoint::SeriesIndex& index();
+  [[nodiscard]] bool has(std::int64_t step) const;
   /// Refuses a call whose arguments are wrong on any rank. Returns the sums of `own` over the
   /// ranks.
   std::array<double, 2> agree(std::int64_t step, const Box& box, std::size_t size,

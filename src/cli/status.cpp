@@ -89,6 +89,10 @@ void add_node(const launch::Votes& votes, bool node_alive, Json& status) {
   if (record.view.drained.contains(votes.member)) status["state"] = "drained";
   const launch::PulseSample sample = launch::PulseReader(pulses).sample();
   if (sample.watched) status["step"] = sample.step;
+  if (!sample.phase.empty()) {
+    status["phase"] = sample.phase;
+    status["test_steps"] = sample.test_steps;
+  }
   if (!sample.awaited.empty()) status["awaited_ranks"] = sample.awaited;
 }
 

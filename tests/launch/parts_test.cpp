@@ -79,7 +79,7 @@ Knowledge random_knowledge(std::mt19937& random) {
     return members;
   };
   Knowledge known;
-  known.roll_call = {small(), set(), set(), set(), set(), {{small(), small()}}};
+  known.roll_call = {small(), set(), set(), set(), set(), set(), {{small(), small()}}};
   known.proposal = {small(), {small()}};
   known.votes = set();
   known.view.round = small();

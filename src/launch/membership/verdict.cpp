@@ -144,6 +144,14 @@ void choose_active(const Settings& settings, const Knowledge& known, const Membe
   }
 }
 
+/// Whether the job has lived through its last failure. If all of it but an idle node or two was
+/// killed, then the user has given the command again, and may have changed its input.
+bool job_goes_on(const Settings& settings, const Knowledge& known) {
+  const MemberSet& survivors = known.roll_call.survivors;
+  return !known.view_is_history() &&
+         (survivors.common(known.view.active) > 0 || 2 * survivors.size() >= settings.size());
+}
+
 std::string finished(const Settings& settings, const View& view) {
   return fmt::format("the program has finished; its results are on {}, which ran rank 0",
                      settings.members[Seating(settings, view.active).member(0)]);
@@ -159,12 +167,12 @@ Proposal end_with(const Knowledge& known, int exit_code, const std::string& caus
 
 }  // namespace
 
-Proposal verdict(const Settings& settings, const Knowledge& known, JobId new_job) {
+Proposal verdict(const Settings& settings, const Knowledge& known, std::uint64_t life) {
   const Round round = known.roll_call.round;
   if (known.ending_pending()) return {round, known.proposal.ending};
 
   View next{.round = round, .unanimous = known.roll_call.present.size() == settings.size()};
-  next.job = known.view_is_history() ? new_job : known.view.job;
+  next.job = job_goes_on(settings, known) ? known.view.job : life + round;
   const MemberSet cut_out = cover(known.roll_call);
   MemberSet named;
   if (!known.view_is_history()) {

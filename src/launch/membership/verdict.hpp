@@ -11,8 +11,8 @@ namespace sbx::launch {
 inline constexpr int kStrikesPerFailure = 8;
 
 /// What a leader proposes once the roll call is closed: to end the job, or who runs it next.
-/// A first view gets `new_job`.
-Proposal verdict(const Settings& settings, const Knowledge& known, JobId new_job);
+/// A new job's id is made from the leader's `life`.
+Proposal verdict(const Settings& settings, const Knowledge& known, std::uint64_t life);
 
 /// Causes that `sbx supervise` gives in the same words.
 inline constexpr const char* kStoppedUnsaved =

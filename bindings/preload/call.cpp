@@ -1,7 +1,6 @@
 #include "preload/call.hpp"
 
 #include "exchange/layout/chunks.hpp"
-#include "exchange/takeover/calls.hpp"
 #include "preload/datatype.hpp"
 
 namespace sbx::preload {
@@ -14,11 +13,17 @@ std::int64_t offset_bytes(const Side& side, int peer) {
   return items * extent_of(side.type);
 }
 
+bool is_aligned(const void* buffer, int real_bytes) {
+  return buffer != MPI_BOTTOM && reinterpret_cast<std::uintptr_t>(buffer) % real_bytes == 0;
+}
+
 /// Returns whether every block was understood, and had the precision of those before it.
-bool add_blocks(const Side& side, int ranks, std::vector<Block>& blocks, int& real_bytes) {
+bool add_blocks(const Side& side, int ranks, int bytes_hold, std::vector<Block>& blocks,
+                int& real_bytes) {
   for (int peer = 0; peer < ranks; ++peer) {
     if (side.bytes_for(peer) == 0) continue;
-    auto typed = block_of(side.type_for(peer), side.count_for(peer), offset_bytes(side, peer));
+    auto typed =
+        block_of(side.type_for(peer), side.count_for(peer), offset_bytes(side, peer), bytes_hold);
     if (!typed || side.count_for(peer) < 0) return false;
     if (real_bytes != 0 && real_bytes != typed->real_bytes) return false;
     real_bytes = typed->real_bytes;
@@ -50,11 +55,6 @@ int rank_in(MPI_Comm comm) {
   return rank;
 }
 
-bool is_aligned(const void* buffer, int real_bytes) {
-  const std::size_t bytes = real_bytes == exchange::kUntyped ? sizeof(double) : real_bytes;
-  return buffer != MPI_BOTTOM && reinterpret_cast<std::uintptr_t>(buffer) % bytes == 0;
-}
-
 std::int64_t bytes_of(std::int64_t count, MPI_Datatype type) {
   MPI_Count item_bytes = 0;
   if (count != 0 && type != MPI_DATATYPE_NULL) MPI_Type_size_x(type, &item_bytes);
@@ -69,12 +69,12 @@ std::int64_t Call::bytes() const {
   return total;
 }
 
-std::optional<Description> describe(const Call& call) {
+std::optional<Description> describe(const Call& call, int bytes_hold) {
   if (call.send.buffer == MPI_IN_PLACE) return std::nullopt;
   const int ranks = size_of(call.comm);
   Description result;
-  if (!add_blocks(call.send, ranks, result.layout.send, result.real_bytes) ||
-      !add_blocks(call.receive, ranks, result.layout.receive, result.real_bytes)) {
+  if (!add_blocks(call.send, ranks, bytes_hold, result.layout.send, result.real_bytes) ||
+      !add_blocks(call.receive, ranks, bytes_hold, result.layout.receive, result.real_bytes)) {
     return std::nullopt;
   }
   result.from_size = exchange::reach(result.layout.send);

@@ -37,8 +37,6 @@ struct Call {
 
 int size_of(MPI_Comm comm);
 int rank_in(MPI_Comm comm);
-/// Whether reals can be read in place. Bytes must suit either precision.
-bool is_aligned(const void* buffer, int real_bytes);
 std::int64_t bytes_of(std::int64_t count, MPI_Datatype type);
 
 /// This rank's part in a call, as the library would see it.
@@ -49,7 +47,8 @@ struct Description {
   std::int64_t to_size = 0;
 };
 
-/// Nothing if the call is in place, or holds anything but blocks of one precision or of bytes.
-std::optional<Description> describe(const Call& call);
+/// Nothing if the call is in place, or holds anything but blocks of reals of one precision.
+/// `bytes_hold` is that of `Settings`.
+std::optional<Description> describe(const Call& call, int bytes_hold);
 
 }  // namespace sbx::preload

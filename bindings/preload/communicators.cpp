@@ -1,15 +1,23 @@
 #include "preload/communicators.hpp"
 
-#include "base/checksum.hpp"
+#include <dlfcn.h>
+
+#include <atomic>
+#include <string_view>
 
 namespace sbx::preload {
 namespace {
 
-/// A program may use a new tag for every message.
-constexpr std::size_t kMostChannels = 1 << 15;
-
 int key = MPI_KEYVAL_INVALID;
 std::atomic<std::uint64_t> serials;
+
+bool in_fftw(const void* address) {
+  Dl_info library{};
+  if (dladdr(address, &library) == 0 || library.dli_fname == nullptr) return false;
+  const std::string_view path = library.dli_fname;
+  return path.find("libfftw3_mpi.so") != std::string_view::npos ||
+         path.find("libfftw3f_mpi.so") != std::string_view::npos;
+}
 
 int on_free(MPI_Comm /*comm*/, int /*key*/, void* known, void* /*state*/) {
   delete static_cast<Known*>(known);
@@ -20,10 +28,7 @@ int on_free(MPI_Comm /*comm*/, int /*key*/, void* known, void* /*state*/) {
 
 Known::Known() : serial_(++serials) {}
 
-void Known::begin() {
-  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, on_free, &key, nullptr);
-  of(MPI_COMM_WORLD)->name_ = 1;
-}
+void Known::begin() { MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, on_free, &key, nullptr); }
 
 Known* Known::of(MPI_Comm comm) {
   if (key == MPI_KEYVAL_INVALID || comm == MPI_COMM_NULL) return nullptr;
@@ -44,20 +49,9 @@ Known* Known::of(MPI_Comm comm) {
   return known;
 }
 
-void Known::note_child(MPI_Comm parent, MPI_Comm child) {
-  Known* elder = of(parent);
-  if (elder == nullptr || elder->name_ == 0) return;
-  const std::uint64_t birth = elder->children_++;
-  if (Known* known = of(child)) {
-    known->name_ = base::checksum(std::as_bytes(std::span(&birth, 1)), elder->name_);
-  }
-}
-
-std::optional<std::uint64_t> Known::count(Direction direction, int peer, int tag) {
-  if (name_ == 0 || peer < 0 || tag < 0) return std::nullopt;
-  const std::scoped_lock lock(mutex_);
-  if (counts_.size() == kMostChannels && !counts_.contains({peer, tag})) return std::nullopt;
-  return counts_[{peer, tag}].at(static_cast<std::size_t>(direction))++;
+bool Known::belongs_to_fftw(const void* caller) {
+  std::call_once(first_call_, [&] { fftw_ = in_fftw(caller); });
+  return fftw_;
 }
 
 }  // namespace sbx::preload

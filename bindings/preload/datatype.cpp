@@ -4,10 +4,11 @@
 #include <type_traits>
 #include <vector>
 
-#include "exchange/takeover/calls.hpp"
-
 namespace sbx::preload {
 namespace {
+
+/// The `real_bytes` of `MPI_BYTE`, until its runs have been counted in reals.
+constexpr int kUntyped = 1;
 
 struct Loop {
   std::int64_t count = 0;
@@ -76,7 +77,7 @@ int reals_in(MPI_Datatype type, int combiner) {
 }
 
 std::optional<Nest> nest_of_predefined(MPI_Datatype type, int combiner) {
-  if (type == MPI_BYTE) return Nest{.real_bytes = exchange::kUntyped, .loops = {{1, 1}}};
+  if (type == MPI_BYTE) return Nest{.real_bytes = kUntyped, .loops = {{1, 1}}};
   const int reals = reals_in(type, combiner);
   int bytes = 0;
   MPI_Type_size(type, &bytes);
@@ -130,7 +131,7 @@ std::optional<Nest> nest_of(MPI_Datatype type) {
 /// Joins loops that run on from each other, but no more than it must: the codec gains from shape.
 /// A row of up to 3 reals is the parts of one number or vector, so it always joins the next loop.
 void simplify(std::vector<Loop>& loops, int real_bytes) {
-  const std::int64_t most_parts = real_bytes == exchange::kUntyped ? 3 * sizeof(double) : 3;
+  const std::int64_t most_parts = real_bytes == kUntyped ? 3 * sizeof(double) : 3;
   const auto runs_once = [](const Loop& loop) { return loop.count == 1; };
   loops.erase(std::remove_if(loops.begin() + 1, loops.end(), runs_once), loops.end());
   for (std::size_t i = 0; i + 1 < loops.size();) {
@@ -154,14 +155,19 @@ std::int64_t extent_of(MPI_Datatype type) {
   return extent;
 }
 
-std::optional<TypedBlock> block_of(MPI_Datatype type, std::int64_t count,
-                                   std::int64_t offset_bytes) {
+std::optional<TypedBlock> block_of(MPI_Datatype type, std::int64_t count, std::int64_t offset_bytes,
+                                   int bytes_hold) {
   auto nest = nest_of(type);
   if (!nest) return std::nullopt;
   auto& [real_bytes, start_bytes, loops] = *nest;
   start_bytes += offset_bytes;
   loops.push_back({count, extent_of(type)});
   simplify(loops, real_bytes);
+  if (real_bytes == kUntyped) {
+    if (bytes_hold == 0 || loops[0].count % bytes_hold != 0) return std::nullopt;
+    real_bytes = bytes_hold;
+    loops[0] = {loops[0].count / real_bytes, real_bytes};
+  }
   if (loops.size() > 3 || start_bytes < 0 || start_bytes % real_bytes != 0) return std::nullopt;
 
   Block block{.offset = start_bytes / real_bytes};

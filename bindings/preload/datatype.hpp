@@ -11,14 +11,15 @@ namespace sbx::preload {
 
 struct TypedBlock {
   Block block;         ///< In reals.
-  int real_bytes = 0;  ///< 4 or 8, or 1 for `MPI_BYTE`.
+  int real_bytes = 0;  ///< 4 or 8.
 };
 
 /// The block that `count` items of `type` make, `offset_bytes` into a buffer. It lists the reals in
 /// the order in which MPI would send them. Nothing, unless they are floating-point numbers of one
-/// precision or bytes, in rows, planes and stacks of planes.
-std::optional<TypedBlock> block_of(MPI_Datatype type, std::int64_t count,
-                                   std::int64_t offset_bytes);
+/// precision, in rows, planes and stacks of planes. `MPI_BYTE` counts only if `bytes_hold` gives
+/// the size of the reals that it stands for.
+std::optional<TypedBlock> block_of(MPI_Datatype type, std::int64_t count, std::int64_t offset_bytes,
+                                   int bytes_hold = 0);
 
 /// The distance in bytes from one item of `type` to the next.
 std::int64_t extent_of(MPI_Datatype type);

@@ -39,8 +39,7 @@ Vote vote_on(const Call& call, const std::optional<Description>& description, in
   auto& sums = vote.sums;
   int main_thread = 0;
   MPI_Is_thread_main(&main_thread);
-  if (!description || description->real_bytes == exchange::kUntyped || main_thread == 0 ||
-      yields_to_runs()) {
+  if (!description || main_thread == 0 || yields_to_runs()) {
     sums[Vote::refusals] = 1;
     return vote;
   }
@@ -71,7 +70,7 @@ Engine::Engine(MPI_Comm comm, const Settings& settings, std::int64_t call_bytes)
 
 bool Engine::exchange(const Call& call) {
   const base::DefaultArithmetic arithmetic;
-  const auto description = describe(call);
+  const auto description = describe(call, settings_.bytes_hold);
   auto [sums] = vote_on(call, description, comm_.rank(), settings_.relative_error > 0);
   comm_.start_all_reduce(std::span<double>(sums), MPI_SUM).wait();
   const bool single = sums[Vote::singles] > 0;

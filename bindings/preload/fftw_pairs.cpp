@@ -1,10 +1,7 @@
 #include "preload/fftw_pairs.hpp"
 
-#include <dlfcn.h>
-
 #include <algorithm>
 #include <array>
-#include <string_view>
 #include <vector>
 
 #include "comm/request.hpp"
@@ -23,16 +20,8 @@ struct Peer {
   MPI_Comm pair = MPI_COMM_NULL;
 };
 
-/// One for each rank of FFTW's communicator, and none for anyone else's.
+/// One for each rank of the communicator, or none if it has too many.
 using Peers = std::vector<Peer>;
-
-bool in_fftw(const void* address) {
-  Dl_info library{};
-  if (dladdr(address, &library) == 0 || library.dli_fname == nullptr) return false;
-  const std::string_view path = library.dli_fname;
-  return path.find("libfftw3_mpi.so") != std::string_view::npos ||
-         path.find("libfftw3f_mpi.so") != std::string_view::npos;
-}
 
 MPI_Comm make_pair(MPI_Comm comm, int peer) {
   const int rank = rank_in(comm);
@@ -61,13 +50,13 @@ int on_free(MPI_Comm /*comm*/, int /*key*/, void* attribute, void* /*state*/) {
 
 FftwPairs::FftwPairs() { MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, on_free, &key_, nullptr); }
 
-MPI_Comm FftwPairs::pair_for(MPI_Comm comm, int peer, const void* caller) const {
+MPI_Comm FftwPairs::pair_for(MPI_Comm comm, int peer) const {
   Peers* peers = nullptr;
   int found = 0;
   MPI_Comm_get_attr(comm, key_, &peers, &found);
   if (found == 0) {
     const int ranks = size_of(comm);
-    peers = new Peers(ranks <= kMostRanks && in_fftw(caller) ? ranks : 0);
+    peers = new Peers(ranks <= kMostRanks ? ranks : 0);
     MPI_Comm_set_attr(comm, key_, peers);
   }
   if (peers->empty()) return MPI_COMM_NULL;

@@ -53,7 +53,7 @@ int after_init(int code) {
 template <class Native>
 int all_to_all(const Call& call, const Native& native) try {
   if (routes == nullptr || inside || call.comm == MPI_COMM_NULL) return native();
-  if (in_step()) return run_takes(call) ? MPI_SUCCESS : native();
+  if (in_step()) return run_takes(call, routes->settings().bytes_hold) ? MPI_SUCCESS : native();
   inside = true;
   const int code = routes->of(call.comm).all_to_all(call, native);
   inside = false;
@@ -64,13 +64,7 @@ int all_to_all(const Call& call, const Native& native) try {
 
 /// With no run.
 template <class Native>
-int swap_blocks(const End& out, const End& in, const void* caller, const Native& native) {
-  const bool swap = fftw_pairs && out.peer == in.peer;
-  MPI_Comm pair = swap ? fftw_pairs->pair_for(out.comm, out.peer, caller) : MPI_COMM_NULL;
-  if (pair == MPI_COMM_NULL) {
-    if (out.peer != MPI_PROC_NULL) add(Count::bytes_in_sendrecv, bytes_of(out.count, out.type));
-    return native();
-  }
+int swap_in_pair(const End& out, const End& in, MPI_Comm pair, const Native& native) {
   const int other = 1 - rank_in(pair);
   const std::array<int, 2> offsets{};
   std::array<int, 2> send_counts{};
@@ -83,18 +77,18 @@ int swap_blocks(const End& out, const End& in, const void* caller, const Native&
                     native);
 }
 
-/// `native` takes the two peers, so that it can leave out a half that the run has taken.
 template <class Native>
-int send_and_receive(const End& out, const End& in, MPI_Status* status, const void* caller,
-                     const Native& native) try {
-  const auto whole = [&] { return native(out.peer, in.peer); };
-  if (routes == nullptr || inside || out.comm == MPI_COMM_NULL) return whole();
-  MPI_Request request = MPI_REQUEST_NULL;
-  const bool receiving = run_takes_receive(in, &request);
-  const bool sent = run_takes_send(out);
-  if (!in_step()) return swap_blocks(out, in, caller, whole);
-  const int code = native(sent ? MPI_PROC_NULL : out.peer, receiving ? MPI_PROC_NULL : in.peer);
-  return receiving && code == MPI_SUCCESS ? MPI_Wait(&request, status) : code;
+int swap(const End& out, const End& in, int peer, MPI_Comm comm, const void* caller,
+         const Native& native) try {
+  if (routes == nullptr || inside || peer == MPI_PROC_NULL) return native();
+  Known* known = in_step() || fftw_pairs ? Known::of(comm) : nullptr;
+  if (known != nullptr && known->belongs_to_fftw(caller)) {
+    if (in_step()) return run_takes_swap(out, in, peer, comm) ? MPI_SUCCESS : native();
+    MPI_Comm pair = fftw_pairs ? fftw_pairs->pair_for(comm, peer) : MPI_COMM_NULL;
+    if (pair != MPI_COMM_NULL) return swap_in_pair(out, in, pair, native);
+  }
+  add(Count::bytes_in_sendrecv, bytes_of(out.count, out.type));
+  return native();
 } catch (...) {
   abort_job();
 }
@@ -112,7 +106,7 @@ namespace preload = sbx::preload;
 extern "C" {
 
 /// See `sbx::exchange::kPreloadSymbol`. This library's own exchangers get nothing.
-[[gnu::visibility("default")]] sbx::exchange::Preload* sbx_preload_1() {
+[[gnu::visibility("default")]] sbx::exchange::Preload* sbx_preload_2() {
   if (preload::routes == nullptr || preload::inside) return nullptr;
   return &preload::preload_for_runs();
 }
@@ -174,14 +168,13 @@ int PMPI_Sendrecv(const void* from, int send_count, MPI_Datatype send_type, int 
                   int send_tag, void* to, int receive_count, MPI_Datatype receive_type, int source,
                   int receive_tag, MPI_Comm comm, MPI_Status* status) {
   SBX_NEXT(PMPI_Sendrecv);
-  // With no run, only FFTW's calls are taken, and it never reads the status.
-  return preload::send_and_receive(
-      {from, send_count, send_type, target, send_tag, comm},
-      {to, receive_count, receive_type, source, receive_tag, comm}, status,
-      __builtin_return_address(0), [&](int to_peer, int from_peer) {
-        return next(from, send_count, send_type, to_peer, send_tag, to, receive_count, receive_type,
-                    from_peer, receive_tag, comm, status);
-      });
+  // Only FFTW's calls are taken. Their source is their target, and it never reads the status.
+  return preload::swap({from, send_count, send_type}, {to, receive_count, receive_type}, target,
+                       comm, __builtin_return_address(0), [&] {
+                         return next(from, send_count, send_type, target, send_tag, to,
+                                     receive_count, receive_type, source, receive_tag, comm,
+                                     status);
+                       });
 }
 
 // These two are only counted, so that the summary can say where the transposes went.

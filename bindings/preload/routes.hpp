@@ -24,6 +24,8 @@ class Routes {
     return *recent.route;
   }
 
+  [[nodiscard]] const Settings& settings() const { return settings_; }
+
   /// Collective over MPI_COMM_WORLD. Closes every route, and prints the summary.
   void finish();
 

@@ -43,6 +43,13 @@ Compress compress_of(const Variable& variable) {
   variable.refuse("auto, always or off");
 }
 
+int real_bytes_of(const Variable& variable) {
+  if (variable.value.empty()) return 0;
+  if (variable.value == "float32") return sizeof(float);
+  if (variable.value == "float64") return sizeof(double);
+  variable.refuse("float32 or float64");
+}
+
 std::vector<std::array<std::int64_t, 2>> planes_of(const Variable& variable) {
   std::vector<std::array<std::int64_t, 2>> planes;
   auto text = variable.stream();
@@ -73,6 +80,7 @@ Settings settings_from_environment() {
   settings.compress = compress_of(read("SBX_COMPRESS"));
   settings.relative_error = read("SBX_RELATIVE_ERROR").number_below(1);
   settings.absolute_error = read("SBX_ABSOLUTE_ERROR").number_below(1e300);
+  settings.bytes_hold = real_bytes_of(read("SBX_BYTES"));
   settings.planes = planes_of(read("SBX_PLANES"));
   if (const auto memory = read("SBX_MEMORY_MB"); !memory.value.empty()) {
     settings.memory_bytes = static_cast<std::int64_t>(1e6 * memory.number_below(1e9));

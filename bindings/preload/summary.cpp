@@ -31,7 +31,8 @@ constexpr std::pair<Count, const char*> kReasons[] = {
     {Count::small_calls, "they are too small to gain"},
     {Count::fast_link, "the link is faster than the codec"},
     {Count::no_gain, "compression was tried, and was no faster"},
-    {Count::not_understood, "they are in place, new, or not blocks of floating-point numbers"},
+    {Count::not_understood,
+     "they are in place, new, or not blocks of reals (MPI_BYTE needs SBX_BYTES)"},
 };
 
 void say(const std::string& line) { fmt::print(stderr, "sbx preload: {}\n", line); }
@@ -45,8 +46,8 @@ std::string accuracy(const Settings& settings) {
 }
 
 void print_for_runs(const Totals& totals, const Settings& settings) {
-  say(fmt::format("{} all-to-all calls and {} messages went through the Run",
-                  totals[Count::calls_of_runs], totals[Count::messages_of_runs]));
+  say(fmt::format("{} all-to-all calls and {} of FFTW's MPI_Sendrecv calls went through the Run",
+                  totals[Count::calls_of_runs], totals[Count::swaps_of_runs]));
   if (settings.lossy())
     say("the stated bound was ignored, as a program with sbx has its tolerance");
 }
@@ -68,7 +69,7 @@ void print(const Totals& totals, const Settings& settings) {
     say(
         fmt::format("{:.1f} MB went around sbx in MPI_Sendrecv, as FFTW's transposes do in place "
                     "and often out of place. sbx takes those of a shared libfftw3_mpi, on up to 64 "
-                    "ranks, once a bound is stated, and all of them under a Run",
+                    "ranks, once a bound is stated, and on any number under a Run",
                     totals.megabytes(Count::bytes_in_sendrecv)));
   }
   if (totals[Count::nonblocking_calls] > 0) {

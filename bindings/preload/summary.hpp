@@ -15,7 +15,7 @@ enum class Count : std::uint8_t {
   bytes_in_sendrecv,
   nonblocking_calls,
   calls_of_runs,
-  messages_of_runs,
+  swaps_of_runs,
   // Why calls went straight to MPI.
   too_few_calls,
   small_calls,

@@ -114,13 +114,6 @@ Envelope Communicator::await(int peer, int tag) const {
   return envelope.value_or(Envelope{});
 }
 
-int Communicator::count_senders(std::span<const int> receivers) const {
-  std::vector<int> senders(size_);
-  for (const int receiver : receivers) senders[receiver] = 1;
-  start_all_reduce(std::span(senders), MPI_SUM).wait();
-  return senders[rank_];
-}
-
 std::string Communicator::broadcast(const std::string& text, int root) const {
   const auto mine = std::as_bytes(std::span(text));
   std::vector<std::byte> bytes(mine.begin(), mine.end());

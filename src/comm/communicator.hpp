@@ -4,7 +4,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -104,25 +103,6 @@ class Communicator {
     return {envelope.source, std::move(items)};
   }
 
-  /// Collective. Takes lists by their receivers, who need not expect them, and gives them by
-  /// sender.
-  template <Plain T>
-  [[nodiscard]] std::map<int, std::vector<T>> deliver(const std::map<int, std::vector<T>>& lists,
-                                                      int tag) const {
-    std::vector<int> receivers;
-    receivers.reserve(lists.size());
-    for (const auto& [peer, list] : lists) receivers.push_back(peer);
-    const int senders = count_senders(receivers);
-    std::vector<Request> sends;
-    sends.reserve(lists.size());
-    for (const auto& [peer, list] : lists)
-      sends.push_back(send(std::as_bytes(std::span(list)), peer, tag));
-    std::map<int, std::vector<T>> delivered;
-    for (int i = 0; i < senders; ++i) delivered.insert(receive_all<T>(MPI_ANY_SOURCE, tag));
-    for (Request& request : sends) request.wait();
-    return delivered;
-  }
-
   /// Makes `items` equal to the root's.
   template <Plain T>
   void broadcast(std::vector<T>& items, int root) const {
@@ -139,8 +119,6 @@ class Communicator {
 
  private:
   [[nodiscard]] Envelope await(int peer, int tag) const;
-  /// Collective. How many ranks have this one among their `receivers`.
-  [[nodiscard]] int count_senders(std::span<const int> receivers) const;
   Request start_all_reduce(std::span<std::byte> values, std::size_t count, MPI_Datatype type,
                            MPI_Op op) const;
   void broadcast_in_place(std::span<std::byte> bytes, int root) const;

@@ -6,8 +6,8 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   if (size == 0) return 0;
-  const std::array names{"SBX_COMPRESS", "SBX_RELATIVE_ERROR", "SBX_ABSOLUTE_ERROR", "SBX_PLANES",
-                         "SBX_MEMORY_MB"};
+  const std::array names{"SBX_COMPRESS", "SBX_RELATIVE_ERROR", "SBX_ABSOLUTE_ERROR",
+                         "SBX_PLANES",   "SBX_MEMORY_MB",      "SBX_BYTES"};
   const char* name = names.at(data[0] % names.size());
   // `setenv` would keep a copy of every value for ever.
   std::string entry = std::string(name) + '=';

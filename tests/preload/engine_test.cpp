@@ -107,6 +107,22 @@ TEST_F(PreloadEngine, WhatOneRankCannotReadGoesToMpiOnAll) {
   engine.finish();
 }
 
+TEST_F(PreloadEngine, BytesAreTakenOnlyAsTheRealsThatTheyAreSaidToBe) {
+  for (const int bytes_hold : {0, 8}) {
+    Settings settings;
+    settings.bytes_hold = bytes_hold;
+    Engine engine(MPI_COMM_WORLD, settings);
+    Call bytes = call(MPI_BYTE);
+    bytes.send.count = bytes.receive.count = 8 * count;
+    engine.exchange(bytes);
+    EXPECT_EQ(engine.exchange(bytes), bytes_hold > 0);
+    EXPECT_EQ(to_ == exact(), bytes_hold > 0);
+    bytes.send.count = bytes.receive.count = 8 * count - 4;
+    for (int i = 0; i < 2; ++i) EXPECT_FALSE(engine.exchange(bytes));
+    engine.finish();
+  }
+}
+
 TEST_F(PreloadEngine, AStridedEndAndAFlatEndShareAShape) {
   const Settings settings;
   Engine engine(MPI_COMM_WORLD, settings);

@@ -5,7 +5,12 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <map>
 #include <numeric>
+
+#ifdef WITH_FFTW
+#include <fftw3-mpi.h>
+#endif
 
 #include "../exchange/slabs.hpp"
 
@@ -26,17 +31,30 @@ void by_bytes(const double* from, double* to, MPI_Comm comm) {
   MPI_Alltoall(from, 8 * kCount, MPI_BYTE, to, 8 * kCount, MPI_BYTE, comm);
 }
 
-/// As FFTW does in place, through one buffer.
+#ifdef WITH_FFTW
+/// In place, FFTW swaps with one peer at a time.
+void by_fftw(const double* from, double* to, MPI_Comm comm) {
+  static std::map<std::pair<int, int>, fftw_plan> plans;
+  static Values work(std::int64_t{kCount} * size_of());
+  const int ranks = size_of(comm);
+  fftw_plan& plan = plans[{ranks, rank_in(comm)}];
+  if (plan == nullptr) {
+    fftw_mpi_init();
+    plan = fftw_mpi_plan_many_transpose(ranks, ranks, kCount, 1, 1, work.data(), work.data(), comm,
+                                        FFTW_ESTIMATE);
+  }
+  std::copy_n(from, kCount * ranks, work.begin());
+  fftw_execute(plan);
+  std::copy_n(work.begin(), kCount * ranks, to);
+}
+#endif
+
+/// As FFTW does, but by the program itself.
 void by_sendrecv(const double* from, double* to, MPI_Comm comm) {
   for (int turn = 0; turn < size_of(comm); ++turn) {
     const std::int64_t peer = (turn - rank_in(comm) + size_of(comm)) % size_of(comm);
-    const Values buffer(from + peer * kCount, from + (peer + 1) * kCount);
-    MPI_Status status;
-    MPI_Sendrecv(buffer.data(), kCount, MPI_DOUBLE, peer, 7, to + peer * kCount, kCount, MPI_DOUBLE,
-                 peer, 7, comm, &status);
-    int count = 0;
-    MPI_Get_count(&status, MPI_DOUBLE, &count);
-    EXPECT_EQ(std::pair(count, status.MPI_SOURCE), std::pair(kCount, static_cast<int>(peer)));
+    MPI_Sendrecv(from + peer * kCount, kCount, MPI_DOUBLE, peer, 7, to + peer * kCount, kCount,
+                 MPI_DOUBLE, peer, 7, comm, MPI_STATUS_IGNORE);
   }
 }
 
@@ -95,8 +113,10 @@ class Takeover : public testing::Test {
 };
 
 class Styles : public Takeover, public testing::WithParamInterface<Style> {};
-INSTANTIATE_TEST_SUITE_P(, Styles,
-                         testing::Values(by_alltoall, by_bytes, by_sendrecv, by_requests));
+INSTANTIATE_TEST_SUITE_P(Collective, Styles, testing::Values(by_alltoall));
+#ifdef WITH_FFTW
+INSTANTIATE_TEST_SUITE_P(Pairwise, Styles, testing::Values(by_fftw));
+#endif
 
 TEST_P(Styles, EachPlaceInTheStepHasItsOwnNoiseAndAllElseIsExact) {
   learn([&] {
@@ -141,15 +161,18 @@ TEST_P(Styles, AStepWithMoreOrFewerCallsShowsInTheUses) {
   }
 }
 
-TEST_F(Takeover, BytesThatHoldIntegersAreLeftAlone) {
-  std::vector<std::int32_t> from(std::int64_t{2} * kCount * size_of());
-  std::vector<std::int32_t> to(from.size());
-  std::iota(from.begin(), from.end(), 0);
-  learn([&] {
-    MPI_Alltoall(from.data(), 8 * kCount, MPI_BYTE, to.data(), 8 * kCount, MPI_BYTE,
-                 MPI_COMM_WORLD);
-  });
-  EXPECT_TRUE(exchanger.uses().empty());
+TEST_F(Takeover, BytesAndTheProgramsOwnMessagesStayWithMpiAndItIsSaidOnce) {
+  testing::internal::CaptureStderr();
+  for (int step = 0; step < 6; ++step) {
+    learn([&] {
+      for (const auto style : {by_bytes, by_sendrecv, by_requests})
+        EXPECT_EQ(error_of(style, step), 0);
+    });
+    EXPECT_TRUE(exchanger.uses().empty());
+  }
+  const std::string said = testing::internal::GetCapturedStderr();
+  EXPECT_EQ(said.find("no exchange that sbx could take") != std::string::npos, rank_in() == 0);
+  EXPECT_EQ(said.find("SBX_BYTES"), said.rfind("SBX_BYTES"));
 }
 
 TEST_F(Takeover, CountsThatChangeOnSomeRanksGiveAnExactCall) {
@@ -176,55 +199,13 @@ TEST_F(Takeover, CountsThatChangeOnSomeRanksGiveAnExactCall) {
 }
 
 TEST_F(Takeover, AScriptThatNoLongerFitsIsReplaced) {
-  learn([] { error_of(by_sendrecv, 0); });
+  MPI_Comm other = MPI_COMM_NULL;
+  MPI_Comm_dup(MPI_COMM_WORLD, &other);
+  learn([&] { error_of(by_alltoall, 0, other); });
+  MPI_Comm_free(&other);
   for (int step = 0; step < 4; ++step) learn([] { EXPECT_EQ(error_of(by_alltoall, 0), 0); });
   const Step in(exchanger);
   EXPECT_GT(error_of(by_alltoall, 0), 0);
-}
-
-TEST_F(Takeover, AMessageThatIsReceivedInTheNextStepStaysWithMpi) {
-  MPI_Comm ring = MPI_COMM_NULL;
-  MPI_Comm_dup(MPI_COMM_WORLD, &ring);
-  const int next = (rank_in() + 1) % size_of();
-  const int before = (rank_in() + size_of() - 1) % size_of();
-  std::vector<Values> sent;
-  std::vector<MPI_Request> sends(5);
-  const auto send = [&](int step) {
-    MPI_Isend(sent.emplace_back(kCount, step + 0.1).data(), kCount, MPI_DOUBLE, next, 0, ring,
-              &sends[step]);
-  };
-  const auto expect = [&](int step) {
-    Values got(kCount);
-    MPI_Recv(got.data(), kCount, MPI_DOUBLE, before, 0, ring, MPI_STATUS_IGNORE);
-    EXPECT_EQ(got, Values(kCount, step + 0.1));
-  };
-  send(0);
-  for (int step = 1; step < 5; ++step) learn([&] { send(step), expect(step - 1); });
-  expect(4);
-  MPI_Waitall(5, sends.data(), MPI_STATUSES_IGNORE);
-  MPI_Comm_free(&ring);
-}
-
-TEST_F(Takeover, MessagesThatAreProbedForOrTakenFromAnyoneStayWithMpi) {
-  for (const bool probing : {true, false}) {
-    MPI_Comm ring = MPI_COMM_NULL;
-    MPI_Comm_dup(MPI_COMM_WORLD, &ring);
-    const int before = (rank_in() + size_of() - 1) % size_of();
-    for (int step = 0; step < 2; ++step) {
-      learn([&] {
-        const Values sent(kCount, 0.1);
-        Values got(kCount);
-        MPI_Request request = MPI_REQUEST_NULL;
-        MPI_Isend(sent.data(), kCount, MPI_DOUBLE, (rank_in() + 1) % size_of(), 0, ring, &request);
-        if (probing) MPI_Probe(before, 0, ring, MPI_STATUS_IGNORE);
-        MPI_Recv(got.data(), kCount, MPI_DOUBLE, probing ? before : MPI_ANY_SOURCE, 0, ring,
-                 MPI_STATUS_IGNORE);
-        MPI_Wait(&request, MPI_STATUS_IGNORE);
-        EXPECT_EQ(got, sent);
-      });
-    }
-    MPI_Comm_free(&ring);
-  }
 }
 
 }  // namespace

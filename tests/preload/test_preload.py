@@ -101,7 +101,7 @@ def test_one_machine_is_left_alone() -> None:
 
 @pytest.mark.parametrize("name, value", [
     ("SBX_RELATIVE_ERROR", "0,001"), ("SBX_ABSOLUTE_ERROR", "-1"), ("SBX_PLANES", "4x"),
-    ("SBX_COMPRESS", "yes")])
+    ("SBX_COMPRESS", "yes"), ("SBX_BYTES", "int32")])
 def test_a_bad_setting_is_named_once(name: str, value: str) -> None:
     result = mpirun(FORTRAN, env={**PRELOAD, name: value}, code=64)
     assert result.stderr.count(f"{name} is '{value}'") == 1

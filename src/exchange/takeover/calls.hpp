@@ -4,17 +4,12 @@
 
 #include <mpi.h>
 
-#include <compare>
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 
 #include "sbx/plan.hpp"
 
 namespace sbx::exchange {
-
-/// The `value_bytes` of `MPI_BYTE`, which may hold anything.
-constexpr int kUntyped = 1;
 
 /// This rank's part in a collective all-to-all.
 struct AllToAll {
@@ -27,22 +22,16 @@ struct AllToAll {
   int value_bytes = 0;  ///< 0 if there are no blocks.
 };
 
-/// One end's name for a series of messages that MPI keeps in order.
-struct Channel {
-  std::uint64_t comm_name = 0;  ///< The same at both ends, and not that of another between them.
-  int peer = 0;                 ///< A rank of that communicator.
-  int tag = 0;
-  friend auto operator<=>(const Channel&, const Channel&) = default;
-};
-
-/// One end of a message.
-struct Message {
+/// One `MPI_Sendrecv` of FFTW's, which the peer mirrors.
+struct Swap {
   std::uint64_t comm_serial = 0;
-  Channel channel;
-  std::uint64_t number = 0;  ///< Of those before it on the channel, in this direction, ever.
-  std::int64_t bytes = 0;
-  int value_bytes = 0;         ///< 0 unless it is adjacent values of a type that sbx can read.
-  bool may_be_probed = false;  ///< Then it must be left to MPI, where a probe can see it.
+  int peer = 0;  ///< Another rank of that communicator.
+  const std::byte* from = nullptr;
+  std::byte* to = nullptr;
+  // Adjacent values.
+  std::int64_t sent = 0;
+  std::int64_t received = 0;
+  int value_bytes = 0;
 };
 
 /// A step of a run. A call for which it returns true is done, and MPI must not see it.
@@ -56,14 +45,7 @@ class StepCalls {
   /// Whether the ranks of a communicator are all the run's. If not, leave its calls alone.
   virtual bool covers(MPI_Comm comm, std::uint64_t comm_serial) = 0;
   virtual bool all_to_all(const AllToAll& call) = 0;
-
-  /// `data` is free again at once.
-  virtual bool send(const Message& message, const std::byte* data) = 0;
-  /// Calls `arrived` once the values are in `data`: from `poll`, and before the step ends.
-  virtual bool receive(const Message& message, std::byte* data, std::function<void()> arrived) = 0;
-  virtual void poll() = 0;
-  /// Polls meanwhile.
-  virtual void wait_until(const std::function<bool()>& done) = 0;
+  virtual bool swap(const Swap& call) = 0;
 };
 
 class Preload {
@@ -81,6 +63,6 @@ class Preload {
 
 /// A function of the preload library that returns its `Preload*`, or null if it is switched off.
 /// The number changes with anything in this file.
-constexpr const char* kPreloadSymbol = "sbx_preload_1";
+constexpr const char* kPreloadSymbol = "sbx_preload_2";
 
 }  // namespace sbx::exchange

@@ -9,24 +9,8 @@
 namespace sbx::exchange {
 namespace {
 
-// Beside the `Evidence` of a call.
-constexpr int kCoded = 8;
-constexpr int kPartOfRun = 16;
-
 std::uint64_t arguments_of(const AllToAll& call) {
   return call.layout != nullptr ? digest(*call.layout, call.value_bytes) : 0;
-}
-
-/// Returns whether every block divides into the new values.
-bool recount(Layout& layout, int from_bytes, int to_bytes) {
-  for (auto* blocks : {&layout.send, &layout.receive}) {
-    for (Block& block : *blocks) {
-      const auto counted = recounted(block, from_bytes, to_bytes);
-      if (!counted) return false;
-      block = *counted;
-    }
-  }
-  return true;
 }
 
 }  // namespace
@@ -34,64 +18,55 @@ bool recount(Layout& layout, int from_bytes, int to_bytes) {
 void Collectives::note(const AllToAll& call, std::span<const int> members) {
   const Context& context = planner_->context();
   const Place place{call.comm_serial, calls_[call.comm_serial]};
-  Noted& noted = noted_.emplace_back(Noted{place, arguments_of(call), {}, call.value_bytes, 0, 0});
+  Noted& noted = noted_.emplace_back(Noted{place, arguments_of(call)});
+  auto& [flags, balance] = noted.ballot;
   const std::uint64_t name = base::checksum(std::as_bytes(members), place.second);
-  noted.balance = members[0] == context.comm.rank() ? name * (members.size() - 1) : -name;
-  if (std::ssize(members) < context.comm.size()) noted.evidence |= kPartOfRun;
-  if (call.layout == nullptr) {
-    noted.evidence |= Evidence::not_float | Evidence::not_double;
+  balance = members[0] == context.comm.rank() ? name * (members.size() - 1) : -name;
+  flags = call.value_bytes;
+  if (std::ssize(members) < context.comm.size()) flags |= Ballot::part_of_run;
+  if (call.layout == nullptr || overlap(call.layout->receive)) {
+    flags |= Ballot::refused;
     return;
   }
   noted.layout = *call.layout;
   for (Block& block : noted.layout.receive) block.peer = members[block.peer];
   for (Block& block : noted.layout.send) {
     block.peer = members[block.peer];
-    noted.evidence |= evidence_of(call.from, block, call.value_bytes);
-    if (context.codes(context.placement.route_to(block.peer))) noted.evidence |= kCoded;
+    if (context.codes(context.placement.route_to(block.peer))) flags |= Ballot::coded;
   }
 }
 
 void Collectives::adopt() {
-  const auto& comm = planner_->context().comm;
   script_.clear();
   plans_.clear();
   scripted_calls_.clear();
   whole_run_ = true;
-  // Each rank's n-th call is part of the n-th plan. A rank with fewer has no blocks in the rest.
-  const auto count = comm.all_reduce<std::uint64_t>(noted_.size(), MPI_MAX);
   const std::size_t own = noted_.size();
-  noted_.resize(count, {.place = {}, .layout = {}, .evidence = kPartOfRun});
-  std::vector<int> evidence(count);
-  std::vector<std::uint64_t> balance(count);
-  std::ranges::transform(noted_, evidence.begin(), &Noted::evidence);
-  std::ranges::transform(noted_, balance.begin(), &Noted::balance);
-  comm.start_all_reduce(std::span(evidence), MPI_BOR).wait();
-  comm.start_all_reduce(std::span(balance), MPI_SUM).wait();
-  for (std::size_t n = 0; n < count; ++n) {
-    auto plan = balance[n] == 0 ? plan_for(noted_[n], evidence[n]) : nullptr;
+  std::vector<Ballot> ballots(own);
+  std::ranges::transform(noted_, ballots.begin(), &Noted::ballot);
+  ballots = combine(planner_->context().comm, std::move(ballots));
+  noted_.resize(ballots.size());
+  for (std::size_t n = 0; n < ballots.size(); ++n) {
+    auto plan = plan_for(noted_[n].layout, ballots[n]);
     if (!plan) continue;
     if (const Place& place = noted_[n].place; n < own) {
       script_[place] = {noted_[n].arguments, plan.get()};
       scripted_calls_[place.first] = calls_[place.first];
     }
-    whole_run_ &= (evidence[n] & kPartOfRun) == 0;
+    whole_run_ &= (ballots[n].flags & Ballot::part_of_run) == 0;
     plans_.push_back(std::move(plan));
   }
   matched_ = script_.size();
 }
 
-std::unique_ptr<Pipeline> Collectives::plan_for(const Noted& call, int evidence) {
+std::unique_ptr<Pipeline> Collectives::plan_for(const Layout& layout, const Ballot& ballot) {
   const auto& comm = planner_->context().comm;
-  const int value_bytes = value_bytes_from(evidence);
-  if (value_bytes == 0 || (evidence & kCoded) == 0) return nullptr;
-  Layout counted = call.layout;
-  const bool sound = recount(counted, call.value_bytes, value_bytes) && !overlap(counted.receive);
-  if (comm.all_reduce(sound ? 1 : 0, MPI_MIN) == 0) return nullptr;
-  const auto layout = with_common_shapes(comm, std::move(counted));
-  if (!layout) return nullptr;
-  return scripted_plan(*planner_, {.agreed = agree_on(comm, *layout, value_bytes),
+  const int value_bytes = ballot.value_bytes();
+  const auto shaped = value_bytes > 0 ? with_common_shapes(comm, layout) : std::nullopt;
+  if (!shaped) return nullptr;
+  return scripted_plan(*planner_, {.agreed = agree_on(comm, *shaped, value_bytes),
                                    .value_bytes = value_bytes,
-                                   .all_take_part = (evidence & kPartOfRun) == 0});
+                                   .all_take_part = (ballot.flags & Ballot::part_of_run) == 0});
 }
 
 bool Collectives::take(const AllToAll& call, bool wanted) {

@@ -36,20 +36,17 @@ class Collectives {
   using Place = std::pair<std::uint64_t, std::size_t>;
 
   struct Noted {
-    Place place;
+    Place place{};
     std::uint64_t arguments = 0;  ///< Their digest.
-    Layout layout;                ///< In ranks of the run.
-    int value_bytes = 0;
-    int evidence = 0;
-    /// Sums to 0 over the ranks if all those of each communicator mean the same call.
-    std::uint64_t balance = 0;
+    Layout layout{};              ///< In ranks of the run.
+    Ballot ballot{};
   };
   struct Scripted {
     std::uint64_t arguments = 0;
     Pipeline* plan = nullptr;
   };
 
-  std::unique_ptr<Pipeline> plan_for(const Noted& call, int evidence);
+  std::unique_ptr<Pipeline> plan_for(const Layout& layout, const Ballot& ballot);
   static bool exchange(const AllToAll& call, bool as_scripted, Pipeline& plan);
 
   Planner* planner_;

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "exchange/planner.hpp"
 
@@ -12,18 +13,32 @@ namespace sbx::exchange {
 /// How this rank's calls in one step departed from the script.
 struct Departures {
   std::uint64_t missing = 0;
-  /// More or fewer calls than the script's on its communicators and channels. The calls in the
-  /// script's places may then have been others.
+  /// More or fewer calls than the script's on its communicators. The calls in the script's places
+  /// may then have been others.
   std::uint64_t shifts = 0;
 };
 
+/// What one rank knows of a transpose, or else what all do together.
+struct Ballot {
+  enum : int {
+    floats = sizeof(float),  ///< So a `value_bytes` is its own flag.
+    doubles = sizeof(double),
+    coded = 16,  ///< Some block takes a route on which it may be compressed.
+    part_of_run = 32,
+    refused = 64,
+  };
+  int flags = 0;
+  /// Sums to 0 over the ranks if they all mean the same transpose.
+  std::uint64_t balance = 0;
+
+  /// 4 or 8, or 0 if the transpose is left to MPI.
+  [[nodiscard]] int value_bytes() const;
+};
+
+/// Collective. Combines each rank's n-th ballot. A rank with fewer takes no part in the rest.
+std::vector<Ballot> combine(const comm::Communicator& comm, std::vector<Ballot> ballots);
+
 /// Collective. A plan with one use in each step, for the peers and blocks of `blueprint`.
-inline std::unique_ptr<Pipeline> scripted_plan(Planner& planner, Blueprint blueprint) {
-  auto coders = blueprint.value_bytes == sizeof(float) ? coders_of<float>(nullptr)
-                                                       : coders_of<double>(nullptr);
-  auto plan = planner.plan(std::move(blueprint), std::move(coders));
-  plan->framer().account().scripted = true;
-  return plan;
-}
+std::unique_ptr<Pipeline> scripted_plan(Planner& planner, Blueprint blueprint);
 
 }  // namespace sbx::exchange

@@ -1,8 +1,5 @@
 #include "exchange/takeover/shapes.hpp"
 
-#include <cmath>
-#include <cstring>
-#include <limits>
 #include <vector>
 
 #include "exchange/layout/chunks.hpp"
@@ -66,27 +63,6 @@ std::vector<Shape> swap_shapes(const comm::Communicator& comm, std::span<const B
   return theirs;
 }
 
-template <class T>
-int evidence_as(const std::byte* array, const Block& bytes, int against) {
-  const auto block = recounted(bytes, kUntyped, sizeof(T));
-  if (!block) return against;
-  constexpr int kMostExponent = std::numeric_limits<T>::max_exponent * 3 / 4;
-  int evidence = 0;
-  for (std::int64_t i = 0; i < block->extent[0]; ++i) {
-    for (std::int64_t j = 0; j < block->extent[1]; ++j) {
-      const std::int64_t row = block->offset + i * block->stride[0] + j * block->stride[1];
-      for (std::int64_t k = row; k < row + block->extent[2]; ++k) {
-        T value = 0;
-        std::memcpy(&value, array + k * sizeof(T), sizeof(T));
-        if (value == 0) continue;
-        if (!std::isnormal(value) || std::abs(std::ilogb(value)) > kMostExponent) return against;
-        evidence = Evidence::some_value;
-      }
-    }
-  }
-  return evidence;
-}
-
 }  // namespace
 
 std::optional<Layout> with_common_shapes(const comm::Communicator& comm, Layout layout,
@@ -104,29 +80,6 @@ std::optional<Layout> with_common_shapes(const comm::Communicator& comm, Layout 
   }
   if (comm.all_reduce(joined ? 1 : 0, MPI_MIN) == 0) return std::nullopt;
   return layout;
-}
-
-int evidence_of(const std::byte* array, const Block& block, int value_bytes) {
-  if (value_bytes == sizeof(float)) return Evidence::some_value | Evidence::not_double;
-  if (value_bytes == sizeof(double)) return Evidence::some_value | Evidence::not_float;
-  return evidence_as<float>(array, block, Evidence::not_float) |
-         evidence_as<double>(array, block, Evidence::not_double);
-}
-
-int value_bytes_from(int evidence) {
-  if ((evidence & Evidence::some_value) == 0) return 0;
-  // Two floats pass for a double, but the lower halves of doubles do not pass for floats.
-  if ((evidence & Evidence::not_float) == 0) return sizeof(float);
-  return (evidence & Evidence::not_double) == 0 ? sizeof(double) : 0;
-}
-
-std::optional<Block> recounted(Block block, int from_bytes, int to_bytes) {
-  for (std::int64_t* count :
-       {&block.offset, &block.extent[2], block.stride.data(), &block.stride[1]}) {
-    if (*count * from_bytes % to_bytes != 0) return std::nullopt;
-    *count = *count * from_bytes / to_bytes;
-  }
-  return block;
 }
 
 }  // namespace sbx::exchange

@@ -1,12 +1,12 @@
 #include "exchange/takeover/takeover.hpp"
 
 #include <dlfcn.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <numeric>
 
 #include "base/arithmetic.hpp"
-#include "comm/wait.hpp"
 
 namespace sbx::exchange {
 namespace {
@@ -36,7 +36,7 @@ std::unique_ptr<Takeover> Takeover::find(Planner& planner) {
 }
 
 Takeover::Takeover(Planner& planner, Preload& preload)
-    : context_(&planner.context()), preload_(&preload), collectives_(planner), messages_(planner) {}
+    : context_(&planner.context()), preload_(&preload), collectives_(planner), swaps_(planner) {}
 
 Takeover::~Takeover() {
   if (in_step_) preload_->hand_calls_to(nullptr);
@@ -48,21 +48,19 @@ void Takeover::begin_step() {
   // Raw, MPI's own way is as good as ours.
   wanted_ = context_->setting.effort || std::ranges::any_of(plans_, has_test_noise);
   listening_ = (plans_.empty() || steps_amiss_ >= kMostStepsAmiss) && steps_ >= next_script_at_;
-  messages_.begin_step(wanted_);
+  swaps_.begin_step(wanted_);
   in_step_ = true;
   preload_->hand_calls_to(this);
 }
 
 void Takeover::set_aside() {
-  messages_.finish();
-  messages_.end_step();
+  swaps_.end_step();
   collectives_.end_step();
 }
 
 void Takeover::end_step() {
   if (!std::exchange(in_step_, false)) return;
   preload_->hand_calls_to(nullptr);
-  messages_.finish();
   ++steps_;
   // This wait also keeps a rank that only sends from getting two steps ahead.
   reporting_.wait();
@@ -70,10 +68,21 @@ void Takeover::end_step() {
   if (listening_) adopt();
   for (Pipeline* plan : plans_) context_->uses.push_back({plan->framer().number(), 0});
   const Departures of_collectives = collectives_.end_step();
-  const Departures of_messages = messages_.end_step();
-  departures_ = {of_collectives.missing + of_messages.missing,
-                 of_collectives.shifts + of_messages.shifts};
+  const Departures of_swaps = swaps_.end_step();
+  departures_ = {of_collectives.missing + of_swaps.missing,
+                 of_collectives.shifts + of_swaps.shifts};
   if (!plans_.empty()) report();
+  if (steps_ >= kEagerSteps) warn_if_idle();
+}
+
+void Takeover::warn_if_idle() {
+  if (!context_->accounts.empty() || std::exchange(warned_, true) || context_->comm.rank() != 0)
+    return;
+  fmt::print(
+      stderr,
+      "sbx: the step made no exchange that sbx could take, so none is compressed. The preload "
+      "library takes blocking all-to-all calls of reals between machines, and the transposes "
+      "of a shared FFTW. If the reals travel as MPI_BYTE, set SBX_BYTES to float32 or float64\n");
 }
 
 // Noise may have gone to other calls than it was measured on. Its owner must learn that at once,
@@ -82,7 +91,7 @@ void Takeover::report() {
   std::uint64_t shifts = departures_[1];
   reporting_ = context_->comm.start_all_reduce(std::span<std::uint64_t>(departures_), MPI_SUM);
   if (!wanted_) return;
-  if (!collectives_.whole_run() || !messages_.empty()) {
+  if (!collectives_.whole_run() || !swaps_.empty()) {
     reporting_.wait();
     shifts = departures_[1];
   }
@@ -95,14 +104,15 @@ void Takeover::finish() {
     set_aside();
   }
   reporting_.wait();
+  if (steps_ > 0) warn_if_idle();
 }
 
 void Takeover::adopt() {
   collectives_.adopt();
-  messages_.adopt();
+  swaps_.adopt();
   plans_.clear();
   collectives_.list_plans(plans_);
-  messages_.list_plans(plans_);
+  swaps_.list_plans(plans_);
   steps_amiss_ = 0;
   next_script_at_ = steps_ < kEagerSteps ? steps_ : 2 * steps_;
 }
@@ -128,30 +138,11 @@ bool Takeover::all_to_all(const AllToAll& call) {
   return collectives_.take(call, wanted_);
 }
 
-int Takeover::run_rank(const Message& message) const {
-  return members_.at(message.comm_serial).at(message.channel.peer);
-}
-
-bool Takeover::send(const Message& message, const std::byte* data) {
+bool Takeover::swap(const Swap& call) {
   const base::DefaultArithmetic arithmetic;
-  if (listening_) messages_.note_send(message, run_rank(message), data);
-  return messages_.send(message, data);
-}
-
-bool Takeover::receive(const Message& message, std::byte* data, std::function<void()> arrived) {
-  if (listening_ && !message.may_be_probed) messages_.note_receive(message, run_rank(message));
-  return messages_.receive(message, data, std::move(arrived));
-}
-
-void Takeover::poll() {
-  const base::DefaultArithmetic arithmetic;
-  messages_.poll();
-}
-
-void Takeover::wait_until(const std::function<bool()>& done) {
-  const Waiting waiting(context_->meter);
-  const comm::Hook hook([this] { return messages_.poll(); });
-  comm::wait_until(done);
+  const int peer = members_.at(call.comm_serial).at(call.peer);
+  if (listening_) swaps_.note(call, peer);
+  return swaps_.take(call, peer);
 }
 
 }  // namespace sbx::exchange

@@ -9,7 +9,7 @@
 
 #include "exchange/takeover/calls.hpp"
 #include "exchange/takeover/collectives.hpp"
-#include "exchange/takeover/messages.hpp"
+#include "exchange/takeover/swaps.hpp"
 
 namespace sbx::exchange {
 
@@ -28,22 +28,19 @@ class Takeover final : public StepCalls {
 
   bool covers(MPI_Comm comm, std::uint64_t comm_serial) override;
   bool all_to_all(const AllToAll& call) override;
-  bool send(const Message& message, const std::byte* data) override;
-  bool receive(const Message& message, std::byte* data, std::function<void()> arrived) override;
-  void poll() override;
-  void wait_until(const std::function<bool()>& done) override;
+  bool swap(const Swap& call) override;
 
  private:
-  [[nodiscard]] int run_rank(const Message& message) const;
   /// Forgets the calls of a step that begins again.
   void set_aside();
   void adopt();
   void report();
+  void warn_if_idle();
 
   Context* context_;
   Preload* preload_;
   Collectives collectives_;
-  Messages messages_;
+  Swaps swaps_;
   std::vector<Pipeline*> plans_;
   /// Each rank of a communicator as a rank of the run, by its serial number. Empty if one is not.
   std::map<std::uint64_t, std::vector<int>> members_;
@@ -51,6 +48,7 @@ class Takeover final : public StepCalls {
   bool in_step_ = false;
   bool wanted_ = false;     ///< The script's calls are taken from MPI in this step.
   bool listening_ = false;  ///< This step's calls will be the script.
+  bool warned_ = false;
   std::uint64_t steps_ = 0;
   std::uint64_t next_script_at_ = 0;
   int steps_amiss_ = 0;  ///< In a row, in which some of the script's calls were missing.

@@ -1,0 +1,33 @@
+#include "exchange/takeover/script.hpp"
+
+#include <algorithm>
+
+namespace sbx::exchange {
+
+int Ballot::value_bytes() const {
+  const int type = flags & (floats | doubles);
+  const bool wanted = balance == 0 && (flags & (coded | refused)) == coded;
+  return wanted && type != (floats | doubles) ? type : 0;
+}
+
+std::vector<Ballot> combine(const comm::Communicator& comm, std::vector<Ballot> ballots) {
+  ballots.resize(comm.all_reduce<std::uint64_t>(ballots.size(), MPI_MAX), {Ballot::part_of_run});
+  std::vector<int> flags(ballots.size());
+  std::vector<std::uint64_t> balances(ballots.size());
+  std::ranges::transform(ballots, flags.begin(), &Ballot::flags);
+  std::ranges::transform(ballots, balances.begin(), &Ballot::balance);
+  comm.start_all_reduce(std::span(flags), MPI_BOR).wait();
+  comm.start_all_reduce(std::span(balances), MPI_SUM).wait();
+  for (std::size_t n = 0; n < ballots.size(); ++n) ballots[n] = {flags[n], balances[n]};
+  return ballots;
+}
+
+std::unique_ptr<Pipeline> scripted_plan(Planner& planner, Blueprint blueprint) {
+  auto coders = blueprint.value_bytes == sizeof(float) ? coders_of<float>(nullptr)
+                                                       : coders_of<double>(nullptr);
+  auto plan = planner.plan(std::move(blueprint), std::move(coders));
+  plan->framer().account().scripted = true;
+  return plan;
+}
+
+}  // namespace sbx::exchange

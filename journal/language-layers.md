@@ -19,6 +19,28 @@ the compiler copy a section without a word. After `start` or `protect`, sbx woul
 dead temporary. So arrays go as `type(*), dimension(..)`, and the C++ side reads the descriptor and
 refuses what is not contiguous.
 
+### Temporaries
+
+That was not enough. gfortran also copies `cells%u` for an assumed-rank `target` dummy, so the descriptor
+showed a contiguous array, which was freed on return. We passed 13 kinds of argument to 11 kinds of dummy,
+and printed the address that arrived. The main forms were then tried with a second compiler:
+
+| Dummy | `cells%u`, gfortran 12 | `cells%u`, gfortran 16 | An expression |
+| --- | --- | --- | --- |
+| `type(*), target` | A copy | A copy | A copy |
+| The same with `intent(inout)`, `asynchronous` or `volatile` | A copy | Not tried | `intent(inout)` does not compile |
+| `class(*), target` | The array, with its strides | A copy | A copy |
+| `class(*), pointer, intent(in)` | Does not compile for any array | The same | Does not compile |
+| **`real(8), pointer, intent(in)`** | The array, with its strides | The same | Does not compile |
+
+We had all but chosen `class(*)`, which needs no procedure for each type, when the newer compiler copied
+there too. A pointer dummy cannot be given a copy, so every call that keeps an address now has one, and CMake
+writes it out for each type. gfortran still let a vector subscript through until the dummy was `asynchronous`.
+
+The price is that `start` needs `target`. To spare old programs that, `start` could have finished the exchange at
+once, but they would have lost their overlap without a word. `weights` is copied instead, since a constant
+such as `[0.5d0]` is its ordinary use. `c2_dt2` is not, as it is half the size of the state.
+
 ## Python
 
 Python's extra time over C++, from `bench.languages` on 4 ranks:
@@ -30,6 +52,14 @@ Python's extra time over C++, from `bench.languages` on 4 ranks:
 
 We had guessed that pybind11 would be fast enough. It still serves every other call. Communicators
 cross as their Fortran handles, so the build needs no header of mpi4py's.
+
+pybind11 converts a NumPy complex number to `double` with only a warning, so `exp(0.5j * k)` as a radial
+factor became its cosine. One converter now serves every real argument, and refuses an imaginary part. A complex
+radial factor is moved into `any`. That showed a second hole, in C++: nothing checked that `any` keeps a real
+field real. Planning now compares each mode with its mirror, which calls `any` three times for each, not once.
+
+We left outputs that the caller has copied, as in `out.ravel()`. Only a reference count could show them, it
+differs between the ways to make a call, and throwing a result away is legal.
 
 ## Arrays that move
 

@@ -42,10 +42,11 @@ void Array::require(std::string_view role, Type expected, std::int64_t needed) c
     throw Error(Exit::bad_input, fmt::format("{} is a null pointer", role));
   }
   if (needed > 0 && !contiguous) {
-    throw Error(Exit::bad_input,
-                fmt::format("{} is not contiguous in this language's order, and sbx never copies "
-                            "an array: pass a whole one",
-                            role));
+    throw Error(
+        Exit::bad_input,
+        fmt::format("{} is not contiguous in this language's order, and sbx never copies "
+                    "an array: pass a whole one, not a strided section or a component of records",
+                    role));
   }
 }
 

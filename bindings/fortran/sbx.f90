@@ -2,8 +2,8 @@
 ! series.h document each call.
 !
 ! Axes, shapes and boxes are in Fortran order. Boxes, receivers, axes and fields count from 1.
-! Arrays are never copied, so they must be contiguous. Give protected arrays the `target` attribute,
-! and those of `start` the `asynchronous` one. A call that fails ends the job with its cause, unless
+! Arrays must be contiguous. Those whose address sbx keeps need the `target` attribute: protected
+! ones, and those of `start` and `sbx_field`. A call that fails ends the job with its cause, unless
 ! it is given `status`.
 module sbx
   use sbx_runs

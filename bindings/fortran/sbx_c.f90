@@ -24,6 +24,11 @@ module sbx_c
     integer(c_int64_t) :: origin(3), extent(3)
   end type
 
+  ! An array's address, type and shape, as glue.cpp reads them from its descriptor.
+  type, bind(C) :: sbx_array
+    integer(c_int64_t), private :: description(16)
+  end type
+
   type, bind(C) :: sbx_statistics
     integer(c_int64_t) :: bytes_raw, bytes_sent
     real(c_double) :: error_estimate, budget_used, checkpoint_ratio
@@ -150,9 +155,13 @@ module sbx_c
     integer(c_int) function sbx_fortran_start(plan, from, to) bind(C)
       import
       type(c_ptr), value :: plan
-      type(*), intent(in), asynchronous :: from(..)
-      type(*), intent(inout), asynchronous :: to(..)
+      type(sbx_array), intent(in) :: from, to
     end function
+    subroutine sbx_fortran_describe(values, array) bind(C)
+      import
+      type(*), target, optional :: values(..)
+      type(sbx_array), intent(out) :: array
+    end subroutine
     integer(c_int) function sbx_exchange_finish(plan) bind(C)
       import
       type(c_ptr), value :: plan
@@ -182,20 +191,20 @@ module sbx_c
       import
       type(c_ptr), value :: run, follow
       character(kind=c_char), intent(in) :: name(*)
-      type(*), target :: values(..)
+      type(sbx_array), intent(in) :: values
       integer(c_int64_t), intent(in) :: grid(3)
       type(c_box), intent(in) :: box
       integer(c_int), value :: norm
       real(c_double), value :: bound
       logical(c_bool), value :: preserve_sum
-      type(*), target, optional :: weights(..)
+      type(*), intent(in), optional :: weights(..)
     end function
     integer(c_int) function sbx_fortran_protect_wave_pair(run, name, u, u_previous, c2_dt2, grid, &
         box, spacing_m, dt_s, follow_u, follow_u_previous) bind(C)
       import
       type(c_ptr), value :: run, follow_u, follow_u_previous
       character(kind=c_char), intent(in) :: name(*)
-      type(*), target :: u(..), u_previous(..), c2_dt2(..)
+      type(sbx_array), intent(in) :: u, u_previous, c2_dt2
       integer(c_int64_t), intent(in) :: grid(3)
       type(c_box), intent(in) :: box
       real(c_double), intent(in) :: spacing_m(3)
@@ -206,6 +215,12 @@ module sbx_c
       type(c_ptr), value :: run
       character(kind=c_char), intent(in) :: name(*)
       type(*), target :: data(..)
+    end function
+    integer(c_int) function sbx_protect_memory(run, name, data, size) bind(C)
+      import
+      type(c_ptr), value :: run, data
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_size_t), value :: size
     end function
     integer(c_int) function sbx_fortran_keep(run, name, values, grid, box) bind(C)
       import

@@ -5,7 +5,7 @@ module sbx_runs
   use sbx_values
   implicit none
   private
-  public :: sbx_run, sbx_plan, sbx_box, sbx_statistics, sbx_calibration
+  public :: sbx_run, sbx_plan, sbx_box, sbx_statistics, sbx_calibration, sbx_array, sbx_field
   public :: sbx_version, sbx_error_message, sbx_check
 
   integer, parameter, public :: SBX_OK = 0, SBX_BAD_INPUT = 64, SBX_PROMISE_LOST = 65, &
@@ -17,10 +17,17 @@ module sbx_runs
   integer, parameter, public :: SBX_NORM_LOSSLESS = 0, SBX_NORM_ABSOLUTE = 1, &
     SBX_NORM_RELATIVE = 2, SBX_NORM_L2 = 3, SBX_NORM_GRADIENT = 4, SBX_NORM_ENERGY = 5
 
+  ! Describes an array with the `target` attribute, for `apply_each`.
+  interface sbx_field
+    module procedure field_float32, field_float64, field_complex64, field_complex128
+  end interface
+
   type :: sbx_plan
     type(c_ptr), private :: handle = c_null_ptr
   contains
-    procedure :: exchange, start, sensitivity
+    procedure, private :: start_float32, start_float64, start_complex64, start_complex128
+    generic :: start => start_float32, start_float64, start_complex64, start_complex128
+    procedure :: exchange, sensitivity
     procedure :: finish => finish_exchange
   end type
 
@@ -34,7 +41,18 @@ module sbx_runs
     generic :: plan_alltoallv => alltoallv_f90, alltoallv_f08
     generic :: plan_subarrays => subarrays_f90, subarrays_f08
     procedure :: plan_transpose, plan_reverse, pair
-    procedure :: protect_field, protect_wave_pair, protect_memory, restore, keep, recall
+    procedure, private :: protect_field_float32, protect_field_float64
+    procedure, private :: protect_field_complex64, protect_field_complex128
+    generic :: protect_field => protect_field_float32, protect_field_float64, &
+      protect_field_complex64, protect_field_complex128
+    procedure, private :: protect_wave_pair_float32, protect_wave_pair_float64
+    procedure, private :: protect_wave_pair_complex64, protect_wave_pair_complex128
+    generic :: protect_wave_pair => protect_wave_pair_float32, protect_wave_pair_float64, &
+      protect_wave_pair_complex64, protect_wave_pair_complex128
+    procedure, private :: protect_scalar, protect_address
+    generic :: protect_memory => protect_scalar, protect_address
+    include "typed_memory_generics.inc"
+    procedure :: restore, keep, recall
     procedure :: solve, record, traces
     procedure :: calibrate, progress, still_working, limit_error, audit, wants_energy, end_step
     procedure :: finish, statistics, why_exact, destroy
@@ -56,6 +74,8 @@ module sbx_runs
   end type
 
 contains
+
+  include "typed_procedures.inc"
 
   subroutine create_f90(run, comm, options, status)
     class(sbx_run), intent(out) :: run
@@ -203,14 +223,6 @@ contains
     call report(sbx_fortran_exchange(plan%handle, from, to), status)
   end subroutine
 
-  subroutine start(plan, from, to, status)
-    class(sbx_plan), intent(in) :: plan
-    type(*), intent(in), asynchronous :: from(..)
-    type(*), intent(inout), asynchronous :: to(..)
-    integer, intent(out), optional :: status
-    call report(sbx_fortran_start(plan%handle, from, to), status)
-  end subroutine
-
   subroutine finish_exchange(plan, status)
     class(sbx_plan), intent(in) :: plan
     integer, intent(out), optional :: status
@@ -247,53 +259,29 @@ contains
     passed = answer /= 0
   end subroutine
 
-  ! For an array that is swapped, rotated or reallocated, `follow` returns c_loc of it as it is then.
-  subroutine protect_field(run, name, values, grid, box, norm, bound, preserve_sum, weights, &
-      status, follow)
+  ! `data` is of any type that holds no pointers or allocatables.
+  subroutine protect_scalar(run, name, data, status)
     class(sbx_run), intent(in) :: run
     character(*), intent(in) :: name
-    type(*), target :: values(..)
-    integer, intent(in) :: grid(3)
-    type(sbx_box), intent(in) :: box
-    integer, intent(in), optional :: norm
-    real(c_double), intent(in), optional :: bound
-    logical, intent(in), optional :: preserve_sum
-    type(*), target, optional :: weights(..)
+    class(*), intent(inout), target :: data
     integer, intent(out), optional :: status
-    procedure(place_callback), optional :: follow
-    integer(c_int) :: c_norm
-    logical(c_bool) :: c_preserve_sum
-
-    c_norm = SBX_NORM_LOSSLESS
-    c_preserve_sum = .false.
-    if (present(norm)) c_norm = norm
-    if (present(preserve_sum)) c_preserve_sum = preserve_sum
-    call report(sbx_fortran_protect_field(run%handle, c_text(name), values, reversed(grid), &
-      to_c(box), c_norm, or_0(bound), c_preserve_sum, weights, followed(run, follow)), status)
+    integer(c_size_t) :: bytes
+    bytes = storage_size(data, c_size_t) / 8
+    select type (data)
+    type is (character(*))
+      bytes = len(data, c_size_t)  ! gfortran 12 gives the size of one letter.
+    end select
+    call protect_address(run, name, address_of(data), bytes, status)
   end subroutine
 
-  subroutine protect_wave_pair(run, name, u, u_previous, c2_dt2, grid, box, spacing_m, dt_s, &
-      status, follow_u, follow_u_previous)
+  ! For any other array: `c_loc(array)` and `c_sizeof(array)`.
+  subroutine protect_address(run, name, address, bytes, status)
     class(sbx_run), intent(in) :: run
     character(*), intent(in) :: name
-    type(*), target :: u(..), u_previous(..), c2_dt2(..)
-    integer, intent(in) :: grid(3)
-    type(sbx_box), intent(in) :: box
-    real(c_double), intent(in) :: spacing_m(3), dt_s
+    type(c_ptr), intent(in) :: address
+    integer(c_size_t), intent(in) :: bytes
     integer, intent(out), optional :: status
-    procedure(place_callback), optional :: follow_u, follow_u_previous
-    call report(sbx_fortran_protect_wave_pair(run%handle, c_text(name), u, u_previous, c2_dt2, &
-      reversed(grid), to_c(box), spacing_m(3:1:-1), dt_s, followed(run, follow_u), &
-      followed(run, follow_u_previous)), status)
-  end subroutine
-
-  ! `data` is a scalar or an array of any type that holds no pointers or allocatables.
-  subroutine protect_memory(run, name, data, status)
-    class(sbx_run), intent(in) :: run
-    character(*), intent(in) :: name
-    type(*), target :: data(..)
-    integer, intent(out), optional :: status
-    call report(sbx_fortran_protect_memory(run%handle, c_text(name), data), status)
+    call report(sbx_protect_memory(run%handle, c_text(name), address, bytes), status)
   end subroutine
 
   subroutine restore(run, steps_done, status)

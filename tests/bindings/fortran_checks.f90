@@ -49,6 +49,7 @@ contains
 end module
 
 program fortran_checks
+  use, intrinsic :: iso_c_binding, only: c_loc, c_size_t
   use mpi
   use sbx
   implicit none
@@ -66,6 +67,7 @@ program fortran_checks
   if (folder == "unchecked") call fail_without_status()
   call check_boxes()
   call check_alltoallv()
+  call check_components()
   call check_restart(0)
   call check_restart(3)
   call check_solve(0, 3)
@@ -106,7 +108,7 @@ contains
     type(sbx_run) :: run
     type(sbx_plan) :: out, back
     type(sbx_box) :: send(ranks), receive(ranks)
-    complex, allocatable, asynchronous :: from(:, :, :), to(:, :, :)
+    complex, allocatable, asynchronous, target :: from(:, :, :), to(:, :, :)
     real(8), allocatable :: real_to(:, :, :)
     integer :: r, status
 
@@ -173,6 +175,39 @@ contains
     call run%destroy()
   end subroutine
 
+  ! A compiler may pass `cells%u` as a copy. That is right only for a call that keeps no address.
+  subroutine check_components()
+    type cell
+      complex :: u
+      real :: speed
+    end type
+    type(cell), allocatable, target :: cells(:, :, :)
+    complex, allocatable, target :: from(:, :, :)
+    complex, pointer :: alias(:, :, :), never_set(:, :, :) => null()
+    type(sbx_run) :: run
+    type(sbx_plan) :: plan
+    integer :: status(7)
+
+    from = values(rows)
+    allocate(cells(columns%last(1) - columns%first(1) + 1, grid(2), grid(3)), source=cell(0, 1))
+    alias => cells%u
+    call run%create(MPI_COMM_WORLD, sbx_options(steps=1))
+    plan = run%plan_transpose(SBX_COMPLEX64, rows, columns)
+    call plan%exchange(2 * from, cells%u)
+    call expect(all(cells%u == 2 * values(columns)), "exchange into a component")
+    call plan%start(from, cells%u, status(1))
+    call run%protect_field("u", cells%u, grid, columns, status=status(2))
+    call run%protect_field("u", alias, grid, columns, status=status(3))
+    call run%protect_field("u", from(grid(1):1:-1, :, :), grid, rows, status=status(4))
+    call run%protect_field("u", never_set, grid, rows, status=status(5))
+    call run%protect_wave_pair("u", cells%speed, cells%speed, cells%speed, grid, columns, &
+      [1d0, 1d0, 1d0], 1d0, status(6))
+    call run%protect_memory("u", cells%speed, status(7))
+    call expect(all(status == SBX_BAD_INPUT), "components")
+    call run%finish()
+    call run%destroy()
+  end subroutine
+
   subroutine check_restart(saved_steps)
     integer, intent(in) :: saved_steps
     type(sbx_run) :: run
@@ -181,6 +216,8 @@ contains
     complex, allocatable :: snapshot(:, :, :)
     real, allocatable, target, dimension(:, :, :) :: u, u_previous, c2_dt2
     integer, target :: seeds(2)
+    character(5), target :: label
+    type(sbx_box), target :: record, records(2)
     integer :: done, step
     logical :: passed
 
@@ -189,10 +226,14 @@ contains
     u_previous = u
     c2_dt2 = u + 0.01
     seeds = 0
+    label = ""
     call run%create(MPI_COMM_WORLD, sbx_options(steps=1000, checkpoint_folder=folder))
     call run%protect_field("field", field, grid, rows, SBX_NORM_ABSOLUTE, 1d-2)
     call run%protect_wave_pair("wave", u, u_previous, c2_dt2, grid, rows, [1d0, 2d0, 3d0], 0.1d0)
     call run%protect_memory("seeds", seeds)
+    call run%protect_memory("label", label)
+    call run%protect_memory("record", record)
+    call run%protect_memory("records", c_loc(records), 2 * storage_size(records, c_size_t) / 8)
     call run%restore(done)
     call expect(done == saved_steps, "steps done")
     if (done == 0) then
@@ -207,6 +248,9 @@ contains
       field(:, :, :) = values(rows)
       u(:, :, :) = real(field)
       seeds = [rank, 7]
+      label = "shots"
+      record = rows
+      records = [rows, columns]
       call run%end_step(1d0)
     end do
     call run%audit(huge(1d0), passed)
@@ -217,7 +261,8 @@ contains
     call expect(statistics%restarts == min(saved_steps, 1), "statistics")
     call expect(all(abs(field - values(rows)) < 0.015), "field")
     call expect(all(abs(u - real(values(rows))) < 0.1), "wave pair")
-    call expect(all(seeds == [rank, 7]), "memory")
+    call expect(all(seeds == [rank, 7]) .and. label == "shots", "memory")
+    call expect(all(record%last == rows%last .and. records(2)%last == columns%last), "records")
   end subroutine
 
   subroutine check_solve(first, last)
@@ -235,7 +280,7 @@ contains
     call run%protect_field("a", a, grid, rows, follow=b_now, status=status)
     call expect(status == SBX_BAD_INPUT .and. index(sbx_error_message(), "c_loc") > 0, "follow")
     call run%protect_field("a", a, grid, rows, follow=a_now)
-    call run%protect_field("b", b, grid, rows, follow=b_now)
+    call run%protect_field("b", b, grid, rows, SBX_NORM_ENERGY, weights=1 + 0 * a, follow=b_now)
     call run%solve(swap, squares, [rank + 1], read_a, before_steps=note_first, &
       after_step=note_last, last_step=last, report_energy=report_squares)
     statistics = run%statistics()

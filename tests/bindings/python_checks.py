@@ -196,9 +196,14 @@ def check_mistakes_in_solve() -> None:
         run.end_step()
         solver.step(0)
         run.end_step()
+    with pytest.raises(sbx.Error, match="it was a copy"), sbx.Run(comm, steps=9) as run:
+        run.protect_field("a", solver.a[..., ::-1].reshape(-1), GRID, slab(0))
+        run.restore()
     with sbx.Run(comm, steps=10) as run:
         with pytest.raises(sbx.Error, match="is a copy"):
             run.protect_field("a", lambda: solver.a + 0, GRID, slab(0))
+        with pytest.raises(sbx.Error, match="is a copy"):
+            run.protect_field("a", lambda: solver.a[..., ::-1].reshape(-1), GRID, slab(0))
         with pytest.raises(sbx.Error, match="given no traces"):
             run.traces()
 

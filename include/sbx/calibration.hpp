@@ -1,4 +1,4 @@
-// The checks on a solver, for a client that runs its own loop. `Run::solve` needs none of this.
+// For a loop on `Run::end_step`, which is exact. `Run::solve` and `Run::step` need none of this.
 #pragma once
 
 #include <cstdint>
@@ -12,20 +12,17 @@ namespace sbx {
 struct Experiment {
   std::function<void(std::int64_t steps_done)> step;
   std::function<double()> energy;
-  /// With no `last_step`, only the steps before this one are sampled, and any that the run has
+  /// With no `last_step`, only the steps before this one are tested, and any that the run has
   /// taken.
   std::int64_t steps = 64;
-  /// The step at which your loop ends. Steps are then sampled from the whole run.
+  /// The step at which your loop ends.
   std::optional<std::int64_t> last_step{};
 };
 
+/// An exact loop adds no error, so these always have their first values.
 struct Calibration {
-  /// For each plan, the error energy that noise of variance 1 in every value of one use would add.
-  /// It is 0 for a plan that is exact.
-  std::vector<double> sensitivities;
-  /// The factor by which an error's energy grew over the last half of the test.
+  std::vector<double> sensitivities;  ///< A 0 for each plan.
   double growth = 1;
-  /// False if a check failed. The run is then exact, and `Statistics::why_exact` says why.
   bool model_holds = true;
 };
 

@@ -45,13 +45,17 @@ struct Options {
   std::optional<double> block_bound{};
   /// Encoding time for one exchange, after which blocks go raw. Default: the break-even point.
   std::optional<double> time_budget_s{};
-  /// What this rank may spend on compression. Default: the size of the arrays that its plans send.
+  /// What this rank may spend on compression. Default: twice the protected state, or the four
+  /// largest arrays that its plans send if that is more.
   std::optional<std::int64_t> memory_bytes{};
   CheckpointOptions checkpoint{};
   /// In an absorbing run, the tolerance follows the energy down to so many dB under its peak.
   /// Default: 60 with `float`, and 80 with only `double`. 0 sends fewer bytes.
   std::optional<double> fading_db{};
   std::FILE* progress = stderr;  ///< Where rank 0 prints the progress line. Null: nowhere.
+  /// Your word that every step is the same and gives no error energy. It skips the sweep of the
+  /// steps, and the verdict.
+  bool validated = false;
 };
 
 }  // namespace sbx

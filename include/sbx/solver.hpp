@@ -1,9 +1,11 @@
-// A solver, as `Run::solve` drives it.
+// A solver, as `Run::solve` and `Run::step` drive it.
 #pragma once
 
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "sbx/traces.hpp"
 
@@ -12,16 +14,22 @@ namespace sbx {
 /// This rank's share of the energy after a step. sbx sums the shares without stalling the run.
 struct Energy {
   double energy = 0;
-  /// Work of the sources minus losses, since the last report. Giving it turns the guard on.
+  /// Work of the sources minus losses, since the last report. With it, the verdict on a solver that
+  /// loses energy takes only a few steps.
   std::optional<double> net_input{};
 };
 
-/// All ranks are called together, and only from within `Run::solve`. `step` and `energy` are also
-/// called on test states, so they must depend on nothing but the protected arrays and their
-/// argument, and record nothing.
+/// Give either `advance`, with its `sources`, or `step`. All ranks are called together. sbx also
+/// calls the step and the energy on test states, so they must depend on nothing but the protected
+/// arrays and their argument, and record nothing.
 struct Solver {
-  /// Takes the protected arrays from `steps_done` steps to one more, through the plans.
-  /// `steps_done` is from 0 to `last_step - 1`, in any order.
+  /// The amplitudes of the sources in the step after `steps_done`. They are as many in every step,
+  /// and the same on every rank. A solver with no source leaves it out.
+  std::function<std::vector<double>(std::int64_t steps_done)> sources{};
+  /// Takes the protected arrays one step on, through the plans, with sources of these amplitudes.
+  std::function<void(std::span<const double> amplitudes)> advance{};
+  /// The same for a step that needs its number, from 0 to `last_step - 1`. To show that every step
+  /// treats the state alike, sbx first calls each one once with no exchange.
   std::function<void(std::int64_t steps_done)> step{};
   /// This rank's share of the energy of whatever the protected arrays hold: a quadratic form of
   /// them, in any units. It may use the plans, which are then exact.

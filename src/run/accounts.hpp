@@ -9,7 +9,6 @@
 #include <optional>
 
 #include "budget/cadence.hpp"
-#include "budget/energy_watch.hpp"
 #include "budget/ledger.hpp"
 #include "comm/communicator.hpp"
 #include "run/record.hpp"
@@ -19,7 +18,8 @@ namespace sbx::run {
 
 /// What this rank's exchanges did in one step.
 struct Spending {
-  double charge = 0;  ///< The error energy that they added.
+  double charge = 0;     ///< The error energy that they added.
+  bool departs = false;  ///< See `Ledger::book_steps`.
   std::int64_t bytes_raw = 0;
   std::int64_t bytes_sent = 0;
   double round_off = 0;  ///< The error energy that rounding added, if it was measured in this step.
@@ -40,13 +40,10 @@ class Accounts {
   [[nodiscard]] bool wants_energy(std::int64_t step) const { return cadence_.wants(step); }
   /// For a solver whose energy takes exchanges of its own.
   void ask_seldom() { cadence_.slow_down(); }
-  /// The net input so far includes that of test steps.
-  void forget_net_input() { net_input_.reset(); }
 
-  /// `asked` is the same on every rank: whether the energy was wanted for the bounds. Returns the
-  /// total that was booked now, if any.
-  std::optional<budget::Reading> end_step(std::int64_t step, const Spending& spending,
-                                          const std::optional<Energy>& share, bool asked);
+  /// `asked` is the same on every rank: whether the energy was wanted for the bounds.
+  void end_step(std::int64_t step, const Spending& spending, const std::optional<Energy>& share,
+                bool asked);
 
   /// The books up to the last step. It waits for all ranks, but changes no later bound: so a
   /// checkpoint that is due by the clock leaves the run's bits as they were.
@@ -59,36 +56,26 @@ class Accounts {
   void wait();
 
  private:
-  enum Item : std::uint8_t {
-    charge,
-    bytes_raw,
-    bytes_sent,
-    round_off,
-    energy,
-    net_input,
-    reports,
-    balances
-  };
-  using Items = std::array<double, balances + 1>;
+  enum Item : std::uint8_t { charge, departs, bytes_raw, bytes_sent, round_off, energy, reports };
+  using Items = std::array<double, reports + 1>;
 
   /// Some consecutive steps. `items` are this rank's until `request` has summed them.
   struct Batch {
     std::int64_t steps = 0;
     Items items{};
-    std::int64_t last_step = 0;
     std::int64_t due_step = 0;
     comm::Request request{};
   };
 
   [[nodiscard]] std::unique_ptr<Batch> start_sum(bool with_energy) const;
-  std::optional<budget::Reading> book(Batch& batch, Books& books) const;
+  /// Returns the energy, if the batch has it.
+  std::optional<double> book(Batch& batch, Books& books) const;
 
   const comm::Communicator* comm_;
   Books books_;
   budget::Cadence cadence_;
   Batch open_;
-  std::optional<double> energy_;         ///< After the last step, if it was reported.
-  std::optional<double> net_input_ = 0;  ///< Since the last energy that was summed.
+  std::optional<double> energy_;  ///< After the last step, if it was reported.
   std::deque<std::unique_ptr<Batch>> in_flight_;
 };
 

@@ -14,15 +14,14 @@ class SwapWatch {
  public:
   SwapWatch(const comm::Communicator& comm, State& state) : comm_(&comm), state_(&state) {}
 
-  /// A digest of a few values of each array. Not collective.
-  [[nodiscard]] std::vector<std::uint64_t> glance() const;
-
   /// Collective. It judges before each checkpoint, and ever more seldom besides. Throws
   /// `Exit::bad_input` if an array changes only in every second or third step, or if one time
   /// level of a pair never does.
   void after_step(bool before_checkpoint);
 
  private:
+  /// A digest of a few values of each array. Not collective.
+  [[nodiscard]] std::vector<std::uint64_t> glance() const;
   void judge() const;
 
   const comm::Communicator* comm_;

@@ -185,7 +185,7 @@ void Membrane<T>::note_peak() {
 
 template <class T>
 void Membrane<T>::run_to(std::int64_t last) {
-  if (traits_.loop != Loop::solve) return own_loop(last);
+  if (traits_.loop != Loop::solve && traits_.loop != Loop::held) return own_loop(last);
   Solver solver{.step = [this](std::int64_t n) { step(n); },
                 .energy = [this] { return energy(); },
                 .after_step = [this](std::int64_t) { note_peak(); },
@@ -198,7 +198,12 @@ void Membrane<T>::run_to(std::int64_t last) {
     solver.energy = [this] { return energy() * (world_rank() == 0 ? 1 : 0); };
   if (traits_.report_unit != 1)
     solver.report = [this] { return Energy{traits_.report_unit * energy()}; };
-  run.solve(solver);
+  if (traits_.loop == Loop::solve) return run.solve(solver);
+  run.begin(solver);
+  do {
+    while (run.step()) take_laplacian(v_);
+  } while (!run.audit());
+  run.finish();
 }
 
 template <class T>

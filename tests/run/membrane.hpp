@@ -17,7 +17,7 @@ namespace sbx::test {
 
 enum class Buffers : std::uint8_t { in_place, followed, swapped };
 enum class Memory : std::uint8_t { none, protected_too, forgotten };
-enum class Loop : std::uint8_t { solve, calibrated, calibrated_to_the_end, unchecked };
+enum class Loop : std::uint8_t { solve, held, calibrated, calibrated_to_the_end, unchecked };
 enum class Reports : std::uint8_t { shares, totals, only_rank_0, share_of_rank_0 };
 
 struct Traits {

@@ -6,12 +6,14 @@
 #include <cmath>
 #include <numeric>
 
-#include "run/checks/unit_gauge.hpp"
-
 namespace sbx::run {
 namespace {
 
 constexpr double kLouder = 64;
+
+/// The unit to go by, if a report was `ratio` times the energy. Two definitions of one energy
+/// differ most for a rough state, and too high a unit only costs bits.
+double safe_unit(double ratio) { return ratio > 0.25 && ratio < 1.02 ? 1 : ratio; }
 
 struct Energies {
   double before = 0;
@@ -91,6 +93,7 @@ bool check_energy(Trial& trial, const Identity& identity, Findings& findings) {
     findings.why_exact = "the energy leaves out what some ranks hold. Each must give its own share";
     return false;
   }
+  findings.report_unit = 1;
   if (!energies.report) return true;
   const double report = reported(*energies.report, findings);
   findings.report_unit = safe_unit(report / energies.after);

@@ -1,0 +1,42 @@
+#include "run/mode.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+namespace sbx::run {
+
+Mode::Mode(Driver driver, const Books& books, const std::optional<Findings>& findings,
+           std::int64_t steps_done, const std::string& second_pass_cause) {
+  const budget::Ledger& ledger = books.ledger;
+  const auto exact = [this](Kind kind, std::string why) {
+    kind_ = kind;
+    why_exact_ = std::move(why);
+  };
+  const bool no_tolerance = ledger.terms().tolerance == 0;
+  if (no_tolerance && books.steps_given_up == 0) {
+    exact(Kind::asked_for, "that was asked for");
+  } else if (findings && !findings->why_exact.empty()) {
+    exact(Kind::failed_check, findings->why_exact);
+  } else if (no_tolerance) {
+    exact(Kind::second_pass, "this pass replaces one in which " + second_pass_cause);
+  } else if (driver == Driver::client) {
+    exact(Kind::clients_loop,
+          "sbx does not call the steps, so it cannot tell where each begins and ends. To be lossy "
+          "within the tolerance, give your step to Run::solve, or to Run::begin and loop on "
+          "Run::step");
+  } else if (driver == Driver::undecided || !findings) {
+    exact(Kind::undecided, "sbx has had no solver to check");
+  } else if (!ledger.round_off_fits_tolerance()) {
+    const auto steps = ledger.terms().steps;
+    exact(Kind::round_off,
+          fmt::format("round-off alone would part two runs by {:.1g} over {} steps, once either "
+                      "had lost a bit. Raise the tolerance, use double, or take any constant "
+                      "background out of the arrays",
+                      std::sqrt(ledger.rounding() * static_cast<double>(steps)), steps));
+  } else if (steps_done < findings->first_lossy_step) {
+    kind_ = Kind::start_up;
+  }
+}
+
+}  // namespace sbx::run

@@ -1,0 +1,52 @@
+// Whether the coming step may lose bits, and if not, why.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "run/findings.hpp"
+#include "run/record.hpp"
+
+namespace sbx::run {
+
+/// Who calls the real steps.
+enum class Driver : std::uint8_t {
+  undecided,  ///< No solver has been given, and no step has ended.
+  client,     ///< A loop on `Run::end_step`.
+  sbx,        ///< `Run::solve` or `Run::step`.
+};
+
+/// It is worked out from what every rank knows alike.
+class Mode {
+ public:
+  enum class Kind : std::uint8_t {
+    lossy,
+    // Exact for now:
+    undecided,
+    start_up,
+    round_off,
+    // Exact until the run ends:
+    asked_for,
+    clients_loop,
+    failed_check,
+    second_pass,
+  };
+
+  /// `second_pass_cause` is why the last pass was given up, if one was.
+  Mode(Driver driver, const Books& books, const std::optional<Findings>& findings,
+       std::int64_t steps_done, const std::string& second_pass_cause);
+
+  [[nodiscard]] Kind kind() const { return kind_; }
+  [[nodiscard]] bool lossy() const { return kind_ == Kind::lossy; }
+  [[nodiscard]] bool exact_for_good() const { return kind_ >= Kind::asked_for; }
+  /// What was found and what to do about it. A run that is lossy, or soon will be, has none.
+  [[nodiscard]] const std::string& why_exact() const { return why_exact_; }
+
+ private:
+  Kind kind_ = Kind::lossy;
+  std::string why_exact_;
+};
+
+}  // namespace sbx::run

@@ -49,6 +49,7 @@ Communicator::Communicator(MPI_Comm parent) : lease_(make_lease()) {
   check(MPI_Comm_set_errhandler(get(), MPI_ERRORS_RETURN), "MPI_Comm_set_errhandler");
   check(MPI_Comm_rank(get(), &rank_), "MPI_Comm_rank");
   check(MPI_Comm_size(get(), &size_), "MPI_Comm_size");
+  reap_collectives();
   lease_->id = free_retired(*this);
 }
 

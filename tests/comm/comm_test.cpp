@@ -84,6 +84,8 @@ TEST(Communicator, AQuietOneIsFreedOnceAllItsRanksHaveLetGo) {
   first->send({}, first->rank() ^ 1, 0).wait();
   first->receive({}, first->rank() ^ 1, 0).wait();
   static_cast<void>(first->receive({}, MPI_ANY_SOURCE, 1));
+  static_cast<void>(first->start_barrier());
+  first->barrier();
   if (first->rank() < 3) first.reset();
   const Communicator second(MPI_COMM_WORLD);
   EXPECT_EQ(freed, 0);

@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <numeric>
+#include <stdexcept>
 
 #ifdef WITH_FFTW
 #include <fftw3-mpi.h>
@@ -159,6 +160,13 @@ TEST_P(Styles, AStepWithMoreOrFewerCallsShowsInTheUses) {
     exchanger.end_step();
     EXPECT_EQ(exchanger.uses().size(), calls == 2 ? 2 : 3);
   }
+}
+
+TEST_P(Styles, CallsAfterAStepThatThrewAreExact) {
+  learn([&] { error_of(GetParam(), 0); });
+  EXPECT_THROW(exchanger.step([] { throw std::domain_error("a bad shot"); }), std::domain_error);
+  EXPECT_EQ(error_of(GetParam(), 1), 0);
+  exchanger.step([&] { EXPECT_GT(error_of(GetParam(), 2), 0); });
 }
 
 TEST_F(Takeover, BytesAndTheProgramsOwnMessagesStayWithMpiAndItIsSaidOnce) {

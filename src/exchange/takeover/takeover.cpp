@@ -43,7 +43,7 @@ Takeover::~Takeover() {
 }
 
 void Takeover::begin_step() {
-  if (in_step_) set_aside();
+  abandon_step();
   if (context_->options.compress == Compress::off) return;
   // Raw, MPI's own way is as good as ours.
   wanted_ = context_->setting.effort || std::ranges::any_of(plans_, has_test_noise);
@@ -53,7 +53,9 @@ void Takeover::begin_step() {
   preload_->hand_calls_to(this);
 }
 
-void Takeover::set_aside() {
+void Takeover::abandon_step() {
+  if (!std::exchange(in_step_, false)) return;
+  preload_->hand_calls_to(nullptr);
   swaps_.end_step();
   collectives_.end_step();
 }
@@ -99,10 +101,7 @@ void Takeover::report() {
 }
 
 void Takeover::finish() {
-  if (std::exchange(in_step_, false)) {
-    preload_->hand_calls_to(nullptr);
-    set_aside();
-  }
+  abandon_step();
   reporting_.wait();
   if (steps_ > 0) warn_if_idle();
 }

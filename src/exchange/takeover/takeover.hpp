@@ -23,6 +23,8 @@ class Takeover final : public StepCalls {
   void begin_step();
   /// Collective. Adds the script's uses to the step's.
   void end_step();
+  /// The step will never end. Its calls are forgotten, and the next ones go to MPI.
+  void abandon_step();
   /// Leaves all further calls to MPI.
   void finish();
 
@@ -31,8 +33,6 @@ class Takeover final : public StepCalls {
   bool swap(const Swap& call) override;
 
  private:
-  /// Forgets the calls of a step that begins again.
-  void set_aside();
   void adopt();
   void report();
   void warn_if_idle();

@@ -2,8 +2,11 @@
 // The ranks' boxes of one array must not overlap.
 #pragma once
 
+#include <array>
 #include <cstddef>
+#include <cstdint>
 #include <functional>
+#include <optional>
 #include <ranges>
 #include <span>
 #include <string>
@@ -74,6 +77,13 @@ enum class Norm {
   energy,    ///< `sum(weight * error^2)` is paid from the run's budget; `bound` is unused.
 };
 
+/// Some places along each axis of a grid, in any order.
+using Indices = std::array<std::vector<std::int64_t>, 3>;
+
+inline Index3 extent_of(const Indices& indices) {
+  return {std::ssize(indices[0]), std::ssize(indices[1]), std::ssize(indices[2])};
+}
+
 /// Any other array, dense over `box`. A velocity and pressure pair is fields under `Norm::energy`.
 template <class T>
 struct Field {
@@ -87,6 +97,9 @@ struct Field {
   std::span<const T> weights{};  ///< For `Norm::energy`: one for each value, or one for all.
   /// Makes readers give complex values. The array, grid and box count reals: see `as_reals`.
   bool is_complex = false;
+  /// For an array that is no box, as `Fft::as_field` gives. It is then dense over these, and
+  /// lossless, and `box` is unused.
+  std::optional<Indices> indices{};
 };
 
 /// The client's own bytes, stored losslessly. They may differ in size from save to save.

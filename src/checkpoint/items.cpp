@@ -133,6 +133,21 @@ std::int64_t Items::raw_bytes() const {
   return total;
 }
 
+std::optional<std::string> Items::name_at(const void* address) const {
+  const auto holds = [&](const auto& any) {
+    if constexpr (requires { any.values; }) {
+      const auto* first = any.values.data();
+      return !std::less<const void*>()(address, first) &&
+             std::less<const void*>()(address, first + any.values.size());
+    }
+    return false;
+  };
+  for (std::size_t i = 0; i < items_.size(); ++i) {
+    if (std::visit(holds, items_[i])) return wants_.items[i].name;
+  }
+  return {};
+}
+
 void Items::relocate() {
   const auto find_again = [](auto& any) {
     if constexpr (requires { any.values; }) any.values.relocate();

@@ -29,6 +29,9 @@ class Items {
   /// Of this rank's arrays.
   std::int64_t raw_bytes() const;
 
+  /// That of the field which holds this address, if any does.
+  std::optional<std::string> name_at(const void* address) const;
+
   /// Finds the arrays that have moved, and checks their sizes again.
   void relocate();
   void make_exact(const std::string& name) { exact_names_.insert(name); }

@@ -5,6 +5,27 @@
 #include <cmath>
 
 namespace sbx::run {
+namespace {
+
+std::string why_no_room(const budget::Ledger& ledger, double round_off_gain) {
+  constexpr double kNotableGain = 16;
+  const auto steps = ledger.terms().steps;
+  const double round_off = std::sqrt(ledger.rounding() * static_cast<double>(steps));
+  if (ledger.bias_over_run() > round_off) {
+    return fmt::format(
+        "the field is too smooth for edge modes, whose cut could move it by {:.1g} over {} steps. "
+        "Use a coarser grid, or take any constant background out of the arrays",
+        ledger.bias_over_run(), steps);
+  }
+  return fmt::format(
+      "round-off alone would part two runs by {:.1g} over {} steps, once either had lost a bit. {}",
+      round_off, steps,
+      round_off_gain > kNotableGain
+          ? "It grows in this solver, as under a singular stiffness matrix. Use double"
+          : "Raise the tolerance, use double, or take any constant background out of the arrays");
+}
+
+}  // namespace
 
 Mode::Mode(Driver driver, const Books& books, const std::optional<Findings>& findings,
            std::int64_t steps_done, const std::string& second_pass_cause) {
@@ -28,12 +49,7 @@ Mode::Mode(Driver driver, const Books& books, const std::optional<Findings>& fin
   } else if (driver == Driver::undecided || !findings) {
     exact(Kind::undecided, "sbx has had no solver to check");
   } else if (!ledger.round_off_fits_tolerance()) {
-    const auto steps = ledger.terms().steps;
-    exact(Kind::round_off,
-          fmt::format("round-off alone would part two runs by {:.1g} over {} steps, once either "
-                      "had lost a bit. Raise the tolerance, use double, or take any constant "
-                      "background out of the arrays",
-                      std::sqrt(ledger.rounding() * static_cast<double>(steps)), steps));
+    exact(Kind::round_off, why_no_room(ledger, findings->round_off_law.gain));
   } else if (steps_done < findings->first_lossy_step) {
     kind_ = Kind::start_up;
   }

@@ -29,7 +29,7 @@ Ledger reloaded(const Ledger& ledger, const Terms& terms) {
   ledger.save(out);
   base::ByteReader in(bytes, "ledger");
   Ledger loaded(terms);
-  loaded.load(in, 4);
+  loaded.load(in, 5);
   in.expect_end();
   return loaded;
 }

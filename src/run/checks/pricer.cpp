@@ -38,7 +38,6 @@ std::optional<UseCost> Pricer::cost(exchange::Use use, std::size_t shaped_bands)
 // Nothing tells the scale of an exchange's data, so the noise is searched for.
 double Pricer::kick(exchange::Use use, Band band) {
   constexpr int kAttempts = 4;
-  constexpr int kStepsToShow = 3;
   auto& exchanger = trial_->exchanger();
   const auto& census = exchanger.census(use.plan);
   const double share =
@@ -55,7 +54,6 @@ double Pricer::kick(exchange::Use use, Band band) {
     trial_->rough_step(n_);
     exchanger.set_test_noise(use, {});
     kick_energy_ = trial_->rough_energy(amplitude);
-    // A scheme that keeps past right-hand sides shows an error only some steps later.
     if (attempt > 0 && kick_energy_ < least_energy) {
       for (int step = 0; step < kStepsToShow; ++step) trial_->rough_step(n_);
       kick_energy_ = trial_->rough_energy(amplitude);

@@ -12,6 +12,9 @@
 
 namespace sbx::run {
 
+/// A scheme that keeps past right-hand sides shows an error only some steps later.
+inline constexpr int kStepsToShow = 3;
+
 class Pricer {
  public:
   /// The noise comes in step `n`.

@@ -19,8 +19,9 @@ static void find_force(void) {
   sbx_check(sbx_exchange(back, bent, force));
 }
 
-static sbx_status step(void* context, int64_t steps_done) {
-  (void)context, (void)steps_done;
+/* The strings have no source, so there are no amplitudes. */
+static sbx_status advance(void* context, const double* amplitudes) {
+  (void)context, (void)amplitudes;
   find_force();
   for (int64_t i = 0; i < size; ++i) u[i] += v[i] += force[i];
   return SBX_OK;
@@ -67,7 +68,7 @@ int main(int argc, char** argv) {
   sbx_check(sbx_protect_field(run, &field));
 
   const int64_t receiver = 0;
-  sbx_solver solver = {.step = step, .energy = energy};
+  sbx_solver solver = {.advance = advance, .energy = energy};
   if (rank == 0) solver.traces = (sbx_traces){.receivers = &receiver, .count = 1, .sample = sample};
   sbx_check(sbx_solve(run, &solver));
   sbx_trace_table recorded;

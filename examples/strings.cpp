@@ -40,7 +40,8 @@ void simulate(int rank, int ranks) {
     }
     back.exchange(bent, force);
   };
-  const auto step = [&](std::int64_t /*steps_done*/) {
+  // The strings have no source, so there are no amplitudes.
+  const auto advance = [&](std::span<const double> /*amplitudes*/) {
     find_force();
     for (std::int64_t i = 0; i < size; ++i) u[i] += v[i] += force[i];
   };
@@ -55,7 +56,7 @@ void simulate(int rank, int ranks) {
   sbx::Traces traces;
   if (rank == 0) traces = {{0}, [&](std::span<double> samples) { samples[0] = u[0]; }};
 
-  run.solve({.step = step, .energy = energy, .traces = traces});
+  run.solve({.advance = advance, .energy = energy, .traces = traces});
   const auto recorded = run.traces();
   if (rank == 0)
     std::printf("u = %.6f, and %.6f half way\n", u[0], recorded.samples[steps / 2 - 1]);

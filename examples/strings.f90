@@ -13,8 +13,9 @@ contains
     call back%exchange(bent, force)
   end subroutine
 
-  subroutine step(steps_done)
-    integer, intent(in) :: steps_done
+  ! The strings have no source, so there are no amplitudes.
+  subroutine advance(amplitudes)
+    real(8), intent(in) :: amplitudes(:)
     call find_force()
     v(:, :, :) = v + force
     u(:, :, :) = u + v
@@ -60,7 +61,7 @@ program strings
   call run%protect_field("u", u, [n, n, n], rows)
   call run%protect_field("v", v, [n, n, n], rows)
 
-  call run%solve(step, energy, receivers=pack([1], rank == 0), sample=sample)
+  call run%solve(advance=advance, energy=energy, receivers=pack([1], rank == 0), sample=sample)
   call run%traces(recorded)
   call run%destroy()
   if (rank == 0) print "(2(a, f9.6), a)", "u = ", u(1, 1, 1), ", and ", recorded(1, steps / 2), &

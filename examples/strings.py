@@ -24,7 +24,8 @@ def find_force() -> None:
     back.exchange(0.25 * (np.roll(lines, 1, 0) + np.roll(lines, -1, 0)) - 0.51 * lines, force)
 
 
-def step(steps_done: int) -> None:
+def advance(amplitudes: object) -> None:
+    """The strings have no source, so there are no amplitudes."""
     find_force()
     v[...] += force
     u[...] += v
@@ -41,7 +42,8 @@ with sbx.exit_on_error(), sbx.Run(comm, steps=STEPS, tolerance=1e-3) as run:
     run.protect_field("u", u, (N, N, N), rows)
     run.protect_field("v", v, (N, N, N), rows)
     receivers = [0] if comm.rank == 0 else []  # one, at the first node
-    run.solve(step, energy, sbx.Traces(receivers, lambda: [u.flat[i] for i in receivers]))
+    run.solve(advance=advance, energy=energy,
+              traces=sbx.Traces(receivers, lambda: [u.flat[i] for i in receivers]))
     recorded = run.traces()
 
 if recorded is not None:

@@ -231,8 +231,9 @@ function drawHeader() {
   if (!summary) return;
   const asked = ["off", "lossless"].includes(summary.compress);
   const warning = summary.guard_tripped ?
-    "The energy guard tripped: the error grew faster than its model, and lossy compression was stopped." :
-    summary.why_exact && !asked && `The run is exact: ${summary.why_exact}.`;
+    "The verdict found that errors grow in this solver, so the steps were taken again exactly." :
+    summary.why_exact && !asked ? `The run is exact: ${summary.why_exact}.` :
+    summary.verdict_advice && `For a cheaper verdict: ${summary.verdict_advice}.`;
   Object.assign(document.getElementById("warning"), { hidden: !warning, textContent: warning || "" });
   const figures = {
     "wall time": duration(summary.wall_s),
@@ -240,6 +241,8 @@ function drawHeader() {
     ...(summary.step_s_p99 && { "p99 step": duration(summary.step_s_p99) }),
     "exchange ratio": summary.bytes_sent ? `${number(summary.bytes_raw / summary.bytes_sent)}×` : "none sent",
     [`error estimate, of ${number(summary.tolerance)}`]: number(summary.error_estimate, 2),
+    ...(summary.verdict && {
+      [`verdict, after ${count(summary.verdict_steps ?? 0, "extra step")}`]: summary.verdict }),
     "checkpoint ratio": summary.checkpoint_ratio ? `${number(summary.checkpoint_ratio)}×` : "none saved",
     "restarts": summary.restarts,
   };

@@ -61,6 +61,14 @@ struct Problem {
   std::vector<Index3> receivers{};
 
   [[nodiscard]] double cell_volume() const { return spacing_m[0] * spacing_m[1] * spacing_m[2]; }
+
+  /// Each source's value in step `n`.
+  [[nodiscard]] std::vector<double> wavelets(std::int64_t n) const {
+    std::vector<double> values(sources.size());
+    std::ranges::transform(sources, values.begin(),
+                           [&](const Source& source) { return source.at(n * dt_s); });
+    return values;
+  }
 };
 
 /// Where `node` lies in an array that is dense over `box`, or -1 if it lies outside.

@@ -73,8 +73,8 @@ static void advance(void) {
 }
 
 #ifdef UNDER_RUN
-static sbx_status step(void* context, int64_t steps_done) {
-  (void)context, (void)steps_done;
+static sbx_status step(void* context, const double* amplitudes) {
+  (void)context, (void)amplitudes;
   advance();
   return SBX_OK;
 }
@@ -105,7 +105,7 @@ static void take_steps(int steps) {
   sbx_check(sbx_protect_field(run, &field));
   field.name = "v", field.values = v;
   sbx_check(sbx_protect_field(run, &field));
-  sbx_check(sbx_solve(run, &(sbx_solver){.step = step, .energy = energy, .last_step = steps}));
+  sbx_check(sbx_solve(run, &(sbx_solver){.advance = step, .energy = energy, .last_step = steps}));
   const sbx_statistics seen = sbx_get_statistics(run);
   if (first_plane == 0 && planes > 0) {
     printf("the run: %.2fx smaller, estimate %.2g, checks %.2f s\n",

@@ -17,7 +17,6 @@ class SBX_EXPORT AnyPlan {
   [[nodiscard]] Type type() const { return type_; }
   [[nodiscard]] const Layout& layout() const { return layout_; }
   [[nodiscard]] double sensitivity() const { return sensitivity_; }
-  void note_sensitivity(double measured) { sensitivity_ = measured; }
 
   void exchange(const Array& from, const Array& to);
   void start(const Array& from, const Array& to);

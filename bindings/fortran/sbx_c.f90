@@ -18,6 +18,7 @@ module sbx_c
     real(c_double) :: wall_time_limit_s
     type(c_ptr) :: progress
     real(c_double) :: fading_db
+    integer(c_int) :: validated
   end type
 
   type, bind(C) :: c_box
@@ -37,6 +38,9 @@ module sbx_c
     integer(c_int64_t) :: lossy_uses
     integer(c_int) :: lossy_checkpoints
     real(c_double) :: checks_s
+    integer(c_int) :: verdict
+    integer(c_int64_t) :: verdict_steps
+    real(c_double) :: verdict_s
   end type
 
   type, bind(C) :: c_traces
@@ -51,7 +55,8 @@ module sbx_c
     type(c_traces) :: traces
     type(c_funptr) :: after_step = c_null_funptr, before_steps = c_null_funptr
     integer(c_int64_t) :: last_step = 0
-    type(c_funptr) :: report = c_null_funptr
+    type(c_funptr) :: report = c_null_funptr, advance = c_null_funptr, sources = c_null_funptr
+    integer(c_int64_t) :: source_count = 0
   end type
 
   type, bind(C) :: c_trace_table
@@ -249,6 +254,21 @@ module sbx_c
       type(c_ptr), value :: run
       type(c_solver), intent(in) :: solver
     end function
+    integer(c_int) function sbx_begin(run, solver, steps_done) bind(C)
+      import
+      type(c_ptr), value :: run
+      type(c_solver), intent(in) :: solver
+      integer(c_int64_t), intent(out) :: steps_done
+    end function
+    integer(c_int) function sbx_step(run, taken) bind(C)
+      import
+      type(c_ptr), value :: run
+      integer(c_int), intent(out) :: taken
+    end function
+    integer(c_int64_t) function sbx_steps_done(run) bind(C)
+      import
+      type(c_ptr), value :: run
+    end function
     integer(c_int) function sbx_record(run, traces, context) bind(C)
       import
       type(c_ptr), value :: run, context
@@ -290,6 +310,10 @@ module sbx_c
       type(c_ptr), value :: run
     end function
     type(c_ptr) function sbx_why_exact(run) bind(C)
+      import
+      type(c_ptr), value :: run
+    end function
+    type(c_ptr) function sbx_verdict_advice(run) bind(C)
       import
       type(c_ptr), value :: run
     end function

@@ -7,6 +7,13 @@ module sbx_callbacks
     subroutine step_callback(steps_done)
       integer, intent(in) :: steps_done
     end subroutine
+    subroutine advance_callback(amplitudes)
+      double precision, intent(in) :: amplitudes(:)
+    end subroutine
+    subroutine sources_callback(steps_done, amplitudes)
+      integer, intent(in) :: steps_done
+      double precision, intent(out) :: amplitudes(:)
+    end subroutine
     double precision function energy_callback()
     end function
     subroutine sample_callback(samples)
@@ -25,6 +32,9 @@ module sbx_callbacks
   type :: callbacks
     procedure(step_callback), pointer, nopass :: step => null()
     procedure(step_callback), pointer, nopass :: after_step => null(), before_steps => null()
+    procedure(advance_callback), pointer, nopass :: advance => null()
+    procedure(sources_callback), pointer, nopass :: sources => null()
+    integer :: source_count = 0
     procedure(energy_callback), pointer, nopass :: energy => null()
     procedure(sample_callback), pointer, nopass :: sample => null()
     procedure(report_callback), pointer, nopass :: report => null()
@@ -48,6 +58,26 @@ contains
     client => client_of(context)
     call client%step(int(steps_done))
     call_step = 0
+  end function
+
+  integer(c_int) function call_advance(context, amplitudes) bind(C, name="sbx_fortran_call_advance")
+    type(c_ptr), value :: context
+    real(c_double), intent(in) :: amplitudes(*)
+    type(callbacks), pointer :: client
+    client => client_of(context)
+    call client%advance(amplitudes(:client%source_count))
+    call_advance = 0
+  end function
+
+  integer(c_int) function call_sources(context, steps_done, amplitudes) &
+      bind(C, name="sbx_fortran_call_sources")
+    type(c_ptr), value :: context
+    integer(c_int64_t), value :: steps_done
+    real(c_double), intent(out) :: amplitudes(*)
+    type(callbacks), pointer :: client
+    client => client_of(context)
+    call client%sources(int(steps_done), amplitudes(:client%source_count))
+    call_sources = 0
   end function
 
   integer(c_int) function call_after_step(context, steps_done) &

@@ -16,6 +16,8 @@ module sbx_runs
     SBX_COMPRESS_LOSSLESS = 2, SBX_COMPRESS_OFF = 3
   integer, parameter, public :: SBX_NORM_LOSSLESS = 0, SBX_NORM_ABSOLUTE = 1, &
     SBX_NORM_RELATIVE = 2, SBX_NORM_L2 = 3, SBX_NORM_GRADIENT = 4, SBX_NORM_ENERGY = 5
+  integer, parameter, public :: SBX_TIER_PENDING = 0, SBX_TIER_EXACT = 1, SBX_TIER_TRUSTED = 2, &
+    SBX_TIER_FADED = 3, SBX_TIER_BALANCED = 4, SBX_TIER_CODA = 5, SBX_TIER_TWIN = 6
 
   ! Describes an array with the `target` attribute, for `apply_each`.
   interface sbx_field
@@ -53,9 +55,10 @@ module sbx_runs
     generic :: protect_memory => protect_scalar, protect_address
     include "typed_memory_generics.inc"
     procedure :: restore, keep, recall
-    procedure :: solve, record, traces
+    procedure :: solve, begin, steps_done, record, traces
+    procedure :: step => take_step
     procedure :: calibrate, progress, still_working, limit_error, audit, wants_energy, end_step
-    procedure :: finish, statistics, why_exact, destroy
+    procedure :: finish, statistics, why_exact, verdict_advice, destroy
   end type
 
   ! Members that are left unset keep the defaults of sbx.h. Set them by keyword:
@@ -71,6 +74,7 @@ module sbx_runs
     integer, allocatable :: checkpoint_every_steps, checkpoint_copies
     logical :: progress = .true.
     real(c_double), allocatable :: fading_db
+    logical :: validated = .false.
   end type
 
 contains
@@ -109,6 +113,7 @@ contains
     if (allocated(options%checkpoint_copies)) c%checkpoint_copies = options%checkpoint_copies
     if (allocated(options%wall_time_limit_s)) c%wall_time_limit_s = options%wall_time_limit_s
     if (.not. options%progress) c%progress = c_null_ptr
+    if (options%validated) c%validated = 1
     allocate(run%kept)
     call report(sbx_fortran_create(comm, c, run%handle), status)
   end subroutine
@@ -250,12 +255,15 @@ contains
 
   subroutine audit(run, bearable, passed, status)
     class(sbx_run), intent(in) :: run
-    real(c_double), intent(in) :: bearable
+    real(c_double), intent(in), optional :: bearable
     logical, intent(out) :: passed
     integer, intent(out), optional :: status
     integer(c_int) :: answer
+    real(c_double) :: most
     answer = 0
-    call report(sbx_audit(run%handle, bearable, answer), status)
+    most = huge(most)
+    if (present(bearable)) most = bearable
+    call report(sbx_audit(run%handle, most, answer), status)
     passed = answer /= 0
   end subroutine
 
@@ -316,25 +324,83 @@ contains
       status)
   end subroutine
 
+  ! Give `energy`, and either `step`, or `advance` with its `sources` and their `source_count`.
   ! `sample` fills in what each of this rank's `receivers` reads.
   subroutine solve(run, step, energy, receivers, sample, after_step, before_steps, last_step, &
-      report_energy, status)
+      report_energy, status, advance, sources, source_count)
     class(sbx_run), intent(in) :: run
-    procedure(step_callback) :: step
+    procedure(step_callback), optional :: step, after_step, before_steps
     procedure(energy_callback) :: energy
-    integer, intent(in), optional :: receivers(:), last_step
+    integer, intent(in), optional :: receivers(:), last_step, source_count
     procedure(sample_callback), optional :: sample
-    procedure(step_callback), optional :: after_step, before_steps
     procedure(report_callback), optional :: report_energy
+    procedure(advance_callback), optional :: advance
+    procedure(sources_callback), optional :: sources
     integer, intent(out), optional :: status
+    call report(sbx_solve(run%handle, solver_of(run, step, energy, receivers, sample, after_step, &
+      before_steps, last_step, report_energy, advance, sources, source_count)), status)
+  end subroutine
+
+  ! The procedures must last as long as the run: an internal one ends with its host.
+  subroutine begin(run, step, energy, receivers, sample, after_step, before_steps, last_step, &
+      report_energy, status, advance, sources, source_count)
+    class(sbx_run), intent(in) :: run
+    procedure(step_callback), optional :: step, after_step, before_steps
+    procedure(energy_callback) :: energy
+    integer, intent(in), optional :: receivers(:), last_step, source_count
+    procedure(sample_callback), optional :: sample
+    procedure(report_callback), optional :: report_energy
+    procedure(advance_callback), optional :: advance
+    procedure(sources_callback), optional :: sources
+    integer, intent(out), optional :: status
+    integer(c_int64_t) :: done
+    call report(sbx_begin(run%handle, solver_of(run, step, energy, receivers, sample, after_step, &
+      before_steps, last_step, report_energy, advance, sources, source_count), done), status)
+  end subroutine
+
+  ! Whether there was a step to take: `do while (run%step())`.
+  logical function take_step(run, status)
+    class(sbx_run), intent(in) :: run
+    integer, intent(out), optional :: status
+    integer(c_int) :: taken
+    call report(sbx_step(run%handle, taken), status)
+    take_step = taken /= 0
+  end function
+
+  integer function steps_done(run)
+    class(sbx_run), intent(in) :: run
+    steps_done = int(sbx_steps_done(run%handle))
+  end function
+
+  type(c_solver) function solver_of(run, step, energy, receivers, sample, after_step, &
+      before_steps, last_step, report_energy, advance, sources, source_count) result(solver)
+    class(sbx_run), intent(in) :: run
+    procedure(step_callback), optional :: step, after_step, before_steps
+    procedure(energy_callback) :: energy
+    integer, intent(in), optional :: receivers(:), last_step, source_count
+    procedure(sample_callback), optional :: sample
+    procedure(report_callback), optional :: report_energy
+    procedure(advance_callback), optional :: advance
+    procedure(sources_callback), optional :: sources
     type(callbacks), pointer :: client
-    type(c_solver) :: solver
 
     client => new_callbacks(run)
-    client%step => step
     client%energy => energy
-    solver = c_solver(c_funloc(call_step), c_funloc(call_energy), c_loc(client), &
-      traces_of(client, receivers, sample))
+    client%source_count = given_or(source_count, 0)
+    solver = c_solver(c_null_funptr, c_funloc(call_energy), c_loc(client), &
+      traces_of(client, receivers, sample), source_count=client%source_count)
+    if (present(step)) then
+      client%step => step
+      solver%step = c_funloc(call_step)
+    end if
+    if (present(advance)) then
+      client%advance => advance
+      solver%advance = c_funloc(call_advance)
+    end if
+    if (present(sources)) then
+      client%sources => sources
+      solver%sources = c_funloc(call_sources)
+    end if
     if (present(last_step)) solver%last_step = last_step
     if (present(after_step)) then
       client%after_step => after_step
@@ -348,8 +414,7 @@ contains
       client%report => report_energy
       solver%report = c_funloc(call_report)
     end if
-    call report(sbx_solve(run%handle, solver), status)
-  end subroutine
+  end function
 
   subroutine record(run, receivers, sample, status)
     class(sbx_run), intent(in) :: run
@@ -435,6 +500,12 @@ contains
     class(sbx_run), intent(in) :: run
     character(:), allocatable :: why_exact
     why_exact = from_c_text(sbx_why_exact(run%handle))
+  end function
+
+  function verdict_advice(run)
+    class(sbx_run), intent(in) :: run
+    character(:), allocatable :: verdict_advice
+    verdict_advice = from_c_text(sbx_verdict_advice(run%handle))
   end function
 
   function sbx_version() result(version)

@@ -6,7 +6,7 @@
  *     sbx_run_create(MPI_COMM_WORLD, &options, &run);
  *     sbx_plan_transpose(run, SBX_FLOAT32, rows_box, columns_box, 0, &to_columns);
  *     sbx_protect_field(run, &field);
- *     sbx_solve(run, &(sbx_solver){.step = step, .energy = energy});
+ *     sbx_solve(run, &(sbx_solver){.advance = advance, .energy = energy});
  *     sbx_run_destroy(run);
  *
  * Every call is collective over the run's communicator unless it says otherwise. Arrays are in C
@@ -37,7 +37,7 @@ typedef enum sbx_status {
   SBX_PROMISE_LOST = 65, /* The run is outside its tolerance. Never retried. */
   SBX_FENCED = 66,       /* Another job took the store over. Never retried. */
   SBX_HALTED = 70,       /* A damaged block, a lost peer, failing disks. A restart may cure it. */
-  SBX_RUN_AGAIN = 75     /* Stopped on request, with a checkpoint saved. Give the command again. */
+  SBX_RUN_AGAIN = 75     /* Stopped on request, or a second pass is due. Give the command again. */
 } sbx_status;
 
 /* The cause of this thread's last failure. Not collective. */
@@ -80,6 +80,9 @@ typedef struct sbx_options {
   FILE* progress; /* Where rank 0 prints the progress line. Default: stderr. NULL: nowhere. */
   /* The tolerance follows a fading energy down to so many dB. Negative: 60, or 80 in float64. */
   double fading_db;
+  /* Your word that every step is the same and gives no error energy. It skips the sweep of the
+   * steps, and the verdict. */
+  int validated;
 } sbx_options;
 
 sbx_options sbx_default_options(void);
@@ -226,11 +229,12 @@ typedef struct sbx_traces {
   sbx_status (*sample)(void* context, double* samples);
 } sbx_traces;
 
-/* `step`, `energy` and `sample` are also called on test states, so they must depend on nothing but
- * the protected arrays and their arguments, and record nothing. The rest may be left at zero. */
+/* Give `energy`, and either `advance` with its `sources`, or `step`. They and `sample` are also
+ * called on test states, so they must depend on nothing but the protected arrays and their
+ * arguments, and record nothing. The rest may be left at zero. */
 typedef struct sbx_solver {
-  /* Takes the protected arrays from `steps_done` steps to one more, through the plans.
-   * `steps_done` is from 0 to `last_step - 1`, in any order. */
+  /* In place of `advance`, for a step that needs its number, from 0 to `last_step - 1`. To show
+   * that every step treats the state alike, sbx first calls each one once with no exchange. */
   sbx_step_function step;
   /* This rank's share of the energy of whatever the protected arrays hold: a quadratic form. */
   sbx_energy_function energy;
@@ -244,11 +248,45 @@ typedef struct sbx_solver {
   /* For a solver whose step yields the energy, or the sources' work less the losses since the last
    * report. It follows each step during which `sbx_wants_energy` held. `net_input` may be left. */
   sbx_status (*report)(void* context, double* energy, double* net_input);
+  /* Takes the protected arrays one step on, through the plans, with sources of these amplitudes. */
+  sbx_status (*advance)(void* context, const double* amplitudes);
+  /* Writes the `source_count` amplitudes of the step after `steps_done`, the same on every rank. */
+  sbx_status (*sources)(void* context, int64_t steps_done, double* amplitudes);
+  int64_t source_count;
 } sbx_solver;
 
-/* Takes the solver to its last step: restores, checks the solver, steps, saves, audits and
+/* Takes the solver to its last step: restores, checks the solver, steps, saves, judges the run and
  * finishes. The protected arrays must hold the state at step 0, also in a run that resumes. */
 sbx_status sbx_solve(sbx_run* run, const sbx_solver* solver);
+
+/* These let you hold the loop of `sbx_solve`, which is
+ *
+ *     sbx_begin(run, solver, &steps_done);
+ *     do {
+ *       do sbx_step(run, &taken); while (taken);
+ *       sbx_audit(run, HUGE_VAL, &passed);
+ *     } while (!passed);
+ *     sbx_finish(run);
+ *
+ * `sbx_begin` restores and checks the solver. Its `context` must last as long as the run. */
+sbx_status sbx_begin(sbx_run* run, const sbx_solver* solver, int64_t* steps_done);
+
+/* Takes one step and gives 1, or gives 0 if this pass has no more. Between two calls the plans are
+ * exact, and the protected arrays may be read but not changed. */
+sbx_status sbx_step(sbx_run* run, int* taken);
+
+/* Not collective. */
+int64_t sbx_steps_done(const sbx_run* run);
+
+/* Gives the verdict on the steps so far, and audits the traces. `bearable` is HUGE_VAL, or for
+ * another result that every step adds to, the most that the error's energy may be, summed over the
+ * steps. If it gives 0, the steps are given up. After `sbx_begin` the state is then back at step 0,
+ * for a second pass. A loop on `sbx_end_step` must put it back itself. */
+sbx_status sbx_audit(sbx_run* run, double bearable, int* passed);
+
+/* Audits the run, saves the final state, waits for it and makes the statistics exact. If the steps
+ * must be taken again it ends the run with SBX_RUN_AGAIN, and the store resumes at step 0. */
+sbx_status sbx_finish(sbx_run* run);
 
 typedef struct sbx_trace_table {
   int64_t steps;
@@ -260,10 +298,10 @@ typedef struct sbx_trace_table {
 sbx_status sbx_get_traces(sbx_run* run, int64_t first_receiver, int64_t receivers, int to_rank,
                           sbx_trace_table* table);
 
-/* ---- A loop of your own ----
- * Record, restore, calibrate, end each step, and finish. */
+/* ---- Steps that you take yourself ----
+ * They are exact. Record, restore, calibrate, end each step, and finish. */
 
-/* `sbx_end_step` reads these traces, and the run is lossy only as far as they bear that already. */
+/* `sbx_end_step` reads these traces. */
 sbx_status sbx_record(sbx_run* run, const sbx_traces* traces, void* context);
 
 /* Loads the newest saved checkpoint, if there is one, and gives the number of steps done. */
@@ -274,41 +312,46 @@ typedef struct sbx_experiment {
   sbx_step_function step;
   sbx_energy_function energy;
   void* context;
-  int64_t steps;     /* With no last step, only the steps before this one are sampled. 0: 64. */
-  int64_t last_step; /* Where your loop ends, so that all its steps may be sampled. 0: unknown. */
+  int64_t steps;     /* With no last step, only the steps before this one are tested. 0: 64. */
+  int64_t last_step; /* Where your loop ends. 0: unknown. */
 } sbx_experiment;
 
+/* An exact loop adds no error, so both are always 1. */
 typedef struct sbx_calibration {
-  double growth;   /* Of an error's energy, over the last half of the test. */
-  int model_holds; /* 0 if a check failed. The run is then exact, and `sbx_why_exact` says why. */
+  double growth;
+  int model_holds;
 } sbx_calibration;
 
-/* Checks the solver, without which the run is exact. It leaves the protected arrays as they were,
- * and never calls back once it has returned. */
+/* Checks that the store is this solver's. It leaves the protected arrays as they were, and never
+ * calls back once it has returned. */
 sbx_status sbx_calibrate(sbx_run* run, const sbx_experiment* experiment, sbx_calibration* result);
 
-/* What the plan was given, or what `sbx_calibrate` measured. Not collective. */
+/* What the plan was given. Not collective. */
 double sbx_sensitivity(const sbx_plan* plan);
 
 /* A further cap on the run's error energy: see `Run::limit_error`. The same on every rank. */
 sbx_status sbx_limit_error(sbx_run* run, double error_energy);
 
-/* Gives 1 if the error's energy, summed over the steps, is at most `bearable`. Otherwise the steps
- * are given up: put the state back to step 0 and take them again. See `Run::audit`. */
-sbx_status sbx_audit(sbx_run* run, double bearable, int* passed);
-
-/* Whether the coming `sbx_end_step` needs the energy. The same on every rank; not collective. */
+/* Whether the energy after the step under way is wanted. The same on every rank; not collective. */
 int sbx_wants_energy(const sbx_run* run);
 
-/* Moves the budget on, and starts a checkpoint when one is due. `energy` is this rank's share, and
- * `net_input` its share of the sources' work minus the losses since the last report, which turns
- * the guard on. Either may be NULL, in the same steps on all ranks. */
+/* Ends a step, and starts a checkpoint when one is due. `energy` is this rank's share, and
+ * `net_input` its share of the sources' work minus the losses since the last report. Either may be
+ * NULL, in the same steps on all ranks. */
 sbx_status sbx_end_step(sbx_run* run, const double* energy, const double* net_input);
 
-/* Saves the final state, waits for it and makes the statistics exact. */
-sbx_status sbx_finish(sbx_run* run);
-
 /* ---- Statistics ---- */
+
+/* How the run was shown to be within its tolerance, after its last step. */
+typedef enum sbx_tier {
+  SBX_TIER_PENDING,  /* It has not been judged at its present step. */
+  SBX_TIER_EXACT,    /* No bit was lost. */
+  SBX_TIER_TRUSTED,  /* The option `validated` was set. */
+  SBX_TIER_FADED,    /* The whole state is fainter than the error may be. */
+  SBX_TIER_BALANCED, /* Exact steps change the energy only by the reported losses. */
+  SBX_TIER_CODA,     /* The state faded when it was run on with no sources. */
+  SBX_TIER_TWIN      /* A step's noise gained no energy in more steps than the run has. */
+} sbx_tier;
 
 /* Totals over all ranks and all restarts, a few steps old until `sbx_finish`. */
 typedef struct sbx_statistics {
@@ -325,6 +368,9 @@ typedef struct sbx_statistics {
   int64_t lossy_uses;    /* The exchanges of a step that may now get noise. */
   int lossy_checkpoints; /* Whether a checkpoint may now draw on the budget. */
   double checks_s;       /* The time that this start has spent on tests. */
+  sbx_tier verdict;
+  int64_t verdict_steps; /* The extra steps that it took. */
+  double verdict_s;
 } sbx_statistics;
 
 /* Not collective. */
@@ -333,6 +379,9 @@ sbx_statistics sbx_get_statistics(const sbx_run* run);
 /* What keeps the run exact and what to do about it, or "". It lasts until this thread's next such
  * call. Not collective. */
 const char* sbx_why_exact(const sbx_run* run);
+
+/* The same for what would make the verdict cheaper. */
+const char* sbx_verdict_advice(const sbx_run* run);
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

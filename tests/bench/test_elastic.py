@@ -13,7 +13,7 @@ def solve(out: Path, *options: str | Path, steps: int = 120) -> dict[str, float]
     return dict(json.loads((out / "summary.json").read_text()))
 
 
-@pytest.mark.parametrize("options", [["--plans", "4"], ["--plans", "36", "--own-loop"],
+@pytest.mark.parametrize("options", [["--plans", "4"], ["--plans", "36"],
                                      ["--water"], ["--derivatives", "edges"]], ids=" ".join)
 def test_a_run_with_a_restart_keeps_the_promise(tmp_path: Path, options: list[str]) -> None:
     raw = solve(tmp_path / "raw", *options, "--compress", "off")

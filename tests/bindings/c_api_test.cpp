@@ -69,7 +69,7 @@ struct RoundTrip {
   std::vector<std::complex<double>> field;
   std::vector<std::complex<double>> there;
 
-  static sbx_status step(void* context, std::int64_t /*steps_done*/) {
+  static sbx_status advance(void* context, const double* /*amplitudes*/) {
     auto& trip = *static_cast<RoundTrip*>(context);
     sbx_check(sbx_exchange(trip.out, trip.field.data(), trip.there.data()));
     return sbx_exchange(trip.back, trip.there.data(), trip.field.data());
@@ -102,18 +102,21 @@ TEST_F(CApi, TheChecksMakeAComplexRoundTripLossyButClose) {
                         0,
                         nullptr};
   sbx_check(sbx_protect_field(run_, &field));
-  std::int64_t step = 0;
-  sbx_check(sbx_restore(run_, &step));
-  EXPECT_STRNE(sbx_why_exact(run_), "");
-
-  const sbx_experiment experiment{RoundTrip::step, RoundTrip::energy, &trip, 0, 20};
-  sbx_calibration calibration{};
-  sbx_check(sbx_calibrate(run_, &experiment, &calibration));
-  for (double energy = 0; step < 20; ++step) {
-    RoundTrip::step(&trip, step);
-    RoundTrip::energy(&trip, &energy);
-    sbx_check(sbx_end_step(run_, &energy, nullptr));
-  }
+  sbx_solver solver{};
+  solver.advance = RoundTrip::advance;
+  solver.energy = RoundTrip::energy;
+  solver.context = &trip;
+  solver.last_step = 20;
+  std::int64_t done = -1;
+  sbx_check(sbx_begin(run_, &solver, &done));
+  for (int taken = 1; taken != 0; done += taken) sbx_check(sbx_step(run_, &taken));
+  EXPECT_EQ(done, 20);
+  EXPECT_EQ(sbx_steps_done(run_), 20);
+  int passed = 0;
+  sbx_check(sbx_audit(run_, HUGE_VAL, &passed));
+  EXPECT_EQ(passed, 1);
+  EXPECT_EQ(sbx_get_statistics(run_).verdict, SBX_TIER_BALANCED);
+  EXPECT_STREQ(sbx_verdict_advice(run_), "");
   EXPECT_STREQ(sbx_why_exact(run_), "");
   EXPECT_EQ(sbx_get_statistics(run_).lossy_uses, 2);
   double worst = 0;
@@ -166,7 +169,7 @@ TEST_F(CApi, WithoutAStoreNothingKeptCanBeRecalled) {
   EXPECT_THAT(sbx_error_message(), HasSubstr("never kept"));
 }
 
-TEST_F(CApi, ACallbacksFailureComesOutOfCalibration) {
+TEST_F(CApi, ACallbacksFailureComesOutOfTheChecks) {
   double value = 1;
   sbx_field field{};
   field.name = "value";
@@ -178,13 +181,10 @@ TEST_F(CApi, ACallbacksFailureComesOutOfCalibration) {
   sbx_plan* plan = nullptr;
   sbx_check(sbx_plan_transpose(run_, SBX_FLOAT64, field.box, field.box, 0, &plan));
   sbx_check(sbx_protect_field(run_, &field));
-  std::int64_t step = 0;
-  sbx_check(sbx_restore(run_, &step));
-  const sbx_experiment failing{[](void*, std::int64_t) { return sbx_exchange_finish(nullptr); },
-                               [](void*, double*) { return sbx_exchange_finish(nullptr); }, nullptr,
-                               0, 0};
-  sbx_calibration result{};
-  EXPECT_EQ(sbx_calibrate(run_, &failing, &result), SBX_BAD_INPUT);
+  sbx_solver failing{};
+  failing.advance = [](void*, const double*) { return sbx_exchange_finish(nullptr); };
+  failing.energy = [](void*, double*) { return sbx_exchange_finish(nullptr); };
+  EXPECT_EQ(sbx_solve(run_, &failing), SBX_BAD_INPUT);
   EXPECT_THAT(sbx_error_message(), HasSubstr("the plan"));
 }
 
@@ -244,6 +244,29 @@ TEST_F(CApi, SolveFollowsSwappedPointersAndKeepsTheTraces) {
                 testing::ElementsAre(11, 12, 1, 1, 11, 12, 1, 1, 11, 12));
   }
   EXPECT_EQ(sbx_get_traces(run_, 2, 2, 0, &table), SBX_BAD_INPUT);
+}
+
+TEST_F(CApi, AdvanceIsGivenEachStepsAmplitudes) {
+  Swapping swapping(rank_, ranks_);
+  for (const auto& field : swapping.fields) sbx_check(sbx_protect_field(run_, &field));
+  auto& solver = swapping.solver;
+  solver.step = nullptr;
+  solver.advance = [](void* context, const double* amplitudes) {
+    *Swapping::of(context).a += amplitudes[0];
+    *Swapping::of(context).b += amplitudes[1];
+    return SBX_OK;
+  };
+  solver.sources = [](void*, std::int64_t steps_done, double* amplitudes) {
+    amplitudes[0] = static_cast<double>(steps_done);
+    amplitudes[1] = -1;
+    return SBX_OK;
+  };
+  EXPECT_EQ(sbx_solve(run_, &solver), SBX_BAD_INPUT);
+  EXPECT_THAT(sbx_error_message(), HasSubstr("source_count"));
+  solver.source_count = 2;
+  ASSERT_EQ(sbx_solve(run_, &solver), SBX_OK) << sbx_error_message();
+  EXPECT_EQ(*swapping.a, 1 + (0 + 1 + 2 + 3 + 4));
+  EXPECT_EQ(*swapping.b, 10 + rank_ - 5);
 }
 
 TEST_F(CApi, MistakesInASolverAreNamed) {

@@ -14,6 +14,18 @@ contains
     call move_alloc(spare, b)
   end subroutine
 
+  subroutine ramp(steps_done, amplitudes)
+    integer, intent(in) :: steps_done
+    real(8), intent(out) :: amplitudes(:)
+    amplitudes = [steps_done, -1]
+  end subroutine
+
+  subroutine push(amplitudes)
+    real(8), intent(in) :: amplitudes(:)
+    a = a + real(amplitudes(1))
+    b = b + real(amplitudes(size(amplitudes)))
+  end subroutine
+
   real(8) function squares()
     squares = sum(real(a, 8)**2 + real(b, 8)**2)
   end function
@@ -72,6 +84,7 @@ program fortran_checks
   call check_restart(3)
   call check_solve(0, 3)
   call check_solve(3, 6)
+  call check_held_loop()
   print *, "all passed"
   call MPI_Finalize(ierror)
 
@@ -292,5 +305,30 @@ contains
     call expect(all(a == (-1)**last * real(values(rows))), "swapped arrays")
     call expect(size(traces, 2) == merge(last, 0, rank == 1), "steps of the traces")
     if (rank == 1) call expect(all(traces(2, 1::2) == -abs(a(1, 1, 1))), "traces")
+  end subroutine
+
+  subroutine check_held_loop()
+    use swapping
+    type(sbx_run) :: run
+    type(sbx_statistics) :: statistics
+    logical :: passed
+    integer :: n
+
+    a = 0 * real(values(rows))
+    b = a
+    call run%create(MPI_COMM_WORLD, sbx_options(steps=5, progress=.false., validated=.true.))
+    call run%protect_field("a", a, grid, rows)
+    call run%protect_field("b", b, grid, rows)
+    call run%begin(advance=push, sources=ramp, source_count=2, energy=squares)
+    do while (run%step())
+      n = run%steps_done()
+      call expect(all(a == n * (n - 1) / 2 .and. b == -n), "amplitudes")
+    end do
+    call run%audit(passed=passed)
+    call run%finish()
+    statistics = run%statistics()
+    call expect(passed .and. n == 5 .and. statistics%verdict == SBX_TIER_EXACT, "verdict")
+    call expect(run%verdict_advice() == "", "advice")
+    call run%destroy()
   end subroutine
 end program

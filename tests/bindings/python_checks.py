@@ -173,9 +173,34 @@ def check_solve(folder: str) -> None:
                                                           heights))
 
 
+def check_held_loop(folder: str) -> None:
+    """Two runs take turns. Nothing but the runs refers to their functions."""
+    def begin(run: sbx.Run, u: NDArray[Any], last_step: int) -> int:
+        run.protect_field("u", u, GRID, slab(0))
+        return run.begin(sources=lambda n: (n, 0.5), advance=lambda s: np.add(u, s[0] * s[1], u),
+                         energy=lambda: float(np.sum(u**2)), last_step=last_step)
+
+    for first, last in ((0, 4), (4, 9)):
+        a, b = np.zeros(slab(0).extent), np.ones(slab(0).extent)
+        with (sbx.Run(comm, steps=9, checkpoint_folder=f"{folder}/a", progress=False) as one,
+              sbx.Run(comm, steps=9, checkpoint_folder=f"{folder}/b", progress=False) as other):
+            assert begin(one, a, last) == begin(other, b, last) == first
+            gc.collect()
+            while one.step() and other.step():
+                n = one.steps_done()
+                assert np.all(a == n * (n - 1) / 4) and np.all(b == a + 1)
+            for run in (one, other):
+                assert run.audit() and run.steps_done() == last
+                run.finish()
+                assert run.statistics().verdict.tier == "exact"
+
+
 def check_mistakes_in_solve() -> None:
     mistakes: list[tuple[dict[str, Any], str]] = [
         ({"step": None}, "step must be a function"),
+        ({"advance": print}, "not both"),
+        ({"step": None, "advance": len, "sources": lambda n: 1j}, "must return real numbers"),
+        ({"step": None, "advance": len, "sources": lambda n: None}, "must return real numbers"),
         ({"energy": lambda: None}, "energy must return a real number"),
         ({"traces": [0]}, "must be sbx.Traces"),
         ({"traces": sbx.Traces([0], lambda: [0])}, "listed 3 times"),
@@ -217,5 +242,6 @@ check_refusals()
 check_shapes()
 check_restart(sys.argv[1])
 check_solve(f"{sys.argv[1]}/solve")
+check_held_loop(f"{sys.argv[1]}/held")
 check_mistakes_in_solve()
 print("all passed")

@@ -87,7 +87,11 @@ json summarise(const Team& team, const Settings& settings, const sbx::Statistics
                   {"steps_given_up", statistics.steps_given_up},
                   {"guard_tripped", statistics.guard_tripped},
                   {"checks_s", statistics.checks_s},
-                  {"why_exact", statistics.why_exact}});
+                  {"why_exact", statistics.why_exact},
+                  {"verdict", sbx::name_of(statistics.verdict.tier)},
+                  {"verdict_steps", statistics.verdict.extra_steps},
+                  {"verdict_s", statistics.verdict.seconds},
+                  {"verdict_advice", statistics.verdict.advice}});
   return summary;
 }
 

@@ -21,25 +21,46 @@ exchange and only one may own the run's state.
 | Decide pair by pair, and send the rest by messages | Not built. It replaces MPI's collective for any unknown call |
 | **Vote during the exchange** | Chosen. After a lost vote MPI repeats the call, and dissenters first play along with zeros |
 
-## How they agree on a message
+## Which messages are taken
 
 | Option | Outcome |
 | --- | --- |
-| A communicator for each pair, if the caller is in libfftw3_mpi | Kept for programs with no run. It fails for a static FFTW, heFFTe and over 64 ranks, and each pair would be a use to measure |
+| A communicator for each pair, if the caller is in libfftw3_mpi | Kept for programs with no run. It fails over 64 ranks, and each pair would be a use to measure |
 | Send the frame in the message's place | Not built. Every receive must then be inspected, and a probe sees a wrong length |
-| **The n-th message on a channel** | Chosen. MPI's own order makes both ends agree, with no vote |
+| Any message, known as the n-th on its channel | Released in 0.2, and deleted |
+| **Only FFTW's `MPI_Sendrecv`, known by its caller, with one plan for each transpose** | Chosen |
 
-That needs one name for a communicator at both ends, with no collective to agree on it. The name is a hash of the
-line of descent. Messages are counted from the start of the process, and the count is in the frame's checksum. So a
-message that spans two steps is never taken, and a program that later departs from that halts or hangs, but gets no wrong data.
+We believed that MPI's own order would make both ends of any message agree, with no vote. It does only if sbx sees every way
+to send, receive and wait, and we had wrapped 19 calls. Clients found the rest. A synchronous send overtook a taken one with
+the same tag, so two halos changed places and the error was 1,170 times the tolerance. A loop on `MPI_Request_get_status`
+never saw its halo arrive, and four other legal uses hung. A halo's noise also reached the traces. Each could have had
+another wrapper, but the list has no end.
+
+FFTW's swap has none of these doubts. It is blocking, its communicator is private, its peer makes the same call, and its sizes
+are fixed by the FFTW plan. So a swap is known by its communicator, its peer and the number of swaps before it in the step.
+The 19 wrappers, the names of communicators and the matching of ends all went. A static FFTW and heFFTe's `p2p` modes are no
+longer compressed, and a step that gives sbx nothing now says so.
+
+The swaps have their own list of transposes. FFTW leaves ranks with no planes out of them, but not out of an all-to-all,
+so in one list the n-th transposes of two ranks would differ.
 
 A step with more or fewer calls may have put noise on the wrong ones. We first reported that a step late, to save a
 reduction. But the checks then price the wrong step, so it now waits, unless every call spans the whole run.
 
 ## Bytes
 
-Noise on integers could crash the solver before any check saw it. So `MPI_BYTE` is taken only if every word of the
-recorded step is 0 or a real far from the ends of the range. The checks then measure it like any use.
+Noise on integers can crash the solver before any check sees it. Release 0.2 took `MPI_BYTE` if every word of the recorded
+step was 0 or a real far from the ends of the range. That guess failed both ways. Records of an int32 index and a float32
+value each passed for a double, and the noise on the indices crashed the solver. A solver that started at rest showed only zeros, and
+sent 1.1 times fewer bytes where `MPI_DOUBLE` gave 11.7. Now the user states the type in `SBX_BYTES`, and that solver gets 11.7.
+
+## One engine for both uses
+
+A review counted 400 lines that serve only programs with no run, and we looked at running those through the script too, with
+each call as a step. We did not build it. Both uses already share the exchanger, the datatypes, the shapes and the test for
+FFTW. Only `engine.cpp`, about 130 lines, resembles the script, and it must vote before the exchange, since a relative bound needs
+the whole call's rms. The rest decides when to stand aside with no steps to go by, which keeps a small call's cost near 1%
+([preload.md](preload.md)). It can go only together with that use.
 
 ## Shape
 
@@ -60,8 +81,9 @@ one call loses by it: [preload.md](preload.md) measured 8.9x with the period and
 
 ## FFTW
 
-The first measurement gave 2.5x, as `auto` stayed packed ([auto.md](auto.md)). It is now 4.07x out of place and 2.63x in
-place. There each swap is encoded, sent and decoded before the next begins, so the link and the codec never overlap.
+The first measurement gave 2.5x, as `auto` stayed packed ([auto.md](auto.md)). Release 0.2 had 4.07x out of place and 2.63x in
+place. With only FFTW's swaps taken we measured 4.23x and 3.15x, on a host with other work, so we claim only that nothing was lost.
+In place each swap is encoded, sent and decoded before the next begins, so the link and the codec never overlap.
 Chunks of a message would overlap, but these messages are one chunk each.
 
 Over a real 50,000 steps in float32 (32^3, three ranks, `always`, resumed at steps 12,000 and 30,000) the error in the
@@ -69,7 +91,7 @@ energy norm was 8.8e-4, estimated 8.9e-4, and the energy differed by 4e-6. The i
 
 ## Other libraries
 
-Built from their own sources, with a small wave solver on each. 64^3 on 8 ranks and 4 machines at 25 MB/s, 300 steps,
+These figures are from 0.2, which still took the `p2p` modes. Built from their own sources, with a small wave solver on each. 64^3 on 8 ranks and 4 machines at 25 MB/s, 300 steps,
 checks included; single runs on a host with more work than cores. All errors were 1.6e-5.
 
 | Library | Uses | Fewer bytes | Sooner |

@@ -34,3 +34,28 @@ refuse another job's checkpoint, `export` and the readers refuse too, unless a s
 
 A kept set for each save's new samples would cost every rank three files, and a place in every later manifest, even for one receiver.
 So records stay in the state's piece until they exceed 64 KiB and 1/128 of the raw state, and only then become a set.
+
+## The tools on a survey
+
+The tools looked only at each machine's store itself. So `sbx verify` said ok with all of a second shot's pieces deleted, and
+`sbx report` drew the first shot's events under any title. They now find every store first, and sort them into runs.
+
+| What makes two stores one run | Verdict |
+| --- | --- |
+| The same name under `runs` | A machine that joins at a later shot keeps that shot in its store itself |
+| The same output folder | Machines may spell it differently, and an archive notes none |
+| The same run number in the files' names | Misses a store that lost its files, which is the one that `verify` is for |
+| **Any of these, taken transitively** | Chosen |
+
+A store that notes no folder is taken to be of the folder around it, which keeps the stores of 0.1 together. An archive of
+another job is now a run of its own, where it used to be a rival checkpoint of the one run. `ls` and `verify` go through all runs.
+The rest refuse and list them: "the newest" would be a guess, and would change while the survey runs.
+
+Traces are not among a reader's arrays. Their shape is known only from the pieces, and the newest samples share a piece with the
+state, so listing them would read a whole checkpoint.
+
+## Complex data
+
+A complex array was stored as reals twice as wide, and nothing said so. Making the codecs and boxes count complex values would have
+touched every layer for no gain in size. So an item has one mark, which only readers heed. It is folded into the code of the kind,
+which leaves every real item's bytes as they were. A restart ignores it, since a store of 0.2 has the same data unmarked.

@@ -2,6 +2,8 @@
 #include <cmath>
 #include <fstream>
 
+#include "checkpoint/store/survey.hpp"
+#include "checkpoint/store/tenancy.hpp"
 #include "file.hpp"
 #include "model/npy.hpp"
 #include "problem.hpp"
@@ -163,15 +165,37 @@ bool has_results_of_sbx_wave(const fs::path& out) {
   return json::parse(std::ifstream(out / "summary.json")).contains("by_rank");
 }
 
+/// The run that `source` means: its stores, and its output folder.
+std::pair<std::set<fs::path>, fs::path> find_run(const Source& source) {
+  using sbx::checkpoint::kEventsName;
+  using sbx::checkpoint::Survey;
+  auto paths = source.stores;
+  paths.push_back(source.out);
+  for (const auto& path : paths) {
+    if (!fs::is_directory(path)) throw bad_input("{} is not a folder", path.string());
+  }
+  const Survey survey(paths, kEventsName);
+  if (survey.runs().empty() && source.folder.empty()) return {{}, source.out};
+  const bool is_output = fs::exists(source.out / sbx::checkpoint::kOutStoreName) ||
+                         fs::exists(source.out / "summary.json") ||
+                         Survey({source.out}, kEventsName).runs().empty();
+  if (source.folder.empty() && is_output) {
+    return {survey.only(fs::absolute(source.out)).stores, source.out};
+  }
+  const auto run = survey.only(source.folder);
+  return {run.stores, run.name()};
+}
+
 }  // namespace
 
-json collect(const fs::path& out, const std::vector<fs::path>& stores) {
-  auto folders = stores;
-  folders.push_back(out);
-  const auto events = read_events(folders);
+json collect(const Source& source) {
+  const auto [stores, out] = find_run(source);
+  const auto events = read_events(stores);
   json data{{"name", out.string()}, {"events", milestones(events)}};
   try {
-    data.update(has_results_of_sbx_wave(out) ? read_results(out) : results_in(events));
+    // A folder that only the stores name may since have been given to another run.
+    data.update(out == source.out && has_results_of_sbx_wave(out) ? read_results(out)
+                                                                  : results_in(events));
   } catch (const json::exception& error) {
     throw bad_input("summary.json, energy.csv or an event of {} is not as it was written ({})",
                     out.string(), error.what());

@@ -10,15 +10,13 @@
 namespace sbx::cli {
 namespace {
 
-struct Arguments {
-  std::filesystem::path out;
-  std::vector<std::filesystem::path> stores;
+struct Arguments : report::Source {
   std::filesystem::path page;
 };
 
 int write_report(const Arguments& arguments) {
   const auto page = arguments.page.empty() ? arguments.out / "report.html" : arguments.page;
-  const auto text = report::render(report::collect(arguments.out, arguments.stores));
+  const auto text = report::render(report::collect(arguments));
   wave::File::create(page).write(0, std::as_bytes(std::span(text)));
   fmt::print("{}\n", page.string());
   return 0;
@@ -32,6 +30,9 @@ Action define(CLI::App& app) {
   app.add_option("--store", arguments->stores,
                  "A store, or a folder of stores, whose events to show; those in --out always are")
       ->allow_extra_args(false)
+      ->type_name("DIR");
+  app.add_option("--folder", arguments->folder,
+                 "Of several runs in a folder of stores, the one with this output folder")
       ->type_name("DIR");
   app.add_option("-o,--output", arguments->page, "The page to write; default: report.html in --out")
       ->type_name("FILE");

@@ -6,23 +6,13 @@
 #include <set>
 #include <tuple>
 
-#include "problem.hpp"
+#include "checkpoint/store/store.hpp"
 
 namespace report {
 namespace {
 
 namespace fs = std::filesystem;
 using nlohmann::json;
-
-std::vector<fs::path> find_logs(const fs::path& folder) {
-  if (!fs::is_directory(folder)) throw wave::bad_input("{} is not a folder", folder.string());
-  std::vector<fs::path> logs{folder / "events.jsonl"};
-  for (const auto& entry : fs::directory_iterator(folder))
-    logs.push_back(entry.path() / "events.jsonl");
-  std::error_code unreadable;
-  std::erase_if(logs, [&](const fs::path& log) { return !fs::is_regular_file(log, unreadable); });
-  return logs;
-}
 
 bool is_milestone(const json& name) {
   static const std::set<json> kNames{"run_started",  "restored",          "checkpoint_saved",
@@ -66,19 +56,17 @@ json gather_in(const json& audit) {
 }  // namespace
 
 // Every machine logs the same events, so each is kept with its earliest time.
-std::vector<json> read_events(const std::vector<fs::path>& folders) {
+std::vector<json> read_events(const std::set<fs::path>& stores) {
   std::map<std::tuple<json, json, json>, json> unique;
-  for (const auto& folder : folders) {
-    for (const auto& log : find_logs(folder)) {
-      std::ifstream file(log);
-      for (std::string line; std::getline(file, line);) {
-        // A crash may have cut a line short.
-        auto event = json::parse(line, nullptr, false);
-        if (!event.is_object() || !event["time"].is_number()) continue;
-        if (!is_milestone(event["event"]) && !is_result(event["event"])) continue;
-        auto& kept = unique[{event["incarnation"], event["step"], event["event"]}];
-        if (kept.is_null() || event["time"] < kept["time"]) kept = event;
-      }
+  for (const auto& store : stores) {
+    std::ifstream file(store / sbx::checkpoint::kEventsName);
+    for (std::string line; std::getline(file, line);) {
+      // A crash may have cut a line short.
+      auto event = json::parse(line, nullptr, false);
+      if (!event.is_object() || !event["time"].is_number()) continue;
+      if (!is_milestone(event["event"]) && !is_result(event["event"])) continue;
+      auto& kept = unique[{event["incarnation"], event["step"], event["event"]}];
+      if (kept.is_null() || event["time"] < kept["time"]) kept = event;
     }
   }
   std::vector<json> events;

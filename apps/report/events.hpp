@@ -3,12 +3,13 @@
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <vector>
 
 namespace report {
 
-/// Those of the stores in `folders` and directly below them, each once, in the order of time.
-std::vector<nlohmann::json> read_events(const std::vector<std::filesystem::path>& folders);
+/// Those of one run's stores, each once, in the order of time.
+std::vector<nlohmann::json> read_events(const std::set<std::filesystem::path>& stores);
 
 /// The events for the time line.
 nlohmann::json milestones(const std::vector<nlohmann::json>& events);

@@ -8,10 +8,15 @@
 
 namespace report {
 
+struct Source {
+  std::filesystem::path out;  ///< A run's output folder, or a folder of stores.
+  std::vector<std::filesystem::path> stores;
+  std::filesystem::path folder;  ///< Of several runs in a folder of stores, the one to show.
+};
+
 /// What the page shows, thinned to what a screen can hold: the results of sbx-wave in `out`, and
-/// the events of the stores in `out` and in `stores`. Either kind may be missing, but not both.
-nlohmann::json collect(const std::filesystem::path& out,
-                       const std::vector<std::filesystem::path>& stores);
+/// the events in that run's stores. Either kind may be missing, but not both.
+nlohmann::json collect(const Source& source);
 
 std::string render(const nlohmann::json& data);
 

@@ -1,6 +1,7 @@
 // The module behind sbx.open. It links neither MPI nor libsbx.
 #include "sbx/reader.hpp"
 
+#include <pybind11/complex.h>
 #include <pybind11/numpy.h>
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
@@ -23,10 +24,17 @@ void read(Reader& reader, const std::string& name, std::int64_t frame, const Ind
 py::list arrays(const Reader& reader) {
   py::list all;
   for (const StoredArray& array : reader.arrays()) {
-    all.append(py::make_tuple(array.name, array.kind != StoredArray::Kind::field, array.grid,
-                              array.value_bytes, array.frames, array.stored_bytes));
+    const auto dtype =
+        std::string(array.is_complex ? "c" : "f") + std::to_string(array.value_bytes);
+    all.append(py::make_tuple(array.name, array.kind != StoredArray::Kind::field, array.grid, dtype,
+                              array.frames, array.stored_bytes));
   }
   return all;
+}
+
+py::array_t<double> traces(const Reader& reader) {
+  const TraceTable table = reader.traces();
+  return py::array_t<double>({table.steps, table.receivers}, table.samples.data());
 }
 
 }  // namespace
@@ -41,6 +49,9 @@ PYBIND11_MODULE(_reader, module) {
       }))
       .def_property_readonly("step", &Reader::step)
       .def("arrays", &arrays)
+      .def("traces", &traces)
+      .def("read", &read<std::complex<float>>, py::arg(), py::arg(), py::arg(), out)
+      .def("read", &read<std::complex<double>>, py::arg(), py::arg(), py::arg(), out)
       .def("read", &read<float>, py::arg(), py::arg(), py::arg(), out)
       .def("read", &read<double>, py::arg(), py::arg(), py::arg(), out);
 }

@@ -2,6 +2,7 @@
 // which may however delete the checkpoint meanwhile.
 #pragma once
 
+#include <complex>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -13,6 +14,7 @@
 #include "sbx/box.hpp"
 #include "sbx/error.hpp"
 #include "sbx/export.h"
+#include "sbx/traces.hpp"
 
 namespace sbx {
 
@@ -22,7 +24,8 @@ struct StoredArray {
   std::string name;
   Kind kind = Kind::field;
   Index3 grid{};
-  int value_bytes = 0;  ///< 4 or 8.
+  int value_bytes = 0;  ///< 4 or 8, and twice that if it is complex.
+  bool is_complex = false;
   /// A series' steps. A field has only 0, and a wave pair 0 for `u` and 1 for `u_previous`.
   std::vector<std::int64_t> frames{};
   /// Of one copy of the sets that hold it, which a protected array shares with the rest of the
@@ -31,7 +34,7 @@ struct StoredArray {
 };
 
 struct ReaderOptions {
-  /// Of several runs in a launcher's stores, the one with this output folder.
+  /// The output folder of the run to read, or its last parts. Stores with several runs need it.
   std::filesystem::path folder{};
   /// The checkpoint's. Default: the one that a restart would take.
   std::optional<std::int64_t> step{};
@@ -50,9 +53,11 @@ class SBX_EXPORT Reader {
   [[nodiscard]] std::int64_t step() const;
   /// The protected arrays, the kept ones and the series.
   [[nodiscard]] const std::vector<StoredArray>& arrays() const;
+  /// What the receivers had read by then. It reads every piece that has samples.
+  [[nodiscard]] TraceTable traces() const;
 
   /// Fills `values`, which is dense over `box`, with zeros where no rank had any. `T` is the
-  /// array's.
+  /// array's: `float`, `double`, or a `std::complex` of one.
   template <class T>
   void read(const std::string& name, std::int64_t frame, const Box& box, std::span<T> values);
 

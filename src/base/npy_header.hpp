@@ -10,12 +10,13 @@
 
 namespace sbx::base {
 
-/// The start of a .npy file of little-endian reals in C order. The data follows at a multiple of 64
-/// bytes.
-inline std::string npy_header(int value_bytes, std::span<const std::int64_t> shape) {
+/// The start of a .npy file of little-endian values in C order. The data follows at a multiple of
+/// 64 bytes.
+inline std::string npy_header(int value_bytes, std::span<const std::int64_t> shape,
+                              bool is_complex = false) {
   constexpr std::size_t kBeforeText = 10;
-  auto text = fmt::format("{{'descr': '<f{}', 'fortran_order': False, 'shape': ({},), }}",
-                          value_bytes, fmt::join(shape, ", "));
+  auto text = fmt::format("{{'descr': '<{}{}', 'fortran_order': False, 'shape': ({},), }}",
+                          is_complex ? 'c' : 'f', value_bytes, fmt::join(shape, ", "));
   text.resize((kBeforeText + text.size() + 64) / 64 * 64 - kBeforeText - 1, ' ');
   text += '\n';
   const std::string version_and_length{'\1', '\0', static_cast<char>(text.size() & 255),

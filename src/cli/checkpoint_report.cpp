@@ -1,5 +1,8 @@
 #include "cli/checkpoint_report.hpp"
 
+#include "series/arrays.hpp"
+#include "series/stored_traces.hpp"
+
 namespace sbx::cli {
 
 using checkpoint::Catalog;
@@ -9,9 +12,26 @@ void StoreArguments::add_to(CLI::App& app) {
       ->required();
   app.add_option("--step", step, "Only the checkpoint of this step");
   app.add_option("--folder", folder,
-                 "Of several runs in the stores, the one with this output folder");
+                 "Only the run with this output folder, or with one that ends so");
   app.add_flag("--json", json, "Print JSON");
 }
+
+Json StoreArguments::examine_runs(const std::function<Json(const Catalog&)>& examine) const {
+  const auto runs = checkpoint::Survey(paths).select(folder);
+  const auto has_step = [&](const auto& checkpoint) { return checkpoint.id.step == step; };
+  Json results = Json::array();
+  for (const auto& run : runs) {
+    const Catalog catalog(run);
+    // `examine` refuses a step that the run lacks, which is right once every other has lacked it.
+    const bool is_last_hope = results.empty() && &run == &runs.back();
+    if (step && !is_last_hope && std::ranges::none_of(catalog.checkpoints(), has_step)) continue;
+    results.push_back({{"folder", catalog.name()}, {"stores", catalog.stores()}});
+    results.back().update(examine(catalog));
+  }
+  return results;
+}
+
+Json as_document(const Json& runs) { return runs.size() == 1 ? runs[0] : Json{{"runs", runs}}; }
 
 Json describe(const Catalog::Checkpoint& checkpoint) {
   Json json{{"name", set_name(checkpoint.id)},
@@ -28,13 +48,16 @@ Json describe(const Catalog::Checkpoint& checkpoint) {
   json["bytes_raw"] = raw_bytes(manifest.state());
   json["energy"] = manifest.summary.energy;
   json["error_energy"] = manifest.summary.error_energy();
+  json["has_traces"] = series::has_traces(manifest);
   json["items"] = json["kept"] = json["series"] = Json::array();
   for (std::size_t i = 0; i < manifest.state().items.size(); ++i) {
     json["items"].push_back({{"name", manifest.state().items[i].name},
                              {"max_error", manifest.summary.items[i].max_error}});
   }
   for (const auto& set : std::span(manifest.sets).subspan(1)) {
-    if (set.items[0].kind == checkpoint::ItemKind::field) json["kept"].push_back(set.items[0].name);
+    const checkpoint::Item& item = set.items[0];
+    if (item.kind != checkpoint::ItemKind::field || !series::is_the_clients(item)) continue;
+    json["kept"].push_back(item.name);
   }
   for (const auto& index : manifest.series) {
     json["series"].push_back(

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <functional>
 #include <optional>
 
 #include "checkpoint/store/catalog.hpp"
@@ -12,6 +13,8 @@ namespace sbx::cli {
 struct StoreArguments {
   /// Adds the stores, `--step`, `--folder` and `--json`.
   void add_to(CLI::App& app);
+  /// For each run that the arguments select, its "folder" and "stores" and what `examine` adds.
+  Json examine_runs(const std::function<Json(const checkpoint::Catalog&)>& examine) const;
 
   std::vector<checkpoint::Path> paths;
   checkpoint::Path folder;
@@ -21,5 +24,8 @@ struct StoreArguments {
 
 /// The checkpoint's name, step and incarnation, and whatever its manifest says.
 Json describe(const checkpoint::Catalog::Checkpoint& checkpoint);
+
+/// One run as it is, and several as the list "runs".
+Json as_document(const Json& runs);
 
 }  // namespace sbx::cli

@@ -50,20 +50,28 @@ void print_table(const Json& checkpoints) {
     fmt::print("series {}: {} frames\n", series["name"].get<std::string>(),
                series["frames"].dump());
   }
+  if (checkpoints.front().value("has_traces", false)) fmt::print("it has traces\n");
 }
 
 int list(const StoreArguments& arguments) {
-  const Catalog catalog(arguments.paths, arguments.folder);
-  Json checkpoints = Json::array();
-  for (const auto* checkpoint : catalog.select(arguments.step)) {
-    checkpoints.push_back(list_one(catalog, *checkpoint));
-  }
+  const Json runs = arguments.examine_runs([&](const Catalog& catalog) {
+    Json checkpoints = Json::array();
+    for (const auto* checkpoint : catalog.select(arguments.step)) {
+      checkpoints.push_back(list_one(catalog, *checkpoint));
+    }
+    return Json{{"checkpoints", checkpoints}};
+  });
   if (arguments.json) {
-    print_json({{"stores", catalog.stores()}, {"checkpoints", checkpoints}});
-  } else if (checkpoints.empty()) {
-    fmt::print("no checkpoint has been saved\n");
-  } else {
-    print_table(checkpoints);
+    print_json(as_document(runs));
+    return 0;
+  }
+  for (const Json& run : runs) {
+    fmt::print("run {}\n", run["folder"].get<std::string>());
+    if (run["checkpoints"].empty()) {
+      fmt::print("no checkpoint has been saved\n");
+    } else {
+      print_table(run["checkpoints"]);
+    }
   }
   return 0;
 }

@@ -82,22 +82,35 @@ void print_one(const Json& checkpoint) {
   }
 }
 
-int verify(const StoreArguments& arguments) {
-  const Catalog catalog(arguments.paths, arguments.folder);
+Json verify_run(const StoreArguments& arguments, const Catalog& catalog) {
   Json checkpoints = Json::array();
   for (const auto* checkpoint : catalog.select(arguments.step)) {
     checkpoints.push_back(verify_one(catalog, *checkpoint));
   }
-  const bool named_one_store = arguments.paths.size() == 1 &&
-                               std::filesystem::equivalent(arguments.paths[0], catalog.stores()[0]);
-  const bool ok = passes(catalog, named_one_store, checkpoints);
+  const bool named_one_store =
+      arguments.paths.size() == 1 && exists(arguments.paths[0] / checkpoint::kCheckpointsFolder);
+  return {{"ok", passes(catalog, named_one_store, checkpoints)}, {"checkpoints", checkpoints}};
+}
+
+int verify(const StoreArguments& arguments) {
+  const Json runs = arguments.examine_runs(std::bind_front(verify_run, arguments));
+  const auto failed =
+      std::count_if(runs.begin(), runs.end(), [](const Json& run) { return !run["ok"]; });
   if (arguments.json) {
-    print_json({{"ok", ok}, {"stores", catalog.stores()}, {"checkpoints", checkpoints}});
-  } else {
-    for (const Json& checkpoint : checkpoints) print_one(checkpoint);
-    fmt::print("{}\n", ok ? "ok" : checkpoints.empty() ? "FAILED: no checkpoint" : "FAILED");
+    Json document = as_document(runs);
+    document["ok"] = failed == 0;
+    print_json(document);
+    return failed == 0 ? 0 : 1;
   }
-  return ok ? 0 : 1;
+  for (const Json& run : runs) {
+    fmt::print("run {}\n", run["folder"].get<std::string>());
+    for (const Json& checkpoint : run["checkpoints"]) print_one(checkpoint);
+    fmt::print("{}\n", run["ok"]                    ? "ok"
+                       : run["checkpoints"].empty() ? "FAILED: no checkpoint"
+                                                    : "FAILED");
+  }
+  if (runs.size() > 1 && failed > 0) fmt::print("FAILED: {} of {} runs\n", failed, runs.size());
+  return failed == 0 ? 0 : 1;
 }
 
 Action define(CLI::App& app) {

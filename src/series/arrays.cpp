@@ -5,8 +5,9 @@
 
 #include <algorithm>
 
-#include "checkpoint/format/piece.hpp"
 #include "codec/field/field_codec.hpp"
+#include "sbx/complex.hpp"
+#include "series/stored_traces.hpp"
 
 namespace sbx::series {
 
@@ -14,6 +15,21 @@ using checkpoint::Item;
 using checkpoint::ItemKind;
 using checkpoint::PieceSet;
 using Kind = StoredArray::Kind;
+
+namespace {
+
+/// An item counts reals, and an array its own values.
+StoredArray array_of(const Item& item) {
+  const int reals = item.is_complex ? 2 : 1;
+  const Kind of_state = item.kind == ItemKind::field ? Kind::field : Kind::wave_pair;
+  return {.name = item.name,
+          .kind = item.kind == ItemKind::series ? Kind::series : of_state,
+          .grid = {item.grid[0], item.grid[1], item.grid[2] / reals},
+          .value_bytes = item.value_bytes * reals,
+          .is_complex = item.is_complex};
+}
+
+}  // namespace
 
 bool lies_in(const Box& box, const Index3& grid) {
   return std::ranges::min(box.extent) == 0 || intersect(box, {{}, grid}) == box;
@@ -49,20 +65,18 @@ Arrays::Arrays(const checkpoint::Catalog& catalog, const checkpoint::Manifest& m
   for (const PieceSet& set : manifest.sets) {
     if (set.is_of_series()) parts[set.id] = &set;
     for (std::size_t i = 0; i < set.items.size(); ++i) {
-      const auto& [name, kind, value_bytes, grid, is_complex] = set.items[i];
-      if (kind != ItemKind::field && kind != ItemKind::wave_pair) continue;
-      all_.push_back({name,
-                      kind == ItemKind::field ? Kind::field : Kind::wave_pair,
-                      grid,
-                      value_bytes,
-                      {},
-                      stored_bytes(set)});
+      const Item& item = set.items[i];
+      if (item.kind != ItemKind::field && item.kind != ItemKind::wave_pair) continue;
+      if (!is_the_clients(item)) continue;
+      all_.emplace_back(array_of(item)).stored_bytes = stored_bytes(set);
+      // 0.2 let a series have the name of another array.
+      if (manifest.series_named(item.name) != nullptr) all_.back().name += ".field";
       locations_.push_back({{0, {&set, i, 0}}});
-      if (kind == ItemKind::wave_pair) locations_.back()[1] = {&set, i, 1};
+      if (item.kind == ItemKind::wave_pair) locations_.back()[1] = {&set, i, 1};
     }
   }
   for (const checkpoint::SeriesIndex& index : manifest.series) {
-    all_.push_back({index.item.name, Kind::series, index.item.grid, index.item.value_bytes});
+    all_.push_back(array_of(index.item));
     for (const auto& part : index.parts) {
       if (const PieceSet* set = parts[part.set]) all_.back().stored_bytes += stored_bytes(*set);
     }
@@ -81,6 +95,7 @@ const StoredArray& Arrays::named(const std::string& name) const {
     if (name.empty() || array.name == name) return array;
     names.push_back(array.name);
   }
+  if (has_traces(*manifest_)) names.emplace_back(kTracesName);
   throw Error(Exit::bad_input, fmt::format("step {} has no such array; it has: {}",
                                            manifest_->id().step, fmt::join(names, ", ")));
 }
@@ -97,35 +112,41 @@ Arrays::Location Arrays::locate(const std::string& name, std::int64_t frame) con
 std::vector<Box> Arrays::boxes(const std::string& name, std::int64_t frame) const {
   const Location location = locate(name, frame);
   std::vector<Box> all;
-  for (const auto& piece : location.set->pieces) all.push_back(piece.boxes[location.item]);
-  return all;
-}
-
-checkpoint::Buffer Arrays::section(const Location& location, int piece) const {
-  const checkpoint::PieceId id{location.set->id, piece};
-  const auto found = catalog_->read(*location.set, piece, checkpoint::Catalog::Copies::first_good);
-  if (found.good_copies == 0) {
-    throw Error(Exit::halted,
-                fmt::format("{} has no good copy here. Give the stores of all machines, or "
-                            "open them again if a job has deleted it",
-                            piece_name(id)));
+  const int reals = named(name).is_complex ? 2 : 1;
+  for (const auto& piece : location.set->pieces) {
+    Box& box = all.emplace_back(piece.boxes[location.item]);
+    box.origin[2] /= reals;
+    box.extent[2] /= reals;
   }
-  const auto bytes = checkpoint::parse_piece(found.file, id).at(location.item);
-  return {bytes.begin(), bytes.end()};
+  return all;
 }
 
 template <class T>
 void Arrays::read(const std::string& name, std::int64_t frame, const Box& box,
                   std::span<T> values) {
-  const Location location = locate(name, frame);
-  const Item& item = location.set->items[location.item];
-  if (const std::string complaint = complaint_of_box(item, box, values.size());
+  constexpr bool kIsComplex = !std::floating_point<T>;
+  const StoredArray& array = named(name);
+  if (array.value_bytes != sizeof(T) || array.is_complex != kIsComplex) {
+    throw Error(Exit::bad_input,
+                fmt::format("{} holds {}{}", array.name, array.is_complex ? "complex" : "float",
+                            8 * array.value_bytes));
+  }
+  if (const auto complaint =
+          complaint_of_box({.name = array.name, .grid = array.grid}, box, values.size());
       !complaint.empty()) {
     throw Error(Exit::bad_input, complaint);
   }
-  if (item.value_bytes != sizeof(T)) {
-    throw Error(Exit::bad_input, fmt::format("{} holds float{}", item.name, 8 * item.value_bytes));
+  if constexpr (kIsComplex) {
+    decode(locate(name, frame), as_reals(box), as_reals(values));
+  } else {
+    decode(locate(name, frame), box, values);
   }
+}
+
+template <class T>
+void Arrays::decode(const Location& location, const Box& box, std::span<T> values) {
+  const Item& item = location.set->items[location.item];
+  const auto section = [&](int p) { return catalog_->section(*location.set, location.item, p); };
   std::ranges::fill(values, T{});
   if (std::exchange(open_, location.set) != location.set) decoders_.clear();
   std::vector<T> other_level(item.kind == ItemKind::wave_pair ? values.size() : 0);
@@ -133,17 +154,21 @@ void Arrays::read(const std::string& name, std::int64_t frame, const Box& box,
     if (volume(intersect(location.set->pieces[p].boxes[location.item], box).extent) == 0) {
       decoders_.erase(p);
     } else if (item.kind == ItemKind::series) {
-      if (!decoders_.contains(p)) decoders_.try_emplace(p, section(location, p), item.grid);
+      if (!decoders_.contains(p)) decoders_.try_emplace(p, section(p), item.grid);
       decoders_.at(p).decode(location.number, box, values);
     } else if (location.number == 0) {
-      codec::decode_field<T>(section(location, p), box, values, other_level);
+      codec::decode_field<T>(section(p), box, values, other_level);
     } else {
-      codec::decode_field<T>(section(location, p), box, other_level, values);
+      codec::decode_field<T>(section(p), box, other_level, values);
     }
   }
 }
 
 template void Arrays::read(const std::string&, std::int64_t, const Box&, std::span<float>);
 template void Arrays::read(const std::string&, std::int64_t, const Box&, std::span<double>);
+template void Arrays::read(const std::string&, std::int64_t, const Box&,
+                           std::span<std::complex<float>>);
+template void Arrays::read(const std::string&, std::int64_t, const Box&,
+                           std::span<std::complex<double>>);
 
 }  // namespace sbx::series

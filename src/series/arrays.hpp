@@ -32,7 +32,9 @@ class Arrays {
   };
 
   Location locate(const std::string& name, std::int64_t frame) const;
-  checkpoint::Buffer section(const Location& location, int piece) const;
+  /// `box` and `values` count reals.
+  template <class T>
+  void decode(const Location& location, const Box& box, std::span<T> values);
 
   const checkpoint::Catalog* catalog_;
   const checkpoint::Manifest* manifest_;
@@ -42,6 +44,8 @@ class Arrays {
   std::map<int, codec::FramesDecoder> decoders_;  ///< Of the pieces of `open_` that were read last.
 };
 
+/// As opposed to what sbx keeps for itself, which the tools do not show.
+inline bool is_the_clients(const checkpoint::Item& item) { return !item.name.starts_with("sbx."); }
 /// An empty box may lie anywhere.
 bool lies_in(const Box& box, const Index3& grid);
 /// What is wrong with an array of `size` values over `box`, if anything.

@@ -2,6 +2,7 @@
 
 #include "base/arithmetic.hpp"
 #include "series/arrays.hpp"
+#include "series/stored_traces.hpp"
 
 namespace sbx {
 namespace {
@@ -35,6 +36,7 @@ Reader::~Reader() = default;
 
 std::int64_t Reader::step() const { return impl_->manifest.id().step; }
 const std::vector<StoredArray>& Reader::arrays() const { return impl_->arrays.all(); }
+TraceTable Reader::traces() const { return series::read_traces(impl_->catalog, impl_->manifest); }
 
 template <class T>
 void Reader::read(const std::string& name, std::int64_t frame, const Box& box,
@@ -45,5 +47,9 @@ void Reader::read(const std::string& name, std::int64_t frame, const Box& box,
 
 template void Reader::read(const std::string&, std::int64_t, const Box&, std::span<float>);
 template void Reader::read(const std::string&, std::int64_t, const Box&, std::span<double>);
+template void Reader::read(const std::string&, std::int64_t, const Box&,
+                           std::span<std::complex<float>>);
+template void Reader::read(const std::string&, std::int64_t, const Box&,
+                           std::span<std::complex<double>>);
 
 }  // namespace sbx

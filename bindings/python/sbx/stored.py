@@ -19,10 +19,10 @@ class StoredArray:
     """
 
     def __init__(self, reader: Reader, name: str, has_frames: bool, grid: list[int],
-                 value_bytes: int, frames: list[int], stored_bytes: int) -> None:
+                 dtype: str, frames: list[int], stored_bytes: int) -> None:
         self._reader, self._has_frames = reader, has_frames
         self.name, self.steps, self.stored_bytes = name, frames, stored_bytes
-        self.dtype = np.dtype(f"f{value_bytes}")
+        self.dtype = np.dtype(dtype)
         self.shape = (len(frames), *grid) if has_frames else tuple(grid)
 
     def __repr__(self) -> str:
@@ -72,14 +72,24 @@ class Checkpoint(dict[str, StoredArray]):
 
     def __init__(self, reader: Reader) -> None:
         super().__init__((array[0], StoredArray(reader, *array)) for array in reader.arrays())
-        self.step = reader.step
+        self._reader, self.step = reader, reader.step
+
+    def traces(self) -> NDArray[Any]:
+        """What the receivers had read by then, as `[steps, receivers]`."""
+        return self._reader.traces()
+
+    def __missing__(self, name: str) -> NDArray[Any]:
+        """The traces go by the names that `sbx export` has for them. They cost a read to list."""
+        if name in ("traces", "sbx.traces"):
+            return self.traces()
+        raise KeyError(f"step {self.step} has no array {name!r}; it has: {', '.join(self)}")
 
 
 def open(*stores: str | PathLike[str], folder: str | PathLike[str] | None = None,
          step: int | None = None) -> Checkpoint:
     """The checkpoint that a restart would take, or that of `step`.
 
-    Each path is a store, an archive, or a folder with stores inside it. Of several runs in a
-    launcher's stores, `folder` picks the one with that output folder.
+    Each path is a store, an archive, or a folder with stores inside it. If they hold several runs,
+    `folder` must name the output folder of one.
     """
     return Checkpoint(Reader(stores, folder, step))

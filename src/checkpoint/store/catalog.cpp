@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 #include <system_error>
 
 #include "checkpoint/format/piece.hpp"
@@ -11,41 +10,10 @@
 #include "sbx/error.hpp"
 
 namespace sbx::checkpoint {
-namespace {
 
-namespace fs = std::filesystem;
-
-/// A folder with no store is passed over while another has one, since an idle spare's is empty.
-std::set<Path> find_stores(const std::vector<Path>& paths) {
-  const auto refuse = [](const Path& path) {
-    throw Error(Exit::bad_input,
-                fmt::format("{} is no store, and has none directly inside it", path.string()));
-  };
-  const auto is_store = [](const Path& path) {
-    return fs::is_directory(path / kCheckpointsFolder);
-  };
-  if (paths.empty()) throw Error(Exit::bad_input, "no store was given");
-  std::set<Path> stores;
-  for (const Path& path : paths) {
-    if (!fs::exists(path)) refuse(path);
-    if (is_store(path)) {
-      stores.insert(fs::canonical(path));
-    } else if (fs::is_directory(path)) {
-      for (const Path& inner : fs::directory_iterator(path)) {
-        if (is_store(inner)) stores.insert(fs::canonical(inner));
-      }
-    }
-  }
-  if (stores.empty()) refuse(paths.at(0));
-  return stores;
-}
-
-}  // namespace
-
-Catalog::Catalog(const std::vector<Path>& paths, const Path& folder) {
-  const Tenant tenant{.folder = folder.empty() ? folder : normal_path(folder)};
+Catalog::Catalog(const StoredRun& run) : name_(run.name()) {
   std::map<SetId, Checkpoint> found;
-  for (const Path& base : find_stores(paths)) add_store(store_of(*files_, base, tenant), found);
+  for (const Path& root : run.stores) add_store(root, found);
   for (const SetId& id : holdings_.candidates()) {
     if (found.contains(id)) checkpoints_.emplace_back(std::move(found[id])).id = id;
   }
@@ -145,6 +113,19 @@ Catalog::Piece Catalog::read(const PieceSet& set, int saving_rank, Copies wanted
     }
   }
   return piece;
+}
+
+Buffer Catalog::section(const PieceSet& set, std::size_t item, int saving_rank) const {
+  const PieceId id{set.id, saving_rank};
+  const Piece found = read(set, saving_rank, Copies::first_good);
+  if (found.good_copies == 0) {
+    throw Error(Exit::halted,
+                fmt::format("{} has no good copy here. Give the stores of all machines, or "
+                            "open them again if a job has deleted it",
+                            piece_name(id)));
+  }
+  const auto bytes = parse_piece(found.file, id).at(item);
+  return {bytes.begin(), bytes.end()};
 }
 
 }  // namespace sbx::checkpoint

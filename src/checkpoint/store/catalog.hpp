@@ -1,5 +1,5 @@
-// What several stores hold between them, for the operator's tools. It only reads, so it is safe
-// beside a running job.
+// What the stores of one run hold between them, for the operator's tools. It only reads, so it is
+// safe beside a running job.
 #pragma once
 
 #include <map>
@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "checkpoint/store/holdings.hpp"
+#include "checkpoint/store/survey.hpp"
 
 namespace sbx::checkpoint {
 
@@ -34,11 +35,13 @@ class Catalog {
     std::vector<Copy> damaged;
   };
 
-  /// Each path is a store, an archive, or a folder that has them inside, as an output folder and
-  /// the store of `sbx run` do. Of several runs in a launcher's stores, `folder` picks the one with
-  /// that output folder. Throws `Exit::bad_input` if they hold no store.
-  explicit Catalog(const std::vector<Path>& paths, const Path& folder = {});
+  explicit Catalog(const StoredRun& run);
+  /// Of `Survey::only`.
+  explicit Catalog(const std::vector<Path>& paths, const Path& folder = {})
+      : Catalog(Survey(paths).only(folder)) {}
 
+  /// The run's.
+  const Path& name() const { return name_; }
   const std::vector<Path>& stores() const { return stores_; }
   /// In the order that a restart on these stores would try them. One that only a mark tells of has
   /// no manifest.
@@ -59,6 +62,8 @@ class Catalog {
   enum class Copies : std::uint8_t { all, first_good };
   /// Reads and checks them.
   Piece read(const PieceSet& set, int saving_rank, Copies wanted = Copies::all) const;
+  /// One item's part of a piece. Throws `Exit::halted` if that has no good copy.
+  Buffer section(const PieceSet& set, std::size_t item, int saving_rank) const;
 
  private:
   void add_store(const Path& root, std::map<SetId, Checkpoint>& found);
@@ -66,6 +71,7 @@ class Catalog {
   std::optional<Buffer> read_file(const Copy& copy, std::int64_t most_bytes) const;
 
   std::unique_ptr<FileSystem> files_ = posix_file_system();
+  Path name_;
   std::vector<Path> stores_;
   std::vector<Checkpoint> checkpoints_;
   std::map<PieceId, std::vector<Copy>> pieces_;

@@ -10,7 +10,6 @@
 namespace sbx::checkpoint {
 namespace {
 
-constexpr const char* kRunsFolder = "runs";
 constexpr std::size_t kMostLettersShown = 40;
 
 /// Whether the output folder has been moved, copied or lost since the run began.

@@ -10,6 +10,7 @@ namespace sbx::checkpoint {
 
 /// The store in an output folder that holds the mark.
 inline constexpr const char* kOutStoreName = ".sbx";
+inline constexpr const char* kRunsFolder = "runs";
 
 struct Tenant {
   Path folder{};  ///< Absolute, as this machine spells it. If it is empty, there is no choice.

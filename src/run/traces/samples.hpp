@@ -12,6 +12,8 @@
 namespace sbx::run {
 
 inline constexpr std::int64_t kMostReceivers = 1 << 24;
+/// The name of the samples in a checkpoint.
+inline constexpr const char* kTracesItem = "sbx.traces";
 
 /// What some receivers read in consecutive steps. After a restart on other ranks, one trace's
 /// segments may lie on several of them.

@@ -1,0 +1,46 @@
+// Sorts stores by the run that they belong to, for the operator's tools and the readers. A survey
+// makes a run for each shot, and one machine may keep a shot in its store itself where another has
+// it in STORE/runs.
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <vector>
+
+#include "checkpoint/store/store.hpp"
+
+namespace sbx::checkpoint {
+
+struct StoredRun {
+  std::set<Path> stores;
+  /// Its output folders, as its machines spell them. Empty if no store says.
+  std::set<Path> folders;
+  /// What stands in for those: an archive's own path, or the folder around a store.
+  std::set<Path> places;
+  std::set<std::uint64_t> ids;  ///< Each `Incarnation::run` that its stores tell of.
+
+  /// What to call it, and to give `--folder`.
+  const Path& name() const { return *(folders.empty() ? places : folders).begin(); }
+};
+
+class Survey {
+ public:
+  /// Each path is a store or an archive, or has them at most two folders down. A store is a folder
+  /// that has `marker`. Throws `Exit::bad_input` if a path does not exist.
+  explicit Survey(const std::vector<Path>& paths, const char* marker = kCheckpointsFolder);
+
+  /// In the order of their names.
+  const std::vector<StoredRun>& runs() const { return runs_; }
+  /// Those with this output folder, wherever it is now, or else with one that ends so.
+  std::vector<StoredRun> of_folder(const Path& folder) const;
+  /// The same, or all if `folder` is empty. Throws `Exit::bad_input` if there is none.
+  std::vector<StoredRun> select(const Path& folder) const;
+  /// The same, but it also throws if there are several.
+  StoredRun only(const Path& folder) const;
+
+ private:
+  std::vector<Path> paths_;
+  std::vector<StoredRun> runs_;
+};
+
+}  // namespace sbx::checkpoint

@@ -8,16 +8,6 @@ namespace sbx::bindings {
 namespace {
 
 template <class T>
-sbx::Array<T> followed(std::span<T> values, const Locate& locate, const std::string& name) {
-  if (!locate) return values;
-  return sbx::Array<T>(std::function([=] {
-    auto* data = static_cast<T*>(locate());
-    if (data != nullptr || values.empty()) return std::span(data, values.size());
-    throw Error(Exit::bad_input, fmt::format("an array of '{}' has moved to a null pointer", name));
-  }));
-}
-
-template <class T>
 Field<T> typed(const AnyField& field) {
   const Type type = field.values.type;
   return {

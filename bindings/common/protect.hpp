@@ -14,6 +14,16 @@ namespace sbx::bindings {
 /// Says where an array that moves is now. Empty for one that stays.
 using Locate = std::function<void*()>;
 
+template <class T>
+sbx::Array<T> followed(std::span<T> values, const Locate& locate, const std::string& name) {
+  if (!locate) return values;
+  return sbx::Array<T>(std::function([=] {
+    auto* data = static_cast<T*>(locate());
+    if (data != nullptr || values.empty()) return std::span(data, values.size());
+    throw Error(Exit::bad_input, "an array of '" + name + "' has moved to a null pointer");
+  }));
+}
+
 struct AnyField {
   std::string name;
   Array values;

@@ -10,4 +10,5 @@ module sbx
   use sbx_spectral
   use sbx_stored
   implicit none
+  private :: callbacks_of
 end module

@@ -45,6 +45,27 @@ module sbx_callbacks
 
 contains
 
+  ! They join a run's list, `kept`.
+  function new_callbacks(kept) result(client)
+    type(callbacks), pointer, intent(in) :: kept
+    type(callbacks), pointer :: client
+    allocate(client)
+    if (.not. associated(kept)) return
+    client%next => kept%next
+    kept%next => client
+  end function
+
+  type(c_ptr) function followed(kept, follow)
+    type(callbacks), pointer, intent(in) :: kept
+    procedure(place_callback), optional :: follow
+    type(callbacks), pointer :: client
+    followed = c_null_ptr
+    if (.not. present(follow)) return
+    client => new_callbacks(kept)
+    client%place => follow
+    followed = c_loc(client)
+  end function
+
   function client_of(context) result(client)
     type(c_ptr), intent(in) :: context
     type(callbacks), pointer :: client

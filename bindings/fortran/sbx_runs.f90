@@ -6,7 +6,7 @@ module sbx_runs
   implicit none
   private
   public :: sbx_run, sbx_plan, sbx_box, sbx_statistics, sbx_calibration, sbx_array, sbx_field
-  public :: sbx_version, sbx_error_message, sbx_check
+  public :: sbx_version, sbx_error_message, sbx_check, callbacks_of
 
   integer, parameter, public :: SBX_OK = 0, SBX_BAD_INPUT = 64, SBX_PROMISE_LOST = 65, &
     SBX_FENCED = 66, SBX_HALTED = 70, SBX_RUN_AGAIN = 75
@@ -384,7 +384,7 @@ contains
     procedure(sources_callback), optional :: sources
     type(callbacks), pointer :: client
 
-    client => new_callbacks(run)
+    client => new_callbacks(run%kept)
     client%energy => energy
     client%source_count = given_or(source_count, 0)
     solver = c_solver(c_null_funptr, c_funloc(call_energy), c_loc(client), &
@@ -422,7 +422,7 @@ contains
     procedure(sample_callback) :: sample
     integer, intent(out), optional :: status
     type(callbacks), pointer :: client
-    client => new_callbacks(run)
+    client => new_callbacks(run%kept)
     call report(sbx_record(run%handle, traces_of(client, receivers, sample), c_loc(client)), status)
   end subroutine
 
@@ -518,25 +518,10 @@ contains
     message = from_c_text(c_error_message())
   end function
 
-  ! They last until the run is destroyed.
-  function new_callbacks(run) result(client)
+  function callbacks_of(run) result(kept)
     class(sbx_run), intent(in) :: run
-    type(callbacks), pointer :: client
-    allocate(client)
-    if (.not. associated(run%kept)) return
-    client%next => run%kept%next
-    run%kept%next => client
-  end function
-
-  type(c_ptr) function followed(run, follow)
-    class(sbx_run), intent(in) :: run
-    procedure(place_callback), optional :: follow
-    type(callbacks), pointer :: client
-    followed = c_null_ptr
-    if (.not. present(follow)) return
-    client => new_callbacks(run)
-    client%place => follow
-    followed = c_loc(client)
+    type(callbacks), pointer :: kept
+    kept => run%kept
   end function
 
   type(c_traces) function traces_of(client, receivers, sample) result(c)

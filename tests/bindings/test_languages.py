@@ -92,5 +92,5 @@ def test_python_package(tmp_path: Path) -> None:
     pytest.param([BUILD / "test-bin/fortran_spectral_checks"], id="fortran"),
     pytest.param([PYTHON, "-m", "mpi4py", ROOT / "tests/bindings/python_spectral_checks.py"],
                  id="python", marks=needs_open_mpi)])
-def test_the_fft_and_derivatives(program: Command) -> None:
-    assert "all passed" in mpirun(program).stdout
+def test_the_fft_and_derivatives(program: Command, tmp_path: Path) -> None:
+    assert "all passed" in mpirun([*program, tmp_path]).stdout

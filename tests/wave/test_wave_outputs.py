@@ -113,6 +113,16 @@ def test_snapshots_of_a_pass_that_was_given_up_are_set_aside(tmp_path: Path) -> 
     assert (out / "superseded/state_110.npy").read_bytes() == noisy
 
 
+def test_the_last_snapshot_waits_for_the_verdict(tmp_path: Path) -> None:
+    run = write_run(tmp_path, small_shot(compress="always", **SAVING))
+    out = solve(run, tmp_path / "out", [1, 1], steps=110, tolerance=0.1)
+    solve(run, out, [1, 1], tolerance=1e-4)
+    assert summary(out)["steps_given_up"] > 0
+    assert summary(out)["verdict"] != "pending"
+    assert {path.name for path in (out / "superseded").glob("state_*")} == {
+        f"state_{n}.npy" for n in (50, 100, 110)}
+
+
 def test_snapshots_of_another_problem_are_set_aside(tmp_path: Path) -> None:
     run = write_run(tmp_path, small_shot(snapshot_every_steps=50))
     out = solve(run, tmp_path / "out", [2], stores_in(tmp_path, "a"), dt_s=0.001,

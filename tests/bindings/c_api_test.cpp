@@ -163,7 +163,8 @@ TEST_F(CApi, WithoutAStoreNothingKeptCanBeRecalled) {
                         nullptr,
                         0,
                         nullptr};
-  EXPECT_EQ(sbx_keep(run_, &field), SBX_OK);
+  EXPECT_EQ(sbx_keep(run_, &field), SBX_BAD_INPUT);
+  EXPECT_THAT(sbx_error_message(), HasSubstr("cannot be kept"));
   EXPECT_EQ(sbx_still_working(run_), SBX_OK);
   EXPECT_EQ(sbx_recall(run_, &field), SBX_BAD_INPUT);
   EXPECT_THAT(sbx_error_message(), HasSubstr("never kept"));

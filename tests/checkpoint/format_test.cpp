@@ -96,6 +96,16 @@ TEST(Records, AManifestThatContradictsItselfIsDamage) {
   EXPECT_FALSE(unseal_if_whole<Manifest>(seal(unheld)));
 }
 
+TEST(Records, WhatCouldNotBeReadBackIsNotSealed) {
+  Manifest outside = golden_manifest();
+  outside.sets[0].pieces[0].boxes[0].origin[2] = 1;
+  EXPECT_THROW(seal_readable(outside), Error);
+  // Untouched pages cost nothing, and the size is refused before any is read.
+  const auto huge = std::make_unique_for_overwrite<std::byte[]>(kMostRecordBytes + 1);  // NOLINT
+  EXPECT_THAT([&] { unseal<Manifest>(std::span(huge.get(), kMostRecordBytes + 1)); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("limit of 1 GiB")));
+}
+
 TEST(Pieces, SegmentsSpanSectionsAndTheChecksumChainsOverThem) {
   std::vector<Buffer> sections{
       Buffer(kSegmentBytes + 5, std::byte{1}), {}, Buffer(kSegmentBytes, std::byte{2})};

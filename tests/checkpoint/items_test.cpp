@@ -99,7 +99,7 @@ TEST_F(CheckpointerTest, RecallsOneArrayAfterAnother) {
   EXPECT_THROW(client.checkpointer.recall(field(3)), Error);
 }
 
-TEST_F(CheckpointerTest, AnArrayThatWasNotKeptIsNotRecalledFromAnEarlierStart) {
+TEST_F(CheckpointerTest, AnArrayIsKeptWithCheckpointsOffAndAfterTheEndButNotBeforeTheStart) {
   const auto snapshot = [](Client& client) {
     return Field<double>{"snapshot", client.u, kGrid, client.box};
   };
@@ -111,12 +111,38 @@ TEST_F(CheckpointerTest, AnArrayThatWasNotKeptIsNotRecalledFromAnEarlierStart) {
   }
   options_.checkpoint.every_s = 0;
   options_.checkpoint.every_steps = 0;
+  const auto later = [](Client& client) {
+    return Field<double>{"later", client.u, kGrid, client.box};
+  };
+  {
+    Client client(MPI_COMM_WORLD, options_);
+    client.restore();
+    client.checkpointer.keep(snapshot(client));
+    client.run_to(8);
+    client.checkpointer.keep(later(client));
+  }
+  {
+    Client client(MPI_COMM_WORLD, options_);
+    EXPECT_EQ(client.restore().moment.step, 8);
+    client.checkpointer.recall(snapshot(client));
+    EXPECT_EQ(client.u, client.exact(5));
+    client.checkpointer.recall(later(client));
+    EXPECT_EQ(client.u, client.exact(8));
+    client.run_to(9);
+    EXPECT_THAT([&] { client.checkpointer.keep(later(client)); },
+                ThrowsMessage<Error>(HasSubstr("Turn checkpoints on")));
+  }
+  Client client(MPI_COMM_WORLD, options_);
+  EXPECT_THAT([&] { client.checkpointer.keep(later(client)); },
+              ThrowsMessage<Error>(HasSubstr("before the run was restored")));
+}
+
+TEST_F(CheckpointerTest, ARunWhoseResultsCannotBeSavedDoesNotEndWell) {
   Client client(MPI_COMM_WORLD, options_);
   client.restore();
-  client.checkpointer.recall(snapshot(client));
-  client.checkpointer.keep(snapshot(client));
-  EXPECT_THAT([&] { client.checkpointer.recall(snapshot(client)); },
-              ThrowsMessage<Error>(HasSubstr("was not kept")));
+  client.checkpointer.keep(Field<double>{"image", client.u, kGrid, client.box});
+  client.poisoned = true;
+  EXPECT_THAT([&] { client.run_to(3); }, ThrowsMessage<Error>(HasSubstr("could not be saved")));
 }
 
 TEST_F(CheckpointerTest, AppendedRecordsAreWrittenOnceAndAllComeBack) {

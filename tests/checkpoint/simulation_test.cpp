@@ -11,16 +11,6 @@ namespace {
 
 using testing::HasSubstr;
 
-/// What was violated and how it came to that, or nothing.
-std::string verdict(Schedule& schedule, const std::function<void()>& history) {
-  try {
-    history();
-  } catch (const Violation& violation) {
-    return violation.what + "\n" + schedule.site().story;
-  }
-  return "";
-}
-
 std::string random_verdict(int seed, bool cached_names, Bug bug = Bug::none) {
   Schedule schedule(seed, 2 + seed % 5, seed % 3, bug);
   schedule.plan.cached_names = cached_names;

@@ -30,6 +30,7 @@ void fuzz(std::span<const std::byte> bytes) {
   Buffer sealed(bytes.begin(), bytes.end() - std::min<std::ptrdiff_t>(std::ssize(bytes), 8));
   base::ByteWriter(sealed).put(base::checksum(sealed));
   refusing_cleanly([&] { round_trip<Roster>(sealed); });
+  refusing_cleanly([&] { round_trip<PartList>(sealed); });
   refusing_cleanly([&] { round_trip<Mark>(sealed); });
   refusing_cleanly([&] {
     for (const PieceSet& set : round_trip<Manifest>(sealed).sets) {
@@ -48,6 +49,7 @@ void fuzz(std::span<const std::byte> bytes) {
   const std::string name(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   parse_folder_name(name);
   parse_manifest_name(name);
+  parse_list_name(name);
   parse_piece_name(name);
 }
 

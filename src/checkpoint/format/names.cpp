@@ -42,6 +42,8 @@ std::string set_name(const SetId& set) {
 
 std::string manifest_name(const SetId& set) { return set_name(set) + ".manifest"; }
 
+std::string list_name(const SetId& set) { return set_name(set) + ".list"; }
+
 std::string piece_name(const PieceId& piece) {
   return fmt::format("{}-rank{}.piece", set_name(piece.set), piece.rank);
 }
@@ -63,6 +65,11 @@ std::optional<SetId> parse_set_prefix(const std::string& name) {
 std::optional<SetId> parse_manifest_name(const std::string& name) {
   const auto set = parse_set_prefix(name);
   return set && manifest_name(*set) == name ? set : std::nullopt;
+}
+
+std::optional<SetId> parse_list_name(const std::string& name) {
+  const auto set = parse_set_prefix(name);
+  return set && list_name(*set) == name ? set : std::nullopt;
 }
 
 std::optional<PieceId> parse_piece_name(const std::string& name) {

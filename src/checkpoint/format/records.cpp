@@ -1,6 +1,7 @@
 #include "checkpoint/format/records.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "base/checksum.hpp"
 #include "checkpoint/format/header.hpp"
@@ -11,6 +12,8 @@ namespace {
 
 /// Keeps every sum and product over a manifest inside 64 bits.
 constexpr double kMostBytes = 0x1p60;
+
+enum class SeriesNorm : std::uint8_t { last = static_cast<int>(Norm::l2) };
 
 double values_in(const Index3& extent) {
   const auto side = [&](int axis) { return std::max(static_cast<double>(extent[axis]), 1.0); };
@@ -49,38 +52,53 @@ bool consistent(const Manifest& manifest) {
         set.is_of_series() ? manifest.series_named(set.items[0].name) : nullptr;
     return !set.is_of_series() || (index != nullptr && index->item == set.items[0]);
   };
-  return std::ranges::all_of(manifest.sets, indexed) && !manifest.sets.empty() &&
+  return std::ranges::all_of(manifest.sets, indexed) &&
+         std::ranges::is_sorted(manifest.discarded) && !manifest.sets.empty() &&
          !manifest.state().is_of_series() && std::ranges::all_of(manifest.sets, whole) &&
          std::all_of(manifest.sets.begin() + 1, manifest.sets.end(), single) &&
          manifest.summary.items.size() == manifest.state().items.size();
+}
+
+bool consistent(const PartList& list) {
+  return list.set.items.size() == 1 && list.set.is_of_series() && consistent(list.set, 0);
 }
 
 bool consistent(const Roster& roster) { return !roster.groups.empty(); }
 bool consistent(const Mark& /*mark*/) { return true; }
 
 /// The lowest format that can hold the record.
-std::uint32_t version_of(const Manifest& manifest) { return manifest.series.empty() ? 1 : 2; }
-std::uint32_t version_of(const Roster& roster) { return roster.failed.count == 0 ? 1 : 2; }
-std::uint32_t version_of(const Mark& /*mark*/) { return 1; }
-
-/// What each format after the first appends to the one before.
-template <class Record>
-auto additions(Record& record) {
-  using Plain = std::remove_const_t<Record>;
-  if constexpr (std::same_as<Plain, Manifest>) {
-    return std::tie(record.series);
-  } else if constexpr (std::same_as<Plain, Roster>) {
-    return std::tie(record.failed);
-  } else {
-    return std::tuple();
-  }
+std::uint32_t version_of(const Manifest& manifest) {
+  const auto is_complex = [](const PieceSet& set) {
+    return std::ranges::any_of(set.items, &Item::is_complex);
+  };
+  if (manifest.own_id || std::ranges::any_of(manifest.sets, is_complex)) return 3;
+  if (std::ranges::any_of(manifest.sets, &PieceSet::is_of_series)) return 2;
+  return manifest.series.empty() ? 1 : 3;
 }
 
+std::uint32_t version_of(const Roster& roster) { return roster.failed.count == 0 ? 1 : 2; }
+std::uint32_t version_of(const auto& /*record*/) { return 1; }
+
+/// Visits what each format after the first appends to the one before.
 template <class Record>
 void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
-  [[maybe_unused]] std::uint32_t format = 1;
-  std::apply([&](auto&... added) { ((++format <= version ? visit(added) : void()), ...); },
-             additions(record));
+  if constexpr (std::derived_from<Record, Roster>) {
+    if (version >= 2) visit(record.failed);
+  } else if constexpr (std::derived_from<Record, Manifest>) {
+    if (version >= 2) visit(record.series);
+    if (version < 3) return;
+    for (auto& index : record.series) {
+      auto norm = static_cast<SeriesNorm>(index.norm);
+      visit(norm);
+      if constexpr (!std::is_const_v<Record>) index.norm = static_cast<Norm>(norm);
+      visit(index.bound);
+      visit(index.floor);
+    }
+    visit(record.own_id);
+    visit(record.missing);
+    visit(record.discarded);
+    visit(record.former_machines);
+  }
 }
 
 }  // namespace
@@ -115,13 +133,13 @@ template <class Record>
 Record unseal(std::span<const std::byte> bytes) {
   // The checksum comes first, so that a flipped version is damage and not a later format.
   base::ByteReader file(bytes, Record::kWhat);
+  if (std::ssize(bytes) > kMostRecordBytes) file.fail("it is over the limit of 1 GiB");
   const auto body = file.get_bytes(bytes.size() - std::min(bytes.size(), sizeof(std::uint64_t)));
   if (file.get<std::uint64_t>() != base::checksum(body)) file.fail("its checksum is wrong");
 
   base::ByteReader in(body, Record::kWhat);
   Record record{};
-  const auto version =
-      read_header(in, Record::kMagic, 1 + std::tuple_size_v<decltype(additions(record))>);
+  const auto version = read_header(in, Record::kMagic, Record::kLatest);
   Serial::read(in, record);
   visit_additions(record, version, [&](auto& added) { Serial::read(in, added); });
   in.expect_end();
@@ -140,12 +158,15 @@ std::optional<Record> unseal_if_whole(std::span<const std::byte> bytes) {
 }
 
 template Buffer seal(const Manifest&);
+template Buffer seal(const PartList&);
 template Buffer seal(const Roster&);
 template Buffer seal(const Mark&);
 template Manifest unseal(std::span<const std::byte>);
+template PartList unseal(std::span<const std::byte>);
 template Roster unseal(std::span<const std::byte>);
 template Mark unseal(std::span<const std::byte>);
 template std::optional<Manifest> unseal_if_whole(std::span<const std::byte>);
+template std::optional<PartList> unseal_if_whole(std::span<const std::byte>);
 template std::optional<Roster> unseal_if_whole(std::span<const std::byte>);
 template std::optional<Mark> unseal_if_whole(std::span<const std::byte>);
 
@@ -157,6 +178,41 @@ std::map<std::int64_t, SeriesIndex::Frame> SeriesIndex::frames() const {
     }
   }
   return found;
+}
+
+PartList PartList::of(PieceSet set) {
+  for (PieceEntry& piece : set.pieces) piece.holders.clear();
+  return {std::move(set)};
+}
+
+std::vector<Manifest::Part> Manifest::parts() const {
+  std::vector<Part> all;
+  for (const SeriesIndex& index : series) {
+    for (const auto& part : index.parts) {
+      if (!std::ranges::binary_search(discarded, part.set)) all.push_back({part.set, &index});
+    }
+  }
+  return all;
+}
+
+void Manifest::tidy_discarded() {
+  const std::set noted(discarded.begin(), discarded.end());
+  discarded.clear();
+  for (const Part& part : parts()) {
+    if (noted.contains(part.set)) discarded.push_back(part.set);
+  }
+  std::ranges::sort(discarded);
+}
+
+void Manifest::discard_inline_parts(const std::function<bool(const SetId&)>& has_no_files) {
+  const auto is_gone = [&](const PieceSet& set) {
+    return set.is_of_series() && has_no_files(set.id);
+  };
+  for (const PieceSet& set : sets) {
+    if (is_gone(set)) discarded.push_back(set.id);
+  }
+  std::erase_if(sets, is_gone);
+  tidy_discarded();
 }
 
 const SeriesIndex* Manifest::series_named(const std::string& name) const {

@@ -1,6 +1,7 @@
 // The small files of a store. Each is written once, whole, and ends in its own checksum.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -9,8 +10,11 @@
 
 #include "checkpoint/format/names.hpp"
 #include "checkpoint/format/serial.hpp"
+#include "sbx/state.hpp"
 
 namespace sbx::checkpoint {
+
+inline constexpr std::int64_t kMostRecordBytes = std::int64_t{1} << 30;
 
 enum class ItemKind : std::uint8_t { bytes, field, wave_pair, series, last = series };
 
@@ -77,7 +81,7 @@ struct Measures {
 
 /// Where the frames of a series are.
 struct SeriesIndex {
-  /// A set of frames. A manifest that lacks the set has lost them.
+  /// A set of frames.
   struct Part {
     SetId set;
     std::vector<std::optional<std::int64_t>> steps;  ///< Of each frame; none once it is erased.
@@ -92,10 +96,26 @@ struct SeriesIndex {
   int copies = 0;
   double peak = 0;  ///< The largest squared norm so far.
   std::vector<Part> parts;
+  /// What the frames were coded under. Formats 1 and 2 do not say.
+  Norm norm = Norm::lossless;
+  double bound = 0;
+  double floor = 0;
 
   /// By step.
   std::map<std::int64_t, Frame> frames() const;
   static auto fields(auto& s) { return std::tie(s.item, s.copies, s.peak, s.parts); }
+};
+
+/// The pieces of one part of a series, written once so that no manifest need repeat them.
+struct PartList {
+  static constexpr std::string_view kMagic = "SBXPARTS";
+  static constexpr std::string_view kWhat = "list of pieces";
+  static constexpr std::uint32_t kLatest = 1;
+
+  PieceSet set;  ///< With no holders, since those change.
+
+  static PartList of(PieceSet set);
+  static auto fields(auto& s) { return std::tie(s.set); }
 };
 
 /// The run as a whole at a checkpoint.
@@ -112,17 +132,35 @@ struct Summary {
 struct Manifest {
   static constexpr std::string_view kMagic = "SBXMANIF";
   static constexpr std::string_view kWhat = "manifest";
+  static constexpr std::uint32_t kLatest = 3;
 
   std::string fingerprint;
   std::optional<SetId> parent;
   Summary summary;
   std::vector<std::string> machines;
-  std::vector<PieceSet> sets;  ///< The state, then the kept ones.
-  /// They follow the other fields in format 2, which only a manifest that has any uses.
-  std::vector<SeriesIndex> series;
+  /// The state, then the kept ones. In format 2, and from a `Catalog`, the parts of series too.
+  std::vector<PieceSet> sets;
+  std::vector<SeriesIndex> series;  ///< From format 2 on. The rest is from format 3 on.
+  /// Of one that was saved after the run's end, and shares its state with the one before.
+  std::optional<SetId> own_id;
+  std::vector<SetId> missing;    ///< Parts that could not be read when it was saved.
+  std::vector<SetId> discarded;  ///< Parts that were erased after the run's end. Sorted.
+  std::vector<std::string> former_machines;  ///< Which may still hold parts.
+
+  struct Part {
+    SetId set;
+    const SeriesIndex* series = nullptr;
+  };
+  /// Those that are not discarded.
+  std::vector<Part> parts() const;
+  /// Sorts `discarded`, and drops from it what no series lists.
+  void tidy_discarded();
+  /// Format 2 has no word for a discarded part: it only has no files. This moves such parts from
+  /// `sets` to `discarded`.
+  void discard_inline_parts(const std::function<bool(const SetId&)>& has_no_files);
 
   const PieceSet& state() const { return sets.front(); }
-  const SetId& id() const { return state().id; }
+  const SetId& id() const { return own_id ? *own_id : state().id; }
   /// Null if there is none of that name.
   const SeriesIndex* series_named(const std::string& name) const;
   static auto fields(auto& s) {
@@ -152,6 +190,7 @@ struct FailedStarts {
 struct Roster {
   static constexpr std::string_view kMagic = "SBXROSTR";
   static constexpr std::string_view kWhat = "roster";
+  static constexpr std::uint32_t kLatest = 2;
 
   Start start;
   /// The next start needs a majority of each group. The first is this incarnation's machines. Those
@@ -167,6 +206,7 @@ struct Roster {
 struct Mark {
   static constexpr std::string_view kMagic = "SBXMARK.";
   static constexpr std::string_view kWhat = "mark";
+  static constexpr std::uint32_t kLatest = 1;
 
   std::string fingerprint;
   SetId saved;
@@ -174,7 +214,7 @@ struct Mark {
   static auto fields(auto& s) { return std::tie(s.fingerprint, s.saved); }
 };
 
-/// `Record` is `Manifest`, `Roster` or `Mark`.
+/// `Record` is `Manifest`, `PartList`, `Roster` or `Mark`.
 template <class Record>
 Buffer seal(const Record& record);
 
@@ -185,6 +225,14 @@ Record unseal(std::span<const std::byte> bytes);
 /// The same, but a damaged record gives nothing.
 template <class Record>
 std::optional<Record> unseal_if_whole(std::span<const std::byte> bytes);
+
+/// Throws `Exit::halted` rather than give a file that could not be read back.
+template <class Record>
+Buffer seal_readable(const Record& record) {
+  Buffer bytes = seal(record);
+  std::ignore = unseal<Record>(bytes);
+  return bytes;
+}
 
 std::int64_t stored_bytes(const PieceSet& set);
 std::int64_t raw_bytes(const Item& item, const Box& box);

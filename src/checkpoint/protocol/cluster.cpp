@@ -15,6 +15,8 @@ namespace {
 constexpr int kMostRounds = 8;
 /// A disk is slow if it stalls for this many times as long as most do.
 constexpr double kSlowFactor = 10;
+/// Short, so that a launcher hears of a wait at once.
+constexpr double kPulseEvery_s = 0.1;
 
 std::string describe(const std::vector<Item>& items) {
   std::vector<std::string> texts;
@@ -76,6 +78,13 @@ std::vector<int> pieces_for(const Wants& wants, const PieceSet& set, int rank, i
 
 }  // namespace
 
+std::vector<Need> needs_of(PieceSet& set, int wanted, int shift) {
+  std::vector<Need> needs;
+  needs.reserve(set.pieces.size());
+  for (int p = 0; p < std::ssize(set.pieces); ++p) needs.push_back({&set, p, wanted, shift});
+  return needs;
+}
+
 Cluster::Cluster(World& world, Participant& participant, Placement placement, Settings settings)
     : world_(&world),
       participant_(&participant),
@@ -86,6 +95,23 @@ Cluster::Cluster(World& world, Participant& participant, Placement placement, Se
   for (const Machine& machine : placement_.machines()) {
     keepers_.push_back(machine.ranks.front());
     names_.push_back(machine.name);
+  }
+}
+
+void Cluster::note_holders(const std::vector<std::string>& names) {
+  absent_.insert(names.begin(), names.end());
+  for (const int keeper : claimed_keepers()) absent_.erase(names_[placement_.machine_of(keeper)]);
+}
+
+Task<> Cluster::await_absent(double wait_s, const char* wanted) const {
+  auto note = warn(Event("awaiting_holders", 0),
+                   fmt::format("waiting {:.3g} s for {} machines, absent or with a failed disk, "
+                               "that may hold {}, such as {}",
+                               wait_s, absent_.size(), wanted, *absent_.begin()));
+  co_await note;
+  for (const double end_s = world_->now_s() + wait_s; world_->now_s() < end_s;) {
+    world_->missing_machines();
+    co_await scheduler().sleep(kPulseEvery_s);
   }
 }
 
@@ -234,23 +260,73 @@ Order Cluster::order(const PieceSet& set, int saving_rank, int reader) const {
   return order;
 }
 
-Task<> Cluster::replicate(PieceSet& set, int wanted, const Fallback& fallback, Origin origin,
-                          int shift, double deadline_s) {
+Task<> Cluster::check(std::vector<Need>& needs) {
+  std::vector<std::pair<int, Order>> orders;
+  std::vector<Need*> owners;
+  for (Need& need : needs) {
+    for (const int machine : std::exchange(need.holders(), {})) {
+      const int rank = placement_.handler(need.rank, machine);
+      orders.emplace_back(rank, order(*need.set, need.rank, rank))
+          .second.sources.push_back({rank, Place::machine});
+      owners.push_back(&need);
+    }
+  }
+  const Failures failures = co_await copy(orders, std::nullopt, long_deadline_s());
+  for (std::size_t i = 0; i < orders.size(); ++i) {
+    const int machine = placement_.machine_of(orders[i].first);
+    (failures[i].empty() ? owners[i]->holders() : owners[i]->damaged).push_back(machine);
+    if (!failures[i].empty() && bad_copies_++ == 0) {
+      world_->say(fmt::format("{}: {}", names_[machine], failures[i]));
+    }
+  }
+}
+
+Task<std::vector<Need>> Cluster::remove_unreadable(std::vector<Need>& needs) const {
+  std::vector<std::pair<int, Order>> orders;
+  for (const Need& need : needs) {
+    if (!need.holders().empty()) continue;
+    const int rank = need.rank % placement_.rank_count();
+    orders.emplace_back(rank, order(*need.set, need.rank, rank));
+    if (settings_.has_archive) orders.back().second.sources.push_back({rank, Place::archive});
+  }
+  const Failures failures = co_await copy(orders, std::nullopt, long_deadline_s());
+  std::vector<Need> unreadable;
+  auto failure = failures.begin();
+  for (Need& need : std::exchange(needs, {})) {
+    (need.holders().empty() && !(failure++)->empty() ? unreadable : needs)
+        .push_back(std::move(need));
+  }
+  co_return unreadable;
+}
+
+std::optional<int> Cluster::next_holder(const Need& need, const Fallback& fallback,
+                                        const std::vector<int>& planned,
+                                        const std::set<int>& failed) const {
+  for (const int machine : need.damaged) {
+    if (!failed.contains(machine) && std::ranges::count(planned, machine) == 0) return machine;
+  }
+  if (std::ssize(planned) >= need.wanted && !fallback.is_lost_with(planned)) return std::nullopt;
+  return placement_.next_holder(need.rank, need.shift, planned, failed);
+}
+
+Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Origin origin,
+                          double deadline_s) {
   std::set<int> failed;
   Haste haste = Haste::brisk;
   std::string failure = "disks failed at the start";
   for (int round = 0; round < kMostRounds; ++round) {
     std::vector<std::pair<int, Order>> orders;
-    for (int p = 0; p < std::ssize(set.pieces); ++p) {
-      for (auto planned = set.pieces[p].holders;
-           std::ssize(planned) < wanted || fallback.is_lost_with(planned);) {
-        const auto machine = placement_.next_holder(p, shift, planned, failed);
+    std::vector<const Need*> owners;
+    for (const Need& need : needs) {
+      for (auto planned = need.holders();;) {
+        const auto machine = next_holder(need, fallback, planned, failed);
         if (!machine) break;
         planned.push_back(*machine);
-        const int rank = placement_.handler(p, *machine);
-        auto& sources = orders.emplace_back(rank, order(set, p, rank)).second.sources;
-        if (origin == Origin::memory) sources.assign(1, {p, Place::machine});
+        const int rank = placement_.handler(need.rank, *machine);
+        auto& sources = orders.emplace_back(rank, order(*need.set, need.rank, rank)).second.sources;
+        if (origin == Origin::memory) sources.assign(1, {need.rank, Place::machine});
         if (origin == Origin::archive) sources.push_back({rank, Place::archive});
+        owners.push_back(&need);
       }
     }
     if (orders.empty()) break;
@@ -258,7 +334,7 @@ Task<> Cluster::replicate(PieceSet& set, int wanted, const Fallback& fallback, O
     for (std::size_t i = 0; i < orders.size(); ++i) {
       const int machine = placement_.machine_of(orders[i].first);
       if (failures[i].empty()) {
-        set.pieces[orders[i].second.id.rank].holders.push_back(machine);
+        owners[i]->holders().push_back(machine);
       } else if (failed.insert(machine).second) {
         failure = fmt::format("{}: {}", names_[machine], failures[i]);
       }
@@ -269,22 +345,26 @@ Task<> Cluster::replicate(PieceSet& set, int wanted, const Fallback& fallback, O
     }
   }
 
-  const auto needed = std::min<std::size_t>(std::min(settings_.copies, wanted), names_.size());
-  for (const PieceEntry& piece : set.pieces) {
-    if (piece.holders.size() >= needed) continue;
-    throw Error(Exit::halted, fmt::format("a piece of step {} has {} of its {} copies ({})",
-                                          set.id.step, piece.holders.size(), needed, failure));
+  if (needs.empty()) co_return;
+  for (const Need& need : needs) {
+    const auto least =
+        std::min<std::size_t>(std::min(settings_.copies, need.wanted), names_.size());
+    if (need.holders().size() >= least) continue;
+    throw Error(Exit::halted,
+                fmt::format("a piece of step {} has {} of its {} copies ({})", need.set->id.step,
+                            need.holders().size(), least, failure));
   }
+  const std::int64_t step = needs.back().set->id.step;
   const bool is_news = std::exchange(said_to_fail_, failed) != failed;
   if (failed.empty()) co_return;
   const std::string reason = fmt::format("{} machines could not take their copies for step {} ({})",
-                                         failed.size(), set.id.step, failure);
+                                         failed.size(), step, failure);
   if (is_news) world_->say(reason);
-  auto note = log(Event("copies_moved", set.id.step).with("reason", reason));
+  auto note = log(Event("copies_moved", step).with("reason", reason));
   co_await note;
 }
 
-Task<> Cluster::load(std::vector<const PieceSet*> sets) const {
+Task<bool> Cluster::load(std::vector<const PieceSet*> sets) const {
   auto wanted = co_await calls().ask_all(ranks_, request::Want{}, deadline_s());
   std::map<int, request::Load> requests;
   for (auto& reply : wanted) {
@@ -299,7 +379,9 @@ Task<> Cluster::load(std::vector<const PieceSet*> sets) const {
   }
   auto replies = co_await calls().ask_each(requests, long_deadline_s());
   throw_if_final(replies);
-  for (auto& reply : replies) reply.get();
+  bool met_damage = false;
+  for (auto& reply : replies) met_damage |= reply.get();
+  co_return met_damage;
 }
 
 }  // namespace sbx::checkpoint

@@ -34,7 +34,6 @@ void Fallback::add(std::vector<int> holders) {
 
 void Fallback::add(const Manifest& parent) {
   for (const PieceSet& set : parent.sets) {
-    if (set.is_of_series()) continue;
     for (const PieceEntry& piece : set.pieces) add(piece.holders);
   }
 }

@@ -17,6 +17,32 @@ Catalog::Catalog(const StoredRun& run) : name_(run.name()) {
   for (const SetId& id : holdings_.candidates()) {
     if (found.contains(id)) checkpoints_.emplace_back(std::move(found[id])).id = id;
   }
+  for (Checkpoint& checkpoint : checkpoints_) add_parts(checkpoint);
+}
+
+void Catalog::add_parts(Checkpoint& checkpoint) const {
+  if (!checkpoint.manifest) return;
+  Manifest& manifest = *checkpoint.manifest;
+  if (std::ranges::any_of(manifest.sets, &PieceSet::is_of_series)) {
+    return manifest.discard_inline_parts([&](const SetId& id) {
+      const auto piece = pieces_.lower_bound({id, 0});
+      return piece == pieces_.end() || piece->first.set != id;
+    });
+  }
+  for (const auto& part : manifest.parts()) {
+    const auto copies = lists_.find(part.set);
+    if (copies == lists_.end()) continue;
+    for (const Copy& copy : copies->second) {
+      const auto bytes = read_file(copy, kMostRecordBytes);
+      if (!bytes) continue;
+      auto list = unseal_if_whole<PartList>(*bytes);
+      if (!list || list->set.id != part.set || list->set.items[0] != part.series->item) {
+        checkpoint.damaged_manifests.push_back(copy);
+      } else if (manifest.sets.back().id != part.set) {
+        manifest.sets.push_back(std::move(list->set));
+      }
+    }
+  }
 }
 
 void Catalog::add_store(const Path& root, std::map<SetId, Checkpoint>& found) {
@@ -31,6 +57,7 @@ void Catalog::add_store(const Path& root, std::map<SetId, Checkpoint>& found) {
     holdings_.machines.emplace_back(inventory);
   }
   for (const PieceId& id : inventory.pieces) pieces_[id].push_back({root, piece_name(id)});
+  for (const SetId& id : inventory.lists) lists_[id].push_back({root, list_name(id)});
   for (const SetId& id : inventory.manifests) {
     const Copy copy{root, manifest_name(id)};
     const auto bytes = read_file(copy, kMostRecordBytes);

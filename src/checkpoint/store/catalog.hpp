@@ -25,9 +25,10 @@ class Catalog {
   };
   struct Checkpoint {
     SetId id;
-    std::optional<Manifest> manifest;  ///< Nothing if no copy is whole.
+    /// Nothing if no copy is whole. Its sets include the parts whose lists can be read.
+    std::optional<Manifest> manifest;
     int manifest_copies = 0;
-    std::vector<Copy> damaged_manifests;
+    std::vector<Copy> damaged_manifests;  ///< And damaged lists.
   };
   struct Piece {
     Buffer file;  ///< Empty if no copy is good.
@@ -67,6 +68,7 @@ class Catalog {
 
  private:
   void add_store(const Path& root, std::map<SetId, Checkpoint>& found);
+  void add_parts(Checkpoint& checkpoint) const;
   /// Nothing if a running job has deleted it meanwhile.
   std::optional<Buffer> read_file(const Copy& copy, std::int64_t most_bytes) const;
 
@@ -75,6 +77,7 @@ class Catalog {
   std::vector<Path> stores_;
   std::vector<Checkpoint> checkpoints_;
   std::map<PieceId, std::vector<Copy>> pieces_;
+  std::map<SetId, std::vector<Copy>> lists_;
   Holdings holdings_;
 };
 

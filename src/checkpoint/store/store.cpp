@@ -59,6 +59,7 @@ Inventory Store::list(const Incarnation& holder) const {
   };
   for (const auto& name : files_->list(folder_of(holder))) {
     if (const auto set = parse_manifest_name(name)) found.manifests.push_back(*set);
+    if (const auto set = parse_list_name(name)) found.lists.push_back(*set);
     if (const auto piece = parse_piece_name(name)) found.pieces.push_back(*piece);
     if (name == kMarkName) found.mark = unseal_if_whole<Mark>(record(name));
     if (name != kRosterName) continue;

@@ -1,7 +1,7 @@
 // A folder of immutable files that one incarnation at a time may change.
 //
 //     ROOT/events.jsonl
-//     ROOT/checkpoints/INCARNATION/{roster, mark, *.manifest, *.piece}
+//     ROOT/checkpoints/INCARNATION/{roster, mark, *.manifest, *.list, *.piece}
 //     ROOT/drafts/INCARNATION/
 //
 // The one folder in `checkpoints` bears its owner's name, and a successor takes it by renaming it.
@@ -21,7 +21,6 @@ namespace sbx::checkpoint {
 
 inline constexpr const char* kCheckpointsFolder = "checkpoints";
 inline constexpr const char* kEventsName = "events.jsonl";
-inline constexpr std::int64_t kMostRecordBytes = std::int64_t{1} << 30;
 
 /// What a store holds, going by names. A damaged roster or mark counts as none.
 struct Inventory {
@@ -29,9 +28,12 @@ struct Inventory {
   std::optional<Start> start;
   std::optional<Mark> mark;
   std::vector<SetId> manifests;
+  std::vector<SetId> lists;
   std::vector<PieceId> pieces;
 
-  static auto fields(auto& s) { return std::tie(s.owner, s.start, s.mark, s.manifests, s.pieces); }
+  static auto fields(auto& s) {
+    return std::tie(s.owner, s.start, s.mark, s.manifests, s.lists, s.pieces);
+  }
 };
 
 /// What to delete: the sets up to `horizon` that are not listed. The horizon makes it harmless to

@@ -191,6 +191,13 @@ void Disk::corrupt(Random& random) {
   });
 }
 
+void Disk::damage(const std::string& file) {
+  visit(false, [&](Node& folder, const std::string& name) {
+    Buffer& data = folder.entries[name]->data;
+    if (name == file && !data.empty()) data[data.size() / 2] ^= std::byte{4};
+  });
+}
+
 std::map<std::string, const Buffer*> Disk::durable_files() const {
   std::map<std::string, const Buffer*> files;
   visit(true, [&](Node& folder, const std::string& name) {

@@ -56,6 +56,8 @@ class Disk final : public FileSystem {
   void wipe() { root_ = std::make_shared<Node>(); }
   /// Flips, shortens, deletes or swaps some of the files.
   void corrupt(Random& random);
+  /// Flips a bit in the file of this name, if there is one.
+  void damage(const std::string& file);
 
   /// By name, the files that are sure to survive a power loss whole.
   std::map<std::string, const Buffer*> durable_files() const;

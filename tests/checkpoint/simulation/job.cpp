@@ -223,10 +223,10 @@ void Job::check_loaded(const SetId& id) const {
 Task<> Job::extend_series(SeriesIndex& series, std::int64_t step) {
   series.parts.push_back({offer(step), {step}});
   co_await coordinator_->keep(series.parts.back().set, series.item, series.copies);
-  if (series.parts.size() <= 2) co_return;
+  if (series.parts.size() <= plan_.most_parts) co_return;
   const std::vector oldest(1, series.parts.front().set);
   series.parts.erase(series.parts.begin());
-  co_await coordinator_->drop_parts(oldest, false);
+  co_await coordinator_->drop_parts(oldest);
 }
 
 Task<> Job::client() {
@@ -258,10 +258,11 @@ Task<> Job::work() {
                  : std::vector(
                        1, SeriesIndex{{"frames", ItemKind::series, 4, {1, 1, kCells}}, 2, 0, {}});
     for (const auto& part : series.at(0).parts) {
+      if (!plan_.reads_series) break;
       expect(series[0].item);
       const bool found = co_await coordinator_->recall_part(part.set);
-      if (!found) throw Violation{"a checkpoint's frames were lost"};
-      check_loaded(part.set);
+      observer_.recalled(*this, part.set, found);
+      if (found) check_loaded(part.set);
     }
   } else if (newest() && newest()->sets.size() > 1) {
     const PieceSet kept = newest()->sets.back();
@@ -288,6 +289,7 @@ Task<> Job::work() {
   }
   const bool archived = co_await coordinator_->drain();
   if (archived && plan_.settings.has_archive && newest()) observer_.archived(*this);
+  co_await coordinator_->require_frames();
 }
 
 }  // namespace sbx::checkpoint::simulation

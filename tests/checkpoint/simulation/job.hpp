@@ -18,6 +18,7 @@ class Observer {
   virtual ~Observer() = default;
   virtual void started(const Job& job) = 0;
   virtual void saved(const Job& job, double begun_s) = 0;
+  virtual void recalled(const Job& job, const SetId& part, bool found) = 0;
   virtual void archived(const Job& job) = 0;
   virtual void refused(const Job& job, const Error& error) = 0;
 };
@@ -27,7 +28,9 @@ struct JobPlan {
   int ranks = 0;
   int saves = 3;
   double keep_rate = 0;            ///< Of a kept array before each save.
-  bool has_series = false;         ///< With a new part before each save, and at most two parts.
+  bool has_series = false;         ///< With a new part before each save.
+  std::size_t most_parts = 2;      ///< Then the oldest is erased.
+  bool reads_series = true;        ///< All of it, as it starts.
   std::int64_t padding_bytes = 0;  ///< In each piece.
   double hung_after_s = 2;
   bool shared_out = false;

@@ -82,6 +82,50 @@ void Judge::check_durable(const Job& job) const {
   for (const auto& entry : checksums) {
     if (copies[entry.first] < 2) throw Violation{entry.first + " counted without two copies"};
   }
+  check_parts(job);
+}
+
+std::map<std::string, std::size_t> Judge::good_copies(const SetId& part,
+                                                      const std::vector<int>& machines) const {
+  std::multimap<std::string, const Buffer*> files;
+  for (const int machine : machines) files.merge(site_.machines[machine].disk.durable_files());
+  std::map<std::string, std::size_t> copies{{list_name(part), 0}};
+  PieceSet set;
+  for (auto [file, end] = files.equal_range(list_name(part)); file != end; ++file) {
+    const auto list = unseal_if_whole<PartList>(*file->second);
+    if (list) set = list->set;
+    copies[file->first] += list ? 1 : 0;
+  }
+  for (int p = 0; p < std::ssize(set.pieces); ++p) {
+    const auto [first, end] = files.equal_range(piece_name({part, p}));
+    copies[piece_name({part, p})] = std::count_if(first, end, [&](const auto& file) {
+      return piece_checksum(*file.second) == set.pieces[p].checksum;
+    });
+  }
+  return copies;
+}
+
+bool Judge::is_readable(const SetId& part, const std::vector<int>& machines) const {
+  return std::ranges::all_of(good_copies(part, machines),
+                             [](const auto& file) { return file.second > 0; });
+}
+
+void Judge::check_parts(const Job& job) const {
+  const auto& here = job.plan().machines;
+  for (const auto& part : job.newest().value().parts()) {
+    const bool is_inherited = part.set.incarnation != job.incarnation();
+    if (frames_may_be_missing_ && is_inherited && !is_readable(part.set, here)) continue;
+    for (const auto& [name, copies] : good_copies(part.set, here)) {
+      const std::size_t least = name == list_name(part.set) ? here.size() / 2 + 1 : 2;
+      if (copies >= (damaged_.contains(name) ? 1 : least)) continue;
+      throw Violation{name + " counted with too few copies"};
+    }
+  }
+}
+
+void Judge::recalled(const Job& job, const SetId& part, bool found) {
+  if (found || (frames_may_be_missing_ && !is_readable(part, job.plan().machines))) return;
+  throw Violation{"a checkpoint's frames were lost"};
 }
 
 void Judge::started(const Job& job) {

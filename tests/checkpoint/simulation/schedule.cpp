@@ -211,4 +211,13 @@ void Schedule::run_random() {
   run_last_job();
 }
 
+std::string verdict(Schedule& schedule, const std::function<void()>& history) {
+  try {
+    history();
+  } catch (const Violation& violation) {
+    return violation.what + "\n" + schedule.site().story;
+  }
+  return "";
+}
+
 }  // namespace sbx::checkpoint::simulation

@@ -50,4 +50,7 @@ class Schedule {
   int data_losses_ = 0;
 };
 
+/// What was violated and how it came to that, or nothing.
+std::string verdict(Schedule& schedule, const std::function<void()>& history);
+
 }  // namespace sbx::checkpoint::simulation

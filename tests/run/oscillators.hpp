@@ -5,7 +5,9 @@
 #include <mpi.h>
 
 #include <cmath>
+#include <functional>
 #include <numeric>
+#include <utility>
 #include <vector>
 
 #include "sbx/sbx.hpp"
@@ -16,9 +18,13 @@ struct Physics {
   double amplitude = 1;
   double gain = 1;  ///< Of the amplitude, in each step.
   int round_trips = 1;
-  /// A power of two by which the real steps, but not the checked ones, magnify the exchanges'
-  /// noise.
-  double late_gain = 1;
+  /// Of the amplitude at two points, which are too few for a test at the start to notice.
+  double hidden_gain = 1;
+  /// The energy counts `b` this many times. Any but 1 makes it wobble.
+  double skew = 1;
+  bool reports_losses = false;
+  bool sums_in_float = false;
+  std::int64_t last_step = 100;
 };
 
 class Oscillators {
@@ -35,7 +41,11 @@ class Oscillators {
         a_(volume(slab(0).extent)),
         b_(a_.size()),
         away_(volume(slab(1).extent)) {
-    rewind();
+    const auto first = static_cast<double>(slab(0).origin[0] * side * side);
+    for (std::size_t i = 0; i < a_.size(); ++i) {
+      a_[i] = physics_.amplitude * std::sin(0.3 * (first + static_cast<double>(i)));
+    }
+    for (const auto point : hidden_points()) a_[point] = 0;
     for (const auto& [name, values] : {std::pair{"a", &a_}, std::pair{"b", &b_}}) {
       run.protect(Field<double>{.name = name,
                                 .values = *values,
@@ -44,29 +54,28 @@ class Oscillators {
                                 .norm = Norm::energy,
                                 .weights = std::span(&weight_, 1)});
     }
-    steps_done = run.restore();
-    calibration = run.calibrate(
-        {.step = [this](std::int64_t) { step(1); }, .energy = [this] { return energy(); }});
+    Solver solver{.advance = [this](auto /*no sources*/) { step(); },
+                  .energy = [this] { return energy(); },
+                  .last_step = physics.last_step};
+    if (physics.reports_losses) {
+      solver.report = [this] { return Energy{energy(), -std::exchange(losses_, 0)}; };
+    }
+    run.begin(solver);
   }
 
-  void rewind() {
-    const auto first = static_cast<double>(slab(0).origin[0] * side * side);
-    for (std::size_t i = 0; i < a_.size(); ++i) {
-      a_[i] = physics_.amplitude * std::sin(0.3 * (first + static_cast<double>(i)));
-      b_[i] = 0;
+  void advance_to(std::int64_t last) {
+    while (run.steps_done() < last && run.step()) {
     }
-    steps_done = 0;
   }
 
-  /// `report_every` adds reports that the run did not ask for.
-  void advance_to(std::int64_t last, std::int64_t report_every = 0) {
-    while (steps_done < last) {
-      step(physics_.late_gain);
-      ++steps_done;
-      const bool report = run.wants_energy() || (report_every && steps_done % report_every == 0);
-      run.end_step(report ? std::optional(Energy{energy(), 0.0}) : std::nullopt);
-    }
+  void solve() {
+    do {
+      advance_to(physics_.last_step);
+    } while (!run.audit());
+    run.finish();
   }
+
+  void nudge() { a_.front() += 1; }
 
   /// In the energy norm, against `exact`'s energy.
   [[nodiscard]] double error_against(const Oscillators& exact) const {
@@ -79,8 +88,7 @@ class Oscillators {
   }
 
   Run run;
-  std::int64_t steps_done = 0;
-  Calibration calibration;
+  std::function<void()> in_each_step;
 
  private:
   static Box slab(std::size_t axis) {
@@ -94,22 +102,34 @@ class Oscillators {
     return box;
   }
 
-  void step(double noise_gain) {
-    for (double& a : a_) a /= noise_gain;
+  /// They are in a block that leaves its machine.
+  [[nodiscard]] std::vector<std::size_t> hidden_points() const {
+    if (slab(0).origin[0] > 0) return {};
+    return {a_.size() - 2, a_.size() - 1};
+  }
+
+  void step() {
+    if (in_each_step) in_each_step();
     for (int trip = 0; trip < physics_.round_trips; ++trip) {
       out_.exchange(a_, away_);
       back_.exchange(away_, a_);
     }
+    losses_ += (1 - physics_.gain * physics_.gain) * energy();
     for (std::size_t i = 0; i < a_.size(); ++i) {
-      const double a = a_[i] * noise_gain;
+      const double a = a_[i];
       a_[i] = physics_.gain * (0.96 * a + 0.28 * b_[i]);
       b_[i] = physics_.gain * (0.96 * b_[i] - 0.28 * a);
+    }
+    for (const auto point : hidden_points()) {
+      a_[point] *= physics_.hidden_gain;
+      b_[point] *= physics_.hidden_gain;
     }
   }
 
   [[nodiscard]] double energy() const {
-    return std::inner_product(a_.begin(), a_.end(), a_.begin(), 0.0) +
-           std::inner_product(b_.begin(), b_.end(), b_.begin(), 0.0);
+    const double sum = std::inner_product(a_.begin(), a_.end(), a_.begin(), 0.0) +
+                       physics_.skew * std::inner_product(b_.begin(), b_.end(), b_.begin(), 0.0);
+    return physics_.sums_in_float ? static_cast<float>(sum) : sum;
   }
 
   Physics physics_;
@@ -120,6 +140,7 @@ class Oscillators {
   std::vector<double> b_;
   std::vector<double> away_;
   double weight_ = 1;
+  double losses_ = 0;
 };
 
 }  // namespace sbx::test

@@ -8,7 +8,6 @@ namespace sbx::test {
 namespace {
 
 using testing::DoubleNear;
-using testing::Each;
 using testing::HasSubstr;
 using testing::Property;
 using testing::Throws;
@@ -21,9 +20,8 @@ const Options lossy{.tolerance = 1e-3, .steps = steps, .compress = Compress::alw
 /// Finishes `run`, and returns its error against the same physics uncompressed.
 double final_error(Oscillators& run, const Physics& physics = {}) {
   Oscillators exact(raw, physics);
-  run.advance_to(steps);
-  run.run.finish();
-  exact.advance_to(run.steps_done);
+  run.solve();
+  exact.solve();
   return run.error_against(exact);
 }
 
@@ -44,9 +42,9 @@ TEST(Run, SpendsMostOfItsBudgetAndKnowsItsError) {
 }
 
 TEST(Run, KeepsThePromiseFarPastItsBudget) {
-  Oscillators run(lossy);
-  run.advance_to(10 * steps);
-  EXPECT_LT(final_error(run), 1e-3);
+  const Physics long_run{.last_step = 10 * steps};
+  Oscillators run(lossy, long_run);
+  EXPECT_LT(final_error(run, long_run), 1e-3);
 }
 
 TEST(Run, IsLosslessBelowTheRoundOff) {
@@ -54,18 +52,27 @@ TEST(Run, IsLosslessBelowTheRoundOff) {
   EXPECT_EQ(final_error(run), 0);
 }
 
-TEST(Run, ExtraEnergyReportsChangeNoBit) {
-  Oscillators plain(lossy);
-  Oscillators chatty(lossy);
-  plain.advance_to(steps);
-  chatty.advance_to(steps, 3);
-  EXPECT_EQ(chatty.error_against(plain), 0);
+TEST(Run, RefusesAChangeBetweenTwoSteps) {
+  Oscillators run(lossy);
+  run.advance_to(3);
+  EXPECT_THAT(
+      [&] {
+        for (int step = 4; step < 20; ++step) {
+          run.nudge();
+          run.advance_to(step);
+        }
+      },
+      ThrowsMessage<Error>(HasSubstr("between two steps")));
 }
 
-TEST(Run, HaltsOnceTheEnergyShowsMoreNoiseThanWasBooked) {
-  Oscillators run(lossy, {.late_gain = 256});
-  EXPECT_THAT([&] { run.advance_to(steps); }, throws(Exit::promise_lost));
-  EXPECT_TRUE(run.run.statistics().guard_tripped);
+TEST(Run, TakesOneFormOfStepAndOneKindOfLoop) {
+  const Solver both{.advance = [](auto) {}, .step = [](auto) {}, .energy = [] { return 0; }};
+  EXPECT_THAT([&] { sbx::Run(MPI_COMM_WORLD, lossy).solve(both); },
+              ThrowsMessage<Error>(HasSubstr("not both")));
+  EXPECT_THAT([] { sbx::Run(MPI_COMM_WORLD, lossy).step(); },
+              ThrowsMessage<Error>(HasSubstr("after begin")));
+  EXPECT_THAT([] { Oscillators(lossy).run.end_step(); },
+              ThrowsMessage<Error>(HasSubstr("do not call end_step")));
 }
 
 TEST(Run, RefusesOptionsThatMakeNoSense) {
@@ -139,49 +146,17 @@ TEST(Run, RefusesASolverThatSwapsItsTimeLevels) {
   EXPECT_THAT([&] { swap_for(20); }, ThrowsMessage<Error>(HasSubstr("swaps or rebinds")));
 }
 
-TEST(Calibration, RefusesStepsThatChangeTheProtectedBytes) {
-  sbx::Run run(MPI_COMM_WORLD, lossy);
-  std::size_t clock = 0;
-  run.protect(Bytes{"clock", [&] { return std::vector<std::byte>(clock); }, [](auto) {}});
-  const Pendulums solver(run);
-  const Experiment experiment{.step = [&](std::int64_t) { ++clock; }, .energy = [] { return 1; }};
-  EXPECT_THAT([&] { run.calibrate(experiment); }, ThrowsMessage<Error>(HasSubstr("changed clock")));
-}
-
-TEST(Calibration, RefusesAStateThatIsNotAllProtected) {
-  sbx::Run run(MPI_COMM_WORLD, lossy);
-  Pendulums solver(run);
-  double forgotten = 0;
-  const Experiment experiment{.step = [&](std::int64_t) { solver.a[0] += ++forgotten; },
-                              .energy = [&] { return solver.a[0] * solver.a[0]; }};
-  EXPECT_THAT([&] { run.calibrate(experiment); }, ThrowsMessage<Error>(HasSubstr("two results")));
-}
-
-TEST(Calibration, FindsTheSensitivitiesAtAnyScale) {
-  for (const double amplitude : {0.0, 1e-40, 1.0, 1e15}) {
-    Oscillators run(lossy, {.amplitude = amplitude, .round_trips = 2});
-    const auto calibration = run.calibration;
-    EXPECT_TRUE(calibration.model_holds);
-    EXPECT_EQ(calibration.sensitivities.size(), 2U);
-    // The allowance for luck only ever raises them.
-    EXPECT_THAT(calibration.sensitivities,
-                Each(DoubleNear(1.025 * Oscillators::points, 0.05 * Oscillators::points)));
-  }
-}
-
-TEST(Calibration, LeavesTheStateAndKeepsThePromise) {
+TEST(Run, LeavesTheStateAsItWasByItsChecks) {
   Oscillators run(lossy);
   EXPECT_EQ(run.error_against(Oscillators(raw)), 0);
-  EXPECT_THAT(final_error(run), DoubleNear(0.85e-3, 0.15e-3));
 }
 
-TEST(Calibration, GoesLosslessWhenErrorsGrowByThemselves) {
-  const Physics unstable{.gain = 1.005};
+TEST(Run, GoesLosslessWhenErrorsGrowByThemselves) {
+  const Physics unstable{.gain = 1.02};
   Oscillators run(lossy, unstable);
-  const auto calibration = run.calibration;
-  EXPECT_FALSE(calibration.model_holds);
-  EXPECT_NEAR(calibration.growth, std::pow(unstable.gain, 256), 0.1);
+  EXPECT_THAT(run.run.statistics().why_exact, HasSubstr("errors gain energy"));
   EXPECT_EQ(final_error(run, unstable), 0);
+  EXPECT_EQ(run.run.statistics().steps_given_up, 0);
 }
 
 class Checkpoints : public testing::Test {
@@ -191,6 +166,24 @@ class Checkpoints : public testing::Test {
   Folder folder;
   Options options = lossy;
 };
+
+TEST_F(Checkpoints, AreRefusedToALoopWhoseStepChangesTheProtectedBytes) {
+  sbx::Run run(MPI_COMM_WORLD, options);
+  std::size_t clock = 0;
+  run.protect(Bytes{"clock", [&] { return std::vector<std::byte>(clock); }, [](auto) {}});
+  const Pendulums solver(run);
+  const Experiment experiment{.step = [&](std::int64_t) { ++clock; }, .energy = [] { return 1; }};
+  EXPECT_THAT([&] { run.calibrate(experiment); }, ThrowsMessage<Error>(HasSubstr("changed clock")));
+}
+
+TEST_F(Checkpoints, AreRefusedToALoopWhoseStateIsNotAllProtected) {
+  sbx::Run run(MPI_COMM_WORLD, options);
+  Pendulums solver(run);
+  double forgotten = 0;
+  const Experiment experiment{.step = [&](std::int64_t) { solver.a[0] += ++forgotten; },
+                              .energy = [&] { return solver.a[0] * solver.a[0]; }};
+  EXPECT_THAT([&] { run.calibrate(experiment); }, ThrowsMessage<Error>(HasSubstr("two results")));
+}
 
 TEST_F(Checkpoints, ChangeNoBit) {
   Oscillators plain(lossy);
@@ -209,12 +202,11 @@ TEST_F(Checkpoints, ResumeASecondPassAtItsOwnStepAndTolerance) {
     run.advance_to(steps);
     EXPECT_TRUE(run.run.audit(200 * bearable));
     ASSERT_FALSE(run.run.audit(bearable));
-    run.rewind();
     run.advance_to(30);
     run.run.finish();
   }
   Oscillators run(options);
-  ASSERT_EQ(run.steps_done, 30);
+  ASSERT_EQ(run.run.steps_done(), 30);
   run.advance_to(steps);
   EXPECT_TRUE(run.run.audit(bearable));
   EXPECT_THAT(final_error(run), DoubleNear(0.84e-4, 0.15e-4));
@@ -238,14 +230,10 @@ TEST_F(Checkpoints, HoldAnExactStartToItsStatedTolerance) {
   EXPECT_FALSE(passes(Compress::always, 0));
 }
 
-TEST_F(Checkpoints, CarryTheLedgerAndTheCalibrationThroughThirtyRestarts) {
-  std::vector<double> first_sensitivities;
+TEST_F(Checkpoints, CarryTheLedgerThroughThirtyRestarts) {
   for (std::int64_t last = 3; last <= 90; last += 3) {
     Oscillators run(options);
-    ASSERT_EQ(run.steps_done, last - 3);
-    const auto sensitivities = run.calibration.sensitivities;
-    if (first_sensitivities.empty()) first_sensitivities = sensitivities;
-    EXPECT_EQ(sensitivities, first_sensitivities);
+    ASSERT_EQ(run.run.steps_done(), last - 3);
     run.advance_to(last);
     run.run.finish();
   }

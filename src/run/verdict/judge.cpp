@@ -1,0 +1,128 @@
+#include "run/verdict/judge.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/checksum.hpp"
+#include "base/serial.hpp"
+#include "base/stopwatch.hpp"
+
+namespace sbx::run {
+namespace {
+
+using Tier = Verdict::Tier;
+
+const char* advice_for(Tier tier) {
+  if (tier == Tier::coda) {
+    return "report net_input with an energy that the scheme balances exactly, summed in double";
+  }
+  if (tier == Tier::twin) {
+    return "give the energy that the scheme conserves exactly, summed in double, and report any "
+           "losses as net_input. Or set validated, if you have shown that the scheme is stable";
+  }
+  return "";
+}
+
+}  // namespace
+
+Bytes Judge::item() {
+  const auto save = [this] {
+    const bool has_news = comm_->rank() == 0 || !stored_.test_state.empty();
+    return has_news ? stored_.write() : std::vector<std::byte>();
+  };
+  return {"sbx.verdict", save, [this](std::span<const std::byte> bytes) {
+            stored_ = StoredVerdict::read(bytes);
+            restored_ = true;
+          }};
+}
+
+// A test state serves only the boxes that made it. On others its tier begins again.
+bool Judge::after_restore() {
+  const auto layout_then = stored_.layout;
+  auto test_state = std::exchange(stored_.test_state, {});
+  auto shared = stored_.write();
+  comm_->broadcast(shared, 0);
+  stored_ = StoredVerdict::read(shared);
+  if (comm_->all_reduce(layout_then == layout() && !test_state.empty() ? 1 : 0, MPI_MIN) == 1) {
+    stored_.layout = layout_then;
+    stored_.test_state = std::move(test_state);
+  } else {
+    stored_.progress = {};
+  }
+  return comm_->all_reduce(restored_ ? 1 : 0, MPI_MAX) > 0;
+}
+
+Verdict Judge::verdict(std::int64_t step) const {
+  if (stored_.step != step) return {};
+  return {stored_.tier, stored_.extra_steps, stored_.seconds, advice_for(stored_.tier)};
+}
+
+void Judge::settle(std::int64_t step, Tier tier) { stored_ = {.step = step, .tier = tier}; }
+
+bool Judge::judge(std::int64_t step, Checks& checks, const LossyRun& run,
+                  const std::function<void()>& save) {
+  if (stored_.step != step || stored_.tier != Tier::pending) stored_ = {.step = step};
+  const CheckpointOptions& checkpoint = options_->checkpoint;
+  double every_s = checkpoint.every_s > 0 ? checkpoint.every_s : HUGE_VAL;
+  if (checkpoint.wall_time_limit_s > 0)
+    every_s = std::min(every_s, checkpoint.wall_time_limit_s / 4);
+
+  // The first pause comes at once, to save the last of the real steps.
+  for (bool saved = stored_.progress.age > 0;; saved = true) {
+    const base::Stopwatch watch;
+    Outcome outcome = Outcome::paused;
+    const auto test = [&](Trial& trial) {
+      if (stored_.progress.age > 0) load_test_state();
+      const auto pause = [&] {
+        const bool by_steps =
+            checkpoint.every_steps > 0 && trial.steps_taken() >= checkpoint.every_steps;
+        const bool due = !saved || by_steps || watch.seconds() >= every_s;
+        return save && comm_->all_reduce(due ? 1 : 0, MPI_MAX) > 0;
+      };
+      outcome = try_tiers(trial, run, stored_.progress, pause);
+      if (outcome == Outcome::paused) hold_test_state();
+      stored_.extra_steps += trial.steps_taken();
+    };
+    checks.with_trial(test, "verdict");
+    stored_.seconds += comm_->all_reduce(watch.seconds(), MPI_MAX);
+    if (outcome == Outcome::paused) {
+      save();
+      continue;
+    }
+    if (outcome == Outcome::holds) stored_.tier = stored_.progress.trying;
+    stored_.progress = {};
+    return outcome == Outcome::holds;
+  }
+}
+
+std::uint64_t Judge::layout() const {
+  std::vector<std::byte> bytes;
+  base::ByteWriter out(bytes);
+  out.put(comm_->size());
+  out.put(comm_->rank());
+  for (std::size_t array = 0; array < state_->size(); ++array) {
+    base::Serial<base::Integers::fixed>::write(out, (*state_)[array].box);
+  }
+  return base::checksum(bytes);
+}
+
+void Judge::hold_test_state() {
+  stored_.layout = layout();
+  stored_.test_state.reserve(state_->bytes());
+  state_->for_each([this](auto values, std::size_t /*array*/) {
+    const auto bytes = std::as_bytes(values);
+    stored_.test_state.insert(stored_.test_state.end(), bytes.begin(), bytes.end());
+  });
+}
+
+void Judge::load_test_state() {
+  const auto held = std::exchange(stored_.test_state, {});
+  base::ByteReader in(held, "verdict");
+  state_->for_each([&](auto values, std::size_t /*array*/) {
+    const auto bytes = std::as_writable_bytes(values);
+    std::ranges::copy(in.get_bytes(bytes.size()), bytes.begin());
+  });
+}
+
+}  // namespace sbx::run

@@ -1,0 +1,49 @@
+// Gives the verdict on a lossy run, and keeps it in the checkpoints. They also hold a verdict that
+// is under way, since a twin takes longer than the run itself. The format is in
+// docs/formats/verdict.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "run/checks/checks.hpp"
+#include "run/verdict/stored.hpp"
+#include "run/verdict/tiers.hpp"
+
+namespace sbx::run {
+
+/// Every call is collective unless it is const.
+class Judge {
+ public:
+  Judge(const comm::Communicator& comm, State& state, const Options& options)
+      : comm_(&comm), state_(&state), options_(&options) {}
+
+  /// Protect it before the restore, and call `after_restore` afterwards.
+  Bytes item();
+  /// Returns whether the store was written by a run that owes its lossy steps a verdict.
+  bool after_restore();
+
+  /// On the run at `step`, which counts the steps of all passes.
+  [[nodiscard]] Verdict verdict(std::int64_t step) const;
+  /// For a run that needs no test.
+  void settle(std::int64_t step, Verdict::Tier tier);
+  /// Returns whether the run counts. `save` must checkpoint the real state.
+  bool judge(std::int64_t step, Checks& checks, const LossyRun& run,
+             const std::function<void()>& save);
+
+ private:
+  /// Of the boxes that this rank's test state covers.
+  [[nodiscard]] std::uint64_t layout() const;
+  void hold_test_state();
+  void load_test_state();
+
+  const comm::Communicator* comm_;
+  State* state_;
+  const Options* options_;
+  StoredVerdict stored_;
+  bool restored_ = false;
+};
+
+}  // namespace sbx::run

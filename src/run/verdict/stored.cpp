@@ -1,0 +1,36 @@
+#include "run/verdict/stored.hpp"
+
+#include "base/serial.hpp"
+
+namespace sbx::run {
+namespace {
+
+using Serial = base::Serial<base::Integers::fixed>;
+
+constexpr std::uint8_t kFormatVersion = 1;
+
+}  // namespace
+
+std::vector<std::byte> StoredVerdict::write() const {
+  std::vector<std::byte> bytes;
+  base::ByteWriter out(bytes);
+  out.put(kFormatVersion);
+  Serial::write(out, *this);
+  return bytes;
+}
+
+StoredVerdict StoredVerdict::read(std::span<const std::byte> bytes) {
+  base::ByteReader in(bytes, "verdict");
+  if (in.get<std::uint8_t>() != kFormatVersion) in.fail("a newer sbx wrote it");
+  StoredVerdict stored;
+  Serial::read(in, stored);
+  in.expect_end();
+  const TierProgress& progress = stored.progress;
+  if (stored.tier > Verdict::Tier::twin || progress.trying > Verdict::Tier::twin ||
+      progress.trying < Verdict::Tier::faded || progress.age < 0) {
+    in.fail("no such tier");
+  }
+  return stored;
+}
+
+}  // namespace sbx::run

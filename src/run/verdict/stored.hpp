@@ -1,0 +1,50 @@
+// What a checkpoint holds of the verdict. The format is in docs/formats/verdict.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "sbx/verdict.hpp"
+
+namespace sbx::run {
+
+/// How far the tests have got. With the test state, it is all that they need to go on.
+struct TierProgress {
+  Verdict::Tier trying = Verdict::Tier::faded;
+  std::int64_t age = 0;  ///< Steps into that tier.
+  double scale = 1;      ///< Of the real state, so that it drowns the sources.
+  double reference = 0;  ///< The energy at the start of the coda's stretch, or of the twin.
+  /// The twin's energies over `reference`: summed over the run's steps, and over the two halves of
+  /// those that follow.
+  double during = 0;
+  double first_after = 0;
+  double second_after = 0;
+
+  static auto fields(auto& s) {
+    return std::tie(s.trying, s.age, s.scale, s.reference, s.during, s.first_after, s.second_after);
+  }
+};
+
+struct StoredVerdict {
+  std::int64_t step = 0;  ///< At which the run is judged, over all its passes.
+  Verdict::Tier tier = Verdict::Tier::pending;
+  std::int64_t extra_steps = 0;
+  double seconds = 0;
+  TierProgress progress{};
+  /// This rank's arrays, one after another, while a coda or a twin is under way.
+  std::uint64_t layout = 0;
+  std::vector<std::byte> test_state{};
+
+  [[nodiscard]] std::vector<std::byte> write() const;
+  /// Throws `Exit::halted` if the bytes are malformed.
+  static StoredVerdict read(std::span<const std::byte> bytes);
+
+  static auto fields(auto& s) {
+    return std::tie(s.step, s.tier, s.extra_steps, s.seconds, s.progress, s.layout, s.test_state);
+  }
+};
+
+}  // namespace sbx::run

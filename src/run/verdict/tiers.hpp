@@ -1,0 +1,35 @@
+// The tests that decide whether a lossy run's errors have grown. With a steady step and steady
+// noise the expected error only rises, and the last state contains it. So each test but the twin
+// asks that state. docs/accuracy.md has the rules, and journal/verdict.md the reasons.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+
+#include "run/checks/trial.hpp"
+#include "run/findings.hpp"
+#include "run/verdict/stored.hpp"
+
+namespace sbx::run {
+
+/// The run that is judged. Energies are in the units of `Solver::energy`.
+struct LossyRun {
+  const Identity* identity = nullptr;
+  const Findings* findings = nullptr;
+  std::span<const UseCost> costs{};  ///< Empty if this start's exchanges are exact.
+  std::int64_t steps = 0;
+  double limit = 0;       ///< The most energy that its error may have.
+  double energy = 0;      ///< Some steps old.
+  double step_noise = 0;  ///< The error energy that a step's exchanges may add.
+  bool restored_lossily = false;
+};
+
+enum class Outcome : std::uint8_t { holds, fails, paused };
+
+/// Tries the tiers from `progress.trying` on, until one holds or the last has failed. `pause` is
+/// asked now and then, on all ranks; the arrays then hold the test state to go on from.
+Outcome try_tiers(Trial& trial, const LossyRun& run, TierProgress& progress,
+                  const std::function<bool()>& pause);
+
+}  // namespace sbx::run

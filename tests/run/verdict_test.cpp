@@ -1,0 +1,168 @@
+// Each tier of the verdict, on solvers whose errors stay level, fade or grow unseen.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <stdexcept>
+
+#include "membrane.hpp"
+#include "oscillators.hpp"
+
+namespace sbx::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::Property;
+using testing::Throws;
+using testing::ThrowsMessage;
+using Tier = Verdict::Tier;
+
+constexpr std::int64_t kSteps = 800;
+const Options kLossy{.steps = kSteps, .compress = Compress::always, .progress = nullptr};
+/// Over the run, the two points gain e^16 in energy, while the others lose e^-1.6.
+const Physics kUnstable{.gain = 0.999, .hidden_gain = 1.011, .last_step = kSteps};
+
+double error_of(const Oscillators& run, const Physics& physics) {
+  Oscillators exact({.compress = Compress::off, .progress = nullptr}, physics);
+  exact.solve();
+  const double fading = std::min(std::pow(physics.gain, physics.last_step), 1.0);
+  return run.error_against(exact) * fading;
+}
+
+Verdict verdict_on(Physics physics, const Options& options = kLossy) {
+  physics.last_step = kSteps;
+  Oscillators run(options, physics);
+  run.solve();
+  EXPECT_LT(error_of(run, physics), options.tolerance);
+  EXPECT_EQ(run.run.statistics().steps_given_up, 0);
+  return run.run.statistics().verdict;
+}
+
+TEST(Verdict, TakesNoStepForARunThatIsExactOrHasFaded) {
+  Options validated = kLossy;
+  validated.validated = true;
+  for (const auto& [verdict, tier] :
+       {std::pair{verdict_on({}, {.compress = Compress::off}), Tier::exact},
+        {verdict_on({.skew = 1.2}, validated), Tier::trusted},
+        {verdict_on({.gain = 0.99}), Tier::faded}}) {
+    EXPECT_EQ(verdict.tier, tier);
+    EXPECT_EQ(verdict.extra_steps, 0);
+  }
+}
+
+TEST(Verdict, TakesAFewStepsIfTheEnergyBalances) {
+  for (const Physics physics :
+       {Physics{}, Physics{.amplitude = 1e-100}, Physics{.gain = 0.999, .reports_losses = true}}) {
+    const Verdict verdict = verdict_on(physics);
+    EXPECT_EQ(verdict.tier, Tier::balanced);
+    EXPECT_LE(verdict.extra_steps, 5);
+    EXPECT_EQ(verdict.advice, "");
+  }
+}
+
+TEST(Verdict, RunsAFadingStateOn) {
+  const Verdict verdict = verdict_on({.gain = 0.994});
+  EXPECT_EQ(verdict.tier, Tier::coda);
+  // The amplitude has fallen to 1e-3 after 1,148 steps.
+  EXPECT_GT(verdict.extra_steps, 1148 - kSteps);
+  EXPECT_LT(verdict.extra_steps, kSteps);
+  EXPECT_THAT(verdict.advice, HasSubstr("net_input"));
+}
+
+TEST(Verdict, FollowsATwinIfTheEnergyShowsNothing) {
+  for (const Physics physics :
+       {Physics{.skew = 1.2}, Physics{.gain = 0.9995}, Physics{.sums_in_float = true}}) {
+    const Verdict verdict = verdict_on(physics);
+    EXPECT_EQ(verdict.tier, Tier::twin);
+    EXPECT_GE(verdict.extra_steps, kSteps * 5 / 4);
+  }
+}
+
+TEST(Verdict, SendsARunBackWhoseErrorsGrewUnseen) {
+  Options validated = kLossy;
+  validated.validated = true;
+  Oscillators unjudged(validated, kUnstable);
+  unjudged.solve();
+  ASSERT_GT(error_of(unjudged, kUnstable), kLossy.tolerance);
+
+  for (const bool reports_losses : {false, true}) {
+    Physics physics = kUnstable;
+    physics.reports_losses = reports_losses;
+    Oscillators run(kLossy, physics);
+    run.solve();
+    const Statistics statistics = run.run.statistics();
+    EXPECT_EQ(error_of(run, physics), 0);
+    EXPECT_EQ(statistics.steps_given_up, kSteps);
+    EXPECT_EQ(statistics.verdict.tier, Tier::exact);
+    EXPECT_TRUE(statistics.guard_tripped);
+    EXPECT_THAT(statistics.why_exact, HasSubstr("errors gain energy"));
+  }
+}
+
+class StoredVerdicts : public testing::Test {
+ public:
+  StoredVerdicts() { options.checkpoint = {.folder = folder.path, .every_steps = 200}; }
+
+  /// Returns the steps that the solver took before the run ended, or was cut short at `most`.
+  std::int64_t steps_of_a_start(const Physics& physics, std::int64_t most) {
+    std::int64_t steps = 0;
+    try {
+      Oscillators run(options, physics);
+      run.in_each_step = [&] {
+        if (++steps == most) throw std::runtime_error("a crash");
+      };
+      run.solve();
+    } catch (const std::runtime_error& error) {
+      EXPECT_STREQ(error.what(), "a crash");
+    }
+    return steps;
+  }
+
+  Folder folder;
+  Options options = kLossy;
+};
+
+TEST_F(StoredVerdicts, GoOnAfterCrashesThatNoTwinWouldOutlast) {
+  const Physics physics{.skew = 1.2, .last_step = kSteps};
+  constexpr std::int64_t kUptime = 500;
+  int crashes = 0;
+  while (steps_of_a_start(physics, kUptime) == kUptime) ASSERT_LT(++crashes, 8);
+  EXPECT_GE(crashes, 3);
+
+  Oscillators run(options, physics);
+  run.in_each_step = [] { ADD_FAILURE() << "the verdict was given already"; };
+  run.solve();
+  EXPECT_EQ(run.run.statistics().verdict.tier, Tier::twin);
+  EXPECT_LT(error_of(run, physics), options.tolerance);
+}
+
+TEST_F(StoredVerdicts, LetAHeldLoopRunAgainFromTheStart) {
+  {
+    Oscillators run(options, kUnstable);
+    run.advance_to(kSteps);
+    EXPECT_THAT([&] { run.run.finish(); }, Throws<Error>(Property(&Error::exit, Exit::run_again)));
+  }
+  Oscillators run(options, kUnstable);
+  EXPECT_EQ(run.run.steps_done(), 0);
+  run.advance_to(kSteps);
+  run.run.finish();
+  EXPECT_EQ(error_of(run, kUnstable), 0);
+}
+
+TEST_F(StoredVerdicts, AreOwedByAnExactStartToo) {
+  EXPECT_EQ(steps_of_a_start(kUnstable, 500), 500);
+  options.compress = Compress::off;
+  Oscillators run(options, kUnstable);
+  ASSERT_GT(run.run.steps_done(), 0);
+  run.solve();
+  EXPECT_EQ(error_of(run, kUnstable), 0);
+}
+
+TEST_F(StoredVerdicts, CannotBeSkippedByALoopOnEndStep) {
+  options.checkpoint.fingerprint = "one problem";
+  Membrane<float>(options, {}).run_to(100);
+  EXPECT_THAT([&] { Membrane<float>(options, {.loop = Loop::unchecked}).run_to(200); },
+              ThrowsMessage<Error>(HasSubstr("verdict")));
+}
+
+}  // namespace
+}  // namespace sbx::test

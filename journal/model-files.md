@@ -23,6 +23,38 @@ The sample interval was the hard choice. Tools write 4,000 or 1,000 by default, 
 a wrong one, and our own tests' files did. A warning would keep those running, but a model sampled at 10 m
 and run at 20 is a wrong answer with exit code 0. So it is refused, and `spacing = "ignored"` is the upgrade step.
 
+## Which way is up
+
+Only `positive` and four exact names marked an upward axis. A `standard_name`, a name with a unit, an auxiliary coordinate, a padded
+`"up  "` and a plain `z` from -3,000 to 200 were all read upside down, with exit code 0.
+
+| Option | Verdict |
+| --- | --- |
+| Add those five spellings | The next file has a sixth |
+| Refuse whatever lacks `positive`, as CF would | Most plain files with `depth` or `z` would stop working |
+| Turn the model so that its speeds rise with depth | It guesses from the data, and is wrong under salt or permafrost |
+| **Gather every statement, rank them, and refuse what they leave open** | Chosen |
+
+So the readers now hand over every variable of the file, and one place links coordinates to dimensions. Names and descriptions are
+split into words. A plain `z` of both signs is refused either way round, since -200 to 3,000 is a depth under a hill or a height above a
+valley. One guess stays, as in 0.2: a plain `z` with no negative value is a depth, because the run file's z is.
+
+CF lets `positive` overrule a name. `depth` with `positive = "up"` and negative values is common, and is honoured. With positive values it would
+put the whole earth in the air, so that is refused.
+
+The key that settles it is `z_starts_at`, not `positive`. It needs no coordinates, so it also serves `.npy` and raw files.
+
+## SEG-Y's scale factors
+
+The standard defines byte 169 as 2^-N for the least significant bit, which a float does not have. We applied it to floats too, so
+a writer's stray 1 halved the speeds. Ignoring it would be as wrong for a writer who meant it, so such a file is refused. The transduction
+constant was ignored. It is applied where its unit is m/s. Revision 0 leaves those bytes unassigned, so there any other unit
+means that they hold something else.
+
+Revision 2.1 gave bytes 3509 and 3510 to the survey's type. We read them as part of the count of extra trace headers, and called
+sound files cut off. We checked these fields against other readers' sources and notes, not against the standard's own text. A 2.1
+layout stanza, which may move the fields of a trace's header, is not read.
+
 ## Libraries
 
 | Option | Finding |

@@ -1,4 +1,4 @@
-// The fields of SEG-Y's headers, up to revision 2.
+// The fields of SEG-Y's headers, up to revision 2.1.
 #pragma once
 
 #include "model/npy.hpp"
@@ -22,6 +22,7 @@ constexpr Field kFormat{3225, {'u', 2}};
 constexpr Field kSorting{3229, {'i', 2}};
 constexpr Field kLengthUnit{3255, {'i', 2}};
 constexpr Field kRevision{3501, {'u', 1}};
+constexpr Field kMinorRevision{3502, {'u', 1}};
 constexpr Field kFixedLength{3503, {'i', 2}};
 constexpr Field kExtendedTexts{3505, {'i', 2}};
 
@@ -55,5 +56,12 @@ constexpr Field kMidpointX{181};
 constexpr Field kMidpointY{185};
 constexpr Field kInline{189};
 constexpr Field kCrossline{193};
+
+// There too, from revision 1.
+constexpr Field kSampleUnit{203, {'i', 2}};
+constexpr Field kTransductionMantissa{205};
+constexpr Field kTransductionExponent{209, {'i', 2}};
+constexpr Field kTransductionUnit{211, {'i', 2}};
+constexpr int kMetresPerSecond = 6;  ///< As the code of a unit.
 
 }  // namespace wave::segy

@@ -46,6 +46,31 @@ def labelled(values: Array, labels: list[str]) -> Writer:
     return write
 
 
+def auxiliary(values: Array, name: str, at: Array, kind: str = "NETCDF4", listed: bool = True,
+              index: Array | None = None, of_file: Keys = {}, **about: object) -> Writer:
+    """The vertical dimension is k, and `at` is another variable."""
+    def write(path: Path) -> None:
+        netcdf(values, [*PLAIN[:2], ("k", index, {})], kind)(path)
+        with netCDF4.Dataset(path, "a") as file:
+            file.createVariable(name, "f8", ("x", "y", "k")[-at.ndim:])[:] = at
+            file[name].setncatts(about)
+            file.setncatts(of_file)
+            file["vp"].setncatts({"coordinates": name} if listed else {})
+    return write
+
+
+def vertical(values: Array, name: str, at: Array | None, **about: object) -> Writer:
+    return netcdf(values, [*PLAIN[:2], (name, at, about)])
+
+
+def plain(compression: str | None = None, **datasets: Array) -> Writer:
+    def write(path: Path) -> None:
+        with h5py.File(path, "w") as file:
+            for name, values in datasets.items():
+                file.create_dataset(name, data=values, compression=compression)
+    return write
+
+
 def segy(head: dict[int, tuple[str, float]] = {},
          fields: Callable[[int, int], dict[int, tuple[str, int]]] = lambda i, j: {},
          lines: tuple[int, int] = (189, 193), by_crossline: bool = False, offsets: int = 1,
@@ -72,7 +97,9 @@ def with_value(value: float, dtype: str) -> Array:
     return values
 
 
-REVISION_2 = {3501: ("B", 2)}
+REVISION_1, REVISION_2 = ({3501: ("B", n)} for n in (1, 2))
+RISING = SPEEDS[..., ::-1]
+HALF = {205: ("i", 5), 209: ("h", -1)}
 GOOD: list[tuple[Keys, Writer]] = [
     ({"file": "depth_first.nc"}, netcdf(SPEEDS.T / 1000, [
         ("depth", Z / 1000, {"units": "km"}), ("northing", Y + 5e6, {"units": "m"}),
@@ -105,6 +132,30 @@ GOOD: list[tuple[Keys, Writer]] = [
     ({"file": "counts_in_traces.sgy"}, segy({3221: ("H", 0)})),
     ({"file": "weighted.sgy"}, segy({3225: ("H", 11)}, lambda i, j: {169: ("h", 2)},
                                     values=(SPEEDS * 4).astype(">u2"))),
+    ({"file": "revision_2_1.sgy"}, segy({**REVISION_2, 3502: ("B", 1), 3509: ("H", 9)})),
+    ({"file": "transduced.sgy"}, segy(REVISION_1, lambda i, j: {**HALF, 211: ("h", 6)},
+                                      values=(SPEEDS * 2).astype(">f4"))),
+    ({"file": "private_bytes.sgy"}, segy({}, lambda i, j: {205: ("i", 7000 + i)})),
+    ({"file": "stray.sgy", "scale_factors": "ignored"}, segy({}, lambda i, j: {169: ("h", 1)})),
+    ({"file": "meant.sgy", "scale_factors": "applied"},
+     segy(REVISION_1, lambda i, j: {**HALF, 169: ("h", 1)}, values=(SPEEDS * 4).astype(">f4"))),
+    ({"file": "auxiliary.nc"}, auxiliary(RISING, "h", Z + 9, positive="UP  ")),
+    ({"file": "beside_an_index.nc"}, auxiliary(RISING, "zElev", Z, CLASSIC, index=np.arange(20))),
+    ({"file": "unlisted.nc"}, auxiliary(RISING, "depth", Z[::-1], listed=False)),
+    ({"file": "data.nc"}, auxiliary(SPEEDS, "cell_height", 0 * Z + 15, listed=False, index=Z)),
+    ({"file": "at_each_node.nc"}, auxiliary(RISING, "altitude", Z + 0 * SPEEDS)),
+    ({"file": "global.nc"},
+     auxiliary(RISING, "z", Z, of_file={"geospatial_vertical_positive": "up"})),
+    ({"file": "standard.nc"},
+     vertical(RISING, "lev", Z, standard_name="height_above_reference_ellipsoid")),
+    ({"file": "described.nc"}, vertical(RISING, "z", Z - 99, long_name="z (negative downwards)")),
+    ({"file": "suffix.nc"}, vertical(SPEEDS, "Elevation_m", 500 - Z)),
+    ({"file": "above_the_sea.nc"}, vertical(SPEEDS, "depth", Z - 30)),
+    ({"file": "negative_depth.nc"}, vertical(SPEEDS, "depth", 30 - Z, positive="up")),
+    ({"file": "settled.nc", "z_starts_at": "bottom"}, vertical(RISING, "z", Z - 200)),
+    ({"file": "loose.h5"}, plain(vp=RISING[::-1], x=X[::-1], elevation=Z)),
+    ({"file": "rising.npy", "z_starts_at": "bottom"},
+     lambda path: np.save(path, np.asfortranarray(RISING))),
 ]
 BAD: list[tuple[str, Writer, str]] = [
     ("slowness.nc", netcdf(1 / SPEEDS, units="s/m"), 'units "s/m", which is no known speed'),
@@ -125,6 +176,18 @@ BAD: list[tuple[str, Writer, str]] = [
     ("gathers.sgy", segy(offsets=2), "pre-stack"),
     ("dead.sgy", segy(fields=lambda i, j: {29: ("h", 1 + (i == 3))}), "is marked as dead"),
     ("delays.sgy", segy(fields=lambda i, j: {109: ("h", i)}), "start at different depths"),
+    ("weighted.sgy", segy({}, lambda i, j: {169: ("h", 1)}), "weighting factor of 2^-1"),
+    ("transduced.sgy", segy(REVISION_1, lambda i, j: HALF), "transduction constant of 0.5"),
+    ("pascals.sgy", segy(REVISION_1, lambda i, j: {203: ("h", 1)}), "unit 1 (byte 203)"),
+    ("both_signs.nc", vertical(SPEEDS, "z", Z - 200), "z runs from -200 to 85, which leaves it"),
+    ("gainsaid.nc", vertical(SPEEDS, "depth", Z, positive="up"), "positive against its name"),
+    ("sideways.nc", vertical(SPEEDS, "z", Z, positive="yes"), 'z is positive "yes"'),
+    ("no_values.nc", vertical(SPEEDS, "height", None), "has no coordinates"),
+    ("terrain.nc", auxiliary(SPEEDS, "depth", Z + X[:, None, None] / 9 + 0 * SPEEDS),
+     "depth differs from line to line"),
+    ("disagree.h5", plain(vp=SPEEDS, depth=Z, elevation=Z), "disagree"),
+    ("lzf.h5", plain("lzf", vp=SPEEDS), 'needs the HDF5 filter 32000 ("lzf")'),
+    ("section.h5", plain(vp=SPEEDS[:, 0]), "set model_grid = [17, 1, 20]"),
 ]
 
 
@@ -156,10 +219,20 @@ def test_a_sponge_must_leave_an_interior(tmp_path: Path) -> None:
     assert "leaves no interior: y has 15 nodes" in refusal(start(run, tmp_path / "out", [1]))
 
 
-def test_a_section_is_extruded(tmp_path: Path) -> None:
+SECTION = SPEEDS[:, 0]
+
+
+@pytest.mark.parametrize("model, write", [
+    ({"file": "3d.npy"}, lambda path: np.save(path, SPEEDS[:, :1])),
+    ({"file": "2d.npy"}, lambda path: np.save(path, np.asfortranarray(SECTION))),
+    ({"file": "turned.npy", "axes": "zx"}, lambda path: np.save(path, SECTION.T.copy())),
+    ({"file": "plain.h5"}, plain(vp=SECTION)),
+    ({"file": "turned.h5", "dataset": "vp", "axes": "zyx"}, plain(vp=SECTION.T, vs=SECTION.T)),
+    ({"file": "named.nc"}, netcdf(SECTION.T[::-1], [("elev", Z, {}), ("offset", X, {})], CLASSIC))])
+def test_a_section_is_extruded(tmp_path: Path, model: Keys, write: Writer) -> None:
     run = write_run(tmp_path, KEYS)
-    np.save(tmp_path / "section.npy", SPEEDS[:, :1])
+    write(tmp_path / model["file"])
     np.save(tmp_path / "vp.npy", SPEEDS[:, [0] * 15])
     whole = solve(run, tmp_path / "whole", [1])
-    out = solve(run, tmp_path / "out", [3], model={"file": "section.npy"}, model_grid=[17, 1, 20])
+    out = solve(run, tmp_path / "out", [3], model=model, model_grid=[17, 1, 20])
     assert (out / "traces.npy").read_bytes() == (whole / "traces.npy").read_bytes()

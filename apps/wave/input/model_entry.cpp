@@ -55,25 +55,31 @@ FileFormat read_format(const Entry& model) {
   }
   switch (*named) {
     case FileFormat::npy:
-      model.allow({"file", "format", "units", "axes"});
+      model.allow({"file", "format", "units", "axes", "z_starts_at"});
       break;
     case FileFormat::raw:
-      model.allow({"file", "format", "units", "axes", "dtype"});
+      model.allow({"file", "format", "units", "axes", "z_starts_at", "dtype"});
       break;
     case FileFormat::hdf5:
-      model.allow({"file", "format", "units", "axes", "spacing", "dataset"});
+      model.allow({"file", "format", "units", "axes", "z_starts_at", "spacing", "dataset"});
       break;
     case FileFormat::segy:
-      model.allow({"file", "format", "units", "spacing", "inline_byte", "crossline_byte"});
+      model.allow(
+          {"file", "format", "units", "spacing", "inline_byte", "crossline_byte", "scale_factors"});
       break;
   }
   return *named;
 }
 
 AxisOrder read_axes(const Entry& axes) {
-  const auto names = axes.text();
+  auto names = axes.text();
+  for (const char name : kAxisNames) {
+    if (names.size() == 2 && names.find(name) == std::string::npos)
+      names.insert(names.begin(), name);
+  }
   if (!std::ranges::is_permutation(names, kAxisNames)) {
-    axes.refuse(R"(must be x, y and z in the file's order, slowest first, such as "zyx")");
+    axes.refuse(
+        R"(must be x, y and z in the file's order, slowest first, such as "zyx", or "zx" for a 2D array)");
   }
   return {names[0] - 'x', names[1] - 'x', names[2] - 'x'};
 }
@@ -93,6 +99,12 @@ Model read_file_model(const Entry& model, const std::filesystem::path& folder) {
   }
   if (const auto e = model.find("spacing")) {
     file.check_spacing = e->choice<bool>({{"checked", true}, {"ignored", false}});
+  }
+  if (const auto e = model.find("z_starts_at")) {
+    file.z_starts_at_bottom = e->choice<bool>({{"top", false}, {"bottom", true}});
+  }
+  if (const auto e = model.find("scale_factors")) {
+    file.scaled = e->choice<bool>({{"applied", true}, {"ignored", false}});
   }
   if (model.find("inline_byte") || model.find("crossline_byte")) {
     file.line_bytes = {static_cast<int>(model["inline_byte"].integer(1, 237)),

@@ -27,11 +27,14 @@ std::vector<double> read_box(const File& file, const ArrayHeader& header, const 
   return values;
 }
 
-std::vector<double> read_array(const File& file, const ArrayHeader& header, AxisOrder axes,
-                               const Index3& grid, const Box& box) {
+std::vector<double> read_array(const FileModel& model, const File& file, const ArrayHeader& header,
+                               AxisOrder axes, const Index3& grid, const Box& box) {
   if (header.fortran_order) std::ranges::reverse(axes);
   const Index3 shape{grid[axes[0]], grid[axes[1]], grid[axes[2]]};
-  return read_oriented({axes}, grid, box,
+  Orientation orientation{axes};
+  orientation.backwards[std::ranges::find(axes, 2) - axes.begin()] =
+      model.z_starts_at_bottom.value_or(false);
+  return read_oriented(orientation, grid, box,
                        [&](const Box& stored) { return read_box(file, header, shape, stored); });
 }
 
@@ -39,16 +42,16 @@ std::vector<double> read_array(const File& file, const ArrayHeader& header, Axis
 
 std::vector<double> read_npy(const FileModel& model, const Problem& problem, const Box& box) {
   const auto& grid = problem.grid;
-  const auto axes = model.axes.value_or(kGridOrder);
   const auto file = File::open(model.path);
   const auto header = parse_npy_header(file.head(kMaxNpyHeaderBytes), model.path.string());
+  const auto axes = stated_order(model, header.shape.size(), grid);
   check_shape(model, header.shape, axes, grid);
   const auto needed = header.data_offset + sbx::volume(grid) * header.type.bytes;
   if (file.size() < needed) {
     throw bad_input("{} is cut off: it has {} bytes of {}", model.path.string(), file.size(),
                     needed);
   }
-  return read_array(file, header, axes, grid, box);
+  return read_array(model, file, header, axes, grid, box);
 }
 
 std::vector<double> read_raw(const FileModel& model, const Problem& problem, const Box& box) {
@@ -61,7 +64,8 @@ std::vector<double> read_raw(const FileModel& model, const Problem& problem, con
         "model.dtype, and that the file is whole",
         model.path.string(), file.size(), fmt::join(grid, ", "), needed, model.raw_type.bytes);
   }
-  return read_array(file, {.type = model.raw_type}, model.axes.value_or(kGridOrder), grid, box);
+  return read_array(model, file, {.type = model.raw_type}, model.axes.value_or(kGridOrder), grid,
+                    box);
 }
 
 }  // namespace wave

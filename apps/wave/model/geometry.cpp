@@ -8,15 +8,19 @@
 
 namespace wave {
 
+bool matches(std::string_view text, const std::string& pattern) {
+  constexpr std::size_t kLongest = 256;  // std::regex recurses for each character.
+  return !text.empty() && text.size() <= kLongest &&
+         std::regex_match(text.begin(), text.end(), std::regex(pattern, std::regex::icase));
+}
+
 std::optional<double> metres_in(std::string_view unit) {
   const std::array<std::pair<const char*, double>, 4> units{{{"m|met(er|re)s?", 1},
                                                              {"km|kilomet(er|re)s?", 1000},
                                                              {"cm|centimet(er|re)s?", 0.01},
                                                              {"ft|feet|foot", 0.3048}}};
   for (const auto& [names, metres] : units) {
-    if (std::regex_match(unit.begin(), unit.end(), std::regex(names, std::regex::icase))) {
-      return metres;
-    }
+    if (matches(unit, names)) return metres;
   }
   return {};
 }
@@ -32,16 +36,38 @@ std::optional<double> m_per_s_in(std::string_view unit) {
   return metres_in(match.str(1) + match.str(4));
 }
 
+AxisOrder stated_order(const FileModel& model, std::size_t rank, const Index3& grid) {
+  auto order = model.axes.value_or(kGridOrder);
+  if (rank != 2) return order;
+  for (const int flat : {model.axes ? order[0] : 1, 1, 0, 2}) {
+    if (grid[flat] != 1) continue;
+    const auto place = std::ranges::find(order, flat);
+    std::rotate(order.begin(), place, place + 1);
+    return order;
+  }
+  throw bad_input(
+      "{} holds a 2D array, but grid is [{}]; to extrude it along y, set model_grid = [{}, 1, {}]",
+      model.path.string(), fmt::join(grid, ", "), grid[0], grid[2]);
+}
+
 void check_shape(const FileModel& model, const std::vector<std::int64_t>& shape,
                  const AxisOrder& axes, const Index3& grid) {
-  const Index3 wanted{grid[axes[0]], grid[axes[1]], grid[axes[2]]};
-  if (std::ranges::equal(shape, wanted)) return;
-  const bool turned = model.format != FileFormat::segy && std::ranges::is_permutation(shape, grid);
+  const bool is_section = shape.size() == 2;
+  std::vector<std::int64_t> wanted;
+  std::string names;
+  for (const int axis : std::span(axes).subspan(is_section ? 1 : 0)) {
+    wanted.push_back(grid[axis]);
+    names += kAxisNames[axis];
+  }
+  if (shape == wanted) return;
+  const bool turned =
+      model.format != FileFormat::segy && std::ranges::is_permutation(shape, wanted);
   throw bad_input(
-      "{} has the shape [{}], but grid is [{}], and its axes were taken as {}, {}, {}{}",
-      model.path.string(), fmt::join(shape, ", "), fmt::join(grid, ", "), kAxisNames[axes[0]],
-      kAxisNames[axes[1]], kAxisNames[axes[2]],
-      turned ? R"(; give their order as in model.axes = "zyx")" : "");
+      "{} has the shape [{}], but grid is [{}], and its axes were taken as {}{}",
+      model.path.string(), fmt::join(shape, ", "), fmt::join(grid, ", "), fmt::join(names, ", "),
+      turned
+          ? fmt::format(R"(; give their order as in model.axes = "{}")", is_section ? "zx" : "zyx")
+          : "");
 }
 
 std::vector<double> read_oriented(const Orientation& orientation, const Index3& grid,

@@ -12,16 +12,23 @@
 
 namespace wave {
 
+/// Whether the whole of `text` fits a regular expression, in either case.
+bool matches(std::string_view text, const std::string& pattern);
+
 /// The metres in a unit of length, such as "km" or "feet".
 std::optional<double> metres_in(std::string_view unit);
 /// The m/s in a unit of speed, such as "km/s" or "m s-1".
 std::optional<double> m_per_s_in(std::string_view unit);
 
-/// How an array lies on the grid. Both lists are in the order of the array's own axes.
+/// How an array lies on the grid. Both lists are in the order of the array's own axes. A 2D
+/// array counts as having a first axis of one node.
 struct Orientation {
   AxisOrder axes = kGridOrder;
   std::array<bool, 3> backwards{};
 };
+
+/// The order of an array of `rank` axes, by the run file alone. Refuses a section on a 3D grid.
+AxisOrder stated_order(const FileModel& model, std::size_t rank, const Index3& grid);
 
 /// Refuses an array whose `shape` is not the grid's.
 void check_shape(const FileModel& model, const std::vector<std::int64_t>& shape,

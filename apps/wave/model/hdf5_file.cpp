@@ -2,6 +2,7 @@
 #include <H5Cpp.h>
 #include <hdf5_hl.h>
 
+#include <algorithm>
 #include <array>
 #include <string>
 
@@ -12,37 +13,13 @@
 namespace wave {
 namespace {
 
-void find_volumes(const H5::Group& group, const std::string& prefix, int depth,
-                  std::vector<std::string>& found) {
-  // Links can make groups circular.
-  constexpr int kMaxDepth = 4;
-  for (hsize_t i = 0; i < group.getNumObjs(); ++i) {
-    const auto name = group.getObjnameByIdx(i);
-    if (group.getObjTypeByIdx(i) == H5G_GROUP && depth < kMaxDepth) {
-      find_volumes(group.openGroup(name), prefix + name + "/", depth + 1, found);
-    } else if (group.getObjTypeByIdx(i) == H5G_DATASET &&
-               group.openDataSet(name).getSpace().getSimpleExtentNdims() == 3) {
-      found.push_back(prefix + name);
-    }
-  }
-}
-
-H5::DataSet open_volume(const H5::H5File& file, const FileModel& model) {
-  if (!model.dataset.empty() && H5Lexists(file.getId(), model.dataset.c_str(), H5P_DEFAULT) > 0) {
-    return file.openDataSet(model.dataset);
-  }
-  std::vector<std::string> volumes;
-  find_volumes(file.openGroup("/"), "/", 0, volumes);
-  return file.openDataSet(choose_volume(model, volumes));
-}
-
 bool is_number(const H5::AbstractDs& data) {
   return data.getTypeClass() == H5T_FLOAT || data.getTypeClass() == H5T_INTEGER;
 }
 
-void read_attributes(const H5::DataSet& dataset, Variable& variable) {
-  for (int i = 0; i < dataset.getNumAttrs(); ++i) {
-    const auto attribute = dataset.openAttribute(i);
+void read_attributes(const H5::H5Object& object, Variable& variable) {
+  for (int i = 0; i < object.getNumAttrs(); ++i) {
+    const auto attribute = object.openAttribute(i);
     const auto count = attribute.getSpace().getSimpleExtentNpoints();
     if (is_number(attribute) && count > 0) {
       auto& numbers = variable.numbers[attribute.getName()] = std::vector<double>(count);
@@ -53,60 +30,88 @@ void read_attributes(const H5::DataSet& dataset, Variable& variable) {
   }
 }
 
+Dimension dimension_of(const H5::DataSet& dataset, unsigned axis) {
+  using Name = std::array<char, 1024>;
+  Name label{};
+  H5DSget_label(dataset.getId(), axis, label.data(), label.size());
+  Dimension dimension{label.data()};
+  const auto add = [](hid_t, unsigned, hid_t scale, void* to) -> herr_t {
+    Name path{};
+    if (H5Iget_name(scale, path.data(), path.size()) > 0) {
+      static_cast<Dimension*>(to)->scales.emplace_back(path.data());
+    }
+    return 0;
+  };
+  if (H5DSget_num_scales(dataset.getId(), axis) > 0) {
+    H5DSiterate_scales(dataset.getId(), axis, nullptr, add, &dimension);
+  }
+  return dimension;
+}
+
+/// For a dataset that could not be read. One that needs no missing filter is left to the caller.
+void refuse_missing_filter(const FileModel& model, const H5::DataSet& dataset) {
+  const auto creation = dataset.getCreatePlist();
+  for (int i = 0; i < creation.getNfilters(); ++i) {
+    std::array<char, 64> name{};
+    const H5Z_filter_t filter = H5Pget_filter2(creation.getId(), i, nullptr, nullptr, nullptr,
+                                               name.size() - 1, name.data(), nullptr);
+    if (H5Zfilter_avail(filter) > 0) continue;
+    throw bad_input(
+        R"({}: {} needs the HDF5 filter {} ("{}"), which is not installed; put its plugin on HDF5_PLUGIN_PATH, or save the file with gzip)",
+        model.path.string(), dataset.getObjName(), filter, name.data());
+  }
+}
+
 Variable describe(const FileModel& model, const H5::DataSet& dataset) {
-  Variable variable{std::filesystem::path(dataset.getObjName()).filename()};
-  if (!is_number(dataset)) {
-    throw bad_input("{}: {} must hold integers or real numbers", model.path.string(),
-                    variable.name);
+  Variable variable{dataset.getObjName()};
+  std::vector<hsize_t> shape(dataset.getSpace().getSimpleExtentNdims());
+  dataset.getSpace().getSimpleExtentDims(shape.data());
+  variable.shape.assign(shape.begin(), shape.end());
+  for (unsigned i = 0; i < shape.size(); ++i)
+    variable.dimensions.push_back(dimension_of(dataset, i));
+  read_attributes(dataset, variable);
+  // netCDF-4 keeps an empty scale for a dimension that has no coordinates.
+  if (!is_number(dataset) || variable.text("NAME").starts_with("This is a netCDF dimension but")) {
+    return variable;
   }
   const bool real = dataset.getTypeClass() == H5T_FLOAT;
   variable.type = {real ? 'f' : (dataset.getIntType().getSign() == H5T_SGN_NONE ? 'u' : 'i'),
                    static_cast<int>(dataset.getDataType().getSize())};
-  std::vector<hsize_t> shape(dataset.getSpace().getSimpleExtentNdims());
-  dataset.getSpace().getSimpleExtentDims(shape.data());
-  variable.shape.assign(shape.begin(), shape.end());
-  read_attributes(dataset, variable);
   if (const auto creation = dataset.getCreatePlist();
       creation.isFillValueDefined() == H5D_FILL_VALUE_USER_DEFINED) {
     double fill = 0;
     creation.getFillValue(H5::PredType::NATIVE_DOUBLE, &fill);
     variable.has_default_fill = fill == default_fill(variable.type);
   }
-  variable.read = [dataset](const Box& box) {
+  variable.read = [&model, dataset](const Box& box) {
     const std::vector<hsize_t> origin(box.origin.begin(), box.origin.end());
     const std::vector<hsize_t> extent(box.extent.begin(), box.extent.end());
     const auto space = dataset.getSpace();
     space.selectHyperslab(H5S_SELECT_SET, extent.data(), origin.data());
     std::vector<double> values(sbx::volume(box.extent));
-    dataset.read(values.data(), H5::PredType::NATIVE_DOUBLE, H5::DataSpace(3, extent.data()),
-                 space);
+    try {
+      dataset.read(values.data(), H5::PredType::NATIVE_DOUBLE, H5::DataSpace(3, extent.data()),
+                   space);
+    } catch (const H5::Exception&) {
+      refuse_missing_filter(model, dataset);
+      throw;
+    }
     return values;
   };
   return variable;
 }
 
-/// The first scale that is attached to an axis, or else the axis's label.
-Variable dimension_of(const FileModel& model, const H5::H5File& file, const H5::DataSet& dataset,
-                      unsigned axis, std::int64_t length) {
-  using Name = std::array<char, 1024>;
-  Name label{};
-  H5DSget_label(dataset.getId(), axis, label.data(), label.size());
-  Name path{};
-  const auto take_first = [](hid_t, unsigned, hid_t scale, void* name) -> herr_t {
-    return H5Iget_name(scale, static_cast<Name*>(name)->data(), sizeof(Name)) > 0 ? 1 : 0;
-  };
-  if (H5DSget_num_scales(dataset.getId(), axis) <= 0 ||
-      H5DSiterate_scales(dataset.getId(), axis, nullptr, take_first, &path) <= 0) {
-    return {label.data()};
+void add_variables(const FileModel& model, const H5::Group& group, int depth, Contents& contents) {
+  // Links can make groups circular.
+  constexpr int kMaxDepth = 4;
+  for (hsize_t i = 0; i < group.getNumObjs(); ++i) {
+    const auto name = group.getObjnameByIdx(i);
+    if (group.getObjTypeByIdx(i) == H5G_GROUP && depth < kMaxDepth) {
+      add_variables(model, group.openGroup(name), depth + 1, contents);
+    } else if (group.getObjTypeByIdx(i) == H5G_DATASET) {
+      contents.variables.push_back(describe(model, group.openDataSet(name)));
+    }
   }
-  auto scale = describe(model, file.openDataSet(path.data()));
-  // netCDF-4 keeps an empty scale for a dimension that has no coordinates.
-  if (scale.shape != std::vector{length} ||
-      scale.texts["NAME"].starts_with("This is a netCDF dimension but not")) {
-    scale.read = nullptr;
-  }
-  if (label[0] != 0) scale.name = label.data();
-  return scale;
 }
 
 std::vector<double> read_box(const FileModel& model, const Problem& problem, const Box& box) {
@@ -114,13 +119,16 @@ std::vector<double> read_box(const FileModel& model, const Problem& problem, con
   const H5::FileAccPropList access;
   H5Pset_file_locking(access.getId(), false, true);
   const H5::H5File file(model.path, H5F_ACC_RDONLY, H5::FileCreatPropList::DEFAULT, access);
-  const auto dataset = open_volume(file, model);
-  const auto speeds = describe(model, dataset);
-  std::vector<Variable> dimensions;
-  for (unsigned axis = 0; axis < speeds.shape.size(); ++axis) {
-    dimensions.push_back(dimension_of(model, file, dataset, axis, speeds.shape[axis]));
+  Contents contents;
+  read_attributes(file.openGroup("/"), contents.file);
+  add_variables(model, file.openGroup("/"), 0, contents);
+  // The one that is named may lie deeper, or behind a link.
+  if (!model.dataset.empty() && H5Lexists(file.getId(), model.dataset.c_str(), H5P_DEFAULT) > 0) {
+    auto named = describe(model, file.openDataSet(model.dataset));
+    named.path = std::filesystem::path("/") / model.dataset;
+    contents.variables.push_back(std::move(named));
   }
-  return read_variable(model, problem, box, speeds, dimensions);
+  return read_contents(model, problem, box, contents);
 }
 
 }  // namespace
@@ -133,10 +141,8 @@ std::vector<double> read_hdf5(const FileModel& model, const Problem& problem, co
   try {
     return read_box(model, problem, box);
   } catch (const H5::Exception& error) {
-    throw bad_input(
-        "{} is cut off, damaged or neither HDF5 nor netCDF, or needs a filter that is not "
-        "installed ({})",
-        model.path.string(), error.getDetailMsg());
+    throw bad_input("{} is cut off, damaged or neither HDF5 nor netCDF ({})", model.path.string(),
+                    error.getDetailMsg());
   }
 }
 

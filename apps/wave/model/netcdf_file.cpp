@@ -2,7 +2,6 @@
 #include <netcdf.h>
 
 #include <array>
-#include <map>
 #include <string>
 
 #include "file.hpp"
@@ -25,13 +24,11 @@ class NetcdfFile {
   [[nodiscard]] std::vector<double> read(const Problem& problem, const Box& box) const {
     int count = 0;
     check(nc_inq_nvars(file_, &count));
-    std::map<std::string, int> ids;
-    std::vector<std::string> volumes;
+    Contents contents;
+    read_attributes(NC_GLOBAL, contents.file);
     double data_bytes = 0;
     for (int id = 0; id < count; ++id) {
-      const auto each = variable(id);
-      ids[each.name] = id;
-      if (each.shape.size() == 3) volumes.push_back(each.name);
+      const Variable& each = contents.variables.emplace_back(variable(id));
       double bytes = each.type.bytes;
       for (const auto n : each.shape) bytes *= n;
       data_bytes += bytes;
@@ -40,15 +37,7 @@ class NetcdfFile {
     if (File::open(model_.path).size() < least_header_bytes(count) + data_bytes) {
       throw bad_input("{} is cut off", model_.path.string());
     }
-    const int id =
-        ids[ids.contains(model_.dataset) ? model_.dataset : choose_volume(model_, volumes)];
-    std::vector<Variable> dimensions;
-    for (const int dimension : dimensions_of(id)) {
-      const auto name = name_from(nc_inq_dimname, dimension);
-      const bool given = ids.contains(name) && dimensions_of(ids[name]) == std::vector{dimension};
-      dimensions.push_back(given ? variable(ids[name]) : Variable{name});
-    }
-    return read_variable(model_, problem, box, variable(id), dimensions);
+    return read_contents(model_, problem, box, contents);
   }
 
  private:
@@ -114,19 +103,7 @@ class NetcdfFile {
     return static_cast<double>(bytes);
   }
 
-  [[nodiscard]] Variable variable(int id) const {
-    nc_type stored = NC_NAT;
-    check(nc_inq_vartype(file_, id, &stored));
-    const bool real = stored == NC_FLOAT || stored == NC_DOUBLE;
-    const bool is_signed = stored <= NC_INT || stored == NC_INT64;
-    Variable result{.name = name_from(nc_inq_varname, id),
-                    .type = {real ? 'f' : (is_signed ? 'i' : 'u'), bytes_of(stored)},
-                    .has_default_fill = true};
-    for (const int dimension : dimensions_of(id)) {
-      std::size_t length = 0;
-      check(nc_inq_dimlen(file_, dimension, &length));
-      result.shape.push_back(static_cast<std::int64_t>(length));
-    }
+  void read_attributes(int id, Variable& result) const {
     for (const auto& [name, type, length] : attributes_of(id)) {
       if (type == NC_CHAR) {
         std::vector<char> text(length + 1);
@@ -137,6 +114,24 @@ class NetcdfFile {
         check(nc_get_att_double(file_, id, name.c_str(), numbers.data()));
       }
     }
+  }
+
+  [[nodiscard]] Variable variable(int id) const {
+    nc_type stored = NC_NAT;
+    check(nc_inq_vartype(file_, id, &stored));
+    const bool real = stored == NC_FLOAT || stored == NC_DOUBLE;
+    const bool is_signed = stored <= NC_INT || stored == NC_INT64;
+    Variable result{.path = name_from(nc_inq_varname, id),
+                    .type = {real ? 'f' : (is_signed ? 'i' : 'u'), bytes_of(stored)},
+                    .has_default_fill = true};
+    for (const int dimension : dimensions_of(id)) {
+      std::size_t length = 0;
+      check(nc_inq_dimlen(file_, dimension, &length));
+      result.shape.push_back(static_cast<std::int64_t>(length));
+      result.dimensions.push_back({.scales = {name_from(nc_inq_dimname, dimension)}});
+    }
+    read_attributes(id, result);
+    if (stored == NC_CHAR) return result;
     result.read = [this, id](const Box& box) {
       const std::vector<std::size_t> origin(box.origin.begin(), box.origin.end());
       const std::vector<std::size_t> extent(box.extent.begin(), box.extent.end());

@@ -66,10 +66,15 @@ SegyFile::SegyFile(const std::filesystem::path& path)
       name_, file_.size(), samples_, texts);
 }
 
+SegyFile::Revision SegyFile::revision() const {
+  const Revision stated{header_[segy::kRevision], header_[segy::kMinorRevision]};
+  // Little-endian writers often swap the two.
+  const bool swapped = !big_endian_ && stated.first < stated.second;
+  return swapped ? Revision{stated.second, stated.first} : stated;
+}
+
 double SegyFile::since_revision_2(segy::Field field) const {
-  // Little-endian writers often swap the major and minor revision.
-  const bool swapped = !big_endian_ && header_[{segy::kRevision.byte, {'u', 2}}] == 0x200;
-  return header_[segy::kRevision] == 2 || swapped ? header_[field] : 0;
+  return revision().first == 2 ? header_[field] : 0;
 }
 
 std::int64_t SegyFile::end_of_texts() const {
@@ -95,13 +100,19 @@ bool SegyFile::find_traces(double first_byte) {
   samples_ = std::llround(since_revision_2(segy::kExtendedSamples));
   if (samples_ == 0) samples_ = std::llround(header_[segy::kSamples]);
   if (samples_ == 0) samples_ = std::llround(header(0)[segy::kTraceSamples]);
-  // Revision 2.0 gives this count 4 bytes, and 2.1 the first 2 of them.
+  // Revision 2.0 gives this count 4 bytes, and 2.1 the first 2. The others are then the survey's
+  // type.
   const double upper = since_revision_2({segy::kAdditionalHeaders.byte, {'u', 2}});
-  const double additional = upper > 0 ? upper : since_revision_2(segy::kAdditionalHeaders);
+  const double additional =
+      upper > 0 || revision().second > 0 ? upper : since_revision_2(segy::kAdditionalHeaders);
   header_bytes_ = segy::kTraceHeaderBytes * (1 + std::llround(additional));
   trace_bytes_ = header_bytes_ + samples_ * type_.bytes;
   traces_ = (end - first_byte_) / trace_bytes_;
   return samples_ > 0 && (end - first_byte_) % trace_bytes_ == 0;
+}
+
+bool SegyFile::has_integers() const {
+  return type_.kind != 'f' && header_[segy::kFormat] != kIbmFloat;
 }
 
 double SegyFile::interval() const {

@@ -31,6 +31,9 @@ class SegyFile {
   [[nodiscard]] std::int64_t samples() const { return samples_; }
   /// Between samples, in whatever unit the writer chose. 0 if it is not stated.
   [[nodiscard]] double interval() const;
+  using Revision = std::pair<double, double>;  ///< Major and minor.
+  [[nodiscard]] Revision revision() const;
+  [[nodiscard]] bool has_integers() const;
   [[nodiscard]] bool in_feet() const { return header_[segy::kLengthUnit] == 2; }
 
   [[nodiscard]] Header header(std::int64_t trace) const;

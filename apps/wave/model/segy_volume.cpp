@@ -49,8 +49,8 @@ class SegyVolume {
       }
       const auto samples = std::span(values).subspan(column * box.extent[2], box.extent[2]);
       file_.read(trace, node[2], samples);
-      const double weight = std::exp2(-header[segy::kWeightExponent]);
-      for (double& sample : samples) sample *= weight;
+      const double scale = model_.scaled == false ? 1 : weight(header) * transduction(header);
+      for (double& sample : samples) sample *= scale;
     };
     for_each_node({box.origin, {box.extent[0], box.extent[1], 1}}, read_column);
     return values;
@@ -134,6 +134,48 @@ class SegyVolume {
         "{} has no inline and crossline numbers at bytes 189 and 193, but may have them among "
         "bytes {}; set model.inline_byte (along x) and model.crossline_byte (along y)",
         name_, fmt::join(bytes, ", "));
+  }
+
+  /// The standard gives it to an integer's last bit. On a float it may be meant, or a stray
+  /// default.
+  [[nodiscard]] double weight(const SegyFile::Header& header) const {
+    const double exponent = header[segy::kWeightExponent];
+    if (exponent < 0 || (exponent > 0 && !file_.has_integers())) {
+      refuse_scale(
+          fmt::format("a weighting factor of 2^{:g} (byte 169), which is only for the last "
+                      "bit of integers, and at most 1",
+                      -exponent));
+    }
+    return std::exp2(-exponent);
+  }
+
+  /// It turns the samples into another unit, which must be m/s.
+  [[nodiscard]] double transduction(const SegyFile::Header& header) const {
+    const auto overlaps = [](int byte) { return byte + 3 >= 203 && byte <= 212; };
+    if (std::ranges::any_of(line_bytes_, overlaps)) return 1;
+    const double mantissa = header[segy::kTransductionMantissa];
+    const double constant =
+        mantissa == 0 ? 1 : mantissa * std::pow(10.0, header[segy::kTransductionExponent]);
+    if (mantissa != 0 && header[segy::kTransductionUnit] == segy::kMetresPerSecond) return constant;
+    // Revision 0 leaves these bytes to the writer.
+    if (file_.revision().first == 0 && !model_.scaled) return 1;
+    if (std::abs(constant - 1) > 1e-9) {
+      refuse_scale(fmt::format(
+          "a transduction constant of {:g} (byte 205), but not to m/s (byte 211)", constant));
+    } else if (const double unit = header[segy::kSampleUnit];
+               unit > 0 && unit != segy::kMetresPerSecond && !model_.unit_m_per_s) {
+      throw bad_input(
+          "{}: its samples have the unit {:g} (byte 203), which is no speed; if they are speeds, "
+          "set model.units",
+          name_, unit);
+    }
+    return constant;
+  }
+
+  void refuse_scale(const std::string& stated) const {
+    if (model_.scaled) return;
+    throw bad_input(R"({} has {}; set model.scale_factors = "applied" or "ignored")", name_,
+                    stated);
   }
 
   [[nodiscard]] double metres() const { return file_.in_feet() ? 0.3048 : 1; }

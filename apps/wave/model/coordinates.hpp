@@ -1,0 +1,13 @@
+// How a variable lies on the grid, by what its file says of its dimensions.
+#pragma once
+
+#include "model/geometry.hpp"
+#include "model/variable.hpp"
+
+namespace wave {
+
+/// Refuses a shape or a spacing that is not the run's, and an order that the file leaves open.
+Orientation orient(const FileModel& model, const Problem& problem, const Contents& contents,
+                   const Variable& speeds);
+
+}  // namespace wave

@@ -1,0 +1,66 @@
+# A verdict from the real state
+
+## The problem
+
+The checks follow an error for 32 to 256 steps. Heun's method with hyperviscosity damps most waves and slowly amplifies a band of
+them, so the followed error fell while the real one ended 19 times over the tolerance. The watch on the energy saw nothing, since
+an error of 19e-3 changes the energy by 4e-4.
+
+## Rules that were tried before this one
+
+These are from prototypes, on 368 random solvers near instability, of which 154 ended over the tolerance.
+
+| Rule | Result |
+| --- | --- |
+| Conservation on random states alone | Unsound in float32. An inclusion with gain passed, and ended 26 times over |
+| Watching the energy | A pump that ended 5.5 times over moved it by 3e-5 |
+| Watching the frequencies that the signal leaves empty | It misses modes at the signal's own frequency, by up to 62 times |
+| A twin that gets the run's noise in every step | It misses 25% at the worst rate of growth |
+| One kick, followed for `1.25 T` | It misses 0.7%, but more than doubles every run |
+| **Four tiers, cheapest first** | 154 of 154, and most runs pay a few steps |
+
+[search-for-wrong-answers.md](search-for-wrong-answers.md) has the same search on the product.
+
+## What the product does otherwise than the prototype
+
+**The balance is a measurement with an uncertainty.** The prototype took one residual. In float32 that has a scatter of about
+`1e-7 / sqrt(nodes)` of the energy, against a limit of `1e-6 / T`, so on a small grid it passes or fails by chance. We take steps
+until the mean and twice its standard error fit under the limit, and give up once that would need over `T / 4` of them.
+
+**The state changes its size between those steps.** An energy that is summed in float32 moves in steps of 6e-8, so two readings
+are often equal and the residual is exactly 0. That would hide growth of 3,000 times the limit at 50,000 steps. Scaling the state
+by 1.13 or 0.83 turns the coarseness into scatter, which the test then sees. Such a solver pays for a twin, and is told to sum in double.
+
+**A reported gain counts for nothing.** With the sources drowned, only losses are taken from `net_input`.
+
+**Why `U / T` is the right limit.** Let a share `f` of the noise grow by `e^(gT)`. The probe's drift of at most 1e-3 gives
+`f g T <= 1e-3`, so the excess `f e^(gT) / (gT)` reaches a tenth of the budget only at `gT = 9`. A mode that grows so fast, and holds
+a ninth of `U`, gains `U / T` in a step.
+
+**The coda keeps its noise.** Without noise, an error that grows on its way and then leaves the box would be gone by the end. With
+it, the argument of the first tier holds at the coda's end too. The steps are also as fast as the run's own.
+
+**The coda stops by a forecast, not by halving.** It goes on while its present rate would reach `U` within `2 T` steps, which is about what a
+twin costs, since a twin's white state needs more bits.
+
+**The twin is held to the ledger.** The prototype allowed any level up to twice the first. But the run's error is the booked one
+times the twin's mean level, so we hold that mean to the price plus the slack of 5%. The rise at the end is taken between two
+window means, not from a minimum, so that a wobbling energy does not fail by chance.
+
+## Surviving a kill
+
+A twin takes longer than the run. On a machine that fails more often than that, or under a wall-time limit, a verdict that began
+again at each start would never end.
+
+| Option | Why not, or why |
+| --- | --- |
+| Let the protected arrays hold the twin, and keep the result aside | The newest checkpoint would export as noise |
+| `keep` the twin's arrays | They would restore on any rank count, but stay in the store for good |
+| **An item of bytes beside the real state** | It is empty outside a verdict. It serves only the same boxes, and on others the verdict begins again |
+
+A save then costs a second copy of the state in memory while it lasts. A requested stop loses the verdict's steps since its last save.
+
+## A wrong guess
+
+The first version left the twin's noise in the exchanger's accounts. The exact second pass then seemed to have spent some budget,
+and was given up after 16 steps. The test that counts the steps given up found it.

@@ -88,7 +88,7 @@ void add_node(const launch::Votes& votes, bool node_alive, Json& status) {
   if (!record.view.active.contains(votes.member)) status["state"] = "standby";
   if (record.view.drained.contains(votes.member)) status["state"] = "drained";
   const launch::PulseSample sample = launch::PulseReader(pulses).sample();
-  if (sample.watched) status["step"] = sample.step;
+  if (sample.in_run) status["step"] = sample.position.step;
   if (!sample.phase.empty()) {
     status["phase"] = sample.phase;
     status["test_steps"] = sample.test_steps;

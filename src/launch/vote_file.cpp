@@ -20,7 +20,8 @@ namespace fs = std::filesystem;
 constexpr std::size_t kHalfBytes = 32768;
 /// "sbxvote" and the format's version.
 constexpr std::uint64_t kFormat1 = 0x0165746f76786273;
-constexpr std::uint64_t kFormat = 0x0265746f76786273;
+constexpr std::uint64_t kFormat2 = 0x0265746f76786273;
+constexpr std::uint64_t kFormat = 0x0365746f76786273;
 
 struct Half {
   std::uint64_t format = kFormat;
@@ -44,7 +45,8 @@ std::optional<Votes> parse_half(std::span<const std::byte> bytes) try {
   base::ByteReader in(bytes, "vote file");
   Half half;
   wire::Serial::read(in, half);
-  if (half.format != kFormat && half.format != kFormat1) return std::nullopt;
+  if (half.format != kFormat && half.format != kFormat2 && half.format != kFormat1)
+    return std::nullopt;
   if (half.checksum != base::checksum(half.votes)) return std::nullopt;
   auto votes =
       half.format == kFormat ? wire::decode<Votes>(half.votes, "vote file") : migrate(half.votes);

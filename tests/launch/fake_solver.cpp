@@ -1,7 +1,9 @@
 // An MPI program for the launcher's tests. Each step is an all-to-all whose result is checked.
 //   fake_solver FOLDER [steps=N] [step_ms=N] [bytes=N] [pulse=0]
-//               [rank=R|machine=NAME at=STEP do=WHAT [once=1]]
-// WHAT is an exit code, or abort, segv, hang, vanish, unfit or miss. Rank 0 keeps the step in
+//               [shot_steps=N] [rank=R|machine=NAME at=STEP|before=1 do=WHAT [once=1]]
+// WHAT is an exit code, or abort, segv, hang, vanish, unfit, miss, check, deadlock, or 4 s of sleep
+// or compute. With `shot_steps`, each so many steps are a Run, and `at` and `once` are for each.
+// Rank 0 keeps the step in
 // FOLDER/step, from which a restart goes on, and every rank adds a line to FOLDER/starts.
 #include <fmt/format.h>
 #include <mpi.h>
@@ -24,6 +26,13 @@ namespace fs = std::filesystem;
 
 volatile std::sig_atomic_t stop_requested = 0;
 
+void compute_until(std::chrono::steady_clock::time_point end) {
+  volatile double sum = 0;
+  while (std::chrono::steady_clock::now() < end) {
+    for (int term = 0; term < 1'000'000; ++term) sum = sum + term;
+  }
+}
+
 class Solver {
  public:
   Solver(int argc, char** argv) : folder_(argv[1]) {
@@ -37,16 +46,19 @@ class Solver {
 
   int run() {
     log_start();
-    if (number("pulse") != 0) sbx::pulse::working();
+    if (number("before") != 0 && is_chosen()) misbehave(0);
     int step = 0;
     if (rank_ == 0) std::ifstream(folder_ / "step") >> step;
     MPI_Bcast(&step, 1, MPI_INT, 0, MPI_COMM_WORLD);
-    for (; step < number("steps"); ++step) {
-      if (step == number("at") && is_chosen()) misbehave();
+    const int shot_steps = number("shot_steps");
+    for (const int first = step; step < number("steps"); ++step) {
+      const int shot = step / shot_steps;
+      if (step == first || step % shot_steps == 0) begin_run(shot);
+      if (step % shot_steps == number("at") && is_chosen()) misbehave(shot);
       std::this_thread::sleep_for(std::chrono::milliseconds(number("step_ms")));
       const bool stop = exchange(step);
       if (rank_ == 0) save(step + 1);
-      if (number("pulse") != 0) sbx::pulse::step(step + 1);
+      if (number("pulse") != 0) sbx::pulse::step(step % shot_steps + 1);
       if (stop) return static_cast<int>(sbx::Exit::run_again);
     }
     sbx::pulse::rest();
@@ -64,6 +76,14 @@ class Solver {
   bool is_chosen() const {
     if (options_.contains("machine")) return options_.at("machine") == variable("SBX_MACHINE");
     return rank_ == number("rank") || number("rank") < 0;
+  }
+
+  void begin_run(int shot) const {
+    if (number("pulse") == 0) return;
+    sbx::pulse::rest();
+    const sbx::pulse::Arrival arrival(std::to_string(shot), number("shot_steps"));
+    MPI_Barrier(MPI_COMM_WORLD);
+    sbx::pulse::working();
   }
 
   void log_start() const {
@@ -100,17 +120,22 @@ class Solver {
     fs::rename(draft, folder_ / "step");
   }
 
-  void misbehave() const {
-    if (number("once") != 0 && !fs::create_directory(folder_ / fmt::format("once{}", rank_)))
-      return;
+  void misbehave(int shot) const {
+    const fs::path mark = folder_ / fmt::format("once{}.{}", rank_, shot);
+    if (number("once") != 0 && !fs::create_directory(mark)) return;
     const std::string& what = options_.at("do");
+    const auto until = std::chrono::steady_clock::now() + std::chrono::seconds(4);
+    if (what == "sleep") return std::this_thread::sleep_until(until);
+    if (what == "compute") return compute_until(until);
+    if (what == "deadlock") MPI_Probe(MPI_ANY_SOURCE, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     if (what == "segv") std::raise(SIGSEGV);
     if (what == "unfit") {
       sbx::pulse::unfit("is short of memory");
       MPI_Abort(MPI_COMM_WORLD, static_cast<int>(sbx::Exit::halted));
     }
     if (what == "vanish") _exit(0);
-    while (what == "hang" || what == "miss") {
+    while (what == "hang" || what == "miss" || what == "check") {
+      if (what == "check") sbx::pulse::checking("verdict", 7);
       if (what == "miss") sbx::pulse::missing_machines();
       std::this_thread::sleep_for(std::chrono::milliseconds(50));
     }
@@ -121,9 +146,10 @@ class Solver {
   }
 
   fs::path folder_;
-  std::map<std::string, std::string> options_{{"steps", "1"}, {"step_ms", "0"}, {"bytes", "8"},
-                                              {"pulse", "1"}, {"rank", "-1"},   {"at", "-1"},
-                                              {"once", "0"}};
+  std::map<std::string, std::string> options_{
+      {"steps", "1"}, {"step_ms", "0"}, {"bytes", "8"},
+      {"pulse", "1"}, {"rank", "-1"},   {"at", "-1"},
+      {"once", "0"},  {"before", "0"},  {"shot_steps", "1000000000"}};
   int rank_ = 0;
   int size_ = 0;
 };

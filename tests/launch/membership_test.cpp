@@ -202,6 +202,102 @@ TEST(Membership, AnIdleHolderIsTakenInWhenTheRestartNeedsIt) {
   EXPECT_THAT(cluster.seats(), ElementsAre(0, 1, 2, 3, 4));
 }
 
+TEST(Membership, AHolderIsTakenInAtAnyStepButOnlyWhileItIsMissed) {
+  for (const Time away : {20s, 40s}) {
+    Running cluster(5, 1);
+    cluster.program.needs = 1;
+    cluster.program.needs_at = 45;
+    cluster.program.holder_wait = 30s;
+    cluster.crash(1);
+    cluster.run_for(away);
+    cluster.boot(1);
+    cluster.run_for(5s);
+    EXPECT_GT(cluster.step(), 45);
+    EXPECT_EQ(cluster.last_view().active.contains(1), away < 30s);
+  }
+}
+
+TEST(Membership, AHolderGetsItsTurnWhereEveryRankHasItsOwnMachine) {
+  Cluster cluster(5, 1, 1);
+  cluster.settings.ranks = 4;
+  cluster.boot_all();
+  cluster.run_for(2s);
+  cluster.program.needs = 1;
+  cluster.crash(1);
+  EXPECT_FALSE(cluster.run_until_step(20s));
+  cluster.boot(1);
+  EXPECT_TRUE(cluster.run_until_step(2s));
+}
+
+TEST(Membership, AStartThatSticksIsTriedAgain) {
+  Running cluster(5, 1);
+  cluster.program.start = 1s;
+  cluster.fail_rank(0, Trouble::crash);
+  cluster.cut = [](MemberId from, MemberId to) { return from == 2 && to == 1; };
+  cluster.run_for(3s);
+  cluster.cut = [](MemberId, MemberId) { return false; };
+  ASSERT_TRUE(cluster.run_until_step(65s));
+  EXPECT_THAT(cluster.last_view().cause, HasSubstr("outside a Run"));
+}
+
+TEST(Membership, ACutThatHoldsUpAStartIsFoundThoughTheNodesAreNotNeighbours) {
+  Cluster cluster(71, 1, 1);
+  cluster.program.start = 1s;
+  cluster.cut = [](MemberId from, MemberId to) { return from == 35 && to == 5; };
+  cluster.boot_all();
+  ASSERT_TRUE(cluster.run_until_step(50s));
+  EXPECT_THAT(cluster.last_view().cause, HasSubstr("cannot reach"));
+  EXPECT_TRUE(cluster.last_view().active.contains(70));
+}
+
+TEST(Membership, ARankThatSleepsForAnHourBeforeItsRunGetsThere) {
+  Cluster cluster(3, 0, 1);
+  cluster.program.start = 3600s;
+  cluster.boot_all();
+  EXPECT_TRUE(cluster.run_until_step(2 * 3600s));
+  EXPECT_EQ(cluster.views().size(), 4);
+}
+
+TEST(Membership, AMachineWhoseRanksHangBeforeTheirRunIsReplaced) {
+  Cluster cluster(5, 1, 1);
+  cluster.program.start = 1s;
+  cluster.sick[1] = Ailment::hangs;
+  cluster.boot_all();
+  ASSERT_TRUE(cluster.run_until_step(400s));
+  EXPECT_THAT(cluster.last_view().active.list(), ElementsAre(0, 2, 3, 4));
+}
+
+TEST(Membership, SparesThatShareAFaultDoNotEndTheJob) {
+  for (const int spares : {3, 5}) {
+    Running cluster(6 + spares, spares);
+    for (MemberId spare = 6; spare < 6 + spares; ++spare) cluster.sick[spare] = Ailment::crashes;
+    cluster.crash(2);
+    ASSERT_TRUE(cluster.run_until_step(20s));
+    EXPECT_THAT(cluster.seats(), ElementsAre(0, 1, 3, 4, 5));
+    cluster.finish();
+  }
+}
+
+TEST(Membership, SparesAddOnlyOneStartToABugThatRepeats) {
+  Running cluster(9, 4);
+  cluster.program.fails_at = 45;
+  cluster.expect_exits(70, 30s);
+  EXPECT_EQ(cluster.views().size(), 6);
+}
+
+TEST(Membership, AJobKeepsItsIdUntilTheCommandIsGivenAgain) {
+  Running cluster(5, 1);
+  const JobId first = cluster.last_view().job;
+  cluster.boot(0);
+  ASSERT_TRUE(cluster.run_until_step(10s));
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.last_view().job, first);
+  // One idle node lingers, and the others are killed and started again.
+  for (const MemberId member : cluster.seats()) cluster.boot(member);
+  ASSERT_TRUE(cluster.run_until_step(20s));
+  EXPECT_NE(cluster.last_view().job, first);
+}
+
 TEST(Membership, AFailureThatRepeatsEndsTheJobWithItsCause) {
   Running cluster(4);
   cluster.program.fails_at = 45;

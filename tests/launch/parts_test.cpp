@@ -84,7 +84,11 @@ Knowledge random_knowledge(std::mt19937& random) {
   known.votes = set();
   known.view.round = small();
   known.view.active.insert(static_cast<int>(known.view.round));
-  known.activity = {small(), small(), small(), small(), small() == 0, set(), set(), set(), set()};
+  const auto position = [&] {
+    return Position{small(), static_cast<std::uint64_t>(small()), small(), small(), small() == 0};
+  };
+  known.activity = {small(), small(), position(), small() == 0, position(),
+                    set(),   set(),   set(),      set()};
   known.report = {small(), static_cast<Trouble>(small())};
   known.ending = {small()};
   return known;
@@ -141,6 +145,26 @@ TEST(VoteFile, Version1KeepsItsRound) {
   const std::string file = read_file(SBX_VERSION1_VOTES);
   const auto bytes = std::as_bytes(std::span(file));
   EXPECT_EQ(parse_vote_file(bytes).value_or(Votes{}).record, Record{.promised = 2});
+}
+
+TEST(VoteFile, Version2KeepsItsRound) {
+  const std::string file = read_file(SBX_VERSION2_VOTES);
+  const auto bytes = std::as_bytes(std::span(file));
+  EXPECT_EQ(parse_vote_file(bytes).value_or(Votes{}).record, Record{.promised = 2});
+}
+
+TEST(Position, AnotherRunIsFurtherOnlyIfOneIsOver) {
+  const auto further = [](Position best, const Position& later) { return best.advance(later); };
+  const Position middle{.runs = 1, .run = 7, .step = 50, .saved_step = 40};
+  const Position end{.runs = 1, .run = 7, .step = 100, .saved_step = 100, .complete = true};
+  EXPECT_FALSE(further(middle, middle));
+  EXPECT_FALSE(further(end, end));
+  EXPECT_FALSE(further(end, {}));
+  EXPECT_TRUE(further(middle, {.runs = 1, .run = 7, .step = 45, .saved_step = 45}));
+  EXPECT_TRUE(further(middle, {.runs = 2, .run = 7}));
+  EXPECT_TRUE(further(end, {.runs = 1, .run = 8}));
+  // A folder that is named after the time.
+  EXPECT_FALSE(further(middle, {.runs = 1, .run = 8, .step = 50, .saved_step = 40}));
 }
 
 TEST(Seating, SpreadsRanksInOrderAndEvenly) {

@@ -131,6 +131,49 @@ def test_a_program_without_a_pulse_is_not_taken_for_stalled(tmp_path: Path) -> N
     assert result.returncode == 0 and len(incarnations(tmp_path)) == 1
 
 
+@pytest.mark.parametrize("failure", ["deadlock", "hang"])
+def test_a_start_that_sticks_is_tried_again(tmp_path: Path, failure: str) -> None:
+    result = solve(tmp_path, f"steps=5 before=1 rank=2 do={failure} once=1", "--stall-timeout", 2)
+    assert result.returncode == 0 and step(tmp_path) == 5 and "outside a Run" in result.stderr
+
+
+def test_a_start_that_always_sticks_ends_the_job(tmp_path: Path) -> None:
+    result = solve(tmp_path, "before=1 do=deadlock", "--stall-timeout", 1, "--max-failures", 2)
+    assert result.returncode == 70 and len(incarnations(tmp_path)) == 2
+
+
+def test_a_rank_that_sleeps_before_its_run_gets_there(tmp_path: Path) -> None:
+    assert solve(tmp_path, "before=1 rank=0 do=sleep", "--stall-timeout", 1).returncode == 0
+
+
+def test_a_rank_that_computes_before_its_run_is_left_alone(tmp_path: Path) -> None:
+    result = solve(tmp_path, "before=1 rank=0 do=compute", "--stall-timeout", 2)
+    assert result.returncode == 0 and len(incarnations(tmp_path)) == 1
+
+
+def test_failures_are_not_counted_across_shots(tmp_path: Path) -> None:
+    result = solve(tmp_path, "steps=20 shot_steps=5 at=2 rank=0 do=3 once=1", "--max-failures", 2)
+    assert result.returncode == 0 and len(incarnations(tmp_path)) == 5
+
+
+def test_the_job_keeps_its_name_over_restarts_only(tmp_path: Path) -> None:
+    def names() -> list[str]:
+        return sbx(*arguments(tmp_path, "--max-failures", 2), "sh", "-c",
+                   '[ "$PMIX_RANK" != 0 ] || { echo "$SBX_JOB"; exit 3; }').stdout.split()
+
+    first, second = names(), names()
+    assert len(first) >= 2 and len(set(first)) == 1 and second and first[0] not in second
+
+
+def test_status_shows_the_test_steps(tmp_path: Path) -> None:
+    with subprocess.Popen([SBX, *arguments(tmp_path), SOLVER, tmp_path, "at=0", "do=check"]) as job:
+        try:
+            wait_for(lambda: "  phase          verdict\n  test steps     7\n"
+                     in sbx("status", tmp_path / "store").stdout)
+        finally:
+            job.kill()
+
+
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGUSR1])
 def test_a_stop_signal_reaches_the_ranks(tmp_path: Path, job: Process, number: int) -> None:
     job.send_signal(number)

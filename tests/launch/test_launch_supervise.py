@@ -47,6 +47,31 @@ def test_a_launcher_that_returns_a_killed_peers_code_does_not_lose_a_final_code(
     assert "missing.toml" in result.stderr
 
 
+def test_a_start_that_sticks_is_tried_again(tmp_path: Path) -> None:
+    result = supervise(tmp_path, "steps=5 before=1 rank=1 do=deadlock once=1")
+    assert result.returncode == 0 and step(tmp_path) == 5 and "outside a Run" in result.stderr
+
+
+def test_failures_are_not_counted_across_shots(tmp_path: Path) -> None:
+    assert supervise(tmp_path, "steps=15 shot_steps=5 at=2 rank=0 do=3 once=1").returncode == 0
+
+
+def test_ranks_on_another_host_get_the_variables(tmp_path: Path) -> None:
+    """In place of ssh, a script starts Open MPI's daemon here, with an empty environment."""
+    agent = tmp_path / "agent"
+    agent.write_text('#!/bin/sh\nshift; exec env -i PATH="$PATH" sh -c "$*"\n')
+    agent.chmod(0o755)
+    script = 'echo "$SBX_STORE|$SBX_MACHINE|$OWN|${SBX_JOB:+job}|${SBX_STARTED_AT:+time}"; ' \
+             'rmdir "$SBX_PULSE"; exec "$@"'
+    result = sbx("supervise", "--", "sh", "-c", '"$@"; exit 137', "sh", *MPIRUN, "--host",
+                 "elsewhere:2", "--mca", "plm_rsh_agent", agent, "--mca", "if_base_do_not_resolve",
+                 1, "--mca", "oob_tcp_if_include", "lo", "-x", "OWN=own", "sh", "-c", script, "sh",
+                 "sbx-wave", tmp_path / "missing.toml", "--out", tmp_path / "out",
+                 env={"SBX_STORE": str(tmp_path), "SBX_MACHINE": "here"})
+    assert result.stdout.splitlines() == [f"{tmp_path}||own|job|time"] * 2
+    assert result.returncode == 64 and "running it again" not in result.stderr
+
+
 def test_a_program_without_a_pulse_is_not_taken_for_stalled() -> None:
     assert sbx("supervise", "--stall-timeout", 0.1, "--", "sleep", 1).returncode == 0
 

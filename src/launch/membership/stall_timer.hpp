@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "launch/membership/pulse_sample.hpp"
 #include "launch/membership/settings.hpp"
 
 namespace sbx::launch {
@@ -30,12 +31,24 @@ class StallTimer {
  public:
   StallTimer() = default;
   /// Each earlier failure adds to the limit, in case it was a long phase taken for a stall.
-  StallTimer(Time now, Time limit, int failures) : moved_(now), least_(limit * (1 + failures)) {}
+  StallTimer(Time now, Time limit, int failures)
+      : moved_(now),
+        moved_here_(now),
+        least_(limit * (1 + failures)),
+        longest_sleep_(limit * ((1 << 2 * std::min(failures, 10)) - 1)) {}
+
+  /// Whether a sleeping rank still counts as getting on. Nothing tells one that sleeps outside a
+  /// Run from one that hangs there, so it may sleep about four times as long after each failure.
+  [[nodiscard]] bool excuses(Time now, const PulseSample& sample) {
+    if (sample.moved) moved_here_ = now;
+    return sample.asleep && now - moved_here_ < longest_sleep_;
+  }
 
   void progress(Time now) { moved_ = now; }
 
   void reached(Time now, std::int64_t step) {
-    if (step <= step_) return;
+    if (step < step_) step_ = 0;  // Another Run has begun.
+    if (step == step_) return;
     // The estimate follows a slower step at once, and faster ones by and by.
     if (step_ > 0) step_time_ = std::max((now - stepped_) / (step - step_), step_time_ * 7 / 8);
     step_ = step;
@@ -49,7 +62,9 @@ class StallTimer {
 
  private:
   Time moved_{0};
+  Time moved_here_{0};
   Time least_{0};
+  Time longest_sleep_{0};
   Time stepped_{0};
   Time step_time_{0};
   std::int64_t step_ = 0;

@@ -35,11 +35,17 @@ bool is_programs_fault(Trouble trouble) {
 
 /// A crash that points at a machine may be that machine's, so it costs the job less. But the same
 /// rank's crashes are counted too: those that follow it from machine to machine are the program's.
-void count_failure(const View& last, const Report& report, const MemberSet& named, View& next) {
-  if (next.best_step == last.best_step && next.saved_step == last.saved_step) {
+void count_failure(const Knowledge& known, const Report& report, const MemberSet& named,
+                   View& next) {
+  const View& last = known.view;
+  next.best = last.best;
+  next.proven = last.active;
+  if (!next.best.advance(known.activity.position)) {
     next.strikes = last.strikes;
     next.failed_rank = last.failed_rank;
     next.rank_failures = last.rank_failures;
+    next.proven = last.proven;
+    next.proven_only = last.proven_only;
   }
   if (!is_programs_fault(report.trouble)) {
     ++next.strikes;
@@ -83,7 +89,8 @@ MemberSet accused(const Knowledge& known, const Report& report, const MemberSet&
   for (const MemberId member : expected.list()) {
     if (!known.roll_call.present.contains(member) || cut_out.contains(member)) named.insert(member);
   }
-  if (report.where != kNobody && are_few(known.activity.failing, known.view)) {
+  if (report.where != kNobody && report.trouble != Trouble::missing_holders &&
+      are_few(known.activity.failing, known.view)) {
     named.insert(report.where);
   }
   return are_few(named, known.view) ? named : MemberSet{};
@@ -107,8 +114,30 @@ void drain(const Settings& settings, const Knowledge& known, const Report& repor
   }
 }
 
-/// In order of preference. The unwanted are taken only if there are too few others.
-enum class Standing { seated, holder, empty_handed, reprieved, unwanted };
+/// Spares often share a fault, such as a missing library, which then looks like a bug in the rank
+/// that they take in turn. So before the job gives up, the machines that it has run on get one more
+/// failure without the others. Returns false if that has been tried, or cannot help.
+bool fall_back_on_the_proven(const Settings& settings, const Knowledge& known, View& next) {
+  const MemberSet& tried = known.view.active;
+  const MemberSet& present = known.roll_call.present;
+  if (next.proven_only || tried.common(next.proven) == tried.size() ||
+      present.common(next.proven) == 0) {
+    return false;
+  }
+  next.proven_only = true;
+  next.strikes = std::min(next.strikes, (settings.limits.failures - 1) * kStrikesPerFailure);
+  next.rank_failures = std::min(next.rank_failures, settings.limits.failures - 1);
+  for (const MemberId member : present.list()) {
+    if (!next.proven.contains(member)) next.drained.insert(member);
+  }
+  next.drained_for = ("the job failed again and again on its spares; the last time, " + next.cause)
+                         .substr(0, kMaxText);
+  return true;
+}
+
+/// In order of preference. The unwanted are taken only if there are too few others, and those that
+/// are unproven as well only if there are none.
+enum class Standing { asking, seated, holder, empty_handed, reprieved, unwanted, unproven };
 
 void choose_active(const Settings& settings, const Knowledge& known, const MemberSet& named,
                    const MemberSet& cut_out, View& next) {
@@ -117,10 +146,12 @@ void choose_active(const Settings& settings, const Knowledge& known, const Membe
   const auto standing = [&](MemberId member) {
     const bool holder = known.roll_call.holders.contains(member);
     if (cut_out.contains(member)) return Standing::unwanted;
+    if (asked && member == known.report.where) return Standing::asking;
     if (next.drained.contains(member)) {
       if (holder && asked) return Standing::holder;
-      if (named.contains(member)) return Standing::unwanted;
-      return known.activity.standby.contains(member) ? Standing::reprieved : Standing::unwanted;
+      const bool reprieved = known.activity.standby.contains(member) && !named.contains(member);
+      if (next.proven.contains(member)) return reprieved ? Standing::reprieved : Standing::unwanted;
+      return reprieved && !next.proven_only ? Standing::reprieved : Standing::unproven;
     }
     // The last view's members hold the newest pieces, and other holders older ones.
     if (known.view.active.contains(member)) return Standing::seated;
@@ -134,7 +165,8 @@ void choose_active(const Settings& settings, const Knowledge& known, const Membe
   };
   const int wanted = std::clamp(next.widened ? before(Standing::empty_handed) : 0,
                                 settings.machines(), settings.ranks);
-  const int count = std::clamp(before(Standing::unwanted), settings.least_machines(), wanted);
+  const int least = std::clamp(before(Standing::unproven), 1, settings.least_machines());
+  const int count = std::clamp(before(Standing::unwanted), least, wanted);
   candidates.resize(std::min<std::size_t>(candidates.size(), count));
   for (const MemberId member : candidates) next.active.insert(member);
 
@@ -182,29 +214,31 @@ Proposal verdict(const Settings& settings, const Knowledge& known, std::uint64_t
     const Report report = root_cause(settings, known);
     if (report.ends_job()) return end_with(known, report.exit_code, report.cause, report.quote);
 
-    next.best_step = std::max(known.view.best_step, activity.step);
-    next.saved_step = std::max(known.view.saved_step, activity.saved_step);
     named = accused(known, report, cut_out);
-    count_failure(known.view, report, named, next);
+    count_failure(known, report, named, next);
     next.cause = report.cause.substr(0, kMaxText);
     // Until the ranks have made a step, they still need whatever they needed.
-    next.widened =
-        report.trouble == Trouble::missing_holders || (known.view.widened && activity.step == 0);
-    if (std::max(next.strikes / kStrikesPerFailure, next.rank_failures) >=
-        settings.limits.failures) {
+    next.widened = report.trouble == Trouble::missing_holders ||
+                   (known.view.widened && activity.position.step == 0);
+    drain(settings, known, report, named, next);
+    const int failures = std::max(next.strikes / kStrikesPerFailure, next.rank_failures);
+    if (failures >= settings.limits.failures && !fall_back_on_the_proven(settings, known, next)) {
       const int code = report.exit_code != 0 ? report.exit_code : static_cast<int>(Exit::halted);
       return end_with(known, code,
-                      gave_up(next.best_step, is_programs_fault(report.trouble), report.cause),
+                      gave_up(next.best.step, is_programs_fault(report.trouble), report.cause),
                       report.quote);
     }
-    drain(settings, known, report, named, next);
   }
   choose_active(settings, known, named, cut_out, next);
+  if (known.view_is_history()) next.proven = next.active;
   return {round, {}, next};
 }
 
-std::string no_progress(Time idle, std::int64_t step) {
-  return fmt::format("the ranks made no progress for {:.0f} s after step {}", seconds(idle), step);
+std::string no_progress(Time idle, const PulseSample& local) {
+  const std::string when = local.in_run ? fmt::format("after step {}", local.position.step)
+                                        : "outside a Run (check the network between the ranks; if "
+                                          "the program is only slow, raise --stall-timeout)";
+  return fmt::format("the ranks made no progress for {:.0f} s {}", seconds(idle), when);
 }
 
 std::string gave_up(std::int64_t best_step, bool own_fault, const std::string& cause) {

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "launch/membership/knowledge.hpp"
+#include "launch/membership/pulse_sample.hpp"
 
 namespace sbx::launch {
 
@@ -17,7 +18,7 @@ Proposal verdict(const Settings& settings, const Knowledge& known, std::uint64_t
 /// Causes that `sbx supervise` gives in the same words.
 inline constexpr const char* kStoppedUnsaved =
     "stopped on request, perhaps before a new checkpoint was saved";
-std::string no_progress(Time idle, std::int64_t step);
+std::string no_progress(Time idle, const PulseSample& local);
 std::string gave_up(std::int64_t best_step, bool own_fault, const std::string& cause);
 
 /// "a, b, c and 7 more"

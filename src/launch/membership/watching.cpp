@@ -9,6 +9,7 @@ namespace sbx::launch {
 namespace {
 
 constexpr int kVisitsPerHeartbeat = 32;
+constexpr int kProbesPerSample = 3;
 
 }  // namespace
 
@@ -23,14 +24,29 @@ void Membership::observe(const PulseSample& sample) {
   Activity& activity = known_.activity;
   pulses_ = sample;
   if (sample.ending) activity.failing.insert(self_);
-  activity.saved_step = std::max(activity.saved_step, sample.saved_step);
-  activity.progress += sample.moved ? 1 : 0;
-  activity.step = std::max(activity.step, sample.step);
-  if (sample.misses_holders) changed(!std::exchange(activity.misses_holders, true));
+  // If sleep is the program's habit, then it shows on the proven machines too.
+  const bool excused = stall_timer_.excuses(now_, sample) && known_.view.proven.contains(self_);
+  activity.progress += sample.moved || excused ? 1 : 0;
+  activity.position.merge(sample.position);
+  if (sample.misses_holders) {
+    changed(!std::exchange(activity.missed_holders, true));
+    activity.missed_at = activity.position;
+  }
+  if (sample.waiting && stall_timer_.idle(now_) > 2 * settings_.timeout) probe_next_members();
   // Some rank is always waiting. Its peer only matters once nothing moves.
   if (sample.awaited.empty() || stall_timer_.idle(now_) < 2 * settings_.heartbeat()) return;
   const Seating seating(settings_, known_.view.active);
   for (const int rank : sample.awaited) depend_on(seating.member_of_rank(rank));
+}
+
+/// Outside a Run the ranks cannot say whom they wait for, so every link is tried in turn.
+void Membership::probe_next_members() {
+  for (int probe = 0; probe < kProbesPerSample; ++probe) {
+    last_probed_ = (last_probed_ + 1) % settings_.size();
+    if (known_.view.active.contains(last_probed_) && !known_.activity.done.contains(last_probed_)) {
+      depend_on(last_probed_);
+    }
+  }
 }
 
 void Membership::check_peers() {
@@ -77,10 +93,9 @@ void Membership::check_ranks() {
   if (std::exchange(seen_.progress, activity.progress) != activity.progress) {
     stall_timer_.progress(now_);
   }
-  stall_timer_.reached(now_, activity.step);
-  if (pulses_.watched && stall_timer_.stalled(now_)) {
-    report(
-        {.trouble = Trouble::stall, .cause = no_progress(stall_timer_.idle(now_), activity.step)});
+  stall_timer_.reached(now_, activity.position.step);
+  if (pulses_.watched() && stall_timer_.stalled(now_)) {
+    report({.trouble = Trouble::stall, .cause = no_progress(stall_timer_.idle(now_), pulses_)});
   }
 }
 
@@ -91,10 +106,13 @@ void Membership::stand_by() {
   if (!disk_works()) return;
   Activity& activity = known_.activity;
   if (now_ >= drained_until_.value_or(now_)) activity.standby.insert(self_);
-  const bool passed_over = known_.view.widened && in_round_.answered;
-  if (activity.misses_holders && activity.step == 0 && holds_pieces_ && !passed_over) {
+  // Where every rank has a machine of its own, the holders take turns.
+  const bool awaits_turn = known_.view.active.size() == settings_.ranks && !pieces_offered_;
+  const bool passed_over = known_.view.widened && in_round_.answered && !awaits_turn;
+  if (activity.misses_holders() && holds_pieces_ && !passed_over) {
     report({.trouble = Trouble::missing_holders,
-            .cause = settings_.members[self_] + " may hold pieces that the restart needs"});
+            .cause = settings_.members[self_] + " may hold pieces that the run needs",
+            .where = self_});
   }
 }
 

@@ -11,6 +11,7 @@
 #include <cstring>
 #include <ctime>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "sbx/error.hpp"
@@ -45,15 +46,7 @@ void prepare_child(const Child& child, pid_t parent) {
 
 std::vector<pid_t> descendants() {
   std::multimap<pid_t, pid_t> children;
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
-    const pid_t pid = std::atoi(entry.path().filename().c_str());
-    std::string line;
-    if (pid <= 0 || !std::getline(std::ifstream(entry.path() / "stat"), line)) continue;
-    // "PID (NAME) S PARENT ...", where NAME may hold anything.
-    const std::size_t parent = line.rfind(')') + std::strlen(") S ");
-    if (parent < line.size()) children.emplace(std::atoi(&line[parent]), pid);
-  }
+  for (const pid_t pid : all_processes()) children.emplace(stat_of(pid).parent, pid);
   std::vector<pid_t> found{getpid()};
   for (std::size_t next = 0; next < found.size(); ++next) {
     while (auto child = children.extract(found[next])) found.push_back(child.mapped());
@@ -113,6 +106,27 @@ Child own_subcommand(std::vector<std::string> arguments) {
   arguments.insert(arguments.begin(), program_invocation_name);
   // This link still works after the file was replaced by a new build.
   return {.arguments = std::move(arguments), .program = "/proc/self/exe"};
+}
+
+std::vector<pid_t> all_processes() {
+  std::vector<pid_t> found;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
+    if (const pid_t pid = std::atoi(entry.path().filename().c_str()); pid > 0) found.push_back(pid);
+  }
+  return found;
+}
+
+ProcessStat stat_of(pid_t pid) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line);
+  // "PID (NAME) STATE PARENT ...", where NAME may hold anything. They are numbered as in proc(5).
+  std::istringstream rest(line.substr(line.rfind(')') + 1));
+  std::array<std::int64_t, 16> field{};
+  char state = 0;
+  rest >> state;
+  for (std::int64_t& value : std::span(field).subspan(4)) rest >> value;
+  return {static_cast<pid_t>(field[4]), field[10] + field[12], field[14], field[15]};
 }
 
 void adopt_orphans() { prctl(PR_SET_CHILD_SUBREAPER, 1); }

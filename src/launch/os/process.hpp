@@ -33,6 +33,16 @@ pid_t spawn(const Child& child);
 /// A child that runs this same program with other arguments.
 Child own_subcommand(std::vector<std::string> arguments);
 
+/// What the kernel has counted. All zeros for a process that is gone.
+struct ProcessStat {
+  pid_t parent = 0;
+  std::int64_t page_faults = 0;
+  std::int64_t user_ticks = 0;
+  std::int64_t system_ticks = 0;
+};
+ProcessStat stat_of(pid_t pid);
+std::vector<pid_t> all_processes();
+
 /// Makes orphaned descendants our children, so that `kill_descendants` finds them.
 void adopt_orphans();
 /// Kills and reaps them. One that is stuck in the kernel is left behind after a second.

@@ -142,6 +142,40 @@ class Schedule {
     }
   }
 
+  /// A survey crashes in every shot, and some of its restarts meet a cut link. Then a machine dies,
+  /// and all spares may share a fault. The job ends well all the same.
+  void survey() {
+    constexpr int kShotSteps = 20;
+    cluster_.settings.limits = {.stall = 4s, .failures = 3 + cluster_.draw(3)};
+    cluster_.program.shot_steps = kShotSteps;
+    cluster_.program.steps = 16 * kShotSteps;
+    cluster_.program.start = cluster_.draw(1s);
+    cluster_.conditions = {.delay = 1ms + cluster_.draw(30ms), .sync = 1ms + cluster_.draw(100ms)};
+    cluster_.boot_all();
+    const int loss_in_shot = members_ > 2 ? cluster_.draw(14) : -1;
+    for (int shot = 0; shot < 14; ++shot) {
+      const auto under_way = [&] { return cluster_.step() >= shot * kShotSteps + 15; };
+      if (!cluster_.run_until(under_way, 600s)) throw Violation("a survey stuck or gave up");
+      const std::vector<MemberId> active = cluster_.last_view().active.list();
+      const MemberId member = active[cluster_.draw(static_cast<int>(active.size()))];
+      if (shot == loss_in_shot) {
+        break_the_spares(cluster_.chance(0.5) ? Ailment::crashes : Ailment::hangs);
+        note("crashes", member);
+        cluster_.crash(member);
+        continue;
+      }
+      note("sees a rank crash", member);
+      cluster_.fail_rank(member, Trouble::crash, shot);
+      if (loss_in_shot >= 0 && shot > loss_in_shot) continue;
+      cluster_.run_for(cluster_.draw(1s));
+      isolate(member, true, true);
+      cluster_.run_for(cluster_.draw(300ms));
+      cuts_.clear();
+    }
+    if (!cluster_.run_until_all_left(600s)) throw Violation("a node never exited");
+    if (!cluster_.finished()) throw Violation("a survey gave up");
+  }
+
   /// A member is cut off with a roll call that lacks only one answer. The others go on, and then
   /// the one whose answer it lacks forgets that round, and meets it alone. Storms seldom draw this.
   void stale_roll_call() {
@@ -185,6 +219,14 @@ class Schedule {
     for (int faults = 1 + cluster_.draw(30); faults > 0; --faults) {
       strike();
       cluster_.run_for(cluster_.draw(cluster_.chance(0.5) ? 100ms : 2s));
+    }
+  }
+
+  void break_the_spares(Ailment ailment) {
+    for (MemberId spare = cluster_.settings.machines(); spare < members_; ++spare) {
+      if (cluster_.last_view().active.contains(spare)) continue;
+      note(fmt::format("falls ill, kind {}", static_cast<int>(ailment)), spare);
+      cluster_.sick[spare] = ailment;
     }
   }
 
@@ -298,6 +340,7 @@ int main(int argc, char** argv) {
       sbx::launch::sim::Schedule beyond_votes(seed, count == 1);
       seed % 5 < 2 ? beyond_votes.amnesiac() : beyond_votes.two_jobs();
       if (seed % 3 == seed / 12 % 3) sbx::launch::sim::Schedule(seed, count == 1).ailing();
+      if (seed % 7 == 0) sbx::launch::sim::Schedule(seed, count == 1).survey();
       if (seed % 12 == 1) sbx::launch::sim::Schedule(seed, count == 1).stale_roll_call();
       with_rivals += beyond_votes.had_rivals() ? 1 : 0;
     } catch (const sbx::launch::sim::Violation& violation) {

@@ -1,0 +1,86 @@
+#include "launch/ranks/process_watch.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "launch/os/process.hpp"
+#include "pulse/page.hpp"
+
+namespace sbx::launch {
+namespace {
+
+constexpr Time kShortestPeriod{200};
+constexpr Time kLongestPeriod{2000};
+/// Fewer ticks of the processor's clock say too little about where the time goes.
+constexpr std::int64_t kTicksToJudge = 30;
+/// MPI polls through system calls. While it waits, user time is 0.1 to 1.2 times system time.
+constexpr std::int64_t kLeastUserToSystem = 5;
+
+bool has_variable(pid_t pid, const std::string& variable) {
+  std::ifstream environment(fmt::format("/proc/{}/environ", pid));
+  for (std::string entry; std::getline(environment, entry, '\0');) {
+    if (entry == variable) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+ProcessWatch::ProcessWatch(const std::filesystem::path& pulse_folder, std::optional<int> ranks,
+                           const RetryLimits& limits)
+    : variable_(fmt::format("{}={}", pulse::kFolderVariable, pulse_folder.native())),
+      ranks_(ranks),
+      period_(std::clamp(limits.stall / 10, kShortestPeriod, kLongestPeriod)) {}
+
+void ProcessWatch::add_to(PulseSample& sample, Time now) {
+  if (sample.in_run) return processes_.clear();
+  if (now >= next_scan_) {
+    if (next_scan_ > Time{0}) sample.moved |= scan(sample.arriving);
+    next_scan_ = now + period_;
+  }
+  const auto polls = [&](const auto& entry) {
+    return entry.second.polls && std::ranges::count(sample.arriving, entry.first) == 0;
+  };
+  const auto waiting = std::ssize(sample.arriving) + std::ranges::count_if(processes_, polls);
+  sample.waiting = waiting > 0;
+  sample.asleep = !ranks_ || waiting < *ranks_;
+}
+
+bool ProcessWatch::scan(const std::vector<int>& arriving) {
+  std::map<pid_t, Process> before = std::exchange(processes_, {});
+  bool moved = false;
+  for (const pid_t pid : all_processes()) {
+    if (std::ranges::count(arriving, pid) > 0 || !has_variable(pid, variable_)) continue;
+    moved |= (processes_[pid] = before[pid]).update(usage_of(pid));
+  }
+  return moved;
+}
+
+bool ProcessWatch::Process::update(const Usage& usage) {
+  const bool transferred = usage.transfers != last.transfers;
+  const bool slept = std::exchange(last, usage) == usage;
+  const std::int64_t user = usage.user_ticks - judged.user_ticks;
+  const std::int64_t system = usage.system_ticks - judged.system_ticks;
+  if (!transferred && !slept && user + system < kTicksToJudge) return false;
+  judged = usage;
+  const bool worked = transferred || (!slept && user > kLeastUserToSystem * system);
+  const bool polled = std::exchange(polls, !worked && !slept);
+  // A wait counts from its beginning.
+  return worked || (polls && !polled);
+}
+
+ProcessWatch::Usage ProcessWatch::usage_of(pid_t pid) {
+  const ProcessStat stat = stat_of(pid);
+  Usage usage{stat.page_faults, stat.user_ticks, stat.system_ticks};
+  std::ifstream io(fmt::format("/proc/{}/io", pid));
+  std::string name;
+  // Calls that move nothing, `syscr` and `syscw`, are how some programs poll.
+  for (std::int64_t count = 0; io >> name >> count;) {
+    if (!name.starts_with("sysc")) usage.transfers += count;
+  }
+  return usage;
+}
+
+}  // namespace sbx::launch

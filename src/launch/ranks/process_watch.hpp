@@ -1,0 +1,55 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "launch/membership/pulse_sample.hpp"
+#include "launch/membership/settings.hpp"
+
+namespace sbx::launch {
+
+/// Outside a Run a rank has no pulse. This tells from the kernel's counters whether it works, waits
+/// in MPI or sleeps. It watches every process that was given the pulse folder, so a rank's children
+/// count too, and so do ranks that a batch system's daemon started.
+class ProcessWatch {
+ public:
+  /// `ranks` is how many run on this host, if there is a watch on each of the others too.
+  ProcessWatch(const std::filesystem::path& pulse_folder, std::optional<int> ranks,
+               const RetryLimits& limits);
+
+  /// Adds what it sees to a sample of the pulses.
+  void add_to(PulseSample& sample, Time now);
+
+ private:
+  struct Usage {
+    std::int64_t transfers = 0;  ///< Grows with any page fault, read or write.
+    std::int64_t user_ticks = 0;
+    std::int64_t system_ticks = 0;
+
+    bool operator==(const Usage&) const = default;
+  };
+  struct Process {
+    Usage judged;  ///< When `polls` was last decided.
+    Usage last;
+    bool polls = false;
+
+    /// Returns whether it has got on.
+    bool update(const Usage& usage);
+  };
+
+  /// Returns whether any process has got on.
+  bool scan(const std::vector<int>& arriving);
+  static Usage usage_of(pid_t pid);
+
+  std::string variable_;
+  std::optional<int> ranks_;
+  Time period_;
+  Time next_scan_{0};
+  std::map<pid_t, Process> processes_;
+};
+
+}  // namespace sbx::launch

@@ -36,11 +36,18 @@ struct ErrorProbe {
   /// Where the protected arrays are now.
   std::function<std::vector<Part>()> parts;
   std::int64_t last_step = 0;
+  std::int64_t run_steps = 0;
   /// Takes them through that step, or a typical one. They are so loud that no source counts. A
   /// `rough` step takes far fewer bytes, and its exchanges may be off by a percent.
   std::function<void(std::optional<std::int64_t> steps_done, bool rough)> step;
   /// Their energy, over all ranks.
   std::function<double()> energy;
+  /// Leaves in them what one step's exchanges add, as loud as shaping makes that. Returns the error
+  /// energy that the ledger would book for it.
+  std::function<double()> kick;
+  /// Whether exchanges make more noise than they are charged for, since later steps cancel it.
+  std::function<bool()> shapes;
+  std::function<void()> stop_shaping;
 };
 
 class Observer {
@@ -54,7 +61,7 @@ class Observer {
   virtual void begin(std::int64_t /*steps_done*/) {}
 
   /// Whether it has yet to hear noise. If so, a run that has or will have any must call the next
-  /// two.
+  /// two. So must one that prices its noise anew.
   [[nodiscard]] virtual bool wants_noise() const { return false; }
   /// After each step of the experiment that follows exchange noise, with the error energy that the
   /// ledger would have booked for that noise. The arrays are left alone.

@@ -15,6 +15,10 @@ namespace {
 /// One receiver hears only a few independent samples while the error is followed. Moving the error
 /// past it gives more, and takes no step.
 constexpr int kShifts = 16;
+constexpr int kFewKicks = 4;
+constexpr int kManyKicks = 16;
+/// The mean square of so many samples is under a quarter of the truth once in a thousand.
+constexpr double kFreshSlack = 4;
 constexpr int kDriftSteps = 6;
 constexpr double kForEver = 1e18;
 
@@ -105,8 +109,9 @@ std::optional<TraceNoise> Listener::study(const ErrorProbe& probe) {
   if (noise.shortest_wave.steps > 0.5) {
     noise.shortest_wave = drift(probe, rms, *read, white, Kick::shortest_wave);
   }
+  noise.fresh = fresh_noise(probe, noise.level);
   const auto total = [](const Numbers& list) { return std::reduce(list.begin(), list.end()); };
-  const double all = total(noise.level) + total(noise.mean.squared_rate) +
+  const double all = total(noise.level) + total(noise.fresh) + total(noise.mean.squared_rate) +
                      total(noise.shortest_wave.squared_rate) + noise.growth + noise.radians_a_step;
   return std::isfinite(all) ? std::optional(noise) : std::nullopt;
 }
@@ -151,6 +156,33 @@ Listener::Numbers Listener::levels(const ErrorProbe& probe) const {
   }
   for (std::size_t i = 0; i < here.size(); ++i) here[i] = std::max(here[i], around[i]);
   return here;
+}
+
+// A trace that reads a force or a derivative hears its own step's noise at full strength, long
+// before that has become an error in the state. Each kick gives one sample of it.
+Listener::Numbers Listener::fresh_noise(const ErrorProbe& probe, const Numbers& levels) const {
+  const auto heard_in = [&](int kicks) {
+    Numbers squares(traces_->receivers.size());
+    for (int kick = 0; kick < kicks; ++kick) {
+      const double scale = 1 / std::sqrt(probe.kick() * kicks);
+      const auto samples = sample();
+      for (std::size_t i = 0; i < squares.size(); ++i) squares[i] += square(samples[i] * scale);
+    }
+    return by_receiver(squares);
+  };
+  Numbers fresh = heard_in(kFewKicks);
+  // The errors of half of the run lie in the average sample.
+  double over_the_rest = 0;
+  for (std::size_t i = 0; i < fresh.size(); ++i) {
+    if (fresh[i] > 0)
+      over_the_rest += fresh[i] / levels[i] / (static_cast<double>(probe.run_steps) / 2);
+  }
+  over_the_rest /= static_cast<double>(receivers_);
+  if (over_the_rest > 1) probe.stop_shaping();
+  if (over_the_rest > 1.0 / 8) fresh = heard_in(kManyKicks);
+  // Shaping gets finer as a long run goes on.
+  for (double& level : fresh) level *= kFreshSlack * (probe.shapes() ? 2 : 1);
+  return fresh;
 }
 
 double Listener::radians_a_step() const {

@@ -44,6 +44,7 @@ class Listener {
   [[nodiscard]] Numbers by_receiver(const Numbers& own) const;
 
   [[nodiscard]] Numbers levels(const ErrorProbe& probe) const;
+  [[nodiscard]] Numbers fresh_noise(const ErrorProbe& probe, const Numbers& levels) const;
   [[nodiscard]] double radians_a_step() const;
   /// For each array, whether the traces read it. It leaves them all zero.
   [[nodiscard]] std::optional<std::vector<bool>> arrays_read(const ErrorProbe& probe) const;

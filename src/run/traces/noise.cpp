@@ -11,14 +11,14 @@
 namespace sbx::run {
 namespace {
 
-constexpr std::uint8_t kFormatVersion = 1;
+constexpr std::uint8_t kFormatVersion = 2;
 
 // The promise on traces, in tolerances, and the share of the largest trace that it goes down to.
 constexpr double kAllTraces = 2;
 constexpr double kEachTrace = 10;
 constexpr double kFaintest = 1e-3;
-/// A level is measured on a few dozen samples.
-constexpr double kSlack = 2;
+/// A level is measured on so few samples that one in eight reads under half of the truth.
+constexpr double kSlack = 8;
 
 double square(double value) { return value * value; }
 
@@ -39,17 +39,25 @@ void for_each_number(auto& noise, const auto& visit) {
                        &noise.shortest_wave.steps, &noise.last_step}) {
     visit(*number);
   }
-  for (auto* list : {&noise.level, &noise.mean.squared_rate, &noise.shortest_wave.squared_rate}) {
+  for (auto* list :
+       {&noise.level, &noise.mean.squared_rate, &noise.shortest_wave.squared_rate, &noise.fresh}) {
     for (auto& number : *list) visit(number);
   }
 }
 
 }  // namespace
 
+void TraceNoise::cover(const TraceNoise& earlier) {
+  for (std::size_t i = 0; i < earlier.fresh.size(); ++i)
+    fresh[i] = std::max(fresh[i], earlier.fresh[i]);
+  for (std::size_t i = 0; i < earlier.level.size(); ++i)
+    level[i] = std::max(level[i], earlier.level[i]);
+}
+
 std::vector<std::byte> TraceNoise::write() const {
   std::vector<std::byte> bytes;
   base::ByteWriter out(bytes);
-  out.put(kFormatVersion);
+  out.put<std::uint8_t>(fresh.size() == level.size() ? kFormatVersion : 1);
   out.put_varint(level.size());
   for_each_number(*this, [&](double number) { out.put(number); });
   return bytes;
@@ -57,12 +65,14 @@ std::vector<std::byte> TraceNoise::write() const {
 
 TraceNoise TraceNoise::read(std::span<const std::byte> bytes) {
   base::ByteReader in(bytes, "noise of the traces");
-  if (in.get<std::uint8_t>() != kFormatVersion) in.fail("a newer sbx wrote it");
+  const auto version = in.get<std::uint8_t>();
+  if (version == 0 || version > kFormatVersion) in.fail("a newer sbx wrote it");
   const auto receivers = in.get_varint();
   if (receivers > in.rest().size()) in.fail("it is cut short");
   TraceNoise noise;
   noise.level = noise.mean.squared_rate = noise.shortest_wave.squared_rate =
       std::vector<double>(receivers);
+  if (version >= 2) noise.fresh.resize(receivers);
   for_each_number(noise, [&](double& number) { number = budget::get_amount(in); });
   in.expect_end();
   return noise;
@@ -77,12 +87,15 @@ double bearable_exposure(const TraceNoise& noise, std::span<const double> square
   const double loud_steps = run.error_energy > 0 ? run.exposure / run.error_energy : 0;
   const double turns = loud_steps * noise.radians_a_step / std::sqrt(aged) / (2 * std::numbers::pi);
   const double gain = kSlack * aged * luck(turns / 2);
+  const double fresh_gain = loud_steps > 0 ? luck(loud_steps) / loud_steps : 0;
   const double short_gain = drift_gain(noise.shortest_wave, steps);
   const double mean_gain = drift_gain(noise.mean, steps) * run.round_off * square(steps) / 2;
 
   // The sum of squares that a unit of exposure adds to a trace, and what round-off adds anyway.
   const auto by_exposure = [&](std::size_t i) {
-    return gain * noise.level[i] + short_gain * noise.shortest_wave.squared_rate[i];
+    const double fresh = noise.fresh.empty() ? 0 : noise.fresh[i];
+    return gain * noise.level[i] + fresh_gain * fresh +
+           short_gain * noise.shortest_wave.squared_rate[i];
   };
   const auto by_round_off = [&](std::size_t i) { return mean_gain * noise.mean.squared_rate[i]; };
   // What was recorded includes the noise, which may be all of it.

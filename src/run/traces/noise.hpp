@@ -21,6 +21,9 @@ struct Drift {
 struct TraceNoise {
   /// By receiver: the mean square of its samples in a noise of unit energy, `age_steps` old.
   std::vector<double> level{};
+  /// By receiver: the most that the square of a sample gains from its own step's exchanges, on
+  /// average and for a unit of their charge. It is empty if 0.2 measured the rest.
+  std::vector<double> fresh{};
   double age_steps = 1;
   /// Older noise is louder by this power of its age, since long waves take time to build up.
   double growth = 0;
@@ -28,6 +31,9 @@ struct TraceNoise {
   Drift mean{};               ///< Exchanges keep their sums, so only round-off kicks this.
   Drift shortest_wave{};      ///< It has no energy at the limit of stability.
   double last_step = 0;       ///< Of the start that measured all this.
+
+  /// Makes it hold for the steps of an `earlier` start too.
+  void cover(const TraceNoise& earlier);
 
   [[nodiscard]] std::vector<std::byte> write() const;
   /// Throws `Exit::halted` if the bytes are malformed.

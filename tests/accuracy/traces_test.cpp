@@ -56,6 +56,7 @@ TEST(Samples, BytesThatAreCutShortAreRefused) {
 
 TraceNoise steady_noise() {
   return {.level = {1, 1, 1},
+          .fresh = {0, 0, 0},
           .age_steps = 30,
           .radians_a_step = 1,
           .mean = {{0, 0, 0}},
@@ -74,6 +75,28 @@ TEST(TraceNoise, TheFaintestTraceThatCountsSetsTheLimit) {
 TEST(TraceNoise, TracesThatMayBeAllNoiseBearNone) {
   const Noisiness run{.steps = 100, .exposure = 5, .error_energy = 0.1};
   EXPECT_EQ(bearable_exposure(steady_noise(), std::vector{5.0, 5.0, 5.0}, run, 0.1), 0);
+}
+
+TEST(TraceNoise, AStepsOwnNoiseCountsOnceAndNotAtEveryLaterStep) {
+  auto noise = steady_noise();
+  noise.level = {0, 0, 0};
+  noise.fresh = {1, 1, 1};
+  const auto bearable_error = [&](double steps) {
+    const Noisiness run{static_cast<std::int64_t>(steps), 1e-12 * steps / 2, 1e-12};
+    return bearable_exposure(noise, std::vector{1e6, 1e6, 1e6}, run, 1e-3) / (steps / 2);
+  };
+  EXPECT_NEAR(bearable_error(1e5), 4, 0.1);
+  EXPECT_NEAR(bearable_error(1e7), 4, 0.1);
+}
+
+TEST(TraceNoise, TheFirstFormatHasNoFreshNoise) {
+  auto noise = steady_noise();
+  auto bytes = noise.write();
+  bytes[0] = std::byte{1};
+  bytes.resize(bytes.size() - 3 * sizeof(double));
+  noise.fresh.clear();
+  EXPECT_EQ(TraceNoise::read(bytes).level, noise.level);
+  EXPECT_EQ(noise.write(), bytes);
 }
 
 TEST(TraceNoise, IsReadAsItWasWritten) {

@@ -1,0 +1,130 @@
+// A solver whose state is a spectrum.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <complex>
+#include <vector>
+
+#include "membrane.hpp"
+#include "sbx/fft.hpp"
+
+namespace sbx::test {
+namespace {
+
+using Complex = std::complex<double>;
+
+constexpr Index3 kGrid{7, 10, 12};
+
+template <class T>
+struct Spectral {
+  Spectral(MPI_Comm comm, const Folder& folder, Shape shape)
+      : options{.steps = 40,
+                .checkpoint = {.folder = folder.path, .fingerprint = "one", .copies = 1},
+                .progress = nullptr},
+        run(comm, options),
+        box(decompose(comm, kGrid, options, {.method = Method::fft, .shape = shape})
+                .home(world_rank())),
+        fft(run, {kGrid, {1, 1, 1}, box}),
+        spectrum(values_after(0)) {}
+
+  /// Each mode turns at a rate of its own.
+  [[nodiscard]] std::vector<Complex> values_after(std::int64_t steps) const {
+    std::vector<Complex> values;
+    for (const auto x : fft.indices(0)) {
+      for (const auto y : fft.indices(1)) {
+        for (const auto z : fft.indices(2)) {
+          const auto mode = static_cast<double>((x * 10 + y) * 12 + z);
+          values.push_back(std::polar(1 + mode, mode / 100 * static_cast<double>(steps)));
+        }
+      }
+    }
+    return values;
+  }
+
+  void solve(std::int64_t last_step) {
+    run.protect(fft.as_field("spectrum", follow(spectrum)));
+    const auto step = [this, turns = values_after(1)](std::int64_t) {
+      auto next = spectrum;
+      for (std::size_t i = 0; i < next.size(); ++i) next[i] *= turns[i] / std::abs(turns[i]);
+      spectrum = std::move(next);
+    };
+    const auto energy = [this] {
+      double sum = 0;
+      for (const Complex value : spectrum) sum += std::norm(value);
+      return sum;
+    };
+    run.solve({.step = step, .energy = energy, .last_step = last_step});
+  }
+
+  void expect_values_after(std::int64_t steps) const {
+    const auto right = values_after(steps);
+    for (std::size_t i = 0; i < right.size(); ++i)
+      ASSERT_LT(std::abs(spectrum[i] - right[i]), 1e-9);
+  }
+
+  Options options;
+  sbx::Run run;
+  Box box;
+  Fft<T> fft;
+  std::vector<Complex> spectrum;
+};
+
+/// The others wait.
+void on_first_ranks(int ranks, const std::function<void(MPI_Comm)>& work) {
+  MPI_Comm comm = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, world_rank() < ranks ? 0 : 1, 0, &comm);
+  if (world_rank() < ranks) work(comm);
+  MPI_Comm_free(&comm);
+  MPI_Barrier(MPI_COMM_WORLD);
+}
+
+template <class T>
+class Spectrum : public testing::Test {};
+using Types = testing::Types<double, Complex>;
+TYPED_TEST_SUITE(Spectrum, Types);
+
+TYPED_TEST(Spectrum, IsProtectedAndKeptOnAnyRanks) {
+  const Folder folder;
+  on_first_ranks(4, [&](MPI_Comm comm) {
+    Spectral<TypeParam> first(comm, folder, Shape::pencils);
+    auto snapshot = first.values_after(7);
+    first.solve(20);
+    first.run.keep(first.fft.as_field("snapshot", snapshot));
+  });
+  on_first_ranks(3, [&](MPI_Comm comm) {
+    Spectral<TypeParam> second(comm, folder, Shape::slabs);
+    second.solve(40);
+    EXPECT_EQ(second.run.statistics().restarts, 1);
+    second.expect_values_after(40);
+    second.run.recall(second.fft.as_field("snapshot", second.spectrum));
+    second.expect_values_after(7);
+  });
+}
+
+TEST(SpectrumAsABox, IsRefusedOnOtherRanks) {
+  const Folder folder;
+  const auto start = [&](MPI_Comm comm) {
+    Spectral<Complex> solver(comm, folder, Shape::slabs);
+    const std::int64_t size = 2 * std::ssize(solver.spectrum);
+    std::int64_t end = 0;
+    MPI_Scan(&size, &end, 1, MPI_INT64_T, MPI_SUM, comm);
+    solver.run.protect(Field<double>{.name = "line",
+                                     .values = as_reals(solver.spectrum),
+                                     .grid = {1, 1, 2 * volume(kGrid)},
+                                     .box = {{0, 0, end - size}, {1, 1, size}}});
+    solver.run.restore();
+    std::vector<Complex> field(volume(solver.box.extent));
+    solver.fft.backward(solver.spectrum, field);
+    solver.run.end_step();
+    solver.run.finish();
+  };
+  on_first_ranks(4, start);
+  on_first_ranks(4, start);
+  on_first_ranks(3, [&](MPI_Comm comm) {
+    EXPECT_THAT([&] { start(comm); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr("line is a spectrum")));
+  });
+}
+
+}  // namespace
+}  // namespace sbx::test

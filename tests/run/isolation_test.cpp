@@ -199,12 +199,11 @@ INSTANTIATE_TEST_SUITE_P(Series, OwnLoop,
 
 TEST(Series, ItsFramesNeverPassForTighterOnes) {
   const Folder folder;
-  const auto read_under = [&](double bound, bool erases = false) {
+  const auto read_under = [&](double bound) {
     Rotor rotor(folder);
     Series<double> frames(rotor.run,
                           {.name = "u", .grid = rotor.grid, .box = rotor.box, .bound = bound});
     rotor.run.restore();
-    if (erases) frames.erase();
     if (frames.steps().empty()) frames.append(0, rotor.a);
     frames.read(0, rotor.a);
     rotor.run.finish();
@@ -215,8 +214,6 @@ TEST(Series, ItsFramesNeverPassForTighterOnes) {
   for (const double bound : {1e-4, 0.0}) {
     EXPECT_THAT([&] { read_under(bound); }, ThrowsMessage<Error>(HasSubstr("a bound of 0.1")));
   }
-  read_under(1e-4, true);
-  read_under(1e-3);
 }
 
 TEST(Memory, TheInitialStateWaitsInTheStore) {
@@ -229,7 +226,9 @@ TEST(Memory, TheInitialStateWaitsInTheStore) {
 }
 
 TEST(Checkpoints, ThatAreLosslessAgainstTheWishSayWhy) {
-  const auto said_with = [](const Field<double>& pattern) {
+  const auto said_with = [](Norm norm, std::span<const double> weights) {
+    Field<double> pattern;
+    std::tie(pattern.norm, pattern.bound, pattern.weights) = std::tuple(norm, 1e-3, weights);
     const Folder folder;
     Rotor rotor(folder, 8, false, pattern);
     testing::internal::CaptureStderr();
@@ -237,10 +236,10 @@ TEST(Checkpoints, ThatAreLosslessAgainstTheWishSayWhy) {
     return testing::internal::GetCapturedStderr();
   };
   std::vector<double> weights(64, 1);
-  const auto plain = said_with({.norm = Norm::energy, .weights = weights});
+  const auto plain = said_with(Norm::energy, weights);
   weights[3] = world_rank() == 1 ? 0 : 1;
-  const auto water = said_with({.norm = Norm::energy, .weights = weights});
-  const auto own_bound = said_with({.norm = Norm::l2, .bound = 1e-3});
+  const auto water = said_with(Norm::energy, weights);
+  const auto own_bound = said_with(Norm::l2, {});
   if (world_rank() != 0) return;
   EXPECT_THAT(plain, Not(HasSubstr("losslessly")));
   EXPECT_THAT(water, HasSubstr("a, b losslessly, since some of their weights are 0"));

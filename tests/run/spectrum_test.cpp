@@ -105,6 +105,7 @@ TEST(SpectrumAsABox, IsRefusedOnOtherRanks) {
   const Folder folder;
   const auto start = [&](MPI_Comm comm) {
     Spectral<Complex> solver(comm, folder, Shape::slabs);
+    std::ranges::fill(solver.spectrum, 0);
     const std::int64_t size = 2 * std::ssize(solver.spectrum);
     std::int64_t end = 0;
     MPI_Scan(&size, &end, 1, MPI_INT64_T, MPI_SUM, comm);

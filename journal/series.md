@@ -13,12 +13,14 @@ After checkpoints, a seismic lab's largest write is the forward wavefield that m
 | A kept set for each frame | A file for each rank and frame, and nothing can be coded across frames |
 | **Kept sets of about 4 MiB a rank, and an index in the manifest** | Chosen. Copies, the fence, slow disks, the archive and other rank counts come free, and the manifest is the commit |
 
+Since manifest format 3, a part's pieces are listed in a file of its own, and missing frames are kept: [saved-frames.md](saved-frames.md).
+
 The index went into the manifest, and not into a `Bytes` item, so that a reader need not fetch rank 0's piece of the state. Only
 manifests with series have format 2.
 
 A restart does not read a series to check it, since it may be a thousand times the state. Nor does it refuse a checkpoint for lost frames:
 with one copy, any dead machine would then end the job. Lost frames stay listed and fail when read, because a loop over `steps` would otherwise make a
-wrong image in silence. The same rule lets a finished run erase at once, with no new manifest.
+wrong image in silence. Frames that a finished run erases stay listed for the same reason.
 
 Appending an earlier step could have meant "rewind". But a program that appends frame 0 before its loop would then wipe the series at each restart.
 

@@ -63,7 +63,7 @@ double measure_report_unit(Trial& trial, const Identity& identity, Findings& fin
 }
 
 bool check_energy(Trial& trial, const Identity& identity, Findings& findings) {
-  // The energy watch needs a verdict to round-off, unless it will have the net input.
+  // Only a test to round-off shows that the energy is the scheme's own, unless it has a net input.
   Energies energies =
       around_a_step(trial, identity, findings, trial.subject().solver->report != nullptr);
   double level = std::max(16 * trial.subject().precision, 1e-11);

@@ -68,7 +68,7 @@ of 13 million values, in three noisy pairs, and nothing clear on blocks of 1.4 m
 
 - **Rounded matrices.** Each use rounds a matrix anew, and carries the error of each entry over to the
   next. A wave's mean gain is then right to 4e-9, which is the FFT's own figure.
-- **The cut** is a twentieth of `tolerance / steps`, and each term is charged an eighth of it a step.
+- **The cut** changes a term by an eighth of itself a step, which is [priced on the real field](noise-where-priced.md).
   That is an estimate for a wave near Nyquist, and not a proof. With no codec, in float32 and a medium
   within 1%, 50,000 steps ended 4.4e-5 from the transposed run: round-off and cut together.
 - **The mean.** A cut gives the constant an eigenvalue of about `cut / b`. Adding the constant to every

@@ -22,7 +22,7 @@ bool is_milestone(const json& name) {
 }
 
 bool is_result(const json& name) {
-  return name == "progress" || name == "checked" || name == "traces_audited";
+  return name == "progress" || name == "checked" || name == "judged" || name == "traces_audited";
 }
 
 /// The points of the steps that count. A restart or a second pass replaces those from its own on.
@@ -89,8 +89,9 @@ json results_in(const std::vector<json>& events) {
   json data;
   json& summary = data["summary"];
   for (const json& event : events) {
-    for (const char* key : {"ranks", "machines", "budget_steps", "tolerance", "error_estimate",
-                            "restarts", "why_exact"}) {
+    for (const char* key :
+         {"ranks", "machines", "budget_steps", "tolerance", "error_estimate", "restarts",
+          "why_exact", "verdict", "verdict_steps", "verdict_s", "verdict_advice"}) {
       if (event.contains(key)) summary[key] = event[key];
     }
     const json& name = event["event"];

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <set>
 
 #include "cli/checkpoint_report.hpp"
 #include "cli/command.hpp"
@@ -11,11 +12,11 @@ namespace {
 
 using checkpoint::Catalog;
 
-/// A series that is erased after the run's end stays in the last manifest, with no piece left.
-bool was_erased(const Catalog& catalog, const checkpoint::PieceSet& set) {
-  int copies = 0;
-  for (int p = 0; p < std::ssize(set.pieces); ++p) copies += catalog.count_copies({set.id, p});
-  return set.is_of_series() && copies == 0;
+/// Those that it was saved with.
+std::size_t copies_of(const checkpoint::Manifest& manifest, const checkpoint::PieceSet& set,
+                      int piece) {
+  if (set.is_of_series()) return manifest.series_named(set.items[0].name)->copies;
+  return set.pieces[piece].holders.size();
 }
 
 Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint) {
@@ -25,8 +26,10 @@ Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint) {
       Json::array();
   int good_copies = 0;
   if (checkpoint.manifest) {
+    std::set<checkpoint::SetId> unlisted;
+    for (const auto& part : checkpoint.manifest->parts()) unlisted.insert(part.set);
     for (const auto& set : checkpoint.manifest->sets) {
-      if (was_erased(catalog, set)) continue;
+      unlisted.erase(set.id);
       for (int p = 0; p < std::ssize(set.pieces); ++p) {
         const Catalog::Piece piece = catalog.read(set, p);
         std::ranges::copy(piece.damaged, std::back_inserter(damaged));
@@ -34,11 +37,12 @@ Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint) {
         const std::string name = checkpoint::piece_name({set.id, p});
         if (piece.good_copies == 0) {
           json[set.is_of_series() ? "missing_of_series" : "missing"].push_back(name);
-        } else if (piece.good_copies == 1 && set.pieces[p].holders.size() > 1) {
+        } else if (piece.good_copies == 1 && copies_of(*checkpoint.manifest, set, p) > 1) {
           json["short_of_copies"].push_back(name);
         }
       }
     }
+    for (const auto& id : unlisted) json["missing_of_series"].push_back(list_name(id));
   }
   for (const auto& copy : damaged)
     json["damaged"].push_back({{"store", copy.store}, {"file", copy.name}});
@@ -74,7 +78,7 @@ void print_one(const Json& checkpoint) {
                checkpoint["good_copies"].dump(), checkpoint["short_of_copies"].size());
   }
   if (const auto count = checkpoint["missing_of_series"].size(); count > 0) {
-    fmt::print("  {} pieces of series have no good copy in these stores\n", count);
+    fmt::print("  {} files of series have no good copy in these stores\n", count);
   }
   for (const Json& copy : checkpoint["damaged"]) {
     fmt::print("  DAMAGED in {}: {}\n", copy["store"].get<std::string>(),

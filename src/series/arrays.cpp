@@ -68,9 +68,10 @@ Arrays::Arrays(const checkpoint::Catalog& catalog, const checkpoint::Manifest& m
       const Item& item = set.items[i];
       if (item.kind != ItemKind::field && item.kind != ItemKind::wave_pair) continue;
       if (!is_the_clients(item)) continue;
+      const bool is_taken = manifest.series_named(item.name) != nullptr ||
+                            std::ranges::count(all_, item.name, &StoredArray::name) > 0;
       all_.emplace_back(array_of(item)).stored_bytes = stored_bytes(set);
-      // 0.2 let a series have the name of another array.
-      if (manifest.series_named(item.name) != nullptr) all_.back().name += ".field";
+      if (is_taken) all_.back().name += &set == &manifest.state() ? ".state" : ".kept";
       locations_.push_back({{0, {&set, i, 0}}});
       if (item.kind == ItemKind::wave_pair) locations_.back()[1] = {&set, i, 1};
     }

@@ -33,7 +33,7 @@ PROGRAM = f"""if True:
             def after_step(done):
                 series.append(done, u.astype("c8"))
                 if done == 2:
-                    run.keep("second", u, grid, box)
+                    run.keep("frames", u, grid, box)
 
             run.solve(lambda n: np.negative(u, out=u), lambda: float(np.vdot(u, u).real),
                       after_step=after_step)"""
@@ -86,8 +86,18 @@ def test_verify_checks_every_run(stores: Path, lost: str) -> None:
     tool("verify", stores, "--folder", "shot2")
 
 
+@pytest.mark.parametrize("machines, endings", [("*", [".piece"]), ("*", [".piece", ".list"]),
+                                               ("machine0", [".piece"])])
+def test_verify_misses_no_frames(stores: Path, machines: str, endings: list[str]) -> None:
+    part = next(stores.glob("*/runs/shot2-*/**/*.list")).stem
+    for ending in endings:
+        for file in stores.glob(f"{machines}/runs/shot2-*/**/{part}*{ending}"):
+            file.unlink()
+    assert "FAILED: 1 of 3 runs" in tool("verify", stores, code=1)
+
+
 def test_no_run_is_picked_in_silence(stores: Path, tmp_path: Path) -> None:
-    for command in (["export", "-o", tmp_path / "u.npy"], ["report"]):
+    for command in (["export", f"--out={tmp_path}/u.npy"], ["report"]):
         assert "hold 3 runs" in tool(*command, stores, code=solver.BAD_INPUT)
     assert "no run with the output folder" in tool("ls", stores, "--folder=hot1", code=64)
     with pytest.raises(sbx.Error, match="shot0, .*shot1, .*shot2"):
@@ -108,7 +118,7 @@ def test_the_report_shows_the_shot_of_its_title(survey: Path, stores: Path) -> N
 
 
 @pytest.mark.parametrize("name, stored", [
-    ("u", -2 * START), ("second", 2 * START),
+    ("u", -2 * START), ("frames.kept", 2 * START),
     ("frames", np.array([(-1) ** n * 2 * START for n in range(1, 10)], "c8"))])
 def test_complex_data_stays_complex(stores: Path, name: str, stored: solver.Array) -> None:
     tool("export", stores, "--folder=shot1", "--item", name, "-o", stores / "a.npy")

@@ -5,6 +5,7 @@
 #include <array>
 #include <filesystem>
 
+#include "sbx/reader.hpp"
 #include "sbx/series.h"
 
 namespace {
@@ -37,6 +38,14 @@ TEST(CSeries, HoldsComplexNumbersAndOutlivesItsRun) {
   sbx_run_destroy(run);
   EXPECT_EQ(sbx_series_steps(series, 0, nullptr, &count), SBX_BAD_INPUT);
   sbx_series_destroy(series);
+
+  // Each rank has a folder of its own, with its piece and a copy of one other.
+  sbx::Reader reader({folder}, {.step = 0});
+  std::complex<double> value;
+  const sbx::Box node{{0, 0, rank}, {1, 1, 1}};
+  reader.read("z", 7, node, std::span<std::complex<double>>(&value, 1));
+  EXPECT_EQ(value, std::complex<double>(rank, -rank));
+  EXPECT_THROW(reader.read<double>("z", 7, node, pair), sbx::Error);
   std::filesystem::remove_all(folder);
 }
 

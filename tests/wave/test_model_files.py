@@ -97,7 +97,8 @@ def with_value(value: float, dtype: str) -> Array:
     return values
 
 
-REVISION_1, REVISION_2 = ({3501: ("B", n)} for n in (1, 2))
+REVISION_1: dict[int, tuple[str, float]] = {3501: ("B", 1)}
+REVISION_2 = {3501: ("B", 2)}
 RISING = SPEEDS[..., ::-1]
 HALF = {205: ("i", 5), 209: ("h", -1)}
 GOOD: list[tuple[Keys, Writer]] = [

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <functional>
 #include <sstream>
 
 #include "checkpoint/store/tenancy.hpp"
@@ -97,19 +98,18 @@ Survey::Survey(const std::vector<Path>& paths, const char* marker) : paths_(path
   const auto files = posix_file_system();
   for (const Path& root : stores) {
     StoredRun run = run_of(*files, root);
-    const auto same =
-        std::ranges::partition(runs_, [&](const StoredRun& each) { return !are_one(run, each); });
-    for (StoredRun& other : same) absorb(run, other);
-    runs_.erase(same.begin(), same.end());
+    const auto is_other = [&](const StoredRun& each) { return !are_one(run, each); };
+    const auto same = std::partition(runs_.begin(), runs_.end(), is_other);
+    std::for_each(same, runs_.end(), [&](StoredRun& part) { absorb(run, part); });
+    runs_.erase(same, runs_.end());
     runs_.push_back(std::move(run));
   }
-  if (const auto blank = std::ranges::partition(runs_, std::not_fn(is_blank));
-      blank.size() < runs_.size()) {
-    for (StoredRun& other : blank) {
-      if (blank.size() + 1 == runs_.size()) runs_.front().stores.merge(other.stores);
-    }
-    runs_.erase(blank.begin(), blank.end());
+  if (runs_.empty()) return;
+  const auto blank = std::partition(runs_.begin(), runs_.end(), std::not_fn(is_blank));
+  if (blank == runs_.begin() + 1) {
+    std::for_each(blank, runs_.end(), [&](StoredRun& idle) { runs_[0].stores.merge(idle.stores); });
   }
+  if (blank != runs_.begin()) runs_.erase(blank, runs_.end());
   std::ranges::sort(runs_, {}, &StoredRun::name);
 }
 

@@ -268,6 +268,27 @@ TEST_F(SeriesTest, ASecondPassForgetsHowLoudTheFirstWas) {
   EXPECT_LE(client.error_at(1), 1.1e-3);
 }
 
+TEST_F(SeriesTest, ARefusedRecallLeavesTheRunWholeAndAStopRefusesWhatFollows) {
+  const auto refused = [](const char* words) { return ThrowsMessage<Error>(HasSubstr(words)); };
+  const Box box = slab_of(MPI_COMM_WORLD, 0);
+  auto values = wave_at(3, box);
+  const Field<float> image{"image", values, kGrid, box};
+  {
+    Client client(MPI_COMM_WORLD, options_, described_);
+    EXPECT_THAT([&] { client.run.recall(image); }, refused("never kept"));
+    client.run_to(7);
+    client.run.keep(image);
+    client.run.finish();
+  }
+  Client client(MPI_COMM_WORLD, options_, described_);
+  EXPECT_EQ(client.series.steps().size(), 7);
+  client.run.recall(image);
+  run::checkpointer_of(client.run).request_restart();
+  EXPECT_THAT([&] { client.run_to(1000); }, refused("other machines"));
+  EXPECT_THAT([&] { client.run.keep(image); }, refused("never be saved"));
+  EXPECT_THAT([&] { client.series.append(0, values); }, refused("never be saved"));
+}
+
 TEST_F(SeriesTest, MistakesAreRefusedOnEveryRank) {
   const auto refused = [](const char* words) { return ThrowsMessage<Error>(HasSubstr(words)); };
   std::optional<Series<float>> orphan;

@@ -79,3 +79,31 @@ last reference to it, so a reference count refuses that in one step, with or wit
 The FFT's operators and the derivatives both map some fields to others, so the three languages have one type
 for them. Fortran cannot make a list of arrays of any type. Its `apply` takes the fields as one array's last
 axis, and `apply_each` takes opaque descriptions that the C++ side makes from the descriptors.
+
+## Fortran's declarations
+
+Fortran repeated every C structure, constant and prototype by hand, in about 450 lines. No compiler compares the
+two, so a member added to `sbx_solver` on one side only would have shifted the rest without a word. CMake now writes
+them from the headers. A Python script would read better, but a build with Fortran needs no Python. C does not
+say whether a pointer is an array, so the prototypes write those as `name[]`. A wrong mark fails to compile.
+Our first version dropped `const`, and gfortran then copied a reversed section back into a constant, which crashed.
+
+## A solver that sees no step number
+
+`advance` and `sources` come last in C's structure and in Fortran's arguments, and are keywords in Python, so a call
+that was written for `step` keeps its meaning. C and Fortran state the number of amplitudes, since their callbacks
+cannot return a list.
+
+sbx-wave had two clocks. One chose the steps that report their energy, and now lives with the output. The other puts a
+periodic box's mean back every 128 steps ([trace-audit.md](trace-audit.md)):
+
+| Option | Verdict |
+| --- | --- |
+| Put it back in every step | Steady, but it costs six reductions and two passes over the state a step, and changes the bits of exact runs |
+| Do it between two steps | sbx refuses a state that changes there, and the traces would be read before it |
+| An amplitude that is 1 in the steps that do it | With the sources off it never happens, so sbx would see a drift that the real run does not have |
+| **An amplitude that is 1 in the steps that skip it** | Chosen. With the sources off it happens in every step, which is linear and steady |
+
+The true mean travels in the amplitudes too. So the real steps do differ, but only in a mode that has no energy.
+On 30 x 24 x 20 nodes and 700 steps, exact runs gave the bits of 0.2 in float32 and float64, by FFT and with a sponge,
+on another number of ranks and also when they resumed a store of 0.2.

@@ -73,7 +73,7 @@ sbx_status sbx_plan_reverse(sbx_run* run, sbx_plan* out, double sensitivity, sbx
   });
 }
 
-sbx_status sbx_pair(sbx_run* run, sbx_plan* out, sbx_plan* back, int axis, const double* taps,
+sbx_status sbx_pair(sbx_run* run, sbx_plan* out, sbx_plan* back, int axis, const double taps[],
                     int64_t n) {
   return guarded([&] {
     if (taps == nullptr || n < 1) throw sbx::Error(sbx::Exit::bad_input, "a pair needs its taps");

@@ -49,7 +49,7 @@ sbx_status sbx_series_erase(sbx_series* series, int64_t first, int64_t last) {
   return guarded([&] { series_of(series).erase(first, last); });
 }
 
-sbx_status sbx_series_steps(sbx_series* series, int64_t capacity, int64_t* steps, int64_t* count) {
+sbx_status sbx_series_steps(sbx_series* series, int64_t capacity, int64_t steps[], int64_t* count) {
   return guarded([&] {
     const auto all = series_of(series).steps();
     required(count, "the count") = std::ssize(all);

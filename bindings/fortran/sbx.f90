@@ -6,6 +6,9 @@
 ! ones, and those of `start` and `sbx_field`. A call that fails ends the job with its cause, unless
 ! it is given `status`.
 module sbx
+  use sbx_c, only: sbx_calibration => c_calibration, sbx_check => c_check, &
+    sbx_statistics => c_statistics
+  use sbx_constants
   use sbx_runs
   use sbx_spectral
   use sbx_stored

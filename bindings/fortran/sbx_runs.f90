@@ -5,19 +5,8 @@ module sbx_runs
   use sbx_values
   implicit none
   private
-  public :: sbx_run, sbx_plan, sbx_box, sbx_statistics, sbx_calibration, sbx_array, sbx_field
-  public :: sbx_version, sbx_error_message, sbx_check, callbacks_of
-
-  integer, parameter, public :: SBX_OK = 0, SBX_BAD_INPUT = 64, SBX_PROMISE_LOST = 65, &
-    SBX_FENCED = 66, SBX_HALTED = 70, SBX_RUN_AGAIN = 75
-  integer, parameter, public :: SBX_FLOAT32 = 0, SBX_FLOAT64 = 1, SBX_COMPLEX64 = 2, &
-    SBX_COMPLEX128 = 3
-  integer, parameter, public :: SBX_COMPRESS_AUTO = 0, SBX_COMPRESS_ALWAYS = 1, &
-    SBX_COMPRESS_LOSSLESS = 2, SBX_COMPRESS_OFF = 3
-  integer, parameter, public :: SBX_NORM_LOSSLESS = 0, SBX_NORM_ABSOLUTE = 1, &
-    SBX_NORM_RELATIVE = 2, SBX_NORM_L2 = 3, SBX_NORM_GRADIENT = 4, SBX_NORM_ENERGY = 5
-  integer, parameter, public :: SBX_TIER_PENDING = 0, SBX_TIER_EXACT = 1, SBX_TIER_TRUSTED = 2, &
-    SBX_TIER_FADED = 3, SBX_TIER_BALANCED = 4, SBX_TIER_CODA = 5, SBX_TIER_TWIN = 6
+  public :: sbx_run, sbx_plan, sbx_box, sbx_array, sbx_field
+  public :: sbx_version, sbx_error_message, callbacks_of
 
   ! Describes an array with the `target` attribute, for `apply_each`.
   interface sbx_field
@@ -92,7 +81,7 @@ contains
     folder = c_text(options%checkpoint_folder)
     fingerprint = c_text(options%checkpoint_fingerprint)
     archive = c_text(options%checkpoint_archive)
-    c = sbx_default_options()
+    c = c_default_options()
     c%steps = options%steps
     c%checkpoint_folder = c_loc(folder)
     c%checkpoint_fingerprint = c_loc(fingerprint)
@@ -115,7 +104,7 @@ contains
     if (.not. options%progress) c%progress = c_null_ptr
     if (options%validated) c%validated = 1
     allocate(run%kept)
-    call report(sbx_fortran_create(comm, c, run%handle), status)
+    call report(c_fortran_create(comm, c, run%handle), status)
   end subroutine
 
   subroutine create_f08(run, comm, options, status)
@@ -129,7 +118,7 @@ contains
   subroutine destroy(run)
     class(sbx_run), intent(inout) :: run
     type(callbacks), pointer :: first
-    call sbx_run_destroy(run%handle)
+    call c_run_destroy(run%handle)
     run%handle = c_null_ptr
     do while (associated(run%kept))
       first => run%kept
@@ -144,7 +133,7 @@ contains
     type(sbx_box), intent(in) :: from, to
     real(c_double), intent(in), optional :: sensitivity
     integer, intent(out), optional :: status
-    call report(sbx_plan_transpose(run%handle, type, to_c(from), to_c(to), or_0(sensitivity), &
+    call report(c_plan_transpose(run%handle, type, to_c(from), to_c(to), or_0(sensitivity), &
       plan%handle), status)
   end function
 
@@ -158,8 +147,8 @@ contains
     integer, intent(out), optional :: status
     integer :: sizes(4), code
     sizes = [size(send_counts), size(send_offsets), size(receive_counts), size(receive_offsets)]
-    code = sbx_fortran_check_lists(comm, minval(sizes), maxval(sizes))
-    if (code == SBX_OK) code = sbx_fortran_alltoallv(run%handle, type, comm, send_counts, &
+    code = c_fortran_check_lists(comm, minval(sizes), maxval(sizes))
+    if (code == SBX_OK) code = c_fortran_alltoallv(run%handle, type, comm, send_counts, &
       send_offsets, receive_counts, receive_offsets, or_0(sensitivity), plan%handle)
     call report(code, status)
   end function
@@ -184,8 +173,8 @@ contains
     real(c_double), intent(in), optional :: sensitivity
     integer, intent(out), optional :: status
     integer :: code
-    code = sbx_fortran_check_lists(comm, size(send), size(receive))
-    if (code == SBX_OK) code = sbx_fortran_subarrays(run%handle, type, comm, reversed(from_shape), &
+    code = c_fortran_check_lists(comm, size(send), size(receive))
+    if (code == SBX_OK) code = c_fortran_subarrays(run%handle, type, comm, reversed(from_shape), &
       to_c(send), reversed(to_shape), to_c(receive), or_0(sensitivity), plan%handle)
     call report(code, status)
   end function
@@ -207,7 +196,7 @@ contains
     type(sbx_plan), intent(in) :: out
     real(c_double), intent(in), optional :: sensitivity
     integer, intent(out), optional :: status
-    call report(sbx_plan_reverse(run%handle, out%handle, or_0(sensitivity), back%handle), status)
+    call report(c_plan_reverse(run%handle, out%handle, or_0(sensitivity), back%handle), status)
   end function
 
   subroutine pair(run, out, back, axis, taps, status)
@@ -216,7 +205,7 @@ contains
     integer, intent(in) :: axis
     real(c_double), intent(in) :: taps(:)
     integer, intent(out), optional :: status
-    call report(sbx_pair(run%handle, out%handle, back%handle, 3 - axis, taps, &
+    call report(c_pair(run%handle, out%handle, back%handle, 3 - axis, taps, &
       size(taps, kind=c_int64_t)), status)
   end subroutine
 
@@ -225,32 +214,32 @@ contains
     type(*), intent(in) :: from(..)
     type(*), intent(inout) :: to(..)
     integer, intent(out), optional :: status
-    call report(sbx_fortran_exchange(plan%handle, from, to), status)
+    call report(c_fortran_exchange(plan%handle, from, to), status)
   end subroutine
 
   subroutine finish_exchange(plan, status)
     class(sbx_plan), intent(in) :: plan
     integer, intent(out), optional :: status
-    call report(sbx_exchange_finish(plan%handle), status)
+    call report(c_exchange_finish(plan%handle), status)
   end subroutine
 
   subroutine progress(run, status)
     class(sbx_run), intent(in) :: run
     integer, intent(out), optional :: status
-    call report(sbx_progress(run%handle), status)
+    call report(c_progress(run%handle), status)
   end subroutine
 
   subroutine still_working(run, status)
     class(sbx_run), intent(in) :: run
     integer, intent(out), optional :: status
-    call report(sbx_still_working(run%handle), status)
+    call report(c_still_working(run%handle), status)
   end subroutine
 
   subroutine limit_error(run, error_energy, status)
     class(sbx_run), intent(in) :: run
     real(c_double), intent(in) :: error_energy
     integer, intent(out), optional :: status
-    call report(sbx_limit_error(run%handle, error_energy), status)
+    call report(c_limit_error(run%handle, error_energy), status)
   end subroutine
 
   subroutine audit(run, bearable, passed, status)
@@ -263,7 +252,7 @@ contains
     answer = 0
     most = huge(most)
     if (present(bearable)) most = bearable
-    call report(sbx_audit(run%handle, most, answer), status)
+    call report(c_audit(run%handle, most, answer), status)
     passed = answer /= 0
   end subroutine
 
@@ -289,7 +278,7 @@ contains
     type(c_ptr), intent(in) :: address
     integer(c_size_t), intent(in) :: bytes
     integer, intent(out), optional :: status
-    call report(sbx_protect_memory(run%handle, c_text(name), address, bytes), status)
+    call report(c_protect_memory(run%handle, c_text(name), address, bytes), status)
   end subroutine
 
   subroutine restore(run, steps_done, status)
@@ -298,7 +287,7 @@ contains
     integer, intent(out), optional :: status
     integer(c_int64_t) :: done
     done = 0
-    call report(sbx_restore(run%handle, done), status)
+    call report(c_restore(run%handle, done), status)
     steps_done = int(done)
   end subroutine
 
@@ -309,7 +298,7 @@ contains
     integer, intent(in) :: grid(3)
     type(sbx_box), intent(in) :: box
     integer, intent(out), optional :: status
-    call report(sbx_fortran_keep(run%handle, c_text(name), values, reversed(grid), to_c(box)), &
+    call report(c_fortran_keep(run%handle, c_text(name), values, reversed(grid), to_c(box)), &
       status)
   end subroutine
 
@@ -320,7 +309,7 @@ contains
     integer, intent(in) :: grid(3)
     type(sbx_box), intent(in) :: box
     integer, intent(out), optional :: status
-    call report(sbx_fortran_recall(run%handle, c_text(name), values, reversed(grid), to_c(box)), &
+    call report(c_fortran_recall(run%handle, c_text(name), values, reversed(grid), to_c(box)), &
       status)
   end subroutine
 
@@ -337,7 +326,7 @@ contains
     procedure(advance_callback), optional :: advance
     procedure(sources_callback), optional :: sources
     integer, intent(out), optional :: status
-    call report(sbx_solve(run%handle, solver_of(run, step, energy, receivers, sample, after_step, &
+    call report(c_solve(run%handle, solver_of(run, step, energy, receivers, sample, after_step, &
       before_steps, last_step, report_energy, advance, sources, source_count)), status)
   end subroutine
 
@@ -354,7 +343,7 @@ contains
     procedure(sources_callback), optional :: sources
     integer, intent(out), optional :: status
     integer(c_int64_t) :: done
-    call report(sbx_begin(run%handle, solver_of(run, step, energy, receivers, sample, after_step, &
+    call report(c_begin(run%handle, solver_of(run, step, energy, receivers, sample, after_step, &
       before_steps, last_step, report_energy, advance, sources, source_count), done), status)
   end subroutine
 
@@ -363,13 +352,13 @@ contains
     class(sbx_run), intent(in) :: run
     integer, intent(out), optional :: status
     integer(c_int) :: taken
-    call report(sbx_step(run%handle, taken), status)
+    call report(c_step(run%handle, taken), status)
     take_step = taken /= 0
   end function
 
   integer function steps_done(run)
     class(sbx_run), intent(in) :: run
-    steps_done = int(sbx_steps_done(run%handle))
+    steps_done = int(c_steps_done(run%handle))
   end function
 
   type(c_solver) function solver_of(run, step, energy, receivers, sample, after_step, &
@@ -423,7 +412,7 @@ contains
     integer, intent(out), optional :: status
     type(callbacks), pointer :: client
     client => new_callbacks(run%kept)
-    call report(sbx_record(run%handle, traces_of(client, receivers, sample), c_loc(client)), status)
+    call report(c_record(run%handle, traces_of(client, receivers, sample), c_loc(client)), status)
   end subroutine
 
   ! `samples(receiver, step)` on rank `to_rank`, 0 by default. On the others it has no steps.
@@ -443,7 +432,7 @@ contains
     if (present(first_receiver)) first = first_receiver
     if (present(last_receiver)) count = max(last_receiver - first + 1, 0_c_int64_t)
     if (present(to_rank)) rank = to_rank
-    call report(sbx_get_traces(run%handle, first - 1, count, rank, table), status)
+    call report(c_get_traces(run%handle, first - 1, count, rank, table), status)
     if (.not. c_associated(table%samples)) table%steps = 0
     allocate(samples(first:first + table%receivers - 1, table%steps))
     if (table%steps == 0) return
@@ -451,7 +440,7 @@ contains
     samples(:, :) = held
   end subroutine
 
-  type(sbx_calibration) function calibrate(run, step, energy, steps, status, last_step) &
+  type(c_calibration) function calibrate(run, step, energy, steps, status, last_step) &
       result(measured)
     class(sbx_run), intent(in) :: run
     procedure(step_callback) :: step
@@ -465,47 +454,47 @@ contains
     experiment = c_experiment(c_funloc(call_step), c_funloc(call_energy), c_loc(solver))
     if (present(last_step)) experiment%last_step = last_step
     if (present(steps)) experiment%steps = steps
-    call report(sbx_calibrate(run%handle, experiment, measured), status)
+    call report(c_calibrate(run%handle, experiment, measured), status)
   end function
 
   real(c_double) function sensitivity(plan)
     class(sbx_plan), intent(in) :: plan
-    sensitivity = sbx_sensitivity(plan%handle)
+    sensitivity = c_sensitivity(plan%handle)
   end function
 
   logical function wants_energy(run)
     class(sbx_run), intent(in) :: run
-    wants_energy = sbx_wants_energy(run%handle) /= 0
+    wants_energy = c_wants_energy(run%handle) /= 0
   end function
 
   subroutine end_step(run, energy, net_input, status)
     class(sbx_run), intent(in) :: run
     real(c_double), intent(in), optional :: energy, net_input
     integer, intent(out), optional :: status
-    call report(sbx_end_step(run%handle, energy, net_input), status)
+    call report(c_end_step(run%handle, energy, net_input), status)
   end subroutine
 
   subroutine finish(run, status)
     class(sbx_run), intent(in) :: run
     integer, intent(out), optional :: status
-    call report(sbx_finish(run%handle), status)
+    call report(c_finish(run%handle), status)
   end subroutine
 
-  type(sbx_statistics) function statistics(run)
+  type(c_statistics) function statistics(run)
     class(sbx_run), intent(in) :: run
-    statistics = sbx_get_statistics(run%handle)
+    statistics = c_get_statistics(run%handle)
   end function
 
   function why_exact(run)
     class(sbx_run), intent(in) :: run
     character(:), allocatable :: why_exact
-    why_exact = from_c_text(sbx_why_exact(run%handle))
+    why_exact = from_c_text(c_why_exact(run%handle))
   end function
 
   function verdict_advice(run)
     class(sbx_run), intent(in) :: run
     character(:), allocatable :: verdict_advice
-    verdict_advice = from_c_text(sbx_verdict_advice(run%handle))
+    verdict_advice = from_c_text(c_verdict_advice(run%handle))
   end function
 
   function sbx_version() result(version)

@@ -1,6 +1,6 @@
 ! A field at many steps, under a stated bound.
 module sbx_stored
-  use sbx_runs, only: sbx_run, SBX_NORM_L2
+  use sbx_runs, only: sbx_run
   use sbx_values
   implicit none
   private
@@ -12,54 +12,6 @@ module sbx_stored
     procedure :: create, append, erase, steps, destroy
     procedure :: read => read_frame
   end type
-
-  type, bind(C) :: c_series_options
-    type(c_ptr) :: name
-    integer(c_int) :: type
-    integer(c_int64_t) :: grid(3)
-    type(c_box) :: box
-    integer(c_int) :: norm
-    real(c_double) :: bound, floor
-    integer(c_int) :: copies = 0
-    integer(c_int64_t) :: memory_bytes = 0
-  end type
-
-  interface
-    integer(c_int) function sbx_series_create(run, options, series) bind(C)
-      import
-      type(c_ptr), value :: run
-      type(c_series_options), intent(in) :: options
-      type(c_ptr), intent(out) :: series
-    end function
-    subroutine sbx_series_destroy(series) bind(C)
-      import
-      type(c_ptr), value :: series
-    end subroutine
-    integer(c_int) function sbx_fortran_series_append(series, step, values) bind(C)
-      import
-      type(c_ptr), value :: series
-      integer(c_int64_t), value :: step
-      type(*), intent(in) :: values(..)
-    end function
-    integer(c_int) function sbx_fortran_series_read(series, step, box, values) bind(C)
-      import
-      type(c_ptr), value :: series
-      integer(c_int64_t), value :: step
-      type(c_box), intent(in) :: box
-      type(*), intent(inout) :: values(..)
-    end function
-    integer(c_int) function sbx_series_erase(series, first, last) bind(C)
-      import
-      type(c_ptr), value :: series
-      integer(c_int64_t), value :: first, last
-    end function
-    integer(c_int) function sbx_series_steps(series, capacity, list, count) bind(C)
-      import
-      type(c_ptr), value :: series
-      integer(c_int64_t), value :: capacity
-      integer(c_int64_t), intent(out) :: list(*), count
-    end function
-  end interface
 
 contains
 
@@ -85,7 +37,7 @@ contains
     if (present(copies)) options%copies = copies
     if (present(memory_bytes)) options%memory_bytes = memory_bytes
     series%box = box
-    call report(sbx_series_create(run%handle, options, series%handle), status)
+    call report(c_series_create(run%handle, options, series%handle), status)
   end subroutine
 
   subroutine append(series, step, values, status)
@@ -93,7 +45,7 @@ contains
     integer, intent(in) :: step
     type(*), intent(in) :: values(..)
     integer, intent(out), optional :: status
-    call report(sbx_fortran_series_append(series%handle, int(step, c_int64_t), values), status)
+    call report(c_fortran_series_append(series%handle, int(step, c_int64_t), values), status)
   end subroutine
 
   subroutine read_frame(series, step, values, box, status)
@@ -106,7 +58,7 @@ contains
 
     wanted = to_c(series%box)
     if (present(box)) wanted = to_c(box)
-    call report(sbx_fortran_series_read(series%handle, int(step, c_int64_t), wanted, values), status)
+    call report(c_fortran_series_read(series%handle, int(step, c_int64_t), wanted, values), status)
   end subroutine
 
   subroutine erase(series, first, last, status)
@@ -119,7 +71,7 @@ contains
     to = huge(to)
     if (present(first)) from = first
     if (present(last)) to = last
-    call report(sbx_series_erase(series%handle, from, to), status)
+    call report(c_series_erase(series%handle, from, to), status)
   end subroutine
 
   function steps(series)
@@ -128,15 +80,15 @@ contains
     integer(c_int64_t), allocatable :: list(:)
     integer(c_int64_t) :: none(0), count
 
-    call report(sbx_series_steps(series%handle, 0_c_int64_t, none, count))
+    call report(c_series_steps(series%handle, 0_c_int64_t, none, count))
     allocate (list(count))
-    call report(sbx_series_steps(series%handle, size(list, kind=c_int64_t), list, count))
+    call report(c_series_steps(series%handle, size(list, kind=c_int64_t), list, count))
     steps = int(list)
   end function
 
   subroutine destroy(series)
     class(sbx_series), intent(inout) :: series
-    call sbx_series_destroy(series%handle)
+    call c_series_destroy(series%handle)
     series%handle = c_null_ptr
   end subroutine
 end module

@@ -135,7 +135,7 @@ sbx_status sbx_plan_reverse(sbx_run* run, sbx_plan* out, double sensitivity, sbx
 
 /* Says that `back` returns the blocks of `out` in each step, after a periodic convolution along
  * `axis`: `y[i] = sum(taps[(i - j) mod n] * x[j])`. Most of `back` is then predicted. */
-sbx_status sbx_pair(sbx_run* run, sbx_plan* out, sbx_plan* back, int axis, const double* taps,
+sbx_status sbx_pair(sbx_run* run, sbx_plan* out, sbx_plan* back, int axis, const double taps[],
                     int64_t n);
 
 /* Returns once `to` is complete and `from` may be changed. The two must not overlap. */

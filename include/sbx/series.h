@@ -33,7 +33,7 @@ sbx_status sbx_series_read(sbx_series* series, int64_t step, const sbx_box* box,
 sbx_status sbx_series_erase(sbx_series* series, int64_t first, int64_t last);
 
 /* Gives the number of frames, and the first `capacity` of their steps, rising. Not collective. */
-sbx_status sbx_series_steps(sbx_series* series, int64_t capacity, int64_t* steps, int64_t* count);
+sbx_status sbx_series_steps(sbx_series* series, int64_t capacity, int64_t steps[], int64_t* count);
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

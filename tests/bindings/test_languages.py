@@ -6,7 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.mpirun import BUILD, PYTHON, ROOT, Command, mpirun, needs_open_mpi, run
+from tests.support.mpirun import (BUILD, CACHE, PYTHON, ROOT, Command, mpirun, needs_open_mpi,
+                                  run)
 
 TODAYS = [
     *(pytest.param([BUILD / f"examples/strings_{x}"], id=x) for x in ("cpp", "c", "fortran")),
@@ -79,6 +80,23 @@ def test_fortran_module(tmp_path: Path) -> None:
     program = BUILD / "test-bin/fortran_checks"
     assert "all passed" in mpirun([program, tmp_path]).stdout
     assert "sbx: the plan is null" in mpirun([program, "unchecked"], code=64).stderr
+
+
+@pytest.mark.parametrize("call", [
+    "run%protect_field('u', {}, [2, 1, 1], box)", "run%protect_memory('u', {})",
+    "run%protect_wave_pair('u', u, u, {}, [2, 1, 1], box, [1d0, 1d0, 1d0], 1d0)",
+    "plan%start({}, u)", "plan%start(u, {})", "op%apply_each([sbx_field(u)], [sbx_field({})])"])
+def test_fortran_keeps_the_address_of_no_temporary(call: str, tmp_path: Path) -> None:
+    source = tmp_path / "client.f90"
+    for argument, code in ("u", 0), ("2 * u", 1), ("u([2, 1])", 1), ("no_target", 1):
+        source.write_text(f"""
+            use sbx
+            type(sbx_run) :: run; type(sbx_plan) :: plan
+            type(sbx_operator) :: op; type(sbx_box) :: box
+            real, target :: u(2); real :: no_target(2)
+            call {call.format(argument)}
+            end""")
+        run([CACHE["CMAKE_Fortran_COMPILER"], "-fsyntax-only", f"-I{BUILD}/fortran", source], code)
 
 
 @needs_open_mpi

@@ -5,12 +5,13 @@ The series "kept" stays. With `erase`, the series "scratch" is erased after the 
 import sys
 
 import numpy as np
+from numpy.typing import NDArray
 
 GRID = (6, 4, 5)
 
 
-def frame(step: int) -> np.ndarray:
-    return np.cos(0.1 * step + np.arange(np.prod(GRID))).reshape(GRID)
+def frame(step: int) -> NDArray[np.float64]:
+    return np.asarray(np.cos(0.1 * step + np.arange(np.prod(GRID)))).reshape(GRID)
 
 
 def main(folder: str, steps: int, erase: bool) -> None:

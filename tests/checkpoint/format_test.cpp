@@ -66,6 +66,22 @@ TEST(Golden, AManifestOfFormat2ListsItsSeries) {
   EXPECT_EQ(index.frames().at(40).set, manifest.sets.at(1).id);
 }
 
+/// From `counting_series.py out 7 erase`, on two ranks.
+TEST(Golden, AManifestOfFormat3LeavesThePiecesToLists) {
+  const Buffer bytes = posix_file_system()->read(kGolden / "amended.manifest", 0, kMostRecordBytes);
+  const auto manifest = unseal<Manifest>(bytes);
+  EXPECT_EQ(seal(manifest), bytes);
+  EXPECT_EQ(manifest.sets.size(), 1);
+  EXPECT_GT(manifest.id(), manifest.state().id);
+  EXPECT_THAT(manifest.discarded, testing::Contains(manifest.series.at(1).parts.at(0).set));
+
+  const Buffer listed = posix_file_system()->read(kGolden / "part.list", 0, kMostRecordBytes);
+  const auto list = unseal<PartList>(listed);
+  EXPECT_EQ(seal(list), listed);
+  EXPECT_EQ(list.set.id, manifest.parts().at(0).set);
+  EXPECT_EQ(list.set.pieces.at(1).boxes.at(0), (Box{{3, 0, 0}, {3, 4, 5}}));
+}
+
 TEST(Records, EveryFlippedBitAndEveryCutIsDamage) {
   Buffer bytes = seal(golden_manifest());
   for (std::size_t at = 0; at < bytes.size(); ++at) {

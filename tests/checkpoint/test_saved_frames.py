@@ -1,6 +1,6 @@
 """Frames that were saved stay saved: across formats, and while their machines are away.
 
-released_series.tar.gz is what `counting_series.py out 20 erase` left under sbx 0.2, on three machines.
+released_series.tar.gz is what `counting_series.py out 20 erase` left under 0.2, on 3 machines.
 """
 import shutil
 import sys

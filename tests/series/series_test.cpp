@@ -183,6 +183,24 @@ TEST_F(SeriesTest, ComesBackFromTheArchive) {
   EXPECT_LE(Client(MPI_COMM_WORLD, options_, described_, 1).error_at(7), 1e-3);
 }
 
+TEST_F(SeriesTest, WhatIsKeptAfterTheEndReachesTheArchive) {
+  options_.checkpoint.archive = folder_ / "archive";
+  {
+    Client client(MPI_COMM_WORLD, options_, described_);
+    client.run_to(60);
+    client.run.finish();
+    auto image = wave_at(3, client.box);
+    client.run.keep(Field<float>{"image", image, kGrid, client.box});
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  fs::remove_all(folder_ / ("store-machine" + std::to_string(rank_)));
+  Client client(MPI_COMM_WORLD, options_, described_, 1);
+  std::vector<float> image(volume(client.box.extent));
+  client.run.recall(Field<float>{"image", image, kGrid, client.box});
+  EXPECT_EQ(image, wave_at(3, client.box));
+  EXPECT_LE(client.error_at(60), 1e-3);
+}
+
 TEST_F(SeriesTest, ErasingFreesTheSpace) {
   Client client(MPI_COMM_WORLD, options_, described_);
   client.run_to(100);

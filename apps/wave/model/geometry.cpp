@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <map>
 #include <regex>
 #include <string>
 
@@ -10,8 +11,10 @@ namespace wave {
 
 bool matches(std::string_view text, const std::string& pattern) {
   constexpr std::size_t kLongest = 256;  // std::regex recurses for each character.
-  return !text.empty() && text.size() <= kLongest &&
-         std::regex_match(text.begin(), text.end(), std::regex(pattern, std::regex::icase));
+  // A file may have thousands of variables to ask about.
+  thread_local std::map<std::string, std::regex> compiled;
+  const std::regex& regex = compiled.try_emplace(pattern, pattern, std::regex::icase).first->second;
+  return text.size() <= kLongest && std::regex_match(text.begin(), text.end(), regex);
 }
 
 std::optional<double> metres_in(std::string_view unit) {

@@ -154,12 +154,10 @@ std::vector<double> read_contents(const FileModel& model, const Problem& problem
   }
   const Orientation orientation = orient(model, problem, contents, speeds);
   const double unit = speed_unit(model, speeds);
-  auto values = read_oriented(orientation, problem.grid, box, [&](Box stored) {
-    if (speeds.shape.size() == 2) {
-      std::ranges::rotate(stored.origin, stored.origin.begin() + 1);
-      std::ranges::rotate(stored.extent, stored.extent.begin() + 1);
-    }
-    return read_unpacked(model, speeds, stored);
+  const auto of_section = [](const Index3& index) { return Index3{index[1], index[2], index[0]}; };
+  auto values = read_oriented(orientation, problem.grid, box, [&](const Box& stored) {
+    const Box flat{of_section(stored.origin), of_section(stored.extent)};
+    return read_unpacked(model, speeds, speeds.shape.size() == 2 ? flat : stored);
   });
   for (double& value : values) value *= unit;
   return values;

@@ -25,10 +25,10 @@ struct Sense {
 
 /// "zElev_m" and "z (elev., m)" both have the words z, elev and m.
 std::string words_of(const std::string& text) {
-  const std::regex hump("([a-z])([A-Z])");
-  const std::regex between("[^A-Za-z]+");
+  static const std::regex kHump("([a-z])([A-Z])");
+  static const std::regex kBetween("[^A-Za-z]+");
   constexpr std::size_t kLongest = 120;
-  return std::regex_replace(std::regex_replace(text.substr(0, kLongest), hump, "$1 $2"), between,
+  return std::regex_replace(std::regex_replace(text.substr(0, kLongest), kHump, "$1 $2"), kBetween,
                             " ");
 }
 
@@ -102,8 +102,8 @@ bool starts_at_bottom(const FileModel& model, const Variable& coordinate,
   if (values.empty()) {
     if (!sense.up) return false;
     throw bad_input(
-        R"({}: its axis {} points upward, but has no coordinates to say which end comes first; set model.z_starts_at = "top" or "bottom")",
-        model.path.string(), name);
+        R"({}: its vertical axis points upward, but has no coordinates to say which end comes first; set model.z_starts_at = "top" or "bottom")",
+        model.path.string());
   }
   const auto [least, most] = std::minmax(values.front(), values.back());
   const bool falls = values.back() < values.front();

@@ -20,17 +20,22 @@ class TestSteps {
   /// Null during real work.
   static TestSteps* under_way() { return current_; }
 
-  [[nodiscard]] bool tests(const Kept& kept) const { return &kept == own_; }
-  /// A series that gave a step zeros in place of a frame, if any did.
-  [[nodiscard]] const std::string& blank_series() const { return blank_series_; }
-  void note_blank_series(const std::string& name) { blank_series_ = name; }
+  /// Whether a read of the result `name` must give zeros. What a run has stored depends on how far
+  /// it has come, and a test must not. So a test reads only what is `settled`.
+  static bool blanks(const std::string& name, const Kept& kept, bool settled) {
+    if (current_ == nullptr || (settled && &kept != current_->own_)) return false;
+    current_->blanked_ = name;
+    return true;
+  }
+  /// The last result of which a step was given zeros, if any.
+  [[nodiscard]] const std::string& blanked() const { return blanked_; }
 
  private:
   static inline thread_local TestSteps* current_ = nullptr;
 
   const Kept* own_;
   TestSteps* outer_;
-  std::string blank_series_;
+  std::string blanked_;
 };
 
 }  // namespace sbx::checkpoint

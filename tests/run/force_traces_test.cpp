@@ -1,4 +1,4 @@
-// Traces that read what an exchange has just delivered.
+// A solver whose traces read what an exchange has just delivered, and whose verdict is long.
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -85,9 +85,6 @@ TEST(ForceTraces, KeepTheTolerance) {
     squares += right * right;
   }
   EXPECT_LE(std::sqrt(errors), 2e-3 * std::sqrt(squares));
-  if (world_rank() == 0)
-    printf("DBG %g ratio %g given up %ld\n", std::sqrt(errors / squares),
-           1.0 * statistics.bytes_raw / statistics.bytes_sent, statistics.steps_given_up);
 }
 
 TEST(Stop, IsHeardInTheVerdictAndLosesNoStep) {
@@ -98,6 +95,8 @@ TEST(Stop, IsHeardInTheVerdictAndLosesNoStep) {
     bool has_ended = false;
     pendulums.solver.advance = [&, advance = pendulums.solver.advance](auto amplitudes) {
       advance(amplitudes);
+      // A loss that nothing reports makes for a long verdict.
+      for (double& v : pendulums.v) v *= 0.9999;
       if (has_ended && is_stopped) std::raise(SIGUSR1);
     };
     EXPECT_EQ(pendulums.run.begin(pendulums.solver), is_stopped ? 0 : kSteps);

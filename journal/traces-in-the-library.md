@@ -45,6 +45,43 @@ True trace error over the estimate, in the 200 runs `tests.accuracy.search any 0
 The 0.95 was a fault of the exchange, not of the estimate. The audit takes it that exchanges keep the sum
 of a result, and the return leg by edge modes did not, so its noise set the mean drifting under a weak sponge.
 
+## The noise of the step just taken
+
+A solver recorded accelerations in a slow medium, and its traces ended 3.3e-3 off against a limit of 2e-3. The listener
+heard only errors that had been in the state for 16 steps or more. But a force holds its own step's exchange noise at full
+strength, and the slower the medium, the more of that noise the budget allows. Shaping makes it worse: it sends more noise
+than is charged, because the next step cancels it in the state. A trace of the force gets no such cancelling.
+
+So the listener also reads the traces right after a step with injected noise, as loud as shaping would make it. That term
+goes with the error energy, and not with the exposure. Four steps show whether it matters, and 16 more measure it if so.
+
+| On that solver, 64 x 32 x 32 and 1,500 steps | Second pass at | Bytes, against raw | Traces |
+| --- | --- | --- | --- |
+| Shaping kept, and its noise counted | 5.2e-6 | 1 / 22.4 | 1.7e-4 |
+| **Shaping turned off where its noise outweighs the gathered error** | 3.0e-5 | 1 / 35.7 | 2.0e-4 |
+
+We first took this term to be the whole fault there. With shaping off, the gathered error's term was 4.7 times as large, in
+amplitude. The term stands alone in `force_traces_test`, whose springs are very soft: without it the traces end 0.52 off, and with it 6.8e-4.
+
+The same solver showed that traces were sampled after the energy, which may use the force's array for its own work.
+They are now sampled first. And noise gathers at the faces of the blocks, so every start that prices its noise anew, as on
+other ranks, listens again and keeps the higher level.
+
+## The scatter of a measured level
+
+A separate study found that the listener reads under half of the true level in 10 to 13% of draws. It put the safe slack at 6 to 9, or at 3 to 4
+after 128 steps of listening. The slack was 2. In `tests.accuracy.search any 0 80`:
+
+| Slack | Second passes | Bytes, as a share of one raw pass | Worst trace error, over its limit |
+| --- | --- | --- | --- |
+| 2, and no term for the step's own noise | 31 | 0.40 | 0.25 |
+| **8, with that term** | 39 | 0.45 | 0.21 |
+
+Bytes here are the passes over the ratio. None of these runs needed the higher slack, which is for the unlucky draw. A run
+whose traces are loud pays nothing for it, while 96 more test steps would be paid by every run, so we did not try those.
+The traces together scatter less than one does, if the receivers are far apart. We did not use that, having no sound
+measure of how independent they are.
+
 ## The forecast against the second pass
 
 A forecast needs the model, so a library cannot have one. Two rules need none. Bytes are a share of one
@@ -64,7 +101,7 @@ So the forecast's 250 lines bought nothing in bytes. Later, with the new codec:
 | To 1,000 | 43 | 0.37, with 13 | 0.51 |
 | To 5,000 | 55 | 0.29, with 3 | 0.44 |
 
-`solve` takes the first. A client's own loop cannot be made to start over, so it takes the second, which needed
+`solve` takes the first. A client's own loop took the second for as long as it could be lossy. That needed
 no second pass in any of the 200. Switching `solve` to it under 100 steps would gain a few percent on runs that
 take a second, and was left out.
 

@@ -27,23 +27,15 @@ class Piece(NamedTuple):
         return (len(data), checksum) == (self.size, self.checksum)
 
 
-class Manifest:
+class _Record:
     """Raises ValueError if the bytes are damaged."""
 
-    def __init__(self, data: bytes) -> None:
+    def __init__(self, data: bytes, magic: bytes, latest: int) -> None:
         sealed = struct.pack("<Q", xxhash.xxh3_64_intdigest(data[:-8])) == data[-8:]
-        if not sealed or data[:12] not in (b"SBXMANIF\1\0\0\0", b"SBXMANIF\2\0\0\0"):
-            raise ValueError("not a whole manifest of format 1 or 2")
+        self._format = int.from_bytes(data[8:12], "little")
+        if not sealed or data[:8] != magic or not 1 <= self._format <= latest:
+            raise ValueError(f"not a whole {magic!r} of format 1 to {latest}")
         self._data, self._at = data, 12
-        self._string()  # the fingerprint
-        self.parent = self._set_id() if self._count() else None
-        self._string()  # the ledger
-        self._fixed()  # the energy
-        self._list(lambda: [self._fixed() for _ in range(3)])  # each item's measures
-        self.machines = len(self._list(self._string))
-        sets = self._list(self._set)
-        self.id = sets[0][0]
-        self.pieces = [piece for _, pieces in sets for piece in pieces]
 
     def _count(self) -> int:
         value = shift = 0
@@ -71,9 +63,12 @@ class Manifest:
     def _set_id(self) -> SetId:
         return SetId(self._count(), self._fixed(), self._count(), self._count())
 
+    def _item(self) -> tuple[bytes, list[int]]:
+        return self._string(), [self._count() for _ in range(5)]
+
     def _set(self) -> tuple[SetId, list[Piece]]:
         name = self._set_id()
-        self._list(lambda: (self._string(), [self._count() for _ in range(5)]))  # the items
+        self._list(self._item)
         return name, [self._piece(f"{name}-rank{rank}.piece") for rank in range(self._count())]
 
     def _piece(self, name: str) -> Piece:
@@ -81,6 +76,58 @@ class Manifest:
         piece = Piece(name, self._count(), self._fixed())
         self._list(self._count)  # the holders
         return piece
+
+
+class PartList(_Record):
+    def __init__(self, data: bytes) -> None:
+        super().__init__(data, b"SBXPARTS", 1)
+        self.id, self.pieces = self._set()
+
+
+class Manifest(_Record):
+    def __init__(self, data: bytes) -> None:
+        super().__init__(data, b"SBXMANIF", 3)
+        self._string()  # the fingerprint
+        self.parent = self._set_id() if self._count() else None
+        self._string()  # the ledger
+        self._fixed()  # the energy
+        self._list(lambda: [self._fixed() for _ in range(3)])  # each item's measures
+        self.machines = len(self._list(self._string))
+        sets = self._list(self._set)
+        self.id = sets[0][0]
+        self.pieces = [piece for _, pieces in sets for piece in pieces]
+        self.parts: list[SetId] = []  # those whose pieces are in lists
+        if self._format < 3:
+            return
+        series = self._list(self._series)
+        for _ in series:
+            self._take(17)  # the bound
+        if self._count():
+            self.id = self._set_id()
+        self._list(self._set_id)  # the missing parts, which are owed all the same
+        discarded = self._list(self._set_id)
+        self.parts = [part for parts in series for part in parts if part not in discarded]
+
+    def _series(self) -> list[SetId]:
+        self._item()
+        self._count()  # the copies
+        self._fixed()  # the peak
+        return self._list(self._part)
+
+    def _part(self) -> SetId:
+        name = self._set_id()
+        self._list(lambda: self._count() and self._count())  # the steps
+        return name
+
+
+def _whole_copies(paths: list[Path], read: Callable[[bytes], T], verdict: Verdict) -> list[T]:
+    records = []
+    for path in paths:
+        try:
+            records.append(read(path.read_bytes()))
+        except ValueError:
+            verdict.require(False, "promise 1", f"{path} is damaged")
+    return records
 
 
 def files_of(stores: Iterable[Path]) -> dict[str, list[Path]]:
@@ -100,12 +147,7 @@ def last_saved(events: list[Event]) -> SetId | None:
 def check_stores(stores: list[Path], saved: SetId, verdict: Verdict, copies: int = 2) -> None:
     """The checkpoint is whole in these stores, none of which has been harmed since its save."""
     files = files_of(stores)
-    manifests = []
-    for path in files[f"{saved}.manifest"]:
-        try:
-            manifests.append(Manifest(path.read_bytes()))
-        except ValueError:
-            verdict.require(False, "promise 1", f"{path} is damaged")
+    manifests = _whole_copies(files[f"{saved}.manifest"], Manifest, verdict)
     verdict.require(manifests, "promise 1", f"{saved} has no manifest")
     if not manifests:
         return
@@ -113,7 +155,13 @@ def check_stores(stores: list[Path], saved: SetId, verdict: Verdict, copies: int
     needed = max(copies, min(manifest.machines, len(stores)) // 2 + 1)
     verdict.require(manifest.id == saved and len(manifests) >= needed, "promise 1",
                     f"{saved} has {len(manifests)} manifests, which are those of {manifest.id}")
-    for piece in manifest.pieces:
+    pieces = list(manifest.pieces)
+    for part in manifest.parts:
+        lists = _whole_copies(files[f"{part}.list"], PartList, verdict)
+        verdict.require(len(lists) >= needed and all(each.id == part for each in lists),
+                        "promise 1", f"{part} has {len(lists)} lists")
+        pieces += lists[0].pieces if lists else []
+    for piece in pieces:
         good = sum(piece.matches(path.read_bytes()) for path in files[piece.name])
         verdict.require(good >= copies, "promise 1", f"{piece.name} has {good} good copies")
         verdict.counts["copies read"] += good

@@ -79,6 +79,11 @@ no step is added. That is so in `sbx-wave`. A VTI solver with lossless fields an
 The rise is carried over the run as a power of the time, and not exponentially as for noise. An exponential would make double exact too, where
 the elliptic medium really ends at 0.64 of the tolerance.
 
+We first thought that this test was enough. But a sponge's losses hide a small elliptic body from it. With 27 such cells by a repeating source, in
+48^3 for 30,000 steps, the coda failed, the twin passed, and the run ended at 1.53 times the tolerance. The twin followed only errors that had a price.
+It now starts with a round-off kick too, whose share of the twin is that of all the run's round-off in the limit. In double that share is
+too small to matter, so a growth that double can bear does not fail it.
+
 ## A shorter test of growth
 
 The followed error used to travel with noise fine enough to show any growth that mattered over the whole run. The verdict now judges slow growth, so

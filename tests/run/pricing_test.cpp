@@ -19,6 +19,7 @@ constexpr double kTolerance = 1e-3;
 struct Medium {
   Index3 grid{24, 24, 12};
   std::int64_t steps = 300;
+  double tolerance = kTolerance;
   std::vector<std::vector<FftTerm>> symbols{
       sbx::symbols::laplacian()};                     ///< A, and B if that differs.
   std::array<double, 3> stiffness{0.05, 0.02, 0.04};  ///< C00, C01 and C11.
@@ -28,7 +29,9 @@ struct Medium {
       1;  ///< Of the first field on its way through the FFT. A power of two changes no bit.
   /// Such a step first takes one more FFT, which changes no state.
   std::int64_t snapshot_every = 0;
-  bool derivatives = false;  ///< Both symbols are Laplacians, by edge modes.
+  double damping = 0;
+  bool elliptic_node = false;  ///< One node has a singular C, and no damping.
+  bool derivatives = false;    ///< Both symbols are Laplacians, by edge modes.
 };
 
 template <class T>
@@ -87,6 +90,15 @@ class Waves {
   Run run;
 
  private:
+  [[nodiscard]] bool is_elliptic(std::size_t node) const {
+    return medium_.elliptic_node && node == 100 && world_rank() == 0;
+  }
+
+  [[nodiscard]] std::array<double, 3> stiffness(std::size_t node) const {
+    const auto [a, b, c] = medium_.stiffness;
+    return {a, is_elliptic(node) ? std::sqrt(a * c) : b, c};
+  }
+
   /// The first field goes through the operator in `unit`, and then the second in units of 1.
   void find_forces(double unit) {
     auto scaled = state_[0];
@@ -105,9 +117,12 @@ class Waves {
   void step(std::int64_t n) {
     if (medium_.snapshot_every > 0 && n % medium_.snapshot_every == 0) apply(0, state_[0]);
     find_forces(medium_.unit);
-    const auto [a, b, c] = medium_.stiffness;
     auto& [p, q, dp, dq] = state_;
     for (std::size_t i = 0; i < p.size(); ++i) {
+      const auto [a, b, c] = stiffness(i);
+      const auto kept = static_cast<T>(is_elliptic(i) ? 1 : 1 - medium_.damping);
+      dp[i] *= kept;
+      dq[i] *= kept;
       dp[i] += static_cast<T>(a * force_[0][i] + b * force_[1][i]);
       dq[i] += static_cast<T>(b * force_[0][i] + c * force_[1][i]);
       p[i] += dp[i];
@@ -118,11 +133,11 @@ class Waves {
   /// The kinetic part has the inverse of C, or its pseudo-inverse.
   double energy() {
     find_forces(1);
-    const auto [a, b, c] = medium_.stiffness;
-    const double determinant = a * c - b * b;
     const auto& [p, q, dp, dq] = state_;
     double sum = 0;
     for (std::size_t i = 0; i < p.size(); ++i) {
+      const auto [a, b, c] = stiffness(i);
+      const double determinant = a * c - b * b;
       const double x = dp[i];
       const double y = dq[i];
       sum += determinant > 1e-9 ? (c * x * x - 2 * b * x * y + a * y * y) / determinant
@@ -149,7 +164,10 @@ struct Outcome {
 template <class T = double>
 Outcome outcome_of(const Medium& medium, const std::optional<Medium>& earlier = {}) {
   const Folder folder;
-  Options options{.steps = medium.steps, .compress = Compress::always, .progress = nullptr};
+  Options options{.tolerance = medium.tolerance,
+                  .steps = medium.steps,
+                  .compress = Compress::always,
+                  .progress = nullptr};
   if (earlier) {
     options.checkpoint.folder = folder.path;
     Waves<T>(options, *earlier).run_to(100);
@@ -241,6 +259,17 @@ TEST(Pricing, FollowsRoundOffIntoAModeWithNoEnergy) {
   EXPECT_THAT(in_float.statistics.why_exact, HasSubstr("round-off"));
   EXPECT_EQ(in_float.statistics.steps_given_up, 0);
   expect_lossy_and_right(outcome_of(elliptic));
+}
+
+// The losses hide that growth from the test at the start. A spring at each node keeps the whole
+// field from giving way.
+TEST(Pricing, FindsRoundOffThatGrowsAtOneNode) {
+  auto pinned = symbols::laplacian();
+  pinned.push_back({.symbol = {.scale = -1}});
+  Medium medium{.steps = 3000, .tolerance = 1e-4, .symbols = {pinned}, .damping = 1e-3};
+  EXPECT_EQ(outcome_of<float>(medium).statistics.why_exact, "");
+  medium.elliptic_node = true;
+  EXPECT_EQ(outcome_of<float>(medium).error, 0);
 }
 
 // Both fields get the same bits, so none of their round-off is in the mode with no energy.

@@ -21,6 +21,7 @@ struct LossyRun {
   std::int64_t steps = 0;
   double limit = 0;       ///< The most energy that its error may have.
   double energy = 0;      ///< Some steps old.
+  double round_off = 0;   ///< The error energy that all steps' rounding adds, if it does not grow.
   double step_noise = 0;  ///< The error energy that a step's exchanges may add.
   bool restored_lossily = false;
 };

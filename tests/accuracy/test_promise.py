@@ -75,7 +75,7 @@ def test_a_receiver_in_a_shadow_makes_the_run_start_over_once(tmp_path: Path) ->
 
 def test_a_start_that_does_not_compress_audits_the_steps_before_it(tmp_path: Path) -> None:
     run_file, out = SHADOW.write(tmp_path), tmp_path / "lossy"
-    in_the_way = out / "state_150.npy"  # It ends the first start just before its audit.
+    in_the_way = out / "state_135.npy"  # It ends the first start shortly before its audit.
     in_the_way.mkdir(parents=True)
     wait(start(run_file, out, [1, 1], checkpoint_every_steps=15), HALTED)
     in_the_way.rmdir()

@@ -1,4 +1,4 @@
-"""The promise on traces, for a client of the library, in `solve` and in a loop of its own."""
+"""The promise on traces, for a client of the library, in each kind of loop."""
 import json
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -13,7 +13,7 @@ pytestmark = needs_open_mpi
 BAD_INPUT = 64
 NEAR = [[4, 3, 2], [9, 5, 5], [20, 2, 4], [13, 14, 12]]
 FAR = [[13, 13, z] for z in range(10, 16)]
-LOOPS = pytest.mark.parametrize("own_loop", [False, True], ids=["solve", "own_loop"])
+LOOPS = pytest.mark.parametrize("loop", ["solve", "held", "own"])
 
 
 class Outcome(NamedTuple):
@@ -44,23 +44,23 @@ def expect_the_promise(folder: Path, outcome: Outcome, **scenario: Any) -> None:
 
 
 @LOOPS
-def test_traces_that_the_waves_have_hardly_reached(tmp_path: Path, own_loop: bool) -> None:
+def test_traces_that_the_waves_have_hardly_reached(tmp_path: Path, loop: str) -> None:
     scenario: dict[str, Any] = {"receivers": FAR, "steps": 50}
-    outcome = solve(tmp_path / "out", own_loop=own_loop, **scenario)
+    outcome = solve(tmp_path / "out", loop=loop, **scenario)
     expect_the_promise(tmp_path, outcome, **scenario)
-    assert outcome.steps_given_up == (0 if own_loop else 50)
+    assert outcome.steps_given_up == (0 if loop == "own" else 50)
 
 
 @LOOPS
-def test_loud_traces_survive_restarts_on_other_ranks(tmp_path: Path, own_loop: bool) -> None:
+def test_loud_traces_survive_restarts_on_other_ranks(tmp_path: Path, loop: str) -> None:
     earlier = np.zeros((0, len(NEAR)))
     for steps, ranks in [(130, (2, 1)), (300, (1, 1)), (400, (2, 3))]:
-        outcome = solve(tmp_path / "out", ranks, receivers=NEAR, steps=steps, own_loop=own_loop,
+        outcome = solve(tmp_path / "out", ranks, receivers=NEAR, steps=steps, loop=loop,
                         options={"steps": 400, "checkpoint_every_steps": 40})
         assert np.array_equal(outcome.traces[:len(earlier)], earlier)
         earlier = outcome.traces
     expect_the_promise(tmp_path, outcome, receivers=NEAR, steps=400)
-    assert outcome.ratio > 2 and outcome.steps_given_up == 0
+    assert (outcome.ratio > 2) == (loop != "own") and outcome.steps_given_up == 0
     assert "step 400/400" in outcome.said
 
 

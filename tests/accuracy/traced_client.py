@@ -25,7 +25,7 @@ class Scenario:
     steps: int
     grid: list[int] = field(default_factory=lambda: [24, 24, 24])
     dtype: str = "float64"
-    own_loop: bool = False
+    loop: str = "solve"
     reading: str = "plain"
     options: dict[str, Any] = field(default_factory=dict)
 
@@ -83,7 +83,13 @@ def main(scenario: Scenario) -> None:
     options: dict[str, Any] = {"steps": scenario.steps, "memory_bytes": 1 << 26, **scenario.options}
     with sbx.exit_on_error(), sbx.Run(comm, checkpoint_folder=scenario.folder, **options) as run:
         wave = Wave(run, scenario)
-        if scenario.own_loop:
+        if scenario.loop == "held":
+            run.begin(wave.step, wave.energy, wave.traces(scenario), last_step=scenario.steps)
+            while run.step() or not run.audit():
+                if run.steps_done() % 20 == 0:
+                    wave.energy()
+            run.finish()
+        elif scenario.loop == "own":
             run.record(wave.traces(scenario))
             restored = run.restore()
             run.calibrate(wave.step, wave.energy)

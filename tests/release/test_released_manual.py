@@ -1,14 +1,17 @@
-"""The loops that the manual of 0.1 shows are still compressed, and still right.
+"""The programs of 0.1 and 0.2 are still right, and compressed once they have had their upgrade.
 
-Each takes the place of the loop in that release's Python example.
+Each loop takes the place of the one in the Python example of 0.1.
 """
 import re
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from tests.bindings.test_languages import expect_the_analytic_answer
-from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
+from tests.support.mpirun import BUILD, PYTHON, Command, mpirun, needs_open_mpi, run
+
+HERE = Path(__file__).parent
 
 LOOPS = {
     "library": """
@@ -22,25 +25,86 @@ LOOPS = {
         run.end_step(energy())
 """,
     "audit": """
-    start = u.copy()
+    run.limit_error(1e-3)
+    for done in range(STEPS):
+        step(done)
+        run.end_step(energy(), 0.0)
+    assert run.audit(0)
+"""}
+SET_UP = """
+    restored = run.restore()
+    if restored > STEPS:
+        raise sbx.Error("the store is past the last step", sbx.Exit.BAD_INPUT)
+    run.calibrate(step, energy)"""
+# These replace the set-up too.
+UPGRADES = {
+    "solve": """
+    run.solve(step, energy)
+""",
+    "held": """
+    run.begin(step, energy)
+    while run.step():
+        pass
+""",
+    "audit": """
+    run.begin(step, energy)
     run.limit_error(1e-3)
     for bearable in (1e-4, 1.0):
-        u[...], v[...] = start, 0
-        for done in range(STEPS):
-            step(done)
-            run.end_step(energy(), 0.0)
+        while run.step():
+            pass
         assert run.audit(bearable) == (bearable == 1)
 """}
+PROGRAMS_OF_02 = [
+    *(pytest.param([BUILD / f"tests/release/v02/v02_strings_{x}"], id=x)
+      for x in ("cpp", "c", "fortran")),
+    pytest.param([PYTHON, HERE / "v02/strings.py"], id="python"),
+]
+pytestmark = needs_open_mpi
 
 
-@needs_open_mpi
-@pytest.mark.parametrize("loop", LOOPS)
-def test_a_loop_of_the_manual(tmp_path: Path, loop: str) -> None:
-    example = Path(__file__).with_name("strings.py").read_text()
-    assert LOOPS["library"] in example
-    program = tmp_path / "program.py"
-    program.write_text(example.replace(LOOPS["library"], LOOPS[loop])
+def run_edited(folder: Path, example: str, old: str = "", new: str = "") -> tuple[float, str]:
+    """Checks the answer, and returns the ratio of the exchanges and all that sbx said."""
+    text = (HERE / example).read_text()
+    assert old in text
+    program = folder / "program.py"
+    program.write_text(text.replace(old, new)
                        .replace("tolerance=1e-3", "tolerance=1e-3, compress='always'"))
     result = mpirun([PYTHON, program])
     expect_the_analytic_answer(result.stdout)
-    assert float(re.findall(r"ratio (\S+)", result.stderr)[-1]) > 2
+    return float(re.findall(r"ratio (\S+)", result.stderr)[-1]), result.stderr
+
+
+@pytest.mark.parametrize("loop", LOOPS)
+def test_a_loop_of_01_is_exact_and_says_once_how_to_upgrade(tmp_path: Path, loop: str) -> None:
+    _, said = run_edited(tmp_path, "strings.py", LOOPS["library"], LOOPS[loop])
+    assert said.count("give your step to Run::solve") == 1
+
+
+@pytest.mark.parametrize("upgrade", UPGRADES)
+def test_its_upgrade_is_compressed(tmp_path: Path, upgrade: str) -> None:
+    ratio, _ = run_edited(tmp_path, "strings.py", SET_UP + LOOPS["library"], UPGRADES[upgrade])
+    assert ratio > 2
+
+
+def test_the_example_of_02_is_compressed_as_it_is(tmp_path: Path) -> None:
+    ratio, _ = run_edited(tmp_path, "v02/strings.py")
+    assert ratio > 2
+
+
+@pytest.mark.parametrize("program", PROGRAMS_OF_02)
+def test_an_example_of_02_runs_and_resumes(program: Command, tmp_path: Path) -> None:
+    for _ in range(2):
+        expect_the_analytic_answer(run([BUILD / "bin/sbx", "run", "--machines", "2", "--ranks", "2",
+                                        "--store", tmp_path, "--", *program]).stdout)
+    assert any('"restored"' in log.read_text() for log in tmp_path.rglob("events.jsonl"))
+
+
+def test_the_migration_of_02_has_the_uncompressed_image(tmp_path: Path) -> None:
+    example = tmp_path / "migration.py"
+    text = (HERE / "v02/migration.py").read_text()
+    example.write_text(text.replace("1800, 4,", "700, 4,").replace("(70, 135, 200, 265, 330)",
+                                                                   "(135,)"))
+    mpirun([PYTHON, example, tmp_path / "exact", "0"], [2])
+    mpirun([PYTHON, example, tmp_path / "lossy"], [1, 1])
+    exact, lossy = (np.load(tmp_path / name / "image.npy") for name in ("exact", "lossy"))
+    assert 0 < np.linalg.norm(lossy - exact) < 1e-3 * np.linalg.norm(exact)

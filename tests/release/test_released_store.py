@@ -1,7 +1,8 @@
-"""A store that sbx-wave 0.1 wrote resumes, with its traces, energies and snapshot.
+"""A store that sbx-wave 0.1 or 0.2 wrote resumes, with its traces, energies and snapshot.
 
-It was made from run.toml on two machines: 40 steps on 2 and 1 ranks, and then up to step 90 on one
-rank each, so the traces lie in several segments. traces.npy is what that start wrote.
+Each was made from run.toml on two machines: 40 steps on 2 and 1 ranks, and then up to step 90 on
+one rank each, so the traces lie in several segments. traces.npy is what that start wrote.
+0.2 took its first 40 steps twice, since their traces were faint.
 """
 import shutil
 from pathlib import Path
@@ -16,21 +17,28 @@ HERE = Path(__file__).parent
 RUN = HERE / "run.toml"
 
 
+@pytest.fixture(params=[HERE, HERE / "v02"], ids=["0.1", "0.2"])
+def release(request: pytest.FixtureRequest) -> Path:
+    return Path(request.param)
+
+
 @pytest.fixture
-def out(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
+def out(release: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
     monkeypatch.setenv("SBX_HOLDER_WAIT_S", "0.1")
-    shutil.unpack_archive(HERE / "stores.tar.gz", tmp_path / "out")
+    shutil.unpack_archive(release / "stores.tar.gz", tmp_path / "out")
     return tmp_path / "out"
 
 
 @pytest.mark.parametrize("compress", ["always", "off"])
-def test_it_resumes_on_other_ranks_and_again_after_that(out: Path, compress: str) -> None:
+def test_it_resumes_on_other_ranks_and_again_after_that(release: Path, out: Path,
+                                                        compress: str) -> None:
+    given_up = 0 if release == HERE else 40
     solve(RUN, out, [2, 3], steps=120, compress=compress)
-    assert (summary(out)["first_step"], summary(out)["steps_given_up"]) == (90, 0)
+    assert (summary(out)["first_step"], summary(out)["steps_given_up"]) == (90, given_up)
     solve(RUN, out, [1, 2], compress=compress)
-    assert (summary(out)["first_step"], summary(out)["steps_given_up"]) == (120, 0)
+    assert (summary(out)["first_step"], summary(out)["steps_given_up"]) == (120, given_up)
 
-    assert np.array_equal(np.load(out / "traces.npy")[:90], np.load(HERE / "traces.npy"))
+    assert np.array_equal(np.load(out / "traces.npy")[:90], np.load(release / "traces.npy"))
     assert summary(out)["snapshot_steps"] == [40, 90, 120, 160]
     assert len(summary(out)["step_s"]) == 160
     raw = solve(RUN, out.parent / "raw", [1, 1], compress="off", snapshot_every_steps=10)

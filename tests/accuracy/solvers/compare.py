@@ -29,22 +29,13 @@ def own_loop(solver: Solver, steps: int, after_step: Callable[[int], None]) -> N
     run = solver.run
     if traces := solver.traces():
         run.record(traces)
-    initial = {name: values.copy() for name, values in solver.f.items()}
-    if "set_late" in solver.twists:
-        for values in solver.f.values():
-            values.fill(0)
     done = run.restore()
-    if "set_late" in solver.twists and done == 0:
-        for name, values in initial.items():
-            solver.f[name][...] = values
-    run.calibrate(solver.step, solver.energy,
-                  last_step=None if "no_last_step" in solver.twists else steps)
+    run.calibrate(solver.step, solver.energy, last_step=steps)
     for n in range(done, steps):
         for _ in range(int(solver.twists.get("substeps", 1))):
             solver.step(n)
         after_step(n + 1)
-        units = solver.twists.get("report_units", 1)
-        run.end_step(units * solver.energy() if run.wants_energy() else None)
+        run.end_step(solver.energy() if run.wants_energy() else None)
     run.finish()
 
 
@@ -64,6 +55,11 @@ def start(kind: type[Solver], twists: dict[str, float], states: dict[int, State]
 
         if "own_loop" in twists:
             own_loop(solver, steps, after_step)
+        elif "held" in twists:
+            run.begin(solver.step, solver.energy, solver.traces())
+            while run.step() or not run.audit():
+                after_step(run.steps_done())
+            run.finish()
         else:
             run.solve(solver.step, solver.energy, solver.traces(), after_step=after_step)
         return solver, run.traces() if "traces" in twists else None, run.statistics()

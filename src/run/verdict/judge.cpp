@@ -53,16 +53,30 @@ bool Judge::after_restore() {
   return comm_->all_reduce(restored_ ? 1 : 0, MPI_MAX) > 0;
 }
 
+void Judge::note_peak(std::int64_t steps_done, double peak_energy) {
+  auto& surges = stored_.surges;
+  std::erase_if(surges, [=](const Surge& surge) {
+    return surge.step > steps_done || surge.peak > peak_energy;
+  });
+  const double at_last_surge = surges.empty() ? 0 : surges.back().peak;
+  const double before = surges.empty() ? 0 : std::max(last_peak_, at_last_surge);
+  last_peak_ = peak_energy;
+  if (peak_energy > 4 * at_last_surge) surges.push_back({steps_done, before, peak_energy});
+}
+
 Verdict Judge::verdict(std::int64_t step) const {
   if (stored_.step != step) return {};
   return {stored_.tier, stored_.extra_steps, stored_.seconds, advice_for(stored_.tier)};
 }
 
-void Judge::settle(std::int64_t step, Tier tier) { stored_ = {.step = step, .tier = tier}; }
+void Judge::settle(std::int64_t step, Tier tier) {
+  stored_ = {.step = step, .tier = tier, .surges = std::move(stored_.surges)};
+}
 
-bool Judge::judge(std::int64_t step, Checks& checks, const LossyRun& run,
+bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
                   const std::function<void()>& save) {
-  if (stored_.step != step || stored_.tier != Tier::pending) stored_ = {.step = step};
+  if (stored_.step != step || stored_.tier != Tier::pending) settle(step, Tier::pending);
+  run.surges = stored_.surges;
   const CheckpointOptions& checkpoint = options_->checkpoint;
   double every_s = checkpoint.every_s > 0 ? checkpoint.every_s : HUGE_VAL;
   if (checkpoint.wall_time_limit_s > 0)

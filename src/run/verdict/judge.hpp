@@ -25,13 +25,15 @@ class Judge {
   /// Returns whether the store was written by a run that owes its lossy steps a verdict.
   bool after_restore();
 
+  /// Call it after each step. Not collective.
+  void note_peak(std::int64_t steps_done, double peak_energy);
+
   /// On the run at `step`, which counts the steps of all passes.
   [[nodiscard]] Verdict verdict(std::int64_t step) const;
   /// For a run that needs no test.
   void settle(std::int64_t step, Verdict::Tier tier);
   /// Returns whether the run counts. `save` must checkpoint the real state.
-  bool judge(std::int64_t step, Checks& checks, const LossyRun& run,
-             const std::function<void()>& save);
+  bool judge(std::int64_t step, Checks& checks, LossyRun run, const std::function<void()>& save);
 
  private:
   /// Of the boxes that this rank's test state covers.
@@ -43,6 +45,7 @@ class Judge {
   State* state_;
   const Options* options_;
   StoredVerdict stored_;
+  double last_peak_ = 0;
   bool restored_ = false;
 };
 

@@ -17,15 +17,25 @@ struct TierProgress {
   std::int64_t age = 0;  ///< Steps into that tier.
   double scale = 1;      ///< Of the real state, so that it drowns the sources.
   double reference = 0;  ///< The energy at the start of the coda's stretch, or of the twin.
-  /// The twin's energies over `reference`: summed over the run's steps, and over the two halves of
-  /// those that follow.
+  /// The twin's energies over `reference`: summed over the run's steps, over the last eighth of
+  /// them, and over each of the two eighths that follow.
   double during = 0;
+  double last_during = 0;
   double first_after = 0;
   double second_after = 0;
 
   static auto fields(auto& s) {
-    return std::tie(s.trying, s.age, s.scale, s.reference, s.during, s.first_after, s.second_after);
+    return std::tie(s.trying, s.age, s.scale, s.reference, s.during, s.last_during, s.first_after,
+                    s.second_after);
   }
+};
+
+/// A step in which the highest energy so far reached four times that of the last such step.
+struct Surge {
+  std::int64_t step = 0;
+  double peak_before = 0;
+  double peak = 0;
+  static auto fields(auto& s) { return std::tie(s.step, s.peak_before, s.peak); }
 };
 
 struct StoredVerdict {
@@ -37,13 +47,15 @@ struct StoredVerdict {
   /// This rank's arrays, one after another, while a coda or a twin is under way.
   std::uint64_t layout = 0;
   std::vector<std::byte> test_state{};
+  std::vector<Surge> surges{};  ///< Of this pass.
 
   [[nodiscard]] std::vector<std::byte> write() const;
   /// Throws `Exit::halted` if the bytes are malformed.
   static StoredVerdict read(std::span<const std::byte> bytes);
 
   static auto fields(auto& s) {
-    return std::tie(s.step, s.tier, s.extra_steps, s.seconds, s.progress, s.layout, s.test_state);
+    return std::tie(s.step, s.tier, s.extra_steps, s.seconds, s.progress, s.layout, s.test_state,
+                    s.surges);
   }
 };
 

@@ -19,7 +19,10 @@ struct LossyRun {
   const Findings* findings = nullptr;
   std::span<const UseCost> costs{};  ///< Empty if this start's exchanges are exact.
   std::int64_t steps = 0;
+  std::span<const Surge> surges{};
+  double peak = 0;        ///< In the units of the surges.
   double limit = 0;       ///< The most energy that its error may have.
+  double room = 0;        ///< The share of that which the booked error leaves.
   double energy = 0;      ///< Some steps old.
   double round_off = 0;   ///< The error energy that all steps' rounding adds, if it does not grow.
   double step_noise = 0;  ///< The error energy that a step's exchanges may add.

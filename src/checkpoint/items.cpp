@@ -136,9 +136,9 @@ std::int64_t Items::raw_bytes() const {
 std::optional<std::string> Items::name_at(const void* address) const {
   const auto holds = [&](const auto& any) {
     if constexpr (requires { any.values; }) {
-      const auto* first = any.values.data();
-      return !std::less<const void*>()(address, first) &&
-             std::less<const void*>()(address, first + any.values.size());
+      const void* first = any.values.data();
+      const void* end = any.values.data() + any.values.size();
+      return !std::less()(address, first) && std::less()(address, end);
     }
     return false;
   };

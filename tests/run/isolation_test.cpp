@@ -23,7 +23,7 @@ constexpr std::int64_t kSteps = 40;
 /// Each node turns in the plane of two arrays.
 struct Rotor {
   explicit Rotor(const Folder& folder, std::int64_t side = 8, bool b_first = false,
-                 const Field<double>& pattern = {})
+                 Norm norm = Norm::lossless, std::span<const double> weights = {})
       : grid{3, side, side},
         box{{world_rank(), 0, 0}, {1, side, side}},
         a(side * side, 1),
@@ -32,12 +32,13 @@ struct Rotor {
                              .checkpoint = {.folder = folder.path, .every_steps = 10},
                              .progress = nullptr}) {
     for (const bool is_b : {b_first, !b_first}) {
-      Field<double> field = pattern;
-      field.name = is_b ? "b" : "a";
-      field.values = is_b ? b : a;
-      field.grid = grid;
-      field.box = box;
-      run.protect(field);
+      run.protect(Field<double>{.name = is_b ? "b" : "a",
+                                .values = is_b ? b : a,
+                                .grid = grid,
+                                .box = box,
+                                .norm = norm,
+                                .bound = 1e-3,
+                                .weights = weights});
     }
     solver.step = [this](std::int64_t) { turn(); };
     solver.energy = [this] {
@@ -227,10 +228,8 @@ TEST(Memory, TheInitialStateWaitsInTheStore) {
 
 TEST(Checkpoints, ThatAreLosslessAgainstTheWishSayWhy) {
   const auto said_with = [](Norm norm, std::span<const double> weights) {
-    Field<double> pattern;
-    std::tie(pattern.norm, pattern.bound, pattern.weights) = std::tuple(norm, 1e-3, weights);
     const Folder folder;
-    Rotor rotor(folder, 8, false, pattern);
+    Rotor rotor(folder, 8, false, norm, weights);
     testing::internal::CaptureStderr();
     rotor.run.solve(rotor.solver);
     return testing::internal::GetCapturedStderr();

@@ -89,11 +89,22 @@ TEST(TraceNoise, AStepsOwnNoiseCountsOnceAndNotAtEveryLaterStep) {
   EXPECT_NEAR(bearable_error(1e7), 4, 0.1);
 }
 
+TEST(TraceNoise, OnlyTheSumOfTracesGainsFromIndependentReceivers) {
+  auto apart = steady_noise();
+  apart.independent_receivers = 3;
+  const auto gain = [&](const std::vector<double>& squares) {
+    return bearable_exposure(apart, squares, {.steps = 100}, 1e-3) /
+           bearable_exposure(steady_noise(), squares, {.steps = 100}, 1e-3);
+  };
+  EXPECT_DOUBLE_EQ(gain({1e6, 1e6, 1e6}), 2);
+  EXPECT_DOUBLE_EQ(gain({1e6, 1e6, 100}), 1);
+}
+
 TEST(TraceNoise, TheFirstFormatHasNoFreshNoise) {
   auto noise = steady_noise();
   auto bytes = noise.write();
   bytes[0] = std::byte{1};
-  bytes.resize(bytes.size() - 3 * sizeof(double));
+  bytes.resize(bytes.size() - 4 * sizeof(double));
   noise.fresh.clear();
   EXPECT_EQ(TraceNoise::read(bytes).level, noise.level);
   EXPECT_EQ(noise.write(), bytes);

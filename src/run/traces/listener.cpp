@@ -88,10 +88,10 @@ void Listener::hear(const ErrorProbe& probe, std::int64_t age, double error_ener
 
 std::optional<TraceNoise> Listener::study(const ErrorProbe& probe) {
   if (heard_.empty()) return {};
-  TraceNoise noise{.level = by_receiver(levels(probe)),
-                   .age_steps = 0.75 * static_cast<double>(heard_.size()),
+  TraceNoise noise{.age_steps = 0.75 * static_cast<double>(heard_.size()),
                    .radians_a_step = radians_a_step(),
                    .last_step = static_cast<double>(probe.last_step)};
+  measure_levels(probe, noise);
   const auto read = arrays_read(probe);
   if (!read) return {};
   noise.growth = growth(*read);
@@ -134,7 +134,7 @@ Listener::Numbers Listener::by_receiver(const Numbers& own) const {
 }
 
 // Noise gathers in some places, so what a receiver hears at its own counts if that is more.
-Listener::Numbers Listener::levels(const ErrorProbe& probe) const {
+void Listener::measure_levels(const ErrorProbe& probe, TraceNoise& noise) const {
   const auto late = std::span(heard_).subspan(heard_.size() / 2);
   Numbers here(traces_->receivers.size());
   for (const Heard& heard : late) {
@@ -143,19 +143,47 @@ Listener::Numbers Listener::levels(const ErrorProbe& probe) const {
     }
   }
   Numbers around(here.size());
+  std::vector<Numbers> draws;
   for (int shift = 0; shift < kShifts; ++shift) {
     for_each_array(probe, [](auto values, const auto& /*part*/, auto /*place*/) {
       constexpr double kNeverRepeats = 0.381966;
       const auto by = static_cast<std::int64_t>(kNeverRepeats * static_cast<double>(values.size()));
       std::rotate(values.begin(), values.begin() + by, values.end());
     });
-    const auto samples = sample();
+    auto& samples = draws.emplace_back(sample());
     for (std::size_t i = 0; i < here.size(); ++i) {
-      around[i] += square(samples[i] * heard_.back().scale) / kShifts;
+      samples[i] *= heard_.back().scale;
+      around[i] += square(samples[i]) / kShifts;
     }
   }
-  for (std::size_t i = 0; i < here.size(); ++i) here[i] = std::max(here[i], around[i]);
-  return here;
+  for (std::size_t i = 0; i < here.size(); ++i) {
+    here[i] = std::max(here[i], around[i]);
+    for (Numbers& draw : draws) draw[i] *= around[i] > 0 ? std::sqrt(here[i] / around[i]) : 0;
+  }
+  noise.level = by_receiver(here);
+  noise.independent_receivers = independent_receivers(draws);
+}
+
+// Two draws at n independent receivers have a squared cosine of 1 / n. At one place they have 1.
+double Listener::independent_receivers(const std::vector<Numbers>& draws) const {
+  Numbers products;
+  for (const Numbers& a : draws) {
+    for (const Numbers& b : draws)
+      products.push_back(std::inner_product(a.begin(), a.end(), b.begin(), 0.0));
+  }
+  products = summed(products);
+  const auto product = [&](std::size_t a, std::size_t b) { return products[a * draws.size() + b]; };
+  double sizes = 0;
+  double overlaps = 0;
+  for (std::size_t a = 0; a < draws.size(); ++a) {
+    for (std::size_t b = 0; b < a; ++b) {
+      sizes += product(a, a) * product(b, b);
+      overlaps += square(product(a, b));
+    }
+  }
+  return std::isfinite(sizes / overlaps)
+             ? std::min(sizes / overlaps, static_cast<double>(receivers_))
+             : 1;
 }
 
 // A trace that reads a force or a derivative hears its own step's noise at full strength, long

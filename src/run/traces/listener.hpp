@@ -43,7 +43,9 @@ class Listener {
   /// From this rank's receivers to all.
   [[nodiscard]] Numbers by_receiver(const Numbers& own) const;
 
-  [[nodiscard]] Numbers levels(const ErrorProbe& probe) const;
+  /// Also sets the number of independent receivers.
+  void measure_levels(const ErrorProbe& probe, TraceNoise& noise) const;
+  [[nodiscard]] double independent_receivers(const std::vector<Numbers>& draws) const;
   [[nodiscard]] Numbers fresh_noise(const ErrorProbe& probe, const Numbers& levels) const;
   [[nodiscard]] double radians_a_step() const;
   /// For each array, whether the traces read it. It leaves them all zero.

@@ -17,10 +17,12 @@ constexpr std::uint8_t kFormatVersion = 2;
 constexpr double kAllTraces = 2;
 constexpr double kEachTrace = 10;
 constexpr double kFaintest = 1e-3;
-/// A level is measured on so few samples that one in eight reads under half of the truth.
-constexpr double kSlack = 8;
 
 double square(double value) { return value * value; }
+
+/// One receiver's level is measured on so few samples that one in eight reads under half of the
+/// truth. A sum over several scatters less.
+double slack(double independent_receivers) { return 2 + 6 / std::max(independent_receivers, 1.0); }
 
 /// Allows for three deviations in the mean square of so many independent samples.
 double luck(double samples) {
@@ -43,11 +45,14 @@ void for_each_number(auto& noise, const auto& visit) {
        {&noise.level, &noise.mean.squared_rate, &noise.shortest_wave.squared_rate, &noise.fresh}) {
     for (auto& number : *list) visit(number);
   }
+  if (noise.fresh.size() == noise.level.size()) visit(noise.independent_receivers);
 }
 
 }  // namespace
 
 void TraceNoise::cover(const TraceNoise& earlier) {
+  if (!earlier.fresh.empty())
+    independent_receivers = std::min(independent_receivers, earlier.independent_receivers);
   for (std::size_t i = 0; i < earlier.fresh.size(); ++i)
     fresh[i] = std::max(fresh[i], earlier.fresh[i]);
   for (std::size_t i = 0; i < earlier.level.size(); ++i)
@@ -86,22 +91,22 @@ double bearable_exposure(const TraceNoise& noise, std::span<const double> square
   // Only the steps near the end hear the whole error, and long waves change slowly.
   const double loud_steps = run.error_energy > 0 ? run.exposure / run.error_energy : 0;
   const double turns = loud_steps * noise.radians_a_step / std::sqrt(aged) / (2 * std::numbers::pi);
-  const double gain = kSlack * aged * luck(turns / 2);
+  const double gain = aged * luck(turns / 2);
   const double fresh_gain = loud_steps > 0 ? luck(loud_steps) / loud_steps : 0;
   const double short_gain = drift_gain(noise.shortest_wave, steps);
   const double mean_gain = drift_gain(noise.mean, steps) * run.round_off * square(steps) / 2;
 
   // The sum of squares that a unit of exposure adds to a trace, and what round-off adds anyway.
-  const auto by_exposure = [&](std::size_t i) {
+  const auto by_exposure = [&](std::size_t i, double receivers = 1) {
     const double fresh = noise.fresh.empty() ? 0 : noise.fresh[i];
-    return gain * noise.level[i] + fresh_gain * fresh +
+    return slack(receivers) * gain * noise.level[i] + fresh_gain * fresh +
            short_gain * noise.shortest_wave.squared_rate[i];
   };
   const auto by_round_off = [&](std::size_t i) { return mean_gain * noise.mean.squared_rate[i]; };
   // What was recorded includes the noise, which may be all of it.
   std::vector<double> signal(squares.size());
   for (std::size_t i = 0; i < signal.size(); ++i) {
-    const double heard = std::sqrt(by_exposure(i) * run.exposure);
+    const double heard = std::sqrt(by_exposure(i, noise.independent_receivers) * run.exposure);
     signal[i] = square(std::max(std::sqrt(squares[i]) - heard, 0.0));
   }
 
@@ -116,7 +121,7 @@ double bearable_exposure(const TraceNoise& noise, std::span<const double> square
     allow(square(kEachTrace * tolerance) * std::max(signal[i], faintest) - by_round_off(i),
           by_exposure(i));
     all_errors += square(kAllTraces * tolerance) * signal[i] - by_round_off(i);
-    all_for_each_unit += by_exposure(i);
+    all_for_each_unit += by_exposure(i, noise.independent_receivers);
   }
   allow(all_errors, all_for_each_unit);
   return least;

@@ -24,6 +24,8 @@ struct TraceNoise {
   /// By receiver: the most that the square of a sample gains from its own step's exchanges, on
   /// average and for a unit of their charge. It is empty if 0.2 measured the rest.
   std::vector<double> fresh{};
+  /// The sum of the levels was measured as well as if so many receivers were independent.
+  double independent_receivers = 1;
   double age_steps = 1;
   /// Older noise is louder by this power of its age, since long waves take time to build up.
   double growth = 0;

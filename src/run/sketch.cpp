@@ -38,6 +38,13 @@ void Sketch::add_term(std::size_t array, double norm) {
   sizes_[array] = std::hypot(sizes_[array], norm);
 }
 
+Sketch Sketch::reordered(std::span<const std::size_t> order) const {
+  std::vector<double> sums;
+  for (const std::size_t array : order)
+    std::ranges::copy(std::span(sums_).subspan(array * kSums, kSums), std::back_inserter(sums));
+  return Sketch(std::move(sums));
+}
+
 Sketch operator+(Sketch a, const Sketch& b) {
   SBX_ASSERT(a.arrays() == b.arrays());
   std::ranges::transform(a.sums_, b.sums_, a.sums_.begin(), std::plus{});

@@ -31,6 +31,9 @@ class Sketch {
   /// Counts a term of this norm that has left no trace in the sums, such as a step's input.
   void add_term(std::size_t array, double norm);
 
+  /// Its array `i` is this one's `order[i]`.
+  [[nodiscard]] Sketch reordered(std::span<const std::size_t> order) const;
+
   friend Sketch operator+(Sketch a, const Sketch& b);
   friend Sketch operator*(double factor, Sketch a);
   friend Sketch operator-(const Sketch& a, const Sketch& b) { return a + -1 * b; }

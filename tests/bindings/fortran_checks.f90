@@ -240,7 +240,8 @@ contains
     c2_dt2 = u + 0.01
     seeds = 0
     label = ""
-    call run%create(MPI_COMM_WORLD, sbx_options(steps=1000, checkpoint_folder=folder))
+    call run%create(MPI_COMM_WORLD, &
+      sbx_options(steps=1000, checkpoint_folder=folder, checkpoint_fingerprint="restart"))
     call run%protect_field("field", field, grid, rows, SBX_NORM_ABSOLUTE, 1d-2)
     call run%protect_wave_pair("wave", u, u_previous, c2_dt2, grid, rows, [1d0, 2d0, 3d0], 0.1d0)
     call run%protect_memory("seeds", seeds)

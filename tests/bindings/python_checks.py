@@ -109,7 +109,8 @@ def check_restart(folder: str) -> None:
         field = np.zeros(box.extent, np.complex64)
         u, u_previous = np.zeros(box.extent), np.zeros(box.extent)
         notes: list[bytes] = []
-        with sbx.Run(comm, steps=1000, checkpoint_folder=folder) as run:
+        with sbx.Run(comm, steps=1000, checkpoint_folder=folder,
+                     checkpoint_fingerprint="restart") as run:
             run.protect_field("field", field, GRID, box, norm="absolute", bound=0.01)
             run.protect_wave_pair("wave", u, u_previous, np.full(box.extent, 0.01), GRID, box,
                                   (1, 1, 1), 0.1)

@@ -39,7 +39,11 @@ def test_example(example: Command) -> None:
 
 @needs_open_mpi
 @pytest.mark.parametrize("example", EXAMPLES)
-def test_example_resumes_under_sbx_run(example: Command, tmp_path: Path) -> None:
+def test_example_resumes_under_sbx_run(example: Command, tmp_path: Path,
+                                       monkeypatch: pytest.MonkeyPatch) -> None:
+    # Those of release 0.1 give calibrate no last step.
+    if "release" in str(example[-1]):
+        monkeypatch.setenv("SBX_FINGERPRINT", "strings")
     for _ in range(2):
         expect_the_analytic_answer(run([BUILD / "bin/sbx", "run", "--machines", "2", "--ranks", "2",
                                         "--store", tmp_path, "--", *example]).stdout)

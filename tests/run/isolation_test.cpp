@@ -23,14 +23,16 @@ constexpr std::int64_t kSteps = 40;
 /// Each node turns in the plane of two arrays.
 struct Rotor {
   explicit Rotor(const Folder& folder, std::int64_t side = 8, bool b_first = false,
-                 Norm norm = Norm::lossless, std::span<const double> weights = {})
+                 Norm norm = Norm::lossless, std::span<const double> weights = {},
+                 const std::string& fingerprint = {})
       : grid{3, side, side},
         box{{world_rank(), 0, 0}, {1, side, side}},
         a(side * side, 1),
         b(side * side, 2),
-        run(MPI_COMM_WORLD, {.steps = kSteps,
-                             .checkpoint = {.folder = folder.path, .every_steps = 10},
-                             .progress = nullptr}) {
+        run(MPI_COMM_WORLD,
+            {.steps = kSteps,
+             .checkpoint = {.folder = folder.path, .fingerprint = fingerprint, .every_steps = 10},
+             .progress = nullptr}) {
     for (const bool is_b : {b_first, !b_first}) {
       run.protect(Field<double>{.name = is_b ? "b" : "a",
                                 .values = is_b ? b : a,
@@ -120,7 +122,7 @@ TEST(TestSteps, MayNotMoveAnotherRunOn) {
 TEST(TestSteps, AStepThatReadsItsOwnFramesIsExactAndResumes) {
   const Folder folder;
   for (const std::int64_t last : {std::int64_t{30}, kSteps}) {
-    Rotor rotor(folder);
+    Rotor rotor(folder, 8, false, Norm::lossless, {}, "rotor");
     auto frames = rotor.series();
     std::vector<double> frame(rotor.a.size());
     std::vector<double> image(rotor.a.size());
@@ -168,7 +170,7 @@ TEST_P(OwnLoop, ARestartHasJustTheFramesOfItsSteps) {
   const Folder folder;
   const bool slides = GetParam() == Output::sliding_window;
   const auto take_steps = [&](bool is_stopped) {
-    Rotor rotor(folder);
+    Rotor rotor(folder, 8, false, Norm::lossless, {}, "rotor");
     auto frames = rotor.series();
     auto n = rotor.run.restore();
     std::vector<std::int64_t> wanted(slides ? std::min<std::int64_t>(n, 2) : n);
@@ -201,7 +203,7 @@ INSTANTIATE_TEST_SUITE_P(Series, OwnLoop,
 TEST(Series, ItsFramesNeverPassForTighterOnes) {
   const Folder folder;
   const auto read_under = [&](double bound) {
-    Rotor rotor(folder);
+    Rotor rotor(folder, 8, false, Norm::lossless, {}, "rotor");
     Series<double> frames(rotor.run,
                           {.name = "u", .grid = rotor.grid, .box = rotor.box, .bound = bound});
     rotor.run.restore();

@@ -132,18 +132,25 @@ void Membrane<T>::filter() {
 }
 
 template <class T>
+double Membrane<T>::wavelet(std::int64_t n) const {
+  const double q = std::pow((static_cast<double>(n) - traits_.source_delay) / 4, 2);
+  return q < 50 ? traits_.source * (1 - 2 * q) * std::exp(-q) : 0;
+}
+
+template <class T>
 void Membrane<T>::step(std::int64_t n) {
+  advance(n, wavelet(traits_.own_clock ? clock_++ : n));
+}
+
+template <class T>
+void Membrane<T>::advance(std::int64_t n, double source) {
   ++test_steps;
   highest_step_asked = std::max(highest_step_asked, n);
   if (traits_.filter_every > 0 && n % traits_.filter_every == 0) filter();
   time_step_ = traits_.time_step ? traits_.time_step(n) : 1;
   const auto h = static_cast<T>(time_step_);
   take_laplacian(u_);
-  const auto time = static_cast<double>(traits_.own_clock ? clock_++ : n);
-  const double q = std::pow((time - traits_.source_delay) / 4, 2);
-  if (world_rank() == 0 && q < 50) {
-    v_[traits_.source_node] += static_cast<T>(traits_.source * (1 - 2 * q) * std::exp(-q));
-  }
+  if (world_rank() == 0) v_[traits_.source_node] += static_cast<T>(source);
   if (traits_.gain != 0) {
     std::vector<T> sharp(v_.size());
     add_curvature<T>(v_, sharp, rows_.extent, 2, -0.25);
@@ -191,6 +198,14 @@ void Membrane<T>::run_to(std::int64_t last) {
                 .after_step = [this](std::int64_t) { note_peak(); },
                 .before_steps = [this](std::int64_t done) { steps_begun_at = done; },
                 .last_step = last};
+  if (traits_.form != Form::numbered) {
+    const bool timed = traits_.form == Form::time_as_amplitude;
+    solver.step = nullptr;
+    solver.sources = [this, timed](std::int64_t n) {
+      return std::vector{wavelet(n), timed ? static_cast<double>(n) : 0};
+    };
+    solver.advance = [this](auto given) { advance(std::llround(given[1]), given[0]); };
+  }
   if (traits_.reports == Reports::totals) solver.energy = [this] { return total(energy()); };
   if (traits_.reports == Reports::only_rank_0)
     solver.energy = [this] { return total(energy()) * (world_rank() == 0 ? 1 : 0); };

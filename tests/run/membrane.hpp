@@ -18,6 +18,8 @@ namespace sbx::test {
 enum class Buffers : std::uint8_t { in_place, followed, swapped };
 enum class Memory : std::uint8_t { none, protected_too, forgotten };
 enum class Loop : std::uint8_t { solve, held, calibrated, calibrated_to_the_end, unchecked };
+/// How the solver is given: `step`, `advance`, or an `advance` that has the time for an amplitude.
+enum class Form : std::uint8_t { numbered, amplitudes, time_as_amplitude };
 enum class Reports : std::uint8_t { shares, totals, only_rank_0, share_of_rank_0 };
 
 struct Traits {
@@ -46,6 +48,7 @@ struct Traits {
   std::optional<double> idle_force_weight{};
 
   Loop loop = Loop::solve;
+  Form form = Form::numbered;
   Reports reports = Reports::shares;
   double report_unit = 1;
   double weight_unit = 1;
@@ -79,7 +82,9 @@ class Membrane {
 
  private:
   void protect();
+  [[nodiscard]] double wavelet(std::int64_t n) const;
   void step(std::int64_t n);
+  void advance(std::int64_t n, double source);
   void filter();
   void take_laplacian(const std::vector<T>& values);
   double energy();

@@ -32,6 +32,7 @@ struct Medium {
   double damping = 0;
   bool elliptic_node = false;  ///< One node has a singular C, and no damping.
   bool derivatives = false;    ///< Both symbols are Laplacians, by edge modes.
+  bool swept = true;
 };
 
 template <class T>
@@ -168,8 +169,10 @@ Outcome outcome_of(const Medium& medium, const std::optional<Medium>& earlier = 
                   .steps = medium.steps,
                   .compress = Compress::always,
                   .progress = nullptr};
+  options.validated = !medium.swept;
   if (earlier) {
     options.checkpoint.folder = folder.path;
+    options.checkpoint.fingerprint = "waves";
     Waves<T>(options, *earlier).run_to(100);
   }
   Waves<T> lossy(options, medium);
@@ -192,9 +195,9 @@ void expect_lossy_and_right(const Outcome& outcome) {
 
 TEST(Pricing, ChargesANewOrderOfUsesInTheFirstStepAfterAStart) {
   for (const std::int64_t steps : {300, 1200}) {
-    const Medium harmless{.steps = steps, .snapshot_every = 100};
+    const Medium harmless{.steps = steps, .snapshot_every = 100, .swept = false};
     expect_lossy_and_right(outcome_of(harmless, harmless));
-    const Medium ruinous{.steps = steps, .unit = 0x1p-20, .snapshot_every = 100};
+    const Medium ruinous{.steps = steps, .unit = 0x1p-20, .snapshot_every = 100, .swept = false};
     const auto outcome = outcome_of(ruinous, ruinous);
     expect_right(outcome);
     EXPECT_GT(outcome.statistics.steps_given_up, 100);
@@ -202,7 +205,8 @@ TEST(Pricing, ChargesANewOrderOfUsesInTheFirstStepAfterAStart) {
 }
 
 TEST(Pricing, PricesAnOrderAheadIfATestStepHasIt) {
-  expect_lossy_and_right(outcome_of({.unit = 0x1p-20, .snapshot_every = 50}));
+  for (const std::int64_t every : {50, 140})
+    expect_lossy_and_right(outcome_of({.unit = 0x1p-20, .snapshot_every = every}));
 }
 
 TEST(Pricing, ChecksTheStoredPricesAtEachStart) {

@@ -172,7 +172,8 @@ TEST_F(Checkpoints, AreRefusedToALoopWhoseStepChangesTheProtectedBytes) {
   std::size_t clock = 0;
   run.protect(Bytes{"clock", [&] { return std::vector<std::byte>(clock); }, [](auto) {}});
   const Pendulums solver(run);
-  const Experiment experiment{.step = [&](std::int64_t) { ++clock; }, .energy = [] { return 1; }};
+  const Experiment experiment{
+      .step = [&](std::int64_t) { ++clock; }, .energy = [] { return 1; }, .last_step = 20};
   EXPECT_THAT([&] { run.calibrate(experiment); }, ThrowsMessage<Error>(HasSubstr("changed clock")));
 }
 
@@ -181,7 +182,8 @@ TEST_F(Checkpoints, AreRefusedToALoopWhoseStateIsNotAllProtected) {
   Pendulums solver(run);
   double forgotten = 0;
   const Experiment experiment{.step = [&](std::int64_t) { solver.a[0] += ++forgotten; },
-                              .energy = [&] { return solver.a[0] * solver.a[0]; }};
+                              .energy = [&] { return solver.a[0] * solver.a[0]; },
+                              .last_step = 20};
   EXPECT_THAT([&] { run.calibrate(experiment); }, ThrowsMessage<Error>(HasSubstr("two results")));
 }
 

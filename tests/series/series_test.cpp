@@ -88,7 +88,7 @@ class SeriesTest : public testing::Test {
     folder_ = fs::temp_directory_path() / ("sbx-series-" + std::to_string(pid));
     options_.steps = 1000;
     options_.progress = nullptr;
-    options_.checkpoint = {.folder = folder_, .every_steps = 50};
+    options_.checkpoint = {.folder = folder_, .fingerprint = "series", .every_steps = 50};
     setenv("SBX_HOLDER_WAIT_S", "0.05", 1);
   }
 

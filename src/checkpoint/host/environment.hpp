@@ -19,4 +19,7 @@ struct Environment {
 /// Nothing if the run has nowhere to store. Throws `Exit::bad_input` for a wrong value.
 std::optional<Environment> read_environment(const CheckpointOptions& options);
 
+/// The options' own, or else `SBX_FINGERPRINT`.
+std::string fingerprint_of(const CheckpointOptions& options);
+
 }  // namespace sbx::checkpoint

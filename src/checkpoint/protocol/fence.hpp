@@ -41,7 +41,7 @@ Task<Roster> record_roster(Cluster& cluster, const StoresFound& found, FailedSta
 /// If this fails, the next start only saves earlier than it need.
 Task<> record_good_end(Cluster& cluster, Roster roster);
 
-/// Throws `Exit::bad_input` unless `fingerprint` is the run's.
+/// Throws `Exit::bad_input` unless `fingerprint` is the run's. A store with none adopts that.
 void require_same_problem(const Cluster& cluster, const std::string& fingerprint);
 
 /// What an operator needs in order to start over, for messages.

@@ -46,8 +46,10 @@ void Takeover::begin_step() {
   abandon_step();
   if (context_->options.compress == Compress::off) return;
   // Raw, MPI's own way is as good as ours.
-  wanted_ = context_->local || context_->setting.effort || std::ranges::any_of(plans_, has_test_noise);
-  listening_ = !context_->local && (plans_.empty() || steps_amiss_ >= kMostStepsAmiss) && steps_ >= next_script_at_;
+  wanted_ =
+      context_->local || context_->setting.effort || std::ranges::any_of(plans_, has_test_noise);
+  listening_ = !context_->local && (plans_.empty() || steps_amiss_ >= kMostStepsAmiss) &&
+               steps_ >= next_script_at_;
   swaps_.begin_step(wanted_);
   in_step_ = true;
   preload_->hand_calls_to(this);

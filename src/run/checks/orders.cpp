@@ -3,7 +3,6 @@
 
 #include "run/checks/checks.hpp"
 #include "run/checks/noise_checks.hpp"
-#include "run/checks/step_checks.hpp"
 
 namespace sbx::run {
 namespace {
@@ -29,8 +28,7 @@ double Checks::after_lossy_step(std::int64_t steps_done) {
     NoiseChecks noise(trial, dossier_.identity, *findings);
     const auto n = steps_done - 1;
     if (!new_order) return noise.refine(bands);
-    if (StepChecks(trial, dossier_.identity, *findings).check_like_typical(n))
-      undercharge = noise.cover_step(n);
+    undercharge = noise.cover_step(n);
   });
   findings_changed_ = true;
   return undercharge;

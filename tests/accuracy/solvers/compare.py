@@ -74,6 +74,8 @@ def compare(case: str, folder: str) -> dict[str, Any]:
     raw: dict[int, State] = {}
     lossy: dict[int, State] = {}
     options: dict[str, Any] = {"compress": "always", "checkpoint_folder": folder}
+    if "saved_counter" in twists:
+        options["checkpoint_fingerprint"] = name
     stops = int(twists.get("stops", 1))
     try:
         for stop in range(1, stops + 1):

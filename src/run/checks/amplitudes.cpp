@@ -1,0 +1,155 @@
+#include "run/checks/amplitudes.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "run/checks/identity.hpp"
+#include "run/nodes.hpp"
+
+namespace sbx::run {
+namespace {
+
+constexpr std::int64_t kNever = INT64_MAX;
+
+double weight_of_source(std::size_t source) { return weight_of(scramble(source + 1)); }
+
+}  // namespace
+
+Amplitudes::Amplitudes(Trial& trial) : trial_(&trial), marks_(trial.subject().last_step) {
+  const comm::Communicator& comm = *trial.subject().comm;
+  std::string complaint;
+  for (std::int64_t n = 0; n < std::ssize(marks_) && complaint.empty(); ++n) {
+    const std::vector<double> amplitudes = trial.sources(n);
+    if (n == 0) {
+      highs_ = lows_ = std::vector<double>(amplitudes.size());
+      onsets_.assign(amplitudes.size(), kNever);
+    }
+    if (amplitudes.size() != highs_.size()) {
+      complaint = fmt::format(
+          "sources gave {} amplitudes for step 0, and {} for step {}. Give as many for every step, "
+          "with 0 for a source that is off",
+          highs_.size(), amplitudes.size(), n);
+      break;
+    }
+    for (std::size_t i = 0; i < amplitudes.size(); ++i) {
+      if (amplitudes[i] != 0) onsets_[i] = std::min(onsets_[i], n);
+      highs_[i] = std::max(highs_[i], amplitudes[i]);
+      lows_[i] = std::min(lows_[i], amplitudes[i]);
+      marks_[n].add(weight_of_source(i), amplitudes[i]);
+    }
+    if (!std::isfinite(marks_[n].sum))
+      complaint = fmt::format("sources gave an amplitude that is not finite for step {}", n);
+  }
+  comm.refuse_together(complaint);
+
+  const auto count = std::ssize(highs_);
+  std::vector<double> sums(marks_.size());
+  std::ranges::transform(marks_, sums.begin(), &Mark::sum);
+  comm.start_all_reduce(std::span(sums), MPI_MAX).wait();
+  const bool as_many = comm.all_reduce(count, MPI_MAX) == count;
+  const auto odd_step = as_many ? first_departure(marks_, sums) : 0;
+  comm.refuse_together(
+      odd_step
+          ? fmt::format("sources gave other amplitudes for step {} on rank {} than on another. "
+                        "Every rank must give all of them, and apply those that it holds",
+                        *odd_step, comm.rank())
+          : "");
+  // Their last digits may depend on the CPU.
+  comm.start_all_reduce(std::span(highs_), MPI_MAX).wait();
+  comm.start_all_reduce(std::span(lows_), MPI_MIN).wait();
+  comm.start_all_reduce(std::span(onsets_), MPI_MIN).wait();
+}
+
+bool Amplitudes::only_add(const LocalSteps& steps) const {
+  if (empty()) return true;
+  // Neither they nor their sum is a simple fraction, which a periodic function could match.
+  constexpr double kOfHighs = 0.618034;
+  constexpr double kOfLows = 0.145898;
+  const std::vector<double> none(highs_.size());
+  std::vector<double> mixed(highs_.size());
+  std::ranges::transform(highs_, lows_, mixed.begin(),
+                         [](double high, double low) { return kOfHighs * high + kOfLows * low; });
+  if (!each_acts(steps) ||
+      !cancel(steps, 0, {{1, mixed}, {-kOfHighs, highs_}, {-kOfLows, lows_}}, kFloatShare)) {
+    return false;
+  }
+
+  const double loud = steps.loud();
+  const auto unforced = digest(steps, loud, none);
+  const auto is_drowned = [&](const std::vector<double>& amplitudes) {
+    return digest(steps, loud, amplitudes) == unforced ||
+           cancel(steps, loud, {{1, none}, {-1, amplitudes}},
+                  round_off_share(trial_->subject().precision) / 4);
+  };
+  return is_drowned(highs_) && is_drowned(lows_);
+}
+
+std::uint64_t Amplitudes::digest(const LocalSteps& steps, double probe,
+                                 std::span<const double> amplitudes) const {
+  steps.load_probe(probe);
+  const auto echo = steps.take(probe, [&] { trial_->advance(amplitudes); });
+  return trial_->subject().comm->all_reduce(echo.digest, MPI_BXOR);
+}
+
+// One that does nothing at its extreme, as the time would, may do anything in between.
+bool Amplitudes::each_acts(const LocalSteps& steps) const {
+  constexpr std::size_t kAtEachEnd = 8;
+  const std::vector<double> none(highs_.size());
+  const auto unforced = digest(steps, steps.faint(), none);
+  for (std::size_t i = 0; i < none.size(); ++i) {
+    if (highs_[i] == lows_[i] || (i >= kAtEachEnd && i + kAtEachEnd < none.size())) continue;
+    auto alone = none;
+    alone[i] = highs_[i] > -lows_[i] ? highs_[i] : lows_[i];
+    if (digest(steps, steps.faint(), alone) == unforced) return false;
+  }
+  return true;
+}
+
+// By the energy, so that a solver may reset a mode that has none, such as a mean. An array that the
+// energy leaves out shows in it a step later.
+bool Amplitudes::cancel(const LocalSteps& steps, double probe, const std::vector<Term>& terms,
+                        double share) const {
+  std::optional<Shelf> sum;
+  double amplitude = probe > 0 ? probe : 1;
+  double most = 0;
+  for (const auto& [factor, amplitudes] : terms) {
+    if (&amplitudes != &terms[0].amplitudes) sum.emplace(trial_->shelve());
+    steps.load_probe(probe);
+    trial_->advance(amplitudes);
+    trial_->state().scale(factor);
+    if (sum) {
+      sum->add_to_state(1);
+      continue;
+    }
+    const double squares = trial_->subject().comm->all_reduce(steps.mark().squares, MPI_SUM);
+    if (probe == 0 && std::isnormal(squares)) amplitude = power_of_two_above(std::sqrt(squares));
+    most = share * share * trial_->energy(amplitude);
+  }
+  if (!(trial_->energy(amplitude) <= most)) return false;
+  if (!steps.has_arrays_without_energy()) return true;
+  trial_->advance(std::vector<double>(highs_.size()));
+  return trial_->energy(amplitude) <= 4 * most;
+}
+
+std::vector<Mark> Amplitudes::marks_of_places(const LocalSteps& steps) const {
+  std::vector<std::int64_t> firings;
+  std::ranges::copy(std::set(onsets_.begin(), onsets_.end()), std::back_inserter(firings));
+  std::erase(firings, kNever);
+  const auto marks = steps.marks_from_rest(firings.size(), [&](std::size_t firing) {
+    std::vector<double> amplitudes(onsets_.size());
+    for (std::size_t i = 0; i < amplitudes.size(); ++i) {
+      if (onsets_[i] == firings[firing]) amplitudes[i] = weight_of_source(i);
+    }
+    trial_->advance(amplitudes);
+  });
+  std::vector<Mark> by_step(marks_.size());
+  for (std::size_t i = 0; i < firings.size(); ++i) by_step[firings[i]] = marks[i];
+  return by_step;
+}
+
+}  // namespace sbx::run

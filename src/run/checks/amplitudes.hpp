@@ -1,0 +1,49 @@
+// The sources of a solver that never sees the step's number. It needs no sweep if they only add to
+// the state.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "run/checks/local_steps.hpp"
+
+namespace sbx::run {
+
+/// Every call is collective.
+class Amplitudes {
+ public:
+  /// Asks for those of every step. Throws `Exit::bad_input` unless they are finite, as many in each
+  /// step, and the same on every rank.
+  explicit Amplitudes(Trial& trial);
+
+  [[nodiscard]] bool empty() const { return highs_.empty(); }
+  /// For each step, of its amplitudes.
+  [[nodiscard]] const std::vector<Mark>& marks() const { return marks_; }
+  /// Whether the step is jointly linear in the state and in amplitudes as large as the real ones.
+  [[nodiscard]] bool only_add(const LocalSteps& steps) const;
+  /// For each step, of where the sources act that fire first in it.
+  [[nodiscard]] std::vector<Mark> marks_of_places(const LocalSteps& steps) const;
+
+ private:
+  struct Term {
+    double factor;
+    std::vector<double> amplitudes;
+  };
+
+  [[nodiscard]] std::uint64_t digest(const LocalSteps& steps, double probe,
+                                     std::span<const double> amplitudes) const;
+  [[nodiscard]] bool each_acts(const LocalSteps& steps) const;
+  /// Whether the results of steps from that `probe` add up to under `share` of the first.
+  [[nodiscard]] bool cancel(const LocalSteps& steps, double probe, const std::vector<Term>& terms,
+                            double share) const;
+
+  Trial* trial_;
+  std::vector<double> highs_;  ///< Each source's highest, and 0 at least.
+  std::vector<double> lows_;
+  std::vector<std::int64_t> onsets_;  ///< The step in which each fires first.
+  std::vector<Mark> marks_;
+};
+
+}  // namespace sbx::run

@@ -1,0 +1,95 @@
+#include "run/checks/local_steps.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/checksum.hpp"
+#include "run/nodes.hpp"
+
+namespace sbx::run {
+
+// An iteration may never converge on copies, so a step with far more exchanges gets real ones.
+LocalSteps::LocalSteps(Trial& trial, const Identity& identity, const Findings& findings)
+    : trial_(&trial),
+      identity_(&identity),
+      findings_(&findings),
+      most_exchanges_(64 + 4 * trial.subject().comm->all_reduce(
+                                   std::ssize(trial.exchanger().uses()), MPI_MAX)) {
+  constexpr std::uint64_t kPrime = 4099;
+  for (std::uint64_t i = 1; i <= kPrime; ++i) noise_.push_back(weight_of(scramble(i)) / 2);
+}
+
+double LocalSteps::loud() const {
+  const double amplitude = findings_->amplitude;
+  return in_float() ? std::max(amplitude, 0x1p60) : std::max(0x1p40 * amplitude, 0x1p200);
+}
+
+void LocalSteps::load_probe(double amplitude) const {
+  if (std::ranges::count(identity_->sizes, 0) > 0) trial_->load_rest();
+  trial_->state().for_each([&]<class T>(std::span<T> values, std::size_t array) {
+    const double size = amplitude * identity_->sizes[array];
+    const std::size_t period = std::min(values.size(), noise_.size());
+    for (std::size_t i = 0; i < period; ++i) {
+      values[i] = static_cast<T>(size * noise_[i * (array + 1) % noise_.size()]);
+    }
+    for (std::size_t done = period; done < values.size(); done += period) {
+      std::copy_n(values.begin(), std::min(period, values.size() - done), &values[done]);
+    }
+  });
+}
+
+exchange::Echo LocalSteps::locally(double amplitude, const Step& step) const {
+  if (most_exchanges_ > 0) return trial_->exchanger().locally(most_exchanges_, amplitude, step);
+  step();
+  return {};
+}
+
+exchange::Echo LocalSteps::take(double amplitude, const Step& step) const {
+  exchange::Echo echo = locally(amplitude, step);
+  echo.digest += trial_->subject().comm->rank();
+  State& state = trial_->state();
+  for (std::size_t array = 0; array < state.size(); ++array) {
+    if (findings_->outputs[array] != 0) continue;
+    state.visit(array, [&](auto values) {
+      echo.digest = base::checksum(std::as_bytes(values), echo.digest);
+    });
+  }
+  return echo;
+}
+
+Mark LocalSteps::mark() const {
+  Mark mark;
+  trial_->state().for_each([&](auto values, std::size_t array) {
+    if (std::ranges::all_of(values, [](auto value) { return value == 0; })) return;
+    const double unit = 1 / identity_->sizes[array];
+    for_each_node(values, trial_->state()[array], array,
+                  [&](double value, std::uint64_t bits, std::int64_t /*node*/) {
+                    mark.add(weight_of(bits), unit * value);
+                  });
+  });
+  return mark;
+}
+
+// Real exchanges are needed only where the source has reached one.
+std::vector<Mark> LocalSteps::marks_from_rest(std::size_t count,
+                                              const std::function<void(std::size_t)>& step) const {
+  const comm::Communicator& comm = *trial_->subject().comm;
+  std::vector<Mark> marks(count);
+  std::vector<int> sent(count);
+  for (std::size_t i = 0; i < count; ++i) {
+    trial_->load_rest();
+    sent[i] = locally(0, [&] { step(i); }).silent ? 0 : 1;
+    marks[i] = mark();
+  }
+  comm.start_all_reduce(std::span(sent), MPI_MAX).wait();
+  for (std::size_t i = 0; i < count; ++i) {
+    if (sent[i] == 0) continue;
+    trial_->load_rest();
+    step(i);
+    marks[i] = mark();
+  }
+  sum_over_ranks(comm, marks);
+  return marks;
+}
+
+}  // namespace sbx::run

@@ -1,0 +1,56 @@
+// Test steps that wait for no other rank, since each exchange is replaced by a local copy. Their
+// results mean nothing, but two steps that are the same give the same one.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "run/checks/tiles.hpp"
+#include "run/checks/trial.hpp"
+#include "run/findings.hpp"
+
+namespace sbx::run {
+
+class LocalSteps {
+ public:
+  using Step = std::function<void()>;
+
+  /// After a real step. Arrays that the findings call outputs are left out of digests.
+  LocalSteps(Trial& trial, const Identity& identity, const Findings& findings);
+
+  [[nodiscard]] Trial& trial() const { return *trial_; }
+  /// The amplitudes of probes that any source drowns, and that drown any source.
+  [[nodiscard]] double faint() const { return in_float() ? 0x1p-60 : 0x1p-400; }
+  [[nodiscard]] double loud() const;
+  [[nodiscard]] bool has_arrays_without_energy() const {
+    return std::ranges::count(findings_->shares, 0) > std::ranges::count(identity_->sizes, 0);
+  }
+  /// For a solver whose results under local copies do not repeat.
+  void use_real_exchanges() { most_exchanges_ = 0; }
+
+  /// Noise that repeats every few thousand values, and so loads as fast as a copy.
+  void load_probe(double amplitude) const;
+  /// Its digest covers this rank's arrays too, bit for bit.
+  exchange::Echo take(double amplitude, const Step& step) const;
+  /// This rank's part in a mark of the state, whose total is the same on any number of ranks.
+  [[nodiscard]] Mark mark() const;
+  /// Collective. What `step(i)` truly makes of a state at rest, for each `i` under `count`.
+  std::vector<Mark> marks_from_rest(std::size_t count,
+                                    const std::function<void(std::size_t)>& step) const;
+
+ private:
+  [[nodiscard]] bool in_float() const { return trial_->subject().precision > 1e-10; }
+  exchange::Echo locally(double amplitude, const Step& step) const;
+
+  Trial* trial_;
+  const Identity* identity_;
+  const Findings* findings_;
+  std::size_t most_exchanges_;
+  std::vector<double> noise_;
+};
+
+}  // namespace sbx::run

@@ -1,0 +1,250 @@
+#include "run/checks/survey.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "run/checks/amplitudes.hpp"
+#include "run/checks/identity.hpp"
+#include "run/checks/step_checks.hpp"
+#include "run/checks/sweep.hpp"
+
+namespace sbx::run {
+namespace {
+
+class Survey {
+ public:
+  Survey(Trial& trial, const SurveyPlan& plan, Identity& identity, Findings& findings)
+      : trial_(&trial),
+        plan_(&plan),
+        identity_(&identity),
+        findings_(&findings),
+        last_step_(trial.subject().last_step),
+        checks_(trial, identity, findings, plan.initial),
+        affine_(checks_.begin()),
+        local_(trial, identity, findings) {}
+
+  Marks take() && {
+    findings_->quiet_steps = last_step_;
+    findings_->loudest_step = identity_->typical_step;
+    if (last_step_ < 2 * kStartUpSteps) give_reason("the run has too few steps to check");
+    if (can_follow()) look_at_all_steps();
+    if (can_follow() && plan_->wants_marks) {
+      marks_.answer = checks_.typical_answer();
+      const auto stored = plan_->stored_step.value_or(last_step_);
+      if (stored < last_step_)
+        marks_.stored_steps_answer =
+            stored == identity_->typical_step ? marks_.answer : checks_.answer(stored);
+    }
+    if (!marks_.blind.empty()) marks_.sources.clear();
+    if (plan_->lossy) find_exact_items();
+    return std::move(marks_);
+  }
+
+ private:
+  void give_reason(std::string why) {
+    if (findings_->why_exact.empty()) findings_->why_exact = std::move(why);
+  }
+
+  /// Such a step's answers depend on more than the arrays.
+  bool can_follow() {
+    const auto& bytes = trial_->changed_bytes();
+    const auto& series = trial_->read_series();
+    if (bytes.empty() && series.empty()) return true;
+    marks_.blind =
+        bytes.empty() ? "the step reads the series " + series : "the step changes " + bytes;
+    findings_->why_exact =
+        marks_.blind + (bytes.empty() ? ", whose frames sbx cannot test. Fill it in an earlier Run"
+                                      : ", whose errors sbx cannot follow. Take the time from the "
+                                        "step's argument");
+    return false;
+  }
+
+  void look_at_all_steps() {
+    if (plan_->known != nullptr) {
+      Findings::of_all_steps(*findings_) = Findings::of_all_steps(*plan_->known);
+      climb_ladder(true);
+    } else if (!trial_->subject().solver->advance || !amplitudes_suffice()) {
+      const bool lossy = plan_->lossy && findings_->why_exact.empty();
+      if (lossy ? plan_->sweeps_if_lossy : plan_->sweeps_if_exact) return sweep();
+      marks_.blind = "its steps were not swept";
+      marks_.may_hide_clock = !affine_;
+      climb_ladder(false);
+    }
+  }
+
+  void climb_ladder(bool sources_are_known) {
+    linear_ = affine_ && checks_.climb_ladder(sources_are_known);
+  }
+
+  bool amplitudes_suffice() {
+    const Amplitudes amplitudes(*trial_);
+    note_levels(amplitudes.marks(), 0);
+    climb_ladder(true);
+    findings_->linear_in_sources = linear_ && amplitudes.only_add(local_);
+    if (!findings_->linear_in_sources && (affine_ || !amplitudes.empty())) return false;
+    marks_.of_amplitudes = true;
+    marks_.sources = amplitudes.marks();
+    if (plan_->wants_marks)
+      trial_->exchanger().uncounted([&] { marks_.answers = amplitudes.marks_of_places(local_); });
+    return true;
+  }
+
+  /// Their squares are loud within 40 dB of the highest, if that is over `silence`.
+  void note_levels(const std::vector<Mark>& sources, double silence) {
+    const auto loudest = std::ranges::max_element(sources, {}, &Mark::squares);
+    if (!(loudest->squares > silence)) return;
+    findings_->loudest_step = loudest - sources.begin();
+    findings_->quiet_steps = 0;
+    for (std::int64_t quiet = 0; const Mark& source : sources) {
+      quiet = source.squares > 1e-4 * loudest->squares ? 0 : quiet + 1;
+      findings_->quiet_steps = std::max(findings_->quiet_steps, quiet);
+    }
+  }
+
+  void sweep() {
+    const double amplitude = affine_ ? local_.faint() : checks_.load_gentle_state();
+    const auto load = [&] {
+      if (affine_) return local_.load_probe(amplitude);
+      checks_.load_gentle_state();
+    };
+    const Sweep sweep(local_, load, amplitude, [&] {
+      checks_.load_gentle_state();
+      trial_->step(identity_->typical_step);
+    });
+    if (!can_follow()) return;
+    std::optional stand_ins = sweep.kinds();
+    if (affine_) {
+      const auto nodes = static_cast<double>(volume(trial_->state()[0].grid));
+      note_levels(sweep.marks(), 0x1p24 * amplitude * amplitude * nodes);
+      findings_->odd_steps = sweep.orders();
+      climb_ladder(true);
+    }
+    if (linear_) {
+      stand_ins = sweep.sort_without_sources(identity_->typical_step,
+                                             [this](std::int64_t n) { return judge(n); });
+      if (stand_ins && !findings_->varies) find_period(sweep.by_step(*stand_ins));
+    }
+    if (plan_->wants_marks) trial_->exchanger().uncounted([&] { mark_steps(sweep, stand_ins); });
+  }
+
+  /// Each takes a step with real exchanges, so a long run can spare only so many.
+  [[nodiscard]] bool can_mark(std::size_t steps) const {
+    return plan_->wants_marks && steps <= std::max<std::size_t>(1024, last_step_ / 8);
+  }
+
+  Mark mark_of(const Tiles& answer) const {
+    std::vector<double> weights = findings_->shares;
+    const bool no_energy = std::ranges::max(weights) == 0;
+    std::ranges::transform(weights, identity_->sizes, weights.begin(),
+                           [=](double share, double size) {
+                             return size > 0 && (share > 0 || no_energy) ? 1 / size : 0;
+                           });
+    return answer.mark(weights);
+  }
+
+  std::optional<std::int64_t> judge(std::int64_t n) {
+    Tiles answer = checks_.answer(n, local_.loud());
+    const Mark mark = mark_of(answer);
+    const auto is_like = [&](const Tiles& other) {
+      return std::ranges::none_of(
+          answer.departures(other.sums(), round_off_share(trial_->subject().precision)),
+          [&](std::size_t array) { return checks_.matters(array); });
+    };
+    if (!findings_->varies) {
+      if (!loud_answer_) loud_answer_ = checks_.answer(identity_->typical_step, local_.loud());
+      if (is_like(*loud_answer_)) return identity_->typical_step;
+      if (filter_ && is_like(filter_->second)) return filter_->first;
+      if (n >= kStartUpSteps && !filter_ && checks_.only_filters(n)) {
+        filter_.emplace(n, std::move(answer));
+      } else if (n >= kStartUpSteps) {
+        vary(
+            fmt::format("step {} treats a state otherwise than step {} does, as with a time step "
+                        "or coefficients that vary",
+                        n, identity_->typical_step));
+      }
+    }
+    answers_[n] = mark;
+    return findings_->varies && !can_mark(answers_.size()) ? std::nullopt : std::optional(n);
+  }
+
+  void vary(const std::string& how) {
+    findings_->varies = true;
+    checks_.fail("the step changes with time: " + how);
+  }
+
+  void find_period(const std::vector<std::int64_t>& stand_ins) {
+    std::vector<std::int64_t> filters;
+    for (std::int64_t n = 0; n < last_step_; ++n) {
+      if (stand_ins[n] == identity_->typical_step) continue;
+      if (n < kStartUpSteps) findings_->first_lossy_step = n + 1;
+      if (n >= kStartUpSteps) filters.push_back(n);
+    }
+    if (filters.empty()) return;
+    findings_->odd_steps.push_back(filters[0]);
+    const auto period = filters.size() > 1 ? filters[1] - filters[0] : last_step_ - kStartUpSteps;
+    findings_->period = period;
+    for (auto n = kStartUpSteps; n < last_step_; ++n) {
+      if ((stand_ins[n] != identity_->typical_step) == ((n - filters[0]) % period == 0)) continue;
+      return vary(
+          fmt::format("its filter comes every {} steps at first, but not at step {}", period, n));
+    }
+  }
+
+  void mark_steps(const Sweep& sweep, const std::optional<std::vector<std::int64_t>>& stand_ins) {
+    const auto& kinds = sweep.kinds();
+    if (!stand_ins || (!linear_ && !can_mark(kinds.size()))) {
+      marks_.blind = "too many of its steps differ from each other";
+      return;
+    }
+    if (linear_) answers_[identity_->typical_step] = mark_of(checks_.typical_answer());
+    const auto large = affine_ ? std::optional(identity_->large_amplitude) : std::nullopt;
+    std::vector<Mark> answers;
+    for (const std::int64_t n : *stand_ins) {
+      if (!answers_.contains(n)) answers_[n] = mark_of(checks_.answer(n, large));
+      answers.push_back(answers_[n]);
+    }
+    marks_.answers = sweep.by_step(answers);
+    marks_.sources = sweep.by_step(
+        affine_ ? local_.marks_from_rest(kinds.size(), [&](auto i) { trial_->step(kinds[i]); })
+                : std::vector<Mark>(kinds.size()));
+  }
+
+  // Such an error is outside the budget, and one where the energy does not look has no bound.
+  void find_exact_items() {
+    for (std::size_t array = 0; array < trial_->state().size(); ++array) {
+      const Part& part = trial_->state()[array];
+      const bool exact =
+          part.rounding == Rounding::by_its_own_bound
+              ? !findings_->why_exact.empty() || checks_.matters(array)
+              : part.rounding == Rounding::by_the_budget && findings_->shares[array] == 0;
+      if (!exact) continue;
+      findings_->exact_items.push_back(part.item);
+      trial_->subject().checkpointer->make_exact(part.item);
+    }
+  }
+
+  Trial* trial_;
+  const SurveyPlan* plan_;
+  Identity* identity_;
+  Findings* findings_;
+  std::int64_t last_step_;
+  StepChecks checks_;
+  bool affine_;
+  bool linear_ = false;
+  LocalSteps local_;
+  Marks marks_;
+  std::optional<Tiles> loud_answer_;
+  std::optional<std::pair<std::int64_t, Tiles>> filter_;
+  std::map<std::int64_t, Mark> answers_;
+};
+
+}  // namespace
+
+Marks survey(Trial& trial, const SurveyPlan& plan, Identity& identity, Findings& findings) {
+  return Survey(trial, plan, identity, findings).take();
+}
+
+}  // namespace sbx::run

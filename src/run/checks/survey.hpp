@@ -1,0 +1,49 @@
+// All checks of the steps, in their order: whether each is linear, whether all are the same, and
+// what tells them from another problem's.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "run/checks/tiles.hpp"
+#include "run/checks/trial.hpp"
+#include "run/findings.hpp"
+
+namespace sbx::run {
+
+struct SurveyPlan {
+  /// Null if the initial state is not known.
+  const Shelf* initial = nullptr;
+  /// If it is not null, what it says of all the steps holds for this solver.
+  const Findings* known = nullptr;
+  bool lossy = false;
+  /// Whether to sweep a solver that may yet be lossy, and one that is exact anyway.
+  bool sweeps_if_lossy = true;
+  bool sweeps_if_exact = true;
+  bool wants_marks = false;
+  /// The step whose answer a store has.
+  std::optional<std::int64_t> stored_step{};
+};
+
+/// The larger part of an `Identity`.
+struct Marks {
+  /// To a probe, in the typical step and in `SurveyPlan::stored_step`.
+  std::optional<Tiles> answer{};
+  std::optional<Tiles> stored_steps_answer{};
+  /// For each step, what it makes of a state at rest and of a probe. Empty if `blind` says why.
+  std::vector<Mark> sources{};
+  std::vector<Mark> answers{};
+  /// If so, those two are of a step's amplitudes, and of where the ones that fire first in it act.
+  bool of_amplitudes = false;
+  std::string blind{};
+  /// The step is not affine and was not swept, so no test has heard its sources.
+  bool may_hide_clock = false;
+};
+
+/// Fills in the identity's sizes, typical step and amplitude, and the findings on the steps and on
+/// which items a checkpoint must not round. Collective.
+Marks survey(Trial& trial, const SurveyPlan& plan, Identity& identity, Findings& findings);
+
+}  // namespace sbx::run

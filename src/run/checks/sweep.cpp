@@ -1,0 +1,109 @@
+#include "run/checks/sweep.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <map>
+#include <set>
+
+#include "run/checks/identity.hpp"
+
+namespace sbx::run {
+namespace {
+
+constexpr std::size_t kMostOrders = 8;
+constexpr std::size_t kKindsBetweenReplays = 16;
+
+}  // namespace
+
+Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
+             const LocalSteps::Step& take_real_step)
+    : steps_(&steps) {
+  Trial& trial = steps.trial();
+  const comm::Communicator& comm = *trial.subject().comm;
+  const std::int64_t count = trial.subject().last_step;
+  const auto take = [&](std::int64_t n) {
+    load();
+    return steps.take(amplitude, [&] { trial.step(n); });
+  };
+  const auto repeats = [&](std::int64_t n, const Mark& first) {
+    take(n);
+    return !differ(steps.mark().sum, first.sum, kReplayShare * std::sqrt(first.squares));
+  };
+  const auto everywhere = [&](bool holds) { return comm.all_reduce(holds ? 1 : 0, MPI_MIN) == 1; };
+
+  // A copy may move stale padding to where it is read. Unlike a clock's pulse, that happens again.
+  const auto copies_repeat = [&] {
+    take(0);
+    return everywhere(repeats(0, steps.mark()));
+  };
+  if (!copies_repeat()) {
+    take_real_step();
+    if (copies_repeat()) refuse_hidden_state();
+    steps.use_real_exchanges();
+  }
+
+  std::vector<std::uint64_t> digests(count);
+  std::vector<std::uint64_t> orders(count);
+  marks_.resize(count);
+  for (std::int64_t n = 0; n < count; ++n) {
+    const exchange::Echo echo = take(n);
+    digests[n] = echo.digest;
+    orders[n] = echo.order;
+    marks_[n] = n > 0 && digests[n] == digests[n - 1] ? marks_[n - 1] : steps.mark();
+  }
+  comm.start_all_reduce(std::span(digests), MPI_BXOR).wait();
+  comm.start_all_reduce(std::span(orders), MPI_MAX).wait();
+
+  std::map<std::uint64_t, std::size_t> known;
+  std::set<std::uint64_t> known_orders;
+  kind_of_.resize(count);
+  for (std::int64_t n = count - 1; n >= 0; --n) {
+    const auto [kind, is_new] = known.try_emplace(digests[n], kinds_.size());
+    if (is_new) kinds_.push_back(n);
+    kind_of_[n] = kind->second;
+    if (orders_.size() < kMostOrders && known_orders.insert(orders[n]).second) orders_.push_back(n);
+  }
+
+  // A clock has now run past whatever it set off.
+  bool all_repeat = true;
+  for (std::size_t kind = 0; kind < kinds_.size(); ++kind) {
+    if (std::popcount(kind) > 1 && kind % kKindsBetweenReplays != 0) continue;
+    all_repeat = repeats(kinds_[kind], marks_[kinds_[kind]]) && all_repeat;
+  }
+  if (!everywhere(all_repeat)) refuse_hidden_state();
+  sum_over_ranks(comm, marks_);
+}
+
+// Batches grow, since the first judgements may end the search, or show that an array is an output.
+std::optional<std::vector<std::int64_t>> Sweep::sort_without_sources(std::int64_t typical,
+                                                                     const Judge& judge) const {
+  if (kinds_.size() == 1) return std::vector{typical};
+  Trial& trial = steps_->trial();
+  std::map<std::uint64_t, std::int64_t> known;
+  std::vector<std::int64_t> sorted;
+  while (sorted.size() < kinds_.size()) {
+    const auto left = std::span(kinds_).subspan(sorted.size());
+    std::vector batch{typical};
+    std::copy_n(left.begin(), std::min(left.size(), 3 * sorted.size() + 2),
+                std::back_inserter(batch));
+    std::vector<std::uint64_t> digests;
+    for (const std::int64_t n : batch) {
+      steps_->load_probe(steps_->loud());
+      digests.push_back(steps_->take(steps_->loud(), [&] { trial.step(n); }).digest);
+    }
+    trial.subject().comm->start_all_reduce(std::span(digests), MPI_BXOR).wait();
+    known[digests[0]] = typical;
+    for (std::size_t i = 1; i < batch.size(); ++i) {
+      if (!known.contains(digests[i])) {
+        const auto stand_in = judge(batch[i]);
+        if (!stand_in) return {};
+        known[digests[i]] = *stand_in;
+      }
+      sorted.push_back(known[digests[i]]);
+    }
+  }
+  return sorted;
+}
+
+}  // namespace sbx::run

@@ -60,6 +60,13 @@ again at each start would never end.
 
 A save then costs a second copy of the state in memory while it lasts. A requested stop loses the verdict's steps since its last save.
 
+## A step that is changed from outside
+
+An independent solver changed its unprotected model once, in `after_step`, and ended 1.4 times over. No sweep sees that, since
+test steps come with no `after_step`. To probe the step after every real one would double the run. So one probe's answer is taken at
+the start and again before the verdict, for two exact steps. A second pass in the same process would begin with the changed
+model, so the run saves step 0 and ends with `run_again`. A change that is undone before the end stays the client's word.
+
 ## A wrong guess
 
 The first version left the twin's noise in the exchanger's accounts. The exact second pass then seemed to have spent some budget,

@@ -76,6 +76,7 @@ class Oscillators {
   }
 
   void nudge() { a_.front() += 1; }
+  void set_gain(double gain) { physics_.gain = gain; }
 
   /// In the energy norm, against `exact`'s energy.
   [[nodiscard]] double error_against(const Oscillators& exact) const {

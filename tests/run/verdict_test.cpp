@@ -148,6 +148,24 @@ TEST_F(StoredVerdicts, LetAHeldLoopRunAgainFromTheStart) {
   EXPECT_EQ(error_of(run, kUnstable), 0);
 }
 
+TEST_F(StoredVerdicts, NoticeAModelThatWasChangedBetweenSteps) {
+  const auto lapse = [](Oscillators& run) {
+    run.advance_to(kSteps / 2);
+    run.set_gain(0.999);
+    run.solve();
+  };
+  const Physics physics{.last_step = kSteps};
+  {
+    Oscillators run(options, physics);
+    EXPECT_THAT([&] { lapse(run); }, ThrowsMessage<Error>(HasSubstr("changed between the steps")));
+  }
+  Oscillators run(options, physics);
+  Oscillators exact({.compress = Compress::off, .progress = nullptr}, physics);
+  lapse(run);
+  lapse(exact);
+  EXPECT_EQ(run.error_against(exact), 0);
+}
+
 TEST_F(StoredVerdicts, AreOwedByAnExactStartToo) {
   EXPECT_EQ(steps_of_a_start(kUnstable, 500), 500);
   options.compress = Compress::off;

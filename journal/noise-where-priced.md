@@ -81,8 +81,9 @@ the elliptic medium really ends at 0.64 of the tolerance.
 
 We first thought that this test was enough. But a sponge's losses hide a small elliptic body from it. With 27 such cells by a repeating source, in
 48^3 for 30,000 steps, the coda failed, the twin passed, and the run ended at 1.53 times the tolerance. The twin followed only errors that had a price.
-It now starts with a round-off kick too, whose share of the twin is that of all the run's round-off in the limit. In double that share is
-too small to matter, so a growth that double can bear does not fail it.
+It now starts with a round-off kick too, whose share of the twin is 64 times that of all the run's round-off in the limit. The
+kick is spread evenly, and real round-off is strongest by the source; the factor is a margin for that, not a measurement. In double
+the share is too small to matter, so a growth that double can bear does not fail the twin.
 
 ## A shorter test of growth
 

@@ -75,12 +75,16 @@ after 128 steps of listening. The slack was 2. In `tests.accuracy.search any 0 8
 | Slack | Second passes | Bytes, as a share of one raw pass | Worst trace error, over its limit |
 | --- | --- | --- | --- |
 | 2, and no term for the step's own noise | 31 | 0.40 | 0.25 |
-| **8, with that term** | 39 | 0.45 | 0.21 |
+| 8, with that term | 39 | 0.45 | 0.21 |
+| **8 for one trace, and `2 + 6 / n` for the sum of `n` independent ones** | 38 | 0.44 | 0.21 |
 
 Bytes here are the passes over the ratio. None of these runs needed the higher slack, which is for the unlucky draw. A run
 whose traces are loud pays nothing for it, while 96 more test steps would be paid by every run, so we did not try those.
-The traces together scatter less than one does, if the receivers are far apart. We did not use that, having no sound
-measure of how independent they are.
+
+A slack of 8 on the sum too was a mistake. `sbx-acoustic` on 32^3 nodes took a second pass that it had not needed before, and so did the
+resumed store of 0.1. Receivers that lie apart are so many more samples of the noise. The 16 shifts measure how many: two draws
+at `n` independent receivers have a squared cosine of `1 / n`, and at one place exactly 1. Four times the samples then give a slack of 3.5, as
+the study found for four times the steps. We did not repeat the study for this rule. That run is now estimated at 0.66 to 0.73 of its limit, on 2 to 6 ranks.
 
 ## The forecast against the second pass
 

@@ -65,7 +65,8 @@ amplitude. The term stands alone in `force_traces_test`, whose springs are very 
 
 The same solver showed that traces were sampled after the energy, which may use the force's array for its own work.
 They are now sampled first. And noise gathers at the faces of the blocks, so every start that prices its noise anew, as on
-other ranks, listens again and keeps the higher level.
+other ranks, listens again. Keeping the higher level gave a third pass when a second was restarted, since that aims just under the limit. A new level now
+counts at half, and the old one stays if that is more.
 
 ## The scatter of a measured level
 

@@ -52,6 +52,8 @@ void with_checked(const AnyField& field, const Use& use) {
   if (const Box reals = in_reals(field.box, type);
       field.weights.size > 0 && field.weights.size == volume(reals.extent)) {
     field.weights.require_box("the array of weights", real_part(type), reals);
+  } else if (field.weights.size > 1 && field.weights.size == volume(field.box.extent)) {
+    field.weights.require_box("the array of weights", real_part(type), field.box);
   } else if (field.weights.size > 0) {
     field.weights.require("the array of weights", real_part(type), field.weights.size);
   }

@@ -96,6 +96,7 @@ struct Field {
   bool preserve_sum = false;
   std::span<const T> weights{};  ///< For `Norm::energy`: one for each value, or one for all.
   /// Makes readers give complex values. The array, grid and box count reals: see `as_reals`.
+  /// `weights` may then have one for each complex value, and is copied if so.
   bool is_complex = false;
   /// For an array that is no box, as `Fft::as_field` gives. It is then dense over these, and
   /// lossless, and `box` is unused.

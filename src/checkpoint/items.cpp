@@ -54,6 +54,18 @@ std::pair<Item, Box> describe(const Field<T>& field) {
   return {{field.name, ItemKind::field, sizeof(T), field.grid, field.is_complex}, tidy(field.box)};
 }
 
+/// Where a complex field has one weight for each pair of reals, it gets a copy with two. Returns
+/// that.
+template <class T>
+std::shared_ptr<void> weigh_both_parts(Field<T>& field) {
+  if (!field.is_complex || 2 * field.weights.size() != field.values.size()) return nullptr;
+  const auto weights = std::make_shared<std::vector<T>>();
+  weights->reserve(field.values.size());
+  for (const T weight : field.weights) weights->insert(weights->end(), 2, weight);
+  field.weights = *weights;
+  return weights;
+}
+
 /// Whether the item's error is paid from the run's budget.
 bool is_charged(const Items::Any& item) {
   return std::visit(
@@ -106,6 +118,7 @@ Items::Items(Any item) : exact_(true) {
 void Items::add(Any item) {
   std::visit(
       [&](auto& any) {
+        if constexpr (requires { any.weights; }) own_weights_.push_back(weigh_both_parts(any));
         const auto [described, box] = describe(any);
         if (std::ranges::count(wants_.items, any.name, &Item::name) > 0) {
           throw Error(Exit::bad_input, fmt::format("two protected items are named {}", any.name));

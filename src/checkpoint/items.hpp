@@ -1,6 +1,7 @@
 // The client's protected memory, to sections of a piece and back.
 #pragma once
 
+#include <memory>
 #include <set>
 #include <span>
 #include <variant>
@@ -67,6 +68,7 @@ class Items {
   std::set<std::string> exact_names_;
   double unit_ = 1;
   std::vector<Any> items_;
+  std::vector<std::shared_ptr<void>> own_weights_;
   Wants wants_;
 };
 

@@ -100,6 +100,15 @@ TEST(TraceNoise, OnlyTheSumOfTracesGainsFromIndependentReceivers) {
   EXPECT_DOUBLE_EQ(gain({1e6, 1e6, 100}), 1);
 }
 
+TEST(TraceNoise, MeasuredAgainItRisesOnlyBeyondChance) {
+  auto again = steady_noise();
+  again.level = {0.3, 1.9, 10};
+  again.growth = 0.2;
+  again.cover(steady_noise());
+  EXPECT_EQ(again.level, std::vector({1.0, 1.0, 5.0}));
+  EXPECT_EQ(again.growth, 0);
+}
+
 TEST(TraceNoise, TheFirstFormatHasNoFreshNoise) {
   auto noise = steady_noise();
   auto bytes = noise.write();

@@ -228,6 +228,41 @@ TEST(Memory, TheInitialStateWaitsInTheStore) {
   EXPECT_LT(in_use() - before, sizeof(double) * static_cast<double>(rotor.a.size()));
 }
 
+TEST(Checkpoints, AComplexValueMayHaveOneWeight) {
+  const auto ratio_with = [](std::size_t weights_a_value) {
+    const Folder folder;
+    Rotor rotor(folder, 32);
+    std::vector<double> wave(rotor.a.size());
+    std::vector<double> weights;
+    for (std::size_t i = 0; i < wave.size() / 2; ++i) {
+      wave[2 * i] = std::sin(0.1 * static_cast<double>(i));
+      weights.insert(weights.end(), weights_a_value, static_cast<double>(1 + i));
+    }
+    rotor.run.protect(Field<double>{.name = "wave",
+                                    .values = wave,
+                                    .grid = rotor.grid,
+                                    .box = rotor.box,
+                                    .norm = Norm::energy,
+                                    .weights = weights,
+                                    .is_complex = true});
+    rotor.solver.advance = [&](auto /*no sources*/) {
+      rotor.turn();
+      for (double& value : wave) value = -value;
+    };
+    rotor.solver.step = nullptr;
+    rotor.solver.energy = [&, others = rotor.solver.energy] {
+      double sum = others();
+      for (std::size_t i = 0; i < wave.size(); ++i)
+        sum += weights[i * weights_a_value / 2] * wave[i] * wave[i];
+      return sum;
+    };
+    rotor.run.solve(rotor.solver);
+    EXPECT_TRUE(rotor.run.statistics().lossy_checkpoints);
+    return rotor.run.statistics().checkpoint_ratio;
+  };
+  EXPECT_EQ(ratio_with(1), ratio_with(2));
+}
+
 TEST(Checkpoints, ThatAreLosslessAgainstTheWishSayWhy) {
   const auto said_with = [](Norm norm, std::span<const double> weights) {
     const Folder folder;

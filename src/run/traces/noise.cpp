@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <tuple>
 
 #include "base/assert.hpp"
 #include "base/bytes.hpp"
@@ -50,13 +51,22 @@ void for_each_number(auto& noise, const auto& visit) {
 
 }  // namespace
 
+// A second pass aims just under what the earlier levels bear. The slack has paid for their scatter,
+// so another draw counts only by as much as it is over twice theirs.
 void TraceNoise::cover(const TraceNoise& earlier) {
-  if (!earlier.fresh.empty())
-    independent_receivers = std::min(independent_receivers, earlier.independent_receivers);
-  for (std::size_t i = 0; i < earlier.fresh.size(); ++i)
-    fresh[i] = std::max(fresh[i], earlier.fresh[i]);
-  for (std::size_t i = 0; i < earlier.level.size(); ++i)
-    level[i] = std::max(level[i], earlier.level[i]);
+  const auto merge = [](std::vector<double>& now, const std::vector<double>& then) {
+    for (std::size_t i = 0; i < then.size(); ++i) now[i] = std::max(now[i] / 2, then[i]);
+  };
+  TraceNoise both = earlier;
+  merge(level, earlier.level);
+  merge(fresh, earlier.fresh);
+  both.level = std::move(level);
+  both.fresh = std::move(fresh);
+  if (earlier.fresh.empty()) both.independent_receivers = independent_receivers;
+  // A start of a few steps has not seen all that the solver does to its mean.
+  if (last_step > earlier.last_step)
+    std::tie(both.mean, both.last_step) = std::tie(mean, last_step);
+  *this = std::move(both);
 }
 
 std::vector<std::byte> TraceNoise::write() const {

@@ -34,7 +34,7 @@ struct TraceNoise {
   Drift shortest_wave{};      ///< It has no energy at the limit of stability.
   double last_step = 0;       ///< Of the start that measured all this.
 
-  /// Makes it hold for the steps of an `earlier` start too.
+  /// Makes it hold for the steps of an `earlier` start too, which may have had other ranks.
   void cover(const TraceNoise& earlier);
 
   [[nodiscard]] std::vector<std::byte> write() const;

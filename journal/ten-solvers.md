@@ -90,3 +90,57 @@ The fixes are described in [checks-on-a-solver.md](checks-on-a-solver.md).
 
 `Leapfrog,outside=1` seemed to hang sbx. But the comparison had caught a refusal and gone on to its next case, where
 the manual says to abort. Only `run_again` and `promise_lost` are promised on all ranks.
+
+## Eleven more, against the sweep and the verdict
+
+Another model wrote these from the manual, the public headers and `examples/`, and ran about 150 combinations. It had also read
+the sections above. No person wrote or reviewed them, and they were not kept.
+
+Each runs with `compress = always` at a tolerance of 1e-3, on 2 to 4 ranks that each pretend to be a machine. It is stopped by
+SIGUSR1 and resumed by new processes. Then it runs raw, and the two are compared every 20 steps in the scheme's own energy. The C++, C and Fortran
+programs compare only the steps of their last start, and their traces only all together. No process was killed. Grids have 2,000 to 14,000 nodes,
+and runs 500 to 6,000 steps. Errors are shares of their limit. The table is from `db7141d`, one run each, in float32 unless it says otherwise.
+
+| Solver | Through | Ranks | State | Traces | Fewer bytes | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| Sound | Its own transposes | 2, then 3 | 0.70 | 0.05 | 3.9x | `balanced` |
+| Elastic VTI, viscous, with CPML | Staggered derivatives | 2 | 0.002 | 0.003 | 6.1x | `faded`, second pass |
+| The same under a soft layer, with no CPML | Staggered derivatives | 2 | 0.25 | 0.14 | 7.9x | `twin`, second pass |
+| Maxwell, a Lorentz slab | Staggered derivatives | 2 | 0.75 | 0.29 | 6.4x | `balanced` |
+| Schroedinger, split steps | FFT there and back | 2 | 0.86 | 0.27 | 7.3x | `twin` |
+| Advection, low-storage RK3 | Derivatives | 2 | 0.03 | 0.01 | 4.0x | `twin`, second pass |
+| Shallow water over a shelf | Staggered derivatives | 2 | 0.54 | 0.21 | 5.8x | `balanced` |
+| k-space sound | An FFT operator | 2 | 0.75 | 0.05 | 5.5x | `balanced` |
+| The same as pure-P TTI, in float64 | An `any` symbol | 2, then 3 | 0.84 | 0.05 | 6.3x | `balanced` |
+| Born, stepped in turn with an exact background run | Its own transposes | 2 | 0.40 | 0.03 | 3.3x | `balanced` |
+| Ultrasound through bone, in C++ | `sbx::Fft` | 3, then 4 | 0.63 | 0.14 | 4.8x | `balanced`, second pass |
+| Heat under a moving laser, in C and float64 | Its own transposes | 3, then 4 | 0.03 | 0.01 | 5.9x | `twin` |
+| Lossy cables, in Fortran, on a held loop | Its own transposes | 3, then 4 | 0.56 | 0.11 | 3.8x | `twin` |
+
+A moving source, linear feedback, a snapshot every 37 steps, a filter every 50, a changed budget and a changed tolerance all held.
+An edit before a resume was refused if it changed the wavelet, the path of a source, a filter, a receiver, the sponge, the initial state or the model by 1%.
+An edit of 0.03% in a few cells of the model was accepted, and the run ended at 0.79.
+
+### What ended with code 0, outside the tolerance
+
+| Case | Error | At `eb7c690` |
+| --- | --- | --- |
+| The speed is pumped for 40 steps, as an amplitude, from a time that is an amplitude, or in `step(n)` | 1.3 | Exact, by the sweep |
+| A late second shot is made louder, or moved, before a resume | 151; 509 | Refused |
+| `after_step` changes the medium for good; and that change is edited before a resume | 1.5; 1,740 | Stops with 75, and then is exact |
+| **No mistake.** A channel with one convectively unstable lane, in float32. It passed the twin | 2.1 to 4.5 | Exact, after the lossy pass |
+| `after_step` changes the medium for 40 steps, and puts it back | 1.2 | **The same** |
+| `after_step` moves the pattern of a source, and that move is edited before a resume | 508 | **The same** |
+| The Born step reads the background run's array, and the background's wavelet is edited before a resume | 42,500 | **The same** |
+| The Born step reads a lossy background. The worst step is early, when the scattered wave is almost 0 | 5e6 | Not run again; the manual now excludes it |
+
+In the last four, the step reads an unprotected array that changes between the steps. The manual now leaves that to the user's word.
+The channel held in float64, and turned exact once the verdict's round-off got a margin, so round-off is its likely cause.
+
+### Right solvers that lost by it
+
+- The elastic solver with CPML was refused under `edges` in float32, as if its memories were not protected. It ran under
+  `transposes`, in float64, or with no CPML. This was still so at `eb7c690`.
+- Four rows of the table took a second pass for their traces. Their traces ended at 0.003 to 0.14 of the limit.
+- Schroedinger under a laser pulse is exact since the sweep, although every step is unitary. Before, it held at 0.85 with 7.5x fewer bytes.
+- A tolerance that was lowered from 1e-3 to 3e-4 at a resume made the new pass exact, and not lossy at 3e-4.

@@ -1,10 +1,9 @@
 // Random clients, right and wrong. SBX_SEARCH="FIRST COUNT" tries other seeds than the first 60.
 #include <gtest/gtest.h>
 
-#include <cstdlib>
-#include <random>
 #include <sstream>
 
+#include "dice.hpp"
 #include "membrane.hpp"
 
 namespace sbx::test {
@@ -17,19 +16,6 @@ struct Client {
   std::vector<std::int64_t> stops;
   bool linear = true;  ///< And steady, and checked, so that it must be compressed.
   bool right = true;   ///< So that it must not be refused.
-};
-
-class Dice {
- public:
-  explicit Dice(unsigned seed) : random_(seed) {}
-
-  double uniform() { return static_cast<double>(random_() >> 11) * 0x1p-53; }
-  bool chance(double share) { return uniform() < share; }
-  double scale(double low, double high) { return low * std::pow(high / low, uniform()); }
-  std::int64_t count(double low, double high) { return std::llround(scale(low, high)); }
-
- private:
-  std::mt19937_64 random_;
 };
 
 void draw_physics(Dice& dice, Client& client) {
@@ -99,7 +85,7 @@ Client draw(unsigned seed) {
   draw_physics(dice, client);
   draw_trouble(dice, client);
   client.single = dice.chance(0.5);
-  client.options = {.tolerance = dice.scale(client.single ? 5e-4 : 1e-6, 1e-2),
+  client.options = {.tolerance = dice.scale(client.single ? 3e-4 : 1e-6, 1e-2),
                     .steps = client.traits.steps * (dice.chance(0.3) ? 10 : 1),
                     .compress = Compress::always,
                     .progress = nullptr};
@@ -153,11 +139,7 @@ void judge(Client client) {
 }
 
 TEST(Search, NoClientFinishesOutsideItsTolerance) {
-  unsigned first = 0;
-  unsigned count = 60;
-  // NOLINTNEXTLINE(concurrency-mt-unsafe)
-  if (const char* given = std::getenv("SBX_SEARCH")) std::istringstream(given) >> first >> count;
-  for (unsigned seed = first; seed < first + count; ++seed) {
+  for (const unsigned seed : seeds(60)) {
     const Client client = draw(seed);
     SCOPED_TRACE("seed " + std::to_string(seed) + ": " + describe(client));
     client.single ? judge<float>(client) : judge<double>(client);

@@ -183,11 +183,13 @@ double Membrane<T>::energy() {
 }
 
 template <class T>
-void Membrane<T>::note_peak() {
+void Membrane<T>::note_state(std::int64_t steps_done) {
   --test_steps;
   if (run.statistics().why_exact == "that was asked for") {
     peak_energy_ = std::max(peak_energy_, total(energy()));
   }
+  moments_.erase(moments_.lower_bound(steps_done), moments_.end());
+  if (steps_done % 16 == 0) moments_[steps_done] = {u_, v_, peak_energy_};
 }
 
 template <class T>
@@ -195,7 +197,7 @@ void Membrane<T>::run_to(std::int64_t last) {
   if (traits_.loop != Loop::solve && traits_.loop != Loop::held) return own_loop(last);
   Solver solver{.step = [this](std::int64_t n) { step(n); },
                 .energy = [this] { return energy(); },
-                .after_step = [this](std::int64_t) { note_peak(); },
+                .after_step = [this](std::int64_t done) { note_state(done); },
                 .before_steps = [this](std::int64_t done) { steps_begun_at = done; },
                 .last_step = last};
   if (traits_.form != Form::numbered) {
@@ -232,7 +234,7 @@ void Membrane<T>::own_loop(std::int64_t last) {
   }
   for (auto n = steps_begun_at; n < last; ++n) {
     step(n);
-    note_peak();
+    note_state(n + 1);
     std::optional<Energy> share;
     if (run.wants_energy()) {
       const double mine = traits_.report_unit * energy();
@@ -245,15 +247,29 @@ void Membrane<T>::own_loop(std::int64_t last) {
 }
 
 template <class T>
-double Membrane<T>::error_against(Membrane& exact) {
-  const auto u = exact.u_;
-  const auto v = exact.v_;
-  std::ranges::transform(u_, u, exact.u_.begin(), std::minus{});
-  std::ranges::transform(v_, v, exact.v_.begin(), std::minus{});
+double Membrane<T>::error_of(const Moment& moment, const Moment& truth, Membrane& exact) {
+  const Moment last{exact.u_, exact.v_};
+  std::ranges::transform(moment.u, truth.u, exact.u_.begin(), std::minus{});
+  std::ranges::transform(moment.v, truth.v, exact.v_.begin(), std::minus{});
   const double error = total(exact.energy());
-  exact.u_.assign(u.begin(), u.end());
-  exact.v_.assign(v.begin(), v.end());
-  return error == 0 ? 0 : std::sqrt(std::abs(error) / exact.peak_energy_);
+  std::ranges::copy(last.u, exact.u_.begin());
+  std::ranges::copy(last.v, exact.v_.begin());
+  return error == 0 ? 0 : std::sqrt(std::abs(error) / truth.peak_energy);
+}
+
+template <class T>
+double Membrane<T>::error_against(Membrane& exact) {
+  return error_of({u_, v_}, {exact.u_, exact.v_, exact.peak_energy_}, exact);
+}
+
+template <class T>
+double Membrane<T>::error_along_the_way(Membrane& exact) {
+  double worst = 0;
+  for (const auto& [steps_done, moment] : moments_) {
+    const double error = error_of(moment, exact.moments_.at(steps_done), exact);
+    if (!(error <= worst)) worst = error;
+  }
+  return worst;
 }
 
 template class Membrane<float>;

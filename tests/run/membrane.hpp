@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -74,6 +75,8 @@ class Membrane {
   void run_to(std::int64_t last);
   /// In the energy norm, against the highest energy that `exact` has had.
   [[nodiscard]] double error_against(Membrane& exact);
+  /// The worst at every sixteenth step that this start took, against the highest energy by then.
+  [[nodiscard]] double error_along_the_way(Membrane& exact);
 
   Run run;
   std::int64_t steps_begun_at = 0;
@@ -81,6 +84,11 @@ class Membrane {
   std::int64_t highest_step_asked = 0;
 
  private:
+  struct Moment {
+    std::vector<T> u, v;
+    double peak_energy = 0;
+  };
+
   void protect();
   [[nodiscard]] double wavelet(std::int64_t n) const;
   void step(std::int64_t n);
@@ -89,7 +97,9 @@ class Membrane {
   void take_laplacian(const std::vector<T>& values);
   double energy();
   void own_loop(std::int64_t last);
-  void note_peak();
+  void note_state(std::int64_t steps_done);
+  /// Leaves `exact` as it was.
+  static double error_of(const Moment& moment, const Moment& truth, Membrane& exact);
 
   Traits traits_;
   Box rows_;
@@ -102,6 +112,7 @@ class Membrane {
   double time_step_ = 1;
   std::int64_t clock_ = 0;
   double peak_energy_ = 0;
+  std::map<std::int64_t, Moment> moments_;
 };
 
 /// An empty folder for checkpoints, the same on all ranks, which is removed with it.

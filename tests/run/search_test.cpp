@@ -18,6 +18,8 @@ struct Client {
   bool right = true;   ///< So that it must not be refused.
 };
 
+bool driven(const Traits& traits) { return traits.loop == Loop::solve || traits.loop == Loop::held; }
+
 void draw_physics(Dice& dice, Client& client) {
   Traits& traits = client.traits;
   traits.grid = {dice.count(9, 30), dice.count(9, 30), dice.chance(0.2) ? 1 : dice.count(4, 16)};
@@ -32,8 +34,8 @@ void draw_physics(Dice& dice, Client& client) {
   if (dice.chance(0.3)) traits.buffers = Buffers::followed;
   traits.tracks_peak = dice.chance(0.1);
   traits.protects_model = dice.chance(0.1);
-  traits.loop = std::array{Loop::solve, Loop::calibrated, Loop::calibrated_to_the_end}.at(
-      static_cast<std::size_t>(3 * dice.uniform()));
+  traits.loop = dice.chance(0.5) ? Loop::solve : Loop::held;
+  traits.form = static_cast<Form>(dice.below(3));
   if (dice.chance(0.2)) traits.report_unit = dice.scale(1e-4, 1e4);
   if (dice.chance(0.3)) traits.weight_unit = dice.scale(1e-4, 1e4);
   if (dice.chance(0.2)) traits.velocity_weight_unit = dice.scale(1e-12, 1e12);
@@ -60,23 +62,21 @@ void draw_trouble(Dice& dice, Client& client) {
     };
   }
   if (strikes(client.linear)) {
-    // A loop that does not say where it ends shows its later steps only by a level energy.
-    const bool unseen = traits.loop == Loop::calibrated &&
-                        (traits.damping > 0 || traits.source > 0 || traits.memory != Memory::none);
-    traits.time_step = [start = dice.scale(10, unseen ? 50 : 90)](std::int64_t n) {
+    traits.time_step = [start = dice.scale(10, 600)](std::int64_t n) {
       return std::clamp(0.1 + (static_cast<double>(n) - start) / 200, 0.1, 1.0);
     };
   }
-  if (!traits.own_bound && strikes(client.linear)) traits.loop = Loop::unchecked;
+  if (!traits.own_bound && strikes(client.linear)) {
+    traits.loop = std::array{Loop::calibrated, Loop::calibrated_to_the_end, Loop::unchecked}.at(dice.below(3));
+  }
   if (traits.loop != Loop::unchecked && strikes(client.right)) traits.memory = Memory::forgotten;
   if (strikes(client.right)) traits.buffers = Buffers::swapped;
-  // Once the callbacks are gone, nothing can tell a clock that is ahead from a source that is
-  // early.
-  const bool clock_shows =
-      traits.loop == Loop::solve ||
-      (traits.loop != Loop::unchecked && traits.source_delay < 50 && traits.cubic == 0);
-  if (clock_shows && strikes(client.right)) traits.own_clock = true;
-  if (traits.loop != Loop::solve && strikes(client.right)) traits.reports = Reports::only_rank_0;
+  if (traits.loop != Loop::unchecked && strikes(client.right)) traits.own_clock = true;
+  if (!driven(traits) && strikes(client.right)) traits.reports = Reports::only_rank_0;
+  // This form alone cannot see the time.
+  const bool timed = traits.time_step || traits.filter_every > 0;
+  if (timed && traits.form == Form::amplitudes) traits.form = Form::time_as_amplitude;
+  if (traits.own_clock) traits.form = Form::numbered;
 }
 
 Client draw(unsigned seed) {
@@ -90,8 +90,9 @@ Client draw(unsigned seed) {
                     .compress = Compress::always,
                     .progress = nullptr};
   client.options.checkpoint.tolerance = client.options.tolerance;
-  for (std::int64_t stop = 70;
-       dice.chance(0.5) && (stop += dice.count(1, 200)) < client.traits.steps;) {
+  if (!driven(client.traits)) client.options.checkpoint.fingerprint = "one problem";
+  for (std::int64_t stop = 0; dice.chance(0.5) && stop < client.traits.steps;) {
+    stop = std::min(stop + dice.count(1, 700), client.traits.steps);
     client.stops.push_back(stop);
   }
   return client;
@@ -102,7 +103,7 @@ std::string describe(const Client& client) {
   std::ostringstream text;
   text << t.grid[0] << "x" << t.grid[1] << "x" << t.grid[2]
        << (client.single ? " float" : " double") << ", loop " << static_cast<int>(t.loop)
-       << ", steps " << t.steps << ", stops " << client.stops.size() << ", amplitude "
+       << ", form " << static_cast<int>(t.form) << ", steps " << t.steps << ", stops " << client.stops.size() << ", amplitude "
        << t.amplitude << ", background " << t.background << ", source " << t.source << " at "
        << t.source_delay << ", damping " << t.damping << ", contrast " << t.contrast << ", cubic "
        << t.cubic << ", gain " << t.gain << ", filter " << t.filter_every << ", time step "
@@ -116,21 +117,22 @@ template <class T>
 void judge(Client client) {
   const Folder folder;
   client.options.checkpoint.folder = folder.path;
-  std::optional<Membrane<T>> run;
-  try {
-    for (const auto stop : client.stops) Membrane<T>(client.options, client.traits).run_to(stop);
-    run.emplace(client.options, client.traits).run_to(client.traits.steps);
-  } catch (const Error& error) {
-    // A client's loop cannot be taken back to the start once its trouble shows.
-    const bool halted = error.exit() == Exit::promise_lost && client.traits.loop != Loop::solve;
-    EXPECT_TRUE(!client.right || (halted && !client.linear)) << error.what();
-    return;
-  }
   Membrane<T> exact({.compress = Compress::off, .progress = nullptr}, client.traits.without_sbx());
   exact.run_to(client.traits.steps);
-  EXPECT_LE(run->error_against(exact),
-            client.options.tolerance * std::sqrt(static_cast<double>(client.traits.steps) /
-                                                 static_cast<double>(client.options.steps)));
+  const double limit = client.options.tolerance * std::sqrt(static_cast<double>(client.traits.steps) /
+                                                 static_cast<double>(client.options.steps));
+  client.stops.push_back(client.traits.steps);
+  std::optional<Membrane<T>> run;
+  try {
+    for (const auto stop : client.stops) {
+      run.emplace(client.options, client.traits).run_to(stop);
+      EXPECT_LE(run->error_along_the_way(exact), limit);
+    }
+  } catch (const Error& error) {
+    EXPECT_FALSE(client.right) << error.what();
+    return;
+  }
+  EXPECT_LE(run->error_against(exact), limit);
   const auto statistics = run->run.statistics();
   if (client.right && client.linear) {
     EXPECT_EQ(statistics.why_exact, "");

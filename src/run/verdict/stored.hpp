@@ -23,10 +23,11 @@ struct TierProgress {
   double last_during = 0;
   double first_after = 0;
   double second_after = 0;
+  double lowest = 1;  ///< Of those energies.
 
   static auto fields(auto& s) {
     return std::tie(s.trying, s.age, s.scale, s.reference, s.during, s.last_during, s.first_after,
-                    s.second_after);
+                    s.second_after, s.lowest);
   }
 };
 

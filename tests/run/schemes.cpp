@@ -68,7 +68,10 @@ Scheme<T>::Scheme(const Medium& medium, Run* run)
   shape_ = sheet_.fill([&](double x, double z) { return spot(x, z, 0.4, 6); });
   damping_ = sheet_.fill([&](double x, double z) {
     const bool across = medium.family != Family::heun;
-    return medium.sponge * (std::pow(depth(x), 2) + (across ? std::pow(depth(z), 2) : 0));
+    // It is at the edge of the source, so that it amplifies the noise more than the signal.
+    const bool in_lane = z == std::round(0.4 * side) + 6 && depth(x) == 0;
+    return medium.sponge * (std::pow(depth(x), 2) + (across ? std::pow(depth(z), 2) : 0)) +
+           medium.drag - (in_lane ? medium.lane_gain : 0);
   });
   for (std::size_t i = 0; i < 4; ++i) {
     stiffness_.at(i) = sheet_.fill([&](double /*x*/, double z) {

@@ -31,6 +31,9 @@ struct Medium {
   std::array<double, 4> stiffness{0.27, 0.09, 0.27, 0.09};  ///< c11, c13, c33 and c55.
   double speed = 0.3;                                       ///< Of the advection.
   double hyperviscosity = 0.05;
+  /// The advection has this gain in one lane, and this loss everywhere.
+  double lane_gain = 0;
+  double drag = 0;
   double period = 40;  ///< Of the source, in steps.
 };
 

@@ -18,7 +18,9 @@ struct Client {
   bool right = true;   ///< So that it must not be refused.
 };
 
-bool driven(const Traits& traits) { return traits.loop == Loop::solve || traits.loop == Loop::held; }
+bool driven(const Traits& traits) {
+  return traits.loop == Loop::solve || traits.loop == Loop::held;
+}
 
 void draw_physics(Dice& dice, Client& client) {
   Traits& traits = client.traits;
@@ -67,7 +69,8 @@ void draw_trouble(Dice& dice, Client& client) {
     };
   }
   if (!traits.own_bound && strikes(client.linear)) {
-    traits.loop = std::array{Loop::calibrated, Loop::calibrated_to_the_end, Loop::unchecked}.at(dice.below(3));
+    traits.loop = std::array{Loop::calibrated, Loop::calibrated_to_the_end, Loop::unchecked}.at(
+        dice.below(3));
   }
   if (traits.loop != Loop::unchecked && strikes(client.right)) traits.memory = Memory::forgotten;
   if (strikes(client.right)) traits.buffers = Buffers::swapped;
@@ -103,13 +106,13 @@ std::string describe(const Client& client) {
   std::ostringstream text;
   text << t.grid[0] << "x" << t.grid[1] << "x" << t.grid[2]
        << (client.single ? " float" : " double") << ", loop " << static_cast<int>(t.loop)
-       << ", form " << static_cast<int>(t.form) << ", steps " << t.steps << ", stops " << client.stops.size() << ", amplitude "
-       << t.amplitude << ", background " << t.background << ", source " << t.source << " at "
-       << t.source_delay << ", damping " << t.damping << ", contrast " << t.contrast << ", cubic "
-       << t.cubic << ", gain " << t.gain << ", filter " << t.filter_every << ", time step "
-       << (t.time_step ? t.time_step(99) : 1) << ", memory " << static_cast<int>(t.memory)
-       << ", own clock " << t.own_clock << ", idle force " << t.idle_force_weight.value_or(-1)
-       << ", weights " << t.weight_unit;
+       << ", form " << static_cast<int>(t.form) << ", steps " << t.steps << ", stops "
+       << client.stops.size() << ", amplitude " << t.amplitude << ", background " << t.background
+       << ", source " << t.source << " at " << t.source_delay << ", damping " << t.damping
+       << ", contrast " << t.contrast << ", cubic " << t.cubic << ", gain " << t.gain << ", filter "
+       << t.filter_every << ", time step " << (t.time_step ? t.time_step(99) : 1) << ", memory "
+       << static_cast<int>(t.memory) << ", own clock " << t.own_clock << ", idle force "
+       << t.idle_force_weight.value_or(-1) << ", weights " << t.weight_unit;
   return text.str();
 }
 
@@ -119,8 +122,9 @@ void judge(Client client) {
   client.options.checkpoint.folder = folder.path;
   Membrane<T> exact({.compress = Compress::off, .progress = nullptr}, client.traits.without_sbx());
   exact.run_to(client.traits.steps);
-  const double limit = client.options.tolerance * std::sqrt(static_cast<double>(client.traits.steps) /
-                                                 static_cast<double>(client.options.steps));
+  const double limit =
+      client.options.tolerance * std::sqrt(static_cast<double>(client.traits.steps) /
+                                           static_cast<double>(client.options.steps));
   client.stops.push_back(client.traits.steps);
   std::optional<Membrane<T>> run;
   try {

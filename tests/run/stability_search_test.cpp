@@ -56,6 +56,17 @@ void draw_medium(Dice& dice, Client& client) {
   }
 }
 
+// A slow stream that amplifies the waves of one lane until they leave.
+void draw_lane(Dice& dice, Medium& medium) {
+  medium.side *= 2;
+  medium.speed = dice.scale(0.03, 0.15);
+  medium.sponge = 0.3;
+  medium.hyperviscosity = dice.scale(0.02, 0.5);
+  medium.drag = dice.scale(1e-4, 5e-3);
+  medium.lane_gain =
+      medium.drag + dice.between(2, 7) * medium.speed / static_cast<double>(medium.side - 16);
+}
+
 void draw_habits(Dice& dice, Client& client) {
   Script& script = client.script;
   script.amplitude = dice.scale(1e-6, 1e6);
@@ -116,6 +127,9 @@ Client draw(unsigned seed) {
     client.script.encore = client.script.steps - dice.below(client.script.steps / 2);
     client.script.encore_gain = dice.scale(1, 1e5);
   }
+  if (client.script.medium.family == Family::heun && dice.chance(0.5))
+    draw_lane(dice, client.script.medium);
+  if (dice.chance(0.5)) client.options.fading_db = 0;
   return client;
 }
 
@@ -134,10 +148,11 @@ std::string describe(const Client& client) {
        << (client.sound ? " sound " : " unsound ") << (client.single ? "float" : "double")
        << ", side " << m.side << ", steps " << s.steps << ", tolerance " << client.options.tolerance
        << ", sponge " << m.sponge << ", cpml " << m.cpml << ", Q " << m.quality << ", gain "
-       << m.gain << ", water " << m.water << ", c33 " << m.stiffness[2] << ", hums " << s.hums
-       << ", encore " << s.encore << " x" << s.encore_gain << ", held " << s.held << ", reports "
-       << s.reports << ", numbered " << s.numbered << ", pump " << s.pumped << ", looks "
-       << s.look_before << " " << s.look_after << ", ends";
+       << m.gain << ", lane " << m.lane_gain << ", drag " << m.drag << ", water " << m.water
+       << ", c33 " << m.stiffness[2] << ", hums " << s.hums << ", encore " << s.encore << " x"
+       << s.encore_gain << ", held " << s.held << ", reports " << s.reports << ", numbered "
+       << s.numbered << ", pump " << s.pumped << ", looks " << s.look_before << " " << s.look_after
+       << ", ends";
   for (const auto& [kind, at] : client.endings) {
     text << " " << std::array{"finish", "request", "crash"}.at(static_cast<std::size_t>(kind))
          << "@" << at;

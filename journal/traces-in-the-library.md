@@ -65,8 +65,9 @@ amplitude. The term stands alone in `force_traces_test`, whose springs are very 
 
 The same solver showed that traces were sampled after the energy, which may use the force's array for its own work.
 They are now sampled first. And noise gathers at the faces of the blocks, so every start that prices its noise anew, as on
-other ranks, listens again. Keeping the higher level gave a third pass when a second was restarted, since that aims just under the limit. A new level now
-counts at half, and the old one stays if that is more.
+other ranks, listens again. Keeping the higher level gave a third pass when a second was restarted, since that aims just under the limit. So did counting the new level
+at half, as one receiver's draws differ by more than that. A new level now counts only where it passes the old one with its slack. The steps on the new ranks
+then have no slack of their own, which is the price of this rule.
 
 ## The scatter of a measured level
 

@@ -102,7 +102,7 @@ TEST(TraceNoise, OnlyTheSumOfTracesGainsFromIndependentReceivers) {
 
 TEST(TraceNoise, MeasuredAgainItRisesOnlyBeyondChance) {
   auto again = steady_noise();
-  again.level = {0.3, 1.9, 10};
+  again.level = {0.3, 7.9, 40};
   again.growth = 0.2;
   again.cover(steady_noise());
   EXPECT_EQ(again.level, std::vector({1.0, 1.0, 5.0}));

@@ -17,8 +17,6 @@ namespace {
 constexpr int kShifts = 16;
 constexpr int kFewKicks = 4;
 constexpr int kManyKicks = 16;
-/// The mean square of so many samples is under a quarter of the truth once in a thousand.
-constexpr double kFreshSlack = 4;
 constexpr int kDriftSteps = 6;
 constexpr double kForEver = 1e18;
 

@@ -52,14 +52,14 @@ void for_each_number(auto& noise, const auto& visit) {
 }  // namespace
 
 // A second pass aims just under what the earlier levels bear. The slack has paid for their scatter,
-// so another draw counts only by as much as it is over twice theirs.
+// so another draw counts only where it is higher than they are with that slack.
 void TraceNoise::cover(const TraceNoise& earlier) {
-  const auto merge = [](std::vector<double>& now, const std::vector<double>& then) {
-    for (std::size_t i = 0; i < then.size(); ++i) now[i] = std::max(now[i] / 2, then[i]);
+  const auto merge = [](std::vector<double>& now, const std::vector<double>& then, double paid) {
+    for (std::size_t i = 0; i < then.size(); ++i) now[i] = std::max(now[i] / paid, then[i]);
   };
   TraceNoise both = earlier;
-  merge(level, earlier.level);
-  merge(fresh, earlier.fresh);
+  merge(level, earlier.level, slack(1));
+  merge(fresh, earlier.fresh, kFreshSlack);
   both.level = std::move(level);
   both.fresh = std::move(fresh);
   if (earlier.fresh.empty()) both.independent_receivers = independent_receivers;

@@ -17,6 +17,9 @@ struct Drift {
   double steps = 0;  ///< How long the mode keeps moving.
 };
 
+/// The mean square of 16 samples is under a quarter of the truth once in a thousand.
+inline constexpr double kFreshSlack = 4;
+
 /// As measured on the solver.
 struct TraceNoise {
   /// By receiver: the mean square of its samples in a noise of unit energy, `age_steps` old.

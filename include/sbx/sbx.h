@@ -25,7 +25,7 @@ extern "C" {
 #endif
 #pragma GCC visibility push(default)
 
-/* Of the library that is loaded, such as "0.2.0". Not collective. */
+/* Of the library that is loaded, such as "0.3.0". Not collective. */
 const char* sbx_version(void);
 
 /* ---- Errors ---- */

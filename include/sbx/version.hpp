@@ -4,7 +4,7 @@
 
 namespace sbx {
 
-/// Of the library that is loaded, such as "0.2.0".
+/// Of the library that is loaded, such as "0.3.0".
 SBX_EXPORT const char* version();
 
 }  // namespace sbx

@@ -54,8 +54,9 @@ Error no_such_frame(const std::string& name, std::int64_t step,
 Error lost_frame(const std::string& name, std::int64_t step) {
   return {
       Exit::bad_input,
-      fmt::format("the frame of step {} of {} was erased after the run's end, or lost with every "
-                  "machine that held it. To make it again, start over with new stores",
+      fmt::format("the frame of step {} of {} is on none of these machines. If some are away, "
+                  "bring them back and give the same command again. If it was erased after the "
+                  "run's end, or lost with every machine that held it, start over with new stores",
                   step, name)};
 }
 

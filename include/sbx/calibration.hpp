@@ -12,10 +12,9 @@ namespace sbx {
 struct Experiment {
   std::function<void(std::int64_t steps_done)> step;
   std::function<double()> energy;
-  /// With no `last_step`, only the steps before this one are tested, and any that the run has
-  /// taken.
-  std::int64_t steps = 64;
-  /// The step at which your loop ends.
+  std::int64_t steps = 64;  ///< Not used.
+  /// The step at which your loop ends. Without it, sbx tests only steps that the store holds, and
+  /// resuming takes a fingerprint.
   std::optional<std::int64_t> last_step{};
 };
 

@@ -234,7 +234,8 @@ TEST(Resume, ShowsOneCellAndOneSampleOfASourceUnderAnySplit) {
     expect_refusal(edited(&Problem::stiffer_node, 123'456), folder, "another model");
     expect_refusal(edited(&Problem::louder_step, 49), folder, "not these at step 49");
     expect_refusal(edited(&Problem::source_node, 70'001), folder, "sources");
-    expect_refusal({.by_amplitudes = !form}, folder, "between step and advance");
+    expect_refusal({.by_amplitudes = !form, .louder_step = 3}, folder,
+                   form ? "written by an advance" : "step 3");
     if (!form) expect_refusal(edited(&Problem::damped_step, 11), folder, "step 11 gave another");
     EXPECT_EQ(run_until(edited(&Problem::louder_step, 50), folder, 60).first, 50);
     expect_refusal(same, folder, "not these at step 50");
@@ -246,6 +247,21 @@ TEST(Resume, ComparesAStepThatChangesWithTime) {
   run_until({.damped_step = 20}, folder, 50);
   expect_refusal({.damped_step = 21}, folder, "step 20 gave another");
   EXPECT_EQ(run_until({.split_axis = 2, .damped_step = 20}, folder, 80).first, 50);
+}
+
+TEST(Resume, GoesOnIfAStepBecomesAnAdvanceOrAnAdvanceNeedsTheSweep) {
+  const Folder folder;
+  run_until({}, folder, 50);
+  EXPECT_EQ(run_until({.by_amplitudes = true}, folder, 60).first, 50);
+  EXPECT_LT(run_until({.by_amplitudes = true}, folder, 80).second, 60);
+
+  const Folder timed;
+  for (const std::int64_t last : {1, 100}) {
+    Membrane<double> run({.steps = 100, .checkpoint = {.folder = timed.path}, .progress = nullptr},
+                         {.form = Form::time_as_amplitude});
+    run.run_to(last);
+    EXPECT_EQ(run.steps_begun_at, last == 1 ? 0 : 1);
+  }
 }
 
 TEST(Resume, NeedsAFingerprintWhereItCannotCompareAndAdoptsTheFirst) {

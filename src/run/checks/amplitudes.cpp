@@ -98,11 +98,13 @@ std::uint64_t Amplitudes::digest(const LocalSteps& steps, double probe,
 
 // One that does nothing at its extreme, as the time would, may do anything in between.
 bool Amplitudes::each_acts(const LocalSteps& steps) const {
-  constexpr std::size_t kAtEachEnd = 8;
   const std::vector<double> none(highs_.size());
   const auto unforced = digest(steps, steps.faint(), none);
+  // Such a one is most likely at either end of a long list, which a short run cannot test whole.
+  const std::size_t at_each_end =
+      std::max<std::size_t>(marks_.size() / 400, none.size() > 8 ? 2 : 4);
   for (std::size_t i = 0; i < none.size(); ++i) {
-    if (highs_[i] == lows_[i] || (i >= kAtEachEnd && i + kAtEachEnd < none.size())) continue;
+    if (highs_[i] == lows_[i] || (i >= at_each_end && i + at_each_end < none.size())) continue;
     auto alone = none;
     alone[i] = highs_[i] > -lows_[i] ? highs_[i] : lows_[i];
     if (digest(steps, steps.faint(), alone) == unforced) return false;

@@ -33,12 +33,11 @@ class Survey {
     if (can_follow()) look_at_all_steps();
     if (can_follow() && plan_->wants_marks) {
       marks_.answer = checks_.typical_answer();
-      const auto stored = plan_->stored_step.value_or(last_step_);
+      const auto stored = plan_->stored != nullptr ? plan_->stored->typical_step : last_step_;
       if (stored < last_step_)
         marks_.stored_steps_answer =
             stored == identity_->typical_step ? marks_.answer : checks_.answer(stored);
     }
-    if (!marks_.blind.empty()) marks_.sources.clear();
     if (plan_->lossy) find_exact_items();
     return std::move(marks_);
   }
@@ -66,30 +65,36 @@ class Survey {
     if (plan_->known != nullptr) {
       Findings::of_all_steps(*findings_) = Findings::of_all_steps(*plan_->known);
       climb_ladder(true);
-    } else if (!trial_->subject().solver->advance || !amplitudes_suffice()) {
-      const bool lossy = plan_->lossy && findings_->why_exact.empty();
-      if (lossy ? plan_->sweeps_if_lossy : plan_->sweeps_if_exact) return sweep();
-      marks_.blind = "its steps were not swept";
-      marks_.may_hide_clock = !affine_;
-      climb_ladder(false);
+      return;
     }
+    if (trial_->subject().solver->advance) look_at_amplitudes();
+    const Identity* stored = plan_->stored;
+    if (marks_.amplitudes_suffice) {
+      if (stored != nullptr && !stored->marks_amplitudes && plan_->sweeps_if_exact) sweep();
+      return;
+    }
+    const bool lossy = plan_->lossy && findings_->why_exact.empty();
+    if (lossy ? plan_->sweeps_if_lossy : plan_->sweeps_if_exact) return sweep();
+    marks_.blind = "its steps were not swept";
+    marks_.may_hide_clock = !affine_;
+    climb_ladder(false);
   }
 
   void climb_ladder(bool sources_are_known) {
     linear_ = affine_ && checks_.climb_ladder(sources_are_known);
   }
 
-  bool amplitudes_suffice() {
+  void look_at_amplitudes() {
     const Amplitudes amplitudes(*trial_);
     note_levels(amplitudes.marks(), 0);
     climb_ladder(true);
     findings_->linear_in_sources = linear_ && amplitudes.only_add(local_);
-    if (!findings_->linear_in_sources && (affine_ || !amplitudes.empty())) return false;
-    marks_.of_amplitudes = true;
-    marks_.sources = amplitudes.marks();
-    if (plan_->wants_marks)
-      trial_->exchanger().uncounted([&] { marks_.answers = amplitudes.marks_of_places(local_); });
-    return true;
+    marks_.amplitudes_suffice = findings_->linear_in_sources || (!affine_ && amplitudes.empty());
+    if (!plan_->wants_marks || !(affine_ || amplitudes.empty())) return;
+    if (!marks_.amplitudes_suffice && plan_->stored == nullptr) return;
+    trial_->exchanger().uncounted([&] {
+      marks_.of_amplitudes = {amplitudes.marks(), amplitudes.marks_of_places(local_)};
+    });
   }
 
   /// Their squares are loud within 40 dB of the highest, if that is over `silence`.
@@ -206,10 +211,10 @@ class Survey {
       if (!answers_.contains(n)) answers_[n] = mark_of(checks_.answer(n, large));
       answers.push_back(answers_[n]);
     }
-    marks_.answers = sweep.by_step(answers);
-    marks_.sources = sweep.by_step(
+    const auto sources =
         affine_ ? local_.marks_from_rest(kinds.size(), [&](auto i) { trial_->step(kinds[i]); })
-                : std::vector<Mark>(kinds.size()));
+                : std::vector<Mark>(kinds.size());
+    marks_.of_sweep = {sweep.by_step(sources), sweep.by_step(answers)};
   }
 
   // Such an error is outside the budget, and one where the energy does not look has no bound.

@@ -23,23 +23,34 @@ struct SurveyPlan {
   bool sweeps_if_lossy = true;
   bool sweeps_if_exact = true;
   bool wants_marks = false;
-  /// The step whose answer a store has.
-  std::optional<std::int64_t> stored_step{};
+  /// What a store has, which the marks must be comparable with. Null if it has no tiles.
+  const Identity* stored = nullptr;
+};
+
+/// Two for each step.
+struct StepMarks {
+  std::vector<Mark> sources{};
+  std::vector<Mark> answers{};
 };
 
 /// The larger part of an `Identity`.
 struct Marks {
-  /// To a probe, in the typical step and in `SurveyPlan::stored_step`.
+  /// To a probe, in the typical step and in the store's.
   std::optional<Tiles> answer{};
   std::optional<Tiles> stored_steps_answer{};
-  /// For each step, what it makes of a state at rest and of a probe. Empty if `blind` says why.
-  std::vector<Mark> sources{};
-  std::vector<Mark> answers{};
-  /// If so, those two are of a step's amplitudes, and of where the ones that fire first in it act.
-  bool of_amplitudes = false;
+  /// What each step makes of a state at rest, and of a probe.
+  std::optional<StepMarks> of_sweep{};
+  /// Each step's amplitudes, and where the ones that fire first in it act.
+  std::optional<StepMarks> of_amplitudes{};
+  bool amplitudes_suffice = false;
+  /// If it is not empty, why these cannot tell the problem from another.
   std::string blind{};
   /// The step is not affine and was not swept, so no test has heard its sources.
   bool may_hide_clock = false;
+
+  [[nodiscard]] const std::optional<StepMarks>& like(const Identity& identity) const {
+    return identity.marks_amplitudes ? of_amplitudes : of_sweep;
+  }
 };
 
 /// Fills in the identity's sizes, typical step and amplitude, and the findings on the steps and on

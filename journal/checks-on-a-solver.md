@@ -20,7 +20,7 @@ by a power of two for `energy`. Then no step needs a stored `step(0)`. A run tha
 gets only 16 times that state, since some solvers stop themselves on large values. A state that is not at rest is first
 scaled by an eighth either way, so that a nonlinear solver never sees a zero density.
 
-**Not built: steps with no exchange.** Linearity, steadiness and hidden state could be tested with any fixed map in place
+**Not built then: steps with no exchange** (now [the sweep](sweep.md), which also replaces the samples below). Linearity, steadiness and hidden state could be tested with any fixed map in place
 of the exchange, at the cost of the physics alone. An iterative solver would not converge on it, and might never return.
 
 **The older loop samples only steps that surely exist.** Calling `step(Options::steps - 1)` would find a ramp in the time

@@ -3,7 +3,7 @@
 Solvers written from the manual alone changed one thing between a stop and its resume. Five ended with code 0 outside the
 tolerance. The figures are shares of the limit.
 
-| Change | Before | Now |
+| Change | In 0.1 | In 0.2 |
 | --- | --- | --- |
 | A receiver moves | Traces 212 | Refused |
 | `energy()` is 100 times larger | State 5.1 | Refused; exact if the store was exact |
@@ -20,6 +20,42 @@ new norm, and a refusal loses nothing. Reports are not refused: their ratio to t
 so a right program could be. The higher of the old and new unit is safe against both peaks. It costs one exact step, and
 `error_estimate` is too low for the steps before the change.
 
-**What cannot be seen.** A program that sets its state only on a fresh start does exactly the same things when it resumes its
+**What 0.2 could not see.** A program that sets its state only on a fresh start does exactly the same things when it resumes its
 own store and another's. Refusing it would refuse right programs. Comparing every source would take a test step for each step
 done, as long as the run itself; a few more samples would still miss 3 steps in thousands. Both are left to `fingerprint`.
+
+## Known to be this problem's
+
+The two stated limits above still ended with code 0: a wavelet that gained a pulse between samples, and a migration that was
+resumed under a model 20% slower. A warning is no fix, so the rule is now the other way round. A store is refused unless it is
+known to be this problem's. The guess that comparing every source takes "as long as the run itself" was wrong, since the
+[sweep](sweep.md) finds them without the network.
+
+**Tiles.** One cell changes a sum over `N` nodes by `1 / sqrt(N)` of its size, and float32 hides 6e-6. So a change of 1% is lost
+at some 3 million nodes. A sum for every 4,096 nodes does not lose it at any size, but 2 TB has 1.2e8 such tiles, or 1 GB.
+
+| Where to keep them | Why not |
+| --- | --- |
+| A hash of rounded sums | Round-off on other ranks crosses a rounding boundary in some tile |
+| 4,096 sums in the manifest | By the same formula, a cell at 2 TB must change by 6% |
+| A protected field | Stores of 0.2 lack it, and each checkpoint would write it again |
+| A kept field (chosen) | It is written once, is 240 kB a rank on 4,096 ranks, and loads on any ranks |
+
+Those figures are worked out, and not measured: the test has 64 tiles. Each step's two sums are a kept field too. In the manifest
+they would be 800 kB for 50,000 steps, sent to every machine at each save. A running total would be small, but could not be
+continued after a restart that does not sweep.
+
+**Where a source is.** The amplitudes of an `advance` do not say where it acts. A test step for each source would cost a thousand
+steps in a migration. So sources are grouped by the step in which they first fire, and a source that has not fired may still move.
+
+**Steps that are not linear** have no source that could be told apart. Each step that differs is marked by a real step, up to 1,024
+or an eighth of the run. We first refused such solvers if they start from rest, and two right ones in `test_solvers` failed.
+
+**The launcher's own restart** is the same job with a higher start number. The job alone is not enough: a script that runs two
+shots into one folder is one job.
+
+**What broke.** A loop that gives `calibrate` no last step cannot be swept, since a later step may read past its wavelet. Resuming
+it by hand now takes a fingerprint, and the examples of 0.1 are such loops. `SBX_FINGERPRINT` gives one with no rebuild.
+
+**Still not seen:** an unprotected array that is changed between steps and edited before a resume, and what a client's own loop does
+outside the step that it gave `calibrate`.

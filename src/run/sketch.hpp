@@ -22,6 +22,8 @@ class Sketch {
   [[nodiscard]] std::size_t arrays() const { return sizes_.size(); }
   [[nodiscard]] bool well_formed() const { return sums_.size() == kSums * arrays(); }
   [[nodiscard]] double norm(std::size_t array) const;
+  /// The norm of the terms that were combined.
+  [[nodiscard]] double size(std::size_t array) const { return sizes_[array]; }
   [[nodiscard]] bool is_zero() const;
   /// The norm against that of the terms that were combined, which their round-off goes with.
   /// It is infinite if a value was not finite.

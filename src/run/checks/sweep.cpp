@@ -26,17 +26,18 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
     load();
     return steps.take(amplitude, [&] { trial.step(n); });
   };
-  const auto repeats = [&](std::int64_t n, const Mark& first) {
+  const auto total_mark = [&](std::int64_t n) {
     take(n);
-    return !differ(steps.mark().sum, first.sum, kReplayShare * std::sqrt(first.squares));
+    Mark mark = steps.mark();
+    sum_over_ranks(comm, std::span(&mark, 1));
+    return mark;
   };
-  const auto everywhere = [&](bool holds) { return comm.all_reduce(holds ? 1 : 0, MPI_MIN) == 1; };
+  const auto repeats = [&](std::int64_t n, const Mark& first) {
+    return !differ(total_mark(n).sum, first.sum, kReplayShare * std::sqrt(first.squares));
+  };
 
   // A copy may move stale padding to where it is read. Unlike a clock's pulse, that happens again.
-  const auto copies_repeat = [&] {
-    take(0);
-    return everywhere(repeats(0, steps.mark()));
-  };
+  const auto copies_repeat = [&] { return repeats(0, total_mark(0)); };
   if (!copies_repeat()) {
     take_real_step();
     if (copies_repeat()) refuse_hidden_state();
@@ -66,13 +67,11 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
   }
 
   // A clock has now run past whatever it set off.
-  bool all_repeat = true;
+  sum_over_ranks(comm, marks_);
   for (std::size_t kind = 0; kind < kinds_.size(); ++kind) {
     if (std::popcount(kind) > 1 && kind % kKindsBetweenReplays != 0) continue;
-    all_repeat = repeats(kinds_[kind], marks_[kinds_[kind]]) && all_repeat;
+    if (!repeats(kinds_[kind], marks_[kinds_[kind]])) refuse_hidden_state();
   }
-  if (!everywhere(all_repeat)) refuse_hidden_state();
-  sum_over_ranks(comm, marks_);
 }
 
 // Batches grow, since the first judgements may end the search, or show that an array is an output.

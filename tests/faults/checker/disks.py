@@ -188,4 +188,4 @@ class Disks:
 
 
 def _is_final(path: str) -> bool:
-    return path.endswith((".piece", ".manifest"))
+    return path.endswith((".piece", ".list", ".manifest"))

@@ -11,7 +11,7 @@ from tests.faults.checker.blocks import check_blocks
 from tests.faults.checker.disks import check_disks
 from tests.faults.checker.events import Event, SetId, check_events, named, read_events
 from tests.faults.checker.outputs import check_outputs
-from tests.faults.checker.stores import Manifest, PartList, check_stores, files_of
+from tests.faults.checker.stores import Manifest, check_stores, files_of
 from tests.faults.checker.verdict import Verdict
 from tests.faults.harness.jobs import SBX
 from tests.faults.harness.problem import FRAMES, SERIES_BOUND, TOLERANCE
@@ -125,13 +125,11 @@ def _check_nothing_is_left(trial: Trial, last: Event) -> None:
               if any(store.glob(f"checkpoints/*/{last['checkpoint']}.manifest"))]
     files = files_of(stores)
     manifest = Manifest(files[f"{last['checkpoint']}.manifest"][0].read_bytes())
-    lists = [f"{part}.list" for part in manifest.parts]
-    pieces = manifest.pieces + [piece for name in lists for path in files[name][:1]
-                                for piece in PartList(path.read_bytes()).pieces]
-    given_up = [piece.name for piece in pieces if SetId.of(piece.name).step <= trial.steps_given_up]
+    listed = [*(piece.name for piece in manifest.pieces),
+              *(f"{part}{end}" for part in manifest.parts for end in ("-rank", ".list"))]
+    given_up = [name for name in listed if SetId.of(name).step <= trial.steps_given_up]
     trial.verdict.require(not given_up, "strays", f"a pass that was given up kept {given_up[:3]}")
-    kept = (str(manifest.id), str(manifest.parent), "roster", "mark", *lists,
-            *(piece.name for piece in pieces))
+    kept = (str(manifest.id), str(manifest.parent), "roster", "mark", *listed)
     left = [name for name in files if name.endswith(".draft") or not name.startswith(kept)]
     # An earlier start that ran could still write through its folder in drafts.
     replaced = tuple(f"i{start['incarnation']:06}-" for start in trial.events("run_started")

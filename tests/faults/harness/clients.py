@@ -4,9 +4,13 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import numpy as np
+
+from bench.accuracy import Array
 from bench.rig import BUILD
 from tests.accuracy import acoustic
 from tests.faults.checker.verdict import Verdict
+from tests.faults.harness.probe import LIBRARY as PROBE
 from tests.faults.harness.problem import STEPS, TOLERANCE
 
 # They write their results in place, which the checker allows only below --out.
@@ -34,7 +38,7 @@ class Client:
 
     def check(self, out: Path, verdict: Verdict, lossless: bool) -> None:
         self._check_errors(out / FOLDER, verdict)
-        for path in self.reference.glob("*.f32") if lossless else []:
+        for path in self.reference.glob("*.f[36][24]") if lossless else []:
             verdict.require((out / FOLDER / path.name).read_bytes() == path.read_bytes(),
                             "promise 5", f"{path.name} has other bits")
 
@@ -56,9 +60,9 @@ class Acoustic(Client):
 
 
 class Elastic(Client):
-    """Nine fields, with its own FFTs and its own loop. It measures its last state itself."""
+    """Nine fields, with its own FFTs. It measures its last state itself."""
 
-    program = [str(BUILD / "bench-bin/elastic"), "--side=16", "--own-loop"]
+    program = [str(BUILD / "bench-bin/elastic"), "--side=16"]
     ranks = 4
 
     def command(self, out: Path, keys: dict[str, object]) -> list[str]:
@@ -70,3 +74,71 @@ class Elastic(Client):
         verdict.counts["states"] += 1
         verdict.measure("state error", error)
         verdict.require(error <= TOLERANCE, "promise 5", f"the state error is {error:.2e}")
+
+
+class Strings(Client):
+    """strings.c, in float64 and with no fingerprint. It reads its states back from two series."""
+
+    program = [str(BUILD / "test-bin/fault_strings_c")]
+    loop, transposes, fingerprint = "solve", "plans", ""
+    # Of all strings and of one, by the verdict that they lead to.
+    DAMPINGS = {"balanced": (0, 0), "coda": (0.01, 0.01), "twin": (1e-4, 1e-4),
+                "failed": (0.01, -0.006)}
+
+    def __init__(self, folder: Path, tier: str = "balanced") -> None:
+        self.tier = tier
+        super().__init__(folder)
+
+    def command(self, out: Path, keys: dict[str, object]) -> list[str]:
+        compress = ["auto", "always", "lossless", "off"].index(str(keys["compress"]))
+        return [*self.program, *map(str, [
+            out / FOLDER, compress, keys.get("checkpoint_every_steps", 20),
+            keys.get("checkpoint_copies", 2), *self.DAMPINGS[self.tier], self.loop,
+            self.transposes, self.fingerprint])]
+
+    def _check_errors(self, results: Path, verdict: Verdict) -> None:
+        found, true = (np.fromfile(folder / "states.f64").reshape(-1, 2, 32, 32 * 32)
+                       for folder in (results, self.reference))
+        verdict.require(found.shape == true.shape, "promise 5", f"there are {len(found)} states")
+        for state, truth, peak in zip(found, true, np.maximum.accumulate(self._energies(true))):
+            error, energy, true_energy = self._energies(np.array([state - truth, state, truth]))
+            verdict.counts["states"] += 1
+            verdict.measure("state error", share := float(np.sqrt(error / peak)))
+            verdict.require(share <= TOLERANCE and abs(energy - true_energy) <= TOLERANCE * peak,
+                            "promise 5", f"the state error is {share:.2e}, and the energy "
+                                         f"{energy:.6g} for {true_energy:.6g}")
+
+    @staticmethod
+    def _energies(states: Array) -> Array:
+        u, v = states[:, 0], states[:, 1]
+        force = 0.25 * (np.roll(u, 1, 1) + np.roll(u, -1, 1)) - 0.51 * u
+        return np.asarray((v * v - (u - v) * force).sum((1, 2)) / 2)
+
+
+class Numbered(Strings):
+    loop = "numbered"
+
+
+class Held(Strings):
+    loop = "held"
+
+
+class OwnLoop(Strings):
+    loop = "own"
+
+
+class Fftw(Strings):
+    """The preload library takes its transposes, which are all-to-all calls."""
+
+    program = ["env", f"LD_PRELOAD={PROBE}:{BUILD}/lib/libsbx_preload.so", *Strings.program]
+    transposes = "fftw"
+
+
+class FftwInPlace(Fftw):
+    """These are calls of MPI_Sendrecv."""
+
+    transposes = "fftw_in_place"
+
+
+class Fortran(Strings):
+    program = [str(BUILD / "test-bin/fault_strings_fortran")]

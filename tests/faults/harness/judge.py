@@ -1,5 +1,6 @@
 """What is checked after every scenario, once its last job has finished."""
 import json
+import re
 import subprocess
 import time
 from typing import Any
@@ -38,21 +39,39 @@ def judge(trial: Trial) -> None:
     check_stores(trial.site.stores(), SetId.of(last["checkpoint"]), verdict)
 
     if trial.client:
-        trial.client.check(trial.site.out(0), verdict, trial.compress == "lossless")
+        trial.client.check(trial.site.out(0), verdict,
+                           trial.compress == "lossless" or trial.fails_verdict)
     else:
         _check_results(trial, last)
     _check_nothing_is_left(trial, last)
     for name in MUST_COUNT:
         verdict.require(verdict.counts[name], "record", f"there are no {name} to check")
     if trial.compress == "always":
-        _check_it_was_lossy(events, verdict)
+        _check_it_was_lossy(trial, events)
+        _check_it_was_judged(trial, last)
 
 
-def _check_it_was_lossy(events: list[Event], verdict: Verdict) -> None:
+def _check_it_was_judged(trial: Trial, last: Event) -> None:
+    """A lossy pass has a verdict, and no summary comes before that."""
+    step = trial.steps_given_up if trial.fails_verdict else last["step"]
+    failed = {event["verdict"] == "failed" for event in trial.events("judged")
+              if event["step"] == step}
+    trial.verdict.require(failed == {trial.fails_verdict}, "verdict",
+                          f"at step {step} the verdicts are {trial.events('judged')}")
+    before = trial.probe.journal.read_text().partition('"event": "judged"')[0]
+    trial.verdict.require(not re.search(r"\trenamed\touts/[^/]+/summary.json\t", before),
+                          "verdict", "a summary was written before the verdict")
+    trial.verdict.counts["verdicts"] += 1
+
+
+def _check_it_was_lossy(trial: Trial, events: list[Event]) -> None:
     """An exact run proves nothing about the bounds, and even it has lossy blocks in its checks."""
+    verdict = trial.verdict
     lossy, compared = verdict.counts["lossy blocks"], verdict.counts["blocks by value"]
     verdict.require(lossy > compared / 4, "record", f"only {lossy} of {compared} blocks are lossy")
     for event in named(events, "checked"):
+        if trial.fails_verdict and event["step"] >= trial.steps_given_up:
+            continue
         verdict.require(not event["why_exact"] and event["lossy_checkpoints"], "record",
                         f"start {event['incarnation']} is exact: {event['why_exact']}")
 

@@ -67,7 +67,10 @@ ASIDE_STAGES = {
     "state_leaves": "rename outs/*/aside-state_*.npy outs/*",
     "state_aside": "rename outs/*/superseded/state_*.npy *",
 }
-STAGES = {"first_claim": "rename stores/*/checkpoints *"} | ASIDE_STAGES
+# strings.c marks these.
+CLIENT_STAGES = {name: f"remove outs/*/{name} *"
+                 for name in ("before_mpi", "before_run", "late_step", "after_run")}
+STAGES = {"first_claim": "rename stores/*/checkpoints *"} | ASIDE_STAGES | CLIENT_STAGES
 STAGES |= SAVE_STAGES | RESTORE_STAGES | GATE_STAGES | ARCHIVE_STAGES | ENDING_STAGES
 
 

@@ -35,16 +35,17 @@ class Problem:
 
     @staticmethod
     def solve(folder: Path, seed: int, laplacian: str = "transposes",
-              grid: tuple[int, int, int] = SMALL_GRID, **keys: float) -> "Problem":
+              grid: tuple[int, int, int] = SMALL_GRID, precision: str = "float32",
+              **keys: float) -> "Problem":
         """A closed box keeps every error, and the seed draws its medium."""
         workload = Workload("box", grid, random_medium(1500, 4500, 0), FOUR_SHOTS, 1, 1,
-                            steps=STEPS)
+                            steps=STEPS, precision=precision)
         return Problem._solved(workload.write(folder, seed), STEPS, {**KEYS, **keys}, laplacian)
 
     @staticmethod
     def series(folder: Path, seed: int, laplacian: str) -> "Problem":
         """Several frames come between two saves, and only the last is also a file."""
-        problem = Problem.solve(folder, seed, laplacian, SMALL_GRID, snapshot_every_steps=4)
+        problem = Problem.solve(folder, seed, laplacian, snapshot_every_steps=4)
         (frames := problem.reference / FRAMES).mkdir()
         for path in list(problem.reference.glob("state_*.npy")):
             path.rename(frames / path.name)

@@ -29,7 +29,8 @@ class Process(NamedTuple):
 
     @property
     def is_rank(self) -> bool:
-        return self.arguments[0].endswith(("/sbx-wave", "/sbx-acoustic", "/elastic"))
+        return self.arguments[0].endswith(
+            ("/sbx-wave", "/sbx-acoustic", "/elastic", "/fault_strings_c", "_strings_fortran"))
 
     @property
     def shared_memory(self) -> list[Path]:

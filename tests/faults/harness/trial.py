@@ -20,7 +20,7 @@ from tests.faults.checker.verdict import Verdict
 from tests.faults.harness import processes
 from tests.faults.harness.clients import Client
 from tests.faults.harness.jobs import Job, Nodes, Site
-from tests.faults.harness.probe import ANY_MACHINE, RESTORE_STAGES, STAGES, Probe
+from tests.faults.harness.probe import ANY_MACHINE, CLIENT_STAGES, RESTORE_STAGES, STAGES, Probe
 from tests.faults.harness.problem import LARGE_GRID, STEPS, Problem
 
 # Every wait ends as soon as its condition holds, so this only bounds a failing scenario.
@@ -46,6 +46,7 @@ class Trial:
         self.compress = rng.choice(["always", "always", "always", "lossless"])
         self.may_lose: int | None = 0
         self.steps_given_up = 0
+        self.fails_verdict = False  # and must then end with the bits of an exact run
         self.step = 0  # where the last trap was hit
         self.shared_memory: set[Path] = set()
         self.probe.set("trap", STAGES["begun"])
@@ -59,6 +60,11 @@ class Trial:
     @property
     def job(self) -> Job:
         return self.jobs[-1]
+
+    def use(self, client: Client) -> None:
+        """It keeps no snapshots in the store, so --out must outlast a machine."""
+        self.client = client
+        self.site.shared_out = True
 
     def enlarge(self, laplacian: str = "") -> None:
         self.problem = Problem.solve(self.site.root / "problem", self.rng.randrange(1000),
@@ -106,7 +112,8 @@ class Trial:
 
     def trap(self, stage: str, machine: int | None = None, after: int = 100) -> int:
         """Moves the trap to the next such stage; of a save, one at least `after` steps on."""
-        step = 0 if stage in RESTORE_STAGES else min(self.step + after, STEPS)
+        last = max(STEPS, self.steps_given_up + self.problem.steps)
+        step = 0 if stage in RESTORE_STAGES | CLIENT_STAGES else min(self.step + after, last)
         name = ANY_MACHINE if machine is None else f"machine{machine}"
         return self.probe.set("trap", STAGES[stage], name, step)
 
@@ -189,6 +196,10 @@ class Trial:
         self.note("kill all")
         self.job.crash()
         self._expect_whole_results()
+
+    def kill_ranks(self, machine: int) -> None:
+        self.note(f"kill the ranks of {machine}")
+        processes.send(signal.SIGKILL, [p for p in self.job.processes([machine]) if p.is_rank])
 
     def start(self, *machines: int) -> None:
         self.note(f"start {_list(machines) or 'again'}")

@@ -1,14 +1,15 @@
 """Faults while sbx checks the solver. The arrays then hold test states, and the real one waits."""
 import errno
-import signal
 import time
+from collections.abc import Callable
 
-from tests.faults.harness import processes
+from tests.faults.harness.clients import Numbered
 from tests.faults.harness.jobs import Nodes
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios.network import others
 from tests.faults.scenarios.registry import RUN_AGAIN, scenario
 
+FAULTS = ["kill_one", "kill_all", "kill_ranks", "pause", "cut", "stop"]
 STASH = "stores/machine2/drafts/*parked*"
 
 
@@ -37,13 +38,8 @@ def enter_the_checks(trial: Trial, start: str) -> None:
     trial.verdict.counts["faults in the checks"] += 1
 
 
-@scenario(start=["first", "restart"],
-          fault=["kill_one", "kill_all", "kill_ranks", "pause", "cut", "stop"])
-def in_the_checks(trial: Trial, start: str, fault: str) -> None:
-    enter_the_checks(trial, start)
-    assert trial.rig
-    victim = trial.rng.randrange(4)
-    ranks = [process for process in trial.job.processes([victim]) if process.is_rank]
+def strike(trial: Trial, fault: str, victim: int, struck: Callable[[], object]) -> None:
+    """One of FAULTS, on a job of `Nodes` that cannot get on until `struck` is called."""
     if fault == "kill_one":
         trial.kill(victim)
         trial.wipe(victim)
@@ -51,8 +47,7 @@ def in_the_checks(trial: Trial, start: str, fault: str) -> None:
         trial.kill_all()
         trial.start()
     elif fault == "kill_ranks":
-        trial.note(f"kill the ranks of {victim}")
-        processes.send(signal.SIGKILL, ranks)
+        trial.kill_ranks(victim)
     elif fault == "pause":
         paused = trial.pause(victim)
     elif fault == "cut":
@@ -61,13 +56,33 @@ def in_the_checks(trial: Trial, start: str, fault: str) -> None:
         trial.note(f"SIGTERM to node {victim}")
         trial.job.running[victim].terminate()
         time.sleep(1)
-    trial.rig.set_rate(None)
+    struck()
     if fault == "stop":
         trial.finish(RUN_AGAIN)
         trial.start()
     elif fault in ("pause", "cut"):
         trial.await_trap(trial.trap("started"), "a restart")
         trial.wake(paused) if fault == "pause" else trial.heal()
+
+
+@scenario(start=["first", "restart"], fault=FAULTS)
+def in_the_checks(trial: Trial, start: str, fault: str) -> None:
+    enter_the_checks(trial, start)
+    rig = trial.rig
+    assert rig
+    strike(trial, fault, trial.rng.randrange(4), lambda: rig.set_rate(None))
+    trial.finish()
+
+
+@scenario(fault=FAULTS)
+def in_the_sweep(trial: Trial, fault: str) -> None:
+    trial.use(Numbered(trial.site.root / "problem"))
+    trial.compress = "always"
+    trial.trap("late_step")
+    trial.launch(Nodes, 5)
+    victim = trial.reach("late_step")
+    trial.expect(not trial.events("checked"), "step 601 was not swept")
+    strike(trial, fault, victim, lambda: trial.trap("begun", after=0))
     trial.finish()
 
 

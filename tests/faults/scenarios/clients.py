@@ -1,5 +1,6 @@
 """A sample of the scenarios with the other Laplacians, with a series, and with other programs."""
-from tests.faults.harness.clients import Acoustic, Client, Elastic
+from tests.faults.harness.clients import (Acoustic, Client, Elastic, Fftw, FftwInPlace, Fortran,
+                                          Held)
 from tests.faults.harness.problem import Problem
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios import batch, checks, crashes, network, pauses  # noqa: F401
@@ -21,6 +22,13 @@ def by(trial: Trial, laplacian: str, name: str) -> None:
     SCENARIOS[name](trial)
 
 
+@scenario(name=sample("other_shapes", "long_pause/piece_rename", "thirty_restarts/always"))
+def in_float64(trial: Trial, name: str) -> None:
+    trial.problem = Problem.solve(trial.site.root / "problem", trial.rng.randrange(1000),
+                                  trial.problem.laplacian, precision="float64")
+    SCENARIOS[name](trial)
+
+
 @scenario(name=sample("kill_one_in_save/piece", "kill_all_in_restore/repair", "other_shapes",
                       "long_pause/piece_rename", "stop_signal/run/sigterm", "thirty_restarts",
                       "lose_first_after_the_end/wiped"))
@@ -30,14 +38,12 @@ def series(trial: Trial, name: str) -> None:
     SCENARIOS[name](trial)
 
 
-@scenario(client=[Acoustic, Elastic],
+@scenario(client=[Acoustic, Elastic, Held, Fftw, FftwInPlace, Fortran],
           name=sample("long_pause/piece_rename", "terminate/every_process",
                       "thirty_restarts/always", "in_the_checks/restart/kill_one",
                       "in_the_checks/restart/stop"))
 def run_of(trial: Trial, client: type[Client], name: str) -> None:
-    """They keep no snapshots in the store, so --out must outlast a machine."""
-    trial.client = client(trial.site.root / "problem")
-    trial.site.shared_out = True
+    trial.use(client(trial.site.root / "problem"))
     SCENARIOS[name](trial)
     # Its exchanges before a restore, and those of its second Run, are all recorded as start 0.
     for file in trial.site.root.glob("history/incarnation0-*") if client is Elastic else []:

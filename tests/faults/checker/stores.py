@@ -27,19 +27,15 @@ class Piece(NamedTuple):
         return (len(data), checksum) == (self.size, self.checksum)
 
 
-class Sealed:
-    """A file that ends in its checksum. Raises ValueError if the bytes are damaged."""
+class _Record:
+    """Raises ValueError if the bytes are damaged."""
 
-    def __init__(self, data: bytes, magic: bytes, newest: int) -> None:
+    def __init__(self, data: bytes, magic: bytes, latest: int) -> None:
         sealed = struct.pack("<Q", xxhash.xxh3_64_intdigest(data[:-8])) == data[-8:]
-        self.version = int.from_bytes(data[8:12], "little")
-        if not sealed or data[:8] != magic or not 1 <= self.version <= newest:
-            raise ValueError(f"not a whole {magic.decode()} of format {newest} or before")
+        self._format = int.from_bytes(data[8:12], "little")
+        if not sealed or data[:8] != magic or not 1 <= self._format <= latest:
+            raise ValueError(f"not a whole {magic!r} of format 1 to {latest}")
         self._data, self._at = data, 12
-
-    def _end(self) -> None:
-        if self._at != len(self._data) - 8:
-            raise ValueError("the file is longer or shorter than its format says")
 
     def _count(self) -> int:
         value = shift = 0
@@ -82,14 +78,13 @@ class Sealed:
         return piece
 
 
-class PartList(Sealed):
+class PartList(_Record):
     def __init__(self, data: bytes) -> None:
-        super().__init__(data, b"SBXPARTS", 3)
+        super().__init__(data, b"SBXPARTS", 1)
         self.id, self.pieces = self._set()
-        self._end()
 
 
-class Manifest(Sealed):
+class Manifest(_Record):
     def __init__(self, data: bytes) -> None:
         super().__init__(data, b"SBXMANIF", 3)
         self._string()  # the fingerprint
@@ -101,26 +96,38 @@ class Manifest(Sealed):
         sets = self._list(self._set)
         self.id = sets[0][0]
         self.pieces = [piece for _, pieces in sets for piece in pieces]
-        series = self._list(self._series) if self.version >= 2 else []
-        self.parts: list[SetId] = []  # those whose pieces are in a list
-        if self.version >= 3:
-            for _ in series:
-                self._count(), self._fixed(), self._fixed()  # the bound
-            self.id = self._set_id() if self._count() else self.id
-            self._list(self._set_id)  # A part that is called missing must still be there.
-            discarded = self._list(self._set_id)
-            self._list(self._string)  # the former machines
-            self.parts = [part for parts in series for part in parts if part not in discarded]
-        self._end()
+        self.parts: list[SetId] = []  # those whose pieces are in lists
+        if self._format < 3:
+            return
+        series = self._list(self._series)
+        for _ in series:
+            self._take(17)  # the bound
+        if self._count():
+            self.id = self._set_id()
+        self._list(self._set_id)  # the missing parts, which are owed all the same
+        discarded = self._list(self._set_id)
+        self.parts = [part for parts in series for part in parts if part not in discarded]
 
     def _series(self) -> list[SetId]:
-        self._item(), self._count(), self._fixed()  # with its copies and its peak
+        self._item()
+        self._count()  # the copies
+        self._fixed()  # the peak
         return self._list(self._part)
 
     def _part(self) -> SetId:
         name = self._set_id()
         self._list(lambda: self._count() and self._count())  # the steps
         return name
+
+
+def _whole_copies(paths: list[Path], read: Callable[[bytes], T], verdict: Verdict) -> list[T]:
+    records = []
+    for path in paths:
+        try:
+            records.append(read(path.read_bytes()))
+        except ValueError:
+            verdict.require(False, "promise 1", f"{path} is damaged")
+    return records
 
 
 def files_of(stores: Iterable[Path]) -> dict[str, list[Path]]:
@@ -137,20 +144,10 @@ def last_saved(events: list[Event]) -> SetId | None:
                 if event["event"] == "checkpoint_saved"), default=None)
 
 
-def _read_all(kind: Callable[[bytes], T], paths: list[Path], verdict: Verdict) -> list[T]:
-    whole = []
-    for path in paths:
-        try:
-            whole.append(kind(path.read_bytes()))
-        except ValueError as error:
-            verdict.require(False, "promise 1", f"{path} is damaged: {error}")
-    return whole
-
-
 def check_stores(stores: list[Path], saved: SetId, verdict: Verdict, copies: int = 2) -> None:
     """The checkpoint is whole in these stores, none of which has been harmed since its save."""
     files = files_of(stores)
-    manifests = _read_all(Manifest, files[f"{saved}.manifest"], verdict)
+    manifests = _whole_copies(files[f"{saved}.manifest"], Manifest, verdict)
     verdict.require(manifests, "promise 1", f"{saved} has no manifest")
     if not manifests:
         return
@@ -160,9 +157,9 @@ def check_stores(stores: list[Path], saved: SetId, verdict: Verdict, copies: int
                     f"{saved} has {len(manifests)} manifests, which are those of {manifest.id}")
     pieces = list(manifest.pieces)
     for part in manifest.parts:
-        lists = [one for one in _read_all(PartList, files[f"{part}.list"], verdict)
-                 if one.id == part]
-        verdict.require(len(lists) >= needed, "promise 1", f"{part} has {len(lists)} lists")
+        lists = _whole_copies(files[f"{part}.list"], PartList, verdict)
+        verdict.require(len(lists) >= needed and all(each.id == part for each in lists),
+                        "promise 1", f"{part} has {len(lists)} lists")
         pieces += lists[0].pieces if lists else []
     for piece in pieces:
         good = sum(piece.matches(path.read_bytes()) for path in files[piece.name])

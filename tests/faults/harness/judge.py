@@ -12,7 +12,7 @@ from tests.faults.checker.blocks import check_blocks
 from tests.faults.checker.disks import check_disks
 from tests.faults.checker.events import Event, SetId, check_events, named, read_events
 from tests.faults.checker.outputs import check_outputs
-from tests.faults.checker.stores import Manifest, check_stores, files_of
+from tests.faults.checker.stores import Manifest, PartList, check_stores, files_of
 from tests.faults.checker.verdict import Verdict
 from tests.faults.harness.jobs import SBX
 from tests.faults.harness.problem import FRAMES, SERIES_BOUND, TOLERANCE
@@ -121,9 +121,13 @@ def _check_series(trial: Trial, last_state: Array) -> None:
 
 
 def _check_last_checkpoint(trial: Trial, event: Event, state: Array) -> None:
-    """Promise 2, by decoding: the snapshot of the last step is what that checkpoint was made of."""
+    """Promise 2, by decoding: the snapshot of the last step is what that checkpoint was made of.
+    If that step was restored and saved again, each of those checkpoints has added its error."""
+    chain = {link["checkpoint"]: link["error_energy"] for link in [*trial.events("restored"), event]
+             if link["step"] == event["step"]}
+    declared = np.sqrt(list(chain.values())).sum()**2
     decoded, energy = _export(trial, f"--step={event['step']}")[0], trial.problem.medium.energy
-    trial.verdict.require(energy(decoded - state) <= event["error_energy"], "promise 2",
+    trial.verdict.require(energy(decoded - state) <= declared, "promise 2",
                           "the last checkpoint's error is over what it declares")
     trial.verdict.require(abs(energy(decoded) / energy(state) - 1) <= 1e-3, "promise 2",
                           "the last checkpoint's energy is off by over 0.1%")
@@ -144,11 +148,13 @@ def _check_nothing_is_left(trial: Trial, last: Event) -> None:
               if any(store.glob(f"checkpoints/*/{last['checkpoint']}.manifest"))]
     files = files_of(stores)
     manifest = Manifest(files[f"{last['checkpoint']}.manifest"][0].read_bytes())
-    listed = [*(piece.name for piece in manifest.pieces),
-              *(f"{part}{end}" for part in manifest.parts for end in ("-rank", ".list"))]
-    given_up = [name for name in listed if SetId.of(name).step <= trial.steps_given_up]
+    lists = [f"{part}.list" for part in manifest.parts]
+    pieces = manifest.pieces + [piece for name in lists for path in files[name][:1]
+                                for piece in PartList(path.read_bytes()).pieces]
+    given_up = [piece.name for piece in pieces if SetId.of(piece.name).step <= trial.steps_given_up]
     trial.verdict.require(not given_up, "strays", f"a pass that was given up kept {given_up[:3]}")
-    kept = (str(manifest.id), str(manifest.parent), "roster", "mark", *listed)
+    kept = (str(manifest.id), str(manifest.parent), "roster", "mark", *lists,
+            *(piece.name for piece in pieces))
     left = [name for name in files if name.endswith(".draft") or not name.startswith(kept)]
     # An earlier start that ran could still write through its folder in drafts.
     replaced = tuple(f"i{start['incarnation']:06}-" for start in trial.events("run_started")

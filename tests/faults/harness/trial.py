@@ -199,7 +199,9 @@ class Trial:
 
     def kill_ranks(self, machine: int) -> None:
         self.note(f"kill the ranks of {machine}")
-        processes.send(signal.SIGKILL, [p for p in self.job.processes([machine]) if p.is_rank])
+        ranks = [process for process in self.job.processes([machine]) if process.is_rank]
+        self.expect(ranks, f"machine {machine} has no ranks")
+        processes.send(signal.SIGKILL, ranks)
 
     def start(self, *machines: int) -> None:
         self.note(f"start {_list(machines) or 'again'}")

@@ -180,21 +180,31 @@ def used_out_replaced_job_wakes(trial: Trial, stage: str) -> None:
 
 @scenario(stage=["piece_write", "manifest_rename", "saved", "piece_delete", "state_aside"])
 def two_passes_drop_snapshots(trial: Trial, stage: str) -> None:
-    """The second pass takes its snapshots at other steps, so it replaces none of these."""
+    """All snapshots of the first pass move aside, also those that the second does not replace."""
+    def snapshots(pattern: str) -> dict[str, bytes]:
+        return {path.name: path.read_bytes() for path in trial.site.out(0).glob(pattern)}
+
     in_the_shadow(trial)
     trial.site.shared_out = True
     trial.launch(Mpirun, snapshot_every_steps=45)
     trial.reach("saved", after=200)
     trial.kill_all()
-    given_up = {path.name: path.read_bytes() for path in trial.site.out(0).glob("state_*.npy")}
+    given_up = snapshots("state_*.npy")
     trial.expect(given_up, "the first start took no snapshot")
-    trial.trap("saved", after=TURN - trial.step)
+    trial.trap("state_aside", after=0)
     trial.launch(Mpirun)
-    trial.reach("saved", after=TURN - trial.step)
-    trial.reach(stage, after=100)
+    trial.reach("state_aside", after=0)
+    resumed = trial.events("restored")[-1]["step"]
+    names = {*given_up, *(f"state_{step}.npy" for step in range(40, TURN, 40) if step > resumed)}
+    if stage != "state_aside":
+        trial.reach(stage, after=TURN + 100 - trial.step)
     trial.kill_all()
+    of_the_second_pass = {} if stage == "state_aside" else snapshots("state_*.npy")
     trial.wipe(trial.rng.randrange(4))
     trial.launch(Run, 4, 5)
     trial.finish()
-    found = {path.name: path.read_bytes() for path in trial.site.out(0).glob("superseded/*")}
-    trial.expect(found == given_up, f"superseded/ has {sorted(found)}, not {sorted(given_up)}")
+    if trial.events("restored")[-1]["step"] <= TURN:  # It has started over once more.
+        given_up |= of_the_second_pass
+    found = snapshots("superseded/*")
+    trial.expect(found.keys() == names | given_up.keys() and given_up.items() <= found.items(),
+                 f"superseded/ has {sorted(found)}, not {sorted(names | given_up.keys())}")

@@ -49,13 +49,15 @@ def in_the_verdict(trial: Trial, tier: str, fault: str) -> None:
 def verdict_outlasts_kills(trial: Trial, tier: str) -> None:
     """Each start lives for too few saves to give it alone, so it must go on where it was."""
     choose(trial, tier)
-    trial.launch(Run, 3, 3)
+    trial.launch(Mpirun, 3, 3)
     enter_the_verdict(trial, 1)
     kills = 0
     while not trial.events("judged"):
         trial.expect((kills := kills + 1) < 40, "the verdict gets no further")
-        trial.kill_ranks(trial.rng.randrange(3))
-        trial.await_trap(trial.trap("restored"), "a restart")
+        trial.kill_all()
+        trap = trial.trap("restored")
+        trial.start()
+        trial.await_trap(trap, "a restart")
         for stage in ["begun", "saved"] * 3:
             if not trial.events("judged"):
                 trial.await_trap(trial.trap(stage, 0, after=0), "a save in the verdict")

@@ -8,7 +8,7 @@ from tests.faults.harness.jobs import Job, Mpirun, Nodes, Run, Supervise
 from tests.faults.harness.probe import GATE_STAGES, LIBRARY
 from tests.faults.harness.problem import STEPS
 from tests.faults.harness.trial import LEASH_STEPS, Trial
-from tests.faults.scenarios.registry import FENCED, scenario
+from tests.faults.scenarios.registry import FENCED, RUN_AGAIN, scenario
 
 TIMEOUT_S = 5  # the nodes' default
 FIRST_START_WRITES = "write stores/*/drafts/i000001-*/*.piece*"
@@ -219,7 +219,11 @@ def clocks_jump(trial: Trial) -> None:
     trial.expect_no_restart()
     jump("+1d", "+2d", "+3d", "+4d")
     trial.kill(3)
-    trial.recovered()
+    trial.finish(RUN_AGAIN)  # A new start of the ranks finds the wall-time limit a day behind it.
+    trap = trial.trap("restored")
+    trial.start(0, 1, 2)
+    trial.await_trap(trap, "a restart")
+    trial.reach("saved", after=1)
     trial.kill_all()
     jump("-2y", "-2y", "-2y", "+0")
     trial.start()

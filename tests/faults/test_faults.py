@@ -27,6 +27,9 @@ def problem(tmp_path_factory: pytest.TempPathFactory) -> Problem:
     "stop_signal/run/sigterm",
     "slow_machine_is_replaced/link/0",
     "series/kill_all/mpirun/always",
+    "both_holders_away/held/soon",
+    "in_the_verdict/failed/kill_one",
+    "before_the_run/restart/before_run/kill_one",
 ])
 def test_the_promises_hold(name: str, problem: Problem, tmp_path: Path) -> None:
     outcome = run_scenario(name, SEED, problem, tmp_path)

@@ -19,6 +19,7 @@ class Piece(NamedTuple):
     name: str
     size: int
     checksum: int
+    item: bytes  # the first of its set
 
     def matches(self, data: bytes) -> bool:
         checksum = 0
@@ -68,12 +69,13 @@ class _Record:
 
     def _set(self) -> tuple[SetId, list[Piece]]:
         name = self._set_id()
-        self._list(self._item)
-        return name, [self._piece(f"{name}-rank{rank}.piece") for rank in range(self._count())]
+        items = self._list(self._item)
+        return name, [self._piece(f"{name}-rank{rank}.piece", items[0][0] if items else b"")
+                      for rank in range(self._count())]
 
-    def _piece(self, name: str) -> Piece:
+    def _piece(self, name: str, item: bytes) -> Piece:
         self._list(lambda: [self._count() for _ in range(6)])  # the boxes
-        piece = Piece(name, self._count(), self._fixed())
+        piece = Piece(name, self._count(), self._fixed(), item)
         self._list(self._count)  # the holders
         return piece
 

@@ -3,6 +3,7 @@ import json
 import re
 import subprocess
 import time
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -12,13 +13,13 @@ from tests.faults.checker.blocks import check_blocks
 from tests.faults.checker.disks import check_disks
 from tests.faults.checker.events import Event, SetId, check_events, named, read_events
 from tests.faults.checker.outputs import check_outputs
-from tests.faults.checker.stores import Manifest, PartList, check_stores, files_of
-from tests.faults.checker.verdict import Verdict
+from tests.faults.checker.stores import Manifest, PartList, Piece, check_stores, files_of
 from tests.faults.harness.jobs import SBX
 from tests.faults.harness.problem import FRAMES, SERIES_BOUND, TOLERANCE
 from tests.faults.harness.trial import Trial
 
 LINGER_S = 20
+OF_THE_PROBLEM = (b"sbx.identity", b"sbx.steps")  # These belong to no pass.
 MUST_COUNT = ("saves", "durable reports", "exchanges", "blocks by value", "copies read", "states")
 
 
@@ -133,6 +134,11 @@ def _check_last_checkpoint(trial: Trial, event: Event, state: Array) -> None:
                           "the last checkpoint's energy is off by over 0.1%")
 
 
+def _pieces(manifest: Manifest, files: dict[str, list[Path]]) -> list[Piece]:
+    return manifest.pieces + [piece for part in manifest.parts for path in files[f"{part}.list"][:1]
+                              for piece in PartList(path.read_bytes()).pieces]
+
+
 def _check_nothing_is_left(trial: Trial, last: Event) -> None:
     def strays() -> list[object]:
         return [*(process.arguments[:2] for job in trial.jobs for process in job.processes()),
@@ -148,13 +154,15 @@ def _check_nothing_is_left(trial: Trial, last: Event) -> None:
               if any(store.glob(f"checkpoints/*/{last['checkpoint']}.manifest"))]
     files = files_of(stores)
     manifest = Manifest(files[f"{last['checkpoint']}.manifest"][0].read_bytes())
-    lists = [f"{part}.list" for part in manifest.parts]
-    pieces = manifest.pieces + [piece for name in lists for path in files[name][:1]
-                                for piece in PartList(path.read_bytes()).pieces]
-    given_up = [piece.name for piece in pieces if SetId.of(piece.name).step <= trial.steps_given_up]
+    given_up = [piece.name for piece in _pieces(manifest, files) if piece.item not in OF_THE_PROBLEM
+                and SetId.of(piece.name).step <= trial.steps_given_up]
     trial.verdict.require(not given_up, "strays", f"a pass that was given up kept {given_up[:3]}")
-    kept = (str(manifest.id), str(manifest.parent), "roster", "mark", *lists,
-            *(piece.name for piece in pieces))
+    # The parent may need kept arrays that have been replaced since.
+    both = [manifest, *(Manifest(path.read_bytes())
+                        for path in files[f"{manifest.parent}.manifest"][:1])]
+    kept = (str(manifest.id), str(manifest.parent), "roster", "mark",
+            *(f"{part}.list" for part in manifest.parts),
+            *(piece.name for one in both for piece in _pieces(one, files)))
     left = [name for name in files if name.endswith(".draft") or not name.startswith(kept)]
     # An earlier start that ran could still write through its folder in drafts.
     replaced = tuple(f"i{start['incarnation']:06}-" for start in trial.events("run_started")

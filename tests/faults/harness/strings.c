@@ -20,6 +20,8 @@ static double u[N * PLANE], v[N * PLANE], force[N * PLANE], lines[N * PLANE], be
 static sbx_plan *there, *back;
 static fftw_plan fftw_there, fftw_back;
 static int in_place;
+static sbx_run* run;
+static sbx_field fields[2];
 static sbx_series* series[2];
 
 static const char* in_out(const char* name) {
@@ -90,6 +92,8 @@ static sbx_status append(void* context, int64_t steps_done) {
   (void)context;
   for (int field = 0; field < 2 && steps_done % FRAME_STEPS == 0; ++field) {
     sbx_check(sbx_series_append(series[field], steps_done, field ? v : u));
+    sbx_check(
+        sbx_keep(run, &fields[field])); /* It waits for the disks, so few saves are skipped. */
   }
   return SBX_OK;
 }
@@ -106,7 +110,7 @@ static void write_states(void) {
   MPI_File_close(&file);
 }
 
-static void hold_the_loop(sbx_run* run, const sbx_solver* solver) {
+static void hold_the_loop(const sbx_solver* solver) {
   int64_t steps_done = 0;
   sbx_check(sbx_begin(run, solver, &steps_done));
   for (int taken = 0, passed = 0; !passed;) {
@@ -115,7 +119,7 @@ static void hold_the_loop(sbx_run* run, const sbx_solver* solver) {
   }
 }
 
-static void step_alone(sbx_run* run) {
+static void step_alone(void) {
   int64_t steps_done = 0;
   sbx_check(sbx_restore(run, &steps_done));
   while (steps_done < STEPS) {
@@ -125,7 +129,7 @@ static void step_alone(sbx_run* run) {
   }
 }
 
-static void take_steps(sbx_run* run, const char* loop) {
+static void take_steps(const char* loop) {
   sbx_solver solver = {.energy = energy, .advance = advance, .sources = sources, .source_count = 1};
   if (!strcmp(loop, "numbered")) solver = (sbx_solver){.step = step, .energy = energy};
   if (strcmp(loop, "held") != 0 && strcmp(loop, "own") != 0) {
@@ -134,12 +138,12 @@ static void take_steps(sbx_run* run, const char* loop) {
     write_states();
     return;
   }
-  strcmp(loop, "own") ? hold_the_loop(run, &solver) : step_alone(run);
+  strcmp(loop, "own") ? hold_the_loop(&solver) : step_alone();
   write_states();
   sbx_check(sbx_finish(run));
 }
 
-static void plan(sbx_run* run, sbx_box rows, const char* transposes) {
+static void plan(sbx_box rows, const char* transposes) {
   if (!strcmp(transposes, "plans")) {
     const sbx_box columns = {{0, first, 0}, {N, own, N}};
     sbx_check(sbx_plan_transpose(run, SBX_FLOAT64, rows, columns, 0, &there));
@@ -148,23 +152,22 @@ static void plan(sbx_run* run, sbx_box rows, const char* transposes) {
   }
   in_place = !strcmp(transposes, "fftw_in_place");
   fftw_mpi_init();
-  fftw_back = fftw_there =
-      fftw_mpi_plan_many_transpose(N, N, N, FFTW_MPI_DEFAULT_BLOCK, FFTW_MPI_DEFAULT_BLOCK, force,
-                                   in_place ? force : lines, MPI_COMM_WORLD,
-                                   FFTW_ESTIMATE | FFTW_DESTROY_INPUT | FFTW_UNALIGNED);
+  fftw_back = fftw_there = fftw_mpi_plan_many_transpose(
+      N, N, N, FFTW_MPI_DEFAULT_BLOCK, FFTW_MPI_DEFAULT_BLOCK, force, in_place ? force : lines,
+      MPI_COMM_WORLD, FFTW_ESTIMATE | FFTW_DESTROY_INPUT | FFTW_UNALIGNED);
 }
 
-static void protect(sbx_run* run, sbx_box rows) {
+static void protect(sbx_box rows) {
   const double weight = 0.5;
   for (int i = 0; i < 2; ++i) {
-    sbx_check(sbx_protect_field(run, &(sbx_field){.name = i ? "v" : "u",
-                                                  .type = SBX_FLOAT64,
-                                                  .values = i ? v : u,
-                                                  .grid = {N, N, N},
-                                                  .box = rows,
-                                                  .norm = SBX_NORM_ENERGY,
-                                                  .weights = &weight,
-                                                  .weight_count = 1}));
+    fields[i] = (sbx_field){.name = i ? "v" : "u",
+                            .type = SBX_FLOAT64,
+                            .values = i ? v : u,
+                            .grid = {N, N, N},
+                            .box = rows};
+    sbx_field lossy = fields[i];
+    lossy.norm = SBX_NORM_ENERGY, lossy.weights = &weight, lossy.weight_count = 1;
+    sbx_check(sbx_protect_field(run, &lossy));
     const sbx_series_options frames = {
         .name = i ? "vs" : "us", .type = SBX_FLOAT64, .grid = {N, N, N}, .box = rows};
     sbx_check(sbx_series_create(run, &frames, &series[i]));
@@ -198,13 +201,12 @@ int main(int argc, char** argv) {
   options.checkpoint_every_steps = strtol(argv[3], NULL, 10);
   options.checkpoint_copies = (int)strtol(argv[4], NULL, 10);
   options.checkpoint_fingerprint = argv[9];
-  sbx_run* run = NULL;
   mark("before_run");
   sbx_check(sbx_run_create(MPI_COMM_WORLD, &options, &run));
   const sbx_box rows = {{first, 0, 0}, {own, N, N}};
-  plan(run, rows, argv[8]);
-  protect(run, rows);
-  take_steps(run, argv[7]);
+  plan(rows, argv[8]);
+  protect(rows);
+  take_steps(argv[7]);
   sbx_series_destroy(series[0]);
   sbx_series_destroy(series[1]);
   sbx_run_destroy(run);

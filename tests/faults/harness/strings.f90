@@ -85,6 +85,8 @@ program strings
       at = 8 * n**2 * (2 * n * (run%steps_done() / frame_steps - 1) + first - 1)
       call MPI_File_write_at(file, at, u, size(u), MPI_REAL8, MPI_STATUS_IGNORE)
       call MPI_File_write_at(file, at + 8 * n**3, v, size(v), MPI_REAL8, MPI_STATUS_IGNORE)
+      call run%keep("u", u, [n, n, n], rows)  ! It waits for the disks, so few saves are skipped.
+      call run%keep("v", v, [n, n, n], rows)
     end do
     call run%audit(passed=passed)
   end do

@@ -2,6 +2,7 @@
 import errno
 import time
 from collections.abc import Callable
+from functools import partial
 
 from tests.faults.harness.clients import Numbered
 from tests.faults.harness.jobs import Nodes
@@ -68,9 +69,8 @@ def strike(trial: Trial, fault: str, victim: int, struck: Callable[[], object]) 
 @scenario(start=["first", "restart"], fault=FAULTS)
 def in_the_checks(trial: Trial, start: str, fault: str) -> None:
     enter_the_checks(trial, start)
-    rig = trial.rig
-    assert rig
-    strike(trial, fault, trial.rng.randrange(4), lambda: rig.set_rate(None))
+    assert trial.rig
+    strike(trial, fault, trial.rng.randrange(4), partial(trial.rig.set_rate, None))
     trial.finish()
 
 

@@ -42,16 +42,17 @@ def both_holders_away(trial: Trial, writer: str, back: str) -> None:
     trial.may_lose = 1
     trial.recovered()
     trial.expect(trial.events("frames_missing"), "nothing says that frames are missing")
-    waits = len(trial.events("awaiting_holders"))
+    waits = trial.logs().count("sbx: waiting")
     if back == "soon":
         trial.running(after=40)
     elif back == "at_the_end":
         trial.probe.drop("trap")
-        trial.wait_until(lambda: len(trial.events("awaiting_holders")) > waits, "the wait")
+        trial.wait_until(lambda: trial.logs().count("sbx: waiting") > waits, "the wait")
     else:
         trial.finish(BAD_INPUT)
         trial.expect(not list(trial.site.root.glob("disks/outs/*/summary.json")),
                      "there is a summary, though frames are missing")
+        trial.expect("the command again" in trial.logs(), "the error does not say how to go on")
     trial.start(*([] if back == "too_late" else away))
     trial.finish()
 

@@ -2,7 +2,7 @@
 import time
 
 from tests.faults.harness.clients import OwnLoop, Strings
-from tests.faults.harness.jobs import Job, Mpirun, Nodes, Run, Supervise
+from tests.faults.harness.jobs import Job, Mpirun, Nodes, Supervise
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios.checks import FAULTS, strike
 from tests.faults.scenarios.disks import contents

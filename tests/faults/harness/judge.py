@@ -19,7 +19,7 @@ from tests.faults.harness.problem import FRAMES, SERIES_BOUND, TOLERANCE
 from tests.faults.harness.trial import Trial
 
 LINGER_S = 20
-OF_THE_PROBLEM = (b"sbx.identity", b"sbx.steps")  # These belong to no pass.
+OF_THE_PROBLEM = (b"sbx.identity.answer", b"sbx.identity.steps")
 MUST_COUNT = ("saves", "durable reports", "exchanges", "blocks by value", "copies read", "states")
 
 
@@ -70,8 +70,9 @@ def _check_it_was_lossy(trial: Trial, events: list[Event]) -> None:
     verdict = trial.verdict
     lossy, compared = verdict.counts["lossy blocks"], verdict.counts["blocks by value"]
     verdict.require(lossy > compared / 4, "record", f"only {lossy} of {compared} blocks are lossy")
+    failures = [e["incarnation"] for e in trial.events("judged") if e["verdict"] == "failed"]
     for event in named(events, "checked"):
-        if trial.fails_verdict and event["step"] >= trial.steps_given_up:
+        if trial.fails_verdict and failures and event["incarnation"] > min(failures):
             continue
         verdict.require(not event["why_exact"] and event["lossy_checkpoints"], "record",
                         f"start {event['incarnation']} is exact: {event['why_exact']}")

@@ -1,6 +1,8 @@
 """Faults before a Run exists and after its end, and who may resume a store with no fingerprint."""
+import signal
 import time
 
+from tests.faults.harness import processes
 from tests.faults.harness.clients import OwnLoop, Strings
 from tests.faults.harness.jobs import Job, Mpirun, Nodes, Supervise
 from tests.faults.harness.trial import Trial
@@ -47,9 +49,11 @@ def cut_pair_in_a_restart(trial: Trial, stage: str, ending: str, way: str) -> No
 
 @scenario(kind=[Nodes, Supervise], stage=["before_mpi", "before_run", "after_run"])
 def hangs_outside_the_run(trial: Trial, kind: type[Job], stage: str) -> None:
+    """A held rank keeps reading the probe's rules, which counts as work. So it is stopped."""
     hold_a_start(trial, kind, "first", stage)
-    hung = {process.pid for process in trial.job.processes([1]) if process.is_rank}
-    trial.wait_until(lambda: hung.isdisjoint(p.pid for p in trial.job.processes()), "a restart")
+    hung = [process for process in trial.job.processes([1]) if process.is_rank]
+    processes.send(signal.SIGSTOP, hung)
+    trial.wait_until(lambda: not any(p in hung for p in trial.job.processes([1])), "a restart")
     trial.finish()
 
 

@@ -19,7 +19,7 @@ These are from prototypes, on 368 random solvers near instability, of which 154 
 | One kick, followed for `1.25 T` | It misses 0.7%, but more than doubles every run |
 | **Four tiers, cheapest first** | 154 of 154, and most runs pay a few steps |
 
-[search-for-wrong-answers.md](search-for-wrong-answers.md) has the same search on the product.
+[search-for-wrong-answers.md](search-for-wrong-answers.md) has the same search on the product, and the rules below that it tightened.
 
 ## What the product does otherwise than the prototype
 

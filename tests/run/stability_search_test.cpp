@@ -198,7 +198,10 @@ Outcome judge(Client client) {
 
 TEST(StabilitySearch, NoRunEndsOutsideItsTolerance) {
   std::vector<unsigned> failed;
-  for (const unsigned seed : seeds(20)) {
+  auto all = seeds(20);
+  // Its error cancels the last of its field, so it seems to have faded.
+  if (all.front() == 0) all.push_back(265);
+  for (const unsigned seed : all) {
     const Client client = draw(seed);
     const auto [told, fault] = client.single ? judge<float>(client) : judge<double>(client);
     if (!fault.empty()) failed.push_back(seed);

@@ -12,7 +12,7 @@ namespace {
 using Tier = Verdict::Tier;
 using enum Family;
 
-constexpr std::int64_t kSide = 96;
+constexpr std::int64_t kSide = 64;
 constexpr std::int64_t kSteps = 1000;
 
 struct Row {

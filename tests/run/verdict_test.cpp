@@ -43,7 +43,7 @@ TEST(Verdict, TakesNoStepForARunThatIsExactOrHasFaded) {
   for (const auto& [verdict, tier] :
        {std::pair{verdict_on({}, {.compress = Compress::off}), Tier::exact},
         {verdict_on({.skew = 1.2}, validated), Tier::trusted},
-        {verdict_on({.gain = 0.99}), Tier::faded}}) {
+        {verdict_on({.gain = 0.95}), Tier::faded}}) {
     EXPECT_EQ(verdict.tier, tier);
     EXPECT_EQ(verdict.extra_steps, 0);
   }

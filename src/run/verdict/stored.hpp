@@ -23,11 +23,12 @@ struct TierProgress {
   double last_during = 0;
   double first_after = 0;
   double second_after = 0;
-  double lowest = 1;  ///< Of those energies.
+  double lowest = 1;  ///< Of those energies, or of the coda's over the level that counts as calm.
+  std::int64_t calm_steps = 0;
 
   static auto fields(auto& s) {
     return std::tie(s.trying, s.age, s.scale, s.reference, s.during, s.last_during, s.first_after,
-                    s.second_after, s.lowest);
+                    s.second_after, s.lowest, s.calm_steps);
   }
 };
 

@@ -57,5 +57,10 @@ shots into one folder is one job.
 **What broke.** A loop that gives `calibrate` no last step cannot be swept, since a later step may read past its wavelet. Resuming
 it by hand now takes a fingerprint, and the examples of 0.1 are such loops. `SBX_FINGERPRINT` gives one with no rebuild.
 
-**Still not seen:** an unprotected array that is changed between steps and edited before a resume, and what a client's own loop does
+**What changes between steps.** A solver whose source was another run's field resumed 42,500 times over its limit once that run's wavelet
+was edited, since the field is at rest whenever the identity is taken. So each save repeats two local steps from the start, and a
+difference makes the store one that cannot be compared. Fixed steps such as 16, 64 and 256 would miss a change just before a stop.
+Saves come by the clock, so these steps leave the codecs' histories and the dither alone.
+
+**Still not seen:** such a change if it is undone before the next save, or if the step is not linear; and what a client's own loop does
 outside the step that it gave `calibrate`.

@@ -140,7 +140,7 @@ The channel held in float64, and turned exact once the verdict's round-off got a
 ### Right solvers that lost by it
 
 - The elastic solver with CPML was refused under `edges` in float32, as if its memories were not protected. It ran under
-  `transposes`, in float64, or with no CPML. This was still so at `eb7c690`.
+  `transposes`, in float64, or with no CPML. It is mended: see [the sweep](sweep.md).
 - Four rows of the table took a second pass for their traces. Their traces ended at 0.003 to 0.14 of the limit.
 - Schroedinger under a laser pulse is exact since the sweep, although every step is unitary. Before, it held at 0.85 with 7.5x fewer bytes.
 - A tolerance that was lowered from 1e-3 to 3e-4 at a resume made the new pass exact, and not lossy at 3e-4.

@@ -137,6 +137,7 @@ struct Problem {
   std::int64_t source_node = 70'000;
   std::int64_t louder_step = -1;
   std::int64_t damped_step = -1;
+  std::int64_t source_hops_after = -1;  ///< In `after_step`.
   std::string fingerprint{};
 };
 
@@ -174,6 +175,7 @@ std::pair<std::int64_t, std::int64_t> run_until(const Problem& problem, const Fo
 
   std::int64_t first = 0;
   std::int64_t calls = 0;
+  std::int64_t hop = 0;
   const auto sources = [&](std::int64_t n) {
     return std::vector{std::sin(0.3 * static_cast<double>(n)) +
                        (n == problem.louder_step ? 0.01 : 0)};
@@ -181,7 +183,7 @@ std::pair<std::int64_t, std::int64_t> run_until(const Problem& problem, const Fo
   const auto advance = [&](std::span<const double> amplitudes) {
     ++calls;
     count ^= std::byte{1};
-    if (const auto place = place_of(problem.source_node); place >= 0)
+    if (const auto place = place_of(problem.source_node + hop); place >= 0)
       v[place] += static_cast<float>(amplitudes[0]);
     for (std::size_t i = 0; i < u.size(); ++i) u[i] += v[i] -= stiffness[i] * u[i];
   };
@@ -197,6 +199,7 @@ std::pair<std::int64_t, std::int64_t> run_until(const Problem& problem, const Fo
   if (problem.has_solver && !problem.sets_state_late) {
     Solver solver{
         .energy = energy, .before_steps = [&](auto done) { first = done; }, .last_step = last};
+    solver.after_step = [&](auto done) { hop += done == problem.source_hops_after ? 1 : 0; };
     if (problem.by_amplitudes) {
       solver.sources = sources;
       solver.advance = advance;
@@ -265,9 +268,12 @@ TEST(Resume, GoesOnIfAStepBecomesAnAdvanceOrAnAdvanceNeedsTheSweep) {
 }
 
 TEST(Resume, NeedsAFingerprintWhereItCannotCompareAndAdoptsTheFirst) {
-  for (auto [problem, cause] : {std::pair{Problem{.has_solver = false}, "no solver"},
-                                {{.counts_in_bytes = true}, "changes count"},
-                                {{.sets_state_late = true}, "initial state"}}) {
+  for (auto [problem, cause] :
+       {std::pair{Problem{.has_solver = false}, "no solver"},
+        {{.counts_in_bytes = true}, "changes count"},
+        {{.source_hops_after = 45}, "changed between steps"},
+        {{.by_amplitudes = true, .source_hops_after = 45}, "changed between steps"},
+        {{.sets_state_late = true}, "initial state"}}) {
     const Folder folder;
     run_until(problem, folder, 50);
     expect_refusal(problem, folder, cause);
@@ -303,6 +309,21 @@ TEST(Resume, TrustsOnlyALaterStartOfTheSameJob) {
   EXPECT_EQ(run_until(blind, folder, 80).first, 50);
   EXPECT_EQ(run_until({}, swept, 50).second, 0);
   launch("", "");
+}
+
+TEST(Store, ChangesNoBitOfALossyRun) {
+  for (const Form form : {Form::numbered, Form::amplitudes}) {
+    const Traits traits{.source = 1, .form = form};
+    Options options{.steps = 300, .compress = Compress::always, .progress = nullptr};
+    Membrane<float> without(options, traits);
+    without.run_to(300);
+    const Folder folder;
+    options.checkpoint = {.folder = folder.path, .every_steps = 70};
+    Membrane<float> with(options, traits);
+    with.run_to(300);
+    EXPECT_EQ(with.run.statistics().why_exact, "");
+    EXPECT_EQ(with.error_against(without), 0);
+  }
 }
 
 TEST(Amplitudes, MustBeTheSameOnEveryRankAndAsManyInEveryStep) {

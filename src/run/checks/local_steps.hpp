@@ -29,8 +29,8 @@ class LocalSteps {
   [[nodiscard]] bool has_arrays_without_energy() const {
     return std::ranges::count(findings_->shares, 0) > std::ranges::count(identity_->sizes, 0);
   }
-  /// For a solver whose results under local copies do not repeat.
-  void use_real_exchanges() { most_exchanges_ = 0; }
+  /// Those after so many in a step are real.
+  void limit_local_exchanges(std::size_t most) { most_exchanges_ = most; }
 
   /// Noise that repeats every few thousand values, and so loads as fast as a copy.
   void load_probe(double amplitude) const;

@@ -38,6 +38,7 @@ class Survey {
         marks_.stored_steps_answer =
             stored == identity_->typical_step ? marks_.answer : checks_.answer(stored);
     }
+    identity_->source_step = linear_ ? std::optional(findings_->loudest_step) : std::nullopt;
     if (plan_->lossy) find_exact_items();
     return std::move(marks_);
   }
@@ -92,7 +93,7 @@ class Survey {
     marks_.amplitudes_suffice = findings_->linear_in_sources || (!affine_ && amplitudes.empty());
     if (!plan_->wants_marks || !(affine_ || amplitudes.empty())) return;
     if (!marks_.amplitudes_suffice && plan_->stored == nullptr) return;
-    trial_->exchanger().uncounted([&] {
+    trial_->exchanger().aside([&] {
       marks_.of_amplitudes = {amplitudes.marks(), amplitudes.marks_of_places(local_)};
     });
   }
@@ -132,7 +133,7 @@ class Survey {
                                              [this](std::int64_t n) { return judge(n); });
       if (stand_ins && !findings_->varies) find_period(sweep.by_step(*stand_ins));
     }
-    if (plan_->wants_marks) trial_->exchanger().uncounted([&] { mark_steps(sweep, stand_ins); });
+    if (plan_->wants_marks) trial_->exchanger().aside([&] { mark_steps(sweep, stand_ins); });
   }
 
   /// Each takes a step with real exchanges, so a long run can spare only so many.

@@ -41,7 +41,7 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
   if (!copies_repeat()) {
     take_real_step();
     if (copies_repeat()) refuse_hidden_state();
-    steps.use_real_exchanges();
+    steps.limit_local_exchanges(0);
   }
 
   std::vector<std::uint64_t> digests(count);

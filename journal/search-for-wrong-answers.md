@@ -30,7 +30,7 @@ Before the sweep existed, 9 of 2,000 seeds ended outside their tolerance, all of
 **A flow that amplifies waves on their way out passed the twin,** and ended 4.5 times over. An independent solver found it. The error
 was in one lane and a narrow band, so a few modes carried it. One kick can nearly miss those, and the run's error in them comes in
 bursts: the run had 20 times the energy that the twin's mean allowed. The twin's curve shows the difference, since it fell 50-fold and then rose
-again. Now whatever exceeds twice its lowest level counts 64 times. We rejected two other rules without trying them. Several twins
+again. Now whatever exceeds twice its lowest level counts 64 times. That first sent three stable runs with CPML, of some 950, to a second pass, because their errors rise as the square of their age. So the lowest level is raised at that pace. We rejected two other rules without trying them. Several twins
 would multiply the dearest tier. A margin on every rise would refuse a shear flow, whose many modes rise gently and predictably.
 
 **The same flow passed as faded,** 1.66 times over. We had added such lanes to the search, and one of 196 did it. The exact field had

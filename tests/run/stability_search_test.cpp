@@ -199,8 +199,8 @@ Outcome judge(Client client) {
 TEST(StabilitySearch, NoRunEndsOutsideItsTolerance) {
   std::vector<unsigned> failed;
   auto all = seeds(20);
-  // Its error cancels the last of its field, so it seems to have faded.
-  if (all.front() == 0) all.push_back(265);
+  // In 204 a CPML lets errors rise gently. In 265 an error cancels the last of the field.
+  if (all.front() == 0) all.insert(all.end(), {204, 265});
   for (const unsigned seed : all) {
     const Client client = draw(seed);
     const auto [told, fault] = client.single ? judge<float>(client) : judge<double>(client);

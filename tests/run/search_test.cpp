@@ -145,7 +145,10 @@ void judge(Client client) {
 }
 
 TEST(Search, NoClientFinishesOutsideItsTolerance) {
-  for (const unsigned seed : seeds(60)) {
+  auto all = seeds(60);
+  // It keeps a peak, and its first start ends while its source is still faint.
+  if (all.front() == 0) all.push_back(663);
+  for (const unsigned seed : all) {
     const Client client = draw(seed);
     SCOPED_TRACE("seed " + std::to_string(seed) + ": " + describe(client));
     client.single ? judge<float>(client) : judge<double>(client);

@@ -23,7 +23,10 @@ The state and the energy are compared with a serial run that has no sbx in it, a
 by then. A stable leapfrog or staggered scheme must also be lossy in one pass. `search_test` keeps the membrane and its user's
 mistakes. It has its float floor of 3e-4 and its clocks back, and is judged at every sixteenth step.
 
-Before the sweep existed, 9 of 2,000 seeds ended outside their tolerance, all of them pumps.
+Before the sweep existed, 9 of 2,000 seeds ended outside their tolerance, all of them pumps. With the sweep and the changes below,
+none of 2002 did, and the worst error was 0.84 of the tolerance. Of the 490 stable leapfrog and staggered clients, one took a needless second pass.
+The membrane's search found a right client refused in five seeds, because a peak that it kept was compared at two sizes of probe. After
+that was mended, 1000 seeds passed and one failed, as the last section says.
 
 ## What was wrong, and what changed
 
@@ -64,5 +67,9 @@ may use half of the budget that is left. That let slow growth of round-off throu
 
 ## What is left
 
-Every rule on a few modes is a matter of odds. An amplifier in a box whose other noise never fades makes no rebound that stands out, and we have not drawn one. Nor has
-the search drawn traces, three dimensions, or a restart on other ranks.
+- Seed 367 of `search_test` ends with 0 and a wrong answer. Its step keeps a private clock, and its first start ends at step 17, before its source is due.
+  The test steps advance that clock without reaching the source, and the real steps then hear it. A replay at the end would catch this seed,
+  but not a pulse that had passed by then, so we did not add one.
+- Seed 1601 of `stability_search_test`, a leapfrog with CPML that is restarted three times, fails its verdict and is taken again exactly. We have not found out which rule refuses it.
+- Every rule on a few modes is a matter of odds. An amplifier in a box whose other noise never fades makes no rebound that stands out, and we have not drawn one. Nor has
+  the search drawn traces, three dimensions, or a restart on other ranks.

@@ -24,9 +24,9 @@ by then. A stable leapfrog or staggered scheme must also be lossy in one pass. `
 mistakes. It has its float floor of 3e-4 and its clocks back, and is judged at every sixteenth step.
 
 Before the sweep existed, 9 of 2,000 seeds ended outside their tolerance, all of them pumps. With the sweep and the changes below,
-none of 2002 did, and the worst error was 0.84 of the tolerance. Of the 490 stable leapfrog and staggered clients, one took a needless second pass.
+none of 2,000 did, and the worst error was 0.84 of the tolerance. Of the 489 stable leapfrog and staggered clients, one took a needless second pass.
 The membrane's search found a right client refused in five seeds, because a peak that it kept was compared at two sizes of probe. After
-that was mended, 1000 seeds passed and one failed, as the last section says.
+that was mended we ran about 1,000 seeds, and one failed, as the last section says.
 
 ## What was wrong, and what changed
 

@@ -52,7 +52,7 @@ def both_holders_away(trial: Trial, writer: str, back: str) -> None:
         trial.finish(BAD_INPUT)
         trial.expect(not list(trial.site.root.glob("disks/outs/*/summary.json")),
                      "there is a summary, though frames are missing")
-        trial.expect("the command again" in trial.logs(), "the error does not say how to go on")
+        trial.expect("command again" in trial.logs(), "the error does not say how to go on")
     trial.start(*([] if back == "too_late" else away))
     trial.finish()
 

@@ -256,3 +256,29 @@ With the default timeouts. The host is a 32-core virtual machine that other work
 | Simulated, 1,000 and 10,000 nodes | 5.6 and 5.7 s to recover; at most 54 and 62 contacts with an eighth cut off | `membership_test --gtest_also_run_disabled_tests`; MPI's start is taken as 0.3 s |
 
 [scaling.md](../docs/scaling.md) has the runs on 8 to 1,000 separate machines.
+
+## After 0.2
+
+| Fault of the product | Found by | Now |
+| --- | --- | --- |
+| `sbx-acoustic` took a needless second pass, with no fault at all | `run_of/acoustic/terminate/every_process` | Mended; the scenario is unchanged |
+| A restart in a second pass, on other ranks, led to a third | `two_passes_kill_all/500/saved`, `two_passes_stop/360/snapshot` | Mended; the scenarios are unchanged |
+| A read of a frame whose holders were only away said to start over with new stores | A log of `both_holders_away` | Mended, and the scenario checks the advice |
+
+These rules and scenarios were wrong for the new design. Their author made the changes, so they need a second reading.
+
+| What failed | Why the product was right | What the test does now |
+| --- | --- | --- |
+| `clocks_jump` ended with 75 | The clock had passed the wall-time limit. A stop is now heard during the checks, before the one save that the scenario waited for | Requires the 75, gives the command again, and then requires a restore and a later save |
+| `two_passes_drop_snapshots` found more in `superseded/` | All snapshots of a pass now move aside when it is given up | Requires exactly their names, and the bytes of those that it has seen |
+| "A pass that was given up kept" two sets | `sbx.identity.answer` and `sbx.identity.steps` describe the problem | Excuses these two items only |
+| "The stores still hold" replaced sets | The parent checkpoint lists them | Allows just the pieces that the parent's manifest lists |
+| The last checkpoint's error was over what it declared | The last step had been restored and saved again, so the snapshot is two codings away | Adds the declared norms of the checkpoints restored at that step. With none, the rule is as before |
+| `run_of/elastic` | The program has lost `--own-loop` | Runs it on `solve`. The held and the client's own loop moved to `strings.c` |
+| `in_the_exact_pass/cut/0` had no second pass | Its one growing string was so mild that a twin passed it now and then. The error was 0.23 of the tolerance | The string grows by 0.008 a step, not 0.006 |
+
+The new scenarios had mistakes of their own. One killed the ranks of a machine that was drained and had none. One counted waits by an
+event that does not tell two apart. One took a rank that the probe holds for hung, but that rank reads the probe's rules, which is work.
+
+A paused machine once ran on with no restart. The campaign's shell had exited in that second, and the kernel sends SIGCONT to an orphaned
+process group that has a stopped member. That is the likely cause, so start a detached campaign with `setsid`.

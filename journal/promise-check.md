@@ -72,3 +72,22 @@ On 34d52bb, with both faults mended, on 32 shared cores at a load of 90 to 146. 
 
 Nothing was done about `slow_machine_is_replaced/loss/0`, so its pass is no fix: it depends on the host's load. Nor was the scatter in the
 traces' measured noise reduced; a second pass only keeps its first figure.
+
+## After 0.2: the verdict, starts and holders
+
+Another model that wrote none of the product listed the new promises. The campaign had none of them, and grew from 486 scenarios to 647.
+
+| Promise | Faults | What is held against it |
+| --- | --- | --- |
+| No result is final before the verdict, and the verdict survives a kill | Kills, a pause, a cut and a stop, 12 saves into a coda or a twin; a kill every 3 saves | The tier is the same, no real step is taken again, and no summary comes first. A verdict that began anew at each kill would never end |
+| A failed verdict leads to an exact pass | The same six faults, at its first save and at step 300 | All 20 states have the raw run's bits, and nothing of the first pass is kept |
+| The sweep touches nothing real | The same six, while step 601 is swept | As for any run |
+| A held loop's frames join its checkpoint | The samples of `clients`, in C and Fortran | Every state that was appended or written between two steps |
+| A saved frame stays saved | Both holders away; an idle node with the only good copy; damage that a read meets | Every frame, two good copies of each piece, and 64 with no summary while any is missing |
+| A start that sticks is restarted | Faults before `MPI_Init` and before the `Run`; a cut pair; stopped ranks | The job ends by itself |
+| Without a solver or a fingerprint, only the launcher's own restart resumes | Four faults; the command given again under three launchers | Exact bits. The refusal keeps the checkpoint, and a fingerprint is then adopted |
+| The preload library, float64, C and Fortran | The samples of `clients` | Blocks, digests, and states by an energy computed in NumPy |
+
+Samples were run with seed 4127 while the code still changed, on 6 to 10 shared cores at a load of 40 to 110. They held 120 of the old
+scenarios and all the new ones. The whole campaign has not been run at one commit since 0.2.
+[fault-findings.md](fault-findings.md#after-02) lists what failed: no wrong answer, and three faults of the product.

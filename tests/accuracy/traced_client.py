@@ -92,7 +92,7 @@ def main(scenario: Scenario) -> None:
         elif scenario.loop == "own":
             run.record(wave.traces(scenario))
             restored = run.restore()
-            run.calibrate(wave.step, wave.energy)
+            run.calibrate(wave.step, wave.energy, last_step=scenario.steps)
             for n in range(restored, scenario.steps):
                 wave.step(n)
                 run.end_step(wave.energy() if run.wants_energy() else None)

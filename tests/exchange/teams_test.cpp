@@ -1,66 +1,67 @@
-#include "exchange/transport/teams.hpp"
+#include "exchange/layout/teams.hpp"
 
 #include <gtest/gtest.h>
 
-#include "comm/machines.hpp"
-#include "exchange/exchanger.hpp"
-#include "exchange/layout/agreement.hpp"
-#include "slabs.hpp"
+#include <algorithm>
+#include <functional>
+#include <set>
+#include <vector>
 
-namespace sbx::exchange::test {
+namespace sbx::exchange {
 namespace {
 
-/// Over all ranks, or 0 if the blocks go directly.
-double parcels_for(const Index3& grid, Payload payload = Payload::raw) {
-  const comm::Communicator comm(MPI_COMM_WORLD);
-  const auto routes = plan_relay(comm, {comm.rank(), comm::machine_of_each_rank(comm)},
-                                 agree_on(comm, Slabs(grid).layout, 4).layout, 4, payload);
-  return routes ? sum_over_ranks(routes->across.send.size()) : 0;
+std::vector<int> machines_of(int ranks, int per_machine) {
+  std::vector<int> machines(ranks);
+  for (int rank = 0; rank < ranks; ++rank) machines[rank] = rank / per_machine;
+  return machines;
 }
 
-TEST(Teams, CombineOnlySmallBlocks) {
-  // Three machines, of one team each.
-  EXPECT_EQ(parcels_for({56, 56, 50}), 3 * 2);
-  EXPECT_EQ(parcels_for({56, 56, 5000}), 0);
-}
-
-TEST(Teams, CombineLargerBlocksThatShrinkAmongManyMachines) {
-  const comm::Communicator comm(MPI_COMM_WORLD);
-  const Layout layout = agree_on(comm, Slabs({56, 56, 4000}).layout, 4).layout;
-  const auto combines = [&](int machines, Payload payload) {
-    Placement placement{comm.rank(), {}};
-    for (int rank = 0; rank < comm.size(); ++rank) placement.machines.push_back(rank % machines);
-    return plan_relay(comm, placement, layout, 4, payload).has_value();
-  };
-  EXPECT_TRUE(combines(16, Payload::compressed));
-  EXPECT_FALSE(combines(16, Payload::raw));
-  EXPECT_FALSE(combines(14, Payload::compressed));
-}
-
-void deliver_every_step(const Index3& grid) {
-  const Slabs slabs(grid);
-  ASSERT_GT(parcels_for(grid), 0);
-  Exchanger exchanger(MPI_COMM_WORLD, {});
-  auto plan = exchanger.plan<float>(slabs.layout);
-  std::vector<float> to(volume(slabs.to.extent));
-  for (int step = 0; step < 20; ++step) {
-    plan.exchange(wave<float>(slabs.from, step), to);
-    ASSERT_TRUE(to == wave<float>(slabs.to, step));
-    exchanger.adapt();
+/// The ranks on other machines that each rank sends to, when `swap` says which pairs exchange.
+std::vector<std::set<int>> far_peers(const std::vector<int>& machines,
+                                     const std::function<bool(int, int)>& swap) {
+  const Teams teams(machines);
+  std::vector<std::set<int>> peers(machines.size());
+  for (int sender = 0; sender < std::ssize(machines); ++sender) {
+    for (int receiver = 0; receiver < std::ssize(machines); ++receiver) {
+      if (machines[sender] == machines[receiver] || !swap(sender, receiver)) continue;
+      int hops = 0;
+      int crossings = 0;
+      for (int at = sender; at != receiver && ++hops <= 3; at = teams.next(at, receiver)) {
+        const int next = teams.next(at, receiver);
+        if (machines[next] == machines[at]) continue;
+        peers[at].insert(next);
+        ++crossings;
+      }
+      EXPECT_LE(hops, 3);
+      EXPECT_EQ(crossings, 1);
+    }
   }
-  exchanger.finish();
+  return peers;
 }
 
-TEST(Teams, DeliverEveryStepWithSomeRanksEmpty) { deliver_every_step({25, 27, 10}); }
+std::size_t most(const std::vector<std::set<int>>& peers) {
+  return std::ranges::max(peers, {}, &std::set<int>::size).size();
+}
 
-TEST(Teams, DeliverEveryStepInSeveralRounds) { deliver_every_step({56, 56, 950}); }
+TEST(Teams, ShareTheMessagesOf64By64PencilsEvenly) {
+  const auto row = [](int a, int b) { return a / 64 == b / 64; };
+  const auto column = [](int a, int b) { return a % 64 == b % 64; };
+  // A row has 15 other machines, and a column 63.
+  EXPECT_EQ(most(far_peers(machines_of(4096, 4), row)), 4);
+  EXPECT_EQ(most(far_peers(machines_of(4096, 4), column)), 16);
+  // A row has 4 teams on another machine, and a column 63.
+  EXPECT_EQ(most(far_peers(machines_of(4096, 32), row)), 1);
+  EXPECT_EQ(most(far_peers(machines_of(4096, 32), column)), 8);
+}
 
-TEST(Teams, DeliverEveryStepWithTwoTeamsOnAMachine) {
-  setenv("SBX_COMBINE", "1", 1);
-  EXPECT_EQ(parcels_for({56, 56, 1900}), 6 * 4);
-  deliver_every_step({56, 56, 1900});
-  unsetenv("SBX_COMBINE");
+TEST(Teams, UseOneConnectionForBothWaysOnUnevenMachines) {
+  auto machines = machines_of(60, 11);
+  machines.insert(machines.end(), {6, 0, 7, 7, 3});
+  const auto peers = far_peers(machines, [](int, int) { return true; });
+  for (int rank = 0; rank < std::ssize(peers); ++rank) {
+    for (const int peer : peers[rank]) EXPECT_TRUE(peers[peer].contains(rank));
+  }
 }
 
 }  // namespace
-}  // namespace sbx::exchange::test
+}  // namespace sbx::exchange

@@ -15,7 +15,6 @@ namespace sbx::exchange {
 
 class Outbox {
  public:
-  Outbox() = default;
   /// Sends keep pace with the chunks in `received`; with none they are not paced.
   Outbox(Route route, std::vector<Appointment> sent, std::span<const Appointment> received);
 

@@ -1,6 +1,7 @@
 #include "exchange/transport/relay.hpp"
 
 #include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 #include "exchange/transport/tags.hpp"
@@ -9,202 +10,190 @@
 namespace sbx::exchange {
 namespace {
 
-/// A parcel is never cut.
-Side side_of(const std::vector<Block>& parcels, Turns turns, const Placement& placement) {
-  return {std::move(turns), as_chunks(parcels, placement)};
-}
+/// A parcel for another machine is worth a message at this size.
+const std::int64_t kParcelBytes = getenv("X_PARCEL") ? atoi(getenv("X_PARCEL")) : 24 << 10;
+/// A rank packs about this many values before it looks for parcels to pass on.
+constexpr std::int64_t kBatchValues = kMostChunkValues;
 
 [[noreturn]] void misdelivered() {
   throw Error(Exit::halted, "a parcel of blocks does not hold the blocks that the plan has");
 }
 
-/// A poll that finds nothing may give the core away, so each job is done for as long as it lasts.
-template <class Job>
-bool repeat(const Job& job) {
-  bool moved = false;
-  while (job()) moved = true;
-  return moved;
-}
-
 }  // namespace
 
-Relay::Hop::Hop(Context& context, const Layout& layout)
-    : sent(side_of(layout.send, sending_turns(layout.send, context.placement), context.placement)),
-      received(side_of(layout.receive, swap_turns(context.comm, sent.turns, layout.receive),
-                       context.placement)),
-      wire(context, sent, received, 1, Reach{}) {}
-
 Relay::Relay(Context& context, Framer& framer, RelayRoutes routes)
-    : context_(&context),
-      framer_(&framer),
-      routes_(std::move(routes)),
-      home_(context, routes_.home),
-      across_(context, routes_.across) {}
-
-void Relay::divide_into_rounds() {
-  const auto& chunks = framer_->sent().chunks;
-  const Turns turns = sending_turns(framer_->layout().send, context_->placement);
-  const auto peers = std::ranges::count_if(
-      chunks, [](const Chunk& chunk) { return chunk.route == Route::far && chunk.index == 0; });
-  slots_of_round_.resize(routes_.rounds);
-  for (std::size_t slot = 0; slot < chunks.size(); ++slot) {
-    if (chunks[slot].route != Route::far) continue;
-    slots_of_round_[turns.at(chunks[slot].block.peer) * routes_.rounds / peers].push_back(slot);
-  }
-}
+    : context_(&context), framer_(&framer), routes_(std::move(routes)) {}
 
 void Relay::begin() {
   // Not before the first exchange, since pairing changes the chunks.
-  if (slots_of_round_.empty()) divide_into_rounds();
+  if (exchanges_ == 0) {
+    for (const Appointment& one : framer_->sent().on(Route::far)) timetable_.push_back(one.slot);
+  }
+  tag_ = exchange_tag(framer_->lane(), exchanges_++, Channel::relay);
+  unpacked_.assign(timetable_.begin(), timetable_.end());
+  for (const std::size_t slot : timetable_) ++chunks_left_[framer_->sent().chunks[slot].block.peer];
+  flows_due_ = routes_.flows_in;
+  for (const auto& [peer, flows] : routes_.flows_out) {
+    outlets_[peer] = {.letters = {}, .flows_due = flows, .confirm = !flows_due_.contains(peer)};
+  }
   awaited_.clear();
   for (const Chunk& chunk : framer_->received().chunks) {
     awaited_.push_back(chunk.route == Route::far);
   }
-  rounds_packed_ = 0;
-  parcels_arrived_ = 0;
-  home_.wire.begin(exchange_tag(framer_->lane(), framer_->sequence(), 1));
-  across_.wire.begin(exchange_tag(framer_->lane(), framer_->sequence(), 2));
 }
 
-bool Relay::forward() {
-  if (!routes_.is_captain) {
-    return home_.wire.send_one([this](std::size_t) { return pack_own(rounds_packed_++); },
-                               [this](std::size_t) { return can_pack_own(); }) ||
-           home_.wire.accept_one();
+bool Relay::forward(Order order) {
+  bool moved = pack_some(order);
+  while (accept()) moved = true;
+  moved |= sort_arrivals();
+  if (!moved) return reclaim_sent();
+  for (const int member : context_->teams.of(context_->comm.rank())) {
+    if (const auto outlet = outlets_.find(member); outlet != outlets_.end()) {
+      send(member, outlet->second);
+    }
   }
-  bool moved = gather();
-  moved |= send_across();
-  return hand_down() || moved;
-}
-
-bool Relay::gather() {
-  const bool packing = can_pack_own();
-  if (packing) {
-    Buffer own = pack_own(rounds_packed_++);
-    sort(own);
-    context_->buffers.give(std::move(own));
-  }
-  const bool accepted = repeat([this] { return home_.wire.accept_one(); });
-  const auto pass_on = [this](std::size_t, auto parcel) { sort(parcel); };
-  return repeat([&] { return home_.wire.deliver_one(pass_on); }) || accepted || packing;
-}
-
-bool Relay::send_across() {
-  const auto peer_of = [this](std::size_t slot) { return across_.sent.chunks[slot].block.peer; };
-  const auto full = [&](std::size_t slot) {
-    return parcels_[peer_of(slot)].flows == routes_.flows.at(peer_of(slot));
-  };
-  const auto close = [&](std::size_t slot) {
-    return parcels_[peer_of(slot)].close(context_->buffers);
-  };
-  return repeat([&] { return across_.wire.send_one(close, full); });
-}
-
-bool Relay::hand_down() {
-  bool moved = repeat([this] { return across_.wire.accept_one(); });
-  const auto pass_on = [this](std::size_t, auto parcel) {
-    sort(parcel);
-    ++parcels_arrived_;
-  };
-  moved |= repeat([&] { return across_.wire.deliver_one(pass_on); });
-
-  // A round takes whatever has come, once that is its share of the parcels.
-  const auto& down = home_.sent.chunks;
-  const auto due = [&](std::size_t slot) {
-    return parcels_arrived_ * routes_.rounds >=
-           (down[slot].index + 1) * std::ssize(across_.received.chunks);
-  };
-  const auto close = [&](std::size_t slot) {
-    return parcels_[down[slot].block.peer].close(context_->buffers);
-  };
-  return repeat([&] { return home_.wire.send_one(close, due); }) || moved;
-}
-
-void Relay::sort(std::span<const std::byte> parcel) {
-  for (const Letter& letter : open_parcel(parcel)) {
-    const auto next = routes_.next.find(letter.receiver);
-    if (next == routes_.next.end()) misdelivered();
-    parcels_[next->second].add(letter, context_->buffers);
-  }
-}
-
-void Relay::Parcel::add(const Letter& letter, BufferPool& pool) {
-  if (letters.capacity() == 0) letters = pool.take(0, last_bytes);
-  add_to_parcel(letters, letter);
-  // All the letters between two ranks travel together.
-  if (letter.chunk == 0) ++flows;
-}
-
-Buffer Relay::Parcel::close(BufferPool& pool) {
-  flows = 0;
-  last_bytes = letters.size();
-  return letters.empty() ? pool.take(0) : std::exchange(letters, {});
-}
-
-bool Relay::can_pack_own() const {
-  const auto ready = [this](std::size_t slot) { return framer_->ready(slot); };
-  return rounds_packed_ < slots_of_round_.size() &&
-         std::ranges::all_of(slots_of_round_[rounds_packed_], ready);
-}
-
-Buffer Relay::pack_own(std::size_t round) {
-  const int rank = context_->comm.rank();
-  const auto& chunks = framer_->sent().chunks;
-  for (const std::size_t slot : slots_of_round_[round]) {
-    Buffer frame = framer_->pack(slot);
-    packing_.add({.sender = static_cast<std::uint64_t>(rank),
-                  .receiver = static_cast<std::uint64_t>(chunks[slot].block.peer),
-                  .chunk = static_cast<std::uint64_t>(chunks[slot].index),
-                  .frame = frame},
-                 context_->buffers);
-    context_->buffers.give(std::move(frame));
-  }
-  return packing_.close(context_->buffers);
-}
-
-bool Relay::deliver() {
-  if (!routes_.is_captain) {
-    return home_.wire.deliver_one([this](std::size_t, auto parcel) { unpack_own(parcel); });
-  }
-  Parcel& own = parcels_[context_->comm.rank()];
-  if (own.letters.empty()) return false;
-  Buffer letters = own.close(context_->buffers);
-  unpack_own(letters);
-  context_->buffers.give(std::move(letters));
   return true;
 }
 
-void Relay::unpack_own(std::span<const std::byte> parcel) {
+bool Relay::pack_some(Order order) {
+  std::int64_t values = 0;
+  for (auto next = unpacked_.begin(); next != unpacked_.end() && values < kBatchValues;) {
+    if (framer_->ready(*next)) {
+      values += framer_->sent().chunks[*next].values();
+      pack(*next);
+      next = unpacked_.erase(next);
+    } else if (order == Order::any) {
+      ++next;
+    } else {
+      break;
+    }
+  }
+  return values > 0;
+}
+
+void Relay::pack(std::size_t slot) {
+  const Chunk& chunk = framer_->sent().chunks[slot];
+  Buffer frame = framer_->pack(slot);
+  post({.sender = static_cast<std::uint64_t>(context_->comm.rank()),
+        .receiver = static_cast<std::uint64_t>(chunk.block.peer),
+        .chunk = static_cast<std::uint64_t>(chunk.index),
+        .last = --chunks_left_[chunk.block.peer] == 0,
+        .frame = frame});
+  context_->buffers.give(std::move(frame));
+}
+
+bool Relay::accept() {
+  const auto envelope = flows_due_.empty() ? std::nullopt : prober_.probe(context_->comm, tag_);
+  if (!envelope) return false;
+  if (envelope->bytes < 0) misdelivered();
+  Transfer& parcel =
+      arriving_.emplace_back(context_->buffers.take(envelope->bytes), envelope->source);
+  parcel.fragments.push_back(context_->comm.receive(parcel.bytes, envelope->source, tag_));
+  return true;
+}
+
+bool Relay::sort_arrivals() {
+  // A flow's last letter must stay its last, so no parcel passes another from the same source.
+  std::vector<std::size_t> unfinished;
+  const std::size_t before = arriving_.size();
+  for (auto parcel = arriving_.begin(); parcel != arriving_.end();) {
+    if (std::ranges::count(unfinished, parcel->slot) > 0 || !parcel->fragments.front().test()) {
+      unfinished.push_back(parcel++->slot);
+      continue;
+    }
+    parcel->fragments.clear();
+    sort(static_cast<int>(parcel->slot), parcel->bytes);
+    context_->buffers.give(std::move(parcel->bytes));
+    parcel = arriving_.erase(parcel);
+  }
+  return arriving_.size() < before;
+}
+
+void Relay::sort(int source, std::span<const std::byte> parcel) {
+  Buffer own;
+  for (const Letter& letter : open_parcel(parcel)) {
+    const auto due = flows_due_.find(source);
+    if (due == flows_due_.end() || std::cmp_greater_equal(letter.receiver, context_->comm.size())) {
+      misdelivered();
+    }
+    if (letter.last && --due->second == 0) flows_due_.erase(due);
+    std::cmp_equal(letter.receiver, context_->comm.rank()) ? add(own, letter) : post(letter);
+  }
+  if (!own.empty()) own_.push_back(std::move(own));
+}
+
+void Relay::post(const Letter& letter) {
+  const int rank = context_->comm.rank();
+  const int next = context_->teams.next(rank, static_cast<int>(letter.receiver));
+  const auto found = outlets_.find(next);
+  if (found == outlets_.end() || found->second.flows_due == 0) misdelivered();
+  Outlet& outlet = found->second;
+  const bool far = !context_->teams.together(rank, next);
+  if (far && std::ssize(outlet.letters) + std::ssize(letter.frame) > fragment_bytes(Route::far)) {
+    send(next, outlet);
+  }
+  add(outlet.letters, letter);
+  if (letter.last) --outlet.flows_due;
+  if (far && (outlet.flows_due == 0 || std::ssize(outlet.letters) >= kParcelBytes)) {
+    send(next, outlet);
+  }
+}
+
+void Relay::add(Buffer& parcel, const Letter& letter) {
+  if (parcel.capacity() == 0) parcel = context_->buffers.take(0, 2 * letter.frame.size());
+  add_to_parcel(parcel, letter);
+}
+
+void Relay::send(int peer, Outlet& outlet) {
+  if (outlet.letters.empty()) return;
+  const comm::Communicator& comm = context_->comm;
+  Transfer& parcel = flying_.add(std::exchange(outlet.letters, {}), 0);
+  parcel.fragments.push_back(std::exchange(outlet.confirm, false)
+                                 ? comm.send_synchronous(parcel.bytes, peer, tag_)
+                                 : comm.send(parcel.bytes, peer, tag_));
+  parcel.all_begun = true;
+}
+
+bool Relay::reclaim_sent() {
+  const std::size_t before = flying_.size();
+  while (auto sent = flying_.take_finished()) context_->buffers.give(std::move(sent->bytes));
+  return flying_.size() < before;
+}
+
+bool Relay::deliver() {
+  if (own_.empty()) return false;
+  Buffer parcel = std::move(own_.front());
+  own_.pop_front();
+  for (const Letter& letter : open_parcel(parcel)) unpack(letter);
+  context_->buffers.give(std::move(parcel));
+  return true;
+}
+
+void Relay::unpack(const Letter& letter) {
   const auto& chunks = framer_->received().chunks;
   const auto address = [](const Chunk& chunk) {
     return std::pair<std::uint64_t, std::uint64_t>(chunk.block.peer, chunk.index);
   };
-  for (const Letter& letter : open_parcel(parcel)) {
-    // Each frame proves that it is in its place.
-    const auto slot = static_cast<std::size_t>(
-        std::ranges::lower_bound(chunks, std::pair(letter.sender, letter.chunk), {}, address) -
-        chunks.begin());
-    if (slot == chunks.size() || !awaited_[slot]) misdelivered();
-    awaited_[slot] = false;
-    framer_->unpack(slot, letter.frame);
-  }
+  // Each frame proves that it is in its place.
+  const auto slot = static_cast<std::size_t>(
+      std::ranges::lower_bound(chunks, std::pair(letter.sender, letter.chunk), {}, address) -
+      chunks.begin());
+  if (slot == chunks.size() || !awaited_[slot]) misdelivered();
+  awaited_[slot] = false;
+  framer_->unpack(slot, letter.frame);
 }
 
 void Relay::end() {
   if (std::ranges::find(awaited_, true) != awaited_.end()) misdelivered();
-  home_.wire.end();
-  across_.wire.end();
 }
 
 bool Relay::done() const {
-  const auto own = parcels_.find(context_->comm.rank());
-  return home_.wire.done() && across_.wire.done() &&
-         (own == parcels_.end() || own->second.letters.empty());
+  return unpacked_.empty() && flows_due_.empty() && own_.empty() && flying_.size() == 0;
 }
 
 void Relay::list_awaited(std::vector<int>& peers) const {
-  home_.wire.list_awaited(peers);
-  across_.wire.list_awaited(peers);
+  for (const auto& [peer, flows] : flows_due_) peers.push_back(peer);
+  flying_.list_peers(peers);
 }
 
 }  // namespace sbx::exchange

@@ -1,78 +1,79 @@
-// Carries a plan's frames between machines in parcels: up to the team's captain, across to another
-// captain, and down to the receiver. Frames stay sealed, so they are checked from end to end.
+// Carries a plan's frames between machines in parcels, by way of the teams' gateways. Frames stay
+// sealed, so they are checked from end to end.
 //
-// A rank hands its frames up in several rounds, and gets them down in as many. So the link works
-// while later frames are encoded, and while earlier ones are decoded.
+// Within a machine a parcel leaves at once. Between machines it leaves when it is worth a message,
+// or when nothing more is due for it. So a late rank holds back less than one parcel of others'.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
+#include <list>
 #include <map>
 #include <span>
 #include <vector>
 
 #include "exchange/coding/framer.hpp"
+#include "exchange/transport/carrier.hpp"
 #include "exchange/transport/parcel.hpp"
-#include "exchange/transport/teams.hpp"
-#include "exchange/transport/wire.hpp"
+#include "exchange/transport/routes.hpp"
 
 namespace sbx::exchange {
 
-class Relay {
+class Relay final : public Carrier {
  public:
-  /// Collective.
   Relay(Context& context, Framer& framer, RelayRoutes routes);
 
-  void begin();
-  // Each returns whether it found anything to do.
-  bool forward();
-  bool deliver();
-  void end();
+  [[nodiscard]] bool takes_raw() const { return routes_.takes_raw; }
+  void begin() override;
+  /// Packs some of this rank's frames, and passes on all that has come.
+  bool forward(Order order) override;
+  /// Unpacks a parcel of this rank's frames.
+  bool deliver() override;
+  void end() override;
 
-  [[nodiscard]] bool done() const;
-  void list_awaited(std::vector<int>& peers) const;
+  [[nodiscard]] bool done() const override;
+  void list_awaited(std::vector<int>& peers) const override;
 
  private:
-  struct Hop {
-    Hop(Context& context, const Layout& layout);
-
-    Side sent;
-    Side received;
-    Wire wire;
-  };
-  /// Its buffer is the pool's, so a plan holds none between exchanges.
-  struct Parcel {
-    void add(const Letter& letter, BufferPool& pool);
-    Buffer close(BufferPool& pool);
-
+  /// A parcel being filled. Its buffer is the pool's, so a plan holds none between exchanges.
+  struct Outlet {
     Buffer letters;
-    std::int64_t flows = 0;  ///< Pairs of ranks whose letters it holds.
-    std::size_t last_bytes = 0;
+    std::int64_t flows_due = 0;
+    /// The next parcel is done only once the peer has begun to receive it. Else a rank could get
+    /// more than one exchange ahead of a peer that sends it nothing.
+    bool confirm = false;
   };
 
-  void divide_into_rounds();
-  [[nodiscard]] bool can_pack_own() const;
-  Buffer pack_own(std::size_t round);
-  void unpack_own(std::span<const std::byte> parcel);
-
-  // The captain's work.
-  bool gather();
-  bool send_across();
-  bool hand_down();
-  /// Adds each letter to the parcel for the next rank on its way.
-  void sort(std::span<const std::byte> parcel);
+  bool pack_some(Order order);
+  void pack(std::size_t slot);
+  bool accept();
+  bool sort_arrivals();
+  void sort(int source, std::span<const std::byte> parcel);
+  /// Adds the letter to the parcel for the next rank on its way.
+  void post(const Letter& letter);
+  void add(Buffer& parcel, const Letter& letter);
+  void send(int peer, Outlet& outlet);
+  bool reclaim_sent();
+  void unpack(const Letter& letter);
 
   Context* context_;
   Framer* framer_;
   RelayRoutes routes_;
-  Hop home_;
-  Hop across_;
-  std::vector<std::vector<std::size_t>> slots_of_round_;
-  std::vector<bool> awaited_;      ///< By the slot of a chunk that this rank receives.
-  std::map<int, Parcel> parcels_;  ///< Being filled, by the rank that they go to.
-  Parcel packing_;
-  std::size_t rounds_packed_ = 0;
-  std::int64_t parcels_arrived_ = 0;
+  std::vector<std::size_t> timetable_;  ///< Slots of the chunks to send.
+  std::uint64_t exchanges_ = 0;
+
+  // Of the exchange under way.
+  int tag_ = 0;
+  std::deque<std::size_t> unpacked_;         ///< What is left of the timetable.
+  std::map<int, std::int64_t> chunks_left_;  ///< To pack, by receiver.
+  std::map<int, Outlet> outlets_;
+  std::map<int, std::int64_t> flows_due_;  ///< By the rank that hands them over. None is 0.
+  std::list<Transfer> arriving_;           ///< Oldest first. A slot is the source's rank.
+  std::deque<Buffer> own_;                 ///< Parcels of letters for this rank.
+  std::vector<bool> awaited_;              ///< By the slot of a chunk that this rank receives.
+  Transfers flying_;
+  Prober prober_;
 };
 
 }  // namespace sbx::exchange

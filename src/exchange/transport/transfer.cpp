@@ -10,6 +10,9 @@ namespace {
 /// A buffer this many times too large is left for a larger message.
 constexpr std::size_t kMostSlack = 4;
 constexpr std::size_t kSmallBuffer = 4096;
+/// Open MPI's probe for any source takes about 1 ns for each rank. So one that found nothing is
+/// followed by this rest for each.
+constexpr double kRestS = 50e-9;
 
 }  // namespace
 
@@ -72,6 +75,13 @@ void Transfers::list_peers(std::vector<int>& peers) const {
   for (const Transfer& transfer : all_) {
     if (!transfer.fragments.empty()) peers.push_back(transfer.fragments.front().peer().rank);
   }
+}
+
+std::optional<comm::Envelope> Prober::probe(const comm::Communicator& comm, int tag) {
+  if (found_nothing_ && found_nothing_->seconds() < kRestS * comm.size()) return std::nullopt;
+  const auto envelope = comm.probe(MPI_ANY_SOURCE, tag);
+  found_nothing_ = envelope ? std::nullopt : std::optional(base::Stopwatch());
+  return envelope;
 }
 
 }  // namespace sbx::exchange

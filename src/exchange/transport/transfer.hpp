@@ -7,7 +7,8 @@
 #include <span>
 #include <vector>
 
-#include "comm/request.hpp"
+#include "base/stopwatch.hpp"
+#include "comm/communicator.hpp"
 #include "exchange/layout/chunks.hpp"
 
 namespace sbx::exchange {
@@ -69,6 +70,15 @@ class Transfers {
  private:
   std::vector<Transfer> all_;
   std::vector<comm::Request*> requests_;  ///< Scratch.
+};
+
+/// Looks for a message from any rank.
+class Prober {
+ public:
+  std::optional<comm::Envelope> probe(const comm::Communicator& comm, int tag);
+
+ private:
+  std::optional<base::Stopwatch> found_nothing_;
 };
 
 }  // namespace sbx::exchange

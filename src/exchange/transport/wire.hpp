@@ -1,50 +1,39 @@
-// One message for each chunk, in both directions. It knows nothing of what they hold.
+// One message for each of a plan's chunks on one route, in both directions.
 #pragma once
 
-#include <cstddef>
-#include <functional>
+#include <cstdint>
 #include <optional>
 #include <vector>
 
 #include "base/stopwatch.hpp"
-#include "exchange/context.hpp"
-#include "exchange/layout/schedule.hpp"
+#include "exchange/coding/framer.hpp"
+#include "exchange/transport/carrier.hpp"
 #include "exchange/transport/inbox.hpp"
 #include "exchange/transport/outbox.hpp"
 
 namespace sbx::exchange {
 
-class Wire {
+class Wire final : public Carrier {
  public:
-  /// Makes the message for the chunk at a slot.
-  using Pack = std::function<Buffer(std::size_t)>;
-  /// Whether that message can be made yet. Those after it wait their turn.
-  using Ready = std::function<bool(std::size_t)>;
+  Wire(Context& context, Framer& framer, Route route);
 
-  /// The sides must outlive it.
-  Wire(Context& context, const Side& sent, const Side& received, int value_bytes, Reach reach);
+  void begin() override;
+  /// Sends a message and accepts one. It decodes one only if it holds too many.
+  bool forward(Order order) override;
+  bool deliver() override;
+  void end() override;
 
-  void begin(int tag);
-  // Each returns whether it found anything to do.
-  bool send_one(const Pack& pack, const Ready& ready = {});
-  bool accept_one();
-  /// Hands a whole message, with the slot of its chunk, to `unpack`.
-  bool deliver_one(const std::function<void(std::size_t, std::span<const std::byte>)>& unpack);
-  void end();
-
-  [[nodiscard]] bool crowded() const { return inbox_.crowded(); }
-  [[nodiscard]] bool done() const { return far_.done() && near_.done() && inbox_.done(); }
-  void list_awaited(std::vector<int>& peers) const;
+  [[nodiscard]] bool done() const override { return outbox_.done() && inbox_.done(); }
+  void list_awaited(std::vector<int>& peers) const override;
 
  private:
-  /// Returns `moved`.
-  bool note(bool moved);
-  bool send_one(Outbox& outbox, const Pack& pack, const Ready& ready);
+  bool send_one();
 
   Context* context_;
-  const Side* sent_;
-  Outbox far_;
-  Outbox near_;
+  Framer* framer_;
+  Route route_;
+  std::uint64_t exchanges_ = 0;
+  Outbox outbox_;
   Inbox inbox_;
   /// The link is timed from the first message made to the last one accepted or sent.
   std::optional<base::Stopwatch> since_first_;

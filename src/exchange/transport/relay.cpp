@@ -1,7 +1,6 @@
 #include "exchange/transport/relay.hpp"
 
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
 
 #include "exchange/transport/tags.hpp"
@@ -11,7 +10,7 @@ namespace sbx::exchange {
 namespace {
 
 /// A parcel for another machine is worth a message at this size.
-const std::int64_t kParcelBytes = getenv("X_PARCEL") ? atoi(getenv("X_PARCEL")) : 24 << 10;
+constexpr std::int64_t kParcelBytes = 24 << 10;
 /// A rank packs about this many values before it looks for parcels to pass on.
 constexpr std::int64_t kBatchValues = kMostChunkValues;
 

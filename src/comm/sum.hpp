@@ -1,0 +1,48 @@
+// A sum over all ranks that a step waits for. MPI's non-blocking one is a binary tree, with eight
+// network hops in a row among 16 machines. This one has two up to 33 machines, and four up to
+// 1,057.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "comm/communicator.hpp"
+#include "comm/wait.hpp"
+
+namespace sbx::comm {
+
+/// It moves in `progress` and in every wait. All ranks get the same bits, whatever the timing.
+class Sum {
+ public:
+  /// Collective.
+  explicit Sum(const Communicator& parent);
+  Sum(const Sum&) = delete;
+  Sum& operator=(const Sum&) = delete;
+  ~Sum();
+
+  /// Collective. In place: `values` change in `wait`, which must come before the next start.
+  void start(std::span<double> values);
+  /// Does nothing if none was started.
+  void wait();
+
+ private:
+  /// Returns whether the sum moved on.
+  bool advance();
+  /// This rank's subtotal, the total, and then the subtotal of each child.
+  std::span<double> part(std::size_t index);
+
+  Communicator comm_;
+  std::optional<int> parent_;
+  std::vector<int> children_;
+
+  std::span<double> values_;
+  std::vector<double> parts_;
+  std::vector<Request> requests_;
+  enum class Stage : std::uint8_t { gathering, going_up, coming_down, done } stage_ = Stage::done;
+  std::optional<Hook> hook_;
+};
+
+}  // namespace sbx::comm

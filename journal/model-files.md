@@ -70,4 +70,12 @@ netCDF guide advises, since packed bytes use all 256 values.
 ## Copies
 
 A machine's ranks share the reading of its whole copy, in stretches whose hashes add up, so machines with
-unlike rank counts still agree. That is one pass over the file for each machine.
+unlike rank counts still agree. That was one pass over the file for each machine: 1 PB at each start, for a
+model of 1 TB on 1,000 machines. Now the ranks that see one file share the pass, and if all see the same one, nobody reads it.
+A file is known by its inode, its size and the time of its last change, which no program can set.
+
+| Option | Why not |
+| --- | --- |
+| Each machine also reads its neighbour's part | It costs little with local copies too. But two versions that differ in two places can be mixed unseen |
+| Trust copies of equal size and modification time | `cp -p`, `rsync` and `touch` set that time |
+| Remember a copy's digest beside the store | It would spare restarts the pass over local copies. It needs a new stored file, and a model that fits each local disk is small |

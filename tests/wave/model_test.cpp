@@ -96,6 +96,20 @@ std::uint64_t digest_of(std::int64_t size, std::int64_t changed, int parts) {
   return digest;
 }
 
+TEST(FileStamp, TellsACopyFromTheFileItself) {
+  namespace fs = std::filesystem;
+  const auto folder = fs::temp_directory_path() / fmt::format("sbx-stamp-{}", getpid());
+  fs::create_directory(folder);
+  File::create(folder / "model").write(0, std::vector(1, std::byte{1}));
+  fs::create_symlink(folder / "model", folder / "link");
+  fs::copy_file(folder / "model", folder / "copy");
+  fs::last_write_time(folder / "copy", fs::last_write_time(folder / "model"));
+  const auto stamp = [&](const char* name) { return File::open(folder / name).stamp(); };
+  EXPECT_EQ(stamp("link"), stamp("model"));
+  EXPECT_NE(stamp("copy"), stamp("model"));
+  fs::remove_all(folder);
+}
+
 TEST(FileDigest, ShowsTheSizeAndAnyByteHoweverManyRanksShareIt) {
   for (const std::int64_t size : {1, 257, 20'000'001}) {
     const auto plain = digest_of(size, -1, 1);

@@ -16,27 +16,63 @@ namespace {
 /// The root holds about this many samples at a time.
 constexpr std::int64_t kBatchSamples = 2 << 20;
 
-/// Calls `visit(first_receiver, table)` with the traces of one batch of receivers after another.
+std::int64_t batch_of(std::int64_t length) {
+  return std::max<std::int64_t>(kBatchSamples / std::max<std::int64_t>(length, 1), 1);
+}
+
+/// Calls `visit(first, count)` for one stretch of `total` after another.
 template <class Visit>
-void for_each_batch(sbx::Run& run, std::int64_t receivers, std::int64_t steps, Visit visit) {
-  const auto batch = std::max<std::int64_t>(kBatchSamples / steps, 1);
-  for (std::int64_t first = 0; first < receivers; first += batch) {
-    visit(first, run.traces({first, std::min(batch, receivers - first)}));
+void for_each_stretch(std::int64_t total, std::int64_t most, Visit visit) {
+  for (std::int64_t first = 0; first < total; first += most) {
+    visit(first, std::min(most, total - first));
   }
 }
 
-/// Fills the columns from `first` on of a [steps, receivers] array that starts at `offset`.
+/// A [steps, receivers] array that arrives by columns. Each band of rows first holds the batches'
+/// tiles one after another, and is then put in order, so that every write is long.
 template <class T>
-void write_columns(const File& file, std::int64_t offset, std::int64_t receivers,
-                   std::int64_t first, const sbx::TraceTable& table) {
-  const std::vector<T> samples(table.samples.begin(), table.samples.end());
-  const auto rows_at_once = table.receivers == receivers ? table.steps : 1;
-  for (std::int64_t step = 0; step < table.steps; step += rows_at_once) {
-    const auto rows = std::span(samples).subspan(step * table.receivers);
-    file.write(offset + (step * receivers + first) * sizeof(T),
-               std::as_bytes(rows.first(rows_at_once * table.receivers)));
+class NpyTraces {
+ public:
+  NpyTraces(const std::filesystem::path& path, std::int64_t steps, std::int64_t receivers)
+      : file_(File::create(path)), steps_(steps), receivers_(receivers) {
+    const auto header = sbx::base::npy_header(sizeof(T), std::array{steps, receivers});
+    file_.write(0, std::as_bytes(std::span(header)));
+    header_bytes_ = std::ssize(header);
   }
-}
+
+  void add(std::int64_t first_receiver, const sbx::TraceTable& batch) const {
+    const std::vector<T> samples(batch.samples.begin(), batch.samples.end());
+    for_each_stretch(steps_, batch_of(receivers_), [&](auto step, auto rows) {
+      const auto tile = std::span(samples).subspan(step * batch.receivers, rows * batch.receivers);
+      file_.write(offset_of(step) + rows * first_receiver * sizeof(T), std::as_bytes(tile));
+    });
+  }
+
+  void finish(sbx::Run& run) const {
+    for_each_stretch(steps_, batch_of(receivers_), [&](auto step, auto rows) {
+      std::vector<T> tiles(rows * receivers_);
+      std::vector<T> band(tiles.size());
+      file_.read(offset_of(step), std::as_writable_bytes(std::span(tiles)));
+      for_each_stretch(receivers_, batch_of(steps_), [&](auto first, auto width) {
+        for (std::int64_t row = 0; row < rows; ++row) {
+          std::copy_n(&tiles[rows * first + row * width], width, &band[row * receivers_ + first]);
+        }
+      });
+      file_.write(offset_of(step), std::as_bytes(std::span(band)));
+      run.still_working();
+    });
+  }
+
+ private:
+  [[nodiscard]] std::int64_t offset_of(std::int64_t step) const {
+    return header_bytes_ + step * receivers_ * std::int64_t{sizeof(T)};
+  }
+
+  File file_;
+  std::int64_t steps_;
+  std::int64_t receivers_;
+  std::int64_t header_bytes_ = 0;
+};
 
 std::vector<double> column(const sbx::TraceTable& table, std::int64_t receiver) {
   std::vector<double> trace(table.steps);
@@ -52,16 +88,20 @@ template <class T>
 void write_traces(sbx::Run& run, const OutputFolder* folder, const Problem& problem,
                   std::int64_t steps) {
   const auto receivers = std::ssize(problem.receivers);
-  if (folder == nullptr) return for_each_batch(run, receivers, steps, [](auto&&...) {});
-  const auto header = sbx::base::npy_header(sizeof(T), std::array{steps, receivers});
-  const auto npy = File::create(folder->staged("traces.npy"));
-  npy.write(0, std::as_bytes(std::span(header)));
+  const auto for_each_batch = [&](auto visit) {
+    for_each_stretch(receivers, batch_of(steps), [&](auto first, auto count) {
+      visit(first, run.traces({first, count}));
+    });
+  };
+  if (folder == nullptr) return for_each_batch([](auto&&...) {});
+  const NpyTraces<T> npy(folder->staged("traces.npy"), steps, receivers);
   SegyTraces segy(folder->staged("traces.sgy"), problem, steps);
-  for_each_batch(run, receivers, steps, [&](std::int64_t first, const sbx::TraceTable& table) {
-    write_columns<T>(npy, std::ssize(header), receivers, first, table);
+  for_each_batch([&](std::int64_t first, const sbx::TraceTable& table) {
+    npy.add(first, table);
     for (std::int64_t i = 0; i < table.receivers; ++i) segy.append(column(table, i));
     run.still_working();
   });
+  npy.finish(run);
   segy.finish();
   folder->publish("traces.npy");
   folder->publish("traces.sgy");

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/mman.h>
+
 #include <cstddef>
 #include <new>
 #include <vector>
@@ -11,16 +13,27 @@ inline constexpr int kLanes = 16;
 
 constexpr int round_up(int count, int unit) { return (count + unit - 1) / unit * unit; }
 
+/// Memory that starts on a cache line. A large array starts on a huge page, and asks for as many of
+/// those as it fills: strided passes over small pages mostly wait for address translation.
 template <class T>
 struct CacheLineAllocator {
   using value_type = T;
-  static constexpr std::align_val_t kAlignment{64};
+  static constexpr std::size_t kHugePage = 2 << 20;
+  static std::align_val_t alignment(std::size_t n) {
+    return std::align_val_t{n * sizeof(T) < kHugePage ? 64 : kHugePage};
+  }
 
   CacheLineAllocator() = default;
   template <class U>
   explicit CacheLineAllocator(const CacheLineAllocator<U>& /*other*/) {}
-  T* allocate(std::size_t n) { return static_cast<T*>(::operator new(n * sizeof(T), kAlignment)); }
-  void deallocate(T* memory, std::size_t /*n*/) { ::operator delete(memory, kAlignment); }
+  T* allocate(std::size_t n) {
+    void* memory = ::operator new(n * sizeof(T), alignment(n));
+    // It is only advice, so a refusal does no harm.
+    if (const auto pages = n * sizeof(T) / kHugePage; pages > 0)
+      madvise(memory, pages * kHugePage, MADV_HUGEPAGE);
+    return static_cast<T*>(memory);
+  }
+  void deallocate(T* memory, std::size_t n) { ::operator delete(memory, alignment(n)); }
   friend bool operator==(CacheLineAllocator, CacheLineAllocator) = default;
 };
 

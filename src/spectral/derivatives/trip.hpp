@@ -2,6 +2,7 @@
 // one and send it back while the next arrives.
 #pragma once
 
+#include <ranges>
 #include <vector>
 
 #include "sbx/plan.hpp"
@@ -19,6 +20,8 @@ struct Stage {
   std::size_t first_block = 0;  ///< Among those received.
   std::size_t end_block = 0;
   std::vector<Sheaf> sheaves{};
+
+  [[nodiscard]] auto blocks() const { return std::views::iota(first_block, end_block); }
 };
 
 struct Trip {

@@ -112,20 +112,6 @@ void Team::sum_each(std::span<std::uint64_t> values) const {
   all_reduce_each(values, MPI_UINT64_T, MPI_SUM, comm_);
 }
 
-// Integers add in any order.
-double Team::repeatable_sum(std::span<const double> values) const {
-  const auto count = sum(std::uint64_t{values.size()});
-  double most = 0;
-  for (const double value : values)
-    most = std::isnan(value) ? HUGE_VAL : std::max(most, std::abs(value));
-  most = max(most);
-  if (most == 0 || std::isinf(most)) return most;
-  const int shift = 62 - static_cast<int>(std::bit_width(count)) - std::ilogb(most);
-  std::int64_t total = 0;
-  for (const double value : values) total += std::llround(std::ldexp(value, shift));
-  return std::ldexp(static_cast<double>(all_reduce(total, MPI_INT64_T, MPI_SUM, comm_)), -shift);
-}
-
 double Team::max(double value) const { return all_reduce(value, MPI_DOUBLE, MPI_MAX, comm_); }
 
 void Team::sum_to_root(std::span<double> values) const {

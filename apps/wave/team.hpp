@@ -33,9 +33,6 @@ class Team {
   [[nodiscard]] std::uint64_t sum(std::uint64_t value) const;
   void sum_each(std::span<std::uint64_t> values) const;
   [[nodiscard]] double max(double value) const;
-  /// The sum of all ranks' `values`, with the same bits however they are dealt out. It is good to
-  /// 2^-62 of the largest, times their number on all ranks.
-  [[nodiscard]] double repeatable_sum(std::span<const double> values) const;
   /// Leaves the sums on the root.
   void sum_to_root(std::span<double> values) const;
   [[nodiscard]] std::string broadcast(std::string text, int from = 0) const;

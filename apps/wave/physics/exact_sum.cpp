@@ -1,0 +1,37 @@
+#include "physics/exact_sum.hpp"
+
+#include <cmath>
+#include <utility>
+
+namespace wave {
+
+void ExactSum::add(double term) {
+  if (!std::isfinite(term)) {
+    ++digits_.back();
+    return;
+  }
+  if (term == 0) return;
+  int digit = (std::ilogb(term) - kLeastExponent) / kDigitBits;
+  for (double rest = std::ldexp(term, -kLeastExponent - digit * kDigitBits); rest != 0; --digit) {
+    const double whole = std::trunc(rest);
+    digits_.at(digit) += static_cast<std::int64_t>(whole);
+    rest = (rest - whole) * (std::int64_t{1} << kDigitBits);
+  }
+}
+
+void ExactSum::start() {
+  MPI_Iallreduce(MPI_IN_PLACE, digits_.data(), kDigits + 1, MPI_INT64_T, MPI_SUM, comm_, &request_);
+}
+
+double ExactSum::finish() {
+  // NOLINTNEXTLINE(clang-analyzer-optin.mpi.MPI-Checker): `start` makes the request.
+  MPI_Wait(&request_, MPI_STATUS_IGNORE);
+  const auto digits = std::exchange(digits_, {});
+  if (digits.back() != 0) return NAN;
+  double sum = 0;
+  for (int digit = kDigits - 1; digit >= 0; --digit)
+    sum += std::ldexp(static_cast<double>(digits.at(digit)), kLeastExponent + digit * kDigitBits);
+  return sum;
+}
+
+}  // namespace wave

@@ -1,5 +1,5 @@
-// Drives the policy with a model of a step, in which the link overlaps the work and part of the
-// solver's.
+// Drives the policy with a model of a step, in which the link overlaps the work and, unless the
+// client blocks, part of the solver's.
 #include "exchange/choice/policy.hpp"
 
 #include <gtest/gtest.h>
@@ -25,14 +25,17 @@ struct World {
   double slowdown = 1;  ///< Of the slowest machine's CPUs.
   double transform_size = 0.1;
   double latency_s = 0;
+  double overlapped_s = 1e-3;
+  double upkeep_s = 0;  ///< What a lossy step does outside the codec.
 
   [[nodiscard]] Observation step(Level level) const {
     const double work_s = slowdown * (level == kRaw ? 0.5e-3 : level == kQuick ? 1.5e-3 : 6e-3);
     const double size = level == kQuick ? std::max(transform_size, 0.45) : transform_size;
     const double bytes = kRawBytes * (level == kRaw ? 1 : size);
     const double idle_s =
-        std::max(bytes * link_s_per_byte() - work_s - slowdown * 1e-3, 0.0) + latency_s;
-    return {slowdown * 2e-3 + work_s + idle_s, work_s, slowdown * 2e-3, kRawBytes, bytes, 1};
+        std::max(bytes * link_s_per_byte() - work_s - slowdown * overlapped_s, 0.0) + latency_s;
+    const double solver_s = slowdown * (2e-3 + (level == kRaw ? 0 : upkeep_s));
+    return {solver_s + work_s + idle_s, work_s, solver_s, kRawBytes, bytes, 1};
   }
   [[nodiscard]] double link_s_per_byte() const { return 1e-6 / link_mb_s; }
   [[nodiscard]] double raw_s() const { return step(kRaw).step_s; }
@@ -74,12 +77,12 @@ class Simulation {
   std::uniform_real_distribution<double> noise_{0.98, 1.02};
 };
 
-TEST(Policy, IsWithin3PercentOfRawAnd15OfTheBestInEveryWorld) {
+void expect_near_the_best(double overlapped_s, double upkeep_s) {
   for (const double link : kLinksMbS) {
     for (const double slowdown : {1, 3}) {
       for (const double size : {0.01, 0.1, 0.5, 1.0}) {
         for (const double latency_s : {0.0, 20e-3}) {
-          const World world{link, slowdown, size, latency_s};
+          const World world{link, slowdown, size, latency_s, overlapped_s, upkeep_s};
           SCOPED_TRACE(testing::Message()
                        << link << " " << slowdown << " " << size << " " << latency_s);
           const double mean_s = Simulation(world, 1).run(world, 3000);
@@ -88,6 +91,22 @@ TEST(Policy, IsWithin3PercentOfRawAnd15OfTheBestInEveryWorld) {
         }
       }
     }
+  }
+}
+
+TEST(Policy, IsWithin3PercentOfRawAnd15OfTheBestInEveryWorld) { expect_near_the_best(1e-3, 0); }
+
+// The upkeep is the least that was measured on a real solver.
+TEST(Policy, DoesAsWellForAClientThatBlocks) { expect_near_the_best(0, 0.3e-9 * kRawBytes); }
+
+TEST(Policy, SaysWhatShareOfAStepCompressionWouldSave) {
+  for (const double link : {25.0, 100.0, 20'000.0}) {
+    const World world{link};
+    Policy policy(world.link_s_per_byte());
+    Observation exact = world.step(kRaw);
+    exact.lossy = 0;
+    policy.observe(exact, std::nullopt);
+    EXPECT_NEAR(policy.saving(), 1 - world.best_s() / world.raw_s(), 0.15) << link;
   }
 }
 

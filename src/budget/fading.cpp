@@ -9,20 +9,41 @@ namespace {
 /// Noise that fills a box leaves it at the rate of one mean free path. From the middle of a cube,
 /// the longest path to a wall is this many.
 constexpr double kLongestPath = 1.3;
+/// A source in a corner loses 7/8 at once. The rest may stay level, and then leave all of a sudden.
+constexpr double kTrustedShare = 0.1;
+/// A decline may get this much steeper.
+constexpr double kSteeper = 2;
 
 }  // namespace
 
 Fading forecast(const Losses& losses, std::int64_t steps, double floor) {
   const auto all_steps = static_cast<double>(std::max<std::int64_t>(steps, 1));
   // Where waves are lost alike everywhere, old noise fades as the field does.
-  if (!(losses.wall_rate > 0)) return {floor, 1, all_steps, all_steps};
+  if (!(losses.wall_rate > 0)) return {floor, 1, all_steps, all_steps, steps};
 
   // Each mode leaves at its own rate, and some hardly at all. With rates spread exponentially,
   // 1 / (1 + rate t) of the noise is left after t steps.
   const double rate = losses.wall_rate;
+  // The fastest fall is from that middle: 3 dB at 0.7 of the longest path, and 20 dB at 0.9.
   const double paths = std::min(rate * static_cast<double>(losses.quiet_steps) / kLongestPath, 1.0);
-  return {floor, std::pow(floor, paths * paths), std::log1p(rate * all_steps) / rate,
-          std::min(1 / rate, all_steps)};
+  return {floor, std::pow(floor, std::pow(paths, 4)), std::log1p(rate * all_steps) / rate,
+          std::min(1 / rate, all_steps), steps};
+}
+
+void Decline::note(std::int64_t step, double energy) {
+  if (step > latest_.step) previous_ = latest_;
+  latest_ = {step, energy};
+  if (energy >= previous_.energy) crest_ = latest_;
+}
+
+double Decline::lowest(std::int64_t last_step) const {
+  const auto [step, energy] = latest_;
+  if (!(energy > 0 && energy < kTrustedShare * crest_.energy) || step >= last_step) return 0;
+  const auto rate_since = [this](const Reading& then) {
+    return std::log(then.energy / latest_.energy) / static_cast<double>(latest_.step - then.step);
+  };
+  const double rate = kSteeper * std::max(rate_since(crest_), rate_since(previous_));
+  return energy * std::exp(-rate * static_cast<double>(last_step - step));
 }
 
 }  // namespace sbx::budget

@@ -26,8 +26,27 @@ struct Fading {
   double lifetime_steps = 1;
   /// The waves of a source stay for so many.
   double dwell_steps = 1;
+  std::int64_t last_step = 0;
 };
 
 Fading forecast(const Losses& losses, std::int64_t steps, double floor);
+
+/// Follows the run's own energy, which shows what the checks cannot: that the field is held in slow
+/// rock, and leaves far later than the forecast feared.
+class Decline {
+ public:
+  void note(std::int64_t step, double energy);
+  /// The least energy to expect at `last_step`. It is 0 until the decline can be trusted.
+  [[nodiscard]] double lowest(std::int64_t last_step) const;
+
+ private:
+  struct Reading {
+    std::int64_t step = 0;
+    double energy = 0;
+  };
+  Reading crest_;  ///< The last that was no lower than the one before it.
+  Reading previous_;
+  Reading latest_;
+};
 
 }  // namespace sbx::budget

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <deque>
 #include <random>
+#include <vector>
 
 #include "budget/cadence.hpp"
 #include "sbx/error.hpp"
@@ -46,6 +47,44 @@ TEST(Ledger, IsLosslessWithoutAUsableEnergy) {
 TEST(Ledger, SpendsItsWholeShareEvenly) {
   EXPECT_NEAR(after(25'000).spent(), kStepShare * 0.5e-6, 1e-12);
   EXPECT_NEAR(after(50'000).spent(), kStepShare * 1e-6, 1e-10);
+}
+
+/// The allowance for the step after those that ended with these energies, in an absorbing box.
+double allowance_after(const std::vector<double>& energies, std::int64_t budget_steps = 1000) {
+  Ledger ledger({.tolerance = 1e-3, .steps = budget_steps});
+  ledger.expect(forecast({.wall_rate = 0.01, .quiet_steps = 900}, 1000, 1e-8));
+  for (const double energy : energies) {
+    ledger.book_steps(1, 0);
+    ledger.note_energy(energy);
+  }
+  return ledger.step_allowance(std::ssize(energies) + 1);
+}
+
+/// Level for 100 steps, and then falling by so many dB in each 100.
+std::vector<double> decline(double db, int steps) {
+  std::vector<double> energies(100, 1);
+  while (std::ssize(energies) < steps)
+    energies.push_back(energies.back() * std::pow(10, -db / 1e3));
+  return energies;
+}
+
+TEST(Ledger, AllowsMoreNoiseOnceAFieldIsSeenToFadeSlowly) {
+  const double feared = allowance_after(decline(2, 100));
+  const double seen = allowance_after(decline(2, 800));
+  EXPECT_GT(seen, 1e5 * feared);
+  EXPECT_LT(200 * seen, 1e-6 * decline(2, 1000).back());
+}
+
+TEST(Ledger, KeepsToTheForecastWhileTheFieldMayStillVanish) {
+  const double feared = allowance_after(decline(2, 100));
+  EXPECT_EQ(allowance_after(decline(2, 500)), feared) << "it has hardly fallen";
+  EXPECT_EQ(allowance_after(decline(10, 400)), feared) << "it falls quickly";
+  EXPECT_LT(allowance_after(decline(2, 800), 50'000), 1.01 * feared) << "the run may be extended";
+  auto energies = decline(2, 800);
+  energies.push_back(1.1 * energies.back());
+  EXPECT_EQ(allowance_after(energies), feared) << "a source has fired";
+  energies.back() /= 2;
+  EXPECT_EQ(allowance_after(energies), feared) << "it has begun to fall quickly";
 }
 
 TEST(Ledger, KeepsStepsAndRestartsUnderARisingCeiling) {

@@ -67,13 +67,12 @@ std::int64_t memory_allowance(const Settings& settings, const sbx::Decomposition
       field_bytes * fields(settings, {settings.problem.grid, machine_of_rank, false, exact}, false);
   const double more_bytes =
       field_bytes * fields(settings, decomposition, settings.lossy()) - array_bytes;
-  const auto& checkpoint = settings.options.checkpoint;
-  const bool saves = checkpoint.every_s > 0 || checkpoint.every_steps > 0;
+  // The yardstick is a run that saves, so that turning checkpoints off costs no bits.
   // The fixed parts are measured: MPI's buffers, a save's, and the codec's code and tables.
-  const double uncompressed = array_bytes + 3e6 + (saves ? 2 * field_bytes + 5e6 : 0);
+  const double uncompressed = array_bytes + 2 * field_bytes + 8e6;
   constexpr double kCodecBytes = 2.7e6;
   // A lossy save holds a smaller piece, and has less of it in flight.
-  const bool lossy_saves = saves && settings.lossy() && checkpoint.tolerance >= 1e-5;
+  const bool lossy_saves = settings.lossy() && settings.options.checkpoint.tolerance >= 1e-5;
   const double spared = lossy_saves ? 0.5 * field_bytes + 2e6 : 0;
   const double left =
       (settings.memory_factor - 1) * uncompressed - more_bytes - kCodecBytes + spared;

@@ -28,8 +28,9 @@ constexpr double raw_s(double link_s_per_byte) { return kRawWorkS + link_s_per_b
 constexpr double lossy_s(const LevelCost& level, double link_s_per_byte) {
   constexpr double kNetworkStackS = 0.3e-9;
   constexpr double kHiddenShare = 0.4;
-  const double hidden_s = kHiddenShare * std::max(link_s_per_byte - kNetworkStackS, 0.0);
-  return kLossyUpkeepS + level.work_s + level.size * (link_s_per_byte - hidden_s);
+  const double wait_s = level.size * std::max(link_s_per_byte - kNetworkStackS, 0.0);
+  const double hidden_s = std::min(kHiddenShare * wait_s, level.work_s);
+  return kLossyUpkeepS + level.work_s + level.size * link_s_per_byte - hidden_s;
 }
 
 }  // namespace sbx::exchange

@@ -5,8 +5,6 @@
 #include <cmath>
 #include <tuple>
 
-#include "exchange/choice/price.hpp"
-
 namespace sbx::spectral {
 namespace {
 
@@ -14,9 +12,6 @@ struct Costs {
   bool coded;  ///< Whether the codec is at work, so that thick blocks take fewer bytes a value.
   double message_bytes;
 };
-
-/// What the transform level sends for a value of a block with so many planes.
-double coded_bits(double thickness) { return 3 + 9 / std::sqrt(std::max(thickness, 1.0)); }
 
 /// With equal groups, only pencils that are in line with each other exchange along x.
 bool in_line(const Starts& starts) {
@@ -65,7 +60,7 @@ std::array<Trip, 2> trips_of(const Index3& grid, const Starts& groups, bool stra
                static_cast<double>(m.members), static_cast<double>(home[1])}};
 }
 
-/// Whether sbx joins a machine's blocks for each other machine, by the rule in docs/exchange.md.
+/// Whether the relay that joins a machine's blocks saves enough to change the best layout.
 bool joined(const Trip& trip, const Starts& machines, const Costs& costs) {
   const double block_bytes = 4 * trip.values / trip.peers;
   const bool small = block_bytes <= 16e3 && trip.blocks() >= 12;
@@ -78,7 +73,7 @@ double cost_of(const Trip& trip, const Starts& machines, const Costs& costs) {
   constexpr double kHeaderBytes = 512;
   constexpr double kCoderBytes = 1024;  // The codec's work on a block of any size.
   constexpr double kCopyBytes = 0.06;   // A value through shared memory.
-  const double bits = costs.coded ? coded_bits(trip.thickness) : 32;
+  const double bits = costs.coded ? 3 + 9 / std::sqrt(std::max(trip.thickness, 1.0)) : 32;
   const double bytes = trip.values / trip.peers * bits / 8 + kHeaderBytes;
   // One rank sends a parcel, while all pay for their blocks. Among many ranks it weighs less.
   constexpr double kFewRanks = 4;
@@ -154,27 +149,6 @@ Division divide_into_pencils(const Index3& grid, const Starts& machines, bool co
     if (trip.blocks() > 0) load.exchanges += 2;
   }
   return division;
-}
-
-double transposes_s(const Index3& grid, const Decomposition& layout, std::int64_t ranks_a_machine,
-                    double link_s_per_byte) {
-  constexpr double kTripS = 4.8e-9;    // Gathering a value into whole lines, and its way back.
-  constexpr double kMessageS = 15e-6;  // CPU time at both ends.
-  constexpr double kEdgeModes = 14;    // What comes back for each line of a lossy block.
-  const auto [slabs, pencils, whole] = layout.parts();
-  const double thickness = static_cast<double>(grid[0]) / static_cast<double>(slabs);
-  const double coded_share = (1 + std::min(kEdgeModes / thickness, 1.0)) / 2;
-  const auto coded_s = [&](double work_s, double size) {
-    return exchange::lossy_s({coded_share * work_s, coded_share * size}, link_s_per_byte);
-  };
-  const double byte_s =
-      std::min({exchange::raw_s(link_s_per_byte),
-                coded_s(exchange::kPackedCost.work_s, exchange::kPackedCost.size),
-                coded_s(exchange::kTransformCost.work_s, coded_bits(thickness) / 32)});
-  const auto values = static_cast<double>(volume(layout.home(0).extent));
-  const int trips = (slabs > 1 ? 1 : 0) + (pencils > 1 ? 1 : 0);
-  return trips * values * kTripS + layout.load().values * sizeof(float) * byte_s +
-         layout.load().messages / static_cast<double>(ranks_a_machine) * kMessageS;
 }
 
 }  // namespace sbx::spectral

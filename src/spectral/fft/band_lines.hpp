@@ -33,6 +33,15 @@ struct Bundle {
     Bundles<R>::scatter_points(points, in(array, band, order));
   }
 
+  /// Calls `visit(line, across, kz)` with the place of each line.
+  template <class Visit>
+  void for_each_line(const Band& band, const Visit& visit) const {
+    for (std::int64_t first = 0; const auto& [across, column, count] : halves) {
+      for (std::int64_t i = 0; i < count; ++i) visit(first + i, across, band.first_kz + column + i);
+      first += kHalf;
+    }
+  }
+
   int axis = kX;
   std::int64_t number = 0;  ///< Within the band.
   std::array<Half, 2> halves;

@@ -18,6 +18,13 @@ constexpr Box face_of(const Box& box, int axis) {
           {box.extent[axis] > 0 ? 1 : 0, box.extent[a], box.extent[b]}};
 }
 
+/// Some rows of a face, in a view that has planes over it.
+template <class T>
+View<T> rows_of(View<T> view, Segment rows) {
+  if (volume(view.extent) == 0) return view;
+  return view.part({{0, rows.start, 0}, {view.extent[0], rows.size, view.extent[2]}});
+}
+
 /// An array with a plane for each of some modes, over `face`.
 struct Planes {
   Box face;

@@ -32,11 +32,12 @@ class ModeReturn {
   /// Call it first in each use.
   void round();
   /// At the block's owner: writes its own share.
-  void own_share(View<const T> in, View<T> out, Write how);
+  void own_share(View<const T> in, View<T> out, Segment rows, Write how);
   /// At the lines' owner: differentiates them, and leaves in `from` what each block lacks.
   void find_modes(const Stage& stage, View<const T> lines, WholeLines<T>& whole);
   /// At the block's owner again, once `to` has arrived.
-  void add_modes(View<T> out);
+  void take_sums_out();
+  void add_modes(View<T> out, Segment rows);
 
  private:
   ModeReturn(Context& context, int axis, const Trip& trip, std::span<T> lines, LineModel model);

@@ -2,20 +2,28 @@
 
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <tuple>
 
 #include "cli/command.hpp"
 #include "forecast.hpp"
 
 namespace sbx::cli {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Forecast, slabs, bits, memory_bytes, link_s, cpu_s, messages_s,
-                                   step_s, checkpoint_bytes, save_s, total_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Forecast, slabs, values, bits, memory_bytes, link_s, cpu_s,
+                                   messages_s, step_s, checkpoint_bytes, save_s, series_bytes,
+                                   checks_s, total_s)
 
 namespace {
+
+/// Stands in for a run file. Nothing in it bears on a forecast.
+constexpr std::string_view kNoRunFile = R"(spacing_m = [1, 1, 1]
+dt_s = 1
+model = { kind = "basin" })";
 
 struct Arguments {
   std::filesystem::path run_file;
   std::vector<std::string> overrides;
+  Work work;
   Cluster cluster;
   bool json = false;
 };
@@ -50,6 +58,8 @@ void print_table(const Forecast& raw, const Forecast& sbx) {
   row("  for messages", &Forecast::messages_s, kSeconds);
   row("checkpoint, one copy", &Forecast::checkpoint_bytes, kBytes);
   row("  time to save it", &Forecast::save_s, kSeconds);
+  if (raw.series_bytes > 0) row("series, one copy", &Forecast::series_bytes, kBytes);
+  row("checks and verdict", &Forecast::checks_s, kSeconds);
   row("time to result", &Forecast::total_s, kSeconds);
   fmt::print("\n{:.1f}x sooner. This is a projection; docs/plan.md gives its errors.\n",
              raw.total_s / sbx.total_s);
@@ -60,10 +70,12 @@ int plan(const Arguments& arguments) {
   if (cluster.ranks < cluster.machines) {
     throw wave::bad_input("--ranks counts all ranks, so it must be at least --machines");
   }
-  const auto settings = wave::parse_settings(wave::read_run_file(arguments.run_file),
-                                             arguments.run_file, arguments.overrides);
-  const auto raw = forecast_raw(settings, cluster);
-  const auto sbx = forecast_compressed(settings, cluster);
+  Work work = arguments.work;
+  const auto& [file, overrides] = std::tie(arguments.run_file, arguments.overrides);
+  work.settings = file.empty() ? wave::parse_settings(kNoRunFile, "--set", overrides)
+                               : wave::parse_settings(wave::read_run_file(file), file, overrides);
+  const auto raw = forecast_raw(work, cluster);
+  const auto sbx = forecast_compressed(work, cluster);
   if (arguments.json) {
     fmt::print("{}\n", nlohmann::json{{"raw", raw}, {"sbx", sbx}}.dump(2));
   } else {
@@ -81,20 +93,31 @@ Action define(CLI::App& app) {
   const auto rate = [&](const char* name, auto& value, const char* help) {
     return app.add_option(name, value, help)->check(CLI::Range(1e-3, 1e9).description(""));
   };
-  app.add_option("run_file", arguments->run_file, "The run file of sbx-wave; its model is not read")
-      ->required();
+  app.add_option(
+      "run_file", arguments->run_file,
+      "A run file of sbx-wave, whose model is not read. With none, --set grid and steps");
   app.add_option("--set", arguments->overrides, "KEY=VALUE overrides the run file")
       ->allow_extra_args(false);
+  auto& work = arguments->work;
+  const auto amount = [&](const char* name, auto& value, double least, const char* help) {
+    app.add_option(name, value, help)
+        ->check(CLI::Range(least, 1e9).description(""))
+        ->capture_default_str();
+  };
+  amount("--arrays", work.arrays, 1, "Your solver's arrays that a checkpoint holds");
+  amount("--other-arrays", work.other_arrays, 0, "Its coefficients and work arrays");
+  amount("--ffts", work.ffts, 0.1, "Its 3D FFTs a step, both ways. A Laplacian is 2");
+  amount("--frames", work.frames, 0, "Its frames in all series, of one array each");
+  amount("--frame-bits", work.frame_bits, 1, "Bits a value in a frame");
   count("--machines", cluster.machines, "Without the spares");
   count("--ranks", cluster.ranks, "In all");
   app.add_option("--cores", cluster.cores, "Of a machine; by default one for each rank")
       ->check(CLI::Range(1, 1 << 16));
   rate("--link", cluster.link_mb_s, "The network's MB/s for each rank, each way")->required();
   rate("--disk", cluster.disk_mb_s, "The stores' MB/s for each rank")->capture_default_str();
-  rate("--compute-ns", cluster.compute_ns, "A core's time for a grid point, in float32")
+  rate("--compute-ns", cluster.compute_ns, "A core's time for a grid point and 2 FFTs, in float32")
       ->capture_default_str();
-  rate("--codec-ns", cluster.codec_ns, "A core's time to encode and decode a value")
-      ->capture_default_str();
+  rate("--codec-ns", cluster.codec_ns, "A core's time to encode and decode a value");
   rate("--message-us", cluster.message_us, "A machine's time to send a message and receive one")
       ->capture_default_str();
   rate("--latency-ms", cluster.latency_ms, "The wait at the end of an exchange between machines")

@@ -6,6 +6,8 @@ from typing import Any
 
 import pytest
 
+from bench.fit_plan import Measured, fit
+
 RUN = """
 grid = [6400, 6400, 6144]
 spacing_m = [20.0, 20.0, 20.0]
@@ -94,7 +96,41 @@ def test_exact_modes_gain_little(tmp_path: Path, setting: str, exchange_ratio: f
         assert forecast["raw"][figure] / forecast["sbx"][figure] == pytest.approx(ratio, rel=0.01)
 
 
+def test_another_solver_needs_no_run_file() -> None:
+    def plan_own(*options: str) -> Any:
+        return json.loads(subprocess.check_output(
+            ["sbx", "plan", "--machines", "16", "--ranks", "64", "--link", "1", "--json", "--set",
+             "grid=[6400,6400,6144]", "--set", "steps=50000", "--set", "laplacian=edges", *options]))
+
+    wave = plan_own()
+    elastic = plan_own("--arrays", "9", "--other-arrays", "5", "--ffts", "32")
+    assert elastic["raw"]["step_s"] == pytest.approx(16 * wave["raw"]["step_s"])
+    assert elastic["raw"]["checkpoint_bytes"] == 9 * FIELD_BYTES
+    assert elastic["raw"]["memory_bytes"] == pytest.approx(24 * FIELD_BYTES / 64, rel=0.01)
+    # Each FFT may add a quarter of the noise.
+    assert elastic["sbx"]["bits"] == pytest.approx(wave["sbx"]["bits"] + 2)
+
+
+def test_the_copies_of_frames_take_the_link(tmp_path: Path) -> None:
+    without, series = (plan(tmp_path, "--link", "1", "--frames", frames, "--frame-bits", "4")["sbx"]
+                       for frames in ("0", "100"))
+    assert series["series_bytes"] == 100 * FIELD_BYTES / 8
+    assert series["total_s"] - without["total_s"] == pytest.approx(
+        series["series_bytes"] / 64 / 0.95e6, rel=0.02)
+
+
+def test_the_fit_finds_the_speeds_that_made_its_runs() -> None:
+    truth = {"compute-ns": 20.0, "message-us": 30.0, "latency-ms": 3.0, "fft": 5.0, "edges": 12.0}
+    runs = [Measured(way, compress, (side,) * 3, machines, 4 * machines,
+                     ("--link", "100", "--set", "steps=1000"))
+            for way, compress in (("fft", "auto"), ("edges", "auto"), ("fft", "off"))
+            for side, machines in ((128, 4), (512, 4), (256, 32))]
+    fitted = fit([run._replace(step_s=run.forecast(truth)["step_s"]) for run in runs])
+    assert fitted == pytest.approx(truth, rel=0.1)
+
+
 @pytest.mark.parametrize("options, cause", [(["--link", "0"], "--link"),
+                                            (["--link", "1", "--ffts", "0"], "--ffts"),
                                             (["--link", "1", "--set", "stepz=1"], "stepz")])
 def test_bad_input_is_named(tmp_path: Path, options: list[str], cause: str) -> None:
     result = run_plan(tmp_path, *options)

@@ -15,6 +15,7 @@ using nlohmann::json;
 
 json describe(const Settings& settings) {
   constexpr std::array kCompress{"auto", "always", "lossless", "off"};
+  constexpr std::array kLaplacian{"fft", "transposes", "edges"};
   const auto& problem = settings.problem;
   const auto position_m = [&](const Index3& node) {
     return Vector3{node[0] * problem.spacing_m[0], node[1] * problem.spacing_m[1],
@@ -25,6 +26,7 @@ json describe(const Settings& settings) {
                {"dt_s", problem.dt_s},
                {"precision", problem.precision == Precision::float32 ? "float32" : "float64"},
                {"compress", kCompress[static_cast<int>(settings.options.compress)]},
+               {"laplacian", kLaplacian[static_cast<int>(settings.laplacian)]},
                {"tolerance", settings.options.tolerance},
                {"budget_steps", settings.options.steps},
                {"sources_m", json::array()},

@@ -68,10 +68,12 @@ def fit(runs: Sequence[Measured]) -> dict[str, float]:
     def speeds(logs: Array) -> dict[str, float]:
         return dict(zip(guess, map(float, np.exp(logs))))
 
-    def misses(logs: Array) -> list[float]:
+    def misses(logs: Array) -> Array:
+        def ratio(run: Measured) -> float:
+            return run.forecast(speeds(logs))["step_s"] / run.step_s
+
         with ThreadPoolExecutor(4) as pool:
-            return list(pool.map(
-                lambda run: np.log(run.forecast(speeds(logs))["step_s"] / run.step_s), runs))
+            return np.asarray(np.log(list(pool.map(ratio, runs))))
 
     return speeds(scipy.optimize.least_squares(misses, start, bounds=(start - 5, start + 5),
                                                diff_step=1e-4, xtol=1e-3, ftol=1e-3).x)
@@ -86,12 +88,13 @@ def main() -> None:
     runs = [Measured.of(out, given.plan.split()) for out in given.outs]
     speeds = fit(runs)
 
-    print("| Way | `compress` | Machines | Step, ms | Error | Error, refitted |", "| --- " * 6 + "|",
-          sep="\n")
+    print("| Way | `compress` | Machines | Step, ms | Error | Error, refitted |")
+    print("| --- " * 6 + "|")
     for run in runs:
-        errors = (f"{run.forecast(each)['step_s'] / run.step_s - 1:+.0%}" for each in ({}, speeds))
-        print("", run.way, run.compress, run.machines, f"{1e3 * run.step_s:.1f}", *errors, "",
-              sep=" | ")
+        before = run.forecast({})["step_s"] / run.step_s - 1
+        after = run.forecast(speeds)["step_s"] / run.step_s - 1
+        print(f"| {run.way} | {run.compress} | {run.machines} | {1e3 * run.step_s:.1f} "
+              f"| {before:+.0%} | {after:+.0%} |")
     print("kComputeNs {:.3g}, kMessageUs {:.3g}, kLatencyMs {:.3g}".format(*speeds.values()))
     coded = [run for run in runs if run.compress != "off"]
     for way in sorted({run.way for run in coded}):
@@ -100,7 +103,7 @@ def main() -> None:
         print(f"kBy{way.title()}: codec_ns {speeds[way]:.3g}; add {np.mean(more):+.2f} to its bits")
     if coded:
         steps = [run.checks_s / run.forecast(speeds, "raw")["step_s"] for run in coded]
-        print(f"kRawStepsOfChecks {np.median(steps):.0f}, from {min(steps):.0f} to {max(steps):.0f}")
+        print(f"kRawStepsOfChecks {np.median(steps):.0f}, of {min(steps):.0f} to {max(steps):.0f}")
 
 
 if __name__ == "__main__":

@@ -29,11 +29,6 @@ struct Source {
   double peak_hz = 0;
   double delay_s = 0;
   double amplitude = 0;
-
-  [[nodiscard]] double at(double time_s) const {
-    const double q = std::pow(std::numbers::pi * peak_hz * (time_s - delay_s), 2);
-    return q > 1000 ? 0 : amplitude * (1 - 2 * q) * std::exp(-q);
-  }
 };
 
 /// No width means a periodic box.
@@ -62,11 +57,18 @@ struct Problem {
 
   [[nodiscard]] double cell_volume() const { return spacing_m[0] * spacing_m[1] * spacing_m[2]; }
 
-  /// Each source's value in step `n`.
+  /// Each source's value in step `n`. Every rank needs them all, so neighbours in the list that
+  /// fire together share their exponential.
   [[nodiscard]] std::vector<double> wavelets(std::int64_t n) const {
-    std::vector<double> values(sources.size());
-    std::ranges::transform(sources, values.begin(),
-                           [&](const Source& source) { return source.at(n * dt_s); });
+    std::vector<double> values;
+    values.reserve(sources.size());
+    double last_q = 0;
+    double decay = 1;
+    for (const auto& [node, peak_hz, delay_s, amplitude] : sources) {
+      const double q = std::pow(std::numbers::pi * peak_hz * (n * dt_s - delay_s), 2);
+      if (q <= 1000 && std::exchange(last_q, q) != q) decay = std::exp(-q);
+      values.push_back(q > 1000 ? 0 : amplitude * (1 - 2 * q) * decay);
+    }
     return values;
   }
 };

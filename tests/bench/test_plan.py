@@ -100,7 +100,8 @@ def test_another_solver_needs_no_run_file() -> None:
     def plan_own(*options: str) -> Any:
         return json.loads(subprocess.check_output(
             ["sbx", "plan", "--machines", "16", "--ranks", "64", "--link", "1", "--json", "--set",
-             "grid=[6400,6400,6144]", "--set", "steps=50000", "--set", "laplacian=edges", *options]))
+             "grid=[6400,6400,6144]", "--set", "steps=50000", "--set", "laplacian=edges",
+             *options]))
 
     wave = plan_own()
     elastic = plan_own("--arrays", "9", "--other-arrays", "5", "--ffts", "32")

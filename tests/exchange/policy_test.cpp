@@ -147,6 +147,14 @@ TEST(Policy, IsNotPutOffByExactStepsOrByAHistoryThatIsStillCold) {
   for (const double size : {0.9, 0.7, 0.5, 0.3, 0.2, 0.2}) observe(size, true);
 }
 
+TEST(Policy, KeepsItsHistoryThroughOneSlowRound) {
+  Policy policy(World{60}.link_s_per_byte());
+  for (const double slowdown : {1, 1, 1, 4, 1}) {
+    policy.observe(World{60, slowdown}.step(kFull), std::nullopt);
+    EXPECT_EQ(policy.setting().effort, kFull);
+  }
+}
+
 TEST(Policy, CompressesOnceTheDataLetsIt) {
   Simulation simulation({25}, 4);
   simulation.run({25, 1, 1.0}, 500);

@@ -46,7 +46,7 @@ struct Options {
   /// Encoding time for one exchange, after which blocks go raw. Default: the break-even point.
   std::optional<double> time_budget_s{};
   /// What this rank may spend on compression. Default: twice the protected state, or the four
-  /// largest arrays that its plans send if that is more, and 4 MB besides.
+  /// largest arrays that its plans send if that is more, and 5 MB besides.
   std::optional<std::int64_t> memory_bytes{};
   CheckpointOptions checkpoint{};
   /// In an absorbing run, the tolerance follows the energy down to so many dB under its peak.

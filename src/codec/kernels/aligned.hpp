@@ -1,8 +1,10 @@
 #pragma once
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <cstddef>
+#include <memory>
 #include <new>
 #include <vector>
 
@@ -33,7 +35,15 @@ struct CacheLineAllocator {
       madvise(memory, pages * kHugePage, MADV_HUGEPAGE);
     return static_cast<T*>(memory);
   }
-  void deallocate(T* memory, std::size_t n) { ::operator delete(memory, alignment(n)); }
+  /// Histories all grow together, so none fits the hole that another leaves in the heap. Those
+  /// holes would take half as much memory again, if their pages were not given back.
+  void deallocate(T* memory, std::size_t n) {
+    const auto page = static_cast<std::size_t>(getpagesize());
+    void* first = memory;
+    if (std::size_t bytes = n * sizeof(T); std::align(page, page, first, bytes) != nullptr)
+      madvise(first, bytes / page * page, MADV_DONTNEED);
+    ::operator delete(memory, alignment(n));
+  }
   friend bool operator==(CacheLineAllocator, CacheLineAllocator) = default;
 };
 

@@ -5,11 +5,26 @@
 #include <array>
 #include <complex>
 #include <cstdint>
+#include <span>
+#include <utility>
+#include <vector>
 
 #include "spectral/fft/pencils.hpp"
 #include "spectral/lines/gather.hpp"
 
 namespace sbx::spectral::fft {
+
+/// Cache lines that a transform is to fetch meanwhile.
+using Fetches = std::vector<const void*>;
+
+/// Adds those of a line along `axis`, from `first` on.
+template <class R>
+void list_line(const std::complex<R>* first, const Band& band, int axis, Fetches& fetches) {
+  const auto stride = band.stride[axis];
+  fetches.resize(fetches.size() + band.extent[axis]);
+  for (auto& address : std::span(fetches).last(band.extent[axis]))
+    address = std::exchange(first, first + stride);
+}
 
 /// The lines of one bundle. Each half of it holds neighbours along z.
 template <class R>
@@ -28,6 +43,16 @@ struct Bundle {
     // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): one description serves both ways.
     Bundles<R>::gather_points(in(const_cast<std::complex<R>*>(array), band, order), points);
   }
+  /// The same, but it leaves the next bundle's lines for a transform to fetch.
+  void gather(const std::complex<R>* array, const Band& band, Point<R>* points, Fetches& fetches,
+              const std::int64_t* order = nullptr) const {
+    auto here = *this;
+    here.next[0] = halves[0];
+    here.gather(array, band, points, order);
+    for (const auto& half : next) {
+      if (half.count > 0) list_line(array + place(band, half), band, axis, fetches);
+    }
+  }
   void scatter(const Point<R>* points, std::complex<R>* array, const Band& band,
                const std::int64_t* order = nullptr) const {
     Bundles<R>::scatter_points(points, in(array, band, order));
@@ -45,19 +70,19 @@ struct Bundle {
   int axis = kX;
   std::int64_t number = 0;  ///< Within the band.
   std::array<Half, 2> halves;
-  Half next;  ///< Where the bundle after it starts.
+  std::array<Half, 2> next;  ///< Of the bundle after it.
 
  private:
+  [[nodiscard]] std::int64_t place(const Band& band, const Half& half) const {
+    return band.offset + half.across * band.stride[1 - axis] + half.column;
+  }
   ComplexColumns<R> in(std::complex<R>* array, const Band& band, const std::int64_t* order) const {
-    const auto place = [&](const Half& half) {
-      return band.offset + half.across * band.stride[1 - axis] + half.column;
-    };
-    return {{array + place(halves[0]), array + place(halves[1])},
+    return {{array + place(band, halves[0]), array + place(band, halves[1])},
             {halves[0].count, halves[1].count},
             band.extent[axis],
             band.stride[axis],
             order,
-            place(next) - place(halves[0])};
+            place(band, next[0]) - place(band, halves[0])};
   }
 };
 
@@ -74,10 +99,13 @@ void for_each_bundle(const Band& band, int axis, const Work& work) {
     half.count = half.across < rows ? std::min(kHalf, band.width - half.column) : 0;
     return half;
   };
-  Bundle<R> bundle{.axis = axis, .number = 0, .halves = {}, .next = after({})};
-  for (; bundle.next.count > 0; ++bundle.number) {
-    bundle.halves = {bundle.next, after(bundle.next)};
-    bundle.next = after(bundle.halves[1]);
+  const auto two_after = [&](const Half& half) {
+    return std::array{after(half), after(after(half))};
+  };
+  Bundle<R> bundle{.axis = axis, .number = 0, .halves = {}, .next = two_after({})};
+  for (; bundle.next[0].count > 0; ++bundle.number) {
+    bundle.halves = bundle.next;
+    bundle.next = two_after(bundle.halves[1]);
     work(bundle);
   }
 }

@@ -50,6 +50,13 @@ Terms<R>::Terms(const Convolver<R>& convolver, const Pencils& pencils, int axis,
 }
 
 template <class R>
+void Terms<R>::round(std::uint64_t key) {
+  for (auto& part : parts_) {
+    if (part.suits_float) part.gains.stretch = 1 + static_cast<double>(key >> 11) * 0x1p-53;
+  }
+}
+
+template <class R>
 void Terms<R>::choose_lines(const Bundle<R>& bundle, const Band& band) {
   for (auto& part : parts_) {
     bundle.for_each_line(band, [&](auto line, auto across, auto kz) {

@@ -113,7 +113,7 @@ HWY_INLINE auto folded_sum(V values) {
 
 /// Keeps `kLanes` partial sums whatever the target's width, so that all targets round alike.
 /// It must be given whole rows of `kLanes` values.
-template <class D = Tag<float>>
+template <class D = Tag<float>, int kRows = 2>
 class Sum {
  public:
   using V = decltype(hn::Zero(D()));
@@ -131,8 +131,8 @@ class Sum {
   }
 
  private:
-  // Two rows take turns, so that an addition need not wait for the one before.
-  static constexpr int kParts = 2 * kLanes / hn::MaxLanes(D());
+  // Rows take turns, so that an addition need not wait for the one before.
+  static constexpr int kParts = kRows * kLanes / hn::MaxLanes(D());
 
   HWY_INLINE void rotate(V newest) {
     SBX_UNROLL for (int i = 1; i < kParts; ++i) parts_[i - 1] = parts_[i];

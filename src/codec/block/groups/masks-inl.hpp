@@ -1,4 +1,4 @@
-// Sets of 64 places, at one bit a place, and strings of bits.
+// Strings of bits, and the bits of a word at the places of a mask.
 #if defined(SBX_MASKS_INL) == defined(HWY_TARGET_TOGGLE)
 #ifdef SBX_MASKS_INL
 #undef SBX_MASKS_INL
@@ -13,11 +13,6 @@
 
 HWY_BEFORE_NAMESPACE();
 namespace sbx::codec::HWY_NAMESPACE {
-
-inline constexpr int kPlaces = 64;
-inline constexpr hn::CappedTag<std::int8_t, kPlaces> kBytes;
-inline constexpr int kByteLanes = hn::MaxLanes(kBytes);
-using Bytes = decltype(hn::Zero(kBytes));
 
 // `extract_bits` moves the bits at the places of `mask` to the low end, and `deposit_bits` back.
 #if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX2
@@ -48,29 +43,6 @@ HWY_INLINE std::uint64_t deposit_bits(std::uint64_t bits, std::uint64_t mask) {
 
 #endif
 
-/// The places whose byte passes `test`.
-template <class Test>
-HWY_INLINE std::uint64_t places_where(const std::int8_t* bytes, const Test& test) {
-  std::uint64_t places = 0;
-  SBX_UNROLL for (int i = 0; i < kPlaces; i += kByteLanes) {
-    std::uint64_t bits = 0;
-    hn::StoreMaskBits(kBytes, test(hn::Load(kBytes, bytes + i)),
-                      reinterpret_cast<std::uint8_t*>(&bits));
-    places |= bits << i;
-  }
-  return places;
-}
-
-/// Adds `amount` to the bytes at these places.
-HWY_INLINE void add_at(std::uint64_t places, Bytes amount, std::int8_t* bytes) {
-  SBX_UNROLL for (int i = 0; i < kPlaces; i += kByteLanes) {
-    const std::uint64_t bits = places >> i;
-    const auto held = hn::LoadMaskBits(kBytes, reinterpret_cast<const std::uint8_t*>(&bits));
-    const auto sum = hn::Load(kBytes, bytes + i);
-    hn::Store(sum + hn::IfThenElseZero(held, amount), kBytes, bytes + i);
-  }
-}
-
 /// The most bits that move with one load or store, wherever in a byte they start.
 inline constexpr int kBitsAtOnce = 56;
 
@@ -87,6 +59,13 @@ class BitWriter {
       count -= 32;
     }
     append(bits, count);
+  }
+
+  /// Only while all so far have been whole bytes.
+  template <class Bytes>
+  HWY_INLINE void put_whole(const Bytes& bytes) {
+    std::memcpy(out_, &bytes, sizeof(bytes));
+    out_ += sizeof(bytes);
   }
 
   [[nodiscard]] std::byte* end() const { return out_ + (used_ + 7) / 8; }
@@ -119,6 +98,13 @@ class BitReader {
     }
     position_ += count;
     return bits;
+  }
+
+  /// Only while all so far have been whole bytes.
+  template <class Bytes>
+  HWY_INLINE void take_whole(Bytes& bytes) {
+    std::memcpy(&bytes, in_ + position_ / 8, sizeof(bytes));
+    position_ += 8 * sizeof(bytes);
   }
 
   [[nodiscard]] const std::byte* end() const { return in_ + (position_ + 7) / 8; }

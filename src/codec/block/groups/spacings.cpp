@@ -19,9 +19,10 @@ Spacing at_most(double size) {
 
 }  // namespace
 
+// The kept bits of an error are shaped. The rest is independent of them, and stays white.
 double harm_left(const Noise& noise) {
-  const auto [newer, older] = noise.taps;
-  const double harm = noise.harm + (newer * newer + older * older) / (1 << 2 * kErrorBits);
+  const double of_taps = std::sqrt(noise.harm) + 2 * kTapUnit;
+  const double harm = of_taps * of_taps + 1.0 / (1 << 2 * kErrorBits);
   return noise.harm > 0 && harm < 1 ? harm : 1;
 }
 

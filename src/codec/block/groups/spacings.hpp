@@ -20,7 +20,7 @@ constexpr double size_of(Spacing spacing) {
   return std::bit_cast<double>(static_cast<std::uint64_t>(spacing) << 47);
 }
 
-/// What shaping leaves of a noise's harm, with the rounding of the errors that it keeps.
+/// What shaping leaves of a noise's harm, with the rounding of its taps and errors.
 double harm_left(const Noise& noise);
 
 /// Each shell's sum of squares, over the variance that it may get, added up.

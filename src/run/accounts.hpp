@@ -63,6 +63,7 @@ class Accounts {
   struct Batch {
     std::int64_t steps = 0;
     Items items{};
+    std::int64_t last_step = 0;
     std::int64_t due_step = 0;
     comm::Request request{};
   };

@@ -46,8 +46,12 @@ Mode::Mode(Driver driver, const Books& books, const std::optional<Findings>& fin
           "sbx does not call the steps, so it cannot tell where each begins and ends. To be lossy "
           "within the tolerance, give your step to Run::solve, or to Run::begin and loop on "
           "Run::step");
-  } else if (driver == Driver::undecided || !findings) {
+  } else if (driver == Driver::undecided) {
     exact(Kind::undecided, "sbx has had no solver to check");
+  } else if (!findings) {
+    exact(Kind::put_off,
+          "compression would not save the time that its checks take, on this link and in the steps "
+          "that are left. Set compress to always to have it anyway");
   } else if (!ledger.round_off_fits_tolerance()) {
     exact(Kind::round_off, why_no_room(ledger, findings->round_off_law.gain));
   } else if (steps_done < findings->first_lossy_step) {

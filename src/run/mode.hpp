@@ -25,6 +25,7 @@ class Mode {
     lossy,
     // Exact for now:
     undecided,
+    put_off,
     start_up,
     round_off,
     // Exact until the run ends:

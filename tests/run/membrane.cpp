@@ -204,9 +204,11 @@ void Membrane<T>::run_to(std::int64_t last) {
     const bool timed = traits_.form == Form::time_as_amplitude;
     solver.step = nullptr;
     solver.sources = [this, timed](std::int64_t n) {
-      return std::vector{wavelet(n), timed ? static_cast<double>(n) : 0};
+      return std::vector{traits_.own_clock ? 0 : wavelet(n), timed ? static_cast<double>(n) : 0};
     };
-    solver.advance = [this](auto given) { advance(std::llround(given[1]), given[0]); };
+    solver.advance = [this](auto given) {
+      advance(std::llround(given[1]), traits_.own_clock ? wavelet(clock_++) : given[0]);
+    };
   }
   if (traits_.reports == Reports::totals) solver.energy = [this] { return total(energy()); };
   if (traits_.reports == Reports::only_rank_0)

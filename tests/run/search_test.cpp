@@ -148,6 +148,8 @@ TEST(Search, NoClientFinishesOutsideItsTolerance) {
   auto all = seeds(60);
   // It keeps a peak, and its first start ends while its source is still faint.
   if (all.front() == 0) all.push_back(663);
+  // The source of its private clock is due only after its test steps.
+  if (all.front() == 0) all.push_back(367);
   for (const unsigned seed : all) {
     const Client client = draw(seed);
     SCOPED_TRACE("seed " + std::to_string(seed) + ": " + describe(client));

@@ -65,7 +65,7 @@ INSTANTIATE_TEST_SUITE_P(, Schemes, testing::ValuesIn(kRows),
                          [](const auto& row) { return row.param.name; });
 
 TEST(Verdict, IsNotFooledByALoudSourceAfterErrorsHaveGrown) {
-  const Script script{.medium = {.family = leapfrog, .sponge = 0.1, .gain = 0.05},
+  const Script script{.medium = {.family = leapfrog, .sponge = 0.1, .gain = 0.055},
                       .steps = kSteps,
                       .encore = 880,
                       .encore_gain = 1e5,

@@ -77,6 +77,14 @@ TEST(Verdict, FollowsATwinIfTheEnergyShowsNothing) {
   }
 }
 
+TEST(Verdict, TakesNoSecondTwinOfTheSameSolver) {
+  const Physics physics{.skew = 1.3};
+  EXPECT_GE(verdict_on(physics).extra_steps, kSteps);
+  const Verdict again = verdict_on(physics);
+  EXPECT_EQ(again.tier, Tier::twin);
+  EXPECT_LT(again.extra_steps, kSteps / 8);
+}
+
 TEST(Verdict, SendsARunBackWhoseErrorsGrewUnseen) {
   Options validated = kLossy;
   validated.validated = true;

@@ -75,18 +75,19 @@ bool Amplitudes::only_add(const LocalSteps& steps) const {
   std::ranges::transform(highs_, lows_, mixed.begin(),
                          [](double high, double low) { return kOfHighs * high + kOfLows * low; });
   if (!each_acts(steps) ||
-      !cancel(steps, 0, {{1, mixed}, {-kOfHighs, highs_}, {-kOfLows, lows_}}, kFloatShare)) {
+      !cancel(steps, {{1, 0, mixed}, {-kOfHighs, 0, highs_}, {-kOfLows, 0, lows_}}, kFloatShare)) {
     return false;
   }
 
   const double loud = steps.loud();
   const auto unforced = digest(steps, loud, none);
-  const auto is_drowned = [&](const std::vector<double>& amplitudes) {
-    return digest(steps, loud, amplitudes) == unforced ||
-           cancel(steps, loud, {{1, none}, {-1, amplitudes}},
-                  round_off_share(trial_->subject().precision) / 4);
+  const auto adds = [&](const std::vector<double>& amplitudes) {
+    const std::vector<Term> terms{{1, loud, amplitudes}, {-1, loud, none}, {-1, 0, amplitudes}};
+    const double share = round_off_share(trial_->subject().precision) / 4;
+    return digest(steps, loud, amplitudes) == unforced || cancel(steps, terms, share, true) ||
+           cancel(steps, terms, share);
   };
-  return is_drowned(highs_) && is_drowned(lows_);
+  return adds(highs_) && adds(lows_);
 }
 
 std::uint64_t Amplitudes::digest(const LocalSteps& steps, double probe,
@@ -103,8 +104,12 @@ bool Amplitudes::each_acts(const LocalSteps& steps) const {
   // Such a one is most likely at either end of a long list, which a short run cannot test whole.
   const std::size_t at_each_end =
       std::max<std::size_t>(marks_.size() / 400, none.size() > 8 ? 2 : 4);
+  // A run may end in the far tail of a late wavelet, which rounds to nothing.
+  const double largest = std::max(std::ranges::max(highs_), -std::ranges::min(lows_));
+  const double tail = 1e-20 * std::min(largest, 1.0);
   for (std::size_t i = 0; i < none.size(); ++i) {
-    if (highs_[i] == lows_[i] || (i >= at_each_end && i + at_each_end < none.size())) continue;
+    if (highs_[i] - lows_[i] <= tail || (i >= at_each_end && i + at_each_end < none.size()))
+      continue;
     auto alone = none;
     alone[i] = highs_[i] > -lows_[i] ? highs_[i] : lows_[i];
     if (digest(steps, steps.faint(), alone) == unforced) return false;
@@ -114,23 +119,25 @@ bool Amplitudes::each_acts(const LocalSteps& steps) const {
 
 // By the energy, so that a solver may reset a mode that has none, such as a mean. An array that the
 // energy leaves out shows in it a step later.
-bool Amplitudes::cancel(const LocalSteps& steps, double probe, const std::vector<Term>& terms,
-                        double share) const {
+bool Amplitudes::cancel(const LocalSteps& steps, const std::vector<Term>& terms, double share,
+                        bool locally) const {
   std::optional<Shelf> sum;
-  double amplitude = probe > 0 ? probe : 1;
+  double amplitude = 1;
   double most = 0;
-  for (const auto& [factor, amplitudes] : terms) {
+  for (const auto& [factor, probe, amplitudes] : terms) {
     if (&amplitudes != &terms[0].amplitudes) sum.emplace(trial_->shelve());
     steps.load_probe(probe);
-    trial_->advance(amplitudes);
+    const auto step = [this, &given = amplitudes] { trial_->advance(given); };
+    locally ? void(steps.locally(probe, step)) : step();
     trial_->state().scale(factor);
     if (sum) {
       sum->add_to_state(1);
       continue;
     }
     const double squares = trial_->subject().comm->all_reduce(steps.mark().squares, MPI_SUM);
-    if (probe == 0 && std::isnormal(squares)) amplitude = power_of_two_above(std::sqrt(squares));
-    most = share * share * trial_->energy(amplitude);
+    amplitude =
+        std::isnormal(squares) ? power_of_two_above(std::sqrt(squares)) : std::max(probe, 1.0);
+    most = share * share * trial_->rough_energy(amplitude);
   }
   if (!(trial_->energy(amplitude) <= most)) return false;
   if (!steps.has_arrays_without_energy()) return true;

@@ -29,15 +29,16 @@ class Amplitudes {
  private:
   struct Term {
     double factor;
+    double probe;
     std::vector<double> amplitudes;
   };
 
   [[nodiscard]] std::uint64_t digest(const LocalSteps& steps, double probe,
                                      std::span<const double> amplitudes) const;
   [[nodiscard]] bool each_acts(const LocalSteps& steps) const;
-  /// Whether the results of steps from that `probe` add up to under `share` of the first.
-  [[nodiscard]] bool cancel(const LocalSteps& steps, double probe, const std::vector<Term>& terms,
-                            double share) const;
+  /// Whether the results of these steps add up to under `share` of the first.
+  [[nodiscard]] bool cancel(const LocalSteps& steps, const std::vector<Term>& terms, double share,
+                            bool locally = false) const;
 
   Trial* trial_;
   std::vector<double> highs_;  ///< Each source's highest, and 0 at least.

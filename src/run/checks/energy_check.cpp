@@ -15,6 +15,8 @@ constexpr double kLouder = 64;
 /// differ most for a rough state, and too high a unit only costs bits.
 double safe_unit(double ratio) { return ratio > 0.25 && ratio < 1.02 ? 1 : ratio; }
 
+double level_of(const Trial& trial) { return std::max(16 * trial.subject().precision, 1e-11); }
+
 struct Energies {
   double before = 0;
   double after = 0;
@@ -56,6 +58,19 @@ double reported(const Energy& report, const Findings& findings) {
 
 }  // namespace
 
+double energy_change(Trial& trial, std::int64_t n, double amplitude) {
+  const double before = trial.energy(amplitude);
+  trial.step(n);
+  return std::abs(trial.energy(amplitude) / before - 1);
+}
+
+bool conserves_probe(Trial& trial, const Identity& identity) {
+  const double amplitude = 0x1p30 * identity.amplitude;
+  trial.load_rest();
+  trial.add_probe(identity.sizes, amplitude);
+  return energy_change(trial, identity.typical_step, amplitude) <= level_of(trial);
+}
+
 double measure_report_unit(Trial& trial, const Identity& identity, Findings& findings) {
   if (!trial.subject().solver->report) return 1;
   const Energies energies = around_a_step(trial, identity, findings, true);
@@ -66,7 +81,7 @@ bool check_energy(Trial& trial, const Identity& identity, Findings& findings) {
   // Only a test to round-off shows that the energy is the scheme's own, unless it has a net input.
   Energies energies =
       around_a_step(trial, identity, findings, trial.subject().solver->report != nullptr);
-  double level = std::max(16 * trial.subject().precision, 1e-11);
+  double level = level_of(trial);
   findings.has_net_input = energies.report && energies.report->net_input;
   if (findings.has_net_input) {
     level = kRoughShare / 10;

@@ -30,10 +30,12 @@ class LocalSteps {
     return std::ranges::count(findings_->shares, 0) > std::ranges::count(identity_->sizes, 0);
   }
   /// Those after so many in a step are real.
+  [[nodiscard]] std::size_t most_exchanges() const { return most_exchanges_; }
   void limit_local_exchanges(std::size_t most) { most_exchanges_ = most; }
 
   /// Noise that repeats every few thousand values, and so loads as fast as a copy.
   void load_probe(double amplitude) const;
+  exchange::Echo locally(double amplitude, const Step& step) const;
   /// Its digest covers this rank's arrays too, bit for bit.
   exchange::Echo take(double amplitude, const Step& step) const;
   /// This rank's part in a mark of the state, whose total is the same on any number of ranks.
@@ -44,7 +46,6 @@ class LocalSteps {
 
  private:
   [[nodiscard]] bool in_float() const { return trial_->subject().precision > 1e-10; }
-  exchange::Echo locally(double amplitude, const Step& step) const;
 
   Trial* trial_;
   const Identity* identity_;

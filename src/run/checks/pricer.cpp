@@ -27,7 +27,8 @@ std::optional<UseCost> Pricer::cost(exchange::Use use, std::size_t shaped_bands)
   UseCost cost{static_cast<std::uint32_t>(use.plan), static_cast<std::uint32_t>(use.index), {}};
   for (std::size_t band = 1; band <= bands; ++band) {
     const std::size_t end = band < bands ? filled[filled.size() * band / bands] : shares.size();
-    GroupCost group{kick(use, {cost.groups.size(), end})};
+    GroupCost group{
+        kick(use, {cost.groups.size(), end}, shaped_bands > 0 ? kRoughShare : kCoarseShare)};
     if (group.sensitivity == 0) return {};
     if (shaped_bands > 0) find_shaping(group);
     cost.groups.resize(end, group);
@@ -36,7 +37,7 @@ std::optional<UseCost> Pricer::cost(exchange::Use use, std::size_t shaped_bands)
 }
 
 // Nothing tells the scale of an exchange's data, so the noise is searched for.
-double Pricer::kick(exchange::Use use, Band band) {
+double Pricer::kick(exchange::Use use, Band band, double roughness) {
   constexpr int kAttempts = 4;
   auto& exchanger = trial_->exchanger();
   const auto& census = exchanger.census(use.plan);
@@ -51,12 +52,12 @@ double Pricer::kick(exchange::Use use, Band band) {
     std::fill(&noise[band.first], noise.data() + band.end, rms * amplitude);
     trial_->load_rest();
     exchanger.set_test_noise(use, noise);
-    trial_->rough_step(n_);
+    trial_->rough_step(n_, roughness);
     exchanger.set_test_noise(use, {});
-    kick_energy_ = trial_->rough_energy(amplitude);
+    kick_energy_ = trial_->rough_energy(amplitude, roughness);
     if (attempt > 0 && kick_energy_ < least_energy) {
       for (int step = 0; step < kStepsToShow; ++step) trial_->rough_step(n_);
-      kick_energy_ = trial_->rough_energy(amplitude);
+      kick_energy_ = trial_->rough_energy(amplitude, roughness);
     }
     if (kick_energy_ >= least_energy && std::isfinite(kick_energy_)) {
       rms_ = rms;

@@ -34,7 +34,7 @@ class Pricer {
     std::size_t end = 0;
   };
 
-  double kick(exchange::Use use, Band band);
+  double kick(exchange::Use use, Band band, double roughness = kCoarseShare);
   void find_shaping(GroupCost& cost);
 
   Trial* trial_;

@@ -39,7 +39,9 @@ class Survey {
             stored == identity_->typical_step ? marks_.answer : checks_.answer(stored);
     }
     identity_->source_step = linear_ ? std::optional(findings_->loudest_step) : std::nullopt;
-    if (plan_->lossy) find_exact_items();
+    find_exact_items();
+    marks_.silence.from_rest = checks_.starts_from_rest();
+    if (!linear_ || findings_->varies) marks_.silence = {};
     return std::move(marks_);
   }
 
@@ -71,11 +73,12 @@ class Survey {
     if (trial_->subject().solver->advance) look_at_amplitudes();
     const Identity* stored = plan_->stored;
     if (marks_.amplitudes_suffice) {
-      if (stored != nullptr && !stored->marks_amplitudes && plan_->sweeps_if_exact) sweep();
+      if (stored != nullptr && !stored->marks_amplitudes && plan_->sweeps_anyway) sweep();
       return;
     }
-    const bool lossy = plan_->lossy && findings_->why_exact.empty();
-    if (lossy ? plan_->sweeps_if_lossy : plan_->sweeps_if_exact) return sweep();
+    if (findings_->why_exact.empty() ? plan_->sweeps_if_sound : plan_->sweeps_anyway)
+      return sweep();
+    marks_.silence = {};
     marks_.blind = "its steps were not swept";
     marks_.may_hide_clock = !affine_;
     climb_ladder(false);
@@ -100,6 +103,11 @@ class Survey {
 
   /// Their squares are loud within 40 dB of the highest, if that is over `silence`.
   void note_levels(const std::vector<Mark>& sources, double silence) {
+    const auto steps = static_cast<double>(last_step_);
+    const double energy = std::ranges::max(findings_->shares) * silence * steps * steps;
+    marks_.silence = {.energy = 0x1p40 * energy};  // A report may have other units.
+    for (const Mark& source : sources)
+      marks_.silence.steps.push_back(source.squares <= silence && (silence > 0 || source.sum == 0));
     const auto loudest = std::ranges::max_element(sources, {}, &Mark::squares);
     if (!(loudest->squares > silence)) return;
     findings_->loudest_step = loudest - sources.begin();
@@ -226,9 +234,7 @@ class Survey {
           part.rounding == Rounding::by_its_own_bound
               ? !findings_->why_exact.empty() || checks_.matters(array)
               : part.rounding == Rounding::by_the_budget && findings_->shares[array] == 0;
-      if (!exact) continue;
-      findings_->exact_items.push_back(part.item);
-      trial_->subject().checkpointer->make_exact(part.item);
+      if (exact) findings_->exact_items.push_back(part.item);
     }
   }
 

@@ -18,10 +18,9 @@ struct SurveyPlan {
   const Shelf* initial = nullptr;
   /// If it is not null, what it says of all the steps holds for this solver.
   const Findings* known = nullptr;
-  bool lossy = false;
-  /// Whether to sweep a solver that may yet be lossy, and one that is exact anyway.
-  bool sweeps_if_lossy = true;
-  bool sweeps_if_exact = true;
+  /// Whether to sweep a solver that has failed no check, and one that has.
+  bool sweeps_if_sound = true;
+  bool sweeps_anyway = true;
   bool wants_marks = false;
   /// What a store has, which the marks must be comparable with. Null if it has no tiles.
   const Identity* stored = nullptr;
@@ -31,6 +30,13 @@ struct SurveyPlan {
 struct StepMarks {
   std::vector<Mark> sources{};
   std::vector<Mark> answers{};
+};
+
+/// Where no source fires.
+struct Silence {
+  std::vector<bool> steps{};  ///< Empty if that is not known.
+  double energy = 0;          ///< More than any source that went unheard can add.
+  bool from_rest = false;
 };
 
 /// The larger part of an `Identity`.
@@ -47,6 +53,7 @@ struct Marks {
   std::string blind{};
   /// The step is not affine and was not swept, so no test has heard its sources.
   bool may_hide_clock = false;
+  Silence silence{};
 
   [[nodiscard]] const std::optional<StepMarks>& like(const Identity& identity) const {
     return identity.marks_amplitudes ? of_amplitudes : of_sweep;

@@ -201,7 +201,7 @@ Listener::Numbers Listener::fresh_noise(const ErrorProbe& probe, const Numbers& 
   double over_the_rest = 0;
   for (std::size_t i = 0; i < fresh.size(); ++i) {
     if (fresh[i] > 0)
-      over_the_rest += fresh[i] / levels[i] / (static_cast<double>(probe.run_steps) / 2);
+      over_the_rest += fresh[i] / levels[i] / (static_cast<double>(probe.last_step) / 2);
   }
   over_the_rest /= static_cast<double>(receivers_);
   if (over_the_rest > 1) probe.stop_shaping();

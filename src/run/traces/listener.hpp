@@ -2,12 +2,15 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
+#include <span>
+#include <variant>
 #include <vector>
 
 #include "comm/communicator.hpp"
-#include "run/observer.hpp"
 #include "run/traces/noise.hpp"
+#include "sbx/state.hpp"
 #include "sbx/traces.hpp"
 
 namespace sbx::run {
@@ -15,13 +18,38 @@ namespace sbx::run {
 /// A run must be longer than this for the listener to see a solver that corrects its mean.
 inline constexpr std::int64_t kRoundestStep = 128;
 
-/// Every call is collective. See `Observer` for their order.
+/// The solver while the checks have parked its real state, so that the arrays hold a pure error.
+struct ErrorProbe {
+  struct Part {
+    std::variant<std::span<float>, std::span<double>> values;
+    Index3 grid{};
+    Box box{};
+  };
+  /// Where the protected arrays are now.
+  std::function<std::vector<Part>()> parts;
+  std::int64_t last_step = 0;
+  /// Takes them through that step, or a typical one. They are so loud that no source counts. A
+  /// `rough` step takes far fewer bytes, and its exchanges may be off by a percent.
+  std::function<void(std::optional<std::int64_t> steps_done, bool rough)> step;
+  /// Their energy, over all ranks.
+  std::function<double()> energy;
+  /// Leaves in them what one step's exchanges add, as loud as shaping makes that. Returns the error
+  /// energy that the ledger would book for it.
+  std::function<double()> kick;
+  /// Whether exchanges make more noise than they are charged for, since later steps cancel it.
+  std::function<bool()> shapes;
+  std::function<void()> stop_shaping;
+};
+
+/// Every call is collective.
 class Listener {
  public:
   Listener(const comm::Communicator& comm, const Traces& traces, std::int64_t receivers)
       : comm_(&comm), traces_(&traces), receivers_(receivers) {}
 
+  /// After each step that follows an error, with the energy that the ledger would book for it.
   void hear(const ErrorProbe& probe, std::int64_t age, double error_energy);
+  /// After the last of those. It overwrites the arrays, and takes a few more steps.
   /// Returns nothing if the samples are not linear in the protected arrays.
   std::optional<TraceNoise> study(const ErrorProbe& probe);
 

@@ -101,22 +101,27 @@ double bearable_exposure(const TraceNoise& noise, std::span<const double> square
   // Only the steps near the end hear the whole error, and long waves change slowly.
   const double loud_steps = run.error_energy > 0 ? run.exposure / run.error_energy : 0;
   const double turns = loud_steps * noise.radians_a_step / std::sqrt(aged) / (2 * std::numbers::pi);
-  const double gain = aged * luck(turns / 2);
+  const double run_luck = luck(turns / 2);
+  const double gain_of_sum = aged * run_luck * slack(noise.independent_receivers);
+  // One level's scatter and one trace's luck are independent, so their logarithms add as squares.
+  const double gain_of_one =
+      aged * std::max(std::exp(std::hypot(std::log(slack(1)), std::log(run_luck))),
+                      slack(HUGE_VAL) * run_luck);
   const double fresh_gain = loud_steps > 0 ? luck(loud_steps) / loud_steps : 0;
   const double short_gain = drift_gain(noise.shortest_wave, steps);
   const double mean_gain = drift_gain(noise.mean, steps) * run.round_off * square(steps) / 2;
 
   // The sum of squares that a unit of exposure adds to a trace, and what round-off adds anyway.
-  const auto by_exposure = [&](std::size_t i, double receivers = 1) {
+  const auto by_exposure = [&](std::size_t i, double gain) {
     const double fresh = noise.fresh.empty() ? 0 : noise.fresh[i];
-    return slack(receivers) * gain * noise.level[i] + fresh_gain * fresh +
+    return gain * noise.level[i] + fresh_gain * fresh +
            short_gain * noise.shortest_wave.squared_rate[i];
   };
   const auto by_round_off = [&](std::size_t i) { return mean_gain * noise.mean.squared_rate[i]; };
   // What was recorded includes the noise, which may be all of it.
   std::vector<double> signal(squares.size());
   for (std::size_t i = 0; i < signal.size(); ++i) {
-    const double heard = std::sqrt(by_exposure(i, noise.independent_receivers) * run.exposure);
+    const double heard = std::sqrt(by_exposure(i, gain_of_sum) * run.exposure);
     signal[i] = square(std::max(std::sqrt(squares[i]) - heard, 0.0));
   }
 
@@ -129,9 +134,9 @@ double bearable_exposure(const TraceNoise& noise, std::span<const double> square
   double all_for_each_unit = 0;
   for (std::size_t i = 0; i < signal.size(); ++i) {
     allow(square(kEachTrace * tolerance) * std::max(signal[i], faintest) - by_round_off(i),
-          by_exposure(i));
+          by_exposure(i, gain_of_one));
     all_errors += square(kAllTraces * tolerance) * signal[i] - by_round_off(i);
-    all_for_each_unit += by_exposure(i, noise.independent_receivers);
+    all_for_each_unit += by_exposure(i, gain_of_sum);
   }
   allow(all_errors, all_for_each_unit);
   return least;

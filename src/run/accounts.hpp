@@ -33,8 +33,8 @@ class Accounts {
   ~Accounts() = default;
 
   /// Some steps old, and the same on every rank.
-  [[nodiscard]] Books& books() { return books_; }
-  [[nodiscard]] const Books& books() const { return books_; }
+  [[nodiscard]] Totals& totals() { return totals_; }
+  [[nodiscard]] const Totals& totals() const { return totals_; }
 
   /// `step` counts the steps done, the one that is ending included.
   [[nodiscard]] bool wants_energy(std::int64_t step) const { return cadence_.wants(step); }
@@ -45,12 +45,12 @@ class Accounts {
   void end_step(std::int64_t step, const Spending& spending, const std::optional<Energy>& share,
                 bool asked);
 
-  /// The books up to the last step. It waits for all ranks, but changes no later bound: so a
+  /// The totals up to the last step. It waits for all ranks, but changes no later bound: so a
   /// checkpoint that is due by the clock leaves the run's bits as they were.
-  [[nodiscard]] Books exact();
+  [[nodiscard]] Totals exact();
 
-  /// Gives up the first `steps`, which `books` must cover. See `Ledger::start_over` for `share`.
-  void start_over(const Books& books, std::int64_t steps, double share);
+  /// Gives up the first `steps`, which `totals` must cover. See `Ledger::start_over` for `share`.
+  void start_over(const Totals& totals, std::int64_t steps, double share);
 
   /// Waits for the sums in flight, so that MPI can be finalized.
   void wait();
@@ -70,10 +70,10 @@ class Accounts {
 
   [[nodiscard]] std::unique_ptr<Batch> start_sum(bool with_energy) const;
   /// Returns the energy, if the batch has it.
-  std::optional<double> book(Batch& batch, Books& books) const;
+  std::optional<double> book(Batch& batch, Totals& totals) const;
 
   const comm::Communicator* comm_;
-  Books books_;
+  Totals totals_;
   budget::Cadence cadence_;
   Batch open_;
   std::optional<double> energy_;  ///< After the last step, if it was reported.

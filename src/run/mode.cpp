@@ -27,15 +27,15 @@ std::string why_no_room(const budget::Ledger& ledger, double round_off_gain) {
 
 }  // namespace
 
-Mode::Mode(Driver driver, const Books& books, const std::optional<Findings>& findings,
+Mode::Mode(Driver driver, const Totals& totals, const std::optional<Findings>& findings,
            std::int64_t steps_done, const std::string& second_pass_cause) {
-  const budget::Ledger& ledger = books.ledger;
+  const budget::Ledger& ledger = totals.ledger;
   const auto exact = [this](Kind kind, std::string why) {
     kind_ = kind;
     why_exact_ = std::move(why);
   };
   const bool no_tolerance = ledger.terms().tolerance == 0;
-  if (no_tolerance && books.steps_given_up == 0) {
+  if (no_tolerance && totals.steps_given_up == 0) {
     exact(Kind::asked_for, "that was asked for");
   } else if (findings && !findings->why_exact.empty()) {
     exact(Kind::failed_check, findings->why_exact);

@@ -36,7 +36,7 @@ class Mode {
   };
 
   /// `second_pass_cause` is why the last pass was given up, if one was.
-  Mode(Driver driver, const Books& books, const std::optional<Findings>& findings,
+  Mode(Driver driver, const Totals& totals, const std::optional<Findings>& findings,
        std::int64_t steps_done, const std::string& second_pass_cause);
 
   [[nodiscard]] Kind kind() const { return kind_; }

@@ -32,7 +32,7 @@ class Observer {
 
   /// Before the step's checkpoint.
   virtual void after_step(const Standing& /*standing*/) {}
-  /// With the exact books, before the final state is saved.
+  /// With the exact totals, before the final state is saved.
   virtual void finish(const Standing& /*standing*/) {}
 };
 

@@ -20,10 +20,10 @@ double weight_of_source(std::size_t source) { return weight_of(scramble(source +
 
 }  // namespace
 
-Amplitudes::Amplitudes(Trial& trial) : trial_(&trial), marks_(trial.subject().last_step) {
+Amplitudes::Amplitudes(Trial& trial) : trial_(&trial), projections_(trial.subject().last_step) {
   const comm::Communicator& comm = *trial.subject().comm;
   std::string complaint;
-  for (std::int64_t n = 0; n < std::ssize(marks_) && complaint.empty(); ++n) {
+  for (std::int64_t n = 0; n < std::ssize(projections_) && complaint.empty(); ++n) {
     const std::vector<double> amplitudes = trial.sources(n);
     if (n == 0) {
       highs_ = lows_ = std::vector<double>(amplitudes.size());
@@ -40,19 +40,19 @@ Amplitudes::Amplitudes(Trial& trial) : trial_(&trial), marks_(trial.subject().la
       if (amplitudes[i] != 0) onsets_[i] = std::min(onsets_[i], n);
       highs_[i] = std::max(highs_[i], amplitudes[i]);
       lows_[i] = std::min(lows_[i], amplitudes[i]);
-      marks_[n].add(weight_of_source(i), amplitudes[i]);
+      projections_[n].add(weight_of_source(i), amplitudes[i]);
     }
-    if (!std::isfinite(marks_[n].sum))
+    if (!std::isfinite(projections_[n].sum))
       complaint = fmt::format("sources gave an amplitude that is not finite for step {}", n);
   }
   comm.refuse_together(complaint);
 
   const auto count = std::ssize(highs_);
-  std::vector<double> sums(marks_.size());
-  std::ranges::transform(marks_, sums.begin(), &Mark::sum);
+  std::vector<double> sums(projections_.size());
+  std::ranges::transform(projections_, sums.begin(), &Projection::sum);
   comm.start_all_reduce(std::span(sums), MPI_MAX).wait();
   const bool as_many = comm.all_reduce(count, MPI_MAX) == count;
-  const auto odd_step = as_many ? first_departure(marks_, sums) : 0;
+  const auto odd_step = as_many ? first_departure(projections_, sums) : 0;
   comm.refuse_together(
       odd_step
           ? fmt::format("sources gave other amplitudes for step {} on rank {} than on another. "
@@ -103,7 +103,7 @@ bool Amplitudes::each_acts(const LocalSteps& steps) const {
   const auto unforced = digest(steps, steps.faint(), none);
   // Such a one is most likely at either end of a long list, which a short run cannot test whole.
   const std::size_t at_each_end =
-      std::max<std::size_t>(marks_.size() / 400, none.size() > 8 ? 2 : 4);
+      std::max<std::size_t>(projections_.size() / 400, none.size() > 8 ? 2 : 4);
   // A run may end in the far tail of a late wavelet, which rounds to nothing.
   const double largest = std::max(std::ranges::max(highs_), -std::ranges::min(lows_));
   const double tail = 1e-20 * std::min(largest, 1.0);
@@ -121,11 +121,11 @@ bool Amplitudes::each_acts(const LocalSteps& steps) const {
 // energy leaves out shows in it a step later.
 bool Amplitudes::cancel(const LocalSteps& steps, const std::vector<Term>& terms, double share,
                         bool locally) const {
-  std::optional<Shelf> sum;
+  std::optional<StateCopy> sum;
   double amplitude = 1;
   double most = 0;
   for (const auto& [factor, probe, amplitudes] : terms) {
-    if (&amplitudes != &terms[0].amplitudes) sum.emplace(trial_->shelve());
+    if (&amplitudes != &terms[0].amplitudes) sum.emplace(trial_->copy_state());
     steps.load_probe(probe);
     const auto step = [this, &given = amplitudes] { trial_->advance(given); };
     locally ? void(steps.locally(probe, step)) : step();
@@ -134,7 +134,7 @@ bool Amplitudes::cancel(const LocalSteps& steps, const std::vector<Term>& terms,
       sum->add_to_state(1);
       continue;
     }
-    const double squares = trial_->subject().comm->all_reduce(steps.mark().squares, MPI_SUM);
+    const double squares = trial_->subject().comm->all_reduce(steps.projection().squares, MPI_SUM);
     amplitude =
         std::isnormal(squares) ? power_of_two_above(std::sqrt(squares)) : std::max(probe, 1.0);
     most = share * share * trial_->rough_energy(amplitude);
@@ -145,19 +145,19 @@ bool Amplitudes::cancel(const LocalSteps& steps, const std::vector<Term>& terms,
   return trial_->energy(amplitude) <= 4 * most;
 }
 
-std::vector<Mark> Amplitudes::marks_of_places(const LocalSteps& steps) const {
+std::vector<Projection> Amplitudes::project_places(const LocalSteps& steps) const {
   std::vector<std::int64_t> firings;
   std::ranges::copy(std::set(onsets_.begin(), onsets_.end()), std::back_inserter(firings));
   std::erase(firings, kNever);
-  const auto marks = steps.marks_from_rest(firings.size(), [&](std::size_t firing) {
+  const auto projections = steps.project_from_rest(firings.size(), [&](std::size_t firing) {
     std::vector<double> amplitudes(onsets_.size());
     for (std::size_t i = 0; i < amplitudes.size(); ++i) {
       if (onsets_[i] == firings[firing]) amplitudes[i] = weight_of_source(i);
     }
     trial_->advance(amplitudes);
   });
-  std::vector<Mark> by_step(marks_.size());
-  for (std::size_t i = 0; i < firings.size(); ++i) by_step[firings[i]] = marks[i];
+  std::vector<Projection> by_step(projections_.size());
+  for (std::size_t i = 0; i < firings.size(); ++i) by_step[firings[i]] = projections[i];
   return by_step;
 }
 

@@ -20,11 +20,11 @@ class Amplitudes {
 
   [[nodiscard]] bool empty() const { return highs_.empty(); }
   /// For each step, of its amplitudes.
-  [[nodiscard]] const std::vector<Mark>& marks() const { return marks_; }
+  [[nodiscard]] const std::vector<Projection>& projections() const { return projections_; }
   /// Whether the step is jointly linear in the state and in amplitudes as large as the real ones.
   [[nodiscard]] bool only_add(const LocalSteps& steps) const;
   /// For each step, of where the sources act that fire first in it.
-  [[nodiscard]] std::vector<Mark> marks_of_places(const LocalSteps& steps) const;
+  [[nodiscard]] std::vector<Projection> project_places(const LocalSteps& steps) const;
 
  private:
   struct Term {
@@ -44,7 +44,7 @@ class Amplitudes {
   std::vector<double> highs_;  ///< Each source's highest, and 0 at least.
   std::vector<double> lows_;
   std::vector<std::int64_t> onsets_;  ///< The step in which each fires first.
-  std::vector<Mark> marks_;
+  std::vector<Projection> projections_;
 };
 
 }  // namespace sbx::run

@@ -57,39 +57,39 @@ exchange::Echo LocalSteps::take(double amplitude, const Step& step) const {
   return echo;
 }
 
-Mark LocalSteps::mark() const {
-  Mark mark;
+Projection LocalSteps::projection() const {
+  Projection projection;
   trial_->state().for_each([&](auto values, std::size_t array) {
     if (std::ranges::all_of(values, [](auto value) { return value == 0; })) return;
     const double unit = 1 / identity_->sizes[array];
     for_each_node(values, trial_->state()[array], array,
                   [&](double value, std::uint64_t bits, std::int64_t /*node*/) {
-                    mark.add(weight_of(bits), unit * value);
+                    projection.add(weight_of(bits), unit * value);
                   });
   });
-  return mark;
+  return projection;
 }
 
 // Real exchanges are needed only where the source has reached one.
-std::vector<Mark> LocalSteps::marks_from_rest(std::size_t count,
-                                              const std::function<void(std::size_t)>& step) const {
+std::vector<Projection> LocalSteps::project_from_rest(
+    std::size_t count, const std::function<void(std::size_t)>& step) const {
   const comm::Communicator& comm = *trial_->subject().comm;
-  std::vector<Mark> marks(count);
+  std::vector<Projection> projections(count);
   std::vector<int> sent(count);
   for (std::size_t i = 0; i < count; ++i) {
     trial_->load_rest();
     sent[i] = locally(0, [&] { step(i); }).silent ? 0 : 1;
-    marks[i] = mark();
+    projections[i] = projection();
   }
   comm.start_all_reduce(std::span(sent), MPI_MAX).wait();
   for (std::size_t i = 0; i < count; ++i) {
     if (sent[i] == 0) continue;
     trial_->load_rest();
     step(i);
-    marks[i] = mark();
+    projections[i] = projection();
   }
-  sum_over_ranks(comm, marks);
-  return marks;
+  sum_over_ranks(comm, projections);
+  return projections;
 }
 
 }  // namespace sbx::run

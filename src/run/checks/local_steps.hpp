@@ -38,11 +38,11 @@ class LocalSteps {
   exchange::Echo locally(double amplitude, const Step& step) const;
   /// Its digest covers this rank's arrays too, bit for bit.
   exchange::Echo take(double amplitude, const Step& step) const;
-  /// This rank's part in a mark of the state, whose total is the same on any number of ranks.
-  [[nodiscard]] Mark mark() const;
+  /// This rank's part in a projection of the state, whose total is the same on any number of ranks.
+  [[nodiscard]] Projection projection() const;
   /// Collective. What `step(i)` truly makes of a state at rest, for each `i` under `count`.
-  std::vector<Mark> marks_from_rest(std::size_t count,
-                                    const std::function<void(std::size_t)>& step) const;
+  std::vector<Projection> project_from_rest(std::size_t count,
+                                            const std::function<void(std::size_t)>& step) const;
 
  private:
   [[nodiscard]] bool in_float() const { return trial_->subject().precision > 1e-10; }

@@ -69,14 +69,14 @@ double Pricer::kick(exchange::Use use, Band band, double roughness) {
 }
 
 void Pricer::find_shaping(GroupCost& cost) {
-  const auto take_difference = [this](const Shelf& before) {
+  const auto take_difference = [this](const StateCopy& before) {
     trial_->rough_step(n_);
     before.add_to_state(-1);
     return trial_->rough_energy(findings_->amplitude);
   };
-  const Shelf error = trial_->shelve();
+  const StateCopy error = trial_->copy_state();
   const double first = take_difference(error);
-  const Shelf change = trial_->shelve();
+  const StateCopy change = trial_->copy_state();
   const double second = take_difference(change);
   auto [taps, harm] =
       budget::best_shaping({kick_energy_, first, second}, trial_->subject().budget_steps);

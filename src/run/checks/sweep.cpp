@@ -26,18 +26,18 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
     load();
     return steps.take(amplitude, [&] { trial.step(n); });
   };
-  const auto total_mark = [&](std::int64_t n) {
+  const auto total_projection = [&](std::int64_t n) {
     take(n);
-    Mark mark = steps.mark();
-    sum_over_ranks(comm, std::span(&mark, 1));
-    return mark;
+    Projection projection = steps.projection();
+    sum_over_ranks(comm, std::span(&projection, 1));
+    return projection;
   };
-  const auto repeats = [&](std::int64_t n, const Mark& first) {
-    return !differ(total_mark(n).sum, first.sum, kReplayShare * std::sqrt(first.squares));
+  const auto repeats = [&](std::int64_t n, const Projection& first) {
+    return !differ(total_projection(n).sum, first.sum, kReplayShare * std::sqrt(first.squares));
   };
 
   // A copy may move stale padding to where it is read. Unlike a clock's pulse, that happens again.
-  const auto copies_repeat = [&] { return repeats(0, total_mark(0)); };
+  const auto copies_repeat = [&] { return repeats(0, total_projection(0)); };
   if (!copies_repeat()) {
     take_real_step();
     if (copies_repeat()) refuse_hidden_state();
@@ -46,12 +46,13 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
 
   std::vector<std::uint64_t> digests(count);
   std::vector<std::uint64_t> orders(count);
-  marks_.resize(count);
+  projections_.resize(count);
   for (std::int64_t n = 0; n < count; ++n) {
     const exchange::Echo echo = take(n);
     digests[n] = echo.digest;
     orders[n] = echo.order;
-    marks_[n] = n > 0 && digests[n] == digests[n - 1] ? marks_[n - 1] : steps.mark();
+    projections_[n] =
+        n > 0 && digests[n] == digests[n - 1] ? projections_[n - 1] : steps.projection();
   }
   comm.start_all_reduce(std::span(digests), MPI_BXOR).wait();
   comm.start_all_reduce(std::span(orders), MPI_MAX).wait();
@@ -67,10 +68,10 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
   }
 
   // A clock has now run past whatever it set off.
-  sum_over_ranks(comm, marks_);
+  sum_over_ranks(comm, projections_);
   for (std::size_t kind = 0; kind < kinds_.size(); ++kind) {
     if (std::popcount(kind) > 1 && kind % kKindsBetweenReplays != 0) continue;
-    if (!repeats(kinds_[kind], marks_[kinds_[kind]])) refuse_hidden_state();
+    if (!repeats(kinds_[kind], projections_[kinds_[kind]])) refuse_hidden_state();
   }
 }
 

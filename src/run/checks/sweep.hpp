@@ -22,7 +22,7 @@ class Sweep {
   /// The last step of each kind, from the latest to the earliest.
   [[nodiscard]] const std::vector<std::int64_t>& kinds() const { return kinds_; }
   /// Of each step's result, over all ranks.
-  [[nodiscard]] const std::vector<Mark>& marks() const { return marks_; }
+  [[nodiscard]] const std::vector<Projection>& projections() const { return projections_; }
   /// A step for each of the first few orders in which the steps use the plans.
   [[nodiscard]] const std::vector<std::int64_t>& orders() const { return orders_; }
 
@@ -46,7 +46,7 @@ class Sweep {
   LocalSteps* steps_;
   std::vector<std::int64_t> kinds_;
   std::vector<std::size_t> kind_of_;
-  std::vector<Mark> marks_;
+  std::vector<Projection> projections_;
   std::vector<std::int64_t> orders_;
 };
 

@@ -13,23 +13,23 @@
 
 namespace sbx::run {
 
-struct SurveyPlan {
+struct AnalysisPlan {
   /// Null if the initial state is not known.
-  const Shelf* initial = nullptr;
+  const StateCopy* initial = nullptr;
   /// If it is not null, what it says of all the steps holds for this solver.
   const Findings* known = nullptr;
   /// Whether to sweep a solver that has failed no check, and one that has.
   bool sweeps_if_sound = true;
   bool sweeps_anyway = true;
-  bool wants_marks = false;
-  /// What a store has, which the marks must be comparable with. Null if it has no tiles.
+  bool wants_signature = false;
+  /// What a store has, which the signature must be comparable with. Null if it has no tiles.
   const Identity* stored = nullptr;
 };
 
 /// Two for each step.
-struct StepMarks {
-  std::vector<Mark> sources{};
-  std::vector<Mark> answers{};
+struct StepProjections {
+  std::vector<Projection> sources{};
+  std::vector<Projection> answers{};
 };
 
 /// Where no source fires.
@@ -40,28 +40,29 @@ struct Silence {
 };
 
 /// The larger part of an `Identity`.
-struct Marks {
+struct Signature {
   /// To a probe, in the typical step and in the store's.
   std::optional<Tiles> answer{};
   std::optional<Tiles> stored_steps_answer{};
   /// What each step makes of a state at rest, and of a probe.
-  std::optional<StepMarks> of_sweep{};
+  std::optional<StepProjections> of_sweep{};
   /// Each step's amplitudes, and where the ones that fire first in it act.
-  std::optional<StepMarks> of_amplitudes{};
+  std::optional<StepProjections> of_amplitudes{};
   bool amplitudes_suffice = false;
   /// If it is not empty, why these cannot tell the problem from another.
-  std::string blind{};
+  std::string why_unidentified{};
   /// The step is not affine and was not swept, so no test has heard its sources.
   bool may_hide_clock = false;
   Silence silence{};
 
-  [[nodiscard]] const std::optional<StepMarks>& like(const Identity& identity) const {
-    return identity.marks_amplitudes ? of_amplitudes : of_sweep;
+  [[nodiscard]] const std::optional<StepProjections>& like(const Identity& identity) const {
+    return identity.by_amplitudes ? of_amplitudes : of_sweep;
   }
 };
 
 /// Fills in the identity's sizes, typical step and amplitude, and the findings on the steps and on
 /// which items a checkpoint must not round. Collective.
-Marks survey(Trial& trial, const SurveyPlan& plan, Identity& identity, Findings& findings);
+Signature analyse_steps(Trial& trial, const AnalysisPlan& plan, Identity& identity,
+                        Findings& findings);
 
 }  // namespace sbx::run

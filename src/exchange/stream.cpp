@@ -21,7 +21,8 @@ void Stream::release(std::size_t sent_block) {
 }
 
 bool Stream::arrived(std::size_t received_block) const {
-  return pipeline_->framer().checklist().arrived(received_block);
+  const base::DefaultArithmetic arithmetic;
+  return pipeline_->arrived(received_block);
 }
 
 void Stream::wait_for(std::size_t received_block) { pipeline_->wait_for(received_block); }

@@ -19,7 +19,7 @@ class Stream {
 
   /// The block's values are in `from`. It must not wait for any arrival of the same exchange.
   void release(std::size_t sent_block);
-  /// Whether the block's values are in `to`. Arrivals move in `comm::progress` and in every wait.
+  /// Whether the block's values are in `to`. It decodes what has come, so ask only when ready.
   [[nodiscard]] bool arrived(std::size_t received_block) const;
   void wait_for(std::size_t received_block);
 

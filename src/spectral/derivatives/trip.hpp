@@ -2,7 +2,6 @@
 // one and send it back while the next arrives.
 #pragma once
 
-#include <ranges>
 #include <vector>
 
 #include "sbx/plan.hpp"
@@ -20,8 +19,6 @@ struct Stage {
   std::size_t first_block = 0;  ///< Among those received.
   std::size_t end_block = 0;
   std::vector<Sheaf> sheaves{};
-
-  [[nodiscard]] auto blocks() const { return std::views::iota(first_block, end_block); }
 };
 
 struct Trip {

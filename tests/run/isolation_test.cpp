@@ -221,7 +221,7 @@ TEST(Series, ItsFramesNeverPassForTighterOnes) {
 
 TEST(Memory, TheInitialStateWaitsInTheStore) {
   const Folder folder;
-  Rotor rotor(folder, 1024);
+  Rotor rotor(folder, 1500);  // An array must outweigh MPI's own pools: UCX takes 8 MB.
   const auto in_use = [] { return static_cast<double>(mallinfo2().uordblks + mallinfo2().hblkhd); };
   const double before = in_use();
   rotor.run.begin(rotor.solver);

@@ -25,5 +25,7 @@ auto for_type(ForFloat for_float, ForDouble for_double) {
   HWY_EXPORT(kernel##_f32);     \
   HWY_EXPORT(kernel##_f64)
 
-#define SBX_DISPATCH_FOR(T, kernel) \
-  for_type<T>(HWY_DYNAMIC_DISPATCH(kernel##_f32), HWY_DYNAMIC_DISPATCH(kernel##_f64))
+/// It looks up only the one that it gives, since each look-up calls into Highway's library.
+#define SBX_DISPATCH_FOR(T, kernel)                              \
+  for_type<T>([] { return HWY_DYNAMIC_DISPATCH(kernel##_f32); }, \
+              [] { return HWY_DYNAMIC_DISPATCH(kernel##_f64); })()

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "codec/block/transform/cuts.hpp"
 #include "codec/block/transform/tile_transform.hpp"
 #include "link.hpp"
 #include "targets.hpp"

@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "codec/block/transform/cuts.hpp"
 #include "codec/block/transform/tile_transform.hpp"
 #include "link.hpp"
 #include "targets.hpp"

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "codec/block/transform/cosines.hpp"
 #include "codec/kernels/aligned.hpp"
-#include "spectral/lines/transform.hpp"
 
 namespace sbx::codec {
 namespace {
@@ -16,14 +16,9 @@ constexpr std::int64_t kMostValues = 65536;
 constexpr std::int64_t kLeastRows = 256;
 constexpr std::int64_t kLeastValues = 16384;
 
-// In the unit of `cosines_cost`: of a place in a padded row, and of one in a strip.
+// In the unit of `Cosines::cost`: of a place in a padded row, and of one in a strip.
 constexpr int kRowCost = 40;
 constexpr int kStripCost = 120;
-
-// For each value. A length with a large prime factor goes by way of a convolution.
-int cosines_cost(int length) {
-  return static_cast<int>(8 * std::min(spectral::direct_cost(length) / length - 1, 16.0));
-}
 
 std::int64_t divide_up(std::int64_t a, std::int64_t b) { return (a + b - 1) / b; }
 
@@ -68,7 +63,7 @@ std::vector<Cut> best_cut(std::int64_t extent, std::int64_t pieces, const Axis& 
   const auto cost = [&](int longest) {
     std::int64_t sum = 0;
     for (const auto& [start, length, count] : cut(extent, longest, stacked)) {
-      const int transform = along.kind == Axis::Kind::spatial ? cosines_cost(length / unit) : 0;
+      const int transform = along.kind == Axis::Kind::spatial ? Cosines::cost(length / unit) : 0;
       sum += transform * length * count * std::max(rows, 1) +
              kRowCost * round_up(length * count, kLanes) * rows +
              kStripCost * round_up(rows * count, kLanes) * length;

@@ -9,8 +9,6 @@
 
 namespace sbx::codec {
 
-inline constexpr int kLongestLine = 128;
-
 /// A tile's part of one axis: `count` pieces that are transformed apart. Only axis 2 has several.
 struct Cut {
   std::int64_t start = 0;

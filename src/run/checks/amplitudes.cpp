@@ -65,6 +65,12 @@ Amplitudes::Amplitudes(Trial& trial) : trial_(&trial), projections_(trial.subjec
   comm.start_all_reduce(std::span(onsets_), MPI_MIN).wait();
 }
 
+bool Amplitudes::forces_anyway() const {
+  trial_->load_rest();
+  trial_->advance(std::vector<double>(highs_.size()));
+  return !trial_->state().at_rest();
+}
+
 bool Amplitudes::only_add(const LocalSteps& steps) const {
   if (empty()) return true;
   // Neither they nor their sum is a simple fraction, which a periodic function could match.

@@ -23,6 +23,8 @@ class Amplitudes {
   [[nodiscard]] const std::vector<Projection>& projections() const { return projections_; }
   /// Whether the step is jointly linear in the state and in amplitudes as large as the real ones.
   [[nodiscard]] bool only_add(const LocalSteps& steps) const;
+  /// Whether the step moves a state at rest though all amplitudes are 0.
+  [[nodiscard]] bool forces_anyway() const;
   /// For each step, of where the sources act that fire first in it.
   [[nodiscard]] std::vector<Projection> project_places(const LocalSteps& steps) const;
 

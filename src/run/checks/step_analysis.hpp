@@ -21,6 +21,8 @@ struct AnalysisPlan {
   /// Whether to sweep a solver that has failed no check, and one that has.
   bool sweeps_if_sound = true;
   bool sweeps_anyway = true;
+  /// Whether to take amplitudes for sources untested, which will not do for a lossy run.
+  bool trusts_amplitudes = false;
   bool wants_signature = false;
   /// What a store has, which the signature must be comparable with. Null if it has no tiles.
   const Identity* stored = nullptr;
@@ -36,7 +38,6 @@ struct StepProjections {
 struct Silence {
   std::vector<bool> steps{};  ///< Empty if that is not known.
   double energy = 0;          ///< More than any source that went unheard can add.
-  bool from_rest = false;
 };
 
 /// The larger part of an `Identity`.

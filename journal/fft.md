@@ -1,5 +1,7 @@
 # The 3D FFT
 
+The own share has since moved from a block's FFT to its cosines; see [fft-in-cosines.md](fft-in-cosines.md).
+
 ## The problem
 
 The lab's solver takes full 3D FFTs in pencils: four transposes for a Laplacian. The release coded each

@@ -68,8 +68,13 @@ TEST(TraceNoise, TheFaintestTraceThatCountsSetsTheLimit) {
     return bearable_exposure(steady_noise(), std::vector{1e6, 1e6, faintest}, {.steps = 100}, 1e-3);
   };
   EXPECT_DOUBLE_EQ(bearable(100), 4 * bearable(25));
-  EXPECT_DOUBLE_EQ(bearable(0), bearable(1));
+  EXPECT_DOUBLE_EQ(bearable(0.6), bearable(1));
   EXPECT_LT(bearable(1), 1e-4);
+  EXPECT_DOUBLE_EQ(bearable(0), bearable(1e6) * 2 / 3) << "only the sum of the traces covers it";
+
+  // Its noise may have cancelled a trace that counts.
+  const Noisiness noisy{.steps = 100, .exposure = 1, .error_energy = 0.02};
+  EXPECT_LT(bearable_exposure(steady_noise(), std::vector{1e6, 1e6, 0.0}, noisy, 1e-3), 1e-4);
 }
 
 TEST(TraceNoise, TracesThatMayBeAllNoiseBearNone) {

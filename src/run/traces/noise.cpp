@@ -133,8 +133,12 @@ double bearable_exposure(const TraceNoise& noise, std::span<const double> square
   double all_errors = 0;
   double all_for_each_unit = 0;
   for (std::size_t i = 0; i < signal.size(); ++i) {
-    allow(square(kEachTrace * tolerance) * std::max(signal[i], faintest) - by_round_off(i),
-          by_exposure(i, gain_of_one));
+    // A trace that is surely fainter than that has no limit of its own.
+    const double heard = by_exposure(i, gain_of_one) * run.exposure + by_round_off(i);
+    if (!(square(std::sqrt(squares[i]) + std::sqrt(heard)) < faintest / 2)) {
+      allow(square(kEachTrace * tolerance) * std::max(signal[i], faintest) - by_round_off(i),
+            by_exposure(i, gain_of_one));
+    }
     all_errors += square(kAllTraces * tolerance) * signal[i] - by_round_off(i);
     all_for_each_unit += by_exposure(i, gain_of_sum);
   }

@@ -27,6 +27,7 @@ struct Fading {
   /// The waves of a source stay for so many.
   double dwell_steps = 1;
   std::int64_t last_step = 0;
+  std::int64_t quiet_steps = 0;  ///< See `Losses`.
 };
 
 Fading forecast(const Losses& losses, std::int64_t steps, double floor);
@@ -36,17 +37,22 @@ Fading forecast(const Losses& losses, std::int64_t steps, double floor);
 class Decline {
  public:
   void note(std::int64_t step, double energy);
-  /// The least energy to expect at `last_step`. It is 0 until the decline can be trusted.
-  [[nodiscard]] double lowest(std::int64_t last_step) const;
+  /// The least energy to expect up to `last_step`. It is 0 until the decline can be trusted.
+  [[nodiscard]] double lowest(std::int64_t last_step, std::int64_t quiet_steps) const;
 
  private:
   struct Reading {
     std::int64_t step = 0;
     double energy = 0;
   };
+
+  [[nodiscard]] double extrapolated(std::int64_t last_step) const;
+
   Reading crest_;  ///< The last that was no lower than the one before it.
   Reading previous_;
   Reading latest_;
+  /// Of the longest decline that a source has ended: its steps, and what such a pause may leave.
+  Reading pause_;
 };
 
 }  // namespace sbx::budget

@@ -50,9 +50,10 @@ TEST(Ledger, SpendsItsWholeShareEvenly) {
 }
 
 /// The allowance for the step after those that ended with these energies, in an absorbing box.
-double allowance_after(const std::vector<double>& energies, std::int64_t budget_steps = 1000) {
+double allowance_after(const std::vector<double>& energies, std::int64_t budget_steps = 1000,
+                       std::int64_t quiet_steps = 900) {
   Ledger ledger({.tolerance = 1e-3, .steps = budget_steps});
-  ledger.expect(forecast({.wall_rate = 0.01, .quiet_steps = 900}, 1000, 1e-8));
+  ledger.expect(forecast({.wall_rate = 0.01, .quiet_steps = quiet_steps}, 1000, 1e-8));
   for (const double energy : energies) {
     ledger.book_steps(1, 0);
     ledger.note_energy(energy);
@@ -73,6 +74,14 @@ TEST(Ledger, AllowsMoreNoiseOnceAFieldIsSeenToFadeSlowly) {
   const double seen = allowance_after(decline(2, 800));
   EXPECT_GT(seen, 1e5 * feared);
   EXPECT_LT(200 * seen, 1e-6 * decline(2, 1000).back());
+}
+
+TEST(Ledger, LearnsFromOnePauseBetweenSourcesWhatTheOthersLeave) {
+  auto energies = decline(2, 250);
+  const double feared = allowance_after(energies, 1000, 150);
+  energies.push_back(1);
+  EXPECT_GT(allowance_after(energies, 1000, 150), 1e5 * feared);
+  EXPECT_EQ(allowance_after(energies, 1000, 300), feared) << "a longer pause is to come";
 }
 
 TEST(Ledger, KeepsToTheForecastWhileTheFieldMayStillVanish) {

@@ -124,3 +124,34 @@ timer of its own, and now uses this one.
 With no cap on a quiet 32-core host, three alternations of 600 steps: the median step of `auto` over raw's was 0.92 to 0.95
 on `rough`, which packs, and 0.82 to 1.08 on `long_run`. The whole runs were 4 to 14% longer, mostly by the checks on the
 solver, which take 1.2 s against 0.2 on `rough`. They could wait until the link is slow enough to compress.
+
+## A price, and no trials
+
+The rule above still compared one round's steps with another's, and rounds of one level differ by 10 to 30% on a shared host. So
+we forced each level in turn, and asked what would have predicted the winner. Eight ranks on a busy host, one run each:
+
+| Client | MB/s | Raw: step in ms | Packed | Transform | Work in ns a raw byte, and size: packed | Transform |
+| --- | --- | --- | --- | --- | --- | --- |
+| `sbx-wave`, 128^3, slabs | 100 | | 8.6 | 8.7 | 0.6 to 0.9, 0.37 | 1.3 to 2.0, 0.18 |
+| | 200 | 12.3 | 11.4 | 10.9 | | |
+| | 400 | 9.4 | 9.1 | 11.7 | | |
+| | No cap | 7.6 | 8.0 | 15.6 | | |
+| `bench/elastic`, 80^3, which blocks | 100 | | 35.6 | 31.1 | 0.5 to 1.0, 0.51 | 2.0 to 2.8, 0.24 |
+| | 200 | 37.5 | 29.9 | 35.1 | | |
+| | 400 | 31.1 | 29.1 | 38.2 | | |
+
+Work plus 0.6 of the link's time picks the winner, or one within the noise. Lossy steps also spent 0.3 to 0.9 ns a byte outside
+the codec, which the old model left out. The bias of each switch, its benefit of the doubt and its trial are gone. The rule has 8
+figures of cost in `price.hpp`, and still needs a margin, a fading rate and the link timer's periods. So it is simpler, but has no fewer numbers.
+
+| Tried in the simulated worlds | Result |
+| --- | --- |
+| One price for raw and coded bytes alike (31960b6) | Stayed raw on a 3x slower machine at 200 MB/s, and lost 32 to 42%. Nothing hides a raw byte's wait |
+| Only coded bytes get 40% off | Packed data that does not shrink, and lost up to 5% to raw. The discount is now at most the codec's work |
+| A blocking client with no lossy upkeep, at 1,000 MB/s | Stays raw, and loses 28%. **This is accepted:** no real solver had so little upkeep, and the test's blocking world has the least that we measured |
+| One pace for all levels, in fixed proportions | Not built. The proportions differ by route, so it could swing between two levels |
+
+In a real run one slow round then made the transform look dear, and cost its history. Work now counts as the lesser of two rounds.
+
+The weak point is the link's timing. On a host with more work than cores an uncapped link read as 300 MB/s, so `auto` packed, paid
+for the checks, and was 27% slower than raw. And in one of three runs of `bench/elastic` at 100 MB/s it ended packed, at 80 ms against 68.

@@ -79,3 +79,34 @@ loud. The weak sponge shows the forecast's waste, at 58 dB where it planned for 
 
 Measuring each shell's rate was the plan, and was not built. What stays is a few slow or trapped modes, which 32 steps cannot
 tell from the rest in any shell. So noise that a fast body traps can still outlast this forecast.
+
+## Letting the run correct the forecast
+
+A large absorbing run ended with 0.035 of the error that it could have had. We followed raw and lossy runs of five media on 64 x 56 x 60
+and 112^3, over 200 to 1,200 steps. Where the field did fade to the floor, the error stayed only 7 to 11 dB under its limit, so there
+was little to gain. The waste was all in fields that fade slowly, for two reasons:
+
+- The measured rate is mostly the sponge's own noise dying. It read 0.0104 in a uniform medium, where the walls take about 0.005, and
+  0.0117 in a rough one, whose field leaves ten times more slowly.
+- Even the right mean rate would not do. A field collects in slow rock, and white noise does not.
+
+The checks cannot see that in 32 steps, but the run's energy shows it.
+
+| Rule | Verdict |
+| --- | --- |
+| Extrapolate the energy from the start | Unsound on paper. From the middle of a uniform cube it fell by 1 dB in 200 steps, and by 28 in the next 100 |
+| Assume that fastest fall from wherever the field is now | Sound, but by estimate it frees only the last quarter of a run |
+| **After a steady fall of 10 dB, go on at twice the steeper of its mean and its latest slope** | A source in a corner loses 9 dB at once and then stays level, hence the 10 |
+| **One whole pause between sources stands for the others,** with twice its fall and 6 dB more | For shots that go on to the end |
+
+The first forecast also falls as the fourth power of the time, not the second, which is nearer to the uniform cube.
+
+| Run, float32 | The field's fall, dB | Error under its limit at the end, before | Now | Bits before | Now |
+| --- | --- | --- | --- | --- | --- |
+| Rough, 112^3 | 18 | 31 dB | 7 | 1.87 | 1.53 |
+| Layered, 112^3 | 41 | 18 | 9 | 1.40 | 1.34 |
+| Uniform, 112^3 | 82 | 8 | 8 | 1.44 | 1.45 |
+
+None of the 25 runs came within 6 dB of its limit at any hundredth step. A field that falls by under 10 dB in all, with a long quiet
+stretch, still gets the cautious forecast. So does the time after a restart, until it has fallen by another 10 dB. The
+extrapolation runs to the end of the budget's steps, since the run may be extended that far.

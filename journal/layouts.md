@@ -97,3 +97,17 @@ A rank holds six arrays in either layout, since the y lines and the returning x 
 At 17 MB an array, an uncompressed run's peak was 6.2 arrays above an idle rank's, and 8.3 with
 checkpoints. At the benchmark's sizes, fixed buffers are as large as the arrays: `low_contrast` took
 17.5 MB a rank with checkpoints, where its arrays and piece are 8.2. The allowance counts both parts.
+
+## The layout and the level together
+
+At 200 MB/s, 0.2 took pencils, and paid about 5 ns a cell for their second transpose to save bytes that were worth 3. We first
+priced both layouts in full (5c0fdee), which took slabs from about 100 MB/s up. Then lossy steps began to send edge modes within a
+machine too, and the order changed. Packed steps at 200 MB/s, on eight ranks of a busy host, in ms:
+
+| Grid | Before: slabs | Pencils | With edge modes within a machine: slabs | Pencils |
+| --- | --- | --- | --- | --- |
+| 128^3 on 4 machines | 11.4 (8.6 at 100 MB/s) | 8.6 (9.5) | 10.9, 8.3 | 6.1, 6.4 |
+| 96 x 128 x 160 on 2 | | | 7.7 (transform), 11.5 | 5.5, 12.9 |
+
+Only exact steps now pay for pencils, and a run stays exact if its checks would not pay. So the full model went again. `auto` takes the
+codec's layout where packing is expected to save more than that second transpose costs, which is below about 500 MB/s a rank.

@@ -122,7 +122,7 @@ memory), cosines along all three took 12.5 bits, and the right axes 10.0.
 | The encoder tries each reading on real data | Chosen |
 
 White noise is white in any orthonormal basis, so the ledger does not need to know. Such a block gives up its shells and
-their shaping, so another reading must win by a bit where those exist. A guess may be wrong, so the tile's
+their shaping, but that costs less than a wrong reading does ([plain-plans.md](plain-plans.md)). A guess may be wrong, so the tile's
 plain sum is restored as well.
 
 At 70^3, a history of the state's size gave 8.8 bits in 1.25 times the raw run's memory, and twice that gave 7.5 in 1.46

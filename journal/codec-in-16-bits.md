@@ -5,7 +5,7 @@ It replaces the rounding, the history and the allocation of [tile-codec.md](tile
 ## The problem
 
 Rounding, shaping, prediction, the history and the Rice code took 5.2 of the 3D FFT's 28 ns a cell, and their share rose
-as the transforms shrank. Their profile was flat: a value went through nine passes in 32-bit lanes. The aim was half the
+as the transforms shrank. Their profile was flat: a value went through about ten passes in 32-bit lanes. The aim was half the
 time, for at most a tenth more bits.
 
 ## Method
@@ -47,7 +47,7 @@ Medians of three runs of each side, run at the same time on two cores:
 | AVX-512 | 1.98 | 1.14 | 1.7 | 0.87 / 1.06 | 1.16 / 1.53 |
 | AVX2 | 2.37 | 1.29 | 1.8 | 0.77 / 1.01 | 0.96 / 1.33 |
 
-So the aim of 2 was missed. Those blocks took 3.80 bits before and 3.86 after. A quarter of the stages' time is the Rice code, which is
+So the aim of 2 was missed. Those blocks took 3.80 bits before and 3.86 after. Over a fifth of the stages' time is the Rice code, which is
 scalar and no faster with AVX-512.
 
 | Bits a value, blocks of 32^3, with this memory | 8 | 14 | 24 | 40 |
@@ -84,7 +84,7 @@ LONG
 - **A pause after every dropped stage** cost 9 to 18% after the field changed. Only a failed trial pauses now.
 - **Revising every 64th step,** not every 32nd: 2% more bits in a real run, for a gain in time that was lost in the noise.
 - **A byte of its own for the scale** took the Rice code past its test's limit over the entropy. It shares the first byte now.
-- A new test found groups that began to shape every 150 steps, where the two choices were nearly equal. Each stop now makes the
+- A new test found groups that began to shape anew every few hundred steps, where the two choices were nearly equal. Each stop now makes the
   next wait four times longer.
 
 ## Left to try

@@ -69,7 +69,16 @@ The two real runs came before the last changes to the allocation. The worst case
 a whole word. The filter cannot save more than about 12 bits a value, where the old one could save 20. That would show with a
 very short time step at a tight tolerance, which we did not measure.
 
-LONG
+50,000 steps of `sbx-wave` in float32, 64 x 64 x 32, speeds within 5% of their mean, four machines, against the run uncompressed:
+
+| Laplacian | Bits, all traffic | State error | The ledger's | Worst trace |
+| --- | --- | --- | --- | --- |
+| Transposes | 2.73 | 7.8e-4 | 8.5e-4 | 2.4e-4 |
+| FFT | 3.15 | 7.4e-4 | 8.3e-4 | 1.9e-4 |
+| Edges | 2.35 | 7.2e-4 | 7.4e-4 | 2.1e-4 |
+
+The FFT's run did not balance, and its verdict needed a twin. We did not find out why.
+
 ## What failed
 
 - **The old price of memory,** moved by 2% a step. With whole words, all groups have nearly the same worth, so they came and

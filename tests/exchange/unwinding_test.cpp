@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "comm/communicator.hpp"
 #include "comm/wait.hpp"
 #include "slabs.hpp"
 
@@ -52,6 +53,39 @@ TEST_P(Unwinding, MpiDoesNotTouchArraysThatAreGone) {
     for (int i = 0; i < 20; ++i) MPI_Barrier(MPI_COMM_WORLD);
     EXPECT_EQ(to, std::vector<double>(to.size(), 7));
   }
+}
+
+TEST_P(Unwinding, APeerCanFinishWhileOthersOnlyPoll) {
+  const Slabs slabs({28, 28, 600});
+  const comm::Communicator comm(MPI_COMM_WORLD);
+  Exchanger exchanger(MPI_COMM_WORLD, {.compress = GetParam()});
+  auto plan = exchanger.plan<double>(slabs.layout);
+  std::vector<double> to(volume(slabs.to.extent));
+  for (int first = 0; first < comm.size(); ++first) {
+    const auto from = wave<double>(slabs.from, first);
+    plan.start(from, to);
+    if (comm.rank() == first) plan.finish();
+    comm.barrier();
+    if (comm.rank() != first) plan.finish();
+    EXPECT_TRUE(to == wave<double>(slabs.to, first));
+  }
+}
+
+TEST_P(Unwinding, CopiesForAPeerDoNotTouchArraysThatAreGone) {
+  const Slabs slabs({28, 28, 600});
+  const comm::Communicator comm(MPI_COMM_WORLD);
+  std::vector<double> to(volume(slabs.to.extent));
+  {
+    Exchanger exchanger(MPI_COMM_WORLD, {.compress = GetParam()});
+    auto plan = exchanger.plan<double>(slabs.layout);
+    const auto from = wave<double>(slabs.from, 0);
+    plan.start(from, to);
+    if (comm.rank() == 0) plan.finish();
+    comm.barrier();
+  }
+  std::ranges::fill(to, 7);
+  for (int i = 0; i < 20; ++i) MPI_Barrier(MPI_COMM_WORLD);
+  EXPECT_EQ(to, std::vector<double>(to.size(), 7));
 }
 
 }  // namespace

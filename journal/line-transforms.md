@@ -64,7 +64,7 @@ These are ns a point, with split constants:
 | | 4, 8, 12, as in 0.2 | 12.2 | 19.3 |
 | | 4, 4, 4, 6 | 12.0 | 15.1 |
 | 432 | 6, 8, 9 | 12.1 | 16.4 |
-| | 6, 6, 12, as in 0.2 | 12.1 | 15.5 |
+| | 6, 6, 12 | 12.1 | 15.5 |
 | 108 | 9, 12 | 9.3 | 12.1 |
 | | 3, 6, 6 | 11.7 | 12.9 |
 
@@ -90,9 +90,9 @@ How a pass finds its points mattered as much. We built three ways:
   constant, since their bits must not depend on a key.
 - **Primes to 61** are dense products, two wavenumbers at a time. On AVX2, 43 points fell from 75 ns to 36, and 61 from 69 to 48.
   With AVX-512 and split constants, 61 rose from 51 to 65.
-- **A filter** now untangles, multiplies and tangles in one pass, which gained about 5%. One 2 x 2 matrix would take a third
+- **A filter** now untangles, multiplies and tangles in one pass, whose gain was within the noise. One 2 x 2 matrix would take a third
   fewer products. We did not build it, since its round-off would carry the short waves' large gains into the long waves.
-- **Transposing rows** went from 6.6 to 4.9 ns a point with AVX-512. The gathers of columns were already as quick as a copy.
+- **Transposing rows** went from 6.6 to 4.9 ns a point with AVX-512. Gathering complex columns gained only on AVX2, by an eighth.
 
 ## One kernel for the codec too: it lost
 

@@ -1,0 +1,100 @@
+# Messages between machines
+
+**The problem.** On separate machines the 3D FFT's step was three times what its cores needed, and its bytes explained little of that.
+A profile showed 750 small packets a step, and cores that were idle or in the kernel for half of the time.
+
+**The method.** sbx-wave ran `bench.scaling box 4 4 4` on 16 virtual machines with four Zen 5 cores and a rank on each, capped at
+800 Mbit/s. Their network is a tunnel that runs on those same cores. The layout was 16 x 4, with each row within a machine, so only
+the column's legs crossed the network. Figures are medians of late steps in single runs, in ms. Raw takes 406.
+
+The same build gave 50 to 57 from one minute to the next, since the slowest machine changes. So small choices were
+compared within one run, by switching every 5 to 15 steps. A scratch build logged each release, send, arrival and wait. The clocks were
+aligned by the least delay each way. Those timelines found most of what follows; the profiles did not.
+
+| Change, in order | `"fft"` | `"transposes"` |
+| --- | --- | --- |
+| 0.2 | 98 | 80 |
+| 0.2, with its relay forced | 70 | |
+| A gateway for each pair of machines | 77 | |
+| Other wavenumbers for each column, and a sum in two hops | 70 | 57, with eager answers |
+| Blocks in cosines | 64 | |
+| All else, faster kernels included | 50 to 57 | 56 |
+| The same with `SBX_COMBINE=0` | 73 | |
+
+**The aim of 10 times raw is missed:** these are 7.1 to 8.2 and 7.3 times. At 53 and 56 ms the answers were checked: the traces erred by
+8e-6 and 1.1e-5. The 99th of the last 100 steps was 1.3 to 1.45 times the median. A box that does not repeat takes 62 ms by FFT, at 1.6 bits
+against 0.95; its answer was not checked.
+
+## The relay
+
+0.2 had one captain for a machine, fixed rounds, and a choice made once for a plan, by thresholds that left this job out.
+Now each rank is the gateway to a quarter of the other machines, and each exchange is relayed if its own frames are small. So raw steps
+stay direct. A machine sends about 55 messages a step in place of 480, and each takes 3 ms (7 at the 99th percentile).
+
+- The gateway is the sum of the digits of `team xor other`. It needs no agreement, is the same from both ends, and spreads the strided
+  machines of a pencil's column evenly. The plain sum or difference would put all of those on one rank. `teams_test` counts the
+  connections at 4,096 ranks. It has not been timed at that size.
+- Gateways count the last letter of each pair of ranks, not chunks, since pairing two plans cuts the chunks again.
+- A shared-memory window would save the hop to the gateway. It was not built: freeing a window is collective, so an exception could not do it.
+- At first the new relay was no faster than the old one forced. Messages had stopped being the limit.
+
+| A parcel leaves at | 8 KB | 24 KiB | 48 KiB, the most under MPI's eager limit |
+| --- | --- | --- | --- |
+| `"fft"` | 54.6 | 53.2 | 53.8 |
+| `"transposes"` | 63.6 | 57.7 | 57.7 |
+
+## Four machines received nearly all the bytes
+
+Messages to 4 of the 16 machines took 18 ms, and to the others 3. The box repeats four times, so only every fourth `ky` is loud, and
+those were dealt to the same four hands.
+
+| | Step | Bits |
+| --- | --- | --- |
+| Hands as they were | 77 | 1.07 |
+| Each deal starts one hand later (6df3cd1) | 85 | 2.27 |
+| Each column of the mesh starts two hands later, with the faster sum | 70 | 1.06 |
+
+The obvious fix lost, because it mixes loud and silent lines in the codec's groups. That also shows how much a repeating box
+flatters the FFT. One rank of each machine still gets the loud hand, and does most of its decoding. Only such a box has that, so it stays.
+
+## Sums and the link's timer
+
+Open MPI's non-blocking sum is a binary tree, up and down. The FFT waited 5 to 10 ms for it in every step. `comm::Sum` has two network
+hops, and the wait is now 0 to 3 ms, and none on the slowest machine.
+
+The steps at which the link could be timed were the slowest, at up to 190 ms. Spreading its parts over several steps would not do, since without a barrier the ranks'
+skew is larger than the signal. So a train of messages now runs in the background, and can only prove that the link is still slow. If it does
+not, the link is timed as before. In 550 steps only the first timing blocked. Nobody has yet watched a link become faster under it on these machines.
+
+## Waits
+
+| Tried | Result |
+| --- | --- |
+| Naps after 0.1 ms in place of 2 | 57.2 to 53.2, 59.3 to 57.7, and 55.7 to 55.9 in three runs. Kept, for a while after each long wait |
+| The same while MPI copies raw chunks | 15% slower on one machine, since those copies do not show in a poll. Hence `note_copying` |
+| Never napping | 77 against 68 |
+| A core for each rank | 0 to 4% sooner. Left to the user, as a client may have threads |
+| MPI's own yield off; ranks at idle priority; CUBIC in place of BBR | 68, 69 and 73, against 70 |
+| Decoding only in waits (371e4ff) | No change in three runs, though a timeline had shown a late rank decoding amid its first stage. Taken out |
+
+One comparison within a run was wrong: its switch reached only rank 0, and so showed that nothing mattered. It was caught because the cores
+were no more idle with naps than without.
+
+## Raw within a machine
+
+Between `start` and `finish` MPI gets copies, since an exception may take the client's arrays away. A client that called `progress` there
+was slower than with 0.2. Now a copy is made only for a peer that waits in `finish`, and only after 10 ms, unless this rank waits too.
+These are a transpose and its return on four ranks, with five polls before each `finish`, in ms:
+
+| Grid | 0.2 | Copies at once | Copies on need |
+| --- | --- | --- | --- |
+| 256 x 128 x 128 | 1.2 | 2.7 | 1.2 |
+| 512 x 256 x 256 | 19 to 23 | 28 | 18 |
+
+Copies on need with no patience were not fairly timed: that build had a bug that made it copy at once.
+
+## What limits it now
+
+The slowest machine's cores. It takes twice the fastest one's time to compute, and its slowest rank hardly waits. There the tunnel takes
+about 10% of the four cores, and more with more bytes. In the ranks' own time on that machine, the FFT spends 11% on gathering points, 19% on butterflies,
+19% in the codec, and 8% on copies, mostly within the machine. Real networks take less from the cores, and none has been tried.

@@ -98,3 +98,6 @@ Copies on need with no patience were not fairly timed: that build had a bug that
 The slowest machine's cores. It takes twice the fastest one's time to compute, and its slowest rank hardly waits. There the tunnel takes
 about 10% of the four cores, and more with more bytes. In the ranks' own time on that machine, the FFT spends 11% on gathering points, 19% on butterflies,
 19% in the codec, and 8% on copies, mostly within the machine. Real networks take less from the cores, and none has been tried.
+
+The relay now also takes lossy exchanges on few machines, where 0.2 sent them directly. On the rig, with two machines of two ranks at 25 MB/s,
+three runs took 17 to 21 ms relayed and 13 to 20 directly. The host was too busy for that to decide anything, and it should be timed again.

@@ -3,7 +3,7 @@
 With one loud region, 0.1 had half the speed-up of an even field, since every rank waited for the busiest link. The aim was 80%.
 Processors also differ by 2 between machines. We tried a remedy for each, and kept neither.
 
-The host was busy, so these are bytes and profile samples from single runs, not step times. They predate the FFT in cosines.
+The host was busy, so these are bytes and profile samples from single runs, not step times. All but the last two rows of the table predate the FFT in cosines.
 
 ## One loud region
 
@@ -17,9 +17,11 @@ Codec times compare only within a row.
 | FFTs | Even | 276 | 269 | 2.7 to 3.3 |
 | | Uneven | 389 | 192 | 2.6 to 3.0 |
 | | Uneven, budget moved | 348 | 225 | 4.4 to 5.0 |
+| FFTs in cosines | Even | 232 | 227 | 2.3 to 2.7 |
+| | Uneven | 349 | 174 | 1.9 to 2.2 |
 
 The codec's work is even, so where the cores set the step a loud region costs nothing. Where the link sets it, transposes keep 93%.
-**FFTs keep 71%, which misses the aim.** Every machine receives alike, and only the loud one's sending stands out.
+**FFTs kept 71%, and 66% in cosines, which misses the aim.** Every machine receives alike, and only the loud one's sending stands out.
 
 To see the most that the budget could do, we scaled each rank's noise by hand, at the same total: 1.8 times on the loud rank, down to 0.5.
 That gave 79%, for 4% more bytes in all. [An automatic version](stragglers.md) had gained nothing by transposes.

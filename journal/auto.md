@@ -153,5 +153,10 @@ figures of cost in `price.hpp`, and still needs a margin, a fading rate and the 
 
 In a real run one slow round then made the transform look dear, and cost its history. Work now counts as the lesser of two rounds.
 
-The weak point is the link's timing. On a host with more work than cores an uncapped link read as 300 MB/s, so `auto` packed, paid
-for the checks, and was 27% slower than raw. And in one of three runs of `bench/elastic` at 100 MB/s it ended packed, at 80 ms against 68.
+The weak point is the link's timing. On a host with more work than cores, an uncapped link read as 300 to 550 MB/s. So `auto` packed,
+paid for the checks, and six whole runs at 1,000 MB/s or with no cap were 12 to 30% slower than raw. The layout and the checks cannot be
+taken back, so they now go by a link that is 1 ns a byte faster than it was read.
+In one of three runs of `bench/elastic` at 100 MB/s it ended packed, at 80 ms against 68.
+
+Whole runs of `low_contrast`, 2,000 steps at 200 MB/s on a quiet 32-core host, took 20.4, 18.2 and 16.5 s, in turns with 17.9, 16.9 and
+14.0 for version 0.1. That is 0.85 to 0.93 of its speed, before the codec's 16-bit stages. Their errors were not checked.

@@ -97,7 +97,7 @@ The checks cannot see that in 32 steps, but the run's energy shows it.
 | Extrapolate the energy from the start | Unsound on paper. From the middle of a uniform cube it fell by 1 dB in 200 steps, and by 28 in the next 100 |
 | Assume that fastest fall from wherever the field is now | Sound, but by estimate it frees only the last quarter of a run |
 | **After a steady fall of 10 dB, go on at twice the steeper of its mean and its latest slope** | A source in a corner loses 9 dB at once and then stays level, hence the 10 |
-| **One whole pause between sources stands for the others,** with twice its fall and 6 dB more | For shots that go on to the end |
+| **One whole pause between sources stands for the others,** with twice its fall and 6 dB more | Shots to the end had errors of 7.5e-6 in float32 and 7e-8 in float64, in 2.4 and 4.4 bits. They now have about 1.2e-4, in 1.5 and 1.9 |
 
 The first forecast also falls as the fourth power of the time, not the second, which is nearer to the uniform cube.
 

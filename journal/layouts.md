@@ -110,4 +110,5 @@ machine too, and the order changed. Packed steps at 200 MB/s, on eight ranks of 
 | 96 x 128 x 160 on 2 | | | 7.7 (transform), 11.5 | 5.5, 12.9 |
 
 Only exact steps now pay for pencils, and a run stays exact if its checks would not pay. So the full model went again. `auto` takes the
-codec's layout where packing is expected to save more than that second transpose costs, which is below about 500 MB/s a rank.
+codec's layout where packing is expected to save more than that second transpose costs, which is below about 350 MB/s a rank,
+once the doubt in the link's timing is taken off.

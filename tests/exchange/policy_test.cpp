@@ -110,6 +110,10 @@ TEST(Policy, SaysWhatShareOfAStepCompressionWouldSave) {
   }
 }
 
+TEST(Policy, PromisesLittleForAFastLinkThatBusyCoresHaveMisread) {
+  EXPECT_LT(Policy(World{500}.link_s_per_byte()).saving(), 0.05);
+}
+
 TEST(Policy, SettlesWithin100StepsOfAnyChangeOfTheLink) {
   for (const double before : kLinksMbS) {
     for (const double after : kLinksMbS) {

@@ -33,4 +33,12 @@ constexpr double lossy_s(const LevelCost& level, double link_s_per_byte) {
   return kLossyUpkeepS + level.work_s + level.size * link_s_per_byte - hidden_s;
 }
 
+/// For choices that cannot be taken back: the layout, and paying for the checks. Busy cores make a
+/// fast link read as slower, by up to about this much.
+constexpr double sure_saving_s(const LevelCost& level, double link_s_per_byte) {
+  constexpr double kMisreadS = 1e-9;
+  const double link = std::max(link_s_per_byte - kMisreadS, 0.0);
+  return std::max(raw_s(link) - lossy_s(level, link), 0.0);
+}
+
 }  // namespace sbx::exchange

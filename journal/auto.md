@@ -155,7 +155,8 @@ In a real run one slow round then made the transform look dear, and cost its his
 
 The weak point is the link's timing. On a host with more work than cores, an uncapped link read as 300 to 550 MB/s. So `auto` packed,
 paid for the checks, and six whole runs at 1,000 MB/s or with no cap were 12 to 30% slower than raw. The layout and the checks cannot be
-taken back, so they now go by a link that is 1 ns a byte faster than it was read.
+taken back, so they now go by a link that is 1 ns a byte faster than it was read. That was not enough at a load of 85 on 32 cores:
+four more runs all paid for the checks, and took 0.9 to 1.6 times as long as raw. A quiet host has not been timed.
 In one of three runs of `bench/elastic` at 100 MB/s it ended packed, at 80 ms against 68.
 
 Whole runs of `low_contrast`, 2,000 steps at 200 MB/s on a quiet 32-core host, took 20.4, 18.2 and 16.5 s, in turns with 17.9, 16.9 and

@@ -76,8 +76,8 @@ the rig, stopped and resumed at steps 17,000 and 33,000.
 
 | Route | State | The ledger's | Energy | Traces | Worst trace |
 | --- | --- | --- | --- | --- | --- |
-| Transposes, with edge modes along y | 7.8e-4 | 8.7e-4 | 3.0e-6 | 1.8e-4 | 3.5e-4 |
-| Edges | 7.4e-4 | 7.6e-4 | 7.3e-6 | 1.5e-4 | 2.8e-4 |
+| Transposes, with edge modes along y | 7.7e-4 | 8.7e-4 | 4.8e-6 | 1.7e-4 | 3.2e-4 |
+| Edges | 7.4e-4 | 7.6e-4 | 2.1e-6 | 1.5e-4 | 2.8e-4 |
 
 ## Whole runs
 
@@ -91,7 +91,7 @@ was 0.61 to 0.85 of its limit.
 
 **Most aims were missed here.** Transposes were 1.11 to 1.17 times sooner than 0.1 at 25 MB/s, not 1.3, though their late steps were 1.29 to 1.42 times
 quicker. At 200 they took 1.07 to 1.43 times as long. Their p99 step was 1.7 to 1.9 times the median, and 1.25 on separate machines.
-Edges were 1.6 to 1.8 times sooner than transposes at 25. Their late step was 1.1 to 1.7 times quicker than raw's at 200, and 1.3 times at 1,000, in one pair.
+Edges were 1.6 to 1.8 times sooner than transposes at 25. Their late step was 1.1 to 1.7 times quicker than raw's at 200, and 1.1 to 1.3 times at 1,000.
 
 The ranks' peak memory, with what idle ranks hold, was 360 MB raw, 413 by transposes and 379 by edges at 25 MB/s. At 200 it was 468 and 429 to 446,
 with a cheaper codec. The cause of that rise was not found.

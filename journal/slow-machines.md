@@ -73,3 +73,7 @@ The benchmark's noise, from 140 runs on five healthy one-rank machines at a load
 | 20 to 50 | 296 s | 322 s | 27 s | 3.4 times slower |
 
 The second run was meant to last ten minutes too, but the host had become quieter and the codec faster. The loss is a fixed 20 to 26 s, nearly all of it the wait to be sure.
+
+Three later runs in namespaces throttled one of six machines 3 times, at the lowest priority on a shared host. It was replaced in two, at a cost of 21 and 32 s.
+**In the other it was never named,** and the run took 169 s in place of about 100. The host's load was about 80, and the steps slowed only about 2 times.
+Its readings may have stayed under the threshold of 2.3, but they are not logged, so the cause is not known.

@@ -29,7 +29,13 @@ until the mean and twice its standard error fit under the limit, and give up onc
 
 **The state changes its size between those steps.** An energy that is summed in float32 moves in steps of 6e-8, so two readings
 are often equal and the residual is exactly 0. That would hide growth of 3,000 times the limit at 50,000 steps. Scaling the state
-by 1.13 or 0.83 turns the coarseness into scatter, which the test then sees. Such a solver pays for a twin, and is told to sum in double.
+by 1.13 or 0.83 turns the coarseness into scatter, which the test then sees. Such a solver needs a long balance, or a twin.
+
+**Its samples grow longer.** A real run of 50,000 steps by FFT on 64 x 64 x 32 nodes took a twin of 65,099 steps. Its residuals had
+a scatter of 1.4e-9 of the energy against a limit of 2e-11, which would need 44,000 independent samples. We first suspected a drift
+in the new transforms, but the mean of 2,048 was 5e-12, a sixth of its supposed standard error. Most of the scatter is in reading the
+energy, and cancels between one residual and the next. So after 16 samples that do not decide, each sample takes 8 times as many
+steps. That run now balances in 1,125 steps, and the same by transposes in 132.
 
 **A reported gain counts for nothing.** With the sources drowned, only losses are taken from `net_input`.
 

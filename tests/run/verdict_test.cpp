@@ -69,8 +69,7 @@ TEST(Verdict, RunsAFadingStateOn) {
 }
 
 TEST(Verdict, FollowsATwinIfTheEnergyShowsNothing) {
-  for (const Physics physics :
-       {Physics{.skew = 1.2}, Physics{.gain = 0.9995}, Physics{.sums_in_float = true}}) {
+  for (const Physics physics : {Physics{.skew = 1.2}, Physics{.gain = 0.9995}}) {
     const Verdict verdict = verdict_on(physics);
     EXPECT_EQ(verdict.tier, Tier::twin);
     EXPECT_GE(verdict.extra_steps, kSteps * 5 / 4);
@@ -83,6 +82,11 @@ TEST(Verdict, TakesNoSecondTwinOfTheSameSolver) {
   const Verdict again = verdict_on(physics);
   EXPECT_EQ(again.tier, Tier::twin);
   EXPECT_LT(again.extra_steps, kSteps / 8);
+}
+
+TEST(Verdict, TakesEnoughStepsToSeeThroughAnEnergyInFloat) {
+  const double limit_a_step = kLossy.tolerance * kLossy.tolerance / kSteps;
+  EXPECT_GT(verdict_on({.sums_in_float = true}).extra_steps, 0x1p-24 / limit_a_step);
 }
 
 TEST(Verdict, SendsARunBackWhoseErrorsGrewUnseen) {

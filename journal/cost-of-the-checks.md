@@ -35,7 +35,7 @@ The host was heavily loaded, so only the test steps' share that waits for the li
 | `sbx-wave` on one machine, 1.6 million cells, 1,000 steps | 0.97, 0.70, 0.62 | 0.24, 0.21, 0.23 | 0 |
 | The same with `compress = "off"` | 0.28 | 0.26, 0.32, 0.23 | 0 |
 
-0.2 took 6.0 s on that `lab_pencils`, in one run. So what has been added since then is still 12 to 15% of this short run, where the aim was 3%.
+In a last and quieter pair, that `lab_pencils` took 8.1 s and 0.2 took 5.6. So what has been added since 0.2 is still 8% of this short run, where the aim was 3%.
 The whole runs scattered too widely to show a difference of 3%. We did not time the full size.
 
 ## Checks that wait

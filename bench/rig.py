@@ -179,9 +179,9 @@ class Job:
 
     def __init__(self, rig: Rig, folder: Path, ranks: int, program: Command,
                  node_options: Command = (), env: Mapping[str, str] | None = None,
-                 echo: bool = False) -> None:
+                 echo: bool = False, build: Path = BUILD) -> None:
         self.rig, self.folder = rig, folder
-        self._env, self._echo = env, echo
+        self._env, self._echo, self._build = env, echo, build
         folder.mkdir(parents=True, exist_ok=True)
         secret = folder / "secret"
         secret.touch(mode=0o600)
@@ -194,7 +194,7 @@ class Job:
             self.start_node(machine)
 
     def start_node(self, machine: int) -> None:
-        command: Command = [BUILD / "bin/sbx", "node", "--self", self._members[machine],
+        command: Command = [self._build / "bin/sbx", "node", "--self", self._members[machine],
                             "--store", self.folder / f"store{machine}", *self._arguments]
         log = None if self._echo else self.log(machine)
         self.nodes[machine] = self.rig.start(machine, command, log, self._env)

@@ -29,6 +29,7 @@ class Timing:
     side: str
     steps: int
     step_s: float      # the mean; of a whole run, with its start and its end
+    checks_s: float    # on the solver, in this start
     times_s: list[float]     # of each step
     saving: tuple[int, int]  # the range of those in which the first checkpoint was under way
     levels: dict[str, int]   # how many rounds `auto` ran at each
@@ -117,10 +118,12 @@ class Trial:
             violations.append("the ranks were restarted")
         times_s, rounds = summary["step_s"][self._first:], outcome.rounds
         return Timing(
-            self._workload.name, str(network), side.name, steps, step_s, times_s,
+            self._workload.name, str(network), side.name, steps, step_s,
+            checks_s=summary.get("checks_s", 0), times_s=times_s,
             saving=self._saving(outcome, times_s),
             levels=dict(collections.Counter(seen["level"] for seen in rounds)),
-            busy_s=statistics.median([seen["solver_s"] + seen["work_s"] for seen in rounds] or [0]),
+            busy_s=statistics.median([seen["solver_s"] + seen["work_s"] for seen in rounds
+                                      if "solver_s" in seen] or [0]),
             step_bytes=sent / steps, link_s=self._link_s(sent / steps, network), ratio=ratio,
             bits=8 * np.dtype(self._workload.precision).itemsize / ratio,
             memory_bytes=summary["stepping_rss_bytes"] - self._idle_bytes, errors=errors,

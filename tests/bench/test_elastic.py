@@ -14,7 +14,8 @@ def solve(out: Path, *options: str | Path, steps: int = 120) -> dict[str, float]
 
 
 @pytest.mark.parametrize("options", [["--plans", "4"], ["--plans", "36"],
-                                     ["--water"], ["--derivatives", "edges"]], ids=" ".join)
+                                     ["--water"], ["--derivatives", "edges"],
+                                     ["--derivatives", "fft"]], ids=" ".join)
 def test_a_run_with_a_restart_keeps_the_promise(tmp_path: Path, options: list[str]) -> None:
     raw = solve(tmp_path / "raw", *options, "--compress", "off")
     assert abs(raw["energy_change"]) < 1e-6

@@ -1,0 +1,79 @@
+# The 3D FFT keeps its blocks in cosines
+
+## The problem
+
+In 0.2 the FFT sent 2 bits a value, so CPU time set its step, not the link. A profile put 8.7 of 28 ns a cell in
+transforms and 7.3 in gathering, sorting and copies. The owner took a block's FFT for its own share, the codec took
+the same block's cosines and undid them at the far end, and the rows and columns took the block's FFT again for its
+own term. A prototype, for one radial symbol in `float` on equal even blocks, took 0.70 of the time.
+
+## The design
+
+A block's own share `B` is now the operator on the block between two mirrors. Any `B` will do if `L - B` has low rank,
+and this one is a product on cosines. So the owner takes cosines once, and they serve its own share, the codec and
+the own term in the rows and columns, which becomes a small matrix. The rows never undo the cosines along x.
+
+**Odd symbols.** [fft.md](fft.md) chose a block FFT because "cosines serve only even ones". That was too strong. A
+symbol `f` turns a cosine into `re f` times that cosine less `im f` times the sine, and a block's sines are its
+cosines reversed, with alternating signs. Only the way back to values needs them, and the inputs stay cosines.
+
+| Choice | Taken | Why not the other |
+| --- | --- | --- |
+| The modes of y, for a symbol that is odd along x | The rows turn their sines into cosines: three transforms, on the modes only | Sending both kinds would double those bytes |
+| The legs out | Plans of their own, which stand in for the exact ones | Shared plans would force the lossy layout on raw runs, and could not leave out a rank's own block or the plane at Nyquist |
+| The result's mean | Its sum, less the symbol at `k = 0` times the inputs' first cosines | 0.2 summed the modes, since they add up to nothing. With sines they no longer do |
+| Nyquist | It travels as the imaginary part of `kz = 0` if every term is a sum over the axes | Otherwise the two planes have different gains, and parting them needs `-ky`, which another rank holds |
+| The gains | In `float`, on factors that are stretched by a new number in each step | In `double` they were 5.0% of a profile, and are 2.8% now. A polynomial that cancels, or a symbol near the ends of `float`'s range, still takes `double` |
+| The codec's tile | One copy, and then each row is a strip | See below |
+
+**The tile's copy stayed.** The prototype coded straight from the array. The copy in also finds the tile's size, which
+lets a silent tile go unsent, and it serves `double` and `block_bound` with no further code. The two copies are 4.5% of
+a profile. We guessed that most of that is memory traffic, which the coder would otherwise meet itself, and took away
+only the transposition. The direct form was not built, so that guess is untested.
+
+**A mistake that landed (c4d1ba8).** Every row of a band was padded to a cache line, so that the cosines could always
+work in place. On a grid that is thin along z that takes up to eight times the memory, and whole units of 8 wavenumbers
+could give one rank of a row nearly twice its share of the bytes. Bands are now whole units only if no rank gets over
+1.2 times its share. Any other band stays dense, and is transformed by way of a copy.
+
+## Bias
+
+Lossy steps use single `float` constants that are rounded at random in each step. To see that this matters, `fft_test`
+averages 1,000 lossy applications of one operator. The mean is 0.8e-8 to 1.1e-8 from the answer, which is one step's
+round-off over the root of 1,000. With one rounding kept for all steps it is 1.4e-7 to 2.1e-7, which would add up to
+several times the tolerance over 50,000 steps. Test steps do keep one rounding, since they are compared bit for bit.
+
+Real runs of 50,000 steps in `float`, against the exact run, at a tolerance of 1e-3:
+
+| Run | Restarts | State | Ledger | Verdict |
+| --- | --- | --- | --- | --- |
+| sbx-wave, 48 x 44 x 48, speeds within 0.5%, pencils | 3 | 8.0e-4 | 8.5e-4 | Twin |
+| The same in slabs | 3 | 8.0e-4 | 8.6e-4 | Twin |
+| sbx-acoustic, 27^3, in its own varying medium | 2 | 8.3e-4 | 8.4e-4 | Balanced |
+
+Why the first two needed a twin was not looked into here.
+
+## Speed
+
+Ranks share memory, with no cap, so these are CPU times. Each has three alternations with 0.2. They include the
+quicker line kernels and codec of the same release, whose shares were not separated.
+
+| Run | 0.2 | Now | Bits a value, 0.2 and now |
+| --- | --- | --- | --- |
+| 384^3 on 4 x 4, ms a step | 168 (131 to 179) | 119 (116 to 125) | 5.0, 4.2 |
+| 192 x 192 x 384 on 2 x 2, ns a cell | 21.9 (19.4 to 22.7) | 16.2 (14.8 to 17.5) | 3.6, 3.4 |
+| 108 x 108 x 432 in 4 slabs, ns a cell | 17.5 (17.0 to 19.3) | 13.8 (12.3 to 20.7) | 4.0, 3.7 |
+| sbx-acoustic, 96^3 on 2 x 2, s for 800 steps, beside the first run | 32.1 (28.6 to 34.8) | 26.1 (24.9 to 26.6) | 2.1, 1.3 |
+
+The first run was only 200 steps, so both sides took a second pass for their faint traces. Their errors were 1.1e-5
+and 2.1e-5, against a limit of 6.3e-5. The next two ran on a busy machine, and both sides ended at 0.63 to 0.67 of their
+limit. On that machine sbx-acoustic gained nothing that showed: 19 to 25 s against 19 to 22.
+
+Peak memory rose, from 631 to 687 MB in the second run, where raw takes 444. The cause was not found.
+
+## Leads that are left
+
+- On separate machines, `gather_points` was 11% of a rank's work before the transforms fetched ahead for it. For a sum
+  over the axes the columns need no gather at all, since the gains are then alike in every lane.
+- A k-space gradient finds the same modes of y three times, up to a factor for each line, and those of x twice.
+- Decoding just before use, and fewer work arrays. Only the rows' array of modes went.

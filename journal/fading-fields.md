@@ -110,3 +110,8 @@ The first forecast also falls as the fourth power of the time, not the second, w
 None of the 25 runs came within 6 dB of its limit at any hundredth step. A field that falls by under 10 dB in all, with a long quiet
 stretch, still gets the cautious forecast. So does the time after a restart, until it has fallen by another 10 dB. The
 extrapolation runs to the end of the budget's steps, since the run may be extended that far.
+
+## The rule as built
+
+The checks measure how fast noise leaves, and how long the sources are quiet. If the field may fade, its noise is lowered from the start,
+checkpoints included, but never far below round-off. The noise rises again once the run's own energy shows that the field fades more slowly than was forecast.

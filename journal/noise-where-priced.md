@@ -101,3 +101,19 @@ that noise is fixed at 1e-5 of the error's energy a step. A rise that the test d
 | FFT, with a sponge | 85, 89 | +0.4% |
 | Transposes | 68, 72 | 0.0% |
 | Edges | 62, 66 | +0.7% |
+
+## The rules as built
+
+A sensitivity is the error energy that noise of variance 1 causes. sbx measures one for each use of a plan in a step, on
+just the blocks that get noise; a use that it has not seen is exact. Where few modes carry the noise, repeated draws
+scatter by a share `s`, and the cost is raised by `1 + 4 s + 8 s^2`. `PlanOptions::sensitivity` is ignored.
+
+In a run of 120 steps or more for each use, and a budget of 1,000, sbx also measures at which frequencies noise does harm, and the codec
+[shapes its errors](../docs/exchange-codec.md) to avoid them.
+
+Every start tests the stored sensitivities on one step's noise. If its effect has changed by more than chance, as after a
+change of units around a transpose, they are measured again before any real step gets noise.
+
+sbx measures what a step's rounding adds, scales that with the size of the real state, and follows it through test steps. A rise is carried
+over the whole run as the square of the time, or the higher power that was seen. The cut of the edge modes goes with the operator's gain and the
+field's values. A long wave has large values for its energy, so the cut is priced on the real field, at least every 256 steps.

@@ -138,3 +138,17 @@ With 4,000 receivers on 48 x 48 x 44 nodes, 16,000 raw steps and a checkpoint ev
 | --- | --- | --- | --- |
 | The release | 238 MB | 19.1 s | 1,182 MB |
 | Appended segments | 0.7 MB of state, and 15 MB of new samples | 12.0 s | 406 MB |
+
+## The audit's measurements as built
+
+The checks measure on the solver how much noise each receiver picks up:
+
+| What | How |
+| --- | --- |
+| The error that has gathered in the state | It reads a test error for 32 steps, and again with that error moved to 16 other places |
+| How that grows as long waves build up | From the arrays that the traces read, carried on as a power of the time |
+| The noise of the step just taken, which a force or a derivative holds at full strength | From 4 test steps, or 20 where it matters |
+| Modes that drift with no energy: the mean, and the shortest wave at the limit of stability | Each is excited alone, and followed for 6 steps |
+
+These are small samples, so the audit takes the noise's power to be 8 times what was measured for one trace, and down to 2 times for the sum of many that lie far apart. It allows three standard
+deviations on top.

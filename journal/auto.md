@@ -161,3 +161,11 @@ In one of three runs of `bench/elastic` at 100 MB/s it ended packed, at 80 ms ag
 
 Whole runs of `low_contrast`, 2,000 steps at 200 MB/s on a quiet 32-core host, took 20.4, 18.2 and 16.5 s, in turns with 17.9, 16.9 and
 14.0 for version 0.1. That is 0.85 to 0.93 of its speed, before the codec's 16-bit stages. Their errors were not checked.
+
+## The rule as built
+
+`auto` runs the level that adds the least time to a step, on all ranks alike. A level costs its CPU time plus the time
+that its bytes take on the link, less the part of that wait which the codec's work hides. The work and the size of each level
+start as guesses, and are measured while it runs. A measurement then fades back to the guess, so a level that lost is tried again.
+
+It decides every 24 steps, or 8 after a change, and changes to another codec only to gain 3% of a step.

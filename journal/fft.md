@@ -152,3 +152,7 @@ term in the rows and columns could be one small matrix, in place of two transfor
 - Finishing each part of a long transform on its own took 2,048 points from 0.65 to 0.48 ns, and did nothing
   up to 512 or at 6,300.
 - Codec tiles of a whole 96 x 96 block, in place of at most 65,536 values: 2.02 bits against 2.03.
+
+## Bands
+
+The wavenumbers of z are cut into bands, which are dealt to the ranks in turn. One band is transformed while others travel.

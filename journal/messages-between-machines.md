@@ -101,3 +101,25 @@ about 10% of the four cores, and more with more bytes. In the ranks' own time on
 
 The relay now also takes lossy exchanges on few machines, where 0.2 sent them directly. On the rig, with two machines of two ranks at 25 MB/s,
 three runs took 17 to 21 ms relayed and 13 to 20 directly. The host was too busy for that to decide anything, and it should be timed again.
+
+## The rules as built
+
+Blocks are halved into chunks of at most 131,072 values, and ordered so that each machine sends to a different one. Large frames go straight to the
+receiver. Between machines a rank stays one window ahead of what it has received, which is 2 ms of the link plus the latency.
+
+Small frames reach their gateway, and leave the far one, through MPI's shared memory. A parcel leaves the machine once it holds 24 KiB, or once nothing more is due for it.
+
+| One leg of pencils | Connections that a rank uses, directly | Relayed |
+| --- | --- | --- |
+| 16 x 4 ranks, 4 on a machine: a column | 15 | 4 |
+| 64 x 64 ranks, 4 on a machine: a row; a column | 60; 63 | 4; 16 |
+| 64 x 64 ranks, 32 on a machine: a row; a column | 32; 63 | 1; 8 |
+
+A rank with nothing to do yields its core for 2 ms, and then sleeps in naps of 50 microseconds. For 100 ms after such a wait it
+starts to nap after 0.1 ms, which leaves the core to the kernel's network threads, unless MPI is copying raw chunks for it.
+With four or more ranks to a core it naps at once.
+
+Timing the link stops all ranks for a moment. It is done at the start, and when steps slow down by half. Compressed steps do
+not show a link that has become faster, so about every 72 of them each machine sends the next an 8 ms train of messages, in the
+background. The link is timed again only if most machines do not see their train take that long. A link of over
+about 500 MB/s a machine gets no train, and is timed instead.

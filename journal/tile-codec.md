@@ -142,3 +142,33 @@ hardly any bytes.
 - Adding 2^23 rounds a float, but not one just below zero: the sum falls where floats are twice as dense. One
   stored error in 130 was off by a whole spacing. The test that drives oscillators with the real errors caught it, as an energy
   20% over the charge.
+
+## The stages as built
+
+1. **Transform.** A tile has up to about 65,000 values. Each spatial axis gets cosines, by an FFT of any
+   length. An axis that is spectral already, or holds edge modes, gets none. For a plain `Plan`, the
+   encoder finds the spectral axes by trial. A tile with no spatial axis, whose rows are multiples of 16 values,
+   is coded row by row, with no transposition.
+2. **Group** the coefficients by |k|, 512 at a time. Each of 16 shells of |k| has its own lattice.
+3. **Round with subtractive dither.** The error is then independent of the data, so the errors of
+   different steps add as energies, even where the field stands still.
+4. **Shape the noise in time.** The sender feeds its last two errors back, so that they cancel at the
+   frequencies of their shell. That allows a coarser lattice. A group shapes only where it saves bits,
+   and is charged in advance for the errors that are still open.
+5. **Predict** each group with a lattice filter of up to 4 stages, in 16-bit integers. The stages of a value
+   share one to three 16-bit words of history. Each group bids for memory by the bits that it would save, and
+   the highest bids fill the allowance.
+6. **Rice-code** each point's distance from its prediction. Where points need more than 14 bits, their
+   lowest bits are sent as they are.
+
+Each tile's sum is restored, since an error in a force's mean would make the field drift. The
+transforms' round-off is charged with the noise, and a tile is transformed in `double` if it would matter.
+
+No error may follow the field, since it would grow with the steps and not with their square root. So:
+
+- The FFT's constants, the data's scale and its conversion to integers are rounded at random in each step.
+- A group or a tile far below its lattice is sent by chance, and divided by that chance. One that is
+  not sent costs one pass over its values.
+
+The transforms and their copies take a little over half of the codec's time. Blocks that are in cosines already skip the transforms.
+For `Run::pair`, each rank checks the taps on four lines in every 64th exchange, and more often at first.

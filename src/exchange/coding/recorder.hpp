@@ -1,5 +1,5 @@
 // Writes down what a rank sent and delivered, so that a checker can hold a run against its
-// promises. The format is in docs/exchange.md.
+// promises. The format is in docs/formats/history.md.
 #pragma once
 
 #include <cstddef>

@@ -11,7 +11,7 @@
 set -euo pipefail
 run_file=$1 out=$2
 
-# Checkpoints go to each node's own disk, and drain to the archive for a job on other nodes.
+# Checkpoints go to each node's own disk, and are copied to the archive for a job on other nodes.
 export SBX_STORE=${LOCAL_DISK:-/var/tmp}/sbx-$USER/$(realpath -m "$out" | md5sum | cut -c1-16)
 
 sbx supervise -- srun --mpi=pmix --kill-on-bad-exit \

@@ -175,3 +175,13 @@ AMD EPYC host that was also running other work.
 | The step that saves; others take 11 ms | 24 ms | 24 ms |
 | `Run::finish`, which waits for one save and makes another | 0.11 s | 0.12 s |
 | Peak memory added to a rank, with the codec's scratch, for 2.9 MB of state | 3.8 MB | 4.1 MB |
+
+## The stages as built
+
+1. Two time levels become their mean and their difference, which carry the potential and the kinetic energy.
+2. Bricks of about 32^3 nodes are transformed, in a basis between the cosines and the Legendre polynomials.
+3. Coefficients are rounded. The mean's steps shrink as `1 / |k|`, and the difference's follow the wave speed.
+4. They are sorted by wavenumber and direction, and entropy-coded.
+5. Each run of about 65,000 nodes is decoded again, its sums are restored, and its error is measured.
+
+[checkpoint-bound.md](checkpoint-bound.md) says why each rank can verify its error alone.

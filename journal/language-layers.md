@@ -107,3 +107,17 @@ periodic box's mean back every 128 steps ([trace-audit.md](trace-audit.md)):
 The true mean travels in the amplitudes too. So the real steps do differ, but only in a mode that has no energy.
 On 30 x 24 x 20 nodes and 700 steps, exact runs gave the bits of 0.2 in float32 and float64, by FFT and with a sponge,
 on another number of ranks and also when they resumed a store of 0.2.
+
+## What each layer costs
+
+`mpirun -n 4 python3 -m bench.languages` times raw calls in shared memory, where a layer's cost shows
+most. Each figure is the median of 41 turns on a busy 32-core AMD EPYC host, and scatters by about 5%.
+
+| Call | Block | C++ | C | Fortran | Python |
+| --- | --- | --- | --- | --- | --- |
+| Transpose | 256 B | 11 us | +1% | -3% | +4% |
+| | 1 MB | 0.8 ms | +3% | +8% | +7% |
+| Laplacian by FFT | 256 B | 26 us | 0% | +1% | +4% |
+| | 1 MB | 7.4 ms | +1% | 0% | +4% |
+| Laplacian by axis | 256 B | 21 us | +3% | +7% | +5% |
+| | 1 MB | 9.6 ms | +5% | +6% | +7% |

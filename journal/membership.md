@@ -109,3 +109,10 @@ old rule planted, the 13th seed has a false finish and the 8th runs two commands
   command, like any node that is started with other arguments than the rest. `sbx::Run` refuses ranks whose
   fingerprints or options differ, and `sbx-wave` those whose `--set` does.
 - The environment is not part of a command.
+
+## The protocol as built
+
+Ten times a timeout, a node sends all that it knows to the members at distances 1, 2, 4, ... in the list.
+When one is silent, three others probe it. A node that sees trouble opens a round: all stop their ranks and answer
+a roll call, and a majority of synced votes decides who runs next. A restarted node may have lost its disk,
+so it votes only after hearing from a majority of the others. Votes decide who runs, and never the answer.

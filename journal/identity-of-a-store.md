@@ -53,6 +53,7 @@ or an eighth of the run. We first refused such solvers if they start from rest, 
 
 **The launcher's own restart** is the same job with a higher start number. The job alone is not enough: a script that runs two
 shots into one folder is one job.
+It skips the comparison only for the same run of that job, as [design-review-3.md](design-review-3.md) explains.
 
 **What broke.** A loop that gives `calibrate` no last step cannot be swept, since a later step may read past its wavelet. Resuming
 it by hand now takes a fingerprint, and the examples of 0.1 are such loops. `SBX_FINGERPRINT` gives one with no rebuild.

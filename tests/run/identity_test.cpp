@@ -291,11 +291,12 @@ TEST(Resume, NeedsAFingerprintWhereItCannotCompareAndAdoptsTheFirst) {
   EXPECT_EQ(run_until({}, folder, 80).first, 50);
 }
 
+void launch(const char* job, const char* start) {
+  setenv("SBX_JOB", job, 1);
+  setenv("SBX_JOB_START", start, 1);
+}
+
 TEST(Resume, TrustsOnlyALaterStartOfTheSameJob) {
-  const auto launch = [](const char* job, const char* start) {
-    setenv("SBX_JOB", job, 1);
-    setenv("SBX_JOB_START", start, 1);
-  };
   const Problem blind{.has_solver = false};
   const Folder folder;
   const Folder swept;
@@ -308,6 +309,21 @@ TEST(Resume, TrustsOnlyALaterStartOfTheSameJob) {
   launch("a", "2");
   EXPECT_EQ(run_until(blind, folder, 80).first, 50);
   EXPECT_EQ(run_until({}, swept, 50).second, 0);
+  launch("", "");
+}
+
+// The shots take turns in one scratch folder, and the job fails during the second.
+TEST(Resume, ComparesTheStoreOfAnotherRunOfTheSameJob) {
+  const Problem second{.source_node = 70'001};
+  const Folder emptied;
+  const Folder scratch;
+  launch("c", "1");
+  run_until({}, emptied, 80);
+  run_until(second, scratch, 50);
+  launch("c", "2");
+  expect_refusal({}, scratch, "sources");
+  launch("c", "3");
+  EXPECT_EQ(run_until(second, scratch, 80).first, 50);
   launch("", "");
 }
 

@@ -207,6 +207,10 @@ TEST(Pricing, ChargesANewOrderOfUsesInTheFirstStepAfterAStart) {
 TEST(Pricing, PricesAnOrderAheadIfATestStepHasIt) {
   for (const std::int64_t every : {50, 140})
     expect_lossy_and_right(outcome_of({.unit = 0x1p-20, .snapshot_every = every}));
+  for (const double unit : {1.0, 0x1p-20}) {
+    const Medium resumed{.unit = unit, .snapshot_every = 100};
+    expect_lossy_and_right(outcome_of(resumed, resumed));
+  }
 }
 
 TEST(Pricing, ChecksTheStoredPricesAtEachStart) {

@@ -159,6 +159,12 @@ TEST(Run, GoesLosslessWhenErrorsGrowByThemselves) {
   EXPECT_EQ(run.run.statistics().steps_given_up, 0);
 }
 
+TEST(Run, EndsLosslessWhenErrorsGrowSlowly) {
+  const Physics unstable{.gain = 1.005};
+  Oscillators run(lossy, unstable);
+  EXPECT_EQ(final_error(run, unstable), 0);
+}
+
 class Checkpoints : public testing::Test {
  public:
   Checkpoints() { options.checkpoint = {.folder = folder.path, .every_steps = 7}; }

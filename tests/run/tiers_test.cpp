@@ -65,12 +65,13 @@ INSTANTIATE_TEST_SUITE_P(, Schemes, testing::ValuesIn(kRows),
                          [](const auto& row) { return row.param.name; });
 
 TEST(Verdict, IsNotFooledByALoudSourceAfterErrorsHaveGrown) {
-  const Script script{.medium = {.family = leapfrog, .sponge = 0.1, .gain = 0.055},
-                      .steps = kSteps,
-                      .encore = 880,
-                      .encore_gain = 1e5,
-                      .reports = true};
-  for (const bool validated : {true, false}) {
+  // The first shows that the error is past the tolerance if nothing judges the run.
+  for (const auto& [gain, validated] : {std::pair{0.055, true}, {0.055, false}, {0.05, false}}) {
+    const Script script{.medium = {.family = leapfrog, .sponge = 0.1, .gain = gain},
+                        .steps = kSteps,
+                        .encore = 880,
+                        .encore_gain = 1e5,
+                        .reports = true};
     Options options{.steps = kSteps, .compress = Compress::always, .progress = nullptr};
     options.validated = validated;
     options.fading_db = 0;

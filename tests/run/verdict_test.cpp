@@ -86,7 +86,9 @@ TEST(Verdict, TakesNoSecondTwinOfTheSameSolver) {
 
 TEST(Verdict, TakesEnoughStepsToSeeThroughAnEnergyInFloat) {
   const double limit_a_step = kLossy.tolerance * kLossy.tolerance / kSteps;
-  EXPECT_GT(verdict_on({.sums_in_float = true}).extra_steps, 0x1p-24 / limit_a_step);
+  const Verdict verdict = verdict_on({.sums_in_float = true});
+  EXPECT_EQ(verdict.tier, Tier::balanced);
+  EXPECT_GT(verdict.extra_steps, 0x1p-24 / limit_a_step);
 }
 
 TEST(Verdict, SendsARunBackWhoseErrorsGrewUnseen) {
@@ -115,7 +117,7 @@ class StoredVerdicts : public testing::Test {
   StoredVerdicts() { options.checkpoint = {.folder = folder.path, .every_steps = 200}; }
 
   /// Returns the steps that the solver took before the run ended, or was cut short at `most`.
-  std::int64_t steps_of_a_start(const Physics& physics, std::int64_t most) {
+  [[nodiscard]] std::int64_t steps_of_a_start(const Physics& physics, std::int64_t most) const {
     std::int64_t steps = 0;
     try {
       Oscillators run(options, physics);

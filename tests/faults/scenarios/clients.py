@@ -1,6 +1,6 @@
 """A sample of the scenarios with the other Laplacians, with a series, and with other programs."""
 from tests.faults.harness.clients import (Acoustic, Client, Elastic, Fftw, FftwInPlace, Fortran,
-                                          Held)
+                                          Held, OwnLoop)
 from tests.faults.harness.problem import Problem
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios import batch, checks, crashes, network, pauses  # noqa: F401
@@ -35,6 +35,16 @@ def in_float64(trial: Trial, name: str) -> None:
 def series(trial: Trial, name: str) -> None:
     trial.problem = Problem.series(trial.site.root / "problem", trial.rng.randrange(1000),
                                    trial.problem.laplacian)
+    SCENARIOS[name](trial)
+
+
+@scenario(name=["kill_all/run/lossless", "long_pause/piece_rename", "terminate/every_process",
+                "thirty_restarts/lossless"])
+def run_of_own_loop(trial: Trial, name: str) -> None:
+    """It is exact, and sbx has no solver to compare with its store."""
+    trial.use(client := OwnLoop(trial.site.root / "problem"))
+    client.fingerprint = "strings"
+    trial.compress = "lossless"
     SCENARIOS[name](trial)
 
 

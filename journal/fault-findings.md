@@ -137,7 +137,7 @@ A model that wrote none of it read every test that changed between `e2bc9ec` and
 | `makes_up_for` in the checkpoint judge | The old order was wrong. Stricter about fewer steps of another run, but **looser than it has to be**: any further checkpoint passes, even one that a replaced start wrote and nobody reported. One that is older than what is owed should pass only if the judge once confirmed it. With that, the five named seeds and 2,000 schedules pass, on both kinds of disk |
 | The swap test waits for six swapped steps, not one | **Weaker** in when, and stricter about a crest. The watch needs five, so the test could demand that. Nothing tests a save within those steps |
 | The trial tests of `test_stores.py` | One was only renamed, and two are new. The refusal's test does not look at the archive afterwards, and the branch's compares no traces. Neither loses a machine |
-| The others | Added cases, and helpers with a new optional argument. No limit moved |
+| The others | Added cases, and test functions with a new optional argument. No limit moved |
 
 47 scenarios were added: a trial's checkpoints under kills, one store for two machines, the moves into `superseded/`,
 snapshots that a second pass drops, and a spare that returns at the end. The check for strays no longer excuses a

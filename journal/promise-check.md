@@ -1,6 +1,6 @@
 # The promises, checked under faults
 
-A model that wrote none of the product listed what the brief and the manual promise, read the campaign against that list,
+A model that wrote none of the product listed what the requirements and the manual promise, read the campaign against that list,
 added what was missing, and ran it. [fault-tests.md](../docs/fault-tests.md) says how the record is made and judged.
 
 ## Each promise and its evidence

@@ -94,9 +94,6 @@ HWY_INLINE Ints to_ints(Floats values) {
 
 #endif
 
-/// Adding this rounds a small `float` to a whole number, and leaves that in the low bits.
-inline constexpr float kRounder = 0x1.8p23F;
-
 /// Adds the upper half of the lanes to the lower, until one is left.
 template <class V>
 HWY_INLINE auto folded_sum(V values) {

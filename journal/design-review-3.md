@@ -56,8 +56,9 @@ Each case that was restored passes.
 | `relay_test` | Keeps every delivery case of `teams_test`. The rule of 16 machines is gone with its code |
 | `rice_test` | Its range follows the ranks, which now have 16 bits. `PointsOfEverySize` covers larger points, up to an amplitude of 2^23 |
 | `Policy.DoesAsWellForAClientThatBlocks`, `PromisesLittleFor` | New, and the old limits are unchanged. The first assumes an upkeep of 0.3 ns a byte, so it says nothing of a solver with less |
-| `record_test` | **Weaker, not mended.** Format 4 was compared with its page, byte by byte. Format 5 is only written and read back |
-| `ExtraEnergyReportsChangeNoBit`, the energy watch, the taken messages | Gone with their mechanisms |
+| `record_test` | Format 4 was compared with its page, byte by byte, and format 5 only written and read back. **Restored** for format 5 |
+| `ExtraEnergyReportsChangeNoBit` | It needed a lossy loop of the client's. `Store.ChangesNoBitOfALossyRun` covers the reports that a save adds |
+| The energy watch, and the preload library's taken messages | Gone with their mechanisms |
 
 ## The code that was written for speed
 
@@ -69,7 +70,7 @@ Each case that was restored passes.
 | Leases, the link watch | A freed context or buffer that is still in use | The counts must balance, and buffers in flight are abandoned |
 | Shared checks | Another model's prices | The key has every bit of a probe's answer, and the prices are tested again |
 | Eager answers | Scratch arrays that two callers share | `catch_up` runs only after a batch has been written out |
-| 16-bit stages | Overflow and NaN | A group's sum of squares sends it to the wide path or refuses it. Ranks wrap alike at both ends |
+| 16-bit stages | Overflow and NaN | A group's sum of squares sends it to the wide path or refuses it. Ranks wrap alike at both ends. A new test of jumps, spikes and NaN passed 600 seeds, and keeps 20 |
 | FFT in cosines | The order of legs, and the sums | Its arithmetic was not checked here. `fft_test` does that |
 
 ## Larger clean-ups, not made

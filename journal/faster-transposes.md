@@ -94,7 +94,20 @@ quicker. At 200 they took 1.07 to 1.43 times as long. Their p99 step was 1.7 to 
 Edges were 1.6 to 1.8 times sooner than transposes at 25. Their late step was 1.1 to 1.7 times quicker than raw's at 200, and 1.1 to 1.3 times at 1,000.
 
 The ranks' peak memory, with what idle ranks hold, was 360 MB raw, 413 by transposes and 379 by edges at 25 MB/s. At 200 it was 468 and 429 to 446,
-with a cheaper codec. The cause of that rise was not found.
+with a cheaper codec. Most of that rise came from relaying packed frames. By transposes it is now 426 to 428 MB at 200, against 409 to 414 at 25;
+`messages-between-machines.md` has the change.
+
+The gap at 200 MB/s remains. One pair of those whole runs, before that change and at a load of 20 on 32 cores, took these seconds:
+
+| | Start-up | Checks | Steps | Verdict | Last snapshot, save and exit | Whole |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.1 | 0.3 | | 17.8 | | 0.5 | 18.6 |
+| Transposes | 0.6 | 2.9 | 22.1 | 0.1 | 0.6 | 26.3 |
+
+Two more pairs ran side by side at a load of 70 to 84. They took 53.7 and 58.8 s, against 48.6 and 61.6 for 0.1.
+In a profile of 700 steps, the two versions' steps took 9.4 and 9.0 ms. Packing is far cheaper than 0.1's codec, but the edge modes take the saving back:
+matrices and folds are 16% of the samples, and copies of columns 9%. The transform level was no quicker than the packed one, in three pairs.
+So the steps are at best level with 0.1's, and the checks' 116 test steps add about 15% to a run of this length.
 
 ## What is left
 

@@ -99,8 +99,28 @@ The slowest machine's cores. It takes twice the fastest one's time to compute, a
 about 10% of the four cores, and more with more bytes. In the ranks' own time on that machine, the FFT spends 11% on gathering points, 19% on butterflies,
 19% in the codec, and 8% on copies, mostly within the machine. Real networks take less from the cores, and none has been tried.
 
-The relay now also takes lossy exchanges on few machines, where 0.2 sent them directly. On the rig, with two machines of two ranks at 25 MB/s,
-three runs took 17 to 21 ms relayed and 13 to 20 directly. The host was too busy for that to decide anything, and it should be timed again.
+## The relay on few machines
+
+The relay at first took lossy exchanges on few machines too, where 0.2 sent them directly. Runs in turn could not judge that: on a host with a load of
+20 to 110 on 32 cores, one setting took 3.7 to 7.1 ms a step. So both sides ran at once, on eight cores each, and swapped cores between pairs.
+These are `sbx-wave` by transposes on the rig, in seconds for all steps. Errors were not checked, since the relay changes no frame.
+
+| Machines x ranks on each | MB/s a rank | Steps | Relayed | Direct |
+| --- | --- | --- | --- | --- |
+| 4 x 2 | 25 | 200 | 6.0, 5.9, 5.8, 6.1, 5.9 | 5.0, 5.3, 5.3, 5.2, 5.7 |
+| | 25 | 750 | 21.3, 23.9, 23.3 | 18.5, 23.4, 21.6 |
+| | 200 | 300 | 4.6, 6.4, 6.3, 6.1, 5.3 | 4.1, 5.9, 5.4, 5.3, 5.5 |
+| 2 x 4 | 25 | 200 | 2.0, 2.2, 2.6 | 2.2, 2.0, 2.7 |
+| | 200 | 400 | 3.8, 5.2, 3.6 | 4.2, 5.4, 4.1 |
+
+With two ranks a machine, direct messages won 12 of 13 pairs, by about 9%. They gain most early on, while frames are large. In the second half of the
+200-step runs they were about 7% slower, but the longer runs did not show that. They also took about 30 MB less memory at 200 MB/s, where frames are packed
+to only a third. With four ranks a machine the relay won 5 of 6 pairs.
+
+So lossy frames now go directly where only two pairs of ranks would share a message, and a rank has at most three peers on other machines.
+The rule for four ranks a machine is as it was. Two ranks on each of many machines were not timed, and are still relayed.
+
+We first tried to count packed frames as a third of raw ones, and not a sixteenth. In two pairs that saved no time, and 7 to 14 MB.
 
 ## The rules as built
 

@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <string>
+
+#include "comm/machines.hpp"
 #include "exchange/exchanger.hpp"
 #include "exchange/layout/agreement.hpp"
 #include "exchange/transport/routes.hpp"
@@ -29,6 +32,31 @@ TEST(Relay, TakesLargerBlocksWhileTheyShrink) {
   EXPECT_TRUE(routes_for({56, 56, 5000}));
   EXPECT_FALSE(routes_for({56, 56, 5000}, {.compress = Compress::off}));
   EXPECT_FALSE(routes_for({56, 56, 50000}));
+}
+
+/// Each rank sends a block of `values` to the rank in its place on each of the next machines.
+bool relays_columns(int per_machine, int peers, std::int64_t values) {
+  const std::string machine = comm::machine_name();
+  setenv("SBX_MACHINE", std::to_string(rank_in() / per_machine).c_str(), 1);
+  const Context context(MPI_COMM_WORLD, {});
+  setenv("SBX_MACHINE", machine.c_str(), 1);
+  const Index3 extent{1, 1, values};
+  Layout layout;
+  for (int i = 0; i < peers; ++i) {
+    const int shift = (i + 1) * per_machine;
+    const int to = (rank_in() + shift) % size_of();
+    const int from = (rank_in() + size_of() - shift) % size_of();
+    layout.send.push_back({to, i * values, extent, dense_strides(extent)});
+    layout.receive.push_back({from, i * values, extent, dense_strides(extent)});
+  }
+  return plan_relay(context, agree_on(context.comm, layout, 4).layout, 4).has_value();
+}
+
+TEST(Relay, LeavesLargerBlocksAloneWhereItWouldSaveFewMessages) {
+  EXPECT_FALSE(relays_columns(2, 3, 20000));
+  EXPECT_TRUE(relays_columns(2, 3, 1000));
+  EXPECT_TRUE(relays_columns(2, 4, 20000));
+  EXPECT_TRUE(relays_columns(4, 1, 20000));
 }
 
 void deliver_every_step(const Index3& grid) {

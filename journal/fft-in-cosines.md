@@ -69,7 +69,34 @@ The first run was only 200 steps, so both sides took a second pass for their fai
 and 2.1e-5, against a limit of 6.3e-5. The next two ran on a busy machine, and both sides ended at 0.63 to 0.67 of their
 limit. On that machine sbx-acoustic gained nothing that showed: 19 to 25 s against 19 to 22.
 
-Peak memory rose, from 631 to 687 MB in the second run, where raw takes 444. The cause was not found.
+## Memory
+
+The second run's peak rose from 631 to 687 MiB, where raw takes 444. We suspected huge pages and the new route's arrays.
+The cause was that the run saved no checkpoints. 0.2 then lent compression less, 165 MB against today's 268, and
+raw had no save to hold. With checkpoints on both sides, 0.2 and the new route are within 2% of each other.
+
+These are single runs of that grid on four machines of one rank, with `compress = "always"` and three saves. Each cell is
+`stepping_rss_bytes` less `idle_rss_bytes` in MB, and then that over raw's: 592 by FFT, and 525 by transposes.
+
+| Run | 0.2 | Before the two changes below | After |
+| --- | --- | --- | --- |
+| FFT, 240 steps | 769, 1.30 | 780, 1.32 | 753, 1.27 |
+| Transposes, 240 steps | | 641, 1.22 | 635, 1.21 |
+| FFT, 90 steps and an exact second pass | 910, 1.54 | 941, 1.59 | 878, 1.48 |
+| Transposes, the same | | 807, 1.54 | 751, 1.43 |
+
+The second pass broke the limit of 1.5, for two reasons:
+
+- **The heap's holes stayed resident during a save.** `malloc_trim` now precedes each save, which alone gave 908 and 763.
+  Its time was not measured. The first two rows were taken with only this change, since the other cannot affect them.
+- **An exact second pass kept the first one's histories.** It now frees them.
+
+What is left in those rows is the first pass's last snapshot, which raw's figure leaves out. By `peak_rss_bytes` they are
+1.27 and 1.20 times raw's.
+
+**The allowance stayed.** With half a field less of it, the FFT's 240 steps took 774 MB and 3.38 bits a value, against 780
+and 3.37. A `memory_factor` of 1.4 then gave 744 MB and 3.44 bits, and 1.25 gave 688 and 3.95. On 4 x 4 a rank sends and
+receives half as much again, so we estimate 1.35 times raw's memory there, and about a tenth more bits to reach 1.25. That shape was not run.
 
 ## Leads that are left
 

@@ -49,6 +49,9 @@ it, the argument of the first tier holds at the coda's end too. The steps are al
 **The coda stops by a forecast, not by halving.** It goes on while its present rate would reach `U` within `2 T` steps, which is about what a
 twin costs, since a twin's white state needs more bits.
 
+It was first cut off at `T` steps. The fault campaign then found a damped string whose coda needed just over `T`, and which
+paid for a twin as well. So a coda may now take as many steps as that twin would.
+
 **The twin is held to the ledger.** The prototype allowed any level up to twice the first. But the run's error is the booked one
 times the twin's mean level, so we hold that mean to the price plus the slack of 5%. The rise at the end is taken between two
 window means, not from a minimum, so that a wobbling energy does not fail by chance.

@@ -10,7 +10,7 @@ namespace sbx {
 /// Why a program ends. The values are exit codes, which `sbx node` and `sbx supervise` act on.
 enum class Exit : int {
   bad_input = 64,     ///< Wrong options, files or store. Never retried.
-  promise_lost = 65,  ///< The guard found that the run is outside its tolerance. Never retried.
+  promise_lost = 65,  ///< The run may be outside its tolerance. Never retried.
   fenced = 66,        ///< Another job took the store over. Never retried.
   halted = 70,        ///< A damaged block, a lost peer, failing disks. A restart may cure it.
   run_again = 75,     ///< Stopped on request, with a checkpoint saved. Give the command again.

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <sys/auxv.h>
 #include <sys/mman.h>
-#include <unistd.h>
 
 #include <cstddef>
 #include <memory>
@@ -38,7 +38,7 @@ struct CacheLineAllocator {
   /// Histories all grow together, so none fits the hole that another leaves in the heap. Those
   /// holes would take half as much memory again, if their pages were not given back.
   void deallocate(T* memory, std::size_t n) {
-    const auto page = static_cast<std::size_t>(getpagesize());
+    const std::size_t page = getauxval(AT_PAGESZ);
     void* first = memory;
     if (std::size_t bytes = n * sizeof(T); std::align(page, page, first, bytes) != nullptr)
       madvise(first, bytes / page * page, MADV_DONTNEED);

@@ -77,3 +77,9 @@ The second run was meant to last ten minutes too, but the host had become quiete
 Three later runs in namespaces throttled one of six machines 3 times, at the lowest priority on a shared host. It was replaced in two, at a cost of 21 and 32 s.
 **In the other it was never named,** and the run took 169 s in place of about 100. The host's load was about 80, and the steps slowed only about 2 times.
 Its readings may have stayed under the threshold of 2.3, but they are not logged, so the cause is not known.
+
+## A fault in the first two seconds
+
+Once lossy steps took 10 ms, the fault campaign's 10% packet loss from step 20 fell into the first window of 2 s. That window set
+the healthy pace, so the steps never seemed slowed, and the job ended after 48 s with the machine never named. The first window now
+ends after 8 steps. If a run's first steps are unusually quick, that costs one or two benchmarks of half a second.

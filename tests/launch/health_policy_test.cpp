@@ -67,6 +67,14 @@ auto between(double from_s, double to_s, double factor) {
   return [=](double now_s) { return now_s >= from_s && now_s < to_s ? factor : 1; };
 }
 
+TEST(HealthPolicy, AFaultInTheFirstSecondIsNotTakenForTheHealthyPace) {
+  Policy policy;
+  for (int step = 0; step < 20; ++step) ASSERT_FALSE(policy.advance(1, 0.01, 780));
+  double slow_s = 0;
+  while (!policy.advance(1, 0.06, 780)) slow_s += 0.06;
+  EXPECT_LT(slow_s, 10);
+}
+
 TEST(HealthPolicy, AMachineThatTurnsSlowAtAnyTimeCostsUnderATenth) {
   for (const auto& [part, factor] :
        {std::pair{Straggler::Part::processor, 3.0}, {Straggler::Part::link, 15.0}}) {

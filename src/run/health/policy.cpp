@@ -9,6 +9,8 @@ namespace sbx::run::health {
 namespace {
 
 constexpr double kWindow_s = 2;
+/// The first window may end sooner, or a fault that comes early would set the healthy pace.
+constexpr std::int64_t kFirstWindowSteps = 8;
 /// Steps that are this much longer than expected count as slowed.
 constexpr double kSlowed = 1.25;
 constexpr double kSteep = 2;
@@ -67,7 +69,7 @@ bool Policy::advance(std::int64_t steps, double seconds, std::int64_t steps_left
   lost_s_ = std::max(lost_s_ + seconds - kSlowed * expected_s_ * static_cast<double>(steps), 0.0);
   window_s_ += seconds;
   window_steps_ += steps;
-  if (window_s_ >= kWindow_s) {
+  if (window_s_ >= kWindow_s || (recent_s_ == 0 && window_steps_ >= kFirstWindowSteps)) {
     recent_s_ = std::exchange(window_s_, 0) / static_cast<double>(std::exchange(window_steps_, 0));
     expected_s_ = std::min(expected_s_, recent_s_);
     healthy_s_ = std::min(healthy_s_, recent_s_);

@@ -103,7 +103,8 @@ Task<> Parts::repair(std::vector<Found> parts) {
     const int wanted = std::min<int>(part.copies, std::ssize(cluster_->names()));
     std::optional<int> shift;
     for (int p = 0; p < std::ssize(part.set.pieces); ++p) {
-      if (!part.is_in_doubt && std::ssize(part.set.pieces[p].holders) >= wanted) continue;
+      // A holder too many has come back, perhaps because an earlier start found the others damaged.
+      if (!part.is_in_doubt && std::ssize(part.set.pieces[p].holders) == wanted) continue;
       if (!shift) shift = cluster_->placement().shift_like(part.set);
       needs.push_back({&part.set, p, wanted, *shift});
     }

@@ -48,6 +48,7 @@ class Disks:
         self.fenced: set[tuple[str, str]] = set()  # renames that a replaced start has tried
         self.harmed: list[tuple[str, str]] = []
         self.starts: dict[int, Event] = {}
+        self.passed_over: set[tuple[int, int]] = set()
         self.reported: set[tuple[str, int, str]] = set()
         self.needed: list[SetId] = []  # the restart point, and its parent
         self.latest_incarnation = 0
@@ -159,7 +160,11 @@ class Disks:
         if kind == "run_started":
             self.starts[incarnation] = event
         if kind == "checkpoint_passed_over":  # check_events judges whether that was right
-            self.needed = [kept for kept in self.needed if kept.step != event["step"]]
+            self.passed_over.add((incarnation, event["step"]))
+        if incarnation in self.starts:  # A start that was refused gives nothing up.
+            self.needed = [kept for kept in self.needed
+                           if (incarnation, kept.step) not in self.passed_over]
+            self.passed_over = {passed for passed in self.passed_over if passed[0] != incarnation}
         if kind not in ("checkpoint_saved", "restored"):
             return
         if (key := (kind, incarnation, event["checkpoint"])) in self.reported:

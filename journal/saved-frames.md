@@ -67,3 +67,10 @@ Kept arrays are still listed in every manifest, and read whole at every restart.
 A resumed run saves early if starts have been failing. 0.2 counted them from the gaps between incarnation numbers, but a launcher's numbers have gaps of their own, and it also
 counted every earlier start, failed or not. A clean resume thus made four to six saves where one was due, at 4 to 18% of the mean step. The roster now counts failed starts, and a
 start that ends well clears the count. The manifest could not hold it, since a start that has nothing to save writes none.
+
+## Doubt that outlives a start
+
+The fault campaign ended a job with one good copy of a frame. A start had found the other copies damaged, and was restarted with
+the idle holder before it wrote a manifest. The next start counted file names, and read nothing. We first checked every piece with
+a holder too many. That missed the case of one copy deleted and one damaged, where the count is right. Now all copies of a piece are read if
+one of its holders was not in the last start, or not in the manifest's. That costs a read of the returning machine's share of the series.

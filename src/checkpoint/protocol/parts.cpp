@@ -33,6 +33,13 @@ void note_discarded(Manifest& manifest, const Holdings& found, const NamedCopies
 
 }  // namespace
 
+void Parts::note_earlier_machines(const std::vector<std::string>& names) {
+  const std::set earlier(names.begin(), names.end());
+  for (int m = 0; m < std::ssize(cluster_->names()); ++m) {
+    if (!earlier.contains(cluster_->names()[m])) returned_.insert(m);
+  }
+}
+
 Task<> Parts::restore(Manifest& manifest, const Holdings& found, const NamedCopies& copies) {
   const bool has_inline = std::ranges::any_of(manifest.sets, &PieceSet::is_of_series);
   if (has_inline && cluster_->absent().empty()) note_discarded(manifest, found, copies);
@@ -103,8 +110,11 @@ Task<> Parts::repair(std::vector<Found> parts) {
     const int wanted = std::min<int>(part.copies, std::ssize(cluster_->names()));
     std::optional<int> shift;
     for (int p = 0; p < std::ssize(part.set.pieces); ++p) {
-      // A holder too many has come back, perhaps because an earlier start found the others damaged.
-      if (!part.is_in_doubt && std::ssize(part.set.pieces[p].holders) == wanted) continue;
+      const auto& holders = part.set.pieces[p].holders;
+      const bool is_in_doubt = part.is_in_doubt || std::ranges::any_of(holders, [&](int m) {
+                                 return returned_.contains(m);
+                               });
+      if (!is_in_doubt && std::ssize(holders) >= wanted) continue;
       if (!shift) shift = cluster_->placement().shift_like(part.set);
       needs.push_back({&part.set, p, wanted, *shift});
     }

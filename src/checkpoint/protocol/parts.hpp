@@ -16,6 +16,9 @@ class Parts {
  public:
   explicit Parts(Cluster& cluster) : cluster_(&cluster) {}
 
+  /// Any other machine may be back because an earlier start found the other copies of its pieces
+  /// damaged, and ended before a manifest said so. `restore` therefore reads all copies of those.
+  void note_earlier_machines(const std::vector<std::string>& names);
   /// Finds and repairs the parts of a checkpoint that has just been read. Those that a manifest of
   /// format 2 holds move out of it, into lists of their own.
   Task<> restore(Manifest& manifest, const Holdings& found, const NamedCopies& copies);
@@ -54,6 +57,7 @@ class Parts {
 
   Cluster* cluster_;
   std::map<SetId, Entry> entries_;
+  std::set<int> returned_;
 };
 
 }  // namespace sbx::checkpoint

@@ -73,3 +73,22 @@ may use half of the budget that is left. That let slow growth of round-off throu
 - Seed 1601 of `stability_search_test`, a leapfrog with CPML that is restarted three times, fails its verdict and is taken again exactly. We have not found out which rule refuses it.
 - Every rule on a few modes is a matter of odds. An amplifier in a box whose other noise never fades makes no rebound that stands out, and we have not drawn one. Nor has
   the search drawn traces, three dimensions, or a restart on other ranks.
+
+## Again, after the speed work
+
+All of these ran on 1430141, after the FFT, the codec and the checks had changed.
+
+| Search | Runs | Outside the tolerance | Other failures |
+| --- | --- | --- | --- |
+| `stability_search_test` | 2,000 | None. The worst was 0.92 | Seed 1601 still takes a needless second pass |
+| `search_test` | 2,000 | None. Seed 367 is now refused | Seed 1016, a stable solver on 540 nodes, fails its verdict and is taken again |
+| `tests.accuracy.search any`, from seed 9000, with traces | 80 | None. The worst state was 0.84, and the worst traces 0.26 | |
+| The combinations of [the eleven solvers](ten-solvers.md) | 145 | One, at 1.37: a medium that `after_step` changes and puts back, which stays the client's word | One unstable solver ends with 70 on NaN. The rest held or were refused. The Born pair, which held before, is now refused, since its source is in no `sources` |
+
+Real runs of 50,000 float32 steps on 40 x 32 x 36 nodes, in a medium within 0.5%, with two restarts from lossy checkpoints:
+
+| `laplacian` | State error | Traces | Fewer bytes | Steps of the balance |
+| --- | --- | --- | --- | --- |
+| `"fft"` | 7.9e-4 | 2.2e-4 | 9.3x | 917 |
+| `"transposes"` | 7.5e-4 | 2.4e-4 | 8.3x | 661 |
+| `"edges"` | 7.8e-4 | 2.3e-4 | 9.2x | 661 |

@@ -205,7 +205,7 @@ is `marmousi_closed` on 16 ranks at 25 MB/s a rank. It spends its whole error bu
 a checkpoint every 40 steps, ten snapshots and no spares. They were judged as in
 [Checking a run of your own](../docs/fault-tests.md#checking-a-run-of-your-own), with `--stores` and `--run-file`, against an
 uncompressed run. The checker found no violation, no saved checkpoint was lost, and every surviving node
-exited with 0. [scaling.md](../docs/scaling.md) has the faults at 1,000 machines.
+exited with 0. [release-1-scaling.md](release-1-scaling.md) has the faults at 1,000 machines.
 
 #### Power loss
 
@@ -255,7 +255,7 @@ With the default timeouts. The host is a 32-core virtual machine that other work
 | 300 nodes on the host | 0.25% of a core and 44 descriptors each | Idle ranks; no false death |
 | Simulated, 1,000 and 10,000 nodes | 5.6 and 5.7 s to recover; at most 54 and 62 contacts with an eighth cut off | `membership_test --gtest_also_run_disabled_tests`; MPI's start is taken as 0.3 s |
 
-[scaling.md](../docs/scaling.md) has the runs on 8 to 1,000 separate machines.
+[release-1-scaling.md](release-1-scaling.md) has the runs on 8 to 1,000 separate machines.
 
 ## After 0.2
 

@@ -89,5 +89,95 @@ Another model that wrote none of the product listed the new promises. The campai
 | The preload library, float64, C and Fortran | The samples of `clients` | Blocks, digests, and states by an energy computed in NumPy |
 
 Samples were run with seed 4127 while the code still changed, on 6 to 10 shared cores at a load of 40 to 110. They held 120 of the old
-scenarios and all the new ones. The whole campaign has not been run at one commit since 0.2.
+scenarios and all the new ones. The next section has the first whole run at one commit since 0.2.
 [fault-findings.md](fault-findings.md#after-02) lists what failed: no wrong answer, and three faults of the product.
+
+## 0.3: the whole campaign on one commit
+
+The FFT route, the codec, the relay, the checks and the verdict had all been rewritten. A third model that wrote none of the product
+read the requirements and the manual against the campaign, and ran it. It changed no test, and ran a failed scenario again only after a fix.
+The host had 32 shared cores, at a load of 35 to 100. **No answer was wrong in any run.** Where a scenario stopped before its
+judge, the kept events, disk calls, blocks and states were checked afterwards.
+
+### The runs, in order
+
+| Commit | Seed | Scenarios | Passed | Failed |
+| --- | --- | --- | --- | --- |
+| f80dc19 | 5303 | 123, chosen for what had changed | 117 | 6: faults 1 and 2 |
+| 1430141 | 5303 | The 17 on codas and slow machines | 17 | |
+| 1430141 | 5303 | A second sample, stopped for the next run | 61 | 1: fault 3 |
+| 00dd93e | 5814 | All, stopped for a fix | 248 | 1: fault 4 |
+| 924be1c | 5303 | `only_good_copy_is_idle` | 5 | 1: fault 3 |
+| 924be1c | 6569 | All, stopped for a fix | 328 | 1: fault 3 |
+| **5128114** | **5172** | **All 651, none skipped** | **651** | |
+| 5128114 | 5303, 5814, 6569 | Those of faults 3 and 4, with the seeds that had failed | 5 | |
+| 5128114 | 5172 | 226 with `--laplacian fft` | 224 | 2: fault 6 |
+| 5128114 | 5172 | 226 others with `--laplacian edges` | 220 | 6: fault 5 |
+
+The last two rows share out, by turns, the 452 scenarios that run `sbx-wave` with the Laplacian of that option.
+When this was written, the product had changed since 5128114 only in the text of one message and in the constants of `sbx plan`.
+
+### Each promise, on 5128114
+
+| Promise | Faults tried | What the whole run held against it |
+| --- | --- | --- |
+| 1. Saved | Kills at each stage of a save; wiped, full, failing, slow and hung disks; replaced ranks that wake | 22,340 reports and 476,986 deletions, in the order of the disk calls; 274,008 copies read |
+| 2. Restart | Kills in restores; damaged, swapped and old files; other rank counts; 30 restarts | 1,235 restores, and the last checkpoint of each `sbx-wave` run decoded. 29 checkpoints were lost, each where the scenario allows that |
+| 3. Blocks | All, by transposes, FFT and edge modes, relayed and direct | 1,380,702 blocks by value, 952,150 of them lossy. None was over its bound |
+| 4. Steps | Pauses, cuts one way and both, splits, two jobs on a store | 2,389,717 exchanges by digest. Another 1,021 were not finished by every rank |
+| 5. The run | All, with second passes and every client | 7,705 states, the worst off by 9.2e-4 of an allowed 1e-3; traces and energies; the same bits if lossless |
+| The checks leave the real state alone | Kills, a pause, a cut and a stop | 26 faults during the checks, and six in a sweep |
+| No result comes before the verdict, which survives a kill | The same; a kill every three saves | 496 runs with a verdict, and 21 with faults inside it |
+| A saved frame stays saved | Holders away, idle or damaged | 5,000 frames, the worst at 0.91 of its bound; two good copies of each piece at the end |
+| A sick machine is replaced, and no healthy one | Processors 20 times slower, a slow link, 10% loss, short memory, hiccups | No step lost in a change of machines, and no restart after a hiccup |
+| A stuck start is restarted, and a stop is saved | Faults before `MPI_Init` and the `Run`; cut pairs; signals; the wall-time limit | The exit codes, and the answer after resuming |
+
+### What failed
+
+**1. A coda gave up just short of its goal.** `in_the_verdict/coda/kill_one`, `pause` and `cut`, and `verdict_outlasts_kills/coda`,
+ended with a twin, after 1,828 steps. So did four runs with no fault. With 3% more damping the coda held, in 911 steps. I held the
+test wrong for sitting on that edge. The product was changed instead, since a user there also pays for both: a coda may now take as
+many steps as the twin (b37f244). I did not find which change had moved the edge.
+
+**2. A machine that lost 10% of its packets was kept.** In `slow_machine_is_replaced/loss/1` it was never named. By the code, the first
+2 s set the healthy pace, and the fault had begun within them. The first 8 steps now set it (1430141). In `loss/0`, which has no spare, the
+machine was named, but the steps seemed slowed by under 2. Both have passed since. They still depend on the host's pace, because a job
+with under 30 s left is not examined, and theirs lasted only 50 to 60 s.
+
+**3. Damage that one start had seen was forgotten by the next.** In `only_good_copy_is_idle/held/flipped` and `wave/flipped`, a start
+found no good copy of a frame, and was restarted with the idle machine that had one. No manifest had yet said that the frame was missing.
+The next start counted file names and repaired nothing, so the job ended with code 0 and **one good copy**, against promise 1.
+I proposed to read the copies of any piece with a holder too many (57af9df). That was wrong: with one copy deleted and one damaged, the count is
+right, and `wave/flipped` failed with two seeds. A start now reads all copies of the frames that a returning machine holds (5128114).
+
+**4. The checker was wrong in `new_machines_without_archive`.** A start on three new machines passed over step 120, and was refused.
+The checker then took step 80 for the restart point. The real machines saved step 160, kept 120 and rightly deleted 80. Now only a start
+that runs gives a checkpoint up (924be1c). I proposed that change, another model wrote it, and I read it. It is as strict, and the kept journal passes.
+
+**5. Open: a third pass by `edges`.** `two_passes_replaced_job_wakes/snapshot` and `saved`, `two_passes_lose_first/400/kill` and `500/kill`,
+and `two_passes_stop/360/piece_write` and `400/piece_write`. Each began on 8 ranks, failed the audit twice, and ended exactly, with the right
+bits. With no fault, 8 ranks in bricks did the same twice, with a second pass at 5.1e-5. Six ranks in pencils needed two passes, as did `fft` and
+`transposes`. I did not find why the second pass misses its aim. The manual does not mention a third pass.
+
+**6. Open: a restart in a second pass by `fft` goes on exactly.** `two_passes_then_extend/mpirun` and `two_passes_restart_after_every_save`.
+Some starts measured round-off and the cut at 6e-5 to 7e-5, too much for the lowered tolerance. The manual allows that, and the judge demands
+that every start be lossy. The state errors were 2.8e-5 and 1.9e-5. For the same figure, one start blames round-off and the next the smooth field.
+
+### Promises that no scenario aims at
+
+I tried two of them on 1430141, with the campaign's harness and judge. These trials are not in the repository.
+
+| Promise | Trial | Result |
+| --- | --- | --- |
+| Checks that `auto` has put off run between two steps, and touch nothing real | `sbx-acoustic`; the links slow down after step 80; a pause, a cut or a stop during the checks | 3 of 3 passed. A kill was not tried, since that run had made its checks at step 8. Two earlier trials with `sbx-wave` missed too, as it is checked at the start |
+| The relay with two teams on a machine | 27 ranks on 3 machines, lossy `fft`, `SBX_COMBINE=1`; a kill, a pause or a cut | 3 of 3 passed |
+
+The record does not say whether an exchange was relayed, so only the scenarios that set `SBX_COMBINE` are sure to be.
+[fault-tests.md](../docs/fault-tests.md#not-covered) lists the other gaps.
+
+### A throttle that was weaker than it said
+
+The test of a slow machine on separate machines stops and wakes the ranks in short slices. It was changed after a miss, so I checked it, with four
+spinning processes on two cores, twice each way. Alone they got 1.89 cores. The old throttle left them 0.80 to 0.84, which is 2.3 times slower,
+while it logged 3.0. With its thread at real-time priority they got 0.62 to 0.63, or 3.0 times. So the change is right.
+`Rig.slowed` has the old pattern, and its factors are upper limits, the 20 above among them.

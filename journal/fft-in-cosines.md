@@ -104,3 +104,26 @@ receives half as much again, so we estimate 1.35 times raw's memory there, and a
   over the axes the columns need no gather at all, since the gains are then alike in every lane.
 - A k-space gradient finds the same modes of y three times, up to a factor for each line, and those of x twice.
 - Decoding just before use, and fewer work arrays. Only the rows' array of modes went.
+
+## Blocks that nobody reads
+
+The final benchmark found an elastic solver on `sbx::Fft` sending 6.9 bits a value where 0.2 sent 3.2. We first suspected the history's
+memory, but 200 MB of it changed nothing (7.4 and 7.3 bits), and the layout was the same. The event `checked` then showed 32 lossy uses
+against 0.2's 36. Three stresses have no derivative along x, and one has none along y either. In 0.2 their noise reached the result through round-off, so
+it had a tiny price and those blocks took next to no bits. The new route leaves such terms out, so the noise had no effect at all, and
+a use with no price is exact.
+
+| Option | Why not, or why |
+| --- | --- |
+| Take a use with no effect to be free | An FFT that a step makes only for its output also has no effect on the state |
+| **Send nothing to the columns for such an input** | The route knows it from the symbols, alike on all ranks |
+
+On 56^3 over 200 steps, with `compress = "always"`, one run each:
+
+| Ranks, machines | 0.2, bits | Before | After | Error, of a limit of 6.3e-5 |
+| --- | --- | --- | --- | --- |
+| 4, 4 | 3.67 | 5.43 | 3.22 | 5.1e-5 |
+| 8, 4 | 4.70 | 7.15 | 2.69 | 5.2e-5 |
+
+Where the leg along the row is coded too, an input that varies along neither x nor y still goes there exactly. The rows transform it in place,
+so leaving it out needs more care.

@@ -25,3 +25,12 @@ def test_a_run_with_a_restart_keeps_the_promise(tmp_path: Path, options: list[st
     assert lossy["restarts"] == 1
     assert 1e-5 < lossy["error"] < 1e-3
     assert lossy["bytes_sent"] < 0.75 * lossy["bytes_raw"]
+
+
+def test_the_fft_sends_no_stress_exactly(tmp_path: Path) -> None:
+    """Three stresses have no derivative along x, so noise in their blocks has no price."""
+    mpirun([BUILD / "bench-bin/elastic", "--side", "48", "--steps", "200", "--budget-steps", "200",
+            "--derivatives", "fft", "--compress", "always", "--out", tmp_path], machines=(1, 1))
+    run = json.loads((tmp_path / "summary.json").read_text())
+    exact_share = 3 / 18 * 0.8  # Of the 18 legs, at the best that a lossless block takes.
+    assert run["bytes_sent"] < exact_share * run["bytes_raw"]

@@ -45,10 +45,21 @@ docs/performance.md has the method. **Nearly every target is missed, and two pat
 | `sbx-acoustic` | 25 | 39.15 | 0.2: 36.96 |
 | Elastic on `sbx::Fft` | 25 | 32.1 | 0.2: 19.9 |
 
+## After f995c29
+
+That commit mends the elastic solver on `sbx::Fft` ([the cause](fft-in-cosines.md#blocks-that-nobody-reads)), so the 0.60 above is of the code before it.
+Three alternations of 200 steps at 25 MB/s, each at 0.77 of the error limit:
+
+| Commit | Late step, ms | Bits | Over raw |
+| --- | --- | --- | --- |
+| 4318a9d | 75.4, 74.4, 74.3 | 7.14 | 3.97, 4.09, 4.01 |
+| f995c29 | 40.7, 39.3, 40.9 | 2.69 | 7.48, 7.68, 7.31 |
+
+That is about 1.07 times 0.2's one run, for a target of 1.4. The fix does not reach `sbx-acoustic`, whose symbols all vary along x.
+
 ## Leads
 
-- Elastic on `sbx::Fft` sent 6.88 bits where 0.2 sent 3.19, at a like error (0.77 and 0.70 of the limit). Nobody has looked for the
-  cause. Exact first steps, while the checks are put off, could raise the bits but hardly the late step. To repeat it, copy
+- Elastic on `sbx::Fft` sent 6.88 bits where 0.2 sent 3.19, at a like error (0.77 and 0.70 of the limit). To time 0.2 on it, copy
   `bench/elastic` into 0.2's tree, delete the two lines with `totals.verdict`, and rename `.advance` to `.step`. Then run
   `python3 -m bench.elastic --steps 300 --plans --derivatives fft --other THAT_PROGRAM`.
 - `sbx-acoustic` ends at 0.07 of its error limit, and 0.2 at 0.17: most of the budget goes unspent.

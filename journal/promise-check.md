@@ -115,7 +115,7 @@ judge, the kept events, disk calls, blocks and states were checked afterwards.
 | 5128114 | 5172 | 226 others with `--laplacian edges` | 220 | 6: fault 5 |
 
 The last two rows share out, by turns, the 452 scenarios that run `sbx-wave` with the Laplacian of that option.
-When this was written, the product had changed since 5128114 only in the text of one message and in the constants of `sbx plan`.
+The FFT was changed once more afterwards; the last section has the run on that commit.
 
 ### Each promise, on 5128114
 
@@ -181,3 +181,23 @@ The test of a slow machine on separate machines stops and wakes the ranks in sho
 spinning processes on two cores, twice each way. Alone they got 1.89 cores. The old throttle left them 0.80 to 0.84, which is 2.3 times slower,
 while it logged 3.0. With its thread at real-time priority they got 0.62 to 0.63, or 3.0 times. So the change is right.
 `Rig.slowed` has the old pattern, and its factors are upper limits, the 20 above among them.
+
+## 0.3: again after the last fix
+
+Since f995c29 the FFT sends no block to the columns for an input with no derivative along x. A model that wrote none of the product
+ran the whole campaign on that commit, with seed 8123 and 16 jobs. **649 of 651 passed, none was skipped, and no answer was wrong.**
+It took 684 s. The judge is unchanged, and held the five promises against 22,589 reports of a save, 1,241 restores, 1,384,878 blocks
+by value, 2,361,119 exchanges and 7,685 states. The worst state error was 9.2e-4.
+
+Both failures are open, and neither was run again. Their kept events, disk calls, blocks and stores have no violation, and their
+results have the raw run's bits.
+
+- **`two_jobs_race/0`.** One of the two `mpirun`s could not make its scratch folder, and ended with 1 before it started a rank.
+  The harness gives both the same parent folder, so they probably raced there. The other job finished.
+- **`slow_machine/link`.** The capped link slowed the steps from 15 ms to 270 ms or more. sbx named that machine, saved step 229 and went
+  on without it, as the manual says. The scenario demands no restart, so it seems to pass only if the slow steps end before the machine is named.
+
+The campaign's clients seem not to reach the changed code. On 4 ranks, a breakpoint in `Rounds::without_blocks` was never hit by
+`sbx-acoustic`, whose symbols all vary along x, or by `elastic` with its own FFTs. `elastic --side=32 --derivatives=fft` hit it.
+With those options, the ten `run_of/elastic` scenarios passed on the same commit and seed. Seven were lossy, and the worst state error
+was 8.2e-4. That variant is not in the repository.

@@ -3,6 +3,7 @@ import collections
 import functools
 import json
 import math
+import shutil
 import statistics
 from collections.abc import Sequence
 from dataclasses import asdict, dataclass, replace
@@ -11,6 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from bench import accuracy
+from bench.rig import BUILD
 from bench.solver import RAW, RIVALS, SBX, Network, Outcome, Side, solve
 from bench.workloads import BUDGET_STEPS, Workload
 
@@ -59,11 +61,27 @@ def _rival(codec: str, layout: str, scale: float) -> Side:
     return Side(codec, {"layout": layout}, (codec, str(scale)))
 
 
-class Trial:
-    """Untimed runs are made once, with no cap, or are found in a folder that was used before."""
+def _since(start: Outcome | None, outcome: Outcome, key: str) -> int:
+    return int(outcome.summary[key] - (start.summary[key] if start else 0))
 
-    def __init__(self, workload: Workload, folder: Path, seed: int, whole: bool) -> None:
-        self._workload, self._folder, self._whole = workload, folder, whole
+
+def _saving(outcome: Outcome, first: int, times_s: list[float]) -> tuple[int, int]:
+    """From the step that codes the pieces, until the save has had the time that it reports."""
+    saved = next(event for event in outcome.events
+                 if event["event"] == "checkpoint_saved" and event["step"] > first)
+    coded = saved["step"] - first
+    return coded - 1, coded + 1 + int(np.searchsorted(np.cumsum(times_s[coded:]), saved["seconds"]))
+
+
+class Trial:
+    """Untimed runs are made once, with no cap, or are found in a folder that was used before.
+
+    `build` makes them, since the noise that a warm-up leaves has the shape of its codec's.
+    """
+
+    def __init__(self, workload: Workload, folder: Path, seed: int, whole: bool,
+                 build: Path = BUILD) -> None:
+        self._workload, self._folder, self._whole, self._build = workload, folder, whole, build
         self._first, last = (0, workload.steps) if whole else workload.window
         self._steps = last - self._first
         self._part = self._steps // PARTS
@@ -72,9 +90,12 @@ class Trial:
         self._medium = accuracy.Medium.of(self._run_file)
         self._start = None if whole else self._kept("warm-up") or self._warm_up()
         name = "whole-reference" if whole else "reference"
-        self._reference = self._kept(name) or self._solve(
-            name, RAW if whole else RAW.setting(snapshot_every_steps=self._part), Network(),
-            self._steps)
+        # Under compress = "off" the warm-up's lossy steps would be taken again.
+        exact = RAW if whole else SBX.setting(time_budget_s=0, snapshot_every_steps=self._part)
+        self._reference = self._kept(name) or self._solve(name, replace(exact, build=build),
+                                                          Network(), self._steps)
+        for store in self._reference.folder.glob("store*"):
+            shutil.rmtree(store)  # They hold each snapshot twice more.
         self._usual_ratios: dict[str, float] = {}
 
     def time(self, side: Side, network: Network) -> Timing:
@@ -85,7 +106,8 @@ class Trial:
             side = replace(side, usual_ratio=self._usual_ratio(side, network.rate_mb_s))
         if not steady:
             return self._measure(side, network, self._steps)
-        slow = not self._whole and self._raw_s(network) / self._steps > SLOW_STEP_S
+        resumes = self._start_of(side)[0] is not None
+        slow = resumes and self._raw_s(network) / self._steps > SLOW_STEP_S
         return self._measure(replace(side, checks_uncapped=slow), network, self._sample(network))
 
     def prepare(self, sides: Sequence[Side]) -> None:
@@ -102,25 +124,28 @@ class Trial:
 
     def _measure(self, side: Side, network: Network, steps: int) -> Timing:
         outcome = self._solve("timed", side, network, steps)
+        start, first = self._start_of(side)
         summary = outcome.summary
         if self._whole:
             step_s = (outcome.wall_s - summary["snapshot_s"]) / steps
         else:
             # The median spares a sample the cost of its first steps.
             step_s = summary["steps_s"] / steps if steps == self._steps else summary["step_s_p50"]
-        sent, raw = (self._since_start(outcome, key) for key in ("bytes_sent", "bytes_raw"))
+        sent, raw = (_since(start, outcome, key) for key in ("bytes_sent", "bytes_raw"))
         ratio = raw / sent if sent else 1
-        errors = accuracy.compare(outcome.out, self._reference.out, self._medium,
-                                  self._first + steps if steps < self._steps else None)
+        errors = accuracy.Errors(0, 0, 0, 0, 0, snapshots=0)
+        if first == self._first:
+            errors = accuracy.compare(outcome.out, self._reference.out, self._medium,
+                                      first + steps if steps < self._steps else None)
         # A rival is held to sbx's error instead, and keeps no promise on traces.
         violations = [] if side.rival else errors.violations(TOLERANCE, steps / BUDGET_STEPS)
-        if self._since_start(outcome, "restarts") > (0 if self._whole else 1):
+        if _since(start, outcome, "restarts") > (1 if start else 0):
             violations.append("the ranks were restarted")
-        times_s, rounds = summary["step_s"][self._first:], outcome.rounds
+        times_s, rounds = summary["step_s"][first:], outcome.rounds
         return Timing(
             self._workload.name, str(network), side.name, steps, step_s,
             checks_s=summary.get("checks_s", 0), times_s=times_s,
-            saving=self._saving(outcome, times_s),
+            saving=_saving(outcome, first, times_s),
             levels=dict(collections.Counter(seen["level"] for seen in rounds)),
             busy_s=statistics.median([seen["solver_s"] + seen["work_s"] for seen in rounds
                                       if "solver_s" in seen] or [0]),
@@ -130,32 +155,29 @@ class Trial:
             limit=TOLERANCE * math.sqrt(steps / BUDGET_STEPS), estimate=summary["error_estimate"],
             violations=violations)
 
-    def _saving(self, outcome: Outcome, times_s: list[float]) -> tuple[int, int]:
-        """From the step that codes the pieces, until the save has had the time that it reports."""
-        saved = next(event for event in outcome.events
-                     if event["event"] == "checkpoint_saved" and event["step"] > self._first)
-        coded = saved["step"] - self._first
-        return coded - 1, coded + 1 + int(np.searchsorted(np.cumsum(times_s[coded:]),
-                                                          saved["seconds"]))
+    def _start_of(self, side: Side) -> tuple[Outcome | None, int]:
+        """Raw cannot resume lossy steps. Its time is the same in any state, so it starts anew."""
+        return (None, 0) if side.name == RAW.name else (self._start, self._first)
 
     def _solve(self, name: str, side: Side, network: Network, steps: int) -> Outcome:
         """A window has one save, in its middle. The last step's snapshot is off the clock."""
-        last = self._first + steps
-        save_every = self._part if self._whole else self._first + steps // 2
+        start, first = self._start_of(side)
+        last = first + steps
+        save_every = self._part if self._whole else first + steps // 2
         side = side.setting(steps=last, checkpoint_every_steps=save_every, **self._copies,
                             snapshot_every_steps=side.keys.get("snapshot_every_steps", last))
         if self._workload.aged and not self._whole:
             # The same noise in each step, from a budget of which the warm-up took next to nothing.
             side = side.setting(tolerance=4 * TOLERANCE, budget_steps=16 * BUDGET_STEPS)
-        return solve(self._workload, self._run_file, self._folder / name, side, network,
-                     self._start)
+        return solve(self._workload, self._run_file, self._folder / name, side, network, start)
 
     def _warm_up(self) -> Outcome:
         """Compressed, since the noise of earlier steps costs bits, and then saved exactly."""
         side = SBX.setting(compress="always", steps=self._first, checkpoint_tolerance=0,
                            budget_steps=self._first if self._workload.aged else BUDGET_STEPS,
                            **self._copies)
-        return solve(self._workload, self._run_file, self._folder / "warm-up", side)
+        return solve(self._workload, self._run_file, self._folder / "warm-up",
+                     replace(side, build=self._build))
 
     def _kept(self, name: str) -> Outcome | None:
         outcome = Outcome(self._folder / name)
@@ -166,19 +188,17 @@ class Trial:
         """The peak of the same ranks on a grid of next to nothing."""
         tiny = replace(self._workload, name="idle", grid=(32, 32, 4), sponge=False, steps=5,
                        shots=self._workload.shots[:4])
+        raw = replace(RAW, build=self._build).setting(**self._copies)
         outcome = self._kept("idle") or solve(tiny, tiny.write(self._folder), self._folder / "idle",
-                                              RAW.setting(**self._copies))
+                                              raw)
         return int(outcome.summary["stepping_rss_bytes"])
-
-    def _since_start(self, outcome: Outcome, key: str) -> int:
-        return int(outcome.summary[key] - (self._start.summary[key] if self._start else 0))
 
     def _link_s(self, sent_bytes: float, network: Network) -> float:
         rate = network.rate_mb_s * 1e6 * self._workload.ranks
         return sent_bytes / rate if rate else 0
 
     def _raw_s(self, network: Network) -> float:
-        return self._link_s(self._since_start(self._reference, "bytes_raw"), network)
+        return self._link_s(_since(self._start, self._reference, "bytes_raw"), network)
 
     def _sample(self, network: Network) -> int:
         raw_s = self._raw_s(network)

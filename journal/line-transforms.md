@@ -1,7 +1,7 @@
 # Quicker transforms of one dimension
 
 Once the FFT sent 2 bits a value, the cores set the step. A cell went through 19 transforms of one dimension, and the exact
-ones with the update took 7.6 ns. This page is about making each of them quicker.
+ones with the update took 7.6 ns. This page is about making each of them quicker. [real-passes.md](real-passes.md) has what came after it.
 
 All times are from a Zen 4 virtual machine that was busy with other work, and has no cycle counters. Two runs of one program
 differed by 30%. So the kernels were loaded as shared libraries into one process and timed in turn, 100 times each. Compare

@@ -44,6 +44,40 @@ put the whole earth in the air, so that is refused.
 
 The key that settles it is `z_starts_at`, not `positive`. It needs no coordinates, so it also serves `.npy` and raw files.
 
+## Signs that are not understood
+
+Ranking statements still passed over whatever it did not know. Six more files ran wrong with exit code 0: longitudes across the 180th
+meridian, a link to another file, a height at each node, MATLAB's n x 1 vectors, a missing tile, and an interval in each SEG-Y trace.
+
+| Option | Verdict |
+| --- | --- |
+| Add the six | The fourth round would follow |
+| Refuse every attribute and dataset that is not known | Short and safe, but nearly every real file has a title, a wavelet or a second property |
+| One key that ignores all geometry | It would be set blindly, and the model would be upside down again |
+| **Act only on coordinates. Any other sign must agree with the plain reading** | Chosen |
+
+So a sign can stop a run but never turn a model. Every refusal goes through `doubt`, which takes what is left open, names the keys for it, and
+returns if the run file has them. A key that a message names therefore works by construction. That needed `x_starts_at`, `y_starts_at` and `gaps`.
+Attributes, small datasets, records and JSON are brought to one form first, so a rule is written once.
+
+HDF5 does not record which values of a stored chunk were written, and water is a natural fill value. Refusing every value that equals it
+would refuse whole files. It passes as a cover from the top, and is a gap anywhere else. A file whose top planes alone were never written, within
+stored chunks, is still read.
+
+We wrote files with xarray, h5py, netCDF4, hdf5storage and segyio, each on a cube and on 8 x 6 x 10:
+
+| Files | Misread or wrongly accepted by 0.3 | By the first version | After the fixes that they led to |
+| --- | --- | --- | --- |
+| 84 kinds, 168 files | 66 | 45 | 0 |
+| 53 more kinds, 106 files | Not run | 29, with the fixes above | 0 |
+
+The second row is the honest measure: signs are known by English words, so a new vocabulary can still pass unseen. The readers also did not get
+shorter, as we had hoped. They grew from 2,197 lines to about 3,160.
+
+Two things went wrong on the way. HDF5 opens a virtual dataset's sources with file locking on. Our check held them open with it off, and HDF5 then
+silently gave the fill value for tiles that were there. And a file with 5,000 other datasets took 45 s, since both listing by index and asking an
+object for its name search the group. One `H5Lvisit`, with objects known by address, takes the whole run to 2 s.
+
 ## SEG-Y's scale factors
 
 The standard defines byte 169 as 2^-N for the least significant bit, which a float does not have. We applied it to floats too, so

@@ -201,3 +201,79 @@ The campaign's clients seem not to reach the changed code. On 4 ranks, a breakpo
 `sbx-acoustic`, whose symbols all vary along x, or by `elastic` with its own FFTs. `elastic --side=32 --derivatives=fft` hit it.
 With those options, the ten `run_of/elastic` scenarios passed on the same commit and seed. Seven were lossy, and the worst state error
 was 8.2e-4. That variant is not in the repository.
+
+## 0.4: the new engine
+
+The star, the channels, the post and the strip codec were new, and so was the fused update of `sbx-wave`. A model that wrote none of the product
+read the requirements and the manual against the campaign, and checked the logs of every run. It added one scenario and changed none. **No answer was wrong in any run.**
+
+### The runs, in order
+
+The shared host has 32 cores. The other runs were shared out among virtual machines with eight cores, four scenarios at a time on each.
+
+| Commit | Seed | Where | Scenarios | Passed | Failed |
+| --- | --- | --- | --- | --- | --- |
+| ec336f4 | 6 | Host | 18, to see that the harness still worked | 18 | |
+| ec336f4 | 7 | Host, at a load of 117 to 147 | All, stopped after 185 in 12 minutes, since it was too slow | 184 | 1: fault 2 |
+| 14a5fbc | 7 | Host | The 34 of runs in turn, after their fix | 34 | |
+| ec336f4 | 7 | 14 machines | All 796 | 793 | 3: fault 1 |
+| 0837535 | 7 | 13 machines | All 796 | 796 | |
+| 0837535 | 7 | 1 machine | The 34 `two_passes*`, by `edges` | 27 | 7: fault 3 |
+| 0837535 | 7 | 1 machine | The same by `fft` | 34 | |
+| a1a39c2 | 8 | 12 machines | All 796 | 795 | 1: fault 4 |
+| **The code of d3ddc52** | **8** | **14 machines** | **All 796** | **796** | |
+
+Three failed scenarios were run again on the host only to find their cause, and failed in the same way.
+
+### Each promise, in the last run
+
+| Promise | What the whole run held against it |
+| --- | --- |
+| 1. Saved, old pieces too | 31,751 reports, 2,946,836 listed pieces and 591,790 deletions; 297 saves after a disk died; 343,834 copies read |
+| 2. Restart | 1,879 restores. 362 rounded checkpoints of `sbx-wave` and 293 of surveys were decoded. 28 checkpoints were lost, each where the scenario allows that |
+| 3. Blocks | 1,457,740 blocks by value, 977,798 of them lossy. None was over its bound |
+| 4. Steps | 2,214,820 exchanges by digest. Another 1,097 were not finished by every rank |
+| 5. The run | 11,638 states, the worst off by 9.1e-4 of an allowed 1e-3 |
+| The checks and the verdict | 26 faults in the checks, 48 in a verdict, and 503 verdicts |
+| Frames and kept arrays | 6,000 frames, the worst at 0.90 of its bound, and 1,664 arrays |
+| A job of many runs | 490 answers, 62 images, and 122 cuts of runs in turn |
+
+### What failed
+
+**1. Mended: a restart in a second pass went on exactly.** `two_passes_lose_first/800/pause`, `two_passes_then_extend/run` and
+`two_passes_restart_after_every_save`. The cut was priced at 5e-5 to 8e-5, and the one pass that I looked at had a tolerance of 7.6e-5.
+I took it for 0.3's fault 6, and thought that it needed a new cut for each pass. That was wrong: the star had raised the cap on the derivatives' cut from
+1e-8 to 1e-7. 04674ea put it back, and all three passed with the same seed. The cut is still chosen only once, for the first pass.
+
+**2. Open: the right machine was drained for the wrong reason.** In `slow_machine_is_replaced/processor/1`, it was said to have a link 89.8 times slower.
+The rig stops its ranks for up to 19 ms at a time, and a ping that takes 0.1 s counts as lost. On so busy a host that probably made the link look slow.
+I did not find why its processors were not named first. That code is as in 0.3, and the scenario passed in all four whole runs, which is no fix.
+It stopped before its end, so it has no answer; its disk calls and blocks have no violation.
+
+**3. Open: a third pass by `edges`,** as in 0.3's fault 5. `two_passes_stop/500/snapshot` and `500/piece_write`, `two_passes_lose_first/300/kill` and `500/pause`,
+`two_passes_then_extend/mpirun`, and `two_passes_drop_snapshots/manifest_rename` and `piece_write`. Each began on 8 ranks. Five ended with the exact bits.
+The last two stopped before their judge, so I ran them again and let it go on: their second pass, at 5e-5, failed the audit, and their third had the exact bits too.
+The judge also complains of a summary before the verdict, because an exact pass has none.
+
+**4. Mended: the archive's newest checkpoint was pruned.** In `archive_hangs`, the hang met the manifest of step 140. Its drain was given up, the write
+landed late, and the next pruning took it for a leftover. Step 80, the last that was reported as archived, stayed. The archiver now keeps the last manifest that it
+sent (d3ddc52). Only chance had met that moment, so `archive_takes_a_manifest_late` aims at it. In one run each, it failed on 0837535 and passed with the fix.
+
+### Tests that changed
+
+| Change | Verdict |
+| --- | --- |
+| The real transform's limit of bias went from 3e-10 to 1e-9, after a failure | **Looser, but the first was wrong.** Over 40 seeds no mean was beyond 0.6e-10, and chance broke 3e-10 in 22 of them, at 47 points. Its rms there is up to 2.5e-10, so the limit is four times chance. With simply rounded constants, six lengths gave 1.7e-8 to 6.4e-8. The seventh, 47, gave 4.9e-10, so this test does not guard it. The older test keeps its 2e-9 |
+| An assertion in `channel_test` | The history has only additions, so I could not compare it with the one that it replaced. With the last `close`'s wait taken out, the test fails on 7 ranks |
+| Each `mpirun` has its own scratch folder | As strict. The two jobs still race for the same stores |
+| `slow_machine` allows one restart | **Looser in that, and right:** the manual promises the drain. It now also demands that no other machine is named, and that no step is lost |
+| The archive's last checkpoint may lose its parent | Looser only for a lossless checkpoint that is archived and has no successor. That is the new rule |
+| Promise 2 decodes the rounded checkpoint that the result replaced | **Slightly less strict.** It is skipped if no such save was reported, as in 17 of the 373 runs of `sbx-wave` on 0837535 that have ten states and may be lossy. Nothing demands that any run has one |
+
+### Promises that no scenario aims at
+
+- The star dealing its work anew under `auto`. The record does not show a deal, so I cannot say that any fault met one.
+- A declared bound of at most 2e-4 of the field's rms. The checker holds each block to the bound that it declares, whatever that is.
+- The whole campaign by `fft` or `edges`. They have only the samples of `clients`, and the rows above.
+
+[fault-tests.md](../docs/fault-tests.md#not-covered) lists the older gaps. The trials that 0.3 made outside the campaign were not repeated.

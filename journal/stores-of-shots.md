@@ -2,6 +2,8 @@
 
 ## Shots under a launcher
 
+[which-store-is-whose.md](which-store-is-whose.md) has since replaced this rule.
+
 A launcher gives each machine one `SBX_STORE`. The release refused a program's second `Run`, and let a second process resume the
 first one's shot. The output folder is what tells shots apart, but it cannot simply be the key:
 

@@ -30,6 +30,8 @@ until the mean and twice its standard error fit under the limit, and give up onc
 **The state changes its size between those steps.** An energy that is summed in float32 moves in steps of 6e-8, so two readings
 are often equal and the residual is exactly 0. That would hide growth of 3,000 times the limit at 50,000 steps. Scaling the state
 by 1.13 or 0.83 turns the coarseness into scatter, which the test then sees. Such a solver needs a long balance, or a twin.
+Four such residuals can be small by chance, though: after a change to the codec, the test of this passed a balance in 36 steps, where it asks for 48.
+So if a rank's energy is a `float`, the balance now also allows for one whole rounding step that it could not have seen.
 
 **Its samples grow longer.** A real run of 50,000 steps by FFT on 64 x 64 x 32 nodes took a twin of 65,099 steps. Its residuals had
 a scatter of 1.4e-9 of the energy against a limit of 2e-11, which would need 44,000 independent samples. We first suspected a drift

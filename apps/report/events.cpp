@@ -88,6 +88,8 @@ json results_in(const std::vector<json>& events) {
   if (points.empty()) return json::object();
   json data;
   json& summary = data["summary"];
+  double ratio = 0;
+  double earlier_ratio = 0;
   for (const json& event : events) {
     for (const char* key :
          {"ranks", "machines", "budget_steps", "tolerance", "error_estimate", "restarts",
@@ -99,8 +101,12 @@ json results_in(const std::vector<json>& events) {
       summary["unfinished"] = name == "run_started";
     if (name == "traces_audited") data["gather"] = gather_in(event);
     if (name == "checkpoint_saved") {
-      summary["checkpoint_ratio"] = event.value("bytes_raw", 0.0) / event.value("bytes", 1.0);
+      earlier_ratio =
+          std::exchange(ratio, event.value("bytes_raw", 0.0) / event.value("bytes", 1.0));
+      summary["checkpoint_ratio"] = ratio;
     }
+    // The result is saved losslessly.
+    if (name == "run_finished" && earlier_ratio > 0) summary["checkpoint_ratio"] = earlier_ratio;
   }
   std::vector<double> medians_s;
   for (const auto& [step, point] : points) {

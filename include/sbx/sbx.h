@@ -285,7 +285,8 @@ int64_t sbx_steps_done(const sbx_run* run);
 sbx_status sbx_audit(sbx_run* run, double bearable, int* passed);
 
 /* Audits the run, saves the final state, waits for it and makes the statistics exact. If the steps
- * must be taken again it ends the run with SBX_RUN_AGAIN, and the store resumes at step 0. */
+ * must be taken again it ends the run with SBX_RUN_AGAIN, and the store resumes at step 0. After a
+ * step or a callback has failed, it saves nothing and returns that status again. */
 sbx_status sbx_finish(sbx_run* run);
 
 typedef struct sbx_trace_table {
@@ -359,7 +360,7 @@ typedef struct sbx_statistics {
   int64_t bytes_sent;      /* What they sent. */
   double error_estimate;   /* In the energy norm, against the peak energy. */
   double budget_used;      /* From 0 to 1. */
-  double checkpoint_ratio; /* Of the last checkpoint; 0 before the first. */
+  double checkpoint_ratio; /* Of the last checkpoint on the way, or else of the result. */
   int64_t checkpoints_saved;
   int64_t restarts;
   int64_t steps_given_up; /* By `sbx_audit`. */

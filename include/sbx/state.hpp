@@ -109,7 +109,8 @@ struct Bytes {
   /// This rank's bytes, possibly none.
   std::function<std::vector<std::byte>()> save;
   /// Called once for each saving rank that had any. Those of rank r go to rank r mod the rank
-  /// count.
+  /// count. A second pass calls it with what `save` gave before the restore. If that does not take
+  /// them back, and `Solver::before_steps` does not either, the pass is left to the next start.
   std::function<void(std::span<const std::byte>)> load;
 };
 

@@ -8,13 +8,13 @@ thread_local int depth = 0;
 
 }  // namespace
 
-DefaultArithmetic::DefaultArithmetic() {
+void DefaultArithmetic::enter() {
   if (depth++ > 0) return;
   std::fegetenv(&clients_);
   std::fesetenv(FE_DFL_ENV);
 }
 
-DefaultArithmetic::~DefaultArithmetic() {
+void DefaultArithmetic::leave() {
   if (--depth == 0) std::fesetenv(&clients_);
 }
 

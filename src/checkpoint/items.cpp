@@ -216,18 +216,18 @@ std::vector<double> Items::limits(std::span<const double> floors, double error_e
 
 /// The error in the result is what the budget is charged.
 template <class Array>
-codec::EncodedField Items::encode_array(Array array, double limit) const {
+codec::EncodedField Items::encode_array(Array array, double limit, bool exact) const {
   if (volume(array.box.extent) == 0) return {};
   if constexpr (requires { array.norm; }) {
-    if (exact_ || exact_names_.contains(array.name)) array.norm = Norm::lossless;
+    if (exact || exact_ || exact_names_.contains(array.name)) array.norm = Norm::lossless;
   }
   auto field = codec::encode_field(array, codec::share_of(limit, array.box, array.grid));
   field.error = is_charged(array) ? field.error * unit_ : 0;
   return field;
 }
 
-Coded Items::encode(std::span<const double> floors, double error_energy) const {
-  const std::vector<double> limit = limits(floors, error_energy);
+Coded Items::encode(std::span<const double> floors, std::optional<double> error_energy) const {
+  const std::vector<double> limit = limits(floors, error_energy.value_or(0));
   Coded coded;
   for (std::size_t i = 0; i < items_.size(); ++i) {
     if (!is_saved(items_[i])) continue;
@@ -238,7 +238,7 @@ Coded Items::encode(std::span<const double> floors, double error_energy) const {
         coded.measures.emplace_back();
         coded.sections.push_back(bytes.empty() ? bytes : codec::pack_bytes(bytes));
       } else {
-        auto field = encode_array(any, limit[i]);
+        auto field = encode_array(any, limit[i], !error_energy);
         coded.boxes.push_back(wants_.boxes[i]);
         coded.measures.push_back({field.max_error, field.error, kinetic_sums(any)[0]});
         coded.sections.push_back(std::move(field.bytes));

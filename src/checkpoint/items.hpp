@@ -43,8 +43,9 @@ class Items {
   /// Add them up over the ranks.
   std::vector<double> floors() const;
   /// Codes straight from the client's memory, so no raw copy is ever held. `floors` are the sums.
-  /// `error_energy`, and the errors in the result, are in the client's units.
-  Coded encode(std::span<const double> floors, double error_energy) const;
+  /// `error_energy`, and the errors in the result, are in the client's units. With none, all
+  /// items are exact, whatever their own bounds.
+  Coded encode(std::span<const double> floors, std::optional<double> error_energy) const;
   /// Leaves the arrays as a save and a restore would. Returns this rank's part of the error energy.
   double round_trip(std::span<const double> floors, double error_energy) const;
 
@@ -62,7 +63,7 @@ class Items {
   /// What each item's squared error may be, over the whole grid.
   std::vector<double> limits(std::span<const double> floors, double error_energy) const;
   template <class Array>
-  codec::EncodedField encode_array(Array array, double limit) const;
+  codec::EncodedField encode_array(Array array, double limit, bool exact = false) const;
 
   bool exact_;
   std::set<std::string> exact_names_;

@@ -111,14 +111,14 @@ void Session::allow_step() {
   allowed_s_ = host_.now_s();
 }
 
-void Session::end_step() {
+void Session::end_step(bool may_linger) {
   hook_.require_own_thread();
   polled_s_ = 0;
   progress();
   allow_step();
   const double step_s = host_.now_s() - step_began_s_;
   aways_s_ = {aways_s_[1], 2 * longest_gap_s_ > step_s ? longest_gap_s_ : 0};
-  linger();
+  if (may_linger) linger();
   step_began_s_ = host_.now_s();
   longest_gap_s_ = 0;
   if (!participant_.is_keeper() || host_.now_s() < watched_s_ + kWatchEvery_s) return;

@@ -26,6 +26,7 @@ class Session {
   Participant& participant() { return participant_; }
   /// Null except on rank 0.
   const Coordinator* coordinator() const { return coordinator_.get(); }
+  Coordinator* coordinator() { return coordinator_.get(); }
 
   /// Has rank 0 do `work` in the background, after its earlier work. Other ranks ignore it.
   void enqueue(Work work);
@@ -51,7 +52,8 @@ class Session {
   void hurry() { step_bytes_ = Transport::kUnlimited; }
 
   /// Lets a step's share of the copies go, and now and then looks for a successor.
-  void end_step();
+  /// If the pieces on offer are not being stored yet, there is no use in lingering for them.
+  void end_step(bool may_linger = true);
 
   /// Why this rank knows that the run must end, if it does.
   std::optional<Error> failure();

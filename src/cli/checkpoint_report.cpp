@@ -1,6 +1,7 @@
 #include "cli/checkpoint_report.hpp"
 
 #include "series/arrays.hpp"
+#include "series/steps.hpp"
 #include "series/stored_traces.hpp"
 
 namespace sbx::cli {
@@ -18,7 +19,7 @@ void StoreArguments::add_to(CLI::App& app) {
 
 Json StoreArguments::examine_runs(const std::function<Json(const Catalog&)>& examine) const {
   const auto runs = checkpoint::Survey(paths).select(folder);
-  const auto has_step = [&](const auto& checkpoint) { return checkpoint.id.step == step; };
+  const auto has_step = [&](const auto& checkpoint) { return series::step_of(checkpoint) == step; };
   Json results = Json::array();
   for (const auto& run : runs) {
     const Catalog catalog(run);
@@ -35,12 +36,13 @@ Json as_document(const Json& runs) { return runs.size() == 1 ? runs[0] : Json{{"
 
 Json describe(const Catalog::Checkpoint& checkpoint) {
   Json json{{"name", set_name(checkpoint.id)},
-            {"step", checkpoint.id.step},
+            {"step", series::step_of(checkpoint)},
             {"incarnation", checkpoint.id.incarnation.number},
             {"manifest_copies", checkpoint.manifest_copies}};
   if (!checkpoint.manifest) return json;
   const checkpoint::Manifest& manifest = *checkpoint.manifest;
   json["parent"] = manifest.parent ? Json(set_name(*manifest.parent)) : Json();
+  json["steps_given_up"] = series::steps_given_up(manifest);
   json["fingerprint"] = manifest.fingerprint;
   json["ranks"] = manifest.state().pieces.size();
   json["machines"] = manifest.machines;

@@ -6,6 +6,7 @@
 
 #include "cli/checkpoint_report.hpp"
 #include "cli/command.hpp"
+#include "series/steps.hpp"
 
 namespace sbx::cli {
 namespace {
@@ -56,7 +57,7 @@ void print_table(const Json& checkpoints) {
 int list(const StoreArguments& arguments) {
   const Json runs = arguments.examine_runs([&](const Catalog& catalog) {
     Json checkpoints = Json::array();
-    for (const auto* checkpoint : catalog.select(arguments.step)) {
+    for (const auto* checkpoint : series::select(catalog, arguments.step)) {
       checkpoints.push_back(list_one(catalog, *checkpoint));
     }
     return Json{{"checkpoints", checkpoints}};

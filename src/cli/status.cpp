@@ -4,6 +4,8 @@
 #include <fstream>
 #include <memory>
 
+#include "checkpoint/store/store.hpp"
+#include "checkpoint/store/tenancy.hpp"
 #include "cli/command.hpp"
 #include "cli/json.hpp"
 #include "launch/ranks/pulse_reader.hpp"
@@ -15,12 +17,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kEvents = "events.jsonl";
+using checkpoint::kEventsName;
+
+constexpr std::streamoff kWholeLog = std::streamoff{1} << 60;
 
 bool is_store(const fs::path& folder) {
   std::error_code ignored;
   return fs::exists(folder / launch::kVoteFileName, ignored) ||
-         fs::exists(folder / kEvents, ignored);
+         fs::exists(folder / kEventsName, ignored) ||
+         fs::exists(folder / checkpoint::kRunsFolder, ignored);
 }
 
 /// The folder itself, or the stores that `sbx run` or a run under mpirun has made in it.
@@ -40,14 +45,50 @@ std::vector<fs::path> stores_in(const fs::path& folder) {
   return stores;
 }
 
-void add_events(const fs::path& store, Json& status) {
-  std::ifstream log(store / kEvents);
+/// The whole events in about the last `bytes` of a store's log.
+std::vector<Json> events_of(const fs::path& store, std::streamoff bytes) {
+  std::ifstream log(store / kEventsName, std::ios::ate);
+  log.seekg(std::max<std::streamoff>(std::streamoff(log.tellg()) - bytes, 0));
+  std::vector<Json> events;
   for (std::string line; std::getline(log, line);) {
-    const Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);
-    if (!event.contains("event") || !event.contains("step")) continue;  // Torn by a crash.
+    Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);
+    if (event.contains("event") && event.contains("step")) events.push_back(std::move(event));
+  }
+  return events;
+}
+
+/// Of the runs that share a machine's store, the store of the one that logged last.
+fs::path latest_run(const fs::path& store) {
+  constexpr std::streamoff kTailBytes = 1 << 16;
+  const auto last_time = [](const fs::path& run) {
+    auto events = events_of(run, kTailBytes);
+    if (events.empty()) events = events_of(run, kWholeLog);
+    const Json time = events.empty() ? Json() : events.back()["time"];
+    return time.is_number() ? time.get<double>() : 0;
+  };
+  std::pair latest(last_time(store), store);
+  std::error_code ignored;
+  for (const fs::path& run : fs::directory_iterator(store / checkpoint::kRunsFolder, ignored)) {
+    latest = std::max(latest, {last_time(run), run});
+  }
+  return latest.second;
+}
+
+void add_folder(const fs::path& store, Json& status) {
+  std::ifstream names(store / checkpoint::kFoldersName);
+  for (std::string name; std::getline(names, name);) status["folder"] = name;
+}
+
+std::int64_t count_of(const Json& event, const char* key) {
+  const auto value = event.find(key);
+  return value != event.end() && value->is_number_integer() ? value->get<std::int64_t>() : 0;
+}
+
+void add_events(const fs::path& store, Json& status) {
+  for (const Json& event : events_of(store, kWholeLog)) {
     status["last_event"] = event;
     if (event["event"] == "checkpoint_saved" || event["event"] == "restored") {
-      status["saved_step"] = event["step"];
+      status["saved_step"] = count_of(event, "step") - count_of(event, "steps_given_up");
     } else if (event["event"] == "machine_slow" && event.contains("reason")) {
       status["slow_machine"] = event["reason"];
     }
@@ -88,7 +129,7 @@ void add_node(const launch::Votes& votes, bool node_alive, Json& status) {
   if (!record.view.active.contains(votes.member)) status["state"] = "standby";
   if (record.view.drained.contains(votes.member)) status["state"] = "drained";
   const launch::PulseSample sample = launch::PulseReader(pulses).sample();
-  if (sample.in_run) status["step"] = sample.position.step;
+  if (sample.in_run) status["step"] = sample.position.step - sample.steps_given_up;
   if (!sample.phase.empty()) {
     status["phase"] = sample.phase;
     status["test_steps"] = sample.test_steps;
@@ -100,7 +141,9 @@ Json status_of(const fs::path& store) {
   Json status{{"store", store.string()}, {"state", "no node"}};
   const auto [votes, node_alive] = launch::inspect_votes(store);
   if (votes) add_node(*votes, node_alive, status);
-  add_events(store, status);
+  const fs::path run = latest_run(store);
+  add_folder(run, status);
+  add_events(run, status);
   return status;
 }
 

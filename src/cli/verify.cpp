@@ -6,6 +6,7 @@
 
 #include "cli/checkpoint_report.hpp"
 #include "cli/command.hpp"
+#include "series/steps.hpp"
 
 namespace sbx::cli {
 namespace {
@@ -88,7 +89,7 @@ void print_one(const Json& checkpoint) {
 
 Json verify_run(const StoreArguments& arguments, const Catalog& catalog) {
   Json checkpoints = Json::array();
-  for (const auto* checkpoint : catalog.select(arguments.step)) {
+  for (const auto* checkpoint : series::select(catalog, arguments.step)) {
     checkpoints.push_back(verify_one(catalog, *checkpoint));
   }
   const bool named_one_store =

@@ -3,14 +3,14 @@ pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 
 # The protocols, with no I/O.
 sbx_part(membership
-  SOURCES membership/fence.cpp membership/knowledge.cpp membership/membership.cpp
-          membership/voting.cpp membership/watching.cpp membership/seating.cpp
+  SOURCES membership/choice.cpp membership/fence.cpp membership/knowledge.cpp
+          membership/membership.cpp membership/voting.cpp membership/watching.cpp membership/seating.cpp
           membership/verdict.cpp membership/watch.cpp
   LINK sbx_base fmt::fmt)
 
 sbx_part(launch
   SOURCES net/address.cpp net/network.cpp net/seal.cpp
-          os/files.cpp os/process.cpp os/scratch.cpp
+          os/files.cpp os/process.cpp os/scratch.cpp os/touched_pages.cpp
           ranks/crew.cpp ranks/error_relay.cpp ranks/shepherd.cpp ranks/pmix_server.cpp
           ranks/process_watch.cpp ranks/pulse_reader.cpp
           local_job.cpp node.cpp stores_before.cpp supervisor.cpp vote_file.cpp

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <cstring>
 #include <thread>
 
@@ -21,7 +23,8 @@ constexpr std::size_t kHalfBytes = 32768;
 /// "sbxvote" and the format's version.
 constexpr std::uint64_t kFormat1 = 0x0165746f76786273;
 constexpr std::uint64_t kFormat2 = 0x0265746f76786273;
-constexpr std::uint64_t kFormat = 0x0365746f76786273;
+constexpr std::uint64_t kFormat3 = 0x0365746f76786273;
+constexpr std::uint64_t kFormat = 0x0465746f76786273;
 
 struct Half {
   std::uint64_t format = kFormat;
@@ -31,13 +34,28 @@ struct Half {
   static auto fields(auto& self) { return std::tie(self.format, self.checksum, self.votes); }
 };
 
-/// Only the round matters from an earlier version, since incarnations must go on growing.
-Votes migrate(std::span<const std::byte> bytes) {
+/// Format 3 lacks only a verdict's steps. From the ones before it only the round matters, since
+/// incarnations must go on growing.
+Votes migrate(std::span<const std::byte> bytes, std::uint64_t format) {
   base::ByteReader in(bytes, "vote file");
+  const auto read = [&in](auto&... field) { (wire::Serial::read(in, field), ...); };
+  const auto read_view = [&](View& view) {
+    Position& best = view.best;
+    read(view.round, view.active, view.unanimous, view.widened, best.runs, best.run, best.step,
+         best.saved_step, best.complete, view.strikes, view.cause, view.job, view.suspects,
+         view.drained, view.drained_for, view.failed_rank, view.rank_failures, view.proven,
+         view.proven_only);
+  };
   Votes votes;
-  std::apply([&](auto&... field) { (wire::Serial::read(in, field), ...); },
-             std::tie(votes.serial, votes.member, votes.members, votes.command, votes.self,
-                      votes.scratch, votes.record.promised));
+  Record& record = votes.record;
+  read(votes.serial, votes.member, votes.members, votes.command, votes.self, votes.scratch,
+       record.promised);
+  if (format != kFormat3) return votes;
+  read(record.voted, record.proposal.round, record.proposal.ending);
+  read_view(record.proposal.view);
+  read_view(record.view);
+  read(record.ending, record.finished);
+  in.expect_end();
   return votes;
 }
 
@@ -45,11 +63,11 @@ std::optional<Votes> parse_half(std::span<const std::byte> bytes) try {
   base::ByteReader in(bytes, "vote file");
   Half half;
   wire::Serial::read(in, half);
-  if (half.format != kFormat && half.format != kFormat2 && half.format != kFormat1)
-    return std::nullopt;
+  const std::array known{kFormat1, kFormat2, kFormat3, kFormat};
+  if (std::ranges::count(known, half.format) == 0) return std::nullopt;
   if (half.checksum != base::checksum(half.votes)) return std::nullopt;
-  auto votes =
-      half.format == kFormat ? wire::decode<Votes>(half.votes, "vote file") : migrate(half.votes);
+  auto votes = half.format == kFormat ? wire::decode<Votes>(half.votes, "vote file")
+                                      : migrate(half.votes, half.format);
   if (!votes.record.fits(votes.members)) return std::nullopt;
   return votes;
 } catch (const Error&) {

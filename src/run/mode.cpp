@@ -27,15 +27,16 @@ std::string why_no_room(const budget::Ledger& ledger, double round_off_gain) {
 
 }  // namespace
 
-Mode::Mode(Driver driver, const Totals& totals, const std::optional<Findings>& findings,
-           std::int64_t steps_done, const std::string& second_pass_cause) {
+Mode::Mode(Driver driver, bool may_lose, const Totals& totals,
+           const std::optional<Findings>& findings, std::int64_t steps_done,
+           const std::string& second_pass_cause) {
   const budget::Ledger& ledger = totals.ledger;
   const auto exact = [this](Kind kind, std::string why) {
     kind_ = kind;
     why_exact_ = std::move(why);
   };
   const bool no_tolerance = ledger.terms().tolerance == 0;
-  if (no_tolerance && totals.steps_given_up == 0) {
+  if (!may_lose || (no_tolerance && totals.steps_given_up == 0)) {
     exact(Kind::asked_for, "that was asked for");
   } else if (findings && !findings->why_exact.empty()) {
     exact(Kind::failed_check, findings->why_exact);

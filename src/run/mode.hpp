@@ -35,8 +35,9 @@ class Mode {
     second_pass,
   };
 
-  /// `second_pass_cause` is why the last pass was given up, if one was.
-  Mode(Driver driver, const Totals& totals, const std::optional<Findings>& findings,
+  /// `may_lose` is what the options say. `second_pass_cause` is why the last pass was given up, if
+  /// one was.
+  Mode(Driver driver, bool may_lose, const Totals& totals, const std::optional<Findings>& findings,
        std::int64_t steps_done, const std::string& second_pass_cause);
 
   [[nodiscard]] Kind kind() const { return kind_; }

@@ -7,6 +7,7 @@
 
 #include "codec/field/field_codec.hpp"
 #include "sbx/complex.hpp"
+#include "series/steps.hpp"
 #include "series/stored_traces.hpp"
 
 namespace sbx::series {
@@ -99,7 +100,7 @@ const StoredArray& Arrays::named(const std::string& name) const {
   }
   if (has_traces(*manifest_)) names.emplace_back(kTracesName);
   throw Error(Exit::bad_input, fmt::format("step {} has no such array; it has: {}",
-                                           manifest_->id().step, fmt::join(names, ", ")));
+                                           step_of(*manifest_), fmt::join(names, ", ")));
 }
 
 Arrays::Location Arrays::locate(const std::string& name, std::int64_t frame) const {

@@ -2,6 +2,7 @@
 
 #include "base/arithmetic.hpp"
 #include "series/arrays.hpp"
+#include "series/steps.hpp"
 #include "series/stored_traces.hpp"
 
 namespace sbx {
@@ -9,7 +10,7 @@ namespace {
 
 const checkpoint::Manifest& first_of(const checkpoint::Catalog& catalog,
                                      std::optional<std::int64_t> step) {
-  for (const auto* checkpoint : catalog.select(step)) {
+  for (const auto* checkpoint : series::select_results(catalog, step)) {
     if (catalog.is_usable(*checkpoint, step.has_value())) return checkpoint->manifest.value();
   }
   throw Error(Exit::bad_input, checkpoint::kNothingWhole);
@@ -34,7 +35,7 @@ Reader::Reader(Reader&&) noexcept = default;
 Reader& Reader::operator=(Reader&&) noexcept = default;
 Reader::~Reader() = default;
 
-std::int64_t Reader::step() const { return impl_->manifest.id().step; }
+std::int64_t Reader::step() const { return series::step_of(impl_->manifest); }
 const std::vector<StoredArray>& Reader::arrays() const { return impl_->arrays.all(); }
 TraceTable Reader::traces() const { return series::read_traces(impl_->catalog, impl_->manifest); }
 

@@ -7,6 +7,7 @@
 #include "codec/field/field_codec.hpp"
 #include "run/traces/samples.hpp"
 #include "sbx/error.hpp"
+#include "series/steps.hpp"
 
 namespace sbx::series {
 namespace {
@@ -41,7 +42,7 @@ TraceTable read_traces(const checkpoint::Catalog& catalog, const checkpoint::Man
       std::ranges::move(run::read_segments(record), std::back_inserter(segments));
     }
   }
-  const auto step = manifest.id().step;
+  const auto step = step_of(manifest);
   if (segments.empty()) throw Error(Exit::bad_input, fmt::format("step {} has no traces", step));
   TraceTable table;
   std::int64_t samples = 0;

@@ -5,14 +5,15 @@ from pathlib import Path
 import pytest
 
 from tests.accuracy.acoustic import compare, cubes, energy
+from tests.support.stores import lose_the_result
 from tests.wave.solver import summary
 
 
-def solve(out: Path, machines: int, steps: int, compress: str) -> Path:
+def solve(out: Path, machines: int, steps: int, compress: str, *flags: str) -> Path:
     subprocess.run(["sbx", "run", f"--machines={machines}", f"--ranks={machines}",
                     f"--store={out}.store", "--", "sbx-acoustic", f"--out={out}", "--side=27",
                     f"--steps={steps}", "--budget-steps=2000", "--snapshot-every=200",
-                    f"--compress={compress}"],
+                    f"--compress={compress}", f"--checkpoint-every-steps={steps - 1}", *flags],
                    check=True, timeout=300)
     return out
 
@@ -23,13 +24,24 @@ def test_promise_5_through_restarts(tmp_path: Path) -> None:
     first, last = (energy(cubes(raw / f"state_{n}.f32", 4), weights) for n in (400, 2000))
     assert last == pytest.approx(first, rel=1e-5)
 
-    for steps in (400, 800, 1400, 2000):
-        out = solve(tmp_path / "lossy", 3, steps, "always")
+    for steps in (400, 800, 1400):
+        lose_the_result(solve(tmp_path / "lossy", 3, steps, "always"), tmp_path / "lossy.store")
+    out = solve(tmp_path / "lossy", 3, 2000, "always")
     errors, report = compare(out, raw), summary(out)
     assert errors.violations() == []
     assert report["error_estimate"] == pytest.approx(errors.state, rel=0.3)
     assert report["restarts"] == 3
     assert not report["guard_tripped"]
+    assert report["bytes_sent"] < report["bytes_raw"] / 2
+
+
+@pytest.mark.parametrize("flags", [(), ("--edges",)])
+def test_promise_5_with_blocks_that_have_corners(tmp_path: Path, flags: tuple[str, ...]) -> None:
+    raw = solve(tmp_path / "raw", 2, 800, "off")
+    out = solve(tmp_path / "lossy", 4, 800, "always", *flags)
+    errors, report = compare(out, raw), summary(out)
+    assert errors.violations(1e-3, 800 / 2000) == []
+    assert report["error_estimate"] == pytest.approx(errors.state, rel=0.3)
     assert report["bytes_sent"] < report["bytes_raw"] / 2
 
 

@@ -9,7 +9,8 @@ from bench.accuracy import Array, Medium, compare
 from tests.accuracy.cases import (CLOSED, FAINT, GRID, OTHERS, SHADOW, SPACING_M, SPONGE, Case,
                                   shot)
 from tests.accuracy.search import attempt
-from tests.wave.solver import exact_outputs, small_shot, solve, start, summary, wait, write_run
+from tests.wave.solver import (exact_outputs, small_shot, solve, solve_in_parts, start, summary,
+                               wait, write_run)
 
 HALTED = 70
 
@@ -73,23 +74,33 @@ def test_a_receiver_in_a_shadow_makes_the_run_start_over_once(tmp_path: Path) ->
     assert summary(out)["first_step"] == summary(out)["steps"]
 
 
-def test_a_start_that_does_not_compress_audits_the_steps_before_it(tmp_path: Path) -> None:
+def test_a_start_that_does_not_compress_replaces_the_steps_before_it(tmp_path: Path) -> None:
     run_file, out = SHADOW.write(tmp_path), tmp_path / "lossy"
-    in_the_way = out / "state_135.npy"  # It ends the first start shortly before its audit.
+    in_the_way = out / "state_135.npy"  # It ends the first start with its lossy steps half done.
     in_the_way.mkdir(parents=True)
     wait(start(run_file, out, [1, 1], checkpoint_every_steps=15), HALTED)
     in_the_way.rmdir()
     solve(run_file, out, [1, 1], checkpoint_every_steps=15, compress="off")
     raw = solve(run_file, tmp_path / "raw", [2], compress="off")
-    assert summary(out)["steps_given_up"] == summary(out)["steps"]
+    assert 0 < summary(out)["steps_given_up"] < 135
     assert exact_outputs(out) == exact_outputs(raw)
+
+
+def test_a_finished_run_is_audited_again_for_a_lower_tolerance(tmp_path: Path) -> None:
+    run_file, out = SHADOW.write(tmp_path), tmp_path / "lossy"
+    solve(run_file, out, [1, 1], checkpoint_every_s=600, tolerance=0.5, noise_share=1e-6)
+    assert summary(out)["steps_given_up"] == 0
+    assert 0 < summary(out)["error_estimate"] < 7e-4  # So the state meets 1e-3.
+    solve(run_file, out, [1, 1], checkpoint_every_s=600, tolerance=1e-3)
+    assert summary(out)["steps_given_up"] >= summary(out)["steps"]
+    raw = solve(run_file, tmp_path / "raw", [2], compress="off")
+    assert compare(out, raw, Medium.of(run_file)).violations() == []
 
 
 def test_a_solver_that_corrects_its_mean_is_not_taken_again_for_its_drift(tmp_path: Path) -> None:
     run_file = OTHERS["long_in_a_small_box"].write(tmp_path)
-    for steps in (100, 15_000):
-        out = solve(run_file, tmp_path / "out", [1, 1], steps=steps, budget_steps=15_000,
-                    tolerance=1e-3, checkpoint_every_s=600)
+    out = solve_in_parts(run_file, tmp_path / "out", [1, 1], (100, 15_000), budget_steps=15_000,
+                         tolerance=1e-3)
     assert summary(out)["steps_given_up"] == 0
     assert summary(out)["bytes_sent"] < summary(out)["bytes_raw"] / 2
 
@@ -106,8 +117,7 @@ def test_the_tolerance_follows_a_fading_field_through_restarts(tmp_path: Path) -
     run_file = Case(keys={"boundary": SPONGE, "precision": "float64", "sources": sources,
                           "steps": 1500, "budget_steps": 1500}).write(tmp_path)
     raw = solve(run_file, tmp_path / "raw", [2], compress="off")
-    for steps in (400, 600, 1500):
-        out = solve(run_file, tmp_path / "default", [1, 1], steps=steps, checkpoint_every_s=600)
+    out = solve_in_parts(run_file, tmp_path / "default", [1, 1], (400, 600, 1500))
     assert compare(out, raw, Medium.of(run_file)).state_now < 1e-3
     assert summary(out)["bytes_sent"] < summary(out)["bytes_raw"] / 2
     unheld = solve(run_file, tmp_path / "unheld", [1, 1], fading_db=0)
@@ -116,8 +126,7 @@ def test_the_tolerance_follows_a_fading_field_through_restarts(tmp_path: Path) -
 
 def test_a_run_that_is_extended_again_and_again(tmp_path: Path) -> None:
     run_file = Case().write(tmp_path)
-    for steps in (500, 600, 1200, 4000):
-        out = solve(run_file, tmp_path / "lossy", [1, 1], steps=steps, checkpoint_every_s=600)
+    out = solve_in_parts(run_file, tmp_path / "lossy", [1, 1], (500, 600, 1200, 4000))
     raw = solve(run_file, tmp_path / "raw", [2], steps=4000, compress="off")
     assert compare(out, raw, Medium.of(run_file)).violations() == []
     assert summary(out)["restarts"] == 3
@@ -125,8 +134,7 @@ def test_a_run_that_is_extended_again_and_again(tmp_path: Path) -> None:
 
 def test_early_restarts_keep_to_the_square_root_of_the_steps(tmp_path: Path) -> None:
     run_file = Case(keys={"budget_steps": 50_000}).write(tmp_path)
-    for steps in range(200, 601, 100):
-        out = solve(run_file, tmp_path / "lossy", [1, 1], steps=steps, checkpoint_every_s=600)
+    out = solve_in_parts(run_file, tmp_path / "lossy", [1, 1], range(200, 601, 100))
     raw = solve(run_file, tmp_path / "raw", [2], steps=600, compress="off")
     assert compare(out, raw, Medium.of(run_file)).violations(1e-3, 600 / 50_000) == []
 

@@ -23,7 +23,7 @@ class CApi : public testing::Test {
     ASSERT_EQ(sbx_run_create(MPI_COMM_WORLD, &options, &run_), SBX_OK) << sbx_error_message();
   }
   void TearDown() override {
-    EXPECT_EQ(sbx_finish(run_), SBX_OK) << sbx_error_message();
+    EXPECT_EQ(sbx_finish(run_), end_) << sbx_error_message();
     sbx_run_destroy(run_);
   }
 
@@ -52,6 +52,7 @@ class CApi : public testing::Test {
 
   int rank_ = 0;
   int ranks_ = 0;
+  sbx_status end_ = SBX_OK;
   sbx_run* run_ = nullptr;
 };
 
@@ -187,6 +188,7 @@ TEST_F(CApi, ACallbacksFailureComesOutOfTheChecks) {
   failing.energy = [](void*, double*) { return sbx_exchange_finish(nullptr); };
   EXPECT_EQ(sbx_solve(run_, &failing), SBX_BAD_INPUT);
   EXPECT_THAT(sbx_error_message(), HasSubstr("the plan"));
+  end_ = SBX_BAD_INPUT;
 }
 
 /// Two numbers on each rank that change places in every step, by their pointers.
@@ -281,6 +283,7 @@ TEST_F(CApi, MistakesInASolverAreNamed) {
   swapping.solver.step = [](void*, std::int64_t) { return SBX_HALTED; };
   EXPECT_EQ(sbx_solve(run_, &swapping.solver), SBX_HALTED);
   EXPECT_THAT(sbx_error_message(), HasSubstr("the solver's step returned 70"));
+  end_ = SBX_HALTED;
 }
 
 }  // namespace

@@ -51,9 +51,37 @@ TEST_F(CheckpointerTest, ASignalToOneRankSavesAndStopsAll) {
   }
 }
 
+TEST_F(CheckpointerTest, AStopOutlastsTheRunThatItCameIn) {
+  Options later = options_;
+  later.checkpoint.folder /= "later";
+  for (const bool is_between_runs : {false, true}) {
+    std::optional<Client> earlier(std::in_place, MPI_COMM_WORLD, options_);
+    if (is_between_runs) earlier.reset();
+    if (world_.rank() == 1) std::raise(SIGTERM);
+    earlier.reset();
+    EXPECT_THROW(Client(MPI_COMM_WORLD, later).restore(), Error);
+    EXPECT_THROW(Client(MPI_COMM_WORLD, options_).restore(), Error);
+    EXPECT_NO_THROW(Client(MPI_COMM_WORLD, later).restore());
+  }
+}
+
+TEST_F(CheckpointerTest, ARunThatReplacesAnotherStillHearsAStop) {
+  auto client = std::make_unique<Client>(MPI_COMM_WORLD, options_);
+  client = std::make_unique<Client>(MPI_COMM_WORLD, options_);
+  client->restore();
+  std::raise(SIGUSR1);
+  EXPECT_EQ(client->run_to_halt().exit(), Exit::run_again);
+  EXPECT_GT(client->step, 0);
+  client.reset();
+  EXPECT_NO_THROW(Client(MPI_COMM_WORLD, options_).restore());
+}
+
 TEST_F(CheckpointerTest, TheWallTimeLimitStopsOnceTheArchiveHasTheLastStep) {
-  options_.checkpoint.wall_time_limit_s = 0.3;
+  options_.checkpoint.wall_time_limit_s = 1;
   options_.checkpoint.archive = folder_ / "archive";
+  // The clock belongs to the process, which is older than the limit until a stopped run resumes.
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  EXPECT_THROW(Client(MPI_COMM_WORLD, options_).restore(), Error);
   std::int64_t stopped_at = 0;
   {
     Client client(MPI_COMM_WORLD, options_);
@@ -61,6 +89,7 @@ TEST_F(CheckpointerTest, TheWallTimeLimitStopsOnceTheArchiveHasTheLastStep) {
     EXPECT_EQ(client.run_to_halt().exit(), Exit::run_again);
     stopped_at = client.step;
   }
+  EXPECT_GT(stopped_at, 0);
   on_root([&] { fs::remove_all(folder_ / "out"); });
   EXPECT_EQ(Client(MPI_COMM_WORLD, options_).restore().moment.step, stopped_at);
 }

@@ -53,6 +53,8 @@ TEST_F(CheckpointerTest, ASecondRunThatCannotBeToldFromTheFirstDoesNotResumeIt) 
   options_.checkpoint.folder = folder_ / "second shot";
   EXPECT_THAT([&] { first_run(5); }, ThrowsMessage<Error>(HasSubstr("an archive of its own")));
   options_.checkpoint.folder.clear();
+  options_.checkpoint.archive.clear();
+  first_run(5);
   EXPECT_THAT([&] { first_run(5); }, ThrowsMessage<Error>(HasSubstr("a checkpoint folder of its")));
 }
 

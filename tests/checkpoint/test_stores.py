@@ -185,6 +185,9 @@ def test_a_run_outranks_a_shorter_trial_with_more_starts(runs: Path, out: Path, 
     archive = {"archive": str(tmp_path / "archive")} if through == "archive" else {}
     for steps in (5, 10, 15):
         solver.solve(runs / "run.toml", tmp_path / "trial", [1, 1], trial, steps=steps, **archive)
+    for store in trial:  # As when a second folder has followed that store.
+        (store / "tenants").unlink()
+        (store / "folders").write_text(f"{tmp_path / 'trial'}\n{out}\n")
     stores = sorted(out.glob("store-*")) + ([] if archive else trial)
     stores = [store.rename(tmp_path / store.name.removeprefix("store-")) for store in stores]
     mixed = solver.start(runs / "run.toml", out, [1] * len(stores), stores, steps=45, **archive)
@@ -228,13 +231,19 @@ def test_under_a_launcher_the_output_folder_names_the_run(runs: Path, tmp_path: 
 
     other = {"precision": "float64"}
     assert "fresh start" in start("first", steps=10)
-    assert "of step 10" in start("lost", steps=20)
+    shutil.rmtree(tmp_path / "first")
+    assert "of step 10" in start("first", steps=15)
+    assert "of step 15" in start("lost", steps=20)
     assert "fresh start" in start("second", steps=5, **other)
     (tmp_path / "lost").rename(tmp_path / "moved")
     assert "of step 20" in start("moved", steps=20)
     assert "of step 5" in start("second", steps=6, **other)
     listed = sbx("ls", tmp_path / "stores", "--folder", tmp_path / "second")
     assert listed["checkpoints"][0]["step"] == 6
+
+    assert "of step 20" in start("lossy", steps=60, compress="always")
+    assert "store of its own" in start("reference", steps=60, compress="off")
+    assert "of step 60" in start("lossy", steps=60, compress="always")
 
 
 def test_a_second_pass_drops_the_snapshots_of_the_first(runs: Path, tmp_path: Path) -> None:
@@ -243,6 +252,7 @@ def test_a_second_pass_drops_the_snapshots_of_the_first(runs: Path, tmp_path: Pa
                      compress="always")
     sbx("export", tmp_path, "--out", tmp_path / "u.npy", "--item", "state_100_u")
     sbx("export", tmp_path, "--out", tmp_path / "u.npy", "--item", "state_90_u", code=64)
+    assert sbx("status", tmp_path / "store-m0")[0]["saved_step"] == 100
 
 
 def test_export_gives_the_state_and_kept_arrays(out: Path, tmp_path: Path) -> None:
@@ -269,3 +279,14 @@ def test_a_checkpoint_of_format_1_still_opens(tmp_path: Path) -> None:
     exact = solver.solve(GOLDEN / "run.toml", tmp_path / "b", [1, 1], steps=100, compress="off")
     traces = [np.load(folder / "traces.npy") for folder in (resumed, exact)]
     assert solver.relative_error(*traces) < 2e-3
+
+
+def test_a_finished_run_falls_back_on_its_archive_alone(runs: Path, tmp_path: Path) -> None:
+    out, archive = tmp_path / "out", str(tmp_path / "archive")
+    solver.solve(runs / "run.toml", out, RANKS, steps=60, archive=archive)
+    assert [each["step"] for each in sbx("ls", out)["checkpoints"]] == [60]
+    for path in files(out, 60, "-rank1.piece"):
+        path.unlink()
+    solver.solve(runs / "run.toml", out, RANKS, archive=archive)
+    assert events(out, "run_started")[-1]["step"] == 60
+    assert (out / "traces.npy").read_bytes() == (runs / "whole/traces.npy").read_bytes()

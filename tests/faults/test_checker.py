@@ -12,7 +12,8 @@ import numpy as np
 import pytest
 
 from tests.faults.campaign import run_scenario
-from tests.faults.checker.disks import check_disks
+from tests.faults.checker.disks import check_disks, read_journal
+from tests.faults.checker.stores import Listings
 from tests.faults.checker.verdict import Verdict
 from tests.faults.harness.problem import Problem
 
@@ -154,6 +155,9 @@ def test_a_doctored_history_is_caught(finding: str, original: tuple[Path, Proble
     (r'(.*\tevent\t(stores/\w+).*_saved.*\n)',
      r"\1m\trename\t\2/drafts/a/x\t\2/checkpoints/a/x\n"
      r"m\trenamed\t\2/drafts/a/x\t\2/checkpoints/a/x\n", "a replaced start renames"),
+    (r'\A', "harness\tdied\tstores/machine1\t\n", "on under two working disks"),
+    (r'(.*"checkpoint_saved", "step": 400,.*\n)',  # Only the old pieces are there.
+     r"\1harness\tdied\tstores/machine1\t\n", "on under two working disks"),
     (r'\Z',  # between a claim and its sync
      r"m\trenamed\tstores/s/checkpoints/b\tstores/s/checkpoints/a\n"
      r"m\trename\tstores/s/checkpoints/a/x\tstores/s/drafts/a/x\n"
@@ -164,5 +168,5 @@ def test_a_doctored_journal_is_caught(pattern: str, replacement: str, finding: s
     journal = tmp_path / "journal"
     journal.write_text(re.sub(f"(?m)^{pattern}", replacement,
                               (original[0] / "journal").read_text()))
-    check_disks(journal, verdict := Verdict())
+    check_disks(read_journal(journal), Listings(original[0] / "listed"), verdict := Verdict())
     assert any(finding in violation for violation in verdict.violations)

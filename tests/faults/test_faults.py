@@ -30,6 +30,9 @@ def problem(tmp_path_factory: pytest.TempPathFactory) -> Problem:
     "both_holders_away/held/soon",
     "in_the_verdict/failed/kill_one",
     "before_the_run/restart/before_run/kill_one",
+    "survey/chained/kill_ranks",
+    "survey_stop/finished/mpirun",
+    "disks_die_between_saves/frames/mpirun",
 ])
 def test_the_promises_hold(name: str, problem: Problem, tmp_path: Path) -> None:
     outcome = run_scenario(name, SEED, problem, tmp_path)

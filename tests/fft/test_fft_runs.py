@@ -8,7 +8,7 @@ import pytest
 from bench.accuracy import Medium, compare
 from bench.workloads import random_medium
 from tests.accuracy.cases import GRID, SPONGE, Case, shot
-from tests.wave.solver import Keys, solve, summary
+from tests.wave.solver import Keys, solve, solve_in_parts, summary
 
 FFT: Keys = {"laplacian": "fft", "layout": "pencils"}
 APART = Case(keys=FFT, ranks=(1, 1, 1, 1))
@@ -36,9 +36,7 @@ def test_no_bias_shows_in_a_nearly_uniform_medium(tmp_path: Path) -> None:
     run_file = Case(random_medium(2985, 3015, 1)(GRID, 1), keys).write(tmp_path)
     raw = solve(run_file, tmp_path / "raw", [1], compress="off", precision="float64",
                 laplacian="transposes", checkpoint_copies=1)
-    for steps in (2000, 6000):
-        out = solve(run_file, tmp_path / "lossy", [1] * 4, steps=steps, budget_steps=6000,
-                    checkpoint_every_s=600)
+    out = solve_in_parts(run_file, tmp_path / "lossy", [1] * 4, (2000, 6000), budget_steps=6000)
     assert compare(out, raw, Medium.of(run_file)).violations(1e-4) == []
     assert summary(out)["bytes_sent"] < summary(out)["bytes_raw"] * 0.6
 

@@ -15,12 +15,15 @@ function(schedules_program name)
 endfunction()
 
 schedules_program(membership_schedules)
-sbx_test(membership_test SOURCES membership_test.cpp LINK sim_cluster)
+sbx_test(membership_test
+  SOURCES membership/detection_test.cpp membership/ending_test.cpp membership/retry_test.cpp
+          membership/seating_test.cpp membership/voting_test.cpp
+  LINK sim_cluster)
+sbx_test(pulse_test SOURCES pulse_test.cpp LINK sbx_launch sbx_pulse)
 sbx_test(health_policy_test SOURCES health_policy_test.cpp LINK sbx_health)
 sbx_test(launch_parts_test SOURCES parts_test.cpp LINK sbx_launch)
 target_compile_definitions(launch_parts_test PRIVATE
-  SBX_VERSION1_VOTES="${CMAKE_CURRENT_SOURCE_DIR}/version1.votes"
-  SBX_VERSION2_VOTES="${CMAKE_CURRENT_SOURCE_DIR}/version2.votes")
+  SBX_OLD_VOTES="${CMAKE_CURRENT_SOURCE_DIR}")
 
 # planted_bug(NAME FILE RIGHT WRONG) builds the schedules with one fragment of the protocol
 # replaced. The test passes if they catch it.
@@ -58,6 +61,8 @@ planted_bug(any_full_roll_call voting.cpp
   "(watch_.met_all() || known_.roll_call.round > first_full_round_)" "true")
 planted_bug(nobody_is_drained verdict.cpp "!known.view.suspects.contains(member)" "true")
 planted_bug(no_fall_back verdict.cpp "!fall_back_on_the_proven(settings, known, next)" "true")
+planted_bug(cuts_are_seated choice.cpp "cut.touches(member) &&" "false &&")
+planted_bug(copies_are_unknown voting.cpp "std::max(roll_call.copies, copies_)" "1")
 planted_bug(start_is_unwatched watching.cpp "pulses_.watched()" "pulses_.in_run")
 planted_bug(dead_disk_asks watching.cpp "!disk_works()" "false")
 planted_bug(trusts_the_clock membership.cpp "clock_.advance(monotonic)" "monotonic")

@@ -1,14 +1,16 @@
 // An MPI program for the launcher's tests. Each step is an all-to-all whose result is checked.
 //   fake_solver FOLDER [steps=N] [step_ms=N] [bytes=N] [pulse=0]
 //               [shot_steps=N] [rank=R|machine=NAME at=STEP|before=1 do=WHAT [once=1]]
-// WHAT is an exit code, or abort, segv, hang, vanish, unfit, miss, check, deadlock, or 4 s of sleep
-// or compute. With `shot_steps`, each so many steps are a Run, and `at` and `once` are for each.
-// Rank 0 keeps the step in
-// FOLDER/step, from which a restart goes on, and every rank adds a line to FOLDER/starts.
+// WHAT is an exit code, or abort, segv, hang, vanish, unfit, miss, check, judge, deadlock, or 4 s
+// of sleep, compute or send. With `shot_steps`, each so many steps are a Run, and `at` and `once`
+// are for each. Rank 0 keeps the step in FOLDER/step, from which a restart goes on, and every rank
+// adds a line to FOLDER/starts.
 #include <fmt/format.h>
 #include <mpi.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
@@ -30,6 +32,19 @@ void compute_until(std::chrono::steady_clock::time_point end) {
   volatile double sum = 0;
   while (std::chrono::steady_clock::now() < end) {
     for (int term = 0; term < 1'000'000; ++term) sum = sum + term;
+  }
+}
+
+/// All of it is the kernel's work, and none counts as reading or writing.
+void send_until(std::chrono::steady_clock::time_point end) {
+  constexpr std::size_t kChunk = 16'384;
+  std::array<int, 2> ends{};
+  socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
+  std::vector<char> results(1024 * kChunk, 'x');
+  for (std::size_t at = 0; std::chrono::steady_clock::now() < end;
+       at = (at + kChunk) % results.size()) {
+    send(ends[0], &results[at], kChunk, 0);
+    recv(ends[1], &results[at], kChunk, MSG_WAITALL);
   }
 }
 
@@ -58,10 +73,10 @@ class Solver {
       std::this_thread::sleep_for(std::chrono::milliseconds(number("step_ms")));
       const bool stop = exchange(step);
       if (rank_ == 0) save(step + 1);
-      if (number("pulse") != 0) sbx::pulse::step(step % shot_steps + 1);
+      if (number("pulse") != 0) sbx::pulse::Gauge().step(step % shot_steps + 1);
       if (stop) return static_cast<int>(sbx::Exit::run_again);
     }
-    sbx::pulse::rest();
+    sbx::pulse::Gauge().rest();
     return 0;
   }
 
@@ -80,7 +95,7 @@ class Solver {
 
   void begin_run(int shot) const {
     if (number("pulse") == 0) return;
-    sbx::pulse::rest();
+    sbx::pulse::Gauge().rest();
     const sbx::pulse::Arrival arrival(std::to_string(shot), number("shot_steps"));
     MPI_Barrier(MPI_COMM_WORLD);
     sbx::pulse::working();
@@ -127,6 +142,13 @@ class Solver {
     const auto until = std::chrono::steady_clock::now() + std::chrono::seconds(4);
     if (what == "sleep") return std::this_thread::sleep_until(until);
     if (what == "compute") return compute_until(until);
+    if (what == "send") return send_until(until);
+    if (what == "judge") {
+      // Each start gets ten steps further in a verdict, and the fifth ends it.
+      sbx::pulse::judging(number("at"), 10 * sbx::pulse::start(), 0);
+      if (sbx::pulse::start() < 5) _exit(3);
+      return;
+    }
     if (what == "deadlock") MPI_Probe(MPI_ANY_SOURCE, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     if (what == "segv") std::raise(SIGSEGV);
     if (what == "unfit") {

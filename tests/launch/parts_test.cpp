@@ -141,16 +141,40 @@ TEST(VoteFile, ATornWriteLeavesTheRecordBefore) {
   std::filesystem::remove_all(store);
 }
 
-TEST(VoteFile, Version1KeepsItsRound) {
-  const std::string file = read_file(SBX_VERSION1_VOTES);
-  const auto bytes = std::as_bytes(std::span(file));
-  EXPECT_EQ(parse_vote_file(bytes).value_or(Votes{}).record, Record{.promised = 2});
+Record record_of_version(int version) {
+  const std::string file = read_file(SBX_OLD_VOTES "/version" + std::to_string(version) + ".votes");
+  return parse_vote_file(std::as_bytes(std::span(file))).value_or(Votes{}).record;
 }
 
-TEST(VoteFile, Version2KeepsItsRound) {
-  const std::string file = read_file(SBX_VERSION2_VOTES);
-  const auto bytes = std::as_bytes(std::span(file));
-  EXPECT_EQ(parse_vote_file(bytes).value_or(Votes{}).record, Record{.promised = 2});
+TEST(VoteFile, Versions1And2KeepTheirRound) {
+  for (const int version : {1, 2}) EXPECT_EQ(record_of_version(version), Record{.promised = 2});
+}
+
+TEST(VoteFile, Version3KeepsEverything) {
+  const Record record = record_of_version(3);
+  EXPECT_EQ(record.voted, 4);
+  EXPECT_EQ(record.view.round, 3);
+  EXPECT_EQ(record.view.strikes, 10);
+  EXPECT_EQ(record.view.proven.size(), 3);
+  EXPECT_EQ(record.ending, record.proposal.ending);
+  EXPECT_EQ(record.ending.view, record.view.id());
+  EXPECT_EQ(record.ending.exit_code, 3);
+}
+
+TEST(Position, AVerdictIsFurtherByItsStepsOrItsSaves) {
+  const auto at = [](int step, int verdict_step, int saved) {
+    return Position{.runs = 1,
+                    .step = step,
+                    .saved_step = 100,
+                    .verdict_step = verdict_step,
+                    .saved_verdict_step = saved};
+  };
+  Position best = at(100, 0, 0);
+  EXPECT_TRUE(best.advance(at(100, 30, 0)));
+  EXPECT_FALSE(best.advance(at(100, 30, 0)));
+  EXPECT_TRUE(best.advance(at(100, 25, 20)));
+  EXPECT_FALSE(best.advance(at(100, 28, 20)));
+  EXPECT_TRUE(best.advance(at(101, 0, 0)));  // A second pass.
 }
 
 TEST(Position, AnotherRunIsFurtherOnlyIfOneIsOver) {

@@ -146,9 +146,15 @@ def test_a_rank_that_sleeps_before_its_run_gets_there(tmp_path: Path) -> None:
     assert solve(tmp_path, "before=1 rank=0 do=sleep", "--stall-timeout", 1).returncode == 0
 
 
-def test_a_rank_that_computes_before_its_run_is_left_alone(tmp_path: Path) -> None:
-    result = solve(tmp_path, "before=1 rank=0 do=compute", "--stall-timeout", 2)
+@pytest.mark.parametrize("work", ["compute", "send"])
+def test_a_rank_that_works_before_its_run_is_left_alone(tmp_path: Path, work: str) -> None:
+    result = solve(tmp_path, f"before=1 rank=0 do={work}", "--stall-timeout", 2)
     assert result.returncode == 0 and len(incarnations(tmp_path)) == 1
+
+
+def test_a_verdicts_steps_are_progress(tmp_path: Path) -> None:
+    result = solve(tmp_path, "steps=3 at=2 rank=0 do=judge", "--max-failures", 2)
+    assert result.returncode == 0 and len(incarnations(tmp_path)) == 5
 
 
 def test_failures_are_not_counted_across_shots(tmp_path: Path) -> None:

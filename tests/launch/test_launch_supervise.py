@@ -30,6 +30,11 @@ def test_it_knows_when_to_stop(tmp_path: Path, code: int, runs: int) -> None:
     assert len(starts(tmp_path)) == 2 * runs
 
 
+def test_a_verdicts_steps_are_progress(tmp_path: Path) -> None:
+    assert supervise(tmp_path, "steps=3 at=2 rank=0 do=judge").returncode == 0
+    assert len(starts(tmp_path)) == 2 * 5
+
+
 def test_a_launcher_that_crashes_at_the_end_does_not_lose_a_final_code(tmp_path: Path) -> None:
     result = sbx("supervise", "--max-failures", 2, "--", "sh", "-c", '"$@"; kill -SEGV $$', "sh",
                  *MPIRUN, "sbx-wave", tmp_path / "missing.toml", "--out", tmp_path / "out")

@@ -29,13 +29,17 @@ def out(release: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
     return tmp_path / "out"
 
 
-@pytest.mark.parametrize("compress", ["always", "off"])
-def test_it_resumes_on_other_ranks_and_again_after_that(release: Path, out: Path,
-                                                        compress: str) -> None:
+def test_an_exact_start_takes_its_lossy_steps_again(out: Path) -> None:
+    solve(RUN, out, [2, 3], compress="off")
+    raw = solve(RUN, out.parent / "raw", [1, 1], compress="off")
+    assert np.array_equal(np.load(out / "traces.npy"), np.load(raw / "traces.npy"))
+
+
+def test_it_resumes_on_other_ranks_and_again_after_that(release: Path, out: Path) -> None:
     given_up = 0 if release == HERE else 40
-    solve(RUN, out, [2, 3], steps=120, compress=compress)
+    solve(RUN, out, [2, 3], steps=120, compress="always")
     assert (summary(out)["first_step"], summary(out)["steps_given_up"]) == (90, given_up)
-    solve(RUN, out, [1, 2], compress=compress)
+    solve(RUN, out, [1, 2], compress="always")
     assert (summary(out)["first_step"], summary(out)["steps_given_up"]) == (120, given_up)
 
     assert np.array_equal(np.load(out / "traces.npy")[:90], np.load(release / "traces.npy"))

@@ -3,8 +3,11 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <cstdlib>
+#include <filesystem>
+#include <numeric>
 #include <string>
 #include <vector>
 
@@ -111,7 +114,8 @@ TEST(Resume, StaysWithinTheToleranceIfReportsChangeTheirUnits) {
                           .compress = Compress::always,
                           .checkpoint = {.folder = folder.path},
                           .progress = nullptr};
-    Membrane<double>(options, {.loop = loop}).run_to(100);
+    Membrane<double>(saving_at(100, options), {.loop = loop}).run_to(101);
+    folder.lose_the_result();
     Membrane<double> run(options, {.loop = loop, .report_unit = unit});
     run.run_to(300);
     Membrane<double> exact({.compress = Compress::off, .progress = nullptr},
@@ -139,32 +143,54 @@ struct Problem {
   std::int64_t damped_step = -1;
   std::int64_t source_hops_after = -1;  ///< In `after_step`.
   std::string fingerprint{};
+  double other_unit = 0;  ///< If it is not 0, an `advance` has one more source, in these units.
+  std::int64_t other_node = 5;
+  float sine = 0;      ///< A force that is not linear.
+  bool fails = false;  ///< One step after it has saved step 50.
 };
+
+constexpr std::int64_t kSide = 64;
+
+Box box_of(const Problem& problem) {
+  Box box{.extent = {kSide, kSide, kSide}};
+  box.origin.at(problem.split_axis) = kSide * world_rank() / 3;
+  box.extent.at(problem.split_axis) = kSide * (world_rank() + 1) / 3 - kSide * world_rank() / 3;
+  return box;
+}
+
+/// -1 if the node is elsewhere.
+std::int64_t place_in(const Box& box, std::int64_t node) {
+  const Index3 at{node / kSide / kSide - box.origin[0], node / kSide % kSide,
+                  node % kSide - box.origin[2]};
+  const bool here =
+      node >= 0 && at[0] >= 0 && at[0] < box.extent[0] && at[2] >= 0 && at[2] < box.extent[2];
+  return here ? (at[0] * kSide + at[1]) * box.extent[2] + at[2] : -1;
+}
+
+std::vector<double> amplitudes_of(const Problem& problem, std::int64_t n) {
+  const double wavelet = std::sin(0.3 * static_cast<double>(n));
+  std::vector amplitudes{wavelet + (n == problem.louder_step ? 0.01 : 0)};
+  if (problem.other_unit != 0) amplitudes.push_back(problem.other_unit * wavelet);
+  return amplitudes;
+}
 
 /// Returns the step that it began at, and the calls of its step.
 std::pair<std::int64_t, std::int64_t> run_until(const Problem& problem, const Folder& folder,
                                                 std::int64_t last) {
-  constexpr std::int64_t kSide = 64;
-  sbx::Run run(MPI_COMM_WORLD,
-               {.steps = 80,
-                .compress = Compress::off,
-                .checkpoint = {.folder = folder.path, .fingerprint = problem.fingerprint},
-                .progress = nullptr});
+  sbx::Run run(
+      MPI_COMM_WORLD,
+      {.steps = 80,
+       .compress = Compress::off,
+       .checkpoint = {.folder = folder.path, .fingerprint = problem.fingerprint, .every_steps = 50},
+       .progress = nullptr});
   const Index3 grid{kSide, kSide, kSide};
-  Box box{.extent = grid};
-  box.origin.at(problem.split_axis) = kSide * world_rank() / 3;
-  box.extent.at(problem.split_axis) = kSide * (world_rank() + 1) / 3 - kSide * world_rank() / 3;
-  const auto place_of = [&](std::int64_t node) {
-    const Index3 at{node / kSide / kSide - box.origin[0], node / kSide % kSide,
-                    node % kSide - box.origin[2]};
-    const bool here =
-        node >= 0 && at[0] >= 0 && at[0] < box.extent[0] && at[2] >= 0 && at[2] < box.extent[2];
-    return here ? (at[0] * kSide + at[1]) * box.extent[2] + at[2] : -1;
-  };
+  const Box box = box_of(problem);
+  const auto place_of = [&](std::int64_t node) { return place_in(box, node); };
   std::vector<float> u(volume(box.extent));
   std::vector<float> v(u.size());
   std::vector<float> stiffness(u.size(), 0.1F);
   if (const auto place = place_of(problem.stiffer_node); place >= 0) stiffness[place] *= 1.1F;
+  if (problem.sine != 0) std::ranges::fill(u, 1);
   run.protect(Field<float>{.name = "u", .values = u, .grid = grid, .box = box});
   run.protect(Field<float>{.name = "v", .values = v, .grid = grid, .box = box});
   std::byte count{};
@@ -176,16 +202,18 @@ std::pair<std::int64_t, std::int64_t> run_until(const Problem& problem, const Fo
   std::int64_t first = 0;
   std::int64_t calls = 0;
   std::int64_t hop = 0;
-  const auto sources = [&](std::int64_t n) {
-    return std::vector{std::sin(0.3 * static_cast<double>(n)) +
-                       (n == problem.louder_step ? 0.01 : 0)};
-  };
+  const auto sources = [&](std::int64_t n) { return amplitudes_of(problem, n); };
   const auto advance = [&](std::span<const double> amplitudes) {
     ++calls;
     count ^= std::byte{1};
     if (const auto place = place_of(problem.source_node + hop); place >= 0)
       v[place] += static_cast<float>(amplitudes[0]);
-    for (std::size_t i = 0; i < u.size(); ++i) u[i] += v[i] -= stiffness[i] * u[i];
+    if (const auto place = place_of(problem.other_node); place >= 0 && amplitudes.size() > 1)
+      v[place] += static_cast<float>(amplitudes[1] / problem.other_unit);
+    for (std::size_t i = 0; i < u.size(); ++i) {
+      if (problem.sine != 0) v[i] -= problem.sine * std::sin(u[i]);
+      u[i] += v[i] -= stiffness[i] * u[i];
+    }
   };
   const auto step = [&](std::int64_t n) {
     for (float& value : v) value *= n == problem.damped_step ? 0.9F : 1;
@@ -206,7 +234,12 @@ std::pair<std::int64_t, std::int64_t> run_until(const Problem& problem, const Fo
     } else {
       solver.step = step;
     }
-    run.solve(solver);
+    if (problem.fails) {
+      run.begin(solver);
+      while (run.steps_done() <= 50) run.step();
+    } else {
+      run.solve(solver);
+    }
     return {first, calls};
   }
   first = run.restore();
@@ -215,6 +248,7 @@ std::pair<std::int64_t, std::int64_t> run_until(const Problem& problem, const Fo
   for (auto n = first; n < last; ++n) {
     step(n);
     run.end_step();
+    if (problem.fails && n == 50) return {first, calls};
   }
   run.finish();
   return {first, calls};
@@ -291,40 +325,258 @@ TEST(Resume, NeedsAFingerprintWhereItCannotCompareAndAdoptsTheFirst) {
   EXPECT_EQ(run_until({}, folder, 80).first, 50);
 }
 
-void launch(const char* job, const char* start) {
-  setenv("SBX_JOB", job, 1);
-  setenv("SBX_JOB_START", start, 1);
+TEST(Resume, ComparesEachSourceInItsOwnUnits) {
+  for (const double unit : {1e-9, 1e9}) {
+    const Folder folder;
+    const Problem same{.by_amplitudes = true, .other_unit = unit};
+    run_until(same, folder, 50);
+    for (const auto& [field, value] : {std::pair{&Problem::louder_step, 49},
+                                       {&Problem::source_node, 70'001},
+                                       {&Problem::other_node, 6}}) {
+      Problem edited = same;
+      edited.*field = value;
+      expect_refusal(edited, folder, "sources");
+    }
+    expect_refusal({.by_amplitudes = true, .other_unit = 1.01 * unit}, folder, "not these");
+    EXPECT_EQ(run_until(same, folder, 80).first, 50);
+  }
 }
 
-TEST(Resume, TrustsOnlyALaterStartOfTheSameJob) {
-  const Problem blind{.has_solver = false};
+TEST(Resume, ComparesTheSourcesInSpiteOfAFingerprint) {
+  for (const bool form : {false, true}) {
+    const Folder folder;
+    run_until({.by_amplitudes = form, .fingerprint = "survey"}, folder, 50);
+    expect_refusal({.by_amplitudes = form, .louder_step = 9, .fingerprint = "survey"}, folder,
+                   "not these at step 9");
+  }
+}
+
+/// Stands in for sbx's launcher, until it goes.
+class Job : public testing::Test {
+ protected:
+  void SetUp() override {
+    setenv("SBX_JOB", testing::UnitTest::GetInstance()->current_test_info()->name(), 1);
+    restart();
+  }
+  void TearDown() override {
+    for (const char* name : {"SBX_JOB", "SBX_JOB_START", "SBX_FINGERPRINT"}) unsetenv(name);
+  }
+  void restart() { setenv("SBX_JOB_START", std::to_string(++starts_).c_str(), 1); }
+
+  static void empty(const Folder& folder) {
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (world_rank() == 0) std::filesystem::remove_all(folder.path);
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+
+  static inline const Problem kBlind{.has_solver = false};
+  static inline const Problem kBlindAndFails{.has_solver = false, .fails = true};
+
+ private:
+  int starts_ = 0;
+};
+
+TEST_F(Job, TrustsOnlyItsOwnLaterStart) {
   const Folder folder;
-  const Folder swept;
-  launch("a", "1");
-  run_until(blind, folder, 50);
-  run_until({}, swept, 50);
-  expect_refusal(blind, folder, "fingerprint");
-  launch("b", "2");
-  expect_refusal(blind, folder, "fingerprint");
-  launch("a", "2");
-  EXPECT_EQ(run_until(blind, folder, 80).first, 50);
-  EXPECT_EQ(run_until({}, swept, 50).second, 0);
-  launch("", "");
+  run_until(kBlindAndFails, folder, 80);
+  expect_refusal(kBlind, folder, "fingerprint");
+  const std::string job = std::getenv("SBX_JOB");
+  setenv("SBX_JOB", "another", 1);
+  restart();
+  expect_refusal(kBlind, folder, "fingerprint");
+  setenv("SBX_JOB", job.c_str(), 1);
+  EXPECT_EQ(run_until(kBlind, folder, 80).first, 50);
+}
+
+TEST_F(Job, ComparesAfterItsOwnRestartInFewSteps) {
+  for (const auto& [same, most_calls] : {std::pair{Problem{.by_amplitudes = true}, 5},
+                                         {Problem{}, 55},
+                                         {Problem{.damped_step = 20}, 62},
+                                         {Problem{.sine = 0.01F}, 20}}) {
+    const Folder folder;
+    Problem failing = same;
+    failing.fails = true;
+    run_until(failing, folder, 80);
+    for (const auto& [field, value] : {std::pair{&Problem::stiffer_node, 123'456},
+                                       {&Problem::source_node, 70'001},
+                                       {&Problem::louder_step, same.sine == 0 ? 49 : -1},
+                                       {&Problem::damped_step, same.damped_step > 0 ? 21 : -1}}) {
+      if (value < 0) continue;
+      Problem edited = same;
+      edited.*field = value;
+      restart();
+      expect_refusal(edited, folder, "another problem");
+    }
+    restart();
+    const auto [first, calls] = run_until(same, folder, 50);
+    EXPECT_EQ(first, 50);
+    EXPECT_LE(calls, most_calls);
+  }
 }
 
 // The shots take turns in one scratch folder, and the job fails during the second.
-TEST(Resume, ComparesTheStoreOfAnotherRunOfTheSameJob) {
+TEST_F(Job, ComparesTheStoreOfAnotherOfItsRuns) {
   const Problem second{.source_node = 70'001};
   const Folder emptied;
   const Folder scratch;
-  launch("c", "1");
   run_until({}, emptied, 80);
   run_until(second, scratch, 50);
-  launch("c", "2");
+  restart();
   expect_refusal({}, scratch, "sources");
-  launch("c", "3");
+  restart();
   EXPECT_EQ(run_until(second, scratch, 80).first, 50);
-  launch("", "");
+}
+
+TEST_F(Job, NeverGivesAShotTheStoreOfAnotherInItsFolder) {
+  for (const char* survey : {"", "survey"}) {
+    setenv("SBX_FINGERPRINT", survey, 1);
+    const Folder scratch;
+    run_until(kBlind, scratch, 80);
+    expect_refusal(kBlind, scratch, "fingerprint");
+    empty(scratch);
+    restart();
+    run_until(kBlind, scratch, 80);
+    empty(scratch);
+    run_until(kBlindAndFails, scratch, 80);
+    restart();
+    EXPECT_EQ(run_until(kBlind, scratch, 80).first, 0);
+  }
+}
+
+TEST_F(Job, ResumesShotsWithFoldersOfTheirOwnWhicheverItSkips) {
+  const std::array<Folder, 3> folders;
+  run_until(kBlind, folders[0], 80);
+  run_until(kBlind, folders[1], 80);
+  run_until(kBlindAndFails, folders[2], 80);
+  restart();
+  EXPECT_EQ(run_until(kBlind, folders[1], 80).first, 80);
+  EXPECT_EQ(run_until(kBlind, folders[2], 80).first, 50);
+}
+
+// The restart may skip that shot, and the next one then looks just the same.
+TEST_F(Job, TakesARunAgainThatFinishedJustBeforeItFailedAndCannotBeCompared) {
+  const Folder folder;
+  run_until(kBlind, folder, 80);
+  for (int retakes = 0; retakes < 3; ++retakes) {
+    restart();
+    EXPECT_EQ(run_until(kBlind, folder, 80), (std::pair<std::int64_t, std::int64_t>(0, 80)));
+  }
+  restart();
+  expect_refusal(kBlind, folder, "fingerprint");
+
+  const Problem counting{.has_solver = false, .counts_in_bytes = true};
+  const Folder other;
+  run_until(counting, other, 80);
+  restart();
+  expect_refusal(counting, other, "taken again");
+  restart();
+  EXPECT_EQ(run_until(counting, other, 80).first, 0);
+
+  const Problem named{.has_solver = false, .fingerprint = "shot 1"};
+  const Folder third;
+  run_until(named, third, 80);
+  restart();
+  EXPECT_EQ(run_until(named, third, 80).first, 80);
+}
+
+TEST_F(Job, DropsWhatAnotherShotKeptBeforeItsFirstStep) {
+  const Folder folder;
+  for (const bool first : {true, false}) {
+    sbx::Run run(MPI_COMM_WORLD,
+                 {.steps = 1, .checkpoint = {.folder = folder.path}, .progress = nullptr});
+    std::vector<double> model(1);
+    const Field<double> field{.name = "model",
+                              .values = model,
+                              .grid = {3, 1, 1},
+                              .box = {{world_rank(), 0, 0}, {1, 1, 1}}};
+    EXPECT_EQ(run.restore(), 0);
+    EXPECT_THAT([&] { run.recall(field); }, ThrowsMessage<Error>(HasSubstr("never kept")));
+    if (first) run.keep(field);
+    run.end_step();
+    run.finish();
+    restart();
+  }
+}
+
+TEST_F(Job, TakesTheFingerprintOfASurveyForAMovedFolderButNotForACopy) {
+  setenv("SBX_FINGERPRINT", "survey", 1);
+  const Folder folder;
+  const Folder copy;
+  run_until(kBlindAndFails, folder, 80);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (world_rank() == 0)
+    std::filesystem::copy(folder.path, copy.path, std::filesystem::copy_options::recursive);
+  MPI_Barrier(MPI_COMM_WORLD);
+  restart();
+  expect_refusal(kBlind, copy, "same fingerprint");
+  empty(folder);
+  restart();
+  EXPECT_EQ(run_until(kBlind, copy, 80).first, 50);
+}
+
+/// The state, an image with a bound of its own, and a trace.
+std::vector<double> result_of_a_lossy_run(const Folder& folder) {
+  sbx::Run run(MPI_COMM_WORLD, {.steps = 100,
+                                .compress = Compress::always,
+                                .checkpoint = {.folder = folder.path, .every_steps = 50},
+                                .progress = nullptr});
+  std::vector<double> u(4096);
+  std::vector<double> image(u.size());
+  for (std::size_t i = 0; i < u.size(); ++i) u[i] = std::cos(static_cast<double>(i) / 9);
+  const std::vector<double> weight{1};
+  Field<double> field{.name = "u",
+                      .values = u,
+                      .grid = {3, 64, 64},
+                      .box = {{world_rank(), 0, 0}, {1, 64, 64}},
+                      .norm = Norm::energy,
+                      .weights = weight};
+  run.protect(field);
+  run.protect(Field<double>{.name = "image",
+                            .values = image,
+                            .grid = field.grid,
+                            .box = field.box,
+                            .norm = Norm::relative,
+                            .bound = 1e-3});
+  run.solve({.advance =
+                 [&](auto /*no sources*/) {
+                   std::rotate(u.begin(), u.begin() + 1, u.end());
+                   for (std::size_t i = 0; i < u.size(); ++i) image[i] += u[i] * u[i];
+                 },
+             .energy = [&] { return std::inner_product(u.begin(), u.end(), u.begin(), 0.0); },
+             .traces = {.receivers = {world_rank()}, .sample = [&](auto row) { row[0] = u[7]; }}});
+  EXPECT_TRUE(run.statistics().lossy_checkpoints);
+  std::vector<double> result = run.traces().samples;
+  for (const auto* array : {&u, &image}) result.insert(result.end(), array->begin(), array->end());
+  return result;
+}
+
+TEST(Store, OfAFinishedRunHandsBackTheSameBits) {
+  const Folder folder;
+  const auto first = result_of_a_lossy_run(folder);
+  for (int again = 0; again < 2; ++again) EXPECT_TRUE(result_of_a_lossy_run(folder) == first);
+}
+
+TEST(Resume, StartsOverIfAnEarlierRunHasReplacedItsResult) {
+  for (Problem later :
+       {Problem{.by_amplitudes = true}, {.has_solver = false, .fingerprint = "b"}}) {
+    const Folder first;
+    const Folder second;
+    const auto run_first = [&](Compress compress) {
+      Membrane<double>({.steps = 100,
+                        .compress = compress,
+                        .checkpoint = {.folder = first.path},
+                        .progress = nullptr},
+                       {})
+          .run_to(100);
+    };
+    run_first(Compress::always);
+    run_until(later, second, 80);
+    later.louder_step = 3;
+    for (const std::int64_t begins_at : {0, 80}) {
+      run_first(Compress::off);
+      EXPECT_EQ(run_until(later, second, 80).first, begins_at);
+    }
+  }
 }
 
 TEST(Store, ChangesNoBitOfALossyRun) {

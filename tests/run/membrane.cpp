@@ -1,8 +1,10 @@
 #include "membrane.hpp"
 
 #include <algorithm>
+#include <map>
 #include <numbers>
 #include <random>
+#include <stdexcept>
 #include <string>
 
 namespace sbx::test {
@@ -281,6 +283,21 @@ Folder::Folder() {
   unsigned name = std::random_device()();
   MPI_Bcast(&name, 1, MPI_UNSIGNED, 0, MPI_COMM_WORLD);
   path = std::filesystem::temp_directory_path() / ("sbx-run-" + std::to_string(name));
+}
+
+void Folder::lose_the_result() const {
+  namespace fs = std::filesystem;
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (world_rank() == 0) {
+    std::map<fs::path, std::vector<fs::path>> manifests;
+    for (const fs::path& file : fs::recursive_directory_iterator(path)) {
+      if (file.extension() == ".manifest") manifests[file.filename()].push_back(file);
+    }
+    if (manifests.size() < 2) throw std::logic_error("no checkpoint came before the result");
+    for (const fs::path& copy : manifests.rbegin()->second) fs::remove(copy);
+    fs::remove_all(path / ".sbx");
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
 }
 
 Folder::~Folder() {

@@ -123,9 +123,19 @@ class Folder {
   Folder& operator=(const Folder&) = delete;
   ~Folder();
 
+  /// A result is saved losslessly. Without it, the next start gets the rounded checkpoint of an
+  /// earlier step. Collective.
+  void lose_the_result() const;
+
   std::filesystem::path path;
 };
 
 int world_rank();
+
+/// The same options, with a checkpoint at that step.
+inline Options saving_at(std::int64_t step, Options options) {
+  options.checkpoint.every_steps = step;
+  return options;
+}
 
 }  // namespace sbx::test

@@ -32,7 +32,8 @@ class Oscillators {
   static constexpr std::int64_t side = 32;
   static constexpr double points = side * side * side;
 
-  Oscillators(const Options& options, const Physics& physics = {})
+  Oscillators(const Options& options, const Physics& physics = {},
+              const std::function<void(Run&, Solver&)>& before_begin = {})
       : run(MPI_COMM_WORLD, options),
         physics_(physics),
         layout_(transpose(MPI_COMM_WORLD, slab(0), slab(1))),
@@ -60,6 +61,7 @@ class Oscillators {
     if (physics.reports_losses) {
       solver.report = [this] { return Energy{energy(), -std::exchange(losses_, 0)}; };
     }
+    if (before_begin) before_begin(run, solver);
     run.begin(solver);
   }
 

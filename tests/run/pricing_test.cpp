@@ -173,7 +173,8 @@ Outcome outcome_of(const Medium& medium, const std::optional<Medium>& earlier = 
   if (earlier) {
     options.checkpoint.folder = folder.path;
     options.checkpoint.fingerprint = "waves";
-    Waves<T>(options, *earlier).run_to(100);
+    Waves<T>(saving_at(100, options), *earlier).run_to(101);
+    folder.lose_the_result();
   }
   Waves<T> lossy(options, medium);
   lossy.run_to(medium.steps);

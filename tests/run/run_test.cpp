@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include "membrane.hpp"
 #include "oscillators.hpp"
 
@@ -205,13 +206,13 @@ TEST_F(Checkpoints, ChangeNoBit) {
 TEST_F(Checkpoints, ResumeASecondPassAtItsOwnStepAndTolerance) {
   // What an error that grows evenly to 1e-4 adds up to, at an energy of `points / 2`.
   constexpr double bearable = 1e-8 * Oscillators::points / 2 * steps / 2;
+  options.checkpoint.every_steps = steps + 30;
   {
     Oscillators run(options);
     run.advance_to(steps);
     EXPECT_TRUE(run.run.audit(200 * bearable));
     ASSERT_FALSE(run.run.audit(bearable));
-    run.advance_to(30);
-    run.run.finish();
+    run.advance_to(31);  // To finish would save it losslessly.
   }
   Oscillators run(options);
   ASSERT_EQ(run.run.steps_done(), 30);
@@ -221,29 +222,29 @@ TEST_F(Checkpoints, ResumeASecondPassAtItsOwnStepAndTolerance) {
   EXPECT_EQ(run.run.statistics().steps_given_up, steps);
 }
 
-TEST_F(Checkpoints, HoldAnExactStartToItsStatedTolerance) {
-  {
+TEST_F(Checkpoints, AStopInASecondPassNamesThatPassesStep) {
+  std::string said;
+  try {
     Oscillators run(options);
-    run.advance_to(steps / 2);
-    run.run.finish();
+    run.advance_to(steps);
+    ASSERT_FALSE(run.run.audit(1e-9));
+    run.advance_to(5);
+    std::raise(SIGUSR1);
+    run.advance_to(steps);
+  } catch (const Error& error) {
+    said = error.what();
   }
-  const auto passes = [&](Compress compress, double tolerance) {
-    options.compress = compress;
-    options.tolerance = tolerance;
-    return Oscillators(options).run.audit(HUGE_VAL);
-  };
-  EXPECT_TRUE(passes(Compress::off, 1e-3));
-  EXPECT_FALSE(passes(Compress::off, 1e-5));
-  EXPECT_FALSE(passes(Compress::lossless, 1e-5));
-  EXPECT_FALSE(passes(Compress::always, 0));
+  const auto step = Oscillators(options).run.steps_done();
+  EXPECT_THAT(said, HasSubstr("with step " + std::to_string(step) + " saved"));
 }
 
 TEST_F(Checkpoints, CarryTheLedgerThroughThirtyRestarts) {
+  options.checkpoint.every_steps = 3;
   for (std::int64_t last = 3; last <= 90; last += 3) {
     Oscillators run(options);
     ASSERT_EQ(run.run.steps_done(), last - 3);
-    run.advance_to(last);
-    run.run.finish();
+    // It does not finish, which would save it losslessly.
+    run.advance_to(last + 1);
   }
   Oscillators run(options);
   const double error = final_error(run);

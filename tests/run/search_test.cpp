@@ -129,8 +129,9 @@ void judge(Client client) {
   std::optional<Membrane<T>> run;
   try {
     for (const auto stop : client.stops) {
-      run.emplace(client.options, client.traits).run_to(stop);
+      run.emplace(saving_at(stop - 1, client.options), client.traits).run_to(stop);
       EXPECT_LE(run->error_along_the_way(exact), limit);
+      if (run->steps_begun_at < stop - 1) folder.lose_the_result();
     }
   } catch (const Error& error) {
     EXPECT_FALSE(client.right) << error.what();

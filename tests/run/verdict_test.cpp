@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <stdexcept>
+#include <thread>
 
 #include "membrane.hpp"
 #include "oscillators.hpp"
@@ -122,6 +124,7 @@ class StoredVerdicts : public testing::Test {
     try {
       Oscillators run(options, physics);
       run.in_each_step = [&] {
+        std::this_thread::sleep_for(step_takes);
         if (++steps == most) throw std::runtime_error("a crash");
       };
       run.solve();
@@ -133,6 +136,7 @@ class StoredVerdicts : public testing::Test {
 
   Folder folder;
   Options options = kLossy;
+  std::chrono::milliseconds step_takes{0};
 };
 
 TEST_F(StoredVerdicts, GoOnAfterCrashesThatNoTwinWouldOutlast) {
@@ -147,6 +151,48 @@ TEST_F(StoredVerdicts, GoOnAfterCrashesThatNoTwinWouldOutlast) {
   run.solve();
   EXPECT_EQ(run.run.statistics().verdict.tier, Tier::twin);
   EXPECT_LT(error_of(run, physics), options.tolerance);
+}
+
+TEST_F(StoredVerdicts, AreSavedEarlyAfterCrashes) {
+  options.checkpoint.every_steps = 0;
+  const Physics physics{.skew = 1.2, .last_step = kSteps};
+  constexpr std::int64_t kUptime = 400;
+  step_takes = std::chrono::milliseconds(1);
+  int crashes = 0;
+  while (steps_of_a_start(physics, kUptime) == kUptime) ASSERT_LT(++crashes, 30);
+
+  Oscillators run(options, physics);
+  run.solve();
+  EXPECT_EQ(run.run.statistics().verdict.tier, Tier::twin);
+  EXPECT_LT(error_of(run, physics), options.tolerance);
+}
+
+TEST_F(StoredVerdicts, LoseNoStepToAStop) {
+  options.checkpoint.every_steps = 0;
+  constexpr std::int64_t kUptime = 300;
+  const Physics physics{.skew = 1.25, .last_step = kSteps};
+  std::int64_t steps_after_the_last = 0;
+  for (int stops = 0;; ++stops) {
+    ASSERT_LT(stops, 12);
+    Oscillators run(options, physics);
+    run.advance_to(kSteps);
+    std::int64_t steps = 0;
+    run.in_each_step = [&] {
+      ++steps_after_the_last;
+      if (++steps == kUptime) std::raise(SIGUSR1);
+    };
+    try {
+      run.run.finish();
+    } catch (const Error& error) {
+      ASSERT_EQ(error.exit(), Exit::run_again) << error.what();
+      continue;
+    }
+    EXPECT_GE(stops, 2);
+    EXPECT_EQ(run.run.statistics().verdict.tier, Tier::twin);
+    EXPECT_LT(steps_after_the_last - run.run.statistics().verdict.extra_steps, 20);
+    EXPECT_LT(error_of(run, physics), options.tolerance);
+    return;
+  }
 }
 
 TEST_F(StoredVerdicts, LetAHeldLoopRunAgainFromTheStart) {

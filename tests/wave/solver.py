@@ -2,7 +2,7 @@
 import json
 import os
 import subprocess
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from bench.accuracy import Medium
 from bench.workloads import as_toml
 from tests.support.mpirun import MPI_ENVIRONMENT, MPIEXEC
+from tests.support.stores import lose_the_result
 
 Array = NDArray[Any]
 Keys = dict[str, Any]
@@ -81,6 +82,20 @@ def wait(process: subprocess.Popen[str], code: int = 0) -> str:
 def solve(run_file: Path, out: Path, ranks: list[int], stores: list[Path] | None = None,
           **overrides: object) -> Path:
     wait(start(run_file, out, ranks, stores, **overrides))
+    return out
+
+
+def solve_in_parts(run_file: Path, out: Path, ranks: list[int], stops: Sequence[int],
+                   **overrides: object) -> Path:
+    """Each later start goes on from a rounded checkpoint."""
+    for steps in stops[:-1]:
+        solve(run_file, out, ranks, None, steps=steps, checkpoint_every_steps=steps - 1,
+              **overrides)
+        lose_the_result(out)
+    solve(run_file, out, ranks, None, steps=stops[-1], checkpoint_every_s=600, **overrides)
+    log = next(out.glob("store-*/events.jsonl")).read_text().splitlines()
+    restores = [event for event in map(json.loads, log) if event["event"] == "restored"]
+    assert len(restores) == len(stops) - 1 and any(event["error_energy"] for event in restores)
     return out
 
 

@@ -55,17 +55,19 @@ FileFormat read_format(const Entry& model) {
   }
   switch (*named) {
     case FileFormat::npy:
-      model.allow({"file", "format", "units", "axes", "z_starts_at"});
+      model.allow({"file", "format", "units", "axes", "x_starts_at", "y_starts_at", "z_starts_at"});
       break;
     case FileFormat::raw:
-      model.allow({"file", "format", "units", "axes", "z_starts_at", "dtype"});
+      model.allow({"file", "format", "units", "axes", "x_starts_at", "y_starts_at", "z_starts_at",
+                   "dtype"});
       break;
     case FileFormat::hdf5:
-      model.allow({"file", "format", "units", "axes", "z_starts_at", "spacing", "dataset"});
+      model.allow({"file", "format", "units", "axes", "x_starts_at", "y_starts_at", "z_starts_at",
+                   "spacing", "gaps", "dataset"});
       break;
     case FileFormat::segy:
-      model.allow(
-          {"file", "format", "units", "spacing", "inline_byte", "crossline_byte", "scale_factors"});
+      model.allow({"file", "format", "units", "spacing", "gaps", "inline_byte", "crossline_byte",
+                   "scale_factors"});
       break;
   }
   return *named;
@@ -100,8 +102,13 @@ Model read_file_model(const Entry& model, const std::filesystem::path& folder) {
   if (const auto e = model.find("spacing")) {
     file.check_spacing = e->choice<bool>({{"checked", true}, {"ignored", false}});
   }
-  if (const auto e = model.find("z_starts_at")) {
-    file.z_starts_at_bottom = e->choice<bool>({{"top", false}, {"bottom", true}});
+  if (const auto e = model.find("gaps")) {
+    file.check_gaps = e->choice<bool>({{"checked", true}, {"ignored", false}});
+  }
+  for (int axis = 0; axis < 3; ++axis) {
+    if (const auto e = model.find(fmt::format("{}_starts_at", kAxisNames[axis]))) {
+      file.backwards[axis] = e->choice<bool>({{kEnds[axis][0], false}, {kEnds[axis][1], true}});
+    }
   }
   if (const auto e = model.find("scale_factors")) {
     file.scaled = e->choice<bool>({{"applied", true}, {"ignored", false}});

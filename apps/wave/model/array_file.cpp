@@ -32,8 +32,7 @@ std::vector<double> read_array(const FileModel& model, const File& file, const A
   if (header.fortran_order) std::ranges::reverse(axes);
   const Index3 shape{grid[axes[0]], grid[axes[1]], grid[axes[2]]};
   Orientation orientation{axes};
-  orientation.backwards[std::ranges::find(axes, 2) - axes.begin()] =
-      model.z_starts_at_bottom.value_or(false);
+  for (int i = 0; i < 3; ++i) orientation.backwards[i] = model.backwards[axes[i]].value_or(false);
   return read_oriented(orientation, grid, box,
                        [&](const Box& stored) { return read_box(file, header, shape, stored); });
 }

@@ -6,8 +6,9 @@
 
 namespace wave {
 
-/// Refuses a shape or a spacing that is not the run's, and an order that the file leaves open.
-Orientation orient(const FileModel& model, const Problem& problem, const Contents& contents,
-                   const Variable& speeds);
+/// Refuses a shape or a spacing that is not the run's, and whatever the file leaves open.
+/// Coordinates of several dimensions are checked in `box` of the grid.
+Orientation orient(const FileModel& model, const Problem& problem, const Box& box,
+                   const Contents& contents, const Variable& speeds);
 
 }  // namespace wave

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <regex>
 #include <string>
@@ -15,6 +16,25 @@ bool matches(std::string_view text, const std::string& pattern) {
   thread_local std::map<std::string, std::regex> compiled;
   const std::regex& regex = compiled.try_emplace(pattern, pattern, std::regex::icase).first->second;
   return text.size() <= kLongest && std::regex_match(text.begin(), text.end(), regex);
+}
+
+std::string words_of(const std::string& text) {
+  static const std::regex kHump("([a-z])([A-Z])");
+  static const std::regex kBetween("[^A-Za-z]+");
+  constexpr std::size_t kLongest = 170;
+  return std::regex_replace(std::regex_replace(text.substr(0, kLongest), kHump, "$1 $2"), kBetween,
+                            " ");
+}
+
+bool has_word(const std::string& words, const std::string& pattern) {
+  return matches(words, "(.* )?(" + pattern + ")( .*)?");
+}
+
+bool is_length(double stated, double length_m, std::optional<double> unit_m, double slack) {
+  const auto is_in = [&](double metres) {
+    return std::abs(stated - length_m / metres) <= slack + 1e-3 * stated;
+  };
+  return unit_m ? is_in(*unit_m) : is_in(1) || is_in(1000) || is_in(0.3048);
 }
 
 std::optional<double> metres_in(std::string_view unit) {
@@ -73,36 +93,57 @@ void check_shape(const FileModel& model, const std::vector<std::int64_t>& shape,
           : "");
 }
 
+Box stored_box(const Orientation& orientation, const Index3& grid, const Box& box) {
+  Box turned;
+  for (std::size_t i = 0; i < 3; ++i) {
+    const int axis = orientation.axes[i];
+    turned.extent[i] = box.extent[axis];
+    turned.origin[i] = orientation.backwards[i] ? grid[axis] - box.origin[axis] - box.extent[axis]
+                                                : box.origin[axis];
+  }
+  return turned;
+}
+
 std::vector<double> read_oriented(const Orientation& orientation, const Index3& grid,
                                   const Box& box,
                                   const std::function<std::vector<double>(const Box&)>& read) {
   if (sbx::volume(box.extent) == 0) return {};
-  const auto in_array = [&](const Box& part) {
-    Box turned;
-    for (std::size_t i = 0; i < 3; ++i) {
-      const int axis = orientation.axes[i];
-      turned.extent[i] = part.extent[axis];
-      turned.origin[i] = orientation.backwards[i]
-                             ? grid[axis] - part.origin[axis] - part.extent[axis]
-                             : part.origin[axis];
-    }
-    return turned;
-  };
-  const auto stored_box = in_array(box);
-  const auto stored = read(stored_box);
+  const auto part = stored_box(orientation, grid, box);
+  const auto stored = read(part);
   std::vector<double> values(stored.size());
   for_each_node(box, [&](const Index3& node, std::int64_t at) {
-    values[at] = stored[offset_in(stored_box, in_array({node, {1, 1, 1}}).origin)];
+    values[at] = stored[offset_in(part, stored_box(orientation, grid, {node, {1, 1, 1}}).origin)];
   });
   return values;
 }
 
+void doubt(const FileModel& model, std::string_view reason, unsigned open) {
+  std::vector<std::string> keys;
+  if ((open & kOrder) != 0 && !model.axes) {
+    keys.emplace_back(R"(model.axes to the file's order, slowest first, such as "zyx")");
+  }
+  for (int axis = 0; axis < 3; ++axis) {
+    if ((open & end_of(axis)) == 0 || model.backwards[axis]) continue;
+    keys.push_back(fmt::format(R"(model.{}_starts_at = "{}" or "{}")", kAxisNames[axis],
+                               kEnds[axis][0], kEnds[axis][1]));
+  }
+  if ((open & kSpacing) != 0 && model.check_spacing)
+    keys.emplace_back(R"(model.spacing = "ignored")");
+  if ((open & kGaps) != 0 && model.check_gaps) keys.emplace_back(R"(model.gaps = "ignored")");
+  if ((open & kUnits) != 0 && !model.unit_m_per_s) {
+    keys.emplace_back(R"(model.units to those of the values, such as "km/s")");
+  }
+  if (keys.empty()) return;
+  throw bad_input("{}: {}; correct that, or set {}", model.path.string(), reason,
+                  fmt::join(keys, ", and "));
+}
+
 void refuse_spacing(const FileModel& model, const Problem& problem, int axis,
                     std::string_view says) {
-  if (!model.check_spacing) return;
-  throw bad_input(
-      R"({}: {}, but spacing_m is {:g} along {}; correct one of them, or set model.spacing = "ignored")",
-      model.path.string(), says, problem.spacing_m[axis], kAxisNames[axis]);
+  doubt(model,
+        fmt::format("{}, but spacing_m is {:g} along {}", says, problem.spacing_m[axis],
+                    kAxisNames[axis]),
+        kSpacing);
 }
 
 }  // namespace wave

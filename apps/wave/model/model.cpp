@@ -23,11 +23,9 @@ std::vector<double> evaluate(const FileModel& model, const Problem& problem, con
   for_each_node(box, [&](const Index3& node, std::int64_t at) {
     speeds[at] *= model.unit_m_per_s.value_or(1);
     if (std::isfinite(speeds[at]) && speeds[at] > 0) return;
-    const bool gap = std::isnan(speeds[at]) && model.format == FileFormat::hdf5;
     throw bad_input(
-        "{}: the speed at node [{}] is {}{}; speeds must be positive and finite, in m/s{}",
-        model.path.string(), fmt::join(node, ", "), speeds[at],
-        gap ? ", missing, a fill value or outside the valid range" : "", byte_order_advice(model));
+        "{}: the speed at node [{}] is {}; speeds must be positive and finite, in m/s{}",
+        model.path.string(), fmt::join(node, ", "), speeds[at], byte_order_advice(model));
   });
   return speeds;
 }
@@ -40,7 +38,7 @@ std::optional<FileFormat> format_of_extension(const std::filesystem::path& path)
   if (ending == ".npy" || ending == ".npz") return FileFormat::npy;
   if (ending == ".sgy" || ending == ".segy") return FileFormat::segy;
   if (ending == ".h5" || ending == ".hdf5" || ending == ".hdf" || ending == ".nc" ||
-      ending == ".nc4")
+      ending == ".nc4" || ending == ".mat")
     return FileFormat::hdf5;
   if (ending == ".raw" || ending == ".bin" || ending == ".f32" || ending == ".vp") {
     return FileFormat::raw;

@@ -46,9 +46,11 @@ struct FileModel {
   SampleType raw_type{};
   std::string dataset{};  ///< For HDF5 and netCDF. Empty: the file's only 3D or 2D dataset.
   std::optional<AxisOrder> axes{};  ///< An axis that a section lacks comes first.
-  std::optional<bool> z_starts_at_bottom{};
+  /// Along the grid's x, y and z: whether the file has the far end first.
+  std::array<std::optional<bool>, 3> backwards{};
   std::optional<double> unit_m_per_s{};
   bool check_spacing = true;
+  bool check_gaps = true;
   /// For SEG-Y: the bytes of a trace's header that have its inline and its crossline.
   std::optional<std::array<int, 2>> line_bytes{};
   /// For SEG-Y: whether to apply its scale factors. Default: where the standard is clear.

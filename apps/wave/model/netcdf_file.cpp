@@ -24,7 +24,7 @@ class NetcdfFile {
   [[nodiscard]] std::vector<double> read(const Problem& problem, const Box& box) const {
     int count = 0;
     check(nc_inq_nvars(file_, &count));
-    Contents contents;
+    Contents contents{.file = {.path = "/ "}};
     read_attributes(NC_GLOBAL, contents.file);
     double data_bytes = 0;
     for (int id = 0; id < count; ++id) {
@@ -33,11 +33,12 @@ class NetcdfFile {
       for (const auto n : each.shape) bytes *= n;
       data_bytes += bytes;
     }
+    contents.variables.push_back(contents.file);
     // The library gives zeros for what lies past the end.
     if (File::open(model_.path).size() < least_header_bytes(count) + data_bytes) {
       throw bad_input("{} is cut off", model_.path.string());
     }
-    return read_contents(model_, problem, box, contents);
+    return read_contents(model_, problem, box, contents, choose_speeds(model_, contents));
   }
 
  private:
@@ -122,15 +123,17 @@ class NetcdfFile {
     const bool real = stored == NC_FLOAT || stored == NC_DOUBLE;
     const bool is_signed = stored <= NC_INT || stored == NC_INT64;
     Variable result{.path = name_from(nc_inq_varname, id),
-                    .type = {real ? 'f' : (is_signed ? 'i' : 'u'), bytes_of(stored)},
-                    .has_default_fill = true};
+                    .type = {real ? 'f' : (is_signed ? 'i' : 'u'), bytes_of(stored)}};
+    result.id = result.path;
     for (const int dimension : dimensions_of(id)) {
       std::size_t length = 0;
       check(nc_inq_dimlen(file_, dimension, &length));
       result.shape.push_back(static_cast<std::int64_t>(length));
-      result.dimensions.push_back({.scales = {name_from(nc_inq_dimname, dimension)}});
+      const auto name = name_from(nc_inq_dimname, dimension);
+      result.dimensions.push_back({name, {name}});
     }
     read_attributes(id, result);
+    if (!result.numbers.contains("_FillValue")) result.fill = default_fill(result.type);
     if (stored == NC_CHAR) return result;
     result.read = [this, id](const Box& box) {
       const std::vector<std::size_t> origin(box.origin.begin(), box.origin.end());

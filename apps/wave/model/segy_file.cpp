@@ -116,11 +116,8 @@ bool SegyFile::has_integers() const {
 }
 
 double SegyFile::interval() const {
-  for (const double stated :
-       {since_revision_2(segy::kExtendedInterval), header_[segy::kInterval]}) {
-    if (stated != 0) return stated;
-  }
-  return header(0)[segy::kTraceInterval];
+  const double extended = since_revision_2(segy::kExtendedInterval);
+  return extended != 0 ? extended : header_[segy::kInterval];
 }
 
 SegyFile::Header SegyFile::header(std::int64_t trace) const {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <complex>
 
 #include "model/geometry.hpp"
 #include "model/readers.hpp"
@@ -11,6 +12,20 @@
 
 namespace wave {
 namespace {
+
+constexpr segy::Field kDelayScalar{215, {'i', 2}};
+constexpr segy::Field kMuteStart{111, {'i', 2}};
+constexpr segy::Field kMuteEnd{113, {'i', 2}};
+/// What can move a trace's first sample: elevations, datums, the total static, lags and the delay.
+constexpr std::array<segy::Field, 9> kShifts{{{41},
+                                              {45},
+                                              {53},
+                                              {57},
+                                              segy::kElevationScalar,
+                                              {103, {'i', 2}},
+                                              {105, {'i', 2}},
+                                              {107, {'i', 2}},
+                                              segy::kDelay}};
 
 class SegyVolume {
  public:
@@ -21,32 +36,26 @@ class SegyVolume {
         file_(model.path),
         line_bytes_(
             model.line_bytes.value_or(std::array{segy::kInline.byte, segy::kCrossline.byte})),
-        lines_(find_lines()) {
+        lines_(find_lines()),
+        corners_{corner(0, 0), corner(1, 0), corner(0, 1)} {
     check_shape(model, {lines_[0].count, lines_[1].count, file_.samples()}, kGridOrder,
                 problem.grid);
     if (file_.in_feet() && !model.unit_m_per_s) {
       throw bad_input(R"({} measures in feet (byte 3255); set model.units to "ft/s" or "m/s")",
                       name_);
     }
-    check_interval();
+    check_interval(file_.interval(), "its sample interval (byte 3217)");
     for (const int axis : {0, 1}) check_coordinates(axis);
   }
 
   [[nodiscard]] std::vector<double> read(const Box& box) const {
     std::vector<double> values(sbx::volume(box.extent));
-    const double delay = file_.header(0)[segy::kDelay];
     const auto read_column = [&](const Index3& node, std::int64_t column) {
       const auto trace = lines_[0].trace(node[0]) + lines_[1].trace(node[1]);
       const auto header = file_.header(trace);
       if (numbers(header) != Numbers{lines_[0].number(node[0]), lines_[1].number(node[1])})
         irregular();
-      if (header[segy::kTraceKind] == 2 || header[segy::kTraceKind] == 3) {
-        throw bad_input("{}: trace {} is marked as dead or as a dummy (byte 29)", name_, trace + 1);
-      }
-      if (header[segy::kDelay] != delay) {
-        throw bad_input("{}: traces 1 and {} start at different depths (byte 109)", name_,
-                        trace + 1);
-      }
+      check_trace(header, trace, node);
       const auto samples = std::span(values).subspan(column * box.extent[2], box.extent[2]);
       file_.read(trace, node[2], samples);
       const double scale = model_.scaled == false ? 1 : weight(header) * transduction(header);
@@ -181,31 +190,103 @@ class SegyVolume {
   [[nodiscard]] double metres() const { return file_.in_feet() ? 0.3048 : 1; }
 
   /// Depths stand where the standard has microseconds: as thousandths, or as whole units.
-  void check_interval() const {
-    const double interval = file_.interval();
-    const double wanted = problem_.spacing_m[2] / metres();
-    const auto fits = [&](double stated) { return std::abs(stated - wanted) <= 1e-3 * wanted; };
-    if (interval == 0 || file_.samples() == 1 || fits(interval) || fits(interval / 1000)) return;
-    refuse_spacing(
-        model_, problem_, 2,
-        fmt::format("its sample interval (byte 3217) is {:g}, which is {:g} m if it is a depth",
-                    interval, interval / 1000 * metres()));
+  void check_interval(double interval, const char* where) const {
+    const auto fits = [&](double unit_m) {
+      return is_length(interval, problem_.spacing_m[2], unit_m);
+    };
+    if (interval == 0 || file_.samples() == 1 || fits(metres()) || fits(metres() / 1000)) return;
+    refuse_spacing(model_, problem_, 2,
+                   fmt::format("{} is {:g}, which is {:g} m if it is a depth", where, interval,
+                               interval / 1000 * metres()));
+  }
+
+  [[nodiscard]] SegyFile::Header corner(int x, int y) const {
+    return file_.header(lines_[0].trace(x * (lines_[0].count - 1)) +
+                        lines_[1].trace(y * (lines_[1].count - 1)));
+  }
+
+  [[nodiscard]] bool holds_lines(int byte) const {
+    return std::ranges::any_of(line_bytes_, [&](int line) { return std::abs(line - byte) < 4; });
+  }
+
+  /// The first pair of coordinates that changes: the midpoint's, the source's or the receiver's.
+  [[nodiscard]] int coordinate_byte() const {
+    for (const auto field : {segy::kMidpointX, segy::kSourceX, segy::kReceiverX}) {
+      const auto at = [&](int i) { return place_m(corners_[i], field.byte); };
+      if (!holds_lines(field.byte) && (at(0) != at(1) || at(0) != at(2))) return field.byte;
+    }
+    return 0;
+  }
+  [[nodiscard]] double unit_m(const SegyFile::Header& header) const {
+    const double scalar = header[segy::kCoordinateScalar];
+    return metres() * (scalar < 0 ? -1 / scalar : std::max(scalar, 1.0));
+  }
+  [[nodiscard]] std::complex<double> place_m(const SegyFile::Header& header, int byte) const {
+    return unit_m(header) * std::complex(header[{byte}], header[{byte + 4}]);
+  }
+  /// From node 0 to the far end of an axis.
+  [[nodiscard]] std::complex<double> side_m(int axis, int byte) const {
+    return place_m(corners_[1 + axis], byte) - place_m(corners_[0], byte);
   }
 
   void check_coordinates(int axis) const {
+    const int byte = coordinate_byte();
     const auto gaps = lines_[axis].count - 1;
-    const auto from = file_.header(0);
-    const auto to = file_.header(gaps * lines_[axis].stride);
-    const double scalar = from[segy::kCoordinateScalar];
-    const double unit_m = metres() * (scalar < 0 ? -1 / scalar : std::max(scalar, 1.0));
-    const double length_m = unit_m * std::hypot(to[segy::kMidpointX] - from[segy::kMidpointX],
-                                                to[segy::kMidpointY] - from[segy::kMidpointY]);
-    const bool angles = from[segy::kCoordinateUnit] > 1;
-    const double miss_m = std::abs(length_m - gaps * problem_.spacing_m[axis]);
-    if (length_m == 0 || angles || miss_m <= 1.5 * unit_m + 1e-3 * length_m) return;
-    refuse_spacing(model_, problem_, axis,
-                   fmt::format("its coordinates (bytes 181 and 185) put the {}s {:g} m apart",
-                               axis == 0 ? "inline" : "crossline", length_m / gaps));
+    if (byte == 0 || gaps == 0) return;
+    const auto side = side_m(axis, byte);
+    const auto other = side_m(1 - axis, byte);
+    const double slack_m = 1.5 * unit_m(corners_[0]) + 1e-3 * std::abs(side);
+    const auto refuse = [&](const std::string& fault) {
+      refuse_spacing(model_, problem_, axis,
+                     fmt::format("its coordinates (bytes {} and {}) {}", byte, byte + 4, fault));
+    };
+    if (corners_[0][segy::kCoordinateUnit] > 1) refuse("are angles");
+    if (side != 0.0 && std::abs(std::abs(side) - gaps * problem_.spacing_m[axis]) > slack_m) {
+      refuse(fmt::format("put the {}s {:g} m apart", axis == 0 ? "inline" : "crossline",
+                         std::abs(side) / gaps));
+    }
+    if (std::abs((side * std::conj(other)).real()) >
+        2 * slack_m * (std::abs(side) + std::abs(other))) {
+      refuse("put the lines at no right angle");
+    }
+  }
+
+  /// A trace is understood if it is live, lies on the grid, and has its samples where the first
+  /// has.
+  void check_trace(const SegyFile::Header& header, std::int64_t trace, const Index3& node) const {
+    const auto refuse = [&](const std::string& fault, unsigned open) {
+      doubt(model_, fmt::format("trace {} {}", trace + 1, fault), open);
+    };
+    if (header[segy::kTraceKind] == 2 || header[segy::kTraceKind] == 3) {
+      refuse("is marked as dead or as a dummy (byte 29)", kGaps);
+    }
+    if (header[kMuteEnd] > header[kMuteStart] && !holds_lines(kMuteEnd.byte))
+      refuse("is partly muted (byte 113)", kGaps);
+    if (header[segy::kTraceSamples] != corners_[0][segy::kTraceSamples]) {
+      refuse("and the first differ in their count of samples (byte 115)", kGaps);
+    }
+    // An interval too long for these two bytes is in the file's header alone.
+    if (file_.interval() <= UINT16_MAX)
+      check_interval(header[segy::kTraceInterval], "a trace's sample interval (byte 117)");
+    for (const auto field : kShifts) {
+      if (header[field] == corners_[0][field] || holds_lines(field.byte)) continue;
+      refuse(fmt::format("and the first start at different depths (byte {})", field.byte),
+             kSpacing);
+    }
+    if (header[segy::kDelay] != 0 && header[kDelayScalar] != corners_[0][kDelayScalar]) {
+      refuse("and the first start at different depths (byte 215)", kSpacing);
+    }
+    const int byte = coordinate_byte();
+    if (byte == 0) return;
+    auto miss = place_m(header, byte) - place_m(corners_[0], byte);
+    for (const int axis : {0, 1}) {
+      miss -= side_m(axis, byte) * (node[axis] / std::max(lines_[axis].count - 1.0, 1.0));
+    }
+    if (std::abs(miss) >
+        4 * unit_m(header) + 0.02 * std::min(problem_.spacing_m[0], problem_.spacing_m[1])) {
+      refuse(fmt::format("has coordinates (byte {}) {:g} m off an even grid", byte, std::abs(miss)),
+             kSpacing);
+    }
   }
 
   [[noreturn]] void irregular() const {
@@ -222,6 +303,7 @@ class SegyVolume {
   SegyFile file_;
   std::array<int, 2> line_bytes_;
   std::array<Lines, 2> lines_;
+  std::array<SegyFile::Header, 3> corners_;  ///< At node 0, and at the far ends of x and of y.
 };
 
 }  // namespace

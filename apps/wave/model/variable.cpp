@@ -6,12 +6,17 @@
 #include <algorithm>
 #include <cmath>
 #include <iterator>
+#include <set>
 #include <sstream>
 
 #include "model/coordinates.hpp"
+#include "model/signs.hpp"
 
 namespace wave {
 namespace {
+
+constexpr auto kMarks =
+    "_?(fill|missing|no_?data|null|undef(ined)?|invalid|blank|bad)_?(val(ue)?s?)?";
 
 /// Turns stored values into those that they stand for. A gap must not become a likely speed.
 class Packing {
@@ -24,9 +29,14 @@ class Packing {
     const auto range = numbers("valid_range", {-HUGE_VAL, HUGE_VAL});
     least_ = as_stored(numbers("valid_min", {range[0]})[0]);
     most_ = as_stored(numbers("valid_max", {range[1]})[0]);
-    gaps_ = numbers("missing_value", {});
-    gaps_.push_back(
-        numbers("_FillValue", {variable.has_default_fill ? default_fill(variable.type) : NAN})[0]);
+    if (variable.fill == default_fill(variable.type)) gaps_.push_back(*variable.fill);
+    for (const auto& [name, marks] : variable.numbers) {
+      if (matches(name, kMarks)) gaps_.insert(gaps_.end(), marks.begin(), marks.end());
+    }
+    for (const auto& [name, mark] : variable.texts) {
+      if (double gap = 0; matches(name, kMarks) && std::istringstream(mark) >> gap)
+        gaps_.push_back(gap);
+    }
     for (double& gap : gaps_) gap = as_stored(gap);
   }
 
@@ -35,19 +45,18 @@ class Packing {
     for (double& value : values) {
       value = as_stored(value);
       const bool gap = value < least_ || value > most_ || std::ranges::count(gaps_, value) > 0;
-      value = gap ? NAN : value * scale_ + offset_;
+      value = gap && model_.check_gaps ? NAN : value * scale_ + offset_;
     }
     return values;
   }
 
  private:
-  /// As many as `otherwise` has, or any number if it is empty.
+  /// As many as `otherwise` has.
   [[nodiscard]] std::vector<double> numbers(const std::string& name,
                                             const std::vector<double>& otherwise) const {
     const auto found = variable_.numbers.find(name);
     if (found == variable_.numbers.end() && !variable_.texts.contains(name)) return otherwise;
-    if (found == variable_.numbers.end() ||
-        (!otherwise.empty() && found->second.size() != otherwise.size())) {
+    if (found == variable_.numbers.end() || found->second.size() != otherwise.size()) {
       throw bad_input("{}: the attribute {} must be {}", model_.path.string(), name,
                       otherwise.size() == 2 ? "two numbers" : "one number");
     }
@@ -81,17 +90,70 @@ double speed_unit(const FileModel& model, const Variable& speeds) {
 
 /// The arrays of `rank` dimensions that are not there to describe another.
 std::vector<const Variable*> data_of_rank(const Contents& contents, std::size_t rank) {
+  std::set<std::string> passed;
+  for (const Variable& each : contents.variables) {
+    std::istringstream list(each.text("coordinates") + ' ' + each.text("bounds"));
+    for (std::string name; list >> name;) passed.insert(std::filesystem::path(name).filename());
+  }
   std::vector<const Variable*> found;
   for (const Variable& each : contents.variables) {
-    const auto lists_it = [&](const Variable& other) {
-      return other.lists("coordinates", each) || other.lists("bounds", each);
-    };
-    if (each.shape.size() == rank && std::ranges::none_of(contents.variables, lists_it)) {
+    const bool is_vector = rank == 2 && each.shape.size() == 2 && std::ranges::min(each.shape) == 1;
+    if (each.shape.size() == rank && !is_vector && !passed.contains(each.name()) &&
+        !axis_named(each.name()) && passed.insert(each.id + '/').second) {
       found.push_back(&each);
     }
   }
   return found;
 }
+
+/// A writer's own fill value is often the speed of water. So it passes as a cover from the top, and
+/// is taken for a gap beneath another speed or at the bottom. `box` starts a plane above its part.
+void refuse_fill(const FileModel& model, const Index3& grid, const Box& box,
+                 const std::vector<double>& stored, double fill) {
+  for_each_node(box, [&](const Index3& node, std::int64_t at) {
+    if (stored[at] != fill) return;
+    if (node[2] + 1 < grid[2] && (node[2] == box.origin[2] || stored[at - 1] == fill)) return;
+    doubt(model,
+          fmt::format("node [{}] has the fill value {:g}, and may never have been written",
+                      fmt::join(node, ", "), fill),
+          kGaps);
+  });
+}
+
+/// The speeds, with the marks of missing values that lie beside them or on their groups.
+Variable with_marks(const Contents& contents, Variable speeds) {
+  auto& marks = speeds.numbers["missing_value"];
+  for (const Variable& each : contents.variables) {
+    if (!each.is_near || each.size() != 1) continue;
+    if (each.read && matches(each.name(), kMarks)) marks.push_back(each.read({{}, {1, 1, 1}})[0]);
+    for (const auto& [name, numbers] : each.numbers) {
+      if (!each.read && matches(name, kMarks))
+        marks.insert(marks.end(), numbers.begin(), numbers.end());
+    }
+  }
+  return speeds;
+}
+
+/// A mask marks some nodes as unlike the rest, by a convention of its own.
+void refuse_masks(const FileModel& model, const Contents& contents, const Variable& speeds,
+                  const std::function<std::vector<double>(const Variable&)>& read) {
+  for (const Variable& each : contents.variables) {
+    const auto words = words_of(each.name());
+    if (!each.is_near || each.id == speeds.id || each.shape.size() > speeds.shape.size() ||
+        each.size() == 0 || !each.read ||
+        (!(speeds.lists("ancillary_variables", each) && each.texts.contains("flag_meanings")) &&
+         !matches(words, "((" + words_of(speeds.name()) +
+                             "|data|is) )?(mask|masked|valid|invalid|missing|no ?data)( mask)?"))) {
+      continue;
+    }
+    const auto values = each.shape == speeds.shape ? read(each) : each.read({{}, each.extent()});
+    const double corner = each.read({{}, {1, 1, 1}})[0];
+    if (std::ranges::count(values, corner) == std::ssize(values)) continue;
+    doubt(model, each.path + " may mark some speeds as missing", kGaps);
+  }
+}
+
+}  // namespace
 
 const Variable& choose_speeds(const FileModel& model, const Contents& contents) {
   const auto rooted = [](const std::string& path) { return std::filesystem::path("/") / path; };
@@ -100,7 +162,11 @@ const Variable& choose_speeds(const FileModel& model, const Contents& contents) 
   }
   auto found = data_of_rank(contents, 3);
   if (found.empty()) found = data_of_rank(contents, 2);
-  if (found.empty()) throw bad_input("{} has no 3D or 2D dataset", model.path.string());
+  if (found.empty()) {
+    throw bad_input(
+        "{} has no 3D or 2D dataset; a model has no time axis, and a link needs its file",
+        model.path.string());
+  }
   if (found.size() == 1 && model.dataset.empty()) return *found.front();
   std::vector<std::string> paths(found.size());
   std::ranges::transform(found, paths.begin(), &Variable::path);
@@ -108,7 +174,11 @@ const Variable& choose_speeds(const FileModel& model, const Contents& contents) 
                   found.front()->shape.size(), fmt::join(paths, ", "));
 }
 
-}  // namespace
+Index3 Variable::extent() const {
+  Index3 all{1, 1, 1};
+  std::copy_n(shape.begin(), std::min(shape.size(), all.size()), all.begin());
+  return all;
+}
 
 std::string Variable::text(const std::string& attribute) const {
   const auto found = texts.find(attribute);
@@ -146,19 +216,44 @@ std::vector<double> read_unpacked(const FileModel& model, const Variable& variab
 }
 
 std::vector<double> read_contents(const FileModel& model, const Problem& problem, const Box& box,
-                                  const Contents& contents) {
-  const Variable& speeds = choose_speeds(model, contents);
+                                  const Contents& contents, const Variable& speeds) {
   if (!speeds.read) {
     throw bad_input("{}: {} must hold integers or real numbers", model.path.string(),
                     speeds.name());
   }
-  const Orientation orientation = orient(model, problem, contents, speeds);
+  const Orientation orientation = orient(model, problem, box, contents, speeds);
   const double unit = speed_unit(model, speeds);
   const auto of_section = [](const Index3& index) { return Index3{index[1], index[2], index[0]}; };
-  auto values = read_oriented(orientation, problem.grid, box, [&](const Box& stored) {
-    const Box flat{of_section(stored.origin), of_section(stored.extent)};
-    return read_unpacked(model, speeds, speeds.shape.size() == 2 ? flat : stored);
+  const auto in_grid = [&](const Box& part,
+                           const std::function<std::vector<double>(const Box&)>& read) {
+    return read_oriented(orientation, problem.grid, part, [&](const Box& stored) {
+      const Box flat{of_section(stored.origin), of_section(stored.extent)};
+      return read(speeds.shape.size() == 2 ? flat : stored);
+    });
+  };
+  auto values = in_grid(box, [&](const Box& part) {
+    return read_unpacked(model, with_marks(contents, speeds), part);
   });
+  for_each_node(box, [&](const Index3& node, std::int64_t at) {
+    if (!std::isnan(values[at]) || std::isnan(in_grid({node, {1, 1, 1}}, speeds.read)[0])) return;
+    doubt(model,
+          fmt::format(
+              "the speed at node [{}] is nan, missing, a fill value or outside the valid range",
+              fmt::join(node, ", ")),
+          kGaps);
+  });
+  if (model.check_gaps && !values.empty()) {
+    refuse_masks(model, contents, speeds,
+                 [&](const Variable& mask) { return in_grid(box, mask.read); });
+  }
+  // Packed bytes use all of their values.
+  if (speeds.fill && speeds.type.bytes > 1 && std::isfinite(*speeds.fill) &&
+      *speeds.fill != default_fill(speeds.type) && !values.empty()) {
+    Box taller = box;
+    taller.origin[2] = std::max<std::int64_t>(box.origin[2] - 1, 0);
+    taller.extent[2] += box.origin[2] - taller.origin[2];
+    refuse_fill(model, problem.grid, taller, in_grid(taller, speeds.read), *speeds.fill);
+  }
   for (double& value : values) value *= unit;
   return values;
 }

@@ -1,9 +1,9 @@
 #include "model/vertical.hpp"
 
 #include <algorithm>
-#include <regex>
 
 #include "model/geometry.hpp"
+#include "model/signs.hpp"
 
 namespace wave {
 namespace {
@@ -15,28 +15,26 @@ struct Sense {
 
   [[nodiscard]] bool is_heard() const { return up || down; }
   void hear(const std::string& words, const char* of_up, const char* of_down) {
-    const auto has = [&](const char* pattern) {
-      return matches(words, fmt::format("(.* )?({})( .*)?", pattern));
-    };
-    up = up || has(of_up);
-    down = down || has(of_down);
+    up = up || has_word(words, of_up);
+    down = down || has_word(words, of_down);
   }
 };
 
-/// "zElev_m" and "z (elev., m)" both have the words z, elev and m.
-std::string words_of(const std::string& text) {
-  static const std::regex kHump("([a-z])([A-Z])");
-  static const std::regex kBetween("[^A-Za-z]+");
-  constexpr std::size_t kLongest = 120;
-  return std::regex_replace(std::regex_replace(text.substr(0, kLongest), kHump, "$1 $2"), kBetween,
-                            " ");
+/// Only for a run file that has not settled it, so this always throws.
+bool leave_open(const FileModel& model, const std::string& reason) {
+  doubt(
+      model,
+      reason +
+          R"(, which leaves it open whether that is a depth or an elevation (the attribute positive = "up" or "down" would say))",
+      end_of(2));
+  return false;
 }
 
 /// Its name first.
 std::vector<std::string> descriptions_of(const Variable& coordinate) {
   std::vector<std::string> all{words_of(coordinate.name())};
-  for (const Dimension& dimension : coordinate.dimensions) all.push_back(words_of(dimension.label));
-  for (const char* key : {"standard_name", "long_name", "NAME", "description", "direction"}) {
+  for (const char* key :
+       {"label", "standard_name", "long_name", "NAME", "description", "direction"}) {
     all.push_back(words_of(coordinate.text(key)));
   }
   return all;
@@ -55,7 +53,8 @@ Sense by_quantity(const Variable& coordinate) {
 Sense by_lesser_words(const Variable& coordinate) {
   Sense sense;
   for (const auto& words : descriptions_of(coordinate)) {
-    sense.hear(words, "z?up(wards?)?|above|m?am?sl|agl", "z?down(wards?)?|below|m?bsl");
+    sense.hear(words, "z?up(wards?)?|above|m?am?sl|agl|bottom (to )?top",
+               "z?down(wards?)?|below|m?bsl");
   }
   return sense;
 }
@@ -67,8 +66,7 @@ Sense by_statement(const FileModel& model, const Variable& coordinate, const Var
     if (stated.empty()) continue;
     const Sense sense{matches(stated, "up(wards?)?"), matches(stated, "down(wards?)?")};
     if (sense.is_heard()) return sense;
-    throw open_vertical(model,
-                        fmt::format(R"({} is positive "{:.40}")", coordinate.name(), stated));
+    leave_open(model, fmt::format(R"({} is positive "{:.40}")", coordinate.name(), stated));
   }
   Sense sense;
   for (const auto& words : descriptions_of(coordinate)) {
@@ -84,12 +82,6 @@ bool is_marked_vertical(const Variable& coordinate) {
   return coordinate.texts.contains("positive") || by_quantity(coordinate).is_heard();
 }
 
-sbx::Error open_vertical(const FileModel& model, const std::string& reason) {
-  return bad_input(
-      R"({}: {}, which leaves it open whether that is a depth or an elevation. Give its values the attribute positive = "up" or "down", or set model.z_starts_at = "top" or "bottom")",
-      model.path.string(), reason);
-}
-
 bool starts_at_bottom(const FileModel& model, const Variable& coordinate,
                       const std::vector<double>& values, const Variable& speeds,
                       const Variable& file) {
@@ -98,28 +90,28 @@ bool starts_at_bottom(const FileModel& model, const Variable& coordinate,
   if (!named.is_heard() && !stated.is_heard()) named = by_lesser_words(coordinate);
   const Sense sense = stated.is_heard() ? stated : named;
   const std::string name = coordinate.name();
-  if (sense.up && sense.down) throw open_vertical(model, name + " is described in both ways");
+  if (sense.up && sense.down) return leave_open(model, name + " is described in both ways");
   if (values.empty()) {
-    if (!sense.up) return false;
-    throw bad_input(
-        R"({}: its vertical axis points upward, but has no coordinates to say which end comes first; set model.z_starts_at = "top" or "bottom")",
-        model.path.string());
+    return sense.up && leave_open(model, "its vertical axis points upward, but has no coordinates");
   }
   const auto [least, most] = std::minmax(values.front(), values.back());
   const bool falls = values.back() < values.front();
   // The earth lies mostly at positive depths, and at negative elevations.
   const bool looks_up = least + most < 0;
+  const bool counts_nodes =
+      most - least == std::ssize(values) - 1 && (least == 0 || least == 1) && !falls;
+  const bool is_plain = axis_named(name) == 2 || coordinate.texts.contains("axis") || counts_nodes;
   if (stated.is_heard()) {
     const bool is_gainsaid = stated.up ? named.down && !named.up : named.up && !named.down;
     if (!is_gainsaid || stated.up == looks_up) return falls != stated.up;
-  } else if (named.up || most <= 0) {
+  } else if (named.up || (most <= 0 && (is_plain || named.down))) {
     return !falls;
-  } else if (named.down ? !looks_up : least >= 0) {
+  } else if (named.down ? !looks_up : least >= 0 && is_plain) {
     return falls;
   }
-  throw open_vertical(
-      model, fmt::format("{} runs from {:g} to {:g}{}", name, values.front(), values.back(),
-                         stated.is_heard() ? " and is positive against its name" : ""));
+  return leave_open(model,
+                    fmt::format("{} runs from {:g} to {:g}{}", name, values.front(), values.back(),
+                                stated.is_heard() ? " and is positive against its name" : ""));
 }
 
 }  // namespace wave

@@ -17,7 +17,4 @@ bool starts_at_bottom(const FileModel& model, const Variable& coordinate,
                       const std::vector<double>& values, const Variable& speeds,
                       const Variable& file);
 
-/// `reason` says why the file does not settle it.
-sbx::Error open_vertical(const FileModel& model, const std::string& reason);
-
 }  // namespace wave

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "checkpoint/format/cut.hpp"
 #include "checkpoint/format/names.hpp"
 #include "checkpoint/format/serial.hpp"
 #include "sbx/state.hpp"
@@ -123,6 +124,7 @@ struct Summary {
   Buffer ledger;
   double energy = 0;
   std::vector<Measures> items;  ///< Those of the state.
+  Cut cut{};                    ///< It ends a manifest of format 4.
 
   double error_energy() const;
   static auto fields(auto& s) { return std::tie(s.ledger, s.energy, s.items); }
@@ -132,7 +134,7 @@ struct Summary {
 struct Manifest {
   static constexpr std::string_view kMagic = "SBXMANIF";
   static constexpr std::string_view kWhat = "manifest";
-  static constexpr std::uint32_t kLatest = 3;
+  static constexpr std::uint32_t kLatest = 4;
 
   std::string fingerprint;
   std::optional<SetId> parent;

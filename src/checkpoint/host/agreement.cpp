@@ -8,7 +8,6 @@ namespace {
 
 /// Long enough for a reduction to end unnoticed, and short enough to stop promptly.
 constexpr double kRound_s = 0.1;
-constexpr double kMostStepsPerRound = 32;
 
 }  // namespace
 
@@ -20,22 +19,21 @@ void Agreement::propose(const Wishes& wishes, double now_s) {
              real(wishes.restart)};
   request_ = comm_->start_all_reduce(std::span(values_), MPI_MAX);
   proposed_s_ = now_s;
+  has_saved_ = false;
   steps_in_proposal_ = std::exchange(steps_taken_, 0);
 }
 
 std::optional<Wishes> Agreement::step() {
   if (idle() || ++steps_taken_ < steps_per_round_) return std::nullopt;
   request_.wait();
-  const Wishes agreed{values_[0] > 0,
-                      values_[1] > 0,
-                      values_[6] > 0,
-                      values_[2] > 0,
-                      static_cast<std::int64_t>(values_[3]),
-                      values_[4]};
+  const Wishes agreed{
+      values_[0] > 0 && !has_saved_,         values_[1] > 0, values_[6] > 0, values_[2] > 0,
+      static_cast<std::int64_t>(values_[3]), values_[4]};
   step_s_ = values_[5];
   timed_steps_ += steps_in_proposal_;
   timed_s_ += steps_in_proposal_ * step_s_;
-  steps_per_round_ = static_cast<int>(std::clamp(kRound_s / step_s_, 1.0, kMostStepsPerRound));
+  steps_per_round_ =
+      static_cast<int>(std::clamp<double>(kRound_s / step_s_, 1, most_steps_per_round_));
   values_.clear();
   return agreed;
 }

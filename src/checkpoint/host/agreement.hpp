@@ -22,7 +22,8 @@ struct Wishes {
 
 class Agreement {
  public:
-  explicit Agreement(const comm::Communicator& comm) : comm_(&comm) {}
+  Agreement(const comm::Communicator& comm, int most_steps_per_round)
+      : comm_(&comm), most_steps_per_round_(most_steps_per_round) {}
   Agreement(const Agreement&) = delete;
   Agreement& operator=(const Agreement&) = delete;
   ~Agreement() = default;
@@ -32,6 +33,8 @@ class Agreement {
   void propose(const Wishes& wishes, double now_s);
   /// Call it once a step. It gives the round's result at the same step on every rank.
   std::optional<Wishes> step();
+  /// A save has begun, which meets any wish for one in the round that is under way.
+  void drop_save() { has_saved_ = true; }
   /// Ends the round that is under way, if any.
   void finish();
 
@@ -44,10 +47,12 @@ class Agreement {
 
  private:
   const comm::Communicator* comm_;
+  int most_steps_per_round_;
   std::vector<double> values_;
   comm::Request request_;
   int steps_per_round_ = 1;
   int steps_taken_ = 0;
+  bool has_saved_ = false;
   double proposed_s_ = 0;
   double step_s_ = 0;
   int steps_in_proposal_ = 0;

@@ -10,7 +10,7 @@ namespace {
 
 std::mutex mutex;
 
-/// For each store and archive, the output folder of this process's first run there.
+/// For each archive, and each store of a run with no folder, the folder of the first run there.
 std::map<Path, Path>& first_outs() {
   static std::map<Path, Path> outs;
   return outs;
@@ -36,17 +36,10 @@ void require_no_overlap(const comm::Communicator& comm, const Wants& wants) {
   comm.refuse_together(complaint);
 }
 
-bool follows_another(const Roots& roots) {
-  const std::scoped_lock lock(mutex);
-  const auto first = first_outs().find(roots[Place::machine]);
-  return first != first_outs().end() && first->second != roots[Place::out];
-}
-
 std::string note_use(const Roots& roots) {
   const std::scoped_lock lock(mutex);
   const Path& out = roots[Place::out];
-  const bool is_first = first_outs().try_emplace(roots[Place::machine], out).second;
-  if (!is_first && out.empty()) {
+  if (out.empty() && !first_outs().try_emplace(roots[Place::machine], out).second) {
     return fmt::format(
         "an earlier Run of this program has used the store {}, and this one would "
         "resume it. Give each Run a checkpoint folder of its own",

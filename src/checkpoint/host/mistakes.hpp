@@ -12,9 +12,6 @@ namespace sbx::checkpoint {
 /// export, either value could come back.
 void require_no_overlap(const comm::Communicator& comm, const Wants& wants);
 
-/// Whether a run of this process has used the machine's store with another output folder.
-bool follows_another(const Roots& roots);
-
 /// Notes that a run of this process uses `roots`. If it would resume an earlier one that it cannot
 /// be told from, as in a loop over shots, returns why it must not.
 std::string note_use(const Roots& roots);

@@ -30,13 +30,8 @@ std::string describe(const std::vector<Item>& items) {
   return fmt::format("[{}]", fmt::join(texts, ", "));
 }
 
-/// Items are matched by name. Bytes that were not saved are as good as empty ones.
 void require_same_items(const Wants& wants, const PieceSet& set) {
-  const auto wanted = [&](const Item& item) { return wants.find(item).has_value(); };
-  const auto stored = [&](const Item& item) {
-    return item.kind == ItemKind::bytes || std::ranges::count(set.items, item) > 0;
-  };
-  if (std::ranges::all_of(set.items, wanted) && std::ranges::all_of(wants.items, stored)) return;
+  if (has_same_items(wants, set)) return;
   throw Error(Exit::bad_input,
               fmt::format("the checkpoint of step {} holds {}, but the program asks for {}",
                           set.id.step, describe(set.items), describe(wants.items)));
@@ -77,6 +72,19 @@ std::vector<int> pieces_for(const Wants& wants, const PieceSet& set, int rank, i
 }
 
 }  // namespace
+
+bool has_same_items(const Wants& wants, const PieceSet& set) {
+  const auto wanted = [&](const Item& item) { return wants.find(item).has_value(); };
+  const auto stored = [&](const Item& item) {
+    return item.kind == ItemKind::bytes || std::ranges::count(set.items, item) > 0;
+  };
+  return std::ranges::all_of(set.items, wanted) && std::ranges::all_of(wants.items, stored);
+}
+
+StoredFile file_of(const PieceSet& set, int saving_rank) {
+  const PieceEntry& piece = set.pieces[saving_rank];
+  return {piece_name({set.id, saving_rank}), piece.size, piece.checksum};
+}
 
 std::vector<Need> needs_of(PieceSet& set, int wanted, int shift) {
   std::vector<Need> needs;
@@ -164,6 +172,24 @@ std::vector<int> Cluster::claimed_keepers() const {
   return claimed;
 }
 
+int Cluster::sound_disks() const {
+  const auto is_sound = [&](int rank) { return !suspects_.contains(placement_.machine_of(rank)); };
+  return static_cast<int>(std::ranges::count_if(claimed_keepers(), is_sound));
+}
+
+Task<std::vector<int>> Cluster::find_failed(std::vector<int> machines, Haste haste) const {
+  std::vector<int> keepers;
+  for (const int machine : std::exchange(machines, {})) keepers.push_back(keepers_[machine]);
+  const request::Attest attest;
+  auto round = ask_disks(keepers, attest, attest, haste);
+  const auto replies = co_await round;
+  throw_if_final(replies);
+  for (const auto& reply : replies) {
+    if (reply.error) machines.push_back(placement_.machine_of(reply.rank));
+  }
+  co_return machines;
+}
+
 Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer bytes,
                                                         Haste haste) {
   const request::PutRecord put{Place::machine, name, std::move(bytes)};
@@ -176,6 +202,7 @@ Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer
   for (const auto& reply : replies) {
     const std::string& machine = names_[placement_.machine_of(reply.rank)];
     if (reply.error) {
+      suspect(placement_.machine_of(reply.rank));
       failure = fmt::format("{}: {}", machine, reply.error->what());
     } else {
       holders.push_back(machine);
@@ -224,27 +251,36 @@ Task<bool> Cluster::prune(Place place, Retention retention) const {
   co_return false;
 }
 
-Task<Failures> Cluster::copy(std::vector<std::pair<int, Order>> orders,
-                             std::optional<Place> destination, double deadline_s,
-                             Haste haste) const {
-  std::map<int, request::Copy> requests;
+template <class R, class T>
+Task<Failures> Cluster::deal(R request, std::vector<T> R::*list,
+                             std::vector<std::pair<int, T>> tasks, double deadline_s) const {
+  std::map<int, R> requests;
   std::map<int, std::vector<std::size_t>> places;
-  const double wait_s = patience_s(haste);
-  for (std::size_t i = 0; i < orders.size(); ++i) {
-    auto& [rank, order] = orders[i];
-    requests[rank].destination = destination;
-    requests[rank].patience_s = wait_s;
-    requests[rank].orders.push_back(std::move(order));
+  for (std::size_t i = 0; i < tasks.size(); ++i) {
+    auto& [rank, task] = tasks[i];
+    (requests.try_emplace(rank, request).first->second.*list).push_back(std::move(task));
     places[rank].push_back(i);
   }
   auto replies = co_await calls().ask_each(requests, deadline_s);
   throw_if_final(replies);
-  Failures failures(orders.size());
+  Failures failures(tasks.size());
   for (auto& reply : replies) {
     const auto& own = places[reply.rank];
     for (std::size_t i = 0; i < own.size(); ++i) failures[own[i]] = reply.get().at(i);
   }
   co_return failures;
+}
+
+Task<Failures> Cluster::copy(const std::vector<std::pair<int, Order>>& orders, Place destination,
+                             double deadline_s, Haste haste) const {
+  return deal(request::Copy{destination, {}, patience_s(haste)}, &request::Copy::orders, orders,
+              deadline_s);
+}
+
+Task<Failures> Cluster::verify(const std::vector<std::pair<int, StoredFile>>& files, Place place,
+                               Reading reading, Haste haste) const {
+  return deal(request::Verify{place, reading, {}, patience_s(haste)}, &request::Verify::files,
+              files, long_deadline_s());
 }
 
 Order Cluster::order(const PieceSet& set, int saving_rank, int reader) const {
@@ -260,20 +296,18 @@ Order Cluster::order(const PieceSet& set, int saving_rank, int reader) const {
   return order;
 }
 
-Task<> Cluster::check(std::vector<Need>& needs) {
-  std::vector<std::pair<int, Order>> orders;
+Task<> Cluster::check(std::vector<Need>& needs, Reading reading) {
+  std::vector<std::pair<int, StoredFile>> files;
   std::vector<Need*> owners;
   for (Need& need : needs) {
     for (const int machine : std::exchange(need.holders(), {})) {
-      const int rank = placement_.handler(need.rank, machine);
-      orders.emplace_back(rank, order(*need.set, need.rank, rank))
-          .second.sources.push_back({rank, Place::machine});
+      files.emplace_back(placement_.handler(need.rank, machine), file_of(*need.set, need.rank));
       owners.push_back(&need);
     }
   }
-  const Failures failures = co_await copy(orders, std::nullopt, long_deadline_s());
-  for (std::size_t i = 0; i < orders.size(); ++i) {
-    const int machine = placement_.machine_of(orders[i].first);
+  const Failures failures = co_await verify(files, Place::machine, reading);
+  for (std::size_t i = 0; i < files.size(); ++i) {
+    const int machine = placement_.machine_of(files[i].first);
     (failures[i].empty() ? owners[i]->holders() : owners[i]->damaged).push_back(machine);
     if (!failures[i].empty() && bad_copies_++ == 0) {
       world_->say(fmt::format("{}: {}", names_[machine], failures[i]));
@@ -282,19 +316,20 @@ Task<> Cluster::check(std::vector<Need>& needs) {
 }
 
 Task<std::vector<Need>> Cluster::remove_unreadable(std::vector<Need>& needs) const {
-  std::vector<std::pair<int, Order>> orders;
+  const auto has_source = [](const Need& need) {
+    return !need.holders().empty() || !need.donors.empty();
+  };
+  std::vector<std::pair<int, StoredFile>> files;
   for (const Need& need : needs) {
-    if (!need.holders().empty()) continue;
-    const int rank = need.rank % placement_.rank_count();
-    orders.emplace_back(rank, order(*need.set, need.rank, rank));
-    if (settings_.has_archive) orders.back().second.sources.push_back({rank, Place::archive});
+    if (has_source(need) || !settings_.has_archive) continue;
+    files.emplace_back(need.rank % placement_.rank_count(), file_of(*need.set, need.rank));
   }
-  const Failures failures = co_await copy(orders, std::nullopt, long_deadline_s());
+  const Failures failures = co_await verify(files, Place::archive, Reading::cached);
   std::vector<Need> unreadable;
   auto failure = failures.begin();
   for (Need& need : std::exchange(needs, {})) {
-    (need.holders().empty() && !(failure++)->empty() ? unreadable : needs)
-        .push_back(std::move(need));
+    const bool is_readable = has_source(need) || (settings_.has_archive && (failure++)->empty());
+    (is_readable ? needs : unreadable).push_back(std::move(need));
   }
   co_return unreadable;
 }
@@ -324,6 +359,8 @@ Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Ori
         planned.push_back(*machine);
         const int rank = placement_.handler(need.rank, *machine);
         auto& sources = orders.emplace_back(rank, order(*need.set, need.rank, rank)).second.sources;
+        for (const int donor : need.donors)
+          sources.push_back({placement_.handler(need.rank, donor)});
         if (origin == Origin::memory) sources.assign(1, {need.rank, Place::machine});
         if (origin == Origin::archive) sources.push_back({rank, Place::archive});
         owners.push_back(&need);
@@ -336,6 +373,7 @@ Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Ori
       if (failures[i].empty()) {
         owners[i]->holders().push_back(machine);
       } else if (failed.insert(machine).second) {
+        suspect(machine);
         failure = fmt::format("{}: {}", names_[machine], failures[i]);
       }
     }

@@ -19,8 +19,10 @@ constexpr std::int64_t kMostLateJobs = 256;
 struct Disks::Job {
   void operator()(FileSystem& files) {
     try {
-      if (!queue->root) queue->root = queue->find_root(files);
-      run(Store(files, *queue->root, incarnation));
+      Tenancy& tenancy = queue->tenancy;
+      const Path root =
+          incarnation ? tenancy.settle(files, *incarnation) : tenancy.look(files, visited);
+      run(Store(files, root, incarnation));
     } catch (const Error& error) {
       failure = error;
     } catch (const std::exception& error) {
@@ -42,6 +44,7 @@ struct Disks::Job {
 
   Work work;
   std::optional<Incarnation> incarnation;
+  std::optional<std::uint64_t> visited;
   std::shared_ptr<Queue> queue;
   std::optional<Error> failure;
   Flag done = false;
@@ -53,11 +56,9 @@ Disks::Disks(World& world, Scheduler& scheduler, Roots roots, double hung_after_
       roots_(std::move(roots)),
       hung_after_s_(hung_after_s) {
   for (std::size_t i = 0; i < kPlaces; ++i) {
-    const Tenant tenant = Place(i) == Place::machine ? roots_.tenant : Tenant{};
     queues_[i] = std::make_shared<Queue>();
-    queues_[i]->find_root = [tenant, base = roots_.paths[i]](FileSystem& files) {
-      return store_of(files, base, tenant);
-    };
+    queues_[i]->tenancy =
+        Tenancy(roots_.paths[i], Place(i) == Place::machine ? roots_.tenant : std::nullopt);
   }
 }
 
@@ -79,6 +80,7 @@ std::shared_ptr<Disks::Job> Disks::submit(Place place, Work work) {
   auto job = std::make_shared<Job>();
   job->work = std::move(work);
   job->incarnation = incarnation_;
+  job->visited = visited_;
   job->queue = queue_of(place);
   ++job->queue->submitted;
   world_->submit(place, [job](FileSystem& files) { (*job)(files); });

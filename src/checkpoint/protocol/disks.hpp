@@ -15,8 +15,8 @@ namespace sbx::checkpoint {
 struct Roots {
   /// By `Place`. An empty path means that the run has no such store.
   std::array<Path, kPlaces> paths;
-  /// If a launcher named the machine's store, this says which of the stores in it is meant.
-  Tenant tenant{};
+  /// If a launcher named the machine's store, the output folder says which store in it is meant.
+  std::optional<Path> tenant{};
 
   const Path& operator[](Place place) const { return paths[static_cast<std::size_t>(place)]; }
 };
@@ -41,7 +41,9 @@ class Disks {
   Disks(World& world, Scheduler& scheduler, Roots roots, double hung_after_s);
 
   void set_incarnation(const Incarnation& incarnation) { incarnation_ = incarnation; }
-  const Tenant& tenant() const { return roots_.tenant; }
+  /// Before there is an incarnation, calls go to the store of this run, if one is given.
+  void visit(std::optional<std::uint64_t> run) { visited_ = run; }
+  bool has_tenant() const { return roots_.tenant.has_value(); }
   bool is_slow(Place place) const { return queue_of(place)->slow; }
   /// The longest stall since the last call.
   double take_longest_stall_s(Place place) { return std::exchange(queue_of(place)->longest_s, 0); }
@@ -52,15 +54,9 @@ class Disks {
   template <class Result, class... Parameters, class... Arguments>
   Task<Result> run(const Errand& errand, Result (Store::*method)(Parameters...) const,
                    Arguments... arguments) {
-    auto call = [method, ... owned = std::move(arguments)](const Store& store) {
+    return compute(errand, [method, ... owned = std::move(arguments)](const Store& store) {
       return (store.*method)(owned...);
-    };
-    if constexpr (std::is_void_v<Result>) {
-      return perform(errand, std::move(call));
-    } else {
-      auto result = std::make_shared<Result>();
-      return deliver(perform(errand, [=](const Store& store) { *result = call(store); }), result);
-    }
+    });
   }
 
   template <class Method, class... Arguments>
@@ -68,13 +64,20 @@ class Disks {
     return run(Errand{place}, method, std::move(arguments)...);
   }
 
+  /// Calls a method of the machine's `Tenancy` in the same way.
+  template <class Method, class... Arguments>
+  auto arrange(Method method, Arguments... arguments) {
+    return compute({}, [=, queue = queue_of(Place::machine)](const Store& store) {
+      return (queue->tenancy.*method)(store.files(), arguments...);
+    });
+  }
+
  private:
   using Work = std::function<void(const Store&)>;
   struct Job;
   /// Shared with the jobs, which count themselves done.
   struct Queue {
-    std::function<Path(FileSystem&)> find_root;
-    std::optional<Path> root;  ///< Only the jobs touch it.
+    Tenancy tenancy{Path()};  ///< Only the jobs touch it.
     std::int64_t submitted = 0;
     std::atomic<std::int64_t> finished = 0;
     std::int64_t seen_finished = 0;
@@ -94,6 +97,16 @@ class Disks {
   Task<> probe(Place place, double patience_s);
   double look(Queue& queue, double patience_s) const;
 
+  template <class Call, class Result = std::invoke_result_t<Call, const Store&>>
+  Task<Result> compute(const Errand& errand, Call call) {
+    if constexpr (std::is_void_v<Result>) {
+      return perform(errand, std::move(call));
+    } else {
+      auto result = std::make_shared<Result>();
+      return deliver(perform(errand, [=](const Store& store) { *result = call(store); }), result);
+    }
+  }
+
   template <class Result>
   static Task<Result> deliver(Task<> job, std::shared_ptr<Result> result) {
     co_await job;
@@ -105,6 +118,7 @@ class Disks {
   Roots roots_;
   double hung_after_s_;
   std::optional<Incarnation> incarnation_;
+  std::optional<std::uint64_t> visited_;
   std::array<std::shared_ptr<Queue>, kPlaces> queues_;
   std::array<Task<>, kPlaces> probes_;
 };

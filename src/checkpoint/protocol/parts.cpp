@@ -1,5 +1,7 @@
 #include "checkpoint/protocol/parts.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <iterator>
 
@@ -55,127 +57,74 @@ Task<> Parts::restore(Manifest& manifest, const Holdings& found, const NamedCopi
   for (std::size_t first = 0; first < parts.size(); first += kPartsAtOnce) {
     const auto batch =
         std::span(parts).subspan(first, std::min(kPartsAtOnce, parts.size() - first));
-    std::vector<Task<std::optional<PieceSet>>> lists;
+    std::vector<Task<std::optional<Custody::Held>>> lists;
     for (const auto& part : batch) lists.push_back(fetch_list(part.set, sources[part.set]));
-    std::vector<Found> listed;
+    std::vector<Custody::Held> listed;
     for (std::size_t i = 0; i < batch.size(); ++i) {
       const SetId id = batch[i].set;
-      std::optional<PieceSet> set = co_await lists[i];
-      if (!set && inline_sets.contains(id)) {
-        set = std::move(inline_sets[id]);
-        co_await put_list(*set);
-      }
-      if (!set) continue;
-      for (int p = 0; p < std::ssize(set->pieces); ++p) {
-        const auto named = copies.find({id, p});
-        set->pieces[p].holders = named == copies.end() ? std::vector<int>() : named->second;
-      }
-      listed.push_back({std::move(*set), batch[i].series->copies, doubted.contains(id)});
+      std::optional<Custody::Held> part = co_await lists[i];
+      if (!part && inline_sets.contains(id)) part = {std::move(inline_sets[id])};
+      if (!part) continue;
+      part->copies = batch[i].series->copies;
+      count_copies(*part, copies);
+      if (doubted.contains(id)) part->doubt_all();
+      listed.push_back(std::move(*part));
     }
-    auto work = repair(std::move(listed));
+    auto work = custody_->adopt(std::move(listed));
     co_await work;
   }
 }
 
-Task<std::optional<PieceSet>> Parts::fetch_list(SetId id, std::vector<Source> sources) {
-  auto holders = std::ranges::count(sources, Place::machine, &Source::place);
+void Parts::count_copies(Custody::Held& part, const NamedCopies& copies) const {
+  for (int p = 0; p < std::ssize(part.set.pieces); ++p) {
+    const auto named = copies.find({part.set.id, p});
+    auto& holders = part.set.pieces[p].holders;
+    holders = named == copies.end() ? std::vector<int>() : named->second;
+    if (std::ranges::any_of(holders, [&](int m) { return returned_.contains(m); })) {
+      part.doubted.insert(p);
+    }
+  }
+}
+
+Task<std::optional<Custody::Held>> Parts::fetch_list(SetId id, std::vector<Source> sources) {
+  Custody::Held part;
+  part.lists.resize(cluster_->names().size());
+  for (const auto& [rank, place] : sources) {
+    if (place == Place::machine) part.lists[cluster_->placement().machine_of(rank)] = true;
+  }
   // Each list is read from another machine first, so that they share the work.
-  if (holders > 0) std::swap(sources[0], sources[id.serial % holders]);
-  bool met_damage = false;
+  if (const auto holders = std::ranges::count(part.lists, true); holders > 0) {
+    std::swap(sources[0], sources[id.serial % holders]);
+  }
   for (const Source& source : sources) {
     auto get = cluster_->calls().ask_all(std::vector(1, source.rank),
                                          request::GetRecord{source.place, list_name(id)},
                                          cluster_->deadline_s());
     const auto replies = co_await get;
     throw_if_final(replies);
-    auto list = unseal_if_whole<PartList>(replies[0].value);
-    if (!list || list->set.id != id) {
-      met_damage = true;
-      continue;
+    if (auto list = unseal_if_whole<PartList>(replies[0].value); list && list->set.id == id) {
+      part.set = std::move(list->set);
+      co_return part;
     }
-    if (met_damage || 2 * holders <= std::ssize(cluster_->names())) co_await put_list(list->set);
-    co_return std::move(list->set);
+    part.lists.clear();
   }
   co_return std::nullopt;
-}
-
-Task<> Parts::put_list(const PieceSet& set) {
-  auto put = cluster_->put_on_majority(list_name(set.id), seal_readable(PartList::of(set)));
-  co_await put;
-}
-
-Task<> Parts::repair(std::vector<Found> parts) {
-  std::vector<Need> needs;
-  for (Found& part : parts) {
-    const int wanted = std::min<int>(part.copies, std::ssize(cluster_->names()));
-    std::optional<int> shift;
-    for (int p = 0; p < std::ssize(part.set.pieces); ++p) {
-      const auto& holders = part.set.pieces[p].holders;
-      const bool is_in_doubt = part.is_in_doubt || std::ranges::any_of(holders, [&](int m) {
-                                 return returned_.contains(m);
-                               });
-      if (!is_in_doubt && std::ssize(holders) >= wanted) continue;
-      if (!shift) shift = cluster_->placement().shift_like(part.set);
-      needs.push_back({&part.set, p, wanted, *shift});
-    }
-  }
-  co_await cluster_->check(needs);
-  const std::vector<Need> unreadable = co_await cluster_->remove_unreadable(needs);
-  const Fallback none;
-  const auto origin =
-      cluster_->settings().has_archive ? Cluster::Origin::archive : Cluster::Origin::holders;
-  co_await cluster_->replicate(needs, none, origin, cluster_->long_deadline_s());
-
-  std::set<SetId> missing;
-  for (const Need& need : unreadable) {
-    missing.insert(need.set->id);
-    // The disk may only have failed this once.
-    need.holders() = need.damaged;
-  }
-  for (const Found& part : parts) remember(part.set, part.copies, !missing.contains(part.set.id));
-}
-
-Task<bool> Parts::load(SetId id) {
-  if (!entries_.contains(id)) co_return false;
-  std::vector<Found> part(1);
-  part[0] = {find(id), entries_[id].copies, true};
-  std::exception_ptr failure;
-  try {
-    if (const bool met_damage = co_await cluster_->load(part[0].set); !met_damage) co_return true;
-  } catch (const Error& error) {
-    if (error.exit() != Exit::halted) throw;
-    failure = std::current_exception();
-  }
-  auto work = repair(std::move(part));
-  co_await work;
-  if (failure && is_whole(id)) std::rethrow_exception(failure);
-  co_return !failure;
-}
-
-void Parts::remember(const PieceSet& set, int copies, bool is_whole) {
-  entries_[set.id] = {to_bytes(set), copies, is_whole};
-}
-
-void Parts::forget_all_but(const std::vector<SetId>& ids) {
-  const std::set retained(ids.begin(), ids.end());
-  std::erase_if(entries_, [&](const auto& entry) { return !retained.contains(entry.first); });
-}
-
-bool Parts::is_whole(const SetId& id) const {
-  const auto entry = entries_.find(id);
-  return entry != entries_.end() && entry->second.is_whole;
 }
 
 std::vector<SetId> Parts::missing_of(const Manifest& manifest) const {
   std::vector<SetId> missing;
   for (const auto& part : manifest.parts()) {
-    if (!is_whole(part.set)) missing.push_back(part.set);
+    if (!custody_->is_whole(part.set)) missing.push_back(part.set);
   }
   return missing;
 }
 
-PieceSet Parts::find(const SetId& id) const {
-  return from_bytes<PieceSet>(entries_.at(id).set, "part");
+Task<> Parts::warn_of_missing(const Manifest& manifest) const {
+  return cluster_->warn(
+      Event("frames_missing", manifest.id().step),
+      fmt::format("{} parts of series cannot be read on these machines. Nothing is deleted, and "
+                  "the run goes on, but it cannot end well without them",
+                  missing_of(manifest).size()));
 }
 
 }  // namespace sbx::checkpoint

@@ -96,18 +96,6 @@ bool Catalog::is_complete(const Checkpoint& checkpoint) const {
   return true;
 }
 
-std::vector<const Catalog::Checkpoint*> Catalog::select(std::optional<std::int64_t> step) const {
-  std::vector<const Checkpoint*> chosen;
-  for (const auto& checkpoint : checkpoints_) {
-    if (!step || checkpoint.id.step == *step) chosen.push_back(&checkpoint);
-  }
-  if (step && chosen.empty()) {
-    throw Error(Exit::bad_input,
-                fmt::format("step {} has no checkpoint; sbx ls lists them", *step));
-  }
-  return chosen;
-}
-
 bool Catalog::is_usable(const Checkpoint& checkpoint, bool is_named) const {
   if (is_named) return checkpoint.manifest.has_value();
   if (!is_complete(checkpoint)) return false;

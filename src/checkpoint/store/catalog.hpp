@@ -49,8 +49,6 @@ class Catalog {
   const std::vector<Checkpoint>& checkpoints() const { return checkpoints_; }
   /// Whether a store was given that is meant to hold whole checkpoints.
   bool has_archive() const { return holdings_.archive.has_value(); }
-  /// Those of `step`, if that is given. Throws `Exit::bad_input` if it has none.
-  std::vector<const Checkpoint*> select(std::optional<std::int64_t> step) const;
   /// Whether to read from it. Unless the user named it, a restart's rules apply: it must be
   /// complete, and it throws `Exit::bad_input` if it is another job's and would replace the stores'
   /// own.

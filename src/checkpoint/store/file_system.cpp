@@ -70,6 +70,11 @@ class PosixFileSystem final : public FileSystem {
     return bytes;
   }
 
+  void uncache(const Path& path, std::int64_t offset, std::int64_t count) override {
+    const File file(path, O_RDONLY);
+    ::posix_fadvise(file.get(), offset, count, POSIX_FADV_DONTNEED);
+  }
+
   void write_and_sync(const Path& path, std::int64_t offset,
                       std::span<const std::byte> bytes) override {
     const File file(path, offset == 0 ? O_WRONLY | O_CREAT | O_EXCL : O_WRONLY);
@@ -117,6 +122,10 @@ class PosixFileSystem final : public FileSystem {
 
 bool is_gone(const std::error_code& error) {
   return error.value() == ENOENT || error.value() == ESTALE;
+}
+
+bool is_full(const std::error_code& error) {
+  return error.value() == ENOSPC || error.value() == EDQUOT;
 }
 
 Path normal_path(const Path& path) {

@@ -25,6 +25,8 @@ class FileSystem {
   /// Fewer than `count` bytes only at the end of the file.
   virtual std::vector<std::byte> read(const Path& file, std::int64_t offset,
                                       std::int64_t count) = 0;
+  /// Asks that the next read of this range come from the disk, and not from memory.
+  virtual void uncache(const Path& /*file*/, std::int64_t /*offset*/, std::int64_t /*count*/) {}
   /// Offset 0 creates the file. It syncs before it closes: a later descriptor could miss the error.
   virtual void write_and_sync(const Path& file, std::int64_t offset,
                               std::span<const std::byte> bytes) = 0;
@@ -46,6 +48,9 @@ class FileSystem {
 
 /// Whether a call failed because its file or folder is not there. NFS has a code of its own for it.
 bool is_gone(const std::error_code& error);
+
+/// Whether it failed for lack of room, on a disk that may be sound.
+bool is_full(const std::error_code& error);
 
 /// Absolute, since a client may change its working folder, and with no dots or final slash.
 Path normal_path(const Path& path);

@@ -1,6 +1,5 @@
 #include "checkpoint/store/gate.hpp"
 
-#include <cerrno>
 #include <system_error>
 
 namespace sbx::checkpoint {
@@ -26,7 +25,7 @@ void Gate::open() const {
     files_->make_folder(own_);
   } catch (const std::system_error& error) {
     // A full store takes no copies either way, and its pieces may be needed.
-    if (error.code().value() != ENOSPC && error.code().value() != EDQUOT) throw;
+    if (!is_full(error.code())) throw;
   }
 }
 

@@ -6,13 +6,14 @@
 #include <set>
 #include <system_error>
 
+#include "base/checksum.hpp"
+#include "checkpoint/format/piece.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::checkpoint {
 namespace {
 
 constexpr std::string_view kDraft = ".draft";
-constexpr const char* kTenantsName = "folders";
 
 /// For work that fails when another start renames the folder under it.
 template <class Work>
@@ -29,6 +30,17 @@ auto retrying(const Work& work) {
 }
 
 }  // namespace
+
+bool Inventory::holds_run(std::uint64_t run) const {
+  return std::ranges::any_of(manifests, [&](auto& id) { return id.incarnation.run() == run; });
+}
+
+/// Two copies on one disk would be lost together.
+Error shared_by_machines(const Path& root) {
+  return {Exit::halted,
+          fmt::format("{} is in use by another machine of this job; each needs a store of its own",
+                      root.string())};
+}
 
 Store::Store(FileSystem& files, Path root, std::optional<Incarnation> self)
     : files_(&files), root_(std::move(root)), self_(self) {}
@@ -86,6 +98,12 @@ Buffer Store::read(const std::string& name, std::int64_t offset, std::int64_t co
 
 Buffer Store::read_record(const std::string& name) const { return read(name, 0, kMostRecordBytes); }
 
+Digest Store::digest(const std::string& name, Digest so_far, Reading reading) const {
+  if (reading == Reading::from_disk) files_->uncache(folder() / name, so_far.size, kSegmentBytes);
+  const Buffer segment = read(name, so_far.size, kSegmentBytes);
+  return {so_far.size + std::ssize(segment), base::checksum(segment, so_far.checksum)};
+}
+
 void Store::check_fence() const {
   if (const auto holder = owner(); self_ && holder > self_) {
     throw Error(Exit::fenced,
@@ -114,10 +132,7 @@ void Store::take_over() const {
   if (!holder) return create();
   if (holder < self_) return files_->rename(folder_of(*holder), folder());
   check_fence();
-  // Two copies in one folder would be one file.
-  throw Error(Exit::halted, fmt::format("{} is in use by another machine of this job; each needs a "
-                                        "store of its own",
-                                        root_.string()));
+  throw shared_by_machines(root_);
 }
 
 Inventory Store::claim() const {
@@ -201,6 +216,16 @@ void Store::probe(std::uint64_t nonce) const {
   discard("probe", nonce);
 }
 
+void Store::attest(std::uint64_t nonce) const {
+  try {
+    probe(nonce);
+  } catch (const std::system_error& error) {
+    discard("probe", nonce);
+    if (!is_full(error.code())) throw;
+  }
+  files_->sync_folder(folder());
+}
+
 void Store::add_line(const std::string& name, const std::string& line, Sync sync) const {
   files_->append(root_ / name, std::as_bytes(std::span(line)), sync != Sync::no);
   if (sync == Sync::with_name) files_->sync_folder(root_);
@@ -208,12 +233,12 @@ void Store::add_line(const std::string& name, const std::string& line, Sync sync
 
 void Store::note_tenant(const std::string& line) const {
   if (('\n' + tenants()).find('\n' + line) != std::string::npos) return;
-  add_line(kTenantsName, line, Sync::with_name);
+  add_line(kFoldersName, line, Sync::with_name);
 }
 
 std::string Store::tenants() const {
-  if (std::ranges::count(files_->list(root_), kTenantsName) == 0) return {};
-  const Buffer bytes = files_->read(root_ / kTenantsName, 0, kMostRecordBytes);
+  if (std::ranges::count(files_->list(root_), kFoldersName) == 0) return {};
+  const Buffer bytes = files_->read(root_ / kFoldersName, 0, kMostRecordBytes);
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 

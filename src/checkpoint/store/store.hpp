@@ -16,11 +16,13 @@
 
 #include "checkpoint/format/records.hpp"
 #include "checkpoint/store/gate.hpp"
+#include "sbx/error.hpp"
 
 namespace sbx::checkpoint {
 
 inline constexpr const char* kCheckpointsFolder = "checkpoints";
 inline constexpr const char* kEventsName = "events.jsonl";
+inline constexpr const char* kFoldersName = "folders";
 
 /// What a store holds, going by names. A damaged roster or mark counts as none.
 struct Inventory {
@@ -31,6 +33,8 @@ struct Inventory {
   std::vector<SetId> lists;
   std::vector<PieceId> pieces;
 
+  /// Whether it has a manifest of that `Incarnation::run`.
+  bool holds_run(std::uint64_t run) const;
   static auto fields(auto& s) {
     return std::tie(s.owner, s.start, s.mark, s.manifests, s.lists, s.pieces);
   }
@@ -52,16 +56,32 @@ using Lease = std::function<bool()>;
 
 enum class Sync : std::uint8_t { no, yes, with_name, last = with_name };
 
+/// A file that was read or written lately may be sound in memory, and damaged on the disk.
+enum class Reading : std::uint8_t { cached, from_disk, last = from_disk };
+
+/// Of the first `size` bytes of a file, with the checksum chained as for a piece.
+struct Digest {
+  std::int64_t size = 0;
+  std::uint64_t checksum = 0;
+};
+
+/// For a machine that finds its store in use by another.
+Error shared_by_machines(const Path& root);
+
 /// Every call blocks on the disk. Failures throw; `check_fence` tells whether a successor is why.
 class Store {
  public:
   /// Without an incarnation it only reads, from whichever folder is there.
   Store(FileSystem& files, Path root, std::optional<Incarnation> self = {});
 
+  FileSystem& files() const { return *files_; }
+
   Inventory inventory() const;
   /// At most `count` bytes.
   Buffer read(const std::string& name, std::int64_t offset, std::int64_t count) const;
   Buffer read_record(const std::string& name) const;
+  /// Adds the file's next segment, if it has one.
+  Digest digest(const std::string& name, Digest so_far, Reading reading) const;
 
   /// Takes the store over, or throws `Exit::fenced` if a later incarnation has it.
   Inventory claim() const;
@@ -80,6 +100,8 @@ class Store {
 
   /// Writes and deletes a small file, to see how long that takes.
   void probe(std::uint64_t nonce) const;
+  /// Throws unless the next start could claim the store and read it, as it can a full one.
+  void attest(std::uint64_t nonce) const;
   /// Adds to a text file in the root.
   void add_line(const std::string& name, const std::string& line, Sync sync) const;
   /// Adds to the list of output folders, unless it has the line.

@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstdint>
 #include <tuple>
+#include <utility>
 
 namespace sbx::launch {
 
@@ -13,7 +14,9 @@ struct Position {
   std::uint64_t run = 0;  ///< A digest of its checkpoint folder and fingerprint.
   std::int64_t step = 0;
   std::int64_t saved_step = 0;
-  bool complete = false;  ///< It has reached its last step.
+  bool complete = false;          ///< It has reached its last step.
+  std::int64_t verdict_step = 0;  ///< The steps of a verdict that follow `step`, over all starts.
+  std::int64_t saved_verdict_step = 0;
 
   /// Takes in what other ranks of the same start have reached.
   void merge(const Position& other) {
@@ -33,7 +36,7 @@ struct Position {
       *this = later;
       return true;
     }
-    const bool further = later.step > step || later.saved_step > saved_step;
+    const bool further = later.reached() > reached() || later.saved() > saved();
     raise_steps(later);
     return further;
   }
@@ -42,13 +45,18 @@ struct Position {
   [[nodiscard]] auto moment() const { return std::tie(runs, step); }
   auto operator<=>(const Position&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.runs, self.run, self.step, self.saved_step, self.complete);
+    return std::tie(self.runs, self.run, self.step, self.saved_step, self.complete,
+                    self.verdict_step, self.saved_verdict_step);
   }
 
  private:
+  using Point = std::pair<std::int64_t, std::int64_t>;
+  [[nodiscard]] Point reached() const { return {step, verdict_step}; }
+  [[nodiscard]] Point saved() const { return {saved_step, saved_verdict_step}; }
+
   void raise_steps(const Position& other) {
-    step = std::max(step, other.step);
-    saved_step = std::max(saved_step, other.saved_step);
+    std::tie(step, verdict_step) = std::max(reached(), other.reached());
+    std::tie(saved_step, saved_verdict_step) = std::max(saved(), other.saved());
     complete |= other.complete;
   }
 };

@@ -31,8 +31,11 @@ struct Settings {
   [[nodiscard]] int majority() const { return size() / 2 + 1; }
   /// How many members run ranks when all is well.
   [[nodiscard]] int machines() const { return std::min(size() - spares, ranks); }
-  /// Members that are present are left out only while this many remain.
-  [[nodiscard]] int least_machines() const { return std::min(machines(), majority()); }
+  /// How many it takes for so many copies of a checkpoint. Until the ranks have said, 0 stands for
+  /// the library's default. A job that never had enough is for the ranks to refuse.
+  [[nodiscard]] int machines_for(int copies) const {
+    return std::min(machines(), copies > 0 ? copies : 2);
+  }
   /// How long a drained member stays so the first time. It doubles with each further time.
   [[nodiscard]] Time probation() const { return 60 * timeout; }
   [[nodiscard]] Time heartbeat() const { return timeout / 10; }

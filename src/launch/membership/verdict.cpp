@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
+#include "launch/membership/choice.hpp"
 #include "launch/membership/seating.hpp"
 #include "sbx/error.hpp"
 
@@ -59,30 +59,34 @@ void count_failure(const Knowledge& known, const Report& report, const MemberSet
   }
 }
 
-/// A few members that between them touch every cut link, picked greedily.
-MemberSet cover(const RollCall& roll_call) {
-  std::vector<Cut> cuts = roll_call.cuts;
-  MemberSet left_out;
-  while (!cuts.empty()) {
-    std::map<MemberId, int> degree;
-    for (const Cut& cut : cuts) {
-      ++degree[cut.low];
-      ++degree[cut.high];
+/// Of the members that are present, given who is drained in `view` and whom the last failure named.
+std::vector<Candidate> standings(const Knowledge& known, const View& view, const MemberSet& named) {
+  const bool asked = known.report.incarnation == known.view.round &&
+                     known.report.trouble == Trouble::missing_holders;
+  const auto standing = [&](MemberId member) {
+    const bool holder = known.roll_call.holders.contains(member);
+    if (asked && member == known.report.where) return Standing::asking;
+    if (view.drained.contains(member) && !(holder && asked)) {
+      const bool proven = view.proven.contains(member);
+      const bool rested = known.activity.standby.contains(member) && !named.contains(member);
+      if (rested && (proven || !view.proven_only)) return Standing::reprieved;
+      return proven ? Standing::drained : Standing::unproven;
     }
-    // Of equals the last goes, which keeps rank 0 and the outputs where they are.
-    const MemberId worst =
-        std::max_element(degree.rbegin(), degree.rend(), [](const auto& a, const auto& b) {
-          return a.second < b.second;
-        })->first;
-    left_out.insert(worst);
-    std::erase_if(cuts, [worst](const Cut& cut) { return cut.low == worst || cut.high == worst; });
+    // The last view's members hold the newest pieces, and other holders older ones.
+    if (known.view.active.contains(member)) return Standing::seated;
+    return holder ? Standing::holder : Standing::empty_handed;
+  };
+  std::vector<Candidate> candidates;
+  for (const MemberId member : known.roll_call.present.list()) {
+    candidates.push_back({member, standing(member)});
   }
-  return left_out;
+  return candidates;
 }
 
 /// The members that the last failure points at: the one where it happened, and those that should
 /// have been ready for ranks and are not.
-MemberSet accused(const Knowledge& known, const Report& report, const MemberSet& cut_out) {
+MemberSet accused(const Knowledge& known, const Report& report) {
+  const MemberSet cut_out = blamed_for(known.roll_call.cuts, standings(known, known.view, {}));
   MemberSet expected = known.view.active;
   expected.merge(known.activity.standby);
   MemberSet named = known.activity.unfit;
@@ -135,40 +139,13 @@ bool fall_back_on_the_proven(const Settings& settings, const Knowledge& known, V
   return true;
 }
 
-/// In order of preference. The unwanted are taken only if there are too few others, and those that
-/// are unproven as well only if there are none.
-enum class Standing { asking, seated, holder, empty_handed, reprieved, unwanted, unproven };
-
 void choose_active(const Settings& settings, const Knowledge& known, const MemberSet& named,
-                   const MemberSet& cut_out, View& next) {
-  const bool asked = known.report.incarnation == known.view.round &&
-                     known.report.trouble == Trouble::missing_holders;
-  const auto standing = [&](MemberId member) {
-    const bool holder = known.roll_call.holders.contains(member);
-    if (cut_out.contains(member)) return Standing::unwanted;
-    if (asked && member == known.report.where) return Standing::asking;
-    if (next.drained.contains(member)) {
-      if (holder && asked) return Standing::holder;
-      const bool reprieved = known.activity.standby.contains(member) && !named.contains(member);
-      if (next.proven.contains(member)) return reprieved ? Standing::reprieved : Standing::unwanted;
-      return reprieved && !next.proven_only ? Standing::reprieved : Standing::unproven;
-    }
-    // The last view's members hold the newest pieces, and other holders older ones.
-    if (known.view.active.contains(member)) return Standing::seated;
-    return holder ? Standing::holder : Standing::empty_handed;
-  };
-  std::vector<MemberId> candidates = known.roll_call.present.list();
-  std::ranges::stable_sort(candidates, {}, standing);
-  const auto before = [&](Standing limit) {
-    return static_cast<int>(std::ranges::lower_bound(candidates, limit, {}, standing) -
-                            candidates.begin());
-  };
-  const int wanted = std::clamp(next.widened ? before(Standing::empty_handed) : 0,
-                                settings.machines(), settings.ranks);
-  const int least = std::clamp(before(Standing::unproven), 1, settings.least_machines());
-  const int count = std::clamp(before(Standing::unwanted), least, wanted);
-  candidates.resize(std::min<std::size_t>(candidates.size(), count));
-  for (const MemberId member : candidates) next.active.insert(member);
+                   int needed, View& next) {
+  const std::vector<Candidate> candidates = standings(known, next, named);
+  const auto holds = [](const Candidate& one) { return one.standing <= Standing::holder; };
+  const int holders = static_cast<int>(std::ranges::count_if(candidates, holds));
+  const int wanted = std::clamp(next.widened ? holders : 0, settings.machines(), settings.ranks);
+  next.active = choose_machines(candidates, known.roll_call.cuts, needed, wanted);
 
   // A drained member that gets ranks is on its last chance.
   for (const MemberId member : std::exchange(next.drained, {}).list()) {
@@ -199,13 +176,17 @@ Proposal end_with(const Knowledge& known, int exit_code, const std::string& caus
 
 }  // namespace
 
-Proposal verdict(const Settings& settings, const Knowledge& known, std::uint64_t life) {
+int machines_needed(const Settings& settings, const Knowledge& known) {
+  return settings.machines_for(job_goes_on(settings, known) ? known.roll_call.copies : 0);
+}
+
+std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known,
+                                std::uint64_t life) {
   const Round round = known.roll_call.round;
-  if (known.ending_pending()) return {round, known.proposal.ending};
+  if (known.ending_pending()) return Proposal{round, known.proposal.ending};
 
   View next{.round = round, .unanimous = known.roll_call.present.size() == settings.size()};
   next.job = job_goes_on(settings, known) ? known.view.job : life + round;
-  const MemberSet cut_out = cover(known.roll_call);
   MemberSet named;
   if (!known.view_is_history()) {
     const Activity& activity = known.activity;
@@ -214,7 +195,7 @@ Proposal verdict(const Settings& settings, const Knowledge& known, std::uint64_t
     const Report report = root_cause(settings, known);
     if (report.ends_job()) return end_with(known, report.exit_code, report.cause, report.quote);
 
-    named = accused(known, report, cut_out);
+    named = accused(known, report);
     count_failure(known, report, named, next);
     next.cause = report.cause.substr(0, kMaxText);
     // Until the ranks have made a step, they still need whatever they needed.
@@ -229,13 +210,18 @@ Proposal verdict(const Settings& settings, const Knowledge& known, std::uint64_t
                       report.quote);
     }
   }
-  choose_active(settings, known, named, cut_out, next);
+  choose_active(settings, known, named, machines_needed(settings, known), next);
+  if (next.active.size() == 0) return std::nullopt;
   if (known.view_is_history()) next.proven = next.active;
-  return {round, {}, next};
+  Proposal proposal;
+  proposal.round = round;
+  proposal.view = std::move(next);
+  return proposal;
 }
 
 std::string no_progress(Time idle, const PulseSample& local) {
-  const std::string when = local.in_run ? fmt::format("after step {}", local.position.step)
+  const std::int64_t step = local.position.step - local.steps_given_up;
+  const std::string when = local.in_run ? fmt::format("after step {}", step)
                                         : "outside a Run (check the network between the ranks; if "
                                           "the program is only slow, raise --stall-timeout)";
   return fmt::format("the ranks made no progress for {:.0f} s {}", seconds(idle), when);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "launch/membership/knowledge.hpp"
@@ -12,8 +13,11 @@ namespace sbx::launch {
 inline constexpr int kStrikesPerFailure = 8;
 
 /// What a leader proposes once the roll call is closed: to end the job, or who runs it next.
-/// A new job's id is made from the leader's `life`.
-Proposal verdict(const Settings& settings, const Knowledge& known, std::uint64_t life);
+/// Nothing while too few machines can run it. A new job's id is made from the leader's `life`.
+std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known,
+                                std::uint64_t life);
+/// The fewest that the next incarnation can run on.
+int machines_needed(const Settings& settings, const Knowledge& known);
 
 /// Causes that `sbx supervise` gives in the same words.
 inline constexpr const char* kStoppedUnsaved =

@@ -23,6 +23,7 @@ void Membership::observe(const PulseSample& sample) {
   if (!ranks_up_ || followed_ != known_.view.round) return;
   Activity& activity = known_.activity;
   pulses_ = sample;
+  copies_ = std::max(copies_, sample.copies);
   if (sample.ending) activity.failing.insert(self_);
   // If sleep is the program's habit, then it shows on the proven machines too.
   const bool excused = stall_timer_.excuses(now_, sample) && known_.view.proven.contains(self_);

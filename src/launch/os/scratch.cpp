@@ -13,10 +13,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void remove_entries(const fs::path& folder, const std::string& prefix) {
+void remove_entries(const fs::path& folder, const std::string& prefix,
+                    const fs::path& spared = {}) {
   std::error_code ignored;
   for (const auto& entry : fs::directory_iterator(folder, ignored)) {
-    if (entry.path().filename().string().starts_with(prefix)) fs::remove_all(entry, ignored);
+    if (entry.path().filename().string().starts_with(prefix) && entry.path() != spared)
+      fs::remove_all(entry, ignored);
   }
 }
 
@@ -56,7 +58,7 @@ Scratch::~Scratch() {
 }
 
 fs::path Scratch::renew(const std::string& name) const {
-  remove_entries(path_, "");
+  remove_entries(path_, "", roll());
   fs::create_directories(path_ / name);
   return path_ / name;
 }

@@ -18,7 +18,8 @@ class Scratch {
   ~Scratch();
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
-  /// Removes what is in it, and makes an empty folder of this name there.
+  [[nodiscard]] std::filesystem::path roll() const { return path_ / "roll"; }
+  /// Removes all that is in it but the roll, and makes an empty folder of this name there.
   [[nodiscard]] std::filesystem::path renew(const std::string& name) const;
 
  private:

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "launch/os/process.hpp"
+#include "launch/os/touched_pages.hpp"
 #include "pulse/page.hpp"
 
 namespace sbx::launch {
@@ -17,6 +18,8 @@ constexpr Time kLongestPeriod{2000};
 constexpr std::int64_t kTicksToJudge = 30;
 /// MPI polls through system calls. While it waits, user time is 0.1 to 1.2 times system time.
 constexpr std::int64_t kLeastUserToSystem = 5;
+/// A wait in MPI touches 20 to 70 pages, however long it lasts. See journal/work-in-the-kernel.md.
+constexpr std::int64_t kLeastPagesOfWork = 192;
 
 bool has_variable(pid_t pid, const std::string& variable) {
   std::ifstream environment(fmt::format("/proc/{}/environ", pid));
@@ -32,12 +35,18 @@ ProcessWatch::ProcessWatch(const std::filesystem::path& pulse_folder, std::optio
                            const RetryLimits& limits)
     : variable_(fmt::format("{}={}", pulse::kFolderVariable, pulse_folder.native())),
       ranks_(ranks),
-      period_(std::clamp(limits.stall / 10, kShortestPeriod, kLongestPeriod)) {}
+      period_(std::clamp(limits.stall / 10, kShortestPeriod, kLongestPeriod)),
+      look_period_(limits.stall / 4) {}
 
 void ProcessWatch::add_to(PulseSample& sample, Time now) {
-  if (sample.in_run) return processes_.clear();
+  if (sample.in_run) {
+    looked_.reset();
+    return processes_.clear();
+  }
   if (now >= next_scan_) {
     if (next_scan_ > Time{0}) sample.moved |= scan(sample.arriving);
+    if (sample.moved) looked_.reset();
+    sample.moved = sample.moved || touches_memory(now);
     next_scan_ = now + period_;
   }
   const auto polls = [&](const auto& entry) {
@@ -56,6 +65,23 @@ bool ProcessWatch::scan(const std::vector<int>& arriving) {
     moved |= (processes_[pid] = before[pid]).update(usage_of(pid));
   }
   return moved;
+}
+
+// No counter shows what a socket sends or what the kernel copies between two ranks, and by its
+// ticks that looks like polling. The look is slow, so it has a thread.
+bool ProcessWatch::touches_memory(Time now) {
+  if (look_.valid()) {
+    return look_.wait_for(Time{0}) == std::future_status::ready && look_.get() && looked_;
+  }
+  if (looked_ && now < *looked_ + look_period_) return false;
+  // The first look only clears the marks that earlier work has left.
+  const bool counts = std::exchange(looked_, now).has_value();
+  look_ = std::async(std::launch::async, [counts, processes = processes_] {
+    std::int64_t most = 0;
+    for (const auto& entry : processes) most = std::max(most, take_touched_pages(entry.first));
+    return counts && most >= kLeastPagesOfWork;
+  });
+  return false;
 }
 
 bool ProcessWatch::Process::update(const Usage& usage) {

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <future>
 #include <map>
 #include <optional>
 #include <string>
@@ -43,6 +44,8 @@ class ProcessWatch {
 
   /// Returns whether any process has got on.
   bool scan(const std::vector<int>& arriving);
+  /// Whether one has been busy in the kernel. Call it after each scan that found no work.
+  bool touches_memory(Time now);
   static Usage usage_of(pid_t pid);
 
   std::string variable_;
@@ -50,6 +53,9 @@ class ProcessWatch {
   Time period_;
   Time next_scan_{0};
   std::map<pid_t, Process> processes_;
+  Time look_period_;
+  std::optional<Time> looked_;  ///< At their memory, if no other work has been seen since.
+  std::future<bool> look_;
 };
 
 }  // namespace sbx::launch

@@ -151,14 +151,41 @@ bool Amplitudes::cancel(const LocalSteps& steps, const std::vector<Term>& terms,
   return trial_->energy(amplitude) <= 4 * most;
 }
 
-std::vector<Projection> Amplitudes::project_places(const LocalSteps& steps) const {
+std::vector<std::uint8_t> Amplitudes::scales() const {
+  std::vector<std::uint8_t> scales(highs_.size());
+  std::ranges::transform(highs_, lows_, scales.begin(), [](double high, double low) {
+    const double peak = std::max(high, -low);
+    return peak > 0 ? std::clamp(128 + std::ceil(std::log2(peak) / 2), 1.0, 255.0) : 0;
+  });
+  return scales;
+}
+
+StepProjections Amplitudes::mark(const LocalSteps& steps,
+                                 std::span<const std::uint8_t> scales) const {
+  const auto own = this->scales();
+  std::vector<double> units(own.size(), 1);
+  for (std::size_t i = 0; i < units.size() && !scales.empty(); ++i)
+    units[i] = std::exp2(2 * ((i < scales.size() && scales[i] > 0 ? scales[i] : own[i]) - 128));
+  std::vector<Projection> sources(projections_.size());
+  for (std::int64_t n = 0; n < std::ssize(sources) && !empty(); ++n) {
+    const std::vector<double> amplitudes = trial_->sources(n);
+    for (std::size_t i = 0; i < std::min(units.size(), amplitudes.size()); ++i)
+      sources[n].add(weight_of_source(i), amplitudes[i] / units[i]);
+  }
+  return {std::move(sources), project_places(steps, units)};
+}
+
+std::vector<Projection> Amplitudes::project_places(const LocalSteps& steps,
+                                                   std::span<const double> units) const {
+  constexpr double kLeastUnit = 0x1p-64;  // The far tail of a wavelet would underflow in float32.
   std::vector<std::int64_t> firings;
   std::ranges::copy(std::set(onsets_.begin(), onsets_.end()), std::back_inserter(firings));
   std::erase(firings, kNever);
   const auto projections = steps.project_from_rest(firings.size(), [&](std::size_t firing) {
     std::vector<double> amplitudes(onsets_.size());
     for (std::size_t i = 0; i < amplitudes.size(); ++i) {
-      if (onsets_[i] == firings[firing]) amplitudes[i] = weight_of_source(i);
+      if (onsets_[i] == firings[firing])
+        amplitudes[i] = weight_of_source(i) * std::max(units[i], kLeastUnit);
     }
     trial_->advance(amplitudes);
   });

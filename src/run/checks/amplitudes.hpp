@@ -25,8 +25,13 @@ class Amplitudes {
   [[nodiscard]] bool only_add(const LocalSteps& steps) const;
   /// Whether the step moves a state at rest though all amplitudes are 0.
   [[nodiscard]] bool forces_anyway() const;
-  /// For each step, of where the sources act that fire first in it.
-  [[nodiscard]] std::vector<Projection> project_places(const LocalSteps& steps) const;
+  /// For each source, 0 if it never fires, or else `128 + k`, where `4^k` is just over its peak.
+  [[nodiscard]] std::vector<std::uint8_t> scales() const;
+  /// For each step, of its amplitudes and of where the sources act that fire first in it. Sources
+  /// differ in their units, so each is taken on its scale: that in `scales`, or else its own. If
+  /// there are none, as in a store of 0.3, all are 1.
+  [[nodiscard]] StepProjections mark(const LocalSteps& steps,
+                                     std::span<const std::uint8_t> scales) const;
 
  private:
   struct Term {
@@ -37,6 +42,8 @@ class Amplitudes {
 
   [[nodiscard]] std::uint64_t digest(const LocalSteps& steps, double probe,
                                      std::span<const double> amplitudes) const;
+  [[nodiscard]] std::vector<Projection> project_places(const LocalSteps& steps,
+                                                       std::span<const double> units) const;
   [[nodiscard]] bool each_acts(const LocalSteps& steps) const;
   /// Whether the results of these steps add up to under `share` of the first.
   [[nodiscard]] bool cancel(const LocalSteps& steps, const std::vector<Term>& terms, double share,

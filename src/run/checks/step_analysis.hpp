@@ -21,17 +21,9 @@ struct AnalysisPlan {
   /// Whether to sweep a solver that has failed no check, and one that has.
   bool sweeps_if_sound = true;
   bool sweeps_anyway = true;
-  /// Whether to take amplitudes for sources untested, which will not do for a lossy run.
-  bool trusts_amplitudes = false;
   bool wants_signature = false;
   /// What a store has, which the signature must be comparable with. Null if it has no tiles.
   const Identity* stored = nullptr;
-};
-
-/// Two for each step.
-struct StepProjections {
-  std::vector<Projection> sources{};
-  std::vector<Projection> answers{};
 };
 
 /// Where no source fires.
@@ -49,6 +41,9 @@ struct Signature {
   std::optional<StepProjections> of_sweep{};
   /// Each step's amplitudes, and where the ones that fire first in it act.
   std::optional<StepProjections> of_amplitudes{};
+  std::vector<std::uint8_t> scales{};
+  /// The same on the store's scales, if those are others.
+  std::optional<StepProjections> of_amplitudes_as_stored{};
   bool amplitudes_suffice = false;
   /// If it is not empty, why these cannot tell the problem from another.
   std::string why_unidentified{};

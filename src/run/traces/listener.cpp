@@ -9,6 +9,8 @@
 #include <span>
 #include <utility>
 
+#include "base/square.hpp"
+
 namespace sbx::run {
 namespace {
 
@@ -20,7 +22,7 @@ constexpr int kManyKicks = 16;
 constexpr int kDriftSteps = 6;
 constexpr double kForEver = 1e18;
 
-double square(double value) { return value * value; }
+using base::square;
 
 /// Calls `work(values, part, place)` for each protected array.
 template <class Work>

@@ -7,6 +7,7 @@
 
 #include "base/assert.hpp"
 #include "base/bytes.hpp"
+#include "base/square.hpp"
 #include "budget/ledger.hpp"
 
 namespace sbx::run {
@@ -19,7 +20,7 @@ constexpr double kAllTraces = 2;
 constexpr double kEachTrace = 10;
 constexpr double kFaintest = 1e-3;
 
-double square(double value) { return value * value; }
+using base::square;
 
 /// One receiver's level is measured on so few samples that one in eight reads under half of the
 /// truth. A sum over several scatters less.

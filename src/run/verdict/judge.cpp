@@ -7,6 +7,7 @@
 #include "base/checksum.hpp"
 #include "base/serial.hpp"
 #include "base/stopwatch.hpp"
+#include "pulse/pulse.hpp"
 
 namespace sbx::run {
 namespace {
@@ -77,22 +78,15 @@ bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
                   const std::function<void()>& save) {
   if (stored_.step != step || stored_.tier != Tier::pending) settle(step, Tier::pending);
   run.surges = stored_.surges;
-  const CheckpointOptions& checkpoint = options_->checkpoint;
-  double every_s = checkpoint.every_s > 0 ? checkpoint.every_s : HUGE_VAL;
-  if (checkpoint.wall_time_limit_s > 0)
-    every_s = std::min(every_s, checkpoint.wall_time_limit_s / 4);
-
-  // The first pause comes at once, to save the last of the real steps.
-  for (bool saved = stored_.progress.age > 0;; saved = true) {
+  while (true) {
     const base::Stopwatch watch;
     Outcome outcome = Outcome::paused;
     const auto test = [&](Trial& trial) {
       if (stored_.progress.age > 0) load_test_state();
       const auto pause = [&] {
-        const bool by_steps =
-            checkpoint.every_steps > 0 && trial.steps_taken() >= checkpoint.every_steps;
-        const bool due = !saved || by_steps || watch.seconds() >= every_s;
-        return save && comm_->all_reduce(due ? 1 : 0, MPI_MAX) > 0;
+        pulse::judging(step, stored_.extra_steps + trial.steps_taken(), stored_.extra_steps);
+        checkpointer_->set_resumable_tests(true);
+        return checkpointer_->tests_due();
       };
       outcome = try_tiers(trial, run, stored_.progress, pause);
       if (outcome == Outcome::paused) hold_test_state();
@@ -104,6 +98,7 @@ bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
       save();
       continue;
     }
+    checkpointer_->set_resumable_tests(false);
     if (outcome == Outcome::holds) stored_.tier = stored_.progress.trying;
     stored_.progress = {};
     return outcome == Outcome::holds;

@@ -8,6 +8,7 @@
 #include <functional>
 #include <vector>
 
+#include "checkpoint/checkpointer.hpp"
 #include "run/checks/checks.hpp"
 #include "run/verdict/stored.hpp"
 #include "run/verdict/tiers.hpp"
@@ -17,8 +18,8 @@ namespace sbx::run {
 /// Every call is collective unless it is const.
 class Judge {
  public:
-  Judge(const comm::Communicator& comm, State& state, const Options& options)
-      : comm_(&comm), state_(&state), options_(&options) {}
+  Judge(const comm::Communicator& comm, State& state, checkpoint::Checkpointer& checkpointer)
+      : comm_(&comm), state_(&state), checkpointer_(&checkpointer) {}
 
   /// Protect it before the restore, and call `after_restore` afterwards.
   Bytes item();
@@ -32,7 +33,8 @@ class Judge {
   [[nodiscard]] Verdict verdict(std::int64_t step) const;
   /// For a run that needs no test.
   void settle(std::int64_t step, Verdict::Tier tier);
-  /// Returns whether the run counts. `save` must checkpoint the real state.
+  /// Returns whether the run counts. `save` must checkpoint the real state. It is called when the
+  /// checkpointer wants that, as between real steps, and throws if the run is to stop.
   bool judge(std::int64_t step, Checks& checks, LossyRun run, const std::function<void()>& save);
 
  private:
@@ -43,7 +45,7 @@ class Judge {
 
   const comm::Communicator* comm_;
   State* state_;
-  const Options* options_;
+  checkpoint::Checkpointer* checkpointer_;
   StoredVerdict stored_;
   double last_peak_ = 0;
   bool restored_ = false;

@@ -102,10 +102,16 @@ class Job::Rank final : public World {
   void serve(Place place) {
     auto& queue = queues_[static_cast<std::size_t>(place)];
     Volume& target = volume(place);
+    if (target.breakdown == Breakdown::hung) return;
     // Another job may use the disk while this one is paused in a call.
     const auto outer = std::exchange(target.disk.before, [&](Disk::Call call) {
       job_.before_call(machine, call);
       if (job_.dead_) throw Died{};
+      if (target.breakdown == Breakdown::dead) fail(std::errc::io_error);
+      if (target.breakdown == Breakdown::read_only && call != Disk::Call::read) {
+        fail(std::errc::read_only_file_system);
+      }
+      if (call == Disk::Call::read) ++job_.reads_;
       if (target.full && call == Disk::Call::write) fail(std::errc::no_space_on_device);
       if (site_.chance(target.failure_rate)) fail(std::errc::io_error);
     });
@@ -264,8 +270,10 @@ Task<> Job::work() {
       observer_.recalled(*this, part.set, found);
       if (found) check_loaded(part.set);
     }
-  } else if (newest() && newest()->sets.size() > 1) {
-    const PieceSet kept = newest()->sets.back();
+  }
+  const std::vector<PieceSet> sets = newest() ? newest()->sets : std::vector<PieceSet>();
+  if (sets.size() > 1) {
+    const PieceSet& kept = sets.back();
     expect(kept.items[0]);
     co_await coordinator_->recall(kept.items[0].name);
     check_loaded(kept.id);
@@ -289,7 +297,8 @@ Task<> Job::work() {
   }
   const bool archived = co_await coordinator_->drain();
   if (archived && plan_.settings.has_archive && newest()) observer_.archived(*this);
-  co_await coordinator_->require_frames();
+  co_await coordinator_->require_results();
+  observer_.finished(*this);
 }
 
 }  // namespace sbx::checkpoint::simulation

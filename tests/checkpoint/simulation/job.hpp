@@ -20,6 +20,7 @@ class Observer {
   virtual void saved(const Job& job, double begun_s) = 0;
   virtual void recalled(const Job& job, const SetId& part, bool found) = 0;
   virtual void archived(const Job& job) = 0;
+  virtual void finished(const Job& job) = 0;
   virtual void refused(const Job& job, const Error& error) = 0;
 };
 
@@ -68,6 +69,7 @@ class Job {
 
   std::int64_t bytes_between_machines() const { return bytes_between_machines_; }
   std::size_t most_peers() const;
+  std::int64_t reads() const { return reads_; }
 
  private:
   class Rank;
@@ -91,6 +93,7 @@ class Job {
   std::map<const Disk*, Disk::CachedNames> cached_names_;
   std::int64_t serial_ = 0;
   std::int64_t bytes_between_machines_ = 0;
+  std::int64_t reads_ = 0;
   std::int64_t pauses_ = 0;
   bool dead_ = false;
   bool paused_ = false;

@@ -58,50 +58,73 @@ void Judge::confirm(const Job& job) {
   std::erase_if(harmed_, [&](int m) { return !site_.machines[m].faulty(site_.now_s()); });
 }
 
+std::vector<int> Judge::working(const Job& job) const {
+  std::vector<int> disks = job.plan().machines;
+  std::erase_if(disks, [&](int machine) {
+    const Volume& volume = site_.machines[machine];
+    return volume.broke_s <= job.launched_s() ||
+           (volume.breakdown != Breakdown::none &&
+            !volume.disk.durable_files().contains(manifest_name(job.newest().value().id())));
+  });
+  return disks;
+}
+
+std::size_t Judge::least(const std::string& name, std::size_t promised) const {
+  const auto grace = grace_.find(name);
+  return grace != grace_.end() && grace->second.saves > 0 ? grace->second.copies : promised;
+}
+
 /// Promise 1, straight from the disks.
 void Judge::check_durable(const Job& job) const {
   const Manifest& manifest = job.newest().value();
-  std::map<std::string, std::size_t> copies;
-  std::map<std::string, std::uint64_t> checksums;
-  for (const PieceSet& set : manifest.sets) {
-    for (int p = 0; p < std::ssize(set.pieces); ++p) {
-      checksums[piece_name({set.id, p})] = set.pieces[p].checksum;
-    }
-  }
-  std::size_t manifests = 0;
-  for (const int machine : job.plan().machines) {
-    for (const auto& [name, data] : site_.machines[machine].disk.durable_files()) {
-      manifests += name == manifest_name(manifest.id());
-      const auto listed = checksums.find(name);
-      if (listed != checksums.end() && piece_checksum(*data) == listed->second) ++copies[name];
-    }
-  }
+  const std::vector<int> disks = working(job);
+  const std::size_t manifests = std::ranges::count_if(disks, [&](int machine) {
+    return site_.machines[machine].disk.durable_files().contains(manifest_name(manifest.id()));
+  });
   if (2 * manifests <= job.plan().machines.size()) {
     throw Violation{"a checkpoint counted before a majority had its manifest"};
   }
-  for (const auto& entry : checksums) {
-    if (copies[entry.first] < 2) throw Violation{entry.first + " counted without two copies"};
+  for (const PieceSet& set : manifest.sets) {
+    for (const auto& [name, copies] : good_copies(set, disks)) {
+      if (copies < least(name, 2)) throw Violation{name + " counted without two copies"};
+    }
   }
-  check_parts(job);
+  check_parts(job, disks);
 }
 
-std::map<std::string, std::size_t> Judge::good_copies(const SetId& part,
-                                                      const std::vector<int>& machines) const {
-  std::multimap<std::string, const Buffer*> files;
-  for (const int machine : machines) files.merge(site_.machines[machine].disk.durable_files());
-  std::map<std::string, std::size_t> copies{{list_name(part), 0}};
+Judge::Copies Judge::good_copies(const PieceSet& set, const std::vector<int>& machines) const {
+  Copies copies;
+  for (const int machine : machines) {
+    const auto files = site_.machines[machine].disk.durable_files();
+    for (int p = 0; p < std::ssize(set.pieces); ++p) {
+      const std::string name = piece_name({set.id, p});
+      const auto file = files.find(name);
+      copies[name] +=
+          file != files.end() && piece_checksum(*file->second) == set.pieces[p].checksum;
+    }
+  }
+  return copies;
+}
+
+Judge::Copies Judge::good_copies(const SetId& part, const std::vector<int>& machines) const {
   PieceSet set;
-  for (auto [file, end] = files.equal_range(list_name(part)); file != end; ++file) {
-    const auto list = unseal_if_whole<PartList>(*file->second);
+  std::size_t lists = 0;
+  for (const int machine : machines) {
+    const auto files = site_.machines[machine].disk.durable_files();
+    const auto file = files.find(list_name(part));
+    const auto list = file == files.end() ? std::nullopt : unseal_if_whole<PartList>(*file->second);
     if (list) set = list->set;
-    copies[file->first] += list ? 1 : 0;
+    lists += list ? 1 : 0;
   }
-  for (int p = 0; p < std::ssize(set.pieces); ++p) {
-    const auto [first, end] = files.equal_range(piece_name({part, p}));
-    copies[piece_name({part, p})] = std::count_if(first, end, [&](const auto& file) {
-      return piece_checksum(*file.second) == set.pieces[p].checksum;
-    });
-  }
+  Copies copies = good_copies(set, machines);
+  copies[list_name(part)] = lists;
+  return copies;
+}
+
+Judge::Copies Judge::good_copies(const Manifest& manifest, const std::vector<int>& machines) const {
+  Copies copies;
+  for (const PieceSet& set : manifest.sets) copies.merge(good_copies(set, machines));
+  for (const auto& part : manifest.parts()) copies.merge(good_copies(part.set, machines));
   return copies;
 }
 
@@ -110,16 +133,23 @@ bool Judge::is_readable(const SetId& part, const std::vector<int>& machines) con
                              [](const auto& file) { return file.second > 0; });
 }
 
-void Judge::check_parts(const Job& job) const {
-  const auto& here = job.plan().machines;
+void Judge::check_parts(const Job& job, const std::vector<int>& disks) const {
+  const std::size_t majority = job.plan().machines.size() / 2 + 1;
   for (const auto& part : job.newest().value().parts()) {
     const bool is_inherited = part.set.incarnation != job.incarnation();
-    if (frames_may_be_missing_ && is_inherited && !is_readable(part.set, here)) continue;
-    for (const auto& [name, copies] : good_copies(part.set, here)) {
-      const std::size_t least = name == list_name(part.set) ? here.size() / 2 + 1 : 2;
-      if (copies >= (damaged_.contains(name) ? 1 : least)) continue;
+    if (frames_may_be_missing_ && is_inherited && !is_readable(part.set, disks)) continue;
+    for (const auto& [name, copies] : good_copies(part.set, disks)) {
+      if (copies >= least(name, name == list_name(part.set) ? majority : 2)) continue;
       throw Violation{name + " counted with too few copies"};
     }
+  }
+}
+
+/// No damage is excused here.
+void Judge::finished(const Job& job) {
+  if (&job != last_launched_ || !job.newest()) return;
+  for (const auto& [name, copies] : good_copies(job.newest().value(), working(job))) {
+    if (copies == 0) throw Violation{"a job ended well, but " + name + " cannot be read"};
   }
 }
 
@@ -154,6 +184,7 @@ void Judge::saved(const Job& job, double begun_s) {
   if (&job != latest_) return;
   marked_ |= shared_healthy_;
   confirm(job);
+  for (auto& [name, grace] : grace_) --grace.saves;
 }
 
 void Judge::archived(const Job& job) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <set>
 
 #include "job.hpp"
@@ -16,20 +17,32 @@ class Judge final : public Observer {
   /// The same for the shared file system.
   void shared_harmed();
   void launched(const Job& job);
-  /// A file of a series has a damaged copy, which nobody need notice before it is read.
-  void damaged(const std::string& name) { damaged_.insert(name); }
+  /// A file has a damaged copy, which nobody need notice during that many saves.
+  void damaged(const std::string& name, int saves = std::numeric_limits<int>::max()) {
+    grace_[name] = {saves, 1};
+  }
+  /// The same for all of its copies.
+  void ruined(const std::string& name, int saves = std::numeric_limits<int>::max()) {
+    grace_[name] = {saves, 0};
+  }
   /// From now on, a job may lack the frames that only absent machines hold.
   void allow_missing_frames() { frames_may_be_missing_ = true; }
 
+  using Copies = std::map<std::string, std::size_t>;
   /// For the part's list and each of its pieces, by name: the good copies on these machines.
-  std::map<std::string, std::size_t> good_copies(const SetId& part,
-                                                 const std::vector<int>& machines) const;
+  Copies good_copies(const SetId& part, const std::vector<int>& machines) const;
+  /// The same for every piece and list that the manifest names.
+  Copies good_copies(const Manifest& manifest, const std::vector<int>& machines) const;
+  /// The job's machines, without those whose disks have broken down. One that did so after it
+  /// took the newest manifest still counts, since the job cannot know.
+  std::vector<int> working(const Job& job) const;
   bool is_readable(const SetId& part, const std::vector<int>& machines) const;
 
   void started(const Job& job) override;
   void saved(const Job& job, double begun_s) override;
   void recalled(const Job& job, const SetId& part, bool found) override;
   void archived(const Job& job) override;
+  void finished(const Job& job) override;
   void refused(const Job& job, const Error& error) override;
 
   /// The machines of the latest incarnation that started.
@@ -38,12 +51,20 @@ class Judge final : public Observer {
   const std::vector<std::vector<int>>& history() const { return history_; }
 
  private:
+  /// For so many more saves, a file need have only so many good copies.
+  struct Grace {
+    int saves = 0;
+    std::size_t copies = 0;
+  };
+
   /// What a start of `job` must at least restore.
   std::set<SetId> owed_to(const Job& job) const;
   bool makes_up_for(const SetId& restored, const SetId& owed) const;
   void confirm(const Job& job);
   void check_durable(const Job& job) const;
-  void check_parts(const Job& job) const;
+  void check_parts(const Job& job, const std::vector<int>& disks) const;
+  Copies good_copies(const PieceSet& set, const std::vector<int>& machines) const;
+  std::size_t least(const std::string& name, std::size_t promised) const;
 
   Site& site_;
   const Job* latest_ = nullptr;  ///< The one job that may save.
@@ -57,7 +78,7 @@ class Judge final : public Observer {
   std::optional<SetId> parent_;
   std::optional<SetId> archived_;
   bool shared_healthy_ = true;
-  std::set<std::string> damaged_;
+  std::map<std::string, Grace> grace_;
   bool frames_may_be_missing_ = false;
   bool marked_ = false;
   const Job* last_launched_ = nullptr;

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <deque>
 #include <functional>
 #include <map>
@@ -17,15 +18,25 @@ struct Violation {
   std::string what;
 };
 
+/// Ways in which a disk stops working for good.
+enum class Breakdown : std::uint8_t { none, dead, read_only, hung };
+
 struct Volume {
   Disk disk;
   double failure_rate = 0;  ///< Of each system call.
   bool full = false;
   double hung_until_s = 0;
   double delay_s = 0;  ///< Of each job.
+  Breakdown breakdown = Breakdown::none;
+  double broke_s = HUGE_VAL;
 
+  void break_down(Breakdown kind, double now_s) {
+    breakdown = kind;
+    broke_s = now_s;
+  }
   bool faulty(double now_s) const {
-    return failure_rate > 0 || full || hung_until_s > now_s || delay_s > 0;
+    return breakdown != Breakdown::none || failure_rate > 0 || full || hung_until_s > now_s ||
+           delay_s > 0;
   }
 };
 

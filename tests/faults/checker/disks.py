@@ -2,6 +2,10 @@
 
 A file is durable once it was synced, then renamed, and then its folder was synced. So this finds
 what a power loss at the worst moment would find, at every moment of the run.
+
+A save must have two copies of every piece that its manifest lists. It may not count those on a disk
+that died before it began, or that was wiped before its start. Rot it cannot know of, so that is
+left to the reading of the stores at the end.
 """
 import json
 import re
@@ -11,11 +15,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tests.faults.checker.events import Event, SetId
+from tests.faults.checker.stores import Listings
 from tests.faults.checker.verdict import Verdict
 
 IN_STORE = re.compile(r"(stores/[^/]+|archive)/checkpoints/([^/]+)(?:/([^/]+))?")
 RESULT = re.compile(r"outs/[^/]+/[^./][^/]*")
 ARCHIVE = "archive"
+GONE = "gone"  # of harm that a listing of the store shows
 
 
 class Entry(NamedTuple):
@@ -29,17 +35,27 @@ def parse_journal(lines: Iterable[str]) -> Iterator[Entry]:
     return (Entry(*fields) for line in lines if len(fields := line.split("\t")) == 4)
 
 
-def check_disks(journal: Path, verdict: Verdict) -> None:
-    disks = Disks(verdict)
-    for entry in parse_journal(journal.read_text(errors="replace").splitlines()):
+def read_journal(journal: Path) -> list[Entry]:
+    return list(parse_journal(journal.read_text(errors="replace").splitlines()))
+
+
+def check_disks(entries: list[Entry], listings: Listings, verdict: Verdict) -> set[str]:
+    """Returns the stores that were dead when the last save began."""
+    disks = Disks(listings, verdict)
+    for entry in entries:
         disks.apply(entry)
+    return disks.dead
 
 
 class Disks:
     """What is durable where, as the journal goes by."""
 
-    def __init__(self, verdict: Verdict) -> None:
-        self.verdict = verdict
+    def __init__(self, listings: Listings, verdict: Verdict) -> None:
+        self.listings, self.verdict = listings, verdict
+        self.dying: set[str] = set()
+        self.dead: set[str] = set()  # those of `dying` that the latest save has had to meet
+        self.begun: set[tuple[int, int]] = set()
+        self.rotted: dict[str, set[str]] = defaultdict(set)  # by file name
         self.synced: set[str] = set()
         self.renamed: dict[str, set[str]] = defaultdict(set)  # by store, until its folder's sync
         self.holders: dict[str, set[str]] = defaultdict(set)  # by file name
@@ -53,10 +69,15 @@ class Disks:
         self.needed: list[SetId] = []  # the restart point, and its parent
         self.latest_incarnation = 0
         self.archived: list[SetId] = []  # the newest, if any
+        # Archived checkpoints whose parent is gone, which only a run's last one may be.
+        self.ended: set[SetId] = set()
+        self.rounded: set[SetId] = set()  # A run's last checkpoint never is.
 
     def apply(self, entry: Entry) -> None:
         if entry.operation == "event":
             self._event(json.loads(entry.detail))
+        elif entry.operation == "died":
+            self.dying.add(entry.path)
         elif entry.operation == "sync":
             self.synced.add(entry.path)
         elif entry.operation == "write":
@@ -116,13 +137,22 @@ class Disks:
                         self._manifest_is_durable(SetId.of(renamed), store)
             case "remove" if _is_final(name):
                 needed = self.archived if store == ARCHIVE else self.needed
-                self._require(SetId.of(name) not in needed, f"{entry.path} is deleted too early")
+                if (self.archived == needed[:1] and SetId.of(name) in needed[1:]
+                        and needed[0] not in self.rounded):
+                    self.ended.add(needed[0])
+                else:
+                    self._require(SetId.of(name) not in needed,
+                                  f"{entry.path} is deleted too early")
                 self.renamed[store].discard(name)
                 self.holders[name].discard(store)
+                self.rotted[name].discard(store)
                 self.verdict.counts["deletions"] += 1
             case "harm":
                 self.renamed[store].discard(name)
                 self.harmed.append((store, name))
+                self.rotted[name].add(store)
+                if entry.detail == GONE:
+                    self.rotted[name].remove(store)
             case "plant":
                 self.harmed = [file for file in self.harmed if file != (store, name)]
                 self.holders[name].add(store)
@@ -152,13 +182,19 @@ class Disks:
                 self.needed = self.needed[:1]
 
     def _is_saved(self, checkpoint: SetId, incarnation: int) -> bool:
-        manifests = len(self.holders[f"{checkpoint}.manifest"] - {ARCHIVE})
+        manifests = len(self.holders[f"{checkpoint}.manifest"] - {ARCHIVE} - self.dead)
         return bool(manifests >= max(2, self.starts[incarnation]["machines"] // 2 + 1))
 
     def _event(self, event: Event) -> None:
         kind, incarnation = event["event"], event["incarnation"]
         if kind == "run_started":
             self.starts[incarnation] = event
+        if kind == "checkpoint_begun" and (incarnation, event["step"]) not in self.begun:
+            self.begun.add((incarnation, event["step"]))
+            self.dead = set(self.dying)
+            for last in self.ended:
+                self._require(last.incarnation != incarnation or event["step"] <= last.step,
+                              f"the parent of {last} is deleted too early")
         if kind == "checkpoint_passed_over":  # check_events judges whether that was right
             self.passed_over.add((incarnation, event["step"]))
         if incarnation in self.starts:  # A start that was refused gives nothing up.
@@ -171,7 +207,11 @@ class Disks:
             return
         self.reported.add(key)
         checkpoint = SetId.of(event["checkpoint"])
+        if event["error_energy"] > 0:
+            self.rounded.add(checkpoint)
         self._require_pieces(checkpoint, kind)
+        if kind == "checkpoint_saved":
+            self._require_all_listed(checkpoint)
         self._require(self._is_saved(checkpoint, incarnation),
                       f"{checkpoint} is {kind} with too few durable manifests")
         self.verdict.counts["durable reports"] += 1
@@ -187,6 +227,18 @@ class Disks:
             self._require(ARCHIVE in holders if in_archive else len(holders - {ARCHIVE}) >= 2,
                           f"{checkpoint} is {when} with rank {rank}'s piece durable only on "
                           f"{sorted(holders)}")
+
+    def _require_all_listed(self, checkpoint: SetId) -> None:
+        pieces = self.listings.pieces(checkpoint)
+        copies = {piece: (self.holders[piece.name] | self.rotted[piece.name]) - {ARCHIVE}
+                  for piece in pieces}
+        short = [piece for piece in pieces if len(copies[piece] - self.dead) < 2]
+        self.verdict.counts["listed pieces"] += len(pieces)
+        self.verdict.counts["saves after a disk died"] += bool(self.dead)
+        for piece in short[:1]:
+            self._require(False, f"{checkpoint} is saved with {len(short)} pieces on under two "
+                                 f"working disks: {piece.name} ({piece.item.decode()}) is on "
+                                 f"{sorted(copies[piece])}, and {sorted(self.dead)} are dead")
 
     def _require(self, holds: bool, problem: str) -> None:
         self.verdict.require(holds, "promise 1", problem)

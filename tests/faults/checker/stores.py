@@ -1,4 +1,5 @@
 """Promise 1, from the files in the stores. The reader follows docs/formats/checkpoint.md."""
+import contextlib
 import struct
 from collections import defaultdict
 from collections.abc import Callable, Iterable
@@ -88,7 +89,7 @@ class PartList(_Record):
 
 class Manifest(_Record):
     def __init__(self, data: bytes) -> None:
-        super().__init__(data, b"SBXMANIF", 3)
+        super().__init__(data, b"SBXMANIF", 4)
         self._string()  # the fingerprint
         self.parent = self._set_id() if self._count() else None
         self._string()  # the ledger
@@ -99,6 +100,7 @@ class Manifest(_Record):
         self.id = sets[0][0]
         self.pieces = [piece for _, pieces in sets for piece in pieces]
         self.parts: list[SetId] = []  # those whose pieces are in lists
+        self.missing: list[SetId] = []  # parts that had no copy at the save, and are still owed
         if self._format < 3:
             return
         series = self._list(self._series)
@@ -106,7 +108,7 @@ class Manifest(_Record):
             self._take(17)  # the bound
         if self._count():
             self.id = self._set_id()
-        self._list(self._set_id)  # the missing parts, which are owed all the same
+        self.missing = self._list(self._set_id)
         discarded = self._list(self._set_id)
         self.parts = [part for parts in series for part in parts if part not in discarded]
 
@@ -130,6 +132,28 @@ def _whole_copies(paths: list[Path], read: Callable[[bytes], T], verdict: Verdic
         except ValueError:
             verdict.require(False, "promise 1", f"{path} is damaged")
     return records
+
+
+class Listings:
+    """What each manifest listed, from the copies that the probe took as it was written."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._parts: dict[SetId, list[Piece]] = {}
+
+    def pieces(self, checkpoint: SetId) -> list[Piece]:
+        """Old ones too, apart from the parts that it admits to be missing."""
+        manifest = self._read(f"{checkpoint}.manifest", Manifest)
+        parts = [part for part in manifest.parts if part not in manifest.missing]
+        for part in parts - self._parts.keys():
+            self._parts[part] = self._read(f"{part}.list", PartList).pieces
+        return manifest.pieces + [piece for part in parts for piece in self._parts[part]]
+
+    def _read(self, name: str, parse: Callable[[bytes], T]) -> T:
+        for path in self._folder.glob(f"{name}/*"):
+            with contextlib.suppress(ValueError):  # A kill has cut this copy short.
+                return parse(path.read_bytes())
+        raise ValueError(f"no whole {name} was ever written")
 
 
 def files_of(stores: Iterable[Path]) -> dict[str, list[Path]]:

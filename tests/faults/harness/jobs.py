@@ -136,8 +136,8 @@ class Run(Job):
 
 class Mpirun(Job):
     def command(self) -> list[str]:
-        # A killed mpirun leaves its files behind.
-        scratch = self.site.root / "mpirun"
+        # A killed mpirun leaves its files behind, and two that start at once race to make them.
+        scratch = self.site.root / f"mpirun-{self.tag[:4]}"
         scratch.mkdir(exist_ok=True)
         command = ["env", *(f"{name}={value}" for name, value in MPIRUN_ENVIRONMENT.items()),
                    f"OMPI_MCA_orte_tmpdir_base={scratch}",

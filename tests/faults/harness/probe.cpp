@@ -139,6 +139,19 @@ void note_step(const std::string& text) {
   }
 }
 
+/// Files are soon deleted, and the checker needs to know what each manifest listed, and to decode a
+/// checkpoint that the result has replaced. A piece is only linked, which costs the save no time.
+void copy_for_the_checker(const std::string& draft, const fs::path& target) {
+  const bool is_piece = target.extension() == ".piece";
+  if (!is_piece && target.extension() != ".manifest" && target.extension() != ".list") return;
+  const fs::path folder = fs::path(variable("SBX_FAULTS")) / "listed" / target.filename();
+  std::error_code fenced;
+  fs::create_directories(folder, fenced);
+  const fs::path copy = folder / std::to_string(getpid());
+  if (is_piece) return fs::create_hard_link(draft, copy, fenced);
+  fs::copy_file(draft, copy, fenced);
+}
+
 int sync_with(long number, int descriptor) {
   const bool folder = S_ISDIR(mode_of(descriptor));
   return static_cast<int>(
@@ -189,6 +202,7 @@ int fdatasync(int descriptor) { return sync_with(SYS_fdatasync, descriptor); }
 int rename(const char* from, const char* to) noexcept {
   const Call call("rename", watched(to), watched(from));
   if (!call.admit()) return -1;
+  if (std::string_view(from).ends_with(".draft")) copy_for_the_checker(from, watched(to));
   call.record();
   const auto result = syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0);
   Call(result == 0 ? "renamed" : "not_renamed", watched(to), watched(from)).record();

@@ -119,9 +119,9 @@ class Probe:
                 self.hits.setdefault(rule, (entry.machine, step))
         return number in self.hits
 
-    def record(self, operation: str, path: Path) -> None:
+    def record(self, operation: str, path: Path, detail: str = "") -> None:
         """Tells the checker what the harness did to a file."""
-        entry = Entry("harness", operation, str(path.relative_to(self.root / "disks")), "")
+        entry = Entry("harness", operation, str(path.relative_to(self.root / "disks")), detail)
         with open(self.journal, "a") as journal:
             journal.write("\t".join(entry) + "\n")
 

@@ -30,13 +30,13 @@ class Problem:
     reference: Path
     medium: Medium
     steps: int
-    keys: Mapping[str, float]
+    keys: Mapping[str, object]
     laplacian: str
 
     @staticmethod
     def solve(folder: Path, seed: int, laplacian: str = "transposes",
               grid: tuple[int, int, int] = SMALL_GRID, precision: str = "float32",
-              **keys: float) -> "Problem":
+              **keys: object) -> "Problem":
         """A closed box keeps every error, and the seed draws its medium."""
         workload = Workload("box", grid, random_medium(1500, 4500, 0), FOUR_SHOTS, 1, 1,
                             steps=STEPS, precision=precision)
@@ -61,7 +61,7 @@ class Problem:
         return Problem._solved(case.write(folder), TURN, SHADOW_KEYS, laplacian)
 
     @staticmethod
-    def _solved(run_file: Path, steps: int, keys: Mapping[str, float],
+    def _solved(run_file: Path, steps: int, keys: Mapping[str, object],
                 laplacian: str) -> "Problem":
         folder = run_file.parent
         problem = Problem(run_file, folder / "reference", Medium.of(run_file), steps, keys,

@@ -8,6 +8,8 @@ from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
+from tests.faults.harness.survey_plan import CLIENT
+
 TAG = "SBX_FAULTS_JOB"
 
 
@@ -29,7 +31,7 @@ class Process(NamedTuple):
 
     @property
     def is_rank(self) -> bool:
-        return self.arguments[0].endswith(
+        return self.arguments[2:3] == [CLIENT] or self.arguments[0].endswith(
             ("/sbx-wave", "/sbx-acoustic", "/elastic", "/fault_strings_c", "_strings_fortran"))
 
     @property

@@ -3,6 +3,7 @@
 A trap always stands ahead of the run, until `finish`. So each fault lands where the scenario says,
 however fast the run is and however slow the harness.
 """
+import errno
 import json
 import random
 import shutil
@@ -13,8 +14,8 @@ from pathlib import Path
 
 import numpy as np
 
-from bench.rig import Rig
-from tests.faults.checker.disks import parse_journal
+from bench.rig import BUILD, Rig
+from tests.faults.checker.disks import GONE, parse_journal
 from tests.faults.checker.events import Event, SetId, identity, named
 from tests.faults.checker.verdict import Verdict
 from tests.faults.harness import processes
@@ -22,6 +23,7 @@ from tests.faults.harness.clients import Client
 from tests.faults.harness.jobs import Job, Nodes, Site
 from tests.faults.harness.probe import ANY_MACHINE, CLIENT_STAGES, RESTORE_STAGES, STAGES, Probe
 from tests.faults.harness.problem import LARGE_GRID, STEPS, Problem
+from tests.faults.harness.survey_plan import Plan
 
 # Every wait ends as soon as its condition holds, so this only bounds a failing scenario.
 PATIENCE_S = 200
@@ -38,6 +40,7 @@ class Trial:
         root.mkdir(parents=True)
         self.site, self.problem, self.rng = Site(root), problem, rng
         self.client: Client | None = None  # runs in place of sbx-wave
+        self.survey: Plan | None = None  # or this does
         self.probe = Probe(root)
         self.verdict = Verdict()
         self.faults: list[str] = []
@@ -66,6 +69,11 @@ class Trial:
         self.client = client
         self.site.shared_out = True
 
+    def use_survey(self, plan: Plan) -> None:
+        self.survey = plan
+        self.site.shared_out = True
+        (self.site.root / "record").mkdir()
+
     def enlarge(self, laplacian: str = "") -> None:
         self.problem = Problem.solve(self.site.root / "problem", self.rng.randrange(1000),
                                      laplacian or self.problem.laplacian, LARGE_GRID)
@@ -79,8 +87,11 @@ class Trial:
             self.rig = Rig(len(members))
         variables = {**self.probe.environment(), "SBX_HISTORY": str(self.site.root / "history"),
                      "SBX_HISTORY_VALUES": str(VALUES_EVERY), **(environment or {})}
+        if self.survey:
+            variables |= {"PYTHONPATH": f"{Path(__file__).resolve().parents[3]}:{BUILD}/python",
+                          "OPENBLAS_NUM_THREADS": "1"}
         keys = {"compress": self.compress, **keys}
-        program = self.client or self.problem
+        program = self.survey or self.client or self.problem
         ranks = (self.client and self.client.ranks) or ranks
         ranks = ranks or len(members) - spares + self.rng.choice([0, 1, 2, 4])
         self.jobs.append(kind(self.site, lambda out: program.command(out, keys), members,
@@ -197,11 +208,11 @@ class Trial:
         self.job.crash()
         self._expect_whole_results()
 
-    def kill_ranks(self, machine: int) -> None:
+    def kill_ranks(self, machine: int, how: int = signal.SIGKILL) -> None:
         self.note(f"kill the ranks of {machine}")
         ranks = [process for process in self.job.processes([machine]) if process.is_rank]
         self.expect(ranks, f"machine {machine} has no ranks")
-        processes.send(signal.SIGKILL, ranks)
+        processes.send(how, ranks)
 
     def start(self, *machines: int) -> None:
         self.note(f"start {_list(machines) or 'again'}")
@@ -235,14 +246,20 @@ class Trial:
         self.note(f"wipe {_list(machines)}")
         for machine in machines:
             store = self.site.store(machine)
-            for path in store.glob("checkpoints/*/*"):
-                self.probe.record("harm", path)
+            for path in store.glob("**/checkpoints/*/*"):
+                self.probe.record("harm", path, GONE)
             if (store / "events.jsonl").exists():
                 attic = self.site.root / f"wiped/{len(self.faults)}-{machine}"
                 attic.mkdir(parents=True)
                 shutil.copy(store / "events.jsonl", attic)
             for folder in [store] if self.site.shared_out else [store, self.site.out(machine)]:
                 shutil.rmtree(folder, ignore_errors=True)
+
+    def fail_disk(self, machine: int) -> None:
+        """For good. Its files can still be listed, but no copy there can be read or written."""
+        self.note(f"disk of {machine} dies")
+        self.probe.set(f"disk {machine}", f"* stores/machine{machine}/*", errno=errno.EIO)
+        self.probe.record("died", self.site.store(machine))
 
     def overwrite(self, path: Path, content: bytes) -> None:
         self.probe.record("harm", path)

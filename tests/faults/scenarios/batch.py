@@ -115,6 +115,24 @@ def archive_hangs(trial: Trial) -> None:
     trial.expect_no_restart()
 
 
+@scenario()
+def archive_takes_a_manifest_late(trial: Trial) -> None:
+    """Its drain has been given up by then. The next ones fail, and their pruning must spare it."""
+    trial.launch(Run, archive=str(trial.site.archive), environment={"SBX_DISK_PATIENCE_S": "8"})
+    trial.running()
+    trial.note("archive hung at a manifest")
+    hang = trial.probe.set("disk", "rename archive/checkpoints/*.manifest *")
+    trial.running(after=200)
+    trial.wait_until(lambda: trial.probe.was_hit(hang) and trial.events("archive_failed"),
+                     "a failed drain")
+    trial.note("archive full")
+    trial.probe.set("disk", "write archive/*.piece*", errno=errno.ENOSPC)
+    trial.running(after=200)
+    trial.probe.drop("disk")
+    trial.finish()
+    trial.expect_no_restart()
+
+
 @scenario(kind=[Run, Mpirun])
 def wall_time_limit(trial: Trial, kind: type[Job]) -> None:
     trial.trap("piece_write", after=200)

@@ -178,6 +178,8 @@ def two_jobs_race(trial: Trial, attempt: int) -> None:
 
 @scenario(how=["processor", "link"])
 def slow_machine(trial: Trial, how: str) -> None:
+    """It is not taken for dead. If it stays slow for long enough to be named, the job may save and
+    go on without it, once. No other restart is allowed."""
     trial.launch(Nodes)
     trial.running()
     assert trial.rig
@@ -189,7 +191,15 @@ def slow_machine(trial: Trial, how: str) -> None:
         trial.running(after=200)
     trial.rig.set_rate(None, [machine])
     trial.finish()
-    trial.expect_no_restart()
+    named = [event["reason"].split()[0] for event in trial.events("machine_slow")]
+    trial.expect(named in ([], [f"machine{machine}"]), f"{named} are called slow")
+    if not (named and trial.events("machines_changing")):
+        trial.expect_no_restart()
+        return
+    stops = [event["step"] for event in trial.events("run_halted") if event["exit"] == RUN_AGAIN]
+    starts = [(event["step"], event["machines"]) for event in trial.events("run_started")]
+    trial.expect(len(stops) == 1 and starts == [(0, 4), (stops[0], 3)],
+                 f"it stopped at {stops}, and started at {starts}")
 
 
 @scenario()

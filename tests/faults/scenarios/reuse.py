@@ -39,7 +39,9 @@ def bring_in_another_job(trial: Trial, through: str, lengths: list[int]) -> None
         trial.prepare(Mpirun, OWN, archive=str(trial.site.archive))
     else:
         for machine in ADDED:
-            (other.site.store(machine) / "events.jsonl").unlink()
+            # A store that names another job's --out would be left alone, and be no rival.
+            for name in "events.jsonl", "folders", "tenants":
+                (other.site.store(machine) / name).unlink(missing_ok=True)
             shutil.move(other.site.store(machine), trial.site.store(machine))
         trial.prepare(Mpirun, OWN + ADDED)
     shutil.rmtree(other.site.root)

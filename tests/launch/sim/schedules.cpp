@@ -147,6 +147,8 @@ class Schedule {
   void survey() {
     constexpr int kShotSteps = 20;
     cluster_.settings.limits = {.stall = 4s, .failures = 3 + cluster_.draw(3)};
+    // The sound machines that are left must be enough.
+    cluster_.program.copies = std::clamp(cluster_.settings.machines() - 1, 1, 2);
     cluster_.program.shot_steps = kShotSteps;
     cluster_.program.steps = 16 * kShotSteps;
     cluster_.program.start = cluster_.draw(1s);
@@ -174,6 +176,69 @@ class Schedule {
     }
     if (!cluster_.run_until_all_left(600s)) throw Violation("a node never exited");
     if (!cluster_.finished()) throw Violation("a survey gave up");
+  }
+
+  /// Machines are drained and then sound, others die, and links are cut for good. Some machines, as
+  /// many as the copies, live and reach each other throughout. So the job ends well.
+  void dwindling() {
+    Program& program = cluster_.program;
+    program = {.steps = 1'000'000, .all_to_all = true};
+    program.copies = 1 + cluster_.draw(std::min(cluster_.settings.machines(), 4));
+    cluster_.conditions = {.delay = 1ms + cluster_.draw(30ms), .sync = 1ms + cluster_.draw(100ms)};
+    cluster_.boot_all();
+    std::set<MemberId> core;
+    while (std::ssize(core) < program.copies) core.insert(cluster_.draw(members_));
+    // One of them reaches everybody, so that those that live can vote.
+    const MemberId hub = *std::next(core.begin(), cluster_.draw(program.copies));
+    const auto goes_on = [&] {
+      const std::int64_t goal = cluster_.step() + 2 * program.save_every;
+      const std::size_t views = cluster_.views().size();
+      if (!cluster_.run_until([&] { return cluster_.step() >= goal; }, 20s)) {
+        throw Violation("a job that could go on did not");
+      }
+      // Where every link is watched, every cut is known.
+      if (std::ssize(neighbours(0, members_)) == members_ - 1 &&
+          cluster_.views().size() > views + 1) {
+        throw Violation("one fault cost two restarts");
+      }
+    };
+    goes_on();
+    int may_die = (members_ - 1) / 2;
+    for (int faults = 2 + cluster_.draw(8); faults > 0; --faults) {
+      const MemberId member = cluster_.draw(members_);
+      const MemberId other = cluster_.draw(members_);
+      const int kind = cluster_.draw(3);
+      if (kind == 0) {
+        for (int crash = 0; crash < 2; ++crash) {
+          note("sees a rank crash", member);
+          cluster_.fail_rank(member, Trouble::crash, member);
+          goes_on();
+        }
+      } else if (kind == 1 && !core.contains(member) && may_die-- > 0) {
+        note("crashes", member);
+        cluster_.crash(member);
+      } else if (kind == 2 && member != other && member != hub && other != hub &&
+                 !(core.contains(member) && core.contains(other))) {
+        note(fmt::format("loses its link to {}", other), member);
+        cuts_.emplace(member, other);
+        if (cluster_.chance(0.5)) cuts_.emplace(other, member);
+      }
+      goes_on();
+    }
+    program.steps = cluster_.step() + 5;
+    if (!cluster_.run_until_all_left(180s)) throw Violation("a node never exited");
+    if (!cluster_.finished()) throw Violation("a job that could go on ended");
+    for (MemberId member = 0; member < members_; ++member) {
+      const auto is_witness = [&](MemberId other) {
+        return cluster_.last_view().active.contains(other) && !cuts_.contains({member, other}) &&
+               !cuts_.contains({other, member});
+      };
+      const auto& ending = cluster_.ending(member);
+      if (ending && ending->exit_code != 0 &&
+          std::ranges::any_of(neighbours(member, members_), is_witness)) {
+        throw Violation("a node that was in touch missed the end: " + ending->cause);
+      }
+    }
   }
 
   /// A member is cut off with a roll call that lacks only one answer. The others go on, and then
@@ -341,6 +406,7 @@ int main(int argc, char** argv) {
       seed % 5 < 2 ? beyond_votes.amnesiac() : beyond_votes.two_jobs();
       if (seed % 3 == seed / 12 % 3) sbx::launch::sim::Schedule(seed, count == 1).ailing();
       if (seed % 7 == 0) sbx::launch::sim::Schedule(seed, count == 1).survey();
+      if (seed % 5 < 2) sbx::launch::sim::Schedule(seed, count == 1).dwindling();
       if (seed % 12 == 1) sbx::launch::sim::Schedule(seed, count == 1).stale_roll_call();
       with_rivals += beyond_votes.had_rivals() ? 1 : 0;
     } catch (const sbx::launch::sim::Violation& violation) {

@@ -1,0 +1,126 @@
+#include "model/hdf5_sources.hpp"
+
+#include <array>
+#include <optional>
+
+#include "model/geometry.hpp"
+
+namespace wave {
+namespace {
+
+namespace fs = std::filesystem;
+using Name = std::array<char, 4096>;
+constexpr int kMostLinks = 16;  // They can be circular.
+
+/// Where a link points, if the path has one. HDF5 itself finds the file.
+std::optional<Place> target_of(const H5::H5File& file, const fs::path& path) {
+  for (fs::path link = path; link.has_relative_path(); link = link.parent_path()) {
+    H5L_info_t info{};
+    Name value{};
+    if (H5Lget_info(file.getId(), link.c_str(), &info, H5P_DEFAULT) < 0 ||
+        info.type == H5L_TYPE_HARD)
+      continue;
+    H5Lget_val(file.getId(), link.c_str(), value.data(), value.size() - 1, H5P_DEFAULT);
+    const char* other = nullptr;
+    const char* target = value.data();
+    if (info.type == H5L_TYPE_EXTERNAL)
+      H5Lunpack_elink_val(value.data(), value.size(), nullptr, &other, &target);
+    if (!has(file, path, H5G_DATASET)) {
+      throw bad_input("{}: the link {} leads to {}{}, which is missing", file.getFileName(),
+                      link.string(), other != nullptr ? other + std::string(":") : "", target);
+    }
+    auto whole = (other != nullptr ? "/" : link.parent_path()) / target;
+    if (link != path) whole /= path.lexically_relative(link);
+    return Place(file.openDataSet(path).getFileName(), whole.lexically_normal());
+  }
+  return {};
+}
+
+}  // namespace
+
+/// Readers need no lock, and parallel file systems often have none. But HDF5 follows links with its
+/// defaults, and takes a file that is open in another way for a missing one.
+H5::H5File open_file(const FileModel& model, const fs::path& path) {
+  const H5::FileAccPropList access;
+  if (fs::equivalent(path, model.path)) H5Pset_file_locking(access.getId(), false, true);
+  return {path, H5F_ACC_RDONLY, H5::FileCreatPropList::DEFAULT, access};
+}
+
+bool has(const H5::H5File& file, const std::string& path, H5G_obj_t kind) {
+  H5G_stat_t stat{};
+  return H5Gget_objinfo(file.getId(), path.c_str(), true, &stat) >= 0 && stat.type == kind;
+}
+
+std::vector<Place> links_to(const FileModel& model, const fs::path& path) {
+  std::vector<Place> places{{model.path, path}};
+  while (std::ssize(places) < kMostLinks) {
+    const auto next = target_of(open_file(model, places.back().first), places.back().second);
+    if (!next) break;
+    places.push_back(*next);
+  }
+  return places;
+}
+
+void refuse_holes(const FileModel& model, const H5::DataSet& dataset, std::vector<Place>& sources,
+                  int depth) {
+  const auto creation = dataset.getCreatePlist();
+  const auto space = dataset.getSpace();
+  const auto layout = creation.getLayout();
+  bool is_whole = dataset.getStorageSize() > 0;
+  if (layout == H5D_CHUNKED) {
+    std::array<hsize_t, H5S_MAX_RANK> shape{};
+    auto chunk = shape;
+    space.getSimpleExtentDims(shape.data());
+    hsize_t needed = 1;
+    hsize_t stored = 0;
+    for (int i = creation.getChunk(H5S_MAX_RANK, chunk.data()); i-- > 0;)
+      needed *= (shape[i] + chunk[i] - 1) / chunk[i];
+    H5Dget_num_chunks(dataset.getId(), space.getId(), &stored);
+    is_whole = stored >= needed;
+  } else if (layout == H5D_VIRTUAL) {
+    std::size_t count = 0;
+    H5Pget_virtual_count(creation.getId(), &count);
+    // `space` ends as what no source covers.
+    for (std::size_t i = 0; i < count; ++i) {
+      Name name{};
+      Name path{};
+      H5Pget_virtual_filename(creation.getId(), i, name.data(), name.size() - 1);
+      H5Pget_virtual_dsetname(creation.getId(), i, path.data(), path.size() - 1);
+      const fs::path own = dataset.getFileName();
+      fs::path source = name.data() == std::string(".") ? own : own.parent_path() / name.data();
+      if (!fs::exists(source) && name[0] == '/') source = own.parent_path() / source.filename();
+      if (!fs::exists(source)) source = name.data();
+      if (!fs::exists(source) || depth > kMostLinks ||
+          !has(open_file(model, source), path.data(), H5G_DATASET)) {
+        throw bad_input("{}: a part of it is {} in {}, which is missing", own.string(), path.data(),
+                        name.data());
+      }
+      const auto tile = open_file(model, source).openDataSet(path.data());
+      sources.emplace_back(source, fs::path("/") / path.data());
+      refuse_holes(model, tile, sources, depth + 1);
+      const hid_t covered = H5Pget_virtual_vspace(creation.getId(), i);
+      if (H5Sget_select_type(covered) == H5S_SEL_ALL) {
+        space.selectNone();
+      } else if (space.getSelectNpoints() > 0) {
+        std::array<hsize_t, H5S_MAX_RANK> start{};
+        auto stride = start;
+        auto blocks = start;
+        auto block = start;
+        if (H5Sget_regular_hyperslab(covered, start.data(), stride.data(), blocks.data(),
+                                     block.data()) >= 0) {
+          space.selectHyperslab(H5S_SELECT_NOTB, blocks.data(), start.data(), stride.data(),
+                                block.data());
+        }
+      }
+      H5Sclose(covered);
+    }
+    is_whole = space.getSelectNpoints() == 0;
+  }
+  if (is_whole) return;
+  doubt(model,
+        fmt::format("parts of {} in {} were never written, and hold only the fill value",
+                    dataset.getObjName(), dataset.getFileName()),
+        kGaps);
+}
+
+}  // namespace wave

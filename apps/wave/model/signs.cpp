@@ -1,0 +1,256 @@
+#include "model/signs.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <regex>
+#include <set>
+#include <sstream>
+
+namespace wave {
+namespace {
+
+/// An attribute, or a small dataset.
+struct Sign {
+  std::string name;
+  std::vector<double> numbers;
+  std::string text{};
+
+  [[nodiscard]] bool is_called(const char* pattern) const {
+    return has_word(words_of(name), pattern);
+  }
+  [[nodiscard]] bool may_be_about(int axis) const {
+    const std::array letters{"[dno]?x|x(min|max|lim)|lon|longitude",
+                             "[dno]?y|y(min|max|lim)|lat|latitude",
+                             "[dno]?z|z(min|max|lim)|depth|elevation|vertical"};
+    return is_called(letters[axis]) ||
+           std::ranges::none_of(letters, [&](auto each) { return is_called(each); });
+  }
+};
+
+/// A text may itself hold numbers, or keys and values as JSON does.
+void add_text(const std::string& name, const std::string& text, std::vector<Sign>& signs) {
+  constexpr std::size_t kLongest = 2000;  // std::regex recurses for each character.
+  static const std::regex kPair(R"((\w+)["']? *[:=] *([\[(][^\])]*|[^,;}\n]*))");
+  static const std::regex kMarks(R"([,()\[\]"'])");
+  const auto add = [&](const std::string& key, const std::string& value) {
+    Sign& sign = signs.emplace_back(Sign{key, {}, std::regex_replace(value, kMarks, " ")});
+    std::istringstream list(sign.text);
+    for (double number = 0; list >> number;) sign.numbers.push_back(number);
+  };
+  const auto head = text.substr(0, kLongest);
+  add(name, head);
+  for (std::sregex_iterator pair(head.begin(), head.end(), kPair), end; pair != end; ++pair) {
+    add(pair->str(1), pair->str(2));
+  }
+}
+
+std::vector<Sign> signs_in(const FileModel& model, const Contents& contents,
+                           const Variable& speeds) {
+  std::vector<Sign> signs;
+  for (const Variable& each : contents.variables) {
+    const bool is_small = each.shape.size() <= 2 && each.size() > 0 &&
+                          each.size() <= std::max<std::int64_t>(16, std::ranges::max(speeds.shape));
+    if (!each.is_near || (!is_small && each.id != speeds.id)) continue;
+    if (each.id != speeds.id && each.read && !axis_named(each.name())) {
+      const auto values = read_unpacked(model, each, {{}, each.extent()});
+      if (each.text("MATLAB_class") == "char") {
+        add_text(each.name(), {values.begin(), values.end()}, signs);
+      } else {
+        signs.push_back({each.name(), values});
+      }
+    }
+    if (each.id != speeds.id && each.read && axis_named(each.name()) != 2) continue;
+    for (const auto& [name, numbers] : each.numbers) signs.push_back({name, numbers});
+    for (const auto& [name, text] : each.texts) add_text(name, each.text(name), signs);
+  }
+  return signs;
+}
+
+/// The axes that a text lists in a row, as "zyx" or "(depth, lat, lon)" do, or nothing.
+std::string axes_listed(const std::string& text, std::size_t rank) {
+  std::string axes;
+  std::istringstream words(words_of(text));
+  for (std::string word; axes.size() < rank && words >> word;) {
+    if (const auto axis = axis_named(word); axis && *axis != kTime) {
+      axes += kAxisNames[*axis];
+    } else if (matches(word, "[xyz]{2,3}")) {
+      for (const char letter : word) axes += static_cast<char>(std::tolower(letter));
+    } else {
+      axes.clear();
+    }
+  }
+  return std::set(axes.begin(), axes.end()).size() == rank ? axes : "";
+}
+
+bool gainsays_order(const Sign& sign, const Variable& speeds, const AxisOrder& order) {
+  const auto rank = speeds.shape.size();
+  std::string taken;
+  for (const int axis : std::span(order).last(rank)) taken += kAxisNames[axis];
+  if (const auto listed = axes_listed(sign.text, rank); !listed.empty()) return listed != taken;
+  // Otherwise the shape bears the order out, unless two sides are equal.
+  return std::set(speeds.shape.begin(), speeds.shape.end()).size() < rank &&
+         sign.is_called("matlab|axes|order|ordering|layout|transposed?|fortran") &&
+         !matches(sign.text, "c|row.major|false") && sign.numbers != std::vector{0.0};
+}
+
+/// A list of steps may be in the array's order or in the grid's.
+bool gainsays_step(const Sign& sign, const Problem& problem, std::span<const int> order, int axis) {
+  if (sign.numbers.empty() || sign.is_called("time|t|dt") ||
+      (!(sign.numbers.size() == 1 && matches(sign.name, "d[123]|h|steps?_m")) &&
+       !(sign.numbers.size() == order.size() && matches(sign.name, "d|h|steps?(_m)?")) &&
+       !sign.is_called(
+           "d[xyzh]|dxyz|spacings?|deltas?|resolution|res|(cell|voxel|pixel|element|bin) ?"
+           "sizes?|[xyz] ?(step|inc)|(step|inc) [xyz]|(grid|depth) "
+           "step|interval|thickness(es)?"))) {
+    return false;
+  }
+  const auto is_step = [&](double step) { return is_length(step, problem.spacing_m[axis]); };
+  const auto fits = [&](std::size_t i) {
+    return i < sign.numbers.size() && is_step(sign.numbers[i]);
+  };
+  if (sign.numbers.size() > 3) return !std::ranges::all_of(sign.numbers, is_step);
+  if (sign.numbers.size() > 1)
+    return !fits(std::ranges::find(order, axis) - order.begin()) && !fits(axis);
+  // Which axis is the first is the writer's own affair.
+  const auto is_it = [&](double step_m) { return is_length(sign.numbers[0], step_m); };
+  return matches(sign.name, "d[123]") ? std::ranges::none_of(problem.spacing_m, is_it) : !fits(0);
+}
+
+constexpr auto kFarEnd =
+    "extents?|bounds|bbox|[xyz] ?(range|lim|max|end|stop|length)|depth (range|max)|max "
+    "([xyz]|depth)";
+constexpr auto kNearEnd = "origin|o[xyz]|[xyz] ?(min|start)|depth min|min ([xyz]|depth)";
+
+bool is_a_place(const Sign& sign) {
+  return sign.is_called(kFarEnd) || sign.is_called(kNearEnd) ||
+         matches(sign.name, "[xyz]_?0|o[123]");
+}
+
+/// Some two of the places that the file names must be the model's length apart.
+bool gainsays_length(const std::vector<Sign>& signs, const Problem& problem, int axis) {
+  std::vector places{0.0};
+  for (const Sign& each : signs) {
+    if (!is_a_place(each) || !each.may_be_about(axis)) continue;
+    places.insert(places.end(), each.numbers.begin(), each.numbers.end());
+  }
+  for (const auto cells : {problem.grid[axis] - 1, problem.grid[axis]}) {
+    for (auto from = places.begin(); from != places.end(); ++from) {
+      const auto spans = [&](double to) {
+        return is_length(to - *from, cells * problem.spacing_m[axis]);
+      };
+      if (std::any_of(from, places.end(), spans) || std::any_of(places.begin(), from, spans))
+        return false;
+    }
+  }
+  return true;
+}
+
+bool says_up(const Sign& sign) {
+  const auto words = words_of(sign.text);
+  if (sign.is_called("bottom (first|up)|positive|direction|[z]?dir|orientation|up|upwards?|z "
+                     "(axis|convention|order)|vertical axis")) {
+    return sign.numbers != std::vector{0.0} &&
+           !has_word(words, "down|downwards?|depth|false|top to bottom");
+  }
+  return has_word(words,
+                  "upwards?|(z|positive)( is| points)? up|bottom (up|first|to top)|(from|at) the "
+                  "bottom|deepest") ||
+         (has_word(words, "elevation|altitude|height") &&
+          has_word(words, "z|axis|vertical|index")) ||
+         matches(words, " ?(up|bottom|elevation|altitude|height) ?");
+}
+
+bool gainsays_end(const Sign& sign, int axis) {
+  const auto words = words_of(sign.text);
+  const bool is_zero =
+      !sign.numbers.empty() && std::ranges::count(sign.numbers, 0) == std::ssize(sign.numbers);
+  if (sign.is_called(
+          "transform|geotransform|affine|rotation|azimuth|flip|flipped|reversed?|inverted")) {
+    return !is_zero && !matches(sign.text, "false|no|none");
+  }
+  if (sign.is_called("range|[xyz]?lim") && is_a_place(sign) && sign.numbers.size() == 2 &&
+      sign.numbers[0] > sign.numbers[1]) {
+    return true;
+  }
+  if (axis == 1) return has_word(words, "north (up|first|to south)|(top|upper) left");
+  if (axis == 0) return has_word(words, "east (first|to west)");
+  if (!is_a_place(sign) || sign.numbers.empty()) return says_up(sign);
+  return (sign.numbers.size() == 3 ? sign.numbers[2] : std::ranges::min(sign.numbers)) < 0;
+}
+
+/// The speeds' own `units`, `scale_factor` and `add_offset` are the only ones that are applied.
+bool gainsays_values(const Sign& sign, const Variable& speeds) {
+  if (speeds.numbers.contains(sign.name)) {
+    return matches(sign.name, "scal(e|ing)|gain|slope|multiplier")
+               ? sign.numbers[0] != 1
+               : matches(sign.name, "intercept") && sign.numbers[0] != 0;
+  }
+  return speeds.text("units").empty() && speeds.text("unit").empty() && sign.is_called("units?") &&
+         m_per_s_in(sign.text).value_or(1) != 1;
+}
+
+}  // namespace
+
+std::optional<int> axis_named(const std::string& name) {
+  const std::array patterns{
+      "n?x|xx|xs|lon(g|gitude)?s?|east(ing)?s?|i(n_?)?lines?|projection_x_coordinate|degrees?_e("
+      "ast)?",
+      "n?y|yy|ys|lat(itude)?s?|north(ing)?s?|(x|cross_?)lines?|projection_y_coordinate|degrees?_n("
+      "orth)?",
+      "n?z|zz|zs|k|lev(el)?|depths?|elev(ation)?s?|heights?|alt(itude)?s?", "t|time|twt"};
+  for (int axis = 0; axis <= kTime; ++axis) {
+    // A unit or a word such as "grid" may stand beside the name.
+    constexpr auto kWord =
+        "dim|grid|coord(inate)?s?|axis|vec(tor)?|val(ue)?s|nodes?|edges|"
+        "cent(er|re)s|pos|mesh|utm|cdp|index|k?m|ft|deg|c|g|v|i";
+    if (matches(name, fmt::format(R"((({1})_?)?({0})([_ ]?[(\[]?({1})[)\]]?)?)", patterns[axis],
+                                  kWord))) {
+      return axis;
+    }
+  }
+  return {};
+}
+
+std::optional<double> unit_of(const Variable& coordinate, const Variable& file) {
+  for (const auto& own : {coordinate.text("units"), coordinate.text("unit")}) {
+    if (!own.empty() && own != "1") return metres_in(own).value_or(NAN);
+  }
+  const auto name = coordinate.name();
+  if (const auto unit = metres_in(name.substr(name.rfind('_') + 1))) return unit;
+  for (const auto& [key, text] : file.texts) {
+    if (has_word(words_of(key), "units?") && metres_in(file.text(key)))
+      return metres_in(file.text(key));
+  }
+  return {};
+}
+
+void refuse_signs(const FileModel& model, const Problem& problem, const Contents& contents,
+                  const Variable& speeds, const AxisOrder& order, const Openings& open) {
+  const auto signs = signs_in(model, contents, speeds);
+  for (const Sign& sign : signs) {
+    unsigned doubts = gainsays_values(sign, speeds) ? kUnits : 0;
+    if (open.order && gainsays_order(sign, speeds, order)) doubts |= kOrder;
+    if (open.z_is_plain && sign.may_be_about(2) && says_up(sign)) doubts |= end_of(2);
+    for (int axis = 0; axis < 3; ++axis) {
+      if (!open.axes[axis] || !sign.may_be_about(axis)) continue;
+      if (gainsays_step(sign, problem, std::span(order).last(speeds.shape.size()), axis)) {
+        doubts |= kSpacing | (std::ranges::min(sign.numbers) < 0 ? end_of(axis) : 0);
+      }
+      if (sign.is_called(kFarEnd) && !sign.numbers.empty() &&
+          gainsays_length(signs, problem, axis)) {
+        doubts |= kSpacing;
+      }
+      if (gainsays_end(sign, axis)) doubts |= end_of(axis);
+    }
+    const auto value =
+        sign.text.empty() ? fmt::format("{}", fmt::join(sign.numbers, ", ")) : sign.text;
+    doubt(model,
+          fmt::format(R"({} is "{:.80}", which is not applied, and may contradict the run)",
+                      sign.name, value),
+          doubts);
+  }
+}
+
+}  // namespace wave

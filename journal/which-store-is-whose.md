@@ -1,0 +1,89 @@
+# Which store is whose
+
+A launcher gives a machine one store, and a survey has a run for each shot. This replaces the rule in
+[stores-of-shots.md](stores-of-shots.md), which had four faults:
+
+| Input | What happened | Cause |
+| --- | --- | --- |
+| One fingerprint for a survey, and a restart that skips shot 0 | Shot 1 returned shot 0's answer | A new folder adopted the store if the fingerprints were equal |
+| A lossy run, then a new `--out` with `compress = "off"` | The reference had the lossy bits | The same |
+| Three shots at once on the same machines | A sound job was refused, by a race | Each rank looked whether the store was free, and noted its folder later |
+| The folder named through a link | Shot 0 resumed by its mark, and the rest were refused | The key was the spelling, and only the first shot could be found by a mark |
+
+## The rule
+
+A run's store behaves as if it lay inside the output folder. It is found by the folder's real path, and it follows the folder's mark
+when that is moved. A fingerprint only names a store that a new folder may [compare itself with](#a-new-folder).
+
+| Where a folder's store lies | Verdict |
+| --- | --- |
+| Always in `runs/NAME-HASH` | The simplest. But operators, scripts and the fault harness read a lone run's `STORE/events.jsonl` and `STORE/checkpoints`, and old stores would need a second rule anyway |
+| The same, with links from the top to one run | Not tried: copying a store would double or break them |
+| One rank decides and tells the others | Shots side by side share no communicator |
+| A file lock | A paused process would hold up every other shot |
+| **The store itself goes to the first folder that appends a claim; the others are in `runs`** | Chosen |
+
+So which folder has the top is still a matter of who comes first, but all ranks agree on it, it never changes, and nothing else
+depends on it. All the appends come from one host, whose kernel orders them. Nothing is claimed until a start takes the stores over, so a start that
+is refused before that leaves no trace.
+
+A store that names no folder, as those of 0.1 do, goes to the first folder that asks. There is no sign that it is another's, and 0.1
+had one run for each store.
+
+## A moved folder
+
+With no shared file system only rank 0's machine sees the mark. The fingerprint used to cover for that, for the first shot. Now rank 0
+tells the machines which run the mark names, if one of them lacks it, and each notes the move at once. Noting it only at the next save
+would let ranks of one machine disagree, and would lose the link with rank 0's disk. A copied folder shares its original's store, as before.
+
+The real path is only asked for when the spelling is unknown. That finds the stores of 0.3, which went by the spelling, and keeps a
+restart from touching the folder's disk on every rank. A link is never noted, so one that is pointed at each shot in turn works.
+
+## A new folder
+
+At first a new folder was always a new run. That broke what 0.3 promised: a batch job with `--out run-$JOB_ID` began at step 0 each
+time, with no word. A test and the fault campaign both showed it, and the campaign had been changed to copy the mark along.
+
+The same fingerprint in a new folder may be that job, or the next shot of a survey that has one fingerprint. Only the solver can tell.
+
+| Option | Verdict |
+| --- | --- |
+| Adopt the store, and refuse it if the comparison fails (0.3) | Refuses a sound shot, and fences one that is running |
+| Adopt it, and start over in it | Destroys the other shot's frames |
+| Hard-link it into a new store | Each job would leave two checkpoints behind, and the old job would not be fenced |
+| Adopt it on probation, and go to another store if that fails | The restore has loaded `Bytes` by then, and a crash leaves a store that passes for the folder's own |
+| **Compare first, and only read until then** | Chosen |
+
+The comparison needs no restored state: only the manifest's record and two small kept arrays, and the initial state, which is still in
+the arrays. So a `Visit` reads those with no claim, and a throwaway `Checks` makes the usual comparison with no credentials. Only then
+is the store noted as the folder's, as a moved folder's is. The price is that such a start compares twice.
+My first version sent those test steps' blocks as start 0, and the fault campaign saw two processes in one start. They now carry the
+number that the start will have.
+
+A comparison cannot tell a run from its twin, and following would fence that. So sbx does not follow where a twin may be at work: a
+fingerprint that the process has used, a store of the launcher's present start, or ranks that could lie beside this run's.
+Of several runs with the fingerprint only the furthest is tried, or a survey would compare each shot with all before it.
+
+A loop on `end_step` must be told its first step before it gives a solver, so it starts afresh, and says so.
+
+## What the fault campaign showed
+
+Two machines that share one disk by mistake used to collide in the store, and so counted as one copy. With a folder of its own on each
+machine, an orderly claim would part them, and two copies would lie on one disk. So a start also claims the disk for one folder.
+
+My first version made that claim after the claim on the top. In `two_machines_share_a_store/1` one machine won the first and the other
+the second, and the run went to `runs` for no reason. The start's claim now comes first.
+
+## Status
+
+`sbx status` read only the top's events, and so showed shot 0 for good. It now shows the run whose log has the latest event. A pointer
+file would be one more thing to write on a sick disk, and files' times do not survive a copy.
+
+The page that a launcher reads had the same fault within a process: a `Run` that was dropped late wrote its saved step over its
+successor's. Each `Run` now has a `pulse::Gauge`, and the page shows the one that began or stepped last.
+
+## Finished shots
+
+Each kept two checkpoints for good. The older is there to fall back on, and once the archive has the last one that does the job
+better. So it is deleted then: after 12 archived shots a store held 11 times the raw state. Without an archive both stay, since damage
+to both copies of one piece would otherwise cost the whole shot.

@@ -1,0 +1,40 @@
+# Which machines get ranks
+
+## The problem
+
+Two jobs that could go on did not.
+
+- Three machines, one drained, and then another dies. One machine was seated, and its ranks refused to keep two copies: exit 64.
+- Four machines, one drained, and then a link is cut between two others. Both ends were seated again and again.
+
+Both came from one line, which seated at least half of the members, unless the missing ones had never made progress, when it
+seated at least one. The half had been meant to stop a job from shrinking, and the exception was added for broken spares.
+Neither knew what the ranks need. The simulation missed both, since its program ran on one machine and used one link in a step.
+
+## The rule
+
+Sort the members that answered by their claim. Take the first set of `copies` of them with no cut inside it. Add those that are
+not drained and reach all that were taken, up to the job's size. If there is no such set, propose nothing.
+
+| Choice | Options, and why |
+| --- | --- |
+| Where `copies` comes from | A launcher option would repeat the program's, and could disagree with it. A fixed 2 is wrong for 1 and for 3. So the ranks write it on their page, and each node gives it in the roll call. Until then it is 2 |
+| Nodes that were all restarted, and seat too few | Storing it with the votes would outlive an edit of the program. So they learn it from the refusal, which costs one start |
+| Too few machines | It ended with 64, as if the input were bad. Now the nodes wait as they do for a majority, so a reboot does not end a job with three copies on three machines |
+| The first set | A greedy pick can take a member that blocks two others. Going back is a few lines, and at most `copies` deep. A test compares it with all subsets of 3,000 random graphs |
+| Which end of a cut stays | Sorting by the number of cuts would give both seats to spares, and both copies of a piece could leave. So one end is blamed: the one with more cuts, or else the worse claim |
+
+## What the tests found
+
+The new schedule drains machines, kills others and cuts links for good, but spares as many as there are copies.
+
+- It first asked only that the job finish, and a planted bug that ignores cuts passed all 3,000 seeds: two failures drain
+  one end anyway. It now allows one restart for each fault, and seed 5 catches that bug.
+- With the seating mended, the real job with the cut finished, yet its idle node waited 120 s. It believes a finish on the word of
+  most active neighbours, and could hear one of two. A node that answered the view's roll call now leaves the silent ones
+  out of that count. The schedule demands exit 0 of every node that reaches an active neighbour.
+- The survey schedule expected a job of two machines to finish on one. Its program now keeps one copy there, and two elsewhere.
+
+## What is left
+
+A node in a job of over 20 members watches only some links. A cut to a spare may be found only once that spare has ranks.

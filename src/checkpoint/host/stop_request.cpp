@@ -1,0 +1,131 @@
+#include "checkpoint/host/stop_request.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <chrono>
+#include <csignal>
+#include <ctime>
+#include <mutex>
+#include <set>
+#include <utility>
+
+namespace sbx::checkpoint {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+/// How long a signal that comes between runs waits for the next one.
+constexpr std::time_t kGrace_s = 5;
+
+struct Caught {
+  int number = 0;
+  struct sigaction previous {};
+  timer_t grace{};  ///< Sends the signal again.
+};
+
+// What the handler reads.
+std::atomic<bool> requested = false;
+std::atomic<int> runs = 0;
+std::atomic<pid_t> owner = 0;
+std::array<Caught, 2> caught{{{SIGTERM}, {SIGUSR1}}};
+
+std::mutex mutex;
+Clock::time_point started = Clock::now();
+double longest_save_s = 0;
+
+std::set<std::filesystem::path>& stopped_folders() {
+  static std::set<std::filesystem::path> folders;
+  return folders;
+}
+
+void set_grace(const Caught& signal, std::time_t seconds) {
+  const itimerspec once{.it_interval = {}, .it_value = {seconds, 0}};
+  timer_settime(signal.grace, 0, &once, nullptr);
+}
+
+// A forked child inherits the handler, but no run.
+void on_signal(int number, siginfo_t* info, void* /*context*/) {
+  if (getpid() != owner || (runs == 0 && info->si_code == SI_TIMER)) {
+    std::signal(number, SIG_DFL);
+    std::raise(number);
+    return;
+  }
+  requested = true;
+  if (runs == 0) set_grace(*std::ranges::find(caught, number, &Caught::number), kGrace_s);
+}
+
+void catch_signals() {
+  const bool has_timers = owner.exchange(getpid()) == getpid();
+  struct sigaction action {};
+  action.sa_sigaction = on_signal;
+  action.sa_flags = SA_RESTART | SA_SIGINFO;
+  for (Caught& signal : caught) {
+    sigevent again{};
+    again.sigev_notify = SIGEV_SIGNAL;
+    again.sigev_signo = signal.number;
+    if (!has_timers) timer_create(CLOCK_MONOTONIC, &again, &signal.grace);
+    set_grace(signal, 0);
+    struct sigaction found {};
+    sigaction(signal.number, &action, &found);
+    if (found.sa_sigaction != on_signal) signal.previous = found;
+  }
+}
+
+/// Only a program that had a use for a signal gets it back, unless it has taken it meanwhile.
+void release_signals() {
+  for (const Caught& signal : caught) {
+    struct sigaction now {};
+    sigaction(signal.number, nullptr, &now);
+    if (now.sa_sigaction == on_signal && signal.previous.sa_handler != SIG_DFL) {
+      sigaction(signal.number, &signal.previous, nullptr);
+    }
+  }
+}
+
+}  // namespace
+
+StopRequest::StopRequest(std::filesystem::path folder) : folder_(std::move(folder)) {
+  const std::scoped_lock lock(mutex);
+  if (stopped_folders().contains(folder_)) {
+    stopped_folders().clear();
+    requested = false;
+    started = Clock::now();
+  }
+  if (runs++ == 0) catch_signals();
+}
+
+StopRequest::~StopRequest() {
+  const std::scoped_lock lock(mutex);
+  if (--runs == 0) release_signals();
+}
+
+bool StopRequest::stands() { return requested; }
+
+bool StopRequest::time_is_up(double limit_s, std::optional<double> started_at_s,
+                             double agreeing_s) {
+  using Seconds = std::chrono::duration<double>;
+  const std::scoped_lock lock(mutex);
+  double age_s = Seconds(Clock::now() - started).count();
+  if (started_at_s) {
+    const double now_s = Seconds(std::chrono::system_clock::now().time_since_epoch()).count();
+    age_s = std::max(age_s, now_s - *started_at_s);
+  }
+  // Time to wait for one save and make another, and some to spare.
+  return age_s + agreeing_s + 2 * longest_save_s + std::min(limit_s / 10, 300.0) >= limit_s;
+}
+
+void StopRequest::note_save(double seconds) {
+  const std::scoped_lock lock(mutex);
+  longest_save_s = std::max(longest_save_s, seconds);
+}
+
+void StopRequest::note_agreed() const {
+  const std::scoped_lock lock(mutex);
+  requested = true;
+  stopped_folders().insert(folder_);
+}
+
+}  // namespace sbx::checkpoint

@@ -1,0 +1,49 @@
+// What the checkpoints need of a run in order to save it, also at another run's call.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "sbx/error.hpp"
+
+namespace sbx::checkpoint {
+
+/// The run as a whole at the step that is saved. The same on every rank.
+struct Moment {
+  std::int64_t step = 0;  ///< Steps done.
+  std::vector<std::byte> ledger{};
+  double energy = 0;  ///< The latest known, over all ranks.
+  /// What restoring this checkpoint may cost; 0 means lossless. It is lowered further where the
+  /// current energy could otherwise move by 0.1%.
+  double error_energy = 0;
+  bool exact = false;  ///< Not even an array with a bound of its own is rounded.
+};
+
+/// Whether the client has yet to take the step after a save. Collective.
+using BetweenSteps = std::function<bool()>;
+
+class Loop {
+ public:
+  struct Position {
+    std::int64_t step = 0;  ///< Of all passes.
+    bool is_first = false;  ///< Of its pass.
+    bool is_last = false;
+    /// By sbx, which hears of a step before it is taken, and not by the client, who tells it after.
+    bool is_driven = false;
+  };
+  struct Snapshot {
+    Moment moment;
+    BetweenSteps between_steps;
+  };
+
+  virtual ~Loop() = default;
+  [[nodiscard]] virtual Position position() const = 0;
+  /// Readies the run for a save between two steps. Collective.
+  virtual Snapshot snapshot() = 0;
+  /// Ends the run with an error that all its ranks have met.
+  virtual void halt(const Error& error) = 0;
+};
+
+}  // namespace sbx::checkpoint

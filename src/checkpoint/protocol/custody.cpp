@@ -1,0 +1,337 @@
+#include "checkpoint/protocol/custody.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace sbx::checkpoint {
+namespace {
+
+/// Sets whose copies are read, or made, side by side.
+constexpr std::size_t kSetsAtOnce = 16;
+/// Reading a small file costs a disk as much as this many bytes do.
+constexpr double kLeastCost = 128 << 10;
+/// What a scrub may read of each copy on each rank, however little was written.
+constexpr double kLeastBudget = 8 * kLeastCost;
+/// Damage seldom comes alone, so each turn that follows some reads this many times more, up to a
+/// cap.
+constexpr double kGrowth = 4;
+constexpr double kMostGrowth = 64;
+/// A slow disk that holds more is waited for, since that is cheaper than copying what it holds.
+constexpr std::int64_t kBytesWorthAWait = std::int64_t{256} << 20;
+
+template <class T>
+std::span<const T> batch_at(const std::vector<T>& all, std::size_t first) {
+  return std::span(all).subspan(first, std::min(kSetsAtOnce, all.size() - first));
+}
+
+Buffer sealed_list(const PieceSet& set) { return seal_readable(PartList::of(set)); }
+
+}  // namespace
+
+void Custody::Held::doubt_all() {
+  for (int p = 0; p < std::ssize(set.pieces); ++p) doubted.insert(doubted.end(), p);
+}
+
+Task<ListHolders> Custody::put_list(const PieceSet& set) {
+  auto put = cluster_->put_on_majority(list_name(set.id), sealed_list(set));
+  const std::vector<std::string> names = co_await put;
+  const std::set holders(names.begin(), names.end());
+  ListHolders lists;
+  for (const std::string& name : cluster_->names()) lists.push_back(holders.contains(name));
+  co_return lists;
+}
+
+void Custody::add(const Held& held) {
+  remember(held);
+  added_cost_ += entries_[held.set.id].cost;
+}
+
+Task<> Custody::adopt(std::vector<Held> sets) {
+  auto work = repair(std::move(sets));
+  if (const auto failure = co_await work) throw Error(*failure);
+}
+
+void Custody::remember(const Held& held) {
+  Entry& entry = entries_[held.set.id];
+  entry.held = {{}, held.copies, held.lists, held.doubted, held.lost};
+  entry.set = to_bytes(held.set);
+  entry.has_list = held.set.is_of_series();
+  entry.bytes = stored_bytes(held.set);
+  entry.cost = std::max(kLeastCost * static_cast<double>(held.set.pieces.size()),
+                        static_cast<double>(entry.bytes)) /
+               cluster_->placement().rank_count();
+  entry.fewest = held.copies;
+  for (int p = 0; p < std::ssize(held.set.pieces); ++p) {
+    if (held.lost.contains(p)) continue;
+    const std::vector<int>& holders = held.set.pieces[p].holders;
+    entry.fewest = std::min(entry.fewest, static_cast<int>(holders.size()));
+    holding_.insert(holders.begin(), holders.end());
+  }
+  for (int m = 0; m < std::ssize(held.lists); ++m) {
+    if (held.lists[m]) holding_.insert(m);
+  }
+}
+
+Custody::Held Custody::recall(const SetId& id) const {
+  Held held = entries_.at(id).held;
+  held.set = find(id);
+  return held;
+}
+
+void Custody::forget_all_but(const std::vector<SetId>& ids) {
+  const std::set retained(ids.begin(), ids.end());
+  std::erase_if(entries_, [&](const auto& entry) { return !retained.contains(entry.first); });
+}
+
+bool Custody::is_whole(const SetId& id) const {
+  const auto entry = entries_.find(id);
+  return entry != entries_.end() && entry->second.held.lost.empty();
+}
+
+PieceSet Custody::find(const SetId& id) const {
+  return from_bytes<PieceSet>(entries_.at(id).set, "set");
+}
+
+Task<bool> Custody::load(SetId id) {
+  if (!entries_.contains(id)) co_return false;
+  std::vector<Held> sets(1, recall(id));
+  std::exception_ptr failure;
+  try {
+    if (const bool met_damage = co_await cluster_->load(sets[0].set); !met_damage) co_return true;
+  } catch (const Error& error) {
+    if (error.exit() != Exit::halted) throw;
+    failure = std::current_exception();
+  }
+  sets[0].doubt_all();
+  // Copies that cannot be made now are left to the next save.
+  auto work = repair(std::move(sets));
+  co_await work;
+  if (failure && is_whole(id)) std::rethrow_exception(failure);
+  co_return !failure;
+}
+
+bool Custody::lacks_majority(const ListHolders& lists) const {
+  return 2 * std::ranges::count(lists, true) <= std::ssize(cluster_->names());
+}
+
+bool Custody::is_short(const Entry& entry) const {
+  const Held& held = entry.held;
+  // A run goes on without lost frames, so only the scrub looks for those again.
+  if (entry.has_list ? lacks_majority(held.lists) : !held.lost.empty()) return true;
+  return !held.doubted.empty() || entry.fewest < std::min(held.copies, cluster_->sound_disks());
+}
+
+Task<> Custody::call_roll(std::set<int>& asked) {
+  std::vector<int> machines;
+  for (const int machine : cluster_->suspects()) {
+    if (holding_.contains(machine) && asked.insert(machine).second) machines.push_back(machine);
+  }
+  if (machines.empty()) co_return;
+  std::int64_t bytes = 0;
+  for (const auto& [id, entry] : entries_) bytes += entry.has_list ? entry.bytes : 0;
+  const bool is_worth_a_wait = bytes > kBytesWorthAWait * std::ssize(cluster_->names());
+  auto call = cluster_->find_failed(machines, is_worth_a_wait ? Haste::patient : Haste::brisk);
+  const std::vector<int> failed = co_await call;
+  for (const int machine : failed) {
+    holding_.erase(machine);
+    failed_.insert(machine);
+  }
+}
+
+Task<std::optional<Error>> Custody::mend(std::vector<SetId> ids) {
+  std::erase_if(ids, [&](const SetId& id) { return !entries_.contains(id); });
+  replaced_ = 0;
+  std::optional<Error> failure;
+  std::set<int> asked;
+  co_await call_roll(asked);
+  // Making copies may show that yet another disk has failed.
+  do {
+    std::vector<SetId> due = ids;
+    if (failed_.empty()) std::erase_if(due, [&](auto& id) { return !is_short(entries_[id]); });
+    for (std::size_t first = 0; first < due.size(); first += kSetsAtOnce) {
+      std::vector<Held> sets;
+      for (const SetId& id : batch_at(due, first)) sets.push_back(recall(id));
+      auto work = repair(std::move(sets));
+      if (auto error = co_await work) failure = std::move(error);
+    }
+    if (failure) break;
+    failed_.clear();
+    co_await call_roll(asked);
+  } while (!failed_.empty());
+
+  if (replaced_ > 0) {
+    Event event("copies_mended", std::ranges::max(ids).step);
+    co_await cluster_->log(event.with("pieces", replaced_));
+  }
+  co_return failure;
+}
+
+std::vector<Need> Custody::find_needs(std::vector<Held>& sets) const {
+  const auto has_failed = [&](int machine) { return failed_.contains(machine); };
+  std::vector<Need> needs;
+  for (Held& held : sets) {
+    const int wanted = std::min<int>(held.copies, std::ssize(cluster_->names()));
+    std::optional<int> shift;
+    for (int p = 0; p < std::ssize(held.set.pieces); ++p) {
+      std::vector<int>& holders = held.set.pieces[p].holders;
+      std::vector<int> donors;
+      std::ranges::copy_if(holders, std::back_inserter(donors), has_failed);
+      const bool is_sound = donors.empty() && !held.doubted.contains(p) && !held.lost.contains(p);
+      if (is_sound && std::ssize(holders) >= wanted) continue;
+      if (!shift) shift = cluster_->placement().shift_like(held.set);
+      std::erase_if(holders, has_failed);
+      needs.push_back({&held.set, p, wanted, *shift, {}, std::move(donors)});
+    }
+  }
+  return needs;
+}
+
+Task<std::vector<Need>> Custody::find_sources(std::vector<Need>& needs) {
+  co_await cluster_->check(needs, Reading::from_disk);
+  // A failed disk may be slow to answer, so it is asked only for what no other has.
+  std::vector<Need> last_resorts;
+  for (Need& need : std::exchange(needs, {})) {
+    const bool has_source = !need.holders().empty();
+    if (!has_source) need.holders() = need.donors;
+    need.donors.clear();
+    (has_source ? needs : last_resorts).push_back(std::move(need));
+  }
+  co_await cluster_->check(last_resorts, Reading::from_disk);
+  for (Need& need : last_resorts) {
+    need.donors = std::exchange(need.holders(), {});
+    needs.push_back(std::move(need));
+  }
+  co_return co_await cluster_->remove_unreadable(needs);
+}
+
+Task<> Custody::replace_copies(std::vector<Held>& sets, std::vector<Need> needs) {
+  std::vector<std::pair<Held*, Task<ListHolders>>> lists;
+  for (Held& held : sets) {
+    if (!held.set.is_of_series()) continue;
+    held.lists.resize(cluster_->names().size());
+    for (const int machine : failed_) held.lists[machine] = false;
+    if (lacks_majority(held.lists)) lists.emplace_back(&held, put_list(held.set));
+  }
+  for (auto& list : lists) list.first->lists = co_await list.second;
+
+  for (const Need& need : needs) met_damage_ |= !need.damaged.empty();
+  const auto replaced = std::ranges::count_if(needs, [](const Need& need) {
+    return std::ssize(need.holders()) < need.wanted || !need.damaged.empty();
+  });
+  const Fallback none;
+  const auto origin =
+      cluster_->settings().has_archive ? Cluster::Origin::archive : Cluster::Origin::holders;
+  co_await cluster_->replicate(std::move(needs), none, origin, cluster_->long_deadline_s());
+  replaced_ += replaced;
+}
+
+Task<std::optional<Error>> Custody::repair(std::vector<Held> sets) {
+  std::vector<Held> before = sets;
+  std::vector<Need> needs = find_needs(sets);
+  const std::vector<Need> unreadable = co_await find_sources(needs);
+  const auto index_of = [&](const Need& need) {
+    return std::ranges::find(sets, need.set, [](Held& held) { return &held.set; }) - sets.begin();
+  };
+  for (Held& held : sets) held.doubted = held.lost = {};
+  for (const Need& need : unreadable) {
+    sets[index_of(need)].lost.insert(need.rank);
+    // The disk may only have failed this once.
+    need.holders() = need.damaged;
+  }
+
+  std::optional<Error> failure;
+  try {
+    co_await replace_copies(sets, needs);
+  } catch (const Error& error) {
+    if (error.exit() != Exit::halted) throw;
+    failure = error;
+  }
+  if (failure) {
+    // No copy is forgotten until it has been replaced.
+    for (const Need& need : needs) before[index_of(need)].doubted.insert(need.rank);
+    for (std::size_t i = 0; i < sets.size(); ++i) before[i].lost = sets[i].lost;
+  }
+  for (const Held& held : failure ? before : sets) remember(held);
+  co_return failure;
+}
+
+/// Sets may be repaired or deleted meanwhile, so this only ever adds doubt.
+Task<> Custody::examine(std::span<const SetId> ids) {
+  constexpr int kList = -1;
+  std::vector<std::pair<int, StoredFile>> files;
+  std::vector<PieceId> owners;
+  for (const SetId& id : ids) {
+    if (!entries_.contains(id)) continue;
+    const Held held = recall(id);
+    entries_[id].held.doubted.insert(held.lost.begin(), held.lost.end());
+    for (int p = 0; p < std::ssize(held.set.pieces); ++p) {
+      if (held.lost.contains(p)) continue;
+      for (const int machine : held.set.pieces[p].holders) {
+        files.emplace_back(cluster_->placement().handler(p, machine), file_of(held.set, p));
+        owners.push_back({id, p});
+      }
+    }
+    if (held.lists.empty()) continue;
+    const Buffer list = sealed_list(held.set);
+    const StoredFile file{list_name(id), std::ssize(list), piece_checksum(list)};
+    for (int m = 0; m < std::ssize(held.lists); ++m) {
+      if (!held.lists[m]) continue;
+      files.emplace_back(cluster_->keepers()[m], file);
+      owners.push_back({id, kList});
+    }
+  }
+  auto work = cluster_->verify(files, Place::machine, Reading::from_disk, Haste::brisk);
+  const Failures failures = co_await work;
+  for (std::size_t i = 0; i < files.size(); ++i) {
+    const auto entry = entries_.find(owners[i].set);
+    if (failures[i].empty() || entry == entries_.end()) continue;
+    cluster_->suspect(cluster_->placement().machine_of(files[i].first));
+    Held& held = entry->second.held;
+    // So the list is written again everywhere, over the damaged copy too.
+    if (owners[i].rank == kList) held.lists.clear();
+    if (owners[i].rank != kList) held.doubted.insert(owners[i].rank);
+  }
+}
+
+Task<> Custody::reread(std::vector<SetId> ids) {
+  co_await rest();
+  for (std::size_t first = 0; first < ids.size(); first += kSetsAtOnce) {
+    co_await examine(batch_at(ids, first));
+  }
+}
+
+void Custody::scrub(std::vector<SetId> ids) {
+  const double budget = std::max(kLeastBudget, std::exchange(added_cost_, 0));
+  if (!scrub_.done()) return;
+  growth_ = std::exchange(met_damage_, false) ? std::min(kGrowth * growth_, kMostGrowth) : 1;
+  scrub_ = scrub_in_turn(std::move(ids), growth_ * budget);
+}
+
+Task<> Custody::scrub_in_turn(std::vector<SetId> ids, double budget) {
+  std::ranges::sort(ids);
+  std::rotate(ids.begin(), std::ranges::upper_bound(ids, scrubbed_), ids.end());
+  std::vector<SetId> turn;
+  for (const SetId& id : ids) {
+    if (budget <= 0) break;
+    if (!entries_.contains(id)) continue;
+    budget -= entries_[id].cost;
+    turn.push_back(id);
+  }
+  try {
+    for (std::size_t first = 0; first < turn.size() && !resting_; first += kSetsAtOnce) {
+      co_await examine(batch_at(turn, first));
+      scrubbed_ = batch_at(turn, first).back();
+    }
+  } catch (const Error&) {
+    // A silent rank or a successor, which the next save meets too. These sets keep their turn.
+  }
+}
+
+Task<> Custody::rest() {
+  resting_ = true;
+  co_await scrub_;
+  resting_ = false;
+}
+
+}  // namespace sbx::checkpoint

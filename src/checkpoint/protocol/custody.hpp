@@ -1,0 +1,94 @@
+// Promise 1 for the sets that are written once and listed by many manifests: where their copies
+// are, which of those still count, and how they get the others back.
+#pragma once
+
+#include "checkpoint/protocol/cluster.hpp"
+
+namespace sbx::checkpoint {
+
+/// By machine: whether it has the list of a part of a series.
+using ListHolders = std::vector<bool>;
+
+/// A piece with no good copy is *lost*. The files of its set stay, since a machine that returns
+/// may complete it. Run the tasks one at a time; only `scrub` goes on beside them.
+class Custody {
+ public:
+  struct Held {
+    PieceSet set;
+    int copies = 0;
+    ListHolders lists{};
+    std::set<int> doubted{};  ///< Pieces whose copies must be read before they count again.
+    std::set<int> lost{};
+
+    void doubt_all();
+  };
+
+  explicit Custody(Cluster& cluster) : cluster_(&cluster) {}
+
+  /// Makes the list of a part's pieces durable on a majority.
+  Task<ListHolders> put_list(const PieceSet& set);
+  /// A set whose holders are known to have it.
+  void add(const Held& held);
+  /// Sets whose copies have only been counted by name. It repairs them, or throws.
+  Task<> adopt(std::vector<Held> sets);
+  void forget_all_but(const std::vector<SetId>& ids);
+
+  /// Whether it is known, and has no lost piece.
+  bool is_whole(const SetId& id) const;
+  /// With its present holders. It must be known.
+  PieceSet find(const SetId& id) const;
+
+  /// Loads it into what the participants expect, and replaces copies that prove damaged. Returns
+  /// false if a piece that they need is lost.
+  Task<bool> load(SetId id);
+
+  /// Stops counting the copies on disks that no longer work, and replaces every copy that these
+  /// sets are known to lack. Gives the reason if one that is not lost is still short.
+  Task<std::optional<Error>> mend(std::vector<SetId> ids);
+
+  /// Begins to read the next few of these sets again, in turn, and leaves what it finds to `mend`.
+  /// It reads about as much as has been added since the last call, or more after damage.
+  void scrub(std::vector<SetId> ids);
+  /// Ends that early.
+  Task<> rest();
+  /// Reads every copy of these sets now, and leaves what it finds to `mend`.
+  Task<> reread(std::vector<SetId> ids);
+
+ private:
+  struct Entry {
+    Held held;   ///< Without its set.
+    Buffer set;  ///< Encoded, which takes a sixth of the memory.
+    bool has_list = false;
+    std::int64_t bytes = 0;  ///< Of one copy.
+    double cost = 0;         ///< Of reading it again, in bytes on each rank.
+    int fewest = 0;          ///< The holders of the piece that has the fewest, but is not lost.
+  };
+
+  void remember(const Held& held);
+  Held recall(const SetId& id) const;
+  bool is_short(const Entry& entry) const;
+  bool lacks_majority(const ListHolders& lists) const;
+  /// Asks the suspects that hold copies and are not yet `asked`, and notes those that fail.
+  Task<> call_roll(std::set<int>& asked);
+  Task<std::optional<Error>> repair(std::vector<Held> sets);
+  std::vector<Need> find_needs(std::vector<Held>& sets) const;
+  /// Reads the copies, and takes out and returns the needs that have no good one.
+  Task<std::vector<Need>> find_sources(std::vector<Need>& needs);
+  Task<> replace_copies(std::vector<Held>& sets, std::vector<Need> needs);
+  Task<> examine(std::span<const SetId> ids);
+  Task<> scrub_in_turn(std::vector<SetId> ids, double budget);
+
+  Cluster* cluster_;
+  std::map<SetId, Entry> entries_;
+  std::set<int> holding_;  ///< Machines that may hold a copy that counts.
+  std::set<int> failed_;   ///< Those whose copies are yet to be replaced.
+  std::int64_t replaced_ = 0;
+  double added_cost_ = 0;
+  double growth_ = 1;
+  bool met_damage_ = false;
+  SetId scrubbed_;  ///< The last.
+  bool resting_ = false;
+  Task<> scrub_;
+};
+
+}  // namespace sbx::checkpoint

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+
+#include "checkpoint/protocol/restore.hpp"
+
+namespace sbx::checkpoint {
+
+/// The older checkpoints that another run may still resume with, since it commits each cut last.
+class Holds {
+ public:
+  /// Keeps the newest checkpoint with this link. If the other run has saved that cut, only the one
+  /// before stays too, as what it would fall back on.
+  void add(const Link& link, bool is_saved) {
+    if (std::ranges::none_of(held_, [&](const Held& held) {
+          return held.link.run == link.run && held.link.mark == link.mark;
+        })) {
+      held_.push_back({link, {}});
+    }
+    while (is_saved && held_.size() > 2) held_.pop_front();
+  }
+  void clear() { held_.clear(); }
+
+  /// Call it with each checkpoint that a newer one replaces.
+  void note_replaced(const Manifest& manifest) {
+    for (Held& held : held_) {
+      if (manifest.summary.cut.link_to(held.link.run).mark != held.link.mark) continue;
+      held.files = {};
+      retain(held.files, manifest);
+    }
+  }
+
+  void add_to(Retention& retention) const {
+    for (const Held& held : held_) {
+      std::ranges::copy(held.files.manifests, std::back_inserter(retention.manifests));
+      std::ranges::copy(held.files.pieces, std::back_inserter(retention.pieces));
+    }
+  }
+
+ private:
+  struct Held {
+    Link link;
+    Retention files;
+  };
+
+  std::deque<Held> held_;
+};
+
+}  // namespace sbx::checkpoint

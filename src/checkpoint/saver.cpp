@@ -1,0 +1,459 @@
+#include "checkpoint/saver.hpp"
+
+#include <fmt/format.h>
+#include <malloc.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "checkpoint/host/mistakes.hpp"
+#include "pulse/pulse.hpp"
+
+namespace sbx::checkpoint {
+namespace {
+
+/// Copies are spread over a quarter of the interval, and no more steps than this.
+constexpr std::int64_t kMostSpreadSteps = 32;
+/// Tests mix quick steps with slow ones, so the pace of one round says little about the next.
+constexpr int kMostStepsPerRound = 32;
+constexpr int kMostTestStepsPerRound = 4;
+
+Tally tally_of(const Coordinator& coordinator) {
+  return {coordinator.saved_count(), coordinator.ratio()};
+}
+
+}  // namespace
+
+Saver::Saver(MPI_Comm comm, const Options& options, const Environment& environment, Items& items,
+             Turn& turn, WithItems with_items)
+    : options_(options.checkpoint),
+      roots_(environment.roots),
+      items_(items),
+      turn_(turn),
+      with_items_(std::move(with_items)),
+      session_(comm, environment),
+      kept_(session_, [this] { return spread_steps(); }),
+      agreement_(session_.comm(), kMostStepsPerRound),
+      test_agreement_(session_.comm(), kMostTestStepsPerRound),
+      started_at_s_(environment.started_at_s) {
+  if (!saves()) return;
+  stop_request_.emplace(options_.folder);
+  pulse::needs_machines(options_.copies);
+  const auto machines = session_.from_root<std::int64_t>(
+      [&] { return std::ssize(session_.coordinator()->cluster().names()); });
+  if (machines >= options_.copies) return;
+  throw Error(Exit::bad_input,
+              fmt::format("a checkpoint needs {0} machines for its {0} copies, but the job has "
+                          "{1}. Add machines, or accept the risk with checkpoint_copies = {1}",
+                          options_.copies, machines));
+}
+
+Saver::~Saver() {
+  leave(saved_step_ >= turn_.step());
+  if (!started_ || reported_ || std::uncaught_exceptions() > 0 || comm::finalized()) return;
+  try {
+    confirm_share();
+    kept_.release_commit();
+    end_agreements();
+    session_.await(drain);
+    if (kept_.result_changes() > saved_changes_ && session_.coordinator() != nullptr) {
+      session_.host().say(
+          fmt::format("the run was dropped without finish, so the frames and "
+                      "arrays that it stored after step {} are NOT saved",
+                      saved_step_));
+    }
+  } catch (const Error& error) {
+    if (session_.coordinator() != nullptr) session_.host().say(error.what());
+  }
+}
+
+Parked Saver::park(std::span<const std::byte> bytes) {
+  return {started_ ? &session_.participant() : nullptr,
+          fmt::format("parked-rank{}-{}", session_.comm().rank(), ++parked_count_), bytes};
+}
+
+Restored Saver::restore() {
+  session_.comm().refuse_together(note_use(roots_));
+  require_no_overlap(session_.comm(), items_.wants());
+  items_.relocate();
+  session_.expect(items_);
+  session_.await([this](Coordinator& coordinator) { return start(coordinator); });
+  resumed_ = session_.from_root<Resumption>([this] { return resumed_; });
+  const Resumption& found = resumed_;
+  started_ = true;
+  step_ = saved_step_ = found.step;
+  tally_.ratio = found.ratio;
+  last_begun_s_ = now_s();
+  if (saves()) interval_ = Interval(options_.every_s, found.failed.count, found.failed.fruitless);
+  kept_.set_step(step_);
+  std::vector<SeriesIndex> series;
+  for (const auto& index : found.series) series.emplace_back(index).norm = Norm{index.norm_code};
+  kept_.begin(std::move(series));
+  // If they are back, the archive must get them.
+  if (found.lacked_frames) kept_.note_series_change();
+  // A run may end before its first round of agreement does.
+  if (session_.comm().all_reduce(wishes(false).stop ? 1 : 0, MPI_MAX) > 0) {
+    agree_to_stop({.stop = true});
+    stop();
+  }
+  if (!found.summary) return {{}, found.restarts};
+
+  auto sums = items_.energy_sums();
+  session_.comm().start_all_reduce(std::span(sums), MPI_SUM).wait();
+  items_.check_energy(sums, found.items, *found.summary);
+  changed_ = false;
+  std::vector<std::string> rounded;
+  for (std::size_t i = 0; i < found.items.size(); ++i) {
+    if (found.summary->items[i].max_error > 0) rounded.push_back(found.items[i].name);
+  }
+  return {{found.step, found.summary->ledger, found.summary->energy, found.summary->error_energy()},
+          found.restarts,
+          rounded};
+}
+
+Turn::Beginning Saver::beginning() {
+  return {.saver = saves() ? this : nullptr,
+          .run = resumed_.incarnation.run(),
+          .step = resumed_.step,
+          .cut = resumed_.cut};
+}
+
+bool Saver::is_own_due(std::int64_t step) const {
+  const bool by_count = options_.every_steps > 0 && step % options_.every_steps == 0;
+  if (stopping_ && step > agreed_step_) return owes_save_;
+  return started_ && (by_count || step == agreed_step_ || owes_save_);
+}
+
+// A partner's save will take this run along, which must then know its energy.
+bool Saver::due(std::int64_t step) const {
+  const auto is_next = [](const Saver* other) { return other->is_own_due(other->step_ + 1); };
+  return is_own_due(step) ||
+         (started_ && saves() && std::ranges::any_of(turn_.wider_partners(), is_next));
+}
+
+void Saver::save(const Loop::Snapshot& snapshot) {
+  const std::int64_t step = snapshot.moment.step;
+  if (step > saved_step_ && (is_own_due(step) || is_owed_by_partner()))
+    save(snapshot, Urgency::due);
+}
+
+void Saver::save(const Loop::Snapshot& snapshot, Urgency urgency) {
+  const Turn::Role role = agree_on_role(urgency);
+  if (role == Turn::Role::cut) return save_cut(snapshot, urgency);
+  owes_save_ = role == Turn::Role::wait;
+  if (owes_save_) return;
+  if (!make_room({this}, urgency)) return fall_behind(snapshot.moment.step);
+  role == Turn::Role::aside ? mark_aside() : turn_.mark_alone();
+  offer(snapshot, role != Turn::Role::aside);
+}
+
+bool Saver::make_room(const std::vector<Saver*>& savers, Urgency urgency) {
+  const bool must = urgency != Urgency::due || stopping_;
+  // A commit that was held until now has had no time yet, so it is not behind.
+  const bool is_behind = !must && std::ranges::any_of(savers, &Saver::commits_);
+  for (Saver* saver : savers) {
+    saver->confirm_share();
+    saver->kept_.release_commit();
+    if (must) saver->session_.await();
+  }
+  return session_.comm().all_reduce(is_behind ? 1 : 0, MPI_MAX) == 0;
+}
+
+void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Shares> shares) {
+  const Moment& moment = snapshot.moment;
+  spread_news();
+  kept_.set_step(moment.step);
+  kept_.settle(items_.raw_bytes());
+
+  last_begun_s_ = now_s();
+  agreement_.drop_save();
+  test_agreement_.drop_save();
+  std::optional<SetId> id;
+  with_items_([&] {
+    items_.relocate();
+    auto floors = items_.floors();
+    session_.comm().start_all_reduce(std::span(floors), MPI_SUM).wait();
+    if (std::ranges::any_of(floors, [](double sum) { return std::isnan(sum); })) return;
+    // A piece seldom fits the holes in the heap, whose pages would stay resident beside it.
+    malloc_trim(0);
+    const auto error_energy = moment.exact ? std::nullopt : std::optional(moment.error_energy);
+    id = session_.offer(moment.step, items_.encode(floors, error_energy), options_.copies,
+                        spread_steps());
+  });
+  saved_step_ = moment.step;
+  owes_save_ = false;
+  const auto enqueue_commit = [=, this, cut = turn_.cut(), shares = std::move(shares)] {
+    const bool has_shares = !shares || are_saved(*shares);
+    if (session_.coordinator() != nullptr) ++commits_;
+    if (!has_shares && id) {
+      session_.enqueue([=, this](Coordinator& coordinator) { return give_up(coordinator, *id); });
+      return;
+    }
+    saved_changes_ = kept_.result_changes();
+    session_.enqueue([=, this, series = kept_.indexes()](Coordinator& coordinator) {
+      return commit(coordinator, id, counts, moment, cut, series);
+    });
+    if (shares) complete_cut(*shares);
+  };
+  kept_.commit_when_complete(enqueue_commit, snapshot.between_steps);
+}
+
+void Saver::save_now(const Moment& moment) {
+  if (!started_ || !saves()) return;
+  save({moment, {}}, Urgency::now);
+  session_.await(drain);
+  changed_ = tests_due_ = false;
+  unsaved_tests_ = 0;
+  if (stopping_) stop();
+}
+
+void Saver::end_step(std::int64_t step) {
+  if (!started_) return;
+  if (step > saved_step_) kept_.release_commit();
+  step_ = step;
+  kept_.set_step(step);
+  changed_ = true;
+  if (!first_step_s_) first_step_s_ = now_s();
+  if (stopping_ && kept_.holds_commit()) return;
+  if (stopping_ && !owes_save_) stop();
+  session_.end_step(!kept_.holds_commit());
+  if (stopping_) return;
+  if (const auto agreed = agreement_.step()) {
+    if (agreed->halt) session_.throw_failure();
+    agree_to_stop(*agreed);
+    if (agreed->save || stopping_) agreed_step_ = step + 1;
+    if (agreed->saved_count > 0) tally_ = {agreed->saved_count, agreed->ratio};
+  }
+  if (agreement_.idle() && !stopping_) agreement_.propose(wishes(true), now_s());
+}
+
+void Saver::end_test_step() {
+  if (!started_) return;
+  session_.end_step();
+  if (tests_are_saved_) {
+    if (!first_step_s_) first_step_s_ = now_s();
+    tests_due_ |= ++unsaved_tests_ == options_.every_steps;
+  }
+  if (const auto agreed = test_agreement_.step()) {
+    if (agreed->halt) session_.throw_failure();
+    if (tests_are_saved_) {
+      agree_to_stop(*agreed);
+      tests_due_ |= agreed->save || stopping_;
+    } else if (agreed->stop && saved_step_ >= step_) {
+      agree_to_stop(*agreed);
+      stop();
+    }
+  }
+  if (test_agreement_.idle()) test_agreement_.propose(wishes(false), now_s());
+}
+
+bool Saver::ready_for_tests() {
+  if (!started_ || !saves() || saved_step_ >= step_) return true;
+  agreed_step_ = step_ + 1;
+  return false;
+}
+
+void Saver::agree_to_stop(const Wishes& agreed) {
+  stopping_ |= agreed.stop || agreed.restart;
+  leaving_machines_ |= agreed.stop;
+  if (agreed.stop && stop_request_) stop_request_->note_agreed();
+}
+
+void Saver::finish(const Moment& moment) {
+  if (!started_) return;
+  confirm_share();
+  kept_.release_commit();
+  end_agreements();
+  changed_ |= session_.comm().all_reduce(turn_.has_news() ? 1 : 0, MPI_MAX) > 0;
+  // Only a manifest makes results readable, so they get one even with checkpoints off.
+  if ((saves() && (changed_ || kept_.changed())) || kept_.result_changes() > 0)
+    save({moment, {}}, Urgency::last);
+  kept_.end();
+  session_.await([this](Coordinator& coordinator) { return conclude(coordinator); });
+  tally_ = session_.from_root<Tally>([this] { return tally_of(*session_.coordinator()); });
+  leave(has_saved());
+  started_ = false;
+  reported_ = true;
+}
+
+void Saver::log(const Event& event) {
+  if (!started_) return;
+  session_.enqueue([event](Coordinator& coordinator) { return coordinator.cluster().log(event); });
+}
+
+void Saver::halted(const Error& error, bool on_all_ranks) {
+  kept_.halt();
+  leave(saved_step_ >= turn_.step());
+  const bool may_be_alone = !on_all_ranks && error.exit() == Exit::halted;
+  if (std::exchange(reported_, true) || !(session_.participant().is_keeper() || may_be_alone))
+    return;
+  session_.log_now(Event("run_halted", step_)
+                       .with("exit", static_cast<std::int64_t>(error.exit()))
+                       .with("reason", std::string(error.what())));
+}
+
+void Saver::end_agreements() {
+  agreement_.finish();
+  test_agreement_.finish();
+}
+
+double Saver::interval_s() const {
+  const Coordinator* coordinator = session_.coordinator();
+  return interval_.after_s(last_begun_s_ - first_step_s_.value_or(last_begun_s_),
+                           coordinator != nullptr ? coordinator->longest_save_s() : 0);
+}
+
+std::int64_t Saver::spread_steps() const {
+  double interval = interval_s() / agreement_.step_s();
+  if (options_.every_steps > 0) interval = std::min<double>(interval, options_.every_steps);
+  return static_cast<std::int64_t>(std::clamp<double>(interval / 4, 1, kMostSpreadSteps));
+}
+
+bool Saver::wants_stop() {
+  if (!saves()) return false;
+  if (StopRequest::stands()) return true;
+  const Coordinator* coordinator = session_.coordinator();
+  if (coordinator == nullptr) return false;
+  StopRequest::note_save(coordinator->longest_save_s());
+  const double limit_s = options_.wall_time_limit_s;
+  return limit_s > 0 && StopRequest::time_is_up(limit_s, started_at_s_, 3 * agreement_.round_s());
+}
+
+Wishes Saver::wishes(bool between_real_steps) {
+  Wishes own;
+  const bool may_stop = saves() && !turn_.leaves_stop_to_another(between_real_steps);
+  for (Saver* saver : covered_savers()) {
+    own.restart |= may_stop && saver->restart_requested_;
+    own.stop |= may_stop && saver->wants_stop();
+    own.save |= saves() && between_real_steps && saver != this && saver->owes_save_;
+  }
+  own.halt = session_.failure().has_value();
+  const Coordinator* coordinator = session_.coordinator();
+  if (coordinator == nullptr) return own;
+
+  const bool is_due = between_real_steps ? is_own_due(step_ + 1) : tests_due_;
+  if (now_s() >= last_begun_s_ + interval_s() && !is_due) {
+    if (commits_ > 0) fall_behind(step_);
+    own.save |= commits_ == 0;
+  }
+  const Tally tally = tally_of(*coordinator);
+  own.saved_count = tally.saved_count;
+  own.ratio = tally.ratio;
+  return own;
+}
+
+void Saver::fall_behind(std::int64_t step) {
+  session_.hurry();
+  if (std::exchange(behind_, true)) return;
+  session_.enqueue([this, step](Coordinator& coordinator) {
+    if (!std::exchange(said_behind_, true)) {
+      session_.host().say(
+          "saving takes longer than the interval, so checkpoints are further apart");
+    }
+    return coordinator.cluster().log(Event("checkpoint_skipped", step));
+  });
+}
+
+void Saver::stop() {
+  const auto savers = covered_savers();
+  for (Saver* saver : savers) {
+    saver->agree_to_stop({.stop = leaving_machines_});
+    saver->kept_.release_commit();
+    saver->end_agreements();
+    saver->step_ = saver->saved_step_;
+  }
+  for (Saver* saver : savers) {
+    saver->session_.await(
+        [=](Coordinator& coordinator) { return saver->settle_stop(coordinator); });
+  }
+  const Error error = stop_error();
+  for (Saver* saver : savers) {
+    if (saver != this) saver->turn_.loop().halt(error);
+  }
+  throw Error(error);
+}
+
+Error Saver::stop_error() {
+  const auto step = session_.from_root<std::int64_t>([this] {
+    const auto& newest = session_.coordinator()->newest();
+    return newest ? step_ - session_.settings().steps_given_up(*newest) : 0;
+  });
+  if (!leaving_machines_) {
+    return Error(Exit::run_again,
+                 fmt::format("saved step {} so as to go on with other machines", step));
+  }
+  return Error(
+      Exit::run_again,
+      fmt::format("stopped on request {}; give the same command again to go on",
+                  step_ > 0 ? fmt::format("with step {} saved", step) : "before the first step"));
+}
+
+Task<> Saver::start(Coordinator& coordinator) {
+  auto started = coordinator.start(turn_.neighbours());
+  resumed_.failed = co_await started;
+  resumed_.incarnation = coordinator.incarnation();
+  resumed_.restarts = coordinator.restarts();
+  if (const auto& newest = coordinator.newest()) {
+    gauge_.saved(newest->id().step);
+    resumed_.step = newest->id().step;
+    resumed_.summary = newest->summary;
+    resumed_.cut = newest->summary.cut;
+    resumed_.other_ranks = std::ssize(newest->state().pieces) != session_.comm().size();
+    resumed_.items = newest->state().items;
+    for (const auto& index : newest->series) resumed_.series.push_back({index});
+    resumed_.lacked_frames = !newest->missing.empty();
+    resumed_.ratio = tally_of(coordinator).ratio;
+  }
+}
+
+Task<> Saver::commit(Coordinator& coordinator, std::optional<SetId> id, bool counts, Moment moment,
+                     Cut cut, std::vector<SeriesIndex> series) {
+  last_save_failed_ = true;
+  if (id) {
+    if (!counts) coordinator.defer_report();
+    auto work = coordinator.save(*id, items_.saved(), {moment.ledger, moment.energy, {}, cut},
+                                 std::move(series));
+    last_save_failed_ = !co_await work;
+    if (!last_save_failed_ && counts) gauge_.saved(moment.step);
+  } else {
+    auto work = coordinator.fail(moment.step, "the state holds NaN or Inf");
+    co_await work;
+  }
+  --commits_;
+  behind_ = false;
+}
+
+Task<> Saver::give_up(Coordinator& coordinator, SetId id) {
+  last_save_failed_ = true;
+  auto work = coordinator.give_up(id, "a run that is stepped in turn with it was not saved");
+  co_await work;
+  --commits_;
+  behind_ = false;
+}
+
+Task<> Saver::settle_stop(Coordinator& coordinator) const {
+  bool archived = true;
+  if (leaving_machines_) archived = co_await coordinator.drain();
+  const auto& newest = coordinator.newest();
+  if (!archived || (newest ? newest->id().step : 0) != step_) {
+    throw Error(Exit::halted, fmt::format("asked to stop, but step {} could not be {}", step_,
+                                          archived ? "saved" : "archived"));
+  }
+  co_await coordinator.end();
+}
+
+Task<> Saver::conclude(Coordinator& coordinator) const {
+  co_await coordinator.drain();
+  if (last_save_failed_ && kept_.result_changes() > 0) {
+    throw Error(Exit::halted, fmt::format("the last step, {}, could not be saved, and so neither "
+                                          "could the newest frames and kept arrays",
+                                          step_));
+  }
+  co_await coordinator.require_results();
+  co_await coordinator.retire();
+  co_await coordinator.end();
+  const Event finished("run_finished", step_);
+  co_await coordinator.cluster().log(finished, Sync::yes);
+}
+
+}  // namespace sbx::checkpoint

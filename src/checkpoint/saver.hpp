@@ -1,0 +1,196 @@
+// Decides when a run saves and stops. `Session` does the rest, and `Checkpointer` documents the
+// calls.
+#pragma once
+
+#include <optional>
+
+#include "checkpoint/checkpointer.hpp"
+#include "checkpoint/host/agreement.hpp"
+#include "checkpoint/host/stop_request.hpp"
+#include "checkpoint/kept.hpp"
+#include "checkpoint/protocol/interval.hpp"
+#include "checkpoint/session.hpp"
+#include "pulse/pulse.hpp"
+
+namespace sbx::checkpoint {
+
+/// With the fields that a manifest keeps apart from the rest.
+struct WholeIndex : SeriesIndex {
+  std::uint8_t norm_code = static_cast<std::uint8_t>(norm);
+  static auto fields(auto& s) {
+    return std::tuple_cat(SeriesIndex::fields(s), std::tie(s.norm_code, s.bound, s.floor));
+  }
+};
+
+struct Resumption {
+  std::int64_t restarts = 0;
+  FailedStarts failed;
+  std::int64_t step = 0;
+  std::optional<Summary> summary;
+  std::vector<Item> items;
+  std::vector<WholeIndex> series;
+  double ratio = 0;
+  bool lacked_frames = false;
+  bool other_ranks = false;
+  Incarnation incarnation;
+  Cut cut;
+  static auto fields(auto& s) {
+    return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.ratio,
+                    s.lacked_frames, s.other_ranks, s.incarnation, s.cut);
+  }
+};
+
+struct Tally {
+  std::int64_t saved_count = 0;
+  double ratio = 0;
+  static auto fields(auto& s) { return std::tie(s.saved_count, s.ratio); }
+};
+
+class Saver {
+ public:
+  /// Makes the call while all items can be read.
+  using WithItems = std::function<void(const std::function<void()>&)>;
+
+  Saver(MPI_Comm comm, const Options& options, const Environment& environment, Items& items,
+        Turn& turn, WithItems with_items);
+  Saver(const Saver&) = delete;
+  Saver& operator=(const Saver&) = delete;
+
+  /// A run that is dropped in good order completes its save, and leaves no message in flight.
+  ~Saver();
+  Parked park(std::span<const std::byte> bytes);
+  std::optional<Visited> visit();
+  void end_visit(bool follows);
+  Restored restore();
+  Turn::Beginning beginning();
+  bool due(std::int64_t step) const;
+
+  /// One save at a time: it is skipped while the last is under way.
+  void save(const Loop::Snapshot& snapshot);
+  void save_now(const Moment& moment);
+  void end_step(std::int64_t step);
+
+  // Test steps have rounds of their own, since they must not count in the pace of real ones.
+  void end_test_step();
+  bool ready_for_tests();
+  void set_resumable_tests(bool are_saved) { tests_are_saved_ = are_saved; }
+  bool tests_due() const { return started_ && saves() && (tests_due_ || saved_step_ < step_); }
+  void finish(const Moment& moment);
+  Kept& kept() { return kept_; }
+
+  void note_change() { changed_ = true; }
+  void request_restart() { restart_requested_ = saves(); }
+  Pace pace() const { return {agreement_.timed_steps(), agreement_.timed_s()}; }
+
+  void log(const Event& event);
+
+  /// One line for each machine, unless the error is of a kind that one rank may meet alone.
+  void halted(const Error& error, bool on_all_ranks);
+  bool restored_from_other_ranks() const { return resumed_.other_ranks; }
+  const Tally& tally() const { return tally_; }
+
+ private:
+  enum class Urgency : std::uint8_t { due, now, last };
+
+  /// A younger run's checkpoint in a cut, which the eldest waits for.
+  struct Share {
+    Saver* saver = nullptr;  ///< Null once its run has ended.
+    std::optional<bool> is_saved{};
+  };
+  using Shares = std::vector<std::shared_ptr<Share>>;
+
+  static Task<> drain(Coordinator& coordinator) { co_await coordinator.drain(); }
+
+  bool is_own_due(std::int64_t step) const;
+  void save(const Loop::Snapshot& snapshot, Urgency urgency);
+  /// Lets their earlier saves go on, or end if this one cannot be skipped. Returns false to skip
+  /// it.
+  bool make_room(const std::vector<Saver*>& savers, Urgency urgency);
+  /// Codes the state. The eldest of a cut has the others' `shares`, and commits once they have.
+  void offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Shares> shares = {});
+  void end_agreements();
+  double now_s() { return session_.host().now_s(); }
+  bool saves() const { return options_.every_s > 0 || options_.every_steps > 0; }
+
+  double interval_s() const;
+  std::int64_t spread_steps() const;
+  Wishes wishes(bool between_real_steps);
+  bool wants_stop();
+  void fall_behind(std::int64_t step);
+  void agree_to_stop(const Wishes& agreed);
+  [[noreturn]] void stop();
+  Error stop_error();
+
+  // These are in saver_cuts.cpp.
+
+  Turn::Role agree_on_role(Urgency urgency);
+  /// This one, and those of its group that it can call.
+  std::vector<Saver*> covered_savers();
+  bool is_owed_by_partner() const;
+  void save_cut(const Loop::Snapshot& own, Urgency urgency);
+  void mark_aside();
+  std::uint64_t new_mark() { return resumed_.incarnation.id + ++marks_; }
+  void hold_for(const Turn& eldest, bool is_saved);
+  void release_holds();
+  /// Whether the last save that has ended did so well, if there was one.
+  bool has_saved();
+  void confirm_share();
+  bool are_saved(const Shares& shares);
+  void complete_cut(const Shares& shares);
+  void spread_news();
+  void leave(bool is_saved);
+
+  // The rest runs on rank 0 only.
+
+  std::string why_unfit(const Manifest& visited) const;
+  Task<> start(Coordinator& coordinator);
+  Task<> commit(Coordinator& coordinator, std::optional<SetId> id, bool counts, Moment moment,
+                Cut cut, std::vector<SeriesIndex> series);
+  Task<> give_up(Coordinator& coordinator, SetId id);
+  Task<> settle_stop(Coordinator& coordinator) const;
+  Task<> conclude(Coordinator& coordinator) const;
+
+  CheckpointOptions options_;
+  Roots roots_;
+  pulse::Gauge gauge_;
+  Items& items_;
+  Turn& turn_;
+  WithItems with_items_;
+  Session session_;
+  Kept kept_;
+  Agreement agreement_;
+  Agreement test_agreement_;
+  std::optional<StopRequest> stop_request_;
+  Interval interval_{0};
+  std::optional<double> first_step_s_;
+  Tally tally_;
+  std::int64_t step_ = 0;
+  std::int64_t saved_step_ = 0;  ///< Of the last save that was begun, or else of the restore.
+  std::int64_t agreed_step_ = -1;
+  std::int64_t saved_changes_ = 0;  ///< `Kept::result_changes` as of that save.
+  Resumption resumed_;
+  std::shared_ptr<Share> share_;
+  std::uint64_t marks_ = 0;
+  bool owes_save_ = false;  ///< One fell due in the middle of a turn.
+  bool said_torn_ = false;
+  bool started_ = false;
+  bool changed_ = true;  ///< Since the restore.
+  std::int64_t parked_count_ = 0;
+  std::int64_t unsaved_tests_ = 0;
+  bool tests_are_saved_ = false;
+  bool tests_due_ = false;
+  bool restart_requested_ = false;
+  bool stopping_ = false;
+  bool leaving_machines_ = false;
+  bool reported_ = false;
+
+  // Rank 0's.
+  std::optional<double> started_at_s_;
+  double last_begun_s_ = 0;
+  int commits_ = 0;  ///< Under way, or queued.
+  bool last_save_failed_ = false;
+  bool behind_ = false;
+  bool said_behind_ = false;
+};
+
+}  // namespace sbx::checkpoint

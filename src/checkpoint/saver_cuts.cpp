@@ -1,0 +1,130 @@
+// The part of `Saver` that saves runs that are stepped in turn. All are coded in one call. The
+// eldest commits only once the others have, so its manifest is what makes a cut count. The steps
+// wait for both, which spares a protocol between coordinators.
+#include <span>
+
+#include "checkpoint/saver.hpp"
+
+namespace sbx::checkpoint {
+
+Turn::Role Saver::agree_on_role(Urgency urgency) {
+  const auto own = static_cast<int>(turn_.role(urgency != Urgency::due));
+  return static_cast<Turn::Role>(session_.comm().all_reduce(own, MPI_MAX));
+}
+
+std::vector<Saver*> Saver::covered_savers() {
+  std::vector<Saver*> savers{this};
+  for (const Turn* run : turn_.group()) {
+    if (run != &turn_ && run->saver() != nullptr && turn_.covers(*run))
+      savers.push_back(run->saver());
+  }
+  return savers;
+}
+
+bool Saver::is_owed_by_partner() const {
+  return std::ranges::any_of(turn_.wider_partners(), &Saver::owes_save_);
+}
+
+void Saver::save_cut(const Loop::Snapshot& own, Urgency urgency) {
+  std::vector<Saver*> savers;
+  for (const Turn* run : turn_.group()) savers.push_back(run == &turn_ ? this : run->saver());
+  Saver& eldest = *savers.front();
+  const bool has_last_cut = eldest.has_saved();
+  if (!make_room(savers, urgency)) return fall_behind(own.moment.step);
+
+  // These may take test steps, and stop in them, so they come before anything has changed.
+  std::vector<Loop::Snapshot> snapshots;
+  for (Saver* saver : savers) {
+    snapshots.push_back(saver == this ? own : saver->turn_.loop().snapshot());
+    if (urgency != Urgency::due) snapshots.back().between_steps = {};
+  }
+  for (Saver* saver : std::span(savers).subspan(1)) saver->hold_for(eldest.turn_, has_last_cut);
+  turn_.mark_cut(eldest.new_mark(), urgency != Urgency::due, urgency == Urgency::last);
+
+  Shares shares;
+  for (std::size_t i = 1; i < savers.size(); ++i) {
+    savers[i]->offer(snapshots[i], false);
+    shares.push_back(savers[i]->share_ = std::make_shared<Share>(Share{savers[i]}));
+  }
+  eldest.offer(snapshots[0], true, std::move(shares));
+  if (urgency == Urgency::due || this == &eldest) return;
+  eldest.session_.await(drain);
+  if (urgency == Urgency::last && eldest.has_saved()) release_holds();
+}
+
+void Saver::mark_aside() {
+  if (share_) share_->saver = nullptr;
+  const Turn& eldest = *turn_.group().front();
+  hold_for(eldest, false);
+  turn_.mark_aside(new_mark());
+}
+
+void Saver::hold_for(const Turn& eldest, bool is_saved) {
+  const Link link{eldest.run(), eldest.cut().link_to(turn_.run()).mark};
+  if (Coordinator* coordinator = session_.coordinator()) coordinator->holds().add(link, is_saved);
+}
+
+void Saver::release_holds() {
+  if (Coordinator* coordinator = session_.coordinator()) coordinator->holds().clear();
+}
+
+bool Saver::has_saved() {
+  return session_.from_root<bool>([this] { return !last_save_failed_; });
+}
+
+void Saver::confirm_share() {
+  if (!share_ || share_->is_saved.has_value()) return;
+  kept_.release_commit();
+  session_.await();
+  share_->is_saved = has_saved();
+}
+
+bool Saver::are_saved(const Shares& shares) {
+  bool all = true;
+  for (const auto& share : shares) {
+    if (share->saver != nullptr) share->saver->confirm_share();
+    all &= share->is_saved.value_or(false);
+  }
+  return session_.comm().all_reduce(all ? 1 : 0, MPI_MIN) == 1;
+}
+
+void Saver::complete_cut(const Shares& shares) {
+  session_.await();
+  if (!has_saved()) return;
+  for (const auto& share : shares) {
+    if (share->saver == nullptr) continue;
+    share->saver->gauge_.saved(share->saver->saved_step_);
+    share->saver->session_.enqueue([](Coordinator& coordinator) { return coordinator.confirm(); });
+  }
+}
+
+void Saver::spread_news() {
+  const std::vector<Link> news = turn_.take_news();
+  const auto most = session_.comm().all_reduce<std::int64_t>(std::ssize(news), MPI_MAX);
+  for (std::int64_t i = 0; i < most; ++i) {
+    const auto own = i < std::ssize(news) ? std::optional(news[i]) : std::nullopt;
+    for (const auto& link : session_.comm().all_gather(own)) {
+      if (link) turn_.learn(*link);
+    }
+  }
+  if (!turn_.cut().is_torn || std::exchange(said_torn_, true) || session_.coordinator() == nullptr)
+    return;
+  session_.host().say(
+      "this run is stepped in turn with one that cannot be saved at the same cut, so after a "
+      "failure or a stop they will be refused");
+}
+
+void Saver::leave(bool is_saved) {
+  if (share_) share_->saver = nullptr;
+  const auto runs = turn_.group();
+  for (const Turn* run : runs) {
+    if (run == &turn_ || run->saver() == nullptr) continue;
+    // If this run resumes, they must go back to their last cut with it.
+    if (!is_saved) run->saver()->hold_for(turn_, false);
+    if (is_saved && runs.front() == &turn_ && kept_.phase() == Kept::Phase::finished)
+      run->saver()->release_holds();
+  }
+  turn_.leave(is_saved);
+}
+
+}  // namespace sbx::checkpoint

@@ -1,0 +1,374 @@
+#include "checkpoint/turn.hpp"
+
+#include <fmt/format.h>
+
+#include <limits>
+
+namespace sbx::checkpoint {
+namespace {
+
+/// A run that is left out for this many calls, and for twice as long as ever before, is not waited
+/// for.
+constexpr std::int64_t kLeastPatience = 64;
+/// No run's id has low bits, so in news this one can stand for `Cut::is_torn`.
+constexpr std::uint64_t kTorn = 1;
+
+[[noreturn]] void refuse(std::string_view cause) {
+  throw Error(Exit::bad_input,
+              fmt::format("runs that are stepped in turn cannot resume where they were, since {} "
+                          "all of them over with new folders",
+                          cause));
+}
+
+}  // namespace
+
+Turn::Turn() {
+  thread_local const auto thread = std::make_shared<Thread>();
+  thread_ = thread;
+}
+
+Turn::~Turn() {
+  std::erase(thread_->runs, this);
+  for (Turn* other : thread_->runs) std::erase(other->alternates_, this);
+}
+
+std::vector<Neighbour> Turn::neighbours() const {
+  std::vector<Neighbour> all;
+  for (const Turn* other : thread_->runs) all.push_back({other->run_, other->cut_});
+  return all;
+}
+
+void Turn::begin(Beginning beginning) {
+  loop_ = beginning.loop;
+  saver_ = beginning.saver;
+  ranks_ = std::move(beginning.ranks);
+  run_ = beginning.run;
+  cut_ = resumed_cut_ = std::move(beginning.cut);
+  goal_ = resumed_step_ = beginning.step;
+  longest_wait_ = cut_.longest_wait;
+  if (loop_ == nullptr) return;
+  is_live_ = true;
+  began_ = ++thread_->clock;
+  for (const Turn* other : thread_->runs) {
+    const std::int64_t ahead = other->goal_ - other->resumed_step_;
+    if (!is_partner(*other) || cut_.longest_wait == 0 || ahead <= cut_.longest_wait) continue;
+    refuse(fmt::format(
+        "one has taken {} more steps before this one began. Go by steps_done, or start", ahead));
+  }
+  thread_->runs.push_back(this);
+}
+
+void Turn::note_going_back() {
+  for (Link& link : cut_.links) {
+    const Turn* other = find(link.run);
+    if (link.has_alternated || (other != nullptr && took_turns_with(*other))) ++link.pass;
+  }
+  join_passes();
+}
+
+// A run with no steps has nothing to give up.
+void Turn::join_passes() {
+  for (Turn* run : thread_->runs) {
+    for (const Turn* other : thread_->runs) {
+      if (!run->is_behind(*other) || !run->loop_->position().is_first) continue;
+      Link link = run->cut_.link_to(other->run_);
+      link.pass = other->cut_.link_to(run->run_).pass;
+      run->tell(link);
+    }
+  }
+}
+
+void Turn::require_one_pass() {
+  if (!is_live_) return;
+  join_passes();
+  const auto runs = connected(&Turn::took_turns_with);
+  for (const Turn* run : runs) {
+    const auto stays_behind = [&](const Turn* other) {
+      return run->is_behind(*other) && !(run->can_follow(*other) && other->can_follow(*run));
+    };
+    if (std::ranges::none_of(runs, stays_behind)) continue;
+    refuse(
+        "one is taken again from step 0, and the other cannot go back with it. Give each a "
+        "fingerprint in its options, and call begin for both before either steps. Then start");
+  }
+}
+
+bool Turn::is_behind(const Turn& other) const {
+  return cut_.link_to(other.run_).pass < other.cut_.link_to(run_).pass;
+}
+
+bool Turn::can_follow(const Turn& other) const {
+  return is_live_ && last_call_ == 0 && ranks_ == other.ranks_ && loop_->position().is_driven;
+}
+
+bool Turn::covers(const Turn& other) const { return std::ranges::includes(ranks_, other.ranks_); }
+
+bool Turn::is_partner(const Turn& other) const {
+  if (this == &other || !is_live_ || !other.is_live_) return false;
+  return std::min(last_call_, other.last_call_) > std::max(began_, other.began_) ||
+         (cut_.link_to(other.run_).is_open && other.cut_.link_to(run_).is_open);
+}
+
+bool Turn::alternates_with(const Turn& other) const {
+  return std::ranges::count(alternates_, &other) + std::ranges::count(other.alternates_, this) >
+             0 ||
+         cut_.link_to(other.run_).has_alternated;
+}
+
+bool Turn::took_turns_with(const Turn& other) const {
+  return alternates_with(other) || other.alternates_with(*this);
+}
+
+bool Turn::is_resting() const {
+  return has_ended_ || wait_ > std::max(kLeastPatience, 2 * longest_wait_);
+}
+
+const Turn* Turn::find(std::uint64_t run) const {
+  const auto found = std::ranges::find(thread_->runs, run, &Turn::run_);
+  return found == thread_->runs.end() ? nullptr : *found;
+}
+
+std::vector<Turn*> Turn::group() { return connected(&Turn::is_partner); }
+
+std::vector<Turn*> Turn::connected(const std::function<bool(const Turn&, const Turn&)>& are_tied) {
+  std::vector<Turn*> found{this};
+  for (std::size_t i = 0; i < found.size(); ++i) {
+    for (Turn* other : thread_->runs) {
+      if (are_tied(*found[i], *other) && std::ranges::count(found, other) == 0)
+        found.push_back(other);
+    }
+  }
+  std::ranges::sort(found, {}, &Turn::began_);
+  return found;
+}
+
+std::vector<Turn*> Turn::order_of(std::vector<Turn*> group) const {
+  std::erase_if(group, [this](const Turn* run) { return run != this && run->is_resting(); });
+  std::ranges::stable_sort(group, {}, [](const Turn* run) {
+    return run->first_call_ > 0 ? run->first_call_ : std::numeric_limits<std::int64_t>::max();
+  });
+  return group;
+}
+
+// A turn begins in the first run's `step`, or ends in the last run's `end_step`. All ranks must be
+// in that call, and in the eldest's commit.
+bool Turn::has_cuts(const std::vector<Turn*>& group) const {
+  const Turn& eldest = *group.front();
+  const auto can_be_saved = [&](const Turn* run) {
+    return run->saver_ != nullptr && !run->cut_.is_torn && eldest.covers(*run);
+  };
+  if (!std::ranges::all_of(group, can_be_saved)) return false;
+  const auto order = order_of(group);
+  if (order.size() == 1) return true;
+  if (order.front()->loop_->position().is_driven) return order.front()->covers(eldest);
+  return !order.back()->loop_->position().is_driven && order.back()->covers(eldest);
+}
+
+void Turn::note_call() {
+  if (!is_live_) return;
+  const std::int64_t previous = std::exchange(last_call_, ++thread_->clock);
+  if (first_call_ == 0) first_call_ = last_call_;
+  longest_wait_ = std::max(longest_wait_, std::exchange(wait_, 0));
+  bool follows_another = false;
+  for (Turn* other : group()) {
+    if (other == this) continue;
+    ++other->wait_;
+    if (other->last_call_ <= previous) continue;
+    follows_another = true;
+    if (previous > 0 && !has_ended_ && !alternates_with(*other)) alternates_.push_back(other);
+  }
+  if (follows_another) last_streak_ = std::exchange(streak_, 0);
+  ++streak_;
+
+  // Before the call can save. Only steps of one after the end of another need no cut.
+  const auto runs = group();
+  if (has_ended_ || order_of(runs).size() == 1 || has_cuts(runs)) return;
+  for (Turn* run : runs) run->tear();
+}
+
+void Turn::note_step(std::int64_t step) {
+  if (!is_live_) return;
+  if (const auto runs = group(); runs.size() > 1) require_one_cut(runs);
+  goal_ = step;
+  has_ended_ = false;
+}
+
+void Turn::require_one_cut(const std::vector<Turn*>& group) const {
+  const Turn* next =
+      group.front()->resumed_cut_.next == 0 ? nullptr : find(group.front()->resumed_cut_.next);
+  if (next != nullptr && next->last_call_ == 0 && !next->loop_->position().is_last) {
+    refuse(
+        "another was to be stepped first. Step first the one that began its steps first, or start");
+  }
+  const auto is_stranger = [](const Turn* run) { return run->resumed_cut_.links.empty(); };
+  for (const Turn* run : group) {
+    if (run->resumed_cut_.is_torn) {
+      refuse(
+          "they could not be saved at one cut. Give each a checkpoint folder, and both begin and "
+          "step first a run that has the ranks of all. Then start");
+    }
+    const auto is_missing = [&](const Link& link) {
+      return link.is_open && find(link.run) == nullptr && run->cut_.link_to(link.run).is_open;
+    };
+    if (std::ranges::any_of(run->resumed_cut_.links, is_missing) &&
+        std::ranges::any_of(group, is_stranger)) {
+      refuse(
+          "one was saved with a run that has another store now. Bring that store back, or start");
+    }
+    // As in the stores of sbx 0.3, which saved each alone.
+    const bool began_together = first_call_ > run->began_ && run->first_call_ > began_;
+    const bool are_under_way = !run->has_ended_ && std::min(resumed_step_, run->resumed_step_) > 0;
+    if (is_stranger(this) && is_stranger(run) && began_together &&
+        (are_under_way || is_old_ || run->is_old_) && resumed_step_ != run->resumed_step_) {
+      refuse(fmt::format(
+          "they were saved apart, at steps {} and {}. Step each alone to its end, or start",
+          run->resumed_step_, resumed_step_));
+    }
+  }
+}
+
+Turn::Role Turn::role(bool is_forced) {
+  const auto runs = group();
+  if (runs.size() == 1) return Role::alone;
+  if (!has_cuts(runs)) return Role::apart;
+  const auto others = [&](const auto& test) {
+    return std::ranges::all_of(
+        runs, [&](const Turn* run) { return run == this || test(*run, run->loop_->position()); });
+  };
+  const bool are_between_steps =
+      others([](const Turn& run, const auto& at) { return at.step >= run.goal_; });
+  const Turn& eldest = *runs.front();
+  if (is_forced && this == &eldest) {
+    if (!are_between_steps) tear();
+    return are_between_steps ? Role::cut : Role::apart;
+  }
+  if (is_forced) {
+    // A run that ends in the middle of another's turn must not have that one saved there.
+    const bool is_turn_over = loop_->position().is_first ||
+                              others([](const Turn&, const auto& at) { return at.is_last; });
+    return is_turn_over && are_between_steps && covers(eldest) ? Role::cut : Role::aside;
+  }
+  const auto order = order_of(runs);
+  const bool is_boundary = order.front()->loop_->position().is_driven
+                               ? order.front() == this && streak_ == 1
+                               : order.back() == this && streak_ == last_streak_;
+  if ((order.size() > 1 && !is_boundary) || !are_between_steps) return Role::wait;
+  return covers(eldest) ? Role::cut : Role::aside;
+}
+
+std::vector<Saver*> Turn::wider_partners() const {
+  std::vector<Saver*> savers;
+  for (const Turn* other : thread_->runs) {
+    if (is_partner(*other) && other->saver_ != nullptr && !other->has_ended_ &&
+        other->covers(*this)) {
+      savers.push_back(other->saver_);
+    }
+  }
+  return savers;
+}
+
+bool Turn::leaves_stop_to_another(bool partners_only) const {
+  return std::ranges::any_of(thread_->runs, [&](const Turn* other) {
+    return (partners_only ? is_partner(*other) : other->is_live_) && other->saver_ != nullptr &&
+           !other->is_resting() && other->covers(*this) && !covers(*other);
+  });
+}
+
+std::vector<Loop*> Turn::alternating() {
+  std::vector<Loop*> loops;
+  for (const Turn* other : group()) {
+    if (other != this && alternates_with(*other) && covers(*other) &&
+        other->loop_->position().is_driven) {
+      loops.push_back(other->loop_);
+    }
+  }
+  return loops;
+}
+
+void Turn::note_second_pass(bool with_partners) {
+  has_ended_ = false;
+  if (!with_partners) return;
+  // A partner that has finished is taken back by the next start.
+  const auto stays_behind = [&](const Turn* other) {
+    if (other == this || !alternates_with(*other)) return false;
+    const auto at = other->loop_->position();
+    return other->is_live_ ? !at.is_first : !at.is_driven || other->ranks_ != ranks_;
+  };
+  if (std::ranges::any_of(thread_->runs, stays_behind) || !covers(*group().front())) tear();
+}
+
+std::vector<Loop*> Turn::left_behind() {
+  if (!is_live_) return {};
+  const auto runs = connected([](const Turn& run, const Turn& other) {
+    return other.can_follow(run) && run.took_turns_with(other);
+  });
+  std::vector<Loop*> loops;
+  bool has_gone_back = false;
+  for (const Turn* run : runs) {
+    const auto at = run->loop_->position();
+    const auto leads = [&](const Turn* other) { return run->is_behind(*other); };
+    has_gone_back |= !at.is_first && std::ranges::any_of(runs, leads);
+    if (!at.is_first) loops.push_back(run->loop_);
+  }
+  return has_gone_back ? loops : std::vector<Loop*>();
+}
+
+void Turn::mark_cut(std::uint64_t mark, bool is_forced, bool is_last) {
+  const auto runs = group();
+  const auto order = order_of(runs);
+  Turn& eldest = *runs.front();
+  std::int64_t longest_wait = 0;
+  for (const Turn* run : runs) longest_wait = std::max(longest_wait, run->longest_wait_);
+  for (Turn* run : runs) {
+    run->cut_.next = is_forced ? 0 : order.front()->run_;
+    run->cut_.longest_wait = !is_forced && order.size() == runs.size() ? longest_wait : 0;
+    if (run == &eldest) continue;
+    const bool is_open = !is_last || (run != this && &eldest != this);
+    const bool has_alternated = run->alternates_with(eldest);
+    run->cut_.set({eldest.run_, mark, is_open, has_alternated});
+    eldest.tell({run->run_, mark, is_open, has_alternated});
+  }
+}
+
+void Turn::mark_aside(std::uint64_t mark) {
+  Link link = cut_.link_to(group().front()->run_);
+  link.mark = mark;
+  cut_.set(link);
+  cut_.next = 0;
+}
+
+void Turn::leave(bool is_saved) {
+  for (Turn* other : group()) {
+    if (other == this) continue;
+    Link link{run_, other->cut_.link_to(run_).mark, false, alternates_with(*other)};
+    if (is_saved && other->began_ < began_) link.mark = cut_.link_to(other->run_).mark;
+    // The other's later checkpoints fit none of this run's.
+    if (!is_saved && link.has_alternated) link.mark = ~link.mark;
+    if (saver_ != nullptr && link.mark != 0) other->tell(link);
+  }
+  is_live_ = false;
+}
+
+void Turn::tell(const Link& link) {
+  learn(link);
+  news_.push_back(link);
+}
+
+std::vector<Link> Turn::take_news() {
+  for (Link& link : news_) link.pass = cut_.link_to(link.run).pass;
+  return std::exchange(news_, {});
+}
+
+void Turn::learn(const Link& link) {
+  if (link.run == kTorn) {
+    cut_.is_torn = true;
+  } else {
+    cut_.set(link);
+  }
+}
+
+void Turn::tear() {
+  if (!cut_.is_torn) tell({kTorn});
+}
+
+}  // namespace sbx::checkpoint

@@ -1,0 +1,153 @@
+// Which of a thread's runs are stepped in turn, and where in the client's loop they can be saved as
+// one. It only watches the order of this rank's calls. See journal/one-cut-for-runs-in-turn.md.
+#pragma once
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "checkpoint/format/cut.hpp"
+#include "checkpoint/loop.hpp"
+
+namespace sbx::checkpoint {
+
+class Saver;
+
+/// One run's part in that. Two runs are *partners* once both have been stepped since both began.
+/// Partners form a *group*, whose eldest is restored first, and so decides where all resume.
+class Turn {
+ public:
+  /// What a run does when its save is due. Where ranks differ, the last in this order holds.
+  enum class Role : std::uint8_t {
+    alone,  ///< It has no partner.
+    cut,    ///< It saves the whole group.
+    aside,  ///< It saves itself, which counts only once the eldest has saved too.
+    wait,   ///< This is the middle of a turn.
+    apart,  ///< It saves itself, since the group has no cut.
+  };
+
+  struct Beginning {
+    Loop* loop = nullptr;
+    Saver* saver = nullptr;    ///< Null if it saves no checkpoints.
+    std::vector<int> ranks{};  ///< In the world, sorted.
+    std::uint64_t run = 0;
+    std::int64_t step = 0;
+    Cut cut{};
+  };
+
+  Turn();
+  Turn(const Turn&) = delete;
+  Turn& operator=(const Turn&) = delete;
+  ~Turn();
+
+  /// What a checkpoint must fit.
+  [[nodiscard]] std::vector<Neighbour> neighbours() const;
+  /// This and `note_step` throw `Exit::bad_input` if the program does not go on from the cut.
+  void begin(Beginning beginning);
+  /// The run has given up its steps, and stands at step 0.
+  void note_going_back();
+  /// The restored run is where it goes on from. Throws `Exit::bad_input` if runs that took turns
+  /// are in different passes, unless `left_behind` can mend that.
+  void require_one_pass();
+  /// Its checkpoint is from before there were cuts, so it tells of no partner that it had.
+  void note_old_checkpoint() { is_old_ = true; }
+  /// The client has called for a step, or has ended one.
+  void note_call();
+  /// That call takes or has taken a step, the one that leads to `step`.
+  void note_step(std::int64_t step);
+  /// That call has found the pass at its end.
+  void note_end() { has_ended_ = true; }
+  /// The run is back at its first step, with those of `alternating()` or without any.
+  void note_second_pass(bool with_partners);
+  /// The run takes no more steps. `is_saved` says that a checkpoint has its last.
+  void leave(bool is_saved);
+
+  /// The eldest first. It always has this run.
+  [[nodiscard]] std::vector<Turn*> group();
+  /// Those of the group that take turns with this run or with each other, if this run can call
+  /// them.
+  [[nodiscard]] std::vector<Loop*> alternating();
+  /// Those that must go back to step 0, since runs that took turns have resumed in different
+  /// passes.
+  [[nodiscard]] std::vector<Loop*> left_behind();
+  /// `is_forced` if the save cannot wait.
+  [[nodiscard]] Role role(bool is_forced);
+  /// The partners that have all this run's ranks and are not at their end.
+  [[nodiscard]] std::vector<Saver*> wider_partners() const;
+  /// Whether a stop would leave ranks of another run behind. That one hears of it too.
+  [[nodiscard]] bool leaves_stop_to_another(bool partners_only) const;
+
+  /// Gives the group's next checkpoints one mark. `is_last` if this run ends with them.
+  void mark_cut(std::uint64_t mark, bool is_forced, bool is_last);
+  /// Gives this run's next checkpoint a mark that the eldest lacks.
+  void mark_aside(std::uint64_t mark);
+  /// The next checkpoint is of this run alone.
+  void mark_alone() { cut_.next = 0; }
+
+  /// The links that have changed on this rank. Ranks outside a partner do not see it.
+  std::vector<Link> take_news();
+  [[nodiscard]] bool has_news() const { return !news_.empty(); }
+  void learn(const Link& link);
+
+  [[nodiscard]] const Cut& cut() const { return cut_; }
+  [[nodiscard]] std::uint64_t run() const { return run_; }
+  /// The step that the run has taken or is taking.
+  [[nodiscard]] std::int64_t step() const { return goal_; }
+  [[nodiscard]] Saver* saver() const { return saver_; }
+  [[nodiscard]] Loop& loop() const { return *loop_; }
+  [[nodiscard]] bool covers(const Turn& other) const;
+
+ private:
+  struct Thread {
+    std::vector<Turn*> runs;  ///< In the order in which they began.
+    std::int64_t clock = 0;   ///< Counts their beginnings and calls.
+  };
+
+  std::vector<Turn*> connected(const std::function<bool(const Turn&, const Turn&)>& are_tied);
+  [[nodiscard]] bool is_partner(const Turn& other) const;
+  [[nodiscard]] bool alternates_with(const Turn& other) const;
+  /// By the word of either.
+  [[nodiscard]] bool took_turns_with(const Turn& other) const;
+  /// Whether the other has gone back to step 0 without this run.
+  [[nodiscard]] bool is_behind(const Turn& other) const;
+  /// Whether a call of the other can take this run back, unseen by the client's loop.
+  [[nodiscard]] bool can_follow(const Turn& other) const;
+  [[nodiscard]] bool is_resting() const;
+  /// Those of the group that are still being stepped, in the order of a turn.
+  [[nodiscard]] std::vector<Turn*> order_of(std::vector<Turn*> group) const;
+  [[nodiscard]] bool has_cuts(const std::vector<Turn*>& group) const;
+  [[nodiscard]] const Turn* find(std::uint64_t run) const;
+  void require_one_cut(const std::vector<Turn*>& group) const;
+  void join_passes();
+  void tell(const Link& link);
+  void tear();
+
+  std::shared_ptr<Thread> thread_;
+  Loop* loop_ = nullptr;
+  Saver* saver_ = nullptr;
+  std::vector<int> ranks_;
+  std::uint64_t run_ = 0;
+  Cut cut_;
+  Cut resumed_cut_;
+  std::vector<Link> news_;
+  std::vector<const Turn*> alternates_;
+  std::int64_t resumed_step_ = 0;
+  std::int64_t goal_ = 0;  ///< The step that the last call leads to.
+
+  // By the thread's clock, and 0 for never.
+  std::int64_t began_ = 0;
+  std::int64_t first_call_ = 0;
+  std::int64_t last_call_ = 0;
+
+  // In calls. A streak is of this run's with no partner's between, and a wait is the reverse.
+  std::int64_t streak_ = 0;
+  std::int64_t last_streak_ = 0;
+  std::int64_t wait_ = 0;
+  std::int64_t longest_wait_ = 0;
+
+  bool is_old_ = false;
+  bool is_live_ = false;
+  bool has_ended_ = false;
+};
+
+}  // namespace sbx::checkpoint

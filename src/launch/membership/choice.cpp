@@ -1,0 +1,70 @@
+#include "launch/membership/choice.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace sbx::launch {
+namespace {
+
+bool reaches_all(MemberId member, const MemberSet& others, const std::vector<Cut>& cuts) {
+  return std::ranges::none_of(cuts, [&](const Cut& cut) {
+    return cut.touches(member) && (others.contains(cut.low) || others.contains(cut.high));
+  });
+}
+
+/// Adds the first `count` candidates that fit together. One that blocks too many is taken back.
+bool add_first(std::span<const Candidate> candidates, const std::vector<Cut>& cuts, int count,
+               MemberSet& chosen) {
+  for (; count > 0 && std::ssize(candidates) >= count; candidates = candidates.subspan(1)) {
+    const MemberId member = candidates.front().member;
+    if (!reaches_all(member, chosen, cuts)) continue;
+    MemberSet with = chosen;
+    with.insert(member);
+    if (add_first(candidates.subspan(1), cuts, count - 1, with)) {
+      chosen = with;
+      return true;
+    }
+  }
+  return count == 0;
+}
+
+}  // namespace
+
+MemberSet blamed_for(std::vector<Cut> cuts, std::span<const Candidate> candidates) {
+  MemberSet blamed;
+  while (!cuts.empty()) {
+    std::map<MemberId, int> degree;
+    for (const Cut& cut : cuts) {
+      ++degree[cut.low];
+      ++degree[cut.high];
+    }
+    // Of equals the last goes, which keeps rank 0 and the outputs where they are.
+    const auto badness = [&](const auto& entry) {
+      const auto found = std::ranges::find(candidates, entry.first, &Candidate::member);
+      const Standing standing = found == candidates.end() ? Standing::unproven : found->standing;
+      return std::tuple(entry.second, standing, entry.first);
+    };
+    const MemberId worst = std::ranges::max_element(degree, {}, badness)->first;
+    blamed.insert(worst);
+    std::erase_if(cuts, [worst](const Cut& cut) { return cut.touches(worst); });
+  }
+  return blamed;
+}
+
+MemberSet choose_machines(std::vector<Candidate> candidates, const std::vector<Cut>& cuts,
+                          int needed, int wanted) {
+  const MemberSet blamed = blamed_for(cuts, candidates);
+  const auto is_drained = [](const Candidate& one) { return one.standing >= Standing::drained; };
+  std::ranges::stable_sort(candidates, {}, [&](const Candidate& one) {
+    return std::tuple(is_drained(one), blamed.contains(one.member), one.standing);
+  });
+  MemberSet chosen;
+  if (!add_first(candidates, cuts, needed, chosen)) return {};
+  for (const Candidate& one : candidates) {
+    if (is_drained(one) || chosen.size() >= wanted) break;
+    if (reaches_all(one.member, chosen, cuts)) chosen.insert(one.member);
+  }
+  return chosen;
+}
+
+}  // namespace sbx::launch

@@ -1,0 +1,187 @@
+#include "run/checks/place.hpp"
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <iterator>
+#include <set>
+
+#include "base/checksum.hpp"
+#include "base/environment.hpp"
+#include "checkpoint/host/environment.hpp"
+#include "comm/machines.hpp"
+#include "pulse/pulse.hpp"
+
+namespace sbx::run {
+namespace {
+
+/// Machines may each have their own, and a few are enough to find one that a restart still has.
+constexpr std::size_t kMostCommands = 32;
+
+/// A run began or finished.
+struct Entry {
+  std::int64_t start = 0;
+  std::uint64_t key = 0;
+  std::int64_t turn = 0;
+  std::int64_t finished = 0;
+};
+
+/// It serves alone where no launcher keeps a roll for the whole job.
+thread_local std::vector<Entry> roll_of_process;
+
+/// For each folder, in the order of their first use, the steps that its run has given up since it
+/// first finished.
+thread_local std::vector<std::pair<std::string, std::int64_t>> replaced_steps;
+
+auto replaced_in(const std::string& folder) {
+  const auto found = std::ranges::find(replaced_steps, folder, [](auto& one) { return one.first; });
+  return found != replaced_steps.end() ? found : replaced_steps.insert(found, {folder, 0});
+}
+
+/// Each live run holds a share.
+thread_local const auto presence_of_runs = std::make_shared<const bool>();
+
+std::string roll_file() { return base::environment_text(pulse::kRollVariable); }
+
+std::vector<Entry> read_roll(std::int64_t start) {
+  std::ifstream file(roll_file(), std::ios::binary);
+  std::vector<Entry> roll = file ? std::vector<Entry>() : roll_of_process;
+  for (Entry entry; file.read(reinterpret_cast<char*>(&entry), sizeof entry);)
+    roll.push_back(entry);
+  std::erase_if(roll, [=](const Entry& entry) { return entry.start != start; });
+  return roll;
+}
+
+std::int64_t last_turn(const std::vector<Entry>& roll, std::uint64_t key) {
+  std::int64_t turn = -1;
+  for (const Entry& entry : roll) turn = entry.key == key ? entry.turn : turn;
+  return turn;
+}
+
+/// Whether another run began after this one had finished.
+bool went_on(const std::vector<Entry>& roll, std::uint64_t key) {
+  bool finished = false;
+  bool followed = false;
+  for (const Entry& entry : roll) {
+    if (entry.key == key) finished = entry.finished != 0;
+    followed = entry.key != key && finished && (followed || entry.finished == 0);
+  }
+  return followed;
+}
+
+std::uint64_t digest_of(const std::string& text) {
+  return base::checksum(std::as_bytes(std::span(text)));
+}
+
+std::string arguments() {
+  std::ifstream file("/proc/self/cmdline");
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+}  // namespace
+
+Whereabouts::Whereabouts(const comm::Communicator& comm, const CheckpointOptions& options)
+    : comm_(&comm),
+      fingerprint_(checkpoint::fingerprint_of(options)),
+      names_this_run_(!options.fingerprint.empty()),
+      folder_(options.folder.empty() ? "" : checkpoint::normal_path(options.folder).string()),
+      presence_(presence_of_runs) {}
+
+bool Whereabouts::is_alone() const {
+  constexpr std::int64_t kItselfAndThisRun = 2;
+  return comm_->all_reduce<std::int64_t>(presence_.use_count(), MPI_MAX) <= kItselfAndThisRun;
+}
+
+bool Whereabouts::is_first_of_its_name() const {
+  thread_local std::set<std::string> names;
+  const bool is_first = names_this_run_ && names.insert(fingerprint_).second;
+  return comm_->all_reduce(is_first ? 1 : 0, MPI_MIN) == 1;
+}
+
+bool Whereabouts::is_of_this_start(const CheckRecord& stored) const {
+  const Identity& then = stored.identity;
+  const bool same = !then.job.empty() && then.job == pulse::job() && then.start == pulse::start();
+  return comm_->all_reduce(same ? 1 : 0, MPI_MAX) > 0;
+}
+
+Credentials Whereabouts::arrive(const CheckRecord* stored) {
+  const auto on_any_rank = [&](bool holds) {
+    return comm_->all_reduce(holds ? 1 : 0, MPI_MAX) > 0;
+  };
+  job_ = comm_->broadcast(pulse::job(), 0);
+  start_ = comm_->all_reduce(pulse::start(), MPI_MAX);
+  key_ = digest_of(job_ + '\n' + folder_ + '\n' + fingerprint_);
+  const auto machines = comm::machine_of_each_rank(*comm_);
+  keeps_roll_ =
+      std::ranges::find(machines, machines[comm_->rank()]) - machines.begin() == comm_->rank();
+
+  const std::uint64_t command = digest_of(arguments() + folder_);
+  auto commands = comm_->all_gather(command);
+  std::ranges::sort(commands);
+  commands.erase(std::unique(commands.begin(), commands.end()), commands.end());
+  commands.resize(std::min(commands.size(), kMostCommands));
+  place_ = {.folder = comm_->broadcast(folder_, 0),
+            .commands = std::move(commands),
+            .has_fingerprint = has_fingerprint()};
+
+  const auto own = replaced_in(folder_);
+  for (auto earlier = replaced_steps.begin(); earlier != own; ++earlier)
+    replaced_ += earlier->second;
+  replaced_ = comm_->all_reduce(replaced_, MPI_MAX);
+  begin_anew();
+
+  // A run that is opened again keeps its turn, if its fingerprint cannot be the next shot's too.
+  const Place* then = stored != nullptr && stored->place ? &*stored->place : nullptr;
+  const auto last = comm_->all_reduce(
+      keeps_roll_ ? last_turn(read_roll(start_), key_) : std::int64_t{-1}, MPI_MAX);
+  const bool reopens = then != nullptr && then->turn == last && has_fingerprint() &&
+                       (names_this_run_ || !then->finished);
+  place_.turn = reopens ? last : last + 1;
+
+  // A store that has no fingerprint adopts one on the user's word.
+  Credentials credentials{.fingerprint = has_fingerprint()};
+  if (then != nullptr) {
+    const bool same_turn = then->turn == place_.turn;
+    const bool restarted =
+        !job_.empty() && stored->identity.job == job_ && start_ > stored->identity.start;
+    const bool same_command =
+        restarted && on_any_rank(std::ranges::count(then->commands, command) > 0);
+    credentials.own_restart = same_command && same_turn;
+    std::error_code ignored;
+    const bool copied =
+        !names_this_run_ && !credentials.own_restart && !on_any_rank(folder_ == then->folder) &&
+        on_any_rank(comm_->rank() == 0 && std::filesystem::exists(then->folder, ignored));
+    if (then->has_fingerprint) credentials.fingerprint = same_turn && !copied;
+    const bool may_be_skipped =
+        restarted && same_turn && then->finished && !names_this_run_ &&
+        !on_any_rank(keeps_roll_ && went_on(read_roll(stored->identity.start), key_));
+    credentials.may_be_another_shots = may_be_skipped || (same_command && !same_turn);
+    place_.retakes = then->retakes;
+    place_.first_result = then->first_result;
+    place_.replaced_before = then->replaced_before;
+    place_.outdated = then->outdated;
+  }
+  enter_in_roll(false);
+  return credentials;
+}
+
+void Whereabouts::sign(CheckRecord& record) const {
+  record.identity.job = job_;
+  record.identity.start = start_;
+  record.place.emplace(place_).outdated = is_outdated();
+}
+
+void Whereabouts::leave(std::int64_t steps_given_up) const {
+  replaced_in(folder_)->second = steps_given_up - place_.first_result.value_or(steps_given_up);
+  enter_in_roll(true);
+}
+
+void Whereabouts::enter_in_roll(bool finished) const {
+  if (!keeps_roll_) return;
+  const Entry& entry =
+      roll_of_process.emplace_back(Entry{start_, key_, place_.turn, finished ? 1 : 0});
+  std::ofstream(roll_file(), std::ios::binary | std::ios::app)
+      .write(reinterpret_cast<const char*>(&entry), sizeof entry);
+}
+
+}  // namespace sbx::run

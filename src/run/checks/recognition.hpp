@@ -1,0 +1,18 @@
+// The comparison of a store with the solver, without the checks that the store has already passed.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "run/checks/step_analysis.hpp"
+
+namespace sbx::run {
+
+/// As much of the solver's signature as `compare` needs. A `step(n)` is called at a bounded number
+/// of the steps that were taken, and the others get their `stored_sums`. `initial` is null if the
+/// initial state is not known. Collective.
+Signature sample_signature(Trial& trial, const Identity& stored,
+                           std::span<const double> stored_sums, std::int64_t steps_done,
+                           const StateCopy* initial);
+
+}  // namespace sbx::run

@@ -1,0 +1,275 @@
+// The part of `Checks` that decides whether a store is this problem's. It is compared wherever it
+// can be. Where it cannot, its credentials stand in, or else it is refused.
+#include <algorithm>
+#include <utility>
+
+#include "run/checks/checks.hpp"
+#include "run/checks/identity.hpp"
+#include "run/checks/recognition.hpp"
+
+namespace sbx::run {
+namespace {
+
+/// A program that always fails after it has finished must not go round for ever.
+constexpr std::int64_t kMostRetakes = 3;
+
+void mark_constants(const Identity& identity, State& state) {
+  for (std::size_t i = 0; i < identity.sizes.size(); ++i)
+    state[i].constant = identity.sizes[i] == 0;
+}
+
+/// Only the checks can say whether a checkpoint may round such an array.
+bool has_own_bounds(State& state) {
+  for (std::size_t array = 0; array < state.size(); ++array) {
+    if (state[array].rounding == Rounding::by_its_own_bound) return true;
+  }
+  return false;
+}
+
+/// A sweep may take as long as the run, so a fingerprint spares an exact run all but its start.
+std::int64_t steps_swept_under_a_fingerprint(std::int64_t last_step) {
+  return std::min(last_step, std::max<std::int64_t>(512, last_step / 16));
+}
+
+void forget_samples(CheckRecord& record) {
+  const Identity& old = record.identity;
+  record = {.identity = {.initial = old.initial, .budget_steps = old.budget_steps},
+            .restart_cost = record.restart_cost};
+}
+
+/// Why the store cannot be compared, as far as that shows before there is a solver.
+std::string why_incomparable(const std::optional<CheckRecord>& stored, bool initial_is_unset) {
+  if (!stored) return "sbx 0.1 wrote it";
+  const auto& then = stored->identity.initial;
+  if (!then || (initial_is_unset && !then->is_zero()))
+    return "its initial state was not in the arrays before restore, in every start";
+  return stored->identity.why_unidentified;
+}
+
+}  // namespace
+
+std::string Checks::after_restore(std::optional<CheckRecord> stored, std::int64_t steps_done) {
+  if (!stores_) return "";
+  initial_.value().move_to_disk();
+  const Credentials credentials = whereabouts_.arrive(stored ? &*stored : nullptr);
+  own_restart_ =
+      credentials.own_restart && !credentials.may_be_another_shots && !whereabouts_.is_outdated();
+  if (steps_done > 0 && !credentials.own_restart && !credentials.fingerprint)
+    unproven_step_ = steps_done;
+  if (!stored && steps_done == 0) return "";
+
+  const auto& initial = record_.identity.initial;
+  // A program that knows that it will resume may leave its arrays empty.
+  const bool unset = !surely_initial_ && initial.value().is_zero();
+  const std::string cause = why_incomparable(stored, unset);
+  // A client's loop learns its first step before there is a solver to compare.
+  if (whereabouts_.is_outdated() &&
+      !(surely_initial_ && steps_done > 0 && cause.empty() && !whereabouts_.place().outdated &&
+        stored.value().identity.projected_steps >= steps_done &&
+        alike(stored.value().identity.initial.value(), initial.value(), kFloatShare))) {
+    return drop_outdated_steps(steps_done);
+  }
+  if (!cause.empty() && credentials.may_be_another_shots && steps_done > 0) {
+    if (++whereabouts_.place().retakes > kMostRetakes) refuse_unproven(cause, steps_done, false);
+    whereabouts_.place().first_result.reset();
+    unproven_step_.reset();
+    initial_.value().put_back();
+    return "its store may be that of another shot in this folder, and sbx cannot compare them, "
+           "since " +
+           cause + ". Give each shot a fingerprint of its own in its options";
+  }
+  take_up(std::move(stored), unset);
+  return "";
+}
+
+void Checks::take_up(std::optional<CheckRecord> stored, bool initial_is_unset) {
+  State& state = *subject_.state;
+  auto& initial = record_.identity.initial;
+  const std::string cause = why_incomparable(stored, initial_is_unset);
+  if (stored) {
+    auto& then = stored->identity.initial;
+    if (stored->samples && then && then->arrays() == state.size()) {
+      std::vector<std::size_t> order;
+      for (std::size_t array = 0; array < state.size(); ++array)
+        order.push_back(state[array].number);
+      then = then->reordered(order);
+    }
+    if (!initial_is_unset) require_same_start(stored->identity, initial.value());
+    if (!surely_initial_ && (!then || (initial_is_unset && !then->is_zero()))) initial_.reset();
+    record_ = std::move(*stored);
+  } else if (!surely_initial_) {
+    initial.reset();
+  }
+  if (!cause.empty()) cannot_compare(cause);
+
+  const Identity& identity = record_.identity;
+  if (identity.sizes.size() != state.size()) {
+    if (identity.knows_solver()) cannot_compare("it has other arrays");
+    record_ = {.identity = {.initial = identity.initial},
+               .restart_cost = record_.restart_cost,
+               .place = record_.place};
+  }
+  if (!record_.samples) mark_constants(identity, state);
+}
+
+std::string Checks::why_foreign(std::optional<CheckRecord> stored, std::int64_t steps_done) {
+  if (const auto cause = why_incomparable(stored, false); !cause.empty())
+    return "sbx cannot compare it, since " + cause;
+  State& state = *subject_.state;
+  before_restore(true);
+  unproven_step_ = steps_done;
+  bool is_same = false;
+  try {
+    take_up(std::move(stored), false);
+    // Shots whose sources differ only in steps to come must not share a store either.
+    const auto known = std::min(record_.identity.projected_steps, subject_.last_step);
+    identify(std::max(steps_done, known), false, false);
+    is_same = same_energy_;
+  } catch (const checkpoint::ForeignStore&) {
+    is_same = false;
+  }
+  for (std::size_t array = 0; array < state.size(); ++array) state[array].constant = false;
+  state.arrange(Order::by_name);
+  return is_same ? "" : "a comparison does not show it to be this problem's";
+}
+
+// sbx's own loop goes back in its audit, together with the runs that are stepped in turn with it.
+std::string Checks::drop_outdated_steps(std::int64_t steps_done) {
+  unproven_step_.reset();
+  if (surely_initial_ && steps_done > 0) return "";
+  std::string why = steps_done > 0 ? why_outdated() : "";
+  initial_.value().put_back();
+  whereabouts_.begin_anew();
+  return why;
+}
+
+std::string Checks::why_outdated() const {
+  return whereabouts_.is_outdated()
+             ? "an earlier run, whose result may be its input, has been taken again"
+             : "";
+}
+
+void Checks::cannot_compare(std::string_view cause) const {
+  if (unproven_step_) refuse_unproven(cause, *unproven_step_, whereabouts_.has_fingerprint());
+}
+
+void Checks::require_identity() {
+  cannot_compare(Identity().why_unidentified);
+  if (record_.samples) forget_samples(record_);
+}
+
+CheckRecord& Checks::signed_record() {
+  whereabouts_.sign(record_);
+  return record_;
+}
+
+// `finish` saves nothing if no step was taken, and a restart must know that the run had finished.
+void Checks::before_finish(std::int64_t steps_given_up) {
+  if (!record_.place || !record_.place->finished) subject_.checkpointer->note_change();
+  Place& place = whereabouts_.place();
+  place.finished = true;
+  place.first_result = place.first_result.value_or(steps_given_up);
+}
+
+// The launcher gives the same command, so a solver that answers as the store says has passed the
+// checks. One that does not gets them all, and only they refuse it.
+bool Checks::recognise(std::int64_t steps_done, bool will_lose) {
+  const Identity& identity = record_.identity;
+  const auto& findings = record_.findings;
+  const bool findings_serve = findings ? !will_lose || findings->last_step == subject_.last_step
+                                       : !will_lose && !has_own_bounds(*subject_.state);
+  if (!own_restart_ || !identity.knows_solver() || !findings_serve) return false;
+  const bool has_answer = identity.has_tiles && (initial_ || identity.amplitude > 0) &&
+                          identity.why_unidentified != kReadsWhatChanges;
+  if (!has_answer) return recognised_ = true;
+  if (identity.typical_step >= subject_.last_step || steps_done == 0) return false;
+  if (identity.by_amplitudes && !subject_.solver->advance) return false;
+
+  std::vector<double> sums;
+  if (!identity.by_amplitudes && identity.projected_steps > 0)
+    sums = recall_steps(subject_, identity);
+  subject_.comm->broadcast(sums, 0);
+  Signature signature;
+  with_trial_aside([&](Trial& trial) {
+    const auto taken = std::min(steps_done, subject_.last_step);
+    signature = sample_signature(trial, identity, sums, taken, initial());
+  });
+  if (!compare(subject_, identity, signature, steps_done).difference.empty()) return false;
+  with_trial_aside(
+      [&](Trial& trial) { same_energy_ = require_same_readings(record_, trial, initial()); });
+  return recognised_ = same_energy_;
+}
+
+void Checks::compare_with_samples(std::int64_t steps_done) {
+  State& state = *subject_.state;
+  state.arrange(Order::as_protected);
+  mark_constants(record_.identity, state);
+  with_trial([&](Trial& trial) {
+    require_same_samples(record_.identity, record_.samples.value(), trial, steps_done, initial());
+    same_energy_ = require_same_readings(record_, trial, initial());
+  });
+  for (std::size_t array = 0; array < state.size(); ++array) state[array].constant = false;
+  state.arrange(Order::by_name);
+  forget_samples(record_);
+}
+
+std::optional<Signature> Checks::identify(std::int64_t steps_done, bool lasting, bool will_lose) {
+  const bool by_samples = record_.samples.has_value();
+  if (by_samples) compare_with_samples(steps_done);
+  const CheckRecord stored = record_;
+  Identity& identity = record_.identity;
+  // A loop of the client's cannot be watched for a clock later.
+  const bool sweeps_all = will_lose || unproven_step_ || !whereabouts_.has_fingerprint() ||
+                          subject_.solver->advance || (!lasting && !identity.knows_solver());
+  const auto last_step = subject_.last_step;
+  if (!sweeps_all) subject_.last_step = steps_swept_under_a_fingerprint(last_step);
+  const bool saw_all = subject_.last_step == last_step;
+  Signature signature = analyse({.initial = initial(),
+                                 .sweeps_if_sound = !validated_,
+                                 .sweeps_anyway = !validated_,
+                                 .wants_signature = true,
+                                 .stored = identity.has_tiles ? &stored.identity : nullptr},
+                                identity);
+  subject_.last_step = last_step;
+  clock_may_hide_ = clock_may_hide_ || (!saw_all && !validated_ && identity.amplitude == 0);
+  for (const auto& item : steps_.value().exact_items) {
+    if (lasting) subject_.checkpointer->make_exact(item);
+  }
+  const auto outputs = steps_.value().outputs;
+  if (!will_lose && (!saw_all || !signature.why_unidentified.empty())) steps_.reset();
+
+  // Only an affine step's answer can be had without the initial state.
+  if (!initial_ && identity.amplitude == 0)
+    signature = {.why_unidentified = signature.why_unidentified};
+  bool kept = false;
+  if (!by_samples) {
+    // An output that is not linear answers a probe of another size otherwise.
+    const bool same_size = identity.amplitude == stored.identity.amplitude;
+    const auto left_out = std::span(outputs).first(same_size ? 0 : outputs.size());
+    const auto [difference, identical] =
+        compare(subject_, stored.identity, signature, steps_done, left_out);
+    if (!difference.empty() && !whereabouts_.is_outdated()) refuse_other_problem(difference);
+    if (!difference.empty()) record_.findings.reset();
+    // The earlier run that was taken again is no input of this one.
+    if (difference.empty() && stored.identity.knows_solver()) whereabouts_.begin_anew();
+    kept = identical && identity.typical_step == stored.identity.typical_step && same_size;
+    if (!signature.why_unidentified.empty()) cannot_compare(signature.why_unidentified);
+    if (!signature.stored_steps_answer) cannot_compare("it was written for a longer run");
+    if (stored.identity.projected_steps < steps_done)
+      cannot_compare("it holds steps after the last that sbx has tested");
+    if (!signature.like(stored.identity))
+      cannot_compare("it was written by an advance, and this is a step(n)");
+  }
+  with_trial_aside([&](Trial& trial) {
+    if (steps_done > 0 && !by_samples && !whereabouts_.is_outdated())
+      same_energy_ = require_same_readings(stored, trial, initial());
+    // Those that were just compared serve again.
+    if (kept && identity.readings && steps_done > 0 && same_energy_) return;
+    identity.readings = signature.answer ? take_readings(identity, trial, initial()) : std::nullopt;
+  });
+  identity.why_unidentified = signature.why_unidentified;
+  if (kept) return {};
+  return signature;
+}
+
+}  // namespace sbx::run

@@ -1,0 +1,77 @@
+#include "run/inputs.hpp"
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+#include <set>
+
+namespace sbx::run {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Process {
+  std::mutex mutex;
+  std::set<Inputs*> runs;
+  /// These outlast their runs, which a garbage collector frees at another time on each rank.
+  std::map<fs::path, std::int64_t> finished_passes;
+};
+
+/// Never destroyed, since a run may be static.
+Process& process() {
+  static auto* const one = new Process;
+  return *one;
+}
+
+/// It ends in a separator, so that a folder has one spelling.
+fs::path normal(const fs::path& folder) { return (folder / "").lexically_normal(); }
+
+}  // namespace
+
+Inputs::Inputs(const comm::Communicator& comm, const fs::path& folder, Leeway& leeway)
+    : comm_(&comm),
+      folder_(comm.broadcast(folder.empty() ? "" : normal(fs::absolute(folder)).string(), 0)),
+      leeway_(&leeway) {
+  const std::scoped_lock lock(process().mutex);
+  if (!folder_.empty()) process().runs.insert(this);
+}
+
+Inputs::~Inputs() {
+  const std::scoped_lock lock(process().mutex);
+  process().runs.erase(this);
+}
+
+void Inputs::note_finish(std::int64_t steps_given_up) {
+  const std::scoped_lock lock(process().mutex);
+  if (process().runs.erase(this) == 0) return;
+  pass_ = process().finished_passes[folder_] = steps_given_up;
+}
+
+// A folder is named from the reader's own, so that the job's folders may be moved together.
+void Inputs::note_read() const {
+  if (!pass_) return;
+  const std::scoped_lock lock(process().mutex);
+  for (const Inputs* reader : process().runs) {
+    int likeness = MPI_UNEQUAL;
+    MPI_Comm_compare(comm_->get(), reader->comm_->get(), &likeness);
+    const std::string name = folder_.lexically_relative(reader->folder_);
+    auto& inputs = reader->leeway_->inputs;
+    if (likeness == MPI_UNEQUAL || reader->folder_ == folder_ ||
+        std::ranges::count(inputs, name, &Input::folder) > 0) {
+      continue;
+    }
+    inputs.push_back({name, *pass_});
+  }
+}
+
+std::string Inputs::why_stale() const {
+  const std::scoped_lock lock(process().mutex);
+  for (const Input& input : leeway_->inputs) {
+    const auto now = process().finished_passes.find(normal(folder_ / input.folder));
+    if (now != process().finished_passes.end() && now->second != input.steps_given_up)
+      return "it has read results of " + now->first.string() + ", which was taken again";
+  }
+  return "";
+}
+
+}  // namespace sbx::run

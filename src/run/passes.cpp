@@ -1,0 +1,181 @@
+// Whether the steps so far count, and going back to step 0 if they do not.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "run/impl.hpp"
+
+namespace sbx {
+namespace {
+
+constexpr const char* kPartnerObjects = "a run that is stepped in turn with it does";
+
+}  // namespace
+
+void Run::Impl::take_up_losses(const checkpoint::Restored& restored, double restart_cost) {
+  const checkpoint::Moment& moment = restored.moment;
+  const double charge = moment.error_energy > 0 ? std::max(moment.error_energy, restart_cost) : 0;
+  ledger().book_restart(charge);
+  run::Leeway& leeway = accounts_.totals().leeway;
+  leeway.note_restart(moment.energy > 0 ? std::sqrt(charge / moment.energy) : 0, restored.rounded);
+
+  // With its verdict goes the audit of the traces, and any test that is under way.
+  using Tier = Verdict::Tier;
+  const Tier tier = judge_.verdict(step_).tier;
+  if ((ledger().spent() > 0 && tier != Tier::exact && request_.lowers_tolerance(leeway)) ||
+      (tier == Tier::trusted && !options_.validated)) {
+    judge_.settle(step_, Tier::pending);
+  }
+  if (driver_ == run::Driver::sbx) return;
+  if (const auto why = why_unmet(accounts_.totals()); !why.empty()) {
+    throw Error(Exit::bad_input,
+                why + ". Resume with the earlier settings, or start over with a new store");
+  }
+}
+
+std::string Run::Impl::why_unmet(const run::Totals& totals) const {
+  const std::string why = request_.why_unmet(totals.leeway, totals.ledger);
+  return why.empty() ? inputs_.why_stale() : why;
+}
+
+auto Run::Impl::doom(const run::Totals& totals) const -> std::optional<Objection> {
+  const auto& findings = checks_.findings();
+  if (findings && findings->unbounded && totals.ledger.spent() > 0)
+    return Objection{findings->why_exact};
+  if (auto why = why_unmet(totals); !why.empty()) return Objection{std::move(why), 1};
+  if (auto why = checks_.why_outdated(); !why.empty()) return Objection{std::move(why), 1};
+  if (!totals.ledger.overdrawn()) return {};
+  return Objection{
+      "round-off, an earlier start or a step with a new order of plans has used up the tolerance"};
+}
+
+bool Run::Impl::audit(double bearable) {
+  run::refuse_in_test_step("audit or finish");
+  if (ended_) throw Error(Exit::bad_input, "audit must come before finish");
+  if (is_taken_back_ && steps_done() == 0) return false;
+  const auto objection = object_with_partners(bearable);
+  if (objection) start_over(*objection);
+  return !objection;
+}
+
+auto Run::Impl::object(double bearable) -> std::optional<Objection> {
+  require_restore();
+  checks_.require_identity();
+  offer_checkpoint();
+  const auto totals = accounts_.exact();
+  if (auto objection = doom(totals)) return objection;
+  // The traces of a run that was judged have passed, and a later start would measure them anew.
+  if (judge_.verdict(step_).tier == Verdict::Tier::pending) {
+    // Only a new process has the solver as it was, so no second pass can follow in this one.
+    if (totals.ledger.spent() > 0 && checks_.step_has_changed()) give_up_pass(doom(totals).value());
+    if (recorder_ != nullptr)
+      bearable = std::min(bearable, recorder_->bearable_exposure(standing(totals)));
+  }
+  const double exposure = totals.ledger.exposure();
+  if (exposure <= bearable) return passes_verdict(totals) ? std::nullopt : doom(totals);
+  // The second pass aims a little low. If even that fails, round-off is to blame.
+  return Objection{"the results are too faint for the noise that the tolerance allowed",
+                   totals.steps_given_up == 0 ? 0.7 * bearable / exposure : 0};
+}
+
+auto Run::Impl::partners() -> std::vector<Impl*> {
+  std::vector<Impl*> runs;
+  for (Loop* loop : checkpointer_.turn().alternating()) runs.push_back(static_cast<Impl*>(loop));
+  return runs;
+}
+
+auto Run::Impl::object_with_partners(double bearable) -> std::optional<Objection> {
+  auto own = object(bearable);
+  bool partner_objects = false;
+  for (Impl* partner : partners()) {
+    if (partner->steps_done() < partner->last_step_) continue;
+    try {
+      partner->objection_ = partner->object(HUGE_VAL);
+    } catch (...) {
+      partner->abandon(foreign_failure());
+      throw;
+    }
+    partner_objects |= partner->objection_.has_value();
+  }
+  if (comm_.all_reduce(partner_objects ? 1 : 0, MPI_MAX) == 0 || own) return own;
+  return Objection{kPartnerObjects, 1};
+}
+
+void Run::Impl::start_over(const Objection& objection) {
+  for (Impl* partner : partners()) {
+    partner->follow_back();
+    partner->is_taken_back_ = true;
+  }
+  go_back(objection);
+  checkpointer_.turn().note_second_pass(true);
+}
+
+void Run::Impl::follow_back() {
+  go_back(std::exchange(objection_, {}).value_or(Objection{kPartnerObjects, 1}));
+  checkpointer_.turn().note_second_pass(false);
+}
+
+void Run::Impl::go_back(const Objection& objection) {
+  accounts_.start_over(accounts_.exact(), step_, objection.share);
+  checkpointer_.turn().note_going_back();
+  checkpointer_.forget_results();
+  const double tolerance = ledger().terms().tolerance;
+  warn(fmt::format("the run starts over {}, since {}",
+                   tolerance > 0 ? fmt::format("at a tolerance of {:.2g}", tolerance) : "exactly",
+                   objection.cause));
+  second_pass_cause_ = objection.cause;
+  if (mode().exact_for_good()) exchanger_.make_exact();
+  next_round_off_step_ = 0;
+  checks_.start_over();
+  if (initial_bytes_) initial_bytes_->put_back();
+  for (const auto& observer : observers_) observer->begin(0);
+  begin_pass();
+}
+
+// The store's bytes have been loaded, and only a new process is sure to be rid of them.
+void Run::Impl::retake(const std::string& cause) {
+  accounts_.start_over(accounts_.exact(), step_, 1);
+  checkpointer_.turn().note_going_back();
+  checkpointer_.turn().require_one_pass();
+  checkpointer_.forget_results(0);
+  const std::string message = "the run is taken again, since " + cause;
+  if (bytes_.empty()) return warn(message);
+  retaking_ = true;
+  checkpointer_.save_now(moment_of(accounts_.exact()));
+  throw Error(Exit::halted, message);
+}
+
+// Only sbx's own loop has put the initial state back, so only it can save the second pass's start.
+void Run::Impl::give_up_pass(const Objection& objection) {
+  if (driver_ != run::Driver::sbx) {
+    throw Error(Exit::promise_lost,
+                fmt::format("the error may be past the tolerance of {}, since {}. Run::solve would "
+                            "take the steps again, and Run::audit lets your loop do so",
+                            options_.tolerance, objection.cause));
+  }
+  start_over(objection);
+  leave_to_next_start(second_pass_cause_);
+}
+
+void Run::Impl::leave_to_next_start(const std::string& cause) {
+  checkpointer_.save_now(moment_of(accounts_.exact()));
+  throw Error(Exit::run_again, fmt::format("the steps must be taken again, since {}. {}", cause,
+                                           saves() ? "The same command does that"
+                                                   : "Run again with compress set to lossless"));
+}
+
+void Run::Impl::require_initial_bytes() {
+  if (!initial_bytes_) return;
+  if (accounts_.totals().steps_given_up == 0) return initial_bytes_->note_first_step();
+  const std::string name = initial_bytes_->left_over(comm_);
+  if (name.empty()) return;
+  leave_to_next_start(
+      fmt::format("{}. They need a new start, since loading does not take {} back to step 0, and "
+                  "before_steps(0) "
+                  "does not reset it",
+                  second_pass_cause_, name));
+}
+
+}  // namespace sbx

@@ -1,0 +1,65 @@
+#include "run/request.hpp"
+
+#include <algorithm>
+#include <cfloat>
+
+namespace sbx::run {
+namespace {
+
+/// An option's last digits may depend on the CPU, and all ranks must decide alike.
+bool exceeds(double then, double now) { return then > now * (1 + 1e-7); }
+
+/// Stores of 0.3 and before tell only that an item was rounded.
+constexpr auto kUnknownNorm = static_cast<std::uint8_t>(Norm::lossless);
+
+bool meets(const FieldBound& then, const FieldBound& now) {
+  const auto norm = static_cast<Norm>(now.norm);
+  if (norm == Norm::lossless || (norm != Norm::energy && now.bound == 0)) return false;
+  if (then.norm == kUnknownNorm) return true;
+  return then.norm == now.norm && (norm == Norm::energy || !exceeds(then.bound, now.bound));
+}
+
+}  // namespace
+
+void Leeway::note_lossy_step(std::optional<double> cap) {
+  block_bound = std::clamp(cap.value_or(DBL_MAX), block_bound, DBL_MAX);
+}
+
+// An item's bound only ever widens within a pass, so the latest stands for all.
+void Leeway::note_restart(double error, std::span<const std::string> items) {
+  restart_error = std::max(restart_error, error);
+  for (const std::string& name : items) {
+    const auto asked = std::ranges::find(bounds, name, &FieldBound::name);
+    std::erase_if(rounded, [&](const FieldBound& field) { return field.name == name; });
+    rounded.push_back(asked != bounds.end() ? *asked : FieldBound{name, kUnknownNorm});
+  }
+}
+
+Leeway Request::stamped(Leeway leeway) const {
+  leeway.tolerance = options_->tolerance;
+  leeway.bounds = bounds_;
+  return leeway;
+}
+
+std::string Request::why_unmet(const Leeway& leeway, const budget::Ledger& ledger) const {
+  const bool exact =
+      options_->compress == Compress::off || options_->compress == Compress::lossless;
+  if (exact && (ledger.spent() > 0 || !leeway.rounded.empty()))
+    return "the stored steps were lossy, and compress is now off or lossless";
+  if (exceeds(leeway.block_bound, options_->block_bound.value_or(DBL_MAX)))
+    return "the stored steps may have had errors over block_bound";
+  if (exceeds(leeway.restart_error, options_->checkpoint.tolerance))
+    return "a restart has added more error than the checkpoint tolerance now allows";
+  for (const FieldBound& then : leeway.rounded) {
+    const auto now = std::ranges::find(bounds_, then.name, &FieldBound::name);
+    if (now != bounds_.end() && !meets(then, *now))
+      return then.name + " was stored under another norm or a looser bound";
+  }
+  return "";
+}
+
+bool Request::lowers_tolerance(const Leeway& leeway) const {
+  return exceeds(leeway.tolerance, options_->tolerance);
+}
+
+}  // namespace sbx::run

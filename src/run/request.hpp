@@ -1,0 +1,73 @@
+// A store serves a start only if it is no lossier than that start asks for. The ledger holds the
+// error to the tolerance. These hold it to every other bound.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "budget/ledger.hpp"
+#include "sbx/options.hpp"
+#include "sbx/state.hpp"
+
+namespace sbx::run {
+
+/// How a checkpoint may round a protected field.
+struct FieldBound {
+  std::string name;
+  std::uint8_t norm = 0;  ///< A `Norm`.
+  double bound = 0;
+  static auto fields(auto& s) { return std::tie(s.name, s.norm, s.bound); }
+};
+
+/// A finished run whose results were read, and its pass. See `Inputs`.
+struct Input {
+  std::string folder;
+  std::int64_t steps_given_up = 0;
+  static auto fields(auto& s) { return std::tie(s.folder, s.steps_given_up); }
+};
+
+/// The loosest bounds under which a pass has lost bits, and its inputs. A checkpoint holds it.
+struct Leeway {
+  double block_bound = 0;             ///< Of its lossy steps. With no cap, the largest double.
+  double restart_error = 0;           ///< The most that one restart added, in the energy norm.
+  std::vector<FieldBound> rounded{};  ///< By its restarts.
+  std::vector<Input> inputs{};
+  /// These two are what the start that saved it asked for.
+  double tolerance = 1;
+  std::vector<FieldBound> bounds{};
+
+  /// Steps have lost bits under this cap, if any.
+  void note_lossy_step(std::optional<double> cap);
+  /// The checkpoint that held this has been restored, with `error` and with some `items` rounded.
+  void note_restart(double error, std::span<const std::string> items);
+
+  static auto fields(auto& s) {
+    return std::tie(s.block_bound, s.restart_error, s.rounded, s.inputs, s.tolerance, s.bounds);
+  }
+};
+
+/// The accuracy that this start asks for. It must be the same on every rank.
+class Request {
+ public:
+  explicit Request(const Options& options) : options_(&options) {}
+
+  void add(FieldBound field) { bounds_.push_back(std::move(field)); }
+
+  /// What a checkpoint of this start holds.
+  [[nodiscard]] Leeway stamped(Leeway leeway) const;
+  /// Why the steps so far are too lossy, or nothing.
+  [[nodiscard]] std::string why_unmet(const Leeway& leeway, const budget::Ledger& ledger) const;
+  /// Whether an audit or a verdict that was stored with `leeway` may have allowed too much.
+  [[nodiscard]] bool lowers_tolerance(const Leeway& leeway) const;
+
+ private:
+  const Options* options_;
+  std::vector<FieldBound> bounds_;
+};
+
+}  // namespace sbx::run

@@ -1,0 +1,26 @@
+// A checkpoint's number counts the steps of all passes, so that a later one is always higher. Users
+// know it by the step that it holds.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "checkpoint/store/catalog.hpp"
+
+namespace sbx::series {
+
+std::int64_t step_of(const checkpoint::Manifest& manifest);
+std::int64_t steps_given_up(const checkpoint::Manifest& manifest);
+/// With no manifest, only its number is known.
+std::int64_t step_of(const checkpoint::Catalog::Checkpoint& checkpoint);
+
+/// In the order that a restart would try them, and only those that hold `step` if that is given.
+/// Throws `Exit::bad_input` if none does.
+std::vector<const checkpoint::Catalog::Checkpoint*> select(const checkpoint::Catalog& catalog,
+                                                           std::optional<std::int64_t> step);
+/// The same for reading results. A pass that a later checkpoint has given up has none.
+std::vector<const checkpoint::Catalog::Checkpoint*> select_results(
+    const checkpoint::Catalog& catalog, std::optional<std::int64_t> step);
+
+}  // namespace sbx::series

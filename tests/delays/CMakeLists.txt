@@ -1,0 +1,6 @@
+sbx_mpi_test(delays_test RANKS 4 MACHINES 2 SOURCES delays_test.cpp delays.cpp LINK sbx_whole)
+sbx_mpi_test(delays_relayed_test RANKS 6 MACHINES 3 SOURCES delays_test.cpp delays.cpp LINK sbx_whole)
+set_property(TEST delays_relayed_test_6 APPEND PROPERTY ENVIRONMENT SBX_COMBINE=1)
+foreach(test delays_test delays_relayed_test)
+  target_include_directories(${test} PRIVATE ${PROJECT_SOURCE_DIR})
+endforeach()

@@ -1,0 +1,124 @@
+// Which faults are noticed, and how soon, on the simulated cluster at the default timeouts.
+#include <fmt/format.h>
+
+#include "../sim/running.hpp"
+
+namespace sbx::launch::sim {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(Detection, AnySilentMachineOfSixteenCostsUnderSevenSeconds) {
+  for (MemberId victim = 0; victim < 16; ++victim) {
+    Running cluster(16);
+    cluster.crash(victim);
+    EXPECT_TRUE(cluster.run_until_step(7s));
+    EXPECT_EQ(cluster.last_view().active.size(), 15);
+    EXPECT_EQ(cluster.last_view().cause, fmt::format("m{} went silent", victim));
+  }
+}
+
+TEST(Detection, ARefusedPortIsNoticedAtOnce) {
+  Running cluster(4);
+  cluster.crash(0, true);
+  EXPECT_TRUE(cluster.run_until_step(2s));
+}
+
+TEST(Detection, ACutThatTheRanksDoNotNeedCostsNothing) {
+  Running cluster(16);
+  cluster.cut = [](MemberId from, MemberId to) { return from + to == 1; };
+  cluster.run_for(60s);
+  EXPECT_EQ(cluster.views().size(), 1);
+}
+
+TEST(Detection, ACutBetweenRanksIsFoundThoughTheirNodesAreNotNeighbours) {
+  Running cluster(70);
+  cluster.cut = [](MemberId from, MemberId to) { return from == 35 && to == 5; };
+  ASSERT_TRUE(cluster.run_until_step(20s));
+  EXPECT_EQ(cluster.last_view().cause, "m5 cannot reach m35");
+  EXPECT_EQ(cluster.last_view().active.size(), 69);
+}
+
+TEST(Detection, PausingEveryMachineAtOnceCostsNoRestart) {
+  Running cluster(5);
+  for (MemberId member = 0; member < 5; ++member) cluster.pause(member, 600s + member * 300ms);
+  cluster.run_for(620s);
+  EXPECT_EQ(cluster.views().size(), 1);
+}
+
+TEST(Detection, ReplacedRanksThatWakeUpFencedDoNotEndTheJob) {
+  Running cluster(3);
+  cluster.cut = [](MemberId from, MemberId to) { return from == 0 || to == 0; };
+  cluster.pause(0, 20s);
+  cluster.run_for(21s);
+  cluster.cut = [](MemberId, MemberId) { return false; };
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.views().size(), 2);
+  EXPECT_TRUE(cluster.run_until_step(1s));
+}
+
+TEST(Detection, ACutThatHoldsUpAStartIsFoundThoughTheNodesAreNotNeighbours) {
+  Cluster cluster(71, 1, 1);
+  cluster.program.start = 1s;
+  cluster.cut = [](MemberId from, MemberId to) { return from == 35 && to == 5; };
+  cluster.boot_all();
+  ASSERT_TRUE(cluster.run_until_step(50s));
+  EXPECT_THAT(cluster.last_view().cause, HasSubstr("cannot reach"));
+  EXPECT_TRUE(cluster.last_view().active.contains(70));
+}
+
+class AtScale : public testing::TestWithParam<int> {};
+
+TEST_P(AtScale, StartsAndRecoversWithFewContacts) {
+  const int members = GetParam();
+  Cluster cluster(members, members / 100, 1);
+  const auto time_to_step = [&](const char* what) {
+    const Time start = cluster.now();
+    const std::int64_t messages = cluster.messages();
+    ASSERT_TRUE(cluster.run_until_step(15s)) << what;
+    fmt::print("{} nodes, {}: {:.1f} s, {} messages a node, at most {} contacts\n", members, what,
+               seconds(cluster.now() - start), (cluster.messages() - messages) / members,
+               cluster.most_contacts());
+  };
+  cluster.boot_all();
+  time_to_step("start");
+  cluster.crash(0);
+  time_to_step("first machine lost");
+  cluster.cut = [=](MemberId from, MemberId to) {
+    return (from < members / 8) != (to < members / 8);
+  };
+  time_to_step("an eighth cut off");
+  EXPECT_EQ(cluster.views().size(), 3);
+  EXPECT_EQ(cluster.last_view().active.size(), members - members / 8);
+  EXPECT_LT(cluster.most_contacts(), 160);
+}
+
+class SlowLinks : public AtScale {};
+
+TEST_P(SlowLinks, CostNoHealthyMachine) {
+  const int members = GetParam();
+  Cluster cluster(members, 0, 1);
+  cluster.conditions.first_packet = 4s;
+  for (MemberId member = 0; member < members; ++member) {
+    cluster.after(cluster.draw(10s), [&, member] { cluster.boot(member); });
+  }
+  ASSERT_TRUE(cluster.run_until_step(60s));
+  EXPECT_EQ(cluster.last_view().active.size(), members);
+  const Time start = cluster.now();
+  cluster.crash(1);
+  ASSERT_TRUE(cluster.run_until_step(60s));
+  fmt::print("{} nodes with slow first packets: {:.1f} s to start, {:.1f} s to recover\n", members,
+             seconds(start), seconds(cluster.now() - start));
+  EXPECT_LT(cluster.now() - start, 12s);
+  EXPECT_EQ(cluster.views().size(), 2);
+  EXPECT_EQ(cluster.last_view().active.size(), members - 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, AtScale, testing::Values(1000));
+INSTANTIATE_TEST_SUITE_P(Nodes, SlowLinks, testing::Values(130));
+// These take minutes: run them with --gtest_also_run_disabled_tests.
+INSTANTIATE_TEST_SUITE_P(DISABLED_Nodes, SlowLinks, testing::Values(1000));
+INSTANTIATE_TEST_SUITE_P(DISABLED_Nodes, AtScale, testing::Values(10'000));
+
+}  // namespace
+}  // namespace sbx::launch::sim

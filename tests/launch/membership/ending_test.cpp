@@ -1,0 +1,121 @@
+// How a job stops, and is told from the next one, on the simulated cluster.
+#include "../sim/running.hpp"
+
+namespace sbx::launch::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+TEST(Endings, AJobKeepsItsIdUntilTheCommandIsGivenAgain) {
+  Running cluster(5, 1);
+  const JobId first = cluster.last_view().job;
+  cluster.boot(0);
+  ASSERT_TRUE(cluster.run_until_step(10s));
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.last_view().job, first);
+  // One idle node lingers, and the others are killed and started again.
+  for (const MemberId member : cluster.seats()) cluster.boot(member);
+  ASSERT_TRUE(cluster.run_until_step(20s));
+  EXPECT_NE(cluster.last_view().job, first);
+}
+
+TEST(Endings, AStopRequestWinsOverAMigration) {
+  Running cluster(5, 1);
+  cluster.request_stop(2);
+  cluster.sick[0] = Ailment::slow;
+  cluster.expect_exits(75, 5s);
+}
+
+TEST(Endings, AStopRequestEndsTheJobHoweverTheRanksEnd) {
+  Running cluster(4);
+  cluster.request_stop(2);
+  cluster.fail_rank(0, Trouble::crash);
+  cluster.expect_exits(75, 1s);
+  cluster.boot_all();
+  EXPECT_TRUE(cluster.run_until_step(1s));
+}
+
+TEST(Endings, ANodeThatIsStartedEarlyDoesNotReportTheLastJobsSuccess) {
+  Running cluster(3);
+  cluster.finish();
+  EXPECT_THAT(cluster.ending(2)->cause, HasSubstr("its results are on m0"));
+  cluster.begin_next_job(true);
+  cluster.boot(1);
+  ASSERT_TRUE(cluster.run_until_all_left(130s));
+  EXPECT_EQ(cluster.ending(1)->exit_code, 70);
+  EXPECT_EQ(cluster.views().size(), 1);
+}
+
+TEST(Endings, TheCommandMayBeGivenAgainTheMomentThatEachNodeExits) {
+  for (int seed = 0; seed < 200; ++seed) {
+    Cluster cluster(5, 1, seed);
+    cluster.conditions.delay = cluster.draw(40ms);
+    cluster.program = {.fails_at = 5, .failure = Trouble::stopped};
+    cluster.boot_all();
+    std::set<MemberId> again;
+    const auto rerun = [&] {
+      for (MemberId member = 0; member < 5; ++member) {
+        if (!cluster.ending(member)) continue;
+        EXPECT_TRUE(again.insert(member).second) << seed;
+        cluster.program.fails_at.reset();
+        cluster.boot(member);
+      }
+      return again.size() == 5;
+    };
+    ASSERT_TRUE(cluster.run_until(rerun, 5s)) << seed;
+    EXPECT_TRUE(cluster.run_until_step(2s)) << seed;
+  }
+}
+
+TEST(Endings, AJobOnNewStoresDoesNotTakeTheLastJobsEndingForItsOwn) {
+  for (int seed = 0; seed < 200; ++seed) {
+    Cluster cluster(seed % 2 == 0 ? 5 : 24, 1, seed);
+    cluster.conditions.delay = cluster.draw(40ms);
+    cluster.conditions.sync = cluster.draw(400ms);
+    cluster.program = {.fails_at = 5, .failure = Trouble::stopped};
+    cluster.boot_all();
+    std::set<MemberId> again;
+    const auto start_the_next = [&] {
+      for (MemberId member = 0; member < cluster.settings.size(); ++member) {
+        if (!cluster.ending(member)) continue;
+        EXPECT_TRUE(again.insert(member).second) << seed;
+        cluster.boot(member, Disk::empty);
+      }
+      return std::ssize(again) == cluster.settings.size();
+    };
+    ASSERT_TRUE(cluster.run_until(start_the_next, 10s)) << seed;
+    const auto all_run = [&] {
+      return cluster.known(0).running() && cluster.known(0).ending.round == 0;
+    };
+    ASSERT_TRUE(cluster.run_until(all_run, 5s)) << seed;
+  }
+}
+
+TEST(Endings, ANewCommandThatNeverRanIsNotTakenForFinished) {
+  Running cluster(3);
+  cluster.finish();
+  cluster.begin_next_job(false);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    cluster.boot(1);
+    ASSERT_TRUE(cluster.run_until_all_left(130s));
+    EXPECT_EQ(cluster.ending(1)->exit_code, 70);
+  }
+}
+
+TEST(Endings, ANodeThatSleptThroughItsJobsEndStaysOutOfTheNext) {
+  Running cluster(5);
+  cluster.pause(4, 40s);
+  cluster.program.steps = 100;
+  cluster.run_for(30s);
+  cluster.begin_next_job(false);
+  cluster.program.steps = 1'000'000;
+  for (MemberId member = 0; member < 4; ++member) cluster.boot(member);
+  cluster.run_for(15s);
+  cluster.fail_rank(0, Trouble::crash);
+  EXPECT_TRUE(cluster.run_until_step(10s));
+  EXPECT_THAT(cluster.seats(), ElementsAre(0, 1, 2, 3));
+}
+
+}  // namespace
+}  // namespace sbx::launch::sim

@@ -1,0 +1,97 @@
+// When ranks are stuck, and when a job gives up, on the simulated cluster.
+#include "../sim/running.hpp"
+
+namespace sbx::launch::sim {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(Retries, AStartThatSticksIsTriedAgain) {
+  Running cluster(5, 1);
+  cluster.program.start = 1s;
+  cluster.fail_rank(0, Trouble::crash);
+  cluster.cut = [](MemberId from, MemberId to) { return from == 2 && to == 1; };
+  cluster.run_for(3s);
+  cluster.cut = [](MemberId, MemberId) { return false; };
+  ASSERT_TRUE(cluster.run_until_step(65s));
+  EXPECT_THAT(cluster.last_view().cause, HasSubstr("outside a Run"));
+}
+
+TEST(Retries, ARankThatSleepsForAnHourBeforeItsRunGetsThere) {
+  Cluster cluster(3, 0, 1);
+  cluster.program.start = 3600s;
+  cluster.boot_all();
+  EXPECT_TRUE(cluster.run_until_step(2 * 3600s));
+  EXPECT_EQ(cluster.views().size(), 4);
+}
+
+TEST(Retries, SparesAddOnlyOneStartToABugThatRepeats) {
+  Running cluster(9, 4);
+  cluster.program.fails_at = 45;
+  cluster.expect_exits(70, 30s);
+  EXPECT_EQ(cluster.views().size(), 6);
+}
+
+TEST(Retries, AFailureThatRepeatsEndsTheJobWithItsCause) {
+  Running cluster(4);
+  cluster.program.fails_at = 45;
+  cluster.expect_exits(70, 30s);
+  EXPECT_EQ(cluster.views().size(), 5);
+  EXPECT_THAT(cluster.ending(0)->cause, HasSubstr("past step 45: a rank failed"));
+}
+
+TEST(Retries, FailuresWithProgressBetweenThemNeverEndTheJob) {
+  Running cluster(4);
+  for (int failure = 0; failure < 100; ++failure) {
+    cluster.fail_rank(failure % 4, Trouble::crash);
+    cluster.run_for(2s);
+  }
+  EXPECT_EQ(cluster.views().size(), 101);
+}
+
+TEST(Retries, FailuresWithSavesBetweenThemNeverEndTheJob) {
+  Running cluster(4);
+  cluster.program.save_every = 100'000;
+  cluster.run_for(500s);
+  for (int failure = 0; failure < 60; ++failure) {
+    cluster.fail_rank(failure % 4, Trouble::interference);
+    cluster.run_until_step(2s);
+    cluster.program.save_every = 5;
+    cluster.run_for(1s);
+  }
+  EXPECT_EQ(cluster.views().size(), 61);
+}
+
+TEST(Retries, AFatalCodeIsNeverRetried) {
+  Running cluster(4, 1);
+  cluster.program.failure = Trouble::fatal;
+  cluster.fail_rank(1, Trouble::fatal);
+  cluster.expect_exits(66, 1s);
+  EXPECT_EQ(cluster.views().size(), 1);
+}
+
+TEST(Retries, AStallIsSixtySecondsOrTenSteps) {
+  for (const auto& [step, limit] : {std::pair<Time, Time>{100ms, 60s}, {20s, 200s}}) {
+    Running cluster(3);
+    cluster.program.step = step;
+    cluster.run_for(100s);
+    cluster.run_until_step(step);
+    cluster.program.step = 1000s;
+    cluster.run_until_step(step);
+    cluster.run_for(limit - 2s);
+    EXPECT_EQ(cluster.views().size(), 1);
+    cluster.run_for(5s);
+    EXPECT_THAT(cluster.last_view().cause, HasSubstr("no progress"));
+  }
+}
+
+TEST(Retries, AProgramWithoutAPulseIsNeverStalled) {
+  Cluster cluster(3, 0, 1);
+  cluster.program.pulses = false;
+  cluster.boot_all();
+  cluster.run_for(1000s);
+  EXPECT_EQ(cluster.views().size(), 1);
+}
+
+}  // namespace
+}  // namespace sbx::launch::sim

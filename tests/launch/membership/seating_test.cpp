@@ -1,0 +1,247 @@
+// Which machines get ranks, on the simulated cluster at the default timeouts.
+#include "../sim/running.hpp"
+#include "launch/membership/choice.hpp"
+
+namespace sbx::launch::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+TEST(Seats, ASpareTakesTheEmptySeat) {
+  Running cluster(6, 2);
+  cluster.crash(1);
+  ASSERT_TRUE(cluster.run_until_step(7s));
+  EXPECT_THAT(cluster.seats(), ElementsAre(0, 4, 2, 3));
+  cluster.finish();
+}
+
+TEST(Seats, AMachineThatIsOnlyDeafOrOnlyMuteIsLeftOut) {
+  for (const bool deaf : {false, true}) {
+    Running cluster(5);
+    cluster.cut = [deaf](MemberId from, MemberId to) { return (deaf ? to : from) == 0; };
+    ASSERT_TRUE(cluster.run_until_step(10s));
+    EXPECT_THAT(cluster.seats(), ElementsAre(1, 2, 3, 4));
+  }
+}
+
+TEST(Seats, AnIdleHolderIsTakenInWhenTheRestartNeedsIt) {
+  Running cluster(5, 1);
+  cluster.program.needs = 1;
+  cluster.crash(1);
+  EXPECT_FALSE(cluster.run_until_step(100s));
+  cluster.boot(1);
+  ASSERT_TRUE(cluster.run_until_step(2s));
+  EXPECT_THAT(cluster.seats(), ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST(Seats, AHolderIsTakenInAtAnyStepButOnlyWhileItIsMissed) {
+  for (const Time away : {20s, 40s}) {
+    Running cluster(5, 1);
+    cluster.program.needs = 1;
+    cluster.program.needs_at = 45;
+    cluster.program.holder_wait = 30s;
+    cluster.crash(1);
+    cluster.run_for(away);
+    cluster.boot(1);
+    cluster.run_for(5s);
+    EXPECT_GT(cluster.step(), 45);
+    EXPECT_EQ(cluster.last_view().active.contains(1), away < 30s);
+  }
+}
+
+TEST(Seats, AHolderGetsItsTurnWhereEveryRankHasItsOwnMachine) {
+  Cluster cluster(5, 1, 1);
+  cluster.settings.ranks = 4;
+  cluster.boot_all();
+  cluster.run_for(2s);
+  cluster.program.needs = 1;
+  cluster.crash(1);
+  EXPECT_FALSE(cluster.run_until_step(20s));
+  cluster.boot(1);
+  EXPECT_TRUE(cluster.run_until_step(2s));
+}
+
+TEST(Seats, AMachineWhoseRanksHangBeforeTheirRunIsReplaced) {
+  Cluster cluster(5, 1, 1);
+  cluster.program.start = 1s;
+  cluster.sick[1] = Ailment::hangs;
+  cluster.boot_all();
+  ASSERT_TRUE(cluster.run_until_step(400s));
+  EXPECT_THAT(cluster.last_view().active.list(), ElementsAre(0, 2, 3, 4));
+}
+
+TEST(Seats, SparesThatShareAFaultDoNotEndTheJob) {
+  for (const int spares : {3, 5}) {
+    Running cluster(6 + spares, spares);
+    for (MemberId spare = 6; spare < 6 + spares; ++spare) cluster.sick[spare] = Ailment::crashes;
+    cluster.crash(2);
+    ASSERT_TRUE(cluster.run_until_step(20s));
+    EXPECT_THAT(cluster.seats(), ElementsAre(0, 1, 3, 4, 5));
+    cluster.finish();
+  }
+}
+
+TEST(Seats, AMachineThatFailuresFollowIsReplaced) {
+  for (const Ailment ailment : {Ailment::crashes, Ailment::says_so}) {
+    Running cluster(5, 1);
+    cluster.sick[1] = ailment;
+    ASSERT_TRUE(cluster.run_until_step(3s));
+    EXPECT_THAT(cluster.seats(), ElementsAre(0, 4, 2, 3));
+    EXPECT_EQ(cluster.views().size(), 3);
+    EXPECT_THAT(cluster.last_view().drained_for, HasSubstr("pointed at m1"));
+    cluster.finish();
+  }
+}
+
+TEST(Seats, FailuresOfEveryMachineAtOnceDrainNone) {
+  Running cluster(5, 1);
+  for (int outage = 0; outage < 3; ++outage) {
+    for (MemberId member = 0; member < 5; ++member) cluster.boot(member);
+    ASSERT_TRUE(cluster.run_until_step(10s));
+  }
+  EXPECT_THAT(cluster.seats(), ElementsAre(0, 1, 2, 3));
+}
+
+TEST(Seats, AHolderWhoseDiskIsDeadCostsOneWait) {
+  Running cluster(5, 1);
+  cluster.program.needs = 1;
+  cluster.program.holder_wait = 20s;
+  cluster.break_disk(1, true);
+  cluster.crash(3);
+  ASSERT_TRUE(cluster.run_until_step(32s));
+  EXPECT_EQ(cluster.views().size(), 2);
+}
+
+TEST(Seats, ASlowMachineIsReplacedWithoutALostStep) {
+  Running cluster(5, 1);
+  cluster.sick[0] = Ailment::slow;
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.seats(), ElementsAre(4, 1, 2, 3));
+  EXPECT_EQ(cluster.last_view().cause, "m0 is ill");
+  EXPECT_EQ(cluster.steps_repeated(), 0);
+  cluster.finish();
+  EXPECT_THAT(cluster.ending(0)->cause, HasSubstr("its results are on m4"));
+}
+
+TEST(Seats, AMachineThatReturnsIsTakenBackUnlessItKeepsLeaving) {
+  Running cluster(4);
+  cluster.program.takes_back = true;
+  for (const Time probation : {0s, 300s}) {
+    cluster.crash(2);
+    ASSERT_TRUE(cluster.run_until_step(7s));
+    const std::int64_t repeated = cluster.steps_repeated();
+    cluster.boot(2);
+    cluster.run_for(probation);
+    EXPECT_EQ(cluster.seats().size(), 3);
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.seats().size(), 4);
+    EXPECT_EQ(cluster.steps_repeated(), repeated);
+  }
+}
+
+TEST(Seats, AMachineThatStaysSlowIsTriedEverMoreSeldom) {
+  Running cluster(4);
+  cluster.program.takes_back = true;
+  cluster.sick[3] = Ailment::slow;
+  cluster.run_for(2000s);  // It is tried after 300 s and 600 s more; the next would take 1,200.
+  EXPECT_EQ(cluster.views().size(), 6);
+}
+
+/// Two crashes in a row point at a machine, which is sound from then on.
+void drain(Running& cluster, MemberId member) {
+  for (int crash = 0; crash < 2; ++crash) {
+    cluster.fail_rank(member, Trouble::crash);
+    cluster.run_for(3s);
+  }
+  ASSERT_TRUE(cluster.last_view().drained.contains(member));
+}
+
+TEST(Seats, ADrainedMachineIsTakenOnlyForTheCopies) {
+  for (const int copies : {1, 2}) {
+    Running cluster(3, 0, {.copies = copies});
+    drain(cluster, 2);
+    cluster.crash(1);
+    ASSERT_TRUE(cluster.run_until_step(7s));
+    EXPECT_EQ(cluster.seats().size(), copies);
+    cluster.finish();
+  }
+}
+
+TEST(Seats, ACutPairIsNeverSeated) {
+  Running cluster(4, 1, {.all_to_all = true});
+  drain(cluster, 2);
+  cluster.cut = [](MemberId from, MemberId to) { return from + to == 1; };
+  ASSERT_TRUE(cluster.run_until_step(15s));
+  EXPECT_THAT(cluster.seats(), ElementsAre(0, 3));
+  EXPECT_EQ(cluster.views().size(), 4);
+  cluster.finish();
+}
+
+TEST(Seats, OfACutPairTheDrainedOneStaysOut) {
+  Running cluster(4, 0, {.all_to_all = true});
+  drain(cluster, 0);
+  cluster.cut = [](MemberId from, MemberId to) { return from + to == 3 && from * to == 0; };
+  cluster.run_for(10s);
+  cluster.fail_rank(1, Trouble::crash);
+  ASSERT_TRUE(cluster.run_until_step(10s));
+  EXPECT_THAT(cluster.seats(), ElementsAre(1, 2, 3));
+}
+
+TEST(Seats, AJobWithTooFewMachinesForItsCopiesWaitsForMore) {
+  Running cluster(3, 0, {.copies = 3});
+  cluster.crash(1);
+  EXPECT_FALSE(cluster.run_until_step(60s));
+  cluster.boot(1);
+  ASSERT_TRUE(cluster.run_until_step(3s));
+  EXPECT_EQ(cluster.views().size(), 2);
+  cluster.crash(1);
+  cluster.expect_exits(70, 130s);
+  EXPECT_THAT(cluster.ending(0)->cause, HasSubstr("needs 3 that reach each other, and 2 of 3"));
+}
+
+TEST(Seats, NodesThatHaveForgottenTheCopiesLearnThemFromTheRefusal) {
+  Running cluster(7, 0, {.copies = 6});
+  for (MemberId member = 0; member < 7; ++member) cluster.crash(member);
+  for (MemberId member = 0; member < 5; ++member) cluster.boot(member);
+  EXPECT_FALSE(cluster.run_until_step(40s));
+  EXPECT_EQ(cluster.seats().size(), 5);
+  cluster.boot(5);
+  EXPECT_TRUE(cluster.run_until_step(30s));
+}
+
+TEST(Seats, AreFoundWheneverEnoughMachinesReachEachOther) {
+  std::mt19937 random(1);
+  constexpr int kMembers = 7;
+  for (int trial = 0; trial < 3000; ++trial) {
+    std::vector<Candidate> candidates;
+    std::vector<Cut> cuts;
+    for (MemberId member = 0; member < kMembers; ++member) {
+      candidates.push_back({member, static_cast<Standing>(random() % 7)});
+      for (MemberId low = 0; low < member; ++low) {
+        if (random() % 3 == 0) cuts.push_back({low, member});
+      }
+    }
+    const auto is_whole = [&](unsigned set) {
+      return std::ranges::none_of(
+          cuts, [=](Cut cut) { return (set >> cut.low & set >> cut.high & 1) != 0; });
+    };
+    int most = 0;
+    for (unsigned set = 0; set < 1U << kMembers; ++set) {
+      if (is_whole(set)) most = std::max(most, std::popcount(set));
+    }
+    const int needed = 1 + trial % 5;
+    unsigned chosen = 0;
+    bool takes_drained = false;
+    for (const MemberId member : choose_machines(candidates, cuts, needed, 5).list()) {
+      chosen |= 1U << member;
+      takes_drained |= candidates[member].standing >= Standing::drained;
+    }
+    ASSERT_TRUE(is_whole(chosen)) << trial;
+    ASSERT_GE(std::popcount(chosen), most >= needed ? needed : 0) << trial;
+    ASSERT_LE(std::popcount(chosen), most < needed ? 0 : takes_drained ? needed : 5) << trial;
+  }
+}
+
+}  // namespace
+}  // namespace sbx::launch::sim

@@ -1,0 +1,48 @@
+#include "pulse/pulse.hpp"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "launch/ranks/pulse_reader.hpp"
+
+namespace sbx {
+namespace {
+
+pulse::Gauge begin_run(const char* name, std::int64_t last_step) {
+  const pulse::Arrival arrival(name, last_step);
+  return {};
+}
+
+TEST(Pulse, ShowsTheFiguresOfOneRunAtATime) {
+  const auto folder =
+      std::filesystem::temp_directory_path() / ("sbx-pulse-test-" + std::to_string(getpid()));
+  std::filesystem::create_directories(folder);
+  setenv(pulse::kFolderVariable, folder.c_str(), 1);
+  launch::PulseReader reader(folder);
+
+  const pulse::Gauge first = begin_run("first", 900);
+  first.step(500);
+  const pulse::Gauge second = begin_run("second", 100);
+  second.step(7);
+  first.saved(500);
+  first.rest();
+  auto seen = reader.sample();
+  EXPECT_TRUE(seen.in_run);
+  EXPECT_EQ(seen.position.step, 7);
+  EXPECT_EQ(seen.position.saved_step, 0);
+  EXPECT_FALSE(seen.position.complete);
+
+  first.step(501);
+  seen = reader.sample();
+  EXPECT_EQ(seen.position.step, 501);
+  EXPECT_EQ(seen.position.saved_step, 500);
+  EXPECT_FALSE(seen.position.complete);
+  first.rest();
+  EXPECT_FALSE(reader.sample().in_run);
+  std::filesystem::remove_all(folder);
+}
+
+}  // namespace
+}  // namespace sbx

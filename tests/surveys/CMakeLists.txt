@@ -1,0 +1,8 @@
+if(SBX_PYTHON)
+  add_executable(scratch_survey scratch.cpp)
+  set_target_properties(scratch_survey PROPERTIES
+    RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+  target_link_libraries(scratch_survey PRIVATE sbx::sbx)
+  add_test(NAME surveys.sample WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+    COMMAND ${Python_EXECUTABLE} -m tests.surveys.drive --build ${PROJECT_BINARY_DIR})
+endif()

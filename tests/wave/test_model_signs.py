@@ -1,0 +1,255 @@
+"""Files as h5py, netCDF4, MATLAB and segyio save them: each is read rightly, or is refused with
+keys that then give the right model. The grid is a cube, so that its shape hides any mistake."""
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import h5py
+import netCDF4
+import numpy as np
+import pytest
+import segyio
+
+from tests.wave.solver import BAD_INPUT, Array, Keys, small_shot, start, write_run
+
+N = 8
+KEYS = small_shot(grid=[N] * 3, spacing_m=[20.0] * 3, steps=30, boundary={"kind": "periodic"},
+                  receivers_m=[[0.0, 20.0, 40.0], [140.0, 60.0, 100.0]],
+                  sources=[{"position_m": [40.0, 60.0, 80.0], "peak_hz": 30.0, "delay_s": 0.02,
+                            "amplitude": 1e9}])
+V = np.random.RandomState(2).randint(1600, 4000, [N] * 3).astype("f4")
+V[..., :2] = 1500
+UP = V[..., ::-1]
+AT = 20.0 * np.arange(N)
+ELEVATION = AT - AT[-1]
+X, Y, Z = np.meshgrid(AT, AT, AT, indexing="ij")
+HILL = np.zeros((N, N, 1))
+HILL[3, 4] = 15
+Writer = Callable[[Path], object]
+BOTTOM, ZYX = {"z_starts_at": "bottom"}, {"axes": "zyx"}
+ANY_SPACING, ANY_GAPS = {"spacing": "ignored"}, {"gaps": "ignored"}
+
+
+def h5(items: Keys, **attributes: object) -> Writer:
+    """A key "path@name" is an attribute, and so are the others, of the first item."""
+    def write(path: Path) -> None:
+        with h5py.File(path, "w") as file:
+            for key, value in items.items():
+                name, _, attribute = key.partition("@")
+                (file[name or "/"].attrs if attribute else file)[attribute or name] = value
+            file[next(iter(items))].attrs.update(attributes)
+    return write
+
+
+def nc(kind: str = "NETCDF4", **variables: tuple[str, Array, Keys]) -> Writer:
+    def write(path: Path) -> None:
+        with netCDF4.Dataset(path, "w", format=kind) as file:
+            for name, (dimensions, values, about) in variables.items():
+                for dimension, n in zip(dimensions.split(), values.shape):
+                    if dimension not in file.dimensions:
+                        file.createDimension(dimension, n)
+            for name, (dimensions, values, about) in variables.items():
+                file.createVariable(name, values.dtype, dimensions.split())[:] = values
+                file[name].setncatts(about)
+    return write
+
+
+def beside(write: Writer, **others: Writer) -> Writer:
+    return lambda path: [other(path.with_name(name)) for name, other in others.items()] + [
+        write(path)]
+
+
+def links(**items: object) -> Writer:
+    def write(path: Path) -> None:
+        with h5py.File(path, "w") as file:
+            file.update(items)
+    return write
+
+
+def written(part: Any, **options: object) -> Writer:
+    def write(path: Path) -> None:
+        with h5py.File(path, "w") as file:
+            file.create_dataset("vp", V.shape, "f4", fillvalue=1500, **options)[part] = V[part]
+    return write
+
+
+def virtual(**tiles: Any) -> Writer:
+    def write(path: Path) -> None:
+        layout = h5py.VirtualLayout(V.shape, "f4")
+        for name, part in tiles.items():
+            layout[part] = h5py.VirtualSource(name, "vp", shape=V[part].shape)
+        with h5py.File(path, "w") as file:
+            file.create_virtual_dataset("vp", layout, fillvalue=1500)
+    return write
+
+
+def segy(fields: Callable[[int, int], dict[int, int]]) -> Writer:
+    def write(path: Path) -> None:
+        segyio.tools.from_array3D(path, V, dt=20_000, format=5)
+        with segyio.open(path, "r+") as file:
+            for trace, (i, j) in enumerate(np.ndindex(N, N)):
+                file.header[trace].update(fields(i, j))
+    return write
+
+
+CRUST = nc(vp=("z y x", UP.T, {}), z=("z", AT, {"positive": "up"}))
+WRAPPED = (179.9 + AT / 1000 + 180) % 360 - 180
+MATLAB = {"MATLAB_class": np.bytes_("double")}
+HALVES = virtual(west=np.s_[:4], east=np.s_[4:])
+READ: dict[str, tuple[Writer, Keys]] = {
+    "notes.h5": (h5({"vp": V, "@title": "Ocean bottom survey", "@dt": 0.004, "@version": 2},
+                    units="m/s", description="P speed on (x, y, z)"), {}),
+    "agreeing.h5": (h5({"vp": V, "dz": 20.0, "@extent": [0, 140] * 3}, spacing=[0.02] * 3, dx=20,
+                       origin=[-70, -70, 0], axes=["x", "y", "z"], positive="down"), {}),
+    "survey.h5": (h5({"model/vp": V, "receivers/x": AT[:5], "wells/a/depth": AT[:3],
+                      "model/wavelet": np.sin(AT), "model/source_depth": 30.0}), {}),
+    "grid_group.h5": (h5({"vp": UP[::-1], "grid/x": AT[::-1], "grid/elevation": ELEVATION}), {}),
+    "edges.h5": (h5({"vp": UP, "z_edges": 20.0 * np.arange(-N, 1)}), {}),
+    "meshgrid.h5": (h5({"vp": UP.T, "X": X.T, "Y": Y.T, "Z": Z.T - AT[-1]}), {}),
+    "vectors.mat": (h5({"vp": UP.T, "x": AT[None], "elevation": ELEVATION[:, None]}, **MATLAB),
+                    ZYX),
+    "soft.h5": (h5({"a/b/vp": UP, "a/b/elevation": AT, "vp": h5py.SoftLink("a/b/vp")}),
+                {"dataset": "vp"}),
+    "external.h5": (beside(links(vp=h5py.ExternalLink("crust", "vp")), crust=CRUST), {}),
+    "external_group.h5": (beside(links(earth=h5py.ExternalLink("crust", "/")), crust=CRUST),
+                          {"dataset": "earth/vp"}),
+    "each_node.nc": (nc(z=("z y x", Z.T, {"positive": "up"}), vp=("z y x", UP.T, {})), {}),
+    "curvilinear.nc": (nc(vp=("k j i", V.T[:, ::-1], {"coordinates": "east north"}),
+                          east=("j i", X[..., 0].T, {}), north=("j i", -Y[..., 0].T, {})), {}),
+    "topography.nc": (nc(vp=("x y z", V, {}), z=("z", AT, {}),
+                         elevation=("x y", HILL[..., 0], {})), {}),
+    "wrapped.nc": (nc(vp=("lon lat z", V, {}), lon=("lon", WRAPPED, {})), ANY_SPACING),
+    "wrapped_west.nc": (nc(vp=("lon lat z", V[::-1], {}), lon=("lon", WRAPPED[::-1], {})),
+                        ANY_SPACING),
+    "in_attributes.h5": (h5({"vp": UP}, z=ELEVATION), {}),
+    "also_degrees.nc": (nc(vp=("x y z", V, {"coordinates": "lon"}), x=("x", AT, {}),
+                           lon=("x y", X[..., 0] / 7e4, {})), {}),
+    "linked_grid.h5": (beside(h5({"vp": UP, "grid": h5py.ExternalLink("axes", "/")}),
+                              axes=h5({"z": ELEVATION})), {}),
+    "water.h5": (written(np.s_[:]), {}),
+    "chunks.h5": (written(np.s_[:], chunks=(3, 3, 3), compression="gzip"), {}),
+    "tiles.h5": (beside(HALVES, west=h5({"vp": V[:4]}), east=h5({"vp": V[4:]})), {}),
+    "no_gaps.h5": (h5({"vp": V, "mask": V > 0}, nodata=9999), {"dataset": "vp"}),
+    "turned.sgy": (segy(lambda i, j: {181: 5000 + 12 * i - 16 * j, 185: 16 * i + 12 * j}), {}),
+}
+# What the message names, and the keys that settle it.
+SETTLED: dict[str, tuple[Writer, str, Keys]] = {
+    "order.h5": (h5({"vp": V.T}, dims=["depth", "y", "x"]), "dims", ZYX),
+    "described.h5": (h5({"vp": V.T, "@comment": "stored as (nz, ny, nx)"}), "comment", ZYX),
+    "cube.mat": (h5({"vp": V.T}, **MATLAB), "MATLAB", ZYX),
+    "foreign.nc": (nc(vp=("tiefe nord ost", V.T, {})), "tiefe", ZYX),
+    "step.h5": (h5({"vp": V}, dz=10), "dz", ANY_SPACING),
+    "steps.h5": (h5({"m/vp": V, "m/spacing": [20, 20, 5]}), "spacing", ANY_SPACING),
+    "extent.h5": (h5({"vp": V, "@zmin": 0, "@zmax": 70}), "zmax", ANY_SPACING),
+    "falling.h5": (h5({"vp": UP}, dz=-20), "dz", BOTTOM | ANY_SPACING),
+    "origin.h5": (h5({"vp": UP}, origin=[0, 0, -140]), "origin", BOTTOM),
+    "direction.h5": (h5({"m/vp": UP, "m@z_direction": "up"}), "z_direction", BOTTOM),
+    "flag.h5": (h5({"vp": UP}, z_up=True), "z_up", BOTTOM),
+    "json.h5": (h5({"vp": V}, metadata='{"name": "a", "dz": 10}'), "dz", ANY_SPACING),
+    "text.h5": (h5({"vp": UP, "z": AT, "z_direction": "up"}), "z_direction", BOTTOM),
+    "record.h5": (h5({"vp": V, "grid": np.array([(20, 5)], [("dx", "f8"), ("dz", "f8")])}), "dz",
+                  ANY_SPACING),
+    "points.h5": (h5({"vp": V, "xyz": np.stack([X, Y, Z], -1)}), "xyz",
+                  {"x_starts_at": "west", "y_starts_at": "south", "z_starts_at": "top"}
+                  | ANY_SPACING),
+    "feet.h5": (h5({"vp": V, "z": AT, "@length_unit": "ft"}), "steps of 20", ANY_SPACING),
+    "speed_unit.h5": (h5({"vp": V, "@velocity_units": "ft/s"}), "ft/s", {"units": "m/s"}),
+    "colatitude.nc": (nc(vp=("x colat z", V[:, ::-1], {}), colat=("colat", AT, {})), "colat",
+                      {"y_starts_at": "north"}),
+    "raster.h5": (h5({"vp": V[:, ::-1]}, GeoTransform="0 20 0 140 0 -20"), "GeoTransform",
+                  {"x_starts_at": "west", "y_starts_at": "north", "z_starts_at": "top"}),
+    "unknown_vector.h5": (h5({"vp": UP, "hoehe": ELEVATION}), "hoehe", BOTTOM),
+    "far_vector.h5": (h5({"a/vp": UP, "b/elevation": AT}), "elevation", BOTTOM),
+    "cropped.h5": (h5({"vp": UP, "elevation": ELEVATION[3:]}), "elevation", BOTTOM | ANY_SPACING),
+    "lost_link.h5": (h5({"vp": UP, "z": h5py.ExternalLink("lost", "z")}), "/z",
+                     BOTTOM | ANY_SPACING),
+    "radius.nc": (nc(vp=("x y r", UP, {}), r=("r", 6e6 + AT, {})), "r runs", BOTTOM),
+    "hill.nc": (nc(vp=("x y k", V, {"coordinates": "depth"}), depth=("x y k", Z + HILL, {})),
+                "depth differs", ANY_SPACING),
+    "rolled.nc": (nc(vp=("x y z", V, {}), x=("x", np.roll(AT, 3), {})), "neither rises",
+                  {"x_starts_at": "west"} | ANY_SPACING),
+    "dropped.nc": (nc(vp=("x y k", UP, {"coordinates": "height"})), "height is missing", BOTTOM),
+    "lengths.nc": (nc(vp=("x y k", UP, {}), geopot=("x y k", Z - 140, {"units": "m"})), "geopot",
+                   BOTTOM | {"dataset": "vp"}),
+    "flags.nc": (nc(vp=("x y z", V, {"ancillary_variables": "qc"}),
+                    qc=("x y z", (V > 3000).astype("i1"), {"flag_meanings": "good bad"})), "qc",
+                 ANY_GAPS | {"dataset": "vp"}),
+    "file_nodata.h5": (h5({"vp": V, "@nodata": 1500}), "missing", ANY_GAPS),
+    "holes.h5": (written(np.s_[..., 2:], chunks=(4, 4, 2)), "never written", ANY_GAPS),
+    "uncovered.h5": (beside(virtual(rock=np.s_[..., 2:]), rock=h5({"vp": V[..., 2:]})),
+                     "never written", ANY_GAPS),
+    "nodata.h5": (h5({"vp": V}, NoDataValue=1500), "missing", ANY_GAPS),
+    "mask.h5": (h5({"vp": V, "valid": V > 1500}), "valid", ANY_GAPS | {"dataset": "vp"}),
+    "interval.sgy": (segy(lambda i, j: {117: 20_000 - 10_000 * (i == 5)}), "byte 117", ANY_SPACING),
+    "datum.sgy": (segy(lambda i, j: {53: 10 * i}), "byte 53", ANY_SPACING),
+    "bent.sgy": (segy(lambda i, j: {181: 20 * i + 9 * (i == 4), 185: 20 * j}), "off an even grid",
+                 ANY_SPACING),
+    "skewed.sgy": (segy(lambda i, j: {181: 20 * i + 12 * j, 185: 16 * j}), "right angle",
+                   ANY_SPACING),
+    "sources.sgy": (segy(lambda i, j: {73: 25 * i, 77: 25 * j}), "25 m apart", ANY_SPACING),
+    "dead.sgy": (segy(lambda i, j: {29: 1 + (j == 2)}), "dead", ANY_GAPS),
+    "short.sgy": (segy(lambda i, j: {115: N - (i == 3)}), "byte 115", ANY_GAPS),
+}
+LACKING: dict[str, tuple[Writer, str]] = {
+    "tile.h5": (beside(HALVES, west=h5({"vp": V[:4]})), "in east, which is missing"),
+    "renamed.h5": (beside(HALVES, west=h5({"vp": V[:4]}), east=h5({"c": V[4:]})), "in east, which"),
+    "packed_tile.h5": (beside(HALVES, west=h5({"vp": V[:4]}),
+                              east=h5({"vp": V[4:] / 2}, scale_factor=2)), "scale_factor"),
+    "link.h5": (links(vp=h5py.ExternalLink("crust", "vp")), "leads to crust:vp"),
+    "half.h5": (written(np.s_[:4]), "never have been written"),
+    "shallow.h5": (written(np.s_[..., :5], chunks=V.shape), "never have been written"),
+}
+
+
+def run(folder: Path, model: Keys) -> tuple[int, str]:
+    process = start(write_run(folder, KEYS), folder / "out", [2], model=model)
+    errors = process.communicate(timeout=120)[1]
+    return process.returncode, errors
+
+
+def traces(folder: Path, model: Keys) -> bytes:
+    code, errors = run(folder, model)
+    assert code == 0, errors
+    return (folder / "out/traces.npy").read_bytes()
+
+
+@pytest.fixture(scope="module")
+def truth(tmp_path_factory: pytest.TempPathFactory) -> bytes:
+    folder = tmp_path_factory.mktemp("truth")
+    np.save(folder / "truth.npy", V)
+    return traces(folder, {"file": "truth.npy"})
+
+
+@pytest.mark.parametrize("name", READ)
+def test_it_is_read(tmp_path: Path, truth: bytes, name: str) -> None:
+    write, keys = READ[name]
+    write(tmp_path / name)
+    assert traces(tmp_path, {"file": name, **keys}) == truth
+
+
+@pytest.mark.parametrize("name", SETTLED)
+def test_the_keys_that_a_refusal_names_settle_it(tmp_path: Path, truth: bytes, name: str) -> None:
+    write, cause, keys = SETTLED[name]
+    write(tmp_path / name)
+    model = {"file": name}
+    code, errors = run(tmp_path, model | ({"dataset": "vp"} if "dataset" in keys else {}))
+    assert code == BAD_INPUT and cause in errors
+    assert any(f"model.{key}" in errors for key in keys)
+    assert traces(tmp_path, model | keys) == truth
+
+
+@pytest.mark.parametrize("name", LACKING)
+def test_missing_data_is_named(tmp_path: Path, name: str) -> None:
+    write, cause = LACKING[name]
+    write(tmp_path / name)
+    code, errors = run(tmp_path, {"file": name, "dataset": "vp"})
+    assert code == BAD_INPUT and cause in errors, errors
+
+
+def test_thousands_of_other_datasets_cost_little(tmp_path: Path, truth: bytes) -> None:
+    with h5py.File(tmp_path / "survey.h5", "w", libver="latest") as file:
+        file.update({"vp": V} | {f"shots/{shot}": np.zeros((N, 2)) for shot in range(5000)})
+    began = time.monotonic()
+    assert traces(tmp_path, {"file": "survey.h5"}) == truth
+    assert time.monotonic() - began < 20

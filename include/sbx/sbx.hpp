@@ -9,5 +9,4 @@
 #include "sbx/reader.hpp"
 #include "sbx/run.hpp"
 #include "sbx/series.hpp"
-#include "sbx/update.hpp"
 #include "sbx/version.hpp"

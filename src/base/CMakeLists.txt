@@ -1,2 +1,1 @@
-sbx_part(base SOURCES arithmetic.cpp assert.cpp bytes.cpp checksum.cpp folder.cpp stages.cpp
-  LINK PkgConfig::xxhash fmt::fmt)
+sbx_part(base SOURCES arithmetic.cpp assert.cpp bytes.cpp checksum.cpp folder.cpp LINK PkgConfig::xxhash fmt::fmt)

@@ -8,13 +8,13 @@ thread_local int depth = 0;
 
 }  // namespace
 
-void DefaultArithmetic::enter() {
+DefaultArithmetic::DefaultArithmetic() {
   if (depth++ > 0) return;
   std::fegetenv(&clients_);
   std::fesetenv(FE_DFL_ENV);
 }
 
-void DefaultArithmetic::leave() {
+DefaultArithmetic::~DefaultArithmetic() {
   if (--depth == 0) std::fesetenv(&clients_);
 }
 

@@ -3,13 +3,12 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 
 #include "base/checksum.hpp"
 
 namespace sbx::exchange {
 namespace {
-
-constexpr std::size_t kMostQueuedBytes = 4 << 20;
 
 template <class T>
 void append_filler(Buffer& queue, double size) {
@@ -36,36 +35,67 @@ void note_sent(LocalMode& mode, std::span<const std::byte> bytes, int value_byte
   echo.silent = echo.silent && (single ? all_zero<float> : all_zero<double>)(bytes);
 }
 
-Loopback::Loopback(LocalMode& mode, std::size_t plan, int value_bytes)
-    : mode_(&mode), value_bytes_(value_bytes) {
+Loopback::Loopback(LocalMode& mode, Framer& framer, const std::byte* from, std::byte* to)
+    : mode_(&mode), framer_(&framer), from_(from), to_(to), unsent_(framer.sent().chunks.size()) {
+  const std::size_t plan = framer.number();
   mode.echo.order = base::checksum(std::as_bytes(std::span(&plan, 1)), mode.echo.order);
-  (value_bytes == sizeof(float) ? append_filler<float> : append_filler<double>)(last_, mode.filler);
+  std::iota(unsent_.rbegin(), unsent_.rend(), 0);
+  framer.checklist().begin(framer.received().chunks);
 }
 
-void Loopback::send(const std::byte* array, const Block& block) {
-  last_.resize(volume(block.extent) * value_bytes_);
-  copy_block(array, block, last_.data(), dense(block), value_bytes_);
-  note_sent(*mode_, last_, value_bytes_);
-  if (queue_.size() - taken_ >= kMostQueuedBytes) return;
-  queue_.erase(queue_.begin(), queue_.begin() + static_cast<std::ptrdiff_t>(taken_));
-  taken_ = 0;
-  queue_.insert(queue_.end(), last_.begin(), last_.end());
-}
-
-bool Loopback::holds(const Block& block) const {
-  const std::size_t bytes = volume(block.extent) * value_bytes_;
-  return queue_.size() - taken_ >= std::min(bytes, kMostQueuedBytes);
-}
-
-void Loopback::receive(std::byte* array, const Block& block, bool adds) {
-  const std::size_t bytes = volume(block.extent) * value_bytes_;
-  if (queue_.size() - taken_ < bytes) {
-    queue_.erase(queue_.begin(), queue_.begin() + static_cast<std::ptrdiff_t>(taken_));
-    taken_ = 0;
-    while (queue_.size() < bytes) queue_.insert(queue_.end(), last_.begin(), last_.end());
+void Loopback::fill(std::size_t received_block) {
+  const Checklist& checklist = framer_->checklist();
+  if (checklist.arrived(received_block)) return;
+  for (const Chunk& chunk : framer_->received().chunks) {
+    if (checklist.received_block(chunk) == received_block) fill(chunk);
   }
-  (adds ? add_block : copy_block)(&queue_[taken_], dense(block), array, block, value_bytes_);
-  taken_ += bytes;
+}
+
+void Loopback::finish() {
+  const Checklist& checklist = framer_->checklist();
+  for (const Chunk& chunk : framer_->received().chunks) {
+    if (!checklist.arrived(checklist.received_block(chunk))) fill(chunk);
+  }
+  while (send_one()) queue_.clear();
+}
+
+void Loopback::fill(const Chunk& target) {
+  const int value_bytes = framer_->value_bytes();
+  const std::int64_t bytes = target.values() * value_bytes;
+  while (std::ssize(queue_) < bytes) {
+    if (!send_one()) repeat_one();
+  }
+  (framer_->adds() ? add_block : copy_block)(queue_.data(), dense(target.block), to_, target.block,
+                                             value_bytes);
+  queue_.erase(queue_.begin(), queue_.begin() + bytes);
+  framer_->checklist().note_arrival(target);
+}
+
+bool Loopback::send_one() {
+  const auto next = std::find_if(unsent_.rbegin(), unsent_.rend(),
+                                 [this](std::size_t slot) { return framer_->ready(slot); });
+  if (next == unsent_.rend()) return false;
+  const auto bytes = append(framer_->sent().chunks[*next]);
+  if (!bytes.empty()) sent_.push_back(*next);
+  unsent_.erase(std::next(next).base());
+  note_sent(*mode_, bytes, framer_->value_bytes());
+  return true;
+}
+
+void Loopback::repeat_one() {
+  if (!sent_.empty()) {
+    append(framer_->sent().chunks[sent_[repeats_++ % sent_.size()]]);
+    return;
+  }
+  const bool single = framer_->value_bytes() == sizeof(float);
+  (single ? append_filler<float> : append_filler<double>)(queue_, mode_->filler);
+}
+
+std::span<const std::byte> Loopback::append(const Chunk& chunk) {
+  const std::size_t start = queue_.size();
+  queue_.resize(start + chunk.values() * framer_->value_bytes());
+  copy_block(from_, chunk.block, queue_.data() + start, dense(chunk.block), framer_->value_bytes());
+  return std::span(queue_).subspan(start);
 }
 
 }  // namespace sbx::exchange

@@ -1,5 +1,7 @@
 # Dealing the hubs' work by speed
 
+> This work was taken out before any release: see [speed-work-taken-out.md](speed-work-taken-out.md). Its code is in commit 48d620f.
+
 ## The problem
 
 With the star on 16 separate machines, the large box's step took 242 ms, of which a mean rank worked for 135. The slowest machine worked for

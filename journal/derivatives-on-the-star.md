@@ -1,5 +1,7 @@
 # Derivatives on the star, and edge modes in bands
 
+> This work was taken out before any release: see [speed-work-taken-out.md](speed-work-taken-out.md). Its code is in commit 48d620f.
+
 ## The problem
 
 `sbx::Derivatives` had its own lossy transposes: whole lines by FFT, and a return of modes with a second way to hold the mean.

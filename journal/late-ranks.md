@@ -33,3 +33,9 @@ On 0.3 it fails at the first seed, for `d2/dy2` on pencils, in both builds. A fi
 unbuilt: it cannot delay a receive that was posted ahead.
 
 With the fix, 20 seeds of every route passed on two machines, and again on four through the relay: 4,320 delayed runs of five steps.
+
+## In the engine of 0.3
+
+When [the speed work was taken out](speed-work-taken-out.md), the same option was built again, in one line of `Shares::lay_out`: the modes of x
+follow the last band in the rows' array, as those of y already did. The figures above are from the first fix. A model that tested 0.3
+found the bug, and its script is `late_rank_by_axis`. With this fix it ends at 0.78 of the tolerance, still lossy.

@@ -1,5 +1,7 @@
 # Reading a plain block from its values
 
+> This work was taken out before any release: see [speed-work-taken-out.md](speed-work-taken-out.md). Its code is in commit 48d620f.
+
 ## The problem
 
 A plain plan's encoder chose, by trial, one of five readings for each axis, and sorted the coefficients by the |k| that this implied.

@@ -1,5 +1,7 @@
 # Long runs on the star
 
+> This work was taken out before any release: see [speed-work-taken-out.md](speed-work-taken-out.md). Its code is in commit 48d620f.
+
 ## The question
 
 [The star](star.md), the strip codec, the new transforms and [dealing by speed](dealing-by-speed.md) replaced the whole lossy step. A bias too small

@@ -1,5 +1,7 @@
 # Choosing the mesh
 
+> This work was taken out before any release: see [speed-work-taken-out.md](speed-work-taken-out.md). Its code is in commit 48d620f.
+
 ## The problem
 
 0.3 kept each row of the mesh within a machine wherever it could. Its model gave every value that is sent the same cost, however thin the block. On 1,512^3 and 64

@@ -1,7 +1,5 @@
 # Pacing
 
-> The pacer has since changed: see [post.md](post.md).
-
 ## The problem
 
 Raw must run within 15% of a capped link's limit, or the headline is measured against a straw man. A

@@ -1,5 +1,7 @@
 # The pass along z, and the solver's update
 
+> This work was taken out before any release: see [speed-work-taken-out.md](speed-work-taken-out.md). Its code is in commit 48d620f.
+
 ## The problem
 
 A step goes through the owner's block twice along z: from the solver's array into bands, and back. In 0.3 the way back wrote an array of results, which the

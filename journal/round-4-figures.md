@@ -1,5 +1,7 @@
 # The figures for 0.4
 
+> This work was taken out before any release: see [speed-work-taken-out.md](speed-work-taken-out.md). Its code is in commit 48d620f.
+
 The aim was a step twice as quick as 0.3's (0c1fb4c) on separate machines. **Every target that we measured is missed.** The main job's late steps are 1.3 to 1.6 times as quick,
 short whole runs are about level, and `sbx-acoustic`'s is slower. Every run that ended and was checked kept its error limits.
 

@@ -1,5 +1,7 @@
 # Measuring a step by stages
 
+> This work was taken out before any release: see [speed-work-taken-out.md](speed-work-taken-out.md). Its code is in commit 48d620f.
+
 ## The problem
 
 The step of 0.3 was several times its floor, and the summary of a run split it only into the solver's time and the rest. The

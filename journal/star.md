@@ -1,5 +1,7 @@
 # The star
 
+> This work was taken out before any release: see [speed-work-taken-out.md](speed-work-taken-out.md). Its code is in commit 48d620f.
+
 ## The problem
 
 A lossy step of 0.3 took a field through four exchanges in turn, with whole transforms in the rows and the columns. At the lab's

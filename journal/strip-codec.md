@@ -1,5 +1,7 @@
 # The strip codec
 
+> This work was taken out before any release: see [speed-work-taken-out.md](speed-work-taken-out.md). Its code is in commit 48d620f.
+
 It codes the pieces of the lossy FFT step, which are cosines or edge modes already. The code is in `src/codec/strip`.
 
 ## The problem

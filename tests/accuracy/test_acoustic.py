@@ -9,11 +9,11 @@ from tests.support.stores import lose_the_result
 from tests.wave.solver import summary
 
 
-def solve(out: Path, machines: int, steps: int, compress: str, *flags: str) -> Path:
+def solve(out: Path, machines: int, steps: int, compress: str) -> Path:
     subprocess.run(["sbx", "run", f"--machines={machines}", f"--ranks={machines}",
                     f"--store={out}.store", "--", "sbx-acoustic", f"--out={out}", "--side=27",
                     f"--steps={steps}", "--budget-steps=2000", "--snapshot-every=200",
-                    f"--compress={compress}", f"--checkpoint-every-steps={steps - 1}", *flags],
+                    f"--compress={compress}", f"--checkpoint-every-steps={steps - 1}"],
                    check=True, timeout=300)
     return out
 
@@ -35,10 +35,9 @@ def test_promise_5_through_restarts(tmp_path: Path) -> None:
     assert report["bytes_sent"] < report["bytes_raw"] / 2
 
 
-@pytest.mark.parametrize("flags", [(), ("--edges",)])
-def test_promise_5_with_blocks_that_have_corners(tmp_path: Path, flags: tuple[str, ...]) -> None:
+def test_promise_5_with_blocks_that_have_corners(tmp_path: Path) -> None:
     raw = solve(tmp_path / "raw", 2, 800, "off")
-    out = solve(tmp_path / "lossy", 4, 800, "always", *flags)
+    out = solve(tmp_path / "lossy", 4, 800, "always")
     errors, report = compare(out, raw), summary(out)
     assert errors.violations(1e-3, 800 / 2000) == []
     assert report["error_estimate"] == pytest.approx(errors.state, rel=0.3)

@@ -1,12 +1,17 @@
 #include "comm/sum.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <cstring>
 #include <functional>
 #include <utility>
 
 #include "base/assert.hpp"
+#include "base/checksum.hpp"
 #include "comm/abandon.hpp"
 #include "comm/machines.hpp"
+#include "sbx/error.hpp"
 
 namespace sbx::comm {
 namespace {
@@ -35,16 +40,40 @@ Sum::~Sum() {
 }
 
 std::span<double> Sum::part(std::size_t index) {
-  return std::span(parts_).subspan(index * values_.size(), values_.size());
+  return std::span(parts_).subspan(index * (values_.size() + 1), values_.size());
+}
+
+std::span<std::byte> Sum::message(std::size_t index) {
+  const auto length = values_.size() + 1;
+  return std::as_writable_bytes(std::span(parts_).subspan(index * length, length));
+}
+
+std::uint64_t Sum::checksum(std::size_t index) {
+  return base::checksum(std::as_bytes(part(index)), sums_);
+}
+
+void Sum::seal(std::size_t index) {
+  const auto seal = checksum(index);
+  std::memcpy(message(index).last(sizeof seal).data(), &seal, sizeof seal);
+}
+
+void Sum::require_intact(std::size_t index, int sender) {
+  std::uint64_t seal = 0;
+  std::memcpy(&seal, message(index).last(sizeof seal).data(), sizeof seal);
+  if (seal == checksum(index)) return;
+  stage_ = Stage::done;
+  throw Error(Exit::halted, fmt::format("a sum from rank {} was damaged on its way to rank {}",
+                                        sender, comm_.rank()));
 }
 
 void Sum::start(std::span<double> values) {
   SBX_ASSERT(!hook_);
   values_ = values;
+  ++sums_;
   parts_.assign(values.begin(), values.end());
-  parts_.resize((2 + children_.size()) * values.size());
+  parts_.resize((2 + children_.size()) * (values.size() + 1));
   for (std::size_t i = 0; i < children_.size(); ++i) {
-    requests_.push_back(comm_.receive(std::as_writable_bytes(part(2 + i)), children_[i], kTag));
+    requests_.push_back(comm_.receive(message(2 + i), children_[i], kTag));
   }
   stage_ = Stage::gathering;
   hook_.emplace([this] { return advance(); });
@@ -61,18 +90,22 @@ bool Sum::advance() {
   if (stage_ == Stage::gathering) {
     const auto own = part(0);
     for (std::size_t i = 0; i < children_.size(); ++i) {
+      require_intact(2 + i, children_[i]);
       std::ranges::transform(own, part(2 + i), own.begin(), std::plus());
     }
     if (parent_) {
-      requests_.push_back(comm_.send(std::as_bytes(own), *parent_, kTag));
-      requests_.push_back(comm_.receive(std::as_writable_bytes(part(1)), *parent_, kTag));
+      seal(0);
+      requests_.push_back(comm_.send(message(0), *parent_, kTag));
+      requests_.push_back(comm_.receive(message(1), *parent_, kTag));
       stage_ = Stage::going_up;
       return true;
     }
     std::ranges::copy(own, part(1).begin());
+    seal(1);
   }
+  if (parent_) require_intact(1, *parent_);
   for (const int child : children_) {
-    requests_.push_back(comm_.send(std::as_bytes(part(1)), child, kTag));
+    requests_.push_back(comm_.send(message(1), child, kTag));
   }
   stage_ = Stage::coming_down;
   return true;

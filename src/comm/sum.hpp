@@ -15,6 +15,7 @@
 namespace sbx::comm {
 
 /// It moves in `progress` and in every wait. All ranks get the same bits, whatever the timing.
+/// A message that was damaged on its way throws `Exit::halted` from there.
 class Sum {
  public:
   /// Collective.
@@ -33,11 +34,17 @@ class Sum {
   bool advance();
   /// This rank's subtotal, the total, and then the subtotal of each child.
   std::span<double> part(std::size_t index);
+  /// A part and its checksum.
+  std::span<std::byte> message(std::size_t index);
+  std::uint64_t checksum(std::size_t index);
+  void seal(std::size_t index);
+  void require_intact(std::size_t index, int sender);
 
   Communicator comm_;
   std::optional<int> parent_;
   std::vector<int> children_;
 
+  std::uint64_t sums_ = 0;
   std::span<double> values_;
   std::vector<double> parts_;
   std::vector<Request> requests_;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <random>
 #include <set>
 
@@ -10,6 +11,12 @@
 
 namespace sbx::exchange {
 namespace {
+
+TEST(Chunks, PlanesAtOneAddressOverlap) {
+  EXPECT_TRUE(overlap(std::array{Block{.extent = {4, 2, 3}, .stride = {0, 3, 1}}}));
+  EXPECT_FALSE(overlap(std::array{Block{.extent = {1, 2, 3}, .stride = {0, 3, 1}}}));
+  EXPECT_FALSE(overlap(std::array{Block{.extent = {4, 2, 3}, .stride = {6, 3, 1}}}));
+}
 
 TEST(Chunks, CoverTheirBlockOnceAndKeepThePairedAxisWhole) {
   std::mt19937 random(1);

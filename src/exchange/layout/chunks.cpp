@@ -111,7 +111,9 @@ bool overlap(std::span<const Block> blocks) {
   };
   std::priority_queue<Rows, std::vector<Rows>, std::greater<>> planes;
   for (const auto& [peer, offset, extent, stride, origin] : blocks) {
-    for (std::int64_t i = 0; i < (stride[0] == 0 ? 1 : extent[0]); ++i) {
+    if (volume(extent) <= 0) continue;
+    if (stride[0] == 0 && extent[0] > 1) return true;
+    for (std::int64_t i = 0; i < extent[0]; ++i) {
       const std::int64_t start = offset + i * stride[0];
       planes.push(stride[1] == extent[2] ? Rows{start, extent[1] * extent[2], 0, 1}
                                          : Rows{start, extent[2], stride[1], extent[1]});

@@ -94,7 +94,7 @@ TEST(Run, RefusesOptionsThatDifferBetweenRanks) {
               ThrowsMessage<Error>(R"(tolerance is "0.001" on rank 0 but "0.5" on rank 2)"));
   for (const Options& options :
        {Options{.steps = 2}, Options{.steps = -1}, Options{.steps = 1, .compress = Compress::off},
-        Options{.steps = 1, .block_bound = 0},
+        Options{.steps = 1, .block_bound = 0}, Options{.steps = 1, .time_budget_s = 0},
         Options{.steps = 1, .checkpoint = {.fingerprint = "another problem"}}}) {
     EXPECT_THAT(start_with(options), throws(Exit::bad_input));
   }

@@ -4,6 +4,7 @@ import re
 import shutil
 import subprocess
 import sys
+import zlib
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -12,13 +13,15 @@ import numpy as np
 import pytest
 
 from tests.faults.campaign import run_scenario
-from tests.faults.checker.disks import check_disks, read_journal
+from tests.faults.checker.disks import Entry, check_disks, parse_journal, read_journal
 from tests.faults.checker.stores import Listings
 from tests.faults.checker.verdict import Verdict
 from tests.faults.harness.problem import Problem
 
 Record = dict[str, Any]
 Doctor = Callable[[Path], None]
+BEGUN = "checkpoint_begun"
+SHORT = "on under two working disks"
 
 
 @pytest.fixture(scope="module")
@@ -41,6 +44,16 @@ def findings(original: tuple[Path, Problem], folder: Path, doctor: Doctor) -> st
         capture_output=True, text=True, cwd=Path(__file__).parents[2])
     assert result.returncode == (0 if result.stdout.endswith("\n0 violations\n") else 1)
     return result.stdout + result.stderr
+
+
+def contents(run: Path) -> dict[Path, int]:
+    return {file.relative_to(run): zlib.crc32(file.read_bytes())
+            for file in run.rglob("*") if file.is_file()}
+
+
+def violations(run: Path, journal: list[Entry]) -> list[str]:
+    check_disks(journal, Listings(run / "listed"), verdict := Verdict())
+    return verdict.violations
 
 
 def edit_lines(file: Path, edit: Callable[[list[Record]], object]) -> None:
@@ -140,6 +153,7 @@ def test_a_true_history_passes(original: tuple[Path, Problem], tmp_path: Path) -
 def test_a_doctored_history_is_caught(finding: str, original: tuple[Path, Problem],
                                       tmp_path: Path) -> None:
     assert finding in findings(original, tmp_path, DOCTORS[finding])
+    assert contents(tmp_path / "run") != contents(original[0])
 
 
 @pytest.mark.parametrize("pattern, replacement, finding", [
@@ -155,9 +169,7 @@ def test_a_doctored_history_is_caught(finding: str, original: tuple[Path, Proble
     (r'(.*\tevent\t(stores/\w+).*_saved.*\n)',
      r"\1m\trename\t\2/drafts/a/x\t\2/checkpoints/a/x\n"
      r"m\trenamed\t\2/drafts/a/x\t\2/checkpoints/a/x\n", "a replaced start renames"),
-    (r'\A', "harness\tdied\tstores/machine1\t\n", "on under two working disks"),
-    (r'(.*"checkpoint_saved", "step": 400,.*\n)',  # Only the old pieces are there.
-     r"\1harness\tdied\tstores/machine1\t\n", "on under two working disks"),
+    (r'\A', "harness\tdied\tstores/machine1\t\n", SHORT),
     (r'\Z',  # between a claim and its sync
      r"m\trenamed\tstores/s/checkpoints/b\tstores/s/checkpoints/a\n"
      r"m\trename\tstores/s/checkpoints/a/x\tstores/s/drafts/a/x\n"
@@ -165,8 +177,41 @@ def test_a_doctored_history_is_caught(finding: str, original: tuple[Path, Proble
 ])
 def test_a_doctored_journal_is_caught(pattern: str, replacement: str, finding: str,
                                       original: tuple[Path, Problem], tmp_path: Path) -> None:
-    journal = tmp_path / "journal"
-    journal.write_text(re.sub(f"(?m)^{pattern}", replacement,
-                              (original[0] / "journal").read_text()))
-    check_disks(read_journal(journal), Listings(original[0] / "listed"), verdict := Verdict())
-    assert any(finding in violation for violation in verdict.violations)
+    true = (original[0] / "journal").read_text()
+    doctored = re.sub(f"(?m)^{pattern}", replacement, true)
+    assert doctored != true
+    found = violations(original[0], list(parse_journal(doctored.splitlines())))
+    assert any(finding in violation for violation in found)
+
+
+def death_of(machine: int) -> Entry:
+    return Entry("harness", "died", f"stores/machine{machine}", "")
+
+
+def split_before_a_save(run: Path) -> tuple[list[Entry], list[Entry]]:
+    """A save that falls due during another is skipped, so this takes one that the record has."""
+    entries = read_journal(run / "journal")
+    begun: dict[tuple[int, int], int] = {}
+    for place, entry in enumerate(entries):
+        if entry.operation == "event" and (event := json.loads(entry.detail))["event"] == BEGUN:
+            begun.setdefault((event["incarnation"], event["step"]), place)
+    last = max(begun.values())
+    return entries[:last], entries[last:]
+
+
+def test_a_disk_that_dies_between_saves_is_caught(original: tuple[Path, Problem]) -> None:
+    before, after = split_before_a_save(original[0])
+    found = violations(original[0], [*before, death_of(1), *after])
+    assert any(SHORT in violation for violation in found)
+
+
+def test_dead_disks_with_only_old_pieces_are_caught(original: tuple[Path, Problem]) -> None:
+    """Kept arrays have three copies on the four disks, so two die. New pieces go to spares too."""
+    before, after = split_before_a_save(original[0])
+    moved = []
+    for entry in after:
+        spare = Entry(*(re.sub(r"stores/machine([12])", r"stores/spare\1", word) for word in entry))
+        moved += [entry] if spare == entry or entry.operation == "event" else [entry, spare]
+    assert not any(SHORT in violation for violation in violations(original[0], before + moved))
+    found = violations(original[0], [*before, death_of(1), death_of(2), *moved])
+    assert any(SHORT in violation for violation in found)

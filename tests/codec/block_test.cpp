@@ -164,6 +164,14 @@ TYPED_TEST(Block, ChargesTheErrorThatArrivesAndKeepsTheSum) {
   }
 }
 
+// Nothing pulls a mean back, so its error counts however far under the noise it is.
+TEST(Transform, KeepsTheSumOfADoubleBlockToDoublesRoundOff) {
+  Link<double> link(kBlock);
+  const auto errors = link.send(Waves(3).at<double>(kBlock, 0), {Effort::full, {1e-2}});
+  EXPECT_GT(errors.rms, 5e-3);
+  EXPECT_LT(std::abs(errors.mean), 1e-14);
+}
+
 TYPED_TEST(Block, KeepsTheSumOfEachPlaneOfModes) {
   constexpr Index3 kModes{12, 5, 16};
   Geometry geometry{kModes};

@@ -117,6 +117,21 @@ TEST(Ledger, KeepsStepsAndRestartsUnderARisingCeiling) {
   EXPECT_GT(ledger.spent(), 0.4 * 1e-14 * lab.steps);
 }
 
+TEST(Ledger, KeepsRestartsWithinTheirReserveIfAllErrOneWay) {
+  Ledger ledger(lab);
+  ledger.note_energy(1);
+  double norm = 0;
+  for (int restart = 0; restart < 500; ++restart) {
+    ledger.book_steps(lab.steps / 500, 0);
+    const double charge = ledger.restart_allowance();
+    ASSERT_GT(charge, 0);
+    ledger.book_restart(charge);
+    norm += std::sqrt(charge);
+  }
+  EXPECT_NEAR(ledger.spent_on_restarts(), norm * norm, 1e-9 * norm * norm);
+  EXPECT_LE(norm * norm, kRestartShare * ledger.limit());
+}
+
 TEST(Ledger, RestartsLosslesslyUnderACeilingThatRoundOffWouldPass) {
   Ledger ledger = after(1, {.tolerance = 1e-3, .steps = 1000, .round_off = 1});
   ledger.set_ceiling(1000 * ledger.rounding());

@@ -15,9 +15,10 @@ std::string_view cause_of(const Part& part, const Findings& findings, double res
   const bool made_exact = std::ranges::count(findings.exact_items, part.item) > 0;
   if (part.rounding == Rounding::never) return {};
   if (part.rounding == Rounding::by_its_own_bound) {
-    return made_exact ? "the step reads them, and a bound of their own is outside the run's "
-                        "budget. Use the energy norm"
-                      : "";
+    return made_exact
+               ? "the step or a receiver reads them, and a bound of their own is outside the run's "
+                 "budget. Use the energy norm"
+               : "";
   }
   if (part.has_zero_weights) {
     return "some of their weights are 0, as in a layer of water, and nothing bounds an error there";

@@ -40,12 +40,20 @@ std::string Run::Impl::why_unmet(const run::Totals& totals) const {
   return why.empty() ? inputs_.why_stale() : why;
 }
 
+// One that the error has passed already only stops the noise, unless a restart sets it again.
+void Run::Impl::limit_error(double error_energy) {
+  ceiling_ = error_energy > 0 ? error_energy : 0;
+  ceiling_binds_ = ledger().spent() <= ceiling_ || (step_ == first_step_ && ceiling_ > 0);
+}
+
 auto Run::Impl::doom(const run::Totals& totals) const -> std::optional<Objection> {
   const auto& findings = checks_.findings();
   if (findings && findings->unbounded && totals.ledger.spent() > 0)
     return Objection{findings->why_exact};
   if (auto why = why_unmet(totals); !why.empty()) return Objection{std::move(why), 1};
   if (auto why = checks_.why_outdated(); !why.empty()) return Objection{std::move(why), 1};
+  if (ceiling_binds_ && driver_ == run::Driver::sbx && totals.ledger.spent() > ceiling_)
+    return Objection{"round-off has passed the limit that limit_error set"};
   if (!totals.ledger.overdrawn()) return {};
   return Objection{
       "round-off, an earlier start or a step with a new order of plans has used up the tolerance"};
@@ -66,6 +74,10 @@ auto Run::Impl::object(double bearable) -> std::optional<Objection> {
   offer_checkpoint();
   const auto totals = accounts_.exact();
   if (auto objection = doom(totals)) return objection;
+  // `step` stops on totals that are some steps old. Newer ones must not pass a run that it cut
+  // short.
+  if (auto objection = doom(accounts_.totals()); objection && steps_done() < last_step_)
+    return objection;
   // The traces of a run that was judged have passed, and a later start would measure them anew.
   if (judge_.verdict(step_).tier == Verdict::Tier::pending) {
     // Only a new process has the solver as it was, so no second pass can follow in this one.

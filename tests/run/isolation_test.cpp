@@ -279,7 +279,7 @@ TEST(Checkpoints, ThatAreLosslessAgainstTheWishSayWhy) {
   if (world_rank() != 0) return;
   EXPECT_THAT(plain, Not(HasSubstr("losslessly")));
   EXPECT_THAT(water, HasSubstr("a, b losslessly, since some of their weights are 0"));
-  EXPECT_THAT(own_bound, HasSubstr("a, b losslessly, since the step reads them"));
+  EXPECT_THAT(own_bound, HasSubstr("a, b losslessly, since the step or a receiver"));
 }
 
 }  // namespace

@@ -26,11 +26,6 @@ bool has_own_bounds(State& state) {
   return false;
 }
 
-/// A sweep may take as long as the run, so a fingerprint spares an exact run all but its start.
-std::int64_t steps_swept_under_a_fingerprint(std::int64_t last_step) {
-  return std::min(last_step, std::max<std::int64_t>(512, last_step / 16));
-}
-
 void forget_samples(CheckRecord& record) {
   const Identity& old = record.identity;
   record = {.identity = {.initial = old.initial, .budget_steps = old.budget_steps},
@@ -218,25 +213,17 @@ std::optional<Signature> Checks::identify(std::int64_t steps_done, bool lasting,
   if (by_samples) compare_with_samples(steps_done);
   const CheckRecord stored = record_;
   Identity& identity = record_.identity;
-  // A loop of the client's cannot be watched for a clock later.
-  const bool sweeps_all = will_lose || unproven_step_ || !whereabouts_.has_fingerprint() ||
-                          subject_.solver->advance || (!lasting && !identity.knows_solver());
-  const auto last_step = subject_.last_step;
-  if (!sweeps_all) subject_.last_step = steps_swept_under_a_fingerprint(last_step);
-  const bool saw_all = subject_.last_step == last_step;
   Signature signature = analyse({.initial = initial(),
                                  .sweeps_if_sound = !validated_,
                                  .sweeps_anyway = !validated_,
                                  .wants_signature = true,
                                  .stored = identity.has_tiles ? &stored.identity : nullptr},
                                 identity);
-  subject_.last_step = last_step;
-  clock_may_hide_ = clock_may_hide_ || (!saw_all && !validated_ && identity.amplitude == 0);
   for (const auto& item : steps_.value().exact_items) {
     if (lasting) subject_.checkpointer->make_exact(item);
   }
   const auto outputs = steps_.value().outputs;
-  if (!will_lose && (!saw_all || !signature.why_unidentified.empty())) steps_.reset();
+  if (!will_lose && !signature.why_unidentified.empty()) steps_.reset();
 
   // Only an affine step's answer can be had without the initial state.
   if (!initial_ && identity.amplitude == 0)

@@ -40,6 +40,8 @@ class Loop {
 
   virtual ~Loop() = default;
   [[nodiscard]] virtual Position position() const = 0;
+  /// Of this rank's `Bytes`, which the client may change between steps.
+  [[nodiscard]] virtual std::uint64_t digest_of_bytes() const = 0;
   /// Readies the run for a save between two steps. Collective.
   virtual Snapshot snapshot() = 0;
   /// Ends the run with an error that all its ranks have met.

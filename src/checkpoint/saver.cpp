@@ -127,28 +127,32 @@ bool Saver::is_own_due(std::int64_t step) const {
 // A partner's save will take this run along, which must then know its energy.
 bool Saver::due(std::int64_t step) const {
   const auto is_next = [](const Saver* other) { return other->is_own_due(other->step_ + 1); };
-  return is_own_due(step) ||
+  return is_own_due(step) || needs_last_cut() ||
          (started_ && saves() && std::ranges::any_of(turn_.wider_partners(), is_next));
 }
 
 void Saver::save(const Loop::Snapshot& snapshot) {
   const std::int64_t step = snapshot.moment.step;
-  if (step > saved_step_ && (is_own_due(step) || is_owed_by_partner()))
+  if (step > saved_step_ && (is_own_due(step) || is_owed_by_partner() || needs_last_cut()))
     save(snapshot, Urgency::due);
 }
 
 void Saver::save(const Loop::Snapshot& snapshot, Urgency urgency) {
   const Turn::Role role = agree_on_role(urgency);
+  is_aside_ = role == Turn::Role::aside;
   if (role == Turn::Role::cut) return save_cut(snapshot, urgency);
-  owes_save_ = role == Turn::Role::wait;
-  if (owes_save_) return;
+  if (role == Turn::Role::wait) {
+    owes_save_ = is_own_due(snapshot.moment.step) || is_owed_by_partner();
+    return;
+  }
+  owes_save_ = false;
   if (!make_room({this}, urgency)) return fall_behind(snapshot.moment.step);
   role == Turn::Role::aside ? mark_aside() : turn_.mark_alone();
   offer(snapshot, role != Turn::Role::aside);
 }
 
 bool Saver::make_room(const std::vector<Saver*>& savers, Urgency urgency) {
-  const bool must = urgency != Urgency::due || stopping_;
+  const bool must = urgency != Urgency::due || stopping_ || needs_last_cut();
   // A commit that was held until now has had no time yet, so it is not behind.
   const bool is_behind = !must && std::ranges::any_of(savers, &Saver::commits_);
   for (Saver* saver : savers) {
@@ -162,6 +166,7 @@ bool Saver::make_room(const std::vector<Saver*>& savers, Urgency urgency) {
 void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Shares> shares) {
   const Moment& moment = snapshot.moment;
   spread_news();
+  turn_.note_save();
   kept_.set_step(moment.step);
   kept_.settle(items_.raw_bytes());
 
@@ -447,6 +452,12 @@ Task<> Saver::conclude(Coordinator& coordinator) const {
   if (last_save_failed_ && kept_.result_changes() > 0) {
     throw Error(Exit::halted, fmt::format("the last step, {}, could not be saved, and so neither "
                                           "could the newest frames and kept arrays",
+                                          step_));
+  }
+  // Its partners' later checkpoints would fit none of its own.
+  if (last_save_failed_ && std::ranges::any_of(turn_.cut().links, &Link::has_alternated)) {
+    throw Error(Exit::halted, fmt::format("the last step, {}, could not be saved, and the runs "
+                                          "that take turns with this one need it",
                                           step_));
   }
   co_await coordinator.require_results();

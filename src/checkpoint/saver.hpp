@@ -127,6 +127,7 @@ class Saver {
   /// This one, and those of its group that it can call.
   std::vector<Saver*> covered_savers();
   bool is_owed_by_partner() const;
+  bool needs_last_cut() const { return started_ && saves() && turn_.needs_last_cut(); }
   void save_cut(const Loop::Snapshot& own, Urgency urgency);
   void mark_aside();
   std::uint64_t new_mark() { return resumed_.incarnation.id + ++marks_; }
@@ -172,6 +173,7 @@ class Saver {
   std::shared_ptr<Share> share_;
   std::uint64_t marks_ = 0;
   bool owes_save_ = false;  ///< One fell due in the middle of a turn.
+  bool is_aside_ = false;   ///< The last save counts only once the eldest has saved too.
   bool said_torn_ = false;
   bool started_ = false;
   bool changed_ = true;  ///< Since the restore.

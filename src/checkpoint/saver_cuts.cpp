@@ -80,7 +80,7 @@ void Saver::confirm_share() {
 }
 
 bool Saver::are_saved(const Shares& shares) {
-  bool all = true;
+  bool all = !turn_.was_cut_mid_turn();
   for (const auto& share : shares) {
     if (share->saver != nullptr) share->saver->confirm_share();
     all &= share->is_saved.value_or(false);
@@ -121,6 +121,9 @@ void Saver::leave(bool is_saved) {
     if (run == &turn_ || run->saver() == nullptr) continue;
     // If this run resumes, they must go back to their last cut with it.
     if (!is_saved) run->saver()->hold_for(turn_, false);
+    // A last save that was put aside counts only from the eldest's next.
+    if (is_saved && is_aside_ && run == runs.front() && turn_.covers(*run))
+      run->saver()->owes_save_ = true;
     if (is_saved && runs.front() == &turn_ && kept_.phase() == Kept::Phase::finished)
       run->saver()->release_holds();
   }

@@ -49,6 +49,9 @@ void Turn::begin(Beginning beginning) {
   if (loop_ == nullptr) return;
   is_live_ = true;
   began_ = ++thread_->clock;
+  thread_->failure = 0;
+  has_met_a_save_ = loop_->position().is_last;
+  if (!cut_.links.empty()) note_cut();
   for (const Turn* other : thread_->runs) {
     const std::int64_t ahead = other->goal_ - other->resumed_step_;
     if (!is_partner(*other) || cut_.longest_wait == 0 || ahead <= cut_.longest_wait) continue;
@@ -58,7 +61,35 @@ void Turn::begin(Beginning beginning) {
   thread_->runs.push_back(this);
 }
 
+void Turn::note_cut() {
+  if (loop_->position().is_last) digest_at_last_cut_ = loop_->digest_of_bytes();
+}
+
+bool Turn::stands_as_cut() const {
+  return loop_->position().is_last && digest_at_last_cut_ &&
+         *digest_at_last_cut_ == loop_->digest_of_bytes();
+}
+
+// Only runs on the same ranks count, so that all those ranks decide alike.
+bool Turn::needs_last_cut() {
+  if (!is_live_) return false;
+  auto runs = group();
+  std::erase_if(runs, [this](const Turn* run) { return run->ranks_ != ranks_; });
+  const auto is_last = [](const Turn* run) { return run->loop_->position().is_last; };
+  const auto is_unsaved = [&](const Turn* run) { return is_last(run) && !run->has_met_a_save_; };
+  return std::ranges::any_of(runs, is_unsaved) && !std::ranges::all_of(runs, is_last);
+}
+
+void Turn::note_save() {
+  if (!is_live_) return;
+  for (Turn* run : group()) {
+    if (run->ranks_ == ranks_) run->has_met_a_save_ = run->loop_->position().is_last;
+  }
+}
+
 void Turn::note_going_back() {
+  digest_at_last_cut_.reset();
+  has_met_a_save_ = false;
   for (Link& link : cut_.links) {
     const Turn* other = find(link.run);
     if (link.has_alternated || (other != nullptr && took_turns_with(*other))) ++link.pass;
@@ -147,6 +178,8 @@ std::vector<Turn*> Turn::order_of(std::vector<Turn*> group) const {
   std::ranges::stable_sort(group, {}, [](const Turn* run) {
     return run->first_call_ > 0 ? run->first_call_ : std::numeric_limits<std::int64_t>::max();
   });
+  // A run that is left out of some turns may have had its first call late.
+  std::ranges::stable_partition(group.begin() + 1, group.end(), &Turn::is_followed_);
   return group;
 }
 
@@ -164,6 +197,31 @@ bool Turn::has_cuts(const std::vector<Turn*>& group) const {
   return !order.back()->loop_->position().is_driven && order.back()->covers(eldest);
 }
 
+// A run that catches up with another may take more steps in some turns than in others.
+void Turn::note_streak() {
+  if (streak_ >= longest_streak_ || ++turns_since_longest_ > kLeastPatience) {
+    longest_streak_ = streak_;
+    turns_since_longest_ = 0;
+  }
+  streak_ = 0;
+}
+
+// The end of a turn of `end_step` calls is a guess, which the next call may prove wrong.
+void Turn::note_place(const std::vector<Turn*>& group, std::int64_t previous_call) {
+  const auto order = order_of(group);
+  Turn* before = this;
+  for (Turn* run : group) {
+    if (run != this && run->last_call_ > previous_call &&
+        (before == this || run->last_call_ > before->last_call_))
+      before = run;
+  }
+  const bool was_cut = std::exchange(before->has_cut_, false);
+  if (order.size() == 1 || order.front() == this) return;
+  if (before != this && previous_call > order.front()->last_call_) return;
+  before->is_followed_ |= before != this;
+  group.front()->was_cut_mid_turn_ |= was_cut;
+}
+
 void Turn::note_call() {
   if (!is_live_) return;
   const std::int64_t previous = std::exchange(last_call_, ++thread_->clock);
@@ -177,11 +235,12 @@ void Turn::note_call() {
     follows_another = true;
     if (previous > 0 && !has_ended_ && !alternates_with(*other)) alternates_.push_back(other);
   }
-  if (follows_another) last_streak_ = std::exchange(streak_, 0);
+  if (follows_another) note_streak();
   ++streak_;
 
   // Before the call can save. Only steps of one after the end of another need no cut.
   const auto runs = group();
+  note_place(runs, previous);
   if (has_ended_ || order_of(runs).size() == 1 || has_cuts(runs)) return;
   for (Turn* run : runs) run->tear();
 }
@@ -238,20 +297,22 @@ Turn::Role Turn::role(bool is_forced) {
   const bool are_between_steps =
       others([](const Turn& run, const auto& at) { return at.step >= run.goal_; });
   const Turn& eldest = *runs.front();
+  // Its last save joins the cut that has its last step. The others may have begun a turn since.
+  const bool have_all_ended = others([](const Turn&, const auto& at) { return at.is_last; });
+  if (is_forced && !have_all_ended && stands_as_cut()) return Role::alone;
   if (is_forced && this == &eldest) {
     if (!are_between_steps) tear();
     return are_between_steps ? Role::cut : Role::apart;
   }
   if (is_forced) {
     // A run that ends in the middle of another's turn must not have that one saved there.
-    const bool is_turn_over = loop_->position().is_first ||
-                              others([](const Turn&, const auto& at) { return at.is_last; });
+    const bool is_turn_over = loop_->position().is_first || have_all_ended;
     return is_turn_over && are_between_steps && covers(eldest) ? Role::cut : Role::aside;
   }
   const auto order = order_of(runs);
   const bool is_boundary = order.front()->loop_->position().is_driven
                                ? order.front() == this && streak_ == 1
-                               : order.back() == this && streak_ == last_streak_;
+                               : order.back() == this && streak_ == longest_streak_;
   if ((order.size() > 1 && !is_boundary) || !are_between_steps) return Role::wait;
   return covers(eldest) ? Role::cut : Role::aside;
 }
@@ -276,11 +337,8 @@ bool Turn::leaves_stop_to_another(bool partners_only) const {
 
 std::vector<Loop*> Turn::alternating() {
   std::vector<Loop*> loops;
-  for (const Turn* other : group()) {
-    if (other != this && alternates_with(*other) && covers(*other) &&
-        other->loop_->position().is_driven) {
-      loops.push_back(other->loop_);
-    }
+  for (const Turn* other : connected(&Turn::took_turns_with)) {
+    if (other != this && other->is_live_ && covers(*other)) loops.push_back(other->loop_);
   }
   return loops;
 }
@@ -317,9 +375,12 @@ void Turn::mark_cut(std::uint64_t mark, bool is_forced, bool is_last) {
   const auto runs = group();
   const auto order = order_of(runs);
   Turn& eldest = *runs.front();
+  has_cut_ = !is_forced && order.size() > 1 && !loop_->position().is_driven;
   std::int64_t longest_wait = 0;
   for (const Turn* run : runs) longest_wait = std::max(longest_wait, run->longest_wait_);
   for (Turn* run : runs) {
+    if (!is_forced) run->note_cut();
+    run->was_cut_mid_turn_ = false;
     run->cut_.next = is_forced ? 0 : order.front()->run_;
     run->cut_.longest_wait = !is_forced && order.size() == runs.size() ? longest_wait : 0;
     if (run == &eldest) continue;
@@ -338,6 +399,8 @@ void Turn::mark_aside(std::uint64_t mark) {
 }
 
 void Turn::leave(bool is_saved) {
+  for (Turn* other : connected(&Turn::took_turns_with))
+    other->has_lost_partner_ |= is_live_ && other != this;
   for (Turn* other : group()) {
     if (other == this) continue;
     Link link{run_, other->cut_.link_to(run_).mark, false, alternates_with(*other)};

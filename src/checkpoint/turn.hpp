@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -59,17 +60,32 @@ class Turn {
   void note_end() { has_ended_ = true; }
   /// The run is back at its first step, with those of `alternating()` or without any.
   void note_second_pass(bool with_partners);
+  /// An exception has ended the run.
+  void note_failure() { thread_->failure = ++thread_->clock; }
+  /// Whether another run has failed since this one took its last step, and none has begun since.
+  [[nodiscard]] bool is_cut_short() const {
+    return !has_ended_ && last_call_ > 0 && thread_->failure > last_call_;
+  }
   /// The run takes no more steps. `is_saved` says that a checkpoint has its last.
   void leave(bool is_saved);
 
   /// The eldest first. It always has this run.
   [[nodiscard]] std::vector<Turn*> group();
-  /// Those of the group that take turns with this run or with each other, if this run can call
-  /// them.
+  /// The runs that have taken turns with this one or with each other, in any start, if they have
+  /// not ended and this run can call them.
   [[nodiscard]] std::vector<Loop*> alternating();
   /// Those that must go back to step 0, since runs that took turns have resumed in different
   /// passes.
   [[nodiscard]] std::vector<Loop*> left_behind();
+  /// Whether a run that took turns with this one has ended, so that only a new start takes it back.
+  [[nodiscard]] bool has_lost_partner() const { return has_lost_partner_; }
+  /// Whether a run of the group has taken its last step before the others, and no cut has that
+  /// step. It may be finished in the middle of a turn, where the others cannot be saved.
+  [[nodiscard]] bool needs_last_cut();
+  void note_save();
+  /// Whether the steps since the group's last cut have shown that it was not at the top of the
+  /// loop.
+  [[nodiscard]] bool was_cut_mid_turn() const { return was_cut_mid_turn_; }
   /// `is_forced` if the save cannot wait.
   [[nodiscard]] Role role(bool is_forced);
   /// The partners that have all this run's ranks and are not at their end.
@@ -99,8 +115,9 @@ class Turn {
 
  private:
   struct Thread {
-    std::vector<Turn*> runs;  ///< In the order in which they began.
-    std::int64_t clock = 0;   ///< Counts their beginnings and calls.
+    std::vector<Turn*> runs;   ///< In the order in which they began.
+    std::int64_t clock = 0;    ///< Counts their beginnings and calls.
+    std::int64_t failure = 0;  ///< When a run last failed, unless one has begun since.
   };
 
   std::vector<Turn*> connected(const std::function<bool(const Turn&, const Turn&)>& are_tied);
@@ -118,6 +135,10 @@ class Turn {
   [[nodiscard]] bool has_cuts(const std::vector<Turn*>& group) const;
   [[nodiscard]] const Turn* find(std::uint64_t run) const;
   void require_one_cut(const std::vector<Turn*>& group) const;
+  void note_cut();
+  [[nodiscard]] bool stands_as_cut() const;
+  void note_streak();
+  void note_place(const std::vector<Turn*>& group, std::int64_t previous_call);
   void join_passes();
   void tell(const Link& link);
   void tear();
@@ -131,6 +152,8 @@ class Turn {
   Cut resumed_cut_;
   std::vector<Link> news_;
   std::vector<const Turn*> alternates_;
+  /// Of its `Bytes`, if a cut has its last step.
+  std::optional<std::uint64_t> digest_at_last_cut_;
   std::int64_t resumed_step_ = 0;
   std::int64_t goal_ = 0;  ///< The step that the last call leads to.
 
@@ -141,13 +164,19 @@ class Turn {
 
   // In calls. A streak is of this run's with no partner's between, and a wait is the reverse.
   std::int64_t streak_ = 0;
-  std::int64_t last_streak_ = 0;
+  std::int64_t longest_streak_ = 0;  ///< Of recent turns.
+  std::int64_t turns_since_longest_ = 0;
   std::int64_t wait_ = 0;
   std::int64_t longest_wait_ = 0;
 
   bool is_old_ = false;
   bool is_live_ = false;
   bool has_ended_ = false;
+  bool has_met_a_save_ = false;  ///< The group has saved since this run's last step.
+  bool has_lost_partner_ = false;
+  bool has_cut_ = false;      ///< Its last `end_step` was taken for the end of a turn.
+  bool is_followed_ = false;  ///< Another has been stepped after it in the same turn.
+  bool was_cut_mid_turn_ = false;
 };
 
 }  // namespace sbx::checkpoint

@@ -122,9 +122,13 @@ std::string Communicator::broadcast(const std::string& text, int root) const {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
+std::string Communicator::first_of(const std::string& text) const {
+  const int first = all_reduce(text.empty() ? size_ : rank_, MPI_MIN);
+  return first < size_ ? broadcast(text, first) : "";
+}
+
 void Communicator::refuse_together(const std::string& complaint) const {
-  const int first = all_reduce(complaint.empty() ? size_ : rank_, MPI_MIN);
-  if (first < size_) throw Error(Exit::bad_input, broadcast(complaint, first));
+  if (const auto first = first_of(complaint); !first.empty()) throw Error(Exit::bad_input, first);
 }
 
 void Communicator::broadcast_in_place(std::span<std::byte> bytes, int root) const {

@@ -114,6 +114,8 @@ class Communicator {
   /// The root's `text`.
   [[nodiscard]] std::string broadcast(const std::string& text, int root) const;
 
+  /// The `text` of the first rank that has any.
+  [[nodiscard]] std::string first_of(const std::string& text) const;
   /// Throws `Exit::bad_input` on every rank with the first complaint that is not empty.
   void refuse_together(const std::string& complaint) const;
 

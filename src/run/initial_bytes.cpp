@@ -34,15 +34,14 @@ void InitialBytes::note_first_step() {
   for (Entry& entry : entries_) entry.digest_at_first_step = digest_of(*entry.item);
 }
 
-std::string InitialBytes::left_over(const comm::Communicator& comm) {
+std::string InitialBytes::left_over() {
   std::string name;
   for (Entry& entry : entries_) {
     if (std::exchange(entry.is_back, true)) continue;
     const auto digest = digest_of(*entry.item);
     if (digest != entry.digest && digest != entry.digest_at_first_step) name = entry.item->name;
   }
-  const int first = comm.all_reduce(name.empty() ? comm.size() : comm.rank(), MPI_MIN);
-  return first == comm.size() ? "" : comm.broadcast(name, first);
+  return name;
 }
 
 }  // namespace sbx::run

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "checkpoint/checkpointer.hpp"
-#include "comm/communicator.hpp"
 
 namespace sbx::run {
 
@@ -23,8 +22,8 @@ class InitialBytes {
   /// Before a first pass takes its first step, since the client may have added to them by then.
   void note_first_step();
   /// Before a later pass does, since the client may have put them back itself. Returns the name of
-  /// one that still holds what the last pass left, if any does. Collective.
-  [[nodiscard]] std::string left_over(const comm::Communicator& comm);
+  /// one that still holds what the last pass left, if any does on this rank.
+  [[nodiscard]] std::string left_over();
 
  private:
   struct Entry {

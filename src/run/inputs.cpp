@@ -14,7 +14,7 @@ struct Process {
   std::mutex mutex;
   std::set<Inputs*> runs;
   /// These outlast their runs, which a garbage collector frees at another time on each rank.
-  std::map<fs::path, std::int64_t> finished_passes;
+  std::map<fs::path, Pass> passes;
 };
 
 /// Never destroyed, since a run may be static.
@@ -36,15 +36,16 @@ Inputs::Inputs(const comm::Communicator& comm, const fs::path& folder, Leeway& l
   if (!folder_.empty()) process().runs.insert(this);
 }
 
-Inputs::~Inputs() {
+Inputs::~Inputs() { note_finish(); }
+
+void Inputs::note_pass(const Pass& pass) {
   const std::scoped_lock lock(process().mutex);
-  process().runs.erase(this);
+  if (!folder_.empty()) pass_ = process().passes[folder_] = pass;
 }
 
-void Inputs::note_finish(std::int64_t steps_given_up) {
+void Inputs::note_finish() {
   const std::scoped_lock lock(process().mutex);
-  if (process().runs.erase(this) == 0) return;
-  pass_ = process().finished_passes[folder_] = steps_given_up;
+  process().runs.erase(this);
 }
 
 // A folder is named from the reader's own, so that the job's folders may be moved together.
@@ -67,8 +68,8 @@ void Inputs::note_read() const {
 std::string Inputs::why_stale() const {
   const std::scoped_lock lock(process().mutex);
   for (const Input& input : leeway_->inputs) {
-    const auto now = process().finished_passes.find(normal(folder_ / input.folder));
-    if (now != process().finished_passes.end() && now->second != input.steps_given_up)
+    const auto now = process().passes.find(normal(folder_ / input.folder));
+    if (now != process().passes.end() && now->second != input.pass)
       return "it has read results of " + now->first.string() + ", which was taken again";
   }
   return "";

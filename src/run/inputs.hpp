@@ -1,6 +1,6 @@
-// A run that reads the frames or kept arrays of a finished one depends on that one's pass. If a
-// later start takes the finished run again, what the reader has stored comes from steps that were
-// given up.
+// A run that reads the frames or kept arrays of one that has taken its last step depends on that
+// one's pass. If that run is taken again, in its store or in a new one, what the reader has stored
+// comes from steps that were given up.
 #pragma once
 
 #include <cstdint>
@@ -22,8 +22,10 @@ class Inputs {
   Inputs& operator=(const Inputs&) = delete;
   ~Inputs();
 
-  /// This run has finished, in the pass that came after so many steps.
-  void note_finish(std::int64_t steps_given_up);
+  /// This run has been restored, or has gone back to step 0.
+  void note_pass(const Pass& pass);
+  /// It stores nothing more that could depend on what is read.
+  void note_finish();
   /// One of its results is being read. Every unfinished run on the same ranks may use that.
   void note_read() const;
 
@@ -34,7 +36,7 @@ class Inputs {
   const comm::Communicator* comm_;
   std::filesystem::path folder_;  ///< As rank 0 has it.
   Leeway* leeway_;
-  std::optional<std::int64_t> pass_;
+  std::optional<Pass> pass_;
 };
 
 }  // namespace sbx::run

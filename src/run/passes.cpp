@@ -64,8 +64,11 @@ bool Run::Impl::audit(double bearable) {
   if (ended_) throw Error(Exit::bad_input, "audit must come before finish");
   if (is_taken_back_ && steps_done() == 0) return false;
   const auto objection = object_with_partners(bearable);
-  if (objection) start_over(*objection);
-  return !objection;
+  if (!objection) return true;
+  const bool is_alone = driver_ == run::Driver::sbx && checkpointer_.turn().has_lost_partner();
+  if (comm_.all_reduce(is_alone ? 1 : 0, MPI_MAX) > 0) give_up_pass(*objection);
+  start_over(*objection);
+  return false;
 }
 
 auto Run::Impl::object(double bearable) -> std::optional<Objection> {
@@ -94,7 +97,9 @@ auto Run::Impl::object(double bearable) -> std::optional<Objection> {
 
 auto Run::Impl::partners() -> std::vector<Impl*> {
   std::vector<Impl*> runs;
-  for (Loop* loop : checkpointer_.turn().alternating()) runs.push_back(static_cast<Impl*>(loop));
+  for (Loop* loop : checkpointer_.turn().alternating()) {
+    if (loop->position().is_driven) runs.push_back(static_cast<Impl*>(loop));
+  }
   return runs;
 }
 
@@ -129,9 +134,18 @@ void Run::Impl::follow_back() {
   checkpointer_.turn().note_second_pass(false);
 }
 
-void Run::Impl::go_back(const Objection& objection) {
-  accounts_.start_over(accounts_.exact(), step_, objection.share);
+void Run::Impl::note_pass() {
+  inputs_.note_pass({checkpointer_.turn().run(), accounts_.totals().steps_given_up});
+}
+
+void Run::Impl::give_up_steps(double share) {
+  accounts_.start_over(accounts_.exact(), step_, share);
   checkpointer_.turn().note_going_back();
+  note_pass();
+}
+
+void Run::Impl::go_back(const Objection& objection) {
+  give_up_steps(objection.share);
   checkpointer_.forget_results();
   const double tolerance = ledger().terms().tolerance;
   warn(fmt::format("the run starts over {}, since {}",
@@ -148,8 +162,7 @@ void Run::Impl::go_back(const Objection& objection) {
 
 // The store's bytes have been loaded, and only a new process is sure to be rid of them.
 void Run::Impl::retake(const std::string& cause) {
-  accounts_.start_over(accounts_.exact(), step_, 1);
-  checkpointer_.turn().note_going_back();
+  give_up_steps(1);
   checkpointer_.turn().require_one_pass();
   checkpointer_.forget_results(0);
   const std::string message = "the run is taken again, since " + cause;
@@ -179,9 +192,16 @@ void Run::Impl::leave_to_next_start(const std::string& cause) {
 }
 
 void Run::Impl::require_initial_bytes() {
-  if (!initial_bytes_) return;
-  if (accounts_.totals().steps_given_up == 0) return initial_bytes_->note_first_step();
-  const std::string name = initial_bytes_->left_over(comm_);
+  if (initial_bytes_ && accounts_.totals().steps_given_up == 0) initial_bytes_->note_first_step();
+  // Once this run has taken a step, a partner could no longer leave all at step 0.
+  auto runs = partners();
+  runs.push_back(this);
+  std::string name;
+  for (Impl* run : runs) {
+    if (!run->initial_bytes_ || run->steps_done() > 0) continue;
+    if (auto own = run->initial_bytes_->left_over(); !own.empty()) name = std::move(own);
+  }
+  name = comm_.first_of(name);
   if (name.empty()) return;
   leave_to_next_start(
       fmt::format("{}. They need a new start, since loading does not take {} back to step 0, and "

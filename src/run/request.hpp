@@ -24,11 +24,19 @@ struct FieldBound {
   static auto fields(auto& s) { return std::tie(s.name, s.norm, s.bound); }
 };
 
-/// A finished run whose results were read, and its pass. See `Inputs`.
+/// One pass of the run in one store.
+struct Pass {
+  std::uint64_t run = 0;
+  std::int64_t steps_given_up = 0;
+  friend bool operator==(const Pass&, const Pass&) = default;
+  static auto fields(auto& s) { return std::tie(s.run, s.steps_given_up); }
+};
+
+/// A run whose results were read. See `Inputs`.
 struct Input {
   std::string folder;
-  std::int64_t steps_given_up = 0;
-  static auto fields(auto& s) { return std::tie(s.folder, s.steps_given_up); }
+  Pass pass;
+  static auto fields(auto& s) { return std::tie(s.folder, s.pass); }
 };
 
 /// The loosest bounds under which a pass has lost bits, and its inputs. A checkpoint holds it.

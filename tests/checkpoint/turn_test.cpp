@@ -21,6 +21,7 @@ struct Resumed : Loop {
   [[nodiscard]] Position position() const override {
     return {steps_done, steps_done == 0, steps_done == kSteps, true};
   }
+  [[nodiscard]] std::uint64_t digest_of_bytes() const override { return 0; }
   Snapshot snapshot() override { return {}; }
   void halt(const Error& /*error*/) override {}
   void step() {

@@ -52,8 +52,8 @@ TEST_F(GoingBack, NoCallThatThrowsBecomesAResult) {
         EXPECT_STREQ(error.what(), "halfway");
         ++thrown;
         EXPECT_THAT([&] { run.run.finish(); }, throws(Exit::halted));
-        EXPECT_THAT([&] { run.run.step(); }, throws(Exit::halted));
-        EXPECT_THAT([&] { std::ignore = run.run.audit(); }, throws(Exit::halted));
+        EXPECT_THAT([&] { run.run.step(); }, throws(Exit::bad_input));
+        EXPECT_THAT([&] { std::ignore = run.run.audit(); }, throws(Exit::bad_input));
       }
     }
     Oscillators again(options);

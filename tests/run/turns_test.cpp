@@ -3,120 +3,17 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <csignal>
 #include <cstdlib>
-#include <cstring>
-#include <list>
 #include <random>
-#include <thread>
 
-#include "membrane.hpp"
 #include "oscillators.hpp"
+#include "turn_job.hpp"
 
 namespace sbx::test {
 namespace {
 
 using testing::HasSubstr;
 using testing::ThrowsMessage;
-
-constexpr std::int64_t kSteps = 120;
-
-/// Unwinding waits for no save, so it stands for a kill.
-struct Crash {};
-
-/// Its values count its steps.
-struct Counter {
-  Counter(MPI_Comm comm, const Options& options) : run(comm, options) {
-    int rank = 0;
-    int size = 0;
-    MPI_Comm_rank(comm, &rank);
-    MPI_Comm_size(comm, &size);
-    run.protect(Field<double>{
-        .name = "u", .values = u, .grid = {size, 1, 2}, .box = {{rank, 0, 0}, {1, 1, 2}}});
-    const auto save = [this] {
-      const auto bytes = std::as_bytes(std::span(&image, 1));
-      return std::vector(bytes.begin(), bytes.end());
-    };
-    run.protect(Bytes{"image", save,
-                      [this](auto bytes) { std::memcpy(&image, bytes.data(), sizeof image); }});
-  }
-  void add(double source) { u = {u[0] + source, u[1] + source}; }
-  Counter& begin() {
-    first = run.begin({.sources = [](std::int64_t) { return std::vector{1.0}; },
-                       .advance = [this](std::span<const double> sources) { add(sources[0]); },
-                       .energy = [this] { return 2 * u[0] * u[0]; }});
-    return *this;
-  }
-  void drain() {
-    while (run.step()) {
-    }
-    run.finish();
-  }
-
-  std::array<double, 2> u{};
-  double image = 0;
-  std::int64_t first = 0;
-  Run run;
-};
-
-/// One start of a program.
-struct Job {
-  Counter& make(const char* name, std::int64_t every_steps, std::int64_t steps = kSteps,
-                MPI_Comm comm = MPI_COMM_WORLD) {
-    Options options{.steps = steps, .compress = Compress::lossless, .progress = nullptr};
-    if (every_steps > 0) {
-      options.checkpoint = {.folder = folder / name,
-                            .fingerprint = names_runs ? name : "",
-                            .every_steps = every_steps,
-                            .copies = 1};
-    }
-    return runs.emplace_front(comm, options);
-  }
-  /// A moment at which the job may be cut short.
-  void pass() {
-    if (first != nullptr) *first = runs.back().first;
-    // Time for the saves.
-    for (int i = 0; i < 4; ++i) {
-      runs.back().run.progress();
-      std::this_thread::sleep_for(std::chrono::microseconds(100));
-    }
-    if (--moments_left != 0) return;
-    if (!by_signal) throw Crash();
-    if (world_rank() == 2) std::raise(SIGUSR1);
-  }
-  bool step(Counter& counter) {
-    const bool stepped = counter.run.step();
-    pass();
-    return stepped;
-  }
-  void drain(std::initializer_list<Counter*> counters) {
-    for (Counter* counter : counters) {
-      counter->drain();
-      pass();
-    }
-  }
-
-  std::filesystem::path folder;
-  std::int64_t moments_left = -1;
-  bool by_signal = false;
-  std::int64_t* first = nullptr;  ///< Where the eldest run resumed.
-  bool names_runs = true;
-  std::list<Counter> runs{};
-};
-
-using Program = double (*)(Job&);
-
-/// Both are stepped in each turn.
-bool step_both(Job& job, Counter& first, Counter& second) {
-  const bool stepped = job.step(first);
-  return job.step(second) && stepped;
-}
-
-double correlate(Job& job, Counter& first, Counter& second) {
-  while (step_both(job, first, second)) second.image += first.u[0] * second.u[0];
-  job.drain({&first, &second});
-  return second.image;
-}
 
 double other_intervals(Job& job) {
   Counter& a = job.make("a", 7).begin();
@@ -270,27 +167,6 @@ INSTANTIATE_TEST_SUITE_P(Programs, InTurn,
                          testing::Values(other_intervals, younger_leads, other_lengths,
                                          three_for_one, three_runs, begun_later, begun_in_the_loop,
                                          fewer_ranks, own_loops, one_after_another, nested));
-
-void crash(Program program, const Folder& folder, std::int64_t moments) {
-  const auto start = [&] {
-    Job job{folder.path, moments};
-    program(job);
-  };
-  EXPECT_THROW(start(), Crash);
-}
-
-/// The same, but the saves that are under way are completed.
-void drop(Program program, const Folder& folder, std::int64_t moments) {
-  Job job{folder.path, moments};
-  EXPECT_THROW(program(job), Crash);
-}
-
-auto resumed(Program program, const Folder& folder) {
-  return [=, &folder] {
-    Job job{folder.path};
-    return program(job);
-  };
-}
 
 // The last moments are those between the runs' last saves.
 TEST(InTurn, NoMomentOfTheEndLosesATerm) {

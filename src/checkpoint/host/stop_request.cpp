@@ -12,6 +12,8 @@
 #include <set>
 #include <utility>
 
+#include "base/process.hpp"
+
 namespace sbx::checkpoint {
 namespace {
 
@@ -32,8 +34,14 @@ std::atomic<int> runs = 0;
 std::atomic<pid_t> owner = 0;
 std::array<Caught, 2> caught{{{SIGTERM}, {SIGUSR1}}};
 
+/// Python loads the library only when it is first used.
+Clock::time_point start_of_process() {
+  const std::chrono::duration<double> age(base::age_of_process_s());
+  return Clock::now() - std::chrono::duration_cast<Clock::duration>(age);
+}
+
 std::mutex mutex;
-Clock::time_point started = Clock::now();
+Clock::time_point started = start_of_process();
 double longest_save_s = 0;
 
 std::set<std::filesystem::path>& stopped_folders() {

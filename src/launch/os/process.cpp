@@ -14,6 +14,7 @@
 #include <sstream>
 #include <thread>
 
+#include "base/process.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::launch {
@@ -118,14 +119,7 @@ std::vector<pid_t> all_processes() {
 }
 
 ProcessStat stat_of(pid_t pid) {
-  std::string line;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line);
-  // "PID (NAME) STATE PARENT ...", where NAME may hold anything. They are numbered as in proc(5).
-  std::istringstream rest(line.substr(line.rfind(')') + 1));
-  std::array<std::int64_t, 16> field{};
-  char state = 0;
-  rest >> state;
-  for (std::int64_t& value : std::span(field).subspan(4)) rest >> value;
+  const auto field = base::process_stat(pid);
   return {static_cast<pid_t>(field[4]), field[10] + field[12], field[14], field[15]};
 }
 

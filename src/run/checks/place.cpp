@@ -52,10 +52,10 @@ std::vector<Entry> read_roll(std::int64_t start) {
   return roll;
 }
 
-std::int64_t last_turn(const std::vector<Entry>& roll, std::uint64_t key) {
-  std::int64_t turn = -1;
-  for (const Entry& entry : roll) turn = entry.key == key ? entry.turn : turn;
-  return turn;
+Entry last_entry(const std::vector<Entry>& roll, std::uint64_t key) {
+  Entry last{.turn = -1};
+  for (const Entry& entry : roll) last = entry.key == key ? entry : last;
+  return last;
 }
 
 /// Whether another run began after this one had finished.
@@ -132,10 +132,12 @@ Credentials Whereabouts::arrive(const CheckRecord* stored) {
 
   // A run that is opened again keeps its turn, if its fingerprint cannot be the next shot's too.
   const Place* then = stored != nullptr && stored->place ? &*stored->place : nullptr;
-  const auto last = comm_->all_reduce(
-      keeps_roll_ ? last_turn(read_roll(start_), key_) : std::int64_t{-1}, MPI_MAX);
-  const bool reopens = then != nullptr && then->turn == last && has_fingerprint() &&
-                       (names_this_run_ || !then->finished);
+  const Entry entry = last_entry(keeps_roll_ ? read_roll(start_) : std::vector<Entry>(), key_);
+  const auto last = comm_->all_reduce(entry.turn, MPI_MAX);
+  const bool has_failed_unsaved = !on_any_rank(entry.finished != 0) && last >= 0;
+  const bool reopens = then == nullptr ? has_failed_unsaved && names_this_run_
+                                       : then->turn == last && has_fingerprint() &&
+                                             (names_this_run_ || !then->finished);
   place_.turn = reopens ? last : last + 1;
 
   // A store that has no fingerprint adopts one on the user's word.

@@ -1,0 +1,33 @@
+#include "base/process.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <fstream>
+#include <span>
+#include <sstream>
+
+namespace sbx::base {
+
+std::array<std::int64_t, 23> process_stat(pid_t pid) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line);
+  // "PID (NAME) STATE PARENT ...", where NAME may hold anything.
+  std::istringstream rest(line.substr(line.rfind(')') + 1));
+  std::array<std::int64_t, 23> field{};
+  char state = 0;
+  rest >> state;
+  for (std::int64_t& value : std::span(field).subspan(4)) rest >> value;
+  return field;
+}
+
+double age_of_process_s() {
+  const auto start_ticks = process_stat(getpid())[22];
+  timespec now{};
+  if (start_ticks == 0 || clock_gettime(CLOCK_BOOTTIME, &now) != 0) return 0;
+  return static_cast<double>(now.tv_sec) + 1e-9 * static_cast<double>(now.tv_nsec) -
+         static_cast<double>(start_ticks) / static_cast<double>(sysconf(_SC_CLK_TCK));
+}
+
+}  // namespace sbx::base

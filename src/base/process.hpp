@@ -1,0 +1,17 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <cstdint>
+
+namespace sbx::base {
+
+/// The numbers of /proc/PID/stat from the fourth on, indexed as in proc(5). All are 0 if there is
+/// no such process.
+std::array<std::int64_t, 23> process_stat(pid_t pid);
+
+/// The time since this process began, or 0 if the kernel does not tell.
+double age_of_process_s();
+
+}  // namespace sbx::base

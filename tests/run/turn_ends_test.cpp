@@ -1,0 +1,273 @@
+// Runs in turn whose turns are uneven, or of which one ends, fails or goes back before the others.
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <cstdlib>
+#include <stdexcept>
+
+#include "oscillators.hpp"
+#include "turn_job.hpp"
+
+namespace sbx::test {
+namespace {
+
+constexpr std::int64_t kShort = 20;
+constexpr std::int64_t kLong = 30;
+
+void expect_the_same_after_drops(Program program, std::initializer_list<std::int64_t> moments) {
+  const double right = resumed(program, Folder())();
+  for (const std::int64_t moment : moments) {
+    const Folder folder;
+    drop(program, folder, moment);
+    EXPECT_EQ(resumed(program, folder)(), right) << "at moment " << moment;
+  }
+}
+
+/// The shorter is finished after the longer's step, and before that turn's output.
+template <bool kShorterIsEldest>
+double finished_mid_turn(Job& job) {
+  Counter& shorter = job.make("a", 1000, kShort);
+  Counter& longer = job.make("b", 1000, kLong);
+  (kShorterIsEldest ? shorter : longer).begin();
+  (kShorterIsEldest ? longer : shorter).begin();
+  for (bool is_open = true; longer.run.step(); job.pass()) {
+    if (is_open && !(is_open = shorter.run.step())) shorter.run.finish();
+    longer.image += shorter.u[0] * longer.u[0];
+  }
+  longer.run.finish();
+  return longer.image;
+}
+
+TEST(TurnEnds, ARunThatEndsMidTurnLosesNoTerm) {
+  expect_the_same_after_drops(finished_mid_turn<true>, {kShort, kShort + 1, kShort + 3});
+  expect_the_same_after_drops(finished_mid_turn<false>, {kShort + 1});
+}
+
+TEST(TurnEnds, AYoungerRunsFinishCountsFromTheEldestsNextStep) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 1000, kLong).begin();
+    Counter& b = job.make("b", 1000, kShort).begin();
+    while (b.run.steps_done() < kShort && a.run.step()) b.run.step();
+    b.run.finish();
+    while (job.step(a)) {
+    }
+    return static_cast<double>(b.first);
+  };
+  const Folder folder;
+  drop(program, folder, 2);
+  EXPECT_EQ(resumed(program, folder)(), kShort);
+}
+
+/// In turn `n` the second run is stepped `steps_in(n)` times, and the third once.
+template <auto steps_in>
+double on_end_step(Job& job, bool with_third) {
+  std::int64_t steps = 0;
+  for (std::int64_t n = 1; n <= kLong; ++n) steps += steps_in(n);
+  Counter& a = job.make("a", 3, kLong);
+  Counter& b = job.make("b", 1000, steps);
+  Counter& last = with_third ? job.make("c", 1000, kLong) : b;
+  const auto step = [&](Counter& counter) {
+    counter.add(1);
+    if (&counter == &last) last.image += a.u[0] * a.u[0] * b.u[0] * last.u[0];
+    counter.run.end_step();
+  };
+  const auto first = a.run.restore();
+  b.run.restore();
+  if (with_third) last.run.restore();
+  std::int64_t due = 0;
+  for (std::int64_t n = 1; n <= first; ++n) due += steps_in(n);
+  for (auto n = first + 1; n <= kLong; ++n, job.pass()) {
+    step(a);
+    for (due += steps_in(n); b.run.steps_done() < due;) step(b);
+    if (with_third) step(last);
+  }
+  return last.image;
+}
+
+TEST(TurnEnds, UnevenTurnsAreCutAtTheirEnd) {
+  constexpr auto one_or_two = [](std::int64_t n) { return 1 + n % 2; };
+  expect_the_same_after_drops([](Job& job) { return on_end_step<one_or_two>(job, false); },
+                              {7, 10, 13, 16});
+  // The save of turn 9 falls where two steps come for the first time.
+  constexpr auto two_at_last = [](std::int64_t n) { return n == 9 ? 2 : 1; };
+  expect_the_same_after_drops([](Job& job) { return on_end_step<two_at_last>(job, false); },
+                              {10, 11});
+}
+
+TEST(TurnEnds, ARunThatSkipsTurnsKeepsItsPlaceAfterARestart) {
+  constexpr auto every_fourth = [](std::int64_t n) { return n % 4 == 1 ? 1 : 0; };
+  const Program program = [](Job& job) { return on_end_step<every_fourth>(job, true); };
+  const Folder folder;
+  drop(program, folder, 7);
+  drop(program, folder, 13);
+  EXPECT_EQ(resumed(program, folder)(), resumed(program, Folder())());
+}
+
+Options lossy_in(const std::filesystem::path& folder, Compress compress = Compress::always) {
+  return {.steps = kLong,
+          .compress = compress,
+          .checkpoint = {.folder = folder, .fingerprint = "lossy", .every_steps = 5},
+          .progress = nullptr};
+}
+
+void fail_in_the_next_step(Oscillators& run) {
+  run.in_each_step = [] { throw std::runtime_error("an input cannot be read"); };
+  EXPECT_THROW(run.run.step(), std::runtime_error);
+}
+
+Exit exit_of(const std::function<void()>& call) {
+  try {
+    call();
+  } catch (const Error& error) {
+    return error.exit();
+  }
+  return {};
+}
+
+TEST(TurnEnds, AnExceptionEndsThePartnersToo) {
+  const Folder folder;
+  Job job{folder.path};
+  Counter& a = job.make("a", 5, 7).begin();
+  Oscillators b(lossy_in(folder.path / "b"), {.last_step = kLong});
+  while (a.run.step()) b.run.step();
+  fail_in_the_next_step(b);
+  EXPECT_EQ(exit_of([&] { a.run.finish(); }), Exit::halted);
+  EXPECT_EQ(exit_of([&] { b.run.finish(); }), Exit::halted);
+  EXPECT_EQ(exit_of([&] { b.run.step(); }), Exit::bad_input);
+}
+
+TEST(TurnEnds, APartnersLastSaveMayNotFail) {
+  const Folder folder;
+  Job job{folder.path};
+  Counter& a = job.make("a", 1000, kLong);
+  Counter& b = job.make("b", 1000, 3);
+  for (Counter* counter : {&a, &b}) counter->run.restore();
+  for (int n = 1; n <= 3; ++n) {
+    a.run.end_step();
+    b.add(n < 3 ? 1 : NAN);  // No checkpoint holds that.
+    b.run.end_step();
+  }
+  EXPECT_EQ(exit_of([&] { b.run.finish(); }), Exit::halted);
+}
+
+TEST(TurnEnds, AnOuterStepIsNotSavedAfterAnInnerRunFailed) {
+  const Folder folder;
+  Job job{folder.path};
+  Counter& outer = job.make("a", 5).begin();
+  outer.run.step();
+  Oscillators inner(lossy_in(folder.path / "b"), {.last_step = kLong});
+  fail_in_the_next_step(inner);
+  EXPECT_EQ(exit_of([&] { outer.run.finish(); }), Exit::halted);
+}
+
+TEST(TurnEnds, FinishedPartnersAllGoBackForAnExactRun) {
+  const Folder folder;
+  const auto start = [&](Compress compress) {
+    Job job{folder.path};
+    Counter& a = job.make("a", 5, kLong).begin();
+    Counter& b = job.make("b", 5, kLong).begin();
+    Oscillators c(lossy_in(folder.path / "c", compress), {.last_step = kLong});
+    do {
+      while (c.run.steps_done() < kLong) {
+        for (sbx::Run* run : {&a.run, &b.run, &c.run}) run->step();
+      }
+    } while (!c.run.audit());
+    for (sbx::Run* run : {&a.run, &b.run, &c.run}) run->finish();
+    return a.run.statistics().steps_given_up + b.run.statistics().steps_given_up;
+  };
+  EXPECT_EQ(start(Compress::always), 0);
+  EXPECT_EQ(start(Compress::off), 2 * kLong);
+}
+
+TEST(TurnEnds, ASecondPassWaitsForAPartnerThatHasFinished) {
+  const Folder folder;
+  const auto start = [&] {
+    Job job{folder.path};
+    Counter& a = job.make("a", 5, kShort).begin();
+    Oscillators b(lossy_in(folder.path / "b"), {.last_step = kLong});
+    EXPECT_EQ(a.run.steps_done(), 0);
+    while (a.run.step()) b.run.step();
+    a.run.finish();
+    b.advance_to(kLong);
+    EXPECT_TRUE(b.run.audit(0));
+  };
+  EXPECT_EQ(exit_of(start), Exit::run_again);
+  start();
+}
+
+TEST(TurnEnds, NoRunStepsIfAPartnersBytesNeedANewStart) {
+  const Folder folder;
+  Job job{folder.path};
+  Counter& a = job.make("a", 5, kLong).begin();
+  std::vector<std::byte> log;
+  Oscillators b(lossy_in(folder.path / "b"), {.last_step = kLong}, [&](sbx::Run& run, Solver&) {
+    run.protect(Bytes{"log", [&] { return log; }, [](auto) {}});
+  });
+  while (a.run.step() && b.run.step()) log.emplace_back();
+  ASSERT_FALSE(b.run.audit(0));
+  EXPECT_EQ(exit_of([&] { a.run.step(); }), Exit::run_again);
+  EXPECT_EQ(a.run.steps_done(), 0);
+}
+
+/// Returns the steps that the reader has given up.
+std::int64_t read_from(Oscillators& forward, const std::filesystem::path& folder) {
+  double value = 1;
+  const Field<double> frame{.name = "frame",
+                            .values = std::span(&value, 1),
+                            .grid = {3, 1, 1},
+                            .box = {{world_rank(), 0, 0}, {1, 1, 1}}};
+  forward.advance_to(kLong);
+  forward.run.keep(frame);
+  Job job{folder};
+  Counter& backward = job.make("backward", 5, kShort).begin();
+  while (backward.run.step()) forward.run.recall(frame);
+  backward.run.finish();
+  return backward.run.statistics().steps_given_up;
+}
+
+TEST(Readers, StartOverIfTheRunThatTheyReadHasANewStore) {
+  const Folder folder;
+  for (const std::int64_t given_up : {std::int64_t{0}, kShort}) {
+    {
+      Oscillators forward(lossy_in(folder.path / "forward"), {.last_step = kLong});
+      forward.solve();
+      EXPECT_EQ(read_from(forward, folder.path), given_up);
+    }
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (world_rank() == 0) std::filesystem::remove_all(folder.path / "forward");
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+}
+
+TEST(Readers, StartOverIfTheyReadAPassThatFailsItsAudit) {
+  const Folder folder;
+  Oscillators forward(lossy_in(folder.path / "forward"), {.last_step = kLong});
+  EXPECT_EQ(read_from(forward, folder.path), 0);
+  ASSERT_FALSE(forward.run.audit(0));
+  EXPECT_EQ(read_from(forward, folder.path), kShort);
+}
+
+// With no solver to compare, only its turn in the folder speaks for the store.
+TEST(Reopening, AfterAFailureWithNothingSavedKeepsTheTurn) {
+  const Folder folder;
+  const auto open = [&](std::int64_t steps) {
+    Job job{folder.path};
+    Counter& counter = job.make("a", 5);
+    const auto first = counter.run.restore();
+    for (auto n = first; n < steps; ++n) {
+      counter.add(1);
+      counter.run.end_step();
+    }
+    return first;
+  };
+  setenv("SBX_JOB", "reopening", 1);
+  setenv("SBX_JOB_START", "201", 1);
+  open(2);
+  open(7);
+  setenv("SBX_JOB_START", "202", 1);
+  EXPECT_EQ(open(9), 5);
+  for (const char* name : {"SBX_JOB", "SBX_JOB_START"}) unsetenv(name);
+}
+
+}  // namespace
+}  // namespace sbx::test

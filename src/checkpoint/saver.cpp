@@ -443,6 +443,7 @@ Task<> Saver::settle_stop(Coordinator& coordinator) const {
 }
 
 Task<> Saver::conclude(Coordinator& coordinator) const {
+  coordinator.archiver().doubt_all();
   co_await coordinator.drain();
   if (last_save_failed_ && kept_.result_changes() > 0) {
     throw Error(Exit::halted, fmt::format("the last step, {}, could not be saved, and so neither "

@@ -124,7 +124,7 @@ void Session::end_step(bool may_linger) {
   if (!participant_.is_keeper() || host_.now_s() < watched_s_ + kWatchEvery_s) return;
   watched_s_ = host_.now_s();
   if (watch_machine_.done()) watch_machine_ = participant_.watch_fence(Place::machine);
-  if (coordinator_ && settings_.has_archive && watch_archive_.done()) {
+  if (coordinator_ && coordinator_->cluster().holds_archive() && watch_archive_.done()) {
     watch_archive_ = participant_.watch_fence(Place::archive);
   }
 }

@@ -222,7 +222,7 @@ Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer
 
 Task<std::string> Cluster::put_outside(Place place, std::string name, Buffer bytes,
                                        Haste haste) const {
-  if (!(place == Place::out ? settings_.has_out : settings_.has_archive)) co_return "";
+  if (!(place == Place::out ? settings_.has_out : holds_archive_)) co_return "";
   const double wait_s = haste == Haste::brisk ? brisk_patience_s_ : kUntilHung;
   auto put =
       calls().ask(0, request::PutRecord{place, name, std::move(bytes), wait_s}, deadline_s());

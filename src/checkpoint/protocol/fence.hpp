@@ -21,6 +21,8 @@ struct StoresFound : Holdings {
   std::set<std::string> present;
   std::set<std::string> intact;
   std::string disk_failure;  ///< One of them, if any.
+  /// Why the archive could not be claimed. It is among the holdings if it could be read.
+  std::string archive_failure;
 };
 
 /// Whether no job can have run without these machines noticing, and none can start beside them.

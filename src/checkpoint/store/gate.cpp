@@ -1,5 +1,6 @@
 #include "checkpoint/store/gate.hpp"
 
+#include <algorithm>
 #include <system_error>
 
 namespace sbx::checkpoint {
@@ -13,7 +14,7 @@ constexpr int kMostTries = 100;
 Gate::Gate(FileSystem& files, const Path& root, const Incarnation& self)
     : files_(&files), self_(self), parent_(root / "drafts"), own_(parent_ / folder_name(self)) {}
 
-void Gate::open() const {
+bool Gate::open() const {
   for (const auto& name : files_->list(parent_)) {
     if (const auto other = parse_folder_name(name)) {
       if (*other < self_) close(parent_ / name);
@@ -26,7 +27,13 @@ void Gate::open() const {
   } catch (const std::system_error& error) {
     // A full store takes no copies either way, and its pieces may be needed.
     if (!is_full(error.code())) throw;
+    return false;
   }
+  return true;
+}
+
+bool Gate::is_open() const {
+  return std::ranges::count(files_->list(parent_), folder_name(self_)) > 0;
 }
 
 void Gate::close(const Path& gate) const {

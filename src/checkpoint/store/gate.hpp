@@ -16,7 +16,11 @@ class Gate {
 
   /// Removes the gates of all earlier incarnations, and makes this one's. It must not be used
   /// unless the store is still this incarnation's afterwards: a successor may have missed it.
-  void open() const;
+  /// Returns false if the disk is too full for it.
+  bool open() const;
+  bool is_open() const;
+  /// Removes this one's.
+  void close() const { close(own_); }
 
   Path path_of(const std::string& name) const { return own_ / name; }
   /// Deletes a file of the store, unless this gate has been removed.

@@ -93,7 +93,14 @@ Inventory Store::inventory() const {
 }
 
 Buffer Store::read(const std::string& name, std::int64_t offset, std::int64_t count) const {
-  return files_->read(folder() / name, offset, count);
+  try {
+    return files_->read(folder() / name, offset, count);
+  } catch (const std::system_error& error) {
+    // A store that could not be claimed, as on a disk that has turned read-only, can still be read.
+    const auto holder = self_ && is_gone(error.code()) ? owner() : std::nullopt;
+    if (!holder || holder >= self_) throw;
+    return files_->read(folder_of(*holder) / name, offset, count);
+  }
 }
 
 Buffer Store::read_record(const std::string& name) const { return read(name, 0, kMostRecordBytes); }
@@ -137,7 +144,23 @@ void Store::take_over() const {
 
 Inventory Store::claim() const {
   retrying([&] { take_over(); });
-  gate().open();
+  return open();
+}
+
+Inventory Store::reclaim() const {
+  if (owner() != self_) return claim();
+  if (gate().is_open()) return open();
+  try {
+    return open();
+  } catch (const std::system_error&) {
+    // A successor may have come, and removed the gates, just before this one was made.
+    gate().close();
+    throw;
+  }
+}
+
+Inventory Store::open() const {
+  const bool has_gate = gate().open();
   // A predecessor may have died between a rename and its sync, at any level. Folders above the
   // root may be new as well, but need not be ours to open.
   std::vector<std::function<void()>> syncs;
@@ -154,7 +177,9 @@ Inventory Store::claim() const {
   }
   files_->side_by_side(syncs);
   // This fails unless the store is still ours, in which case any successor will find the gate.
-  return list(self_.value());
+  Inventory found = list(self_.value());
+  found.has_gate = has_gate;
+  return found;
 }
 
 void Store::write_draft(const std::string& name, std::uint64_t nonce, std::int64_t offset,

@@ -32,11 +32,12 @@ struct Inventory {
   std::vector<SetId> manifests;
   std::vector<SetId> lists;
   std::vector<PieceId> pieces;
+  bool has_gate = false;  ///< After a claim: whether the disk had room for it.
 
   /// Whether it has a manifest of that `Incarnation::run`.
   bool holds_run(std::uint64_t run) const;
   static auto fields(auto& s) {
-    return std::tie(s.owner, s.start, s.mark, s.manifests, s.lists, s.pieces);
+    return std::tie(s.owner, s.start, s.mark, s.manifests, s.lists, s.pieces, s.has_gate);
   }
 };
 
@@ -85,6 +86,9 @@ class Store {
 
   /// Takes the store over, or throws `Exit::fenced` if a later incarnation has it.
   Inventory claim() const;
+  /// The same for a store that may be this incarnation's already. It makes the gate if the disk was
+  /// full before, or if a purge has taken it.
+  Inventory reclaim() const;
   void check_fence() const;
 
   /// A file is written under a name of its own for each attempt, which `nonce` gives, and appears
@@ -123,6 +127,7 @@ class Store {
   Inventory list(const Incarnation& holder) const;
   void create() const;
   void take_over() const;
+  Inventory open() const;
 
   FileSystem* files_;
   Path root_;

@@ -366,6 +366,13 @@ void Saver::stop() {
     saver->session_.await(
         [=](Coordinator& coordinator) { return saver->settle_stop(coordinator); });
   }
+  for (Saver* saver : savers) {
+    const auto failure =
+        saver->session_.from_root<std::string>([=] { return saver->stop_failure_; });
+    if (failure.empty()) continue;
+    if (leaving_machines_) pulse::stop_failed();
+    throw Error(Exit::halted, failure);
+  }
   const Error error = stop_error();
   for (Saver* saver : savers) {
     if (saver != this) saver->turn_.loop().halt(error);
@@ -431,15 +438,18 @@ Task<> Saver::give_up(Coordinator& coordinator, SetId id) {
   behind_ = false;
 }
 
-Task<> Saver::settle_stop(Coordinator& coordinator) const {
+Task<> Saver::settle_stop(Coordinator& coordinator) {
   bool archived = true;
   if (leaving_machines_) archived = co_await coordinator.drain();
   const auto& newest = coordinator.newest();
-  if (!archived || (newest ? newest->id().step : 0) != step_) {
-    throw Error(Exit::halted, fmt::format("asked to stop, but step {} could not be {}", step_,
-                                          archived ? "saved" : "archived"));
+  if ((newest ? newest->id().step : 0) != step_) {
+    stop_failure_ = fmt::format("asked to stop, but step {} could not be saved", step_);
+  } else if (!archived) {
+    stop_failure_ = fmt::format("asked to stop, but step {} could not be archived: {}", step_,
+                                coordinator.archiver().failure());
+  } else {
+    co_await coordinator.end();
   }
-  co_await coordinator.end();
 }
 
 Task<> Saver::conclude(Coordinator& coordinator) const {

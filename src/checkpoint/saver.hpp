@@ -147,7 +147,7 @@ class Saver {
   Task<> commit(Coordinator& coordinator, std::optional<SetId> id, bool counts, Moment moment,
                 Cut cut, std::vector<SeriesIndex> series);
   Task<> give_up(Coordinator& coordinator, SetId id);
-  Task<> settle_stop(Coordinator& coordinator) const;
+  Task<> settle_stop(Coordinator& coordinator);
   Task<> conclude(Coordinator& coordinator) const;
 
   CheckpointOptions options_;
@@ -189,6 +189,7 @@ class Saver {
   double last_begun_s_ = 0;
   int commits_ = 0;  ///< Under way, or queued.
   bool last_save_failed_ = false;
+  std::string stop_failure_;
   bool behind_ = false;
   bool said_behind_ = false;
 };

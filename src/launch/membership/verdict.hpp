@@ -22,6 +22,8 @@ int machines_needed(const Settings& settings, const Knowledge& known);
 /// Causes that `sbx supervise` gives in the same words.
 inline constexpr const char* kStoppedUnsaved =
     "stopped on request, perhaps before a new checkpoint was saved";
+inline constexpr const char* kStopFailed =
+    "asked to stop, but the last step could not be saved or archived. Keep the machines' stores";
 std::string no_progress(Time idle, const PulseSample& local);
 std::string gave_up(std::int64_t best_step, bool own_fault, const std::string& cause);
 

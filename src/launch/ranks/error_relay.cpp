@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "launch/os/process.hpp"
+#include "pulse/page.hpp"
 
 namespace sbx::launch {
 namespace {
@@ -47,6 +48,7 @@ void ErrorRelay::scan(std::string_view output) {
       continue;
     }
     const std::string line = std::exchange(line_, {});
+    stop_failed_ |= line.find(line_start_ + pulse::kStopFailedWords) != std::string::npos;
     // The launcher may have put the rank's number in front.
     const std::size_t at = line.find(line_start_);
     if (at == std::string::npos) continue;

@@ -20,11 +20,14 @@ class ErrorRelay {
   [[nodiscard]] int input() const { return pipe_.write_end.get(); }
   /// Passes on what is left. Returns the code that was stated last, a final one first; or 0.
   int finish();
+  /// After that: see `pulse::stop_failed`.
+  [[nodiscard]] bool stop_failed() const { return stop_failed_; }
 
  private:
   void relay(const std::stop_token& stop);
   void scan(std::string_view output);
 
+  bool stop_failed_ = false;
   Pipe pipe_;
   std::string line_start_;
   std::string line_;

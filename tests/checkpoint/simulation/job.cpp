@@ -295,8 +295,8 @@ Task<> Job::work() {
     note("saved " + set_name(newest()->id()));
     observer_.saved(*this, begun_s);
   }
-  const bool archived = co_await coordinator_->drain();
-  if (archived && plan_.settings.has_archive && newest()) observer_.archived(*this);
+  archived_ = co_await coordinator_->drain();
+  if (archived_ && plan_.settings.has_archive && newest()) observer_.archived(*this);
   co_await coordinator_->require_results();
   observer_.finished(*this);
 }

@@ -59,6 +59,8 @@ class Job {
 
   bool over() const { return dead_ || client_.done(); }
   bool finished() const { return finished_; }
+  /// Whether it has reported that the archive has its newest checkpoint.
+  bool archived() const { return archived_; }
   const std::string& failure() const { return failure_; }
   const JobPlan& plan() const { return plan_; }
   /// Those whose disks did not fail at the start.
@@ -98,6 +100,7 @@ class Job {
   bool dead_ = false;
   bool paused_ = false;
   bool finished_ = false;
+  bool archived_ = false;
   std::string failure_;
   Task<> client_;
 };

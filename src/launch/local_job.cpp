@@ -102,10 +102,11 @@ class Nodes {
     if (ended_at_) return;
     exit_code_ = exit_code;
     const StoreVotes found = inspect_votes(store);
-    if (found.votes && found.votes->record.ending.round > last_ending_) {
+    // Another job may have ended on this store meanwhile, so only the node can say that ours has.
+    const Ending ending = found.votes ? found.votes->record.ending : Ending{};
+    if (ending.round > last_ending_ && ending.exit_code == exit_code) {
       ended_at_ = monotonic_now();
-      exit_code_ = found.votes->record.ending.exit_code;
-      cause_ = found.votes->record.ending.cause;
+      cause_ = ending.cause;
     } else if (exit_code == 0) {
       ended_at_ = monotonic_now();
     } else if (exit_code >= exit_code_of(SIGHUP)) {

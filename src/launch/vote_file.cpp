@@ -34,8 +34,8 @@ struct Half {
   static auto fields(auto& self) { return std::tie(self.format, self.checksum, self.votes); }
 };
 
-/// Format 3 lacks only a verdict's steps. From the ones before it only the round matters, since
-/// incarnations must go on growing.
+/// Format 3 lacks only a verdict's steps and an ending's job. From the ones before it only the
+/// round matters, since incarnations must go on growing.
 Votes migrate(std::span<const std::byte> bytes, std::uint64_t format) {
   base::ByteReader in(bytes, "vote file");
   const auto read = [&in](auto&... field) { (wire::Serial::read(in, field), ...); };
@@ -46,15 +46,23 @@ Votes migrate(std::span<const std::byte> bytes, std::uint64_t format) {
          view.drained, view.drained_for, view.failed_rank, view.rank_failures, view.proven,
          view.proven_only);
   };
+  const auto read_ending = [&](Ending& ending) {
+    read(ending.round, ending.exit_code, ending.cause, ending.quote, ending.view);
+  };
   Votes votes;
   Record& record = votes.record;
   read(votes.serial, votes.member, votes.members, votes.command, votes.self, votes.scratch,
        record.promised);
   if (format != kFormat3) return votes;
-  read(record.voted, record.proposal.round, record.proposal.ending);
+  read(record.voted, record.proposal.round);
+  read_ending(record.proposal.ending);
   read_view(record.proposal.view);
   read_view(record.view);
-  read(record.ending, record.finished);
+  read_ending(record.ending);
+  read(record.finished);
+  for (Ending* ending : {&record.proposal.ending, &record.ending}) {
+    if (ending->view == record.view.id()) ending->job = record.view.job;
+  }
   in.expect_end();
   return votes;
 }

@@ -21,7 +21,7 @@ sbx_test(membership_test
   LINK sim_cluster)
 sbx_test(pulse_test SOURCES pulse_test.cpp LINK sbx_launch sbx_pulse)
 sbx_test(health_policy_test SOURCES health_policy_test.cpp LINK sbx_health)
-sbx_test(launch_parts_test SOURCES parts_test.cpp LINK sbx_launch)
+sbx_test(launch_parts_test SOURCES parts_test.cpp LINK sbx_launch sbx_whole)
 target_compile_definitions(launch_parts_test PRIVATE
   SBX_OLD_VOTES="${CMAKE_CURRENT_SOURCE_DIR}")
 
@@ -65,8 +65,10 @@ planted_bug(cuts_are_seated choice.cpp "cut.touches(member) &&" "false &&")
 planted_bug(copies_are_unknown voting.cpp "std::max(roll_call.copies, copies_)" "1")
 planted_bug(start_is_unwatched watching.cpp "pulses_.watched()" "pulses_.in_run")
 planted_bug(dead_disk_asks watching.cpp "!disk_works()" "false")
+planted_bug(seats_by_place verdict.cpp "view.widened || !data_is_seated(settings, known)" "false")
+planted_bug(any_disk_is_believed membership.cpp "!mid_job || follows" "true")
 planted_bug(trusts_the_clock membership.cpp "clock_.advance(monotonic)" "monotonic")
 
 sbx_fuzzer(control_fuzz SOURCES ../fuzz/control_fuzz.cpp LINK sbx_launch)
 sbx_fuzzer(vote_file_fuzz SOURCES ../fuzz/vote_file_fuzz.cpp LINK sbx_launch)
-sbx_pytest(test_launch_run.py test_launch_nodes.py test_launch_supervise.py)
+sbx_pytest(test_launch_run.py test_launch_nodes.py test_launch_supervise.py test_launch_codes.py)

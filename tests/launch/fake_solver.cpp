@@ -1,10 +1,11 @@
 // An MPI program for the launcher's tests. Each step is an all-to-all whose result is checked.
-//   fake_solver FOLDER [steps=N] [step_ms=N] [bytes=N] [pulse=0]
+//   fake_solver FOLDER [steps=N] [step_ms=N] [bytes=N] [pulse=0] [exit=1] [catch=1]
 //               [shot_steps=N] [rank=R|machine=NAME at=STEP|before=1 do=WHAT [once=1]]
 // WHAT is an exit code, or abort, segv, hang, vanish, unfit, miss, check, judge, deadlock, or 4 s
 // of sleep, compute or send. With `shot_steps`, each so many steps are a Run, and `at` and `once`
 // are for each. Rank 0 keeps the step in FOLDER/step, from which a restart goes on, and every rank
-// adds a line to FOLDER/starts.
+// adds a line to FOLDER/starts. With `exit`, an exit code is given by exit(). With `catch`, the
+// ranks end by noting an error, and exit with 0.
 #include <fmt/format.h>
 #include <mpi.h>
 #include <sys/socket.h>
@@ -77,6 +78,7 @@ class Solver {
       if (stop) return static_cast<int>(sbx::Exit::run_again);
     }
     sbx::pulse::Gauge().rest();
+    if (number("catch") != 0) sbx::pulse::ending(static_cast<int>(sbx::Exit::bad_input));
     return 0;
   }
 
@@ -164,14 +166,22 @@ class Solver {
     if (rank_ == std::max(number("rank"), 0)) fmt::print(stderr, "fake_solver: planted failure\n");
     if (what == "abort") MPI_Abort(MPI_COMM_WORLD, static_cast<int>(sbx::Exit::bad_input));
     if (number("rank") < 0) MPI_Finalize();
+    if (number("exit") != 0) std::exit(std::stoi(what));
     _exit(std::stoi(what));
   }
 
   fs::path folder_;
-  std::map<std::string, std::string> options_{
-      {"steps", "1"}, {"step_ms", "0"}, {"bytes", "8"},
-      {"pulse", "1"}, {"rank", "-1"},   {"at", "-1"},
-      {"once", "0"},  {"before", "0"},  {"shot_steps", "1000000000"}};
+  std::map<std::string, std::string> options_{{"steps", "1"},
+                                              {"step_ms", "0"},
+                                              {"bytes", "8"},
+                                              {"pulse", "1"},
+                                              {"rank", "-1"},
+                                              {"at", "-1"},
+                                              {"exit", "0"},
+                                              {"catch", "0"},
+                                              {"once", "0"},
+                                              {"before", "0"},
+                                              {"shot_steps", "1000000000"}};
   int rank_ = 0;
   int size_ = 0;
 };

@@ -4,10 +4,12 @@
 #include <fstream>
 #include <random>
 
+#include "checkpoint/format/names.hpp"
 #include "launch/membership/watch.hpp"
 #include "launch/net/address.hpp"
 #include "launch/net/message.hpp"
 #include "launch/ranks/last_words.hpp"
+#include "launch/vintage.hpp"
 #include "launch/vote_file.hpp"
 #include "sbx/error.hpp"
 
@@ -122,6 +124,22 @@ TEST(Message, ComesBackAsSentUnlessItNamesAStranger) {
   for (std::size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_THROW(decode_message(std::span(bytes).first(size), 200), Error);
   }
+}
+
+TEST(Vintage, GrowsWithTheStartThatSavedAnyRunsPiece) {
+  const std::filesystem::path store = testing::TempDir() + "sbx-pieces-" + std::to_string(getpid());
+  const auto with_piece = [&](const char* run, std::int64_t start) {
+    std::filesystem::create_directories(store / run);
+    std::ofstream(store / run / checkpoint::piece_name({.set = {.incarnation = {start}}})) << 1;
+    return vintage_of(store);
+  };
+  EXPECT_EQ(vintage_of(store), kNoPieces);
+  const Vintage first = with_piece("a", 1);
+  EXPECT_GT(first, kMayHoldPieces);
+  const Vintage later = with_piece("b", 10);
+  EXPECT_GT(later, first);
+  EXPECT_EQ(with_piece("c", 9), later);
+  std::filesystem::remove_all(store);
 }
 
 TEST(VoteFile, ATornWriteLeavesTheRecordBefore) {

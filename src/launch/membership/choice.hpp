@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "launch/membership/knowledge.hpp"
@@ -13,15 +14,23 @@ enum class Standing { asking, seated, holder, empty_handed, reprieved, drained, 
 struct Candidate {
   MemberId member = 0;
   Standing standing = Standing::seated;
+  Vintage vintage = kNoPieces;  ///< It counts before any standing but `asking`.
+
+  /// The best sorts first.
+  [[nodiscard]] auto claim() const {
+    return std::tuple(standing != Standing::asking, -vintage, standing);
+  }
 };
 
 /// Some members that between them touch every cut link: those with the most cuts, and of equals
-/// those with the worst standing.
+/// those with the worst claim.
 MemberSet blamed_for(std::vector<Cut> cuts, std::span<const Candidate> candidates = {});
 
 /// Who runs ranks: the best candidates that all reach each other, up to `wanted` of them. Drained
 /// ones count only towards the `needed` that a checkpoint takes. Empty if there are not that many.
-MemberSet choose_machines(std::vector<Candidate> candidates, const std::vector<Cut>& cuts,
+/// If it can be, one is of the newest vintage, since the ranks wait only for a save that they know
+/// of.
+MemberSet choose_machines(const std::vector<Candidate>& candidates, const std::vector<Cut>& cuts,
                           int needed, int wanted);
 
 }  // namespace sbx::launch

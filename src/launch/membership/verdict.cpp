@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "launch/membership/choice.hpp"
@@ -59,34 +60,64 @@ void count_failure(const Knowledge& known, const Report& report, const MemberSet
   }
 }
 
+/// Whether the job has lived through its last failure. If all of it but an idle node or two was
+/// killed, then the user has given the command again, and may have changed its input.
+bool job_goes_on(const Settings& settings, const Knowledge& known) {
+  const MemberSet& survivors = known.roll_call.survivors;
+  return !known.view_is_history() &&
+         (survivors.common(known.view.active) > 0 || 2 * survivors.size() >= settings.size());
+}
+
+MemberId asker(const Knowledge& known) {
+  const Report& report = known.report;
+  const bool asked =
+      report.incarnation == known.view.round && report.trouble == Trouble::missing_holders;
+  return asked ? report.where : kNobody;
+}
+
+/// Whether the last view still tells where the data is. A new job may have another member list.
+bool data_is_seated(const Settings& settings, const Knowledge& known) {
+  const auto is_seated = [&](const Tier& tier) {
+    return tier.vintage > kMayHoldPieces && tier.members.common(known.view.active) > 0;
+  };
+  return job_goes_on(settings, known) && std::ranges::any_of(known.roll_call.tiers, is_seated);
+}
+
 /// Of the members that are present, given who is drained in `view` and whom the last failure named.
-std::vector<Candidate> standings(const Knowledge& known, const View& view, const MemberSet& named) {
-  const bool asked = known.report.incarnation == known.view.round &&
-                     known.report.trouble == Trouble::missing_holders;
-  const auto standing = [&](MemberId member) {
-    const bool holder = known.roll_call.holders.contains(member);
-    if (asked && member == known.report.where) return Standing::asking;
-    if (view.drained.contains(member) && !(holder && asked)) {
+std::vector<Candidate> standings(const Settings& settings, const Knowledge& known, const View& view,
+                                 const MemberSet& named) {
+  const RollCall& roll_call = known.roll_call;
+  const MemberId asking = asker(known);
+  const bool new_job = !job_goes_on(settings, known);
+  const bool by_data = view.widened || !data_is_seated(settings, known);
+  const auto candidate = [&](MemberId member) -> Candidate {
+    const Vintage vintage = roll_call.vintage_of(member);
+    // Pieces of no known age are no reason to change seats.
+    const Vintage known_age = vintage > kMayHoldPieces ? vintage : kNoPieces;
+    if (member == asking) return {member, Standing::asking, known_age};
+    const bool is_newest = vintage > kMayHoldPieces && vintage == roll_call.tiers.front().vintage;
+    const bool needed = (asking != kNobody && vintage != kNoPieces) || (new_job && is_newest);
+    if (view.drained.contains(member) && !needed) {
       const bool proven = view.proven.contains(member);
       const bool rested = known.activity.standby.contains(member) && !named.contains(member);
-      if (rested && (proven || !view.proven_only)) return Standing::reprieved;
-      return proven ? Standing::drained : Standing::unproven;
+      if (rested && (proven || !view.proven_only)) return {member, Standing::reprieved};
+      return {member, proven ? Standing::drained : Standing::unproven};
     }
-    // The last view's members hold the newest pieces, and other holders older ones.
-    if (known.view.active.contains(member)) return Standing::seated;
-    return holder ? Standing::holder : Standing::empty_handed;
+    if (known.view.active.contains(member)) {
+      return {member, Standing::seated, by_data ? known_age : std::numeric_limits<Vintage>::max()};
+    }
+    return {member, vintage == kNoPieces ? Standing::empty_handed : Standing::holder, known_age};
   };
   std::vector<Candidate> candidates;
-  for (const MemberId member : known.roll_call.present.list()) {
-    candidates.push_back({member, standing(member)});
-  }
+  for (const MemberId member : roll_call.present.list()) candidates.push_back(candidate(member));
   return candidates;
 }
 
 /// The members that the last failure points at: the one where it happened, and those that should
 /// have been ready for ranks and are not.
-MemberSet accused(const Knowledge& known, const Report& report) {
-  const MemberSet cut_out = blamed_for(known.roll_call.cuts, standings(known, known.view, {}));
+MemberSet accused(const Settings& settings, const Knowledge& known, const Report& report) {
+  const MemberSet cut_out =
+      blamed_for(known.roll_call.cuts, standings(settings, known, known.view, {}));
   MemberSet expected = known.view.active;
   expected.merge(known.activity.standby);
   MemberSet named = known.activity.unfit;
@@ -141,7 +172,7 @@ bool fall_back_on_the_proven(const Settings& settings, const Knowledge& known, V
 
 void choose_active(const Settings& settings, const Knowledge& known, const MemberSet& named,
                    int needed, View& next) {
-  const std::vector<Candidate> candidates = standings(known, next, named);
+  const std::vector<Candidate> candidates = standings(settings, known, next, named);
   const auto holds = [](const Candidate& one) { return one.standing <= Standing::holder; };
   const int holders = static_cast<int>(std::ranges::count_if(candidates, holds));
   const int wanted = std::clamp(next.widened ? holders : 0, settings.machines(), settings.ranks);
@@ -151,14 +182,6 @@ void choose_active(const Settings& settings, const Knowledge& known, const Membe
   for (const MemberId member : std::exchange(next.drained, {}).list()) {
     (next.active.contains(member) ? next.suspects : next.drained).insert(member);
   }
-}
-
-/// Whether the job has lived through its last failure. If all of it but an idle node or two was
-/// killed, then the user has given the command again, and may have changed its input.
-bool job_goes_on(const Settings& settings, const Knowledge& known) {
-  const MemberSet& survivors = known.roll_call.survivors;
-  return !known.view_is_history() &&
-         (survivors.common(known.view.active) > 0 || 2 * survivors.size() >= settings.size());
 }
 
 std::string finished(const Settings& settings, const View& view) {
@@ -171,13 +194,26 @@ Proposal end_with(const Knowledge& known, int exit_code, const std::string& caus
   const Round round = known.roll_call.round;
   return {round,
           {round, static_cast<std::uint8_t>(exit_code), cause.substr(0, kMaxText), quote,
-           known.view.id()}};
+           known.view.id(), known.view.job}};
 }
 
 }  // namespace
 
 int machines_needed(const Settings& settings, const Knowledge& known) {
   return settings.machines_for(job_goes_on(settings, known) ? known.roll_call.copies : 0);
+}
+
+bool would_be_seated(const Settings& settings, Knowledge known, MemberId holder, bool first) {
+  known.report = {};
+  if (first) {
+    known.report = {
+        .incarnation = known.view.round, .trouble = Trouble::missing_holders, .where = holder};
+  }
+  known.roll_call.survivors = known.view.active;
+  View next = known.view;
+  next.widened = true;
+  choose_active(settings, known, {}, machines_needed(settings, known), next);
+  return next.active.contains(holder);
 }
 
 std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known,
@@ -195,7 +231,7 @@ std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known
     const Report report = root_cause(settings, known);
     if (report.ends_job()) return end_with(known, report.exit_code, report.cause, report.quote);
 
-    named = accused(known, report);
+    named = accused(settings, known, report);
     count_failure(known, report, named, next);
     next.cause = report.cause.substr(0, kMaxText);
     // Until the ranks have made a step, they still need whatever they needed.

@@ -18,6 +18,9 @@ std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known
                                 std::uint64_t life);
 /// The fewest that the next incarnation can run on.
 int machines_needed(const Settings& settings, const Knowledge& known);
+/// Whether an idle holder would get ranks from a restart for missing pieces, by this roll call. On
+/// its `first` turn it goes before all others. Later it must be among the best.
+bool would_be_seated(const Settings& settings, Knowledge known, MemberId holder, bool first);
 
 /// Causes that `sbx supervise` gives in the same words.
 inline constexpr const char* kStoppedUnsaved =

@@ -10,6 +10,8 @@ namespace {
 
 constexpr int kVisitsPerHeartbeat = 32;
 constexpr int kProbesPerSample = 3;
+/// Each costs a restart, so a holder whose link comes and goes must not end the job.
+constexpr int kMostAsks = 8;
 
 }  // namespace
 
@@ -107,14 +109,37 @@ void Membership::stand_by() {
   if (!disk_works()) return;
   Activity& activity = known_.activity;
   if (now_ >= drained_until_.value_or(now_)) activity.standby.insert(self_);
-  // Where every rank has a machine of its own, the holders take turns.
-  const bool awaits_turn = known_.view.active.size() == settings_.ranks && !pieces_offered_;
-  const bool passed_over = known_.view.widened && in_round_.answered && !awaits_turn;
-  if (activity.misses_holders() && holds_pieces_ && !passed_over) {
-    report({.trouble = Trouble::missing_holders,
-            .cause = settings_.members[self_] + " may hold pieces that the run needs",
-            .where = self_});
+  if (activity.misses_holders()) offer_pieces();
+}
+
+/// A holder asks whenever that would seat it. Where every rank has a machine of its own, all get a
+/// turn, and those with the newest pieces then take their seats back.
+void Membership::offer_pieces() {
+  if (vintage_ == kNoPieces || asks_ >= kMostAsks ||
+      !would_be_seated(settings_, with_own_links(), self_, !had_turn_)) {
+    return;
   }
+  ++asks_;
+  report({.trouble = Trouble::missing_holders,
+          .cause = settings_.members[self_] + " may hold pieces that the run needs",
+          .where = self_});
+}
+
+/// What it knows, with this member in the last roll call as it would answer now.
+Knowledge Membership::with_own_links() {
+  Knowledge known = known_;
+  RollCall& roll_call = known.roll_call;
+  roll_call.add(self_, vintage_);
+  for (const Cut& cut : roll_call.cuts) {
+    if (cut.touches(self_)) depend_on(cut.low + cut.high - self_);
+  }
+  std::erase_if(roll_call.cuts, [&](const Cut& cut) { return cut.touches(self_); });
+  for (const auto& [member, peer] : watch_.peers()) {
+    if (roll_call.present.contains(member) && (!peer.met || watch_.doubtful(peer, now_))) {
+      roll_call.add(Cut{std::min(self_, member), std::max(self_, member)});
+    }
+  }
+  return known;
 }
 
 void Membership::hear_witness(MemberId from, const Gossip& gossip) {
@@ -143,7 +168,9 @@ Gossip Membership::message() const {
           .ranks_of = ranks_up_ ? followed_ : 0,
           .witness = born_with_history_ || votes_after_.has_value(),
           .leaving = leaving(),
-          .command = commands_.own()};
+          .command = commands_.own(),
+          .finished = own_finish_,
+          .job = last_job_seen_};
 }
 
 void Membership::gossip() {
@@ -167,7 +194,7 @@ void Membership::gossip() {
   for (const auto& [member, peer] : watch_.peers()) {
     if (!peer.neighbour && !heartbeat) continue;
     gossip.echo = peer.stamp;
-    gossip.finished = peer.lives_at_finish.contains(peer.stamp.life) ? own_finish_ : 0;
+    gossip.knew_you = peer.lives_at_finish.contains(peer.stamp.life);
     gossip.wants_reply = !peer.neighbour;
     gossip.asks = helpers.contains(member) ? suspects : std::vector<MemberId>{};
     effects_.send(member, gossip);

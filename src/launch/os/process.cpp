@@ -11,6 +11,7 @@
 #include <cstring>
 #include <ctime>
 #include <fstream>
+#include <set>
 #include <sstream>
 #include <thread>
 
@@ -44,9 +45,17 @@ void prepare_child(const Child& child, pid_t parent) {
   }
 }
 
+/// Those that this process had before it started any.
+std::set<pid_t>& inherited() {
+  static std::set<pid_t> pids;
+  return pids;
+}
+
 std::vector<pid_t> descendants() {
   std::multimap<pid_t, pid_t> children;
-  for (const pid_t pid : all_processes()) children.emplace(stat_of(pid).parent, pid);
+  for (const pid_t pid : all_processes()) {
+    if (!inherited().contains(pid)) children.emplace(stat_of(pid).parent, pid);
+  }
   std::vector<pid_t> found{getpid()};
   for (std::size_t next = 0; next < found.size(); ++next) {
     while (auto child = children.extract(found[next])) found.push_back(child.mapped());
@@ -58,7 +67,7 @@ std::vector<pid_t> descendants() {
 /// Returns whether any child is left.
 bool reap() {
   pid_t pid = 0;
-  while ((pid = waitpid(-1, nullptr, WNOHANG)) > 0) continue;
+  while ((pid = waitpid(-1, nullptr, WNOHANG)) > 0) inherited().erase(pid);
   return pid == 0;
 }
 
@@ -129,12 +138,19 @@ ProcessStat stat_of(pid_t pid) {
   return {static_cast<pid_t>(field[4]), field[10] + field[12], field[14], field[15]};
 }
 
-void adopt_orphans() { prctl(PR_SET_CHILD_SUBREAPER, 1); }
+void adopt_orphans() {
+  if (reap()) {
+    for (const pid_t pid : descendants()) inherited().insert(pid);
+  }
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+}
 
 void kill_descendants() {
   const Time deadline = monotonic_now() + Time{1000};
   for (Time pause{2}; reap() && monotonic_now() < deadline; pause *= 2) {
-    for (const pid_t pid : descendants()) kill(pid, SIGKILL);
+    const std::vector<pid_t> own = descendants();
+    if (own.empty()) return;
+    for (const pid_t pid : own) kill(pid, SIGKILL);
     std::this_thread::sleep_for(std::min(pause, Time{50}));
   }
 }
@@ -171,6 +187,10 @@ bool is_final(int exit_code) {
          exit == Exit::run_again;
 }
 
+int weightier(int first, int second) {
+  return first == 0 || (is_final(second) && !is_final(first)) ? second : first;
+}
+
 Time monotonic_now() {
   return std::chrono::duration_cast<Time>(std::chrono::steady_clock::now().time_since_epoch());
 }
@@ -183,6 +203,8 @@ SignalQueue::SignalQueue(std::initializer_list<int> numbers) {
   sigset_t set;
   sigemptyset(&set);
   for (const int number : numbers) sigaddset(&set, number);
+  // If a parent left SIGCHLD ignored, the kernel would reap the children and drop their codes.
+  if (sigismember(&set, SIGCHLD) == 1) signal(SIGCHLD, SIG_DFL);
   pthread_sigmask(SIG_BLOCK, &set, nullptr);
   queue_ = Descriptor(check(signalfd(-1, &set, SFD_CLOEXEC | SFD_NONBLOCK), "queue signals"));
 }

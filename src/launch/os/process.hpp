@@ -43,7 +43,8 @@ struct ProcessStat {
 ProcessStat stat_of(pid_t pid);
 std::vector<pid_t> all_processes();
 
-/// Makes orphaned descendants our children, so that `kill_descendants` finds them.
+/// Makes orphaned descendants our children, so that `kill_descendants` finds them. It spares the
+/// children that this process has inherited by now, such as the `tee` of its log.
 void adopt_orphans();
 /// Kills and reaps them. One that is stuck in the kernel is left behind after a second.
 void kill_descendants();
@@ -57,6 +58,8 @@ int exit_code_of(int wait_status);
 std::string describe_exit(int exit_code);
 /// Whether running the program again at once cannot help.
 bool is_final(int exit_code);
+/// Of two ranks' codes: a final one, or else any but 0. Of equals, the first.
+int weightier(int first, int second);
 
 Time monotonic_now();
 

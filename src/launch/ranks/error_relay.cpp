@@ -23,7 +23,9 @@ ErrorRelay::ErrorRelay(std::string line_start)
 int ErrorRelay::finish() {
   pipe_.write_end = Descriptor();
   thread_ = {};
-  return exit_code_;
+  int code = 0;
+  for (const auto& rank : codes_) code = weightier(code, rank.second);
+  return code;
 }
 
 /// A child of the launcher may keep the pipe open, so its end is not waited for. One read takes all
@@ -53,8 +55,9 @@ void ErrorRelay::scan(std::string_view output) {
     const std::size_t at = line.find(line_start_);
     if (at == std::string::npos) continue;
     int code = 0;
-    std::from_chars(line.data() + at + line_start_.size(), line.data() + line.size(), code);
-    if (code == 0 || !is_final(exit_code_)) exit_code_ = code;
+    const char* name =
+        std::from_chars(line.data() + at + line_start_.size(), line.data() + line.size(), code).ptr;
+    codes_[name] = code;
   }
 }
 

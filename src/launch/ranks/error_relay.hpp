@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <thread>
 
@@ -18,7 +19,7 @@ class ErrorRelay {
 
   /// For the launcher to write to.
   [[nodiscard]] int input() const { return pipe_.write_end.get(); }
-  /// Passes on what is left. Returns the code that was stated last, a final one first; or 0.
+  /// Passes on what is left. Returns the weightiest of the ranks' last codes, or 0.
   int finish();
   /// After that: see `pulse::stop_failed`.
   [[nodiscard]] bool stop_failed() const { return stop_failed_; }
@@ -31,7 +32,7 @@ class ErrorRelay {
   Pipe pipe_;
   std::string line_start_;
   std::string line_;
-  int exit_code_ = 0;
+  std::map<std::string, int> codes_;  ///< The last of each rank.
   std::jthread thread_;
 };
 

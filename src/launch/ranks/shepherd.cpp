@@ -30,12 +30,6 @@ struct Rank {
   bool aborted = false;
 };
 
-Trouble trouble_of(int exit_code) {
-  if (exit_code == static_cast<int>(Exit::run_again)) return Trouble::stopped;
-  if (is_final(exit_code)) return Trouble::fatal;
-  return exit_code == exit_code_of(SIGKILL) ? Trouble::interference : Trouble::crash;
-}
-
 class Shepherd {
  public:
   void run() {
@@ -187,6 +181,12 @@ class Shepherd {
 };
 
 }  // namespace
+
+Trouble trouble_of(int exit_code) {
+  if (exit_code == static_cast<int>(Exit::run_again)) return Trouble::stopped;
+  if (is_final(exit_code)) return Trouble::fatal;
+  return exit_code == exit_code_of(SIGKILL) ? Trouble::interference : Trouble::crash;
+}
 
 int run_shepherd() {
   prctl(PR_SET_NAME, "sbx-shepherd");

@@ -117,5 +117,68 @@ TEST(Endings, ANodeThatSleptThroughItsJobsEndStaysOutOfTheNext) {
   EXPECT_THAT(cluster.seats(), ElementsAre(0, 1, 2, 3));
 }
 
+TEST(Endings, ANodeThatWasCutOffThroughItsJobsEndLeavesEvenIfTheCommandIsTheSame) {
+  for (const int code : {0, 75}) {
+    Running cluster(5);
+    cluster.cut = [](MemberId from, MemberId to) { return from == 4 || to == 4; };
+    cluster.run_for(10s);
+    code == 0 ? void(cluster.program.steps = cluster.step() + 5)
+              : cluster.fail_rank(0, Trouble::stopped);
+    cluster.run_for(20s);
+    cluster.program.steps = 1'000'000;
+    for (MemberId member = 0; member < 4; ++member) cluster.boot(member);
+    ASSERT_TRUE(cluster.run_until_step(20s));
+    cluster.cut = [](MemberId, MemberId) { return false; };
+    cluster.run_for(3s);
+    cluster.fail_rank(0, Trouble::crash);
+    cluster.run_for(20s);
+    EXPECT_THAT(cluster.seats(), ElementsAre(0, 1, 2, 3));
+    ASSERT_TRUE(cluster.ending(4));
+    EXPECT_EQ(cluster.ending(4)->exit_code, code == 0 ? 70 : code);
+  }
+}
+
+TEST(Endings, ASpareWithTheDiskOfAFailedAttemptDoesNotEndTheJob) {
+  Running cluster(4, 1);
+  cluster.amnesia = true;
+  cluster.fail_rank(0, Trouble::fatal);
+  cluster.expect_exits(66, 5s);
+  cluster.set_disk_aside(3);
+  cluster.begin_next_job(true);
+  for (MemberId member = 0; member < 4; ++member) cluster.boot(member, Disk::empty);
+  cluster.run_for(3s);
+  const JobId job = cluster.known(0).view.job;
+  cluster.put_disk_back(3);
+  cluster.boot(3);
+  cluster.finish();
+  EXPECT_EQ(cluster.last_view().job, job);
+}
+
+TEST(Endings, IdleNodesFarFromAnyRanksDoNotReportASleepersFinish) {
+  Running cluster(24, 22);
+  cluster.amnesia = true;
+  for (MemberId member = 3; member < 24; ++member) cluster.crash(member);
+  cluster.program.steps = cluster.step() + 2;
+  cluster.run_for(1s);
+  cluster.pause(2, 3s);
+  cluster.begin_next_job(true);
+  cluster.program = {.fails_at = 5, .failure = Trouble::fatal};
+  for (MemberId member = 0; member < 24; ++member) {
+    if (member != 2) cluster.boot(member, Disk::empty);
+  }
+  ASSERT_TRUE(cluster.run_until_all_left(300s));
+  for (MemberId member = 3; member < 24; ++member) EXPECT_NE(cluster.ending(member)->exit_code, 0);
+}
+
+TEST(Endings, ASpareThatRejoinsWhileOnlyRank0StillWorksSeesTheFinish) {
+  for (const int members : {4, 24}) {
+    Running cluster(members, 1, {.epilogue = 8s});
+    cluster.program.steps = cluster.step() + 2;
+    cluster.run_for(1s);
+    cluster.boot(members - 1);
+    cluster.expect_exits(0, 15s);
+  }
+}
+
 }  // namespace
 }  // namespace sbx::launch::sim

@@ -62,6 +62,59 @@ TEST(Seats, AHolderGetsItsTurnWhereEveryRankHasItsOwnMachine) {
   EXPECT_TRUE(cluster.run_until_step(2s));
 }
 
+TEST(Seats, TheHoldersOfTheNewestSaveAreSeatedTogether) {
+  Cluster cluster(7, 3, 1);
+  cluster.settings.ranks = 4;
+  cluster.program = {.holder_wait = 20s, .has_pieces = true};
+  cluster.boot_all();
+  for (const MemberId member : {0, 1, 2}) {
+    cluster.run_for(15s);
+    cluster.crash(member);
+  }
+  cluster.run_for(15s);
+  for (const MemberId member : {0, 1, 2}) cluster.boot(member);
+  cluster.run_for(15s);
+  for (const MemberId member : {4, 5, 6}) cluster.crash(member);
+  EXPECT_FALSE(cluster.run_until_step(10s));
+  for (const MemberId member : {4, 5, 6}) cluster.boot(member);
+  ASSERT_TRUE(cluster.run_until_step(30s));
+  EXPECT_EQ(cluster.saves_passed_over(), 0);
+}
+
+TEST(Seats, AHolderAsksAgainOnceItsLinksHaveHealed) {
+  Running cluster(6, 1, {.holder_wait = 60s, .all_to_all = true, .has_pieces = true});
+  cluster.cut = [](MemberId from, MemberId to) {
+    return std::max(from, to) == 3 && std::min(from, to) < 2;
+  };
+  cluster.crash(4);
+  EXPECT_FALSE(cluster.run_until_step(40s));
+  cluster.cut = [](MemberId, MemberId) { return false; };
+  ASSERT_TRUE(cluster.run_until_step(60s));
+  EXPECT_EQ(cluster.saves_passed_over(), 0);
+}
+
+TEST(Seats, SparesDoNotStartOverWhileEveryMachineWithPiecesReboots) {
+  Running cluster(5, 3, {.holder_wait = 20s, .has_pieces = true});
+  for (const MemberId member : {0, 1}) cluster.crash(member);
+  cluster.run_for(20s);
+  for (const MemberId member : {0, 1}) cluster.boot(member);
+  ASSERT_TRUE(cluster.run_until_step(30s));
+  EXPECT_EQ(cluster.saves_passed_over(), 0);
+  for (const MemberId member : {0, 1}) cluster.crash(member);
+  EXPECT_TRUE(cluster.run_until_step(60s));
+}
+
+TEST(Seats, ANewMemberListSeatsThoseWithPieces) {
+  Running cluster(5, 3, {.holder_wait = 20s, .has_pieces = true});
+  for (MemberId member = 0; member < 5; ++member) cluster.crash(member);
+  cluster.swap_places(0, 3);
+  cluster.swap_places(1, 4);
+  cluster.boot_all();
+  ASSERT_TRUE(cluster.run_until_step(30s));
+  EXPECT_THAT(cluster.seats(), ElementsAre(3, 4));
+  EXPECT_EQ(cluster.saves_passed_over(), 0);
+}
+
 TEST(Seats, AMachineWhoseRanksHangBeforeTheirRunIsReplaced) {
   Cluster cluster(5, 1, 1);
   cluster.program.start = 1s;

@@ -108,7 +108,7 @@ struct Lone final : Effects {
                           .witness = witness});
     for (int turn = 0; turn < 3; ++turn) {
       member.advance(0ms);
-      if (std::exchange(syncing, false) && disk_works) member.synced();
+      if (std::exchange(syncing, false) && disk_works) member.synced(kNoPieces);
     }
   }
 

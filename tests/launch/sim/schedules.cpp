@@ -241,6 +241,76 @@ class Schedule {
     }
   }
 
+  /// Machines leave and return with their disks, links are cut for a while, and the list is
+  /// reordered. There may be one rank a machine. No save is passed over.
+  void holders() {
+    cluster_.program = {.holder_wait = 20s, .all_to_all = true, .has_pieces = true};
+    if (cluster_.chance(0.7)) cluster_.settings.ranks = cluster_.settings.machines();
+    cluster_.program.copies = std::min(cluster_.settings.machines(), 2);
+    cluster_.conditions = {.delay = 1ms + cluster_.draw(30ms), .sync = 1ms + cluster_.draw(100ms)};
+    cluster_.boot_all();
+    const auto saves = [&] {
+      const std::int64_t goal = cluster_.step() + 2 * cluster_.program.save_every;
+      if (!cluster_.run_until([&] { return cluster_.step() >= goal; }, 40s)) {
+        throw Violation("a job with all its pieces did not go on");
+      }
+      if (cluster_.saves_passed_over() > 0) throw Violation("a save was passed over");
+    };
+    saves();
+    for (int faults = 2 + cluster_.draw(5); faults > 0; --faults) {
+      if (cluster_.chance(0.2)) {
+        reorder();
+      } else {
+        take_away_holders();
+      }
+      for (MemberId member = 0; member < members_; ++member) {
+        if (!cluster_.alive(member)) cluster_.boot(member);
+      }
+      cluster_.run_for(cluster_.draw(4s));
+      cuts_.clear();
+      saves();
+    }
+  }
+
+  /// A job fails, and is started over on empty disks. Then a member comes back with its old one.
+  void old_disk() {
+    cluster_.amnesia = true;
+    cluster_.program.steps = 1'000'000;
+    cluster_.conditions = {.delay = 1ms + cluster_.draw(30ms), .sync = 1ms + cluster_.draw(100ms)};
+    const auto run_with_restarts = [&](int restarts) {
+      for (; restarts >= 0; --restarts) {
+        if (!cluster_.run_until_step(10s)) throw Violation("the job did not start");
+        cluster_.run_for(1s);
+        if (restarts > 0) cluster_.fail_rank(0, Trouble::lost);
+      }
+    };
+    cluster_.boot_all();
+    run_with_restarts(cluster_.draw(4));
+    if (cluster_.chance(0.7)) {
+      cluster_.fail_rank(0, Trouble::fatal);
+      cluster_.run_until_all_left(10s);
+    }
+    const MemberId member = cluster_.draw(members_);
+    cluster_.set_disk_aside(member);
+    cluster_.begin_next_job(true);
+    for (MemberId each = 0; each < members_; ++each) cluster_.boot(each, Disk::empty);
+    run_with_restarts(cluster_.draw(3));
+    const MemberId other = member == 0 ? 1 : 0;
+    const JobId job = cluster_.known(other).view.job;
+    note("boots with the first job's disk", member);
+    cluster_.put_disk_back(member);
+    cluster_.boot(member);
+    cluster_.run_for(5s);
+    cluster_.program.steps = cluster_.step() + 30;
+    if (!cluster_.run_until_all_left(120s)) throw Violation("a node never exited");
+    for (MemberId each = 0; each < members_; ++each) {
+      const Ending& ending = *cluster_.ending(each);
+      if (ending.exit_code != 0 || ending.job != job) {
+        throw Violation("an old disk ended the job: " + ending.cause);
+      }
+    }
+  }
+
   /// A member is cut off with a roll call that lacks only one answer. The others go on, and then
   /// the one whose answer it lacks forgets that round, and meets it alone. Storms seldom draw this.
   void stale_roll_call() {
@@ -285,6 +355,35 @@ class Schedule {
       strike();
       cluster_.run_for(cluster_.draw(cluster_.chance(0.5) ? 100ms : 2s));
     }
+  }
+
+  void reorder() {
+    note("the job is killed, and gets another list", 0);
+    for (MemberId member = 0; member < members_; ++member) cluster_.crash(member);
+    for (MemberId member = 1; member < members_; ++member) {
+      cluster_.swap_places(member, cluster_.draw(member + 1));
+    }
+  }
+
+  /// Some machines with ranks go, but not all, and one of the rest may lose a link.
+  void take_away_holders() {
+    std::vector<MemberId> active = cluster_.last_view().active.list();
+    for (int count = 1 + cluster_.draw((members_ + 1) / 2); count > 0 && active.size() > 1;
+         --count) {
+      const auto gone = active.begin() + cluster_.draw(static_cast<int>(active.size()));
+      note("crashes", *gone);
+      cluster_.crash(*gone);
+      active.erase(gone);
+    }
+    if (cluster_.chance(0.3)) {
+      const MemberId member = active[cluster_.draw(static_cast<int>(active.size()))];
+      for (int links = 2; links > 0; --links) {
+        const MemberId other = cluster_.draw(members_);
+        note(fmt::format("loses its link to {}", other), member);
+        if (other != member) cuts_.insert({{member, other}, {other, member}});
+      }
+    }
+    cluster_.run_for(cluster_.draw(8s));
   }
 
   void break_the_spares(Ailment ailment) {
@@ -407,6 +506,8 @@ int main(int argc, char** argv) {
       if (seed % 3 == seed / 12 % 3) sbx::launch::sim::Schedule(seed, count == 1).ailing();
       if (seed % 7 == 0) sbx::launch::sim::Schedule(seed, count == 1).survey();
       if (seed % 5 < 2) sbx::launch::sim::Schedule(seed, count == 1).dwindling();
+      if (seed % 5 == 2) sbx::launch::sim::Schedule(seed, count == 1).holders();
+      if (seed % 5 == 3) sbx::launch::sim::Schedule(seed, count == 1).old_disk();
       if (seed % 12 == 1) sbx::launch::sim::Schedule(seed, count == 1).stale_roll_call();
       with_rivals += beyond_votes.had_rivals() ? 1 : 0;
     } catch (const sbx::launch::sim::Violation& violation) {

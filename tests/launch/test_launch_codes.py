@@ -1,0 +1,89 @@
+"""An exit code is the ranks' own and of this job, whatever stands around the launcher."""
+import contextlib
+import fcntl
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tests.launch.nodes import PATIENCE_S, SBX, SOLVER, sbx, starts, step, wait_for
+from tests.launch.test_launch_supervise import MPIRUN
+
+LOSES_THE_CODE = ["sh", "-c", '"$@"; true', "sh"]
+
+
+def under(launcher: str, folder: Path, wrapper: list[str],
+          options: str) -> "subprocess.CompletedProcess[str]":
+    solver = [SOLVER, folder, *options.split()]
+    if launcher == "supervise":
+        return sbx("supervise", "--max-failures", 2, "--", *wrapper, *MPIRUN, *solver)
+    return sbx("run", "--machines", 2, "--ranks", 2, "--max-failures", 2, "--store",
+               folder / "store", "--", *wrapper, *solver)
+
+
+@pytest.mark.parametrize("launcher", ["supervise", "run"])
+@pytest.mark.parametrize("code", [75, 64, 3])
+def test_a_scripts_0_does_not_hide_the_ranks_code(tmp_path: Path, launcher: str, code: int) -> None:
+    result = under(launcher, tmp_path, LOSES_THE_CODE, f"steps=5 at=2 do={code} exit=1")
+    assert result.returncode == code
+
+
+def test_nor_that_of_ranks_on_another_host(tmp_path: Path) -> None:
+    elsewhere = ["sh", "-c", 'rmdir "$SBX_PULSE"; "$@"; true', "sh"]
+    assert under("supervise", tmp_path, elsewhere, "steps=5 at=2 do=75 exit=1").returncode == 75
+    assert under("supervise", tmp_path, elsewhere, "steps=5 catch=1").returncode == 0
+
+
+def test_nor_a_crash_inside_a_run(tmp_path: Path) -> None:
+    result = under("supervise", tmp_path, LOSES_THE_CODE, "steps=5 at=2 rank=1 do=segv once=1")
+    assert (result.returncode, step(tmp_path)) == (0, 5)
+
+
+@pytest.mark.parametrize("launcher", ["supervise", "run"])
+def test_an_error_that_the_program_caught_is_not_its_code(tmp_path: Path, launcher: str) -> None:
+    assert under(launcher, tmp_path, [], "steps=5 catch=1").returncode == 0
+
+
+def test_a_script_may_run_the_ranks_again_by_itself(tmp_path: Path) -> None:
+    again = ["sh", "-c", '"$@" || "$@"', "sh"]
+    result = under("supervise", tmp_path, again, "steps=5 at=2 do=75 exit=1 once=1")
+    assert (result.returncode, len(starts(tmp_path))) == (0, 4)
+
+
+def run_true(store: Path) -> list[str]:
+    return [str(SBX), "run", "--machines", "1", "--ranks", "1", "--store", str(store), "--", "true"]
+
+
+def test_a_refused_job_does_not_take_the_ending_of_the_one_that_has_the_store(
+        tmp_path: Path) -> None:
+    subprocess.run(run_true(tmp_path / "first"), check=True)
+    (tmp_path / "machine0").mkdir()
+    with open(tmp_path / "machine0/node.votes", "wb", buffering=0) as votes:
+        fcntl.lockf(votes, fcntl.LOCK_EX)
+        second = subprocess.Popen(run_true(tmp_path), stderr=subprocess.PIPE)
+        # It has looked at the store once it has a node.
+        wait_for(lambda: second.poll() is not None or has_node(tmp_path / "machine0"))
+        votes.write((tmp_path / "first/machine0/node.votes").read_bytes())
+        assert b"another node is using" in second.communicate(timeout=PATIENCE_S)[1]
+    assert second.returncode == 66
+
+
+def has_node(store: Path) -> bool:
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if bytes(store) in (process / "cmdline").read_bytes():
+                return True
+    return False
+
+
+def test_a_parent_may_leave_sigchld_ignored(tmp_path: Path) -> None:
+    for command in run_true(tmp_path), [str(SBX), "supervise", "--", "true"]:
+        subprocess.run(command, check=True, timeout=PATIENCE_S,
+                       preexec_fn=lambda: signal.signal(signal.SIGCHLD, signal.SIG_IGN))
+
+
+def test_the_tee_of_a_log_is_spared() -> None:
+    line = 'exec "$0" supervise -- sh -c "exit 64" 2> >(cat)'
+    result = subprocess.run(["bash", "-c", line, SBX], capture_output=True, timeout=PATIENCE_S)
+    assert result.returncode == 64 and b"bad input" in result.stdout

@@ -1,6 +1,7 @@
 #include "program.hpp"
 
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 
@@ -41,7 +42,14 @@ std::optional<Arguments> parse_arguments(const Team& team, int argc, char** argv
   return arguments;
 }
 
-/// The root reads the file, so that all ranks have the same one.
+/// Only the root needs the file. But after a failure any machine may be the root, so a copy that
+/// another rank can read must be the same.
+void check_own_copy(const Team& team, const std::string& path, const std::string& roots) {
+  if (team.is_root() || access(path.c_str(), R_OK) != 0 || read_run_file(path) == roots) return;
+  throw bad_input("{} differs between the machines of ranks 0 and {}; copy one file to all", path,
+                  team.rank());
+}
+
 Settings load_settings(const Team& team, const Arguments& arguments) {
   const auto overrides = fmt::format("{}", fmt::join(arguments.overrides, " "));
   const auto roots = team.broadcast(overrides);
@@ -54,7 +62,9 @@ Settings load_settings(const Team& team, const Arguments& arguments) {
     }
     if (team.is_root()) text = read_run_file(arguments.run_file);
   });
-  return parse_settings(team.broadcast(std::move(text)), arguments.run_file, arguments.overrides);
+  text = team.broadcast(std::move(text));
+  team.agree([&] { check_own_copy(team, arguments.run_file, text); });
+  return parse_settings(text, arguments.run_file, arguments.overrides);
 }
 
 }  // namespace

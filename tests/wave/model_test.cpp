@@ -84,6 +84,16 @@ TEST_F(SharedSegy, InlinesRunAlongX) {
   EXPECT_THAT(values, testing::ElementsAre(testing::DoubleNear(4.21007, 2e-6)));
 }
 
+TEST(LayeredModel, ALayerStartsAtTheNodeOfItsDepthDespiteRoundOff) {
+  for (const int tenths : {3, 7, 121, 167}) {
+    const Problem problem{.grid = {1, 1, 200}, .spacing_m = {1, 1, tenths / 10.0}};
+    for (int node = 1; node < 200; ++node) {
+      const LayeredModel model{{1, 2}, {node * tenths / 10.0}};
+      ASSERT_EQ(evaluate(model, problem, {{0, 0, node - 1}, {1, 1, 2}}), (std::vector{1.0, 2.0}));
+    }
+  }
+}
+
 /// Of a file of zeros, but for one byte if `changed` is not negative.
 std::uint64_t digest_of(std::int64_t size, std::int64_t changed, int parts) {
   const auto path = std::filesystem::temp_directory_path() / fmt::format("sbx-model-{}", getpid());

@@ -101,6 +101,8 @@ REVISION_1: dict[int, tuple[str, float]] = {3501: ("B", 1)}
 REVISION_2 = {3501: ("B", 2)}
 RISING = SPEEDS[..., ::-1]
 HALF = {205: ("i", 5), 209: ("h", -1)}
+LAID_OUT = segy({**REVISION_2, 3502: ("B", 1), 3505: ("h", 1)}, lines=(193, 189),
+                texts=b"((SEG:Layout))\r\n<segy-layout>".ljust(3200))
 GOOD: list[tuple[Keys, Writer]] = [
     ({"file": "depth_first.nc"}, netcdf(SPEEDS.T / 1000, [
         ("depth", Z / 1000, {"units": "km"}), ("northing", Y + 5e6, {"units": "m"}),
@@ -154,6 +156,14 @@ GOOD: list[tuple[Keys, Writer]] = [
     ({"file": "above_the_sea.nc"}, vertical(SPEEDS, "depth", Z - 30)),
     ({"file": "negative_depth.nc"}, vertical(SPEEDS, "depth", 30 - Z, positive="up")),
     ({"file": "settled.nc", "z_starts_at": "bottom"}, vertical(RISING, "z", Z - 200)),
+    ({"file": "site.nc", "z_starts_at": "bottom"}, vertical(RISING, "z", Z + 1200)),
+    ({"file": "cells.nc"}, vertical(SPEEDS, "z", Z + 7.5)),
+    ({"file": "unnumbered.sgy", "axes": "yxz"},
+     segy(fields=lambda i, j: {189: ("i", 0), 193: ("i", 0), 181: ("i", 20 * i)},
+          by_crossline=True)),
+    ({"file": "layout.sgy", "inline_byte": 193, "crossline_byte": 189}, LAID_OUT),
+    ({"file": "scaled_delays.sgy"}, segy(REVISION_1, lambda i, j: {
+        109: ("h", [40, 4, 400][i % 3]), 215: ("h", [0, 10, -10][i % 3])})),
     ({"file": "loose.h5"}, plain(vp=RISING[::-1], x=X[::-1], elevation=Z)),
     ({"file": "rising.npy", "z_starts_at": "bottom"},
      lambda path: np.save(path, np.asfortranarray(RISING))),
@@ -177,6 +187,10 @@ BAD: list[tuple[str, Writer, str]] = [
     ("gathers.sgy", segy(offsets=2), "pre-stack"),
     ("dead.sgy", segy(fields=lambda i, j: {29: ("h", 1 + (i == 3))}), "is marked as dead"),
     ("delays.sgy", segy(fields=lambda i, j: {109: ("h", i)}), "start at different depths"),
+    ("delay_scalars.sgy", segy(REVISION_1, lambda i, j: {109: ("h", 4), 215: ("h", 10**(i % 2))}),
+     "byte 109, scaled by byte 215"),
+    ("layout.sgy", LAID_OUT, "layout stanza"),
+    ("site.nc", vertical(RISING, "z", Z + 1200), "z runs from 1200 to 1485, which leaves it open"),
     ("weighted.sgy", segy({}, lambda i, j: {169: ("h", 1)}), "weighting factor of 2^-1"),
     ("transduced.sgy", segy(REVISION_1, lambda i, j: HALF), "transduction constant of 0.5"),
     ("pascals.sgy", segy(REVISION_1, lambda i, j: {203: ("h", 1)}), "unit 1 (byte 203)"),
@@ -205,6 +219,40 @@ def test_it_is_refused_with_the_cause(tmp_path: Path, name: str, write: Writer,
     write(tmp_path / name)
     run = write_run(tmp_path, {**KEYS, "model": {"file": name}})
     assert message in refusal(start(run, tmp_path / "out", [1]))
+
+
+def test_bytes_that_hold_no_line_numbers_do_not_settle_the_order(tmp_path: Path) -> None:
+    segy(by_crossline=True)(tmp_path / "vp.sgy")
+    model = {"file": "vp.sgy", "inline_byte": 221, "crossline_byte": 225}
+    run = write_run(tmp_path, {**KEYS, "model": model})
+    assert "among bytes 189, 193" in refusal(start(run, tmp_path / "out", [1]))
+
+
+@pytest.mark.parametrize("kind", [CLASSIC, "NETCDF3_64BIT_OFFSET", "NETCDF3_64BIT_DATA"])
+@pytest.mark.parametrize("records", [0, 1, 2])
+def test_a_netcdf_3_file_needs_its_last_value(tmp_path: Path, kind: str, records: int) -> None:
+    """With so many variables along an unlimited x. A lost value would be a likely speed."""
+    path = tmp_path / "vp.nc"
+    with netCDF4.Dataset(path, "w", format=kind) as file:
+        for name, size in zip("xyz", (None if records else 17, 15, 20)):
+            file.createDimension(name, size)
+        if records == 2:
+            file.createVariable("flag", "i1", ("x",))[:] = np.zeros(17)
+        speeds = file.createVariable("vp", "i2", tuple("xyz"))
+        speeds.setncatts({"add_offset": 2000.0, "units": "m/s"})
+        speeds[:] = SPEEDS
+    run = write_run(tmp_path, {**KEYS, "steps": 1, "model": {"file": "vp.nc"}})
+    solve(run, tmp_path / "whole", [1])
+    path.write_bytes(path.read_bytes()[:-2])
+    assert "is cut off" in refusal(start(run, tmp_path / "out", [1]))
+
+
+def test_km_per_s_are_refused_on_a_grid_that_carries_the_source(tmp_path: Path) -> None:
+    source = {**KEYS["sources"][0], "peak_hz": 0.2}
+    run = write_run(tmp_path, {**KEYS, "sources": [source], "model": {"file": "km.npy"}})
+    np.save(tmp_path / "km.npy", SPEEDS / 1000)
+    assert "model.units" in refusal(start(run, tmp_path / "out", [1]))
+    solve(run, tmp_path / "slow", [1], model={"file": "km.npy", "units": "m/s"})
 
 
 def test_an_axis_of_one_node_has_no_sponge_and_does_not_limit_the_step(tmp_path: Path) -> None:

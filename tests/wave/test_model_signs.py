@@ -84,6 +84,21 @@ def virtual(**tiles: Any) -> Writer:
     return write
 
 
+def window(path: Path) -> None:
+    """Its source is in its own file, by that file's full name."""
+    layout = h5py.VirtualLayout(V.shape, "f4")
+    layout[:] = h5py.VirtualSource(str(path), "survey", shape=(2 * N, N, N))[N:]
+    with h5py.File(path, "w") as file:
+        file["survey"] = np.concatenate([UP, V])
+        file.create_virtual_dataset("vp", layout, fillvalue=1500)
+
+
+def copied(path: Path) -> None:
+    nc(vp=("z y x", V.T, {}), **{axis: (axis, AT, {}) for axis in "xyz"})(path.with_name("a"))
+    with h5py.File(path.with_name("a")) as source, h5py.File(path, "w") as file:
+        source.copy("/", file, "model")
+
+
 def segy(fields: Callable[[int, int], dict[int, int]]) -> Writer:
     def write(path: Path) -> None:
         segyio.tools.from_array3D(path, V, dt=20_000, format=5)
@@ -130,6 +145,7 @@ READ: dict[str, tuple[Writer, Keys]] = {
     "water.h5": (written(np.s_[:]), {}),
     "chunks.h5": (written(np.s_[:], chunks=(3, 3, 3), compression="gzip"), {}),
     "tiles.h5": (beside(HALVES, west=h5({"vp": V[:4]}), east=h5({"vp": V[4:]})), {}),
+    "window.h5": (window, {"dataset": "vp"}),
     "no_gaps.h5": (h5({"vp": V, "mask": V > 0}, nodata=9999), {"dataset": "vp"}),
     "turned.sgy": (segy(lambda i, j: {181: 5000 + 12 * i - 16 * j, 185: 16 * i + 12 * j}), {}),
 }
@@ -139,6 +155,7 @@ SETTLED: dict[str, tuple[Writer, str, Keys]] = {
     "described.h5": (h5({"vp": V.T, "@comment": "stored as (nz, ny, nx)"}), "comment", ZYX),
     "cube.mat": (h5({"vp": V.T}, **MATLAB), "MATLAB", ZYX),
     "foreign.nc": (nc(vp=("tiefe nord ost", V.T, {})), "tiefe", ZYX),
+    "copied.h5": (copied, "(lost)", ZYX),
     "step.h5": (h5({"vp": V}, dz=10), "dz", ANY_SPACING),
     "steps.h5": (h5({"m/vp": V, "m/spacing": [20, 20, 5]}), "spacing", ANY_SPACING),
     "extent.h5": (h5({"vp": V, "@zmin": 0, "@zmax": 70}), "zmax", ANY_SPACING),

@@ -66,8 +66,8 @@ FileFormat read_format(const Entry& model) {
                    "spacing", "gaps", "dataset"});
       break;
     case FileFormat::segy:
-      model.allow({"file", "format", "units", "spacing", "gaps", "inline_byte", "crossline_byte",
-                   "scale_factors"});
+      model.allow({"file", "format", "units", "axes", "spacing", "gaps", "inline_byte",
+                   "crossline_byte", "scale_factors"});
       break;
   }
   return *named;
@@ -94,7 +94,12 @@ Model read_file_model(const Entry& model, const std::filesystem::path& folder) {
     file.raw_type = *type;
   }
   if (const auto e = model.find("dataset")) file.dataset = e->text();
-  if (const auto e = model.find("axes")) file.axes = read_axes(*e);
+  if (const auto e = model.find("axes")) {
+    file.axes = read_axes(*e);
+    if (file.format == FileFormat::segy && file.axes->back() != 2) {
+      e->refuse(R"(must be "xyz" or "yxz" for SEG-Y)");
+    }
+  }
   if (const auto e = model.find("units")) {
     file.unit_m_per_s = m_per_s_in(e->text());
     if (!file.unit_m_per_s) e->refuse(R"(must be "m/s", "km/s", "cm/s" or "ft/s")");

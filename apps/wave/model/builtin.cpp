@@ -82,7 +82,10 @@ double basin_speed(double x, double y, double z) {
 
 std::vector<double> evaluate(const LayeredModel& model, const Problem& problem, const Box& box) {
   return tabulate(box, [&](const Index3& node) {
-    const auto below = std::ranges::upper_bound(model.depths_m, node[2] * problem.spacing_m[2]);
+    // In binary, 3 * 0.3 is just under 0.9.
+    constexpr double kRoundOff = 1 + 1e-12;
+    const auto below =
+        std::ranges::upper_bound(model.depths_m, node[2] * problem.spacing_m[2] * kRoundOff);
     return model.speeds_m_per_s[below - model.depths_m.begin()];
   });
 }

@@ -6,6 +6,7 @@
 #include <array>
 #include <map>
 #include <string>
+#include <utility>
 
 #include "file.hpp"
 #include "model/geometry.hpp"
@@ -86,9 +87,10 @@ Dimension dimension_of(const H5::DataSet& dataset, unsigned axis) {
     static_cast<Dimension*>(to)->scales.push_back(id_of(scale));
     return 0;
   };
-  if (H5DSget_num_scales(dataset.getId(), axis) > 0) {
-    H5DSiterate_scales(dataset.getId(), axis, nullptr, add, &dimension);
-  }
+  // A copy into another file breaks the references to the scales. The axis did have a name.
+  const bool is_lost = H5DSget_num_scales(dataset.getId(), axis) > 0 &&
+                       H5DSiterate_scales(dataset.getId(), axis, nullptr, add, &dimension) < 0;
+  if (is_lost && dimension.label.empty()) dimension.label = "(lost)";
   return dimension;
 }
 
@@ -130,7 +132,8 @@ Variable describe(const FileModel& model, const H5::DataSet& dataset, const std:
       creation.isFillValueDefined() == H5D_FILL_VALUE_USER_DEFINED) {
     creation.getFillValue(H5::PredType::NATIVE_DOUBLE, &variable.fill.emplace());
   }
-  variable.read = [&model, dataset](const Box& box) {
+  variable.read = [&model, dataset, noted = false](const Box& box) mutable {
+    if (!std::exchange(noted, true)) note_files(model, dataset);
     const std::vector<hsize_t> origin(box.origin.begin(), box.origin.end());
     const std::vector<hsize_t> extent(box.extent.begin(), box.extent.end());
     const auto space = dataset.getSpace();
@@ -221,11 +224,12 @@ std::vector<double> read_box(const FileModel& model, const Problem& problem, con
   std::map<std::string, Contents> parts;
   const auto look_in = [&](const std::string& name) -> Contents& {
     const auto key = fs::canonical(name).string();
-    if (!parts.contains(key)) add_variables(model, files[key] = open_file(model, name), parts[key]);
+    model.also_reads(name);
+    if (!parts.contains(key)) add_variables(model, files[key] = open_file(name), parts[key]);
     return parts[key];
   };
   Contents& own = look_in(model.path);
-  const auto file = open_file(model, model.path);
+  const auto file = open_file(model.path);
   auto path = (fs::path("/") / model.dataset).lexically_normal();
   // The one that is named may lie in a group behind a link.
   if (links_to(model, path).size() == 1 && !has(file, path, H5G_DATASET)) {
@@ -255,7 +259,7 @@ std::vector<double> read_box(const FileModel& model, const Problem& problem, con
     }
   }
   for (const auto& [name, place] : std::span(places).subspan(links)) {
-    inherit(model, describe(model, open_file(model, name).openDataSet(place), place), name, speeds);
+    inherit(model, describe(model, open_file(name).openDataSet(place), place), name, speeds);
   }
   return read_contents(model, problem, box, contents, speeds);
 }
@@ -270,7 +274,10 @@ std::vector<double> read_hdf5(const FileModel& model, const Problem& problem, co
   if (magic.starts_with("CDF")) return read_netcdf3(model, problem, box);
   H5::Exception::dontPrint();
   try {
-    return read_box(model, problem, box);
+    if (sbx::volume(box.extent) > 0) return read_box(model, problem, box);
+    // Every rank must come to know the same files.
+    read_box(model, problem, {{}, {1, 1, 1}});
+    return {};
   } catch (const H5::Exception& error) {
     throw bad_input("{} is cut off, damaged or neither HDF5 nor netCDF ({})", model.path.string(),
                     error.getDetailMsg());

@@ -36,14 +36,57 @@ std::optional<Place> target_of(const H5::H5File& file, const fs::path& path) {
   return {};
 }
 
+/// Where the `i`th part of a virtual dataset lies, by HDF5's own search. It may be missing.
+Place source_of(const H5::DataSet& dataset, std::size_t i) {
+  const auto creation = dataset.getCreatePlist();
+  Name name{};
+  Name path{};
+  H5Pget_virtual_filename(creation.getId(), i, name.data(), name.size() - 1);
+  H5Pget_virtual_dsetname(creation.getId(), i, path.data(), path.size() - 1);
+  const fs::path own = dataset.getFileName();
+  fs::path source = name.data() == std::string(".") ? own : own.parent_path() / name.data();
+  if (!fs::exists(source) && name[0] == '/') source = own.parent_path() / source.filename();
+  if (!fs::exists(source)) source = name.data();
+  return {source, path.data()};
+}
+
+bool exists(const Place& place) {
+  return fs::exists(place.first) && has(open_file(place.first), place.second, H5G_DATASET);
+}
+
+std::size_t count_sources(const H5::DSetCreatPropList& creation) {
+  std::size_t count = 0;
+  if (creation.getLayout() == H5D_VIRTUAL) H5Pget_virtual_count(creation.getId(), &count);
+  return count;
+}
+
 }  // namespace
 
-/// Readers need no lock, and parallel file systems often have none. But HDF5 follows links with its
-/// defaults, and takes a file that is open in another way for a missing one.
-H5::H5File open_file(const FileModel& model, const fs::path& path) {
+/// Readers need no lock, and parallel file systems often have none. HDF5 may open a link or a
+/// source with its defaults, and takes a file that is open in another way for a missing one.
+H5::H5File open_file(const fs::path& path) {
   const H5::FileAccPropList access;
-  if (fs::equivalent(path, model.path)) H5Pset_file_locking(access.getId(), false, true);
+  for (const hid_t list : {H5P_FILE_ACCESS_DEFAULT, access.getId()}) {
+    H5Pset_file_locking(list, false, true);
+  }
   return {path, H5F_ACC_RDONLY, H5::FileCreatPropList::DEFAULT, access};
+}
+
+void note_files(const FileModel& model, const H5::DataSet& dataset, int depth) {
+  model.also_reads(dataset.getFileName());
+  const auto creation = dataset.getCreatePlist();
+  for (int i = 0; i < creation.getExternalCount(); ++i) {
+    Name prefix{};
+    Name name{};
+    H5Pget_efile_prefix(dataset.getAccessPlist().getId(), prefix.data(), prefix.size() - 1);
+    H5Pget_external(creation.getId(), i, name.size() - 1, name.data(), nullptr, nullptr);
+    model.also_reads(fs::path(prefix.data()) / name.data());
+  }
+  for (std::size_t i = 0; i < count_sources(creation) && depth < kMostLinks; ++i) {
+    if (const auto source = source_of(dataset, i); exists(source)) {
+      note_files(model, open_file(source.first).openDataSet(source.second), depth + 1);
+    }
+  }
 }
 
 bool has(const H5::H5File& file, const std::string& path, H5G_obj_t kind) {
@@ -54,7 +97,7 @@ bool has(const H5::H5File& file, const std::string& path, H5G_obj_t kind) {
 std::vector<Place> links_to(const FileModel& model, const fs::path& path) {
   std::vector<Place> places{{model.path, path}};
   while (std::ssize(places) < kMostLinks) {
-    const auto next = target_of(open_file(model, places.back().first), places.back().second);
+    const auto next = target_of(open_file(places.back().first), places.back().second);
     if (!next) break;
     places.push_back(*next);
   }
@@ -78,25 +121,15 @@ void refuse_holes(const FileModel& model, const H5::DataSet& dataset, std::vecto
     H5Dget_num_chunks(dataset.getId(), space.getId(), &stored);
     is_whole = stored >= needed;
   } else if (layout == H5D_VIRTUAL) {
-    std::size_t count = 0;
-    H5Pget_virtual_count(creation.getId(), &count);
     // `space` ends as what no source covers.
-    for (std::size_t i = 0; i < count; ++i) {
-      Name name{};
-      Name path{};
-      H5Pget_virtual_filename(creation.getId(), i, name.data(), name.size() - 1);
-      H5Pget_virtual_dsetname(creation.getId(), i, path.data(), path.size() - 1);
-      const fs::path own = dataset.getFileName();
-      fs::path source = name.data() == std::string(".") ? own : own.parent_path() / name.data();
-      if (!fs::exists(source) && name[0] == '/') source = own.parent_path() / source.filename();
-      if (!fs::exists(source)) source = name.data();
-      if (!fs::exists(source) || depth > kMostLinks ||
-          !has(open_file(model, source), path.data(), H5G_DATASET)) {
-        throw bad_input("{}: a part of it is {} in {}, which is missing", own.string(), path.data(),
-                        name.data());
+    for (std::size_t i = 0; i < count_sources(creation); ++i) {
+      const auto source = source_of(dataset, i);
+      if (depth > kMostLinks || !exists(source)) {
+        throw bad_input("{}: a part of it is {} in {}, which is missing", dataset.getFileName(),
+                        source.second.string(), fs::path(source.first).filename().string());
       }
-      const auto tile = open_file(model, source).openDataSet(path.data());
-      sources.emplace_back(source, fs::path("/") / path.data());
+      const auto tile = open_file(source.first).openDataSet(source.second);
+      sources.emplace_back(source.first, "/" / source.second);
       refuse_holes(model, tile, sources, depth + 1);
       const hid_t covered = H5Pget_virtual_vspace(creation.getId(), i);
       if (H5Sget_select_type(covered) == H5S_SEL_ALL) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -55,6 +56,8 @@ struct FileModel {
   std::optional<std::array<int, 2>> line_bytes{};
   /// For SEG-Y: whether to apply its scale factors. Default: where the standard is clear.
   std::optional<bool> scaled{};
+  /// Hears of each other file that the values or their description come from.
+  std::function<void(const std::filesystem::path&)> also_reads = [](const auto&) {};
 };
 
 using Model = std::variant<LayeredModel, RandomModel, BasinModel, FileModel>;

@@ -1,8 +1,12 @@
 // netCDF-3. A netCDF-4 file is HDF5.
 #include <netcdf.h>
 
+#include <algorithm>
 #include <array>
+#include <cmath>
+#include <numeric>
 #include <string>
+#include <utility>
 
 #include "file.hpp"
 #include "model/readers.hpp"
@@ -26,18 +30,9 @@ class NetcdfFile {
     check(nc_inq_nvars(file_, &count));
     Contents contents{.file = {.path = "/ "}};
     read_attributes(NC_GLOBAL, contents.file);
-    double data_bytes = 0;
-    for (int id = 0; id < count; ++id) {
-      const Variable& each = contents.variables.emplace_back(variable(id));
-      double bytes = each.type.bytes;
-      for (const auto n : each.shape) bytes *= n;
-      data_bytes += bytes;
-    }
+    for (int id = 0; id < count; ++id) contents.variables.push_back(variable(id));
+    refuse_cut(contents.variables);
     contents.variables.push_back(contents.file);
-    // The library gives zeros for what lies past the end.
-    if (File::open(model_.path).size() < least_header_bytes(count) + data_bytes) {
-      throw bad_input("{} is cut off", model_.path.string());
-    }
     return read_contents(model_, problem, box, contents, choose_speeds(model_, contents));
   }
 
@@ -85,23 +80,74 @@ class NetcdfFile {
     return static_cast<int>(bytes);
   }
 
-  /// Exact for the classic format, whose counts and offsets take 4 bytes. The others take more.
-  [[nodiscard]] double least_header_bytes(int variables) const {
-    const auto counted = [](std::size_t bytes) { return 4 + (bytes + 3) / 4 * 4; };
-    int dimensions = 0;
-    check(nc_inq_ndims(file_, &dimensions));
-    std::size_t bytes = 24;
-    for (int id = 0; id < dimensions; ++id)
-      bytes += counted(name_from(nc_inq_dimname, id).size()) + 4;
-    for (int id = NC_GLOBAL; id < variables; ++id) {
-      bytes += 8;
-      for (const auto& [name, type, length] : attributes_of(id)) {
-        bytes += counted(name.size()) + 4 + counted(length * bytes_of(type));
+  /// Where each variable's values begin. The library has checked the header, but does not tell.
+  [[nodiscard]] std::vector<std::int64_t> beginnings(const File& file) const {
+    std::int64_t at = 3;
+    const auto number = [&](int bytes) {
+      std::array<std::byte, 8> stored{};
+      double value = 0;
+      file.read(std::exchange(at, at + bytes), std::span(stored).first(bytes));
+      decode_samples({'u', bytes, true}, std::span(stored).first(bytes), {&value, 1});
+      return std::llround(value);
+    };
+    const auto version = number(1);
+    const int count_bytes = version == 5 ? 8 : 4;
+    const auto skip_array = [&](int item_bytes) {
+      const auto count = number(count_bytes);
+      at += (count * item_bytes + 3) / 4 * 4;
+    };
+    const auto for_each_named = [&](const auto& read_the_rest) {
+      at += 4;  // The list's tag.
+      for (auto count = number(count_bytes); count > 0; --count) {
+        skip_array(1);
+        read_the_rest();
       }
-      if (id == NC_GLOBAL) continue;
-      bytes += counted(name_from(nc_inq_varname, id).size()) + 4 * dimensions_of(id).size() + 16;
+    };
+    const auto skip_attribute = [&] { skip_array(bytes_of(static_cast<nc_type>(number(4)))); };
+
+    at += count_bytes;  // The count of records.
+    for_each_named([&] { at += count_bytes; });
+    for_each_named(skip_attribute);
+    std::vector<std::int64_t> found;
+    for_each_named([&] {
+      skip_array(count_bytes);
+      for_each_named(skip_attribute);
+      at += 4 + count_bytes;  // Its type and size.
+      found.push_back(number(version == 1 ? 4 : 8));
+    });
+    return found;
+  }
+
+  /// The library gives zeros for what lies past the end.
+  void refuse_cut(const std::vector<Variable>& variables) const {
+    const auto file = File::open(model_.path);
+    int unlimited = -1;
+    check(nc_inq_unlimdim(file_, &unlimited));
+    // A record has one slab of each variable along the unlimited dimension, padded unless it is
+    // the only one.
+    std::vector<double> ends;
+    std::vector<double> slabs;
+    double records = 0;
+    double end_of_first_record = 0;
+    for (int id = 0; const auto begin : beginnings(file)) {
+      const auto& shape = variables.at(id).shape;
+      const bool in_records = !shape.empty() && dimensions_of(id).front() == unlimited;
+      const double bytes = std::accumulate(shape.begin() + (in_records ? 1 : 0), shape.end(),
+                                           1.0 * variables[id++].type.bytes, std::multiplies());
+      if (in_records) {
+        records = static_cast<double>(shape.front());
+        slabs.push_back(bytes);
+        end_of_first_record = std::max(end_of_first_record, begin + bytes);
+      } else {
+        ends.push_back(begin + bytes);
+      }
     }
-    return static_cast<double>(bytes);
+    double record_bytes = 0;
+    for (const double slab : slabs)
+      record_bytes += slabs.size() == 1 ? slab : 4 * std::ceil(slab / 4);
+    ends.push_back(records > 0 ? end_of_first_record + (records - 1) * record_bytes : 0);
+    if (file.size() < std::ranges::max(ends))
+      throw bad_input("{} is cut off", model_.path.string());
   }
 
   void read_attributes(int id, Variable& result) const {

@@ -5,12 +5,14 @@
 #include <map>
 #include <vector>
 
+#include "model/geometry.hpp"
 #include "problem.hpp"
 
 namespace wave {
 namespace {
 
 constexpr int kIbmFloat = 1;
+constexpr std::int64_t kMostTexts = 1024;
 
 /// The format code is below 256, so its two bytes tell the byte order.
 bool is_big_endian(const File& file, const std::string& name) {
@@ -78,7 +80,6 @@ double SegyFile::since_revision_2(segy::Field field) const {
 }
 
 std::int64_t SegyFile::end_of_texts() const {
-  constexpr std::int64_t kMostTexts = 1024;
   const auto head = file_.head(segy::kFileHeaderBytes + kMostTexts * segy::kTextBytes);
   // "EndText", in ASCII and in EBCDIC.
   const auto at = std::min(head.find("EndText", segy::kFileHeaderBytes),
@@ -113,6 +114,22 @@ bool SegyFile::find_traces(double first_byte) {
 
 bool SegyFile::has_integers() const {
   return type_.kind != 'f' && header_[segy::kFormat] != kIbmFloat;
+}
+
+bool SegyFile::has_layout() const {
+  constexpr std::size_t kNameBytes = 40;
+  const auto head =
+      file_.head(std::min(first_byte_, segy::kFileHeaderBytes + kMostTexts * segy::kTextBytes));
+  for (std::size_t at = segy::kFileHeaderBytes; at < head.size(); at += segy::kTextBytes) {
+    // "((SEG:Layout", in ASCII and in EBCDIC.
+    const auto name = head.substr(at, kNameBytes);
+    if (matches(name, R"(\(\( *seg *: *layout[\s\S]*)") ||
+        (name.starts_with("\x4D\x4D") &&
+         name.find("\xD3\x81\xA8\x96\xA4\xA3") != std::string::npos)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 double SegyFile::interval() const {

@@ -34,6 +34,8 @@ class SegyFile {
   using Revision = std::pair<double, double>;  ///< Major and minor.
   [[nodiscard]] Revision revision() const;
   [[nodiscard]] bool has_integers() const;
+  /// Whether a stanza of revision 2.1 gives the traces' headers a layout of its own.
+  [[nodiscard]] bool has_layout() const;
   [[nodiscard]] bool in_feet() const { return header_[segy::kLengthUnit] == 2; }
 
   [[nodiscard]] Header header(std::int64_t trace) const;

@@ -5,6 +5,7 @@
 #include <array>
 #include <cmath>
 #include <complex>
+#include <utility>
 
 #include "model/geometry.hpp"
 #include "model/readers.hpp"
@@ -13,19 +14,25 @@
 namespace wave {
 namespace {
 
-constexpr segy::Field kDelayScalar{215, {'i', 2}};
+constexpr segy::Field kTimeScalar{215, {'i', 2}};
 constexpr segy::Field kMuteStart{111, {'i', 2}};
 constexpr segy::Field kMuteEnd{113, {'i', 2}};
-/// What can move a trace's first sample: elevations, datums, the total static, lags and the delay.
-constexpr std::array<segy::Field, 9> kShifts{{{41},
-                                              {45},
-                                              {53},
-                                              {57},
-                                              segy::kElevationScalar,
-                                              {103, {'i', 2}},
-                                              {105, {'i', 2}},
-                                              {107, {'i', 2}},
-                                              segy::kDelay}};
+/// What can move a trace's first sample, each with its scalar: elevations, datums, the total
+/// static, lags and the delay.
+constexpr std::array<std::pair<segy::Field, segy::Field>, 8> kShifts{
+    {{{41}, segy::kElevationScalar},
+     {{45}, segy::kElevationScalar},
+     {{53}, segy::kElevationScalar},
+     {{57}, segy::kElevationScalar},
+     {{103, {'i', 2}}, kTimeScalar},
+     {{105, {'i', 2}}, kTimeScalar},
+     {{107, {'i', 2}}, kTimeScalar},
+     {segy::kDelay, kTimeScalar}}};
+
+/// A negative scalar divides, and 0 stands for 1.
+double scaled(double value, double scalar) {
+  return scalar < 0 ? value / -scalar : value * std::max(scalar, 1.0);
+}
 
 class SegyVolume {
  public:
@@ -91,10 +98,19 @@ class SegyVolume {
 
   /// Reads few headers, since every rank does it. `read` checks the ones that it relies on.
   [[nodiscard]] std::array<Lines, 2> find_lines() const {
+    if (!model_.line_bytes && !model_.axes && file_.has_layout()) {
+      throw bad_input(
+          "{} has a layout stanza, which is not read; set model.inline_byte (along x) and "
+          "model.crossline_byte (along y) as it says",
+          name_);
+    }
     const auto traces = file_.traces();
     const auto first = numbers(0);
     const auto second = numbers(1);
     if (first == second && first == numbers(traces - 1)) return unnumbered_lines(first);
+    if (model_.axes) {
+      throw bad_input("{} has line numbers, which give its order; leave model.axes out", name_);
+    }
     if (first == second) {
       throw bad_input(
           "{} has several traces with the same inline and crossline, as pre-stack data has for "
@@ -125,7 +141,10 @@ class SegyVolume {
           "needs {} x {}",
           name_, file_.traces(), line_bytes_[0], line_bytes_[1], grid[0], grid[1]);
     }
-    if (!model_.line_bytes && grid[0] > 1 && grid[1] > 1) refuse_numbers_elsewhere();
+    if (!model_.axes && grid[0] > 1 && grid[1] > 1) refuse_numbers_elsewhere();
+    if (model_.axes == AxisOrder{1, 0, 2}) {
+      return {Lines{grid[0], 1, same[0]}, Lines{grid[1], grid[0], same[1]}};
+    }
     return {Lines{grid[0], grid[1], same[0]}, Lines{grid[1], 1, same[1]}};
   }
 
@@ -140,9 +159,11 @@ class SegyVolume {
     }
     if (bytes.empty()) return;
     throw bad_input(
-        "{} has no inline and crossline numbers at bytes 189 and 193, but may have them among "
-        "bytes {}; set model.inline_byte (along x) and model.crossline_byte (along y)",
-        name_, fmt::join(bytes, ", "));
+        "{} has no inline and crossline numbers at bytes {} and {}, but may have them among "
+        "bytes {}; set model.inline_byte (along x) and model.crossline_byte (along y), or, if it "
+        "has none, "
+        R"(model.axes = "xyz" (y fastest) or "yxz")",
+        name_, line_bytes_[0], line_bytes_[1], fmt::join(bytes, ", "));
   }
 
   /// The standard gives it to an integer's last bit. On a float it may be meant, or a stray
@@ -218,8 +239,7 @@ class SegyVolume {
     return 0;
   }
   [[nodiscard]] double unit_m(const SegyFile::Header& header) const {
-    const double scalar = header[segy::kCoordinateScalar];
-    return metres() * (scalar < 0 ? -1 / scalar : std::max(scalar, 1.0));
+    return scaled(metres(), header[segy::kCoordinateScalar]);
   }
   [[nodiscard]] std::complex<double> place_m(const SegyFile::Header& header, int byte) const {
     return unit_m(header) * std::complex(header[{byte}], header[{byte + 4}]);
@@ -268,13 +288,14 @@ class SegyVolume {
     // An interval too long for these two bytes is in the file's header alone.
     if (file_.interval() <= UINT16_MAX)
       check_interval(header[segy::kTraceInterval], "a trace's sample interval (byte 117)");
-    for (const auto field : kShifts) {
-      if (header[field] == corners_[0][field] || holds_lines(field.byte)) continue;
-      refuse(fmt::format("and the first start at different depths (byte {})", field.byte),
+    for (const auto& shift : kShifts) {
+      const auto value_in = [&](const SegyFile::Header& one) {
+        return scaled(one[shift.first], holds_lines(shift.second.byte) ? 1 : one[shift.second]);
+      };
+      if (value_in(header) == value_in(corners_[0]) || holds_lines(shift.first.byte)) continue;
+      refuse(fmt::format("and the first start at different depths (byte {}, scaled by byte {})",
+                         shift.first.byte, shift.second.byte),
              kSpacing);
-    }
-    if (header[segy::kDelay] != 0 && header[kDelayScalar] != corners_[0][kDelayScalar]) {
-      refuse("and the first start at different depths (byte 215)", kSpacing);
     }
     const int byte = coordinate_byte();
     if (byte == 0) return;

@@ -101,12 +101,15 @@ bool starts_at_bottom(const FileModel& model, const Variable& coordinate,
   const bool counts_nodes =
       most - least == std::ssize(values) - 1 && (least == 0 || least == 1) && !falls;
   const bool is_plain = axis_named(name) == 2 || coordinate.texts.contains("axis") || counts_nodes;
+  // A plain z that starts far from 0 is as likely the height of a site as a depth.
+  const double step = (most - least) / std::max<double>(std::ssize(values) - 1, 1);
+  const bool starts_at_surface = least >= 0 && least <= 1.01 * step;
   if (stated.is_heard()) {
     const bool is_gainsaid = stated.up ? named.down && !named.up : named.up && !named.down;
     if (!is_gainsaid || stated.up == looks_up) return falls != stated.up;
   } else if (named.up || (most <= 0 && (is_plain || named.down))) {
     return !falls;
-  } else if (named.down ? !looks_up : least >= 0 && is_plain) {
+  } else if (named.down ? !looks_up : starts_at_surface && is_plain) {
     return falls;
   }
   return leave_open(model,

@@ -1,6 +1,7 @@
 #include "output/folder.hpp"
 
 #include <cerrno>
+#include <fstream>
 #include <random>
 #include <span>
 #include <system_error>
@@ -15,6 +16,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kNote = "UNFINISHED.txt";
+constexpr std::string_view kNoteText =
+    "The files in this folder are not the results of a finished run. The run is still going, "
+    "or it stopped,\nor it went on with another machine as its first. The results are in --out "
+    "on the machine that has\nsummary.json there, which `sbx status` names.\n";
 constexpr std::string_view kStagingPrefix = ".staging-";
 /// Marks a staged file that is on its way to `kSuperseded`, and so must not be deleted.
 constexpr std::string_view kAsidePrefix = "aside-";
@@ -72,12 +77,7 @@ void OutputFolder::fence_earlier_starts() {
   }
 }
 
-void OutputFolder::mark_unfinished() const {
-  write(kNote,
-        "The files in this folder are not the results of a finished run. The run is still going, "
-        "or it stopped,\nor it went on with another machine as its first. The results are in --out "
-        "on the machine that has\nsummary.json there, which `sbx status` names.\n");
-}
+void OutputFolder::mark_unfinished() const { write(kNote, kNoteText); }
 
 // Through the staging folder, so that a start that was fenced cannot remove its successor's note.
 void OutputFolder::mark_finished() const {
@@ -122,6 +122,30 @@ std::size_t OutputFolder::set_aside(const std::function<bool(const std::string&)
   File::reopen(superseded).sync();
   File::reopen(folder_).sync();
   return names.size();
+}
+
+OldSummary::OldSummary(fs::path folder) : folder_(std::move(folder)), found_(stamp()) {}
+
+std::optional<std::uint64_t> OldSummary::stamp() const try {
+  return File::open(folder_ / OutputFolder::kSummary).stamp();
+} catch (const sbx::Error&) {
+  return std::nullopt;
+}
+
+void OldSummary::set_aside() {
+  const auto found = std::exchange(found_, std::nullopt);
+  if (!found || stamp() != found) return;
+  const auto superseded = folder_ / OutputFolder::kSuperseded;
+  std::error_code error;
+  fs::create_directory(superseded, error);
+  fs::rename(folder_ / OutputFolder::kSummary, superseded / OutputFolder::kSummary, error);
+  if (!error) {
+    std::ofstream(folder_ / kNote) << kNoteText;
+  } else if (stamp() == found) {
+    // Unless another rank was first, this folder is read-only. The job does not need it.
+    fmt::print(stderr, "sbx-wave: {} is out of date, but cannot be moved: {}\n",
+               (folder_ / OutputFolder::kSummary).string(), error.message());
+  }
 }
 
 }  // namespace wave

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,6 +16,7 @@ namespace wave {
 class OutputFolder {
  public:
   static constexpr std::string_view kSuperseded = "superseded";
+  static constexpr const char* kSummary = "summary.json";
 
   /// Call this before `Run::restore`, and `fence_earlier_starts` after it. A start that was
   /// overtaken in between then cannot fence its successor, which it has never seen.
@@ -50,6 +53,23 @@ class OutputFolder {
   std::string start_;
   std::filesystem::path staging_;
   std::vector<std::filesystem::path> earlier_;
+};
+
+/// The summary that an earlier start left in `--out` on a machine that is no longer rank 0's.
+class OldSummary {
+ public:
+  /// Call this before `Run::restore`, so that a start which is replaced later cannot take its
+  /// successor's summary for the old one.
+  explicit OldSummary(std::filesystem::path folder);
+
+  /// Call this once rank 0 has set its own aside, which may be the same file.
+  void set_aside();
+
+ private:
+  [[nodiscard]] std::optional<std::uint64_t> stamp() const;
+
+  std::filesystem::path folder_;
+  std::optional<std::uint64_t> found_;
 };
 
 }  // namespace wave

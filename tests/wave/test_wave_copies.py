@@ -1,0 +1,66 @@
+"""Machines with a disk each: their inputs must be alike, and one has the summary."""
+import subprocess
+from pathlib import Path
+
+import h5py
+import pytest
+
+from tests.wave.solver import launch, refusal, rough_speeds, small_shot, summary, wait, write_run
+
+KEYS = small_shot(steps=20)
+
+
+@pytest.fixture
+def disks(tmp_path: Path) -> list[Path]:
+    for name in "ab":
+        (tmp_path / name).mkdir()
+        write_run(tmp_path / name, KEYS)
+    return [tmp_path / name for name in "ab"]
+
+
+def start_on(disks: list[Path], *settings: str) -> subprocess.Popen[str]:
+    command: list[str] = []
+    for disk in disks:
+        command += ["-n", "2", "-wdir", str(disk), "env", f"SBX_MACHINE={disk.name}", "sbx-wave",
+                    "run.toml", "--out", "out", *(f"--set={each}" for each in settings), ":"]
+    return launch(command[:-1])
+
+
+def test_a_run_file_may_be_missing_on_a_machine_but_not_differ(disks: list[Path]) -> None:
+    write_run(disks[1], {**KEYS, "tolerance": 0.05})
+    assert "run.toml differs between the machines of ranks 0 and 2" in refusal(start_on(disks))
+    (disks[1] / "run.toml").unlink()
+    wait(start_on(disks))
+
+
+@pytest.mark.parametrize("way", ["link", "virtual", "storage"])
+def test_a_file_that_the_model_refers_to_is_compared(disks: list[Path], way: str) -> None:
+    speeds = rough_speeds(KEYS["grid"])
+    other = "speeds.bin" if way == "storage" else "speeds.h5"
+    with h5py.File(disks[0] / "model.h5", "w") as file:
+        if way == "link":
+            file["vp"] = h5py.ExternalLink(other, "vp")
+        elif way == "storage":
+            file.create_dataset("vp", speeds.shape, "f4", external=[(other, 0, speeds.nbytes)])
+        else:
+            layout = h5py.VirtualLayout(speeds.shape, "f4")
+            layout[:] = h5py.VirtualSource(other, "vp", shape=speeds.shape)
+            file.create_virtual_dataset("vp", layout)
+    for disk, change in zip(disks, (0, 1)):
+        (speeds + change).tofile(disk / "speeds.bin")
+        with h5py.File(disk / "speeds.h5", "w") as file:
+            file["vp"] = speeds + change
+    (disks[1] / "model.h5").write_bytes((disks[0] / "model.h5").read_bytes())
+    model = 'model={file = "model.h5", dataset = "vp"}'
+    assert f"{other} differs between the machines" in refusal(start_on(disks, model))
+    (disks[1] / other).write_bytes((disks[0] / other).read_bytes())
+    wait(start_on(disks, model))
+
+
+def test_a_machine_that_is_no_longer_the_first_sets_its_summary_aside(disks: list[Path]) -> None:
+    saving = "checkpoint_every_steps=10", "checkpoint_copies=2"
+    wait(start_on(disks, *saving))
+    wait(start_on(disks[::-1], *saving, "steps=30"))
+    old, new = (disk / "out" for disk in disks)
+    assert not (old / "summary.json").exists() and (old / "UNFINISHED.txt").exists()
+    assert (summary(old / "superseded")["steps"], summary(new)["steps"]) == (20, 30)

@@ -98,6 +98,8 @@ old rule planted, the 13th seed has a false finish and the 8th runs two commands
 
 ## What is left
 
+See also the later [idle_node_exits_0](bugs/idle_node_exits_0.md) and [sleeper_keeps_environment](bugs/sleeper_keeps_environment.md), which narrow the first and the last.
+
 - An idle node can still report an earlier job's success if it has no active neighbour, which takes over
   20 members with half of them idle. The nodes with ranks then exit with 70. Passing the neighbours' word on
   through idle nodes would narrow this, but an idle sleeper could still vouch, so it was not built.

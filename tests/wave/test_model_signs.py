@@ -94,7 +94,8 @@ def window(path: Path) -> None:
 
 
 def copied(path: Path) -> None:
-    nc(vp=("z y x", V.T, {}), **{axis: (axis, AT, {}) for axis in "xyz"})(path.with_name("a"))
+    write = nc(vp=("z y x", V.T, {}), x=("x", AT, {}), y=("y", AT, {}), z=("z", AT, {}))
+    write(path.with_name("a"))
     with h5py.File(path.with_name("a")) as source, h5py.File(path, "w") as file:
         source.copy("/", file, "model")
 

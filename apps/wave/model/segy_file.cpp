@@ -121,11 +121,10 @@ bool SegyFile::has_layout() const {
   const auto head =
       file_.head(std::min(first_byte_, segy::kFileHeaderBytes + kMostTexts * segy::kTextBytes));
   for (std::size_t at = segy::kFileHeaderBytes; at < head.size(); at += segy::kTextBytes) {
-    // "((SEG:Layout", in ASCII and in EBCDIC.
+    // "((SEG:Layout", in ASCII and in EBCDIC, whose "(" is ASCII's "M".
     const auto name = head.substr(at, kNameBytes);
     if (matches(name, R"(\(\( *seg *: *layout[\s\S]*)") ||
-        (name.starts_with("\x4D\x4D") &&
-         name.find("\xD3\x81\xA8\x96\xA4\xA3") != std::string::npos)) {
+        (name.starts_with("MM") && name.find("\xD3\x81\xA8\x96\xA4\xA3") != std::string::npos)) {
       return true;
     }
   }

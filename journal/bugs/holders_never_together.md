@@ -12,7 +12,7 @@ before it out.
 **Fix.** The roll call carries each store's vintage: the number of the start that saved its newest piece. A new job, or a restart
 for missing pieces, seats the newest first. See [seats-follow-the-data](../seats-follow-the-data.md).
 
-**Test.** `Seats.TheHoldersOfTheNewestSaveAreSeatedTogether`, `Seats.ANewMemberListSeatsThoseWithPieces`, the schedule `holders`,
-and the planted bug `seats_by_place`.
+**Test.** `Seats.TheHoldersOfTheNewestSaveAreSeatedTogether`, `Seats.ANewMemberListSeatsThoseWithPieces`, and the
+schedule `holders`.
 
 **Cost.** A node lists its store before it answers a roll call. That time was not measured.

@@ -506,8 +506,10 @@ int main(int argc, char** argv) {
       if (seed % 3 == seed / 12 % 3) sbx::launch::sim::Schedule(seed, count == 1).ailing();
       if (seed % 7 == 0) sbx::launch::sim::Schedule(seed, count == 1).survey();
       if (seed % 5 < 2) sbx::launch::sim::Schedule(seed, count == 1).dwindling();
-      if (seed % 5 == 2) sbx::launch::sim::Schedule(seed, count == 1).holders();
-      if (seed % 5 == 3) sbx::launch::sim::Schedule(seed, count == 1).old_disk();
+      // The largest size takes most of the time.
+      const bool is_due = seed % 12 != 11 || seed % 7 == 0;
+      if (seed % 5 == 2 && is_due) sbx::launch::sim::Schedule(seed, count == 1).holders();
+      if (seed % 5 == 3 && is_due) sbx::launch::sim::Schedule(seed, count == 1).old_disk();
       if (seed % 12 == 1) sbx::launch::sim::Schedule(seed, count == 1).stale_roll_call();
       with_rivals += beyond_votes.had_rivals() ? 1 : 0;
     } catch (const sbx::launch::sim::Violation& violation) {

@@ -19,7 +19,7 @@ typedef struct sbx_series_options {
   sbx_norm norm; /* Lossless, absolute, relative or L2. */
   double bound;
   double floor;         /* Under L2, a frame counts as at least this share of the largest so far. */
-  int copies;           /* 0: as for checkpoints. */
+  int copies;           /* 0: as for kept arrays. */
   int64_t memory_bytes; /* For frames that wait to be coded together. 0: the default. */
 } sbx_series_options;
 

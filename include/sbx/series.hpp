@@ -31,7 +31,7 @@ struct SeriesOptions {
   /// Under `l2`, a frame counts as at least this share of the largest so far. It spares the bits
   /// that a field would take once it has faded.
   double floor = 0;
-  std::optional<int> copies{};  ///< Machines that hold each frame. Default: as for checkpoints.
+  std::optional<int> copies{};  ///< Machines that hold each frame. Default: as for kept arrays.
   /// For the frames that wait to be coded together. Default: 128 MiB, or three frames if more.
   std::optional<std::int64_t> memory_bytes{};
   /// Makes readers give complex values. Frames, grid and boxes count reals: see `as_reals`.

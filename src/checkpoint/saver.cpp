@@ -32,28 +32,26 @@ Saver::Saver(MPI_Comm comm, const Options& options, const Environment& environme
       turn_(turn),
       with_items_(std::move(with_items)),
       session_(comm, environment),
-      kept_(session_, [this] { return spread_steps(); }),
+      parking_(session_.participant(), session_.comm().rank()),
+      kept_(session_, turn, [this] { return spread_steps(); }),
       agreement_(session_.comm(), kMostStepsPerRound),
       test_agreement_(session_.comm(), kMostTestStepsPerRound),
       started_at_s_(environment.started_at_s) {
   if (!saves()) return;
   stop_request_.emplace(options_.folder);
-  pulse::needs_machines(options_.copies);
-  const auto machines = session_.from_root<std::int64_t>(
-      [&] { return std::ssize(session_.coordinator()->cluster().names()); });
-  if (machines >= options_.copies) return;
-  throw Error(Exit::bad_input,
-              fmt::format("a checkpoint needs {0} machines for its {0} copies, but the job has "
-                          "{1}. Add machines, or accept the risk with checkpoint_copies = {1}",
-                          options_.copies, machines));
+  session_.require_machines(options_.copies);
 }
 
 Saver::~Saver() {
+  if (kept_.holds_commit()) {
+    saved_step_ = committed_step_;
+    if (share_ && !share_->is_saved) share_->is_saved = false;
+  }
+  kept_.drop_commit();
   leave(saved_step_ >= turn_.step());
   if (!started_ || reported_ || std::uncaught_exceptions() > 0 || comm::finalized()) return;
   try {
     confirm_share();
-    kept_.release_commit();
     end_agreements();
     session_.await(drain);
     if (kept_.result_changes() > saved_changes_ && session_.coordinator() != nullptr) {
@@ -68,8 +66,7 @@ Saver::~Saver() {
 }
 
 Parked Saver::park(std::span<const std::byte> bytes) {
-  return {started_ ? &session_.participant() : nullptr,
-          fmt::format("parked-rank{}-{}", session_.comm().rank(), ++parked_count_), bytes};
+  return {started_ ? &parking_ : nullptr, bytes};
 }
 
 Restored Saver::restore() {
@@ -81,14 +78,14 @@ Restored Saver::restore() {
   resumed_ = session_.from_root<Resumption>([this] { return resumed_; });
   const Resumption& found = resumed_;
   started_ = true;
-  step_ = saved_step_ = found.step;
+  step_ = saved_step_ = committed_step_ = found.step;
   tally_.ratio = found.ratio;
   last_begun_s_ = now_s();
   if (saves()) interval_ = Interval(options_.every_s, found.failed.count, found.failed.fruitless);
   kept_.set_step(step_);
   std::vector<SeriesIndex> series;
   for (const auto& index : found.series) series.emplace_back(index).norm = Norm{index.norm_code};
-  kept_.begin(std::move(series));
+  kept_.begin(std::move(series), found.discarded);
   // If they are back, the archive must get them.
   if (found.lacked_frames) kept_.note_series_change();
   // A run may end before its first round of agreement does.
@@ -195,6 +192,7 @@ void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Sha
       return;
     }
     saved_changes_ = kept_.result_changes();
+    committed_step_ = moment.step;
     session_.enqueue([=, this, series = kept_.indexes()](Coordinator& coordinator) {
       return commit(coordinator, id, counts, moment, cut, series);
     });
@@ -203,10 +201,14 @@ void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Sha
   kept_.commit_when_complete(enqueue_commit, snapshot.between_steps);
 }
 
-void Saver::save_now(const Moment& moment) {
+void Saver::save_now(const Moment& moment, const std::function<void()>& lighten) {
   if (!started_ || !saves()) return;
   save({moment, {}}, Urgency::now);
   session_.await(drain);
+  if (lighten && !has_saved()) {
+    lighten();
+    return save_now(moment, {});
+  }
   changed_ = tests_due_ = false;
   unsaved_tests_ = 0;
   if (stopping_) stop();
@@ -413,6 +415,7 @@ Task<> Saver::start(Coordinator& coordinator) {
     resumed_.other_ranks = std::ssize(newest->state().pieces) != session_.comm().size();
     resumed_.items = newest->state().items;
     for (const auto& index : newest->series) resumed_.series.push_back({index});
+    resumed_.discarded = newest->discarded;
     resumed_.lacked_frames = !newest->missing.empty();
     resumed_.ratio = tally_of(coordinator).ratio;
   }

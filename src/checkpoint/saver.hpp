@@ -18,7 +18,8 @@ namespace sbx::checkpoint {
 struct WholeIndex : SeriesIndex {
   std::uint8_t norm_code = static_cast<std::uint8_t>(norm);
   static auto fields(auto& s) {
-    return std::tuple_cat(SeriesIndex::fields(s), std::tie(s.norm_code, s.bound, s.floor));
+    return std::tuple_cat(SeriesIndex::fields(s),
+                          std::tie(s.norm_code, s.bound, s.floor, s.has_own_copies));
   }
 };
 
@@ -29,14 +30,15 @@ struct Resumption {
   std::optional<Summary> summary;
   std::vector<Item> items;
   std::vector<WholeIndex> series;
+  std::vector<SetId> discarded;
   double ratio = 0;
   bool lacked_frames = false;
   bool other_ranks = false;
   Incarnation incarnation;
   Cut cut;
   static auto fields(auto& s) {
-    return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.ratio,
-                    s.lacked_frames, s.other_ranks, s.incarnation, s.cut);
+    return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.discarded,
+                    s.ratio, s.lacked_frames, s.other_ranks, s.incarnation, s.cut);
   }
 };
 
@@ -56,7 +58,8 @@ class Saver {
   Saver(const Saver&) = delete;
   Saver& operator=(const Saver&) = delete;
 
-  /// A run that is dropped in good order completes its save, and leaves no message in flight.
+  /// A run that is dropped in good order completes its save, and leaves no message in flight. A
+  /// save that still waits for its step's results is given up.
   ~Saver();
   Parked park(std::span<const std::byte> bytes);
   std::optional<Visited> visit();
@@ -67,7 +70,7 @@ class Saver {
 
   /// One save at a time: it is skipped while the last is under way.
   void save(const Loop::Snapshot& snapshot);
-  void save_now(const Moment& moment);
+  void save_now(const Moment& moment, const std::function<void()>& lighten);
   void end_step(std::int64_t step);
 
   // Test steps have rounds of their own, since they must not count in the pace of real ones.
@@ -158,6 +161,7 @@ class Saver {
   Turn& turn_;
   WithItems with_items_;
   Session session_;
+  Parking parking_;
   Kept kept_;
   Agreement agreement_;
   Agreement test_agreement_;
@@ -166,7 +170,8 @@ class Saver {
   std::optional<double> first_step_s_;
   Tally tally_;
   std::int64_t step_ = 0;
-  std::int64_t saved_step_ = 0;  ///< Of the last save that was begun, or else of the restore.
+  std::int64_t saved_step_ = 0;      ///< Of the last save that was begun, or else of the restore.
+  std::int64_t committed_step_ = 0;  ///< The same, without a save whose commit is held.
   std::int64_t agreed_step_ = -1;
   std::int64_t saved_changes_ = 0;  ///< `Kept::result_changes` as of that save.
   Resumption resumed_;
@@ -177,7 +182,6 @@ class Saver {
   bool said_torn_ = false;
   bool started_ = false;
   bool changed_ = true;  ///< Since the restore.
-  std::int64_t parked_count_ = 0;
   std::int64_t unsaved_tests_ = 0;
   bool tests_are_saved_ = false;
   bool tests_due_ = false;

@@ -4,6 +4,7 @@
 
 #include "checkpoint/host/machines.hpp"
 #include "checkpoint/protocol/fence.hpp"
+#include "pulse/pulse.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -35,9 +36,15 @@ Session::Session(MPI_Comm comm, const Environment& environment)
       step_began_s_(visited_s_),
       hook_([this] { return progress(); }) {
   auto machines = gather_machines(comm_);
+  machines_ = comm_.all_reduce(std::ssize(machines), MPI_MAX);
   if (comm_.rank() != 0) return;
   coordinator_ =
       std::make_unique<Coordinator>(host_, participant_, Placement(std::move(machines)), settings_);
+}
+
+void Session::require_machines(int copies, const std::string& series) {
+  if (copies > most_copies_) pulse::needs_machines(most_copies_ = copies);
+  if (machines_ < copies) throw too_few_machines(copies, machines_, series);
 }
 
 Task<> Session::after(Task<> earlier, Work work) {

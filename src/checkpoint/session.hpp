@@ -28,6 +28,10 @@ class Session {
   const Coordinator* coordinator() const { return coordinator_.get(); }
   Coordinator* coordinator() { return coordinator_.get(); }
 
+  /// Throws `Exit::bad_input` unless the job has a machine for each copy, and tells the launcher.
+  /// Not collective.
+  void require_machines(int copies, const std::string& series = "");
+
   /// Has rank 0 do `work` in the background, after its earlier work. Other ranks ignore it.
   void enqueue(Work work);
   /// Whether rank 0 has work left. Always false elsewhere.
@@ -76,6 +80,8 @@ class Session {
   Participant participant_;
   std::unique_ptr<Coordinator> coordinator_;
   Settings settings_;
+  std::int64_t machines_ = 0;
+  int most_copies_ = 0;
   std::int64_t step_bytes_ = Transport::kUnlimited;
   double offered_s_ = 0;
   double allowed_s_ = 0;

@@ -3,9 +3,19 @@
 #include <string>
 #include <utility>
 
+#include "sbx/error.hpp"
+
 namespace sbx::checkpoint {
 
 class Kept;
+
+/// A test step has read a frame that was erased after its run's end. All ranks throw it together.
+struct ErasedInput : Error {
+  ErasedInput()
+      : Error(Exit::bad_input,
+              "the step reads frames that were erased after the end of their run. To take more "
+              "steps, start both runs over with new stores") {}
+};
 
 /// While one lives, the solver on this thread works on test states. What it keeps, appends or
 /// erases is then ignored, in whichever run.
@@ -29,6 +39,9 @@ class TestSteps {
   }
   /// The last result of which a step was given zeros, if any.
   [[nodiscard]] const std::string& blanked() const { return blanked_; }
+  /// Whether one of those was a frame that is listed, but has been erased.
+  [[nodiscard]] bool met_erased() const { return met_erased_; }
+  void note_erased() { met_erased_ = true; }
 
  private:
   static inline thread_local TestSteps* current_ = nullptr;
@@ -36,6 +49,7 @@ class TestSteps {
   const Kept* own_;
   TestSteps* outer_;
   std::string blanked_;
+  bool met_erased_ = false;
 };
 
 }  // namespace sbx::checkpoint

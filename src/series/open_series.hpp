@@ -26,6 +26,7 @@ class OpenSeries final : public checkpoint::SeriesWriter {
   void read(std::int64_t step, const Box& box, std::span<T> values);
   void erase(std::int64_t first_step, std::int64_t last_step) override;
   void flush() override;
+  std::optional<int> copies() const override { return options_.copies; }
   /// Throws `Exit::bad_input` if the stored frames may be outside this bound.
   void resume(const checkpoint::SeriesIndex& stored) override;
 

@@ -18,12 +18,12 @@ Buffer golden(const std::string& name) {
 
 Manifest golden_manifest() { return Catalog({kGolden}).checkpoints().at(0).manifest.value(); }
 
-TEST(BestFirst, GoesByAgeWithinARunAndByStepBetweenRuns) {
+TEST(BestFirst, GoesByStepAndThenByAge) {
   const auto saved = [](std::uint64_t run, std::int64_t start, std::int64_t step) {
     return SetId{{start, run << 32 | static_cast<std::uint64_t>(start)}, step, step};
   };
-  const std::vector order{saved(1, 2, 70), saved(1, 1, 90), saved(2, 5, 60), saved(1, 1, 40),
-                          saved(2, 5, 20)};
+  const std::vector order{saved(1, 1, 90), saved(1, 2, 70), saved(2, 5, 60),
+                          saved(1, 2, 40), saved(1, 1, 40), saved(2, 5, 20)};
   EXPECT_EQ(best_first({order.begin(), order.end()}), order);
 }
 

@@ -30,18 +30,23 @@ PieceSet save_after(const Placement& placement, const PieceSet& parent) {
 
 TEST(Placement, ACheckpointAndItsParentShareNoPartnersAndLoadMachinesAlike) {
   for (int machines = 4; machines <= 40; ++machines) {
-    const Placement placement = cluster_of(machines, 1 + machines % 3);
+    // Two racks of two have only four pairs that cross, so `Fallback` asks for third copies there.
+    const int racks = machines == 4 ? 1 : 1 + machines % 3;
+    const Placement placement = cluster_of(machines, racks);
     PieceSet parent = save_after(placement, {});
     for (int save = 0; save < 4; ++save) {
       const PieceSet child = save_after(placement, parent);
       std::vector<int> load(machines);
       for (const PieceEntry& piece : child.pieces) {
         for (const int holder : piece.holders) ++load[holder];
+        EXPECT_FALSE(placement.could_leave_rack(piece.holders, {})) << machines;
         for (const PieceEntry& old : parent.pieces) {
           EXPECT_FALSE(std::ranges::is_permutation(piece.holders, old.holders)) << machines;
         }
       }
-      EXPECT_EQ(load, std::vector(machines, 2));
+      // Where the racks differ by a machine, one copy may have to move.
+      EXPECT_GE(std::ranges::count(load, 2), machines - (machines % racks == 0 ? 0 : 2))
+          << machines;
       EXPECT_EQ(placement.shift_like(child), placement.shift_unlike(parent));
       parent = child;
     }
@@ -95,7 +100,7 @@ TEST(Quorum, NeedsAMajorityThatHasNotForgotten) {
   EXPECT_TRUE(is_quorum(four, {"a", "b", "c", "x"}, {"a", "b"}));
   EXPECT_FALSE(is_quorum(four, {"a", "b", "x", "y"}, {"a", "b", "x", "y"}));
   EXPECT_FALSE(is_quorum(four, {"a", "b", "c"}, {"a"}));
-  EXPECT_TRUE(is_quorum(four, {"a", "b", "c", "d"}, {"a"}));
+  EXPECT_FALSE(is_quorum(four, {"a", "b", "c", "d"}, {"a"}));
 }
 
 }  // namespace

@@ -57,7 +57,7 @@ def test_sbx_wave_does_not_end_well_until_the_holders_are_back(tmp_path: Path) -
     first_frame = sbx.open(out)["u"].at(5)
     piece = min(path.name for path in out.rglob("*-step10-rank1.piece"))
     copies = {path.parts[-4]: path.read_bytes() for path in out.rglob(piece)}
-    assert len(copies) == 2
+    assert len(copies) == 3
     for path in list(out.rglob(piece)):
         path.unlink()
 
@@ -70,4 +70,4 @@ def test_sbx_wave_does_not_end_well_until_the_holders_are_back(tmp_path: Path) -
     (next((out / store / "checkpoints").iterdir()) / piece).write_bytes(data)
     solver.solve(run_file, out, machines, steps=80)
     assert np.array_equal(sbx.open(out)["u"].at(5), first_frame)
-    assert len(list(out.rglob(piece))) == 2
+    assert len(list(out.rglob(piece))) == 3

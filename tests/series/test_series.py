@@ -73,7 +73,7 @@ def test_the_tools_know_series(runs: Path, tmp_path: Path) -> None:
     def tool(*arguments: str | Path) -> Any:
         return json.loads(run([BUILD / "bin/sbx", *arguments, runs / "series", "--json"]).stdout)
 
-    assert tool("verify")["checkpoints"][0]["series"] == [{"name": "u", "frames": 16, "copies": 2}]
+    assert tool("verify")["checkpoints"][0]["series"] == [{"name": "u", "frames": 16, "copies": 3}]
     series, npy = sbx.open(runs / "series")["u"], tmp_path / "u.npy"
     assert tool("export", "--item=u", f"--out={npy}")["frames"] == series.steps
     assert np.array_equal(np.load(npy), series)

@@ -72,6 +72,7 @@ std::uint32_t version_of(const Manifest& manifest) {
     return std::ranges::any_of(set.items, &Item::is_complex);
   };
   if (!manifest.summary.cut.is_empty()) return 4;
+  if (std::ranges::any_of(manifest.series, &SeriesIndex::has_own_copies)) return 4;
   if (manifest.own_id || std::ranges::any_of(manifest.sets, is_complex)) return 3;
   if (std::ranges::any_of(manifest.sets, &PieceSet::is_of_series)) return 2;
   return manifest.series.empty() ? 1 : 3;
@@ -99,7 +100,9 @@ void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
     visit(record.missing);
     visit(record.discarded);
     visit(record.former_machines);
-    if (version >= 4) visit(record.summary.cut);
+    if (version < 4) return;
+    visit(record.summary.cut);
+    for (auto& index : record.series) visit(index.has_own_copies);
   }
 }
 

@@ -101,6 +101,8 @@ struct SeriesIndex {
   Norm norm = Norm::lossless;
   double bound = 0;
   double floor = 0;
+  /// Whether the program gave `copies`. Otherwise they follow each start's setting. From format 4.
+  bool has_own_copies = false;
 
   /// By step.
   std::map<std::int64_t, Frame> frames() const;

@@ -73,6 +73,14 @@ std::vector<int> pieces_for(const Wants& wants, const PieceSet& set, int rank, i
 
 }  // namespace
 
+Error too_few_machines(int copies, std::int64_t machines, const std::string& series) {
+  return {Exit::bad_input,
+          fmt::format("{2} needs {0} machines for its {0} copies, but the job has {1}. Add "
+                      "machines, or accept the risk with {3}copies = {1}",
+                      copies, machines, series.empty() ? "a checkpoint" : "the series " + series,
+                      series.empty() ? "checkpoint_" : "")};
+}
+
 bool has_same_items(const Wants& wants, const PieceSet& set) {
   const auto wanted = [&](const Item& item) { return wants.find(item).has_value(); };
   const auto stored = [&](const Item& item) {
@@ -86,10 +94,10 @@ StoredFile file_of(const PieceSet& set, int saving_rank) {
   return {piece_name({set.id, saving_rank}), piece.size, piece.checksum};
 }
 
-std::vector<Need> needs_of(PieceSet& set, int wanted, int shift) {
+std::vector<Need> needs_of(PieceSet& set, Quota quota, int shift) {
   std::vector<Need> needs;
   needs.reserve(set.pieces.size());
-  for (int p = 0; p < std::ssize(set.pieces); ++p) needs.push_back({&set, p, wanted, shift});
+  for (int p = 0; p < std::ssize(set.pieces); ++p) needs.push_back({&set, p, quota, shift});
   return needs;
 }
 
@@ -211,6 +219,8 @@ Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer
   }
   // A majority of two or more machines is at least two.
   if (2 * holders.size() <= names_.size()) {
+    const std::set<int> cleared = co_await make_room(suspects_);
+    if (!cleared.empty()) co_return co_await put_on_majority(name, put.bytes, haste);
     throw Error(Exit::halted, fmt::format("only {} of {} machines could write {} ({})",
                                           holders.size(), names_.size(), name, failure));
   }
@@ -334,18 +344,59 @@ Task<std::vector<Need>> Cluster::remove_unreadable(std::vector<Need>& needs) con
   co_return unreadable;
 }
 
+bool Cluster::meets(Quota quota, const std::vector<int>& holders,
+                    const std::set<int>& failed) const {
+  return std::ssize(holders) >= std::min<int>(quota.wanted, std::ssize(names_)) &&
+         (quota.wanted < 2 || !placement_.could_leave_rack(holders, failed));
+}
+
+Task<std::set<int>> Cluster::make_room(std::set<int> machines) {
+  std::vector<int> ranks;
+  for (const int machine : std::exchange(machines, {})) {
+    if (!vacated_.insert(machine).second) continue;
+    std::ranges::copy(placement_.machines()[machine].ranks, std::back_inserter(ranks));
+  }
+  if (ranks.empty()) co_return machines;
+  std::ranges::sort(ranks);
+  auto round = calls().ask_all(ranks, request::Vacate{}, deadline_s());
+  const auto replies = co_await round;
+  throw_if_final(replies);
+  for (const auto& reply : replies) {
+    if (reply.value) machines.insert(placement_.machine_of(reply.rank));
+    if (reply.error) vacated_.erase(placement_.machine_of(reply.rank));
+  }
+  co_return machines;
+}
+
 std::optional<int> Cluster::next_holder(const Need& need, const Fallback& fallback,
                                         const std::vector<int>& planned,
                                         const std::set<int>& failed) const {
   for (const int machine : need.damaged) {
     if (!failed.contains(machine) && std::ranges::count(planned, machine) == 0) return machine;
   }
-  if (std::ssize(planned) >= need.wanted && !fallback.is_lost_with(planned)) return std::nullopt;
+  if (meets(need.quota, planned, failed) && !fallback.is_lost_with(planned)) return std::nullopt;
   return placement_.next_holder(need.rank, need.shift, planned, failed);
+}
+
+void Cluster::require_quotas(const std::vector<Need>& needs, const std::set<int>& failed,
+                             const std::string& failure) const {
+  const auto working = static_cast<int>(std::ssize(claimed_keepers()) - std::ssize(failed));
+  for (const Need& need : needs) {
+    const int least = need.quota.due(static_cast<int>(names_.size()), working);
+    if (std::ssize(need.holders()) >= least) continue;
+    throw Error(Exit::halted,
+                fmt::format("a piece of step {} has {} of its {} copies ({})", need.set->id.step,
+                            need.holders().size(), least, failure));
+  }
 }
 
 Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Origin origin,
                           double deadline_s) {
+  const auto is_excluded = [this](int machine) { return placement_.is_excluded(machine); };
+  for (Need& need : needs) {
+    std::ranges::copy_if(need.holders(), std::back_inserter(need.donors), is_excluded);
+    std::erase_if(need.holders(), is_excluded);
+  }
   std::set<int> failed;
   Haste haste = Haste::brisk;
   std::string failure = "disks failed at the start";
@@ -377,6 +428,8 @@ Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Ori
         failure = fmt::format("{}: {}", names_[machine], failures[i]);
       }
     }
+    const std::set<int> cleared = co_await make_room(failed);
+    for (const int machine : cleared) failed.erase(machine);
     if (patience_s(haste) != kUntilHung && failed.size() > spare_disks()) {
       haste = Haste::patient;
       failed.clear();
@@ -384,14 +437,7 @@ Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Ori
   }
 
   if (needs.empty()) co_return;
-  for (const Need& need : needs) {
-    const auto least =
-        std::min<std::size_t>(std::min(settings_.copies, need.wanted), names_.size());
-    if (need.holders().size() >= least) continue;
-    throw Error(Exit::halted,
-                fmt::format("a piece of step {} has {} of its {} copies ({})", need.set->id.step,
-                            need.holders().size(), least, failure));
-  }
+  require_quotas(needs, failed, failure);
   const std::int64_t step = needs.back().set->id.step;
   const bool is_news = std::exchange(said_to_fail_, failed) != failed;
   if (failed.empty()) co_return;
@@ -411,7 +457,8 @@ Task<bool> Cluster::load(std::vector<const PieceSet*> sets) const {
     for (const PieceSet* set : sets) {
       SBX_ASSERT(set->items == load.items);
       for (const int p : pieces_for(reply.get(), *set, reply.rank, placement_.rank_count())) {
-        load.orders.push_back(order(*set, p, reply.rank));
+        auto& sources = load.orders.emplace_back(order(*set, p, reply.rank)).sources;
+        if (settings_.has_archive) sources.push_back({reply.rank, Place::archive});
       }
     }
   }

@@ -54,18 +54,20 @@ Task<> Custody::adopt(std::vector<Held> sets) {
 
 void Custody::remember(const Held& held) {
   Entry& entry = entries_[held.set.id];
-  entry.held = {{}, held.copies, held.lists, held.doubted, held.lost};
+  entry.held = {{}, held.quota, held.lists, held.doubted, held.lost};
   entry.set = to_bytes(held.set);
   entry.has_list = held.set.is_of_series();
   entry.bytes = stored_bytes(held.set);
   entry.cost = std::max(kLeastCost * static_cast<double>(held.set.pieces.size()),
                         static_cast<double>(entry.bytes)) /
                cluster_->placement().rank_count();
-  entry.fewest = held.copies;
+  entry.fewest = held.quota.wanted;
+  entry.in_one_rack.clear();
   for (int p = 0; p < std::ssize(held.set.pieces); ++p) {
     if (held.lost.contains(p)) continue;
     const std::vector<int>& holders = held.set.pieces[p].holders;
     entry.fewest = std::min(entry.fewest, static_cast<int>(holders.size()));
+    if (cluster_->placement().could_leave_rack(holders, {})) entry.in_one_rack = holders;
     holding_.insert(holders.begin(), holders.end());
   }
   for (int m = 0; m < std::ssize(held.lists); ++m) {
@@ -77,6 +79,13 @@ Custody::Held Custody::recall(const SetId& id) const {
   Held held = entries_.at(id).held;
   held.set = find(id);
   return held;
+}
+
+void Custody::set_quota(const SetId& id, Quota quota) {
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end() || entry->second.held.quota == quota) return;
+  entry->second.held.quota = quota;
+  remember(recall(id));
 }
 
 void Custody::forget_all_but(const std::vector<SetId>& ids) {
@@ -119,7 +128,11 @@ bool Custody::is_short(const Entry& entry) const {
   const Held& held = entry.held;
   // A run goes on without lost frames, so only the scrub looks for those again.
   if (entry.has_list ? lacks_majority(held.lists) : !held.lost.empty()) return true;
-  return !held.doubted.empty() || entry.fewest < std::min(held.copies, cluster_->sound_disks());
+  const bool could_leave_rack =
+      cluster_->placement().could_leave_rack(entry.in_one_rack, cluster_->suspects());
+  const auto machines = static_cast<int>(cluster_->names().size());
+  return !held.doubted.empty() || (held.quota.wanted > 1 && could_leave_rack) ||
+         entry.fewest < held.quota.due(machines, cluster_->sound_disks());
 }
 
 Task<> Custody::call_roll(std::set<int>& asked) {
@@ -168,20 +181,21 @@ Task<std::optional<Error>> Custody::mend(std::vector<SetId> ids) {
 }
 
 std::vector<Need> Custody::find_needs(std::vector<Held>& sets) const {
-  const auto has_failed = [&](int machine) { return failed_.contains(machine); };
+  const auto has_failed = [&](int machine) {
+    return failed_.contains(machine) || cluster_->placement().is_excluded(machine);
+  };
   std::vector<Need> needs;
   for (Held& held : sets) {
-    const int wanted = std::min<int>(held.copies, std::ssize(cluster_->names()));
     std::optional<int> shift;
     for (int p = 0; p < std::ssize(held.set.pieces); ++p) {
       std::vector<int>& holders = held.set.pieces[p].holders;
       std::vector<int> donors;
       std::ranges::copy_if(holders, std::back_inserter(donors), has_failed);
       const bool is_sound = donors.empty() && !held.doubted.contains(p) && !held.lost.contains(p);
-      if (is_sound && std::ssize(holders) >= wanted) continue;
+      if (is_sound && cluster_->meets(held.quota, holders)) continue;
       if (!shift) shift = cluster_->placement().shift_like(held.set);
       std::erase_if(holders, has_failed);
-      needs.push_back({&held.set, p, wanted, *shift, {}, std::move(donors)});
+      needs.push_back({&held.set, p, held.quota, *shift, {}, std::move(donors)});
     }
   }
   return needs;
@@ -216,8 +230,8 @@ Task<> Custody::replace_copies(std::vector<Held>& sets, std::vector<Need> needs)
   for (auto& list : lists) list.first->lists = co_await list.second;
 
   for (const Need& need : needs) met_damage_ |= !need.damaged.empty();
-  const auto replaced = std::ranges::count_if(needs, [](const Need& need) {
-    return std::ssize(need.holders()) < need.wanted || !need.damaged.empty();
+  const auto replaced = std::ranges::count_if(needs, [this](const Need& need) {
+    return !cluster_->meets(need.quota, need.holders()) || !need.damaged.empty();
   });
   const Fallback none;
   const auto origin =

@@ -15,7 +15,7 @@ class Custody {
  public:
   struct Held {
     PieceSet set;
-    int copies = 0;
+    Quota quota{};
     ListHolders lists{};
     std::set<int> doubted{};  ///< Pieces whose copies must be read before they count again.
     std::set<int> lost{};
@@ -31,6 +31,8 @@ class Custody {
   void add(const Held& held);
   /// Sets whose copies have only been counted by name. It repairs them, or throws.
   Task<> adopt(std::vector<Held> sets);
+  /// The next `mend` brings the set up to this, if it is known.
+  void set_quota(const SetId& id, Quota quota);
   void forget_all_but(const std::vector<SetId>& ids);
 
   /// Whether it is known, and has no lost piece.
@@ -62,6 +64,7 @@ class Custody {
     std::int64_t bytes = 0;  ///< Of one copy.
     double cost = 0;         ///< Of reading it again, in bytes on each rank.
     int fewest = 0;          ///< The holders of the piece that has the fewest, but is not lost.
+    std::vector<int> in_one_rack;  ///< Those of a piece that has no copy in another, if any.
   };
 
   void remember(const Held& held);

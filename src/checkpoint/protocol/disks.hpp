@@ -45,6 +45,9 @@ class Disks {
   void visit(std::optional<std::uint64_t> run) { visited_ = run; }
   bool has_tenant() const { return roots_.tenant.has_value(); }
   bool is_slow(Place place) const { return queue_of(place)->slow; }
+  bool is_idle(Place place) const {
+    return queue_of(place)->finished == queue_of(place)->submitted;
+  }
   /// The longest stall since the last call.
   double take_longest_stall_s(Place place) { return std::exchange(queue_of(place)->longest_s, 0); }
 

@@ -23,6 +23,8 @@ struct StoresFound : Holdings {
   std::string disk_failure;  ///< One of them, if any.
   /// Why the archive could not be claimed. It is among the holdings if it could be read.
   std::string archive_failure;
+  /// By machine, the pieces in stores that could be listed but not claimed, as on a read-only disk.
+  std::map<int, std::vector<PieceId>> stranded;
 };
 
 /// Whether no job can have run without these machines noticing, and none can start beside them.
@@ -30,20 +32,23 @@ struct StoresFound : Holdings {
 bool is_quorum(const std::vector<std::string>& group, const std::set<std::string>& present,
                const std::set<std::string>& intact);
 
-/// Looks, then takes every store over. Another problem's store, or a start without a majority, a
-/// vote, the archive's claim or the operator's word, is refused before anything is touched.
-Task<StoresFound> claim_stores(Cluster& cluster);
+/// Changes no store. Refuses another problem's, and a start without a majority, a vote, the
+/// archive's claim or the operator's word.
+Task<StoresFound> look_at_stores(const Cluster& cluster);
+/// Takes over every store that was `seen` so.
+Task<StoresFound> claim_stores(Cluster& cluster, StoresFound seen);
 
 /// Throws `Exit::fenced` if a later start has taken a store meanwhile.
 Task<> check_not_replaced(const Cluster& cluster, Incarnation incarnation);
 
 /// Records the incarnation's machines durably. It counts as failed, after `earlier`, until
 /// `record_good_end`.
-Task<Roster> record_roster(Cluster& cluster, const StoresFound& found, FailedStarts earlier);
+Task<Roster> record_roster(Cluster& cluster, const StoresFound& found, FailedStarts earlier,
+                           std::string fingerprint);
 /// If this fails, the next start only saves earlier than it need.
 Task<> record_good_end(Cluster& cluster, Roster roster);
 
-/// Throws `Exit::bad_input` unless `fingerprint` is the run's. A store with none adopts that.
+/// Throws `Exit::bad_input` unless `fingerprint` is the run's. A store with none may adopt that.
 void require_same_problem(const Cluster& cluster, const std::string& fingerprint);
 
 /// What an operator needs in order to start over, for messages.

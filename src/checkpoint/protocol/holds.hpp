@@ -31,10 +31,7 @@ class Holds {
   }
 
   void add_to(Retention& retention) const {
-    for (const Held& held : held_) {
-      std::ranges::copy(held.files.manifests, std::back_inserter(retention.manifests));
-      std::ranges::copy(held.files.pieces, std::back_inserter(retention.pieces));
-    }
+    for (const Held& held : held_) retention.add(held.files);
   }
 
  private:

@@ -11,28 +11,6 @@ namespace {
 /// Parts whose lists are fetched, and whose copies are made, side by side.
 constexpr std::size_t kPartsAtOnce = 64;
 
-std::map<SetId, std::vector<Source>> sources_of_lists(const Cluster& cluster,
-                                                      const Holdings& found) {
-  std::map<SetId, std::vector<Source>> sources;
-  for (std::size_t m = 0; m < found.machines.size(); ++m) {
-    if (!found.machines[m]) continue;
-    for (const SetId& id : found.machines[m]->lists) sources[id].push_back({cluster.keepers()[m]});
-  }
-  if (found.archive) {
-    for (const SetId& id : found.archive->lists) sources[id].push_back({0, Place::archive});
-  }
-  return sources;
-}
-
-void note_discarded(Manifest& manifest, const Holdings& found, const NamedCopies& copies) {
-  std::set<SetId> have_files;
-  for (const auto& [piece, machines] : copies) have_files.insert(have_files.end(), piece.set);
-  if (found.archive) {
-    for (const PieceId& piece : found.archive->pieces) have_files.insert(piece.set);
-  }
-  manifest.discard_inline_parts([&](const SetId& id) { return !have_files.contains(id); });
-}
-
 }  // namespace
 
 void Parts::note_earlier_machines(const std::vector<std::string>& names) {
@@ -42,10 +20,43 @@ void Parts::note_earlier_machines(const std::vector<std::string>& names) {
   }
 }
 
-Task<> Parts::restore(Manifest& manifest, const Holdings& found, const NamedCopies& copies) {
-  const bool has_inline = std::ranges::any_of(manifest.sets, &PieceSet::is_of_series);
-  if (has_inline && cluster_->absent().empty()) note_discarded(manifest, found, copies);
-  auto sources = sources_of_lists(*cluster_, found);
+// With machines away, it takes a holder that still has the manifest, and so was not wiped.
+bool Parts::was_erased(const PieceSet& part, const Manifest& manifest, const Lookup& files) const {
+  if (files.has_any(part)) return false;
+  if (cluster_->absent().empty()) return true;
+  std::set<std::string> holders;
+  for (const PieceEntry& piece : part.pieces) {
+    for (const int machine : piece.holders) holders.insert(manifest.machines[machine]);
+  }
+  return std::ranges::any_of(files.sources_of_manifest(manifest.id()), [&](const Source& source) {
+    return source.place == Place::machine &&
+           holders.contains(cluster_->names()[cluster_->placement().machine_of(source.rank)]);
+  });
+}
+
+Task<bool> Parts::are_all_there(const Manifest& manifest, const Lookup& files) {
+  const auto parts = manifest.parts();
+  for (const auto& part : parts) {
+    const auto held = std::ranges::find(manifest.sets, part.set, &PieceSet::id);
+    if (held != manifest.sets.end()) {
+      if (files.has_all(*held) || was_erased(*held, manifest, files)) continue;
+      co_return false;
+    }
+    auto fetch = fetch_list(part.set, files.sources_of_list(part.set));
+    const auto listed = co_await fetch;
+    if (!listed || !files.has_all(listed->set)) co_return false;
+  }
+  co_return true;
+}
+
+Task<> Parts::restore(Manifest& manifest, const Lookup& files) {
+  std::set<SetId> erased;
+  for (const PieceSet& set : manifest.sets) {
+    if (set.is_of_series() && was_erased(set, manifest, files)) erased.insert(set.id);
+  }
+  manifest.discard_inline_parts([&](const SetId& id) { return erased.contains(id); });
+  for (SeriesIndex& index : manifest.series)
+    index.copies = cluster_->settings().of_series(index).wanted;
   std::map<SetId, PieceSet> inline_sets;
   for (const PieceSet& set : manifest.sets) {
     if (set.is_of_series()) inline_sets[set.id] = set;
@@ -58,15 +69,16 @@ Task<> Parts::restore(Manifest& manifest, const Holdings& found, const NamedCopi
     const auto batch =
         std::span(parts).subspan(first, std::min(kPartsAtOnce, parts.size() - first));
     std::vector<Task<std::optional<Custody::Held>>> lists;
-    for (const auto& part : batch) lists.push_back(fetch_list(part.set, sources[part.set]));
+    for (const auto& part : batch)
+      lists.push_back(fetch_list(part.set, files.sources_of_list(part.set)));
     std::vector<Custody::Held> listed;
     for (std::size_t i = 0; i < batch.size(); ++i) {
       const SetId id = batch[i].set;
       std::optional<Custody::Held> part = co_await lists[i];
       if (!part && inline_sets.contains(id)) part = {std::move(inline_sets[id])};
       if (!part) continue;
-      part->copies = batch[i].series->copies;
-      count_copies(*part, copies);
+      part->quota = cluster_->settings().of_series(*batch[i].series);
+      count_copies(*part, files);
       if (doubted.contains(id)) part->doubt_all();
       listed.push_back(std::move(*part));
     }
@@ -75,11 +87,10 @@ Task<> Parts::restore(Manifest& manifest, const Holdings& found, const NamedCopi
   }
 }
 
-void Parts::count_copies(Custody::Held& part, const NamedCopies& copies) const {
+void Parts::count_copies(Custody::Held& part, const Lookup& files) const {
   for (int p = 0; p < std::ssize(part.set.pieces); ++p) {
-    const auto named = copies.find({part.set.id, p});
     auto& holders = part.set.pieces[p].holders;
-    holders = named == copies.end() ? std::vector<int>() : named->second;
+    holders = files.machines_with({part.set.id, p});
     if (std::ranges::any_of(holders, [&](int m) { return returned_.contains(m); })) {
       part.doubted.insert(p);
     }

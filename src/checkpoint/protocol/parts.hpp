@@ -2,12 +2,9 @@
 #pragma once
 
 #include "checkpoint/protocol/custody.hpp"
-#include "checkpoint/store/holdings.hpp"
+#include "checkpoint/protocol/lookup.hpp"
 
 namespace sbx::checkpoint {
-
-/// The machines that have a file of each piece's name.
-using NamedCopies = std::map<PieceId, std::vector<int>>;
 
 /// A series may be far larger than the state, so a restart counts its copies by name, and reads
 /// them only if there is cause for doubt. A part with a lost piece or no list is *missing*.
@@ -20,7 +17,9 @@ class Parts {
   void note_earlier_machines(const std::vector<std::string>& names);
   /// Finds the parts of a checkpoint that has just been read, and gives them into custody. Those
   /// that a manifest of format 2 holds move out of it, into lists of their own.
-  Task<> restore(Manifest& manifest, const Holdings& found, const NamedCopies& copies);
+  Task<> restore(Manifest& manifest, const Lookup& files);
+  /// Whether every part has its list, and a file of each piece.
+  Task<bool> are_all_there(const Manifest& manifest, const Lookup& files);
 
   /// Those of the manifest's parts that are neither whole nor discarded.
   std::vector<SetId> missing_of(const Manifest& manifest) const;
@@ -29,7 +28,9 @@ class Parts {
  private:
   /// Reads any whole copy of the list. If it meets a damaged one, it counts none.
   Task<std::optional<Custody::Held>> fetch_list(SetId id, std::vector<Source> sources);
-  void count_copies(Custody::Held& part, const NamedCopies& copies) const;
+  void count_copies(Custody::Held& part, const Lookup& files) const;
+  /// Whether a part that a manifest of format 2 holds was erased. That only shows in its absence.
+  bool was_erased(const PieceSet& part, const Manifest& manifest, const Lookup& files) const;
 
   Cluster* cluster_;
   Custody* custody_;

@@ -49,6 +49,7 @@ Placement::Placement(std::vector<Machine> machines)
     : machines_(std::move(machines)), ring_(machines_.size()), place_on_ring_(machines_.size()) {
   std::map<std::string, double> rack_size;
   for (const Machine& machine : machines_) ++rack_size[machine.rack];
+  has_racks_ = rack_size.size() > 1;
 
   std::map<std::string, double> seen;
   std::vector<double> angle;
@@ -105,12 +106,22 @@ int Placement::best_shift(const PieceSet& set, int cost_of_shared_partners) cons
 int Placement::shift_unlike(const PieceSet& parent) const { return best_shift(parent, 1); }
 int Placement::shift_like(const PieceSet& set) const { return best_shift(set, -1); }
 
+bool Placement::could_leave_rack(const std::vector<int>& holders,
+                                 const std::set<int>& failed) const {
+  if (!has_racks_ || holders.empty()) return false;
+  const auto is_outside = [&](int m) { return machines_[m].rack != machines_[holders[0]].rack; };
+  return std::ranges::none_of(holders, is_outside) &&
+         std::ranges::any_of(ring_, [&](int m) { return is_outside(m) && !failed.contains(m); });
+}
+
 std::optional<int> Placement::next_holder(int saving_rank, int shift,
                                           const std::vector<int>& holders,
                                           const std::set<int>& failed) const {
   const int home = machine_of(saving_rank % rank_count());
+  const bool leaves_rack = could_leave_rack(holders, failed);
   for (std::size_t tried = 0; !ring_.empty() && tried <= ring_.size(); ++tried) {
     const int machine = after(home, tried == 0 ? 0 : shift + tried - 1);
+    if (leaves_rack && machines_[machine].rack == machines_[holders[0]].rack) continue;
     if (!failed.contains(machine) && std::ranges::count(holders, machine) == 0) return machine;
   }
   return std::nullopt;

@@ -52,7 +52,10 @@ class Placement {
   /// The shift that best fits the copies that `set` still has.
   int shift_like(const PieceSet& set) const;
 
-  /// The machine for a piece's next copy: its rank's own, then those from `shift` places on.
+  /// Whether the holders are all in one rack, though a machine in another has not `failed`.
+  bool could_leave_rack(const std::vector<int>& holders, const std::set<int>& failed) const;
+  /// The machine for a piece's next copy: its rank's own, then those from `shift` places on. It is
+  /// in another rack if the copies so far could leave theirs.
   std::optional<int> next_holder(int saving_rank, int shift, const std::vector<int>& holders,
                                  const std::set<int>& failed) const;
 
@@ -64,6 +67,7 @@ class Placement {
   std::vector<int> machine_of_rank_;
   std::vector<int> ring_;           ///< The machines, with each rack spread evenly.
   std::vector<int> place_on_ring_;  ///< For an excluded machine, that of the next.
+  bool has_racks_ = false;
 };
 
 }  // namespace sbx::checkpoint

@@ -6,18 +6,8 @@
 namespace sbx::checkpoint {
 
 std::vector<SetId> best_first(const std::set<SetId>& checkpoints) {
-  std::map<std::uint64_t, std::vector<SetId>> runs;
-  for (const SetId& id : checkpoints) runs[id.incarnation.run()].push_back(id);
-  const auto reach = [](const auto& run) {
-    return std::pair(run.second.back().step, run.second.back());
-  };
-  std::vector<SetId> order;
-  while (!runs.empty()) {
-    const auto furthest = std::ranges::max_element(runs, {}, reach);
-    order.push_back(furthest->second.back());
-    furthest->second.pop_back();
-    if (furthest->second.empty()) runs.erase(furthest);
-  }
+  std::vector<SetId> order(checkpoints.rbegin(), checkpoints.rend());
+  std::ranges::stable_sort(order, std::greater(), &SetId::step);
   return order;
 }
 
@@ -41,18 +31,7 @@ std::vector<SetId> Holdings::candidates() const {
     newest = std::max(newest, inventory->mark->saved);
   }
   for (const auto& [run, saved] : last_marks) all.insert(saved);
-  std::vector<SetId> order = best_first(all);
-  // A trial that resumed from the archive is of the same run, and its starts have higher numbers.
-  // So what most machines hold overtakes what few hold, where it is further.
-  const std::set<SetId> own = held_by_most();
-  for (std::size_t next = 1; next < order.size(); ++next) {
-    for (auto i = next; i > 0 && own.contains(order[i]) && !own.contains(order[i - 1]) &&
-                        order[i].step > order[i - 1].step;
-         --i) {
-      std::swap(order[i], order[i - 1]);
-    }
-  }
-  return order;
+  return best_first(all);
 }
 
 std::set<SetId> Holdings::held_by_most() const {
@@ -76,7 +55,7 @@ std::vector<SetId> Holdings::displaced_by(const SetId& id) const {
   };
   const std::set<SetId> held = held_by_most();
   if (std::ranges::any_of(held, same_run) || std::ranges::any_of(outs, vouches)) return {};
-  return {held.rbegin(), held.rend()};
+  return best_first(held);
 }
 
 }  // namespace sbx::checkpoint

@@ -20,13 +20,13 @@ struct Holdings {
   std::vector<SetId> candidates() const;
   /// This job's own checkpoints. Any other may be a trial's, from the archive or an added machine.
   std::set<SetId> held_by_most() const;
-  /// The job's own checkpoints, newest first, if `id` is of another run that no output folder
+  /// The job's own checkpoints, best first, if `id` is of another run that no output folder
   /// vouches for. A trial may have gone further than the real run, and only the operator knows.
   std::vector<SetId> displaced_by(const SetId& id) const;
 };
 
-/// Each run's from its newest. Of two runs of one problem the further comes first, since the
-/// numbers of their starts say nothing.
+/// The furthest first, and of those the newest. A later start may be of a shorter branch, or of
+/// another run. Steps that were given up count, so a second pass is further than the first.
 std::vector<SetId> best_first(const std::set<SetId>& checkpoints);
 
 }  // namespace sbx::checkpoint

@@ -45,12 +45,18 @@ Error shared_by_machines(const Path& root) {
 Store::Store(FileSystem& files, Path root, std::optional<Incarnation> self)
     : files_(&files), root_(std::move(root)), self_(self) {}
 
-std::optional<Incarnation> Store::owner() const {
-  std::optional<Incarnation> latest;
+std::vector<Incarnation> Store::holders() const {
+  std::vector<Incarnation> all;
   for (const auto& name : files_->list(root_ / kCheckpointsFolder)) {
-    latest = std::max(latest, parse_folder_name(name));
+    if (const auto holder = parse_folder_name(name)) all.push_back(*holder);
   }
-  return latest;
+  std::ranges::sort(all, std::greater());
+  return all;
+}
+
+std::optional<Incarnation> Store::owner() const {
+  const auto all = holders();
+  return all.empty() ? std::nullopt : std::optional(all.front());
 }
 
 Path Store::folder_of(const Incarnation& incarnation) const {
@@ -66,16 +72,18 @@ Path Store::draft(const std::string& name, std::uint64_t nonce) const {
 Inventory Store::list(const Incarnation& holder) const {
   Inventory found;
   found.owner = holder;
-  const auto record = [&](const std::string& name) {
-    return files_->read(folder_of(holder) / name, 0, kMostRecordBytes);
-  };
-  for (const auto& name : files_->list(folder_of(holder))) {
+  std::set<std::string> names;
+  for (const Incarnation& each : holders()) {
+    if (each > holder) continue;
+    for (auto& name : files_->list(folder_of(each))) names.insert(std::move(name));
+  }
+  for (const auto& name : names) {
     if (const auto set = parse_manifest_name(name)) found.manifests.push_back(*set);
     if (const auto set = parse_list_name(name)) found.lists.push_back(*set);
     if (const auto piece = parse_piece_name(name)) found.pieces.push_back(*piece);
-    if (name == kMarkName) found.mark = unseal_if_whole<Mark>(record(name));
+    if (name == kMarkName) found.mark = unseal_if_whole<Mark>(read_record(name));
     if (name != kRosterName) continue;
-    if (const auto roster = unseal_if_whole<Roster>(record(name))) found.start = roster->start;
+    if (const auto roster = unseal_if_whole<Roster>(read_record(name))) found.start = roster->start;
   }
   // A folder that was renamed meanwhile would pass for an empty one.
   if (owner() != holder) {
@@ -92,22 +100,35 @@ Inventory Store::inventory() const {
   });
 }
 
-Buffer Store::read(const std::string& name, std::int64_t offset, std::int64_t count) const {
+template <class Call>
+auto Store::with_file(const std::string& name, const Call& call) const {
   try {
-    return files_->read(folder() / name, offset, count);
+    return call(folder() / name);
   } catch (const std::system_error& error) {
-    // A store that could not be claimed, as on a disk that has turned read-only, can still be read.
-    const auto holder = self_ && is_gone(error.code()) ? owner() : std::nullopt;
-    if (!holder || holder >= self_) throw;
-    return files_->read(folder_of(*holder) / name, offset, count);
+    if (!is_gone(error.code())) throw;
+    for (const Incarnation& holder : holders()) {
+      if (self_ && holder >= *self_) continue;
+      try {
+        return call(folder_of(holder) / name);
+      } catch (const std::system_error& other) {
+        if (!is_gone(other.code())) throw;
+      }
+    }
+    throw;
   }
+}
+
+Buffer Store::read(const std::string& name, std::int64_t offset, std::int64_t count) const {
+  return with_file(name, [&](const Path& file) { return files_->read(file, offset, count); });
 }
 
 Buffer Store::read_record(const std::string& name) const { return read(name, 0, kMostRecordBytes); }
 
 Digest Store::digest(const std::string& name, Digest so_far, Reading reading) const {
-  if (reading == Reading::from_disk) files_->uncache(folder() / name, so_far.size, kSegmentBytes);
-  const Buffer segment = read(name, so_far.size, kSegmentBytes);
+  const Buffer segment = with_file(name, [&](const Path& file) {
+    if (reading == Reading::from_disk) files_->uncache(file, so_far.size, kSegmentBytes);
+    return files_->read(file, so_far.size, kSegmentBytes);
+  });
   return {so_far.size + std::ssize(segment), base::checksum(segment, so_far.checksum)};
 }
 
@@ -142,6 +163,21 @@ void Store::take_over() const {
   throw shared_by_machines(root_);
 }
 
+/// A backup's piece replaces the one here, which may be why it was fetched. Its records are older.
+void Store::merge_earlier_folders() const {
+  for (const Incarnation& holder : holders()) {
+    if (holder >= self_.value()) continue;
+    const auto own = files_->list(folder());
+    for (const auto& name : files_->list(folder_of(holder))) {
+      const Path file = folder_of(holder) / name;
+      const bool is_outdated = !parse_set_prefix(name) && std::ranges::count(own, name) > 0;
+      is_outdated ? files_->remove(file) : files_->rename(file, folder() / name);
+    }
+    files_->sync_folder(folder());
+    files_->remove(folder_of(holder));
+  }
+}
+
 Inventory Store::claim() const {
   retrying([&] { take_over(); });
   return open();
@@ -161,6 +197,7 @@ Inventory Store::reclaim() const {
 
 Inventory Store::open() const {
   const bool has_gate = gate().open();
+  merge_earlier_folders();
   // A predecessor may have died between a rename and its sync, at any level. Folders above the
   // root may be new as well, but need not be ours to open.
   std::vector<std::function<void()>> syncs;

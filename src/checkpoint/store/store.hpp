@@ -5,7 +5,8 @@
 //     ROOT/drafts/INCARNATION/
 //
 // The one folder in `checkpoints` bears its owner's name, and a successor takes it by renaming it.
-// The successor then removes the owner's gate, so whatever a paused owner does on waking fails.
+// A backup that is unpacked there may add another, whose files count too, and are then moved over.
+// The successor removes the owner's gate, so whatever a paused owner does on waking fails.
 #pragma once
 
 #include <functional>
@@ -48,6 +49,11 @@ struct Retention {
   std::vector<SetId> manifests;
   std::vector<SetId> pieces;
 
+  /// Keeps what `other` keeps too.
+  void add(const Retention& other) {
+    manifests.insert(manifests.end(), other.manifests.begin(), other.manifests.end());
+    pieces.insert(pieces.end(), other.pieces.begin(), other.pieces.end());
+  }
   static auto fields(auto& s) { return std::tie(s.horizon, s.manifests, s.pieces); }
 };
 
@@ -119,7 +125,12 @@ class Store {
   Buffer read_stash(const std::string& name, std::int64_t offset, std::int64_t count) const;
 
  private:
+  /// Those that have a folder, the latest first.
+  std::vector<Incarnation> holders() const;
   std::optional<Incarnation> owner() const;
+  /// Gives the file's path to `call`. If it is gone, that tries the folders of earlier owners.
+  template <class Call>
+  auto with_file(const std::string& name, const Call& call) const;
   Path folder_of(const Incarnation& incarnation) const;
   Path folder() const;
   Gate gate() const { return {*files_, root_, self_.value()}; }
@@ -128,6 +139,7 @@ class Store {
   void create() const;
   void take_over() const;
   Inventory open() const;
+  void merge_earlier_folders() const;
 
   FileSystem* files_;
   Path root_;

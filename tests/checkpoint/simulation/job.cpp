@@ -36,6 +36,7 @@ class Job::Rank final : public World {
         number_(number) {
     const std::int64_t first = kCells * number / job.plan_.ranks;
     box = {{0, 0, first}, {1, 1, kCells * (number + 1) / job.plan_.ranks - first}};
+    participant.on_vacate([this] { return vacate(); });
   }
 
   double now_s() const override { return site_.now_s(); }
@@ -84,16 +85,23 @@ class Job::Rank final : public World {
   Box box;
   std::vector<Stamp> loaded;
   std::set<int> peers;
+  double stalled_until_s = 0;  ///< The machine's other ranks go on writing.
   Participant participant;
 
  private:
+  Task<bool> vacate() {
+    Volume& own = volume(Place::machine);
+    own.full = own.full && !own.full_of_parked;
+    co_return own.full_of_parked;
+  }
+
   Volume& volume(Place place) {
     const bool shared = place == Place::archive || (place == Place::out && job_.plan_.shared_out);
     return shared ? site_.shared : site_.machines[machine];
   }
 
   void serve_later(Place place) {
-    const double start_s = std::max(now_s(), volume(place).hung_until_s);
+    const double start_s = std::max({now_s(), volume(place).hung_until_s, stalled_until_s});
     const double most_s = place == Place::archive ? 0.3 : 0.01;
     job_.later(start_s + volume(place).delay_s + site_.uniform(0, most_s), *this,
                [this, place] { serve(place); });
@@ -111,7 +119,7 @@ class Job::Rank final : public World {
       if (target.breakdown == Breakdown::read_only && call != Disk::Call::read) {
         fail(std::errc::read_only_file_system);
       }
-      if (call == Disk::Call::read) ++job_.reads_;
+      ++(call == Disk::Call::read ? job_.reads_ : job_.changes_);
       if (target.full && call == Disk::Call::write) fail(std::errc::no_space_on_device);
       if (site_.chance(target.failure_rate)) fail(std::errc::io_error);
     });
@@ -139,16 +147,20 @@ class Job::Rank final : public World {
 Job::Job(Site& site, JobPlan plan, Observer& observer)
     : site_(site), plan_(std::move(plan)), observer_(observer), launched_s_(site.now_s()) {
   std::vector<Machine> machines;
-  for (const int machine : plan_.machines) machines.push_back({std::to_string(machine), "", {}});
+  for (const int machine : plan_.machines) {
+    const std::string rack = plan_.racks.empty() ? "" : plan_.racks.substr(machine, 1);
+    machines.push_back({std::to_string(machine), rack, {}});
+  }
   for (int rank = 0; rank < plan_.ranks; ++rank) {
     const auto place = static_cast<int>(std::ssize(machines) * rank / plan_.ranks);
     machines[place].ranks.push_back(rank);
     ranks_.push_back(std::make_unique<Rank>(*this, rank, place));
   }
   if (site.bug == Bug::no_majority_rule) plan_.settings.forced = true;
-  if (site.bug == Bug::one_copy) plan_.settings.copies = 1;
+  Settings settings = plan_.settings;
+  if (site.bug == Bug::one_copy) settings.copies = 1;
   coordinator_ = std::make_unique<Coordinator>(*ranks_[0], ranks_[0]->participant,
-                                               Placement(std::move(machines)), plan_.settings);
+                                               Placement(std::move(machines)), settings);
   note(fmt::format("starts on {}, with vote {}", fmt::join(plan_.machines, " "),
                    plan_.settings.vote));
   client_ = client();
@@ -228,10 +240,13 @@ void Job::check_loaded(const SetId& id) const {
 
 Task<> Job::extend_series(SeriesIndex& series, std::int64_t step) {
   series.parts.push_back({offer(step), {step}});
-  co_await coordinator_->keep(series.parts.back().set, series.item, series.copies);
+  co_await coordinator_->keep(series.parts.back().set, series.item,
+                              plan_.settings.of_series(series));
   if (series.parts.size() <= plan_.most_parts) co_return;
   const std::vector oldest(1, series.parts.front().set);
   series.parts.erase(series.parts.begin());
+  if (plan_.stall_rate > 0 && site_.chance(plan_.stall_rate))
+    ranks_[site_.below(ranks_.size())]->stalled_until_s = site_.now_s() + 0.9 * plan_.hung_after_s;
   co_await coordinator_->drop_parts(oldest);
 }
 
@@ -263,6 +278,10 @@ Task<> Job::work() {
                  ? newest()->series
                  : std::vector(
                        1, SeriesIndex{{"frames", ItemKind::series, 4, {1, 1, kCells}}, 2, 0, {}});
+    if (!newest()) {
+      series[0].has_own_copies = plan_.series_copies.has_value();
+      series[0].copies = plan_.series_copies.value_or(plan_.settings.of_kept().wanted);
+    }
     for (const auto& part : series.at(0).parts) {
       if (!plan_.reads_series) break;
       expect(series[0].item);
@@ -284,13 +303,15 @@ Task<> Job::work() {
   for (int save = 0; save < plan_.saves; ++save) {
     co_await ranks_[0]->participant.scheduler().sleep(site_.uniform(0.01, 1));
     step += 1 + site_.below(20);
+    const auto held = plan_.holds_commits ? std::optional(offer(step)) : std::nullopt;
     if (site_.chance(plan_.keep_rate)) {
       const Item snapshot = item_named(fmt::format("snapshot {}", site_.below(3)));
-      co_await coordinator_->keep(offer(step), snapshot, copies_of_kept(plan_.settings));
+      co_await coordinator_->keep(offer(step), snapshot, plan_.settings.of_kept());
     }
     if (plan_.has_series) co_await extend_series(series[0], step);
     const double begun_s = site_.now_s();
-    const bool saved = co_await coordinator_->save(offer(step), items, summary, series);
+    const bool saved =
+        co_await coordinator_->save(held ? *held : offer(step), items, summary, series);
     if (!saved) continue;
     note("saved " + set_name(newest()->id()));
     observer_.saved(*this, begun_s);

@@ -28,8 +28,13 @@ struct JobPlan {
   std::vector<int> machines;
   int ranks = 0;
   int saves = 3;
-  double keep_rate = 0;            ///< Of a kept array before each save.
-  bool has_series = false;         ///< With a new part before each save.
+  double keep_rate = 0;                  ///< Of a kept array before each save.
+  bool has_series = false;               ///< With a new part before each save.
+  std::optional<int> series_copies = 2;  ///< What a new series asks for.
+  /// As in a loop on `end_step`: the state is offered first, and its commit waits for the results.
+  bool holds_commits = false;
+  double stall_rate = 0;           ///< Of one rank's disk thread, just before a part is erased.
+  std::string racks;               ///< A letter for each machine of the site, or empty.
   std::size_t most_parts = 2;      ///< Then the oldest is erased.
   bool reads_series = true;        ///< All of it, as it starts.
   std::int64_t padding_bytes = 0;  ///< In each piece.
@@ -72,6 +77,8 @@ class Job {
   std::int64_t bytes_between_machines() const { return bytes_between_machines_; }
   std::size_t most_peers() const;
   std::int64_t reads() const { return reads_; }
+  /// The system calls that may have changed a file or a folder.
+  std::int64_t changes() const { return changes_; }
 
  private:
   class Rank;
@@ -96,6 +103,7 @@ class Job {
   std::int64_t serial_ = 0;
   std::int64_t bytes_between_machines_ = 0;
   std::int64_t reads_ = 0;
+  std::int64_t changes_ = 0;
   std::int64_t pauses_ = 0;
   bool dead_ = false;
   bool paused_ = false;

@@ -5,10 +5,36 @@
 #include <algorithm>
 
 namespace sbx::checkpoint::simulation {
+namespace {
+
+/// Another checkpoint will do if it is further, or as far and no older.
+bool makes_up_for(const SetId& restored, const SetId& owed) {
+  return std::pair(restored.step, restored) >= std::pair(owed.step, owed);
+}
+
+}  // namespace
+
+void Judge::owe_furthest(const std::vector<int>& machines) {
+  std::map<SetId, Manifest> manifests;
+  for (const int machine : machines) {
+    for (const auto& [name, data] : site_.machines[machine].disk.durable_files()) {
+      const auto id = parse_manifest_name(name);
+      if (!id || !ever_saved_.contains(*id) || manifests.contains(*id)) continue;
+      if (auto manifest = unseal_if_whole<Manifest>(*data); manifest && manifest->id() == id)
+        manifests.emplace(*id, std::move(*manifest));
+    }
+  }
+  const auto is_there = [](const auto& file) { return file.second > 0; };
+  for (const auto& [id, manifest] : manifests) {
+    if (furthest_ && makes_up_for(*furthest_, id)) continue;
+    if (std::ranges::all_of(good_copies(manifest, machines), is_there)) furthest_ = id;
+  }
+}
 
 // A job may be replaced between a save and its report.
 void Judge::launched(const Job& job) {
   last_launched_ = &job;
+  is_calm_ &= job.plan().stall_rate == 0;
   std::map<SetId, std::size_t> copies;
   for (const int machine : job.plan().machines) {
     for (const auto& [name, data] : site_.machines[machine].disk.durable_files()) {
@@ -18,7 +44,10 @@ void Judge::launched(const Job& job) {
   }
 }
 
-void Judge::harmed(int machine) { harmed_.insert(machine); }
+void Judge::harmed(int machine) {
+  harmed_.insert(machine);
+  is_calm_ = false;
+}
 
 void Judge::shared_harmed() {
   archived_.reset();
@@ -31,16 +60,11 @@ std::set<SetId> Judge::owed_to(const Job& job) const {
     return harmed_.contains(machine) || std::ranges::count(here, machine) == 0;
   });
   std::set<SetId> owed;
-  if (lost <= 1 && confirmed_) owed.insert(*confirmed_);
+  if (lost <= (copies_ > 1 ? 1 : 0) && confirmed_) owed.insert(*confirmed_);
   if (lost >= 2 && archived_) owed.insert(*archived_);
   if (lost == 2 && parent_) owed.insert(*parent_);
+  if (furthest_) owed.insert(*furthest_);
   return owed;
-}
-
-/// An older checkpoint will do if it was saved, and is further. Between runs only steps count.
-bool Judge::makes_up_for(const SetId& restored, const SetId& owed) const {
-  if (restored < owed) return restored.step > owed.step && ever_saved_.contains(restored);
-  return restored.step >= owed.step || restored.incarnation.run() == owed.incarnation.run();
 }
 
 void Judge::confirm(const Job& job) {
@@ -49,8 +73,9 @@ void Judge::confirm(const Job& job) {
   // Three copies need three disks that work.
   const auto& here = job.plan().machines;
   const auto harmed = std::ranges::count_if(here, [&](int m) { return harmed_.contains(m); });
-  const bool enough =
-      here.size() >= 4 && std::min<int>(job.working_machines(), std::ssize(here) - harmed) >= 3;
+  copies_ = job.plan().settings.copies;
+  const bool enough = copies_ > 1 && here.size() >= 4 &&
+                      std::min<int>(job.working_machines(), std::ssize(here) - harmed) >= 3;
   // After a save the judge knows the parent itself, and need not take the manifest's word.
   parent_ = enough ? std::max(confirmed_, job.newest().value().parent) : std::nullopt;
   confirmed_ = job.newest().value().id();
@@ -86,10 +111,26 @@ void Judge::check_durable(const Job& job) const {
   }
   for (const PieceSet& set : manifest.sets) {
     for (const auto& [name, copies] : good_copies(set, disks)) {
-      if (copies < least(name, 2)) throw Violation{name + " counted without two copies"};
+      if (copies < least(name, job.plan().settings.copies))
+        throw Violation{name + " counted with too few copies"};
     }
   }
   check_parts(job, disks);
+  check_racks(job);
+}
+
+/// While all disks work, the loss of any one rack leaves a copy of everything.
+void Judge::check_racks(const Job& job) const {
+  const JobPlan& plan = job.plan();
+  if (plan.racks.empty() || plan.settings.copies < 2 || !is_calm_ || frames_may_be_missing_) return;
+  for (const char rack : std::set(plan.racks.begin(), plan.racks.end())) {
+    std::vector<int> left = plan.machines;
+    std::erase_if(left, [&](int machine) { return plan.racks[machine] == rack; });
+    if (left.empty()) continue;
+    for (const auto& [name, copies] : good_copies(job.newest().value(), left)) {
+      if (copies == 0) throw Violation{name + " counted with all its copies in one rack"};
+    }
+  }
 }
 
 Judge::Copies Judge::good_copies(const PieceSet& set, const std::vector<int>& machines) const {
@@ -138,8 +179,10 @@ void Judge::check_parts(const Job& job, const std::vector<int>& disks) const {
   for (const auto& part : job.newest().value().parts()) {
     const bool is_inherited = part.set.incarnation != job.incarnation();
     if (frames_may_be_missing_ && is_inherited && !is_readable(part.set, disks)) continue;
+    const std::size_t asked =
+        part.series->has_own_copies ? part.series->copies : job.plan().settings.copies;
     for (const auto& [name, copies] : good_copies(part.set, disks)) {
-      if (copies >= least(name, name == list_name(part.set) ? majority : 2)) continue;
+      if (copies >= least(name, name == list_name(part.set) ? majority : asked)) continue;
       throw Violation{name + " counted with too few copies"};
     }
   }
@@ -174,6 +217,7 @@ void Judge::started(const Job& job) {
   machines_ = history_.emplace_back(job.plan().machines);
   confirmed_.reset();
   parent_.reset();
+  furthest_.reset();
   if (restored) confirm(job);
 }
 

@@ -17,6 +17,9 @@ class Judge final : public Observer {
   /// The same for the shared file system.
   void shared_harmed();
   void launched(const Job& job);
+  /// With no fault or other job left: the next start must get as far as any saved checkpoint that
+  /// is whole on these machines, of whichever branch.
+  void owe_furthest(const std::vector<int>& machines);
   /// A file has a damaged copy, which nobody need notice during that many saves.
   void damaged(const std::string& name, int saves = std::numeric_limits<int>::max()) {
     grace_[name] = {saves, 1};
@@ -59,9 +62,9 @@ class Judge final : public Observer {
 
   /// What a start of `job` must at least restore.
   std::set<SetId> owed_to(const Job& job) const;
-  bool makes_up_for(const SetId& restored, const SetId& owed) const;
   void confirm(const Job& job);
   void check_durable(const Job& job) const;
+  void check_racks(const Job& job) const;
   void check_parts(const Job& job, const std::vector<int>& disks) const;
   Copies good_copies(const PieceSet& set, const std::vector<int>& machines) const;
   std::size_t least(const std::string& name, std::size_t promised) const;
@@ -77,6 +80,9 @@ class Judge final : public Observer {
   /// Its parent, if the job had four or more machines.
   std::optional<SetId> parent_;
   std::optional<SetId> archived_;
+  std::optional<SetId> furthest_;
+  int copies_ = 2;       ///< Of the confirmed checkpoint.
+  bool is_calm_ = true;  ///< No disk has ever been harmed.
   bool shared_healthy_ = true;
   std::map<std::string, Grace> grace_;
   bool frames_may_be_missing_ = false;

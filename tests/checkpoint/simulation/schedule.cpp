@@ -4,6 +4,13 @@
 #include <numeric>
 
 namespace sbx::checkpoint::simulation {
+namespace {
+
+bool has_failed_with(const Job& job, const char* words) {
+  return job.failure().find(words) != std::string::npos;
+}
+
+}  // namespace
 
 Schedule::Schedule(std::uint64_t seed, int machines, int spares, Bug bug)
     : site_(seed, machines + spares, bug), judge_(site_) {
@@ -96,6 +103,7 @@ void Schedule::harm_disks() {
     if (harm <= 1) ++data_losses_;
     if (harm == 0) wipe(machine);
     if (harm == 1) volume.disk.corrupt(site_.random);
+    has_rotted_ |= harm == 1;
     if (harm == 2) volume.full = true;
     if (harm == 3) volume.failure_rate = site_.uniform(0, 0.1);
     if (harm == 4) volume.hung_until_s = site_.now_s() + site_.uniform(0, 15);
@@ -135,6 +143,8 @@ void Schedule::run_faulty_job() {
   if (site_.chance(0.5)) harm_disks();
   if (site_.chance(0.5)) harm_network();
   plan.saves = 1 + site_.below(6);
+  if (changes_copies)
+    plan.settings.copies = 1 + site_.below(std::min<std::size_t>(plan.machines.size(), 3));
   Job& job = launch();
   const int call = site_.below(site_.chance(0.5) ? 60 * plan.ranks : 200 * plan.ranks);
   const int fault = site_.below(10);
@@ -167,6 +177,7 @@ void Schedule::run_split() {
   for (const auto& part : parts) {
     if (part.size() < 2 || !remembers_the_run(part)) continue;
     plan.machines = part;
+    plan.settings.copies = std::min(plan.settings.copies, 2);
     plan.ranks = static_cast<int>(part.size());
     launch();
     site_.run_for(site_.uniform(0, 0.5));
@@ -183,9 +194,20 @@ void Schedule::run_last_job() {
   plan.ranks = static_cast<int>(plan.machines.size());
   plan.settings.vote = 0;
   plan.saves = 2;
-  plan.keep_rate = 0;
-  const Job& job = run();
-  if (job.failure().find("was saved, but") != std::string::npos) return;
+  plan.keep_rate = plan.stall_rate = 0;
+  judge_.owe_furthest(plan.machines);
+  // Two wiped disks may leave too few that remember the run, and the operator must then vouch.
+  if (const Job& first = run(); data_losses_ >= 2 && has_failed_with(first, "SBX_FORCE_START")) {
+    if (first.changes() > 0) throw Violation{"a start with no majority changed a store"};
+    plan.settings.forced = true;
+    run();
+  }
+  const Job& job = jobs_.back();
+  if (has_failed_with(job, "was saved, but")) {
+    // Only reading every piece shows damage, and that needs the claim.
+    if (job.changes() > 0 && !has_rotted_) throw Violation{"a refused start changed a store"};
+    return;
+  }
   if (!job.finished()) throw Violation{"with no fault left, a job fails: " + job.failure()};
 
   const Manifest& newest = job.newest().value();

@@ -18,7 +18,8 @@ class Schedule {
   Judge& judge() { return judge_; }
   /// What `launch` starts; change it between launches.
   JobPlan plan;
-  double slow_rate = 0;  ///< Of each disk, whenever disks are harmed.
+  double slow_rate = 0;         ///< Of each disk, whenever disks are harmed.
+  bool changes_copies = false;  ///< Each random job asks for one, two or three.
 
   Job& launch();
   /// Launches a job and waits for its end.
@@ -48,6 +49,7 @@ class Schedule {
   std::list<Job> jobs_;
   std::int64_t votes_ = 0;
   int data_losses_ = 0;
+  bool has_rotted_ = false;
 };
 
 /// What was violated and how it came to that, or nothing.

@@ -25,6 +25,7 @@ struct Volume {
   Disk disk;
   double failure_rate = 0;  ///< Of each system call.
   bool full = false;
+  bool full_of_parked = false;  ///< It has room again once a rank is asked to make some.
   double hung_until_s = 0;
   double delay_s = 0;  ///< Of each job.
   Breakdown breakdown = Breakdown::none;

@@ -1,0 +1,138 @@
+// Which branch a start takes, and what one that is refused leaves. The real protocol, in
+// simulation.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "simulation/schedule.hpp"
+
+namespace sbx::checkpoint::simulation {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+const Job& run_on(Schedule& schedule, std::vector<int> machines, int saves) {
+  schedule.plan.ranks = static_cast<int>(machines.size());
+  schedule.plan.machines = std::move(machines);
+  schedule.plan.saves = saves;
+  return schedule.run();
+}
+
+/// Machines 0 and 1 get far while the archive fails. 2 and 3 then go on from the archive.
+class Branches : public testing::Test {
+ protected:
+  void SetUp() override {
+    schedule_.plan.settings.has_archive = true;
+    schedule_.plan.has_series = true;
+    schedule_.plan.most_parts = 100;
+    run_on(schedule_, {0, 1}, 1);
+    schedule_.plan.settings.has_archive = false;
+    further_ = run_on(schedule_, {0, 1}, 12).newest().value();
+    schedule_.plan.settings.has_archive = true;
+    later_ = run_on(schedule_, {2, 3}, 1).newest().value();
+    ASSERT_GT(further_.id().step, later_.id().step);
+  }
+
+  Schedule schedule_{1, 2, 2};
+  Manifest further_;
+  Manifest later_;
+};
+
+TEST_F(Branches, TheFurthestIsTakenAndTheOtherStaysUntilASaveBegins) {
+  // The archive is left out, since it keeps one checkpoint only.
+  schedule_.plan.settings.has_archive = false;
+  schedule_.plan.settings.forced = true;
+  EXPECT_EQ(run_on(schedule_, {0, 1, 2, 3}, 0).newest().value().id(), further_.id());
+  const Disk& disk = schedule_.site().machines[2].disk;
+  EXPECT_THAT(disk.file_names(), Contains(manifest_name(later_.id())));
+  run_on(schedule_, {0, 1, 2, 3}, 1);
+  EXPECT_THAT(disk.file_names(), testing::Not(Contains(manifest_name(later_.id()))));
+}
+
+TEST_F(Branches, OneThatLacksFramesDoesNotOvertakeAWholeOne) {
+  const std::string name = piece_name({further_.parts().back().set, 0});
+  for (const int machine : {0, 1}) {
+    Disk& disk = schedule_.site().machines[machine].disk;
+    disk.remove(Path("/a/store") / kCheckpointsFolder / folder_name(further_.id().incarnation) /
+                name);
+  }
+  const auto history = [&] {
+    const Job& job = run_on(schedule_, {0, 1, 2, 3}, 0);
+    EXPECT_EQ(job.failure(), "");
+    EXPECT_EQ(job.newest().value().id(), later_.id());
+  };
+  EXPECT_EQ(verdict(schedule_, history), "");
+}
+
+TEST(Refusals, ADuplicateOnOtherMachinesChangesNothingAndTheJobGoesOn) {
+  for (const int vote : {0, 1}) {
+    Schedule schedule(1, 3, 3);
+    schedule.plan.shared_out = true;
+    schedule.plan.saves = 10;
+    schedule.plan.settings.vote = vote;
+    Job& job = schedule.launch();
+    schedule.site().run_until([&] { return job.newest().has_value(); });
+    const Job& duplicate = run_on(schedule, {3, 4, 5}, 1);
+    EXPECT_THAT(duplicate.failure(), HasSubstr("was saved, but"));
+    EXPECT_EQ(duplicate.changes(), 0);
+    schedule.await(job);
+    EXPECT_EQ(job.failure(), "");
+  }
+}
+
+TEST(Refusals, AStartThatLacksPiecesChangesNothing) {
+  Schedule schedule(1, 6, 0);
+  run_on(schedule, {0, 1, 2, 3, 4, 5}, 1);
+  const Job& job = run_on(schedule, {1, 2, 4, 5}, 1);
+  EXPECT_THAT(job.failure(), HasSubstr("was saved, but"));
+  EXPECT_EQ(job.changes(), 0);
+}
+
+TEST(Refusals, WipedMachinesDoNotReopenARunThatHasMovedOn) {
+  Schedule schedule(1, 2, 3);
+  for (const auto& machines : {std::vector{0, 1}, {0, 1, 2}, {1, 2}, {1, 2, 3}, {2, 3, 4}})
+    ASSERT_TRUE(
+        run_on(schedule, machines, machines.size() == 3 && machines[0] == 0 ? 0 : 1).finished());
+  schedule.wipe(1);
+  schedule.wipe(2);
+  const Job& stale = run_on(schedule, {0, 1, 2}, 0);
+  EXPECT_THAT(stale.failure(), HasSubstr("SBX_FORCE_START"));
+  EXPECT_EQ(stale.changes(), 0);
+}
+
+/// The program compares itself with the checkpoint only after the start.
+TEST(Refusals, AFingerprintIsAdoptedOnlyByASave) {
+  Schedule schedule(1, 3, 0);
+  const auto failure_with = [&](const char* fingerprint, int saves) {
+    schedule.plan.settings.fingerprint = fingerprint;
+    return run_on(schedule, {0, 1, 2}, saves).failure();
+  };
+  EXPECT_EQ(failure_with("", 1), "");
+  EXPECT_EQ(failure_with("mistaken", 0), "");
+  EXPECT_EQ(failure_with("", 0), "");
+  EXPECT_EQ(failure_with("own", 1), "");
+  EXPECT_THAT(failure_with("", 0), HasSubstr("another problem"));
+}
+
+TEST(Refusals, ABackupThatIsUnpackedBesideALaterFolderCounts) {
+  Disk disk;
+  const SetId saved{{1, 1}, 1, 10};
+  const Buffer bytes(3);
+  Store(disk, "/store", Incarnation{2, 2}).claim();
+  const Path backup = Path("/store") / kCheckpointsFolder / folder_name(saved.incarnation);
+  disk.make_folder(backup);
+  disk.write_and_sync(backup / manifest_name(saved), 0, bytes);
+
+  const Store reader(disk, "/store");
+  EXPECT_EQ(reader.inventory().manifests, std::vector{saved});
+  EXPECT_EQ(reader.read_record(manifest_name(saved)), bytes);
+  const Store next(disk, "/store", Incarnation{3, 3});
+  EXPECT_EQ(next.claim().manifests, std::vector{saved});
+  EXPECT_EQ(next.prune({saved, {}, {}}, [] { return true; }), 1);
+  EXPECT_EQ(disk.list(backup.parent_path()).size(), 1);
+}
+
+}  // namespace
+}  // namespace sbx::checkpoint::simulation

@@ -1,0 +1,164 @@
+"""What a program has stored stays, through stops, second passes, mistakes and exceptions."""
+import shutil
+import sys
+from pathlib import Path
+
+import numpy as np
+
+from tests.support.mpirun import BUILD, PYTHON, Result, mpirun, needs_open_mpi
+
+sys.path.insert(0, str(BUILD / "python"))
+import sbx  # noqa: E402
+
+pytestmark = needs_open_mpi
+HERE = Path(__file__).parent
+PRELUDE = """if True:
+    import os, signal, sys, numpy as np, sbx
+    from pathlib import Path
+    from mpi4py import MPI
+    comm, out, words = MPI.COMM_WORLD, Path(sys.argv[1]), sys.argv[2:]
+    u = np.zeros((1, 8, 8))
+    where = (comm.size, 8, 8), ((comm.rank, 0, 0), u.shape)
+
+    def open_run(name="", **options):
+        return sbx.Run(comm, **{"steps": 20, "checkpoint_every_steps": 10, "progress": False,
+                                "checkpoint_folder": out / name, **options},
+                       checkpoint_fingerprint="count" + name)
+"""
+
+
+def start(program: str, out: Path, *words: str, code: int = 0, machines: int = 2) -> Result:
+    return mpirun([PYTHON, "-c", PRELUDE + program, out, *words], [1] * machines, code,
+                  {"SBX_HOLDER_WAIT_S": "0.1"})
+
+
+def test_a_run_that_is_dropped_before_its_step_s_frame_does_not_save_that_step(
+        tmp_path: Path) -> None:
+    program = """
+    run = open_run()
+    run.protect_field("u", u, *where)
+    frames = sbx.Series(run, "frames", u.dtype, *where)
+    for n in range(run.restore() + 1, 21):
+        u += 1
+        run.end_step()
+        if n == 10 and words:
+            del frames, run
+            sys.exit()
+        frames.append(n, u)
+    run.finish()"""
+    start(program, tmp_path, "drop")
+    start(program, tmp_path)
+    assert sbx.open(tmp_path)["frames"].steps == list(range(1, 21))
+
+
+def test_a_checkpoint_has_no_result_of_a_step_that_changes_one_value(tmp_path: Path) -> None:
+    start("""
+    u = np.zeros((1, 256, 256))
+    where = (comm.size, 256, 256), ((comm.rank, 0, 0), u.shape)
+    run = open_run()
+    run.protect_field("u", u, *where)
+    frames = sbx.Series(run, "frames", u.dtype, *where)
+    for n in range(run.restore() + 1, 13):
+        u[0, 1, 1] += 1
+        frames.append(n, u)
+        run.end_step()
+    del frames, run""", tmp_path)
+    assert sbx.open(tmp_path)["frames"].steps == list(range(1, 11))
+
+
+def test_results_are_refused_on_too_few_machines_with_checkpoints_off(tmp_path: Path) -> None:
+    start("""
+    with open_run(checkpoint_every_steps=0, checkpoint_every_s=0) as run:
+        frames = sbx.Series(run, "frames", u.dtype, *where)
+        run.restore()
+        for store in (lambda: frames.append(0, u)), (lambda: run.keep("u", u, *where)):
+            try:
+                store()
+            except sbx.Error as error:
+                assert "needs 2 machines" in str(error)
+            else:
+                sys.exit(1)""", tmp_path, machines=1)
+
+
+def test_a_finished_run_opens_though_the_frames_that_it_read_are_erased(tmp_path: Path) -> None:
+    program = """
+    v = np.zeros_like(u)
+    with sbx.exit_on_error(), open_run("first") as first:
+        first.protect_field("u", u, *where)
+        frames = sbx.Series(first, "frames", u.dtype, *where)
+        first.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)),
+                    after_step=lambda n: frames.append(n - 1, u))
+        with open_run("second") as second:
+            second.protect_field("v", v, *where)
+            second.solve(lambda n: np.add(v, frames.read(n), out=v), lambda: float(np.sum(v * v)))
+        frames.erase()
+    assert np.allclose(v, 210, rtol=1e-3)"""
+    for _ in range(3):
+        start(program, tmp_path)
+
+
+def test_frames_that_0_2_erased_are_not_missed_while_a_machine_is_away(tmp_path: Path) -> None:
+    shutil.unpack_archive(HERE / "released_series.tar.gz", tmp_path)
+    for machines in [1, 1], [1, 1, 1]:
+        mpirun([PYTHON, HERE / "counting_series.py", tmp_path, "20"], machines,
+               env={"SBX_HOLDER_WAIT_S": "0.1"})
+
+
+# The words are the tolerance, the steps after which it is stopped, and what its first audit bears.
+STRINGS = """
+    rows = sbx.Box((8 * comm.rank, 0, 0), (8, 16, 16))
+    columns = sbx.Box((0, 8 * comm.rank, 0), (16, 8, 16))
+    x, y, z = np.ogrid[8 * comm.rank:8 * comm.rank + 8, :16, :16]
+    u = np.cos(np.pi * x / 8) * np.cos(0.01 * (16 * y + z))
+    v, force, lines = np.zeros_like(u), np.zeros_like(u), np.zeros(columns.extent)
+    where = (16, 16, 16), rows
+    run = open_run(steps=400, compress="always", tolerance=float(words[0]))
+    there = run.plan_transpose(u.dtype, rows, columns)
+    back = run.plan_reverse(there)
+    run.protect_field("u", u, *where)
+    run.protect_field("v", v, *where)
+
+    def find_force():
+        there.exchange(u, lines)
+        back.exchange(0.25 * (np.roll(lines, 1, 0) + np.roll(lines, -1, 0)) - 0.51 * lines, force)
+
+    def step(n):
+        find_force()
+        v[...] += force
+        u[...] += v
+
+    def energy():
+        find_force()
+        return float(np.sum(v**2 - (u - v) * force) / 2)
+
+    with sbx.exit_on_error(), run:
+        first = run.begin(step, energy)
+        comm.rank or (out / "first").write_text(str(first))
+        run.keep("model", np.ones_like(u), *where)
+        if words[1] == "999":
+            run.keep("added", np.ones_like(u), *where)
+        for bearable in float(words[2]), np.inf:
+            while run.step():
+                if run.steps_done() == first + int(words[1]):
+                    os.kill(os.getpid(), signal.SIGTERM)
+                if run.steps_done() == 1 and bearable == 0:
+                    run.keep("of the first pass", u, *where)
+            if run.audit(bearable):
+                break
+        run.finish()"""
+
+
+def test_what_each_start_keeps_before_its_steps_outlasts_a_second_pass(tmp_path: Path) -> None:
+    for _ in range(2):
+        start(STRINGS, tmp_path, "1e-3", "20", "0", code=75)
+    assert "starts over" in start(STRINGS, tmp_path, "1e-3", "999", "0").stderr
+    stored = sbx.open(tmp_path)
+    assert np.all(np.asarray(stored["model"]) == 1)
+    assert "added" in stored and "of the first pass" not in stored
+
+
+def test_a_start_with_a_mistyped_tolerance_that_is_stopped_loses_nothing(tmp_path: Path) -> None:
+    start(STRINGS, tmp_path, "1e-3", "200", "inf", code=75)
+    assert "will not count" in start(STRINGS, tmp_path, "1e-9", "5", "inf", code=75).stderr
+    assert "starts over" not in start(STRINGS, tmp_path, "1e-3", "999", "inf").stderr
+    assert int((tmp_path / "first").read_text()) > 200

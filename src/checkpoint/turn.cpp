@@ -179,7 +179,8 @@ std::vector<Turn*> Turn::order_of(std::vector<Turn*> group) const {
     return run->first_call_ > 0 ? run->first_call_ : std::numeric_limits<std::int64_t>::max();
   });
   // A run that is left out of some turns may have had its first call late.
-  std::ranges::stable_partition(group.begin() + 1, group.end(), &Turn::is_followed_);
+  std::stable_partition(group.begin() + 1, group.end(),
+                        [](auto* run) { return run->is_followed_; });
   return group;
 }
 
@@ -339,6 +340,15 @@ std::vector<Loop*> Turn::alternating() {
   std::vector<Loop*> loops;
   for (const Turn* other : connected(&Turn::took_turns_with)) {
     if (other != this && other->is_live_ && covers(*other)) loops.push_back(other->loop_);
+  }
+  return loops;
+}
+
+std::vector<Loop*> Turn::other_open_runs() const {
+  std::vector<Loop*> loops;
+  for (const Turn* other : thread_->runs) {
+    if (other != this && other->is_live_ && covers(*other) && !is_partner(*other))
+      loops.push_back(other->loop_);
   }
   return loops;
 }

@@ -74,6 +74,8 @@ class Turn {
   /// The runs that have taken turns with this one or with each other, in any start, if they have
   /// not ended and this run can call them.
   [[nodiscard]] std::vector<Loop*> alternating();
+  /// The runs that have begun and not ended, if they are no partners and this run can call them.
+  [[nodiscard]] std::vector<Loop*> other_open_runs() const;
   /// Those that must go back to step 0, since runs that took turns have resumed in different
   /// passes.
   [[nodiscard]] std::vector<Loop*> left_behind();

@@ -64,7 +64,10 @@ bool Run::Impl::audit(double bearable) {
   if (ended_) throw Error(Exit::bad_input, "audit must come before finish");
   if (is_taken_back_ && steps_done() == 0) return false;
   const auto objection = object_with_partners(bearable);
-  if (!objection) return true;
+  if (!objection) {
+    is_result_ = steps_done() == last_step_;
+    return true;
+  }
   const bool is_alone = driver_ == run::Driver::sbx && checkpointer_.turn().has_lost_partner();
   if (comm_.all_reduce(is_alone ? 1 : 0, MPI_MAX) > 0) give_up_pass(*objection);
   start_over(*objection);
@@ -134,6 +137,15 @@ void Run::Impl::follow_back() {
   checkpointer_.turn().note_second_pass(false);
 }
 
+// Their results may be this run's input, so a restart must hand back their very bits.
+void Run::Impl::save_audited_runs() {
+  for (Loop* loop : checkpointer_.turn().other_open_runs()) {
+    Impl& other = *static_cast<Impl*>(loop);
+    if (!other.is_result_ || std::exchange(other.result_is_saved_, true)) continue;
+    other.watched([&] { other.checkpointer_.save_now(other.moment_of(other.accounts_.exact())); });
+  }
+}
+
 void Run::Impl::note_pass() {
   inputs_.note_pass({checkpointer_.turn().run(), accounts_.totals().steps_given_up});
 }
@@ -142,6 +154,7 @@ void Run::Impl::give_up_steps(double share) {
   accounts_.start_over(accounts_.exact(), step_, share);
   checkpointer_.turn().note_going_back();
   note_pass();
+  is_result_ = result_is_saved_ = false;
 }
 
 void Run::Impl::go_back(const Objection& objection) {

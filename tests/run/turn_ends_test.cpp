@@ -85,17 +85,17 @@ double on_end_step(Job& job, bool with_third) {
 }
 
 TEST(TurnEnds, UnevenTurnsAreCutAtTheirEnd) {
-  constexpr auto one_or_two = [](std::int64_t n) { return 1 + n % 2; };
+  static constexpr auto one_or_two = [](std::int64_t n) { return 1 + n % 2; };
   expect_the_same_after_drops([](Job& job) { return on_end_step<one_or_two>(job, false); },
                               {7, 10, 13, 16});
   // The save of turn 9 falls where two steps come for the first time.
-  constexpr auto two_at_last = [](std::int64_t n) { return n == 9 ? 2 : 1; };
+  static constexpr auto two_at_last = [](std::int64_t n) { return n == 9 ? 2 : 1; };
   expect_the_same_after_drops([](Job& job) { return on_end_step<two_at_last>(job, false); },
                               {10, 11});
 }
 
 TEST(TurnEnds, ARunThatSkipsTurnsKeepsItsPlaceAfterARestart) {
-  constexpr auto every_fourth = [](std::int64_t n) { return n % 4 == 1 ? 1 : 0; };
+  static constexpr auto every_fourth = [](std::int64_t n) { return n % 4 == 1 ? 1 : 0; };
   const Program program = [](Job& job) { return on_end_step<every_fourth>(job, true); };
   const Folder folder;
   drop(program, folder, 7);
@@ -245,6 +245,27 @@ TEST(Readers, StartOverIfTheyReadAPassThatFailsItsAudit) {
   EXPECT_EQ(read_from(forward, folder.path), 0);
   ASSERT_FALSE(forward.run.audit(0));
   EXPECT_EQ(read_from(forward, folder.path), kShort);
+}
+
+TEST(Readers, GetTheSameBitsOfAnAuditedRunAfterARestart) {
+  const Folder folder;
+  Options options = lossy_in(folder.path / "forward");
+  options.checkpoint.every_steps = kShort;
+  Oscillators forward(options, {.last_step = kLong});
+  forward.advance_to(kLong);
+  ASSERT_TRUE(forward.run.audit());
+  Job job{folder.path};
+  job.make("backward", 5).begin();
+  const Folder copy;
+  if (world_rank() == 0) {
+    std::filesystem::copy(folder.path / "forward", copy.path,
+                          std::filesystem::copy_options::recursive);
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  options.checkpoint.folder = copy.path;
+  const Oscillators resumed(options, {.last_step = kLong});
+  EXPECT_EQ(resumed.run.steps_done(), kLong);
+  EXPECT_EQ(resumed.error_against(forward), 0);
 }
 
 // With no solver to compare, only its turn in the folder speaks for the store.

@@ -8,6 +8,8 @@ namespace sbx::cli {
 
 using checkpoint::Catalog;
 
+constexpr int kMostTries = 5;
+
 void StoreArguments::add_to(CLI::App& app) {
   app.add_option("stores,--store", paths, "Stores, an archive, or a folder with stores inside it")
       ->required();
@@ -28,17 +30,28 @@ Json StoreArguments::examine_runs(const std::function<Json(const Catalog&)>& exa
     if (step && !is_last_hope && std::ranges::none_of(catalog.checkpoints(), has_step)) continue;
     results.push_back({{"folder", catalog.name()}, {"stores", catalog.stores()}});
     results.back().update(examine(catalog));
+    // A running job may have been in the middle of a save.
+    bool is_outdated = !results.back().value("ok", true) && catalog.is_outdated();
+    for (int tries = 0; is_outdated && tries < kMostTries; ++tries) {
+      const Catalog again(run);
+      results.back().update(examine(again));
+      is_outdated = !results.back()["ok"] && again.is_outdated();
+    }
   }
   return results;
 }
 
 Json as_document(const Json& runs) { return runs.size() == 1 ? runs[0] : Json{{"runs", runs}}; }
 
-Json describe(const Catalog::Checkpoint& checkpoint) {
+int shown(const Catalog& catalog, const Catalog::Count& copies) {
+  return catalog.machines().empty() ? copies.archived : copies.on_machines;
+}
+
+Json describe(const Catalog& catalog, const Catalog::Checkpoint& checkpoint) {
   Json json{{"name", set_name(checkpoint.id)},
             {"step", series::step_of(checkpoint)},
             {"incarnation", checkpoint.id.incarnation.number},
-            {"manifest_copies", checkpoint.manifest_copies}};
+            {"manifest_copies", shown(catalog, checkpoint.manifest_copies)}};
   if (!checkpoint.manifest) return json;
   const checkpoint::Manifest& manifest = *checkpoint.manifest;
   json["parent"] = manifest.parent ? Json(set_name(*manifest.parent)) : Json();

@@ -14,6 +14,7 @@ struct StoreArguments {
   /// Adds the stores, `--step`, `--folder` and `--json`.
   void add_to(CLI::App& app);
   /// For each run that the arguments select, its "folder" and "stores" and what `examine` adds.
+  /// One that is not "ok" is examined again if a job has changed it meanwhile.
   Json examine_runs(const std::function<Json(const checkpoint::Catalog&)>& examine) const;
 
   std::vector<checkpoint::Path> paths;
@@ -23,7 +24,10 @@ struct StoreArguments {
 };
 
 /// The checkpoint's name, step and incarnation, and whatever its manifest says.
-Json describe(const checkpoint::Catalog::Checkpoint& checkpoint);
+Json describe(const checkpoint::Catalog& catalog,
+              const checkpoint::Catalog::Checkpoint& checkpoint);
+/// The copies on machines, or the archive's if no machine's store was given.
+int shown(const checkpoint::Catalog& catalog, const checkpoint::Catalog::Count& copies);
 
 /// One run as it is, and several as the list "runs".
 Json as_document(const Json& runs);

@@ -14,16 +14,20 @@ namespace {
 using checkpoint::Catalog;
 
 Json list_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint) {
-  Json json = describe(checkpoint);
+  Json json = describe(catalog, checkpoint);
   json["complete"] = catalog.is_complete(checkpoint);
   if (!checkpoint.manifest) return json;
   std::vector<int> copies;
+  int found = 0;
   for (const auto& set : checkpoint.manifest->sets) {
-    for (int p = 0; p < std::ssize(set.pieces) && !set.is_of_series(); ++p)
-      copies.push_back(catalog.count_copies({set.id, p}));
+    for (int p = 0; p < std::ssize(set.pieces) && !set.is_of_series(); ++p) {
+      const Catalog::Count count = catalog.count_copies({set.id, p});
+      copies.push_back(shown(catalog, count));
+      found += count.total() > 0 ? 1 : 0;
+    }
   }
   json["pieces"] = copies.size();
-  json["pieces_found"] = std::ssize(copies) - std::ranges::count(copies, 0);
+  json["pieces_found"] = found;
   json["copies"] = std::ranges::min(copies);
   return json;
 }

@@ -7,7 +7,7 @@
 #include "checkpoint/store/store.hpp"
 #include "checkpoint/store/tenancy.hpp"
 #include "cli/command.hpp"
-#include "cli/json.hpp"
+#include "cli/events.hpp"
 #include "launch/ranks/pulse_reader.hpp"
 #include "launch/vote_file.hpp"
 #include "sbx/error.hpp"
@@ -18,8 +18,6 @@ namespace {
 namespace fs = std::filesystem;
 
 using checkpoint::kEventsName;
-
-constexpr std::streamoff kWholeLog = std::streamoff{1} << 60;
 
 bool is_store(const fs::path& folder) {
   std::error_code ignored;
@@ -43,18 +41,6 @@ std::vector<fs::path> stores_in(const fs::path& folder) {
   std::ranges::sort(stores, {},
                     [](const fs::path& path) { return std::pair(path.native().size(), path); });
   return stores;
-}
-
-/// The whole events in about the last `bytes` of a store's log.
-std::vector<Json> events_of(const fs::path& store, std::streamoff bytes) {
-  std::ifstream log(store / kEventsName, std::ios::ate);
-  log.seekg(std::max<std::streamoff>(std::streamoff(log.tellg()) - bytes, 0));
-  std::vector<Json> events;
-  for (std::string line; std::getline(log, line);) {
-    Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);
-    if (event.contains("event") && event.contains("step")) events.push_back(std::move(event));
-  }
-  return events;
 }
 
 /// Of the runs that share a machine's store, the store of the one that logged last.

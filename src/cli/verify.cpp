@@ -4,66 +4,142 @@
 #include <memory>
 #include <set>
 
+#include "checkpoint/store/tenancy.hpp"
 #include "cli/checkpoint_report.hpp"
 #include "cli/command.hpp"
+#include "cli/events.hpp"
 #include "series/steps.hpp"
 
 namespace sbx::cli {
 namespace {
 
 using checkpoint::Catalog;
+using checkpoint::Manifest;
+using checkpoint::PieceSet;
 
-/// Those that it was saved with.
-std::size_t copies_of(const checkpoint::Manifest& manifest, const checkpoint::PieceSet& set,
-                      int piece) {
-  if (set.is_of_series()) return manifest.series_named(set.items[0].name)->copies;
-  return set.pieces[piece].holders.size();
+/// What one machine's log says that it was given.
+struct Share {
+  std::set<std::string> pieces;
+  std::optional<checkpoint::SetId> last_saved;
+};
+
+Share share_of(const checkpoint::Path& store) {
+  Share share;
+  for (const Json& event : events_of(store, kWholeLog)) {
+    const auto text = [&](const char* key) {
+      return event.contains(key) && event[key].is_string() ? event[key].get<std::string>() : "";
+    };
+    if (event["event"] == "copy_written") share.pieces.insert(text("piece"));
+    if (event["event"] == "checkpoint_saved" || event["event"] == "restored") {
+      share.last_saved = checkpoint::parse_set_prefix(text("checkpoint"));
+    }
+  }
+  return share;
 }
 
-Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint) {
-  Json json = describe(checkpoint);
+/// Those that it was saved with. A few pieces of a state may have had more than the rest.
+int copies_of(const Manifest& manifest, const PieceSet& set) {
+  if (set.is_of_series()) return manifest.series_named(set.items[0].name)->copies;
+  std::size_t fewest = manifest.machines.size();
+  for (const auto& piece : set.pieces) fewest = std::min(fewest, piece.holders.size());
+  return static_cast<int>(fewest);
+}
+
+/// Reads every copy, and names each file that the given stores should have more of.
+Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint,
+                const std::optional<Share>& share) {
+  Json json = describe(catalog, checkpoint);
   std::vector<Catalog::Copy> damaged = checkpoint.damaged_manifests;
-  json["missing"] = json["missing_of_series"] = json["short_of_copies"] = json["damaged"] =
-      Json::array();
+  for (const char* key : {"missing", "missing_of_series", "short_of_copies", "missing_here",
+                          "missing_in_archive", "damaged"}) {
+    json[key] = Json::array();
+  }
+  const bool is_archived = checkpoint.manifest_copies.archived > 0;
+  const auto note = [&](const std::string& name, Catalog::Count good, int wanted, bool of_series) {
+    if (is_archived && good.archived == 0) json["missing_in_archive"].push_back(name);
+    if (good.total() == 0) {
+      json[of_series ? "missing_of_series" : "missing"].push_back(name);
+    } else if (!catalog.machines().empty() && good.on_machines < wanted) {
+      json["short_of_copies"].push_back(name);
+    }
+  };
   int good_copies = 0;
   if (checkpoint.manifest) {
-    std::set<checkpoint::SetId> unlisted;
-    for (const auto& part : checkpoint.manifest->parts()) unlisted.insert(part.set);
-    for (const auto& set : checkpoint.manifest->sets) {
-      unlisted.erase(set.id);
+    const Manifest& manifest = *checkpoint.manifest;
+    const int machines = catalog.machine_count().value_or(std::ssize(manifest.machines));
+    const int majority = machines / 2 + 1;
+    note(manifest_name(checkpoint.id), checkpoint.manifest_copies, majority, false);
+    for (const auto& [id, good] : checkpoint.list_copies) note(list_name(id), good, majority, true);
+    std::set<std::string> read;
+    for (const PieceSet& set : manifest.sets) {
+      const int wanted = std::min(copies_of(manifest, set), machines);
       for (int p = 0; p < std::ssize(set.pieces); ++p) {
         const Catalog::Piece piece = catalog.read(set, p);
-        std::ranges::copy(piece.damaged, std::back_inserter(damaged));
-        good_copies += piece.good_copies;
         const std::string name = checkpoint::piece_name({set.id, p});
-        if (piece.good_copies == 0) {
-          json[set.is_of_series() ? "missing_of_series" : "missing"].push_back(name);
-        } else if (piece.good_copies == 1 && copies_of(*checkpoint.manifest, set, p) > 1) {
-          json["short_of_copies"].push_back(name);
-        }
+        std::ranges::copy(piece.damaged, std::back_inserter(damaged));
+        good_copies += piece.good_copies.total();
+        note(name, piece.good_copies, wanted, set.is_of_series());
+        if (share && piece.good_copies.on_machines > 0) read.insert(name);
       }
     }
-    for (const auto& id : unlisted) json["missing_of_series"].push_back(list_name(id));
+    std::set<checkpoint::SetId> listed;
+    for (const PieceSet& set : manifest.sets) listed.insert(set.id);
+    for (const auto& part : manifest.parts()) listed.insert(part.set);
+    for (const std::string& name : share ? share->pieces : std::set<std::string>()) {
+      const auto id = checkpoint::parse_piece_name(name);
+      if (!id || !listed.contains(id->set) || read.contains(name)) continue;
+      // A machine that joined late may hold pieces of a part without its list.
+      const auto list = checkpoint.list_copies.find(id->set);
+      const bool has_no_list = list != checkpoint.list_copies.end() && list->second.total() == 0;
+      if (!has_no_list || catalog.count_copies(*id).total() == 0)
+        json["missing_here"].push_back(name);
+    }
   }
   for (const auto& copy : damaged)
     json["damaged"].push_back({{"store", copy.store}, {"file", copy.name}});
   json["good_copies"] = good_copies;
+  json["archived"] = is_archived;
   json["restorable"] = checkpoint.manifest && json["missing"].empty();
   return json;
 }
 
-/// Any damage fails. The newest checkpoint must also have all that the given stores should hold of
-/// it: an archive has one copy, and one machine's store, named by itself, only a share.
-bool passes(const Catalog& catalog, bool named_one_store, const Json& checkpoints) {
-  const auto undamaged = [](const Json& checkpoint) { return checkpoint["damaged"].empty(); };
-  if (checkpoints.empty() || !std::all_of(checkpoints.begin(), checkpoints.end(), undamaged))
-    return false;
+/// Why the run fails, or nothing. Any damage counts. The archive must have its best checkpoint
+/// whole, and the machines theirs with all its copies. One machine, named by itself, has only a
+/// share.
+std::string fault_of(const Catalog& catalog, const Json& checkpoints,
+                     const std::optional<Share>& share, bool is_one_step) {
+  if (checkpoints.empty()) return "no checkpoint";
+  const auto first = [&](const auto& fits) {
+    const auto found = std::find_if(checkpoints.begin(), checkpoints.end(), fits);
+    return found == checkpoints.end() ? nullptr : &*found;
+  };
+  if (first([](const Json& one) { return !one["damaged"].empty(); }) != nullptr) {
+    return "files are damaged";
+  }
+  // The archive's mark runs ahead of its files, and a restart from it passes that step over.
+  const Json* archived = first([](const Json& one) { return one["archived"].get<bool>(); });
+  if (archived != nullptr && !(*archived)["missing_in_archive"].empty()) {
+    return "the archive lacks files";
+  }
+  if (catalog.machines().empty()) return archived != nullptr ? "" : "no readable manifest";
+  if (archived == nullptr && catalog.has_archive() && !is_one_step) {
+    return "the archive has no checkpoint";
+  }
+
   const Json& newest = checkpoints.front();
-  if (!newest.contains("machines")) return false;
-  const bool is_whole = newest["restorable"] && newest["missing_of_series"].empty();
-  if (catalog.stores().size() == 1 && catalog.has_archive()) return is_whole;
-  if (named_one_store && newest["machines"].size() > 1) return newest["good_copies"] > 0;
-  return is_whole && newest["short_of_copies"].empty();
+  if (!newest.contains("machines")) return "no readable manifest";
+  if (share && newest["machines"].size() > 1) {
+    if (share->pieces.empty()) return "its log names no piece, so what it should hold is not known";
+    const auto is_no_older = [&](const auto& one) {
+      return one.id == share->last_saved || (one.manifest && one.id > share->last_saved);
+    };
+    if (!is_one_step && std::ranges::none_of(catalog.checkpoints(), is_no_older)) {
+      return "the manifest of its last save is not here";
+    }
+    return newest["missing_here"].empty() ? "" : "pieces that were written here are gone";
+  }
+  if (!newest["restorable"] || !newest["missing_of_series"].empty()) return "files are missing";
+  return newest["short_of_copies"].empty() ? "" : "too few copies";
 }
 
 void print_one(const Json& checkpoint) {
@@ -75,11 +151,17 @@ void print_one(const Json& checkpoint) {
     fmt::print("{} good copies, but {} pieces have none in these stores\n",
                checkpoint["good_copies"].dump(), checkpoint["missing"].size());
   } else {
-    fmt::print("restorable; {} good copies; {} pieces are short of a second\n",
+    fmt::print("restorable; {} good copies; {} files have too few\n",
                checkpoint["good_copies"].dump(), checkpoint["short_of_copies"].size());
   }
   if (const auto count = checkpoint["missing_of_series"].size(); count > 0) {
     fmt::print("  {} files of series have no good copy in these stores\n", count);
+  }
+  for (const Json& name : checkpoint["missing_here"]) {
+    fmt::print("  GONE from this machine: {}\n", name.get<std::string>());
+  }
+  if (const auto count = checkpoint["missing_in_archive"].size(); count > 0) {
+    fmt::print("  {} files have no good copy in the archive\n", count);
   }
   for (const Json& copy : checkpoint["damaged"]) {
     fmt::print("  DAMAGED in {}: {}\n", copy["store"].get<std::string>(),
@@ -88,13 +170,18 @@ void print_one(const Json& checkpoint) {
 }
 
 Json verify_run(const StoreArguments& arguments, const Catalog& catalog) {
+  const checkpoint::Path& path = arguments.paths.front();
+  const bool named_one_store =
+      arguments.paths.size() == 1 &&
+      (exists(path / checkpoint::kCheckpointsFolder) || exists(path / checkpoint::kRunsFolder));
+  std::optional<Share> share;
+  if (named_one_store && catalog.machines().size() == 1) share = share_of(catalog.machines()[0]);
   Json checkpoints = Json::array();
   for (const auto* checkpoint : series::select(catalog, arguments.step)) {
-    checkpoints.push_back(verify_one(catalog, *checkpoint));
+    checkpoints.push_back(verify_one(catalog, *checkpoint, share));
   }
-  const bool named_one_store =
-      arguments.paths.size() == 1 && exists(arguments.paths[0] / checkpoint::kCheckpointsFolder);
-  return {{"ok", passes(catalog, named_one_store, checkpoints)}, {"checkpoints", checkpoints}};
+  const std::string fault = fault_of(catalog, checkpoints, share, arguments.step.has_value());
+  return {{"ok", fault.empty()}, {"fault", fault}, {"checkpoints", checkpoints}};
 }
 
 int verify(const StoreArguments& arguments) {
@@ -110,9 +197,7 @@ int verify(const StoreArguments& arguments) {
   for (const Json& run : runs) {
     fmt::print("run {}\n", run["folder"].get<std::string>());
     for (const Json& checkpoint : run["checkpoints"]) print_one(checkpoint);
-    fmt::print("{}\n", run["ok"]                    ? "ok"
-                       : run["checkpoints"].empty() ? "FAILED: no checkpoint"
-                                                    : "FAILED");
+    fmt::print("{}\n", run["ok"] ? "ok" : "FAILED: " + run["fault"].get<std::string>());
   }
   if (runs.size() > 1 && failed > 0) fmt::print("FAILED: {} of {} runs\n", failed, runs.size());
   return failed == 0 ? 0 : 1;

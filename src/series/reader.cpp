@@ -12,6 +12,7 @@ const checkpoint::Manifest& first_of(const checkpoint::Catalog& catalog,
                                      std::optional<std::int64_t> step) {
   for (const auto* checkpoint : series::select_results(catalog, step)) {
     if (catalog.is_usable(*checkpoint, step.has_value())) return checkpoint->manifest.value();
+    series::say_passed_over(*checkpoint);
   }
   throw Error(Exit::bad_input, checkpoint::kNothingWhole);
 }

@@ -53,4 +53,8 @@ std::vector<const Catalog::Checkpoint*> select_results(const Catalog& catalog,
   return chosen;
 }
 
+void say_passed_over(const Catalog::Checkpoint& checkpoint) {
+  fmt::print(stderr, "sbx: PASSING OVER step {}, which cannot be read\n", step_of(checkpoint));
+}
+
 }  // namespace sbx::series

@@ -23,4 +23,7 @@ std::vector<const checkpoint::Catalog::Checkpoint*> select(const checkpoint::Cat
 std::vector<const checkpoint::Catalog::Checkpoint*> select_results(
     const checkpoint::Catalog& catalog, std::optional<std::int64_t> step);
 
+/// Tells the user, on standard error, that an older one is read instead.
+void say_passed_over(const checkpoint::Catalog::Checkpoint& checkpoint);
+
 }  // namespace sbx::series

@@ -6,14 +6,13 @@
 #include <system_error>
 
 #include "checkpoint/format/piece.hpp"
-#include "checkpoint/store/tenancy.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::checkpoint {
 
 Catalog::Catalog(const StoredRun& run) : name_(run.name()) {
   std::map<SetId, Checkpoint> found;
-  for (const Path& root : run.stores) add_store(root, found);
+  for (const auto& [root, role] : run.roles) add_store(root, role, found);
   for (const SetId& id : holdings_.candidates()) {
     if (found.contains(id)) checkpoints_.emplace_back(std::move(found[id])).id = id;
   }
@@ -30,6 +29,7 @@ void Catalog::add_parts(Checkpoint& checkpoint) const {
     });
   }
   for (const auto& part : manifest.parts()) {
+    Count& good_copies = checkpoint.list_copies[part.set];
     const auto copies = lists_.find(part.set);
     if (copies == lists_.end()) continue;
     for (const Copy& copy : copies->second) {
@@ -38,33 +38,45 @@ void Catalog::add_parts(Checkpoint& checkpoint) const {
       auto list = unseal_if_whole<PartList>(*bytes);
       if (!list || list->set.id != part.set || list->set.items[0] != part.series->item) {
         checkpoint.damaged_manifests.push_back(copy);
-      } else if (manifest.sets.back().id != part.set) {
-        manifest.sets.push_back(std::move(list->set));
+        continue;
       }
+      good_copies.add(copy);
+      if (manifest.sets.back().id != part.set) manifest.sets.push_back(std::move(list->set));
     }
   }
 }
 
-void Catalog::add_store(const Path& root, std::map<SetId, Checkpoint>& found) {
+void Catalog::add_store(const Path& root, Role role, std::map<SetId, Checkpoint>& found) {
   stores_.push_back(root);
   const Inventory inventory = Store(*files_, root).inventory();
   if (inventory.mark) found[inventory.mark->saved];
-  if (inventory.mark && inventory.start && !holdings_.archive) {
+  manifests_[root] = inventory.manifests;
+  const bool is_archive = role == Role::archive;
+  if (is_archive) {
     holdings_.archive = inventory;
-  } else if (inventory.mark || root.filename() == kOutStoreName) {
+  } else if (role == Role::out) {
     holdings_.outs.push_back(inventory);
   } else {
     holdings_.machines.emplace_back(inventory);
+    machines_.push_back(root);
   }
-  for (const PieceId& id : inventory.pieces) pieces_[id].push_back({root, piece_name(id)});
-  for (const SetId& id : inventory.lists) lists_[id].push_back({root, list_name(id)});
+  if (inventory.start && inventory.start->incarnation > last_start_) {
+    const auto bytes = read_file({root, kRosterName}, kMostRecordBytes);
+    if (const auto roster = unseal_if_whole<Roster>(bytes.value_or(Buffer()))) {
+      last_start_ = roster->start.incarnation;
+      machine_count_ = static_cast<int>(roster->groups.at(0).size());
+    }
+  }
+  for (const PieceId& id : inventory.pieces)
+    pieces_[id].push_back({root, piece_name(id), is_archive});
+  for (const SetId& id : inventory.lists) lists_[id].push_back({root, list_name(id), is_archive});
   for (const SetId& id : inventory.manifests) {
-    const Copy copy{root, manifest_name(id)};
+    const Copy copy{root, manifest_name(id), is_archive};
     const auto bytes = read_file(copy, kMostRecordBytes);
     if (!bytes) continue;
     if (auto manifest = unseal_if_whole<Manifest>(*bytes); manifest && manifest->id() == id) {
       found[id].manifest = std::move(manifest);
-      ++found[id].manifest_copies;
+      found[id].manifest_copies.add(copy);
     } else {
       found[id].damaged_manifests.push_back(copy);
     }
@@ -81,16 +93,31 @@ std::optional<Buffer> Catalog::read_file(const Copy& copy, std::int64_t most_byt
   }
 }
 
-int Catalog::count_copies(const PieceId& id) const {
-  const auto copies = pieces_.find(id);
-  return copies == pieces_.end() ? 0 : static_cast<int>(copies->second.size());
+bool Catalog::has_archive() const {
+  const auto& archive = holdings_.archive;
+  return archive && (archive->mark || !archive->manifests.empty() || !archive->pieces.empty());
+}
+
+bool Catalog::is_outdated() const {
+  return std::ranges::any_of(manifests_, [&](const auto& store) {
+    return !std::ranges::is_permutation(Store(*files_, store.first).inventory().manifests,
+                                        store.second);
+  });
+}
+
+Catalog::Count Catalog::count_copies(const PieceId& id) const {
+  Count count;
+  if (const auto copies = pieces_.find(id); copies != pieces_.end()) {
+    for (const Copy& copy : copies->second) count.add(copy);
+  }
+  return count;
 }
 
 bool Catalog::is_complete(const Checkpoint& checkpoint) const {
   if (!checkpoint.manifest) return false;
   for (const PieceSet& set : checkpoint.manifest->sets) {
     for (int p = 0; p < std::ssize(set.pieces) && !set.is_of_series(); ++p) {
-      if (count_copies({set.id, p}) == 0) return false;
+      if (count_copies({set.id, p}).total() == 0) return false;
     }
   }
   return true;
@@ -121,7 +148,7 @@ Catalog::Piece Catalog::read(const PieceSet& set, int saving_rank, Copies wanted
     if (!bytes) continue;
     if (std::ssize(*bytes) == entry.size && piece_checksum(*bytes) == entry.checksum) {
       piece.file = std::move(*bytes);
-      ++piece.good_copies;
+      piece.good_copies.add(copy);
       if (wanted == Copies::first_good) break;
     } else {
       piece.damaged.push_back(copy);
@@ -133,7 +160,7 @@ Catalog::Piece Catalog::read(const PieceSet& set, int saving_rank, Copies wanted
 Buffer Catalog::section(const PieceSet& set, std::size_t item, int saving_rank) const {
   const PieceId id{set.id, saving_rank};
   const Piece found = read(set, saving_rank, Copies::first_good);
-  if (found.good_copies == 0) {
+  if (found.good_copies.total() == 0) {
     throw Error(Exit::halted,
                 fmt::format("{} has no good copy here. Give the stores of all machines, or "
                             "open them again if a job has deleted it",

@@ -22,17 +22,27 @@ class Catalog {
   struct Copy {
     Path store;
     std::string name;
+    bool is_archived = false;
+  };
+  /// The copies of one file.
+  struct Count {
+    int on_machines = 0;
+    int archived = 0;
+
+    void add(const Copy& copy) { ++(copy.is_archived ? archived : on_machines); }
+    int total() const { return on_machines + archived; }
   };
   struct Checkpoint {
     SetId id;
     /// Nothing if no copy is whole. Its sets include the parts whose lists can be read.
     std::optional<Manifest> manifest;
-    int manifest_copies = 0;
+    Count manifest_copies;
+    std::map<SetId, Count> list_copies;   ///< The good ones, for each part that needs a list.
     std::vector<Copy> damaged_manifests;  ///< And damaged lists.
   };
   struct Piece {
     Buffer file;  ///< Empty if no copy is good.
-    int good_copies = 0;
+    Count good_copies;
     std::vector<Copy> damaged;
   };
 
@@ -47,15 +57,20 @@ class Catalog {
   /// In the order that a restart on these stores would try them. One that only a mark tells of has
   /// no manifest.
   const std::vector<Checkpoint>& checkpoints() const { return checkpoints_; }
-  /// Whether a store was given that is meant to hold whole checkpoints.
-  bool has_archive() const { return holdings_.archive.has_value(); }
+  const std::vector<Path>& machines() const { return machines_; }
+  /// Whether an archive was given that has had a save.
+  bool has_archive() const;
+  /// How many machines the run last had, if a roster says.
+  std::optional<int> machine_count() const { return machine_count_; }
+  /// Whether a job has added or deleted a manifest since the stores were listed.
+  bool is_outdated() const;
   /// Whether to read from it. Unless the user named it, a restart's rules apply: it must be
   /// complete, and it throws `Exit::bad_input` if it is another job's and would replace the stores'
   /// own.
   bool is_usable(const Checkpoint& checkpoint, bool is_named) const;
 
   /// Going by names alone.
-  int count_copies(const PieceId& id) const;
+  Count count_copies(const PieceId& id) const;
   /// As a restart needs it, which is without its series.
   bool is_complete(const Checkpoint& checkpoint) const;
   enum class Copies : std::uint8_t { all, first_good };
@@ -65,7 +80,7 @@ class Catalog {
   Buffer section(const PieceSet& set, std::size_t item, int saving_rank) const;
 
  private:
-  void add_store(const Path& root, std::map<SetId, Checkpoint>& found);
+  void add_store(const Path& root, Role role, std::map<SetId, Checkpoint>& found);
   void add_parts(Checkpoint& checkpoint) const;
   /// Nothing if a running job has deleted it meanwhile.
   std::optional<Buffer> read_file(const Copy& copy, std::int64_t most_bytes) const;
@@ -73,6 +88,10 @@ class Catalog {
   std::unique_ptr<FileSystem> files_ = posix_file_system();
   Path name_;
   std::vector<Path> stores_;
+  std::vector<Path> machines_;
+  std::map<Path, std::vector<SetId>> manifests_;
+  Incarnation last_start_;
+  std::optional<int> machine_count_;
   std::vector<Checkpoint> checkpoints_;
   std::map<PieceId, std::vector<Copy>> pieces_;
   std::map<SetId, std::vector<Copy>> lists_;

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <fstream>
 #include <functional>
 #include <sstream>
 
@@ -19,61 +20,193 @@ Error no_store(const Path& path) {
   return {Exit::bad_input, fmt::format("{} is no store, and has none inside it", path.string())};
 }
 
-/// Finds the stores in `folder` or up to `depth` folders down, and those of their later runs.
-void find_stores(const Path& folder, const char* marker, int depth, std::set<Path>& found) {
-  std::error_code unreadable;
-  const bool is_store = fs::exists(folder / marker, unreadable);
-  if (is_store) found.insert(fs::canonical(folder));
-  for (const Path& inner : fs::directory_iterator(folder / kRunsFolder, unreadable)) {
-    find_stores(inner, marker, 0, found);
+bool has(const Path& folder, const char* name) {
+  std::error_code ignored;
+  return fs::exists(folder / name, ignored);
+}
+
+std::vector<Path> entries_of(const Path& folder) {
+  std::error_code error;
+  const fs::directory_iterator entries(folder, error);
+  if (error && !is_gone(error) && error != std::errc::not_a_directory) {
+    throw Error(Exit::bad_input,
+                fmt::format("cannot look for stores in {}: {}. Mend it, or name the stores",
+                            folder.string(), error.message()));
   }
-  if (depth == 0 || fs::exists(folder / kCheckpointsFolder / "", unreadable)) return;
-  for (const Path& inner : fs::directory_iterator(folder, unreadable)) {
-    find_stores(inner, marker, depth - 1, found);
+  return {begin(entries), end(entries)};
+}
+
+/// A user's own folder may be called `checkpoints` too, and a purge may have taken a store's.
+bool is_store(const Path& folder, std::string_view marker) {
+  if (marker != kCheckpointsFolder) return has(folder, marker.data());
+  if (has(folder, kEventsName) && (has(folder, kFoldersName) || has(folder, "drafts"))) return true;
+  const auto is_owner = [](const Path& path) { return parse_folder_name(path.filename()); };
+  return std::ranges::any_of(entries_of(folder / kCheckpointsFolder),
+                             [&](const Path& path) { return is_owner(path).has_value(); });
+}
+
+void find_stores(const Path& folder, const char* marker, std::set<Path>& visited,
+                 std::set<Path>& found) {
+  std::error_code ignored;
+  if (!fs::is_directory(folder, ignored)) return;
+  const Path real = fs::canonical(folder, ignored);
+  if (!visited.insert(real).second) return;
+  if (is_store(real, marker)) found.insert(real);
+  for (const Path& inner : entries_of(real)) {
+    const std::string name = inner.filename();
+    // A link to a folder above would bring in every run there is.
+    const Path target = fs::is_symlink(inner, ignored) ? fs::canonical(inner, ignored) : inner;
+    const bool leads_up = std::ranges::mismatch(target, real).in1 == target.end();
+    if (name == "lost+found" || parse_folder_name(name) || leads_up) continue;
+    find_stores(inner, marker, visited, found);
   }
 }
 
-/// As much of a run as one store tells.
-StoredRun run_of(FileSystem& files, const Path& root) {
+/// One store, and what it says of itself.
+struct Found {
+  Path root;
+  std::optional<Role> role;  ///< Nothing if it has lost the files that would tell.
+  std::set<std::uint64_t> ids;
+  std::set<Path> folders;
+  Path home;            ///< The folder around it, or around the machine's store that it lies in.
+  std::string machine;  ///< The same for a store and its backup. Empty if it is not known.
+  std::int64_t reach = -1;  ///< The step of its furthest manifest.
+
+  bool is_shared() const { return root.parent_path().filename() == kRunsFolder; }
+};
+using Group = std::vector<Found>;
+
+/// The log up to its first piece, which has times to the microsecond.
+std::string head_of_log(const Path& root) {
+  std::ifstream log(root / kEventsName);
+  std::string head;
+  for (std::string line; std::getline(log, line);) {
+    head += line;
+    if (line.find("\"copy_written\"") != std::string::npos) return head;
+  }
+  return {};
+}
+
+Found examine(FileSystem& files, const Path& root) {
   const Store store(files, root);
   const Inventory inventory = store.inventory();
-  StoredRun run;
-  run.stores = {root};
-  if (inventory.start) run.ids.insert(inventory.start->incarnation.run());
-  if (inventory.mark) run.ids.insert(inventory.mark->saved.incarnation.run());
-  for (const SetId& id : inventory.manifests) run.ids.insert(id.incarnation.run());
-
-  std::istringstream tenants(store.tenants());
-  for (std::string line; std::getline(tenants, line);) run.folders.insert(line);
-  const Path around = root.parent_path();
-  const std::string name = root.filename();
-  if (name == kOutStoreName || (run.folders.empty() && name.starts_with("store-"))) {
-    run.folders.insert(around);
-  } else if (around.filename() == kRunsFolder) {
-    run.places.insert(name);
-  } else if (run.folders.empty()) {
-    run.places.insert(inventory.mark ? root : around);
+  Found found;
+  found.root = root;
+  if (inventory.start) found.ids.insert(inventory.start->incarnation.run());
+  if (inventory.mark) found.ids.insert(inventory.mark->saved.incarnation.run());
+  for (const SetId& id : inventory.manifests) {
+    found.ids.insert(id.incarnation.run());
+    found.reach = std::max(found.reach, id.step);
   }
-  return run;
+  std::istringstream tenants(store.tenants());
+  for (std::string line; std::getline(tenants, line);) found.folders.insert(line);
+
+  const std::string name = root.filename();
+  const Path around = root.parent_path();
+  found.home = found.is_shared() ? around.parent_path().parent_path() : around;
+  const bool has_files = inventory.start || !inventory.pieces.empty() || found.reach >= 0;
+  if (name == kOutStoreName) {
+    found.role = Role::out;
+    found.folders.insert(around);
+  } else if (inventory.mark) {
+    found.role = has_files ? Role::archive : Role::out;
+  } else if (found.folders.empty() && name.starts_with("store-")) {
+    found.role = Role::machine;
+    found.folders.insert(around);
+    found.machine = name;
+  } else if (has(root, kEventsName) || !found.folders.empty()) {
+    found.role = Role::machine;
+    found.machine = head_of_log(root);
+  }
+  return found;
 }
 
-bool are_one(const StoredRun& a, const StoredRun& b) {
-  const auto share = [&](auto set) {
-    return std::ranges::any_of(a.*set, [&](const auto& key) { return (b.*set).contains(key); });
+template <class Key>
+bool share(const std::set<Key>& a, const std::set<Key>& b) {
+  return std::ranges::any_of(a, [&](const Key& key) { return b.contains(key); });
+}
+
+/// Only the ids that runs have join stores. Names are given to one run after another.
+std::vector<Group> group_by_id(const Group& stores) {
+  std::vector<std::pair<std::set<std::uint64_t>, Group>> runs;
+  for (const Found& store : stores) {
+    if (store.ids.empty()) continue;
+    const auto is_other = [&](const auto& run) { return !share(store.ids, run.first); };
+    auto same = std::partition(runs.begin(), runs.end(), is_other);
+    if (same == runs.end()) same = runs.emplace(same);
+    for (auto part = same + 1; part != runs.end(); ++part) {
+      same->first.merge(part->first);
+      std::ranges::move(part->second, std::back_inserter(same->second));
+    }
+    runs.erase(same + 1, runs.end());
+    same->first.insert(store.ids.begin(), store.ids.end());
+    same->second.push_back(store);
+  }
+  std::vector<Group> groups;
+  groups.reserve(runs.size());
+  for (auto& run : runs) groups.push_back(std::move(run.second));
+  return groups;
+}
+
+/// A copy has its original's id. It shows as a second store of one machine, or a second archive.
+std::vector<Group> split_copies(Group group) {
+  // Machines have logs, so a lone store with neither a log nor a mark is what is left of an
+  // archive.
+  const auto unknown = std::ranges::count(group, std::optional<Role>(), &Found::role);
+  std::set<std::string> machines;
+  bool has_twins = false;
+  for (Found& store : group) {
+    if (!store.role) store.role = unknown == 1 ? Role::archive : Role::machine;
+    has_twins |= !store.machine.empty() && !machines.insert(store.machine).second;
+  }
+  if (!has_twins && std::ranges::count(group, Role::archive, &Found::role) <= 1) return {group};
+
+  std::ranges::stable_sort(group, {},
+                           [](const Found& store) { return std::pair(store.role, -store.reach); });
+  std::vector<Group> parts;
+  for (Found& store : group) {
+    const auto fits = [&](const Group& part) {
+      if (store.role == Role::machine && !has_twins) return true;
+      if (store.role == Role::archive && part.back().role == Role::archive) return false;
+      return std::ranges::count(part, store.home, &Found::home) > 0;
+    };
+    auto part = std::ranges::find_if(parts, fits);
+    if (part == parts.end()) {
+      part = store.role == Role::out ? parts.begin() : parts.emplace(parts.end());
+    }
+    part->push_back(std::move(store));
+  }
+  return parts;
+}
+
+void add(StoredRun& run, const Found& store) {
+  run.stores.insert(store.root);
+  run.roles[store.root] = store.role.value_or(Role::machine);
+  run.ids.insert(store.ids.begin(), store.ids.end());
+  run.folders.insert(store.folders.begin(), store.folders.end());
+  if (store.is_shared()) {
+    run.places.insert(store.root.filename());
+  } else if (store.folders.empty()) {
+    run.places.insert(store.role == Role::archive ? store.root : store.home);
+  }
+}
+
+/// A store that has lost everything, or is an idle spare's, can only be placed by its names.
+void place_blank(const Found& store, std::vector<StoredRun>& runs) {
+  StoredRun alone;
+  add(alone, store);
+  const bool has_name = !store.folders.empty() || store.is_shared();
+  const auto fits = [&](const StoredRun& run) {
+    if (!has_name) return runs.size() == 1;
+    return share(run.folders, alone.folders) ||
+           (store.is_shared() && share(run.places, alone.places));
   };
-  return share(&StoredRun::ids) || share(&StoredRun::folders) || share(&StoredRun::places);
-}
-
-void absorb(StoredRun& run, StoredRun& other) {
-  run.stores.merge(other.stores);
-  run.folders.merge(other.folders);
-  run.places.merge(other.places);
-  run.ids.merge(other.ids);
-}
-
-/// Such as an idle spare's store.
-bool is_blank(const StoredRun& run) {
-  return run.ids.empty() && run.folders.empty() && run.name().is_absolute();
+  if (const auto run = std::ranges::find_if(runs, fits); run != runs.end()) {
+    has_name ? add(*run, store) : void(run->stores.insert(store.root));
+    run->roles.merge(alone.roles);
+  } else if (has_name || runs.empty()) {
+    runs.push_back(std::move(alone));
+  }
 }
 
 std::string names_of(const std::vector<StoredRun>& runs) {
@@ -90,51 +223,66 @@ std::string names_of(const std::vector<StoredRun>& runs) {
 
 Survey::Survey(const std::vector<Path>& paths, const char* marker) : paths_(paths) {
   if (paths.empty()) throw Error(Exit::bad_input, "no store was given");
-  std::set<Path> stores;
+  std::set<Path> visited;
+  std::set<Path> roots;
   for (const Path& path : paths) {
     if (!fs::exists(path)) throw no_store(path);
-    find_stores(path, marker, 2, stores);
+    find_stores(path, marker, visited, roots);
   }
   const auto files = posix_file_system();
-  for (const Path& root : stores) {
-    StoredRun run = run_of(*files, root);
-    const auto is_other = [&](const StoredRun& each) { return !are_one(run, each); };
-    const auto same = std::partition(runs_.begin(), runs_.end(), is_other);
-    std::for_each(same, runs_.end(), [&](StoredRun& part) { absorb(run, part); });
-    runs_.erase(same, runs_.end());
-    runs_.push_back(std::move(run));
+  Group stores;
+  for (const Path& root : roots) stores.push_back(examine(*files, root));
+  for (Group& group : group_by_id(stores)) {
+    for (const Group& part : split_copies(std::move(group))) {
+      StoredRun& run = runs_.emplace_back();
+      for (const Found& store : part) add(run, store);
+    }
   }
-  if (runs_.empty()) return;
-  const auto blank = std::partition(runs_.begin(), runs_.end(), std::not_fn(is_blank));
-  if (blank == runs_.begin() + 1) {
-    std::for_each(blank, runs_.end(), [&](StoredRun& idle) { runs_[0].stores.merge(idle.stores); });
+  std::ranges::stable_partition(stores, [](auto& store) { return !store.folders.empty(); });
+  for (const Found& store : stores) {
+    if (store.ids.empty()) place_blank(store, runs_);
   }
-  if (blank != runs_.begin()) runs_.erase(blank, runs_.end());
-  std::ranges::sort(runs_, {}, &StoredRun::name);
+  std::ranges::stable_sort(runs_, {}, &StoredRun::name);
 }
 
 std::vector<StoredRun> Survey::of_folder(const Path& folder) const {
-  std::vector<StoredRun> found;
-  const auto take = [&](const auto& fits) {
-    if (found.empty()) std::ranges::copy_if(runs_, std::back_inserter(found), fits);
+  std::vector<StoredRun> found = runs_;
+  const auto narrow = [&](const auto& fits) {
+    if (std::ranges::none_of(found, fits)) return false;
+    std::erase_if(found, std::not_fn(fits));
+    return true;
   };
-  const auto take_named = [&](const auto& fits) {
-    take([&](const StoredRun& run) {
-      return fits(run.name()) || std::ranges::any_of(run.folders, fits);
+  const auto narrow_by_name = [&](const auto& fits) {
+    return narrow([&](const StoredRun& run) {
+      const auto is_named = [&](auto& store) {
+        return store.second == Role::archive && fits(store.first);
+      };
+      return fits(run.name()) || std::ranges::any_of(run.folders, fits) ||
+             std::ranges::any_of(run.roles, is_named);
     });
   };
   const Path whole = normal_path(folder);
-  if (fs::is_directory(whole / kOutStoreName)) {
-    const auto mark = Store(*posix_file_system(), whole / kOutStoreName).inventory().mark;
-    take([&](const auto& run) { return mark && run.ids.contains(mark->saved.incarnation.run()); });
-  }
   const Path real = fs::weakly_canonical(whole);
-  take_named([&](const Path& name) { return name == whole || name == real; });
+  const Path out = real / kOutStoreName;
+  const auto mark =
+      fs::is_directory(out) ? Store(*posix_file_system(), out).inventory().mark : std::nullopt;
+  const auto has_mark = [&](auto& run) { return run.ids.contains(mark->saved.incarnation.run()); };
+  if (mark && !narrow(has_mark)) return {};
+
   const std::string ending = '/' + (folder / "").lexically_normal().parent_path().string();
-  take_named([&](const Path& name) { return ('/' + name.string()).ends_with(ending); });
-  // One run that names no folder may be of any.
-  take([&](const StoredRun& run) { return runs_.size() == 1 && run.folders.empty(); });
-  return found;
+  const auto ends_so = [&](const Path& name) { return ('/' + name.string()).ends_with(ending); };
+  if (narrow([&](const StoredRun& run) { return run.stores.contains(out); }) ||
+      narrow_by_name([&](const Path& name) { return name == whole || name == real; }) || mark ||
+      narrow_by_name(ends_so)) {
+    return found;
+  }
+  // A run of a client that gave no checkpoint folder may have its other outputs anywhere.
+  const bool may_be_any = runs_.size() == 1 && runs_[0].folders.empty() && fs::is_directory(real);
+  const auto is_machine = [](const auto& store) { return store.second == Role::machine; };
+  return may_be_any && !has(real, kCheckpointsFolder) &&
+                 std::ranges::any_of(runs_[0].roles, is_machine)
+             ? found
+             : std::vector<StoredRun>();
 }
 
 std::vector<StoredRun> Survey::select(const Path& folder) const {
@@ -151,8 +299,9 @@ StoredRun Survey::only(const Path& folder) const {
   if (found.size() == 1) return std::move(found.front());
   throw Error(
       Exit::bad_input,
-      fmt::format("these stores hold {} runs, such as shots or a run from another job. Name one by "
-                  "its output folder, with --folder or a reader's option folder: {}",
+      fmt::format("these stores hold {} runs, such as shots, a copy or a run from another job. "
+                  "Give only one's stores, or name it by its output folder, with --folder or a "
+                  "reader's option folder: {}",
                   found.size(), names_of(found)));
 }
 

@@ -1,9 +1,10 @@
 // Sorts stores by the run that they belong to, for the operator's tools and the readers. A survey
 // makes a run for each shot, and one machine may keep a shot in its store itself where another has
-// it in STORE/runs.
+// it in STORE/runs. See journal/bugs/readers-join-runs.md.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -11,8 +12,12 @@
 
 namespace sbx::checkpoint {
 
+/// Only a machine's files count as copies. An archive must be whole by itself.
+enum class Role : std::uint8_t { machine, archive, out };
+
 struct StoredRun {
   std::set<Path> stores;
+  std::map<Path, Role> roles;  ///< Of each.
   /// Its output folders, as its machines spell them. Empty if no store says.
   std::set<Path> folders;
   /// What stands in for those: an archive's own path, or the folder around a store.
@@ -25,13 +30,14 @@ struct StoredRun {
 
 class Survey {
  public:
-  /// Each path is a store or an archive, or has them at most two folders down. A store is a folder
-  /// that has `marker`. Throws `Exit::bad_input` if a path does not exist.
+  /// Each path is a store or an archive, or has them at any depth. A store is a folder that has
+  /// `marker`. Throws `Exit::bad_input` if a path does not exist, or a folder cannot be read.
   explicit Survey(const std::vector<Path>& paths, const char* marker = kCheckpointsFolder);
 
   /// In the order of their names.
   const std::vector<StoredRun>& runs() const { return runs_; }
-  /// Those with this output folder, wherever it is now, or else with one that ends so.
+  /// Those that the folder's mark names. With no mark, those with this output folder, or else with
+  /// one that ends so.
   std::vector<StoredRun> of_folder(const Path& folder) const;
   /// The same, or all if `folder` is empty. Throws `Exit::bad_input` if there is none.
   std::vector<StoredRun> select(const Path& folder) const;

@@ -1,0 +1,20 @@
+#include "cli/events.hpp"
+
+#include <fstream>
+
+#include "checkpoint/store/store.hpp"
+
+namespace sbx::cli {
+
+std::vector<Json> events_of(const std::filesystem::path& store, std::streamoff bytes) {
+  std::ifstream log(store / checkpoint::kEventsName, std::ios::ate);
+  log.seekg(std::max<std::streamoff>(std::streamoff(log.tellg()) - bytes, 0));
+  std::vector<Json> events;
+  for (std::string line; std::getline(log, line);) {
+    Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);
+    if (event.contains("event") && event.contains("step")) events.push_back(std::move(event));
+  }
+  return events;
+}
+
+}  // namespace sbx::cli

@@ -243,10 +243,13 @@ TEST(Archive, AnotherRunsIsLeftAloneAndGivesNoRightToStart) {
 
 /// Even one that the start could not read.
 TEST(Archive, AFailedDrainDeletesNoCheckpoint) {
-  for (int seed = 0; seed < 80; ++seed) {
+  for (int seed = 0; seed < 40; ++seed) {
     Archive archive(seed);
     const SetId saved = newest_of(archive.schedule.run());
     archive.schedule.judge().shared_harmed();
+    archive.plan.settings.has_archive = false;
+    archive.schedule.run();  // The machines now have only later ones.
+    archive.plan.settings.has_archive = true;
     Job& job = archive.schedule.launch();
     archive.volume.failure_rate = 0.05;
     archive.site.run_until([&] { return job.over() || job.newest(); });

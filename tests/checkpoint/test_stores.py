@@ -192,8 +192,7 @@ def test_a_run_outranks_a_shorter_trial_with_more_starts(runs: Path, out: Path, 
     stores = [store.rename(tmp_path / store.name.removeprefix("store-")) for store in stores]
     mixed = solver.start(runs / "run.toml", out, [1] * len(stores), stores, steps=45, **archive)
     assert "resuming from the checkpoint of step 45" in solver.wait(mixed)
-    for place in archive.values() or [tmp_path]:
-        assert sbx("verify", place)["checkpoints"][0]["step"] == 45
+    assert sbx("verify", *(archive.values() or [*stores, out]))["checkpoints"][0]["step"] == 45
 
 
 @pytest.mark.parametrize("newest_is_lost", [False, True])

@@ -238,7 +238,7 @@ Survey::Survey(const std::vector<Path>& paths, const char* marker) : paths_(path
       for (const Found& store : part) add(run, store);
     }
   }
-  std::ranges::stable_partition(stores, [](auto& store) { return !store.folders.empty(); });
+  std::ranges::stable_sort(stores, {}, [](const Found& store) { return store.folders.empty(); });
   for (const Found& store : stores) {
     if (store.ids.empty()) place_blank(store, runs_);
   }

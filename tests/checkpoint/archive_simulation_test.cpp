@@ -243,23 +243,21 @@ TEST(Archive, AnotherRunsIsLeftAloneAndGivesNoRightToStart) {
 
 /// Even one that the start could not read.
 TEST(Archive, AFailedDrainDeletesNoCheckpoint) {
-  for (int seed = 0; seed < 40; ++seed) {
-    Archive archive(seed);
-    const SetId saved = newest_of(archive.schedule.run());
-    archive.schedule.judge().shared_harmed();
-    archive.plan.settings.has_archive = false;
-    archive.schedule.run();  // The machines now have only later ones.
-    archive.plan.settings.has_archive = true;
-    Job& job = archive.schedule.launch();
-    archive.volume.failure_rate = 0.05;
-    archive.site.run_until([&] { return job.over() || job.newest(); });
-    archive.volume.failure_rate = 0;
-    archive.volume.full = true;
-    archive.schedule.await(job);
-    archive.mend();
-    EXPECT_FALSE(job.archived());
-    EXPECT_EQ(verdict(archive.schedule, [&] { archive.restore_alone(saved); }), "") << seed;
-  }
+  Archive archive(1);
+  const SetId saved = newest_of(archive.schedule.run());
+  archive.schedule.judge().shared_harmed();
+  archive.plan.settings.has_archive = false;
+  archive.schedule.run();  // The machines now have only later ones.
+  archive.plan.settings.has_archive = true;
+  archive.volume.disk.damage(manifest_name(saved));
+  Job& job = archive.schedule.launch();
+  archive.site.run_until([&] { return job.newest().has_value(); });
+  archive.volume.disk.damage(manifest_name(saved));  // It flips the same bit back.
+  archive.volume.full = true;
+  archive.schedule.await(job);
+  archive.mend();
+  EXPECT_FALSE(job.archived());
+  EXPECT_EQ(verdict(archive.schedule, [&] { archive.restore_alone(saved); }), "");
 }
 
 }  // namespace

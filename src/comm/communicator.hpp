@@ -2,6 +2,7 @@
 
 #include <mpi.h>
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -12,8 +13,10 @@
 #include <utility>
 #include <vector>
 
+#include "base/checksum.hpp"
 #include "comm/request.hpp"
 #include "comm/shape.hpp"
+#include "sbx/error.hpp"
 
 namespace sbx::comm {
 
@@ -103,13 +106,16 @@ class Communicator {
     return {envelope.source, std::move(items)};
   }
 
-  /// Makes `items` equal to the root's.
+  /// Makes `items` equal to the root's, or throws `Exit::halted` where they arrive damaged.
   template <Plain T>
   void broadcast(std::vector<T>& items, int root) const {
-    std::uint64_t count = items.size();
-    broadcast_in_place(std::as_writable_bytes(std::span(&count, 1)), root);
-    items.resize(count);
+    std::array<std::uint64_t, 2> header{items.size(), 0};
+    if (rank_ == root) header[1] = base::checksum(std::as_bytes(std::span(items)));
+    broadcast_in_place(std::as_writable_bytes(std::span(header)), root);
+    items.resize(header[0]);
     broadcast_in_place(std::as_writable_bytes(std::span(items)), root);
+    if (base::checksum(std::as_bytes(std::span(items))) != header[1])
+      throw Error(Exit::halted, "a broadcast was damaged on its way; check the network");
   }
   /// The root's `text`.
   [[nodiscard]] std::string broadcast(const std::string& text, int root) const;

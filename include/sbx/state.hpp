@@ -1,11 +1,13 @@
 // What a checkpoint holds. The memory stays the client's and must outlive the `Run`.
-// The ranks' boxes of one array must not overlap.
+// Every rank protects the same items, in any order. No two of them share memory, and the ranks'
+// boxes of one array must not overlap.
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <ranges>
 #include <span>
@@ -22,22 +24,29 @@ namespace sbx {
 template <class T>
 class Array : public std::span<T> {
  public:
-  using std::span<T>::span;
+  using Hold = std::function<std::shared_ptr<void>()>;
+
+  using std::span<T>::span;  // NOLINT(modernize-use-equals-default): it is inherited.
   Array() = default;
   // NOLINTNEXTLINE(google-explicit-constructor)
   Array(std::span<T> values) : std::span<T>(values) {}
   /// `locate` says where the array is now. It is called between steps.
-  explicit Array(std::function<std::span<T>()> locate)
-      : std::span<T>(locate()), locate_(std::move(locate)) {}
+  /// `hold` is for a solver that leaves arrays behind which the program may still use. It keeps the
+  /// memory that was last located alive, so that sbx can undo its test states there too.
+  explicit Array(std::function<std::span<T>()> locate, Hold hold = {})
+      : std::span<T>(locate()), locate_(std::move(locate)), hold_(std::move(hold)) {}
 
   [[nodiscard]] bool moves() const { return locate_ != nullptr; }
   /// Makes this the span of the array's present place.
   void relocate() {
     if (moves()) static_cast<std::span<T>&>(*this) = locate_();
   }
+  /// Null unless it was given a `hold`.
+  [[nodiscard]] std::shared_ptr<void> hold() const { return hold_ ? hold_() : nullptr; }
 
  private:
   std::function<std::span<T>()> locate_;
+  Hold hold_;
 };
 
 /// For a solver that swaps or rotates its buffers: the array is whatever `variable`, such as a

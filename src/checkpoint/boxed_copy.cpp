@@ -3,23 +3,46 @@
 #include <algorithm>
 #include <array>
 
+#include "base/checksum.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::checkpoint {
 namespace {
 
-/// Sends to the rank `shift` places on, and returns what the one as far back has sent.
-template <class T>
-std::vector<T> pass_on(const comm::Communicator& comm, const std::vector<T>& items, int shift) {
-  if (shift == 0) return items;
-  const auto rank_at = [&](int places) {
-    return (comm.rank() + comm.size() + places) % comm.size();
-  };
-  auto sending = comm.send(std::as_bytes(std::span(items)), rank_at(shift), 0);
-  auto received = comm.receive_all<T>(rank_at(-shift), 0).second;
-  sending.wait();
-  return received;
-}
+/// Messages around the ring of ranks, each with its checksum.
+class Ring {
+ public:
+  explicit Ring(const comm::Communicator& comm) : comm_(&comm) {}
+
+  /// Sends to the rank `shift` places on, and returns what the one as far back has sent.
+  template <class T>
+  std::vector<T> pass_on(const std::vector<T>& items, int shift) {
+    if (shift == 0) return items;
+    const auto rank_at = [&](int places) {
+      return (comm_->rank() + comm_->size() + places) % comm_->size();
+    };
+    const std::array checksum{base::checksum(std::as_bytes(std::span(items)))};
+    auto sending = comm_->send(std::as_bytes(std::span(items)), rank_at(shift), 0);
+    auto vouching = comm_->send(std::as_bytes(std::span(checksum)), rank_at(shift), 1);
+    auto received = comm_->receive_all<T>(rank_at(-shift), 0).second;
+    const auto expected = comm_->receive_all<std::uint64_t>(rank_at(-shift), 1).second;
+    sending.wait();
+    vouching.wait();
+    is_damaged_ |= expected != std::vector{base::checksum(std::as_bytes(std::span(received)))};
+    return received;
+  }
+
+  /// Collective.
+  void require_no_damage(const std::string& name) const {
+    if (comm_->all_reduce(is_damaged_ ? 1 : 0, MPI_MAX) == 0) return;
+    throw Error(Exit::halted,
+                name + " was damaged on its way between two ranks; check the network");
+  }
+
+ private:
+  const comm::Communicator* comm_;
+  bool is_damaged_ = false;
+};
 
 /// Pencils along z, so that a complex value stays whole.
 Box box_of(const Index3& grid, int rank, int ranks) {
@@ -47,12 +70,19 @@ void for_each_offset(const auto& selection, const auto& work) {
 }  // namespace
 
 template <class T>
-BoxedField<T>::BoxedField(MPI_Comm comm, const Field<T>& scattered)
-    : comm_(comm), field_(scattered), box_(box_of(field_.grid, comm_.rank(), comm_.size())) {
+BoxedField<T>::BoxedField(const comm::Communicator& comm, const Field<T>& scattered)
+    : comm_(&comm), field_(scattered), box_(box_of(field_.grid, comm.rank(), comm.size())) {
+  release();
+}
+
+template <class T>
+void BoxedField<T>::connect() {
+  if (!in_client_.empty()) return;
+  Ring ring(*comm_);
   const auto& indices = field_.indices.value();
   const Index3 strides = dense_strides(extent_of(indices));
-  for (int turn = 0; turn < comm_.size(); ++turn) {
-    const Box box = box_of(field_.grid, (comm_.rank() + turn) % comm_.size(), comm_.size());
+  for (int turn = 0; turn < comm_->size(); ++turn) {
+    const Box box = box_of(field_.grid, (comm_->rank() + turn) % comm_->size(), comm_->size());
     Selection& here = in_client_.emplace_back();
     Selection& received = in_copy_.emplace_back();
     for (std::size_t axis = 0; axis < 3; ++axis) {
@@ -63,9 +93,10 @@ BoxedField<T>::BoxedField(MPI_Comm comm, const Field<T>& scattered)
         here[axis].push_back(i * strides[axis]);
         there.push_back(place * dense_strides(box.extent)[axis]);
       }
-      received[axis] = pass_on(comm_, there, turn);
+      received[axis] = ring.pass_on(there, turn);
     }
   }
+  ring.require_no_damage(field_.name);
 
   std::vector<bool> held(volume(box_.extent));
   for (const Selection& selection : in_copy_) {
@@ -73,14 +104,13 @@ BoxedField<T>::BoxedField(MPI_Comm comm, const Field<T>& scattered)
   }
   const bool sound = std::ranges::count(held, false) == 0 &&
                      std::ssize(field_.values) == volume(extent_of(indices));
-  const bool once = comm_.all_reduce(std::ssize(field_.values), MPI_SUM) == volume(field_.grid);
-  comm_.refuse_together(
+  const bool once = comm_->all_reduce(std::ssize(field_.values), MPI_SUM) == volume(field_.grid);
+  comm_->refuse_together(
       sound && once && field_.norm == Norm::lossless
           ? ""
           : field_.name +
                 ": a field with indices must be lossless, and have one value for each "
                 "combination of them. The ranks must hold each node of the grid once");
-  release();
 }
 
 template <class T>
@@ -95,22 +125,25 @@ Field<T> BoxedField<T>::boxed() {
 template <class T>
 std::span<T> BoxedField<T>::client_values() {
   field_.values.relocate();
+  connect();
   const bool fits = std::ssize(field_.values) == volume(extent_of(field_.indices.value()));
-  comm_.refuse_together(fits ? "" : field_.name + " has changed its size");
+  comm_->refuse_together(fits ? "" : field_.name + " has changed its size");
   return field_.values;
 }
 
 template <class T>
 void BoxedField<T>::move(std::span<const T> from, const Selections& sent, std::span<T> to,
                          const Selections& received, int direction) const {
-  for (int turn = 0; turn < comm_.size(); ++turn) {
+  Ring ring(*comm_);
+  for (int turn = 0; turn < comm_->size(); ++turn) {
     std::vector<T> values;
     values.reserve(volume(extent_of(sent[turn])));
     for_each_offset(sent[turn], [&](std::int64_t offset) { values.push_back(from[offset]); });
-    values = pass_on(comm_, values, direction * turn);
+    values = ring.pass_on(values, direction * turn);
     auto value = values.begin();
     for_each_offset(received[turn], [&](std::int64_t offset) { to[offset] = *value++; });
   }
+  ring.require_no_damage(field_.name);
 }
 
 template <class T>

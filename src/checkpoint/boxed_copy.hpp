@@ -1,7 +1,5 @@
 #pragma once
 
-#include <mpi.h>
-
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -12,7 +10,8 @@
 namespace sbx::checkpoint {
 
 /// A store holds boxes. This is a field with `indices`, such as a spectrum, as it lies in them.
-/// Every call but `release` is collective.
+/// `gather` and `scatter` are collective. They throw `Exit::halted` if the network has damaged a
+/// message, and `Exit::bad_input` unless the field is lossless and the ranks hold each node once.
 class BoxedCopy {
  public:
   BoxedCopy() = default;
@@ -31,8 +30,8 @@ class BoxedCopy {
 template <class T>
 class BoxedField final : public BoxedCopy {
  public:
-  /// Throws `Exit::bad_input` unless the field is lossless, and the ranks hold each node once.
-  BoxedField(MPI_Comm comm, const Field<T>& scattered);
+  /// Not collective, since ranks may protect their fields in any order.
+  BoxedField(const comm::Communicator& comm, const Field<T>& scattered);
 
   /// The field that is stored. It is valid for as long as this lives.
   [[nodiscard]] Field<T> boxed();
@@ -46,12 +45,14 @@ class BoxedField final : public BoxedCopy {
   using Selection = Indices;
   using Selections = std::vector<Selection>;
 
+  /// Finds out what goes where, once.
+  void connect();
   void move(std::span<const T> from, const Selections& sent, std::span<T> to,
             const Selections& received, int direction) const;
   std::span<T> client_values();
   std::span<T> copy() { return {copy_.get(), static_cast<std::size_t>(volume(box_.extent))}; }
 
-  comm::Communicator comm_;
+  const comm::Communicator* comm_;
   Field<T> field_;
   Box box_;
   Selections in_client_;       ///< By how many places on the rank with their box is.

@@ -7,6 +7,8 @@
 #include <cmath>
 #include <limits>
 
+#include "base/checksum.hpp"
+
 namespace sbx::checkpoint {
 namespace {
 
@@ -99,6 +101,13 @@ std::array<double, 2> kinetic_sums(const WavePair<T>& pair) {
 std::array<double, 2> kinetic_sums(const auto& /*other*/) { return {}; }
 
 template <class T>
+std::uint64_t digest_of_medium(const WavePair<T>& pair) {
+  return base::checksum(std::as_bytes(pair.c2_dt2));
+}
+
+std::uint64_t digest_of_medium(const auto& /*other*/) { return 0; }
+
+template <class T>
 void decode(const WavePair<T>& pair, std::span<const std::byte> section) {
   codec::decode_field(section, pair.box, pair.u, pair.u_previous);
 }
@@ -128,6 +137,25 @@ void Items::add(Any item) {
       },
       item);
   items_.push_back(std::move(item));
+}
+
+void Items::arrange(const std::vector<Item>& order) {
+  std::ranges::stable_sort(items_, {}, [&](const Any& item) {
+    const auto find = [&](const auto& any) {
+      return std::ranges::find(order, any.name, &Item::name);
+    };
+    return std::visit(find, item);
+  });
+  for (std::size_t i = 0; i < items_.size(); ++i) {
+    std::visit([&](const auto& any) { std::tie(wants_.items[i], wants_.boxes[i]) = describe(any); },
+               items_[i]);
+  }
+}
+
+void Items::begin(std::int64_t restarts) {
+  restarts_ = restarts;
+  for (const Any& item : items_)
+    std::visit([this](const auto& any) { media_[any.name] = digest_of_medium(any); }, item);
 }
 
 std::vector<Item> Items::saved() const {
@@ -187,6 +215,13 @@ std::vector<double> Items::floors() const {
   return floors;
 }
 
+// Each restart keeps the error of one checkpoint of the start before it, and those errors add up.
+// 1/2 + 1/6 + 1/12 + ... is under 1. Relative errors compound, so their logarithms are shared.
+double Items::share_of_bound(Norm norm, double bound) const {
+  const auto start = static_cast<double>(restarts_ + 1);
+  return (norm == Norm::absolute || bound < 0 ? bound : std::log1p(bound)) / (start * (start + 1));
+}
+
 std::vector<double> Items::limits(std::span<const double> floors, double error_energy) const {
   const auto is_lossy = [&](std::size_t i) {
     return !exact_ && !exact_names_.contains(wants_.items[i].name);
@@ -204,7 +239,8 @@ std::vector<double> Items::limits(std::span<const double> floors, double error_e
   for (std::size_t i = 0; i < items_.size(); ++i) {
     const auto stated = [&](const auto& any) {
       if constexpr (requires { any.bound; }) {
-        if (std::isfinite(floors[i])) return any.bound * any.bound * floors[i];
+        if (std::isfinite(floors[i]))
+          return std::pow(share_of_bound(any.norm, any.bound), 2) * floors[i];
       }
       return 0.0;
     };
@@ -220,6 +256,7 @@ codec::EncodedField Items::encode_array(Array array, double limit, bool exact) c
   if (volume(array.box.extent) == 0) return {};
   if constexpr (requires { array.norm; }) {
     if (exact || exact_ || exact_names_.contains(array.name)) array.norm = Norm::lossless;
+    array.bound = share_of_bound(array.norm, array.bound);
   }
   auto field = codec::encode_field(array, codec::share_of(limit, array.box, array.grid));
   field.error = is_charged(array) ? field.error * unit_ : 0;
@@ -240,7 +277,11 @@ Coded Items::encode(std::span<const double> floors, std::optional<double> error_
       } else {
         auto field = encode_array(any, limit[i], !error_energy);
         coded.boxes.push_back(wants_.boxes[i]);
-        coded.measures.push_back({field.max_error, field.error, kinetic_sums(any)[0]});
+        // A restart weighs the levels with the medium as it is before any step.
+        const auto medium = media_.find(any.name);
+        const bool has_changed = medium != media_.end() && medium->second != digest_of_medium(any);
+        coded.measures.push_back(
+            {field.max_error, field.error, has_changed ? std::nan("") : kinetic_sums(any)[0]});
         coded.sections.push_back(std::move(field.bytes));
       }
     };
@@ -300,6 +341,7 @@ void Items::check_energy(std::span<const double> sums, const std::vector<Item>& 
   for (std::size_t place = 0; place < stored.size(); ++place) {
     const std::size_t i = wants_.find(stored[place]).value();
     const Measures& measures = saved.items[place];
+    if (std::isnan(measures.kinetic_energy)) continue;
     const double before = std::sqrt(measures.kinetic_energy);
     const double bound = 2 * measures.max_error * std::sqrt(sums[2 * i + 1]);
     if (std::abs(std::sqrt(sums[2 * i]) - before) > bound + kRoundOff * before + kUnderflow) {

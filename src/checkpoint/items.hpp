@@ -1,6 +1,7 @@
 // The client's protected memory, to sections of a piece and back.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <span>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "checkpoint/protocol/participant.hpp"
+#include "checkpoint/spectra.hpp"
 #include "codec/field/field_codec.hpp"
 #include "sbx/state.hpp"
 
@@ -24,6 +26,8 @@ class Items {
 
   /// Throws `Exit::bad_input` if its arrays do not fit its box, or its name is taken.
   void add(Any item);
+  /// Puts the items in this order, and any others after them.
+  void arrange(const std::vector<Item>& order);
   const Wants& wants() const { return wants_; }
   /// Those that `encode` writes: all but bytes that are only loaded.
   std::vector<Item> saved() const;
@@ -33,6 +37,10 @@ class Items {
   /// That of the field which holds this address, if any does.
   std::optional<std::string> name_at(const void* address) const;
 
+  Spectra& spectra() { return spectra_; }
+
+  /// Call it once the run is restored, after so many earlier starts.
+  void begin(std::int64_t restarts);
   /// Finds the arrays that have moved, and checks their sizes again.
   void relocate();
   void make_exact(const std::string& name) { exact_names_.insert(name); }
@@ -62,6 +70,8 @@ class Items {
  private:
   /// What each item's squared error may be, over the whole grid.
   std::vector<double> limits(std::span<const double> floors, double error_energy) const;
+  /// What this start's checkpoints may take of a field's own bound.
+  double share_of_bound(Norm norm, double bound) const;
   template <class Array>
   codec::EncodedField encode_array(Array array, double limit, bool exact = false) const;
 
@@ -71,6 +81,9 @@ class Items {
   std::vector<Any> items_;
   std::vector<std::shared_ptr<void>> own_weights_;
   Wants wants_;
+  Spectra spectra_;
+  std::int64_t restarts_ = 0;
+  std::map<std::string, std::uint64_t> media_;  ///< Digests of each pair's `c2_dt2` at `begin`.
 };
 
 }  // namespace sbx::checkpoint

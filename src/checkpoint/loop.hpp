@@ -1,11 +1,13 @@
 // What the checkpoints need of a run in order to save it, also at another run's call.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <vector>
 
+#include "codec/field/field_codec.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::checkpoint {
@@ -20,6 +22,12 @@ struct Moment {
   double error_energy = 0;
   bool exact = false;  ///< Not even an array with a bound of its own is rounded.
 };
+
+/// The most that a restore may cost at this `tolerance`, in the energy norm. Whatever that is, it
+/// cannot move the `energy` by 0.1%.
+constexpr double most_restart_error(double energy, double tolerance) {
+  return std::min(tolerance * tolerance * energy, codec::error_that_keeps(energy));
+}
 
 /// Whether the client has yet to take the step after a save. Collective.
 using BetweenSteps = std::function<bool()>;

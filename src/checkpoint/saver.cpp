@@ -71,7 +71,6 @@ Parked Saver::park(std::span<const std::byte> bytes) {
 
 Restored Saver::restore() {
   session_.comm().refuse_together(note_use(roots_));
-  require_no_overlap(session_.comm(), items_.wants());
   items_.relocate();
   session_.expect(items_);
   session_.await([this](Coordinator& coordinator) { return start(coordinator); });
@@ -412,6 +411,7 @@ Task<> Saver::start(Coordinator& coordinator) {
     resumed_.step = newest->id().step;
     resumed_.summary = newest->summary;
     resumed_.cut = newest->summary.cut;
+    resumed_.spectra = newest->summary.spectra;
     resumed_.other_ranks = std::ssize(newest->state().pieces) != session_.comm().size();
     resumed_.items = newest->state().items;
     for (const auto& index : newest->series) resumed_.series.push_back({index});
@@ -426,8 +426,9 @@ Task<> Saver::commit(Coordinator& coordinator, std::optional<SetId> id, bool cou
   last_save_failed_ = true;
   if (id) {
     if (!counts) coordinator.defer_report();
-    auto work = coordinator.save(*id, items_.saved(), {moment.ledger, moment.energy, {}, cut},
-                                 std::move(series));
+    auto work = coordinator.save(
+        *id, items_.saved(), {moment.ledger, moment.energy, {}, cut, items_.spectra().to_save()},
+        std::move(series));
     last_save_failed_ = !co_await work;
     if (!last_save_failed_ && counts) gauge_.saved(moment.step);
   } else {

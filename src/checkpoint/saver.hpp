@@ -36,9 +36,10 @@ struct Resumption {
   bool other_ranks = false;
   Incarnation incarnation;
   Cut cut;
+  std::vector<std::uint64_t> spectra;
   static auto fields(auto& s) {
     return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.discarded,
-                    s.ratio, s.lacked_frames, s.other_ranks, s.incarnation, s.cut);
+                    s.ratio, s.lacked_frames, s.other_ranks, s.incarnation, s.cut, s.spectra);
   }
 };
 
@@ -89,7 +90,7 @@ class Saver {
 
   /// One line for each machine, unless the error is of a kind that one rank may meet alone.
   void halted(const Error& error, bool on_all_ranks);
-  bool restored_from_other_ranks() const { return resumed_.other_ranks; }
+  const Resumption& resumed() const { return resumed_; }
   const Tally& tally() const { return tally_; }
 
  private:

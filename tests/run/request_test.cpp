@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "membrane.hpp"
 #include "oscillators.hpp"
 
@@ -147,9 +149,11 @@ TEST(Fields, ThatWereRoundedServeNoTighterBound) {
     std::vector<double> image(1024);
     for (std::size_t i = 0; i < image.size(); ++i) image[i] = std::sin(static_cast<double>(i * i));
     sbx::Run run(MPI_COMM_WORLD,
-                 {.steps = 1,
+                 {.steps = 40,
                   .compress = compress,
                   .checkpoint = {.folder = folder.path, .fingerprint = "image", .every_steps = 1}});
+    std::vector<double> u = image;
+    run.protect(Field<double>{"u", u, {3, 32, 32}, {{world_rank(), 0, 0}, {1, 32, 32}}});
     run.protect(Field<double>{.name = "image",
                               .values = image,
                               .grid = {3, 32, 32},
@@ -157,7 +161,13 @@ TEST(Fields, ThatWereRoundedServeNoTighterBound) {
                               .norm = norm,
                               .bound = bound});
     // It does not finish, which would save the image losslessly.
-    if (run.restore() == 0) run.end_step();
+    if (run.restore() > 0) return;
+    const auto step = [&](std::int64_t) {
+      for (std::size_t i = 0; i < u.size(); ++i) image[i] += u[i] = -u[i];
+    };
+    const auto energy = [&] { return std::inner_product(u.begin(), u.end(), u.begin(), 0.0); };
+    run.calibrate({.step = step, .energy = energy, .last_step = 40});
+    run.end_step();
   };
   for (const double bound : {1e-2, 1e-2, 1e-1}) resume(Norm::l2, bound);
   const auto refused = ThrowsMessage<Error>(HasSubstr("with the earlier settings"));

@@ -71,7 +71,7 @@ std::uint32_t version_of(const Manifest& manifest) {
   const auto is_complex = [](const PieceSet& set) {
     return std::ranges::any_of(set.items, &Item::is_complex);
   };
-  if (!manifest.summary.cut.is_empty()) return 4;
+  if (!manifest.summary.cut.is_empty() || !manifest.summary.spectra.empty()) return 4;
   if (std::ranges::any_of(manifest.series, &SeriesIndex::has_own_copies)) return 4;
   if (manifest.own_id || std::ranges::any_of(manifest.sets, is_complex)) return 3;
   if (std::ranges::any_of(manifest.sets, &PieceSet::is_of_series)) return 2;
@@ -103,6 +103,7 @@ void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
     if (version < 4) return;
     visit(record.summary.cut);
     for (auto& index : record.series) visit(index.has_own_copies);
+    visit(record.summary.spectra);
   }
 }
 

@@ -73,9 +73,10 @@ struct PieceSet {
 
 /// What was measured of one item, in one piece or in all.
 struct Measures {
-  double max_error = 0;       ///< No value is further off.
-  double error_energy = 0;    ///< What restoring it costs the run's budget.
-  double kinetic_energy = 0;  ///< Of a wave pair, before it was coded.
+  double max_error = 0;     ///< No value is further off.
+  double error_energy = 0;  ///< What restoring it costs the run's budget.
+  /// Of a wave pair, before it was coded. NaN if its medium has changed since the restore.
+  double kinetic_energy = 0;
 
   static auto fields(auto& s) { return std::tie(s.max_error, s.error_energy, s.kinetic_energy); }
 };
@@ -125,8 +126,9 @@ struct PartList {
 struct Summary {
   Buffer ledger;
   double energy = 0;
-  std::vector<Measures> items;  ///< Those of the state.
-  Cut cut{};                    ///< It ends a manifest of format 4.
+  std::vector<Measures> items;           ///< Those of the state.
+  Cut cut{};                             ///< These two are in format 4.
+  std::vector<std::uint64_t> spectra{};  ///< See `Spectra`.
 
   double error_energy() const;
   static auto fields(auto& s) { return std::tie(s.ledger, s.energy, s.items); }

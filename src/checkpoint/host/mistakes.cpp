@@ -1,7 +1,9 @@
 #include "checkpoint/host/mistakes.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 
@@ -16,13 +18,46 @@ std::map<Path, Path>& first_outs() {
   return outs;
 }
 
+std::string describe(const Item& item) {
+  if (item.kind == ItemKind::bytes) return item.name + " (bytes)";
+  Index3 grid = item.grid;
+  grid[2] /= item.is_complex ? 2 : 1;
+  return fmt::format("{} ({}{}{}, {})", item.name,
+                     item.kind == ItemKind::wave_pair ? "a wave pair of " : "",
+                     item.is_complex ? "complex" : "float",
+                     (item.is_complex ? 16 : 8) * item.value_bytes, fmt::join(grid, " x "));
+}
+
+/// What `one` has and `other` lacks.
+std::string surplus(const std::vector<Item>& one, const std::vector<Item>& other) {
+  std::vector<std::string> texts;
+  for (const Item& item : one) {
+    const auto found = std::ranges::find(other, item);
+    if (found == other.end() || found->is_complex != item.is_complex)
+      texts.push_back(describe(item));
+  }
+  return fmt::format("{}", fmt::join(texts, ", "));
+}
+
 }  // namespace
 
+std::vector<Item> require_same_items(const comm::Communicator& comm,
+                                     const std::vector<Item>& mine) {
+  Buffer bytes = to_bytes(mine);
+  comm.broadcast(bytes, 0);
+  auto first = from_bytes<std::vector<Item>>(bytes, "list of items");
+  const std::string only_mine = surplus(mine, first);
+  const std::string only_first = surplus(first, mine);
+  comm.refuse_together(
+      only_mine.empty() && only_first.empty()
+          ? ""
+          : fmt::format("rank {} gives [{}] where rank 0 gives [{}]. Every rank must give the same "
+                        "items, of the same type and grid, also if its box is empty",
+                        comm.rank(), only_mine, only_first));
+  return first;
+}
+
 void require_no_overlap(const comm::Communicator& comm, const Wants& wants) {
-  const auto count = std::ssize(wants.items);
-  comm.refuse_together(count == comm.all_reduce(count, MPI_MAX)
-                           ? ""
-                           : fmt::format("rank {} protects fewer items than another", comm.rank()));
   std::string complaint;
   for (std::size_t i = 0; i < wants.items.size(); ++i) {
     const Box mine = wants.items[i].kind == ItemKind::bytes ? Box{} : wants.boxes[i];

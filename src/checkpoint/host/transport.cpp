@@ -1,8 +1,12 @@
 #include "checkpoint/host/transport.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "base/checksum.hpp"
 #include "comm/abandon.hpp"
+#include "sbx/error.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -12,6 +16,19 @@ constexpr std::size_t kMostInFlight = 32;
 /// The flags in a packet's last byte.
 constexpr std::byte kBulk{1};
 constexpr std::byte kEndsMessage{2};
+
+/// Takes off the checksum that ends a control message. Bulk ones carry pieces, which have their own
+/// and can be fetched from another holder.
+void check_control(Buffer& message, int sender) {
+  base::ByteReader in(message, "checkpoint message");
+  const auto body = in.get_bytes(message.size() - std::min(message.size(), sizeof(std::uint64_t)));
+  if (in.get<std::uint64_t>() != base::checksum(body)) {
+    throw Error(
+        Exit::halted,
+        fmt::format("a checkpoint message from rank {} was damaged; check the network", sender));
+  }
+  message.resize(body.size());
+}
 
 }  // namespace
 
@@ -42,6 +59,7 @@ std::int64_t Transport::send_packet(Outgoing& outgoing, Traffic traffic) {
 void Transport::send(int rank, Buffer message, Traffic traffic) {
   Outgoing outgoing{rank, std::move(message)};
   if (traffic == Traffic::bulk) return bulk_.push_back(std::move(outgoing));
+  base::ByteWriter(outgoing.message).put(base::checksum(outgoing.message));
   while (outgoing.sent < outgoing.message.size()) send_packet(outgoing, traffic);
 }
 
@@ -70,7 +88,10 @@ bool Transport::poll(const Receiver& receiver) {
     Buffer& message = partial_[key];
     message.insert(message.end(), packet.begin(), packet.end() - 1);
     incoming_.request = comm_->receive(incoming_.bytes, MPI_ANY_SOURCE, kTag);
-    if ((flags & kEndsMessage) == kEndsMessage) receiver(sender, partial_.extract(key).mapped());
+    if ((flags & kEndsMessage) != kEndsMessage) continue;
+    Buffer whole = std::move(partial_.extract(key).mapped());
+    if (key.second == Traffic::control) check_control(whole, sender);
+    receiver(sender, whole);
   }
   while (!in_flight_.empty() && in_flight_.front().request.test()) in_flight_.pop_front();
   return send_bulk() || moved;

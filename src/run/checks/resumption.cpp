@@ -118,7 +118,7 @@ std::string Checks::why_foreign(std::optional<CheckRecord> stored, std::int64_t 
     take_up(std::move(stored), false);
     // Shots whose sources differ only in steps to come must not share a store either.
     const auto known = std::min(record_.identity.projected_steps, subject_.last_step);
-    identify(std::max(steps_done, known), false, false);
+    identify(std::max(steps_done, known), false);
     is_same = same_energy_;
   } catch (const checkpoint::ForeignStore&) {
     is_same = false;
@@ -208,7 +208,7 @@ void Checks::compare_with_samples(std::int64_t steps_done) {
   forget_samples(record_);
 }
 
-std::optional<Signature> Checks::identify(std::int64_t steps_done, bool lasting, bool will_lose) {
+std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_lose) {
   const bool by_samples = record_.samples.has_value();
   if (by_samples) compare_with_samples(steps_done);
   const CheckRecord stored = record_;
@@ -219,9 +219,7 @@ std::optional<Signature> Checks::identify(std::int64_t steps_done, bool lasting,
                                  .wants_signature = true,
                                  .stored = identity.has_tiles ? &stored.identity : nullptr},
                                 identity);
-  for (const auto& item : steps_.value().exact_items) {
-    if (lasting) subject_.checkpointer->make_exact(item);
-  }
+  for (const auto& item : steps_.value().exact_items) subject_.checkpointer->make_exact(item);
   const auto outputs = steps_.value().outputs;
   if (!will_lose && !signature.why_unidentified.empty()) steps_.reset();
 

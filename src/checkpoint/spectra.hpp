@@ -1,0 +1,44 @@
+// Which wavenumbers a rank holds depends on the ranks and their machines. So a spectrum that is
+// protected as a box can come back only to the layout that it was saved from.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "checkpoint/format/records.hpp"
+
+namespace sbx::checkpoint {
+
+/// A rank's part in an FFT.
+struct SpectrumLayout {
+  std::uint64_t digest = 0;  ///< Of every rank's wavenumbers.
+  std::int64_t size = 0;     ///< Of this rank's spectrum, in complex values.
+  Index3 grid{};             ///< These two are of the field that it transforms.
+  Box box{};
+};
+
+/// Whether an array over `box` could be some of these spectra, as far as this rank can tell.
+bool has_size_of(const SpectrumLayout& layout, const Box& box);
+/// Whether it has one or more values for each of this rank's nodes of the transformed field.
+bool lies_on_nodes(const SpectrumLayout& layout, const Item& item, const Box& box);
+
+/// The digests of this start's layouts, and of those that the restored state had.
+class Spectra {
+ public:
+  void note_planned(std::uint64_t digest);
+  void note_restored(std::vector<std::uint64_t> digests, bool from_other_ranks);
+
+  /// Whether a spectrum in the state would lie as this layout expects it.
+  [[nodiscard]] bool is_intact(std::uint64_t digest) const;
+  /// For the next checkpoint. A layout that is not intact is 0, which no later start matches.
+  [[nodiscard]] std::vector<std::uint64_t> to_save() const;
+
+ private:
+  [[nodiscard]] std::size_t place_of(std::uint64_t digest) const;
+
+  std::vector<std::uint64_t> planned_;
+  std::vector<std::uint64_t> restored_;
+  bool from_other_ranks_ = false;
+};
+
+}  // namespace sbx::checkpoint

@@ -1,0 +1,444 @@
+// What comes back from a checkpoint is what was protected.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cfenv>
+#include <cmath>
+#include <complex>
+#include <deque>
+#include <memory>
+#include <numeric>
+#include <vector>
+
+#include "membrane.hpp"
+#include "oscillators.hpp"
+#include "sbx/fft.hpp"
+
+namespace {
+
+/// The next message from this rank whose size is in this range gets one bit flipped.
+std::pair<int, int> sizes_to_damage;
+
+}  // namespace
+
+// NOLINTNEXTLINE(readability-identifier-naming,readability-inconsistent-declaration-parameter-name)
+extern "C" int MPI_Isend(const void* data, int count, MPI_Datatype type, int peer, int tag,
+                         MPI_Comm comm, MPI_Request* request) {
+  static std::deque<std::vector<std::byte>> damaged;
+  if (type == MPI_BYTE && count >= sizes_to_damage.first && count < sizes_to_damage.second) {
+    sizes_to_damage = {};
+    const auto* bytes = static_cast<const std::byte*>(data);
+    damaged.emplace_back(bytes, bytes + count)[count / 2] ^= std::byte{1};
+    data = damaged.back().data();
+  }
+  return PMPI_Isend(data, count, type, peer, tag, comm, request);
+}
+
+namespace sbx::test {
+namespace {
+
+using testing::DoubleNear;
+using testing::HasSubstr;
+using testing::Pointwise;
+using testing::ThrowsMessage;
+using Values = std::vector<double>;
+using Complex = std::complex<double>;
+
+constexpr Index3 kGrid{3, 32, 32};
+
+Box plane() { return {{world_rank(), 0, 0}, {1, 32, 32}}; }
+
+Values noise(int seed, double offset = 0) {
+  Values values(volume(plane().extent));
+  for (std::size_t i = 0; i < values.size(); ++i)
+    values[i] = offset + std::sin(static_cast<double>(i * i) + 7 * seed + world_rank());
+  return values;
+}
+
+Field<double> field(const char* name, Array<double> values, Norm norm = Norm::lossless,
+                    double bound = 0) {
+  static constexpr std::array kWeight{1.0};
+  return {name, std::move(values), kGrid, plane(), norm, bound, false, kWeight};
+}
+
+Options options_in(const Folder& folder, std::int64_t steps, std::int64_t every_steps) {
+  return {.steps = steps,
+          .checkpoint = {.folder = folder.path, .fingerprint = "one", .every_steps = every_steps},
+          .progress = nullptr};
+}
+
+double squares(const Values& values) {
+  return std::inner_product(values.begin(), values.end(), values.begin(), 0.0);
+}
+
+double total(double share) {
+  MPI_Allreduce(MPI_IN_PLACE, &share, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
+  return share;
+}
+
+void shift(Values& values) { std::rotate(values.begin(), values.begin() + 1, values.end()); }
+
+/// Leaves a checkpoint at `step` that is no result, and so may be rounded.
+void step_to(Run& run, std::int64_t step) {
+  while (run.steps_done() <= step && run.step()) {
+  }
+}
+
+TEST(Items, ComeBackByNameWhateverOrderEachRankProtectsThemIn) {
+  const Folder folder;
+  for (const int start : {0, 1}) {
+    std::array values{noise(0), noise(2), noise(4), noise(6)};
+    if (start == 1) values.fill(Values(values[0].size()));
+    sbx::Run run(MPI_COMM_WORLD, options_in(folder, 1, 1));
+    std::array fields{field("p", values[0]), field("q", values[1]), field("r", values[2]),
+                      field("s", values[3])};
+    // These two are moved between the ranks, each in its own way.
+    Indices indices{{{world_rank()}, std::vector<std::int64_t>(32), {}}};
+    std::iota(indices[1].begin(), indices[1].end(), 0);
+    indices[2] = indices[1];
+    fields[2].indices = indices;
+    indices[0] = {2 - world_rank()};
+    fields[3].indices = indices;
+    for (int i = 0; i < 4; ++i) run.protect(fields[world_rank() == start ? 3 - i : i]);
+    if (run.restore() == 0) run.end_step();
+    run.finish();
+    EXPECT_EQ(values, (std::array{noise(0), noise(2), noise(4), noise(6)}));
+  }
+}
+
+TEST(Items, OfAnotherTypeOrNameOnOneRankAreRefusedBeforeTheFirstStep) {
+  const Folder folder;
+  const auto refused = ThrowsMessage<Error>(HasSubstr("Every rank must give the same items"));
+  Values values = noise(0);
+  {
+    sbx::Run run(MPI_COMM_WORLD, options_in(folder, 1, 1));
+    world_rank() == 0 ? run.protect(Field<float>{.name = "u", .values = {}, .grid = kGrid})
+                      : run.protect(field("u", values));
+    EXPECT_THAT([&] { run.restore(); }, refused);
+  }
+  sbx::Run run(MPI_COMM_WORLD, options_in(folder, 1, 1));
+  run.protect(field("u", values));
+  run.restore();
+  EXPECT_THAT([&] { run.keep(field(world_rank() == 1 ? "p" : "q", values)); }, refused);
+  run.finish();
+}
+
+TEST(Items, ThatShareMemoryAreRefused) {
+  const Folder folder;
+  Values u = noise(0);
+  Values other = u;
+  std::span<double> previous = world_rank() == 1 ? u : other;
+  sbx::Run run(MPI_COMM_WORLD, options_in(folder, 1, 1));
+  run.protect(field("u", u));
+  run.protect(field("previous", follow(previous)));
+  EXPECT_THAT([&] { run.restore(); },
+              ThrowsMessage<Error>(HasSubstr("arrays previous and u share memory")));
+}
+
+TEST(Items, ThatTheSolverLeavesBehindHoldWhatTheyHeld) {
+  using Shared = std::shared_ptr<Values>;
+  const auto held = [](Shared& variable) {
+    return Array<double>([&variable] { return std::span(*variable); },
+                         [&variable] { return variable; });
+  };
+  const auto next = [](const Values& u, const Values& previous) {
+    auto result = std::make_shared<Values>(u);
+    std::ranges::transform(u, previous, result->begin(), [](double a, double b) { return a - b; });
+    return result;
+  };
+  const Folder folder;
+  const std::array initial{std::make_shared<Values>(noise(0)), std::make_shared<Values>(noise(1))};
+  for (const int last : {20, 40}) {
+    auto [u, previous] = initial;
+    std::map<std::int64_t, std::pair<Shared, Values>> snapshots;
+    sbx::Run run(MPI_COMM_WORLD, options_in(folder, 40, 5));
+    run.protect(field("u", held(u)));
+    run.protect(field("previous", held(previous)));
+    run.solve(
+        {.advance = [&, &u = u, &previous = previous](
+                        auto /*no sources*/) { previous = std::exchange(u, next(*u, *previous)); },
+         .energy =
+             [&, &u = u, &previous = previous] {
+               return squares(*u) + squares(*previous) + squares(*next(*u, *previous));
+             },
+         .after_step =
+             [&, &u = u](std::int64_t n) {
+               snapshots[n] = {u, *u};
+             },
+         .last_step = last});
+    EXPECT_EQ(snapshots.size(), 20);
+    for (const auto& [n, snapshot] : snapshots)
+      EXPECT_TRUE(*snapshot.first == snapshot.second) << n;
+    EXPECT_TRUE(*initial[0] == noise(0) && *initial[1] == noise(1));
+  }
+}
+
+TEST(WavePair, ResumesInAMediumThatChangesWithTheStep) {
+  const Folder folder;
+  for (const int last : {3, 6}) {
+    Values u = noise(0);
+    Values previous = noise(1);
+    Values c2_dt2(u.size(), 0.5);
+    sbx::Run run(MPI_COMM_WORLD, options_in(folder, 6, 3));
+    run.protect(WavePair<double>{"w", u, previous, kGrid, plane(), {1, 1, 1}, 1, c2_dt2});
+    EXPECT_EQ(run.restore(), last - 3);
+    for (int n = last - 3; n < last; ++n) {
+      std::ranges::fill(c2_dt2, 0.5 - 0.01 * n);
+      run.end_step();
+    }
+    run.finish();
+  }
+}
+
+/// The largest error that a restart leaves in `w`, which has a bound of its own. The steps for
+/// which `factor` is not 0 add that much of it to `u`.
+double rounding_of_w(Loop loop, std::int64_t steps,
+                     const std::function<double(std::int64_t)>& factor) {
+  const Folder folder;
+  Values saved;
+  for (const int start : {0, 1}) {
+    Values u = noise(0);
+    Values w = noise(1);
+    const auto step = [&](std::int64_t n) {
+      shift(u);
+      shift(w);
+      for (std::size_t i = 0; i < u.size(); ++i) u[i] += factor(n) * w[i];
+    };
+    const auto energy = [&] { return squares(u); };
+    sbx::Run run(MPI_COMM_WORLD, options_in(folder, steps, 2));
+    run.protect(field("u", u));
+    run.protect(field("w", w, Norm::absolute, 1e-2));
+    if (loop == Loop::held) run.begin({.step = step, .energy = energy});
+    if (loop != Loop::held) run.restore();
+    if (loop == Loop::calibrated)
+      run.calibrate({.step = step, .energy = energy, .last_step = steps});
+    if (start == 1) {
+      EXPECT_EQ(run.steps_done(), 2);
+      for (std::size_t i = 0; i < w.size(); ++i) saved[i] = std::abs(saved[i] - w[i]);
+      break;
+    }
+    for (int n = 0; n < 3; ++n) {
+      if (n == 2) saved = w;
+      if (loop == Loop::held) run.step();
+      if (loop == Loop::held) continue;
+      step(n);
+      run.end_step();
+    }
+  }
+  return std::ranges::max(saved);
+}
+
+TEST(OwnBound, RoundsAFieldThatNoStepReads) {
+  for (const Loop loop : {Loop::held, Loop::calibrated}) {
+    const double error = rounding_of_w(loop, 60, [](auto) { return 0.0; });
+    EXPECT_GT(error, 1e-3);
+    EXPECT_LE(error, 1e-2);
+  }
+}
+
+TEST(OwnBound, NeverRoundsOneThatAStepReadsInALoopOfTheClients) {
+  for (const Loop loop : {Loop::calibrated, Loop::unchecked})
+    EXPECT_EQ(rounding_of_w(loop, 60, [](auto) { return 1.0; }), 0);
+}
+
+TEST(OwnBound, NeverRoundsOneThatIsReadSeldomOrLateOrInOtherUnits) {
+  EXPECT_EQ(rounding_of_w(Loop::held, 60, [](auto n) { return n % 4 == 0 ? 1.0 : 0.0; }), 0);
+  EXPECT_EQ(rounding_of_w(Loop::held, 600, [](auto n) { return n == 590 ? 1.0 : 0.0; }), 0);
+  EXPECT_EQ(rounding_of_w(Loop::held, 60, [](auto n) { return n == 50 ? 1e-20 : 0.0; }), 0);
+}
+
+TEST(OwnBound, HoldsOverAllRestarts) {
+  constexpr int kStarts = 8;
+  constexpr double kBound = 1e-2;
+  const Folder folder;
+  Values u = noise(0);
+  Values truth(u.size());
+  const auto step = [](Values& wave, Values& sum) {
+    shift(wave);
+    for (std::size_t i = 0; i < wave.size(); ++i) sum[i] += wave[i] * wave[i];
+  };
+  for (int start = 0; start < kStarts; ++start) {
+    Values wave = noise(0);
+    Values image(u.size());
+    sbx::Run run(MPI_COMM_WORLD, options_in(folder, 60, 2));
+    run.protect(field("u", wave));
+    run.protect(field("image", image, Norm::absolute, kBound));
+    ASSERT_EQ(run.begin({.advance = [&](auto /*no sources*/) { step(wave, image); },
+                         .energy = [&] { return squares(wave); }}),
+              2 * start);
+    EXPECT_THAT(image, Pointwise(DoubleNear(kBound), truth));
+    EXPECT_EQ(image == truth, start == 0);
+    step_to(run, 2 * start + 2);
+    for (int n = 0; n < 2; ++n) step(u, truth);
+  }
+}
+
+/// The share of the energy that a restart at step 20 adds as an error. The energy does not count
+/// the `background`.
+double error_energy_of_a_restart(double background, const Options& options) {
+  const auto energy_of = [](const Values& values) {
+    const double mean = std::accumulate(values.begin(), values.end(), 0.0) / 1024;
+    double sum = 0;
+    for (const double value : values) sum += (value - mean) * (value - mean);
+    return sum;
+  };
+  Values truth = noise(0, background);
+  for (int n = 0; n < 20; ++n) shift(truth);
+  Values u;
+  for (const int start : {0, 1}) {
+    u = noise(0, background);
+    sbx::Run run(MPI_COMM_WORLD, options);
+    run.protect(field("u", u, Norm::energy));
+    EXPECT_EQ(run.begin({.advance = [&](auto /*no sources*/) { shift(u); },
+                         .energy = [&] { return energy_of(u); }}),
+              20 * start);
+    if (start == 0) step_to(run, 20);
+  }
+  std::ranges::transform(u, truth, u.begin(), std::minus{});
+  return total(energy_of(u)) / total(energy_of(truth));
+}
+
+TEST(Restart, CannotMoveTheSolversEnergyByAThousandthAtAnyTolerance) {
+  const Folder folder;
+  Options options = options_in(folder, 40, 20);
+  options.tolerance = options.checkpoint.tolerance = 0.5;
+  const double error = error_energy_of_a_restart(1000, options);
+  EXPECT_GT(error, 0);
+  EXPECT_LE(2 * std::sqrt(error) + error, 1e-3);
+}
+
+TEST(Restart, InTheVerdictIsRoundedAgainstTheLastStepsEnergy) {
+  constexpr std::int64_t kSteps = 203;
+  const Folder folder;
+  Options options = options_in(folder, kSteps, 100);
+  options.compress = Compress::always;
+  bool is_read = false;
+  Oscillators solver(options, {.last_step = kSteps}, [&](sbx::Run&, Solver& given) {
+    given.energy = [&is_read, energy = given.energy] {
+      is_read = true;
+      return energy();
+    };
+  });
+  solver.advance_to(kSteps - 1);
+  is_read = false;
+  solver.advance_to(kSteps);
+  EXPECT_TRUE(solver.run.statistics().lossy_checkpoints);
+  EXPECT_TRUE(is_read);
+}
+
+TEST(Restart, DoesNotDependOnTheClientsArithmetic) {
+  const auto restored = [](int rounding, int traps) {
+    const Folder folder;
+    Values u;
+    Values kept(1024);
+    for (const int start : {0, 1}) {
+      u = noise(0);
+      Values tiny(u.size(), 1e-310);
+      std::fesetround(rounding);
+      feenableexcept(traps);
+      {
+        sbx::Run run(MPI_COMM_WORLD, options_in(folder, 40, 20));
+        run.protect(field("u", u, Norm::energy));
+        run.begin({.advance = [&](auto /*no sources*/) { shift(u); },
+                   .energy =
+                       [&] {
+                         // It is to be the same in both modes.
+                         std::fesetround(FE_TONEAREST);
+                         const double energy = squares(u);
+                         std::fesetround(rounding);
+                         return energy;
+                       }});
+        if (start == 0) run.keep(field("tiny", tiny));
+        start == 0 ? step_to(run, 20) : run.recall(field("tiny", kept));
+      }
+      std::fesetenv(FE_DFL_ENV);
+    }
+    return std::pair(u, kept);
+  };
+  EXPECT_TRUE(restored(FE_UPWARD, FE_INVALID | FE_DIVBYZERO | FE_OVERFLOW) ==
+              restored(FE_TONEAREST, 0));
+}
+
+/// An FFT of complex fields on slabs, and a state of its spectrum's size.
+struct Spectral {
+  static constexpr Index3 kCube{24, 24, 24};
+
+  Spectral(const Folder& folder, std::size_t axis)
+      : run(MPI_COMM_WORLD, options_in(folder, 9, 1)),
+        box(slab(axis)),
+        fft(run, {kCube, {1, 1, 1}, box}),
+        state(volume(kCube) / 3, Complex(1, 2)) {}
+
+  static Box slab(std::size_t axis) {
+    Box box{{}, kCube};
+    box.extent.at(axis) = 8;
+    box.origin.at(axis) = std::int64_t{8} * world_rank();
+    return box;
+  }
+
+  /// The FFT never sees the protected array itself.
+  void step() {
+    auto spectrum = state;
+    auto values = state;
+    fft.backward(spectrum, values);
+    run.end_step();
+  }
+
+  sbx::Run run;
+  Box box;
+  Fft<Complex> fft;
+  std::vector<Complex> state;
+};
+
+TEST(SpectrumAsABox, ResumesOnlyWhereTheRanksHoldTheSameWavenumbers) {
+  const Folder folder;
+  const auto start = [&](std::size_t axis) {
+    Spectral solver(folder, axis);
+    const std::int64_t size = 2 * std::ssize(solver.state);
+    solver.run.protect(Field<double>{"line",
+                                     as_reals(solver.state),
+                                     {1, 1, 3 * size},
+                                     {{0, 0, world_rank() * size}, {1, 1, size}}});
+    solver.run.restore();
+    solver.step();
+    solver.run.finish();
+  };
+  start(0);
+  EXPECT_THAT([&] { start(1); },
+              ThrowsMessage<Error>(HasSubstr("line has the size of a spectrum")));
+  start(0);
+}
+
+TEST(FieldOfASpectrumsSize, ResumesOnOtherBoxes) {
+  const Folder folder;
+  for (const int axis : {0, 1}) {
+    Spectral solver(folder, axis);
+    solver.run.protect(Field<double>{"psi", as_reals(solver.state), as_reals(Spectral::kCube),
+                                     as_reals(solver.box)});
+    EXPECT_EQ(solver.run.restore(), axis);
+    solver.step();
+    solver.run.finish();
+  }
+}
+
+TEST(Spectrum, ThatIsDamagedOnItsWayToAStoreOrBackHaltsTheRun) {
+  const auto halts = ThrowsMessage<Error>(HasSubstr("psi was damaged on its way"));
+  const auto damage = [] { sizes_to_damage = {world_rank() == 1 ? 4000 : 1 << 30, 1 << 30}; };
+  const Folder folder;
+  {
+    Spectral solver(folder, 0);
+    solver.run.protect(solver.fft.as_field("psi", solver.state));
+    solver.run.restore();
+    damage();
+    EXPECT_THAT([&] { solver.run.end_step(); }, halts);
+  }
+  Spectral solver(folder, 0);
+  solver.run.restore();
+  damage();
+  EXPECT_THAT([&] { solver.run.keep(solver.fft.as_field("psi", solver.state)); }, halts);
+  sizes_to_damage = {};
+}
+
+}  // namespace
+}  // namespace sbx::test

@@ -13,6 +13,11 @@ namespace {
 thread_local std::string last_message;
 }
 
+bool& sbx::bindings::last_call_failed() noexcept {
+  thread_local bool failed = false;
+  return failed;
+}
+
 sbx_status sbx::bindings::status_of_exception() noexcept {
   try {
     throw;

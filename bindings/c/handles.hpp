@@ -13,16 +13,17 @@ namespace sbx::bindings {
 SBX_EXPORT sbx_status status_of_exception() noexcept;
 
 /// A run that is destroyed next may be alone in that, and must not wait for the others.
-inline thread_local bool last_call_failed = false;
+/// It is a function, since each library would have its own copy of an inline variable.
+SBX_EXPORT bool& last_call_failed() noexcept;
 
 template <class Work>
 sbx_status guarded(const Work& work) noexcept {
   try {
     work();
-    last_call_failed = false;
+    last_call_failed() = false;
     return SBX_OK;
   } catch (...) {
-    last_call_failed = true;
+    last_call_failed() = true;
     return status_of_exception();
   }
 }
@@ -34,8 +35,17 @@ T& required(T* pointer, const char* role) {
   return *pointer;
 }
 
+/// The sooner a freed array is looked for, the less likely has its memory been taken again.
 inline Session& session_of(sbx_run* run) {
-  return required(reinterpret_cast<Session*>(run), "the run");
+  Session& session = required(reinterpret_cast<Session*>(run), "the run");
+  session.addresses.require_alive();
+  return session;
+}
+/// For the call that restores the run, after which no array can be protected.
+inline Run& run_to_restore(sbx_run* run) {
+  Session& session = session_of(run);
+  session.addresses.note_restore();
+  return session.run;
 }
 inline const Session& session_of(const sbx_run* run) {
   return required(reinterpret_cast<const Session*>(run), "the run");

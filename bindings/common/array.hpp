@@ -67,6 +67,11 @@ struct Array {
   /// Part `place` along the slowest axis. Throws unless that has `count`.
   [[nodiscard]] Array part(std::size_t place, std::size_t count) const;
 
+  /// Of a contiguous array of one of the four types, and of known size.
+  [[nodiscard]] std::span<const std::byte> bytes() const {
+    return is_single(type) ? std::as_bytes(reals<float>(size)) : std::as_bytes(reals<double>(size));
+  }
+
   template <class T>
   [[nodiscard]] std::span<T> reals(std::int64_t elements) const {
     return {static_cast<T*>(data), static_cast<std::size_t>(elements * reals_in(type))};

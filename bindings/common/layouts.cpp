@@ -56,7 +56,10 @@ Layout layout_of(MPI_Comm part, const Segments& send, const Segments& receive) {
 
 Layout layout_of(MPI_Comm part, const Subarrays& send, const Subarrays& receive) {
   require_one_for_each_rank(part, {send.parts.size(), receive.parts.size()});
-  return {blocks_of(send), blocks_of(receive), part};
+  Layout layout{blocks_of(send), blocks_of(receive), part};
+  layout.from_extent = send.shape;
+  layout.to_extent = receive.shape;
+  return layout;
 }
 
 }  // namespace sbx::bindings

@@ -11,17 +11,21 @@
 
 namespace sbx::bindings {
 
-/// Says where an array that moves is now. Empty for one that stays.
-using Locate = std::function<void*()>;
+/// For an array that moves. Empty for one that stays.
+struct Locate {
+  std::function<void*()> now{};
+  sbx::Array<float>::Hold hold{};
+};
 
 template <class T>
 sbx::Array<T> followed(std::span<T> values, const Locate& locate, const std::string& name) {
-  if (!locate) return values;
-  return sbx::Array<T>(std::function([=] {
-    auto* data = static_cast<T*>(locate());
+  if (!locate.now) return values;
+  const std::function find = [=] {
+    auto* data = static_cast<T*>(locate.now());
     if (data != nullptr || values.empty()) return std::span(data, values.size());
     throw Error(Exit::bad_input, "an array of '" + name + "' has moved to a null pointer");
-  }));
+  };
+  return sbx::Array<T>(find, locate.hold);
 }
 
 struct AnyField {

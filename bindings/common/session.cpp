@@ -5,4 +5,17 @@ namespace sbx::bindings {
 Session::Session(MPI_Comm parent, const Options& given)
     : comm(parent), options(given), run(parent, given) {}
 
+void Session::protect(AnyField field) {
+  Array& weights = field.weights;
+  if (weights.size == Array::kUnknownSize)
+    throw Error(Exit::bad_input, "the array of weights must be of known size");
+  // Any other is refused below.
+  if (weights.type == real_part(field.values.type) && weights.contiguous &&
+      weights.data != nullptr && weights.size > 0) {
+    const auto bytes = weights.bytes();
+    weights.data = copies.emplace_back(bytes.begin(), bytes.end()).data();
+  }
+  bindings::protect(run, field);
+}
+
 }  // namespace sbx::bindings

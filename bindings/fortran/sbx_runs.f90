@@ -13,6 +13,13 @@ module sbx_runs
     module procedure field_float32, field_float64, field_complex64, field_complex128
   end interface
 
+  ! Fortran cuts a text to fit its variable. So that has room for twice this, to show a longer one.
+  integer, parameter :: longest_fingerprint = 16384
+
+  ! No caller can give a dummy of this type, so the arguments after it need their keywords.
+  type :: keywords_only
+  end type
+
   type :: sbx_plan
     type(c_ptr), private :: handle = c_null_ptr
   contains
@@ -40,8 +47,8 @@ module sbx_runs
     procedure, private :: protect_wave_pair_complex64, protect_wave_pair_complex128
     generic :: protect_wave_pair => protect_wave_pair_float32, protect_wave_pair_float64, &
       protect_wave_pair_complex64, protect_wave_pair_complex128
-    procedure, private :: protect_scalar, protect_address
-    generic :: protect_memory => protect_scalar, protect_address
+    procedure, private :: protect_scalar, protect_address, protect_address_int32
+    generic :: protect_memory => protect_scalar, protect_address, protect_address_int32
     include "typed_memory_generics.inc"
     procedure :: restore, keep, recall
     procedure :: solve, begin, steps_done, record, traces
@@ -58,7 +65,9 @@ module sbx_runs
     integer, allocatable :: compress
     real(c_double), allocatable :: block_bound, time_budget_s
     integer(c_int64_t), allocatable :: memory_bytes
-    character(4096) :: checkpoint_folder = "", checkpoint_fingerprint = "", checkpoint_archive = ""
+    character(4096) :: checkpoint_folder = ""
+    character(2 * longest_fingerprint) :: checkpoint_fingerprint = ""
+    character(4096) :: checkpoint_archive = ""
     real(c_double), allocatable :: checkpoint_every_s, checkpoint_tolerance, wall_time_limit_s
     integer, allocatable :: checkpoint_every_steps, checkpoint_copies
     logical :: progress = .true.
@@ -77,6 +86,7 @@ contains
     integer, intent(out), optional :: status
     character(:, kind=c_char), allocatable, target :: folder, fingerprint, archive
     type(c_options) :: c
+    integer :: code
 
     folder = c_text(options%checkpoint_folder)
     fingerprint = c_text(options%checkpoint_fingerprint)
@@ -104,7 +114,10 @@ contains
     if (.not. options%progress) c%progress = c_null_ptr
     if (options%validated) c%validated = 1
     allocate(run%kept)
-    call report(c_fortran_create(comm, c, run%handle), status)
+    code = c_fortran_check_text(c_text("checkpoint_fingerprint"), fingerprint, &
+      len(fingerprint) - 1, longest_fingerprint)
+    if (code == SBX_OK) code = c_fortran_create(comm, c, run%handle)
+    call report(code, status)
   end subroutine
 
   subroutine create_f08(run, comm, options, status)
@@ -256,13 +269,16 @@ contains
     passed = answer /= 0
   end subroutine
 
-  ! `data` is of any type that holds no pointers or allocatables.
-  subroutine protect_scalar(run, name, data, status)
+  ! `data` is of any type that holds no pointers or allocatables. A size after it must not be
+  ! taken for the status.
+  subroutine protect_scalar(run, name, data, keywords, status)
     class(sbx_run), intent(in) :: run
     character(*), intent(in) :: name
     class(*), intent(inout), target :: data
+    type(keywords_only), intent(in), optional :: keywords
     integer, intent(out), optional :: status
     integer(c_size_t) :: bytes
+    if (present(keywords)) error stop
     bytes = storage_size(data, c_size_t) / 8
     select type (data)
     type is (character(*))
@@ -279,6 +295,15 @@ contains
     integer(c_size_t), intent(in) :: bytes
     integer, intent(out), optional :: status
     call report(c_protect_memory(run%handle, c_text(name), address, bytes), status)
+  end subroutine
+
+  subroutine protect_address_int32(run, name, address, bytes, status)
+    class(sbx_run), intent(in) :: run
+    character(*), intent(in) :: name
+    type(c_ptr), intent(in) :: address
+    integer(c_int32_t), intent(in) :: bytes
+    integer, intent(out), optional :: status
+    call protect_address(run, name, address, int(bytes, c_size_t), status)
   end subroutine
 
   subroutine restore(run, steps_done, status)
@@ -477,7 +502,7 @@ contains
   subroutine finish(run, status)
     class(sbx_run), intent(in) :: run
     integer, intent(out), optional :: status
-    call report(c_finish(run%handle), status)
+    call report(c_fortran_finish(run%handle), status)
   end subroutine
 
   type(c_statistics) function statistics(run)

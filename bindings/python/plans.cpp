@@ -62,6 +62,7 @@ PyObject* exchange(PyObject* self, PyObject* const* arrays, Py_ssize_t count) tr
     const py::gil_scoped_release unlocked;
     plan.exchange(source, target);
   }
+  refuse_if_dropped(arrays[1]);
   Py_RETURN_NONE;
 } catch (const Error& error) {
   raise(error);
@@ -86,7 +87,8 @@ void finish(const PyPlan& plan) {
     const py::gil_scoped_release unlocked;
     plan.get().finish();
   }
-  plan.run->in_flight[py::int_(plan.index)] = py::none();
+  const py::object arrays = plan.run->in_flight.attr("pop")(plan.index, py::none());
+  if (!arrays.is_none()) refuse_if_dropped(py::object(arrays[py::int_(1)]));
 }
 
 }  // namespace

@@ -174,7 +174,7 @@ typedef struct sbx_field {
   sbx_norm norm;
   double bound;
   int preserve_sum;     /* Real fields only. */
-  const void* weights;  /* For SBX_NORM_ENERGY: reals of the field's precision. */
+  const void* weights;  /* For SBX_NORM_ENERGY: reals of the field's precision. Copied. */
   int64_t weight_count; /* One for each real of `values`, or one for all. */
   /* For a solver that swaps or rotates its buffers: the address of its pointer to `values`. The
    * array is then whatever that points to between two steps. */

@@ -1,11 +1,12 @@
-sbx_mpi_test(c_api_test RANKS 3 MACHINES 2 SOURCES c_api_test.cpp c_spectral_test.cpp LINK sbx)
+sbx_mpi_test(c_api_test RANKS 3 MACHINES 2 SOURCES c_api_test.cpp c_spectral_test.cpp
+  c_weights_test.cpp LINK sbx)
 
 if(SBX_FORTRAN)
-  foreach(program fortran_checks fortran_spectral_checks)
+  foreach(program fortran_checks fortran_data_checks fortran_spectral_checks)
     add_executable(${program} ${program}.f90)
     set_target_properties(${program} PROPERTIES
       RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
     target_link_libraries(${program} PRIVATE sbx::fortran)
   endforeach()
-  sbx_pytest(test_languages.py)
+  sbx_pytest(test_data.py test_languages.py)
 endif()

@@ -1,0 +1,109 @@
+#include "common/addresses.hpp"
+
+#include <dlfcn.h>
+#include <fmt/format.h>
+#include <pthread.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdint>
+#include <memory>
+#include <new>
+
+#include "base/checksum.hpp"
+#include "sbx/error.hpp"
+
+namespace sbx::bindings {
+namespace {
+
+constexpr const char* kAdvice =
+    "If it reached sbx through a procedure of yours, that was handed a copy: declare its dummy "
+    "with "
+    "(:, :, :) and target, and give it a whole array";
+
+using Memory = std::span<const std::byte>;
+
+std::uintptr_t number_of(const void* address) { return reinterpret_cast<std::uintptr_t>(address); }
+
+bool is_unmapped(Memory memory) {
+  const auto skipped = number_of(memory.data()) % sysconf(_SC_PAGESIZE);
+  auto* page = const_cast<std::byte*>(memory.data() - skipped);
+  return msync(page, skipped + memory.size(), MS_ASYNC) != 0 && errno == ENOMEM;
+}
+
+bool is_on_the_stack(Memory memory) {
+  pthread_attr_t thread;
+  if (pthread_getattr_np(pthread_self(), &thread) != 0) return false;
+  void* lowest = nullptr;
+  std::size_t size = 0;
+  pthread_attr_getstack(&thread, &lowest, &size);
+  pthread_attr_destroy(&thread);
+  // With no limit on the stack, its range reaches down to the heap, which then grows into it.
+  const auto first = number_of(memory.data());
+  const auto frame = number_of(__builtin_frame_address(0));
+  return first >= number_of(lowest) && first < number_of(lowest) + size &&
+         first + 2 * memory.size() + (1 << 20) > frame;
+}
+
+bool is_past_the_stack(Memory memory) {
+  return number_of(memory.data()) < number_of(__builtin_frame_address(0)) &&
+         is_on_the_stack(memory);
+}
+
+bool is_static(Memory memory) {
+  Dl_info found;
+  return dladdr(memory.data(), &found) != 0;
+}
+
+/// The allocator fills the holes of its heap before it grows that. The blocks are never touched,
+/// and so take next to no memory.
+bool is_handed_out(Memory memory) {
+  constexpr std::size_t kBytesOfHoles = 16 << 20;
+  // NOLINTNEXTLINE(*-avoid-c-arrays)
+  std::vector<std::unique_ptr<std::byte[]>> blocks(
+      std::clamp<std::size_t>(kBytesOfHoles / memory.size(), 8, 256));
+  return std::ranges::any_of(blocks, [&](auto& block) {
+    block.reset(new (std::nothrow) std::byte[memory.size()]);
+    const auto [low, high] = std::minmax({number_of(block.get()), number_of(memory.data())});
+    return block != nullptr && high - low < memory.size();
+  });
+}
+
+}  // namespace
+
+void Addresses::require_alive() const {
+  if (initial_digest_) return;
+  for (const auto& [name, memory] : held_) {
+    if (!is_unmapped(memory) && !is_handed_out(memory) && !is_past_the_stack(memory)) continue;
+    throw Error(
+        Exit::bad_input,
+        fmt::format("an array that was protected as '{}' no longer exists. {}", name, kAdvice));
+  }
+}
+
+std::uint64_t Addresses::digest() const {
+  std::uint64_t digest = 0;
+  for (const Held& held : held_) digest = base::checksum(held.memory, digest);
+  return digest;
+}
+
+void Addresses::note_restore() { initial_digest_ = digest(); }
+
+void Addresses::require_change(const comm::Communicator& comm) const {
+  const bool has_changed = has_followed_ || digest() != initial_digest_;
+  if (comm.all_reduce(has_changed ? 1 : 0, MPI_MAX) > 0) return;
+  const auto suspect = std::ranges::find_if(held_, [](const Held& held) {
+    return is_static(held.memory) || is_on_the_stack(held.memory);
+  });
+  comm.refuse_together(
+      suspect == held_.end()
+          ? ""
+          : fmt::format("no step has changed '{}' or any other protected array, so the checkpoints "
+                        "hold none of the solver's state. {}. If it is the solver's own, say so "
+                        "with follow=",
+                        suspect->name, kAdvice));
+}
+
+}  // namespace sbx::bindings

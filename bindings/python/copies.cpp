@@ -1,0 +1,52 @@
+#include "python/copies.hpp"
+
+#include <pybind11/numpy.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <span>
+
+namespace sbx::python {
+namespace {
+
+bool is_dropped(py::handle outputs) {
+  if (py::isinstance<py::array>(outputs))
+    return held_once(outputs) && py::reinterpret_borrow<py::array>(outputs).size() > 0;
+  const std::span items(PySequence_Fast_ITEMS(outputs.ptr()),
+                        PySequence_Fast_GET_SIZE(outputs.ptr()));
+  return outputs.ref_count() == 1 && std::ranges::any_of(items, is_dropped);
+}
+
+int check_outputs(void* owned) {
+  const auto outputs = py::reinterpret_steal<py::object>(static_cast<PyObject*>(owned));
+  if (!is_dropped(outputs)) return 0;
+  raise(Error(Exit::bad_input,
+              "sbx has written to an array that nothing refers to, so the result is lost. An "
+              "expression such as out.ravel() makes a copy if out is not contiguous. Give the "
+              "array itself, or give the copy a name"));
+  return -1;
+}
+
+bool is_main_thread() {
+  thread_local const bool is_main =
+      py::module_::import("threading").attr("main_thread")().attr("ident").cast<std::uint64_t>() ==
+      PyThread_get_thread_ident();
+  return is_main;
+}
+
+}  // namespace
+
+bool held_once(py::handle array) {
+  if (!py::isinstance<py::array>(array) || array.ref_count() > 1) return false;
+  const auto* view = py::detail::array_proxy(array.ptr());
+  return view->base == nullptr ? (view->flags & py::detail::npy_api::NPY_ARRAY_OWNDATA_) != 0
+                               : held_once(view->base);
+}
+
+// How many references a call holds to its arguments depends on its form and on Python's version.
+// The main thread takes a pending call as soon as the call has returned, and has dropped them all.
+void refuse_if_dropped(py::handle outputs) {
+  if (is_main_thread() && Py_AddPendingCall(check_outputs, outputs.ptr()) == 0) outputs.inc_ref();
+}
+
+}  // namespace sbx::python

@@ -1,0 +1,19 @@
+# Fortran protected a compiler's copy of an array
+
+A model that tested 0.3 protected the interior of an array through a procedure with an `(n, n, n)` dummy (`fortran_dummy_is_a_copy`). The compiler passed a copy, and sbx saved that dead memory.
+The first start ended with code 0, and no checkpoint had the solver's state.
+
+**Cause.** The copy is made one call above sbx, and its descriptor is that of a whole array with `target`. No declaration on sbx's side can refuse it.
+
+**Fix.** Two signs are looked for. At each call up to the restore, memory is refused if it is not mapped, lies past the end of the stack, or is handed out by the allocator. Each of those is proof.
+
+That did not mend the script, and the first guess, too few tries at the allocator, was wrong. With a constant `n`, gfortran puts the copy in the caller's own frame, or makes it static, and it is never freed.
+So `finish` also refuses a loop on `end_step` with a store if its steps have left every protected array as it was before the restore, and one of them is on the stack or static.
+Under `solve`, the test that the arrays are the whole state covers this.
+
+**Test.** `dummies_that_are_copies` in `tests/bindings/fortran_data_checks.f90`.
+
+**Cost.** Up to 256 untouched allocations for each array and call before the restore, and two checksums of the state. A run of 8 steps or more that leaves its static arrays bit for bit as they were is refused,
+though it may be sound. It can give `follow=`.
+
+**Open.** A copy of fixed size beside other protected arrays that do change looks like a constant model. Freed memory that the program has allocated again looks alive.

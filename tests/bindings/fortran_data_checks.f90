@@ -1,0 +1,154 @@
+! What Fortran can do to a text or an array behind sbx's back. The arguments are a check and an
+! empty folder. It stops with a message at the first surprise.
+program fortran_data_checks
+  use, intrinsic :: iso_c_binding
+  use mpi_f08
+  use sbx
+  implicit none
+  character(256) :: check, folder
+  type(sbx_run) :: run
+  integer :: threads, done, status
+
+  call get_command_argument(1, check)
+  call get_command_argument(2, folder)
+  call MPI_Init_thread(MPI_THREAD_FUNNELED, threads)
+  select case (check)
+  case ("size_in_a_default_integer")
+    call size_in_a_default_integer()
+  case ("long_fingerprints")
+    call long_fingerprints()
+  case ("dummies_that_are_copies")
+    call dummies_that_are_copies(12)
+    call dummies_that_are_copies(200)
+    call copy_of_a_fixed_size()
+  case ("empty_sections")
+    call empty_sections()
+  case ("destroy_after_a_failure")
+    call destroy_after_a_failure()
+  case default
+    error stop "no such check"
+  end select
+  print "(a)", "passed"
+  call MPI_Finalize()
+
+contains
+
+  subroutine create(fingerprint, status)
+    character(*), intent(in) :: fingerprint
+    integer, intent(out), optional :: status
+    call run%create(MPI_COMM_WORLD, sbx_options(steps=9, checkpoint_folder=folder, &
+      checkpoint_copies=1, checkpoint_fingerprint=fingerprint, checkpoint_every_steps=1, &
+      progress=.false.), status)
+  end subroutine
+
+  subroutine step_and_end()
+    call run%end_step()
+    call run%finish()
+    call run%destroy()
+  end subroutine
+
+  subroutine size_in_a_default_integer()
+    type(sbx_box), target :: records(5)
+    type(c_ptr) :: address
+    integer :: start, bytes
+    do start = 1, 2
+      records = sbx_box([start, 0, 0], [0, 0, start])
+      address = c_loc(records)
+      bytes = size(records) * storage_size(records) / 8
+      call create("one")
+      call run%protect_memory("records", address, bytes)
+      call run%restore(done)
+      call step_and_end()
+    end do
+    if (any(records%last(3) /= 1)) error stop "the records did not come back"
+  end subroutine
+
+  subroutine long_fingerprints()
+    integer, target :: count = 0
+    call create(repeat("layer ", 1000) // "1")
+    call run%protect_memory("count", count)
+    call run%restore(done)
+    call step_and_end()
+    call create(repeat("layer ", 1000) // "2")
+    call run%protect_memory("count", count)
+    call run%restore(done, status)
+    if (status /= SBX_BAD_INPUT) error stop "another fingerprint was taken for the store's"
+    call run%destroy()
+    call create(repeat("layer ", 10000), status)
+    if (status /= SBX_BAD_INPUT) error stop "a fingerprint was cut"
+    call run%destroy()
+    call create("shot" // c_null_char // "1", status)
+    if (status /= SBX_BAD_INPUT) error stop "a fingerprint was cut at a null"
+    call run%destroy()
+  end subroutine
+
+  subroutine protect_cube(values, n)
+    integer, intent(in) :: n
+    real, target :: values(n, n, n)
+    call run%protect_field("u", values, [n, n, n], sbx_box([1, 1, 1], [n, n, n]))
+  end subroutine
+
+  subroutine dummies_that_are_copies(n)
+    integer, intent(in) :: n
+    real, allocatable, target :: u(:, :, :)
+    integer :: ghost
+    do ghost = 0, 1
+      allocate(u(1 - ghost:n + ghost, 1 - ghost:n + ghost, 1 - ghost:n + ghost), source=0.0)
+      call run%create(MPI_COMM_WORLD, sbx_options(steps=9))
+      call protect_cube(u(1:n, 1:n, 1:n), n)
+      call run%restore(done, status)
+      if (status /= merge(SBX_OK, SBX_BAD_INPUT, ghost == 0)) error stop "a copy was protected"
+      call run%destroy()
+      deallocate(u)
+    end do
+  end subroutine
+
+  subroutine copy_of_a_fixed_size()
+    real, allocatable, target :: u(:, :, :)
+    integer :: step
+    allocate(u(0:13, 0:13, 0:13), source=0.0)
+    call create("one")
+    call protect_cube(u(1:12, 1:12, 1:12), 12)
+    call run%restore(done, status)
+    if (status == SBX_OK) then
+      do step = 1, 9
+        u(:, :, :) = u + 1
+        call run%end_step()
+      end do
+      call run%finish(status)
+    end if
+    if (status /= SBX_BAD_INPUT) error stop "a copy of a fixed size was protected"
+    call run%destroy()
+  end subroutine
+
+  subroutine empty_sections()
+    real, allocatable, target :: middle(:, :, :), last(:, :, :), line(:)
+    type(sbx_plan) :: plan
+    allocate(middle(4, 7:5, 4), last(4, 4, 7:5), line(7:5))
+    call run%create(MPI_COMM_WORLD, sbx_options(steps=9))
+    call run%protect_field("middle", middle, [4, 5, 4], sbx_box([1, 7, 1], [4, 5, 4]))
+    call run%protect_field("last", last, [4, 4, 5], sbx_box([1, 1, 7], [4, 4, 5]))
+    call run%protect_memory("line", line)
+    plan = run%plan_transpose(SBX_FLOAT32, sbx_box(), sbx_box())
+    call plan%exchange(middle, last)
+    call run%restore(done)
+    call step_and_end()
+  end subroutine
+
+  ! On two ranks, of which the second never comes to the exchange.
+  subroutine destroy_after_a_failure()
+    real :: from(1), too_many(5)
+    type(sbx_plan) :: plan
+    integer :: rank
+    call MPI_Comm_rank(MPI_COMM_WORLD, rank)
+    call create("one")
+    plan = run%plan_transpose(SBX_FLOAT32, sbx_box([1, 1, 1 + rank], [1, 1, 1 + rank]), &
+      sbx_box([1, 1, 2 - rank], [1, 1, 2 - rank]))
+    call run%restore(done)
+    if (rank == 1) call MPI_Barrier(MPI_COMM_WORLD)
+    from = 0
+    call plan%exchange(from, too_many, status)
+    call run%destroy()
+    call MPI_Abort(MPI_COMM_WORLD, status)
+  end subroutine
+end program

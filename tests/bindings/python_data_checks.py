@@ -1,0 +1,143 @@
+"""What NumPy can do to an array behind sbx's back. It takes a check's name and a new folder."""
+
+import sys
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import pytest
+from mpi4py import MPI
+from numpy.typing import NDArray
+
+import sbx
+
+comm = MPI.COMM_WORLD
+GRID = (4 * comm.size, 4 * comm.size, 6)
+ROWS = sbx.Box((4 * comm.rank, 0, 0), (4, *GRID[1:]))
+COLUMNS = sbx.Box((0, 4 * comm.rank, 0), (GRID[0], 4, GRID[2]))
+
+
+def stored_run(**options: Any) -> sbx.Run:
+    return sbx.Run(comm, steps=40, checkpoint_folder=sys.argv[2], checkpoint_fingerprint="one",
+                   progress=False, **options)
+
+
+def noise() -> NDArray[np.float64]:
+    return np.random.default_rng(comm.rank).normal(size=ROWS.extent)
+
+
+def outputs_that_are_copies() -> None:
+    with stored_run() as run:
+        plan = run.plan_transpose(float, ROWS, ROWS)
+        fft = run.plan_fft(float, GRID, (1, 1, 1), ROWS)
+        laplacian = fft.plan_laplacian()
+        u, spectrum = noise(), np.zeros(fft.spectrum_shape, complex)
+        run.restore()
+        run.keep("u", u, GRID, ROWS)
+
+        def overlapped(out: NDArray[Any]) -> None:
+            plan.start(u, out.ravel())
+            plan.finish()
+
+        calls: list[Callable[[NDArray[Any]], None]] = [
+            lambda out: plan.exchange(u, out.ravel()),
+            overlapped,
+            lambda out: laplacian.apply(u, out.ravel()),
+            lambda out: laplacian.apply([u], targets=[out.ravel()]),
+            lambda out: fft.backward(spectrum, out.ravel()),
+            lambda out: run.recall("u", out.ravel(), GRID, ROWS)]
+        for call in calls:
+            call(noise())
+            with pytest.raises(sbx.Error, match="nothing refers to"):
+                call(np.pad(u, 1)[1:-1, 1:-1, 1:-1])
+        # A tuple or a list may be all that holds an output.
+        pair, outputs = (u, noise()), [noise()]
+        plan.exchange(*pair)
+        laplacian.apply([u], outputs)
+        run.finish()
+
+
+def subarrays_of_another_shape() -> None:
+    with sbx.Run(comm, steps=1) as run:
+        ranks = range(comm.size)
+        part = (4, 4, GRID[2])
+        plan = run.plan_subarrays(float, comm,
+                                  ROWS.extent, [sbx.Box((0, 4 * r, 0), part) for r in ranks],
+                                  COLUMNS.extent, [sbx.Box((4 * r, 0, 0), part) for r in ranks])
+        rows, columns = noise(), np.zeros(COLUMNS.extent)
+        for source, target in (np.pad(rows, 1), columns), (rows, np.pad(columns, 1)):
+            with pytest.raises(sbx.Error, match="but its box has"):
+                plan.exchange(source, target)
+        plan.exchange(rows.ravel(), columns)
+
+
+def masks() -> None:
+    u = np.ma.array(noise(), mask=False)  # type: ignore[no-untyped-call]
+    with pytest.raises(sbx.Error, match="masked cells"), stored_run() as run:
+        run.protect_field("u", u, GRID, ROWS)
+        run.restore()
+        run.keep("whole", u, GRID, ROWS)
+        run.end_step()
+        u[0, 0, 0] = np.ma.masked
+        with pytest.raises(sbx.Error, match="masked cells"):
+            run.keep("masked", u, GRID, ROWS)
+        run.end_step()
+    assert np.ma.is_masked(u)  # type: ignore[no-untyped-call]
+
+
+def byte_orders() -> None:
+    swapped = noise().astype(np.dtype(float).newbyteorder())
+    native = swapped.byteswap().view(swapped.dtype.newbyteorder())
+    assert native.dtype.byteorder != "="
+    with sbx.Run(comm, steps=1) as run:
+        plan, got = run.plan_transpose(native.dtype, ROWS, ROWS), np.zeros(ROWS.extent)
+        plan.exchange(native, got)
+        assert np.array_equal(got, noise())
+        with pytest.raises(sbx.Error, match="another type"):
+            plan.exchange(swapped, got)
+
+
+def views_of_a_subclass() -> None:
+    class Vector(np.ndarray):  # type: ignore[type-arg]
+        pass
+
+    vector = Vector((2, *ROWS.extent))
+    with pytest.raises(sbx.Error, match="no longer uses"), sbx.Run(comm, steps=2) as run:
+        for name in 0, 1:
+            run.protect_field(str(name), np.asarray(vector[name]), GRID, ROWS)
+        run.restore()
+        run.end_step()
+        del vector
+        run.end_step()
+    assert "vector" not in locals()
+
+
+class Leapfrog:
+    """It never changes an array."""
+
+    def __init__(self, u: NDArray[Any], previous: NDArray[Any]) -> None:
+        self.u, self.previous = u, previous
+
+    def advance(self, amplitudes: NDArray[Any]) -> None:
+        self.u, self.previous = self.u - self.previous, self.u
+
+    def energy(self) -> float:
+        return float(np.sum(self.u**2 + self.previous**2 - self.u * self.previous))
+
+
+def arrays_left_behind() -> None:
+    initial = noise(), 2 * noise()
+    for last_step in 20, 40:
+        solver = Leapfrog(*initial)
+        snapshots = []
+        with stored_run(checkpoint_every_steps=5) as run:
+            run.protect_field("u", lambda: solver.u, GRID, ROWS)
+            run.protect_field("previous", lambda: solver.previous, GRID, ROWS)
+            run.solve(advance=solver.advance, energy=solver.energy, last_step=last_step,
+                      after_step=lambda n: snapshots.append((solver.u, solver.u.copy())))
+        assert len(snapshots) == 20 and all(np.array_equal(*pair) for pair in snapshots)
+        assert np.array_equal(initial, (noise(), 2 * noise()))
+
+
+globals()[sys.argv[1]]()
+print("passed")

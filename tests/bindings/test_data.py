@@ -1,0 +1,39 @@
+"""A binding never cuts, copies or drops a user's data in silence."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.support.mpirun import BUILD, CACHE, PYTHON, ROOT, mpirun, needs_open_mpi, run
+
+FORTRAN = BUILD / "test-bin/fortran_data_checks"
+
+
+@needs_open_mpi
+@pytest.mark.parametrize("check", [
+    "outputs_that_are_copies", "subarrays_of_another_shape", "masks", "byte_orders",
+    "views_of_a_subclass", "arrays_left_behind"])
+def test_python(check: str, tmp_path: Path) -> None:
+    program = ROOT / "tests/bindings/python_data_checks.py"
+    assert "passed" in mpirun([PYTHON, "-m", "mpi4py", program, check, tmp_path], (1, 1)).stdout
+
+
+@pytest.mark.parametrize("check", [
+    "size_in_a_default_integer", "long_fingerprints", "dummies_that_are_copies", "empty_sections"])
+def test_fortran(check: str, tmp_path: Path) -> None:
+    assert "passed" in mpirun([FORTRAN, check, tmp_path], (1,)).stdout
+
+
+def test_fortran_destroys_a_failed_run_without_the_other_ranks(tmp_path: Path) -> None:
+    mpirun([FORTRAN, "destroy_after_a_failure", tmp_path], (1, 1), code=64)
+
+
+def test_fortran_takes_no_size_for_a_status(tmp_path: Path) -> None:
+    source = tmp_path / "client.f90"
+    for argument, code in ("status=n", 0), ("n", 1):
+        source.write_text(f"""
+            use sbx
+            type(sbx_run) :: run; real, target :: u(9); integer :: n
+            call run%protect_memory("u", u(1), {argument})
+            end""")
+        run([CACHE["CMAKE_Fortran_COMPILER"], "-fsyntax-only", f"-I{BUILD}/fortran", source], code)

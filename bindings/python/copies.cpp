@@ -17,13 +17,24 @@ bool is_dropped(py::handle outputs) {
   return outputs.ref_count() == 1 && std::ranges::any_of(items, is_dropped);
 }
 
-int check_outputs(void* owned) {
-  const auto outputs = py::reinterpret_steal<py::object>(static_cast<PyObject*>(owned));
-  if (!is_dropped(outputs)) return 0;
+bool is_on_purpose() {
+  const py::handle frame(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
+  return !frame || py::module_::import("sbx._outputs")
+                       .attr("makes_a_new_array")(frame.attr("f_code"), frame.attr("f_lineno"),
+                                                  frame.attr("f_lasti"))
+                       .cast<bool>();
+}
+
+int check_outputs(void* owned) try {
+  const auto holder = py::reinterpret_steal<py::object>(static_cast<PyObject*>(owned));
+  if (!is_dropped(PyTuple_GET_ITEM(holder.ptr(), 0)) || is_on_purpose()) return 0;
   raise(Error(Exit::bad_input,
               "sbx has written to an array that nothing refers to, so the result is lost. An "
               "expression such as out.ravel() makes a copy if out is not contiguous. Give the "
               "array itself, or give the copy a name"));
+  return -1;
+} catch (py::error_already_set& error) {
+  error.restore();
   return -1;
 }
 
@@ -45,8 +56,10 @@ bool held_once(py::handle array) {
 
 // How many references a call holds to its arguments depends on its form and on Python's version.
 // The main thread takes a pending call as soon as the call has returned, and has dropped them all.
-void refuse_if_dropped(py::handle outputs) {
-  if (is_main_thread() && Py_AddPendingCall(check_outputs, outputs.ptr()) == 0) outputs.inc_ref();
+py::object refuse_if_dropped(py::handle outputs) {
+  py::object holder = py::make_tuple(outputs);
+  if (is_main_thread() && Py_AddPendingCall(check_outputs, holder.ptr()) == 0) holder.inc_ref();
+  return holder;
 }
 
 }  // namespace sbx::python

@@ -79,7 +79,7 @@ PyMethodDef exchange_method{
 
 void start(const PyPlan& plan, py::handle from, py::handle to) {
   plan.get().start(described(from, Access::read), described(to, Access::write));
-  plan.run->in_flight[py::int_(plan.index)] = py::make_tuple(from, to);
+  plan.run->in_flight[py::int_(plan.index)] = py::make_tuple(from, refuse_if_dropped(to));
 }
 
 void finish(const PyPlan& plan) {
@@ -87,8 +87,7 @@ void finish(const PyPlan& plan) {
     const py::gil_scoped_release unlocked;
     plan.get().finish();
   }
-  const py::object arrays = plan.run->in_flight.attr("pop")(plan.index, py::none());
-  if (!arrays.is_none()) refuse_if_dropped(py::object(arrays[py::int_(1)]));
+  plan.run->in_flight[py::int_(plan.index)] = py::none();
 }
 
 }  // namespace

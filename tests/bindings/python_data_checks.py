@@ -36,11 +36,14 @@ def outputs_that_are_copies() -> None:
         run.keep("u", u, GRID, ROWS)
 
         def overlapped(out: NDArray[Any]) -> None:
-            plan.start(u, out.ravel())
-            plan.finish()
+            try:
+                plan.start(u, out.ravel())
+            finally:
+                plan.finish()
 
         calls: list[Callable[[NDArray[Any]], None]] = [
             lambda out: plan.exchange(u, out.ravel()),
+            lambda out: plan.exchange(u, np.ascontiguousarray(out)),
             overlapped,
             lambda out: laplacian.apply(u, out.ravel()),
             lambda out: laplacian.apply([u], targets=[out.ravel()]),
@@ -54,6 +57,13 @@ def outputs_that_are_copies() -> None:
         pair, outputs = (u, noise()), [noise()]
         plan.exchange(*pair)
         laplacian.apply([u], outputs)
+        # So may nothing, if the call makes it.
+        plan.exchange(u, np.empty_like(u))
+        laplacian.apply(
+            [u],
+            [np.zeros(ROWS.extent)])
+        with pytest.raises(sbx.Error, match="nothing refers to"):
+            plan.exchange(u, u.copy())
         run.finish()
 
 

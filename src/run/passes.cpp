@@ -35,6 +35,18 @@ void Run::Impl::take_up_losses(const checkpoint::Restored& restored, double rest
   }
 }
 
+void Run::Impl::warn_of_futile_pass() {
+  const run::Leeway& leeway = accounts_.totals().leeway;
+  std::string why = request_.why_unmet(leeway, ledger());
+  if (why.empty() && ledger().overdrawn())
+    why = fmt::format("the error so far is over the tolerance of {}", options_.tolerance);
+  if (why.empty() || (driver_ == run::Driver::sbx && steps_done() >= last_step_)) return;
+  ends_pass_first_ = true;
+  warn(why +
+       ", so this pass will not count. To keep it, stop the run before it ends, and start again "
+       "with the earlier settings");
+}
+
 std::string Run::Impl::why_unmet(const run::Totals& totals) const {
   const std::string why = request_.why_unmet(totals.leeway, totals.ledger);
   return why.empty() ? inputs_.why_stale() : why;
@@ -154,6 +166,7 @@ void Run::Impl::go_back(const Objection& objection) {
   second_pass_cause_ = objection.cause;
   if (mode().exact_for_good()) exchanger_.make_exact();
   next_round_off_step_ = 0;
+  ends_pass_first_ = false;
   checks_.start_over();
   if (initial_bytes_) initial_bytes_->put_back();
   for (const auto& observer : observers_) observer->begin(0);

@@ -27,7 +27,7 @@ class Stored : public testing::TestWithParam<std::int64_t> {
     run.run.finish();
   }
 
-  /// Returns the steps that it gave up.
+  /// Returns the steps that it gave up. A pass that will not count is taken to its end.
   std::int64_t resume() {
     Oscillators exact({.steps = kSteps, .compress = Compress::off});
     exact.solve();
@@ -56,29 +56,29 @@ TEST_P(Stored, StepsServeTheSameRequestAndALooserOne) {
 
 TEST_P(Stored, LossyStepsAreTakenAgainForAnExactRun) {
   options.compress = GetParam() == kSteps ? Compress::off : Compress::lossless;
-  EXPECT_EQ(resume(), GetParam());
+  EXPECT_EQ(resume(), kSteps);
   EXPECT_EQ(error, 0);
-  EXPECT_EQ(resume(), GetParam());
+  EXPECT_EQ(resume(), kSteps);
   EXPECT_EQ(Oscillators(options).run.statistics().why_exact, "that was asked for");
 }
 
 TEST_P(Stored, LossyStepsAreTakenAgainForALowerTolerance) {
   options.tolerance = 1e-5;
-  EXPECT_EQ(resume(), GetParam());
+  EXPECT_EQ(resume(), kSteps);
   EXPECT_LT(error, 1e-5);
 }
 
 TEST_P(Stored, LossyStepsAreTakenAgainForALowerBlockBound) {
   options.block_bound = 1e-9;
-  EXPECT_EQ(resume(), GetParam());
+  EXPECT_EQ(resume(), kSteps);
   EXPECT_LT(error, 1e-4);
-  EXPECT_EQ(resume(), GetParam());
+  EXPECT_EQ(resume(), kSteps);
 }
 
 TEST_P(Stored, ARestartIsHeldToTheCheckpointTolerance) {
   options.checkpoint.tolerance = 1e-8;
-  EXPECT_EQ(resume(), GetParam());
-  EXPECT_EQ(resume(), GetParam());
+  EXPECT_EQ(resume(), kSteps);
+  EXPECT_EQ(resume(), kSteps);
 }
 
 TEST_P(Stored, AVerdictServesOnlyItsToleranceOrAHigherOne) {
@@ -147,7 +147,7 @@ TEST(Fields, ThatWereRoundedServeNoTighterBound) {
     std::vector<double> image(1024);
     for (std::size_t i = 0; i < image.size(); ++i) image[i] = std::sin(static_cast<double>(i * i));
     sbx::Run run(MPI_COMM_WORLD,
-                 {.steps = 1,
+                 {.steps = 2,
                   .compress = compress,
                   .checkpoint = {.folder = folder.path, .fingerprint = "image", .every_steps = 1}});
     run.protect(Field<double>{.name = "image",
@@ -157,7 +157,9 @@ TEST(Fields, ThatWereRoundedServeNoTighterBound) {
                               .norm = norm,
                               .bound = bound});
     // It does not finish, which would save the image losslessly.
-    if (run.restore() == 0) run.end_step();
+    if (run.restore() > 0) return;
+    run.end_step();
+    run.end_step();
   };
   for (const double bound : {1e-2, 1e-2, 1e-1}) resume(Norm::l2, bound);
   const auto refused = ThrowsMessage<Error>(HasSubstr("with the earlier settings"));

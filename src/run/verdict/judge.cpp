@@ -29,8 +29,12 @@ const char* advice_for(Tier tier) {
 
 Bytes Judge::item() {
   const auto save = [this] {
+    std::vector<std::byte> held;
+    if (!saves_test_state_) std::swap(held, stored_.test_state);
     const bool has_news = comm_->rank() == 0 || !stored_.test_state.empty();
-    return has_news ? stored_.write() : std::vector<std::byte>();
+    auto bytes = has_news ? stored_.write() : std::vector<std::byte>();
+    if (!saves_test_state_) std::swap(held, stored_.test_state);
+    return bytes;
   };
   return {"sbx.verdict", save, [this](std::span<const std::byte> bytes) {
             stored_ = StoredVerdict::read(bytes);

@@ -36,6 +36,8 @@ class Judge {
   /// Returns whether the run counts. `save` must checkpoint the real state. It is called when the
   /// checkpointer wants that, as between real steps, and throws if the run is to stop.
   bool judge(std::int64_t step, Checks& checks, LossyRun run, const std::function<void()>& save);
+  /// For stores that have no room for it. A restart then begins the tier again.
+  void save_no_test_state() { saves_test_state_ = false; }
 
  private:
   /// Of the boxes that this rank's test state covers.
@@ -49,6 +51,7 @@ class Judge {
   StoredVerdict stored_;
   double last_peak_ = 0;
   bool restored_ = false;
+  bool saves_test_state_ = true;
 };
 
 }  // namespace sbx::run

@@ -52,7 +52,7 @@ TEST_F(Branches, TheFurthestIsTakenAndTheOtherStaysUntilASaveBegins) {
 }
 
 TEST_F(Branches, OneThatLacksFramesDoesNotOvertakeAWholeOne) {
-  const std::string name = piece_name({further_.parts().back().set, 0});
+  const std::string name = piece_name({further_.parts().at(1).set, 0});
   for (const int machine : {0, 1}) {
     Disk& disk = schedule_.site().machines[machine].disk;
     disk.remove(Path("/a/store") / kCheckpointsFolder / folder_name(further_.id().incarnation) /

@@ -37,7 +37,11 @@ def both_holders_away(trial: Trial, writer: str, back: str) -> None:
     trial.launch(Nodes, 5, options=["--wait=15"] if back == "too_late" else [],
                  environment={"SBX_HOLDER_WAIT_S": "2"})
     trial.running(after=200)
-    away = [machine_of(copy) for copy in copies_of_an_early_frame(trial)]
+    # Three machines of five would be a majority, so the third copy is lost on its disk.
+    copies = copies_of_an_early_frame(trial)
+    away = [machine_of(copy) for copy in copies[:2]]
+    for copy in copies[2:]:
+        copy.unlink()
     trial.kill(*away)
     trial.may_lose = 1
     trial.recovered()

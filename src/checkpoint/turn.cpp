@@ -344,6 +344,13 @@ std::vector<Loop*> Turn::alternating() {
   return loops;
 }
 
+bool Turn::has_wider_partner() {
+  return std::ranges::any_of(connected(&Turn::took_turns_with), [this](const Turn* other) {
+    return other->is_live_ && other->loop_->position().is_driven && other->covers(*this) &&
+           !covers(*other);
+  });
+}
+
 std::vector<Loop*> Turn::other_open_runs() const {
   std::vector<Loop*> loops;
   for (const Turn* other : thread_->runs) {

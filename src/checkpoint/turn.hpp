@@ -79,6 +79,8 @@ class Turn {
   /// Those that must go back to step 0, since runs that took turns have resumed in different
   /// passes.
   [[nodiscard]] std::vector<Loop*> left_behind();
+  /// Whether a run that sbx drives takes turns with this one, and has more ranks than it.
+  [[nodiscard]] bool has_wider_partner();
   /// Whether a run that took turns with this one has ended, so that only a new start takes it back.
   [[nodiscard]] bool has_lost_partner() const { return has_lost_partner_; }
   /// Whether a run of the group has taken its last step before the others, and no cut has that

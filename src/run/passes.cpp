@@ -80,8 +80,14 @@ bool Run::Impl::audit(double bearable) {
     is_result_ = steps_done() == last_step_;
     return true;
   }
+  // That run's audit takes all back. This one cannot reach its other ranks.
+  const bool is_narrow = has_wider_partner();
+  if (is_narrow && !objection_) {
+    objection_ = objection;
+    return false;
+  }
   const bool is_alone = driver_ == run::Driver::sbx && checkpointer_.turn().has_lost_partner();
-  if (comm_.all_reduce(is_alone ? 1 : 0, MPI_MAX) > 0) give_up_pass(*objection);
+  if (is_narrow || comm_.all_reduce(is_alone ? 1 : 0, MPI_MAX) > 0) give_up_pass(*objection);
   start_over(*objection);
   return false;
 }
@@ -118,13 +124,26 @@ auto Run::Impl::partners() -> std::vector<Impl*> {
   return runs;
 }
 
+bool Run::Impl::has_wider_partner() {
+  const bool has = driver_ == run::Driver::sbx && checkpointer_.turn().has_wider_partner();
+  return comm_.all_reduce(has ? 1 : 0, MPI_MAX) > 0;
+}
+
+void Run::Impl::require_no_wider_partner(const Objection& objection) {
+  if (!has_wider_partner()) return;
+  throw Error(Exit::bad_input,
+              fmt::format("the steps must be taken again, since {}. Only the run with the ranks of "
+                          "all can take its partners back, so audit or finish that one first",
+                          objection.cause));
+}
+
 auto Run::Impl::object_with_partners(double bearable) -> std::optional<Objection> {
   auto own = object(bearable);
   bool partner_objects = false;
   for (Impl* partner : partners()) {
     if (partner->steps_done() < partner->last_step_) continue;
     try {
-      partner->objection_ = partner->object(HUGE_VAL);
+      if (!partner->objection_) partner->objection_ = partner->object(HUGE_VAL);
     } catch (...) {
       partner->abandon(foreign_failure());
       throw;
@@ -206,6 +225,7 @@ void Run::Impl::give_up_pass(const Objection& objection) {
                             "take the steps again, and Run::audit lets your loop do so",
                             options_.tolerance, objection.cause));
   }
+  require_no_wider_partner(objection);
   start_over(objection);
   leave_to_next_start(second_pass_cause_);
 }

@@ -195,6 +195,34 @@ TEST(TurnEnds, ASecondPassWaitsForAPartnerThatHasFinished) {
   start();
 }
 
+// The narrow run objects, since the run that it has read from gets a new store.
+TEST(TurnEnds, ARunOnFewerRanksGoesBackWithTheWiderOne) {
+  const Folder folder;
+  Job job{folder.path};
+  const bool is_low = world_rank() < 2;
+  Counter& wide = job.make("a", 5, kShort).begin();
+  Counter& narrow = job.make(is_low ? "b" : "c", 5, kShort, part_of_world()).begin();
+  while (step_both(job, wide, narrow)) {
+  }
+  for (int stores = 0; stores < 2; ++stores) {
+    {
+      Job earlier{folder.path / "inputs"};
+      Counter& input = earlier.make(is_low ? "b" : "c", 5, 1, part_of_world()).begin();
+      input.drain();
+      const Field<double> frame{
+          "frame", input.u, {is_low ? 2 : 1, 1, 2}, {{world_rank() % 2, 0, 0}, {1, 1, 2}}};
+      input.run.keep(frame);
+      input.run.recall(frame);
+    }
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (world_rank() == 0) std::filesystem::remove_all(folder.path / "inputs");
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+  EXPECT_FALSE(narrow.run.audit());
+  EXPECT_FALSE(wide.run.audit());
+  EXPECT_EQ(wide.run.steps_done() + narrow.run.steps_done(), 0);
+}
+
 TEST(TurnEnds, NoRunStepsIfAPartnersBytesNeedANewStart) {
   const Folder folder;
   Job job{folder.path};

@@ -97,6 +97,16 @@ struct Job {
   std::list<Counter> runs{};
 };
 
+/// Ranks 0 and 1, or rank 2.
+inline MPI_Comm part_of_world() {
+  static MPI_Comm part = [] {
+    MPI_Comm made = MPI_COMM_NULL;
+    MPI_Comm_split(MPI_COMM_WORLD, world_rank() / 2, -world_rank(), &made);
+    return made;
+  }();
+  return part;
+}
+
 using Program = double (*)(Job&);
 
 /// Both are stepped in each turn.

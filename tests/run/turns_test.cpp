@@ -69,16 +69,6 @@ double begun_in_the_loop(Job& job) {
   return b->image;
 }
 
-/// Ranks 0 and 1, or rank 2.
-MPI_Comm part_of_world() {
-  static MPI_Comm part = [] {
-    MPI_Comm made = MPI_COMM_NULL;
-    MPI_Comm_split(MPI_COMM_WORLD, world_rank() / 2, -world_rank(), &made);
-    return made;
-  }();
-  return part;
-}
-
 double fewer_ranks(Job& job) {
   Counter& a = job.make("a", 6).begin();
   const bool is_low = world_rank() < 2;

@@ -190,6 +190,9 @@ void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Sha
       session_.enqueue([=, this](Coordinator& coordinator) { return give_up(coordinator, *id); });
       return;
     }
+    if (shares && !are_archived(*shares) && id && session_.coordinator() != nullptr) {
+      session_.coordinator()->archiver().withhold(*id);
+    }
     saved_changes_ = kept_.result_changes();
     committed_step_ = moment.step;
     session_.enqueue([=, this, series = kept_.indexes()](Coordinator& coordinator) {

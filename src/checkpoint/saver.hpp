@@ -100,6 +100,7 @@ class Saver {
   struct Share {
     Saver* saver = nullptr;  ///< Null once its run has ended.
     std::optional<bool> is_saved{};
+    bool is_archived = true;  ///< Also if its run has no archive.
   };
   using Shares = std::vector<std::shared_ptr<Share>>;
 
@@ -141,6 +142,9 @@ class Saver {
   bool has_saved();
   void confirm_share();
   bool are_saved(const Shares& shares);
+  bool are_archived(const Shares& shares);
+  /// Tells the others which cuts their archives must keep for this one's.
+  void share_archived_cuts(std::span<Saver* const> others);
   void complete_cut(const Shares& shares);
   void spread_news();
   void leave(bool is_saved);

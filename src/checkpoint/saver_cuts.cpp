@@ -6,6 +6,11 @@
 #include "checkpoint/saver.hpp"
 
 namespace sbx::checkpoint {
+namespace {
+
+Task<> await_archive(Coordinator& coordinator) { co_await coordinator.archiver().drained(); }
+
+}  // namespace
 
 Turn::Role Saver::agree_on_role(Urgency urgency) {
   const auto own = static_cast<int>(turn_.role(urgency != Urgency::due));
@@ -39,6 +44,7 @@ void Saver::save_cut(const Loop::Snapshot& own, Urgency urgency) {
     if (urgency != Urgency::due) snapshots.back().between_steps = {};
   }
   for (Saver* saver : std::span(savers).subspan(1)) saver->hold_for(eldest.turn_, has_last_cut);
+  eldest.share_archived_cuts(std::span(savers).subspan(1));
   turn_.mark_cut(eldest.new_mark(), urgency != Urgency::due, urgency == Urgency::last);
 
   Shares shares;
@@ -77,6 +83,32 @@ void Saver::confirm_share() {
   kept_.release_commit();
   session_.await();
   share_->is_saved = has_saved();
+  if (!session_.settings().has_archive || !*share_->is_saved) return;
+  session_.await(await_archive);
+  share_->is_archived = session_.from_root<bool>([this] {
+    Coordinator& coordinator = *session_.coordinator();
+    return coordinator.archiver().holds(coordinator.newest().value().id());
+  });
+}
+
+bool Saver::are_archived(const Shares& shares) {
+  const bool all = std::ranges::all_of(shares, &Share::is_archived);
+  return session_.comm().all_reduce(all ? 1 : 0, MPI_MIN) == 1;
+}
+
+void Saver::share_archived_cuts(std::span<Saver* const> others) {
+  const auto archived = session_.from_root<ArchivedCuts>([this] {
+    if (!session_.settings().has_archive) return ArchivedCuts{{}, false};
+    Coordinator& coordinator = *session_.coordinator();
+    ArchivedCuts cuts = coordinator.archiver().archived_cuts();
+    // A stop drains it, if this cut fails.
+    if (const auto& newest = coordinator.newest()) cuts.cuts.push_back(newest->summary.cut);
+    return cuts;
+  });
+  for (Saver* saver : others) {
+    Coordinator* coordinator = saver->session_.coordinator();
+    if (coordinator != nullptr) coordinator->archiver().partners().note(turn_.run(), archived);
+  }
 }
 
 bool Saver::are_saved(const Shares& shares) {

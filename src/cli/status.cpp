@@ -71,8 +71,12 @@ std::int64_t count_of(const Json& event, const char* key) {
 }
 
 void add_events(const fs::path& store, Json& status) {
+  std::int64_t given_up = 0;
   for (const Json& event : events_of(store, kWholeLog)) {
+    if (event.contains("steps_given_up")) given_up = count_of(event, "steps_given_up");
     status["last_event"] = event;
+    if (given_up > 0 && count_of(event, "step") >= given_up)
+      status["last_event"]["steps_given_up"] = given_up;
     if (event["event"] == "checkpoint_saved" || event["event"] == "restored") {
       status["saved_step"] = count_of(event, "step") - count_of(event, "steps_given_up");
     } else if (event["event"] == "machine_slow" && event.contains("reason")) {
@@ -147,7 +151,8 @@ void print(const Json& status) {
     const Json& value = field.value();
     fmt::print("  {:<14} {}\n", label,
                value.is_object()
-                   ? fmt::format("{} at step {}", text_of(value["event"]), text_of(value["step"]))
+                   ? fmt::format("{} at step {}", text_of(value["event"]),
+                                 count_of(value, "step") - count_of(value, "steps_given_up"))
                    : text_of(value));
   }
 }

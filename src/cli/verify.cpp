@@ -67,6 +67,7 @@ Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint,
   if (checkpoint.manifest) {
     const Manifest& manifest = *checkpoint.manifest;
     const int machines = catalog.machine_count().value_or(std::ssize(manifest.machines));
+    json["erased_parts"] = manifest.discarded.size();
     const int majority = machines / 2 + 1;
     note(manifest_name(checkpoint.id), checkpoint.manifest_copies, majority, false);
     for (const auto& [id, good] : checkpoint.list_copies) note(list_name(id), good, majority, true);
@@ -153,6 +154,9 @@ void print_one(const Json& checkpoint) {
   } else {
     fmt::print("restorable; {} good copies; {} files have too few\n",
                checkpoint["good_copies"].dump(), checkpoint["short_of_copies"].size());
+  }
+  if (const int count = checkpoint.value("erased_parts", 0); count > 0) {
+    fmt::print("  {} parts of series were erased after the run's end\n", count);
   }
   if (const auto count = checkpoint["missing_of_series"].size(); count > 0) {
     fmt::print("  {} files of series have no good copy in these stores\n", count);

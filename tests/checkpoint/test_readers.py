@@ -1,5 +1,6 @@
 """Which run the tools read, and what `verify` calls whole."""
 import json
+import random
 import shutil
 import subprocess
 from pathlib import Path
@@ -136,3 +137,21 @@ def test_runs_are_found_at_any_depth(site: Path) -> None:
     assert len(sbx("verify", "out")["runs"]) == 2
     delete(deep, "store-*/**/*.piece")
     sbx("verify", "out", code=1)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_what_passes_can_be_resumed(site: Path, seed: int) -> None:
+    """Each file that may go without `verify` failing does go."""
+    archive = site / "out/archive"
+    place = archive if seed % 2 else site / "local"
+    files = sorted(place.glob("**/checkpoints/*/*"), key=lambda file: file.name[-24:])
+    for file in random.Random(seed).sample(files, min(len(files), 25)):
+        file.rename("aside")
+        if subprocess.run(["sbx", "verify", place], capture_output=True).returncode != 0:
+            Path("aside").rename(file)
+    if place == archive:
+        shutil.rmtree("local")
+    keys = {"archive": str(archive)} if place == archive else {}
+    start = solver.start(site / "run.toml", site / "out", [1] * 4, stores_in(site / "local"),
+                         steps=25, **keys)
+    assert "resuming from the checkpoint of step 20" in solver.wait(start)

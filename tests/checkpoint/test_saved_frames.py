@@ -39,6 +39,20 @@ def test_a_series_of_format_2_opens_and_resumes_with_a_disk_wiped(tmp_path: Path
         assert_whole(tmp_path, steps)
 
 
+@pytest.mark.parametrize("log, is_lost", [("", True), ("run_finished", True),
+                                          ("run_finished store_claimed files_deleted", True),
+                                          ("run_finished files_deleted", False)])
+def test_old_frames_of_format_2_with_no_files_are_lost_unless_a_log_says_erased(
+        tmp_path: Path, log: str, is_lost: bool) -> None:
+    shutil.unpack_archive(HERE / "released_series.tar.gz", tmp_path)
+    for piece in tmp_path.rglob("*-n000001-*.piece"):
+        piece.unlink()
+    lines = [f'{{"event": "{event}", "step": 20}}\n' for event in log.split()]
+    (tmp_path / "store-m1/events.jsonl").write_text("".join(lines))
+    run([BUILD / "bin/sbx", "verify", tmp_path], int(is_lost))
+    mpirun([PYTHON, CLIENT, tmp_path, "20"], [1, 1, 1], code=solver.BAD_INPUT if is_lost else 0)
+
+
 def test_frames_erased_after_the_end_stay_listed_and_fail_when_read(tmp_path: Path) -> None:
     mpirun([PYTHON, CLIENT, tmp_path, "12", "erase"])
     mpirun([PYTHON, CLIENT, tmp_path, "12"])

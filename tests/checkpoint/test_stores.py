@@ -252,6 +252,8 @@ def test_a_second_pass_drops_the_snapshots_of_the_first(runs: Path, tmp_path: Pa
     sbx("export", tmp_path, "--out", tmp_path / "u.npy", "--item", "state_100_u")
     sbx("export", tmp_path, "--out", tmp_path / "u.npy", "--item", "state_90_u", code=64)
     assert sbx("status", tmp_path / "store-m0")[0]["saved_step"] == 100
+    said = subprocess.check_output(["sbx", "status", tmp_path / "store-m0"], text=True)
+    assert "run_finished at step 100" in said
 
 
 def test_export_gives_the_state_and_kept_arrays(out: Path, tmp_path: Path) -> None:

@@ -61,7 +61,8 @@ struct Job {
       options.checkpoint = {.folder = folder / name,
                             .fingerprint = names_runs ? name : "",
                             .every_steps = every_steps,
-                            .copies = 1};
+                            .copies = 1,
+                            .archive = has_archives ? folder / "archives" / name : ""};
     }
     return runs.emplace_front(comm, options);
   }
@@ -94,6 +95,7 @@ struct Job {
   bool by_signal = false;
   std::int64_t* first = nullptr;  ///< Where the eldest run resumed.
   bool names_runs = true;
+  bool has_archives = false;
   std::list<Counter> runs{};
 };
 

@@ -210,14 +210,33 @@ void Manifest::tidy_discarded() {
   std::ranges::sort(discarded);
 }
 
-void Manifest::discard_inline_parts(const std::function<bool(const SetId&)>& has_no_files) {
-  const auto is_gone = [&](const PieceSet& set) {
-    return set.is_of_series() && has_no_files(set.id);
-  };
+std::set<SetId> Manifest::erased_inline_parts(
+    const std::function<bool(const PieceSet&)>& has_no_files,
+    const std::vector<std::optional<bool>>& logs) const {
+  const bool has_erased = std::ranges::count(logs, true) > 0;
+  if (!has_erased && std::ranges::count(logs, false) > 0) return {};
+  std::map<SetId, const PieceSet*> held;
   for (const PieceSet& set : sets) {
-    if (is_gone(set)) discarded.push_back(set.id);
+    if (set.is_of_series()) held[set.id] = &set;
   }
-  std::erase_if(sets, is_gone);
+  std::set<SetId> erased;
+  for (const SeriesIndex& index : series) {
+    std::vector<SetId> gone;
+    for (const auto& part : index.parts) {
+      if (held.contains(part.set) && has_no_files(*held[part.set])) {
+        gone.push_back(part.set);
+      } else if (!has_erased) {
+        gone.clear();
+      }
+    }
+    erased.insert(gone.begin(), gone.end());
+  }
+  return erased;
+}
+
+void Manifest::discard_inline_parts(const std::set<SetId>& erased) {
+  discarded.insert(discarded.end(), erased.begin(), erased.end());
+  std::erase_if(sets, [&](const PieceSet& set) { return erased.contains(set.id); });
   tidy_discarded();
 }
 

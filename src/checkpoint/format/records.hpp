@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -161,9 +162,13 @@ struct Manifest {
   std::vector<Part> parts() const;
   /// Sorts `discarded`, and drops from it what no series lists.
   void tidy_discarded();
-  /// Format 2 has no word for a discarded part: it only has no files. This moves such parts from
-  /// `sets` to `discarded`.
-  void discard_inline_parts(const std::function<bool(const SetId&)>& has_no_files);
+  /// Format 2 has no word for a discarded part: it only has no files, like a lost one. `logs` has
+  /// `Store::erased_after_end` of each machine. If none knows, only the last parts of a series
+  /// count as erased, since a purge takes the oldest.
+  std::set<SetId> erased_inline_parts(const std::function<bool(const PieceSet&)>& has_no_files,
+                                      const std::vector<std::optional<bool>>& logs) const;
+  /// Moves them from `sets` to `discarded`.
+  void discard_inline_parts(const std::set<SetId>& erased);
 
   const PieceSet& state() const { return sets.front(); }
   const SetId& id() const { return own_id ? *own_id : state().id; }

@@ -21,7 +21,7 @@ void Parts::note_earlier_machines(const std::vector<std::string>& names) {
 }
 
 // With machines away, it takes a holder that still has the manifest, and so was not wiped.
-bool Parts::was_erased(const PieceSet& part, const Manifest& manifest, const Lookup& files) const {
+bool Parts::is_gone(const PieceSet& part, const Manifest& manifest, const Lookup& files) const {
   if (files.has_any(part)) return false;
   if (cluster_->absent().empty()) return true;
   std::set<std::string> holders;
@@ -34,12 +34,26 @@ bool Parts::was_erased(const PieceSet& part, const Manifest& manifest, const Loo
   });
 }
 
+Task<std::set<SetId>> Parts::find_erased(const Manifest& manifest, const Lookup& files) const {
+  if (std::ranges::none_of(manifest.sets, &PieceSet::is_of_series)) co_return std::set<SetId>();
+  const request::AskErased ask;
+  auto round = cluster_->calls().ask_all(cluster_->keepers(), ask, cluster_->deadline_s());
+  const auto replies = co_await round;
+  throw_if_final(replies);
+  std::vector<std::optional<bool>> logs;
+  logs.reserve(replies.size());
+  for (const auto& reply : replies) logs.push_back(reply.value);
+  const auto has_no_files = [&](const PieceSet& part) { return is_gone(part, manifest, files); };
+  co_return manifest.erased_inline_parts(has_no_files, logs);
+}
+
 Task<bool> Parts::are_all_there(const Manifest& manifest, const Lookup& files) {
+  const std::set<SetId> erased = co_await find_erased(manifest, files);
   const auto parts = manifest.parts();
   for (const auto& part : parts) {
     const auto held = std::ranges::find(manifest.sets, part.set, &PieceSet::id);
     if (held != manifest.sets.end()) {
-      if (files.has_all(*held) || was_erased(*held, manifest, files)) continue;
+      if (files.has_all(*held) || erased.contains(part.set)) continue;
       co_return false;
     }
     auto fetch = fetch_list(part.set, files.sources_of_list(part.set));
@@ -50,11 +64,8 @@ Task<bool> Parts::are_all_there(const Manifest& manifest, const Lookup& files) {
 }
 
 Task<> Parts::restore(Manifest& manifest, const Lookup& files) {
-  std::set<SetId> erased;
-  for (const PieceSet& set : manifest.sets) {
-    if (set.is_of_series() && was_erased(set, manifest, files)) erased.insert(set.id);
-  }
-  manifest.discard_inline_parts([&](const SetId& id) { return erased.contains(id); });
+  const std::set<SetId> erased = co_await find_erased(manifest, files);
+  manifest.discard_inline_parts(erased);
   for (SeriesIndex& index : manifest.series)
     index.copies = cluster_->settings().of_series(index).wanted;
   std::map<SetId, PieceSet> inline_sets;

@@ -29,8 +29,10 @@ class Parts {
   /// Reads any whole copy of the list. If it meets a damaged one, it counts none.
   Task<std::optional<Custody::Held>> fetch_list(SetId id, std::vector<Source> sources);
   void count_copies(Custody::Held& part, const Lookup& files) const;
-  /// Whether a part that a manifest of format 2 holds was erased. That only shows in its absence.
-  bool was_erased(const PieceSet& part, const Manifest& manifest, const Lookup& files) const;
+  /// The parts that a manifest of format 2 holds, and that were erased after the run's end.
+  Task<std::set<SetId>> find_erased(const Manifest& manifest, const Lookup& files) const;
+  /// Whether no machine has its files, here or away.
+  bool is_gone(const PieceSet& part, const Manifest& manifest, const Lookup& files) const;
 
   Cluster* cluster_;
   Custody* custody_;

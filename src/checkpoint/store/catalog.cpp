@@ -23,10 +23,14 @@ void Catalog::add_parts(Checkpoint& checkpoint) const {
   if (!checkpoint.manifest) return;
   Manifest& manifest = *checkpoint.manifest;
   if (std::ranges::any_of(manifest.sets, &PieceSet::is_of_series)) {
-    return manifest.discard_inline_parts([&](const SetId& id) {
-      const auto piece = pieces_.lower_bound({id, 0});
-      return piece == pieces_.end() || piece->first.set != id;
-    });
+    const auto has_no_files = [&](const PieceSet& set) {
+      const auto piece = pieces_.lower_bound({set.id, 0});
+      return piece == pieces_.end() || piece->first.set != set.id;
+    };
+    std::vector<std::optional<bool>> logs;
+    logs.reserve(machines_.size());
+    for (const Path& root : machines_) logs.push_back(Store(*files_, root).erased_after_end());
+    return manifest.discard_inline_parts(manifest.erased_inline_parts(has_no_files, logs));
   }
   for (const auto& part : manifest.parts()) {
     Count& good_copies = checkpoint.list_copies[part.set];

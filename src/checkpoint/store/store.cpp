@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <sstream>
 #include <system_error>
 
 #include "base/checksum.hpp"
@@ -115,6 +116,15 @@ auto Store::with_file(const std::string& name, const Call& call) const {
       }
     }
     throw;
+  }
+}
+
+Inventory Store::inventory_of_archive() const {
+  try {
+    return inventory();
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::not_a_directory) throw;
+    throw Error(Exit::bad_input, fmt::format("the archive must be a folder: {}", error.what()));
   }
 }
 
@@ -298,9 +308,24 @@ void Store::note_tenant(const std::string& line) const {
   add_line(kFoldersName, line, Sync::with_name);
 }
 
-std::string Store::tenants() const {
-  if (std::ranges::count(files_->list(root_), kFoldersName) == 0) return {};
-  const Buffer bytes = files_->read(root_ / kFoldersName, 0, kMostRecordBytes);
+std::string Store::tenants() const { return text_of(kFoldersName); }
+
+std::optional<bool> Store::erased_after_end() const {
+  std::istringstream log(text_of(kEventsName));
+  std::optional<bool> has_erased;
+  bool has_ended = false;
+  for (std::string line; std::getline(log, line);) {
+    const auto is = [&](const char* event) { return line.find(event) != std::string::npos; };
+    if (has_ended && is(R"("files_deleted")")) return true;
+    has_ended = is(R"("run_finished")") || (has_ended && !is(R"("store_claimed")"));
+    if (has_ended) has_erased = false;
+  }
+  return has_erased;
+}
+
+std::string Store::text_of(const std::string& name) const {
+  if (std::ranges::count(files_->list(root_), name) == 0) return {};
+  const Buffer bytes = files_->read(root_ / name, 0, kMostRecordBytes);
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 

@@ -84,6 +84,8 @@ class Store {
   FileSystem& files() const { return *files_; }
 
   Inventory inventory() const;
+  /// The same, but a root that is a file is the user's mistake, and no failed disk.
+  Inventory inventory_of_archive() const;
   /// At most `count` bytes.
   Buffer read(const std::string& name, std::int64_t offset, std::int64_t count) const;
   Buffer read_record(const std::string& name) const;
@@ -118,6 +120,9 @@ class Store {
   void note_tenant(const std::string& line) const;
   /// That list, or an empty text.
   std::string tenants() const;
+  /// Whether the log shows files deleted after a run's end, which is how 0.2 erased frames then.
+  /// Nothing if it shows no end.
+  std::optional<bool> erased_after_end() const;
 
   /// Adds to a scratch file, which is never synced. `discard(name, 0)` or the next start deletes
   /// it.
@@ -139,6 +144,8 @@ class Store {
   void create() const;
   void take_over() const;
   Inventory open() const;
+  /// Of a file in the root, or empty.
+  std::string text_of(const std::string& name) const;
   void merge_earlier_folders() const;
 
   FileSystem* files_;

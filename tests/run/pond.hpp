@@ -14,8 +14,8 @@
 
 namespace sbx::test {
 
-inline double total(double share) {
-  MPI_Allreduce(MPI_IN_PLACE, &share, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
+inline double total(double share, MPI_Comm comm = MPI_COMM_WORLD) {
+  MPI_Allreduce(MPI_IN_PLACE, &share, 1, MPI_DOUBLE, MPI_SUM, comm);
   return share;
 }
 
@@ -37,29 +37,32 @@ inline Options exact_for(std::int64_t steps, const Folder* folder = nullptr) {
 }
 
 template <class T>
-struct Pond {
+class Pond {
+ public:
   using Values = std::valarray<T>;
 
   /// It is at rest, and has no source.
-  explicit Pond(const Options& options, std::int64_t side = 48)
-      : run(MPI_COMM_WORLD, options),
-        sheet(side, &run),
+  explicit Pond(const Options& options, std::int64_t side = 48, MPI_Comm comm = MPI_COMM_WORLD)
+      : run(comm, options),
+        sheet(side, &run, comm),
         u(sheet.size()),
         v(sheet.size()),
         c2(static_cast<T>(0.2), sheet.size()) {
-    protect("u", u);
-    protect("v", v);
+    protect("u", u, Norm::energy, 0, std::span(&weight_, 1));
+    protect("v", v, Norm::energy, 0, std::span(&weight_, 1));
     solver.advance = [this](auto /*no sources*/) { swing(); };
     solver.energy = [this] { return energy_of(u, v); };
   }
 
-  void protect(const char* name, Values& values, Norm norm = Norm::lossless, double bound = 0) {
+  void protect(const char* name, Values& values, Norm norm = Norm::lossless, double bound = 0,
+               std::span<const T> weights = {}) {
     run.protect(Field<T>{.name = name,
                          .values = Array<T>(std::function([&values] { return span_of(values); })),
                          .grid = sheet.grid(),
                          .box = sheet.box(),
                          .norm = norm,
-                         .bound = bound});
+                         .bound = bound,
+                         .weights = weights});
   }
 
   /// A few long waves, with no mean.
@@ -77,6 +80,7 @@ struct Pond {
   }
 
   Values laplacian(const Values& values) {
+    if (other_laplacian) return other_laplacian(values);
     const Stencil second{-1, {1, -2, 1}};
     return sheet.apply(second, Axis::x, values) + sheet.apply(second, Axis::z, values);
   }
@@ -114,6 +118,10 @@ struct Pond {
   Values v;
   Values c2;
   Solver solver;
+  std::function<Values(const Values&)> other_laplacian;
+
+ private:
+  T weight_ = 1;
 };
 
 }  // namespace sbx::test

@@ -33,12 +33,13 @@ class Sheet {
  public:
   using Values = std::valarray<T>;
 
-  Sheet(std::int64_t side, Run* run) : side_(side), rows_{.extent = grid()}, columns_(rows_) {
+  Sheet(std::int64_t side, Run* run, MPI_Comm comm = MPI_COMM_WORLD)
+      : comm_(comm), side_(side), rows_{.extent = grid()}, columns_(rows_) {
     if (run == nullptr) return;
     rows_ = slab(0);
     columns_ = slab(1);
-    out_.emplace(run->plan<T>(transpose(MPI_COMM_WORLD, rows_, columns_)));
-    back_.emplace(run->plan<T>(transpose(MPI_COMM_WORLD, columns_, rows_)));
+    out_.emplace(run->plan<T>(transpose(comm, rows_, columns_)));
+    back_.emplace(run->plan<T>(transpose(comm, columns_, rows_)));
   }
 
   [[nodiscard]] Index3 grid() const { return {side_, side_, 1}; }
@@ -68,8 +69,8 @@ class Sheet {
   [[nodiscard]] Box slab(std::size_t axis) const {
     int rank = 0;
     int ranks = 0;
-    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    MPI_Comm_size(MPI_COMM_WORLD, &ranks);
+    MPI_Comm_rank(comm_, &rank);
+    MPI_Comm_size(comm_, &ranks);
     Box box{.extent = grid()};
     box.origin.at(axis) = side_ * rank / ranks;
     box.extent.at(axis) = side_ * (rank + 1) / ranks - box.origin.at(axis);
@@ -93,6 +94,7 @@ class Sheet {
     return out;
   }
 
+  MPI_Comm comm_;
   std::int64_t side_;
   Box rows_;
   Box columns_;

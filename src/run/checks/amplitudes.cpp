@@ -25,10 +25,7 @@ Amplitudes::Amplitudes(Trial& trial) : trial_(&trial), projections_(trial.subjec
   std::string complaint;
   for (std::int64_t n = 0; n < std::ssize(projections_) && complaint.empty(); ++n) {
     const std::vector<double> amplitudes = trial.sources(n);
-    if (n == 0) {
-      highs_ = lows_ = std::vector<double>(amplitudes.size());
-      onsets_.assign(amplitudes.size(), kNever);
-    }
+    if (n == 0) highs_ = lows_ = std::vector<double>(amplitudes.size());
     if (amplitudes.size() != highs_.size()) {
       complaint = fmt::format(
           "sources gave {} amplitudes for step 0, and {} for step {}. Give as many for every step, "
@@ -37,7 +34,6 @@ Amplitudes::Amplitudes(Trial& trial) : trial_(&trial), projections_(trial.subjec
       break;
     }
     for (std::size_t i = 0; i < amplitudes.size(); ++i) {
-      if (amplitudes[i] != 0) onsets_[i] = std::min(onsets_[i], n);
       highs_[i] = std::max(highs_[i], amplitudes[i]);
       lows_[i] = std::min(lows_[i], amplitudes[i]);
       projections_[n].add(weight_of_source(i), amplitudes[i]);
@@ -62,7 +58,6 @@ Amplitudes::Amplitudes(Trial& trial) : trial_(&trial), projections_(trial.subjec
   // Their last digits may depend on the CPU.
   comm.start_all_reduce(std::span(highs_), MPI_MAX).wait();
   comm.start_all_reduce(std::span(lows_), MPI_MIN).wait();
-  comm.start_all_reduce(std::span(onsets_), MPI_MIN).wait();
 }
 
 bool Amplitudes::forces_anyway() const {
@@ -166,25 +161,32 @@ StepProjections Amplitudes::mark(const LocalSteps& steps,
   std::vector<double> units(own.size(), 1);
   for (std::size_t i = 0; i < units.size() && !scales.empty(); ++i)
     units[i] = std::exp2(2 * ((i < scales.size() && scales[i] > 0 ? scales[i] : own[i]) - 128));
+  // A wavelet's far tail is no onset, or a later shot could not be added. 0.3 took it for one.
+  const double tail = scales.empty() ? 0 : 0.618e-7;
   std::vector<Projection> sources(projections_.size());
+  std::vector<std::int64_t> onsets(own.size(), kNever);
   for (std::int64_t n = 0; n < std::ssize(sources) && !empty(); ++n) {
     const std::vector<double> amplitudes = trial_->sources(n);
-    for (std::size_t i = 0; i < std::min(units.size(), amplitudes.size()); ++i)
+    for (std::size_t i = 0; i < std::min(units.size(), amplitudes.size()); ++i) {
       sources[n].add(weight_of_source(i), amplitudes[i] / units[i]);
+      if (std::abs(amplitudes[i]) > tail * units[i]) onsets[i] = std::min(onsets[i], n);
+    }
   }
-  return {std::move(sources), project_places(steps, units)};
+  trial_->subject().comm->start_all_reduce(std::span(onsets), MPI_MIN).wait();
+  return {std::move(sources), project_places(steps, units, onsets)};
 }
 
 std::vector<Projection> Amplitudes::project_places(const LocalSteps& steps,
-                                                   std::span<const double> units) const {
+                                                   std::span<const double> units,
+                                                   std::span<const std::int64_t> onsets) const {
   constexpr double kLeastUnit = 0x1p-64;  // The far tail of a wavelet would underflow in float32.
   std::vector<std::int64_t> firings;
-  std::ranges::copy(std::set(onsets_.begin(), onsets_.end()), std::back_inserter(firings));
+  std::ranges::copy(std::set(onsets.begin(), onsets.end()), std::back_inserter(firings));
   std::erase(firings, kNever);
   const auto projections = steps.project_from_rest(firings.size(), [&](std::size_t firing) {
-    std::vector<double> amplitudes(onsets_.size());
+    std::vector<double> amplitudes(onsets.size());
     for (std::size_t i = 0; i < amplitudes.size(); ++i) {
-      if (onsets_[i] == firings[firing])
+      if (onsets[i] == firings[firing])
         amplitudes[i] = weight_of_source(i) * std::max(units[i], kLeastUnit);
     }
     trial_->advance(amplitudes);

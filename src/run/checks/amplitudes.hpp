@@ -43,7 +43,8 @@ class Amplitudes {
   [[nodiscard]] std::uint64_t digest(const LocalSteps& steps, double probe,
                                      std::span<const double> amplitudes) const;
   [[nodiscard]] std::vector<Projection> project_places(const LocalSteps& steps,
-                                                       std::span<const double> units) const;
+                                                       std::span<const double> units,
+                                                       std::span<const std::int64_t> onsets) const;
   [[nodiscard]] bool each_acts(const LocalSteps& steps) const;
   /// Whether the results of these steps add up to under `share` of the first.
   [[nodiscard]] bool cancel(const LocalSteps& steps, const std::vector<Term>& terms, double share,
@@ -52,7 +53,6 @@ class Amplitudes {
   Trial* trial_;
   std::vector<double> highs_;  ///< Each source's highest, and 0 at least.
   std::vector<double> lows_;
-  std::vector<std::int64_t> onsets_;  ///< The step in which each fires first.
   std::vector<Projection> projections_;
 };
 

@@ -15,6 +15,9 @@
 
 namespace sbx::run {
 
+/// That of a probe which any source drowns.
+inline double faint_amplitude(double precision) { return precision > 1e-10 ? 0x1p-60 : 0x1p-400; }
+
 class LocalSteps {
  public:
   using Step = std::function<void()>;
@@ -24,7 +27,7 @@ class LocalSteps {
 
   [[nodiscard]] Trial& trial() const { return *trial_; }
   /// The amplitudes of probes that any source drowns, and that drown any source.
-  [[nodiscard]] double faint() const { return in_float() ? 0x1p-60 : 0x1p-400; }
+  [[nodiscard]] double faint() const { return faint_amplitude(trial_->subject().precision); }
   [[nodiscard]] double loud() const;
   [[nodiscard]] bool has_arrays_without_energy() const {
     return std::ranges::count(findings_->shares, 0) > std::ranges::count(identity_->sizes, 0);

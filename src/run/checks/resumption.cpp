@@ -190,9 +190,26 @@ bool Checks::recognise(std::int64_t steps_done, bool will_lose) {
     signature = sample_signature(trial, identity, sums, taken, initial());
   });
   if (!compare(subject_, identity, signature, steps_done).difference.empty()) return false;
+  if (!hear_witness(steps_done).empty()) return false;
   with_trial_aside(
       [&](Trial& trial) { same_energy_ = require_same_readings(record_, trial, initial()); });
   return recognised_ = same_energy_;
+}
+
+std::string Checks::hear_witness(std::int64_t steps_done) {
+  const Identity& identity = record_.identity;
+  const auto& recipe = identity.recipe;
+  // The answer of a step that is not linear holds its source, which may change until it is taken.
+  if (witness_ || !recipe || !recipe->is_kept || recipe->step >= subject_.last_step ||
+      (recipe->from_start && !initial_) || (!recipe->linear && recipe->step >= steps_done)) {
+    return "";
+  }
+  Witness witness(subject_, *recipe, identity.sizes);
+  std::string difference;
+  with_trial_aside([&](Trial& trial) { difference = witness.compare(trial); });
+  if (difference.empty() && recipe->receivers == count_receivers(subject_))
+    witness_ = std::move(witness);
+  return difference;
 }
 
 void Checks::compare_with_samples(std::int64_t steps_done) {
@@ -231,8 +248,9 @@ std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_los
     // An output that is not linear answers a probe of another size otherwise.
     const bool same_size = identity.amplitude == stored.identity.amplitude;
     const auto left_out = std::span(outputs).first(same_size ? 0 : outputs.size());
-    const auto [difference, identical] =
+    auto [difference, identical] =
         compare(subject_, stored.identity, signature, steps_done, left_out);
+    if (difference.empty()) difference = hear_witness(steps_done);
     if (!difference.empty() && !whereabouts_.is_outdated()) refuse_other_problem(difference);
     if (!difference.empty()) record_.findings.reset();
     // The earlier run that was taken again is no input of this one.
@@ -253,6 +271,7 @@ std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_los
     identity.readings = signature.answer ? take_readings(identity, trial, initial()) : std::nullopt;
   });
   identity.why_unidentified = signature.why_unidentified;
+  if (!witness_) identity.recipe = signature.recipe;
   if (kept) return {};
   return signature;
 }

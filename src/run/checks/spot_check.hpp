@@ -1,4 +1,4 @@
-// Two local steps, whose results change if anything else that the solver reads does.
+// Two cheap steps, whose results change if anything else that the solver reads does.
 #pragma once
 
 #include <cstdint>
@@ -13,7 +13,6 @@ class SpotCheck {
   /// Takes the results that later ones are held against.
   SpotCheck(Trial& trial, const Identity& identity, const Findings& findings);
 
-  [[nodiscard]] bool same_step(Trial& trial) const;
   [[nodiscard]] bool same_sources(Trial& trial) const;
 
   /// Of every bit that the step makes of a probe, and that the receivers then read.
@@ -29,7 +28,6 @@ class SpotCheck {
   const Identity* identity_;
   Findings findings_;
   std::size_t most_local_exchanges_ = 0;
-  Sketch answer_;
   Sketch sources_;
   std::uint64_t step_digest_ = 0;
   std::uint64_t receivers_digest_ = 0;

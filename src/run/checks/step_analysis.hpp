@@ -50,6 +50,7 @@ struct Signature {
   /// The step is not affine and was not swept, so no test has heard its sources.
   bool may_hide_clock = false;
   Silence silence{};
+  std::optional<Recipe> recipe{};
 
   [[nodiscard]] const std::optional<StepProjections>& like(const Identity& identity) const {
     return identity.by_amplitudes ? of_amplitudes : of_sweep;

@@ -1,0 +1,135 @@
+// Edits that only a comparison of each thing on its own scale shows, and programs that it must let
+// by.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "basin.hpp"
+
+namespace sbx::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::int64_t kSteps = 50'000;
+
+/// The message of what the `work` throws, if anything.
+std::string failure_of(const std::function<void()>& work) {
+  try {
+    work();
+  } catch (const Error& error) {
+    return error.what();
+  }
+  return "";
+}
+
+/// Why the site does not resume the store of `first` once it is edited, or nothing.
+template <class T>
+std::string refusal_of(Site site, const std::function<void(Site&)>& edit) {
+  const Folder folder;
+  Basin<T>(exact_for(kSteps, &folder), site).run_to(100);
+  edit(site);
+  site.other_order = true;
+  return failure_of([&] {
+    Basin<T> basin(exact_for(kSteps, &folder), site);
+    basin.run_to(400);
+    EXPECT_EQ(basin.steps_begun_at, 100);
+  });
+}
+
+TEST(Witness, ShowsOneSoftCell) {
+  const auto edit = [](Site& site) { site.first_soft_cell = 1.02; };
+  EXPECT_THAT(refusal_of<float>({.side = 96, .contrast = 600}, edit), HasSubstr("another model"));
+}
+
+TEST(Witness, ShowsASlightChangeOfEveryCell) {
+  const auto edit = [](Site& site) { site.damping *= 1.05; };
+  EXPECT_THAT(refusal_of<float>({.damping = 4e-5}, edit), HasSubstr("another model"));
+}
+
+TEST(Witness, ShowsAMovedPulseOnABackground) {
+  const Site site{.from_rest = false, .background = 1e6};
+  EXPECT_THAT(refusal_of<double>(site, [](Site& s) { s.pulse_x += 8; }),
+              HasSubstr("another state"));
+}
+
+TEST(Witness, ShowsAMovedReceiverWhateverItsUnit) {
+  const Site site{.receivers = {100, 100, 1500, 1500}, .geophone_unit = 1e-6};
+  EXPECT_THAT(refusal_of<float>(site, [](Site& s) { ++s.receivers[3]; }), HasSubstr("(number 3)"));
+}
+
+TEST(Witness, ShowsAnotherYieldThatOnlyLargeStatesReach) {
+  EXPECT_THAT(refusal_of<double>({.size = 1e-4, .yield = 1}, [](Site& s) { s.yield /= 2; }),
+              HasSubstr("another model"));
+}
+
+TEST(Witness, LetsOtherLastDigitsBy) {
+  const auto edit = [](Site& site) { site.other_digits = true; };
+  for (const Site& site : {Site{.contrast = 600, .receivers = {5, 2000}},
+                           Site{.way = Way::fft, .from_rest = false}, Site{.yield = 0.1}}) {
+    EXPECT_THAT(refusal_of<float>(site, edit), IsEmpty());
+    EXPECT_THAT(refusal_of<double>(site, edit), IsEmpty());
+  }
+}
+
+TEST(Witness, LetsALaterShotByWhoseTailIsInThePast) {
+  EXPECT_THAT(refusal_of<double>({}, [](Site& site) { site.later_shot = 200; }), IsEmpty());
+}
+
+TEST(Witness, LetsMoreStepsByWhileTheSourceIsTooFaintToHear) {
+  const Folder folder;
+  for (const std::int64_t last : {20, 25}) {
+    Pond<float> pond(exact_for(last, &folder));
+    pond.u = pond.swell();
+    pond.solver.advance = nullptr;
+    pond.solver.step = [&](std::int64_t n) {
+      pond.swing();
+      pond.v[3] += 1e-36F * static_cast<float>(n + 1);
+    };
+    EXPECT_THAT(failure_of([&] { pond.solve(); }), IsEmpty());
+  }
+}
+
+// The second pass goes by transposes, since its one receiver has heard nothing.
+TEST(Witness, TakesNoChangeOfRouteForAnEdit) {
+  const Site site{.way = Way::edges, .receivers = {40 * 48 + 40}};
+  const Folder folder;
+  Options options = lossy_for(200, &folder);
+  Basin<float> first(options, site);
+  EXPECT_THAT(first.run_to(16).why_exact, HasSubstr("replaces"));
+  EXPECT_THAT(failure_of([&] { Basin<float>(options, site).run_to(60); }), IsEmpty());
+}
+
+TEST(Witness, ShowsASmallEditThatLastsToTheEndOrToASave) {
+  for (const bool is_undone : {false, true}) {
+    const Folder folder;
+    Basin<float> basin(saving_at(60, lossy_for(kSteps, is_undone ? &folder : nullptr)),
+                       {.side = 96, .contrast = 600});
+    const std::valarray<float> model = basin.c2;
+    basin.solver.after_step = [&](std::int64_t done) {
+      if (done == 50 && world_rank() == 2) basin.c2[60] *= 1.05F;
+      if (done == 70 && is_undone) basin.c2 = model;
+    };
+    EXPECT_THAT(failure_of([&] { basin.run_to(100); }), HasSubstr("changed between the steps"));
+  }
+}
+
+TEST(Witness, TakesAnArrayThatOnlySomeStepsChangeForNoModel) {
+  const Folder folder;
+  for (const std::int64_t last : {60, 100}) {
+    Pond<double> pond(lossy_for(100, &folder));
+    std::valarray<double> load = pond.swell();
+    pond.protect("load", load);
+    pond.solver.advance = nullptr;
+    pond.solver.step = [&](std::int64_t n) {
+      if (n % 10 == 0) load *= 0.9;
+      pond.v += load;
+      pond.swing();
+    };
+    pond.solver.last_step = last;
+    EXPECT_THAT(pond.solve().why_exact, HasSubstr("changes load"));
+  }
+}
+
+}  // namespace
+}  // namespace sbx::test

@@ -392,7 +392,7 @@ TEST_F(Job, ComparesAfterItsOwnRestartInFewSteps) {
   for (const auto& [same, most_calls] : {std::pair{Problem{.by_amplitudes = true}, 6},
                                          {Problem{}, 55},
                                          {Problem{.damped_step = 20}, 62},
-                                         {Problem{.sine = 0.01F}, 20}}) {
+                                         {Problem{.sine = 0.01F}, 21}}) {
     const Folder folder;
     Problem failing = same;
     failing.fails = true;

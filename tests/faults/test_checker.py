@@ -84,7 +84,8 @@ def in_events(edit: Callable[[list[Record]], object]) -> Doctor:
 
 
 def nudge_a_block(run: Path) -> None:
-    block = middle([json.loads(line) for line in history(run).open()], "delivered")
+    records = [json.loads(line) for line in history(run).open()]
+    block = middle([record for record in records if record.get("bound_rms")], "delivered")
     values = np.memmap(history(run).with_suffix(".values"), "<f4", "r+", block["offset"])
     values[:int(np.prod(block["extent"]))] += 1.01 * block["bound_rms"]
     values.flush()

@@ -66,6 +66,23 @@ TEST_F(Branches, OneThatLacksFramesDoesNotOvertakeAWholeOne) {
   EXPECT_EQ(verdict(schedule_, history), "");
 }
 
+/// Machines 2 and 3 go on from the archive. They are the same job if they share its output folder.
+TEST(SecondPass, InTheArchiveReplacesTheMachinesStepsOnlyIfItIsThisJobs) {
+  for (const bool is_same_job : {false, true}) {
+    Schedule schedule(1, 2, 2);
+    schedule.plan.settings.has_archive = true;
+    schedule.plan.shared_out = is_same_job;
+    const SetId first_pass = run_on(schedule, {0, 1}, 10).newest().value().id();
+    schedule.plan.starts_over = true;
+    const SetId second_pass = run_on(schedule, {2, 3}, 1).newest().value().id();
+    schedule.plan.starts_over = false;
+    // The judge counts the steps that were given up too.
+    schedule.judge().shared_harmed();
+    EXPECT_EQ(run_on(schedule, {0, 1}, 0).newest().value().id(),
+              is_same_job ? second_pass : first_pass);
+  }
+}
+
 TEST(Refusals, ADuplicateOnOtherMachinesChangesNothingAndTheJobGoesOn) {
   for (const int vote : {0, 1}) {
     Schedule schedule(1, 3, 3);

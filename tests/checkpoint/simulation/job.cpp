@@ -158,6 +158,9 @@ Job::Job(Site& site, JobPlan plan, Observer& observer)
   }
   if (site.bug == Bug::no_majority_rule) plan_.settings.forced = true;
   Settings settings = plan_.settings;
+  settings.given_up = [](std::span<const std::byte> ledger) {
+    return ledger.empty() ? 0 : from_bytes<std::int64_t>(ledger, "ledger");
+  };
   if (site.bug == Bug::one_copy) settings.copies = 1;
   coordinator_ = std::make_unique<Coordinator>(*ranks_[0], ranks_[0]->participant,
                                                Placement(std::move(machines)), settings);
@@ -298,8 +301,9 @@ Task<> Job::work() {
     check_loaded(kept.id);
   }
 
-  const Summary summary;
   std::int64_t step = newest() ? newest()->id().step : 0;
+  Summary summary;
+  if (newest()) summary.ledger = plan_.starts_over ? to_bytes(step) : newest()->summary.ledger;
   for (int save = 0; save < plan_.saves; ++save) {
     co_await ranks_[0]->participant.scheduler().sleep(site_.uniform(0.01, 1));
     step += 1 + site_.below(20);

@@ -37,6 +37,7 @@ struct JobPlan {
   std::string racks;               ///< A letter for each machine of the site, or empty.
   std::size_t most_parts = 2;      ///< Then the oldest is erased.
   bool reads_series = true;        ///< All of it, as it starts.
+  bool starts_over = false;        ///< It gives up the steps that it has restored.
   std::int64_t padding_bytes = 0;  ///< In each piece.
   double hung_after_s = 2;
   bool shared_out = false;

@@ -62,6 +62,7 @@ PyObject* exchange(PyObject* self, PyObject* const* arrays, Py_ssize_t count) tr
     const py::gil_scoped_release unlocked;
     plan.exchange(source, target);
   }
+  refuse_if_dropped(arrays[1]);
   Py_RETURN_NONE;
 } catch (const Error& error) {
   raise(error);
@@ -78,7 +79,7 @@ PyMethodDef exchange_method{
 
 void start(const PyPlan& plan, py::handle from, py::handle to) {
   plan.get().start(described(from, Access::read), described(to, Access::write));
-  plan.run->in_flight[py::int_(plan.index)] = py::make_tuple(from, to);
+  plan.run->in_flight[py::int_(plan.index)] = py::make_tuple(from, refuse_if_dropped(to));
 }
 
 void finish(const PyPlan& plan) {

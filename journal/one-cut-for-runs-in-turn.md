@@ -69,7 +69,7 @@ back to step 0 if sbx drives them, they have the same ranks and none has been st
 
 ## Left open
 
-- If the eldest's checkpoint can be read and a younger one's cannot, the resume is refused, though the cut before may be whole. Each
+- If a younger run on a part of the ranks cannot read its checkpoint, the resume is refused, though the cut before may be whole. Each
   archive has only its run's newest checkpoint, so the same can follow a crash that loses all machines.
 - Stores of 0.3 are compared only if both runs begin before either steps. Nothing in them tells a partner that begins inside the loop from a nested run.
 - Runs on disjoint ranks that the client couples by its own messages are not seen.

@@ -73,7 +73,13 @@ Restored Saver::restore() {
   session_.comm().refuse_together(note_use(roots_));
   items_.relocate();
   session_.expect(items_);
-  session_.await([this](Coordinator& coordinator) { return start(coordinator); });
+  try {
+    session_.await(
+        [this, elders = elders()](Coordinator& coordinator) { return start(coordinator, elders); });
+  } catch (const Error&) {
+    veto_lost_cut();
+    throw;
+  }
   resumed_ = session_.from_root<Resumption>([this] { return resumed_; });
   const Resumption& found = resumed_;
   started_ = true;
@@ -401,9 +407,14 @@ Error Saver::stop_error() {
                   step_ > 0 ? fmt::format("with step {} saved", step) : "before the first step"));
 }
 
-Task<> Saver::start(Coordinator& coordinator) {
-  auto started = coordinator.start(turn_.neighbours());
-  resumed_.failed = co_await started;
+Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
+  try {
+    auto started = coordinator.start(std::move(elders));
+    resumed_.failed = co_await started;
+  } catch (const CutIsLost& lost) {
+    elder_of_lost_cut_ = lost.elder;
+    throw;
+  }
   resumed_.incarnation = coordinator.incarnation();
   resumed_.restarts = coordinator.restarts();
   if (const auto& newest = coordinator.newest()) {

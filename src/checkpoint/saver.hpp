@@ -130,6 +130,9 @@ class Saver {
   Turn::Role agree_on_role(Urgency urgency);
   /// This one, and those of its group that it can call.
   std::vector<Saver*> covered_savers();
+  std::vector<Neighbour> elders();
+  /// After a failed start: has the next one take the cut before, if that would help.
+  void veto_lost_cut();
   bool is_owed_by_partner() const;
   bool needs_last_cut() const { return started_ && saves() && turn_.needs_last_cut(); }
   void save_cut(const Loop::Snapshot& own, Urgency urgency);
@@ -148,7 +151,7 @@ class Saver {
   // The rest runs on rank 0 only.
 
   std::string why_unfit(const Manifest& visited) const;
-  Task<> start(Coordinator& coordinator);
+  Task<> start(Coordinator& coordinator, std::vector<Neighbour> elders);
   Task<> commit(Coordinator& coordinator, std::optional<SetId> id, bool counts, Moment moment,
                 Cut cut, std::vector<SeriesIndex> series);
   Task<> give_up(Coordinator& coordinator, SetId id);
@@ -193,6 +196,7 @@ class Saver {
 
   // Rank 0's.
   std::optional<double> started_at_s_;
+  std::optional<std::uint64_t> elder_of_lost_cut_;
   double last_begun_s_ = 0;
   int commits_ = 0;  ///< Under way, or queued.
   bool last_save_failed_ = false;

@@ -21,6 +21,27 @@ std::vector<Saver*> Saver::covered_savers() {
   return savers;
 }
 
+// A veto takes all the elder's ranks, and is of the checkpoint that it has restored.
+std::vector<Neighbour> Saver::elders() {
+  std::vector<Neighbour> all = turn_.neighbours();
+  for (Neighbour& each : all) {
+    const Saver* elder = turn_.saver_of(each.run);
+    if (elder == nullptr || elder->session_.coordinator() == nullptr) continue;
+    int likeness = MPI_UNEQUAL;
+    MPI_Comm_compare(session_.comm().get(), elder->session_.comm().get(), &likeness);
+    if (likeness == MPI_CONGRUENT && elder->started_ && elder->saved_step_ == elder->resumed_.step)
+      each.cut_before = elder->session_.coordinator()->cut_before();
+  }
+  return all;
+}
+
+void Saver::veto_lost_cut() {
+  const auto run =
+      session_.from_root<std::optional<std::uint64_t>>([this] { return elder_of_lost_cut_; });
+  if (!run) return;
+  turn_.saver_of(*run)->session_.await([](Coordinator& elder) { return elder.veto_newest(); });
+}
+
 bool Saver::is_owed_by_partner() const {
   return std::ranges::any_of(turn_.wider_partners(), &Saver::owes_save_);
 }

@@ -38,6 +38,11 @@ std::vector<Neighbour> Turn::neighbours() const {
   return all;
 }
 
+Saver* Turn::saver_of(std::uint64_t run) const {
+  const Turn* other = find(run);
+  return other != nullptr ? other->saver_ : nullptr;
+}
+
 void Turn::begin(Beginning beginning) {
   loop_ = beginning.loop;
   saver_ = beginning.saver;

@@ -43,6 +43,8 @@ class Turn {
 
   /// What a checkpoint must fit.
   [[nodiscard]] std::vector<Neighbour> neighbours() const;
+  /// Of one of those, if it saves.
+  [[nodiscard]] Saver* saver_of(std::uint64_t run) const;
   /// This and `note_step` throw `Exit::bad_input` if the program does not go on from the cut.
   void begin(Beginning beginning);
   /// The run has given up its steps, and stands at step 0.

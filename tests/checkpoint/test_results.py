@@ -162,3 +162,25 @@ def test_a_start_with_a_mistyped_tolerance_that_is_stopped_loses_nothing(tmp_pat
     assert "will not count" in start(STRINGS, tmp_path, "1e-9", "5", "inf", code=75).stderr
     assert "starts over" not in start(STRINGS, tmp_path, "1e-3", "999", "inf").stderr
     assert int((tmp_path / "first").read_text()) > 200
+
+
+def test_runs_in_turn_outlive_two_machines_and_fall_back_together(tmp_path: Path) -> None:
+    program = """
+    v = np.zeros_like(u)
+    with sbx.exit_on_error():
+        a, b = (open_run(name, steps=40, compress="lossless") for name in "ab")
+        for run, w in (a, u), (b, v):
+            run.protect_field("w", w, *where)
+            first = run.begin(lambda n, w=w: np.add(w, 1, out=w), lambda w=w: float(np.sum(w * w)))
+        assert first == int(words[0])
+        while a.step() & b.step() and (first > 0 or a.steps_done() < 25):
+            pass
+        assert (u == v).all()
+        del a, b, run"""
+    start(program, tmp_path, "0", machines=4)
+    copies = list(tmp_path.glob("b/store-*/checkpoints/*/*-step20-rank1.piece"))
+    assert len(copies) == 3
+    for copy in copies:
+        copy.unlink()
+    assert "takes both back" in start(program, tmp_path, "10", code=70, machines=4).stderr
+    start(program, tmp_path, "10", machines=4)

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <tuple>
 #include <vector>
 
@@ -51,6 +52,8 @@ struct Cut {
 struct Neighbour {
   std::uint64_t run = 0;
   Cut cut;
+  /// That of its checkpoint before, if the next start could be made to take that one.
+  std::optional<Cut> cut_before{};
 };
 
 /// Whether `run` may start from `cut` beside them.

@@ -30,6 +30,11 @@ bool take(std::string_view& rest, SetId& set) {
          take(rest, "-step", set.step);
 }
 
+std::optional<SetId> parse_as(std::string (*name_of)(const SetId&), const std::string& name) {
+  const auto set = parse_set_prefix(name);
+  return set && name_of(*set) == name ? set : std::nullopt;
+}
+
 }  // namespace
 
 std::string folder_name(const Incarnation& incarnation) {
@@ -43,6 +48,8 @@ std::string set_name(const SetId& set) {
 std::string manifest_name(const SetId& set) { return set_name(set) + ".manifest"; }
 
 std::string list_name(const SetId& set) { return set_name(set) + ".list"; }
+
+std::string veto_name(const SetId& set) { return set_name(set) + ".veto"; }
 
 std::string piece_name(const PieceId& piece) {
   return fmt::format("{}-rank{}.piece", set_name(piece.set), piece.rank);
@@ -63,14 +70,10 @@ std::optional<SetId> parse_set_prefix(const std::string& name) {
 }
 
 std::optional<SetId> parse_manifest_name(const std::string& name) {
-  const auto set = parse_set_prefix(name);
-  return set && manifest_name(*set) == name ? set : std::nullopt;
+  return parse_as(manifest_name, name);
 }
-
-std::optional<SetId> parse_list_name(const std::string& name) {
-  const auto set = parse_set_prefix(name);
-  return set && list_name(*set) == name ? set : std::nullopt;
-}
+std::optional<SetId> parse_list_name(const std::string& name) { return parse_as(list_name, name); }
+std::optional<SetId> parse_veto_name(const std::string& name) { return parse_as(veto_name, name); }
 
 std::optional<PieceId> parse_piece_name(const std::string& name) {
   std::string_view rest = name;

@@ -80,6 +80,7 @@ Inventory Store::list(const Incarnation& holder) const {
   for (const auto& name : names) {
     if (const auto set = parse_manifest_name(name)) found.manifests.push_back(*set);
     if (const auto set = parse_list_name(name)) found.lists.push_back(*set);
+    if (const auto set = parse_veto_name(name)) found.vetoes.push_back(*set);
     if (const auto piece = parse_piece_name(name)) found.pieces.push_back(*piece);
     if (name == kMarkName) found.mark = unseal_if_whole<Mark>(read_record(name));
     if (name != kRosterName) continue;

@@ -1,7 +1,7 @@
 // A folder of immutable files that one incarnation at a time may change.
 //
 //     ROOT/events.jsonl
-//     ROOT/checkpoints/INCARNATION/{roster, mark, *.manifest, *.list, *.piece}
+//     ROOT/checkpoints/INCARNATION/{roster, mark, *.manifest, *.list, *.piece, *.veto}
 //     ROOT/drafts/INCARNATION/
 //
 // The one folder in `checkpoints` bears its owner's name, and a successor takes it by renaming it.
@@ -33,12 +33,13 @@ struct Inventory {
   std::vector<SetId> manifests;
   std::vector<SetId> lists;
   std::vector<PieceId> pieces;
-  bool has_gate = false;  ///< After a claim: whether the disk had room for it.
+  std::vector<SetId> vetoes;  ///< Checkpoints of a cut that another run could not read.
+  bool has_gate = false;      ///< After a claim: whether the disk had room for it.
 
   /// Whether it has a manifest of that `Incarnation::run`.
   bool holds_run(std::uint64_t run) const;
   static auto fields(auto& s) {
-    return std::tie(s.owner, s.start, s.mark, s.manifests, s.lists, s.pieces, s.has_gate);
+    return std::tie(s.owner, s.start, s.mark, s.manifests, s.lists, s.pieces, s.vetoes, s.has_gate);
   }
 };
 

@@ -68,7 +68,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     while (true) {
       for (int turns = in.get<std::uint8_t>() % 16; turns > 0; --turns) {
         member.advance(now += launch::Time{400});
-        if (std::exchange(probe.syncing, false)) member.synced();
+        if (std::exchange(probe.syncing, false)) member.synced({});
         member.observe({.in_run = true, .awaited = {turns}});
       }
       deliver(in, member, probe);

@@ -7,7 +7,8 @@ In the tester's random surveys, an inner run failed and the outer one saved a st
 **Cause.** A failure only spoilt the mark between the two. That helps if the eldest fails. If it survives, it is restored first, from its newest checkpoint.
 
 **Fix.** A failure ends every run that has taken turns with the failed one. A failed last save of such a run is a failure too, so the job goes on from the last
-cut. And `finish` saves nothing if another run has failed since this one's last step, unless one has begun since, as in a retry.
+cut. And `finish` saves nothing if another run has failed since this one's last step, unless one has begun since, as in a retry. A model that tested the fix
+showed that it also stopped a run that had passed its audit (`finish_after_other_failure`), so those are exempt.
 
 `turn_one_failed_last_save` still ends with 70: it frees the disk only after `finish` has returned, so the disk now stays full. Nothing is lost, but the script does not show that.
 

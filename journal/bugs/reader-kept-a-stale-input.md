@@ -10,9 +10,12 @@ Two models found it while testing the work on surveys. A backward run returned i
 Noting every read was the other option. Any open run counts as a reader, so two shots side by side would have dragged each other back. My first version also counted sbx's own reads at the last step,
 and `turns_test` showed a partner going back twice.
 
+A model that tested the fix found that it broke a scratch folder (`scratch_folder_reused`, `scratch_folder_in_a_survey`). A long run read one short run after another in one folder, each
+looked like a replacement, and it started over without end. Now a new id replaces only an input of an earlier start, and never in a folder where the reader has met several runs.
+
 If the reader's `load` adds, as in `examples/migration.py`, it stops with 75 and the same command goes on. `forward_store_replaced` needs that one more start.
 
-**Tests.** `Readers.StartOverIfTheRunThatTheyReadHasANewStore` and `StartOverIfTheyReadAPassThatFailsItsAudit`. **Cost.** 8 bytes an input, in ledger 6, which no release has.
+**Tests.** `Readers.StartOverIfTheRunThatTheyReadHasANewStore`, `MayReadOneRunAfterAnotherInAFolder` and `StartOverIfTheyReadAPassThatFailsItsAudit`. **Cost.** 9 bytes an input, in ledger 6, which no release has.
 
 **Open.** A store of 0.3 names no inputs (`upgrade_keeps_stale_image`), and `Bytes` that one run hands to the next are not compared (`stack_in_bytes_is_stale`). Comparing all `Bytes` would refuse a
 time stamp. Comparing only those that an earlier run ended with cannot tell a dropped first shot from a program that skips finished shots.

@@ -4,7 +4,8 @@ A model that tested 0.3 found it: `any_not_conjugate`. `|k|^4 + i` on a real fie
 
 **Cause.** The largest mismatch between `any(k)` and `conj(any(-k))` was held against the symbol's largest value. A steep symbol hid its small modes.
 
-**Fix.** Each mode may be off by 1e-6 of its own value, plus 1e-15 of the largest, which covers round-off at a symbol's zeros. Holding a mode against
-its neighbours was considered, for symbols that cancel in `float`. It is not needed: rounding is symmetric in the sign, so such a symbol is conjugate to the bit.
+**Fix.** Each mode may be off by 1e-6 of its own value, plus 1e-15 of the largest, which covers round-off at a symbol's zeros. I took that for enough, since
+rounding is symmetric in the sign. A model that tested the fix showed otherwise (`any_from_kernel`): a kernel's transform in `float` errs by 1e-7 of its peak everywhere, and was refused.
+By size alone that cannot be told from the bug, which is off by 2e-7 of its peak. So a mode may also be off by 1e-6 of the gain at k = 0, and a table of `float` values by 1e-6 of its peak.
 
 **Test.** `Fft.HoldsEachModeOfASymbolToItsConjugate`, which also plans a symbol that cancels in `float`. **Cost.** None.

@@ -26,6 +26,12 @@ Process& process() {
 /// It ends in a separator, so that a folder has one spelling.
 fs::path normal(const fs::path& folder) { return (folder / "").lexically_normal(); }
 
+// A program may put one run after another in a folder, and read each in its turn.
+bool is_replaced(const Input& input, const Pass& now) {
+  if (now.run == input.pass.run) return now.steps_given_up != input.pass.steps_given_up;
+  return !input.is_scratch && !input.is_read_here;
+}
+
 }  // namespace
 
 Inputs::Inputs(const comm::Communicator& comm, const fs::path& folder, Leeway& leeway)
@@ -57,11 +63,13 @@ void Inputs::note_read() const {
     MPI_Comm_compare(comm_->get(), reader->comm_->get(), &likeness);
     const std::string name = folder_.lexically_relative(reader->folder_);
     auto& inputs = reader->leeway_->inputs;
-    if (likeness == MPI_UNEQUAL || reader->folder_ == folder_ ||
-        std::ranges::count(inputs, name, &Input::folder) > 0) {
-      continue;
+    if (likeness == MPI_UNEQUAL || reader->folder_ == folder_) continue;
+    const auto input = std::ranges::find(inputs, name, &Input::folder);
+    if (input == inputs.end()) {
+      inputs.push_back({name, *pass_, false, true});
+    } else if (!is_replaced(*input, *pass_)) {
+      *input = {name, *pass_, input->is_scratch || input->pass.run != pass_->run, true};
     }
-    inputs.push_back({name, *pass_});
   }
 }
 
@@ -69,7 +77,7 @@ std::string Inputs::why_stale() const {
   const std::scoped_lock lock(process().mutex);
   for (const Input& input : leeway_->inputs) {
     const auto now = process().passes.find(normal(folder_ / input.folder));
-    if (now != process().passes.end() && now->second != input.pass)
+    if (now != process().passes.end() && is_replaced(input, now->second))
       return "it has read results of " + now->first.string() + ", which was taken again";
   }
   return "";

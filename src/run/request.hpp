@@ -28,7 +28,6 @@ struct FieldBound {
 struct Pass {
   std::uint64_t run = 0;
   std::int64_t steps_given_up = 0;
-  friend bool operator==(const Pass&, const Pass&) = default;
   static auto fields(auto& s) { return std::tie(s.run, s.steps_given_up); }
 };
 
@@ -36,7 +35,9 @@ struct Pass {
 struct Input {
   std::string folder;
   Pass pass;
-  static auto fields(auto& s) { return std::tie(s.folder, s.pass); }
+  bool is_scratch = false;    ///< It has read one run after another there.
+  bool is_read_here = false;  ///< In this start.
+  static auto fields(auto& s) { return std::tie(s.folder, s.pass, s.is_scratch); }
 };
 
 /// The loosest bounds under which a pass has lost bits, and its inputs. A checkpoint holds it.

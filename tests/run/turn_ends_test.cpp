@@ -160,6 +160,17 @@ TEST(TurnEnds, AnOuterStepIsNotSavedAfterAnInnerRunFailed) {
   EXPECT_EQ(exit_of([&] { outer.run.finish(); }), Exit::halted);
 }
 
+TEST(TurnEnds, AnAuditedRunFinishesAfterAnotherFailed) {
+  const Folder folder;
+  Job job{folder.path};
+  Counter& audited = job.make("a", 5, 1).begin();
+  audited.run.step();
+  ASSERT_TRUE(audited.run.audit());
+  Oscillators other(lossy_in(folder.path / "b"), {.last_step = kLong});
+  fail_in_the_next_step(other);
+  EXPECT_NO_THROW(audited.run.finish());
+}
+
 TEST(TurnEnds, FinishedPartnersAllGoBackForAnExactRun) {
   const Folder folder;
   const auto start = [&](Compress compress) {
@@ -195,32 +206,51 @@ TEST(TurnEnds, ASecondPassWaitsForAPartnerThatHasFinished) {
   start();
 }
 
-// The narrow run objects, since the run that it has read from gets a new store.
+/// Takes a run on a part of the ranks, reads what it kept, and removes its store.
+void read_a_new_input(const Folder& folder) {
+  const bool is_low = world_rank() < 2;
+  {
+    Job job{folder.path / "inputs"};
+    Counter& input = job.make(is_low ? "b" : "c", 5, 1, part_of_world()).begin();
+    input.drain();
+    const Field<double> frame{
+        "frame", input.u, {is_low ? 2 : 1, 1, 2}, {{world_rank() % 2, 0, 0}, {1, 1, 2}}};
+    input.run.keep(frame);
+    input.run.recall(frame);
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (world_rank() == 0) std::filesystem::remove_all(folder.path / "inputs");
+  MPI_Barrier(MPI_COMM_WORLD);
+}
+
+// The narrow run objects in the second start, since its input has a new store.
 TEST(TurnEnds, ARunOnFewerRanksGoesBackWithTheWiderOne) {
   const Folder folder;
-  Job job{folder.path};
-  const bool is_low = world_rank() < 2;
-  Counter& wide = job.make("a", 5, kShort).begin();
-  Counter& narrow = job.make(is_low ? "b" : "c", 5, kShort, part_of_world()).begin();
-  while (step_both(job, wide, narrow)) {
-  }
-  for (int stores = 0; stores < 2; ++stores) {
-    {
-      Job earlier{folder.path / "inputs"};
-      Counter& input = earlier.make(is_low ? "b" : "c", 5, 1, part_of_world()).begin();
-      input.drain();
-      const Field<double> frame{
-          "frame", input.u, {is_low ? 2 : 1, 1, 2}, {{world_rank() % 2, 0, 0}, {1, 1, 2}}};
-      input.run.keep(frame);
-      input.run.recall(frame);
+  for (const bool is_first : {true, false}) {
+    Job job{folder.path};
+    Counter& wide = job.make("a", 5, kShort).begin();
+    Counter& narrow = job.make(world_rank() < 2 ? "b" : "c", 5, kShort, part_of_world()).begin();
+    read_a_new_input(folder);
+    while (step_both(job, wide, narrow)) {
     }
-    MPI_Barrier(MPI_COMM_WORLD);
-    if (world_rank() == 0) std::filesystem::remove_all(folder.path / "inputs");
-    MPI_Barrier(MPI_COMM_WORLD);
+    EXPECT_EQ(narrow.run.audit(), is_first);
+    EXPECT_EQ(wide.run.audit(), is_first);
+    EXPECT_EQ(wide.run.steps_done() + narrow.run.steps_done(), is_first ? 2 * kShort : 0);
+    if (is_first) job.drain({&wide, &narrow});
   }
-  EXPECT_FALSE(narrow.run.audit());
-  EXPECT_FALSE(wide.run.audit());
-  EXPECT_EQ(wide.run.steps_done() + narrow.run.steps_done(), 0);
+}
+
+TEST(Readers, MayReadOneRunAfterAnotherInAFolder) {
+  const Folder folder;
+  for (int start = 0; start < 2; ++start) {
+    Job job{folder.path};
+    Counter& reader = job.make(world_rank() < 2 ? "b" : "c", 5, 3, part_of_world()).begin();
+    do {
+      read_a_new_input(folder);
+    } while (reader.run.step());
+    EXPECT_TRUE(reader.run.audit());
+    reader.run.finish();
+  }
 }
 
 TEST(TurnEnds, NoRunStepsIfAPartnersBytesNeedANewStart) {

@@ -10,15 +10,20 @@
 
 namespace sbx::base {
 
-std::array<std::int64_t, 23> process_stat(pid_t pid) {
+std::array<std::int64_t, 53> process_stat(pid_t pid) {
   std::string line;
   std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line);
   // "PID (NAME) STATE PARENT ...", where NAME may hold anything.
   std::istringstream rest(line.substr(line.rfind(')') + 1));
-  std::array<std::int64_t, 23> field{};
+  std::array<std::int64_t, 53> field{};
   char state = 0;
   rest >> state;
-  for (std::int64_t& value : std::span(field).subspan(4)) rest >> value;
+  field[3] = static_cast<unsigned char>(state);
+  for (std::int64_t& value : std::span(field).subspan(4)) {
+    std::uint64_t bits = 0;  // Some are unsigned, and use all 64.
+    rest >> bits;
+    value = static_cast<std::int64_t>(bits);
+  }
   return field;
 }
 

@@ -7,9 +7,9 @@
 
 namespace sbx::base {
 
-/// The numbers of /proc/PID/stat from the fourth on, indexed as in proc(5). All are 0 if there is
-/// no such process.
-std::array<std::int64_t, 23> process_stat(pid_t pid);
+/// The numbers of /proc/PID/stat from the third on, which is the state's letter, indexed as in
+/// proc(5). All are 0 if there is no such process or thread.
+std::array<std::int64_t, 53> process_stat(pid_t pid);
 
 /// The time since this process began, or 0 if the kernel does not tell.
 double age_of_process_s();

@@ -124,13 +124,21 @@ StoreVotes inspect_votes(const fs::path& store) {
 
 VoteFile::VoteFile(const fs::path& store) : unsynced_{store} {
   std::error_code error;
-  if (fs::create_directories(store, error)) unsynced_.push_back(store / "..");
+  // A folder that may be written but not read cannot be synced.
+  if (fs::create_directories(store, error) && access((store / "..").c_str(), R_OK) == 0) {
+    unsynced_.push_back(store / "..");
+  }
   if (!error) {
     file_ = Descriptor(open((store / kVoteFileName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
     error.assign(file_.get() < 0 ? errno : 0, std::system_category());
   }
   if (error) {
-    throw Error(Exit::bad_input,
+    std::error_code unknown;
+    // The other nodes can do without one whose disk has failed.
+    const int code = error.value();
+    const bool is_disks_fault = code == EIO || code == ENOSPC || code == EDQUOT ||
+                                (code == EROFS && fs::exists(store / kVoteFileName, unknown));
+    throw Error(is_disks_fault ? Exit::halted : Exit::bad_input,
                 fmt::format("cannot use the store {}: {}", store.string(), error.message()));
   }
   lock(file_, store);

@@ -1,5 +1,5 @@
 // An MPI program for the launcher's tests. Each step is an all-to-all whose result is checked.
-//   fake_solver FOLDER [steps=N] [step_ms=N] [bytes=N] [pulse=0] [exit=1] [catch=1]
+//   fake_solver FOLDER [steps=N] [step_ms=N] [bytes=N] [pulse=0] [exit=1] [catch=1] [stuck_on=FILE]
 //               [shot_steps=N] [rank=R|machine=NAME at=STEP|before=1 do=WHAT [once=1]]
 // WHAT is an exit code, or abort, segv, hang, vanish, unfit, miss, check, judge, deadlock, or 4 s
 // of sleep, compute or send. With `shot_steps`, each so many steps are a Run, and `at` and `once`
@@ -12,6 +12,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
@@ -49,6 +50,18 @@ void send_until(std::chrono::steady_clock::time_point end) {
   }
 }
 
+/// Returns once another thread is blocked in the kernel, making a file on a frozen disk.
+void leave_a_thread_stuck(const std::string& path) {
+  static std::atomic<pid_t> thread = 0;
+  std::thread([path] {
+    thread = gettid();
+    const std::ofstream file(path);
+  }).detach();
+  for (std::string stat; stat.find(") D ") == std::string::npos; std::this_thread::yield()) {
+    std::getline(std::ifstream(fmt::format("/proc/self/task/{}/stat", thread.load())), stat);
+  }
+}
+
 class Solver {
  public:
   Solver(int argc, char** argv) : folder_(argv[1]) {
@@ -62,6 +75,7 @@ class Solver {
 
   int run() {
     log_start();
+    if (options_.contains("stuck_on")) leave_a_thread_stuck(options_.at("stuck_on"));
     if (number("before") != 0 && is_chosen()) misbehave(0);
     int step = 0;
     if (rank_ == 0) std::ifstream(folder_ / "step") >> step;

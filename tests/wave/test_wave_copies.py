@@ -64,3 +64,14 @@ def test_a_machine_that_is_no_longer_the_first_sets_its_summary_aside(disks: lis
     old, new = (disk / "out" for disk in disks)
     assert not (old / "summary.json").exists() and (old / "UNFINISHED.txt").exists()
     assert (summary(old / "superseded")["steps"], summary(new)["steps"]) == (20, 30)
+
+
+def test_a_full_disk_is_the_machines_fault_and_no_bad_input(disks: list[Path]) -> None:
+    out = disks[0] / "out"
+    out.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "nr_inodes=1", "none", out]).returncode != 0:
+        pytest.skip("needs root")
+    try:
+        assert "No space left" in refusal(start_on(disks), 70)
+    finally:
+        subprocess.run(["umount", "--lazy", out], check=True)

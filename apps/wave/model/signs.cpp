@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <regex>
 #include <set>
 #include <sstream>
@@ -16,6 +17,7 @@ struct Sign {
   std::string name;
   std::vector<double> numbers;
   std::string text{};
+  std::optional<double> unit_m{};  ///< If the file says what its lengths are in.
 
   [[nodiscard]] bool is_called(const char* pattern) const {
     return has_word(words_of(name), pattern);
@@ -46,6 +48,25 @@ void add_text(const std::string& name, const std::string& text, std::vector<Sign
   }
 }
 
+/// A length has its unit at the end of its name, as in `dx_ft`, or in a sign such as `dx_units`.
+void add_units(std::vector<Sign>& signs) {
+  std::map<std::string, double, AnyCase> stated;
+  std::optional<double> of_lengths;
+  for (const Sign& sign : signs) {
+    const auto unit = metres_in(sign.text);
+    if (!unit || !sign.is_called("units?|uom")) continue;
+    stated.emplace(sign.name.substr(0, sign.name.rfind('_')), *unit);
+    if (sign.is_called("length|distance|spacing|spatial|grid|coord(inate)?s?|xyz"))
+      of_lengths = unit;
+  }
+  for (Sign& sign : signs) {
+    const auto words = words_of(sign.name + ' ');
+    const auto last = words.substr(0, words.size() - 1);
+    if (!sign.unit_m) sign.unit_m = metres_in(last.substr(last.rfind(' ') + 1));
+    if (!sign.unit_m) sign.unit_m = stated.contains(sign.name) ? stated[sign.name] : of_lengths;
+  }
+}
+
 std::vector<Sign> signs_in(const FileModel& model, const Contents& contents,
                            const Variable& speeds) {
   std::vector<Sign> signs;
@@ -58,13 +79,14 @@ std::vector<Sign> signs_in(const FileModel& model, const Contents& contents,
       if (each.text("MATLAB_class") == "char") {
         add_text(each.name(), {values.begin(), values.end()}, signs);
       } else {
-        signs.push_back({each.name(), values});
+        signs.push_back({each.name(), values, {}, metres_in(each.text("units"))});
       }
     }
     if (each.id != speeds.id && each.read && axis_named(each.name()) != 2) continue;
     for (const auto& [name, numbers] : each.numbers) signs.push_back({name, numbers});
     for (const auto& [name, text] : each.texts) add_text(name, each.text(name), signs);
   }
+  add_units(signs);
   return signs;
 }
 
@@ -106,7 +128,9 @@ bool gainsays_step(const Sign& sign, const Problem& problem, std::span<const int
            "step|interval|thickness(es)?"))) {
     return false;
   }
-  const auto is_step = [&](double step) { return is_length(step, problem.spacing_m[axis]); };
+  const auto is_step = [&](double step) {
+    return is_length(step, problem.spacing_m[axis], sign.unit_m);
+  };
   const auto fits = [&](std::size_t i) {
     return i < sign.numbers.size() && is_step(sign.numbers[i]);
   };
@@ -114,7 +138,7 @@ bool gainsays_step(const Sign& sign, const Problem& problem, std::span<const int
   if (sign.numbers.size() > 1)
     return !fits(std::ranges::find(order, axis) - order.begin()) && !fits(axis);
   // Which axis is the first is the writer's own affair.
-  const auto is_it = [&](double step_m) { return is_length(sign.numbers[0], step_m); };
+  const auto is_it = [&](double step_m) { return is_length(sign.numbers[0], step_m, sign.unit_m); };
   return matches(sign.name, "d[123]") ? std::ranges::none_of(problem.spacing_m, is_it) : !fits(0);
 }
 
@@ -131,14 +155,16 @@ bool is_a_place(const Sign& sign) {
 /// Some two of the places that the file names must be the model's length apart.
 bool gainsays_length(const std::vector<Sign>& signs, const Problem& problem, int axis) {
   std::vector places{0.0};
+  std::optional<double> unit_m;
   for (const Sign& each : signs) {
     if (!is_a_place(each) || !each.may_be_about(axis)) continue;
+    if (each.is_called(kFarEnd)) unit_m = each.unit_m;
     places.insert(places.end(), each.numbers.begin(), each.numbers.end());
   }
   for (const auto cells : {problem.grid[axis] - 1, problem.grid[axis]}) {
     for (auto from = places.begin(); from != places.end(); ++from) {
       const auto spans = [&](double to) {
-        return is_length(to - *from, cells * problem.spacing_m[axis]);
+        return is_length(to - *from, cells * problem.spacing_m[axis], unit_m);
       };
       if (std::any_of(from, places.end(), spans) || std::any_of(places.begin(), from, spans))
         return false;
@@ -187,8 +213,10 @@ bool gainsays_values(const Sign& sign, const Variable& speeds) {
                ? sign.numbers[0] != 1
                : matches(sign.name, "intercept") && sign.numbers[0] != 0;
   }
-  return speeds.text("units").empty() && speeds.text("unit").empty() && sign.is_called("units?") &&
-         m_per_s_in(sign.text).value_or(1) != 1;
+  return speeds.text("units").empty() && speeds.text("unit").empty() &&
+         (m_per_s_in(sign.text).value_or(1) != 1 ||
+          has_word(words_of(sign.text),
+                   "(km|cm|ft|feet|(kilo|centi)met(er|re)s?) (per )?s(ec|econd)?"));
 }
 
 }  // namespace

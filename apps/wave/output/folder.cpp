@@ -51,6 +51,15 @@ std::error_code remove_staging(const fs::path& staging) {
   return error;
 }
 
+/// Another machine may then do. A read-only folder is the user's mistake, unless a run was using
+/// it.
+bool is_disks_fault(std::error_code error, const fs::path& folder) {
+  std::error_code unknown;
+  const int code = error.value();
+  return code == ENOSPC || code == EDQUOT || code == EIO ||
+         (code == EROFS && fs::exists(folder / kNote, unknown));
+}
+
 }  // namespace
 
 OutputFolder::OutputFolder(fs::path folder) : folder_(std::move(folder)) {
@@ -59,7 +68,11 @@ OutputFolder::OutputFolder(fs::path folder) : folder_(std::move(folder)) {
   staging_ = folder_ / fmt::format("{}{}", kStagingPrefix, start_);
   std::error_code error;
   fs::create_directories(staging_, error);
-  if (error) throw bad_input("cannot write in --out {}: {}", folder_.string(), error.message());
+  if (error) {
+    throw sbx::Error(
+        is_disks_fault(error, folder_) ? sbx::Exit::halted : sbx::Exit::bad_input,
+        fmt::format("cannot write in --out {}: {}", folder_.string(), error.message()));
+  }
   for (const auto& entry : fs::directory_iterator(folder_)) {
     if (entry.path().filename().string().starts_with(kStagingPrefix) && entry.path() != staging_) {
       earlier_.push_back(entry.path());

@@ -165,9 +165,24 @@ bool fall_back_on_the_proven(const Settings& settings, const Knowledge& known, V
   for (const MemberId member : present.list()) {
     if (!next.proven.contains(member)) next.drained.insert(member);
   }
-  next.drained_for = ("the job failed again and again on its spares; the last time, " + next.cause)
-                         .substr(0, kMaxText);
+  next.drained_for =
+      ("the job could not go on with its spares; the last time, " + next.cause).substr(0, kMaxText);
   return true;
+}
+
+/// Whether a refusal may come from a machine that has just joined, and lacks the program or has
+/// other input, while those that the job has run on could go on from their checkpoint.
+bool newcomers_may_be_at_fault(const Settings& settings, const Knowledge& known,
+                               const Report& report) {
+  const View& view = known.view;
+  const RollCall& roll_call = known.roll_call;
+  Position best = view.best;
+  return report.exit_code == static_cast<int>(Exit::bad_input) && job_goes_on(settings, known) &&
+         best.step > 0 && !known.activity.missed_holders && !view.proven_only &&
+         view.active.common(view.proven) < view.active.size() &&
+         !best.advance(known.activity.position) &&
+         roll_call.present.common(view.proven) >= machines_needed(settings, known) &&
+         !roll_call.tiers.empty() && roll_call.tiers.front().members.common(view.proven) > 0;
 }
 
 void choose_active(const Settings& settings, const Knowledge& known, const MemberSet& named,
@@ -229,9 +244,12 @@ std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known
     if (activity.done == known.view.active)
       return end_with(known, 0, finished(settings, known.view), "");
     const Report report = root_cause(settings, known);
-    if (report.ends_job()) return end_with(known, report.exit_code, report.cause, report.quote);
+    const bool refused = report.ends_job();
+    if (refused && !newcomers_may_be_at_fault(settings, known, report)) {
+      return end_with(known, report.exit_code, report.cause, report.quote);
+    }
 
-    named = accused(settings, known, report);
+    if (!refused) named = accused(settings, known, report);
     count_failure(known, report, named, next);
     next.cause = report.cause.substr(0, kMaxText);
     // Until the ranks have made a step, they still need whatever they needed.
@@ -239,7 +257,8 @@ std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known
                    (known.view.widened && activity.position.step == 0);
     drain(settings, known, report, named, next);
     const int failures = std::max(next.strikes / kStrikesPerFailure, next.rank_failures);
-    if (failures >= settings.limits.failures && !fall_back_on_the_proven(settings, known, next)) {
+    if ((refused || failures >= settings.limits.failures) &&
+        !fall_back_on_the_proven(settings, known, next)) {
       const int code = report.exit_code != 0 ? report.exit_code : static_cast<int>(Exit::halted);
       return end_with(known, code,
                       gave_up(next.best.step, is_programs_fault(report.trouble), report.cause),

@@ -46,6 +46,8 @@ void prepare_child(const Child& child, pid_t parent) {
   }
 }
 
+bool has_signal(std::int64_t mask, int number) { return (mask >> (number - 1) & 1) != 0; }
+
 /// Those that this process had before it started any.
 std::set<pid_t>& inherited() {
   static std::set<pid_t> pids;
@@ -130,6 +132,22 @@ std::vector<pid_t> all_processes() {
 ProcessStat stat_of(pid_t pid) {
   const auto field = base::process_stat(pid);
   return {static_cast<pid_t>(field[4]), field[10] + field[12], field[14], field[15]};
+}
+
+std::optional<int> status_if_stuck(pid_t child) {
+  const auto first = base::process_stat(child);
+  if (first[3] != 'Z') return std::nullopt;
+  // The first thread may have ended alone. An exit leaves SIGKILL pending for all the others.
+  std::error_code gone;
+  bool stuck = false;
+  for (const auto& task :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", child), gone)) {
+    const auto thread = base::process_stat(std::atoi(task.path().filename().c_str()));
+    if (thread[3] == 'Z') continue;
+    if (!has_signal(thread[31], SIGKILL)) return std::nullopt;
+    stuck = true;
+  }
+  return stuck ? std::optional(static_cast<int>(first[52])) : std::nullopt;
 }
 
 void adopt_orphans() {

@@ -42,6 +42,9 @@ struct ProcessStat {
 };
 ProcessStat stat_of(pid_t pid);
 std::vector<pid_t> all_processes();
+/// The wait status of a child that has exited, but cannot be reaped while one of its threads is
+/// stuck in the kernel, as on a hung disk.
+std::optional<int> status_if_stuck(pid_t child);
 
 /// Makes orphaned descendants our children, so that `kill_descendants` finds them. It spares the
 /// children that this process has inherited by now, such as the `tee` of its log.

@@ -8,6 +8,7 @@
 
 #include <array>
 #include <mutex>
+#include <thread>
 
 #include "launch/membership/stall_timer.hpp"
 #include "launch/net/seal.hpp"
@@ -20,6 +21,7 @@ namespace sbx::launch {
 namespace {
 
 constexpr Time kTick{100};
+constexpr Time kLookPeriod{1000};
 
 struct Rank {
   int number = 0;
@@ -114,15 +116,23 @@ class Shepherd {
       const auto rank = std::ranges::find(ranks_, pid, &Rank::pid);
       if (rank == ranks_.end()) continue;
       rank->stopped_since = WIFSTOPPED(status) ? std::optional(now_) : std::nullopt;
-      if (WIFSTOPPED(status) || WIFCONTINUED(status)) continue;
+      if (!WIFSTOPPED(status) && !WIFCONTINUED(status)) note_exit(*rank, status);
+    }
+    if (now_ < next_look_) return;
+    next_look_ = now_ + kLookPeriod;
+    for (Rank& rank : ranks_) {
+      const auto stuck = rank.pid == 0 ? std::nullopt : status_if_stuck(rank.pid);
+      if (stuck) note_exit(rank, *stuck);
+    }
+  }
 
-      rank->pid = 0;
-      --running_;
-      if (const int code = exit_code_of(status); code != 0) {
-        fail(*rank, trouble_of(code), describe_exit(code), code);
-      } else if (pmix::inside_mpi(rank->number)) {
-        fail(*rank, Trouble::crash, "exited without calling MPI_Finalize");
-      }
+  void note_exit(Rank& rank, int status) {
+    rank.pid = 0;
+    --running_;
+    if (const int code = exit_code_of(status); code != 0) {
+      fail(rank, trouble_of(code), describe_exit(code), code);
+    } else if (pmix::inside_mpi(rank.number)) {
+      fail(rank, Trouble::crash, "exited without calling MPI_Finalize");
     }
   }
 
@@ -167,6 +177,7 @@ class Shepherd {
   SignalQueue signals_{SIGCHLD, SIGHUP, SIGINT, SIGPIPE, SIGTERM, SIGUSR1};
   AwakeClock clock_{monotonic_now(), 5 * kTick};
   Time now_{0};
+  Time next_look_{0};
   std::optional<Assignment> assignment_;
   std::vector<Rank> ranks_;
   int running_ = 0;
@@ -180,6 +191,16 @@ class Shepherd {
   std::map<int, int> aborts_;
 };
 
+/// The shepherd may be blocked on a log that nobody reads. Its ranks must still die with the node.
+void watch_the_node() {
+  pollfd node{kShepherdSocket, POLLRDHUP, 0};
+  TEMP_FAILURE_RETRY(poll(&node, 1, -1));
+  // If it is not, it does this itself, and may be starting a rank just now.
+  std::this_thread::sleep_for(kLookPeriod);
+  kill_descendants();
+  std::_Exit(0);
+}
+
 }  // namespace
 
 Trouble trouble_of(int exit_code) {
@@ -192,6 +213,7 @@ int run_shepherd() {
   prctl(PR_SET_NAME, "sbx-shepherd");
   adopt_orphans();
   Shepherd shepherd;
+  std::thread(watch_the_node).detach();
   try {
     shepherd.run();
   } catch (const Error& error) {

@@ -135,6 +135,24 @@ TEST(Seats, SparesThatShareAFaultDoNotEndTheJob) {
   }
 }
 
+TEST(Seats, ASpareThatLacksAnInputDoesNotEndTheJob) {
+  Running cluster(5, 1);
+  cluster.sick[4] = Ailment::refuses;
+  cluster.crash(2);
+  ASSERT_TRUE(cluster.run_until_step(20s));
+  EXPECT_THAT(cluster.seats(), ElementsAre(0, 1, 3));
+  cluster.finish();
+}
+
+TEST(Seats, BadInputOnTheMachinesThatTheJobHasRunOnEndsIt) {
+  Running cluster(5, 1);
+  cluster.crash(2);
+  cluster.sick[1] = Ailment::refuses;
+  cluster.run_for(20s);
+  cluster.expect_exits(64, 1s);
+  EXPECT_LE(cluster.views().size(), 3);
+}
+
 TEST(Seats, AMachineThatFailuresFollowIsReplaced) {
   for (const Ailment ailment : {Ailment::crashes, Ailment::says_so}) {
     Running cluster(5, 1);

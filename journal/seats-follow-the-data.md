@@ -30,4 +30,5 @@ The new schedule `holders` places two copies of each piece, and fails if a save 
 
 - Seed 2837: an asker with old pieces had a cut link to the last machine with new ones, and took its seat. No rank then knew of the save. Now
   one machine of the newest vintage is always seated, if any choice allows it.
-- The same holds if every machine with ranks reboots and the idle ones are a majority. The leader now waits five timeouts for one of them.
+- Seed 2717: a node that rebooted took the view on its disk for a turn that it had had, and being drained, never asked. Only ranks that it starts count now.
+- No rank knows of the save either, if every machine with ranks reboots and the idle ones are a majority. The leader now waits five timeouts for one of them.

@@ -30,6 +30,9 @@ TEST(Pulse, ShowsTheFiguresOfOneRunAtATime) {
   first.rest();
   auto seen = reader.sample();
   EXPECT_TRUE(seen.in_run);
+  EXPECT_TRUE(seen.awaits_nobody);
+  pulse::awaiting(3);
+  EXPECT_FALSE(reader.sample().awaits_nobody);
   EXPECT_EQ(seen.position.step, 7);
   EXPECT_EQ(seen.position.saved_step, 0);
   EXPECT_FALSE(seen.position.complete);

@@ -85,9 +85,9 @@ def virtual(**tiles: Any) -> Writer:
 
 
 def window(path: Path) -> None:
-    """Its source is in its own file, by that file's full name."""
+    """Its source is in its own file, by another name than the run's."""
     layout = h5py.VirtualLayout(V.shape, "f4")
-    layout[:] = h5py.VirtualSource(str(path), "survey", shape=(2 * N, N, N))[N:]
+    layout[:] = h5py.VirtualSource(f"./{path.name}", "survey", shape=(2 * N, N, N))[N:]
     with h5py.File(path, "w") as file:
         file["survey"] = np.concatenate([UP, V])
         file.create_virtual_dataset("vp", layout, fillvalue=1500)

@@ -113,7 +113,7 @@ std::vector<Candidate> standings(const Settings& settings, const Knowledge& know
   return candidates;
 }
 
-/// The members that the last failure points at: the one where it happened, and those that should
+/// The members that the last failure points at: those where ranks failed, and those that should
 /// have been ready for ranks and are not.
 MemberSet accused(const Settings& settings, const Knowledge& known, const Report& report) {
   const MemberSet cut_out =
@@ -127,6 +127,7 @@ MemberSet accused(const Settings& settings, const Knowledge& known, const Report
   if (report.where != kNobody && report.trouble != Trouble::missing_holders &&
       are_few(known.activity.failing, known.view)) {
     named.insert(report.where);
+    if (is_programs_fault(report.trouble)) named.merge(known.activity.failing);
   }
   return are_few(named, known.view) ? named : MemberSet{};
 }
@@ -135,7 +136,10 @@ MemberSet accused(const Settings& settings, const Knowledge& known, const Report
 /// two failures in a row point at it, or when the ranks have measured it and found it slow.
 void drain(const Settings& settings, const Knowledge& known, const Report& report,
            const MemberSet& named, View& next) {
-  next.suspects = named.size() > 0 ? named : known.view.suspects;
+  // Only progress clears a suspect, once another is named.
+  const bool is_cleared = named.size() > 0 && next.best != known.view.best;
+  if (!is_cleared) next.suspects = known.view.suspects;
+  next.suspects.merge(named);
   next.drained = known.view.drained;
   next.drained_for = known.view.drained_for;
   for (const MemberId member : named.list()) {
@@ -197,6 +201,13 @@ void choose_active(const Settings& settings, const Knowledge& known, const Membe
   for (const MemberId member : std::exchange(next.drained, {}).list()) {
     (next.active.contains(member) ? next.suspects : next.drained).insert(member);
   }
+}
+
+/// At a job's first start: those that made the last save, or all if there is none.
+MemberSet proven_by_pieces(const RollCall& roll_call, const MemberSet& active) {
+  if (roll_call.tiers.empty()) return active;
+  const Tier& newest = roll_call.tiers.front();
+  return newest.vintage > kMayHoldPieces ? newest.members : active;
 }
 
 std::string finished(const Settings& settings, const View& view) {
@@ -267,7 +278,7 @@ std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known
   }
   choose_active(settings, known, named, machines_needed(settings, known), next);
   if (next.active.size() == 0) return std::nullopt;
-  if (known.view_is_history()) next.proven = next.active;
+  if (known.view_is_history()) next.proven = proven_by_pieces(known.roll_call, next.active);
   Proposal proposal;
   proposal.round = round;
   proposal.view = std::move(next);

@@ -35,14 +35,17 @@ void Membership::observe(const PulseSample& sample) {
     changed(!std::exchange(activity.missed_holders, true));
     activity.missed_at = activity.position;
   }
-  if (sample.waiting && stall_timer_.idle(now_) > 2 * settings_.timeout) probe_next_members();
+  // A step may just be long, so there the probes begin later.
+  const Time calm =
+      std::max(2 * settings_.timeout, sample.in_run ? settings_.limits.stall / 3 : Time{0});
+  if (sample.watched() && stall_timer_.idle(now_) > calm) probe_next_members();
   // Some rank is always waiting. Its peer only matters once nothing moves.
   if (sample.awaited.empty() || stall_timer_.idle(now_) < 2 * settings_.heartbeat()) return;
   const Seating seating(settings_, known_.view.active);
   for (const int rank : sample.awaited) depend_on(seating.member_of_rank(rank));
 }
 
-/// Outside a Run the ranks cannot say whom they wait for, so every link is tried in turn.
+/// Ranks in their own MPI calls cannot say whom they wait for, so every link is tried in turn.
 void Membership::probe_next_members() {
   for (int probe = 0; probe < kProbesPerSample; ++probe) {
     last_probed_ = (last_probed_ + 1) % settings_.size();
@@ -145,7 +148,10 @@ Knowledge Membership::with_own_links() {
 void Membership::hear_witness(MemberId from, const Gossip& gossip) {
   if (votes_after_ || !gossip.witness || gossip.echo.life != life_) return;
   witnesses_.insert(from);
-  if (2 * witnesses_.size() > settings_.size() - 1) votes_after_ = known_.roll_call.round;
+  // A bare majority can start only if each trusts its own disk. At worst a round is then won twice.
+  const bool trusts_disk = born_with_history_ && now_ > settings_.patience / 2;
+  if (2 * witnesses_.size() + (trusts_disk ? 1 : 0) > settings_.size() - 1)
+    votes_after_ = known_.roll_call.round;
 }
 
 /// Where the neighbours are less than half of the others, catching up takes calls on the rest.

@@ -153,6 +153,46 @@ TEST(Seats, BadInputOnTheMachinesThatTheJobHasRunOnEndsIt) {
   EXPECT_LE(cluster.views().size(), 3);
 }
 
+TEST(Seats, ASickSpareIsNotProvenByBeingInAJobsFirstStart) {
+  Running cluster(4, 1, {.has_pieces = true});
+  cluster.fail_rank(0, Trouble::stopped);
+  cluster.expect_exits(75, 5s);
+  cluster.sick[3] = Ailment::crashes;
+  for (const MemberId member : {0, 1, 3}) cluster.boot(member);
+  ASSERT_TRUE(cluster.run_until_step(60s));
+  EXPECT_THAT(cluster.seats(), ElementsAre(0, 1));
+}
+
+TEST(Seats, ASickRackIsReplacedAtOnce) {
+  Running cluster(26, 8);
+  for (MemberId member = 2; member < 10; ++member) cluster.sick[member] = Ailment::crashes;
+  ASSERT_TRUE(cluster.run_until_step(60s));
+  EXPECT_EQ(cluster.views().size(), 3);
+}
+
+TEST(Seats, AMachineThatHoldsUpEveryStepIsReplaced) {
+  Running cluster(5, 1);
+  cluster.sick[2] = Ailment::blocks;
+  ASSERT_TRUE(cluster.run_until_step(400s));
+  EXPECT_THAT(cluster.seats(), ElementsAre(0, 1, 4, 3));
+}
+
+TEST(Seats, ACutBetweenFarMembersIsFoundEvenIfTheRanksNameNoPeer) {
+  Running cluster(22, 1, {.all_to_all = true, .names_peers = false});
+  cluster.cut = [](MemberId from, MemberId to) { return from + to == 21 && from * to == 9 * 12; };
+  ASSERT_TRUE(cluster.run_until_step(59s));
+  EXPECT_TRUE(cluster.last_view().active.contains(21));
+}
+
+TEST(Seats, ABareMajorityWithWholeStoresResumes) {
+  for (const int members : {3, 5}) {
+    Running cluster(members);
+    for (MemberId member = 0; member < members; ++member) cluster.crash(member);
+    for (MemberId member = 0; member <= members / 2; ++member) cluster.boot(member);
+    EXPECT_TRUE(cluster.run_until_step(100s));
+  }
+}
+
 TEST(Seats, AMachineThatFailuresFollowIsReplaced) {
   for (const Ailment ailment : {Ailment::crashes, Ailment::says_so}) {
     Running cluster(5, 1);

@@ -264,7 +264,9 @@ class Schedule {
         take_away_holders();
       }
       for (MemberId member = 0; member < members_; ++member) {
-        if (!cluster_.alive(member)) cluster_.boot(member);
+        if (cluster_.alive(member)) continue;
+        note("boots", member);
+        cluster_.boot(member);
       }
       cluster_.run_for(cluster_.draw(4s));
       cuts_.clear();

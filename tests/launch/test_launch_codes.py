@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.launch.nodes import PATIENCE_S, SBX, SOLVER, sbx, starts, step, wait_for
+from tests.launch.nodes import (FOREVER, PATIENCE_S, SBX, SOLVER, sbx, starts, step, wait_for,
+                                wait_for_steps)
 from tests.launch.test_launch_supervise import MPIRUN
 
 LOSES_THE_CODE = ["sh", "-c", '"$@"; true', "sh"]
@@ -87,3 +88,28 @@ def test_the_tee_of_a_log_is_spared() -> None:
     line = 'exec "$0" supervise -- sh -c "exit 64" 2> >(cat)'
     result = subprocess.run(["bash", "-c", line, SBX], capture_output=True, timeout=PATIENCE_S)
     assert result.returncode == 64 and b"bad input" in result.stdout
+
+
+@pytest.mark.parametrize("launcher", ["supervise", "run"])
+def test_a_stop_reaches_the_ranks_through_a_script(tmp_path: Path, launcher: str) -> None:
+    script = ["sh", "-c", '"$@"; code=$?; touch "$0/saved"; exit $code', tmp_path]
+    words = ["--", *script, *MPIRUN] if launcher == "supervise" else [
+        "--machines", 1, "--ranks", 2, "--store", tmp_path / "store", "--", *script]
+    with subprocess.Popen(list(map(str, [SBX, launcher, *words, SOLVER, tmp_path,
+                                         *FOREVER]))) as job:
+        wait_for_steps(tmp_path)
+        job.terminate()
+    assert job.returncode == 75 and (tmp_path / "saved").exists()
+
+
+def test_a_stop_that_the_launcher_dropped_is_passed_on_again(tmp_path: Path) -> None:
+    script = 'trap \'touch "$0/heard"\' USR1; touch "$0/up"; ' \
+             'until [ -e "$0/heard" ]; do sleep 0.05; done; exec "$@"'
+    job = subprocess.Popen([SBX, "supervise", "--", "sh", "-c", script, tmp_path, *MPIRUN, SOLVER,
+                            tmp_path, *FOREVER])
+    try:
+        wait_for((tmp_path / "up").exists)
+        job.terminate()
+        assert job.wait(PATIENCE_S) == 75
+    finally:
+        job.kill()

@@ -216,3 +216,21 @@ def test_a_machine_that_is_cut_off_is_left_out_and_rejoins(tmp_path: Path) -> No
         assert len(machines(tmp_path)) == 2 and len(incarnations(tmp_path)) == 2
         job.nodes[1].terminate()
         assert [node.wait(PATIENCE_S) for node in job.nodes.values()] == [75, 75, 75]
+
+
+def test_a_node_that_is_started_again_keeps_the_jobs_start_time(
+        make: Make, monkeypatch: pytest.MonkeyPatch) -> None:
+    nodes = make(3)
+    nodes.program = ["sh", "-c", 'echo "started at $SBX_STARTED_AT"; exec "$@"', "sh",
+                     *nodes.program]
+    monkeypatch.setenv("SBX_STARTED_AT", "1000")
+    nodes.start()
+    wait_for_steps(nodes.folder)
+    nodes.kill(0)
+    wait_for_steps(nodes.folder, 2)
+    monkeypatch.setenv("SBX_STARTED_AT", "2000")
+    nodes.start(0)
+    wait_for(lambda: "standby" in sbx("status", nodes.store(0)).stdout)
+    os.kill(starts(nodes.folder)[-1].pid, signal.SIGKILL)
+    wait_for(lambda: nodes.log(0).count("started at") >= 2)
+    assert "started at 2000" not in nodes.log(0)

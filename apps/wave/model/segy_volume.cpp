@@ -17,12 +17,10 @@ namespace {
 constexpr segy::Field kTimeScalar{215, {'i', 2}};
 constexpr segy::Field kMuteStart{111, {'i', 2}};
 constexpr segy::Field kMuteEnd{113, {'i', 2}};
-/// What can move a trace's first sample, each with its scalar: elevations, datums, the total
+/// What can move a trace's first sample, each with its scalar: datums, the total
 /// static, lags and the delay.
-constexpr std::array<std::pair<segy::Field, segy::Field>, 8> kShifts{
-    {{{41}, segy::kElevationScalar},
-     {{45}, segy::kElevationScalar},
-     {{53}, segy::kElevationScalar},
+constexpr std::array<std::pair<segy::Field, segy::Field>, 6> kShifts{
+    {{{53}, segy::kElevationScalar},
      {{57}, segy::kElevationScalar},
      {{103, {'i', 2}}, kTimeScalar},
      {{105, {'i', 2}}, kTimeScalar},

@@ -86,6 +86,13 @@ std::vector<Sign> signs_in(const FileModel& model, const Contents& contents,
     for (const auto& [name, numbers] : each.numbers) signs.push_back({name, numbers});
     for (const auto& [name, text] : each.texts) add_text(name, each.text(name), signs);
   }
+  // The survey and the run that made the file have steps, places and orders of their own.
+  std::erase_if(signs, [](const Sign& sign) {
+    return sign.is_called(
+               "rec|receivers?|src|sources?|shots?|stations?|wells?|snap(shot)?s?|save|output|"
+               "checkpoint|contour|byte") &&
+           !sign.is_called("units?");
+  });
   add_units(signs);
   return signs;
 }
@@ -111,6 +118,8 @@ bool gainsays_order(const Sign& sign, const Variable& speeds, const AxisOrder& o
   std::string taken;
   for (const int axis : std::span(order).last(rank)) taken += kAxisNames[axis];
   if (const auto listed = axes_listed(sign.text, rank); !listed.empty()) return listed != taken;
+  // A single number is an order of accuracy, unless it is a flag.
+  if (sign.numbers.size() == 1 && !sign.is_called("transposed?|fortran")) return false;
   // Otherwise the shape bears the order out, unless two sides are equal.
   return std::set(speeds.shape.begin(), speeds.shape.end()).size() < rank &&
          sign.is_called("matlab|axes|order|ordering|layout|transposed?|fortran") &&
@@ -182,7 +191,8 @@ bool says_up(const Sign& sign) {
   }
   return has_word(words,
                   "upwards?|(z|positive)( is| points)? up|bottom (up|first|to top)|(from|at) the "
-                  "bottom|deepest") ||
+                  "bottom") ||
+         (has_word(words, "deepest") && has_word(words, R"(first|start\w*|begin\w*|from|index)")) ||
          (has_word(words, "elevation|altitude|height") &&
           has_word(words, "z|axis|vertical|index")) ||
          matches(words, " ?(up|bottom|elevation|altitude|height) ?");
@@ -192,8 +202,7 @@ bool gainsays_end(const Sign& sign, int axis) {
   const auto words = words_of(sign.text);
   const bool is_zero =
       !sign.numbers.empty() && std::ranges::count(sign.numbers, 0) == std::ssize(sign.numbers);
-  if (sign.is_called(
-          "transform|geotransform|affine|rotation|azimuth|flip|flipped|reversed?|inverted")) {
+  if (sign.is_called("transform|geotransform|affine|flip|flipped|reversed?|inverted")) {
     return !is_zero && !matches(sign.text, "false|no|none");
   }
   if (sign.is_called("range|[xyz]?lim") && is_a_place(sign) && sign.numbers.size() == 2 &&

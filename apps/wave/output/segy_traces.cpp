@@ -7,6 +7,7 @@
 #include <bit>
 #include <cfloat>
 #include <cmath>
+#include <complex>
 #include <numbers>
 
 #include "segy.hpp"
@@ -33,10 +34,6 @@ void put(std::span<std::byte> header, segy::Field field, std::int64_t value) {
   for (int i = field.type.bytes - 1; i >= 0; --i, value >>= 8) {
     header[field.byte - 1 + i] = static_cast<std::byte>(value);
   }
-}
-
-double sinc(double x) {
-  return x == 0 ? 1 : std::sin(std::numbers::pi * x) / (std::numbers::pi * x);
 }
 
 /// The finest scalar that lets 32 bits hold every coordinate. A negative one divides.
@@ -81,6 +78,9 @@ std::vector<double> SegySampling::resample(const std::vector<double>& trace) con
   // A Lanczos filter, widened when it must also remove what the new interval cannot hold.
   constexpr double kLobes = 8;
   const double width = std::max(steps_per_sample, 1.0);
+  constexpr double kPi = std::numbers::pi;
+  const auto fast_turn = std::polar(1.0, kPi / width);
+  const auto slow_turn = std::polar(1.0, kPi / width / kLobes);
   std::vector<double> result(samples);
   for (std::int64_t n = 0; n < samples; ++n) {
     const double centre = n * steps_per_sample;
@@ -89,9 +89,13 @@ std::vector<double> SegySampling::resample(const std::vector<double>& trace) con
         std::llround(std::min<double>(std::floor(centre + kLobes * width), trace.size() - 1));
     double sum = 0;
     double weights = 0;
-    for (auto step = first; step <= last; ++step) {
-      const double x = (step - centre) / width;
-      const double weight = sinc(x) * sinc(x / kLobes);
+    // Two sines for each tap made this outlast a job's wall time, so the angles are turned.
+    const double start = kPi * (first - centre) / width;
+    auto fast = std::polar(1.0, start);
+    auto slow = std::polar(1.0, start / kLobes);
+    for (auto step = first; step <= last; ++step, fast *= fast_turn, slow *= slow_turn) {
+      const double x = kPi * (step - centre) / width;
+      const double weight = std::abs(x) < 1e-4 ? 1 : kLobes * fast.imag() * slow.imag() / (x * x);
       sum += weight * trace[step];
       weights += weight;
     }

@@ -248,7 +248,9 @@ std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known
   if (known.ending_pending()) return Proposal{round, known.proposal.ending};
 
   View next{.round = round, .unanimous = known.roll_call.present.size() == settings.size()};
-  next.job = job_goes_on(settings, known) ? known.view.job : life + round;
+  const bool goes_on = job_goes_on(settings, known);
+  next.job = goes_on ? known.view.job : life + round;
+  next.started_at = goes_on ? known.view.started_at : known.roll_call.started_at;
   MemberSet named;
   if (!known.view_is_history()) {
     const Activity& activity = known.activity;

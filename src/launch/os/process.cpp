@@ -15,6 +15,7 @@
 #include <sstream>
 #include <thread>
 
+#include "base/environment.hpp"
 #include "base/process.hpp"
 #include "sbx/error.hpp"
 
@@ -134,6 +135,19 @@ ProcessStat stat_of(pid_t pid) {
   return {static_cast<pid_t>(field[4]), field[10] + field[12], field[14], field[15]};
 }
 
+bool has_variable(pid_t pid, const std::string& variable) {
+  std::ifstream environment(fmt::format("/proc/{}/environ", pid));
+  for (std::string entry; std::getline(environment, entry, '\0');) {
+    if (entry == variable) return true;
+  }
+  return false;
+}
+
+bool handles(pid_t pid, int signal) {
+  const auto field = base::process_stat(pid);
+  return has_signal(field[32] | field[34], signal);
+}
+
 std::optional<int> status_if_stuck(pid_t child) {
   const auto first = base::process_stat(child);
   if (first[3] != 'Z') return std::nullopt;
@@ -208,7 +222,11 @@ Time monotonic_now() {
 }
 
 void export_start_time() {
-  setenv("SBX_STARTED_AT", std::to_string(std::time(nullptr)).c_str(), /*replace=*/0);
+  setenv(kStartTimeVariable, std::to_string(std::time(nullptr)).c_str(), /*replace=*/0);
+}
+
+std::int64_t start_time() {
+  return std::strtoll(base::environment_text(kStartTimeVariable).c_str(), nullptr, 10);
 }
 
 SignalQueue::SignalQueue(std::initializer_list<int> numbers) {

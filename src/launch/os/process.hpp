@@ -42,6 +42,10 @@ struct ProcessStat {
 };
 ProcessStat stat_of(pid_t pid);
 std::vector<pid_t> all_processes();
+/// Whether the process was started with this NAME=VALUE.
+bool has_variable(pid_t pid, const std::string& variable);
+/// Whether it catches or blocks the signal.
+bool handles(pid_t pid, int signal);
 /// The wait status of a child that has exited, but cannot be reaped while one of its threads is
 /// stuck in the kernel, as on a hung disk.
 std::optional<int> status_if_stuck(pid_t child);
@@ -69,6 +73,9 @@ Time monotonic_now();
 /// Sets `SBX_STARTED_AT`, unless the user has. A wall-time limit then counts from now, and does not
 /// begin again with each start of the ranks. Call it before starting any thread.
 void export_start_time();
+inline constexpr const char* kStartTimeVariable = "SBX_STARTED_AT";
+/// Its value, in whole seconds.
+std::int64_t start_time();
 
 /// Blocks some signals in this thread and in its later threads, and queues them for reading.
 class SignalQueue {

@@ -21,14 +21,6 @@ constexpr std::int64_t kLeastUserToSystem = 5;
 /// A wait in MPI touches 20 to 70 pages, however long it lasts. See journal/work-in-the-kernel.md.
 constexpr std::int64_t kLeastPagesOfWork = 192;
 
-bool has_variable(pid_t pid, const std::string& variable) {
-  std::ifstream environment(fmt::format("/proc/{}/environ", pid));
-  for (std::string entry; std::getline(environment, entry, '\0');) {
-    if (entry == variable) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 ProcessWatch::ProcessWatch(const std::filesystem::path& pulse_folder, std::optional<int> ranks,

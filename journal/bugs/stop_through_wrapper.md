@@ -1,0 +1,16 @@
+# A stop was lost on its way to the ranks
+
+A model that tested 0.3 found it. Scripts: `stop_through_wrapper`, `stop_through_wrapper_of_run`, `stop_during_relaunch`.
+
+**How it showed.** SIGTERM killed a script around the solver, and the job ended with 75 and nothing saved. A stop that came while
+mpirun was starting was dropped, and the job ran on.
+
+**Cause.** The signal went once, to the launcher's own child.
+
+**Fix.** A node signals the processes that have a pulse page, and any that come later. Only if there are none does it signal its
+children. `sbx supervise` repeats the signal when new ranks appear, and sends it to the ranks on its host if its child would die
+of it.
+
+**Test.** `test_a_stop_reaches_the_ranks_through_a_script` and `test_a_stop_that_the_launcher_dropped_is_passed_on_again`.
+
+**What is left.** A batch system that signals every process still kills the script.

@@ -14,3 +14,6 @@ code from `/proc`. A node whose own vote is still being written exits without wa
 
 **What is left.** The kernel keeps the node on the hung disk itself until the disk wakes, so `sbx run`, which waits for all its
 nodes, waits too.
+
+**A mistake.** The first version read `/proc/PID/stat` at each look. The stall detector counts any read by a process of the job as
+work, so stuck starts were never restarted, and three older tests hung. It now looks at a link first.

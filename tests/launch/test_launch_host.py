@@ -61,8 +61,7 @@ def disk(tmp_path: Path) -> Iterator[Path]:
 
 def test_a_rank_has_exited_even_if_its_disk_thread_is_stuck(tmp_path: Path, disk: Path) -> None:
     subprocess.run(["fsfreeze", "--freeze", disk], check=True)
-    words = [SBX, "run", "--machines", "1", "--ranks", "1", "--store", tmp_path / "sound", "--",
-             SOLVER, tmp_path, f"stuck_on={disk}/file"]
+    words = command(tmp_path, SOLVER, tmp_path, f"stuck_on={disk}/file")
     assert subprocess.run(words, timeout=PATIENCE_S).returncode == 0
 
 

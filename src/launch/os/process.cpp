@@ -149,10 +149,14 @@ bool handles(pid_t pid, int signal) {
 }
 
 std::optional<int> status_if_stuck(pid_t child) {
+  // A zombie has no such link. Reading a file at each look would pass for the ranks' work.
+  std::error_code gone;
+  if (!std::filesystem::read_symlink(fmt::format("/proc/{}/exe", child), gone).empty()) {
+    return std::nullopt;
+  }
   const auto first = base::process_stat(child);
   if (first[3] != 'Z') return std::nullopt;
   // The first thread may have ended alone. An exit leaves SIGKILL pending for all the others.
-  std::error_code gone;
   bool stuck = false;
   for (const auto& task :
        std::filesystem::directory_iterator(fmt::format("/proc/{}/task", child), gone)) {

@@ -85,9 +85,9 @@ def virtual(**tiles: Any) -> Writer:
 
 
 def window(path: Path) -> None:
-    """Its source is in its own file, by that file's full name."""
+    """Its source is in its own file, by another name than the run's."""
     layout = h5py.VirtualLayout(V.shape, "f4")
-    layout[:] = h5py.VirtualSource(str(path), "survey", shape=(2 * N, N, N))[N:]
+    layout[:] = h5py.VirtualSource(f"./{path.name}", "survey", shape=(2 * N, N, N))[N:]
     with h5py.File(path, "w") as file:
         file["survey"] = np.concatenate([UP, V])
         file.create_virtual_dataset("vp", layout, fillvalue=1500)
@@ -118,6 +118,11 @@ READ: dict[str, tuple[Writer, Keys]] = {
                     units="m/s", description="P speed on (x, y, z)"), {}),
     "agreeing.h5": (h5({"vp": V, "dz": 20.0, "@extent": [0, 140] * 3}, spacing=[0.02] * 3, dx=20,
                        origin=[-70, -70, 0], axes=["x", "y", "z"], positive="down"), {}),
+    "of_the_run.h5": (h5({"vp": V}, space_order=8, snapshot_interval=50, azimuth=32.5,
+                         receiver_spacing=12.5, byte_order="little",
+                         description="The deepest layer is salt"), {}),
+    "surface.sgy": (segy(lambda i, j: {41: 100 + i, 45: 100 + j, 53: 200, 57: 200}), {}),
+    "units_agree.h5": (h5({"vp": V}, dx_km=0.02, dy=20, dy_units="m", long_name="Vp (m/s)"), {}),
     "survey.h5": (h5({"model/vp": V, "receivers/x": AT[:5], "wells/a/depth": AT[:3],
                       "model/wavelet": np.sin(AT), "model/source_depth": 30.0}), {}),
     "grid_group.h5": (h5({"vp": UP[::-1], "grid/x": AT[::-1], "grid/elevation": ELEVATION}), {}),
@@ -158,11 +163,18 @@ SETTLED: dict[str, tuple[Writer, str, Keys]] = {
     "foreign.nc": (nc(vp=("tiefe nord ost", V.T, {})), "tiefe", ZYX),
     "copied.h5": (copied, "(lost)", ZYX),
     "step.h5": (h5({"vp": V}, dz=10), "dz", ANY_SPACING),
+    "step_in_feet.h5": (h5({"vp": V}, dx_ft=20), "dx_ft", ANY_SPACING),
+    "steps_in_feet.h5": (h5({"vp": V}, spacing=[20] * 3, spacing_units="ft"), "spacing",
+                         ANY_SPACING),
+    "step_in_metres.h5": (h5({"vp": V}, dz_m=0.02), "dz_m", ANY_SPACING),
+    "uom.h5": (h5({"vp": V}, uom="ft/s"), "uom", {"units": "m/s"}),
+    "long_name.h5": (h5({"vp": V}, long_name="Vp (ft/s)"), "long_name", {"units": "m/s"}),
     "steps.h5": (h5({"m/vp": V, "m/spacing": [20, 20, 5]}), "spacing", ANY_SPACING),
     "extent.h5": (h5({"vp": V, "@zmin": 0, "@zmax": 70}), "zmax", ANY_SPACING),
     "falling.h5": (h5({"vp": UP}, dz=-20), "dz", BOTTOM | ANY_SPACING),
     "origin.h5": (h5({"vp": UP}, origin=[0, 0, -140]), "origin", BOTTOM),
     "direction.h5": (h5({"m/vp": UP, "m@z_direction": "up"}), "z_direction", BOTTOM),
+    "deepest.h5": (h5({"vp": UP}, note="The deepest plane is first"), "note", BOTTOM),
     "flag.h5": (h5({"vp": UP}, z_up=True), "z_up", BOTTOM),
     "json.h5": (h5({"vp": V}, metadata='{"name": "a", "dz": 10}'), "dz", ANY_SPACING),
     "text.h5": (h5({"vp": UP, "z": AT, "z_direction": "up"}), "z_direction", BOTTOM),

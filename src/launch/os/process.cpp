@@ -15,6 +15,7 @@
 #include <sstream>
 #include <thread>
 
+#include "base/environment.hpp"
 #include "base/process.hpp"
 #include "sbx/error.hpp"
 
@@ -45,6 +46,8 @@ void prepare_child(const Child& child, pid_t parent) {
     fcntl(theirs, F_SETFD, 0);
   }
 }
+
+bool has_signal(std::int64_t mask, int number) { return (mask >> (number - 1) & 1) != 0; }
 
 /// Those that this process had before it started any.
 std::set<pid_t>& inherited() {
@@ -132,6 +135,39 @@ ProcessStat stat_of(pid_t pid) {
   return {static_cast<pid_t>(field[4]), field[10] + field[12], field[14], field[15]};
 }
 
+bool has_variable(pid_t pid, const std::string& variable) {
+  std::ifstream environment(fmt::format("/proc/{}/environ", pid));
+  for (std::string entry; std::getline(environment, entry, '\0');) {
+    if (entry == variable) return true;
+  }
+  return false;
+}
+
+bool handles(pid_t pid, int signal) {
+  const auto field = base::process_stat(pid);
+  return has_signal(field[32] | field[34], signal);
+}
+
+std::optional<int> status_if_stuck(pid_t child) {
+  // A zombie has no such link. Reading a file at each look would pass for the ranks' work.
+  std::error_code gone;
+  if (!std::filesystem::read_symlink(fmt::format("/proc/{}/exe", child), gone).empty()) {
+    return std::nullopt;
+  }
+  const auto first = base::process_stat(child);
+  if (first[3] != 'Z') return std::nullopt;
+  // The first thread may have ended alone. An exit leaves SIGKILL pending for all the others.
+  bool stuck = false;
+  for (const auto& task :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", child), gone)) {
+    const auto thread = base::process_stat(std::atoi(task.path().filename().c_str()));
+    if (thread[3] == 'Z') continue;
+    if (!has_signal(thread[31], SIGKILL)) return std::nullopt;
+    stuck = true;
+  }
+  return stuck ? std::optional(static_cast<int>(first[52])) : std::nullopt;
+}
+
 void adopt_orphans() {
   if (reap()) {
     for (const pid_t pid : descendants()) inherited().insert(pid);
@@ -190,7 +226,11 @@ Time monotonic_now() {
 }
 
 void export_start_time() {
-  setenv("SBX_STARTED_AT", std::to_string(std::time(nullptr)).c_str(), /*replace=*/0);
+  setenv(kStartTimeVariable, std::to_string(std::time(nullptr)).c_str(), /*replace=*/0);
+}
+
+std::int64_t start_time() {
+  return std::strtoll(base::environment_text(kStartTimeVariable).c_str(), nullptr, 10);
 }
 
 SignalQueue::SignalQueue(std::initializer_list<int> numbers) {

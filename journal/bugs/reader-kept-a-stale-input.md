@@ -13,9 +13,13 @@ and `turns_test` showed a partner going back twice.
 A model that tested the fix found that it broke a scratch folder (`scratch_folder_reused`, `scratch_folder_in_a_survey`). A long run read one short run after another in one folder, each
 looked like a replacement, and it started over without end. Now a new id replaces only an input of an earlier start, and never in a folder where the reader has met several runs.
 
+The same tester then lost a whole backward run to one kill (`segment_removed_then_kill`): its program removes each segment once it is read, and works the present one out again after a restart.
+A digest of the input's last state would tell the same problem from another, but not a tighter series from a looser. So each save looks whether an input that was read has been removed. If so, new stores
+of its inputs do not count. Such a program's earlier inputs could never be compared anyway. A failure whose checkpoint is older than the first removal still starts over.
+
 If the reader's `load` adds, as in `examples/migration.py`, it stops with 75 and the same command goes on. `forward_store_replaced` needs that one more start.
 
-**Tests.** `Readers.StartOverIfTheRunThatTheyReadHasANewStore`, `MayReadOneRunAfterAnotherInAFolder` and `StartOverIfTheyReadAPassThatFailsItsAudit`. **Cost.** 9 bytes an input, in ledger 6, which no release has.
+**Tests.** `Readers.StartOverIfTheRunThatTheyReadHasANewStore`, `MayReadOneRunAfterAnotherInAFolder`, `ResumeIfTheProgramRemovesItsInputs` and `StartOverIfTheyReadAPassThatFailsItsAudit`. **Cost.** 9 bytes an input, in ledger 6, which no release has.
 
 **Open.** A store of 0.3 names no inputs (`upgrade_keeps_stale_image`), and `Bytes` that one run hands to the next are not compared (`stack_in_bytes_is_stale`). Comparing all `Bytes` would refuse a
 time stamp. Comparing only those that an earlier run ended with cannot tell a dropped first shot from a program that skips finished shots.

@@ -73,6 +73,18 @@ void Inputs::note_read() const {
   }
 }
 
+void Inputs::note_removals() {
+  auto& inputs = leeway_->inputs;
+  const auto is_removed = [this](const Input& input) {
+    std::error_code unknown;
+    return (input.is_read_here || input.is_scratch) &&
+           !fs::exists(normal(folder_ / input.folder), unknown) && !unknown;
+  };
+  const bool any = comm_->rank() == 0 && std::ranges::any_of(inputs, is_removed);
+  if (comm_->all_reduce(any ? 1 : 0, MPI_MAX) == 0) return;
+  for (Input& input : inputs) input.is_scratch = true;
+}
+
 std::string Inputs::why_stale() const {
   const std::scoped_lock lock(process().mutex);
   for (const Input& input : leeway_->inputs) {

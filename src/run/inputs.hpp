@@ -29,6 +29,10 @@ class Inputs {
   /// One of its results is being read. Every unfinished run on the same ranks may use that.
   void note_read() const;
 
+  /// Before a save. A program that removes its inputs itself works them out again after a restart,
+  /// so their new stores are no sign of a change. Collective.
+  void note_removals();
+
   /// Why what this run has stored is out of date, or nothing.
   [[nodiscard]] std::string why_stale() const;
 

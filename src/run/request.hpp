@@ -35,7 +35,7 @@ struct Pass {
 struct Input {
   std::string folder;
   Pass pass;
-  bool is_scratch = false;    ///< It has read one run after another there.
+  bool is_scratch = false;    ///< The program itself replaces or removes it.
   bool is_read_here = false;  ///< In this start.
   static auto fields(auto& s) { return std::tie(s.folder, s.pass, s.is_scratch); }
 };

@@ -206,8 +206,14 @@ TEST(TurnEnds, ASecondPassWaitsForAPartnerThatHasFinished) {
   start();
 }
 
-/// Takes a run on a part of the ranks, reads what it kept, and removes its store.
-void read_a_new_input(const Folder& folder) {
+void remove_on_all(const std::filesystem::path& folder) {
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (world_rank() == 0) std::filesystem::remove_all(folder);
+  MPI_Barrier(MPI_COMM_WORLD);
+}
+
+/// Takes a run on a part of the ranks, and reads what it kept.
+void read_a_new_input(const Folder& folder, bool removes = true) {
   const bool is_low = world_rank() < 2;
   {
     Job job{folder.path / "inputs"};
@@ -218,9 +224,7 @@ void read_a_new_input(const Folder& folder) {
     input.run.keep(frame);
     input.run.recall(frame);
   }
-  MPI_Barrier(MPI_COMM_WORLD);
-  if (world_rank() == 0) std::filesystem::remove_all(folder.path / "inputs");
-  MPI_Barrier(MPI_COMM_WORLD);
+  if (removes) remove_on_all(folder.path / "inputs");
 }
 
 // The narrow run objects in the second start, since its input has a new store.
@@ -230,13 +234,24 @@ TEST(TurnEnds, ARunOnFewerRanksGoesBackWithTheWiderOne) {
     Job job{folder.path};
     Counter& wide = job.make("a", 5, kShort).begin();
     Counter& narrow = job.make(world_rank() < 2 ? "b" : "c", 5, kShort, part_of_world()).begin();
-    read_a_new_input(folder);
+    read_a_new_input(folder, false);
     while (step_both(job, wide, narrow)) {
     }
     EXPECT_EQ(narrow.run.audit(), is_first);
     EXPECT_EQ(wide.run.audit(), is_first);
     EXPECT_EQ(wide.run.steps_done() + narrow.run.steps_done(), is_first ? 2 * kShort : 0);
     if (is_first) job.drain({&wide, &narrow});
+    remove_on_all(folder.path / "inputs");
+  }
+}
+
+TEST(Readers, ResumeIfTheProgramRemovesItsInputs) {
+  const Folder folder;
+  for (int start = 0; start < 2; ++start) {
+    Job job{folder.path};
+    Counter& reader = job.make(world_rank() < 2 ? "b" : "c", 5, 3, part_of_world()).begin();
+    read_a_new_input(folder);
+    EXPECT_NO_THROW(reader.drain());
   }
 }
 
@@ -291,9 +306,7 @@ TEST(Readers, StartOverIfTheRunThatTheyReadHasANewStore) {
       forward.solve();
       EXPECT_EQ(read_from(forward, folder.path), given_up);
     }
-    MPI_Barrier(MPI_COMM_WORLD);
-    if (world_rank() == 0) std::filesystem::remove_all(folder.path / "forward");
-    MPI_Barrier(MPI_COMM_WORLD);
+    remove_on_all(folder.path / "forward");
   }
 }
 

@@ -11,6 +11,10 @@ run's archive also counted as the right to start. The choice of step 300 came fr
 **Fix.** A drain reads the archive's manifests, and deletes a checkpoint only for one that is at least as far and has just been seen whole. Another run's archive is
 never claimed. A prune that a hung disk delays cannot delete what a later drain relies on, since that drain's listing waits behind it. See [the design](../the-archive-is-read.md).
 
+**A regression on the way.** At first the start took the furthest manifest's name for its run. A model that tested the fix showed that one uncleaned machine, with a share of an older
+run, then made the job disown its own archive (`leftover_hides_the_archive`). Now only a checkpoint that has all its files counts, and the question is asked again of the one that is restored.
+The archive's roster no longer ties it to a run, since a refused start may have written it. The test is `Archive.LeftoversOfAFurtherRunOnOneMachineDoNotHideIt`.
+
 **Cost.** The archive may hold two checkpoints for a long time.
 
 **Tests.** `Archive.AFurtherCheckpointStaysUntilTheRunHasPassedIt`, `Archive.AnotherRunsIsLeftAloneAndGivesNoRightToStart` and `Archive.AFailedDrainDeletesNoCheckpoint`.

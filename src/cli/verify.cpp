@@ -130,7 +130,7 @@ std::string fault_of(const Catalog& catalog, const Json& checkpoints,
   const Json& newest = checkpoints.front();
   if (!newest.contains("machines")) return "no readable manifest";
   if (share && newest["machines"].size() > 1) {
-    if (share->pieces.empty()) return "its log names no piece, so what it should hold is not known";
+    if (!share->last_saved) return "its log names no save, so what it should hold is not known";
     const auto is_no_older = [&](const auto& one) {
       return one.id == share->last_saved || (one.manifest && one.id > share->last_saved);
     };

@@ -241,6 +241,25 @@ TEST(Archive, AnotherRunsIsLeftAloneAndGivesNoRightToStart) {
   }
 }
 
+TEST(Archive, LeftoversOfAFurtherRunOnOneMachineDoNotHideIt) {
+  Archive archive(1, 3, 5);
+  archive.plan.settings.fingerprint = "";
+  archive.plan.saves = 30;
+  const SetId left = newest_of(archive.schedule.run());
+  archive.strike(Fault::wipe);
+  archive.plan.machines = {3, 4, 5};
+  archive.plan.saves = 1;
+  archive.schedule.judge().harmed(0);
+  archive.schedule.judge().harmed(1);
+  const SetId saved = newest_of(archive.schedule.run());
+  ASSERT_LT(saved.step, left.step);
+  archive.plan.machines = {6, 7, 2};
+  const Job& job = archive.schedule.run();
+  ASSERT_EQ(job.failure(), "");
+  EXPECT_EQ(job.newest().value().parent, saved);
+  EXPECT_TRUE(job.archived());
+}
+
 /// Even one that the start could not read.
 TEST(Archive, AFailedDrainDeletesNoCheckpoint) {
   Archive archive(1);

@@ -13,6 +13,11 @@ where it has two stores of one machine, or two archives. A folder's mark is bind
 **Not taken.** Splitting by the folder around a store would break the stores of many machines that were gathered as `nodeA/out` and `nodeB/out`. Stores' own names do not tell
 machines apart either, since every machine may call its store `/var/tmp/store`. The start of the event log does, with its times to the microsecond.
 
+**Found by a model that tested the fix.** One pair of twins made the first version group all machines by their parent folders, so a backup of one store broke a run on several mounts
+apart (`backup_splits_the_run`). Each copy now gets the nearest store of each machine, and a backup that lies beside its original and has not been run since is left out. An archive of which a
+purge had left only folders had no id, and was dropped in silence (`verify_passes_purged_archive`); its owner's folder now gives the id. The tests are
+`test_stores_on_mounts_of_their_machines_stay_one_run` and `test_an_archive_that_a_purge_has_emptied_fails`.
+
 **Cost.** A reader that is given a run and its backup together now refuses until one is named.
 
 **Tests.** In `test_readers.py`: `test_an_earlier_run_with_the_folders_name_is_another_run`, `test_a_copy_of_an_output_folder_is_another_run` and `test_archives_without_marks_are_told_apart`.

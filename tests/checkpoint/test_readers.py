@@ -86,6 +86,27 @@ def test_a_backup_or_an_archive_is_no_second_machine(site: Path) -> None:
     assert sbx("ls", "local", "out")["checkpoints"][0]["copies"] == 1
 
 
+def test_stores_on_mounts_of_their_machines_stay_one_run(site: Path) -> None:
+    for name in MACHINES:
+        (site / "mounts" / name).mkdir(parents=True)
+        for file in ("folders", "tenants"):
+            (site / "local" / name / file).unlink()
+        shutil.move(site / "local" / name, site / "mounts" / name / "store-shot")
+    shutil.copytree("mounts", "backup")
+    shutil.copytree("mounts/m1/store-shot", "mounts/m1/store-shot.bak")
+    assert exported_step("mounts") == 20
+    assert [len(run["stores"]) for run in sbx("verify", "mounts", "backup")["runs"]] == [4, 4]
+    delete(site, "mounts/m1/store-shot/**/*.piece")
+    assert sbx("verify", "mounts", code=1)["fault"] == "too few copies"
+
+
+def test_an_archive_that_a_purge_has_emptied_fails(site: Path) -> None:
+    delete(site, "out/archive/checkpoints/*/*")
+    assert sbx("verify", "local", "out/archive", code=1)["fault"] == "the archive has no checkpoint"
+    runs = sbx("verify", "out/archive", "own", code=1)["runs"]
+    assert sorted(run["ok"] for run in runs) == [False, True]
+
+
 def test_archives_without_marks_are_told_apart(site: Path) -> None:
     solver.solve(site / "run.toml", site / "own", [1] * 4, steps=30, archive=str(site / "all/b"))
     shutil.move("out/archive", "all/a")

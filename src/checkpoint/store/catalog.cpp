@@ -97,11 +97,6 @@ std::optional<Buffer> Catalog::read_file(const Copy& copy, std::int64_t most_byt
   }
 }
 
-bool Catalog::has_archive() const {
-  const auto& archive = holdings_.archive;
-  return archive && (archive->mark || !archive->manifests.empty() || !archive->pieces.empty());
-}
-
 bool Catalog::is_outdated() const {
   return std::ranges::any_of(manifests_, [&](const auto& store) {
     return !std::ranges::is_permutation(Store(*files_, store.first).inventory().manifests,

@@ -58,8 +58,7 @@ class Catalog {
   /// no manifest.
   const std::vector<Checkpoint>& checkpoints() const { return checkpoints_; }
   const std::vector<Path>& machines() const { return machines_; }
-  /// Whether an archive was given that has had a save.
-  bool has_archive() const;
+  bool has_archive() const { return holdings_.archive.has_value(); }
   /// How many machines the run last had, if a roster says.
   std::optional<int> machine_count() const { return machine_count_; }
   /// Whether a job has added or deleted a manifest since the stores were listed.

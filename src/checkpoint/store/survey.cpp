@@ -113,10 +113,12 @@ Found examine(FileSystem& files, const Path& root) {
   } else if (found.folders.empty() && name.starts_with("store-")) {
     found.role = Role::machine;
     found.folders.insert(around);
-    found.machine = name;
+    found.machine = has(root, kEventsName) ? head_of_log(root) : name;
   } else if (has(root, kEventsName) || !found.folders.empty()) {
     found.role = Role::machine;
     found.machine = head_of_log(root);
+  } else if (found.ids.empty()) {
+    found.ids.insert(inventory.owner.run());  // A purge has left only its folders.
   }
   return found;
 }
@@ -148,33 +150,91 @@ std::vector<Group> group_by_id(const Group& stores) {
   return groups;
 }
 
+std::string log_of(const Found& store) {
+  std::ostringstream text;
+  text << std::ifstream(store.root / kEventsName).rdbuf();
+  return text.str();
+}
+
+/// Such as `store.bak`, which lies beside its original and has not been run since.
+bool is_backup_of(const Found& store, const Found& original) {
+  if (store.machine.empty() || store.machine != original.machine || store.home != original.home)
+    return false;
+  const std::string own = log_of(store);
+  const std::string other = log_of(original);
+  return other.starts_with(own) && (own.size() < other.size() || store.root > original.root);
+}
+
+/// How alike two stores' paths are: from the start, and then in their last names.
+std::pair<std::ptrdiff_t, bool> likeness(const Path& a, const Path& b) {
+  return {std::distance(a.begin(), std::ranges::mismatch(a, b).in1), a.filename() == b.filename()};
+}
+
+/// Gives each part at most one store of a machine, the one that lies nearest to its first store.
+std::vector<Group> deal_out(std::vector<Group> machines) {
+  std::ranges::stable_sort(machines, std::greater(), &Group::size);
+  std::vector<Group> parts;
+  for (const Group& twins : machines) {
+    if (parts.empty()) {
+      for (const Found& store : twins) parts.emplace_back(1, store);
+      continue;
+    }
+    std::multimap<std::pair<std::ptrdiff_t, bool>, std::pair<Group*, const Found*>, std::greater<>>
+        pairs;
+    for (Group& part : parts) {
+      for (const Found& store : twins)
+        pairs.emplace(likeness(part[0].root, store.root), std::pair(&part, &store));
+    }
+    std::set<const void*> taken;
+    for (const auto& [rank, pair] : pairs) {
+      if (taken.contains(pair.first) || taken.contains(pair.second)) continue;
+      taken.insert({pair.first, pair.second});
+      pair.first->push_back(*pair.second);
+    }
+  }
+  return parts;
+}
+
 /// A copy has its original's id. It shows as a second store of one machine, or a second archive.
 std::vector<Group> split_copies(Group group) {
   // Machines have logs, so a lone store with neither a log nor a mark is what is left of an
   // archive.
   const auto unknown = std::ranges::count(group, std::optional<Role>(), &Found::role);
-  std::set<std::string> machines;
-  bool has_twins = false;
-  for (Found& store : group) {
-    if (!store.role) store.role = unknown == 1 ? Role::archive : Role::machine;
-    has_twins |= !store.machine.empty() && !machines.insert(store.machine).second;
+  for (Found& store : group)
+    store.role = store.role.value_or(unknown == 1 ? Role::archive : Role::machine);
+  std::ranges::sort(group, {}, [](const Found& store) {
+    return std::tuple(store.role, -store.reach, store.root);
+  });
+  std::map<std::string, Group> by_machine;
+  for (const Found& store : group) {
+    if (store.role == Role::machine)
+      by_machine[store.machine.empty() ? store.root.string() : store.machine].push_back(store);
   }
-  if (!has_twins && std::ranges::count(group, Role::archive, &Found::role) <= 1) return {group};
+  std::vector<Group> machines;
+  for (const auto& entry : by_machine) {
+    const Group& twins = entry.second;
+    std::ranges::copy_if(twins, std::back_inserter(machines.emplace_back()),
+                         [&](const Found& store) {
+                           return std::ranges::none_of(twins, [&](const Found& other) {
+                             return &other != &store && is_backup_of(store, other);
+                           });
+                         });
+  }
+  std::vector<Group> parts = deal_out(std::move(machines));
 
-  std::ranges::stable_sort(group, {},
-                           [](const Found& store) { return std::pair(store.role, -store.reach); });
-  std::vector<Group> parts;
-  for (Found& store : group) {
+  const bool has_copies =
+      parts.size() > 1 || std::ranges::count(group, Role::archive, &Found::role) > 1;
+  for (const Found& store : group) {
+    if (store.role == Role::machine) continue;
     const auto fits = [&](const Group& part) {
-      if (store.role == Role::machine && !has_twins) return true;
       if (store.role == Role::archive && part.back().role == Role::archive) return false;
-      return std::ranges::count(part, store.home, &Found::home) > 0;
+      return !has_copies || std::ranges::count(part, store.home, &Found::home) > 0;
     };
     auto part = std::ranges::find_if(parts, fits);
     if (part == parts.end()) {
-      part = store.role == Role::out ? parts.begin() : parts.emplace(parts.end());
+      part = store.role == Role::out && !parts.empty() ? parts.begin() : parts.emplace(parts.end());
     }
-    part->push_back(std::move(store));
+    part->push_back(store);
   }
   return parts;
 }

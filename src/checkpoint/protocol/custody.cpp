@@ -33,6 +33,10 @@ void Custody::Held::doubt_all() {
   for (int p = 0; p < std::ssize(set.pieces); ++p) doubted.insert(doubted.end(), p);
 }
 
+Custody::Custody(Cluster& cluster) : cluster_(&cluster) {
+  cluster.on_lack_of_room([this] { return shed(); });
+}
+
 Task<ListHolders> Custody::put_list(const PieceSet& set) {
   auto put = cluster_->put_on_majority(list_name(set.id), sealed_list(set));
   const std::vector<std::string> names = co_await put;
@@ -57,6 +61,7 @@ void Custody::remember(const Held& held) {
   entry.held = {{}, held.quota, held.lists, held.doubted, held.lost};
   entry.set = to_bytes(held.set);
   entry.has_list = held.set.is_of_series();
+  if (entry.has_list) entry.held.quota = cluster_->affordable_for_frames(held.quota);
   entry.bytes = stored_bytes(held.set);
   entry.cost = std::max(kLeastCost * static_cast<double>(held.set.pieces.size()),
                         static_cast<double>(entry.bytes)) /
@@ -83,6 +88,7 @@ Custody::Held Custody::recall(const SetId& id) const {
 
 void Custody::set_quota(const SetId& id, Quota quota) {
   const auto entry = entries_.find(id);
+  quota = cluster_->affordable_for_frames(quota);
   if (entry == entries_.end() || entry->second.held.quota == quota) return;
   entry->second.held.quota = quota;
   remember(recall(id));
@@ -236,12 +242,22 @@ Task<> Custody::replace_copies(std::vector<Held>& sets, std::vector<Need> needs)
   const Fallback none;
   const auto origin =
       cluster_->settings().has_archive ? Cluster::Origin::archive : Cluster::Origin::holders;
+  // Extra copies must not take the room of those that are required.
+  std::vector<Need> required;
+  for (const Need& need : needs) {
+    if (std::ssize(need.holders()) >= need.quota.least || !need.damaged.empty()) continue;
+    required.push_back(need);
+    required.back().quota.wanted = need.quota.least;
+  }
+  co_await cluster_->replicate(std::move(required), none, origin, cluster_->long_deadline_s());
   co_await cluster_->replicate(std::move(needs), none, origin, cluster_->long_deadline_s());
   replaced_ += replaced;
 }
 
 Task<std::optional<Error>> Custody::repair(std::vector<Held> sets) {
   std::vector<Held> before = sets;
+  in_repair_.clear();
+  for (const Held& held : sets) in_repair_.insert(held.set.id);
   std::vector<Need> needs = find_needs(sets);
   const std::vector<Need> unreadable = co_await find_sources(needs);
   const auto index_of = [&](const Need& need) {
@@ -267,7 +283,53 @@ Task<std::optional<Error>> Custody::repair(std::vector<Held> sets) {
     for (std::size_t i = 0; i < sets.size(); ++i) before[i].lost = sets[i].lost;
   }
   for (const Held& held : failure ? before : sets) remember(held);
+  in_repair_.clear();
   co_return failure;
+}
+
+void Custody::choose_surplus(const Need& need, std::map<int, std::vector<PieceId>>& surplus) const {
+  std::vector<int> holders = need.holders();
+  std::ranges::stable_sort(holders, {}, [&](int machine) { return surplus[machine].size(); });
+  for (const int machine : holders) {
+    std::vector<int> rest = need.holders();
+    std::erase(rest, machine);
+    if (!cluster_->meets(need.quota, rest)) continue;
+    need.holders() = std::move(rest);
+    surplus[machine].push_back({need.set->id, need.rank});
+  }
+}
+
+Task<> Custody::shed() {
+  std::vector<SetId> parts;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.has_list && entry.held.quota.wanted > entry.held.quota.least) parts.push_back(id);
+  }
+  if (parts.empty()) co_return;
+  auto note = cluster_->warn(Event("copies_shed", parts.back().step),
+                             "the disks are full, so frames give up their extra copy until the "
+                             "next start. Two lost machines may then take frames with them");
+  co_await note;
+  for (const SetId& id : parts) {
+    if (!entries_.contains(id) || in_repair_.contains(id)) continue;
+    Held held = recall(id);
+    held.quota = cluster_->affordable_for_frames(held.quota);
+    std::vector<Need> needs = needs_of(held.set, held.quota);
+    std::erase_if(needs, [&](const Need& need) {
+      const auto is_unsound = [&](int machine) { return failed_.contains(machine); };
+      return std::ssize(need.holders()) <= need.quota.least ||
+             std::ranges::any_of(need.holders(), is_unsound);
+    });
+    co_await cluster_->check(needs, Reading::from_disk);
+    std::map<int, std::vector<PieceId>> surplus;
+    for (const Need& need : needs) {
+      choose_surplus(need, surplus);
+      if (!need.damaged.empty()) held.doubted.insert(need.rank);
+      std::ranges::copy(need.damaged, std::back_inserter(need.holders()));
+    }
+    if (!entries_.contains(id) || in_repair_.contains(id)) continue;
+    remember(held);
+    co_await cluster_->delete_copies(std::move(surplus));
+  }
 }
 
 /// Sets may be repaired or deleted meanwhile, so this only ever adds doubt.

@@ -49,13 +49,14 @@ struct Retention {
   SetId horizon;
   std::vector<SetId> manifests;
   std::vector<SetId> pieces;
+  std::vector<PieceId> surplus{};  ///< These go too, although their sets stay.
 
   /// Keeps what `other` keeps too.
   void add(const Retention& other) {
     manifests.insert(manifests.end(), other.manifests.begin(), other.manifests.end());
     pieces.insert(pieces.end(), other.pieces.begin(), other.pieces.end());
   }
-  static auto fields(auto& s) { return std::tie(s.horizon, s.manifests, s.pieces); }
+  static auto fields(auto& s) { return std::tie(s.horizon, s.manifests, s.pieces, s.surplus); }
 };
 
 /// Whether an order to delete still stands. A process that was stopped may have been replaced, and

@@ -113,7 +113,7 @@ std::vector<Candidate> standings(const Settings& settings, const Knowledge& know
   return candidates;
 }
 
-/// The members that the last failure points at: the one where it happened, and those that should
+/// The members that the last failure points at: those where ranks failed, and those that should
 /// have been ready for ranks and are not.
 MemberSet accused(const Settings& settings, const Knowledge& known, const Report& report) {
   const MemberSet cut_out =
@@ -127,6 +127,7 @@ MemberSet accused(const Settings& settings, const Knowledge& known, const Report
   if (report.where != kNobody && report.trouble != Trouble::missing_holders &&
       are_few(known.activity.failing, known.view)) {
     named.insert(report.where);
+    if (is_programs_fault(report.trouble)) named.merge(known.activity.failing);
   }
   return are_few(named, known.view) ? named : MemberSet{};
 }
@@ -135,7 +136,10 @@ MemberSet accused(const Settings& settings, const Knowledge& known, const Report
 /// two failures in a row point at it, or when the ranks have measured it and found it slow.
 void drain(const Settings& settings, const Knowledge& known, const Report& report,
            const MemberSet& named, View& next) {
-  next.suspects = named.size() > 0 ? named : known.view.suspects;
+  // Only progress clears a suspect, once another is named.
+  const bool is_cleared = named.size() > 0 && next.best != known.view.best;
+  if (!is_cleared) next.suspects = known.view.suspects;
+  next.suspects.merge(named);
   next.drained = known.view.drained;
   next.drained_for = known.view.drained_for;
   for (const MemberId member : named.list()) {
@@ -165,9 +169,24 @@ bool fall_back_on_the_proven(const Settings& settings, const Knowledge& known, V
   for (const MemberId member : present.list()) {
     if (!next.proven.contains(member)) next.drained.insert(member);
   }
-  next.drained_for = ("the job failed again and again on its spares; the last time, " + next.cause)
-                         .substr(0, kMaxText);
+  next.drained_for =
+      ("the job could not go on with its spares; the last time, " + next.cause).substr(0, kMaxText);
   return true;
+}
+
+/// Whether a refusal may come from a machine that has just joined, and lacks the program or has
+/// other input, while those that the job has run on could go on from their checkpoint.
+bool newcomers_may_be_at_fault(const Settings& settings, const Knowledge& known,
+                               const Report& report) {
+  const View& view = known.view;
+  const RollCall& roll_call = known.roll_call;
+  Position best = view.best;
+  return report.exit_code == static_cast<int>(Exit::bad_input) && job_goes_on(settings, known) &&
+         best.step > 0 && !known.activity.missed_holders && !view.proven_only &&
+         view.active.common(view.proven) < view.active.size() &&
+         !best.advance(known.activity.position) &&
+         roll_call.present.common(view.proven) >= machines_needed(settings, known) &&
+         !roll_call.tiers.empty() && roll_call.tiers.front().members.common(view.proven) > 0;
 }
 
 void choose_active(const Settings& settings, const Knowledge& known, const MemberSet& named,
@@ -182,6 +201,13 @@ void choose_active(const Settings& settings, const Knowledge& known, const Membe
   for (const MemberId member : std::exchange(next.drained, {}).list()) {
     (next.active.contains(member) ? next.suspects : next.drained).insert(member);
   }
+}
+
+/// At a job's first start: those that made the last save, or all if there is none.
+MemberSet proven_by_pieces(const RollCall& roll_call, const MemberSet& active) {
+  if (roll_call.tiers.empty()) return active;
+  const Tier& newest = roll_call.tiers.front();
+  return newest.vintage > kMayHoldPieces ? newest.members : active;
 }
 
 std::string finished(const Settings& settings, const View& view) {
@@ -222,16 +248,21 @@ std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known
   if (known.ending_pending()) return Proposal{round, known.proposal.ending};
 
   View next{.round = round, .unanimous = known.roll_call.present.size() == settings.size()};
-  next.job = job_goes_on(settings, known) ? known.view.job : life + round;
+  const bool goes_on = job_goes_on(settings, known);
+  next.job = goes_on ? known.view.job : life + round;
+  next.started_at = goes_on ? known.view.started_at : known.roll_call.started_at;
   MemberSet named;
   if (!known.view_is_history()) {
     const Activity& activity = known.activity;
     if (activity.done == known.view.active)
       return end_with(known, 0, finished(settings, known.view), "");
     const Report report = root_cause(settings, known);
-    if (report.ends_job()) return end_with(known, report.exit_code, report.cause, report.quote);
+    const bool refused = report.ends_job();
+    if (refused && !newcomers_may_be_at_fault(settings, known, report)) {
+      return end_with(known, report.exit_code, report.cause, report.quote);
+    }
 
-    named = accused(settings, known, report);
+    if (!refused) named = accused(settings, known, report);
     count_failure(known, report, named, next);
     next.cause = report.cause.substr(0, kMaxText);
     // Until the ranks have made a step, they still need whatever they needed.
@@ -239,7 +270,8 @@ std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known
                    (known.view.widened && activity.position.step == 0);
     drain(settings, known, report, named, next);
     const int failures = std::max(next.strikes / kStrikesPerFailure, next.rank_failures);
-    if (failures >= settings.limits.failures && !fall_back_on_the_proven(settings, known, next)) {
+    if ((refused || failures >= settings.limits.failures) &&
+        !fall_back_on_the_proven(settings, known, next)) {
       const int code = report.exit_code != 0 ? report.exit_code : static_cast<int>(Exit::halted);
       return end_with(known, code,
                       gave_up(next.best.step, is_programs_fault(report.trouble), report.cause),
@@ -248,7 +280,7 @@ std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known
   }
   choose_active(settings, known, named, machines_needed(settings, known), next);
   if (next.active.size() == 0) return std::nullopt;
-  if (known.view_is_history()) next.proven = next.active;
+  if (known.view_is_history()) next.proven = proven_by_pieces(known.roll_call, next.active);
   Proposal proposal;
   proposal.round = round;
   proposal.view = std::move(next);

@@ -121,6 +121,9 @@ class Job::Rank final : public World {
       }
       ++(call == Disk::Call::read ? job_.reads_ : job_.changes_);
       if (target.full && call == Disk::Call::write) fail(std::errc::no_space_on_device);
+      if (target.most_pieces < SIZE_MAX && call == Disk::Call::write &&
+          target.pieces() >= target.most_pieces)
+        fail(std::errc::no_space_on_device);
       if (site_.chance(target.failure_rate)) fail(std::errc::io_error);
     });
     auto* const outer_names = std::exchange(

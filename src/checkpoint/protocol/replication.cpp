@@ -1,0 +1,152 @@
+// The part of `Cluster` that gives pieces their copies, and finds the room for them.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "checkpoint/protocol/cluster.hpp"
+
+namespace sbx::checkpoint {
+namespace {
+
+/// A source that fails would otherwise be tried against every machine.
+constexpr int kMostRounds = 8;
+constexpr double kLookEvery_s = 0.01;
+
+}  // namespace
+
+bool tells_of_full_disk(const std::string& failure) {
+  return std::ranges::any_of(std::array{ENOSPC, EDQUOT}, [&](int code) {
+    return failure.find(std::generic_category().message(code)) != std::string::npos;
+  });
+}
+
+bool Cluster::meets(Quota quota, const std::vector<int>& holders,
+                    const std::set<int>& failed) const {
+  return std::ssize(holders) >= std::min<int>(quota.wanted, std::ssize(names_)) &&
+         (quota.wanted < 2 || !placement_.could_leave_rack(holders, failed));
+}
+
+Task<std::set<int>> Cluster::make_room(std::set<int> machines) {
+  std::vector<int> ranks;
+  for (const int machine : std::exchange(machines, {})) {
+    if (!vacated_.insert(machine).second) continue;
+    std::ranges::copy(placement_.machines()[machine].ranks, std::back_inserter(ranks));
+  }
+  if (ranks.empty()) co_return machines;
+  std::ranges::sort(ranks);
+  auto round = calls().ask_all(ranks, request::Vacate{}, deadline_s());
+  const auto replies = co_await round;
+  throw_if_final(replies);
+  for (const auto& reply : replies) {
+    if (reply.value) machines.insert(placement_.machine_of(reply.rank));
+    if (reply.error) vacated_.erase(placement_.machine_of(reply.rank));
+  }
+  co_return machines;
+}
+
+std::optional<int> Cluster::next_holder(const Need& need, const Fallback& fallback,
+                                        const std::vector<int>& planned,
+                                        const std::set<int>& failed) const {
+  for (const int machine : need.damaged) {
+    if (!failed.contains(machine) && std::ranges::count(planned, machine) == 0) return machine;
+  }
+  if (meets(need.quota, planned, failed) && !fallback.is_lost_with(planned)) return std::nullopt;
+  return placement_.next_holder(need.rank, need.shift, planned, failed);
+}
+
+Task<> Cluster::turn_lean() {
+  if (!std::exchange(is_lean_, true) && shed_) shedding_ = shed_();
+  while (!shedding_.done()) co_await scheduler().sleep(kLookEvery_s);
+  shedding_.result();
+}
+
+Task<> Cluster::delete_copies(std::map<int, std::vector<PieceId>> by_machine) const {
+  std::map<int, request::Prune> prunes;
+  for (auto& [machine, pieces] : by_machine)
+    prunes[keepers_[machine]].retention.surplus = std::move(pieces);
+  const request::Renew renew{Place::machine, patience_s(Haste::brisk)};
+  throw_if_final(co_await calls().ask_all(keepers_, renew, deadline_s()));
+  throw_if_final(co_await calls().ask_each(prunes, deadline_s()));
+}
+
+const Need* Cluster::find_short(const std::vector<Need>& needs, const std::set<int>& failed) const {
+  const auto working = static_cast<int>(std::ssize(claimed_keepers()) - std::ssize(failed));
+  const auto found = std::ranges::find_if(needs, [&](const Need& need) {
+    return std::ssize(need.holders()) < need.quota.due(static_cast<int>(names_.size()), working);
+  });
+  return found == needs.end() ? nullptr : &*found;
+}
+
+Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Origin origin,
+                          double deadline_s) {
+  const auto is_excluded = [this](int machine) { return placement_.is_excluded(machine); };
+  for (Need& need : needs) {
+    std::ranges::copy_if(need.holders(), std::back_inserter(need.donors), is_excluded);
+    std::erase_if(need.holders(), is_excluded);
+    if (need.set->is_of_series()) need.quota = affordable_for_frames(need.quota);
+  }
+  const bool could_shed = may_shed();
+  bool met_full_disk = false;
+  std::set<int> failed;
+  Haste haste = Haste::brisk;
+  std::string failure = "disks failed at the start";
+  for (int round = 0; round < kMostRounds; ++round) {
+    std::vector<std::pair<int, Order>> orders;
+    std::vector<const Need*> owners;
+    for (const Need& need : needs) {
+      for (auto planned = need.holders();;) {
+        const auto machine = next_holder(need, fallback, planned, failed);
+        if (!machine) break;
+        planned.push_back(*machine);
+        const int rank = placement_.handler(need.rank, *machine);
+        auto& sources = orders.emplace_back(rank, order(*need.set, need.rank, rank)).second.sources;
+        for (const int donor : need.donors)
+          sources.push_back({placement_.handler(need.rank, donor)});
+        if (origin == Origin::memory) sources.assign(1, {need.rank, Place::machine});
+        if (origin == Origin::archive) sources.push_back({rank, Place::archive});
+        owners.push_back(&need);
+      }
+    }
+    if (orders.empty()) break;
+    const Failures failures = co_await copy(orders, Place::machine, deadline_s, haste);
+    for (std::size_t i = 0; i < orders.size(); ++i) {
+      const int machine = placement_.machine_of(orders[i].first);
+      if (failures[i].empty()) {
+        owners[i]->holders().push_back(machine);
+      } else if (failed.insert(machine).second) {
+        suspect(machine);
+        failure = fmt::format("{}: {}", names_[machine], failures[i]);
+        met_full_disk |= tells_of_full_disk(failure);
+      }
+    }
+    const std::set<int> cleared = co_await make_room(failed);
+    for (const int machine : cleared) failed.erase(machine);
+    if (patience_s(haste) != kUntilHung && failed.size() > spare_disks()) {
+      haste = Haste::patient;
+      failed.clear();
+    }
+  }
+
+  if (needs.empty()) co_return;
+  if (const Need* need = find_short(needs, failed)) {
+    if (!met_full_disk || !could_shed) {
+      throw Error(Exit::halted,
+                  fmt::format("a piece of step {} has {} of its {} copies ({})", need->set->id.step,
+                              need->holders().size(), need->quota.wanted, failure));
+    }
+    co_await turn_lean();
+    auto again = replicate(std::move(needs), fallback, origin, deadline_s);
+    co_return co_await again;
+  }
+  const std::int64_t step = needs.back().set->id.step;
+  const bool is_news = std::exchange(said_to_fail_, failed) != failed;
+  if (failed.empty()) co_return;
+  const std::string reason = fmt::format("{} machines could not take their copies for step {} ({})",
+                                         failed.size(), step, failure);
+  if (is_news) world_->say(reason);
+  auto note = log(Event("copies_moved", step).with("reason", reason));
+  co_await note;
+}
+
+}  // namespace sbx::checkpoint

@@ -164,20 +164,20 @@ TEST(Copies, NoSaveFailsForTheRoomThatParkedStatesTake) {
 /// Each disk has room for two copies of all frames and a few states, but not for three.
 TEST(Copies, ExtraCopiesOfFramesGiveWayToTheSaves) {
   constexpr int kParts = 20;
-    Schedule schedule(1, 3, 0);
-    give_series(schedule);
-    for (Volume& volume : schedule.site().machines) volume.most_pieces = 2 * kParts + 14;
-    const auto history = [&] {
-      for (const int saves : {kParts, 0, 1}) {
-        schedule.plan.saves = saves;
-        const Job& job = schedule.run();
-        ASSERT_EQ(job.failure(), "");
-        EXPECT_GE(fewest_copies(schedule, job), 2);
-      }
-    };
-    EXPECT_EQ(verdict(schedule, history), "");
-    EXPECT_THAT(schedule.site().story, HasSubstr("give up their extra copy"));
-    EXPECT_THAT(schedule.site().story, testing::Not(HasSubstr("FAILED")));
+  Schedule schedule(1, 3, 0);
+  give_series(schedule);
+  for (Volume& volume : schedule.site().machines) volume.most_pieces = 2 * kParts + 14;
+  const auto history = [&] {
+    for (const int saves : {kParts, 0, 1}) {
+      schedule.plan.saves = saves;
+      const Job& job = schedule.run();
+      ASSERT_EQ(job.failure(), "");
+      EXPECT_GE(fewest_copies(schedule, job), 2);
+    }
+  };
+  EXPECT_EQ(verdict(schedule, history), "");
+  EXPECT_THAT(schedule.site().story, HasSubstr("give up their extra copy"));
+  EXPECT_THAT(schedule.site().story, testing::Not(HasSubstr("FAILED")));
 }
 
 TEST(Copies, AReadTakesTheArchivesCopyIfTheMachinesHaveNone) {

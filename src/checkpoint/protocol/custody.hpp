@@ -23,7 +23,9 @@ class Custody {
     void doubt_all();
   };
 
-  explicit Custody(Cluster& cluster) : cluster_(&cluster) {}
+  explicit Custody(Cluster& cluster);
+  Custody(const Custody&) = delete;
+  Custody& operator=(const Custody&) = delete;
 
   /// Makes the list of a part's pieces durable on a majority.
   Task<ListHolders> put_list(const PieceSet& set);
@@ -31,7 +33,7 @@ class Custody {
   void add(const Held& held);
   /// Sets whose copies have only been counted by name. It repairs them, or throws.
   Task<> adopt(std::vector<Held> sets);
-  /// The next `mend` brings the set up to this, if it is known.
+  /// The next `mend` brings the part up to this, if it is known.
   void set_quota(const SetId& id, Quota quota);
   void forget_all_but(const std::vector<SetId>& ids);
 
@@ -78,11 +80,16 @@ class Custody {
   /// Reads the copies, and takes out and returns the needs that have no good one.
   Task<std::vector<Need>> find_sources(std::vector<Need>& needs);
   Task<> replace_copies(std::vector<Held>& sets, std::vector<Need> needs);
+  /// Deletes the copies of frames that are over their least, once it has read those that stay.
+  Task<> shed();
+  /// Takes them out of the holders, and from the machines that have lost the fewest so far.
+  void choose_surplus(const Need& need, std::map<int, std::vector<PieceId>>& surplus) const;
   Task<> examine(std::span<const SetId> ids);
   Task<> scrub_in_turn(std::vector<SetId> ids, double budget);
 
   Cluster* cluster_;
   std::map<SetId, Entry> entries_;
+  std::set<SetId> in_repair_;
   std::set<int> holding_;  ///< Machines that may hold a copy that counts.
   std::set<int> failed_;   ///< Those whose copies are yet to be replaced.
   std::int64_t replaced_ = 0;

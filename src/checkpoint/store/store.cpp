@@ -268,6 +268,7 @@ std::int64_t Store::prune(const Retention& retention, const Lease& lease) const 
     const auto& retained = is_manifest ? kept_manifests : kept_pieces;
     if (!retained.contains(*set)) (is_manifest ? manifests : others).push_back(name);
   }
+  for (const PieceId& piece : retention.surplus) others.push_back(piece_name(piece));
   std::int64_t deleted = 0;
   const auto delete_all = [&](const std::vector<std::string>& names) {
     for (const auto& name : names) {

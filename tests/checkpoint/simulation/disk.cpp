@@ -172,6 +172,8 @@ void Disk::visit(bool durable,
                  const std::function<void(Node&, const std::string&)>& visitor) const {
   const std::function<void(Node&)> walk = [&](Node& folder) {
     for (const auto& [name, node] : Entries(durable ? folder.durable : folder.entries)) {
+      // A file that is on its way out through a gate is no copy.
+      if (durable && name == "drafts") continue;
       node->is_file ? visitor(folder, name) : walk(*node);
     }
   };

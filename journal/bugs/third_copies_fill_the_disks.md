@@ -1,0 +1,18 @@
+# The frames' extra copies filled the disks
+
+A model found it while testing the fixes: `third_copies_fill_the_disks`. A store of 0.3 on disks that were three quarters full could take no
+more steps. [The fix that gave frames a third copy](frames_lack_copies.md) had caused it.
+
+**Cause.** The restart wrote third copies until no byte was left. They were optional when they were written, but nothing ever took them
+back.
+
+**Fix.** If a required copy or a record finds the disks full, frames drop to their least for the rest of the start. Rank 0 reads every copy
+of each piece, has a surplus one deleted, and tries the write again. A repair makes the required copies before the extra ones.
+
+**Test.** `Copies.ExtraCopiesOfFramesGiveWayToTheSaves`.
+
+**Cost.** On such disks, two lost machines may take frames again, which a warning says. Each start fills the room with third copies, and
+then reads the frames once to shed them.
+
+A reserve of free room was the other option. It would stop the restart's copies in time, but a series that grows would still fill the disks
+sooner than in 0.3.

@@ -31,6 +31,9 @@ Such a cut commits one step late anyway. If that call shows that the turn went o
 The first check was "the next call is the first run's". A first run that itself skips turns would have failed three saves in a row, and ended a sound job.
 So a cut is wrong only if the next caller has not been stepped in this turn, or is the same run.
 
+A save with no fresh energy is now lossless for any run, since the eldest's save above comes unannounced. A model that tested this found one plain save in twenty lossless (`save_at_a_batch_end`):
+the energy that a save had asked for was dropped where a batch of 14 steps ended. Before, such a save was rounded by an old energy. The energy is now kept, which `accounts_test` tests.
+
 **Tests.** `TurnEnds.ARunThatEndsMidTurnLosesNoTerm`, `AYoungerRunsFinishCountsFromTheEldestsNextStep`, `UnevenTurnsAreCutAtTheirEnd` and `ARunThatSkipsTurnsKeepsItsPlaceAfterARestart`.
 
 **Cost.** One more save for runs of different lengths. A save of uneven turns may wait up to 64 turns.

@@ -206,6 +206,12 @@ def test_a_disk_that_dies_between_saves_is_caught(original: tuple[Path, Problem]
     assert any(SHORT in violation for violation in found)
 
 
+def test_a_death_between_two_saves_of_one_step_is_caught(original: tuple[Path, Problem]) -> None:
+    before, after = split_before_a_save(original[0])
+    found = violations(original[0], [*before, after[0], death_of(1), *after])
+    assert any(SHORT in violation for violation in found)
+
+
 def test_dead_disks_with_only_old_pieces_are_caught(original: tuple[Path, Problem]) -> None:
     """Kept arrays have three copies on the four disks, so two die. New pieces go to spares too."""
     before, after = split_before_a_save(original[0])

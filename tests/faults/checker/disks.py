@@ -9,7 +9,7 @@ left to the reading of the stores at the end.
 """
 import json
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -54,7 +54,9 @@ class Disks:
         self.listings, self.verdict = listings, verdict
         self.dying: set[str] = set()
         self.dead: set[str] = set()  # those of `dying` that the latest save has had to meet
-        self.begun: set[tuple[int, int]] = set()
+        # Each log tells of each save, and a step may be saved twice.
+        self.begun_in: Counter[tuple[str, int, int]] = Counter()
+        self.begun: set[tuple[int, int, int]] = set()
         self.rotted: dict[str, set[str]] = defaultdict(set)  # by file name
         self.synced: set[str] = set()
         self.renamed: dict[str, set[str]] = defaultdict(set)  # by store, until its folder's sync
@@ -75,7 +77,7 @@ class Disks:
 
     def apply(self, entry: Entry) -> None:
         if entry.operation == "event":
-            self._event(json.loads(entry.detail))
+            self._event(json.loads(entry.detail), entry.path)
         elif entry.operation == "died":
             self.dying.add(entry.path)
         elif entry.operation == "sync":
@@ -185,12 +187,18 @@ class Disks:
         manifests = len(self.holders[f"{checkpoint}.manifest"] - {ARCHIVE} - self.dead)
         return bool(manifests >= max(2, self.starts[incarnation]["machines"] // 2 + 1))
 
-    def _event(self, event: Event) -> None:
+    def _is_new_save(self, log: str, incarnation: int, step: int) -> bool:
+        self.begun_in[log, incarnation, step] += 1
+        save = incarnation, step, self.begun_in[log, incarnation, step]
+        is_new = save not in self.begun
+        self.begun.add(save)
+        return is_new
+
+    def _event(self, event: Event, log: str) -> None:
         kind, incarnation = event["event"], event["incarnation"]
         if kind == "run_started":
             self.starts[incarnation] = event
-        if kind == "checkpoint_begun" and (incarnation, event["step"]) not in self.begun:
-            self.begun.add((incarnation, event["step"]))
+        if kind == "checkpoint_begun" and self._is_new_save(log, incarnation, event["step"]):
             self.dead = set(self.dying)
             for last in self.ended:
                 self._require(last.incarnation != incarnation or event["step"] <= last.step,

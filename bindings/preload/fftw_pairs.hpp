@@ -13,7 +13,7 @@ class FftwPairs {
   FftwPairs();
 
   /// The communicator of this rank and `peer`, in the order of FFTW's `comm`, or null if they have
-  /// none yet. Collective over the two ranks.
+  /// none. Collective over the two ranks.
   [[nodiscard]] MPI_Comm pair_for(MPI_Comm comm, int peer) const;
 
  private:

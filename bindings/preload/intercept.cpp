@@ -93,6 +93,15 @@ int swap(const End& out, const End& in, int peer, MPI_Comm comm, const void* cal
   abort_job();
 }
 
+#if MPI_VERSION >= 4
+/// Other ranks may match a large-count call with an ordinary one, so it must be counted and voted
+/// on as that is. It is described as one in place, which sbx leaves to MPI.
+template <class Native>
+int large_all_to_all(MPI_Comm comm, const Native& native) {
+  return all_to_all({.send = {.buffer = MPI_IN_PLACE}, .receive = {}, .comm = comm}, native);
+}
+#endif
+
 void note_nonblocking() {
   if (!inside) add(Count::nonblocking_calls, 1);
 }
@@ -164,6 +173,37 @@ int PMPI_Alltoallw(const void* from, const int send_counts[], const int send_off
   });
 }
 
+#if MPI_VERSION >= 4
+int PMPI_Alltoall_c(const void* from, MPI_Count send_count, MPI_Datatype send_type, void* to,
+                    MPI_Count receive_count, MPI_Datatype receive_type, MPI_Comm comm) {
+  SBX_NEXT(PMPI_Alltoall_c);
+  return preload::large_all_to_all(comm, [&] {
+    return next(from, send_count, send_type, to, receive_count, receive_type, comm);
+  });
+}
+
+int PMPI_Alltoallv_c(const void* from, const MPI_Count send_counts[], const MPI_Aint send_offsets[],
+                     MPI_Datatype send_type, void* to, const MPI_Count receive_counts[],
+                     const MPI_Aint receive_offsets[], MPI_Datatype receive_type, MPI_Comm comm) {
+  SBX_NEXT(PMPI_Alltoallv_c);
+  return preload::large_all_to_all(comm, [&] {
+    return next(from, send_counts, send_offsets, send_type, to, receive_counts, receive_offsets,
+                receive_type, comm);
+  });
+}
+
+int PMPI_Alltoallw_c(const void* from, const MPI_Count send_counts[], const MPI_Aint send_offsets[],
+                     const MPI_Datatype send_types[], void* to, const MPI_Count receive_counts[],
+                     const MPI_Aint receive_offsets[], const MPI_Datatype receive_types[],
+                     MPI_Comm comm) {
+  SBX_NEXT(PMPI_Alltoallw_c);
+  return preload::large_all_to_all(comm, [&] {
+    return next(from, send_counts, send_offsets, send_types, to, receive_counts, receive_offsets,
+                receive_types, comm);
+  });
+}
+#endif
+
 int PMPI_Sendrecv(const void* from, int send_count, MPI_Datatype send_type, int target,
                   int send_tag, void* to, int receive_count, MPI_Datatype receive_type, int source,
                   int receive_tag, MPI_Comm comm, MPI_Status* status) {
@@ -207,6 +247,11 @@ SBX_ALIAS(Alltoallw);
 SBX_ALIAS(Sendrecv);
 SBX_ALIAS(Ialltoall);
 SBX_ALIAS(Ialltoallv);
+#if MPI_VERSION >= 4
+SBX_ALIAS(Alltoall_c);
+SBX_ALIAS(Alltoallv_c);
+SBX_ALIAS(Alltoallw_c);
+#endif
 // NOLINTEND(readability-redundant-declaration)
 
 }  // extern "C"

@@ -1,5 +1,6 @@
 #include "preload/step.hpp"
 
+#include <dlfcn.h>
 #include <link.h>
 
 #include <atomic>
@@ -28,6 +29,16 @@ int is_libsbx(dl_phdr_info* library, std::size_t /*size*/, void* /*state*/) {
   return std::string_view(library->dlpi_name).find("/libsbx.so") != std::string_view::npos ? 1 : 0;
 }
 
+/// In `omp single` or a task, the run's thread may make a call on some ranks and not on others.
+/// All ranks must treat it alike, and they share only that they are in a parallel region.
+bool may_be_any_thread() {
+  static auto* const omp_level = reinterpret_cast<int (*)()>(dlsym(RTLD_DEFAULT, "omp_get_level"));
+  if (omp_level == nullptr || omp_level() == 0) return false;
+  int threads = MPI_THREAD_SINGLE;
+  MPI_Query_thread(&threads);
+  return threads > MPI_THREAD_FUNNELED;
+}
+
 }  // namespace
 
 exchange::Preload& preload_for_runs() {
@@ -42,7 +53,7 @@ bool yields_to_runs() {
 
 void note_noise() { added_noise = true; }
 
-bool in_step() { return step != nullptr; }
+bool in_step() { return step != nullptr && !may_be_any_thread(); }
 
 bool run_takes(const Call& call, int bytes_hold) {
   const Known* known = Known::of(call.comm);

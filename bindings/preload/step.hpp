@@ -15,7 +15,7 @@ exchange::Preload& preload_for_runs();
 bool yields_to_runs();
 void note_noise();
 
-/// Whether this thread is in a run's step.
+/// Whether this thread is in a run's step, and so is the caller on every other rank.
 bool in_step();
 
 /// One half of an `MPI_Sendrecv`.

@@ -1,7 +1,11 @@
 """What NumPy can do to an array behind sbx's back. It takes a check's name and a new folder."""
 
+import functools
+import resource
 import sys
+import weakref
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -147,6 +151,33 @@ def arrays_left_behind() -> None:
                       after_step=lambda n: snapshots.append((solver.u, solver.u.copy())))
         assert len(snapshots) == 20 and all(np.array_equal(*pair) for pair in snapshots)
         assert np.array_equal(initial, (noise(), 2 * noise()))
+
+
+def dropped_ffts() -> None:
+    def resident() -> int:
+        return int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize()
+
+    grid = (64, 64, 64)
+    with sbx.Run(comm, steps=1, compress="off") as run:
+        box = run.decompose(grid, "fft")
+        u, out, sizes = np.ones(box.extent), np.ones(box.extent), []
+        for _ in range(40):
+            laplacian = run.plan_fft(float, grid, (1, 1, 1), box).plan_laplacian()
+            laplacian.apply(u, out)
+            sizes.append(resident())
+        assert np.allclose(out, 0) and sizes[-1] - sizes[9] < 20 * u.nbytes
+
+
+def solvers_of_closed_runs() -> None:
+    solver = Leapfrog(noise(), noise())
+    with sbx.Run(comm, steps=9, progress=False) as run:
+        vars(solver)["plan"] = run.plan_transpose(float, ROWS, COLUMNS)
+        run.protect_field("u", functools.partial(getattr, solver, "u"), GRID, ROWS)
+        run.protect_field("previous", functools.partial(getattr, solver, "previous"), GRID, ROWS)
+        run.solve(advance=solver.advance, energy=solver.energy)
+    watched = weakref.ref(solver)
+    del solver, run
+    assert watched() is None
 
 
 globals()[sys.argv[1]]()

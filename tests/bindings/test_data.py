@@ -12,7 +12,7 @@ FORTRAN = BUILD / "test-bin/fortran_data_checks"
 @needs_open_mpi
 @pytest.mark.parametrize("check", [
     "outputs_that_are_copies", "subarrays_of_another_shape", "masks", "byte_orders",
-    "views_of_a_subclass", "arrays_left_behind"])
+    "views_of_a_subclass", "arrays_left_behind", "dropped_ffts", "solvers_of_closed_runs"])
 def test_python(check: str, tmp_path: Path) -> None:
     program = ROOT / "tests/bindings/python_data_checks.py"
     assert "passed" in mpirun([PYTHON, "-m", "mpi4py", program, check, tmp_path], (1, 1)).stdout

@@ -318,9 +318,46 @@ void Items::load(const std::vector<Item>& stored, const Sections& sections, bool
             if (heir) any.load(codec::unpack_bytes(sections[i]));
           } else {
             decode(any, sections[i]);
+            const auto stream = codec::inspect_field(sections[i]);
+            (*loaded_errors_)[any.name][stream.box.origin] =
+                codec::share_of(stream.error, intersect(stream.box, any.box), stream.box.extent);
           }
         },
         items_[wants_.find(stored[i]).value()]);
+  }
+}
+
+// The saved values are not known, but they were no larger than these and their error.
+double Items::least_bound(const comm::Communicator& comm, const std::string& name,
+                          double max_error) const {
+  std::array<double, 2> squares{};  // Of the error and of the field.
+  double largest = 0;
+  auto norm = Norm::lossless;
+  const auto measure = [&](const auto& any) {
+    if constexpr (requires { any.norm; }) {
+      if (any.name != name || any.norm == Norm::energy) return;
+      norm = any.norm;
+      for (const auto& [origin, error] : (*loaded_errors_)[name]) squares[0] += error;
+      squares[1] = codec::survey(any).floor;
+      for (const double value : any.values) largest = std::max(largest, std::abs(value));
+    }
+  };
+  for (const Any& item : items_) std::visit(measure, item);
+  comm.start_all_reduce(std::span<double>(squares), MPI_SUM).wait();
+  largest = comm.all_reduce(largest, MPI_MAX);
+  const double error = std::sqrt(squares[0]);
+  const double share = error > 0 ? error / (std::sqrt(squares[1]) + error) : 0;
+  switch (static_cast<Norm>(comm.all_reduce(static_cast<int>(norm), MPI_MAX))) {
+    case Norm::absolute:
+      return max_error;
+    case Norm::relative:
+      return max_error / (largest + max_error);
+    case Norm::l2:
+      return share;
+    case Norm::gradient:
+      return share / 2;  // Its floor leaves out the seams, and other ranks have other seams.
+    default:
+      return 0;
   }
 }
 

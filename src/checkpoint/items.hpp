@@ -11,6 +11,7 @@
 #include "checkpoint/protocol/participant.hpp"
 #include "checkpoint/spectra.hpp"
 #include "codec/field/field_codec.hpp"
+#include "comm/communicator.hpp"
 #include "sbx/state.hpp"
 
 namespace sbx::checkpoint {
@@ -60,6 +61,11 @@ class Items {
   /// Writes what overlaps this rank's boxes. Bytes go only to the `heir` of the piece.
   void load(const std::vector<Item>& stored, const Sections& sections, bool heir) const;
 
+  /// Collective, after `load`. The least bound under which a save could have left the field of this
+  /// name so far off, in the norm that it has now. 0 unless it has a bound of its own.
+  double least_bound(const comm::Communicator& comm, const std::string& name,
+                     double max_error) const;
+
   /// Two numbers for each item, to add up over the ranks for `check_energy`.
   std::vector<double> energy_sums() const;
   /// Throws `Exit::bad_input` unless each loaded wave pair has the kinetic energy that was saved,
@@ -81,6 +87,10 @@ class Items {
   std::vector<Any> items_;
   std::vector<std::shared_ptr<void>> own_weights_;
   Wants wants_;
+  /// This rank's part in the squared error of each stream that was loaded, by its item and origin.
+  /// Copies share it, since a session loads through one.
+  using Errors = std::map<std::string, std::map<Index3, double>>;
+  std::shared_ptr<Errors> loaded_errors_ = std::make_shared<Errors>();
   Spectra spectra_;
   std::int64_t restarts_ = 0;
   std::map<std::string, std::uint64_t> media_;  ///< Digests of each pair's `c2_dt2` at `begin`.

@@ -104,9 +104,11 @@ Restored Saver::restore() {
   session_.comm().start_all_reduce(std::span(sums), MPI_SUM).wait();
   items_.check_energy(sums, found.items, *found.summary);
   changed_ = false;
-  std::vector<std::string> rounded;
+  std::map<std::string, double> rounded;
   for (std::size_t i = 0; i < found.items.size(); ++i) {
-    if (found.summary->items[i].max_error > 0) rounded.push_back(found.items[i].name);
+    const double error = found.summary->items[i].max_error;
+    const std::string& name = found.items[i].name;
+    if (error > 0) rounded[name] = items_.least_bound(session_.comm(), name, error);
   }
   return {{found.step, found.summary->ledger, found.summary->energy, found.summary->error_energy()},
           found.restarts,

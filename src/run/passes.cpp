@@ -20,6 +20,7 @@ void Run::Impl::take_up_losses(const checkpoint::Restored& restored, double rest
   ledger().book_restart(charge);
   run::Leeway& leeway = accounts_.totals().leeway;
   leeway.note_restart(moment.energy > 0 ? std::sqrt(charge / moment.energy) : 0, restored.rounded);
+  for (const auto& name : leeway.spent_bounds()) checkpointer_.make_exact(name);
 
   // With its verdict goes the audit of the traces, and any test that is under way.
   using Tier = Verdict::Tier;

@@ -9,14 +9,14 @@ namespace {
 /// An option's last digits may depend on the CPU, and all ranks must decide alike.
 bool exceeds(double then, double now) { return then > now * (1 + 1e-7); }
 
-/// Stores of 0.3 and before tell only that an item was rounded.
+/// Stores of 0.3 and before tell only that an item was rounded, and how far.
 constexpr auto kUnknownNorm = static_cast<std::uint8_t>(Norm::lossless);
 
 bool meets(const FieldBound& then, const FieldBound& now) {
   const auto norm = static_cast<Norm>(now.norm);
   if (norm == Norm::lossless || (norm != Norm::energy && now.bound == 0)) return false;
-  if (then.norm == kUnknownNorm) return true;
-  return then.norm == now.norm && (norm == Norm::energy || !exceeds(then.bound, now.bound));
+  return (then.norm == now.norm || then.norm == kUnknownNorm) &&
+         (norm == Norm::energy || !exceeds(then.bound, now.bound));
 }
 
 }  // namespace
@@ -26,13 +26,22 @@ void Leeway::note_lossy_step(std::optional<double> cap) {
 }
 
 // An item's bound only ever widens within a pass, so the latest stands for all.
-void Leeway::note_restart(double error, std::span<const std::string> items) {
+void Leeway::note_restart(double error, const std::map<std::string, double>& items) {
   restart_error = std::max(restart_error, error);
-  for (const std::string& name : items) {
+  for (const auto& item : items) {
+    const std::string& name = item.first;
     const auto asked = std::ranges::find(bounds, name, &FieldBound::name);
     std::erase_if(rounded, [&](const FieldBound& field) { return field.name == name; });
-    rounded.push_back(asked != bounds.end() ? *asked : FieldBound{name, kUnknownNorm});
+    rounded.push_back(asked != bounds.end() ? *asked : FieldBound{name, kUnknownNorm, item.second});
   }
+}
+
+std::vector<std::string> Leeway::spent_bounds() const {
+  std::vector<std::string> names;
+  for (const FieldBound& field : rounded) {
+    if (field.norm == kUnknownNorm && field.bound > 0) names.push_back(field.name);
+  }
+  return names;
 }
 
 Leeway Request::stamped(Leeway leeway) const {

@@ -3,8 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
-#include <span>
 #include <string>
 #include <tuple>
 #include <utility>
@@ -53,7 +53,10 @@ struct Leeway {
   /// Steps have lost bits under this cap, if any.
   void note_lossy_step(std::optional<double> cap);
   /// The checkpoint that held this has been restored, with `error` and with some `items` rounded.
-  void note_restart(double error, std::span<const std::string> items);
+  /// The least bound that each can have had stands in where the checkpoint does not say.
+  void note_restart(double error, const std::map<std::string, double>& items);
+  /// Fields with a bound of their own that an earlier release has rounded. It took the whole bound.
+  [[nodiscard]] std::vector<std::string> spent_bounds() const;
 
   static auto fields(auto& s) {
     return std::tie(s.block_bound, s.restart_error, s.rounded, s.inputs, s.tolerance, s.bounds);

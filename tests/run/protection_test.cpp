@@ -6,6 +6,7 @@
 #include <cfenv>
 #include <cmath>
 #include <complex>
+#include <cstring>
 #include <deque>
 #include <memory>
 #include <numeric>
@@ -17,8 +18,10 @@
 
 namespace {
 
-/// The next message from this rank whose size is in this range gets one bit flipped.
-std::pair<int, int> sizes_to_damage;
+constexpr std::complex<double> kMode(1, 2);
+/// Whether the next message that begins with that gets one bit flipped. Others, such as those that
+/// time the link, may come at any moment.
+bool damages_modes = false;
 
 }  // namespace
 
@@ -26,8 +29,9 @@ std::pair<int, int> sizes_to_damage;
 extern "C" int MPI_Isend(const void* data, int count, MPI_Datatype type, int peer, int tag,
                          MPI_Comm comm, MPI_Request* request) {
   static std::deque<std::vector<std::byte>> damaged;
-  if (type == MPI_BYTE && count >= sizes_to_damage.first && count < sizes_to_damage.second) {
-    sizes_to_damage = {};
+  if (damages_modes && type == MPI_BYTE && count >= 4000 &&
+      std::memcmp(data, static_cast<const void*>(&kMode), sizeof kMode) == 0) {
+    damages_modes = false;
     const auto* bytes = static_cast<const std::byte*>(data);
     damaged.emplace_back(bytes, bytes + count)[count / 2] ^= std::byte{1};
     data = damaged.back().data();
@@ -368,7 +372,7 @@ struct Spectral {
       : run(MPI_COMM_WORLD, options_in(folder, 9, 1)),
         box(slab(axis)),
         fft(run, {kCube, {1, 1, 1}, box}),
-        state(volume(kCube) / 3, Complex(1, 2)) {}
+        state(volume(kCube) / 3, kMode) {}
 
   static Box slab(std::size_t axis) {
     Box box{{}, kCube};
@@ -424,7 +428,7 @@ TEST(FieldOfASpectrumsSize, ResumesOnOtherBoxes) {
 
 TEST(Spectrum, ThatIsDamagedOnItsWayToAStoreOrBackHaltsTheRun) {
   const auto halts = ThrowsMessage<Error>(HasSubstr("psi was damaged on its way"));
-  const auto damage = [] { sizes_to_damage = {world_rank() == 1 ? 4000 : 1 << 30, 1 << 30}; };
+  const auto damage = [] { damages_modes = world_rank() == 1; };
   const Folder folder;
   {
     Spectral solver(folder, 0);
@@ -437,7 +441,6 @@ TEST(Spectrum, ThatIsDamagedOnItsWayToAStoreOrBackHaltsTheRun) {
   solver.run.restore();
   damage();
   EXPECT_THAT([&] { solver.run.keep(solver.fft.as_field("psi", solver.state)); }, halts);
-  sizes_to_damage = {};
 }
 
 }  // namespace

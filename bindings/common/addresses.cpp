@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstdint>
 #include <memory>
@@ -58,17 +59,22 @@ bool is_static(Memory memory) {
 }
 
 /// The allocator fills the holes of its heap before it grows that. The blocks are never touched,
-/// and so take next to no memory.
-bool is_handed_out(Memory memory) {
+/// and so take next to no memory. Nothing else is allocated here, since it could take the hole.
+bool is_handed_out(Memory memory, std::size_t block_bytes) {
   constexpr std::size_t kBytesOfHoles = 16 << 20;
-  // NOLINTNEXTLINE(*-avoid-c-arrays)
-  std::vector<std::unique_ptr<std::byte[]>> blocks(
-      std::clamp<std::size_t>(kBytesOfHoles / memory.size(), 8, 256));
-  return std::ranges::any_of(blocks, [&](auto& block) {
-    block.reset(new (std::nothrow) std::byte[memory.size()]);
-    const auto [low, high] = std::minmax({number_of(block.get()), number_of(memory.data())});
-    return block != nullptr && high - low < memory.size();
+  std::array<std::unique_ptr<std::byte[]>, 256> blocks;  // NOLINT(*-avoid-c-arrays)
+  const auto tries = std::clamp<std::size_t>(kBytesOfHoles / block_bytes, 8, blocks.size());
+  return std::any_of(blocks.begin(), blocks.begin() + tries, [&](auto& block) {
+    block.reset(new (std::nothrow) std::byte[block_bytes]);
+    const auto first = number_of(block.get());
+    return block != nullptr && first < number_of(memory.data()) + memory.size() &&
+           number_of(memory.data()) < first + block_bytes;
   });
+}
+
+/// A part of it may have been taken again.
+bool is_freed(Memory memory) {
+  return is_handed_out(memory, memory.size()) || is_handed_out(memory, memory.size() / 4 + 1);
 }
 
 }  // namespace
@@ -76,7 +82,7 @@ bool is_handed_out(Memory memory) {
 void Addresses::require_alive() const {
   if (initial_digest_) return;
   for (const auto& [name, memory] : held_) {
-    if (!is_unmapped(memory) && !is_handed_out(memory) && !is_past_the_stack(memory)) continue;
+    if (!is_unmapped(memory) && !is_freed(memory) && !is_past_the_stack(memory)) continue;
     throw Error(
         Exit::bad_input,
         fmt::format("an array that was protected as '{}' no longer exists. {}", name, kAdvice));

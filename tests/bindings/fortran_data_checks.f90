@@ -97,26 +97,28 @@ contains
       call run%create(MPI_COMM_WORLD, sbx_options(steps=9))
       call protect_cube(u(1:n, 1:n, 1:n), n)
       call run%restore(done, status)
-      if (status /= merge(SBX_OK, SBX_BAD_INPUT, ghost == 0)) error stop "a copy was protected"
+      if (ghost == 0 .and. status /= SBX_OK) error stop "a whole array was refused"
+      if (ghost == 1 .and. status /= SBX_BAD_INPUT) error stop "a copy was protected"
       call run%destroy()
       deallocate(u)
     end do
   end subroutine
 
+  ! It makes the static copy that a compiler would. One on the stack may be overwritten by anything.
   subroutine copy_of_a_fixed_size()
-    real, allocatable, target :: u(:, :, :)
+    real, save, target :: copy(12, 12, 12)
+    real :: u(0:13, 0:13, 0:13)
     integer :: step
-    allocate(u(0:13, 0:13, 0:13), source=0.0)
+    u = 0
+    copy = u(1:12, 1:12, 1:12)
     call create("one")
-    call protect_cube(u(1:12, 1:12, 1:12), 12)
-    call run%restore(done, status)
-    if (status == SBX_OK) then
-      do step = 1, 9
-        u(:, :, :) = u + 1
-        call run%end_step()
-      end do
-      call run%finish(status)
-    end if
+    call protect_cube(copy, 12)
+    call run%restore(done)
+    do step = 1, 9
+      u = u + 1
+      call run%end_step()
+    end do
+    call run%finish(status)
     if (status /= SBX_BAD_INPUT) error stop "a copy of a fixed size was protected"
     call run%destroy()
   end subroutine
@@ -139,12 +141,15 @@ contains
   subroutine destroy_after_a_failure()
     real :: from(1), too_many(5)
     type(sbx_plan) :: plan
-    integer :: rank
+    integer, target :: rank
     call MPI_Comm_rank(MPI_COMM_WORLD, rank)
     call create("one")
+    call run%protect_memory("rank", rank)
     plan = run%plan_transpose(SBX_FLOAT32, sbx_box([1, 1, 1 + rank], [1, 1, 1 + rank]), &
       sbx_box([1, 1, 2 - rank], [1, 1, 2 - rank]))
     call run%restore(done)
+    call run%end_step()
+    call run%end_step()
     if (rank == 1) call MPI_Barrier(MPI_COMM_WORLD)
     from = 0
     call plan%exchange(from, too_many, status)

@@ -33,8 +33,8 @@ had one run for each store.
 ## A moved folder
 
 With no shared file system only rank 0's machine sees the mark. The fingerprint used to cover for that, for the first shot. Now rank 0
-tells the machines which run the mark names, if one of them lacks it, and each notes the move at once. Noting it only at the next save
-would let ranks of one machine disagree, and would lose the link with rank 0's disk. A copied folder shares its original's store, as before.
+tells the ranks which run the mark names, if a machine lacks it, and each goes to that run's store. The move is noted only at the first
+save or at the end, and takes the store from its old name. Noting it at once tied the names of refused starts for good.
 
 The real path is only asked for when the spelling is unknown. That finds the stores of 0.3, which went by the spelling, and keeps a
 restart from touching the folder's disk on every rank. A link is never noted, so one that is pointed at each shot in turn works.
@@ -50,21 +50,49 @@ The same fingerprint in a new folder may be that job, or the next shot of a surv
 | --- | --- |
 | Adopt the store, and refuse it if the comparison fails (0.3) | Refuses a sound shot, and fences one that is running |
 | Adopt it, and start over in it | Destroys the other shot's frames |
-| Hard-link it into a new store | Each job would leave two checkpoints behind, and the old job would not be fenced |
+| Always hard-link it into a new store | Each job would leave two checkpoints behind, and the old job would not be fenced. See [branches](#branches) |
 | Adopt it on probation, and go to another store if that fails | The restore has loaded `Bytes` by then, and a crash leaves a store that passes for the folder's own |
 | **Compare first, and only read until then** | Chosen |
 
 The comparison needs no restored state: only the manifest's record and two small kept arrays, and the initial state, which is still in
 the arrays. So a `Visit` reads those with no claim, and a throwaway `Checks` makes the usual comparison with no credentials. Only then
-is the store noted as the folder's, as a moved folder's is. The price is that such a start compares twice.
+does the start go there, as a moved folder's does. The price is that such a start compares twice.
 My first version sent those test steps' blocks as start 0, and the fault campaign saw two processes in one start. They now carry the
 number that the start will have.
 
 A comparison cannot tell a run from its twin, and following would fence that. So sbx does not follow where a twin may be at work: a
 fingerprint that the process has used, a store of the launcher's present start, or ranks that could lie beside this run's.
-Of several runs with the fingerprint only the furthest is tried, or a survey would compare each shot with all before it.
+Runs with the fingerprint are tried from the furthest down. Only four finished ones are compared, or a survey would compare each shot with all before it.
 
 A loop on `end_step` must be told its first step before it gives a solver, so it starts afresh, and says so.
+
+## Branches
+
+At first a folder that followed another shared its store, and [that lost data](bugs/new_folder_overwrites_reference.md).
+
+| Option | Verdict |
+| --- | --- |
+| Share, and test more before following | Some reasons to start over show only in the audit, and plain further steps prune the other's result too |
+| Never follow a finished run | A job of two stages, or a survey, would repeat its finished runs at each allocation |
+| Always branch | A chain of allocations would fill the disks |
+| A branch with its original's run id | Marks and readers find a store by that id, so they could not tell the two apart |
+| A branch's id from the folder and the checkpoint, so that a crashed start finds it again | A folder that is moved away, and a new one in its name, would get the same branch |
+| **Take an unfinished run's store if the request is the same, and else branch under a new id** | Chosen |
+
+Files never change, so a branch is hard links and new manifests. It needs no atomic step: nothing leads to it until its start has saved or finished,
+and one that was left half made has no roster, so no visit finds it.
+
+A reader knew its input by the run's id, and would have started over in each allocation, once its finished input had become a branch. So the ledger names the run
+that took the last step. The run that began the pass would not do: two branches may finish one pass in different ways.
+
+An empty folder with an old name may follow a `mv`, or the loss of rank 0's disk. It counts as new only if the machine that left the mark is here with its store.
+
+The costs:
+
+- A new folder reads the state once more, to see that it can.
+- Each finished run that a new folder follows leaves one more store, of links, and its frames keep their room when the branch erases them.
+- A start that is refused or killed between its branch and its first save leaves the branch behind.
+- A machine that was absent when a branch was made keeps its copies only for the original.
 
 ## What the fault campaign showed
 

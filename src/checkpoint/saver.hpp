@@ -64,7 +64,8 @@ class Saver {
   ~Saver();
   Parked park(std::span<const std::byte> bytes);
   std::optional<Visited> visit();
-  void end_visit(bool follows);
+  bool can_read_visited();
+  void follow_visited(bool branches);
   Restored restore();
   Turn::Beginning beginning();
   bool due(std::int64_t step) const;

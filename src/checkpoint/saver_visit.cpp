@@ -1,23 +1,37 @@
-// The part of `Saver` that looks into another output folder's store.
+// The part of `Saver` that looks into other output folders' stores.
 #include "checkpoint/saver.hpp"
 
 namespace sbx::checkpoint {
 
 std::optional<Visited> Saver::visit() {
   if (!session_.from_root<bool>([this] { return session_.settings().shares_stores; })) return {};
-  session_.await([](Coordinator& coordinator) { return coordinator.visit().begin(); });
+  session_.await([](Coordinator& coordinator) { return coordinator.visit().next(); });
   return session_.from_root<std::optional<Visited>>([this]() -> std::optional<Visited> {
     const Visit& visit = session_.coordinator()->visit();
     const auto& manifest = visit.manifest();
     if (!manifest) return {};
-    return Visited{manifest->id().step, visit.starts(), manifest->summary.ledger,
-                   why_unfit(*manifest)};
+    const Summary& summary = manifest->summary;
+    Visited visited;
+    visited.restored.moment = {manifest->id().step, summary.ledger, summary.energy,
+                               summary.error_energy()};
+    visited.restored.restarts = visit.starts();
+    visited.has_passed_over = visit.has_passed_over();
+    visited.why_unfit = why_unfit(*manifest);
+    for (std::size_t i = 0; i < summary.items.size(); ++i) {
+      if (summary.items[i].max_error > 0)
+        visited.restored.rounded.push_back(manifest->state().items.at(i).name);
+    }
+    return visited;
   });
 }
 
 std::string Saver::why_unfit(const Manifest& visited) const {
   if (!has_same_items(items_.wants(), visited.state())) return "it has other arrays";
   if (!visited.summary.cut.is_empty()) return "it was stepped in turn with another run";
+  for (const SeriesIndex& index : visited.series) {
+    if (!kept_.accepts(index))
+      return "its series " + index.item.name + " has another grid, type or norm, or a looser bound";
+  }
   // Following would take the store from a run that is using it.
   int job_size = 0;
   MPI_Comm_size(MPI_COMM_WORLD, &job_size);
@@ -26,8 +40,13 @@ std::string Saver::why_unfit(const Manifest& visited) const {
   return size + beside <= job_size ? "other ranks of this job may be running it" : "";
 }
 
-void Saver::end_visit(bool follows) {
-  session_.await([=](Coordinator& coordinator) { return coordinator.visit().end(follows); });
+bool Saver::can_read_visited() {
+  session_.await([](Coordinator& coordinator) { return coordinator.visit().read(); });
+  return session_.from_root<bool>([this] { return session_.coordinator()->visit().is_readable(); });
+}
+
+void Saver::follow_visited(bool branches) {
+  session_.await([=](Coordinator& coordinator) { return coordinator.visit().follow(branches); });
 }
 
 }  // namespace sbx::checkpoint

@@ -1,39 +1,61 @@
-// A new output folder goes on with another's store, if that proves to hold the same problem.
+// A new output folder goes on from another's checkpoint, if that proves to hold the same problem.
+// See journal/which-store-is-whose.md.
 #include <fmt/format.h>
 
 #include "run/impl.hpp"
 
 namespace sbx {
+namespace {
+
+/// A survey with one fingerprint must not compare each shot with all before it.
+constexpr int kMostFinishedRunsCompared = 4;
+
+}  // namespace
+
+std::string Run::Impl::why_unsuited(const run::Totals& totals, std::int64_t steps) const {
+  if (driver_ != run::Driver::sbx)
+    return "sbx cannot compare it, since a loop on end_step restores before it gives a solver";
+  if (auto why = why_unmet(totals); !why.empty()) return why;
+  if (inputs_.are_foreign(totals.leeway)) return "it has read the results of another job's run";
+  if (totals.ledger.overdrawn()) return "its error is over the tolerance";
+  return steps > last_step_ ? "it is past the last step" : "";
+}
 
 void Run::Impl::follow_another_folder() {
   if (!checks_.may_follow()) return;
-  const auto visited = checkpointer_.visit();
-  if (!visited) return;
-  run::Totals totals = accounts_.totals();
-  auto stored = visited->ledger.empty() ? std::nullopt : run::read_record(visited->ledger, totals);
-  const std::int64_t steps = visited->step - totals.steps_given_up;
-  if (steps == 0 || (stored && checks_.is_of_this_start(*stored)))
-    return checkpointer_.end_visit(false);
+  std::string note;
+  int finished_runs_compared = 0;
+  while (const auto visited = checkpointer_.visit()) {
+    const checkpoint::Moment& moment = visited->restored.moment;
+    run::Totals totals = accounts_.totals();
+    auto stored = moment.ledger.empty() ? std::nullopt : run::read_record(moment.ledger, totals);
+    const std::int64_t steps = moment.step - totals.steps_given_up;
+    if (steps == 0 || (stored && checks_.is_of_this_start(*stored))) continue;
+    book_restart(totals, visited->restored, stored ? stored->restart_cost : 0);
+    const bool is_finished = run::is_finished(moment.ledger);
+    // Only the next job of an unfinished run takes its store. Any other could spoil what is there.
+    const bool is_same_request = comm_.broadcast(request_.text(), 0) == totals.leeway.request;
+    const bool branches = is_finished || !is_same_request || visited->has_passed_over;
 
-  std::string why = visited->why_unfit;
-  if (why.empty() && driver_ != run::Driver::sbx)
-    why = "sbx cannot compare it, since a loop on end_step restores before it gives a solver";
-  // Starting over in that store would cost the other folder its results.
-  if (why.empty()) why = request_.why_unmet(totals.leeway, totals.ledger);
-  if (why.empty() && totals.ledger.overdrawn()) why = "its error is over the tolerance";
-  if (why.empty() && steps > last_step_) why = "it is past the last step";
-  if (why.empty()) {
-    // The test steps' blocks must not pass for those of that run's first start.
-    exchanger_.begin(visited->starts, visited->step);
-    const run::Subject subject = subject_of(solver_, last_step_);
-    why = run::Checks(subject, options_, true).why_foreign(std::move(stored), steps);
+    std::string why = comm_.first_of(visited->why_unfit.empty() ? why_unsuited(totals, steps)
+                                                                : visited->why_unfit);
+    if (why.empty() && is_finished && ++finished_runs_compared > kMostFinishedRunsCompared)
+      continue;
+    if (why.empty() && !checkpointer_.can_read_visited()) why = "it cannot be read";
+    if (why.empty()) {
+      // The test steps' blocks carry the number that this start will have.
+      exchanger_.begin(branches ? 0 : visited->restored.restarts, moment.step);
+      const run::Subject subject = subject_of(solver_, last_step_);
+      why = run::Checks(subject, options_, true).why_foreign(std::move(stored), steps);
+    }
+    if (why.empty()) return checkpointer_.follow_visited(branches);
+    if (!note.empty()) continue;
+    note = fmt::format(
+        "another folder's store holds step {} under this run's fingerprint, but {}. This run gets "
+        "a store of its own. To resume that one, give its folder",
+        steps, why);
   }
-  checkpointer_.end_visit(why.empty());
-  if (why.empty()) return;
-  warn(
-      fmt::format("another folder's store holds step {} under this run's fingerprint, but {}. This "
-                  "run gets a store of its own. To resume that one, give its folder",
-                  steps, why));
+  if (!note.empty()) warn(note);
 }
 
 }  // namespace sbx

@@ -46,6 +46,12 @@ Inputs::~Inputs() { note_finish(); }
 
 void Inputs::note_pass(const Pass& pass) {
   const std::scoped_lock lock(process().mutex);
+  // A branch that leaves its original's pass is no new run in the folder: what was read is stale.
+  if (pass_ && pass_->run != pass.run) {
+    for (const Inputs* reader : process().runs) {
+      for (Input& input : reader->leeway_->inputs) input.is_read_here &= input.pass != *pass_;
+    }
+  }
   if (!folder_.empty()) pass_ = process().passes[folder_] = pass;
 }
 
@@ -85,14 +91,26 @@ void Inputs::note_removals() {
   for (Input& input : inputs) input.is_scratch = true;
 }
 
-std::string Inputs::why_stale() const {
+std::string Inputs::why_stale(const Leeway& leeway) const {
   const std::scoped_lock lock(process().mutex);
-  for (const Input& input : leeway_->inputs) {
+  for (const Input& input : leeway.inputs) {
     const auto now = process().passes.find(normal(folder_ / input.folder));
     if (now != process().passes.end() && is_replaced(input, now->second))
       return "it has read results of " + now->first.string() + ", which was taken again";
   }
   return "";
+}
+
+bool Inputs::are_foreign(const Leeway& leeway) const {
+  const std::scoped_lock lock(process().mutex);
+  const auto& passes = process().passes;
+  const auto is_foreign = [&](const Input& input) {
+    const fs::path folder = normal(folder_ / input.folder);
+    const auto has_it = [&](auto& run) { return run.first == folder || run.second == input.pass; };
+    std::error_code ignored;
+    return std::ranges::none_of(passes, has_it) && fs::exists(folder, ignored);
+  };
+  return !passes.empty() && std::ranges::any_of(leeway.inputs, is_foreign);
 }
 
 }  // namespace sbx::run

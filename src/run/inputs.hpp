@@ -33,8 +33,11 @@ class Inputs {
   /// so their new stores are no sign of a change. Collective.
   void note_removals();
 
-  /// Why what this run has stored is out of date, or nothing.
-  [[nodiscard]] std::string why_stale() const;
+  /// Why steps with that `leeway` are out of date for this run, or nothing.
+  [[nodiscard]] std::string why_stale(const Leeway& leeway) const;
+  /// Whether they were read from a folder that this process has not used, nor taken its pass from,
+  /// though it has run others. Such steps of another folder's run may have had other inputs.
+  [[nodiscard]] bool are_foreign(const Leeway& leeway) const;
 
  private:
   const comm::Communicator* comm_;

@@ -14,12 +14,18 @@ constexpr const char* kPartnerObjects = "a run that is stepped in turn with it d
 
 }  // namespace
 
-void Run::Impl::take_up_losses(const checkpoint::Restored& restored, double restart_cost) {
+void Run::Impl::book_restart(run::Totals& totals, const checkpoint::Restored& restored,
+                             double restart_cost) {
   const checkpoint::Moment& moment = restored.moment;
   const double charge = moment.error_energy > 0 ? std::max(moment.error_energy, restart_cost) : 0;
-  ledger().book_restart(charge);
-  run::Leeway& leeway = accounts_.totals().leeway;
-  leeway.note_restart(moment.energy > 0 ? std::sqrt(charge / moment.energy) : 0, restored.rounded);
+  totals.ledger.book_restart(charge);
+  totals.leeway.note_restart(moment.energy > 0 ? std::sqrt(charge / moment.energy) : 0,
+                             restored.rounded);
+}
+
+void Run::Impl::take_up_losses(const checkpoint::Restored& restored, double restart_cost) {
+  book_restart(accounts_.totals(), restored, restart_cost);
+  const run::Leeway& leeway = accounts_.totals().leeway;
 
   // With its verdict goes the audit of the traces, and any test that is under way.
   using Tier = Verdict::Tier;
@@ -49,7 +55,7 @@ void Run::Impl::warn_of_futile_pass() {
 
 std::string Run::Impl::why_unmet(const run::Totals& totals) const {
   const std::string why = request_.why_unmet(totals.leeway, totals.ledger);
-  return why.empty() ? inputs_.why_stale() : why;
+  return why.empty() ? inputs_.why_stale(totals.leeway) : why;
 }
 
 // One that the error has passed already only stops the noise, unless a restart sets it again.
@@ -178,7 +184,9 @@ void Run::Impl::save_audited_runs() {
 }
 
 void Run::Impl::note_pass() {
-  inputs_.note_pass({checkpointer_.turn().run(), accounts_.totals().steps_given_up});
+  const run::Totals& totals = accounts_.totals();
+  const std::uint64_t run = totals.leeway.stepped_by;
+  inputs_.note_pass({run != 0 ? run : checkpointer_.turn().run(), totals.steps_given_up});
 }
 
 void Run::Impl::give_up_steps(double share) {

@@ -1,5 +1,7 @@
 #include "run/request.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cfloat>
 
@@ -35,9 +37,19 @@ void Leeway::note_restart(double error, std::span<const std::string> items) {
   }
 }
 
+std::string Request::text() const {
+  const Options& asked = *options_;
+  std::string text = fmt::format(
+      "{} {} {:g} {:g} {:g} {:d}", asked.steps, static_cast<int>(asked.compress), asked.tolerance,
+      asked.block_bound.value_or(-1), asked.checkpoint.tolerance, asked.validated);
+  for (const FieldBound& field : bounds_) text += fmt::format(" {} {:g}", field.norm, field.bound);
+  return text;
+}
+
 Leeway Request::stamped(Leeway leeway) const {
   leeway.tolerance = options_->tolerance;
   leeway.bounds = bounds_;
+  leeway.request = text();
   return leeway;
 }
 

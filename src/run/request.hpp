@@ -28,6 +28,7 @@ struct FieldBound {
 struct Pass {
   std::uint64_t run = 0;
   std::int64_t steps_given_up = 0;
+  friend bool operator==(const Pass&, const Pass&) = default;
   static auto fields(auto& s) { return std::tie(s.run, s.steps_given_up); }
 };
 
@@ -46,9 +47,12 @@ struct Leeway {
   double restart_error = 0;           ///< The most that one restart added, in the energy norm.
   std::vector<FieldBound> rounded{};  ///< By its restarts.
   std::vector<Input> inputs{};
-  /// These two are what the start that saved it asked for.
+  /// The run that took the last step. A branch has its original's results until it takes one.
+  std::uint64_t stepped_by = 0;
+  /// These three are what the start that saved it asked for.
   double tolerance = 1;
   std::vector<FieldBound> bounds{};
+  std::string request{};  ///< A `Request::text`.
 
   /// Steps have lost bits under this cap, if any.
   void note_lossy_step(std::optional<double> cap);
@@ -56,7 +60,8 @@ struct Leeway {
   void note_restart(double error, std::span<const std::string> items);
 
   static auto fields(auto& s) {
-    return std::tie(s.block_bound, s.restart_error, s.rounded, s.inputs, s.tolerance, s.bounds);
+    return std::tie(s.block_bound, s.restart_error, s.rounded, s.inputs, s.stepped_by, s.tolerance,
+                    s.bounds, s.request);
   }
 };
 
@@ -67,6 +72,8 @@ class Request {
 
   void add(FieldBound field) { bounds_.push_back(std::move(field)); }
 
+  /// All of it, and the number of steps. Starts with the same text treat a store alike.
+  [[nodiscard]] std::string text() const;
   /// What a checkpoint of this start holds.
   [[nodiscard]] Leeway stamped(Leeway leeway) const;
   /// Why the steps so far are too lossy, or nothing.

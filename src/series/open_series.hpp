@@ -28,6 +28,7 @@ class OpenSeries final : public checkpoint::SeriesWriter {
   void flush() override;
   std::optional<int> copies() const override { return options_.copies; }
   /// Throws `Exit::bad_input` if the stored frames may be outside this bound.
+  bool accepts(const checkpoint::SeriesIndex& stored) const override;
   void resume(const checkpoint::SeriesIndex& stored) override;
 
  private:

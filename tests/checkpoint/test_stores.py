@@ -241,7 +241,7 @@ def test_under_a_launcher_the_output_folder_names_the_run(runs: Path, tmp_path: 
     assert listed["checkpoints"][0]["step"] == 6
 
     assert "of step 20" in start("lossy", steps=60, compress="always")
-    assert "store of its own" in start("reference", steps=60, compress="off")
+    assert "of step 20" in start("reference", steps=60, compress="off")
     assert "of step 60" in start("lossy", steps=60, compress="always")
 
 

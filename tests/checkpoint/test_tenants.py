@@ -63,7 +63,7 @@ def test_a_new_folder_resumes_the_problem_that_it_names(tmp_path: Path, numbered
         shots = {f"job{job}/one": 1, f"job{job}/two": 2}
         assert survey(tmp_path, 10 * job + 10, shots, stores=stores, name="shot {}",
                       numbered=numbered) == [10 * job] * 2
-    assert len(list(tmp_path.glob("stores/b/**/roster"))) == 2
+        assert len(list(tmp_path.glob("stores/b/**/roster"))) == 2 * job + 2
 
 
 @pytest.mark.parametrize("keys", [{"numbered": True}, {"numbered": True, "blind": True},
@@ -94,12 +94,13 @@ def test_a_new_folder_takes_no_store_from_the_ranks_beside_it(tmp_path: Path) ->
 def test_a_machine_that_missed_the_following_learns_of_it(tmp_path: Path) -> None:
     survey(tmp_path, 10, {"old": 1}, stores="abc")
     unaware = {store: store.read_bytes() for store in tmp_path.glob("stores/[bc]/tenants")}
-    assert survey(tmp_path, 10, {"new": 1}, stores="abc") == [10]
+    assert survey(tmp_path, 20, {"new": 1}, stores="abc") == [10]
     for store, content in unaware.items():
         store.write_bytes(content)
-    shutil.rmtree(tmp_path / "new")
-    assert survey(tmp_path, 20, {"new": 1}, stores="abc") == [10]
-    assert not list(tmp_path.glob("stores/*/runs"))
+    for mark in list(tmp_path.glob("new/.sbx/checkpoints/*/mark")):
+        mark.unlink()
+    assert survey(tmp_path, 30, {"new": 1}, stores="abc") == [20]
+    assert [len(list(store.glob("runs/*"))) for store in tmp_path.glob("stores/*")] == [1, 1, 1]
 
 
 def test_shots_that_begin_together_keep_apart(tmp_path: Path) -> None:

@@ -20,8 +20,8 @@ struct Disks::Job {
   void operator()(FileSystem& files) {
     try {
       Tenancy& tenancy = queue->tenancy;
-      const Path root =
-          incarnation ? tenancy.settle(files, *incarnation) : tenancy.look(files, visited);
+      tenancy.enter(entry);
+      const Path root = incarnation ? tenancy.settle(files, *incarnation) : tenancy.look(files);
       run(Store(files, root, incarnation));
     } catch (const Error& error) {
       failure = error;
@@ -44,7 +44,7 @@ struct Disks::Job {
 
   Work work;
   std::optional<Incarnation> incarnation;
-  std::optional<std::uint64_t> visited;
+  std::optional<Entry> entry;
   std::shared_ptr<Queue> queue;
   std::optional<Error> failure;
   Flag done = false;
@@ -80,7 +80,7 @@ std::shared_ptr<Disks::Job> Disks::submit(Place place, Work work) {
   auto job = std::make_shared<Job>();
   job->work = std::move(work);
   job->incarnation = incarnation_;
-  job->visited = visited_;
+  job->entry = entry_;
   job->queue = queue_of(place);
   ++job->queue->submitted;
   world_->submit(place, [job](FileSystem& files) { (*job)(files); });

@@ -41,8 +41,8 @@ class Disks {
   Disks(World& world, Scheduler& scheduler, Roots roots, double hung_after_s);
 
   void set_incarnation(const Incarnation& incarnation) { incarnation_ = incarnation; }
-  /// Before there is an incarnation, calls go to the store of this run, if one is given.
-  void visit(std::optional<std::uint64_t> run) { visited_ = run; }
+  /// Later calls go to the store of this run, if one is given.
+  void enter(std::optional<Entry> entry) { entry_ = entry; }
   bool has_tenant() const { return roots_.tenant.has_value(); }
   bool is_slow(Place place) const { return queue_of(place)->slow; }
   bool is_idle(Place place) const {
@@ -121,7 +121,7 @@ class Disks {
   Roots roots_;
   double hung_after_s_;
   std::optional<Incarnation> incarnation_;
-  std::optional<std::uint64_t> visited_;
+  std::optional<Entry> entry_;
   std::array<std::shared_ptr<Queue>, kPlaces> queues_;
   std::array<Task<>, kPlaces> probes_;
 };

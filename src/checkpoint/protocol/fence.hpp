@@ -32,9 +32,11 @@ struct StoresFound : Holdings {
 bool is_quorum(const std::vector<std::string>& group, const std::set<std::string>& present,
                const std::set<std::string>& intact);
 
+/// What the stores hold that the ranks have entered.
+Task<StoresFound> inspect_stores(const Cluster& cluster, bool with_archive = true);
 /// Changes no store. Refuses another problem's, and a start without a majority, a vote, the
 /// archive's claim or the operator's word.
-Task<StoresFound> look_at_stores(const Cluster& cluster);
+Task<StoresFound> look_at_stores(Cluster& cluster);
 /// Takes over every store that was `seen` so.
 Task<StoresFound> claim_stores(Cluster& cluster, StoresFound seen);
 

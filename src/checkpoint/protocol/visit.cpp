@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
-#include "checkpoint/store/holdings.hpp"
+#include "checkpoint/protocol/lookup.hpp"
+#include "checkpoint/protocol/own_store.hpp"
 
 namespace sbx::checkpoint {
 
-Task<std::optional<SetId>> Visit::seek() const {
+Task<std::vector<SetId>> Visit::seek() const {
   const Settings& settings = cluster_->settings();
   const request::Seek seek{settings.fingerprint};
   auto machines = cluster_->calls().ask_all(cluster_->keepers(), seek, cluster_->deadline_s());
@@ -15,10 +16,10 @@ Task<std::optional<SetId>> Visit::seek() const {
   std::set<SetId> checkpoints;
   for (const auto& reply : found) {
     if (reply.error) continue;
-    if (!reply.value) co_return std::nullopt;
+    if (!reply.value) co_return std::vector<SetId>();
     checkpoints.insert(reply.value->begin(), reply.value->end());
   }
-  if (checkpoints.empty()) co_return std::nullopt;
+  if (checkpoints.empty()) co_return std::vector<SetId>();
 
   const auto askers = settings.has_out ? cluster_->keepers() : std::vector<int>();
   const request::Inspect inspect{Place::out};
@@ -26,63 +27,90 @@ Task<std::optional<SetId>> Visit::seek() const {
   const auto folders = co_await outs;
   throw_if_final(folders);
   if (std::ranges::any_of(folders, [](auto& reply) { return reply.value.mark.has_value(); }))
-    co_return std::nullopt;
-  co_return best_first(checkpoints).front();
+    checkpoints.clear();
+  co_return best_first(checkpoints);
 }
 
-Task<> Visit::enter(std::optional<std::uint64_t> run) const {
-  const request::Enter enter{run};
-  auto round = cluster_->calls().ask_all(cluster_->ranks(), enter, cluster_->deadline_s());
-  auto replies = co_await round;
-  for (auto& reply : replies) reply.get();
-}
-
-Task<> Visit::begin() {
-  const std::optional<SetId> id = co_await seek();
-  if (!id) co_return;
-  co_await enter(id->incarnation.run());
-  const request::Inspect inspect;
-  auto stores = cluster_->calls().ask_all(cluster_->keepers(), inspect, cluster_->deadline_s());
-  stores_ = co_await stores;
-  const request::GetRecord get{Place::machine, manifest_name(*id)};
-  for (const int keeper : cluster_->keepers()) {
-    auto round = cluster_->calls().ask_all(std::vector(1, keeper), get, cluster_->deadline_s());
-    const auto replies = co_await round;
-    throw_if_final(replies);
-    manifest_ = unseal_if_whole<Manifest>(replies[0].value);
-    if (manifest_) co_return;
+Task<> Visit::next() {
+  if (!std::exchange(has_sought_, true)) {
+    const std::vector<SetId> found = co_await seek();
+    untried_.assign(found.begin(), found.end());
   }
-  cluster_->world().say("another folder's store has this run's fingerprint, but cannot be read");
-  co_await enter(std::nullopt);
+  if (is_readable()) std::erase_if(untried_, [this](auto& id) { return is_of_present_run(id); });
+  is_unreadable_ = false;
+  manifest_.reset();
+  while (!manifest_ && !untried_.empty()) {
+    const SetId id = untried_.front();
+    untried_.pop_front();
+    run_ = id.incarnation.run();
+    const Entry entry{id.incarnation.run(), false};
+    co_await enter(*cluster_, entry);
+    stores_ = co_await inspect_stores(*cluster_, false);
+    Lookup files(*cluster_, stores_);
+    manifest_ = co_await files.fetch(id);
+    has_passed_over_ = damaged_runs_.contains(entry.run);
+    if (manifest_) co_return;
+    damaged_runs_.insert(entry.run);
+    cluster_->world().say("another folder's store has this run's fingerprint, but cannot be read");
+  }
+  if (std::exchange(run_, std::nullopt)) co_await enter(*cluster_, std::nullopt);
 }
 
 std::int64_t Visit::starts() const {
   std::int64_t most = 0;
-  for (const auto& store : stores_) {
-    if (const auto& start = store.value.start) most = std::max(most, start->restarts + 1);
+  for (const auto& store : stores_.machines) {
+    if (store && store->start) most = std::max(most, store->start->restarts + 1);
   }
   return most;
 }
 
-Task<> Visit::load(PieceSet set) const {
-  for (PieceEntry& piece : set.pieces) piece.holders.clear();
-  for (const auto& store : stores_) {
-    for (const PieceId& id : store.value.pieces) {
-      if (id.set != set.id || id.rank >= std::ssize(set.pieces)) continue;
-      set.pieces[id.rank].holders.push_back(cluster_->placement().machine_of(store.rank));
+Task<bool> Visit::can_read_all() const {
+  const Lookup files(*cluster_, stores_);
+  std::vector<std::pair<int, StoredFile>> copies;
+  std::set<std::string> unread;
+  for (const PieceSet& set : manifest_.value().sets) {
+    for (int rank = 0; !set.is_of_series() && rank < std::ssize(set.pieces); ++rank) {
+      const StoredFile file = file_of(set, rank);
+      unread.insert(file.name);
+      for (const int machine : files.machines_with({set.id, rank}))
+        copies.emplace_back(cluster_->placement().handler(rank, machine), file);
     }
   }
+  auto reading = cluster_->verify(copies, Place::machine, Reading::cached);
+  const Failures failures = co_await reading;
+  for (std::size_t i = 0; i < copies.size(); ++i) {
+    if (failures[i].empty()) unread.erase(copies[i].second.name);
+  }
+  co_return unread.empty();
+}
+
+Task<> Visit::read() {
+  if (const bool is_whole = co_await can_read_all(); is_whole) co_return;
+  is_unreadable_ = true;
+  damaged_runs_.insert(run_.value());
+  cluster_->note_holders(manifest_.value().machines);
+  if (cluster_->absent().empty() || std::exchange(has_waited_, true)) co_return;
+  const Settings& settings = cluster_->settings();
+  co_await cluster_->await_absent(std::max(settings.holder_wait_s, settings.last_wait_s),
+                                  "another folder's checkpoint");
+}
+
+Task<> Visit::load(PieceSet set) const {
+  const Lookup files(*cluster_, stores_);
+  for (const Need& need : needs_of(set)) need.holders() = files.machines_with({set.id, need.rank});
   co_await cluster_->load(set);
 }
 
-Task<> Visit::end(bool follows) {
-  const request::Inspect follow{Place::machine, manifest_.value().id().incarnation.run()};
+Task<> Visit::follow(bool branches) {
+  std::vector<SetId> checkpoints{manifest_.value().id()};
+  std::ranges::copy_if(untried_, std::back_inserter(checkpoints),
+                       [this](const SetId& id) { return is_of_present_run(id); });
   manifest_.reset();
-  stores_.clear();
-  co_await enter(std::nullopt);
-  if (!follows) co_return;
-  auto round = cluster_->calls().ask_all(cluster_->keepers(), follow, cluster_->deadline_s());
-  throw_if_final(co_await round);
+  const StoresFound stores = std::exchange(stores_, {});
+  if (!branches) co_return cluster_->set_follows(true);
+  auto branching = branch_off(*cluster_, stores, std::move(checkpoints));
+  if (const bool has_branched = co_await branching; has_branched) co_return;
+  co_await enter(*cluster_, std::nullopt);
 }
 
 }  // namespace sbx::checkpoint

@@ -1,8 +1,10 @@
-// A look into another output folder's store, before this run has claimed any. It writes nothing, so
-// a run that is using that store is not disturbed. See journal/which-store-is-whose.md.
+// A look into other output folders' stores, before this run has claimed any. It writes nothing in
+// them, so a run that is using one is not disturbed. See journal/which-store-is-whose.md.
 #pragma once
 
-#include "checkpoint/protocol/cluster.hpp"
+#include <deque>
+
+#include "checkpoint/protocol/fence.hpp"
 
 namespace sbx::checkpoint {
 
@@ -10,24 +12,39 @@ class Visit {
  public:
   explicit Visit(Cluster& cluster) : cluster_(&cluster) {}
 
-  /// If this folder has neither a store nor a mark, enters the furthest run with its fingerprint.
-  Task<> begin();
-  /// That run's newest checkpoint, until `end`. It is empty if there is no visit.
+  /// If this folder has neither a store nor a mark, goes on to the next run with its fingerprint,
+  /// from the furthest down. After one that is not `readable` it tries that run's checkpoint
+  /// before.
+  Task<> next();
+  /// The checkpoint that is being visited. It is empty if none is left.
   const std::optional<Manifest>& manifest() const { return manifest_; }
-  /// How many starts that run has had.
+  /// How many starts its run has had.
   std::int64_t starts() const;
+  /// Reads its state and its kept arrays, and sets `is_readable`.
+  Task<> read();
+  bool is_readable() const { return !is_unreadable_; }
+  /// Whether its run has a further one, which could not be read.
+  bool has_passed_over() const { return has_passed_over_; }
   /// Loads one of its kept arrays into what the participants expect.
   Task<> load(PieceSet set) const;
-  /// If it `follows`, the store is this folder's too from now on.
-  Task<> end(bool follows);
+  /// The start goes on from this checkpoint: in a branch, or else in its store.
+  Task<> follow(bool branches);
 
  private:
-  Task<std::optional<SetId>> seek() const;
-  Task<> enter(std::optional<std::uint64_t> run) const;
+  Task<std::vector<SetId>> seek() const;
+  Task<bool> can_read_all() const;
+  bool is_of_present_run(const SetId& id) const { return id.incarnation.run() == run_; }
 
   Cluster* cluster_;
+  bool has_sought_ = false;
+  std::deque<SetId> untried_;
+  std::optional<std::uint64_t> run_;
   std::optional<Manifest> manifest_;
-  std::vector<Reply<Inventory>> stores_;
+  StoresFound stores_;
+  std::set<std::uint64_t> damaged_runs_;
+  bool is_unreadable_ = false;
+  bool has_passed_over_ = false;
+  bool has_waited_ = false;
 };
 
 }  // namespace sbx::checkpoint

@@ -104,6 +104,8 @@ class PosixFileSystem final : public FileSystem {
 
   void rename(const Path& from, const Path& to) override { fs::rename(from, to); }
 
+  void link(const Path& file, const Path& name) override { fs::create_hard_link(file, name); }
+
   void remove(const Path& path) override {
     std::error_code error;
     fs::remove(path, error);

@@ -143,6 +143,22 @@ Digest Store::digest(const std::string& name, Digest so_far, Reading reading) co
   return {so_far.size + std::ssize(segment), base::checksum(segment, so_far.checksum)};
 }
 
+void Store::branch(const Path& root, const Graft& graft) const {
+  const Path target = Store(*files_, root).folder_of(graft.founder);
+  files_->make_folder(target);
+  const std::set wanted(graft.sets.begin(), graft.sets.end());
+  const auto link = [&](const SetId& set, const std::string& name) {
+    if (!wanted.contains(set)) return;
+    with_file(name, [&](const Path& file) { files_->link(file, target / name); });
+  };
+  const Inventory held = inventory();
+  for (const PieceId& piece : held.pieces) link(piece.set, piece_name(piece));
+  for (const SetId& set : held.lists) link(set, list_name(set));
+  files_->sync_folder(target);
+  // The claim that follows syncs the folders.
+  for (const auto& [name, bytes] : graft.manifests) files_->write_and_sync(target / name, 0, bytes);
+}
+
 void Store::check_fence() const {
   if (const auto holder = owner(); self_ && holder > self_) {
     throw Error(Exit::fenced,

@@ -59,6 +59,21 @@ struct Retention {
   static auto fields(auto& s) { return std::tie(s.horizon, s.manifests, s.pieces, s.surplus); }
 };
 
+/// What a new store takes from another, so that a run can go on from there and leave that one
+/// whole.
+struct Graft {
+  struct File {
+    std::string name;
+    Buffer bytes;
+    static auto fields(auto& s) { return std::tie(s.name, s.bytes); }
+  };
+
+  Incarnation founder;  ///< Of the new run. It never ran.
+  std::vector<File> manifests;
+  std::vector<SetId> sets;  ///< Whose pieces and lists are wanted.
+  static auto fields(auto& s) { return std::tie(s.founder, s.manifests, s.sets); }
+};
+
 /// Whether an order to delete still stands. A process that was stopped may have been replaced, and
 /// a successor that runs without this machine cannot fence its store. Any thread may ask.
 using Lease = std::function<bool()>;
@@ -93,6 +108,9 @@ class Store {
   Buffer read_record(const std::string& name) const;
   /// Adds the file's next segment, if it has one.
   Digest digest(const std::string& name, Digest so_far, Reading reading) const;
+
+  /// Makes a new store at `root`, on the same disk. Files never change, so the two share them.
+  void branch(const Path& root, const Graft& graft) const;
 
   /// Takes the store over, or throws `Exit::fenced` if a later incarnation has it.
   Inventory claim() const;

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <map>
+#include <sstream>
 #include <vector>
 
 #include "base/checksum.hpp"
-#include "checkpoint/store/store.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::checkpoint {
@@ -29,6 +29,10 @@ Path own_place(const Path& folder) {
   return fmt::format("{}/{}-{:016x}", kRunsFolder,
                      folder.filename().string().substr(0, kMostLettersShown),
                      base::checksum(std::as_bytes(std::span(line))));
+}
+
+Path place_apart(const Path& folder, std::uint64_t run) {
+  return fmt::format("{}-{:08x}", own_place(folder).string(), run >> 32);
 }
 
 /// Lines of a key and a place, each followed by a zero byte, which no path has.
@@ -53,9 +57,24 @@ class Register {
   }
 
   void add(const std::string& key, const Path& place, Sync sync) const {
-    files_->make_folder(base_);
-    Store(*files_, base_)
-        .add_line(kRegisterName, head_of(key) + place.string() + std::string(kTail), sync);
+    append(entry_of(key, place), sync);
+  }
+
+  /// Gives the store at `place` to the folder whose key is `own`.
+  void hand_over(const Path& place, const Path& own) const {
+    append(entry_of(owner_key(place), own) + entry_of(own, place), Sync::with_name);
+  }
+
+  bool is_anothers(const Path& place, const Path& own) const {
+    const auto owners = places(owner_key(place));
+    return !owners.empty() && owners.back() != own;
+  }
+
+  /// Where in `runs` a folder with that key begins: the first place that no other has taken along.
+  Path home_of(const Path& own) const {
+    Path home = own;
+    for (int n = 2; is_anothers(home, own); ++n) home = fmt::format("{}.{}", own.string(), n);
+    return home;
   }
 
   /// Asks for `place` under a key that only one can have, and returns the place that has it.
@@ -71,6 +90,15 @@ class Register {
  private:
   static constexpr std::string_view kTail{"\0;\n", 3};
   static std::string head_of(const std::string& key) { return '>' + key + '\0'; }
+  static std::string owner_key(const Path& place) { return '=' + place.string(); }
+  static std::string entry_of(const std::string& key, const Path& place) {
+    return head_of(key) + place.string() + std::string(kTail);
+  }
+
+  void append(const std::string& lines, Sync sync) const {
+    files_->make_folder(base_);
+    Store(*files_, base_).add_line(kRegisterName, lines, sync);
+  }
 
   FileSystem* files_;
   Path base_;
@@ -79,8 +107,11 @@ class Register {
 std::optional<Path> place_of(FileSystem& files, const Path& base, const Path& folder) {
   const Register entries(files, base);
   const Path own = own_place(folder);
-  if (const auto moves = entries.places(own); !moves.empty()) return moves.back();
-  if (std::ranges::count(files.list(base / kRunsFolder), own.filename().string()) > 0) return own;
+  const auto moves = entries.places(own);
+  if (!moves.empty() && !entries.is_anothers(moves.back(), own)) return moves.back();
+  const Path home = entries.home_of(own);
+  if (std::ranges::count(files.list(base / kRunsFolder), home.filename().string()) > 0) return home;
+  if (entries.is_anothers(kItself, own)) return std::nullopt;
   // In this order: a rank claims the store before it signs it, and 0.3 only signed.
   const std::string signed_by = Store(files, base).tenants();
   if (const auto claims = entries.places(kItself); !claims.empty()) {
@@ -141,31 +172,53 @@ std::optional<Path> Tenancy::find(FileSystem& files) {
   return place_ = place_of(files, base_, real);
 }
 
-Path Tenancy::look(FileSystem& files, std::optional<std::uint64_t> visited) {
-  if (folder_ && visited) {
-    if (const auto place = place_of_run(files, base_, *visited)) return whole(*place);
+void Tenancy::enter(const std::optional<Entry>& entry) {
+  if (std::exchange(entry_, entry) == entry) return;
+  has_sought_entry_ = false;
+  entered_.reset();
+}
+
+std::optional<Path> Tenancy::find_entered(FileSystem& files) {
+  if (!folder_ || !entry_ || has_sought_entry_) return entered_;
+  if (!Store(files, look_by_name(files)).inventory().holds_run(entry_->run)) {
+    entered_ = place_of_run(files, base_, entry_->run);
+    if (!entered_ && entry_->keeps_apart) entered_ = place_apart(*folder_, entry_->run);
   }
+  has_sought_entry_ = true;
+  return entered_;
+}
+
+Path Tenancy::look_by_name(FileSystem& files) {
   if (const auto place = find(files)) return whole(*place);
   // In this order, or another run that begins just now would pass for one that names no folder.
   const bool is_used = !files.list(base_ / kCheckpointsFolder).empty();
-  return is_used && !is_taken(files, base_) ? base_ : whole(own_place(folder_.value()));
+  if (is_used && !is_taken(files, base_)) return base_;
+  return whole(Register(files, base_).home_of(own_place(folder_.value())));
+}
+
+Path Tenancy::look(FileSystem& files) {
+  const auto entered = find_entered(files);
+  return entered ? whole(*entered) : look_by_name(files);
 }
 
 Path Tenancy::settle(FileSystem& files, const Incarnation& start) {
   if (!folder_) return base_;
-  if (is_settled_) return whole(place_.value());
+  if (is_settled_) return look(files);
   find(files);
+  find_entered(files);
   const Path own = own_place(*folder_);
   const Register entries(files, base_);
   // Two machines on one disk, with a folder each, would pass for two copies.
   if (entries.contend(folder_name(start), own) != own) throw shared_by_machines(base_);
-  if (!place_) {
+  // A store that names no folder is claimed also by one that branches off from it.
+  if (!place_ && (!entered_ || look_by_name(files) == base_)) {
     if (!is_taken(files, base_)) entries.add(kItself, own, Sync::with_name);
     const auto claims = entries.places(kItself);
-    place_ = !claims.empty() && claims.front() == own ? kItself : own;
+    const bool has_top = !claims.empty() && claims.front() == own;
+    place_ = has_top && !entries.is_anothers(kItself, own) ? kItself : entries.home_of(own);
   }
   is_settled_ = true;
-  return whole(*place_);
+  return look(files);
 }
 
 std::optional<std::vector<SetId>> Tenancy::seek(FileSystem& files, const std::string& fingerprint) {
@@ -180,19 +233,35 @@ std::optional<std::vector<SetId>> Tenancy::seek(FileSystem& files, const std::st
   return found;
 }
 
-void Tenancy::follow(FileSystem& files, std::uint64_t run) {
+bool Tenancy::has_original(FileSystem& files, std::uint64_t run) {
+  std::istringstream folders(Store(files, look(files)).tenants());
+  for (std::string folder; std::getline(folders, folder);) {
+    std::error_code missing;
+    if (std::filesystem::equivalent(folder, folder_.value_or(Path()), missing)) continue;
+    try {
+      const auto mark = Store(files, Path(folder) / kOutStoreName).inventory().mark;
+      if (mark && mark->saved.incarnation.run() == run) return true;
+    } catch (const std::exception&) {
+      return true;  // It may have, and a needless branch costs only room.
+    }
+  }
+  return false;
+}
+
+void Tenancy::branch(FileSystem& files, const Graft& graft) {
   if (!folder_) return;
-  const Path own = look(files);
-  if (Store(files, own).inventory().holds_run(run)) return;
-  const auto place = place_of_run(files, base_, run);
-  if (!place || whole(*place) == own) return;
-  Register(files, base_).add(own_place(*folder_), *place, Sync::with_name);
-  place_ = place;
+  const Store original(files, look(files));
+  original.branch(whole(place_apart(*folder_, graft.founder.run())), graft);
+}
+
+void Tenancy::adopt(FileSystem& files) {
+  if (!folder_ || !entered_) return;
+  Register(files, base_).hand_over(*entered_, own_place(*folder_));
 }
 
 void Tenancy::sign(FileSystem& files) {
   if (!folder_ || folder_->empty()) return;
-  Store(files, whole(place_.value())).note_tenant(line_of(*folder_));
+  Store(files, look(files)).note_tenant(line_of(*folder_));
 }
 
 }  // namespace sbx::checkpoint

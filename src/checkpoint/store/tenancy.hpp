@@ -10,14 +10,23 @@
 #include <string>
 #include <vector>
 
-#include "checkpoint/format/names.hpp"
-#include "checkpoint/store/file_system.hpp"
+#include "checkpoint/store/store.hpp"
 
 namespace sbx::checkpoint {
 
 /// The store in an output folder that holds the mark.
 inline constexpr const char* kOutStoreName = ".sbx";
 inline constexpr const char* kRunsFolder = "runs";
+
+/// A run whose store a start goes to, whichever folder's name that has.
+struct Entry {
+  std::uint64_t run = 0;
+  /// A machine that lacks it makes a new store, and leaves alone the one under the folder's name.
+  bool keeps_apart = false;
+
+  bool operator==(const Entry&) const = default;
+  static auto fields(auto& s) { return std::tie(s.run, s.keeps_apart); }
+};
 
 /// Finds one run's store. Every call blocks on the disk.
 class Tenancy {
@@ -27,29 +36,40 @@ class Tenancy {
   explicit Tenancy(Path base, std::optional<Path> folder = {})
       : base_(std::move(base)), folder_(std::move(folder)) {}
 
-  /// Where to look before the run has begun: in the store of a `visited` run, or else its own.
-  /// It changes nothing.
-  Path look(FileSystem& files, std::optional<std::uint64_t> visited = {});
+  /// From now on the calls below are about that run's store, if there is one. It blocks on nothing.
+  void enter(const std::optional<Entry>& entry);
+  /// Where to look before the run has begun. It changes nothing.
+  Path look(FileSystem& files);
   /// The checkpoints of other folders that have this fingerprint. Nothing if this one has a store.
   std::optional<std::vector<SetId>> seek(FileSystem& files, const std::string& fingerprint);
   /// Where to write. All ranks with this folder get the same place, and no other folder gets it.
   /// Throws `Exit::halted` if another machine of this start has come to the same disk.
   Path settle(FileSystem& files, const Incarnation& start);
 
-  /// The folder is known to be of `run`, by its mark or by a comparison. If that was saved under
-  /// another folder's name, its store is this folder's from now on.
-  void follow(FileSystem& files, std::uint64_t run);
+  /// Whether another folder that has used the store still has a mark of `run`.
+  bool has_original(FileSystem& files, std::uint64_t run);
+  /// Makes a store for the graft's run, which no folder has yet.
+  void branch(FileSystem& files, const Graft& graft);
+  /// The settled store is this folder's from now on, and no longer any other's.
+  void adopt(FileSystem& files);
   /// Writes the folder's name in its settled store, for the tools.
   void sign(FileSystem& files);
 
  private:
   /// Nothing if the folder is new here. Otherwise relative to the base.
   std::optional<Path> find(FileSystem& files);
+  /// The folder's own store, though it may not exist yet.
+  Path look_by_name(FileSystem& files);
+  /// Nothing if the run that was entered, if any, is in that one or nowhere.
+  std::optional<Path> find_entered(FileSystem& files);
   Path whole(const Path& place) const { return place == "." ? base_ : base_ / place; }
 
   Path base_;
   std::optional<Path> folder_;
-  std::optional<Path> place_;  ///< Once it is known.
+  std::optional<Path> place_;  ///< By the folder's name, once it is known.
+  std::optional<Entry> entry_;
+  bool has_sought_entry_ = false;
+  std::optional<Path> entered_;
   bool is_settled_ = false;
 };
 

@@ -50,6 +50,9 @@ class Disk final : public FileSystem {
   void make_folder(const Path& folder) override;
   void sync_folder(const Path& folder) override;
   void rename(const Path& from, const Path& to) override;
+  void link(const Path& file, const Path& name) override {
+    write_and_sync(name, 0, read(file, 0, std::int64_t{1} << 30));
+  }
   void remove(const Path& path) override;
 
   void lose_power(Random& random);

@@ -1,0 +1,24 @@
+// Which of a machine's stores a start goes on in, when its run was saved under another folder's
+// name. See journal/which-store-is-whose.md.
+#pragma once
+
+#include "checkpoint/protocol/fence.hpp"
+
+namespace sbx::checkpoint {
+
+/// Has every rank go to the store of that run, or back to its folder's own.
+Task<> enter(const Cluster& cluster, std::optional<Entry> entry);
+
+/// Makes a new run out of these `checkpoints` of the stores that were `seen`, and enters it. It has
+/// stores of its own, with links to their pieces. Returns false, and changes nothing, if none can
+/// be read or one is part of a cut, which names its runs.
+Task<bool> branch_off(Cluster& cluster, const StoresFound& seen, std::vector<SetId> checkpoints);
+
+/// Finds the run that the folder is known to be of, and returns what its stores hold. It branches
+/// off if another folder may have a claim on them.
+Task<StoresFound> find_own_stores(Cluster& cluster);
+
+/// Gives the folder's name to the stores that this start has entered.
+Task<> adopt_stores(const Cluster& cluster);
+
+}  // namespace sbx::checkpoint

@@ -1,6 +1,6 @@
 // An MPI program for the launcher's tests. Each step is an all-to-all whose result is checked.
 //   fake_solver FOLDER [steps=N] [step_ms=N] [bytes=N] [pulse=0] [exit=1] [catch=1] [stuck_on=FILE]
-//               [shot_steps=N] [rank=R|machine=NAME at=STEP|before=1 do=WHAT [once=1]]
+//               [shot_steps=N] [rank=R|machine=NAME at=STEP|before=1|after=1 do=WHAT [once=1]]
 // WHAT is an exit code, or abort, segv, hang, vanish, unfit, miss, check, judge, deadlock, or 4 s
 // of sleep, compute or send. With `shot_steps`, each so many steps are a Run, and `at` and `once`
 // are for each. Rank 0 keeps the step in FOLDER/step, from which a restart goes on, and every rank
@@ -92,6 +92,7 @@ class Solver {
       if (stop) return static_cast<int>(sbx::Exit::run_again);
     }
     sbx::pulse::Gauge().rest();
+    if (number("after") != 0 && is_chosen()) misbehave(0);
     if (number("catch") != 0) sbx::pulse::ending(static_cast<int>(sbx::Exit::bad_input));
     return 0;
   }
@@ -185,17 +186,10 @@ class Solver {
   }
 
   fs::path folder_;
-  std::map<std::string, std::string> options_{{"steps", "1"},
-                                              {"step_ms", "0"},
-                                              {"bytes", "8"},
-                                              {"pulse", "1"},
-                                              {"rank", "-1"},
-                                              {"at", "-1"},
-                                              {"exit", "0"},
-                                              {"catch", "0"},
-                                              {"once", "0"},
-                                              {"before", "0"},
-                                              {"shot_steps", "1000000000"}};
+  std::map<std::string, std::string> options_{
+      {"steps", "1"}, {"step_ms", "0"}, {"bytes", "8"}, {"pulse", "1"},
+      {"rank", "-1"}, {"at", "-1"},     {"exit", "0"},  {"catch", "0"},
+      {"once", "0"},  {"before", "0"},  {"after", "0"}, {"shot_steps", "1000000000"}};
   int rank_ = 0;
   int size_ = 0;
 };

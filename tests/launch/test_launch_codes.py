@@ -36,9 +36,16 @@ def test_nor_that_of_ranks_on_another_host(tmp_path: Path) -> None:
     assert under("supervise", tmp_path, elsewhere, "steps=5 catch=1").returncode == 0
 
 
-def test_nor_a_crash_inside_a_run(tmp_path: Path) -> None:
-    result = under("supervise", tmp_path, LOSES_THE_CODE, "steps=5 at=2 rank=1 do=segv once=1")
-    assert (result.returncode, step(tmp_path)) == (0, 5)
+@pytest.mark.parametrize("when", ["at=2", "after=1"])
+def test_nor_a_crash_inside_a_run_or_after_it(tmp_path: Path, when: str) -> None:
+    result = under("supervise", tmp_path, LOSES_THE_CODE, f"steps=5 {when} rank=1 do=segv once=1")
+    assert (result.returncode, step(tmp_path), len(starts(tmp_path))) == (0, 5, 4)
+
+
+def test_a_launcher_that_hangs_after_its_ranks_last_word_is_ended(tmp_path: Path) -> None:
+    result = sbx("supervise", "--", "sh", "-c", '"$@" & exec sleep 1000', "sh", SOLVER, tmp_path,
+                 "steps=5", "at=2", "do=75", "exit=1", env={"OMPI_MCA_ess_singleton_isolated": "1"})
+    assert result.returncode == 75
 
 
 @pytest.mark.parametrize("launcher", ["supervise", "run"])

@@ -41,7 +41,8 @@ def test_a_file_that_the_model_refers_to_is_compared(disks: list[Path], way: str
         if way == "link":
             file["vp"] = h5py.ExternalLink(other, "vp")
         elif way == "storage":
-            file.create_dataset("vp", speeds.shape, "f4", external=[(other, 0, speeds.nbytes)])
+            file.create_dataset("vp", speeds.shape, "f4",
+                                external=[(other, 0, speeds.nbytes), ("unused.bin", 0, 100)])
         else:
             layout = h5py.VirtualLayout(speeds.shape, "f4")
             layout[:] = h5py.VirtualSource(other, "vp", shape=speeds.shape)

@@ -1,5 +1,6 @@
 #include "model/hdf5_sources.hpp"
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -75,11 +76,15 @@ H5::H5File open_file(const fs::path& path) {
 void note_files(const FileModel& model, const H5::DataSet& dataset, int depth) {
   model.also_reads(dataset.getFileName());
   const auto creation = dataset.getCreatePlist();
-  for (int i = 0; i < creation.getExternalCount(); ++i) {
+  // External storage may list more files than the values fill.
+  hsize_t left = dataset.getSpace().getSimpleExtentNpoints() * dataset.getDataType().getSize();
+  for (int i = 0; i < creation.getExternalCount() && left > 0; ++i) {
+    hsize_t bytes = 0;
     Name prefix{};
     Name name{};
     H5Pget_efile_prefix(dataset.getAccessPlist().getId(), prefix.data(), prefix.size() - 1);
-    H5Pget_external(creation.getId(), i, name.size() - 1, name.data(), nullptr, nullptr);
+    H5Pget_external(creation.getId(), i, name.size() - 1, name.data(), nullptr, &bytes);
+    left -= std::min(left, bytes);
     model.also_reads(fs::path(prefix.data()) / name.data());
   }
   for (std::size_t i = 0; i < count_sources(creation) && depth < kMostLinks; ++i) {

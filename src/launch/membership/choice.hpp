@@ -8,17 +8,27 @@
 
 namespace sbx::launch {
 
-/// A member's claim to ranks, the best first. The last two are drained.
-enum class Standing { asking, seated, holder, empty_handed, reprieved, drained, unproven };
+/// A member's claim to ranks, the best first. The last two are drained. An asker's peers have
+/// pieces of its vintage.
+enum class Standing {
+  asking,
+  askers_peer,
+  seated,
+  holder,
+  empty_handed,
+  reprieved,
+  drained,
+  unproven
+};
 
 struct Candidate {
   MemberId member = 0;
   Standing standing = Standing::seated;
-  Vintage vintage = kNoPieces;  ///< It counts before any standing but `asking`.
+  Vintage vintage = kNoPieces;  ///< It counts before any standing but the first two.
 
   /// The best sorts first.
   [[nodiscard]] auto claim() const {
-    return std::tuple(standing != Standing::asking, -vintage, standing);
+    return std::tuple(std::min(standing, Standing::seated), -vintage, standing);
   }
 };
 

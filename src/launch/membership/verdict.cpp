@@ -83,6 +83,16 @@ bool data_is_seated(const Settings& settings, const Knowledge& known) {
   return job_goes_on(settings, known) && std::ranges::any_of(known.roll_call.tiers, is_seated);
 }
 
+/// The newest pieces may be another run's. So until a job has made a step, one seated holder of
+/// older ones stays, and the ranks know of its save too. With two copies one seat can be spared.
+void keep_one_seated(Vintage newest, std::vector<Candidate>& candidates) {
+  const auto worth = [newest](const Candidate& one) {
+    return one.standing == Standing::seated && one.vintage < newest ? one.vintage : kNoPieces;
+  };
+  const auto best = std::ranges::max_element(candidates, {}, worth);
+  if (best != candidates.end() && worth(*best) != kNoPieces) best->standing = Standing::asking;
+}
+
 /// Of the members that are present, given who is drained in `view` and whom the last failure named.
 std::vector<Candidate> standings(const Settings& settings, const Knowledge& known, const View& view,
                                  const MemberSet& named) {
@@ -95,6 +105,10 @@ std::vector<Candidate> standings(const Settings& settings, const Knowledge& know
     // Pieces of no known age are no reason to change seats.
     const Vintage known_age = vintage > kMayHoldPieces ? vintage : kNoPieces;
     if (member == asking) return {member, Standing::asking, known_age};
+    // The newest pieces may be another run's, so each vintage gets its turn together.
+    if (asking != kNobody && known_age != kNoPieces && vintage == roll_call.vintage_of(asking)) {
+      return {member, Standing::askers_peer, known_age};
+    }
     const bool is_newest = vintage > kMayHoldPieces && vintage == roll_call.tiers.front().vintage;
     const bool needed = (asking != kNobody && vintage != kNoPieces) || (new_job && is_newest);
     if (view.drained.contains(member) && !needed) {
@@ -110,6 +124,10 @@ std::vector<Candidate> standings(const Settings& settings, const Knowledge& know
   };
   std::vector<Candidate> candidates;
   for (const MemberId member : roll_call.present.list()) candidates.push_back(candidate(member));
+  const bool untried = new_job || (view.best.step == 0 && roll_call.copies != 1);
+  if (untried && settings.machines() > 1 && !roll_call.tiers.empty()) {
+    keep_one_seated(roll_call.tiers.front().vintage, candidates);
+  }
   return candidates;
 }
 

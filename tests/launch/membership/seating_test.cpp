@@ -104,6 +104,22 @@ TEST(Seats, SparesDoNotStartOverWhileEveryMachineWithPiecesReboots) {
   EXPECT_TRUE(cluster.run_until_step(60s));
 }
 
+TEST(Seats, SparesWithAnotherRunsNewerPiecesDoNotKeepTheHoldersOut) {
+  for (const int spares : {3, 4}) {
+    Cluster cluster(4 + spares, spares, 1);
+    cluster.settings.ranks = 4;
+    cluster.program = {.holder_wait = 20s, .has_pieces = true};
+    cluster.boot_all();
+    cluster.run_for(5s);
+    cluster.fail_rank(0, Trouble::stopped);
+    ASSERT_TRUE(cluster.run_until_all_left(10s));
+    for (MemberId spare = 4; spare < 4 + spares; ++spare) cluster.add_other_runs_pieces(spare, 2);
+    cluster.boot_all();
+    ASSERT_TRUE(cluster.run_until_step(60s));
+    EXPECT_EQ(cluster.saves_passed_over(), 0);
+  }
+}
+
 TEST(Seats, ANewMemberListSeatsThoseWithPieces) {
   Running cluster(5, 3, {.holder_wait = 20s, .has_pieces = true});
   for (MemberId member = 0; member < 5; ++member) cluster.crash(member);
@@ -328,7 +344,7 @@ TEST(Seats, AreFoundWheneverEnoughMachinesReachEachOther) {
     std::vector<Candidate> candidates;
     std::vector<Cut> cuts;
     for (MemberId member = 0; member < kMembers; ++member) {
-      candidates.push_back({member, static_cast<Standing>(random() % 7)});
+      candidates.push_back({member, static_cast<Standing>(random() % 8)});
       for (MemberId low = 0; low < member; ++low) {
         if (random() % 3 == 0) cuts.push_back({low, member});
       }

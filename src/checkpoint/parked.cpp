@@ -9,7 +9,7 @@
 
 #include "base/assert.hpp"
 #include "base/checksum.hpp"
-#include "checkpoint/protocol/participant.hpp"
+#include "checkpoint/protocol/cluster.hpp"
 #include "comm/wait.hpp"
 #include "pulse/pulse.hpp"
 
@@ -76,8 +76,7 @@ Parking::~Parking() {
   participant_->on_vacate({});
   const Disks& disks = participant_->disks();
   const auto deadline = std::chrono::steady_clock::now() + kLastWait;
-  while (count_ > 0 && !disks.is_idle(Place::machine) && !disks.is_slow(Place::machine) &&
-         std::chrono::steady_clock::now() < deadline) {
+  while (count_ > 0 && !disks.is_idle(Place::machine) && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(std::chrono::microseconds(200));
   }
 }
@@ -129,8 +128,9 @@ bool Parked::stash(std::span<const std::byte> part) {
   try {
     wait_for(parking_->participant_->disks().run(kBrisk, &Store::stash, copy_->file,
                                                  Buffer(part.begin(), part.end())));
-  } catch (const Error&) {
-    // It may have taken the last of the room, which the log and the votes need too.
+  } catch (const Error& error) {
+    if (!tells_of_full_disk(error.what())) return false;
+    // It has taken the last of the room, which the log and the votes need too.
     const Task<bool> vacated = parking_->vacate();
     comm::wait_until([&] { return vacated.done(); });
     return false;

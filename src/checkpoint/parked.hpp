@@ -13,7 +13,7 @@ class Participant;
 struct ParkedCopy;
 
 /// The room that one rank's parked arrays take on its machine's disk. Saves come first: once the
-/// disk has failed a write, the arrays move into memory, and so do all later ones.
+/// disk has been full, the arrays move into memory, and so do all later ones.
 class Parking {
  public:
   Parking(Participant& participant, int rank);

@@ -161,6 +161,17 @@ TEST(Copies, NoSaveFailsForTheRoomThatParkedStatesTake) {
   EXPECT_THAT(schedule.site().story, testing::Not(HasSubstr("FAILED")));
 }
 
+TEST(Copies, SavesGoRoundADiskOnWhichOnlySomeRanksCanMakeRoom) {
+  Schedule schedule(1, 4, 0);
+  schedule.plan.ranks = 8;
+  Job& job = schedule.launch();
+  schedule.site().run_until([&] { return job.newest().has_value(); });
+  Volume& volume = schedule.site().machines[2];
+  volume.full = volume.has_lost_parked = true;
+  schedule.await(job);
+  EXPECT_THAT(schedule.site().story, testing::Not(HasSubstr("FAILED")));
+}
+
 /// Each disk has room for two copies of all frames and a few states, but not for three.
 TEST(Copies, ExtraCopiesOfFramesGiveWayToTheSaves) {
   constexpr int kParts = 20;

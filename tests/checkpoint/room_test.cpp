@@ -19,16 +19,23 @@ class RoomTest : public CheckpointerTest {
   std::vector<double> values_ = std::vector<double>(200'000);
 };
 
-TEST_F(RoomTest, AParkedArrayMovesIntoMemoryOnceItsDiskFailsACopy) {
+TEST_F(RoomTest, ParkedArraysMoveIntoMemoryOnceTheirDiskIsFull) {
   Client client(MPI_COMM_WORLD, options_);
   client.restore();
-  const Parked parked = client.checkpointer.park(std::as_bytes(std::span(values_)));
-  on_root([&] { fs::rename(store(0) / kCheckpointsFolder, store(0) / "away"); });
-  client.run_to(10);
-  EXPECT_TRUE(world_.rank() > 0 || parked_files() == 0);
-  std::vector<double> back(values_.size());
-  parked.read(std::as_writable_bytes(std::span(back)));
-  EXPECT_EQ(back, values_);
+  const auto began = std::chrono::steady_clock::now();
+  const Parked first = client.checkpointer.park(std::as_bytes(std::span(values_)));
+  const fs::path gate = *fs::directory_iterator(store(world_.rank()) / "drafts");
+  const std::string next = "parked-rank" + std::to_string(world_.rank()) + "-2";
+  fs::create_symlink("/dev/full", gate / (next + ".0000000000000000.draft"));
+  const Parked second = client.checkpointer.park(std::as_bytes(std::span(values_)));
+  // A disk that a busy host has made slow is given nothing to write, and so is never found full.
+  const bool was_slow = std::chrono::steady_clock::now() - began > std::chrono::milliseconds(400);
+  EXPECT_TRUE(was_slow || parked_files() == 0);
+  for (const Parked* parked : {&first, &second}) {
+    std::vector<double> back(values_.size());
+    parked->read(std::as_writable_bytes(std::span(back)));
+    EXPECT_EQ(back, values_);
+  }
 }
 
 TEST_F(RoomTest, ParkedArraysGoWithTheirRun) {
@@ -39,7 +46,6 @@ TEST_F(RoomTest, ParkedArraysGoWithTheirRun) {
     parked.reserve(16);
     for (int i = 0; i < 16; ++i)
       parked.push_back(client.checkpointer.park(std::as_bytes(std::span(values_))));
-    client.run_to(1);
   }
   EXPECT_EQ(parked_files(), 0);
 }

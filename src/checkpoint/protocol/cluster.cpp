@@ -205,12 +205,14 @@ Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer
   throw_if_final(replies);
   std::vector<std::string> holders;
   std::vector<double> stalls_s;
+  std::set<int> full;
   std::string failure = "disks failed at the start";
   for (const auto& reply : replies) {
     const std::string& machine = names_[placement_.machine_of(reply.rank)];
     if (reply.error) {
       suspect(placement_.machine_of(reply.rank));
       failure = fmt::format("{}: {}", machine, reply.error->what());
+      if (tells_of_full_disk(failure)) full.insert(placement_.machine_of(reply.rank));
     } else {
       holders.push_back(machine);
       stalls_s.push_back(reply.value);
@@ -218,11 +220,8 @@ Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer
   }
   // A majority of two or more machines is at least two.
   if (2 * holders.size() <= names_.size()) {
-    const std::set<int> cleared = co_await make_room(suspects_);
-    const auto is_full = [](const auto& reply) {
-      return reply.error && tells_of_full_disk(reply.error->what());
-    };
-    const bool sheds = cleared.empty() && could_shed && std::ranges::any_of(replies, is_full);
+    const std::set<int> cleared = co_await make_room(full);
+    const bool sheds = cleared.empty() && could_shed && !full.empty();
     if (sheds) co_await turn_lean();
     if (sheds || !cleared.empty()) co_return co_await put_on_majority(name, put.bytes, haste);
     throw Error(Exit::halted, fmt::format("only {} of {} machines could write {} ({})",

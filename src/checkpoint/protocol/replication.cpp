@@ -30,8 +30,8 @@ bool Cluster::meets(Quota quota, const std::vector<int>& holders,
 Task<std::set<int>> Cluster::make_room(std::set<int> machines) {
   std::vector<int> ranks;
   for (const int machine : std::exchange(machines, {})) {
-    if (!vacated_.insert(machine).second) continue;
-    std::ranges::copy(placement_.machines()[machine].ranks, std::back_inserter(ranks));
+    std::ranges::copy_if(placement_.machines()[machine].ranks, std::back_inserter(ranks),
+                         [this](int rank) { return !vacated_.contains(rank); });
   }
   if (ranks.empty()) co_return machines;
   std::ranges::sort(ranks);
@@ -40,7 +40,7 @@ Task<std::set<int>> Cluster::make_room(std::set<int> machines) {
   throw_if_final(replies);
   for (const auto& reply : replies) {
     if (reply.value) machines.insert(placement_.machine_of(reply.rank));
-    if (reply.error) vacated_.erase(placement_.machine_of(reply.rank));
+    if (!reply.error) vacated_.insert(reply.rank);
   }
   co_return machines;
 }
@@ -87,7 +87,7 @@ Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Ori
     if (need.set->is_of_series()) need.quota = affordable_for_frames(need.quota);
   }
   const bool could_shed = may_shed();
-  bool met_full_disk = false;
+  std::set<int> full;
   std::set<int> failed;
   Haste haste = Haste::brisk;
   std::string failure = "disks failed at the start";
@@ -117,11 +117,13 @@ Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Ori
       } else if (failed.insert(machine).second) {
         suspect(machine);
         failure = fmt::format("{}: {}", names_[machine], failures[i]);
-        met_full_disk |= tells_of_full_disk(failure);
+        if (tells_of_full_disk(failure)) full.insert(machine);
       }
     }
-    const std::set<int> cleared = co_await make_room(failed);
+    const std::set<int> cleared = co_await make_room(full);
     for (const int machine : cleared) failed.erase(machine);
+    // Each rank makes room only once, so this ends.
+    if (!cleared.empty()) --round;
     if (patience_s(haste) != kUntilHung && failed.size() > spare_disks()) {
       haste = Haste::patient;
       failed.clear();
@@ -130,7 +132,7 @@ Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Ori
 
   if (needs.empty()) co_return;
   if (const Need* need = find_short(needs, failed)) {
-    if (!met_full_disk || !could_shed) {
+    if (full.empty() || !could_shed) {
       throw Error(Exit::halted,
                   fmt::format("a piece of step {} has {} of its {} copies ({})", need->set->id.step,
                               need->holders().size(), need->quota.wanted, failure));

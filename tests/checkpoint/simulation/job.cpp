@@ -91,6 +91,8 @@ class Job::Rank final : public World {
  private:
   Task<bool> vacate() {
     Volume& own = volume(Place::machine);
+    if (own.has_lost_parked && participant.is_keeper()) throw Error(Exit::halted, "it is damaged");
+    if (own.has_lost_parked) co_return true;
     own.full = own.full && !own.full_of_parked;
     co_return own.full_of_parked;
   }

@@ -76,7 +76,8 @@ Parking::~Parking() {
   participant_->on_vacate({});
   const Disks& disks = participant_->disks();
   const auto deadline = std::chrono::steady_clock::now() + kLastWait;
-  while (count_ > 0 && !disks.is_idle(Place::machine) && std::chrono::steady_clock::now() < deadline) {
+  while (count_ > 0 && !disks.is_idle(Place::machine) &&
+         std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(std::chrono::microseconds(200));
   }
 }

@@ -38,12 +38,12 @@ T& required(T* pointer, const char* role) {
 /// The sooner a freed array is looked for, the less likely has its memory been taken again.
 inline Session& session_of(sbx_run* run) {
   Session& session = required(reinterpret_cast<Session*>(run), "the run");
-  session.addresses.require_alive();
+  session.addresses.require_new_ones_alive();
   return session;
 }
 /// For the call that restores the run, after which no array can be protected.
 inline Run& run_to_restore(sbx_run* run) {
-  Session& session = session_of(run);
+  Session& session = required(reinterpret_cast<Session*>(run), "the run");
   session.addresses.note_restore();
   return session.run;
 }

@@ -35,17 +35,16 @@ bool is_unmapped(Memory memory) {
 }
 
 bool is_on_the_stack(Memory memory) {
+  // With no limit on the stack, its range reaches down to the heap, which then grows into it.
+  const auto first = number_of(memory.data());
+  if (first + 2 * memory.size() + (1 << 20) < number_of(__builtin_frame_address(0))) return false;
   pthread_attr_t thread;
   if (pthread_getattr_np(pthread_self(), &thread) != 0) return false;
   void* lowest = nullptr;
   std::size_t size = 0;
   pthread_attr_getstack(&thread, &lowest, &size);
   pthread_attr_destroy(&thread);
-  // With no limit on the stack, its range reaches down to the heap, which then grows into it.
-  const auto first = number_of(memory.data());
-  const auto frame = number_of(__builtin_frame_address(0));
-  return first >= number_of(lowest) && first < number_of(lowest) + size &&
-         first + 2 * memory.size() + (1 << 20) > frame;
+  return first >= number_of(lowest) && first < number_of(lowest) + size;
 }
 
 bool is_past_the_stack(Memory memory) {
@@ -79,13 +78,18 @@ bool is_freed(Memory memory) {
 
 }  // namespace
 
-void Addresses::require_alive() const {
-  if (initial_digest_) return;
-  for (const auto& [name, memory] : held_) {
-    if (!is_unmapped(memory) && !is_freed(memory) && !is_past_the_stack(memory)) continue;
-    throw Error(
-        Exit::bad_input,
-        fmt::format("an array that was protected as '{}' no longer exists. {}", name, kAdvice));
+void Addresses::require_alive(const Held& held) {
+  const Memory memory = held.memory;
+  if (!is_unmapped(memory) && !is_freed(memory) && !is_past_the_stack(memory)) return;
+  throw Error(
+      Exit::bad_input,
+      fmt::format("an array that was protected as '{}' no longer exists. {}", held.name, kAdvice));
+}
+
+void Addresses::require_new_ones_alive() {
+  for (auto held = held_.rbegin(); held != held_.rend() && held->looks_left > 0; ++held) {
+    --held->looks_left;
+    require_alive(*held);
   }
 }
 
@@ -95,7 +99,13 @@ std::uint64_t Addresses::digest() const {
   return digest;
 }
 
-void Addresses::note_restore() { initial_digest_ = digest(); }
+void Addresses::note_restore() {
+  for (Held& held : held_) {
+    held.looks_left = 0;
+    require_alive(held);
+  }
+  initial_digest_ = digest();
+}
 
 void Addresses::require_change(const comm::Communicator& comm) const {
   const bool has_changed = has_followed_ || digest() != initial_digest_;

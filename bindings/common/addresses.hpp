@@ -21,8 +21,9 @@ class Addresses {
   }
   /// Throws `Exit::bad_input` only on proof: the memory is not mapped, or lies past the end of the
   /// stack, or the allocator hands it out. Memory that the program has taken again is not noticed.
-  SBX_EXPORT void require_alive() const;
-  /// Ends those looks, since no array is protected after the restore.
+  /// Each look takes about a millisecond, so an array gets one only at the next few calls.
+  SBX_EXPORT void require_new_ones_alive();
+  /// Takes a last look at all of them.
   void note_restore();
   /// Collective. A copy of fixed size is on the stack or static, and is never freed. The only sign
   /// of one is that all steps leave the arrays as they were before the restore.
@@ -34,8 +35,10 @@ class Addresses {
   struct Held {
     std::string name;
     std::span<const std::byte> memory;
+    int looks_left = 3;
   };
 
+  static void require_alive(const Held& held);
   [[nodiscard]] std::uint64_t digest() const;
 
   std::vector<Held> held_;

@@ -5,8 +5,9 @@ The first start ended with code 0, and no checkpoint had the solver's state.
 
 **Cause.** The copy is made one call above sbx, and its descriptor is that of a whole array with `target`. No declaration on sbx's side can refuse it.
 
-**Fix.** Two signs are looked for. At each call up to the restore, memory is refused if it is not mapped, lies past the end of the stack, or is handed out by the allocator. Each of those is proof.
+**Fix.** Two signs are looked for. At the three calls after an array is protected, and at the restore, its memory is refused if it is not mapped, lies past the end of the stack, or is handed out by the allocator. Each of those is proof.
 Under MPICH the first version missed a copy, since its own list of blocks was allocated in the hole.
+A model that tested this fix found that it looked at every array in every call, so that 100 arrays took 14 s (`fortran_many_arrays`).
 
 That did not mend the script, and the first guess, too few tries at the allocator, was wrong. With a constant `n`, gfortran puts the copy in the caller's own frame, or makes it static, and it is never freed.
 So `finish` also refuses a loop on `end_step` with a store if its steps have left every protected array as it was before the restore, and one of them is on the stack or static.
@@ -14,7 +15,7 @@ Under `solve`, the test that the arrays are the whole state covers this.
 
 **Test.** `dummies_that_are_copies` in `tests/bindings/fortran_data_checks.f90`.
 
-**Cost.** Up to 512 untouched allocations for each array and call before the restore, and two checksums of the state. A run of 8 steps or more that leaves its static arrays bit for bit as they were is refused,
+**Cost.** Up to 512 untouched allocations for each of an array's four looks, and two checksums of the state. A run of 8 steps or more that leaves its static arrays bit for bit as they were is refused,
 though it may be sound. It can give `follow=`.
 
 **Open.** A copy of fixed size beside other protected arrays that do change looks like a constant model. One whose place on the stack is used again may seem to change: a test with a copy on the stack failed in 2 of 300 runs, and the cause was not pinned down.

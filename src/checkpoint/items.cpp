@@ -68,6 +68,14 @@ std::shared_ptr<void> weigh_both_parts(Field<T>& field) {
   return weights;
 }
 
+void for_each_array(auto& any, const auto& work) {
+  if constexpr (requires { any.values; }) work(any.values);
+  if constexpr (requires { any.u; }) {
+    work(any.u);
+    work(any.u_previous);
+  }
+}
+
 /// Whether the item's error is paid from the run's budget.
 bool is_charged(const Items::Any& item) {
   return std::visit(
@@ -191,14 +199,32 @@ std::optional<std::string> Items::name_at(const void* address) const {
 
 void Items::relocate() {
   const auto find_again = [](auto& any) {
-    if constexpr (requires { any.values; }) any.values.relocate();
-    if constexpr (requires { any.u; }) {
-      any.u.relocate();
-      any.u_previous.relocate();
-    }
+    for_each_array(any, [](auto& array) { array.relocate(); });
     describe(any);
   };
   for (Any& item : items_) std::visit(find_again, item);
+}
+
+// The arrays may have taken each other's places, so all are read before any is written.
+void Items::relocate_with_values() {
+  std::vector<std::pair<Buffer, std::span<std::byte>>> moves;
+  const auto follow = [&](auto& array) {
+    const auto holder = array.hold();
+    const auto from = std::as_bytes(array);
+    array.relocate();
+    const auto to = std::as_writable_bytes(array);
+    if (to.data() != from.data() && to.size() == from.size())
+      moves.emplace_back(Buffer(from.begin(), from.end()), to);
+  };
+  for (Any& item : items_) {
+    std::visit(
+        [&](auto& any) {
+          for_each_array(any, follow);
+          describe(any);
+        },
+        item);
+  }
+  for (const auto& [values, to] : moves) std::ranges::copy(values, to.begin());
 }
 
 std::vector<double> Items::floors() const {

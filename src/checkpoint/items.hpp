@@ -44,6 +44,8 @@ class Items {
   void begin(std::int64_t restarts);
   /// Finds the arrays that have moved, and checks their sizes again.
   void relocate();
+  /// The same, and it takes their values along. Loaded bytes may say which buffer is which.
+  void relocate_with_values();
   void make_exact(const std::string& name) { exact_names_.insert(name); }
   /// The client's energy for one unit of the items' own.
   void set_unit(double unit) { unit_ = unit; }

@@ -100,6 +100,7 @@ Restored Saver::restore() {
   }
   if (!found.summary) return {{}, found.restarts};
 
+  items_.relocate_with_values();
   auto sums = items_.energy_sums();
   session_.comm().start_all_reduce(std::span(sums), MPI_SUM).wait();
   items_.check_energy(sums, found.items, *found.summary);

@@ -200,8 +200,9 @@ void Run::Impl::go_back(const Objection& objection) {
   if (mode().exact_for_good()) exchanger_.make_exact();
   next_round_off_step_ = 0;
   ends_pass_first_ = false;
-  checks_.start_over();
+  // The bytes come first, since they may say which buffer is which.
   if (initial_bytes_) initial_bytes_->put_back();
+  checks_.start_over();
   for (const auto& observer : observers_) observer->begin(0);
   begin_pass();
 }

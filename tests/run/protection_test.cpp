@@ -178,6 +178,31 @@ TEST(Items, ThatTheSolverLeavesBehindHoldWhatTheyHeld) {
   }
 }
 
+TEST(Items, ComeBackToTheBuffersThatTheRestoredBytesName) {
+  const Folder folder;
+  for (const int start : {0, 1}) {
+    std::array ring{noise(0), noise(1), noise(2)};
+    std::byte turn{};
+    const auto level = [&](int age) {
+      return Array<double>(std::function(
+          [&, age] { return std::span(ring.at((std::to_integer<int>(turn) + age) % 3)); }));
+    };
+    sbx::Run run(MPI_COMM_WORLD, options_in(folder, 1, 1));
+    run.protect(field("old", level(0)));
+    run.protect(
+        Bytes{"turn", [&] { return std::vector{turn}; }, [&](auto bytes) { turn = bytes[0]; }});
+    run.protect(field("now", level(1)));
+    ASSERT_EQ(run.restore(), start);
+    if (start == 0) {
+      ring[2] = noise(3);
+      turn = std::byte{1};
+      run.end_step();
+    }
+    run.finish();
+    EXPECT_TRUE(ring[1] == noise(1) && ring[2] == noise(3));
+  }
+}
+
 TEST(WavePair, ResumesInAMediumThatChangesWithTheStep) {
   const Folder folder;
   for (const int last : {3, 6}) {

@@ -80,6 +80,23 @@ def test_results_are_refused_on_too_few_machines_with_checkpoints_off(tmp_path: 
                 sys.exit(1)""", tmp_path, machines=1)
 
 
+def test_a_reader_on_one_machine_with_checkpoints_off_saves_nothing(tmp_path: Path) -> None:
+    program = """
+    reads = {"checkpoint_every_steps": 0, "checkpoint_every_s": 0} if comm.size == 1 else {}
+    u = np.ones((2 // comm.size, 8, 8))
+    where = (2, 8, 8), ((comm.rank, 0, 0), u.shape)
+    os.environ["SBX_FORCE_START"] = "1"
+    with sbx.exit_on_error(), open_run(**reads) as run:
+        frames = sbx.Series(run, "frames", u.dtype, *where, copies=None if reads else 2)
+        if run.restore() == 0:
+            frames.append(0, u)
+            run.end_step()
+        assert (frames.read(0) == 1).all()
+        run.finish()"""
+    for machines in 2, 1:
+        start(program, tmp_path, machines=machines)
+
+
 def test_a_finished_run_opens_though_the_frames_that_it_read_are_erased(tmp_path: Path) -> None:
     program = """
     v = np.zeros_like(u)

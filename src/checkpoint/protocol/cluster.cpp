@@ -11,8 +11,6 @@
 namespace sbx::checkpoint {
 namespace {
 
-/// A source that fails would otherwise be tried against every machine.
-constexpr int kMostRounds = 8;
 /// A disk is slow if it stalls for this many times as long as most do.
 constexpr double kSlowFactor = 10;
 /// Short, so that a launcher hears of a wait at once.
@@ -201,6 +199,7 @@ Task<std::vector<int>> Cluster::find_failed(std::vector<int> machines, Haste has
 Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer bytes,
                                                         Haste haste) {
   const request::PutRecord put{Place::machine, name, std::move(bytes)};
+  const bool could_shed = may_shed();
   auto round = ask_disks(claimed_keepers(), put, put, haste);
   const auto replies = co_await round;
   throw_if_final(replies);
@@ -220,7 +219,12 @@ Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer
   // A majority of two or more machines is at least two.
   if (2 * holders.size() <= names_.size()) {
     const std::set<int> cleared = co_await make_room(suspects_);
-    if (!cleared.empty()) co_return co_await put_on_majority(name, put.bytes, haste);
+    const auto is_full = [](const auto& reply) {
+      return reply.error && tells_of_full_disk(reply.error->what());
+    };
+    const bool sheds = cleared.empty() && could_shed && std::ranges::any_of(replies, is_full);
+    if (sheds) co_await turn_lean();
+    if (sheds || !cleared.empty()) co_return co_await put_on_majority(name, put.bytes, haste);
     throw Error(Exit::halted, fmt::format("only {} of {} machines could write {} ({})",
                                           holders.size(), names_.size(), name, failure));
   }
@@ -342,110 +346,6 @@ Task<std::vector<Need>> Cluster::remove_unreadable(std::vector<Need>& needs) con
     (is_readable ? needs : unreadable).push_back(std::move(need));
   }
   co_return unreadable;
-}
-
-bool Cluster::meets(Quota quota, const std::vector<int>& holders,
-                    const std::set<int>& failed) const {
-  return std::ssize(holders) >= std::min<int>(quota.wanted, std::ssize(names_)) &&
-         (quota.wanted < 2 || !placement_.could_leave_rack(holders, failed));
-}
-
-Task<std::set<int>> Cluster::make_room(std::set<int> machines) {
-  std::vector<int> ranks;
-  for (const int machine : std::exchange(machines, {})) {
-    if (!vacated_.insert(machine).second) continue;
-    std::ranges::copy(placement_.machines()[machine].ranks, std::back_inserter(ranks));
-  }
-  if (ranks.empty()) co_return machines;
-  std::ranges::sort(ranks);
-  auto round = calls().ask_all(ranks, request::Vacate{}, deadline_s());
-  const auto replies = co_await round;
-  throw_if_final(replies);
-  for (const auto& reply : replies) {
-    if (reply.value) machines.insert(placement_.machine_of(reply.rank));
-    if (reply.error) vacated_.erase(placement_.machine_of(reply.rank));
-  }
-  co_return machines;
-}
-
-std::optional<int> Cluster::next_holder(const Need& need, const Fallback& fallback,
-                                        const std::vector<int>& planned,
-                                        const std::set<int>& failed) const {
-  for (const int machine : need.damaged) {
-    if (!failed.contains(machine) && std::ranges::count(planned, machine) == 0) return machine;
-  }
-  if (meets(need.quota, planned, failed) && !fallback.is_lost_with(planned)) return std::nullopt;
-  return placement_.next_holder(need.rank, need.shift, planned, failed);
-}
-
-void Cluster::require_quotas(const std::vector<Need>& needs, const std::set<int>& failed,
-                             const std::string& failure) const {
-  const auto working = static_cast<int>(std::ssize(claimed_keepers()) - std::ssize(failed));
-  for (const Need& need : needs) {
-    const int least = need.quota.due(static_cast<int>(names_.size()), working);
-    if (std::ssize(need.holders()) >= least) continue;
-    throw Error(Exit::halted,
-                fmt::format("a piece of step {} has {} of its {} copies ({})", need.set->id.step,
-                            need.holders().size(), least, failure));
-  }
-}
-
-Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Origin origin,
-                          double deadline_s) {
-  const auto is_excluded = [this](int machine) { return placement_.is_excluded(machine); };
-  for (Need& need : needs) {
-    std::ranges::copy_if(need.holders(), std::back_inserter(need.donors), is_excluded);
-    std::erase_if(need.holders(), is_excluded);
-  }
-  std::set<int> failed;
-  Haste haste = Haste::brisk;
-  std::string failure = "disks failed at the start";
-  for (int round = 0; round < kMostRounds; ++round) {
-    std::vector<std::pair<int, Order>> orders;
-    std::vector<const Need*> owners;
-    for (const Need& need : needs) {
-      for (auto planned = need.holders();;) {
-        const auto machine = next_holder(need, fallback, planned, failed);
-        if (!machine) break;
-        planned.push_back(*machine);
-        const int rank = placement_.handler(need.rank, *machine);
-        auto& sources = orders.emplace_back(rank, order(*need.set, need.rank, rank)).second.sources;
-        for (const int donor : need.donors)
-          sources.push_back({placement_.handler(need.rank, donor)});
-        if (origin == Origin::memory) sources.assign(1, {need.rank, Place::machine});
-        if (origin == Origin::archive) sources.push_back({rank, Place::archive});
-        owners.push_back(&need);
-      }
-    }
-    if (orders.empty()) break;
-    const Failures failures = co_await copy(orders, Place::machine, deadline_s, haste);
-    for (std::size_t i = 0; i < orders.size(); ++i) {
-      const int machine = placement_.machine_of(orders[i].first);
-      if (failures[i].empty()) {
-        owners[i]->holders().push_back(machine);
-      } else if (failed.insert(machine).second) {
-        suspect(machine);
-        failure = fmt::format("{}: {}", names_[machine], failures[i]);
-      }
-    }
-    const std::set<int> cleared = co_await make_room(failed);
-    for (const int machine : cleared) failed.erase(machine);
-    if (patience_s(haste) != kUntilHung && failed.size() > spare_disks()) {
-      haste = Haste::patient;
-      failed.clear();
-    }
-  }
-
-  if (needs.empty()) co_return;
-  require_quotas(needs, failed, failure);
-  const std::int64_t step = needs.back().set->id.step;
-  const bool is_news = std::exchange(said_to_fail_, failed) != failed;
-  if (failed.empty()) co_return;
-  const std::string reason = fmt::format("{} machines could not take their copies for step {} ({})",
-                                         failed.size(), step, failure);
-  if (is_news) world_->say(reason);
-  auto note = log(Event("copies_moved", step).with("reason", reason));
-  co_await note;
 }
 
 Task<bool> Cluster::load(std::vector<const PieceSet*> sets) const {

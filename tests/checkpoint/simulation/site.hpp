@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <deque>
 #include <functional>
@@ -25,12 +26,17 @@ struct Volume {
   Disk disk;
   double failure_rate = 0;  ///< Of each system call.
   bool full = false;
-  bool full_of_parked = false;  ///< It has room again once a rank is asked to make some.
+  std::size_t most_pieces = SIZE_MAX;  ///< With so many, it is full.
+  bool full_of_parked = false;         ///< It has room again once a rank is asked to make some.
   double hung_until_s = 0;
   double delay_s = 0;  ///< Of each job.
   Breakdown breakdown = Breakdown::none;
   double broke_s = HUGE_VAL;
 
+  std::size_t pieces() const {
+    return std::ranges::count_if(disk.file_names(),
+                                 [](auto& name) { return name.ends_with(".piece"); });
+  }
   void break_down(Breakdown kind, double now_s) {
     breakdown = kind;
     broke_s = now_s;

@@ -43,9 +43,10 @@ std::optional<Arguments> parse_arguments(const Team& team, int argc, char** argv
 }
 
 /// Only the root needs the file. But after a failure any machine may be the root, so a copy that
-/// another rank can read must be the same.
+/// another rank can read must say the same.
 void check_own_copy(const Team& team, const std::string& path, const std::string& roots) {
-  if (team.is_root() || access(path.c_str(), R_OK) != 0 || read_run_file(path) == roots) return;
+  if (team.is_root() || access(path.c_str(), R_OK) != 0) return;
+  if (say_the_same(roots, read_run_file(path), path)) return;
   throw bad_input("{} differs between the machines of ranks 0 and {}; copy one file to all", path,
                   team.rank());
 }

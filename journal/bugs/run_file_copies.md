@@ -16,3 +16,6 @@ The HDF5 reader reports each file that it takes values or attributes from, and e
 
 **Not built.** A restart still takes up an edit of a shared run file. The result then agrees with that file as it stands, and
 refusing would end jobs whose scripts write the file at each start.
+
+**Two mistakes,** found by a model that tested the fix. The copies were compared by their bytes, so a comment on a spare ended the job
+(`spares_run_file_ends_the_job`); now their values are. And an absent external file that holds no value was opened; now it is left out.

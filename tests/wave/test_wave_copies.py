@@ -29,6 +29,8 @@ def start_on(disks: list[Path], *settings: str) -> subprocess.Popen[str]:
 def test_a_run_file_may_be_missing_on_a_machine_but_not_differ(disks: list[Path]) -> None:
     write_run(disks[1], {**KEYS, "tolerance": 0.05})
     assert "run.toml differs between the machines of ranks 0 and 2" in refusal(start_on(disks))
+    (disks[1] / "run.toml").write_text("# A comment\n" + (disks[0] / "run.toml").read_text())
+    wait(start_on(disks))
     (disks[1] / "run.toml").unlink()
     wait(start_on(disks))
 
@@ -65,6 +67,11 @@ def test_a_machine_that_is_no_longer_the_first_sets_its_summary_aside(disks: lis
     old, new = (disk / "out" for disk in disks)
     assert not (old / "summary.json").exists() and (old / "UNFINISHED.txt").exists()
     assert (summary(old / "superseded")["steps"], summary(new)["steps"]) == (20, 30)
+
+
+def test_a_wall_time_limit_needs_no_checkpoint_interval(disks: list[Path]) -> None:
+    settings = "checkpoint_copies=2", "snapshot_every_steps=1000000", "steps=10000000"
+    assert "saved" in refusal(start_on(disks, *settings, "wall_time_limit_s=0.001"), 75)
 
 
 def test_a_full_disk_is_the_machines_fault_and_no_bad_input(disks: list[Path]) -> None:

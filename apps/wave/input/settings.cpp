@@ -129,6 +129,16 @@ std::string read_run_file(const fs::path& path) {
   return file.head(kMaxRunFileBytes);
 }
 
+bool say_the_same(std::string_view text, std::string_view other, const fs::path& path) {
+  if (text == other) return true;
+  const auto table = parse_with_overrides(text, path, {});
+  try {
+    return table == parse_with_overrides(other, path, {});
+  } catch (const sbx::Error&) {
+    return false;
+  }
+}
+
 Settings parse_settings(std::string_view text, const fs::path& path,
                         const std::vector<std::string>& overrides) {
   const auto table = parse_with_overrides(text, path, overrides);

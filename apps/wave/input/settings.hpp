@@ -40,6 +40,9 @@ struct Settings {
 /// The text of a run file of up to 64 MiB.
 std::string read_run_file(const std::filesystem::path& path);
 
+/// Whether two run files have the same keys and values. Throws if the first is no TOML.
+bool say_the_same(std::string_view text, std::string_view other, const std::filesystem::path& path);
+
 /// `path` names the file in messages, and anchors relative paths. No file is opened.
 Settings parse_settings(std::string_view text, const std::filesystem::path& path,
                         const std::vector<std::string>& overrides);

@@ -71,7 +71,7 @@ def test_a_machine_that_is_no_longer_the_first_sets_its_summary_aside(disks: lis
 
 def test_a_wall_time_limit_needs_no_checkpoint_interval(disks: list[Path]) -> None:
     settings = "checkpoint_copies=2", "snapshot_every_steps=1000000", "steps=10000000"
-    assert "saved" in refusal(start_on(disks, *settings, "wall_time_limit_s=0.001"), 75)
+    assert "stopped" in refusal(start_on(disks, *settings, "wall_time_limit_s=0.001"), 75)
 
 
 def test_a_full_disk_is_the_machines_fault_and_no_bad_input(disks: list[Path]) -> None:

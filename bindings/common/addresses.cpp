@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cerrno>
 #include <cstdint>
 #include <memory>
@@ -107,8 +108,15 @@ void Addresses::note_restore() {
   initial_digest_ = digest();
 }
 
+void Addresses::note_step() {
+  if (std::has_single_bit(++steps_) && !may_have_changed_)
+    may_have_changed_ = digest() != initial_digest_;
+}
+
 void Addresses::require_change(const comm::Communicator& comm) const {
-  const bool has_changed = has_followed_ || digest() != initial_digest_;
+  constexpr std::uint64_t kFewestSteps = 8;
+  if (steps_ < kFewestSteps) return;
+  const bool has_changed = may_have_changed_ || digest() != initial_digest_;
   if (comm.all_reduce(has_changed ? 1 : 0, MPI_MAX) > 0) return;
   const auto suspect = std::ranges::find_if(held_, [](const Held& held) {
     return is_static(held.memory) || is_on_the_stack(held.memory);

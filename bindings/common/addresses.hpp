@@ -25,11 +25,13 @@ class Addresses {
   SBX_EXPORT void require_new_ones_alive();
   /// Takes a last look at all of them.
   void note_restore();
+  /// For a loop on `end_step`. A state may come back to its start, so it is looked at on the way.
+  SBX_EXPORT void note_step();
   /// Collective. A copy of fixed size is on the stack or static, and is never freed. The only sign
   /// of one is that all steps leave the arrays as they were before the restore.
   SBX_EXPORT void require_change(const comm::Communicator& comm) const;
   /// The steps may change that one in place of these.
-  void note_followed_array() { has_followed_ = true; }
+  void note_followed_array() { may_have_changed_ = true; }
 
  private:
   struct Held {
@@ -43,7 +45,8 @@ class Addresses {
 
   std::vector<Held> held_;
   std::optional<std::uint64_t> initial_digest_;
-  bool has_followed_ = false;
+  std::uint64_t steps_ = 0;  ///< Of this start.
+  bool may_have_changed_ = false;
 };
 
 }  // namespace sbx::bindings

@@ -11,11 +11,12 @@ A model that tested this fix found that it looked at every array in every call, 
 
 That did not mend the script, and the first guess, too few tries at the allocator, was wrong. With a constant `n`, gfortran puts the copy in the caller's own frame, or makes it static, and it is never freed.
 So `finish` also refuses a loop on `end_step` with a store if its steps have left every protected array as it was before the restore, and one of them is on the stack or static.
+It looks after steps 1, 2, 4 and so on, since a tester saw that the end alone would refuse a wave that has gone once round its box.
 Under `solve`, the test that the arrays are the whole state covers this.
 
 **Test.** `dummies_that_are_copies` in `tests/bindings/fortran_data_checks.f90`.
 
-**Cost.** Up to 512 untouched allocations for each of an array's four looks, and two checksums of the state. A run of 8 steps or more that leaves its static arrays bit for bit as they were is refused,
+**Cost.** Up to 512 untouched allocations for each of an array's four looks, and a few checksums of the state. A start of 8 steps or more that never changes a bit of its static arrays is refused,
 though it may be sound. It can give `follow=`.
 
 **Open.** A copy of fixed size beside other protected arrays that do change looks like a constant model. One whose place on the stack is used again may seem to change: a test with a copy on the stack failed in 2 of 300 runs, and the cause was not pinned down.

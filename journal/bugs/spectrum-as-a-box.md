@@ -7,7 +7,7 @@ address. In `plain_spectrum_other_machines` the same four ranks resumed on other
 with a multiple of the spectrum's size on every rank.
 
 A complex field on slabs has that size too, and must resume anywhere. So a field is exempt if it has the FFT's own grid and box, with any number of values for each node, unless its address is
-given as the spectrum. A start on another layout saves 0 for it, so that steps which were taken before the first transform are not trusted later.
+given as the spectrum. So is one that the first transform takes as its field, since a program may flatten its slabs. A start on another layout saves 0 for it, so that steps which were taken before the first transform are not trusted later.
 
 **Options that lost.** Planning the FFT as the store had it would resume such a run, but plans come before the restore. Refusing every run that calls `forward` would end sound split-step solvers.
 
@@ -15,4 +15,5 @@ given as the spectrum. A start on another layout saves 0 for it, so that steps w
 
 **Cost.** A run with an FFT writes manifests of format 4, with 8 bytes for each layout.
 
-**Open.** A spectrum that is declared with the FFT's own grid and boxes, and reaches the FFT only as a copy, looks like a field in space. A store of 0.3 has no digests, so only its number of ranks is compared.
+**Open.** A flattened field in space that has a complex spectrum's size on every rank, and is not the first transform's own, is refused on another layout. Nothing tells it from the reported case.
+A spectrum that is declared with the FFT's own grid and boxes, and reaches the FFT only as a copy, looks like a field in space. A store of 0.3 has no digests, so only its number of ranks is compared.

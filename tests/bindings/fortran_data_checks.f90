@@ -21,6 +21,8 @@ program fortran_data_checks
     call dummies_that_are_copies(12)
     call dummies_that_are_copies(200)
     call copy_of_a_fixed_size()
+  case ("state_that_returns")
+    call state_that_returns()
   case ("empty_sections")
     call empty_sections()
   case ("destroy_after_a_failure")
@@ -120,6 +122,21 @@ contains
     end do
     call run%finish(status)
     if (status /= SBX_BAD_INPUT) error stop "a copy of a fixed size was protected"
+    call run%destroy()
+  end subroutine
+
+  subroutine state_that_returns()
+    real, save, target :: u(9, 9, 9) = 0
+    integer :: step
+    u = reshape([(real(step), step = 1, size(u))], shape(u))
+    call create("one")
+    call protect_cube(u, 9)
+    call run%restore(done)
+    do step = 1, 9
+      u = cshift(u, 1)
+      call run%end_step()
+    end do
+    call run%finish()
     call run%destroy()
   end subroutine
 

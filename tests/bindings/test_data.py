@@ -19,7 +19,8 @@ def test_python(check: str, tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("check", [
-    "size_in_a_default_integer", "long_fingerprints", "dummies_that_are_copies", "empty_sections"])
+    "size_in_a_default_integer", "long_fingerprints", "dummies_that_are_copies", "empty_sections",
+    "state_that_returns"])
 def test_fortran(check: str, tmp_path: Path) -> None:
     assert "passed" in mpirun([FORTRAN, check, tmp_path], (1,)).stdout
 

@@ -451,6 +451,23 @@ TEST(FieldOfASpectrumsSize, ResumesOnOtherBoxes) {
   }
 }
 
+TEST(FieldOfASpectrumsSize, ThatIsFlatResumesIfItIsTheOneTransformed) {
+  const Folder folder;
+  for (const int axis : {0, 1}) {
+    Spectral solver(folder, axis);
+    const std::int64_t size = 2 * std::ssize(solver.state);
+    solver.run.protect(Field<double>{"line",
+                                     as_reals(solver.state),
+                                     {1, 1, 3 * size},
+                                     {{0, 0, world_rank() * size}, {1, 1, size}}});
+    EXPECT_EQ(solver.run.restore(), axis);
+    auto spectrum = solver.state;
+    solver.fft.forward(solver.state, spectrum);
+    solver.run.end_step();
+    solver.run.finish();
+  }
+}
+
 TEST(Spectrum, ThatIsDamagedOnItsWayToAStoreOrBackHaltsTheRun) {
   const auto halts = ThrowsMessage<Error>(HasSubstr("psi was damaged on its way"));
   const auto damage = [] { damages_modes = world_rank() == 1; };

@@ -14,3 +14,6 @@ Its last job must reach the furthest saved checkpoint that is whole.
 
 My first rule for a later start compared ids. Two branches that have not seen each other take the same number, and their ids are random, so
 the test failed. An ancestor always has a lower number, so any other start with an equal or higher one is a rival.
+
+The new check failed once in 3,000 schedules, at seed 720, and the fault was the judge's. It counted a piece that a crash had left in `drafts`,
+halfway through its deletion, as a copy. It no longer looks there.

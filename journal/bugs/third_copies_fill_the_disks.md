@@ -16,3 +16,7 @@ then reads the frames once to shed them.
 
 A reserve of free room was the other option. It would stop the restart's copies in time, but a series that grows would still fill the disks
 sooner than in 0.3.
+
+The same tester read that an old series got its third copies even if the program asked for two, since the store does not say so. The restart
+now takes the number from each series that is open by then (`test_a_restart_gives_old_frames_only_the_copies_that_the_program_asks_for`).
+One that is opened later still gets them, and they are shed like any others.

@@ -413,6 +413,7 @@ Error Saver::stop_error() {
 }
 
 Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
+  coordinator.parts().ask(kept_.asked_copies());
   try {
     auto started = coordinator.start(std::move(elders));
     resumed_.failed = co_await started;

@@ -97,6 +97,23 @@ def test_a_reader_on_one_machine_with_checkpoints_off_saves_nothing(tmp_path: Pa
         start(program, tmp_path, machines=machines)
 
 
+def test_a_restart_gives_old_frames_only_the_copies_that_the_program_asks_for(
+        tmp_path: Path) -> None:
+    program = """
+    u = np.ones((6 // comm.size, 8, 8))
+    where = (6, 8, 8), ((len(u) * comm.rank, 0, 0), u.shape)
+    with sbx.exit_on_error(), open_run() as run:
+        frames = sbx.Series(run, "frames", u.dtype, *where, copies=2 if words else None)
+        if run.restore() == 0:
+            frames.append(0, u)
+            run.end_step()
+        run.finish()"""
+    start(program, tmp_path)
+    part = next(tmp_path.rglob("*.list")).stem
+    start(program, tmp_path, "two", machines=3)
+    assert len(list(tmp_path.rglob(f"{part}-rank0.piece"))) == 2
+
+
 def test_a_finished_run_opens_though_the_frames_that_it_read_are_erased(tmp_path: Path) -> None:
     program = """
     v = np.zeros_like(u)

@@ -67,11 +67,13 @@ void Custody::remember(const Held& held) {
                         static_cast<double>(entry.bytes)) /
                cluster_->placement().rank_count();
   entry.fewest = held.quota.wanted;
+  entry.most = 0;
   entry.in_one_rack.clear();
   for (int p = 0; p < std::ssize(held.set.pieces); ++p) {
     if (held.lost.contains(p)) continue;
     const std::vector<int>& holders = held.set.pieces[p].holders;
     entry.fewest = std::min(entry.fewest, static_cast<int>(holders.size()));
+    entry.most = std::max(entry.most, static_cast<int>(holders.size()));
     if (cluster_->placement().could_leave_rack(holders, {})) entry.in_one_rack = holders;
     holding_.insert(holders.begin(), holders.end());
   }
@@ -302,7 +304,8 @@ void Custody::choose_surplus(const Need& need, std::map<int, std::vector<PieceId
 Task<> Custody::shed() {
   std::vector<SetId> parts;
   for (const auto& [id, entry] : entries_) {
-    if (entry.has_list && entry.held.quota.wanted > entry.held.quota.least) parts.push_back(id);
+    const auto [wanted, least] = entry.held.quota;
+    if (entry.has_list && std::max(wanted, entry.most) > least) parts.push_back(id);
   }
   if (parts.empty()) co_return;
   auto note = cluster_->warn(Event("copies_shed", parts.back().step),

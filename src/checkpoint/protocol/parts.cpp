@@ -66,8 +66,12 @@ Task<bool> Parts::are_all_there(const Manifest& manifest, const Lookup& files) {
 Task<> Parts::restore(Manifest& manifest, const Lookup& files) {
   const std::set<SetId> erased = co_await find_erased(manifest, files);
   manifest.discard_inline_parts(erased);
-  for (SeriesIndex& index : manifest.series)
+  for (SeriesIndex& index : manifest.series) {
+    const auto asked = asked_.find(index.item.name);
+    index.has_own_copies |= asked != asked_.end();
+    if (asked != asked_.end()) index.copies = asked->second;
     index.copies = cluster_->settings().of_series(index).wanted;
+  }
   std::map<SetId, PieceSet> inline_sets;
   for (const PieceSet& set : manifest.sets) {
     if (set.is_of_series()) inline_sets[set.id] = set;

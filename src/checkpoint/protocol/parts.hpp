@@ -12,6 +12,8 @@ class Parts {
  public:
   Parts(Cluster& cluster, Custody& custody) : cluster_(&cluster), custody_(&custody) {}
 
+  /// The copies that the program gives for series that it has opened before the restore, by name.
+  void ask(std::map<std::string, int> copies) { asked_ = std::move(copies); }
   /// Any other machine may be back because an earlier start found the other copies of its pieces
   /// damaged, and ended before a manifest said so. `restore` therefore reads all copies of those.
   void note_earlier_machines(const std::vector<std::string>& names);
@@ -37,6 +39,7 @@ class Parts {
   Cluster* cluster_;
   Custody* custody_;
   std::set<int> returned_;
+  std::map<std::string, int> asked_;
 };
 
 }  // namespace sbx::checkpoint

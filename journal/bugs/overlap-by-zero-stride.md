@@ -6,4 +6,6 @@ A model that tested 0.3 found it: `overlap_by_zero_stride`. The reverse of a lay
 
 **Fix.** Several planes at one address are an overlap. The second stride had no such shortcut.
 
+The shortcut existed for `exchange_large_test`, which received 2^32 values into one row. It now receives them at distinct addresses, which share their pages.
+
 **Test.** `Chunks.PlanesAtOneAddressOverlap`. **Cost.** None.

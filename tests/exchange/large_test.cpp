@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <numeric>
@@ -23,28 +24,42 @@ class SparseArray {
 
   [[nodiscard]] std::span<float> span() const { return values_; }
 
+  /// From `first` on, the values share their memory with those `period` further on.
+  void fold(std::size_t first, std::size_t period) const {
+    const int memory = memfd_create("fold", 0);
+    ASSERT_EQ(ftruncate(memory, period * sizeof(float)), 0);
+    for (; first < values_.size(); first += period) {
+      const auto bytes = std::min(period, values_.size() - first) * sizeof(float);
+      ASSERT_NE(mmap(&values_[first], bytes, PROT_READ | PROT_WRITE,
+                     MAP_SHARED | MAP_FIXED | MAP_POPULATE, memory, 0),
+                MAP_FAILED);
+    }
+    close(memory);
+  }
+
  private:
   std::span<float> values_;
 };
 
 TEST(Large, ABlockOfOver2To32ValuesArrivesAtAnOffsetPast2To32) {
-  // Strides of 0 let each end use one row again and again.
+  // The sender uses one row again and again, and the receiver the memory of 64.
   constexpr std::int64_t kRow = 1 << 16;
   constexpr std::int64_t kOffset = (std::int64_t{1} << 32) + 7;
-  const Block block{1 - rank_in(), kOffset, {kRow + 1, 1, kRow}, {0, 0, 1}};
+  const Block block{1 - rank_in(), kOffset, {kRow + 1, 1, kRow}, {rank_in() * kRow, 0, 1}};
   Layout layout;
   (rank_in() == 0 ? layout.send : layout.receive).push_back(block);
   const SparseArray from(kOffset + kRow);
-  const SparseArray to(kOffset + kRow);
+  const SparseArray to(kOffset + rank_in() * kRow * kRow + kRow);
   ASSERT_NE(from.span().data(), MAP_FAILED);
   ASSERT_NE(to.span().data(), MAP_FAILED);
+  if (rank_in() == 1) to.fold(kOffset - 7, 64 * kRow);
   std::iota(from.span().begin() + kOffset, from.span().end(), 1.0F);
 
   Exchanger exchanger(MPI_COMM_WORLD, {.compress = Compress::off});
   exchanger.plan<float>(layout).exchange(from.span(), to.span());
   EXPECT_EQ(sum_over_ranks(exchanger.take_traffic().bytes_raw), 4.0 * (kRow + 1) * kRow);
   if (rank_in() == 1) {
-    EXPECT_TRUE(std::ranges::equal(from.span().subspan(kOffset), to.span().subspan(kOffset)));
+    EXPECT_TRUE(std::ranges::equal(from.span().last(kRow), to.span().last(kRow)));
   }
 }
 

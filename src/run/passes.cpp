@@ -74,6 +74,7 @@ auto Run::Impl::doom(const run::Totals& totals) const -> std::optional<Objection
   if (ceiling_binds_ && driver_ == run::Driver::sbx && totals.ledger.spent() > ceiling_)
     return Objection{"round-off has passed the limit that limit_error set"};
   if (!totals.ledger.overdrawn()) return {};
+  if (const auto& seen = checks_.record().stretches.finding; !seen.empty()) return Objection{seen};
   return Objection{
       "round-off, an earlier start or a step with a new order of plans has used up the tolerance"};
 }
@@ -102,6 +103,7 @@ bool Run::Impl::audit(double bearable) {
 auto Run::Impl::object(double bearable) -> std::optional<Objection> {
   require_restore();
   checks_.require_identity();
+  checks_.look_at_stretches(ledger(), true);
   offer_checkpoint();
   const auto totals = accounts_.exact();
   if (auto objection = doom(totals)) return objection;

@@ -28,8 +28,10 @@ std::shared_ptr<Precedent> find_precedent(const comm::Communicator& comm, std::u
   if (precedent) {
     checkpoint::Serial::write(out, precedent->findings);
     out.put(precedent->receivers_digest);
-    out.put(precedent->twin.age);
-    out.put(precedent->twin.highest_mean);
+    for (const TwinResult* result : {&precedent->twin, &precedent->kick}) {
+      out.put(result->age);
+      out.put(result->highest_mean);
+    }
   }
   const std::uint64_t digest = base::checksum(bytes);
   const bool agreed = comm.all_reduce(digest, MPI_BAND) == comm.all_reduce(digest, MPI_BOR);

@@ -29,6 +29,7 @@ struct Precedent {
   std::uint64_t receivers_digest = 0;
   std::optional<TraceNoise> trace_noise{};
   TwinResult twin{};
+  TwinResult kick{};  ///< The same of the kick that follows a faded run. Its mean is its hump.
 };
 
 /// Collective. The latest with this key, if every rank has the same. Null otherwise.

@@ -26,6 +26,10 @@ struct TierProgress {
   double lowest = 1;  ///< Of those energies, or of the coda's over the level that counts as calm.
   std::int64_t calm_steps = 0;
 
+  /// After `faded` or a coda. `during` is then the kick's first energy, and `first_after` its
+  /// highest rebound.
+  [[nodiscard]] bool follows_kick() const { return trying != Verdict::Tier::twin && during > 0; }
+
   static auto fields(auto& s) {
     return std::tie(s.trying, s.age, s.scale, s.reference, s.during, s.last_during, s.first_after,
                     s.second_after, s.lowest, s.calm_steps);

@@ -28,7 +28,7 @@ struct LossyRun {
   double round_off = 0;   ///< The error energy that all steps' rounding adds, if it does not grow.
   double step_noise = 0;  ///< The error energy that a step's exchanges may add.
   bool restored_lossily = false;
-  TwinResult* shared_twin = nullptr;
+  Precedent* precedent = nullptr;
 };
 
 enum class Outcome : std::uint8_t { holds, fails, paused };

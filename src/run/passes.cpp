@@ -111,18 +111,21 @@ auto Run::Impl::object(double bearable) -> std::optional<Objection> {
   // short.
   if (auto objection = doom(accounts_.totals()); objection && steps_done() < last_step_)
     return objection;
+  double by_traces = HUGE_VAL;
   // The traces of a run that was judged have passed, and a later start would measure them anew.
   if (judge_.verdict(step_).tier == Verdict::Tier::pending) {
     // Only a new process has the solver as it was, so no second pass can follow in this one.
     if (totals.ledger.spent() > 0 && checks_.step_has_changed()) give_up_pass(doom(totals).value());
-    if (recorder_ != nullptr)
-      bearable = std::min(bearable, recorder_->bearable_exposure(standing(totals)));
+    by_traces = exposure_borne_by_traces(totals);
   }
   const double exposure = totals.ledger.exposure();
-  if (exposure <= bearable) return passes_verdict(totals) ? std::nullopt : doom(totals);
-  // The second pass aims a little low. If even that fails, round-off is to blame.
-  return Objection{"the results are too faint for the noise that the tolerance allowed",
-                   totals.steps_given_up == 0 ? 0.7 * bearable / exposure : 0};
+  if (exposure <= std::min(bearable, by_traces))
+    return passes_verdict(totals) ? std::nullopt : doom(totals);
+  // The second pass aims low, and lower by a draw of noise. If even that fails, round-off is to
+  // blame.
+  return Objection{
+      "the results are too faint for the noise that the tolerance allowed",
+      totals.steps_given_up == 0 ? std::min(0.7 * bearable, 0.4 * by_traces) / exposure : 0};
 }
 
 auto Run::Impl::partners() -> std::vector<Impl*> {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <numeric>
 #include <tuple>
 
 #include "base/assert.hpp"
@@ -92,6 +93,26 @@ TraceNoise TraceNoise::read(std::span<const std::byte> bytes) {
   for_each_number(noise, [&](double& number) { number = budget::get_amount(in); });
   in.expect_end();
   return noise;
+}
+
+double bearable_share(std::span<const double> squares, std::span<const double> errors,
+                      double together, double tolerance) {
+  if (!std::isfinite(together)) return 0;
+  // What was recorded includes the noise, which may be all of it.
+  std::vector<double> signal(squares.size());
+  std::ranges::transform(squares, errors, signal.begin(), [](double all, double error) {
+    return square(std::max(std::sqrt(all) - std::sqrt(error), 0.0));
+  });
+  const double faintest = signal.empty() ? 0 : square(kFaintest) * std::ranges::max(signal);
+  const double all = std::reduce(signal.begin(), signal.end());
+  double least = together > 0 ? square(kAllTraces * tolerance) * all / together : HUGE_VAL;
+  for (std::size_t i = 0; i < signal.size(); ++i) {
+    if (errors[i] == 0 || square(std::sqrt(squares[i]) + std::sqrt(errors[i])) < faintest / 2)
+      continue;
+    least =
+        std::min(least, square(kEachTrace * tolerance) * std::max(signal[i], faintest) / errors[i]);
+  }
+  return least;
 }
 
 double bearable_exposure(const TraceNoise& noise, std::span<const double> squares,

@@ -53,6 +53,11 @@ struct Noisiness {
   double round_off = 0;     ///< The error energy that each step's rounding adds.
 };
 
+/// The factor by which the traces' `errors` could rise and keep the promise. They are sums of
+/// squares, like the traces' own `squares`. All have the error `together`.
+double bearable_share(std::span<const double> squares, std::span<const double> errors,
+                      double together, double tolerance);
+
 /// The exposure that keeps the promise on traces, given each one's sum of `squares` in `run`.
 double bearable_exposure(const TraceNoise& noise, std::span<const double> squares,
                          const Noisiness& run, double tolerance);

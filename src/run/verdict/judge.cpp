@@ -4,8 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "base/checksum.hpp"
-#include "base/serial.hpp"
 #include "base/stopwatch.hpp"
 #include "pulse/pulse.hpp"
 
@@ -49,7 +47,8 @@ bool Judge::after_restore() {
   auto shared = stored_.write();
   comm_->broadcast(shared, 0);
   stored_ = StoredVerdict::read(shared);
-  if (comm_->all_reduce(layout_then == layout() && !test_state.empty() ? 1 : 0, MPI_MIN) == 1) {
+  if (comm_->all_reduce(layout_then == state_->layout() && !test_state.empty() ? 1 : 0, MPI_MIN) ==
+      1) {
     stored_.layout = layout_then;
     stored_.test_state = std::move(test_state);
   } else {
@@ -86,14 +85,18 @@ bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
     const base::Stopwatch watch;
     Outcome outcome = Outcome::paused;
     const auto test = [&](Trial& trial) {
-      if (stored_.progress.age > 0) load_test_state();
+      if (stored_.progress.age > 0) state_->load(std::exchange(stored_.test_state, {}));
       const auto pause = [&] {
-        pulse::judging(step, stored_.extra_steps + trial.steps_taken(), stored_.extra_steps);
+        const auto saved = run.steps_of_audit + stored_.extra_steps;
+        pulse::judging(step, saved + trial.steps_taken(), saved);
         checkpointer_->set_resumable_tests(true);
         return checkpointer_->tests_due();
       };
       outcome = try_tiers(trial, run, stored_.progress, pause);
-      if (outcome == Outcome::paused) hold_test_state();
+      if (outcome == Outcome::paused) {
+        stored_.layout = state_->layout();
+        stored_.test_state = state_->save();
+      }
       stored_.extra_steps += trial.steps_taken();
     };
     checks.with_trial(test, "verdict");
@@ -107,35 +110,6 @@ bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
     stored_.progress = {};
     return outcome == Outcome::holds;
   }
-}
-
-std::uint64_t Judge::layout() const {
-  std::vector<std::byte> bytes;
-  base::ByteWriter out(bytes);
-  out.put(comm_->size());
-  out.put(comm_->rank());
-  for (std::size_t array = 0; array < state_->size(); ++array) {
-    base::Serial<base::Integers::fixed>::write(out, (*state_)[array].box);
-  }
-  return base::checksum(bytes);
-}
-
-void Judge::hold_test_state() {
-  stored_.layout = layout();
-  stored_.test_state.reserve(state_->bytes());
-  state_->for_each([this](auto values, std::size_t /*array*/) {
-    const auto bytes = std::as_bytes(values);
-    stored_.test_state.insert(stored_.test_state.end(), bytes.begin(), bytes.end());
-  });
-}
-
-void Judge::load_test_state() {
-  const auto held = std::exchange(stored_.test_state, {});
-  base::ByteReader in(held, "verdict");
-  state_->for_each([&](auto values, std::size_t /*array*/) {
-    const auto bytes = std::as_writable_bytes(values);
-    std::ranges::copy(in.get_bytes(bytes.size()), bytes.begin());
-  });
 }
 
 }  // namespace sbx::run

@@ -40,11 +40,6 @@ class Judge {
   void save_no_test_state() { saves_test_state_ = false; }
 
  private:
-  /// Of the boxes that this rank's test state covers.
-  [[nodiscard]] std::uint64_t layout() const;
-  void hold_test_state();
-  void load_test_state();
-
   const comm::Communicator* comm_;
   State* state_;
   checkpoint::Checkpointer* checkpointer_;

@@ -29,6 +29,7 @@ struct LossyRun {
   double step_noise = 0;  ///< The error energy that a step's exchanges may add.
   bool restored_lossily = false;
   Precedent* precedent = nullptr;
+  std::int64_t steps_of_audit = 0;  ///< The launcher counts the verdict's on from those.
 };
 
 enum class Outcome : std::uint8_t { holds, fails, paused };

@@ -1,0 +1,49 @@
+// The part of `Run::Impl` that asks how much of the error the traces bear.
+#include <algorithm>
+#include <cmath>
+
+#include "run/impl.hpp"
+
+namespace sbx {
+
+void Run::Impl::note_errors_for_traces(bool departs, double undercharge) {
+  if (recorder_ == nullptr) return;
+  const auto& findings = checks_.findings();
+  const bool rounds_otherwise = findings && (departs || ledger().spent() > 0);
+  auditor_.schedule().note(
+      steps_done(), allotment_.uses() > 0 && departs ? undercharge * step_allowance_ : 0,
+      rounds_otherwise
+          ? ledger().measured_rounding() / findings->round_off_law.gain * ledger().energy()
+          : 0,
+      findings ? findings->layout : 0);
+}
+
+double Run::Impl::exposure_borne_by_traces(const run::Totals& totals) {
+  const budget::Ledger& ledger = totals.ledger;
+  if (recorder_ == nullptr || ledger.exposure() == 0) return HUGE_VAL;
+  const auto& findings = checks_.findings();
+  const double by_the_checks = recorder_->bearable_exposure(standing(totals));
+  if (driver_ != run::Driver::sbx || !findings || !(findings->report_unit > 0) ||
+      !recorder_->noise())
+    return by_the_checks;
+
+  const run::NoisyPass pass{
+      .identity = &checks_.record().identity,
+      .findings = &*findings,
+      .costs = allotment_.uses() > 0 ? std::span(findings->costs) : std::span<run::UseCost>(),
+      .steps = steps_done(),
+      .on_steps = ledger.spent() - ledger.spent_on_restarts(),
+      .on_restarts = ledger.spent_on_restarts(),
+      .tolerance = options_.tolerance,
+      .squares = recorder_->squares()};
+  const auto save = [&] { checkpointer_.save_now(moment_of(totals)); };
+  double bearable = ledger.exposure() * auditor_.bearable_share(step_, checks_, pass, save);
+  allotment_.take_charge();  // That noise went to test states.
+  exchanger_.begin(restarts_, step_);
+  // Only the checks of each start have heard the noise where it entered then.
+  if (run::has_moved(pass, auditor_.schedule())) bearable = std::min(bearable, by_the_checks);
+  recorder_->note_borne(ledger.exposure() / bearable);
+  return bearable;
+}
+
+}  // namespace sbx

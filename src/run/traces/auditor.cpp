@@ -1,0 +1,62 @@
+#include "run/traces/auditor.hpp"
+
+#include <utility>
+
+#include "base/checksum.hpp"
+#include "pulse/pulse.hpp"
+
+namespace sbx::run {
+
+Bytes Auditor::item() {
+  const auto save = [this] {
+    const bool has_news = comm_->rank() == 0 || stored_.hearing.age > 0;
+    return has_news ? stored_.write() : std::vector<std::byte>();
+  };
+  return {"sbx.audit", save,
+          [this](std::span<const std::byte> bytes) { stored_ = StoredAudit::read(bytes); }};
+}
+
+void Auditor::after_restore() {
+  Hearing own = std::exchange(stored_.hearing, {});
+  auto shared = stored_.write();
+  comm_->broadcast(shared, 0);
+  stored_ = StoredAudit::read(shared);
+  stored_.hearing = std::move(own);
+}
+
+std::uint64_t Auditor::layout(const Traces& traces) const {
+  return base::checksum(std::as_bytes(std::span(traces.receivers)), state_->layout());
+}
+
+double Auditor::bearable_share(std::int64_t step, Checks& checks, const NoisyPass& pass,
+                               const std::function<void()>& save) {
+  if (stored_.step == step && stored_.passed_at > 0 && stored_.passed_at <= pass.tolerance)
+    return stored_.share;
+  if (stored_.step != step) stored_ = {.schedule = std::move(stored_.schedule), .step = step};
+  stored_.passed_at = 0;
+  // A test state serves only the boxes that made it. On others the audit begins again.
+  Hearing& hearing = stored_.hearing;
+  const auto now = layout(checks.subject().solver->traces);
+  if (comm_->all_reduce(hearing.layout == now ? 1 : 0, MPI_MIN) == 0) hearing = {.layout = now};
+
+  std::optional<double> share;
+  const auto test = [&](Trial& trial) {
+    if (hearing.age > 0) state_->load(std::exchange(hearing.test_state, {}));
+    share = run_noise(trial, pass, stored_.schedule, hearing, [&] {
+      pulse::judging(step, stored_.extra_steps + trial.steps_taken(), stored_.extra_steps);
+      checkpointer_->set_resumable_tests(true);
+      return checkpointer_->tests_due();
+    });
+    if (!share) hearing.test_state = state_->save();
+    stored_.extra_steps += trial.steps_taken();
+  };
+  for (checks.with_trial(test, "audit"); !share; checks.with_trial(test, "audit")) save();
+  checkpointer_->set_resumable_tests(false);
+  checkpointer_->note_change();
+  hearing = {};
+  stored_.share = *share;
+  if (*share >= 1) stored_.passed_at = pass.tolerance;
+  return *share;
+}
+
+}  // namespace sbx::run

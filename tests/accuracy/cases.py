@@ -151,6 +151,6 @@ FAINT = {
 
 # Straight lines say that the receiver is reached at once. But it lies in very slow rock, which
 # the waves have hardly entered when the run ends.
-SHADOW = Case(inclusion(400, 3000, np.s_[19:37, 7:25, 7:25]), {
-    "sources": [shot(9)], "receivers_m": [position_m((0.7, 0.5, 0.45))],
-    "steps": 150, "snapshot_every_steps": 15})
+SHADOW = Case(inclusion(500, 3000, np.s_[19:37, 7:25, 7:25]), {
+    "sources": [shot(9)], "receivers_m": [position_m((0.8, 0.6, 0.55))],
+    "precision": "float64", "steps": 150, "snapshot_every_steps": 15})

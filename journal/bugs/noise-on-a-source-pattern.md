@@ -13,6 +13,8 @@ had stopped.
 no price, and so gets no noise. Up to 8 such steps let the preload library learn the calls of a silent step.
 The scripts end at 0.73 and 0.68 of the tolerance, and the second sends 8.9 times fewer bytes, where it had 1.1.
 
+A `step(n)` cannot be silenced. There [the look](../ledger-against-real-steps.md) at its loudest step finds the error, and the run is exact.
+
 **Test.** `Prices.GiveNoNoiseToWhatASourceMultiplies`.
 
 **Cost.** The pattern's exchanges are exact: the first script sends 1.9 times fewer bytes, where its wrong run had 14.5. Smoothing the

@@ -35,8 +35,11 @@ double Run::Impl::exposure_borne_by_traces(const run::Totals& totals) {
       .on_steps = ledger.spent() - ledger.spent_on_restarts(),
       .on_restarts = ledger.spent_on_restarts(),
       .tolerance = options_.tolerance,
+      .may_aim_again = totals.steps_given_up == 0,
       .squares = recorder_->squares()};
-  const auto save = [&] { checkpointer_.save_now(moment_of(totals)); };
+  const auto save = [&] {
+    checkpointer_.save_now(moment_of(totals), [this] { auditor_.save_no_test_state(); });
+  };
   double bearable = ledger.exposure() * auditor_.bearable_share(step_, checks_, pass, save);
   allotment_.take_charge();  // That noise went to test states.
   exchanger_.begin(restarts_, step_);

@@ -82,7 +82,7 @@ def test_a_start_that_does_not_compress_replaces_the_steps_before_it(tmp_path: P
     in_the_way.rmdir()
     solve(run_file, out, [1, 1], checkpoint_every_steps=15, compress="off")
     raw = solve(run_file, tmp_path / "raw", [2], compress="off")
-    assert 0 < summary(out)["steps_given_up"] < 135
+    assert summary(out)["steps_given_up"] == summary(out)["steps"]
     assert exact_outputs(out) == exact_outputs(raw)
 
 

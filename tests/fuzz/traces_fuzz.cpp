@@ -1,9 +1,11 @@
-// Any bytes are either refused, or give segments and a noise that can be written and read again.
+// Any bytes are either refused, or give segments, a noise and an audit that can be written and read
+// again.
 #include <cstddef>
 #include <cstdint>
 
 #include "run/traces/noise.hpp"
 #include "run/traces/samples.hpp"
+#include "run/traces/stored_audit.hpp"
 #include "sbx/error.hpp"
 
 namespace {
@@ -35,6 +37,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if_accepted([&] { return run::TraceNoise::read(bytes); },
               [](const auto& noise) {
                 run::bearable_exposure(run::TraceNoise::read(noise.write()), noise.level, {}, 1e-3);
+              });
+  if_accepted([&] { return run::StoredAudit::read(bytes); },
+              [](const auto& audit) {
+                const auto schedule = run::StoredAudit::read(audit.write()).schedule;
+                if (schedule.steps > 0) std::ignore = schedule.weight(1);
               });
   return 0;
 }

@@ -55,7 +55,7 @@ class Basin : public Pond<T> {
   using Values = std::valarray<T>;
 
   Basin(const Options& options, Site site, MPI_Comm comm = MPI_COMM_WORLD)
-      : Pond<T>(options, site.side, comm), site_(std::move(site)), comm_(comm) {
+      : Pond<T>(options, site.side, comm, Norm::energy), site_(std::move(site)), comm_(comm) {
     const auto side = static_cast<double>(site_.side);
     const double patch = std::floor(side / 2);
     this->c2 = this->sheet.fill([&](double x, double z) {

@@ -42,14 +42,16 @@ class Pond {
   using Values = std::valarray<T>;
 
   /// It is at rest, and has no source.
-  explicit Pond(const Options& options, std::int64_t side = 48, MPI_Comm comm = MPI_COMM_WORLD)
+  explicit Pond(const Options& options, std::int64_t side = 48, MPI_Comm comm = MPI_COMM_WORLD,
+                Norm norm = Norm::lossless)
       : run(comm, options),
         sheet(side, &run, comm),
         u(sheet.size()),
         v(sheet.size()),
         c2(static_cast<T>(0.2), sheet.size()) {
-    protect("u", u, Norm::energy, 0, std::span(&weight_, 1));
-    protect("v", v, Norm::energy, 0, std::span(&weight_, 1));
+    const std::span<const T> weights(&weight_, norm == Norm::energy ? 1 : 0);
+    protect("u", u, norm, 0, weights);
+    protect("v", v, norm, 0, weights);
     solver.advance = [this](auto /*no sources*/) { swing(); };
     solver.energy = [this] { return energy_of(u, v); };
   }

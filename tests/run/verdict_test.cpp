@@ -39,15 +39,24 @@ Verdict verdict_on(Physics physics, const Options& options = kLossy) {
   return run.run.statistics().verdict;
 }
 
-TEST(Verdict, TakesNoStepForARunThatIsExactOrHasFaded) {
+TEST(Verdict, TakesNoStepForARunThatIsExactOrTrusted) {
   Options validated = kLossy;
   validated.validated = true;
   for (const auto& [verdict, tier] :
        {std::pair{verdict_on({}, {.compress = Compress::off}), Tier::exact},
-        {verdict_on({.skew = 1.2}, validated), Tier::trusted},
-        {verdict_on({.gain = 0.95}), Tier::faded}}) {
+        {verdict_on({.skew = 1.2}, validated), Tier::trusted}}) {
     EXPECT_EQ(verdict.tier, tier);
     EXPECT_EQ(verdict.extra_steps, 0);
+  }
+}
+
+TEST(Verdict, FollowsAKickOnceForAFadedRunUnlessItsErrorsBalance) {
+  for (const auto& [reports_losses, follows] :
+       {std::pair{false, true}, {false, false}, {true, false}}) {
+    const Verdict verdict = verdict_on({.gain = 0.95, .reports_losses = reports_losses});
+    EXPECT_EQ(verdict.tier, Tier::faded);
+    EXPECT_EQ(verdict.extra_steps > 5, follows);
+    EXPECT_LT(verdict.extra_steps, kSteps * 9 / 8);
   }
 }
 
@@ -64,9 +73,9 @@ TEST(Verdict, TakesAFewStepsIfTheEnergyBalances) {
 TEST(Verdict, RunsAFadingStateOn) {
   const Verdict verdict = verdict_on({.gain = 0.994});
   EXPECT_EQ(verdict.tier, Tier::coda);
-  // The amplitude has fallen to 1e-3 after 1,148 steps.
-  EXPECT_GT(verdict.extra_steps, 1148 - kSteps);
-  EXPECT_LT(verdict.extra_steps, kSteps);
+  // The amplitude has fallen to 1e-3 after 1,148 steps. Then comes the kick.
+  EXPECT_GT(verdict.extra_steps, 1148);
+  EXPECT_LT(verdict.extra_steps, 2 * kSteps);
   EXPECT_THAT(verdict.advice, HasSubstr("net_input"));
 }
 

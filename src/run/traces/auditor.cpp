@@ -1,5 +1,7 @@
 #include "run/traces/auditor.hpp"
 
+#include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/checksum.hpp"
@@ -9,8 +11,12 @@ namespace sbx::run {
 
 Bytes Auditor::item() {
   const auto save = [this] {
+    Hearing held;
+    if (!saves_test_state_) std::swap(held, stored_.hearing);
     const bool has_news = comm_->rank() == 0 || stored_.hearing.age > 0;
-    return has_news ? stored_.write() : std::vector<std::byte>();
+    auto bytes = has_news ? stored_.write() : std::vector<std::byte>();
+    if (!saves_test_state_) std::swap(held, stored_.hearing);
+    return bytes;
   };
   return {"sbx.audit", save,
           [this](std::span<const std::byte> bytes) { stored_ = StoredAudit::read(bytes); }};
@@ -39,11 +45,34 @@ double Auditor::bearable_share(std::int64_t step, Checks& checks, const NoisyPas
   const auto now = layout(checks.subject().solver->traces);
   if (comm_->all_reduce(hearing.layout == now ? 1 : 0, MPI_MIN) == 0) hearing = {.layout = now};
 
+  if (!hearing.is_of_round_off) stored_.share = hear(checks, pass, stored_.schedule, save);
+  if (stored_.share > 0 && stored_.share < 1 && pass.may_aim_again) {
+    // A lower tolerance does not lower the round-off, so that must leave a second pass room.
+    constexpr double kMostForRoundOff = 0.4;
+    if (!hearing.is_of_round_off) hearing = {.is_of_round_off = true, .layout = now};
+    NoisyPass quiet = pass;
+    quiet.costs = {};
+    quiet.on_steps = quiet.on_restarts = 0;
+    quiet.tolerance *= std::sqrt(kMostForRoundOff);
+    Schedule rounding = stored_.schedule;
+    std::ranges::fill(rounding.noise, 0);
+    if (hear(checks, quiet, rounding, save) < 1) stored_.share = 0;
+  }
+  checkpointer_->set_resumable_tests(false);
+  checkpointer_->note_change();
+  hearing = {};
+  if (stored_.share >= 1) stored_.passed_at = pass.tolerance;
+  return stored_.share;
+}
+
+double Auditor::hear(Checks& checks, const NoisyPass& pass, const Schedule& schedule,
+                     const std::function<void()>& save) {
+  Hearing& hearing = stored_.hearing;
   std::optional<double> share;
   const auto test = [&](Trial& trial) {
     if (hearing.age > 0) state_->load(std::exchange(hearing.test_state, {}));
-    share = run_noise(trial, pass, stored_.schedule, hearing, [&] {
-      pulse::judging(step, stored_.extra_steps + trial.steps_taken(), stored_.extra_steps);
+    share = run_noise(trial, pass, schedule, hearing, [&] {
+      pulse::judging(stored_.step, stored_.extra_steps + trial.steps_taken(), stored_.extra_steps);
       checkpointer_->set_resumable_tests(true);
       return checkpointer_->tests_due();
     });
@@ -51,11 +80,6 @@ double Auditor::bearable_share(std::int64_t step, Checks& checks, const NoisyPas
     stored_.extra_steps += trial.steps_taken();
   };
   for (checks.with_trial(test, "audit"); !share; checks.with_trial(test, "audit")) save();
-  checkpointer_->set_resumable_tests(false);
-  checkpointer_->note_change();
-  hearing = {};
-  stored_.share = *share;
-  if (*share >= 1) stored_.passed_at = pass.tolerance;
   return *share;
 }
 

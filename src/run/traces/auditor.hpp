@@ -30,8 +30,13 @@ class Auditor {
   /// `step` counts the steps of all passes. See `Judge::judge` for `save`.
   double bearable_share(std::int64_t step, Checks& checks, const NoisyPass& pass,
                         const std::function<void()>& save);
+  /// For stores that have no room for it. A restart then begins the audit again.
+  void save_no_test_state() { saves_test_state_ = false; }
 
  private:
+  /// Takes the stored hearing to its end.
+  double hear(Checks& checks, const NoisyPass& pass, const Schedule& schedule,
+              const std::function<void()>& save);
   /// Of this rank's boxes and receivers.
   [[nodiscard]] std::uint64_t layout(const Traces& traces) const;
 
@@ -39,6 +44,7 @@ class Auditor {
   State* state_;
   checkpoint::Checkpointer* checkpointer_;
   StoredAudit stored_;
+  bool saves_test_state_ = true;
 };
 
 }  // namespace sbx::run

@@ -43,6 +43,8 @@ struct Ear {
 
 /// A run of the noise that is under way.
 struct Hearing {
+  /// Whether the traces have failed already, and this is a run of the round-off alone.
+  bool is_of_round_off = false;
   std::int64_t age = 0;
   std::int64_t last_reading = 0;
   bool is_local = false;          ///< The noise enters in a small part of the grid.
@@ -53,7 +55,8 @@ struct Hearing {
   std::vector<std::byte> test_state{};
 
   static auto fields(auto& s) {
-    return std::tie(s.age, s.last_reading, s.is_local, s.loudest, s.layout, s.ears, s.test_state);
+    return std::tie(s.is_of_round_off, s.age, s.last_reading, s.is_local, s.loudest, s.layout,
+                    s.ears, s.test_state);
   }
 };
 

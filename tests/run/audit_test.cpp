@@ -1,0 +1,150 @@
+// Noise that reaches a receiver late, or moves it with no energy.
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <stdexcept>
+
+#include "basin.hpp"
+
+namespace sbx::test {
+namespace {
+
+using Values = std::valarray<double>;
+
+/// Of all traces together. It is 0 but on rank 0.
+double error_of(Run& lossy, Run& exact) {
+  const auto ours = lossy.traces().samples;
+  const auto theirs = exact.traces().samples;
+  if (ours.empty()) return 0;
+  const Values truth(theirs.data(), theirs.size());
+  const Values error = Values(ours.data(), ours.size()) - truth;
+  return std::sqrt((error * error).sum() / (truth * truth).sum());
+}
+
+/// Rows move on by one in each step. Only those that leave rank 0 go through sbx, and a receiver in
+/// a faint lane is on rank 2.
+class Belt : public Pond<double> {
+ public:
+  static constexpr std::int64_t kSide = 144;
+  static constexpr std::int64_t kSteps = 400;
+
+  Belt(const Options& options, double faintness)
+      : Pond(options, kSide), plan_(run.plan<double>(first_link())) {
+    u = swell() * sheet.fill([=](double /*x*/, double z) { return z == 70 ? faintness : 1; });
+    solver.advance = [this](auto /*no sources*/) { move_on(); };
+    solver.energy = [this] { return (u * u + v * v).sum(); };
+    if (world_rank() == 2)
+      solver.traces = {{0}, [this](std::span<double> row) { row[0] = u[20 * kSide + 70]; }};
+  }
+
+  std::function<void()> in_each_step;
+
+ private:
+  static Layout first_link() {
+    const std::vector<std::int64_t> none(3);
+    auto sent = none;
+    auto received = none;
+    if (world_rank() == 0) sent[1] = kSide;
+    if (world_rank() == 1) received[0] = kSide;
+    return alltoallv(sent, none, received, none);
+  }
+
+  void move_on() {
+    if (in_each_step) in_each_step();
+    Values moved = u.shift(-kSide);
+    const auto leaving = span_of(u).last(kSide);
+    const auto arriving = span_of(moved).first(kSide);
+    MPI_Sendrecv(leaving.data(), kSide, MPI_DOUBLE, (world_rank() + 1) % 3, 0, arriving.data(),
+                 kSide, MPI_DOUBLE, (world_rank() + 2) % 3, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    plan_.exchange(leaving, arriving);
+    std::ranges::copy(moved, std::begin(u));
+    v = 0.0;
+  }
+
+  Plan<double> plan_;
+};
+
+void expect_right_trace(Belt& lossy, double faintness) {
+  Belt exact(exact_for(Belt::kSteps), faintness);
+  exact.solve();
+  EXPECT_LT(error_of(lossy.run, exact.run), 2e-3);
+}
+
+TEST(Audit, HearsNoiseThatComesFromAnotherRankAfterManySteps) {
+  Belt belt(lossy_for(Belt::kSteps), 0.01);
+  EXPECT_EQ(belt.solve().steps_given_up, Belt::kSteps);
+  EXPECT_EQ(belt.run.statistics().why_exact, "");
+  expect_right_trace(belt, 0.01);
+}
+
+TEST(Audit, GoesOnAfterStopsAndCrashes) {
+  constexpr std::int64_t kUptime = 150;
+  for (const bool crashes : {false, true}) {
+    const Folder folder;
+    const Options options = saving_at(crashes ? 50 : 0, lossy_for(Belt::kSteps, &folder));
+    for (int starts = 1;; ++starts) {
+      ASSERT_LT(starts, 30);
+      Belt belt(options, 0.01);
+      std::int64_t steps = 0;
+      belt.solver.before_steps = [&](std::int64_t /*done*/) {
+        belt.in_each_step = [&] {
+          if (++steps != kUptime) return;
+          crashes ? throw std::runtime_error("a crash") : std::raise(SIGUSR1);
+        };
+      };
+      try {
+        belt.solve();
+      } catch (const std::runtime_error& error) {
+        EXPECT_GE(steps, kUptime) << error.what();
+        continue;
+      }
+      EXPECT_GT(starts, 3 * Belt::kSteps / (2 * kUptime));
+      expect_right_trace(belt, 0.01);
+      break;
+    }
+  }
+}
+
+// The noise that falls in the vacuum is lost, so the rest pushes the body.
+TEST(Audit, HearsAFreeBodyDrift) {
+  const auto ring = [](Pond<double>& pond) {
+    const auto inside = [](double x, double z) { return x >= 2 && x < 26 && z >= 2 && z < 25; };
+    const auto links = [&](double dx, double dz) {
+      return pond.sheet.fill(
+          [=](double x, double z) { return inside(x, z) && inside(x + dx, z + dz); });
+    };
+    pond.other_laplacian = [&pond, along_x = links(1, 0), along_z = links(0, 1),
+                            rock = links(0, 0)](const Values& u) -> Values {
+      const auto force = [&](Axis axis, const Values& link) {
+        return pond.sheet.apply({-1, {-1, 1}}, axis,
+                                link * pond.sheet.apply({0, {-1, 1}}, axis, u));
+      };
+      const Values of_x = force(Axis::x, along_x);
+      return rock * (of_x + force(Axis::z, along_z));
+    };
+    pond.u = links(0, 0) * (pond.bump(8, 8) - pond.bump(17, 15));
+    pond.solver.traces = {{world_rank()}, [&](std::span<double> row) { row[0] = pond.u[100]; }};
+    pond.solve();
+  };
+  Pond<double> lossy(lossy_for(4000), 30);
+  ring(lossy);
+  Pond<double> exact(exact_for(4000), 30);
+  ring(exact);
+  EXPECT_LT(error_of(lossy.run, exact.run), 2e-3);
+}
+
+TEST(Audit, CostsASoundRunNoSecondPassAfterARestartOnOtherRanks) {
+  for (const Way way : {Way::stencil, Way::halos, Way::edges}) {
+    const Site site{.way = way, .contrast = 4, .damping = 2e-3, .receivers = {450, 500, 600, 1900}};
+    const Folder folder;
+    Basin<double>(lossy_for(2000, &folder), site).run_to(200);
+    const Team team(2);
+    if (team.comm == MPI_COMM_NULL) continue;
+    Basin<double> basin(lossy_for(2000, &folder), site, team.comm);
+    EXPECT_EQ(basin.run_to(400).steps_given_up, 0);
+    EXPECT_EQ(basin.steps_begun_at, 200);
+  }
+}
+
+}  // namespace
+}  // namespace sbx::test

@@ -41,8 +41,10 @@ as well as the noise, and `third_pass` still took three passes. So after a faile
 
 ## The margin on the sum
 
-In the prototype, sbx-acoustic took a second pass though its first had used 0.37 of the limit. A sum over many receivers is less a matter of luck than one trace is. So its
-factor falls from 4 towards 2, with the root of the loudest receiver's share of the error.
+In the prototype, sbx-acoustic took a second pass though its first was well within its limit. The run of the noise heard 1.7 times the true squared error there, as the double drive
+should, and the factor of 4 came on top. But a sum over many receivers is less a matter of luck than one trace is. So the sum's factor is `1.15 + 2.85 / n`, where `n` is the number of
+independent receivers. That is measured in the run of the noise, from the cosine between their samples 8 steps apart, so one mode that all hear gives 1. With the drive, it is close to
+the `2 + 6 / n` of 0.3. My first try went by the loudest receiver's share of the error. It could not tell 27 receivers on one mode from 27 on many, and so could not go low enough to help.
 
 ## Left
 

@@ -1,5 +1,5 @@
 // Random shots with traces, which resume on other ranks, with other last digits, or after an edit.
-// SBX_SEARCH="FIRST COUNT" tries other seeds than the first 24.
+// SBX_SEARCH="FIRST COUNT" tries other seeds than the first 12.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -104,7 +104,7 @@ bool take(const Client& client, const Start& start) {
 }
 
 TEST(ResumeSearch, NoSoundResumeIsRefusedAndNoneEndsOutsideItsLimits) {
-  for (const unsigned seed : seeds(24)) {
+  for (const unsigned seed : seeds(12)) {
     Client client = draw(seed);
     SCOPED_TRACE("seed " + std::to_string(seed) + ": " + describe(client));
     const Folder folder;

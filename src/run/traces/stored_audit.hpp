@@ -35,9 +35,10 @@ struct Ear {
   double highest_slow = 0;
   double sum = 0;  ///< These two are of the present stretch.
   double alternating_sum = 0;
+  double earlier = 0;  ///< Its sample when they were last compared.
 
   static auto fields(auto& s) {
-    return std::tie(s.squares, s.slow, s.highest_slow, s.sum, s.alternating_sum);
+    return std::tie(s.squares, s.slow, s.highest_slow, s.sum, s.alternating_sum, s.earlier);
   }
 };
 
@@ -47,7 +48,10 @@ struct Hearing {
   bool is_of_round_off = false;
   std::int64_t age = 0;
   std::int64_t last_reading = 0;
-  bool is_local = false;          ///< The noise enters in a small part of the grid.
+  bool is_local = false;  ///< The noise enters in a small part of the grid.
+  /// Over pairs of ages: the squared product of all samples, and the product of their squares.
+  double overlaps = 0;
+  double sizes = 0;
   std::vector<double> loudest{};  ///< By array.
   /// The rest is this rank's.
   std::uint64_t layout = 0;
@@ -55,8 +59,8 @@ struct Hearing {
   std::vector<std::byte> test_state{};
 
   static auto fields(auto& s) {
-    return std::tie(s.is_of_round_off, s.age, s.last_reading, s.is_local, s.loudest, s.layout,
-                    s.ears, s.test_state);
+    return std::tie(s.is_of_round_off, s.age, s.last_reading, s.is_local, s.overlaps, s.sizes,
+                    s.loudest, s.layout, s.ears, s.test_state);
   }
 };
 

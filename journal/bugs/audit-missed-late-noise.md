@@ -11,7 +11,7 @@ A model that tested 0.3 found all of these. Each ended with exit code 0.
 
 **Fix and cost.** [The audit runs the noise](../running-the-noise.md).
 
-**Tests.** `Audit.HearsNoiseThatComesFromAnotherRankAfterManySteps` and `Audit.HearsAFreeBodyDrift` failed before. `Audit.GoesOnAfterStopsAndCrashes` and
+**Tests.** `Audit.HearsNoiseThatComesFromAnotherRankAfterManySteps` and `Audit.HearsAFreeBodyDrift` failed before. `Audit.GoesOnAfterAStopAndCrashes` and
 `Audit.CostsASoundRunNoSecondPassAfterARestartOnOtherRanks` hold the new phase to its terms, and `resume_search_test` draws traces.
 
 My first version of the first test passed without the fix. Its fields had the energy norm, so the checks also followed a checkpoint's error, which every receiver hears.

@@ -77,31 +77,32 @@ TEST(Audit, HearsNoiseThatComesFromAnotherRankAfterManySteps) {
   expect_right_trace(belt, 0.01);
 }
 
-TEST(Audit, GoesOnAfterStopsAndCrashes) {
-  constexpr std::int64_t kUptime = 150;
-  for (const bool crashes : {false, true}) {
-    const Folder folder;
-    const Options options = saving_at(crashes ? 50 : 0, lossy_for(Belt::kSteps, &folder));
-    for (int starts = 1;; ++starts) {
-      ASSERT_LT(starts, 30);
-      Belt belt(options, 0.01);
-      std::int64_t steps = 0;
-      belt.solver.before_steps = [&](std::int64_t /*done*/) {
-        belt.in_each_step = [&] {
-          if (++steps != kUptime) return;
-          crashes ? throw std::runtime_error("a crash") : std::raise(SIGUSR1);
-        };
+// No start has time for a whole run of the noise. The first is stopped in it, and the others crash.
+TEST(Audit, GoesOnAfterAStopAndCrashes) {
+  const Folder folder;
+  for (int starts = 1;; ++starts) {
+    ASSERT_LT(starts, 20);
+    Belt belt(saving_at(100, lossy_for(Belt::kSteps, &folder)), 0.01);
+    std::int64_t steps = 0;
+    belt.solver.before_steps = [&](std::int64_t /*done*/) {
+      belt.in_each_step = [&] {
+        if (belt.run.steps_done() == Belt::kSteps) ++steps;
+        if (starts == 1 && steps == 20) std::raise(SIGUSR1);
+        if (starts > 1 && steps == 250) throw std::runtime_error("a crash");
       };
-      try {
-        belt.solve();
-      } catch (const std::runtime_error& error) {
-        EXPECT_GE(steps, kUptime) << error.what();
-        continue;
-      }
-      EXPECT_GT(starts, 3 * Belt::kSteps / (2 * kUptime));
-      expect_right_trace(belt, 0.01);
-      break;
+    };
+    try {
+      belt.solve();
+    } catch (const Error& error) {
+      EXPECT_EQ(error.exit(), Exit::run_again) << error.what();
+      EXPECT_EQ(starts, 1);
+      continue;
+    } catch (const std::runtime_error& /*crash*/) {
+      continue;
     }
+    EXPECT_GT(starts, 2);
+    expect_right_trace(belt, 0.01);
+    return;
   }
 }
 

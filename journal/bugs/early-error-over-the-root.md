@@ -1,0 +1,11 @@
+# Open: the error passes `tolerance * sqrt(n / steps)` when shaping begins
+
+Script: `early_error_over_root`. A model that tested 0.3 found it.
+
+**How it shows.** In the first 1,000 of 50,000 steps, the error at step 268 is 1.23 times that line. The end of a full run is not affected.
+
+**Cause.** Shaped noise has two errors that wait to be cancelled. A group pays for them at once when it begins to shape, which is up to `2 / harm` steps' allowance. It may begin after
+`1 / harm` steps, when the line has no such room.
+
+**Fixes that would do.** Either let a group begin only after about `8 / harm` steps, which changes the codec's golden tape and costs short runs their shaping. Or give the first steps of a pass less:
+with `x = n * harm` for the least harm, a share of `clamp(0.19 + 0.2 x, 0.39, 1)` of the allowance keeps the sum and the advance under the line, by arithmetic. That costs up to 0.7 bit a value in at most the first fifth of the budget's steps.

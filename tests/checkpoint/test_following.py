@@ -135,8 +135,8 @@ def test_a_store_that_cannot_be_read_is_not_followed(tmp_path: Path) -> None:
     go(tmp_path, "one", 10)
     go(tmp_path, "one", 20)
     for step, began in (20, 10), (10, 0):
-        for piece in tmp_path.glob(f"stores/*/checkpoints/*/*-step{step}-rank0.piece"):
-            piece.write_bytes(b"rot")
+        for manifest in tmp_path.glob(f"stores/*/checkpoints/*/*-step{step}.manifest"):
+            manifest.with_name(f"{manifest.stem}-rank0.piece").write_bytes(b"rot")
         assert go(tmp_path, f"after{step}", 30 - began) == began
         for store in tmp_path.glob("stores/*/runs"):
             shutil.rmtree(store)

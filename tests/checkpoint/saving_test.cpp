@@ -77,19 +77,26 @@ TEST_F(CheckpointerTest, ARunThatReplacesAnotherStillHearsAStop) {
 }
 
 TEST_F(CheckpointerTest, TheWallTimeLimitStopsOnceTheArchiveHasTheLastStep) {
-  options_.checkpoint.wall_time_limit_s = 1;
   options_.checkpoint.archive = folder_ / "archive";
-  // The clock belongs to the process, which is older than the limit until a stopped run resumes.
-  std::this_thread::sleep_for(std::chrono::seconds(1));
-  EXPECT_THROW(Client(MPI_COMM_WORLD, options_).restore(), Error);
+  double& limit_s = options_.checkpoint.wall_time_limit_s;
   std::int64_t stopped_at = 0;
-  {
+  // The start and the room kept for two saves may rightly use a limit up, on a busy host.
+  for (limit_s = 1; stopped_at == 0; limit_s *= 2) {
+    ASSERT_LE(limit_s, 32);
+    std::ignore = Client(MPI_COMM_WORLD, options_);  // It takes the last turn's stop.
+    // The clock belongs to the process, which is older than the limit until a stopped run resumes.
+    std::this_thread::sleep_for(std::chrono::duration<double>(limit_s));
+    EXPECT_THROW(Client(MPI_COMM_WORLD, options_).restore(), Error);
     Client client(MPI_COMM_WORLD, options_);
-    client.restore();
-    EXPECT_EQ(client.run_to_halt().exit(), Exit::run_again);
+    try {
+      client.restore();
+      while (true) client.take_step();
+    } catch (const Error& error) {
+      EXPECT_EQ(error.exit(), Exit::run_again);
+    }
     stopped_at = client.step;
   }
-  EXPECT_GT(stopped_at, 0);
+  limit_s = 0;
   on_root([&] { fs::remove_all(folder_ / "out"); });
   EXPECT_EQ(Client(MPI_COMM_WORLD, options_).restore().moment.step, stopped_at);
 }

@@ -123,6 +123,14 @@ TEST(Verdict, SendsARunBackWhoseErrorsGrewUnseen) {
   }
 }
 
+/// A recall waits for the saves that have begun, even if it finds nothing.
+void await_saves(Run& run) {
+  double value = 0;
+  const Field<double> field{
+      "nothing", std::span(&value, 1), {3, 1, 1}, {{world_rank(), 0, 0}, {1, 1, 1}}};
+  EXPECT_THAT([&] { run.recall(field); }, Throws<Error>(Property(&Error::exit, Exit::bad_input)));
+}
+
 class StoredVerdicts : public testing::Test {
  public:
   StoredVerdicts() { options.checkpoint = {.folder = folder.path, .every_steps = 200}; }
@@ -136,6 +144,8 @@ class StoredVerdicts : public testing::Test {
         std::this_thread::sleep_for(step_takes);
         if (++steps == most) throw std::runtime_error("a crash");
       };
+      // Otherwise the disk's speed would decide which saves a crash or the next save meets.
+      while (run.run.step()) await_saves(run.run);
       run.solve();
     } catch (const std::runtime_error& error) {
       EXPECT_STREQ(error.what(), "a crash");

@@ -43,6 +43,10 @@ def both_holders_away(trial: Trial, writer: str, back: str) -> None:
     for copy in copies[2:]:
         copy.unlink()
     trial.kill(*away)
+    # A save may have mended it before the kill.
+    for copy in files_of(trial.site.stores())[copies[0].name]:
+        if machine_of(copy) not in away:
+            copy.unlink()
     trial.may_lose = 1
     trial.recovered()
     trial.expect(trial.events("frames_missing"), "nothing says that frames are missing")

@@ -47,6 +47,8 @@ TEST(Placement, ACheckpointAndItsParentShareNoPartnersAndLoadMachinesAlike) {
       // Where the racks differ by a machine, one copy may have to move.
       EXPECT_GE(std::ranges::count(load, 2), machines - (machines % racks == 0 ? 0 : 2))
           << machines;
+      EXPECT_GE(std::ranges::min(load), 1) << machines;
+      EXPECT_LE(std::ranges::max(load), 3) << machines;
       EXPECT_EQ(placement.shift_like(child), placement.shift_unlike(parent));
       parent = child;
     }

@@ -54,7 +54,8 @@ def go(root: Path, folder: str, steps: int, code: int = 0, **keys: Any) -> int:
     """Returns the step that the run began at."""
     job = {"folder": folder, "steps": steps, "name": "shot", "rate": 1, "bound": 0.01,
            "compress": "lossless", "stops_at": 0, "reader": 0, **keys}
-    mpirun([PYTHON, "-c", PROGRAM, root, json.dumps(job)], [2], code)
+    result = mpirun([PYTHON, "-c", PROGRAM, root, json.dumps(job)], [2], code)
+    (root / "said").write_text(result.stderr)
     return int((root / "began").read_text())
 
 
@@ -128,6 +129,7 @@ def test_a_refused_copy_keeps_no_name(tmp_path: Path, name: str) -> None:
 def test_a_store_that_does_not_suit_hides_no_other(tmp_path: Path) -> None:
     go(tmp_path, "rough", 20, bound=0.1)
     go(tmp_path, "another problem", 25, rate=2)
+    assert "a store of its own" in (tmp_path / "said").read_text()
     assert [go(tmp_path, f"job{n}", 10 * n) for n in (1, 3)] == [0, 10]
 
 

@@ -91,7 +91,9 @@ def test_a_new_folder_takes_no_store_from_the_ranks_beside_it(tmp_path: Path) ->
     assert len(list(tmp_path.glob("stores/b/**/roster"))) == 2
 
 
-def test_a_machine_that_missed_the_following_learns_of_it(tmp_path: Path) -> None:
+@pytest.mark.parametrize("lost, branches", [("mark", 1), ("folder", 2)])
+def test_a_machine_that_missed_the_following_learns_of_it(tmp_path: Path, lost: str,
+                                                          branches: int) -> None:
     survey(tmp_path, 10, {"old": 1}, stores="abc")
     unaware = {store: store.read_bytes() for store in tmp_path.glob("stores/[bc]/tenants")}
     assert survey(tmp_path, 20, {"new": 1}, stores="abc") == [10]
@@ -99,8 +101,11 @@ def test_a_machine_that_missed_the_following_learns_of_it(tmp_path: Path) -> Non
         store.write_bytes(content)
     for mark in list(tmp_path.glob("new/.sbx/checkpoints/*/mark")):
         mark.unlink()
+    if lost == "folder":
+        shutil.rmtree(tmp_path / "new")
     assert survey(tmp_path, 30, {"new": 1}, stores="abc") == [20]
-    assert [len(list(store.glob("runs/*"))) for store in tmp_path.glob("stores/*")] == [1, 1, 1]
+    stores = tmp_path.glob("stores/*")
+    assert [len(list(store.glob("runs/*"))) for store in stores] == [branches] * 3
 
 
 def test_shots_that_begin_together_keep_apart(tmp_path: Path) -> None:

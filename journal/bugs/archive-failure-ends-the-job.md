@@ -8,7 +8,7 @@ Scripts: `archive_down_ends_the_job`, `failed_archive_ends_job`, `restart_needs_
 
 **Fix.** The start records the error and goes on. It needs the archive only where that is its sole right to start, or where the machines have no checkpoint and the
 archive cannot be read. Each drain tries the claim again. [The design](../the-archive-is-read.md) says what this costs the fence. A first start with an archive
-that can be read but not written now warns, where it used to fail. An archive that names a file is bad input, and gives 64.
+that can be read but not written now warns, where it used to fail. An archive that names a file gives 64 at a fresh start. At first it did so at any start, which made `restart_needs_archive` fail again.
 
 **Tests.** `Archive.NoFaultOfItEndsAJobAndWhatIsCalledArchivedComesBackAlone`, `Archive.OneThatCannotBeReadForbidsAFreshStart` and
 `Archive.OneThatCanOnlyBeReadIsASourceButNoRightToStart`.

@@ -34,7 +34,9 @@ def test_a_stop_that_is_not_archived_ends_with_70_at_once(tmp_path: Path, launch
     run([SBX, "verify", archive])
 
 
-def test_an_archive_that_names_a_file_is_bad_input(tmp_path: Path) -> None:
+def test_an_archive_that_names_a_file_stops_only_a_fresh_start(tmp_path: Path) -> None:
     run_file = solver.write_run(tmp_path, solver.small_shot(checkpoint_every_steps=10))
     started = solver.start(run_file, tmp_path / "out", [1], archive=str(run_file))
-    assert "the archive must be a folder" in solver.refusal(started)
+    assert "the archive cannot be read" in solver.refusal(started)
+    solver.solve(run_file, tmp_path / "out", [1], steps=10)
+    solver.solve(run_file, tmp_path / "out", [1], steps=20, archive=str(run_file))

@@ -120,15 +120,6 @@ auto Store::with_file(const std::string& name, const Call& call) const {
   }
 }
 
-Inventory Store::inventory_of_archive() const {
-  try {
-    return inventory();
-  } catch (const std::system_error& error) {
-    if (error.code() != std::errc::not_a_directory) throw;
-    throw Error(Exit::bad_input, fmt::format("the archive must be a folder: {}", error.what()));
-  }
-}
-
 Buffer Store::read(const std::string& name, std::int64_t offset, std::int64_t count) const {
   return with_file(name, [&](const Path& file) { return files_->read(file, offset, count); });
 }

@@ -101,8 +101,6 @@ class Store {
   FileSystem& files() const { return *files_; }
 
   Inventory inventory() const;
-  /// The same, but a root that is a file is the user's mistake, and no failed disk.
-  Inventory inventory_of_archive() const;
   /// At most `count` bytes.
   Buffer read(const std::string& name, std::int64_t offset, std::int64_t count) const;
   Buffer read_record(const std::string& name) const;

@@ -1,5 +1,6 @@
 """A run may go on from another output folder's checkpoint, but leaves that folder its results."""
 import json
+import os
 import shutil
 from pathlib import Path
 from typing import Any
@@ -7,7 +8,7 @@ from typing import Any
 import numpy as np
 import pytest
 
-from tests.support.mpirun import BUILD, PYTHON, mpirun, needs_open_mpi, run
+from tests.support.mpirun import BUILD, CACHE, PYTHON, mpirun, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
 # Each rank is a machine. The state counts the steps, times `rate`. `stops_at` leaves the run
@@ -82,6 +83,18 @@ def test_a_finished_run_stays_whole_when_another_folder_goes_on(tmp_path: Path, 
     assert [exported(tmp_path, folder) for folder in ("first", "out")] == [10, 30]
     assert go(tmp_path, "first", 15) == 10
     assert go(tmp_path, "out", 30) == 30
+
+
+def test_a_disk_without_hard_links_gets_copies(tmp_path: Path,
+                                               monkeypatch: pytest.MonkeyPatch) -> None:
+    go(tmp_path, "first", 10)
+    source, shim = tmp_path / "shim.c", tmp_path / "shim.so"
+    source.write_text("#include <errno.h>\n"
+                      "int link(const char *a, const char *b) { errno = EPERM; return -1; }\n")
+    run([CACHE["CMAKE_C_COMPILER"], "-shared", "-fPIC", source, "-o", shim])
+    monkeypatch.setenv("LD_PRELOAD", f"{os.environ.get('LD_PRELOAD', '')} {shim}".strip())
+    assert go(tmp_path, "second", 20) == 10
+    assert {path.stat().st_nlink for path in files(tmp_path)} == {1}
 
 
 def test_the_next_job_takes_an_unfinished_run_s_store(tmp_path: Path) -> None:

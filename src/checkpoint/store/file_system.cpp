@@ -104,7 +104,14 @@ class PosixFileSystem final : public FileSystem {
 
   void rename(const Path& from, const Path& to) override { fs::rename(from, to); }
 
-  void link(const Path& file, const Path& name) override { fs::create_hard_link(file, name); }
+  void link(const Path& file, const Path& name) override {
+    std::error_code refused;
+    fs::create_hard_link(file, name, refused);
+    if (!refused) return;
+    fs::copy_file(file, name);
+    const File copy(name, O_RDONLY);
+    if (::fsync(copy.get()) != 0) copy.fail("sync");
+  }
 
   void remove(const Path& path) override {
     std::error_code error;

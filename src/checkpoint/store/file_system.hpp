@@ -37,7 +37,7 @@ class FileSystem {
   virtual void sync_folder(const Path& folder) = 0;
   /// Replaces a file or an empty folder.
   virtual void rename(const Path& from, const Path& to) = 0;
-  /// Gives a file a second name, on the same disk.
+  /// Gives a file a second name on the same disk, or a synced copy where hard links are refused.
   virtual void link(const Path& file, const Path& name) = 0;
   /// A file or an empty folder. It is no error if it is gone.
   virtual void remove(const Path& path) = 0;

@@ -34,6 +34,9 @@ Halos and edge modes enter only at the faces, and a receiver 100 cells from an o
 receiver is also charged the level of a typical loud place, `sum(x^4) / (3 sum(x^2))`. That has none of the overshoot of a largest value. A receiver in a deep shadow
 can still get a needless second pass that way. The same holds for the steps of an earlier release's store.
 
+The checks' bound was 3 to 80 times stricter than the run of the noise in the fault campaign's shadows. A second pass that was aimed by the run alone then failed after a restart on
+other ranks. So a failed pass aims the next under both, which is never higher than 0.3 aimed. A first pass that meets only the run's bound, and is restarted on another layout, is still taken again, as it was in 0.3.
+
 ## No needless third pass
 
 A lower tolerance does not lower the round-off. The prototype went exact only if round-off's share of the error's *energy* was too much. But in slow rock a receiver heard it 48 times

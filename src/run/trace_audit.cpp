@@ -43,8 +43,10 @@ double Run::Impl::exposure_borne_by_traces(const run::Totals& totals) {
   double bearable = ledger.exposure() * auditor_.bearable_share(step_, checks_, pass, save);
   allotment_.take_charge();  // That noise went to test states.
   exchanger_.begin(restarts_, step_);
-  // Only the checks of each start have heard the noise where it entered then.
-  if (run::has_moved(pass, auditor_.schedule())) bearable = std::min(bearable, by_the_checks);
+  // Only the checks of each start have heard the noise where it entered then. A second pass is
+  // aimed under that bound too, or a restart on other ranks would fail it.
+  if (run::has_moved(pass, auditor_.schedule()) || bearable < ledger.exposure())
+    bearable = std::min(bearable, by_the_checks);
   recorder_->note_borne(ledger.exposure() / bearable);
   return bearable;
 }

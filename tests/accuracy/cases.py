@@ -152,5 +152,7 @@ FAINT = {
 # Straight lines say that the receiver is reached at once. But it lies in very slow rock, which
 # the waves have hardly entered when the run ends.
 SHADOW = Case(inclusion(500, 3000, np.s_[19:37, 7:25, 7:25]), {
-    "sources": [shot(9)], "receivers_m": [position_m((0.8, 0.6, 0.55))],
+    "sources": [shot(9)], "receivers_m": [position_m((0.7, 0.55, 0.45))],
     "precision": "float64", "steps": 150, "snapshot_every_steps": 15})
+# That fails its audit if it is taken in 400 steps, and this one in 150.
+DARK = Case(SHADOW.speeds, SHADOW.keys | {"receivers_m": [position_m((0.8, 0.6, 0.55))]})

@@ -6,8 +6,7 @@ import pytest
 import scipy.fft
 
 from bench.accuracy import Array, Medium, compare
-from tests.accuracy.cases import (CLOSED, FAINT, GRID, OTHERS, SHADOW, SPACING_M, SPONGE, Case,
-                                  shot)
+from tests.accuracy.cases import CLOSED, DARK, FAINT, GRID, OTHERS, SPACING_M, SPONGE, Case, shot
 from tests.accuracy.search import attempt
 from tests.wave.solver import (exact_outputs, small_shot, solve, solve_in_parts, start, summary,
                                wait, write_run)
@@ -58,7 +57,7 @@ def test_traces_bear_the_shortest_wave_at_the_stability_limit(tmp_path: Path, pr
 
 
 def test_a_receiver_in_a_shadow_makes_the_run_start_over_once(tmp_path: Path) -> None:
-    run_file = SHADOW.write(tmp_path)
+    run_file = DARK.write(tmp_path)
     out = solve(run_file, tmp_path / "lossy", [1, 1], checkpoint_every_steps=50)
     raw = solve(run_file, tmp_path / "raw", [2], compress="off")
     assert compare(out, raw, Medium.of(run_file)).violations() == []
@@ -75,7 +74,7 @@ def test_a_receiver_in_a_shadow_makes_the_run_start_over_once(tmp_path: Path) ->
 
 
 def test_a_start_that_does_not_compress_replaces_the_steps_before_it(tmp_path: Path) -> None:
-    run_file, out = SHADOW.write(tmp_path), tmp_path / "lossy"
+    run_file, out = DARK.write(tmp_path), tmp_path / "lossy"
     in_the_way = out / "state_135.npy"  # It ends the first start with its lossy steps half done.
     in_the_way.mkdir(parents=True)
     wait(start(run_file, out, [1, 1], checkpoint_every_steps=15), HALTED)
@@ -87,7 +86,7 @@ def test_a_start_that_does_not_compress_replaces_the_steps_before_it(tmp_path: P
 
 
 def test_a_finished_run_is_audited_again_for_a_lower_tolerance(tmp_path: Path) -> None:
-    run_file, out = SHADOW.write(tmp_path), tmp_path / "lossy"
+    run_file, out = DARK.write(tmp_path), tmp_path / "lossy"
     solve(run_file, out, [1, 1], checkpoint_every_s=600, tolerance=0.5, noise_share=1e-6)
     assert summary(out)["steps_given_up"] == 0
     assert 0 < summary(out)["error_estimate"] < 7e-4  # So the state meets 1e-3.

@@ -72,6 +72,49 @@ TEST(Witness, LetsOtherLastDigitsBy) {
   }
 }
 
+TEST(Witness, LetsTheLastDigitOfACoefficientThatIsADifferenceBy) {
+  const Folder folder;
+  for (const auto& [last, keep] : {std::pair{100, 0.999F}, {200, std::nextafter(0.999F, 1.0F)}}) {
+    Pond<float> pond(exact_for(kSteps, &folder));
+    pond.u = pond.swell();
+    std::valarray<float> memory(pond.u.size());
+    pond.protect("memory", memory);
+    pond.solver.advance = [&, keep = keep](auto /*no sources*/) {
+      memory *= keep;
+      memory += (keep - 1) * pond.laplacian(pond.u);
+      pond.v += pond.c2 * memory;
+      pond.swing();
+    };
+    pond.solver.last_step = last;
+    EXPECT_THAT(failure_of([&] { pond.solve(); }), IsEmpty());
+  }
+}
+
+TEST(Witness, ShowsAnotherYieldAfterAFewSteps) {
+  const Folder folder;
+  {
+    Basin<double> first(exact_for(100, &folder), {.size = 1e-4, .yield = 1});
+    first.run.begin(first.solver);
+    while (first.run.steps_done() < 30) first.run.step();
+    first.run.finish();
+  }
+  Basin<double> edited(exact_for(100, &folder), {.size = 1e-4, .yield = 0.5});
+  EXPECT_THAT(failure_of([&] { edited.run_to(100); }), HasSubstr("another model"));
+}
+
+TEST(Witness, ShowsAMovedReceiverWhoseSamplesAreRoundedToFloat) {
+  const Folder folder;
+  for (const std::size_t node : {5, 6}) {
+    Pond<double> pond(exact_for(50, &folder));
+    pond.u = pond.swell();
+    pond.solver.traces = {{2 * world_rank(), 2 * world_rank() + 1}, [&](std::span<double> row) {
+                            row[0] = static_cast<float>(pond.u[5]);
+                            row[1] = static_cast<float>(1e-6 * pond.v[node]);
+                          }};
+    EXPECT_EQ(failure_of([&] { pond.solve(); }).empty(), node == 5);
+  }
+}
+
 TEST(Witness, LetsALaterShotByWhoseTailIsInThePast) {
   EXPECT_THAT(refusal_of<double>({}, [](Site& site) { site.later_shot = 200; }), IsEmpty());
 }

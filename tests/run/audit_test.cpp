@@ -1,7 +1,9 @@
 // Noise that reaches a receiver late, or moves it with no energy.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <stdexcept>
 
 #include "basin.hpp"
@@ -104,6 +106,26 @@ TEST(Audit, GoesOnAfterAStopAndCrashes) {
     expect_right_trace(belt, 0.01);
     return;
   }
+}
+
+// With its test state, a checkpoint is twice the size, and takes that much memory too.
+TEST(Audit, SavesNoTestStateUnlessASaveFallsDue) {
+  const Folder folder;
+  Belt belt(saving_at(1'000'000, lossy_for(Belt::kSteps, &folder)), 0.01);
+  belt.solve();
+  if (world_rank() > 0) return;
+  std::vector<double> sizes;
+  for (const auto& file : std::filesystem::recursive_directory_iterator(folder.path)) {
+    if (file.path().filename() != "events.jsonl") continue;
+    std::ifstream log(file.path());
+    const std::string key = "\"bytes_raw\": ";
+    for (std::string line; std::getline(log, line);) {
+      if (line.find("checkpoint_saved") != std::string::npos)
+        sizes.push_back(std::stod(line.substr(line.find(key) + key.size())));
+    }
+  }
+  ASSERT_FALSE(sizes.empty());
+  EXPECT_LT(std::ranges::max(sizes), 1.5 * std::ranges::min(sizes));
 }
 
 // The noise that falls in the vacuum is lost, so the rest pushes the body.

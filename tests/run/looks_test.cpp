@@ -80,6 +80,25 @@ TEST(Checks, RefuseLossToAnEnergyThatLeavesOutMostOfAnError) {
   EXPECT_THAT(pond.solve().why_exact, HasSubstr("the energy does not count"));
 }
 
+TEST(Checks, AllowAnAccelerationThatFollowsFromTheDisplacement) {
+  Pond<double> pond(lossy_for(300));
+  pond.c2 = 0.4;
+  pond.u = pond.swell();
+  Values a = pond.c2 * pond.laplacian(pond.u);
+  pond.protect("a", a);
+  pond.solver.advance = [&](auto /*no sources*/) {
+    pond.v += a / 2.0;
+    pond.u += pond.v;
+    a = pond.c2 * pond.laplacian(pond.u);
+    pond.v += a / 2.0;
+  };
+  pond.solver.energy = [&] {
+    const Values force = pond.c2 * pond.laplacian(pond.u);
+    return Values(pond.v * pond.v - pond.u * force - force * force / 4.0).sum();
+  };
+  EXPECT_EQ(pond.solve().why_exact, "");
+}
+
 // A damped flow along z, in which one lane amplifies what it carries until its outflow absorbs
 // that.
 TEST(Verdict, SeesErrorsThatRoseAndFadedWithTheField) {

@@ -79,6 +79,8 @@ double Auditor::hear(Checks& checks, const NoisyPass& pass, const Schedule& sche
     if (!share) hearing.test_state = state_->save();
     stored_.extra_steps += trial.steps_taken();
   };
+  // The last real step is saved first, so that a short audit never holds its test state as well.
+  if (hearing.age == 0 && checkpointer_->tests_due()) save();
   for (checks.with_trial(test, "audit"); !share; checks.with_trial(test, "audit")) save();
   return *share;
 }

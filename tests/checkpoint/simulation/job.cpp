@@ -319,8 +319,9 @@ Task<> Job::work() {
     }
     if (plan_.has_series) co_await extend_series(series[0], step);
     const double begun_s = site_.now_s();
-    const bool saved =
-        co_await coordinator_->save(held ? *held : offer(step), items, summary, series);
+    // GCC 12 evaluates both arms of a conditional within a `co_await`.
+    const SetId state = held ? *held : offer(step);
+    const bool saved = co_await coordinator_->save(state, items, summary, series);
     if (!saved) continue;
     note("saved " + set_name(newest()->id()));
     observer_.saved(*this, begun_s);

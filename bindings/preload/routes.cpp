@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/process.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::preload {
@@ -53,6 +54,7 @@ void abort_job() {
     if (const auto* own = dynamic_cast<const Error*>(&error)) exit = own->exit();
     fmt::print(stderr, "sbx preload: {}\n", error.what());
   }
+  base::let_errors_out();
   MPI_Abort(MPI_COMM_WORLD, static_cast<int>(exit));
   std::abort();
 }

@@ -16,7 +16,5 @@ assert start(PROGRAM, 1, ranks=3)[0] == 0
 sh("rm", "-r", "stores/2")
 assert start(PROGRAM, 2, ranks=3)[0] == 0
 sh("rm", "-r", "stores/1")
-verdict(
-    exported("shot0") is not None,
-    f"after a second lost disk, verify exits with {sh(SBX, 'verify', 'stores').returncode}",
-)
+is_there = exported("shot0") is not None
+verdict(is_there, f"after a second lost disk, the first shot is {'there' if is_there else 'lost'}")

@@ -24,3 +24,5 @@ My test of readers then showed one more wrong answer. A reader names its input f
 looked to `shot1`, and kept steps that `shot2` had outdated. Such a store is now followed only if the process has that very pass.
 
 **Left.** A cut names its runs, so runs in turn cannot branch. Nor can a run whose archive knows it only by its id. A copy of such a folder still takes the store.
+
+A model that tested the fix found that a disk which refuses hard links got an empty branch (`no_hard_links`). Files are now copied there.

@@ -15,7 +15,7 @@ from nodes import *
 
 (work / "s1").mkdir()
 subprocess.run(
-    f"truncate -s 16M image && mkfs.ext4 -q -m0 image && mount -o loop image s1",
+    "truncate -s 16M image && mkfs.ext4 -q -m0 image && mount -o loop image s1",
     shell=True,
     cwd=work,
     check=True,

@@ -1,0 +1,232 @@
+# The journal
+
+Each design decision has a file, with the options that lost, and so has each bug. Models wrote them all, and the testers were models too.
+A file tells of its own time, so its figures may be older than the manual's.
+
+## Decisions and measurements
+
+- [What the code assumes of MPI, PMIx, FFTW, HDF5, SEG-Y and disks](assumptions-review.md)
+- [Choosing the level](auto.md)
+- [The benchmark's rig](benchmark-rig.md)
+- [Building outside Debian](building-anywhere.md)
+- [Calibration, and the second solver](calibration.md)
+- [The changed tests, checked](changed-tests-checked.md)
+- [Proving a checkpoint's error without a global transform](checkpoint-bound.md)
+- [The checkpoint codec's transform](checkpoint-codec.md)
+- [The checks on a solver](checks-on-a-solver.md)
+- [The group stages in 16 bits](codec-in-16-bits.md)
+- [The commit protocol](commit-protocol.md)
+- [The cost of the checks](cost-of-the-checks.md)
+- [Counting failures across shots and spares](counting-failures.md)
+- [Dealing the hubs' work by speed](dealing-by-speed.md)
+- [A deeper history, in `float`](deeper-history.md)
+- [The solver's derivative](derivative-kernel.md)
+- [Derivatives on the star, and edge modes in bands](derivatives-on-the-star.md)
+- [The second design review](design-review-2.md)
+- [A review of the changes since 0.2](design-review-3.md)
+- [The shape of the code](design-review.md)
+- [Edge modes](edge-modes.md)
+- [The error budget](error-budget.md)
+- [The exchange codec](exchange-codec.md)
+- [Fading fields](fading-fields.md)
+- [Faster derivatives by transposes](faster-transposes.md)
+- [What the fault campaign found](fault-findings.md)
+- [The fault campaign for surveys and old pieces](faults-in-surveys.md)
+- [Fencing](fencing.md)
+- [The 3D FFT keeps its blocks in cosines](fft-in-cosines.md)
+- [The 3D FFT](fft.md)
+- [Jobs of many runs, written from the manual](five-surveys.md)
+- [Going back takes everything back](going-back.md)
+- [The guard](guard.md)
+- [Hardening: sanitizers, limits, leaks and wrong defaults](hardening.md)
+- [What a resumed store is held to](identity-of-a-store.md)
+- [The layers for C, Fortran and Python](language-layers.md)
+- [Late ranks and late messages](late-ranks.md)
+- [The launcher: a PMIx server in a keeper process](launcher.md)
+- [Bytes before compression](layouts.md)
+- [Reading a plain block from its values](learned-readings.md)
+- [The ledger is held against real steps](ledger-against-real-steps.md)
+- [Quicker transforms of one dimension](line-transforms.md)
+- [Long runs on the star](long-runs-on-the-star.md)
+- [Membership: Paxos over gossip, not over a tree](membership.md)
+- [Choosing the mesh](mesh-choice.md)
+- [Messages between machines](messages-between-machines.md)
+- [Reading a model as its file describes it](model-files.md)
+- [Noise only where it was priced](noise-where-priced.md)
+- [Old pieces](old-pieces.md)
+- [Are the older tests as strict as in 0.3?](older-tests-reviewed.md)
+- [One cut for runs that are stepped in turn](one-cut-for-runs-in-turn.md)
+- [A resume repeats one experiment](one-experiment.md)
+- [Only steps that sbx calls are lossy](one-lossy-loop.md)
+- [One stop request for the process](one-stop-for-the-process.md)
+- [Open leads](open-leads.md)
+- [Mistakes in inputs and outputs that gave wrong answers](operator-mistakes-inputs.md)
+- [Operators' mistakes with stores](operator-mistakes-stores.md)
+- [Overlap](overlap.md)
+- [Pacing](pacing.md)
+- [The pass along z, and the solver's update](pass-along-z.md)
+- [Where the second copy goes](placement.md)
+- [The bits of plain plans](plain-plans.md)
+- [One post for all frames](post.md)
+- [The preload library](preload.md)
+- [The promises, checked under faults](promise-check.md)
+- [Cosines and the transform along z, by a real first pass](real-passes.md)
+- [The figures of the first release](release-1-figures.md)
+- [How the first release scaled](release-1-scaling.md)
+- [Resuming without trust](resuming-without-trust.md)
+- [The return leg of a transpose](return-leg.md)
+- [The second round's figures](round-2-figures.md)
+- [The rig's figures for 0.3](round-3-figures.md)
+- [The third round on separate machines](round-3-scaling.md)
+- [The figures for 0.4](round-4-figures.md)
+- [The audit runs the noise](running-the-noise.md)
+- [A saved frame stays saved](saved-frames.md)
+- [What broke between 8 and 1,000 machines](scaling-bottlenecks.md)
+- [Searching for wrong answers](search-for-wrong-answers.md)
+- [Seats follow the data](seats-follow-the-data.md)
+- [Series of fields](series.md)
+- [One sick disk](sick-disks.md)
+- [A fault that follows one machine](sick-machines.md)
+- [Replacing a slow machine](slow-machines.md)
+- [Results that survive a restart](solver-outputs.md)
+- [Taking the speed work out](speed-work-taken-out.md)
+- [Measuring a step by stages](stage-clock.md)
+- [One run's messages in the next](stale-messages.md)
+- [The star](star.md)
+- [A stored result serves only a request that it meets](stored-requests.md)
+- [A store for each shot, and one order of checkpoints](stores-of-shots.md)
+- [Stragglers](stragglers.md)
+- [The strip codec](strip-codec.md)
+- [A start that sticks, and a start that is only slow](stuck-starts.md)
+- [Calling every step](sweep.md)
+- [An FFT library's transposes under a run](takeover.md)
+- [Thirteen solvers written from the manual](ten-solvers.md)
+- [Test steps, stops and the results of a step](test-steps-and-results.md)
+- [Tests that count on time](tests-that-count-on-time.md)
+- [The archive is read, not remembered](the-archive-is-read.md)
+- [The tile codec](tile-codec.md)
+- [Traces: forecast, audit, start over](trace-audit.md)
+- [Traces in the library](traces-in-the-library.md)
+- [How blocks travel over MPI](transport.md)
+- [Uneven fields and unequal machines](uneven-work.md)
+- [Uses, and one interface to a codec](uses-and-codecs.md)
+- [A verdict under failures](verdict-under-failures.md)
+- [A verdict from the real state](verdict.md)
+- [What grows with the job](what-grows.md)
+- [Which store is whose](which-store-is-whose.md)
+- [Which machines get ranks](who-gets-ranks.md)
+- [Work that the kernel does for a rank](work-in-the-kernel.md)
+
+## Bugs
+
+- [A drain deleted a further checkpoint, or another shot's](bugs/archive-deletes-the-only-copy.md)
+- [A failed archive ended a job whose stores were whole](bugs/archive-failure-ends-the-job.md)
+- [A checkpoint was called archived although its files were gone](bugs/archive-not-mended.md)
+- [The archives of runs in turn had no save in common](bugs/archives-of-partners-differ.md)
+- [sbx wrote into arrays that the program knew under another name](bugs/arrays-shared-or-left-behind.md)
+- [The audit's first save took more memory than the run may have](bugs/audit-held-its-test-state.md)
+- [The audit passed traces whose noise it had not heard](bugs/audit-missed-late-noise.md)
+- [An audited run was no fixed input](bugs/audited-run-was-not-saved.md)
+- [Axes that were named but not understood were taken as x, y, z](bugs/axes_taken_as_xyz.md)
+- [Two kinds of message crossed machines with no checksum](bugs/bare-bytes-between-machines.md)
+- [A save and a restore sent bytes between machines with no checksum](bugs/bare-bytes-in-a-save.md)
+- [A bare majority could not resume a job](bugs/bare_majority.md)
+- [The bindings crashed, hung or refused sound arrays](bugs/bindings-crashed-or-refused.md)
+- [The bindings cut or dropped data in silence](bugs/bindings-dropped-data.md)
+- [A field that 0.3 had rounded passed for any bound](bugs/bounds-in-stores-of-0-3.md)
+- [A test of the fault checker counted on a save at step 400](bugs/checker-test-counted-on-a-save.md)
+- [sbx computed in the client's floating-point mode inside a step](bugs/clients-arithmetic-inside-a-step.md)
+- [Runs in turn were cut in the middle of a turn](bugs/cuts-in-the-middle-of-a-turn.md)
+- [Open: the error passes `tolerance * sqrt(n / steps)` when shaping begins](bugs/early-error-over-the-root.md)
+- [Ranks found different edge modes for one FFT operator](bugs/edge-modes-differ-by-rank.md)
+- [Open: an edit that is undone between two looks is not seen](bugs/edit-undone-between-two-looks.md)
+- [A resume accepted an edited problem](bugs/edits-before-a-resume.md)
+- [The sum of the squares of the pressure passed for an energy](bugs/energy-leaves-out-an-array.md)
+- [Checkpoints were weighed with the wrong energy](bugs/energy-of-a-checkpoint.md)
+- [Test steps of a finished run read erased frames](bugs/erased_frames_block_restart.md)
+- [A lossy run had errors that its prices left out](bugs/errors-that-the-prices-left-out.md)
+- [A dropped run saved a step without its frame](bugs/exception_saves_without_frame.md)
+- [An error that rose and faded again passed the verdict](bugs/faded-hides-growth.md)
+- [A failed disk was tried again in every round](bugs/failed_disk_is_tried_for_ever.md)
+- [A run saved alone after its partner had failed](bugs/finish-after-a-partners-failure.md)
+- [The first failed save halted a run with three series](bugs/first_failed_save_halts.md)
+- [Fortran protected a compiler's copy of an array](bugs/fortran-copies.md)
+- [A read failed though the archive had the frame](bugs/frame_only_in_archive.md)
+- [Frames had fewer copies than the promises need](bugs/frames_lack_copies.md)
+- [Three gaps in the experiment of a resume](bugs/gaps-in-the-experiment.md)
+- [A holder that was cut off when it asked never asked again](bugs/healed_holder_never_asks_again.md)
+- [Saves were passed over while idle machines held them](bugs/holders_never_together.md)
+- [A finished job never ended if one disk had hung](bugs/hung_disk_at_the_end.md)
+- [Idle nodes reported another job's finish, or missed their own](bugs/idle_node_exits_0.md)
+- [An idle connection to the shepherd's port stopped the ranks](bugs/idle_probe_stalls_job.md)
+- [A second pass dropped what was kept before the steps](bugs/kept_after_resume_dropped.md)
+- [A late prune deleted pieces of the checkpoint that was being saved](bugs/late_prune_takes_a_copy.md)
+- [A layer started one node below its depth](bugs/layer_starts_a_node_late.md)
+- [`limit_error` did not hold for round-off and the cut of the edge modes](bugs/limit-error-passed.md)
+- [The manual named calls that had been taken out](bugs/manual-named-missing-calls.md)
+- [Under MPICH an error's message could be lost](bugs/message-lost-at-an-abort.md)
+- [A mistyped tolerance replaced the run at once](bugs/mistyped_tolerance.md)
+- [Three models were read by a guess](bugs/model_guesses.md)
+- [A narrow radial filter was taken for a constant](bugs/narrow-radial-filter.md)
+- [A netCDF-3 file that lacked its last bytes was accepted](bugs/netcdf3_cut_short.md)
+- [A run in one folder replaced another folder's results](bugs/new_folder_overwrites_reference.md)
+- [A branch failed on a disk with no hard links](bugs/no_hard_links.md)
+- [A launcher killed the `tee` of its log, or hung with SIGCHLD ignored](bugs/node_kills_its_log.md)
+- [Noise reached the mean of a force, and the field drifted](bugs/noise-moves-the-mean.md)
+- [A source's pattern got noise at the price of one early step](bugs/noise-on-a-source-pattern.md)
+- [Lost frames of 0.2 passed for erased ones](bugs/old-frames-taken-for-erased.md)
+- [An idle node's old store ended a sound job](bugs/old_disk_ends_the_job.md)
+- [With checkpoints off, one copy passed for two](bugs/one_copy_with_checkpoints_off.md)
+- [What testers of the fixes found, and is still open](bugs/open-after-the-fixes.md)
+- [Received planes at one address were accepted](bugs/overlap-by-zero-stride.md)
+- [Fields with a bound of their own were rounded though a step read them, and again at each restart](bugs/own-bounds.md)
+- [Raw states took the room of the checkpoints](bugs/parked_states_fill_the_store.md)
+- [Runs in turn could not fall back by one cut](bugs/partner_cannot_fall_back.md)
+- [A second pass left a partner behind](bugs/partners-left-behind-in-a-second-pass.md)
+- [Under the preload library, ranks treated one call differently, or MPI ran out of communicators](bugs/preload-ranks-part-ways.md)
+- [A fingerprint hid a solver's private clock](bugs/private-clock-under-a-fingerprint.md)
+- [Python never freed FFTs, or the solvers of finished shots](bugs/python-never-freed.md)
+- [A quick look made every job start from step 0](bugs/quick_look_hides_the_run.md)
+- [Both copies of a piece lay in one rack](bugs/rack_holds_both_copies.md)
+- [Ranks that listed their items differently got each other's fields](bugs/ranks-disagree-on-items.md)
+- [Ranks outlived their node while its log was blocked](bugs/ranks_outlive_blocked_log.md)
+- [A run kept what it had made of frames that were replaced](bugs/reader-kept-a-stale-input.md)
+- [A job that only read frames had to save](bugs/reader_on_one_machine_must_save.md)
+- [`export` wrote another run's field](bugs/readers-join-runs.md)
+- [A trial's second pass replaced the real run](bugs/reference_trial_takes_the_steps.md)
+- [A refused start tied its folder's name to another's store](bugs/refused_copy_keeps_the_name.md)
+- [A start that was refused changed the stores](bugs/refused_start_changes_stores.md)
+- [A refused start left its fingerprint](bugs/refused_start_leaves_fingerprint.md)
+- [The errors of many restarts added up in norm](bugs/restarts-add-up-in-norm.md)
+- [A retry within the process blocked every later resume](bugs/retry-used-up-a-turn.md)
+- [Levels in a ring of buffers came back in the wrong slots](bugs/ring-of-levels.md)
+- [sbx-wave mixed the machines' unlike files](bugs/run_file_copies.md)
+- [A refused `sbx run` exited with the other job's 0](bugs/second_run_takes_exit_0.md)
+- [SEG-Y traces were shuffled or out of place](bugs/segy_bytes_hold_no_numbers.md)
+- [Resampling for SEG-Y outlasted the wall time](bugs/segy_outlasts_wall_time.md)
+- [A shorter branch won, and the further one was deleted](bugs/shorter_branch_wins.md)
+- [Blame missed sick machines, and the job gave up](bugs/sick_rack.md)
+- [A node that missed its job's end joined the next with its old environment](bugs/sleeper_keeps_environment.md)
+- [Sound programs were taken for edited ones](bugs/sound-resumes-refused.md)
+- [Sound model files were refused for their other attributes](bugs/sound_models_refused.md)
+- [Units in an attribute's name or text were not read](bugs/spacing_units_unread.md)
+- [One machine's trouble ended the job as bad input](bugs/spare_lacks_program.md)
+- [Another run's newer pieces kept a run's holders out](bugs/spares_other_shot_takes_the_seats.md)
+- [A spectrum that was protected as a box came back shuffled](bugs/spectrum-as-a-box.md)
+- [A former first machine kept its old summary](bugs/stale_summary.md)
+- [A change of the state between two steps went unseen](bugs/state-changed-between-steps.md)
+- [A stop that could not archive gave 75, or never ended](bugs/stop-hides-failed-archive.md)
+- [A stop was lost on its way to the ranks](bugs/stop_through_wrapper.md)
+- [A node's store could fail the whole job](bugs/store_in_a_drop_box.md)
+- [A wrapper's 0 hid the ranks' exit code](bugs/supervise_takes_zero.md)
+- [A symbol that makes real fields complex was accepted](bugs/symbol-not-conjugate.md)
+- [The frames' extra copies filled the disks](bugs/third_copies_fill_the_disks.md)
+- [A time budget of 0 on one rank hung the job](bugs/time-budget-on-one-rank.md)
+- [Checkpoints rounded an array that only the receivers read](bugs/traces-read-a-rounded-field.md)
+- [Frames that 0.2 had erased passed for lost](bugs/upgrade_erased_frames.md)
+- [`verify` said "ok" of stores that could not be restored](bugs/verify-calls-broken-stores-good.md)
+- [A virtual dataset whose source is its own file gave the fill value](bugs/virtual_dataset_in_own_file.md)
+- [In Python the wall-time limit counted from the first Run](bugs/wall-time-from-the-first-run.md)
+- [A restarted node began the wall-time limit anew](bugs/wall_time_after_reboot.md)
+- [A wall-time limit was dropped if there was no checkpoint interval](bugs/wall_time_without_interval.md)
+- [Wiped machines reopened a run that had moved on](bugs/wiped_machine_reopens_old_run.md)

@@ -1,0 +1,33 @@
+# Open leads
+
+Models that tested or mended 0.4 read these in the code, or saw them once. No script shows them yet, so they are not among the README's known issues.
+
+**May lose data**
+- A majority of the last machines that cannot read the archive can run beside a job that took the archive on other machines, until the archive is back.
+- The archives of runs in turn have no save in common if a younger run's drain fails and the eldest then saves alone. One try with a stop did not show it.
+- A stop rereads only part of a large archive, so it can miss rot in an old file. Two tries on a small archive did not show it.
+- A trial that starts over in a run's archive may keep it. In one try the run resumed from the trial's further step.
+- A younger run in turn that is closed without `finish` may spoil its partner's later checkpoints.
+- A store of 0.2 cannot tell erased frames from lost ones, and stays refused if 0.3 has taken them for lost. So does a store of 0.3 with a wave pair in a changing medium.
+- `sbx verify` found too few copies after a run that ended well: twice on nearly full disks, and for the original of a branch after a wipe. A finished run's damaged older checkpoint is not mended.
+- One failed link gives up a machine's whole branch.
+
+**May answer wrongly**
+- MPI's own reductions have no checksum ([bare-bytes-between-machines.md](bugs/bare-bytes-between-machines.md)).
+- A plain spectrum in a store of 0.3 comes back shuffled on other machines.
+- An initial state that was recalled from a lossy run is compared only to 1e-5. An exact rerun once kept an error of 1e-6.
+- Fortran's copy of a dummy on the stack was missed in 2 runs of 300, for an unknown cause.
+
+**May end or hang a sound job**
+- A resume on another CPU may be refused if an array with energy has a coefficient that is a small difference, such as `1 - exp(-dt / tau)` in float32.
+- A long run that took turns with a new run in each window was refused once, after second passes.
+- A lossy run in turn with a loop on `end_step` gets 75 for a second pass, and then 64.
+- Under the preload library, a thread pool other than OpenMP's can hang a call. `sbx run` waits for a node whose disk has hung in the kernel.
+- A stop was not heard within 90 s, once, after steps slowed from 1 ms to 3 s.
+- `membership_schedules 12848 1` passes only because its draws have shifted. Its cause is that of `three_sick_in_turn`.
+
+**Costs**
+- A solver whose noise reaches the energy one step late runs exactly, with no cause named. One lossy run with no store peaked at 133 MB, against 117 before.
+- A restart on other ranks can take a needless second pass, where receivers lie in a shadow.
+- The first start of a solver with two arrays wrote 49 raw states to disk, against 12 before the new comparison. With 24 arrays the first real step came after 15 s, against 0.4 s.
+- A save during a long audit or a twin holds the test state in memory too. Nothing was measured at 488 MB a rank.

@@ -164,6 +164,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [A layer started one node below its depth](bugs/layer_starts_a_node_late.md)
 - [`limit_error` did not hold for round-off and the cut of the edge modes](bugs/limit-error-passed.md)
 - [The manual named calls that had been taken out](bugs/manual-named-missing-calls.md)
+- [Bugs of 0.3 that other fixes had already mended](bugs/mended-by-the-work-on-surveys.md)
 - [Under MPICH an error's message could be lost](bugs/message-lost-at-an-abort.md)
 - [A mistyped tolerance replaced the run at once](bugs/mistyped_tolerance.md)
 - [Three models were read by a guess](bugs/model_guesses.md)

@@ -13,11 +13,11 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 
-const Job& run_on(Schedule& schedule, std::vector<int> machines, int saves) {
+const Job* run_on(Schedule& schedule, std::vector<int> machines, int saves) {
   schedule.plan.ranks = static_cast<int>(machines.size());
   schedule.plan.machines = std::move(machines);
   schedule.plan.saves = saves;
-  return schedule.run();
+  return &schedule.run();
 }
 
 /// Machines 0 and 1 get far while the archive fails. 2 and 3 then go on from the archive.
@@ -29,9 +29,9 @@ class Branches : public testing::Test {
     schedule_.plan.most_parts = 100;
     run_on(schedule_, {0, 1}, 1);
     schedule_.plan.settings.has_archive = false;
-    further_ = run_on(schedule_, {0, 1}, 12).newest().value();
+    further_ = run_on(schedule_, {0, 1}, 12)->newest().value();
     schedule_.plan.settings.has_archive = true;
-    later_ = run_on(schedule_, {2, 3}, 1).newest().value();
+    later_ = run_on(schedule_, {2, 3}, 1)->newest().value();
     ASSERT_GT(further_.id().step, later_.id().step);
   }
 
@@ -44,7 +44,7 @@ TEST_F(Branches, TheFurthestIsTakenAndTheOtherStaysUntilASaveBegins) {
   // The archive is left out, since it keeps one checkpoint only.
   schedule_.plan.settings.has_archive = false;
   schedule_.plan.settings.forced = true;
-  EXPECT_EQ(run_on(schedule_, {0, 1, 2, 3}, 0).newest().value().id(), further_.id());
+  EXPECT_EQ(run_on(schedule_, {0, 1, 2, 3}, 0)->newest().value().id(), further_.id());
   const Disk& disk = schedule_.site().machines[2].disk;
   EXPECT_THAT(disk.file_names(), Contains(manifest_name(later_.id())));
   run_on(schedule_, {0, 1, 2, 3}, 1);
@@ -59,7 +59,7 @@ TEST_F(Branches, OneThatLacksFramesDoesNotOvertakeAWholeOne) {
                 name);
   }
   const auto history = [&] {
-    const Job& job = run_on(schedule_, {0, 1, 2, 3}, 0);
+    const Job& job = *run_on(schedule_, {0, 1, 2, 3}, 0);
     EXPECT_EQ(job.failure(), "");
     EXPECT_EQ(job.newest().value().id(), later_.id());
   };
@@ -72,13 +72,13 @@ TEST(SecondPass, InTheArchiveReplacesTheMachinesStepsOnlyIfItIsThisJobs) {
     Schedule schedule(1, 2, 2);
     schedule.plan.settings.has_archive = true;
     schedule.plan.shared_out = is_same_job;
-    const SetId first_pass = run_on(schedule, {0, 1}, 10).newest().value().id();
+    const SetId first_pass = run_on(schedule, {0, 1}, 10)->newest().value().id();
     schedule.plan.starts_over = true;
-    const SetId second_pass = run_on(schedule, {2, 3}, 1).newest().value().id();
+    const SetId second_pass = run_on(schedule, {2, 3}, 1)->newest().value().id();
     schedule.plan.starts_over = false;
     // The judge counts the steps that were given up too.
     schedule.judge().shared_harmed();
-    EXPECT_EQ(run_on(schedule, {0, 1}, 0).newest().value().id(),
+    EXPECT_EQ(run_on(schedule, {0, 1}, 0)->newest().value().id(),
               is_same_job ? second_pass : first_pass);
   }
 }
@@ -91,7 +91,7 @@ TEST(Refusals, ADuplicateOnOtherMachinesChangesNothingAndTheJobGoesOn) {
     schedule.plan.settings.vote = vote;
     Job& job = schedule.launch();
     schedule.site().run_until([&] { return job.newest().has_value(); });
-    const Job& duplicate = run_on(schedule, {3, 4, 5}, 1);
+    const Job& duplicate = *run_on(schedule, {3, 4, 5}, 1);
     EXPECT_THAT(duplicate.failure(), HasSubstr("was saved, but"));
     EXPECT_EQ(duplicate.changes(), 0);
     schedule.await(job);
@@ -102,7 +102,7 @@ TEST(Refusals, ADuplicateOnOtherMachinesChangesNothingAndTheJobGoesOn) {
 TEST(Refusals, AStartThatLacksPiecesChangesNothing) {
   Schedule schedule(1, 6, 0);
   run_on(schedule, {0, 1, 2, 3, 4, 5}, 1);
-  const Job& job = run_on(schedule, {1, 2, 4, 5}, 1);
+  const Job& job = *run_on(schedule, {1, 2, 4, 5}, 1);
   EXPECT_THAT(job.failure(), HasSubstr("was saved, but"));
   EXPECT_EQ(job.changes(), 0);
 }
@@ -114,7 +114,7 @@ TEST(Refusals, WipedMachinesDoNotReopenARunThatHasMovedOn) {
         run_on(schedule, machines, machines.size() == 3 && machines[0] == 0 ? 0 : 1).finished());
   schedule.wipe(1);
   schedule.wipe(2);
-  const Job& stale = run_on(schedule, {0, 1, 2}, 0);
+  const Job& stale = *run_on(schedule, {0, 1, 2}, 0);
   EXPECT_THAT(stale.failure(), HasSubstr("SBX_FORCE_START"));
   EXPECT_EQ(stale.changes(), 0);
 }
@@ -124,7 +124,7 @@ TEST(Refusals, AFingerprintIsAdoptedOnlyByASave) {
   Schedule schedule(1, 3, 0);
   const auto failure_with = [&](const char* fingerprint, int saves) {
     schedule.plan.settings.fingerprint = fingerprint;
-    return run_on(schedule, {0, 1, 2}, saves).failure();
+    return run_on(schedule, {0, 1, 2}, saves)->failure();
   };
   EXPECT_EQ(failure_with("", 1), "");
   EXPECT_EQ(failure_with("mistaken", 0), "");

@@ -111,7 +111,7 @@ TEST(Refusals, WipedMachinesDoNotReopenARunThatHasMovedOn) {
   Schedule schedule(1, 2, 3);
   for (const auto& machines : {std::vector{0, 1}, {0, 1, 2}, {1, 2}, {1, 2, 3}, {2, 3, 4}})
     ASSERT_TRUE(
-        run_on(schedule, machines, machines.size() == 3 && machines[0] == 0 ? 0 : 1).finished());
+        run_on(schedule, machines, machines.size() == 3 && machines[0] == 0 ? 0 : 1)->finished());
   schedule.wipe(1);
   schedule.wipe(2);
   const Job& stale = *run_on(schedule, {0, 1, 2}, 0);

@@ -8,4 +8,6 @@ A model that tested 0.3 found it: `any_not_conjugate`. `|k|^4 + i` on a real fie
 rounding is symmetric in the sign. A model that tested the fix showed otherwise (`any_from_kernel`): a kernel's transform in `float` errs by 1e-7 of its peak everywhere, and was refused.
 By size alone that cannot be told from the bug, which is off by 2e-7 of its peak. So a mode may also be off by 1e-6 of the gain at k = 0, and a table of `float` values by 1e-6 of its peak.
 
+My first test for such values converted to `std::complex<float>` and back. In the sanitizers' build every value passed it, which I take for a fault of GCC 12's optimiser. It now reads the bits.
+
 **Test.** `Fft.HoldsEachModeOfASymbolToItsConjugate`, which also plans a symbol that cancels in `float`. **Cost.** None.

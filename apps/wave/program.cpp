@@ -1,10 +1,10 @@
 #include "program.hpp"
 
-#include <fmt/ranges.h>
-#include <unistd.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 
+#include "input/run_file.hpp"
 #include "job.hpp"
 
 namespace wave {
@@ -42,32 +42,6 @@ std::optional<Arguments> parse_arguments(const Team& team, int argc, char** argv
   return arguments;
 }
 
-/// Only the root needs the file. But after a failure any machine may be the root, so a copy that
-/// another rank can read must say the same.
-void check_own_copy(const Team& team, const std::string& path, const std::string& roots) {
-  if (team.is_root() || access(path.c_str(), R_OK) != 0) return;
-  if (say_the_same(roots, read_run_file(path), path)) return;
-  throw bad_input("{} differs between the machines of ranks 0 and {}; copy one file to all", path,
-                  team.rank());
-}
-
-Settings load_settings(const Team& team, const Arguments& arguments) {
-  const auto overrides = fmt::format("{}", fmt::join(arguments.overrides, " "));
-  const auto roots = team.broadcast(overrides);
-  std::string text;
-  team.agree([&] {
-    if (overrides != roots) {
-      throw bad_input(
-          R"(--set gives "{}" on rank 0 but "{}" on rank {}; it must be the same on all)", roots,
-          overrides, team.rank());
-    }
-    if (team.is_root()) text = read_run_file(arguments.run_file);
-  });
-  text = team.broadcast(std::move(text));
-  team.agree([&] { check_own_copy(team, arguments.run_file, text); });
-  return parse_settings(text, arguments.run_file, arguments.overrides);
-}
-
 }  // namespace
 
 int run_program(int argc, char** argv) {
@@ -75,7 +49,8 @@ int run_program(int argc, char** argv) {
   const Team team(argc, argv);
   try {
     if (const auto arguments = parse_arguments(team, argc, argv)) {
-      run_job(team, load_settings(team, *arguments), arguments->out, since_start);
+      const auto& [run_file, out, overrides] = *arguments;
+      run_job(team, load_settings(team, run_file, out, overrides), out, since_start);
     }
   } catch (const std::exception& exception) {
     team.fail(as_error(exception));

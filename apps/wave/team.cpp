@@ -79,11 +79,11 @@ void wait_politely(const std::function<void()>& meanwhile, const Test& test) {
 }
 
 template <class Items>
-Items broadcast_items(Items items, MPI_Datatype type, int from, MPI_Comm comm) {
+Items broadcast_items(Items items, int from, MPI_Comm comm) {
   auto count = static_cast<int>(items.size());
   MPI_Bcast(&count, 1, MPI_INT, from, comm);
   items.resize(count);
-  MPI_Bcast(items.data(), count, type, from, comm);
+  MPI_Bcast(items.data(), static_cast<int>(std::span(items).size_bytes()), MPI_BYTE, from, comm);
   return items;
 }
 
@@ -120,11 +120,15 @@ void Team::sum_to_root(std::span<double> values) const {
 }
 
 std::string Team::broadcast(std::string text, int from) const {
-  return broadcast_items(std::move(text), MPI_CHAR, from, comm_);
+  return broadcast_items(std::move(text), from, comm_);
 }
 
 std::vector<std::int64_t> Team::broadcast(std::vector<std::int64_t> list) const {
-  return broadcast_items(std::move(list), MPI_INT64_T, 0, comm_);
+  return broadcast_items(std::move(list), 0, comm_);
+}
+
+std::vector<Index3> Team::broadcast(std::vector<Index3> nodes) const {
+  return broadcast_items(std::move(nodes), 0, comm_);
 }
 
 std::vector<std::vector<std::byte>> Team::gather(std::span<const std::byte> mine) const {

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "problem.hpp"
 #include "sbx/error.hpp"
 
 namespace wave {
@@ -37,6 +38,7 @@ class Team {
   void sum_to_root(std::span<double> values) const;
   [[nodiscard]] std::string broadcast(std::string text, int from = 0) const;
   [[nodiscard]] std::vector<std::int64_t> broadcast(std::vector<std::int64_t> list) const;
+  [[nodiscard]] std::vector<Index3> broadcast(std::vector<Index3> nodes) const;
   /// Every rank's bytes on the root, and nothing elsewhere. At most 2 GiB in all.
   [[nodiscard]] std::vector<std::vector<std::byte>> gather(std::span<const std::byte> mine) const;
 

@@ -294,6 +294,21 @@ void Saver::finish(const Moment& moment) {
   reported_ = true;
 }
 
+void Saver::heed_stop() {
+  if (kept_.phase() != Kept::Phase::finished) return;
+  if (session_.comm().all_reduce(wants_stop() ? 1 : 0, MPI_MAX) == 0) return;
+  // 75 gives up the disks. If that would lose the end, the work has its best chance now.
+  const bool is_safe = session_.from_root<bool>([this] {
+    Coordinator& coordinator = *session_.coordinator();
+    const auto& newest = coordinator.newest();
+    return !last_save_failed_ && newest &&
+           (!session_.settings().has_archive || coordinator.archiver().holds(newest->id()));
+  });
+  if (!is_safe) return;
+  agree_to_stop({.stop = true});
+  throw Error(stop_error());
+}
+
 void Saver::log(const Event& event) {
   if (!started_) return;
   session_.enqueue([event](Coordinator& coordinator) { return coordinator.cluster().log(event); });

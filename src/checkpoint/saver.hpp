@@ -81,6 +81,7 @@ class Saver {
   void set_resumable_tests(bool are_saved) { tests_are_saved_ = are_saved; }
   bool tests_due() const { return started_ && saves() && (tests_due_ || saved_step_ < step_); }
   void finish(const Moment& moment);
+  void heed_stop();
   Kept& kept() { return kept_; }
 
   void note_change() { changed_ = true; }

@@ -238,6 +238,22 @@ TEST_F(Checkpoints, AStopInASecondPassNamesThatPassesStep) {
   EXPECT_THAT(said, HasSubstr("with step " + std::to_string(step) + " saved"));
 }
 
+TEST_F(Checkpoints, WorkAfterTheEndCanHeedAStop) {
+  std::optional<Exit> exit;
+  try {
+    Oscillators run(options);
+    run.advance_to(steps);
+    run.run.finish();
+    EXPECT_NO_THROW(run.run.heed_stop());
+    std::raise(SIGUSR1);
+    run.run.heed_stop();
+  } catch (const Error& error) {
+    exit = error.exit();
+  }
+  EXPECT_EQ(exit, Exit::run_again);
+  EXPECT_EQ(Oscillators(options).run.steps_done(), steps);
+}
+
 TEST_F(Checkpoints, CarryTheLedgerThroughThirtyRestarts) {
   options.checkpoint.every_steps = 3;
   for (std::int64_t last = 3; last <= 90; last += 3) {

@@ -117,5 +117,17 @@ TEST(SegySampling, ResamplesStepsThatDoNot) {
   EXPECT_FALSE(SegySampling(0.05, 50000).whole);
 }
 
+TEST(SegySampling, ResamplesEachColumnAsItWouldAlone) {
+  const SegySampling sampling(0.00123456, 300);
+  std::array<std::vector<double>, 2> traces;
+  std::vector<double> rows;
+  for (int n = 0; n < 600; ++n) rows.push_back(traces[n % 2].emplace_back(std::sin(n * n)));
+  const auto together = sampling.resample(rows, 2);
+  for (std::size_t i = 0; i < 2; ++i) {
+    const auto alone = sampling.resample(traces[i]);
+    for (std::size_t n = 0; n < alone.size(); ++n) ASSERT_DOUBLE_EQ(together[2 * n + i], alone[n]);
+  }
+}
+
 }  // namespace
 }  // namespace wave

@@ -157,6 +157,7 @@ READ: dict[str, tuple[Writer, Keys]] = {
 }
 # What the message names, and the keys that settle it.
 SETTLED: dict[str, tuple[Writer, str, Keys]] = {
+    "height_from_0.nc": (nc(vp=("z y x", UP.T, {}), z=("z", AT, {})), "speeds fall", BOTTOM),
     "order.h5": (h5({"vp": V.T}, dims=["depth", "y", "x"]), "dims", ZYX),
     "described.h5": (h5({"vp": V.T, "@comment": "stored as (nz, ny, nx)"}), "comment", ZYX),
     "cube.mat": (h5({"vp": V.T}, **MATLAB), "MATLAB", ZYX),

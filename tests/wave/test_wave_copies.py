@@ -1,11 +1,14 @@
 """Machines with a disk each: their inputs must be alike, and one has the summary."""
+import os
 import subprocess
 from pathlib import Path
 
 import h5py
 import pytest
 
-from tests.wave.solver import launch, refusal, rough_speeds, small_shot, summary, wait, write_run
+from tests.support.mpirun import MPIEXEC
+from tests.wave.solver import (ENVIRONMENT, launch, refusal, rough_speeds, small_shot, summary, wait,
+                               write_run)
 
 KEYS = small_shot(steps=20)
 
@@ -24,6 +27,19 @@ def start_on(disks: list[Path], *settings: str) -> subprocess.Popen[str]:
         command += ["-n", "2", "-wdir", str(disk), "env", f"SBX_MACHINE={disk.name}", "sbx-wave",
                     "run.toml", "--out", "out", *(f"--set={each}" for each in settings), ":"]
     return launch(command[:-1])
+
+
+def test_a_restart_keeps_the_run_file_that_its_job_began_with(tmp_path: Path) -> None:
+    """The first start fails for a folder in the way. The file is edited, and the way cleared."""
+    write_run(tmp_path, KEYS)
+    (tmp_path / "out/traces.npy/in the way").mkdir(parents=True)
+    script = ('"$@" && exit; rm -r out/traces.npy; sed -i "s/^steps = 20/steps = 7/" run.toml; '
+              "exit 70")
+    command = [MPIEXEC, "-n", "2", "sbx-wave", "run.toml", "--out", "out"]
+    for launcher, steps in (["sbx", "supervise", "--", "sh", "-c", script, "sh"], 20), ([], 7):
+        subprocess.run([*launcher, *command], cwd=tmp_path, env=os.environ | ENVIRONMENT,
+                       check=True, timeout=300)
+        assert summary(tmp_path / "out")["steps"] == steps
 
 
 def test_a_run_file_may_be_missing_on_a_machine_but_not_differ(disks: list[Path]) -> None:

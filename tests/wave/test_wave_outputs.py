@@ -148,7 +148,40 @@ def test_a_snapshot_too_large_for_one_file_is_written_in_parts(tmp_path: Path) -
             (x, y, z), (_, nx, ny, nz) = part["origin"], values.shape
             whole[:, x:x + nx, y:y + ny, z:z + nz] = values
         assert np.array_equal(whole, np.load(truth / f"state_{step}.npy"))
-        assert [part["machine"] for part in listed["parts"]] == ["m0", "m0", "m1"]
+        writers = ["m0", "m0", "m1"] if step == 130 else ["m0", "m0", "m1", "m1"]
+        assert [part["machine"] for part in listed["parts"]] == writers
+
+
+@pytest.mark.parametrize("limit_gb", [1, 1e-5], ids=["whole", "in_parts"])
+def test_only_results_that_are_missing_or_changed_are_written_again(tmp_path: Path,
+                                                                    limit_gb: float) -> None:
+    run = write_run(tmp_path, small_shot(snapshot_file_limit_gb=limit_gb, **SAVING))
+    out = solve(run, tmp_path / "out", [1, 1])
+    truth = exact_outputs(out)
+
+    def times() -> dict[str, int]:
+        files = (*out.glob("traces.*"), *out.glob("state_*.npy"), *out.glob("state_*.json"))
+        return {path.stem if "state" in path.name else path.name: path.stat().st_mtime_ns
+                for path in files}
+
+    before = times()
+    (out / "traces.sgy").unlink()
+    next(out.glob("state_50.npy" if limit_gb == 1 else "state_50.*.parts/1.npy")).write_text("cut")
+    solve(run, out, [2, 1])
+    assert exact_outputs(out) == truth
+    assert {name for name, at in times().items() if at != before[name]} == {"traces.sgy",
+                                                                            "state_50"}
+
+
+def test_a_receipt_does_not_hold_for_the_steps_of_another_store(tmp_path: Path) -> None:
+    run = write_run(tmp_path, small_shot(**SAVING))
+    stores = stores_in(tmp_path, "ab")
+    first = exact_outputs(solve(run, tmp_path / "first", [1, 1], stores))
+    out = solve(run, tmp_path / "out", [1, 1], compress="always", tolerance=0.1)
+    assert exact_outputs(out)["state_50.npy"] != first["state_50.npy"]
+    for marked in (out, tmp_path / "first"):
+        shutil.rmtree(marked / ".sbx")
+    assert exact_outputs(solve(run, out, [1, 1], stores)) == first
 
 
 def test_an_unfinished_extension_has_no_summary(tmp_path: Path) -> None:

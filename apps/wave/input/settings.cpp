@@ -1,6 +1,7 @@
 #include "input/settings.hpp"
 
 #include <cmath>
+#include <sstream>
 
 #include "file.hpp"
 #include "input/entry.hpp"
@@ -140,8 +141,8 @@ bool say_the_same(std::string_view text, std::string_view other, const fs::path&
 }
 
 Settings parse_settings(std::string_view text, const fs::path& path,
-                        const std::vector<std::string>& overrides) {
-  const auto table = parse_with_overrides(text, path, overrides);
+                        const std::vector<std::string>& overrides, std::string* rest) {
+  auto table = parse_with_overrides(text, path, overrides);
   const Entry run(table, "");
   // clang-format off
   run.allow({"grid", "spacing_m", "dt_s", "steps", "precision", "model", "model_grid",
@@ -188,6 +189,12 @@ Settings parse_settings(std::string_view text, const fs::path& path,
         e->choice<sbx::Shape>({{"auto", automatic}, {"slabs", slabs}, {"pencils", pencils}});
   }
   if (const auto e = run.find("message_cost_bytes")) settings.layout.message_bytes = e->at_least(0);
+  if (rest != nullptr) {
+    table.erase("receivers_m");
+    std::ostringstream printed;
+    printed << table;
+    *rest = printed.str();
+  }
   return settings;
 }
 

@@ -44,7 +44,8 @@ std::string read_run_file(const std::filesystem::path& path);
 bool say_the_same(std::string_view text, std::string_view other, const std::filesystem::path& path);
 
 /// `path` names the file in messages, and anchors relative paths. No file is opened.
+/// `rest` gets a run file that says the same with no overrides, but has no receivers.
 Settings parse_settings(std::string_view text, const std::filesystem::path& path,
-                        const std::vector<std::string>& overrides);
+                        const std::vector<std::string>& overrides, std::string* rest = nullptr);
 
 }  // namespace wave

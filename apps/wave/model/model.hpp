@@ -58,6 +58,8 @@ struct FileModel {
   std::optional<bool> scaled{};
   /// Hears of each other file that the values or their description come from.
   std::function<void(const std::filesystem::path&)> also_reads = [](const auto&) {};
+  /// Hears of a vertical coordinate that is taken for a depth only because it starts at 0.
+  std::function<void(const std::string&)> presumes_depth = [](const auto&) {};
 };
 
 using Model = std::variant<LayeredModel, RandomModel, BasinModel, FileModel>;

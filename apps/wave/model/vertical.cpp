@@ -78,6 +78,10 @@ Sense by_statement(const FileModel& model, const Variable& coordinate, const Var
 
 }  // namespace
 
+void refuse_fast_top(const FileModel& model, const std::string& coordinate) {
+  leave_open(model, coordinate + " starts at 0, but the speeds fall as it rises");
+}
+
 bool is_marked_vertical(const Variable& coordinate) {
   return coordinate.texts.contains("positive") || by_quantity(coordinate).is_heard();
 }
@@ -110,6 +114,7 @@ bool starts_at_bottom(const FileModel& model, const Variable& coordinate,
   } else if (named.up || (most <= 0 && (is_plain || named.down))) {
     return !falls;
   } else if (named.down ? !looks_up : starts_at_surface && is_plain) {
+    if (!named.down) model.presumes_depth(name);
     return falls;
   }
   return leave_open(model,

@@ -114,17 +114,41 @@ std::string FieldWriter::state_name(std::int64_t step) const {
 }
 
 template <class T>
-void FieldWriter::write_state(std::int64_t step, std::span<const T> u,
+void FieldWriter::write_state(std::int64_t step, const std::string& origin, std::span<const T> u,
                               std::span<const T> u_previous) const {
   const auto& grid = settings_.problem.grid;
   const Pair pair{
       {std::as_bytes(u), std::as_bytes(u_previous)}, sizeof(T), grid, setup_.decomposition.homes()};
-  if (in_parts()) return write_parts(step, pair);
-  write_whole(state_name(step), {2, grid[0], grid[1], grid[2]}, pair);
+  if (in_parts()) return write_parts(step, origin, pair);
+  write_whole(state_name(step), origin, {2, grid[0], grid[1], grid[2]}, pair);
 }
 
-void FieldWriter::write_whole(const std::string& name, const std::vector<std::int64_t>& shape,
-                              const Pair& pair) const {
+bool FieldWriter::has_state(std::int64_t step, const std::string& origin) const {
+  const auto name = state_name(step);
+  if (!has_receipt(team_, setup_.folder.get(), name, origin)) return false;
+  if (!in_parts()) return true;
+  const auto& out = setup_.options.checkpoint.folder;
+  std::string list;
+  if (team_.is_root()) {
+    const auto file = File::reopen(out / name);
+    list = file.head(file.size());
+  }
+  const auto parts = nlohmann::json::parse(team_.broadcast(std::move(list))).at("parts");
+  // A part is on its machine, or on a file system that all share.
+  std::vector<std::uint64_t> seen(parts.size());
+  const auto machine = machine_name();
+  for (int i = 0; i < std::ssize(parts); ++i) {
+    if (parts[i].at("machine") != machine && i % team_.size() != team_.rank()) continue;
+    std::error_code absent;
+    const auto bytes = fs::file_size(out / parts[i].at("file").get<std::string>(), absent);
+    seen[i] = !absent && parts[i].at("bytes") == bytes ? 1 : 0;
+  }
+  team_.sum_each(seen);
+  return std::ranges::count(seen, 0) == 0;
+}
+
+void FieldWriter::write_whole(const std::string& name, const std::string& origin,
+                              const std::vector<std::int64_t>& shape, const Pair& pair) const {
   const auto bytes_in = [&](const Box& box) { return sbx::volume(box.extent) * pair.value_bytes; };
   const Box& home = pair.boxes[team_.rank()];
   const auto own = [&](std::span<const std::byte> level, const Box& window) {
@@ -162,11 +186,12 @@ void FieldWriter::write_whole(const std::string& name, const std::vector<std::in
       file.append(all);
     }
   }
-  setup_.folder->publish(name);
+  setup_.folder->publish(name, origin);
 }
 
 // The list is published last and names this start's folder, so it never mixes two starts' parts.
-void FieldWriter::write_parts(std::int64_t step, const Pair& pair) const {
+void FieldWriter::write_parts(std::int64_t step, const std::string& origin,
+                              const Pair& pair) const {
   const auto prefix = fmt::format("state_{}.", step);
   const fs::path folder = fmt::format("{}{}{}", prefix, start_, kPartsSuffix);
   const auto file_of = [&](int rank) { return folder / fmt::format("{}.npy", rank); };
@@ -188,11 +213,15 @@ void FieldWriter::write_parts(std::int64_t step, const Pair& pair) const {
     nlohmann::json list{{"grid", pair.grid}};
     for (int rank = 0; rank < team_.size(); ++rank) {
       const auto* name = reinterpret_cast<const char*>(machines[rank].data());
+      const auto [x, y, z] = pair.boxes[rank].extent;
+      const auto header =
+          sbx::base::npy_header(pair.value_bytes, std::vector<std::int64_t>{2, x, y, z});
       list["parts"].push_back({{"machine", std::string(name, machines[rank].size())},
+                               {"bytes", std::ssize(header) + 2 * x * y * z * pair.value_bytes},
                                {"file", file_of(rank).string()},
                                {"origin", pair.boxes[rank].origin}});
     }
-    setup_.folder->write(state_name(step), list.dump() + '\n');
+    setup_.folder->write(state_name(step), list.dump() + '\n', origin);
   };
   team_.agree(write_list, meanwhile);
   std::error_code gone;
@@ -235,16 +264,16 @@ void FieldWriter::write_slice(std::span<const T> u, std::span<const T> c2_dt2) c
     speeds.push_back(std::sqrt(c2_dt2[at]) / settings_.problem.dt_s);
   });
   const auto plane = thinned({{}, grid}, stride, slice_y()).extent;
-  write_whole("slice.npy", {2, plane[0], plane[2]},
+  write_whole("slice.npy", "", {2, plane[0], plane[2]},
               {{std::as_bytes(std::span(field)), std::as_bytes(std::span(speeds))},
                sizeof(double),
                plane,
                boxes});
 }
 
-template void FieldWriter::write_state(std::int64_t, std::span<const float>,
+template void FieldWriter::write_state(std::int64_t, const std::string&, std::span<const float>,
                                        std::span<const float>) const;
-template void FieldWriter::write_state(std::int64_t, std::span<const double>,
+template void FieldWriter::write_state(std::int64_t, const std::string&, std::span<const double>,
                                        std::span<const double>) const;
 template void FieldWriter::write_slice(std::span<const float>, std::span<const float>) const;
 template void FieldWriter::write_slice(std::span<const double>, std::span<const double>) const;

@@ -22,9 +22,12 @@ class FieldWriter {
   FieldWriter(const Team& team, const Settings& settings, const Setup& setup, sbx::Run& run);
 
   /// Writes state_STEP.npy from each rank's home box, or else parts and their list,
-  /// state_STEP.json. Collective.
+  /// state_STEP.json. `origin` is the root's `History::origin`. Collective.
   template <class T>
-  void write_state(std::int64_t step, std::span<const T> u, std::span<const T> u_previous) const;
+  void write_state(std::int64_t step, const std::string& origin, std::span<const T> u,
+                   std::span<const T> u_previous) const;
+  /// Whether an earlier start wrote that, and all of it is in this job's reach. Collective.
+  [[nodiscard]] bool has_state(std::int64_t step, const std::string& origin) const;
 
   /// Leaves no snapshot in the root's folder but those of `steps`. Not collective.
   void set_aside_other_states(std::span<const std::int64_t> steps) const;
@@ -45,9 +48,9 @@ class FieldWriter {
 
   [[nodiscard]] bool in_parts() const;
   [[nodiscard]] std::string state_name(std::int64_t step) const;
-  void write_whole(const std::string& name, const std::vector<std::int64_t>& shape,
-                   const Pair& pair) const;
-  void write_parts(std::int64_t step, const Pair& pair) const;
+  void write_whole(const std::string& name, const std::string& origin,
+                   const std::vector<std::int64_t>& shape, const Pair& pair) const;
+  void write_parts(std::int64_t step, const std::string& origin, const Pair& pair) const;
 
   const Team& team_;
   const Settings& settings_;

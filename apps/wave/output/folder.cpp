@@ -62,7 +62,7 @@ bool is_disks_fault(std::error_code error, const fs::path& folder) {
 
 }  // namespace
 
-OutputFolder::OutputFolder(fs::path folder) : folder_(std::move(folder)) {
+OutputFolder::OutputFolder(fs::path folder) : folder_(std::move(folder)), receipts_(folder_) {
   std::random_device random;
   start_ = fmt::format("{:08x}{:08x}", random(), random());
   staging_ = folder_ / fmt::format("{}{}", kStagingPrefix, start_);
@@ -106,16 +106,19 @@ bool OutputFolder::taken_over() const {
   return error.value() == ENOENT || error.value() == ESTALE;
 }
 
-void OutputFolder::publish(const std::string& name) const {
-  File::reopen(staged(name)).sync();
+void OutputFolder::publish(const std::string& name, const std::string& origin) const {
+  const auto file = File::reopen(staged(name));
+  file.sync();
   fs::rename(staged(name), folder_ / name);
   File::reopen(folder_).sync();
+  if (!origin.empty()) receipts_.add(name, origin, file.stamp());
 }
 
-void OutputFolder::write(const std::string& name, std::string_view content) const {
+void OutputFolder::write(const std::string& name, std::string_view content,
+                         const std::string& origin) const {
   const auto file = File::create(staged(name));
   file.write(0, std::as_bytes(std::span(content)));
-  publish(name);
+  publish(name, origin);
 }
 
 std::size_t OutputFolder::set_aside(const std::function<bool(const std::string&)>& stale) const {

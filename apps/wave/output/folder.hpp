@@ -8,6 +8,9 @@
 #include <string_view>
 #include <vector>
 
+#include "output/receipts.hpp"
+#include "team.hpp"
+
 namespace wave {
 
 /// `--out`, as rank 0 writes to it. A file is written in a staging folder of this start's own, and
@@ -40,9 +43,11 @@ class OutputFolder {
     return staging_ / name;
   }
   /// The file must still be open: NFS reports a failed write only once, to `close` if that is
-  /// first.
-  void publish(const std::string& name) const;
-  void write(const std::string& name, std::string_view content) const;
+  /// first. With an `origin`, which names the content, the file gets a receipt.
+  void publish(const std::string& name, const std::string& origin = "") const;
+  void write(const std::string& name, std::string_view content,
+             const std::string& origin = "") const;
+  [[nodiscard]] const Receipts& receipts() const { return receipts_; }
 
   /// Moves the files whose names are `stale` into the subfolder `kSuperseded`, and counts them.
   /// They pass through the staging folder, so a start that was fenced can move none.
@@ -50,10 +55,17 @@ class OutputFolder {
 
  private:
   std::filesystem::path folder_;
+  Receipts receipts_;
   std::string start_;
   std::filesystem::path staging_;
   std::vector<std::filesystem::path> earlier_;
 };
+
+/// `Receipts::has` for the root, which alone has a `folder`. Collective.
+inline bool has_receipt(const Team& team, const OutputFolder* folder, const std::string& name,
+                        const std::string& origin) {
+  return team.max(folder != nullptr && folder->receipts().has(name, origin) ? 1 : 0) > 0;
+}
 
 /// The summary that an earlier start left in `--out` on a machine that is no longer rank 0's.
 class OldSummary {

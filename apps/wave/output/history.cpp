@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <random>
 #include <span>
 
 #include "output/cbor.hpp"
@@ -31,6 +32,7 @@ sbx::Bytes History::checkpointed() {
     return to_cbor({{"wall_s", earlier_wall_s_ + since_start_.seconds()},
                     {"step_s", step_s_},
                     {"series", series_},
+                    {"stretches", stretches_},
                     {"snapshot_steps", snapshot_steps}});
   };
   const auto load = [this](std::span<const std::byte> bytes) {
@@ -39,12 +41,17 @@ sbx::Bytes History::checkpointed() {
     saved.at("step_s").get_to(step_s_);
     saved.at("snapshot_steps").get_to(snapshot_steps);
     series_ = saved.at("series");
+    stretches_ = saved.value("stretches", decltype(stretches_)());
     first_step_ = std::ssize(step_s_);
   };
   return {"history", save, load};
 }
 
 void History::add_step(double seconds, const sbx::Statistics& statistics) {
+  if (std::ssize(step_s_) == first_step_) {
+    std::random_device random;
+    stretches_[first_step_ + 1] = std::uniform_int_distribution<std::uint64_t>()(random);
+  }
   step_s_.push_back(static_cast<float>(seconds));
   if (step_s_.size() % Energies::kEverySteps != 0) return;
   series_.push_back({{"step", step_s_.size()},
@@ -54,7 +61,13 @@ void History::add_step(double seconds, const sbx::Statistics& statistics) {
                      {"bytes_sent", statistics.bytes_sent}});
 }
 
+std::string History::origin(std::int64_t step) const {
+  const auto next = stretches_.upper_bound(step);
+  return next == stretches_.begin() ? "" : fmt::format("{:016x}-{}", std::prev(next)->second, step);
+}
+
 void History::clear() {
+  stretches_.clear();
   step_s_.clear();
   series_.clear();
   snapshot_steps.clear();

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <nlohmann/json.hpp>
+#include <string>
 #include <vector>
 
 #include "sbx/run.hpp"
@@ -21,6 +23,10 @@ class History {
 
   void add_step(double seconds, const sbx::Statistics& statistics);
 
+  /// Names the steps up to `step` as they were taken, so what follows from them has one content.
+  /// Empty on other ranks than the root, and for steps of 0.3.
+  [[nodiscard]] std::string origin(std::int64_t step) const;
+
   /// Forgets the steps, but not the time that they took.
   void clear();
 
@@ -34,6 +40,8 @@ class History {
   double earlier_wall_s_ = 0;
   std::int64_t first_step_ = 0;
   std::vector<float> step_s_;
+  /// A random number for each stretch of steps that was taken in one go, by its first.
+  std::map<std::int64_t, std::uint64_t> stretches_;
   nlohmann::json series_ = nlohmann::json::array();
 };
 

@@ -73,21 +73,23 @@ std::string SegySampling::remark() const {
                      whole ? "" : " and cut short");
 }
 
-std::vector<double> SegySampling::resample(const std::vector<double>& trace) const {
-  if (steps_per_sample == 1) return {trace.begin(), trace.begin() + samples};
+std::vector<double> SegySampling::resample(const std::vector<double>& rows,
+                                           std::int64_t columns) const {
+  if (steps_per_sample == 1) return {rows.begin(), rows.begin() + samples * columns};
+  const std::int64_t steps = std::ssize(rows) / columns;
   // A Lanczos filter, widened when it must also remove what the new interval cannot hold.
   constexpr double kLobes = 8;
   const double width = std::max(steps_per_sample, 1.0);
   constexpr double kPi = std::numbers::pi;
   const auto fast_turn = std::polar(1.0, kPi / width);
   const auto slow_turn = std::polar(1.0, kPi / width / kLobes);
-  std::vector<double> result(samples);
+  std::vector<double> result(samples * columns);
   for (std::int64_t n = 0; n < samples; ++n) {
     const double centre = n * steps_per_sample;
     const auto first = std::llround(std::max(std::ceil(centre - kLobes * width), 0.0));
     const auto last =
-        std::llround(std::min<double>(std::floor(centre + kLobes * width), trace.size() - 1));
-    double sum = 0;
+        std::llround(std::min<double>(std::floor(centre + kLobes * width), steps - 1));
+    const auto sums = std::span(result).subspan(n * columns, columns);
     double weights = 0;
     // Two sines for each tap made this outlast a job's wall time, so the angles are turned.
     const double start = kPi * (first - centre) / width;
@@ -96,10 +98,10 @@ std::vector<double> SegySampling::resample(const std::vector<double>& trace) con
     for (auto step = first; step <= last; ++step, fast *= fast_turn, slow *= slow_turn) {
       const double x = kPi * (step - centre) / width;
       const double weight = std::abs(x) < 1e-4 ? 1 : kLobes * fast.imag() * slow.imag() / (x * x);
-      sum += weight * trace[step];
+      for (std::int64_t i = 0; i < columns; ++i) sums[i] += weight * rows[step * columns + i];
       weights += weight;
     }
-    result[n] = sum / weights;
+    for (double& sum : sums) sum /= weights;
   }
   return result;
 }
@@ -146,7 +148,14 @@ void SegyTraces::write_file_headers() {
   file_.write(0, header);
 }
 
-void SegyTraces::append(const std::vector<double>& trace) {
+void SegyTraces::append(const sbx::TraceTable& batch) {
+  const auto rows = sampling_.resample(batch.samples, batch.receivers);
+  for (std::int64_t i = 0; i < batch.receivers; ++i) {
+    append_trace(std::span(rows).subspan(i), batch.receivers);
+  }
+}
+
+void SegyTraces::append_trace(std::span<const double> rows, std::int64_t columns) {
   const int scalar = coordinate_scalar(problem_);
   const auto receiver = problem_.receivers[traces_];
   const auto source = problem_.sources.empty() ? Index3{} : problem_.sources.front().node;
@@ -174,8 +183,9 @@ void SegyTraces::append(const std::vector<double>& trace) {
   set(segy::kTraceSamples, sampling_.samples);
   set(segy::kTraceInterval, sampling_.interval_us);
 
-  for (segy::Field at{segy::kTraceHeaderBytes + 1};
-       const double sample : sampling_.resample(trace)) {
+  segy::Field at{segy::kTraceHeaderBytes + 1};
+  for (std::int64_t n = 0; n < sampling_.samples; ++n) {
+    const double sample = rows[n * columns];
     peak_ = std::max(peak_, std::abs(sample));
     const auto single = static_cast<float>(std::clamp<double>(sample, -FLT_MAX, FLT_MAX));
     put(bytes, at, std::bit_cast<std::uint32_t>(single));
@@ -185,6 +195,12 @@ void SegyTraces::append(const std::vector<double>& trace) {
   ++traces_;
 }
 
-void SegyTraces::finish() { write_file_headers(); }
+void SegyTraces::finish(const std::function<void()>& working) {
+  write_file_headers();
+  working();
+  for (const auto& remark : remarks()) {
+    fmt::print("traces.sgy was {}; traces.npy has every step as it was computed\n", remark);
+  }
+}
 
 }  // namespace wave

@@ -2,11 +2,14 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "file.hpp"
 #include "problem.hpp"
+#include "sbx/solver.hpp"
 
 namespace wave {
 
@@ -17,7 +20,9 @@ struct SegySampling {
 
   /// What was done to make the steps fit, or nothing if sample `n` is row `n` of traces.npy.
   [[nodiscard]] std::string remark() const;
-  [[nodiscard]] std::vector<double> resample(const std::vector<double>& trace) const;
+  /// From `[steps, columns]` to `[samples, columns]`. The columns share the work on the weights.
+  [[nodiscard]] std::vector<double> resample(const std::vector<double>& rows,
+                                             std::int64_t columns = 1) const;
 
   std::int64_t interval_us = 0;
   std::int64_t samples = 0;
@@ -30,13 +35,14 @@ class SegyTraces {
  public:
   SegyTraces(const std::filesystem::path& path, const Problem& problem, std::int64_t steps);
 
-  void append(const std::vector<double>& trace);
-  /// Call it after the last trace.
-  void finish();
+  void append(const sbx::TraceTable& batch);
+  /// Call it after the last trace. It prints the remarks.
+  void finish(const std::function<void()>& working);
   /// What was done to make the traces fit the format, in lines for the textual header.
   [[nodiscard]] std::vector<std::string> remarks() const;
 
  private:
+  void append_trace(std::span<const double> rows, std::int64_t columns);
   void write_file_headers();
 
   const Problem& problem_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/npy_header.hpp"
@@ -33,22 +35,23 @@ void for_each_stretch(std::int64_t total, std::int64_t most, Visit visit) {
 template <class T>
 class NpyTraces {
  public:
-  NpyTraces(const std::filesystem::path& path, std::int64_t steps, std::int64_t receivers)
-      : file_(File::create(path)), steps_(steps), receivers_(receivers) {
-    const auto header = sbx::base::npy_header(sizeof(T), std::array{steps, receivers});
+  NpyTraces(const std::filesystem::path& path, const Problem& problem, std::int64_t steps)
+      : file_(File::create(path)), steps_(steps), receivers_(std::ssize(problem.receivers)) {
+    const auto header = sbx::base::npy_header(sizeof(T), std::array{steps, receivers_});
     file_.write(0, std::as_bytes(std::span(header)));
     header_bytes_ = std::ssize(header);
   }
 
-  void add(std::int64_t first_receiver, const sbx::TraceTable& batch) const {
+  void append(const sbx::TraceTable& batch) {
     const std::vector<T> samples(batch.samples.begin(), batch.samples.end());
     for_each_stretch(steps_, batch_of(receivers_), [&](auto step, auto rows) {
       const auto tile = std::span(samples).subspan(step * batch.receivers, rows * batch.receivers);
-      file_.write(offset_of(step) + rows * first_receiver * sizeof(T), std::as_bytes(tile));
+      file_.write(offset_of(step) + rows * appended_ * sizeof(T), std::as_bytes(tile));
     });
+    appended_ += batch.receivers;
   }
 
-  void finish(sbx::Run& run) const {
+  void finish(const std::function<void()>& working) const {
     for_each_stretch(steps_, batch_of(receivers_), [&](auto step, auto rows) {
       std::vector<T> tiles(rows * receivers_);
       std::vector<T> band(tiles.size());
@@ -59,7 +62,7 @@ class NpyTraces {
         }
       });
       file_.write(offset_of(step), std::as_bytes(std::span(band)));
-      run.still_working();
+      working();
     });
   }
 
@@ -72,42 +75,36 @@ class NpyTraces {
   std::int64_t steps_;
   std::int64_t receivers_;
   std::int64_t header_bytes_ = 0;
+  std::int64_t appended_ = 0;
 };
 
-std::vector<double> column(const sbx::TraceTable& table, std::int64_t receiver) {
-  std::vector<double> trace(table.steps);
-  for (std::int64_t n = 0; n < table.steps; ++n) {
-    trace[n] = table.samples[n * table.receivers + receiver];
-  }
-  return trace;
+/// Only the root has a `folder`, and so a writer.
+template <class Writer>
+void write_file(const Team& team, sbx::Run& run, const OutputFolder* folder,
+                const Settings& settings, const std::string& name, const std::string& origin) {
+  if (has_receipt(team, folder, name, origin)) return;
+  std::optional<Writer> writer;
+  if (folder != nullptr) writer.emplace(folder->staged(name), settings.problem, settings.steps);
+  const auto receivers = std::ssize(settings.problem.receivers);
+  for_each_stretch(receivers, batch_of(settings.steps), [&](auto first, auto count) {
+    if (first > 0) run.heed_stop();
+    const auto batch = run.traces({first, count});
+    if (!writer) return;
+    writer->append(batch);
+    run.still_working();
+  });
+  if (!writer) return;
+  writer->finish([&] { run.still_working(); });
+  folder->publish(name, origin);
 }
 
 }  // namespace
 
 template <class T>
-void write_traces(sbx::Run& run, const OutputFolder* folder, const Problem& problem,
-                  std::int64_t steps) {
-  const auto receivers = std::ssize(problem.receivers);
-  const auto for_each_batch = [&](auto visit) {
-    for_each_stretch(receivers, batch_of(steps), [&](auto first, auto count) {
-      visit(first, run.traces({first, count}));
-    });
-  };
-  if (folder == nullptr) return for_each_batch([](auto&&...) {});
-  const NpyTraces<T> npy(folder->staged("traces.npy"), steps, receivers);
-  SegyTraces segy(folder->staged("traces.sgy"), problem, steps);
-  for_each_batch([&](std::int64_t first, const sbx::TraceTable& table) {
-    npy.add(first, table);
-    for (std::int64_t i = 0; i < table.receivers; ++i) segy.append(column(table, i));
-    run.still_working();
-  });
-  npy.finish(run);
-  segy.finish();
-  folder->publish("traces.npy");
-  folder->publish("traces.sgy");
-  for (const auto& remark : segy.remarks()) {
-    fmt::print("traces.sgy was {}; traces.npy has every step as it was computed\n", remark);
-  }
+void write_traces(const Team& team, sbx::Run& run, const OutputFolder* folder,
+                  const Settings& settings, const std::string& origin) {
+  write_file<NpyTraces<T>>(team, run, folder, settings, "traces.npy", origin);
+  write_file<SegyTraces>(team, run, folder, settings, "traces.sgy", origin);
 }
 
 template <class T>
@@ -124,8 +121,10 @@ sbx::Bytes traces_of_version_1(sbx::Run& run) {
   return {.name = "traces", .save = {}, .load = load};
 }
 
-template void write_traces<float>(sbx::Run&, const OutputFolder*, const Problem&, std::int64_t);
-template void write_traces<double>(sbx::Run&, const OutputFolder*, const Problem&, std::int64_t);
+template void write_traces<float>(const Team&, sbx::Run&, const OutputFolder*, const Settings&,
+                                  const std::string&);
+template void write_traces<double>(const Team&, sbx::Run&, const OutputFolder*, const Settings&,
+                                   const std::string&);
 template sbx::Bytes traces_of_version_1<float>(sbx::Run&);
 template sbx::Bytes traces_of_version_1<double>(sbx::Run&);
 

@@ -1,18 +1,19 @@
 #pragma once
 
-#include <cstdint>
+#include <string>
 
+#include "input/settings.hpp"
 #include "output/folder.hpp"
-#include "problem.hpp"
 #include "sbx/run.hpp"
+#include "team.hpp"
 
 namespace wave {
 
-/// Writes traces.npy and traces.sgy, a few megabytes at a time. Only the root has a `folder`.
-/// Collective.
+/// Writes traces.npy and traces.sgy, a few megabytes at a time, unless they are there from
+/// `origin`. Only the root has that, and a `folder`. Collective.
 template <class T>
-void write_traces(sbx::Run& run, const OutputFolder* folder, const Problem& problem,
-                  std::int64_t steps);
+void write_traces(const Team& team, sbx::Run& run, const OutputFolder* folder,
+                  const Settings& settings, const std::string& origin);
 
 /// The item in which version 1 of the items held the traces. It is only loaded, into `run`.
 template <class T>

@@ -14,11 +14,11 @@ namespace {
 namespace fs = std::filesystem;
 
 void remove_entries(const fs::path& folder, const std::string& prefix,
-                    const fs::path& spared = {}) {
+                    const std::string& spared = "/") {
   std::error_code ignored;
   for (const auto& entry : fs::directory_iterator(folder, ignored)) {
-    if (entry.path().filename().string().starts_with(prefix) && entry.path() != spared)
-      fs::remove_all(entry, ignored);
+    const auto name = entry.path().filename().string();
+    if (name.starts_with(prefix) && !name.starts_with(spared)) fs::remove_all(entry, ignored);
   }
 }
 
@@ -58,7 +58,7 @@ Scratch::~Scratch() {
 }
 
 fs::path Scratch::renew(const std::string& name) const {
-  remove_entries(path_, "", roll());
+  remove_entries(path_, "", roll().filename());
   fs::create_directories(path_ / name);
   return path_ / name;
 }

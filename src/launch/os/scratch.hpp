@@ -19,7 +19,7 @@ class Scratch {
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] std::filesystem::path roll() const { return path_ / "roll"; }
-  /// Removes all that is in it but the roll, and makes an empty folder of this name there.
+  /// Removes all that is in it but the names that start as the roll's, and makes an empty folder.
   [[nodiscard]] std::filesystem::path renew(const std::string& name) const;
 
  private:

@@ -13,7 +13,6 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - One failed link gives up a machine's whole branch.
 
 **May answer wrongly**
-- MPI's own reductions have no checksum ([bare-bytes-between-machines.md](bugs/bare-bytes-between-machines.md)).
 - A plain spectrum in a store of 0.3 comes back shuffled on other machines.
 - An initial state that was recalled from a lossy run is compared only to 1e-5. An exact rerun once kept an error of 1e-6.
 - Fortran's copy of a dummy on the stack was missed in 2 runs of 300, for an unknown cause.

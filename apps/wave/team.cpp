@@ -1,8 +1,10 @@
 #include "team.hpp"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <chrono>
 #include <cmath>
@@ -78,12 +80,22 @@ void wait_politely(const std::function<void()>& meanwhile, const Test& test) {
   }
 }
 
+std::uint64_t checksum(std::span<const std::byte> bytes) {
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+void require_whole(std::span<const std::byte> bytes, std::uint64_t sent) {
+  if (checksum(bytes) == sent) return;
+  throw sbx::Error(sbx::Exit::halted, "a message was damaged on its way; check the network");
+}
+
 template <class Items>
 Items broadcast_items(Items items, int from, MPI_Comm comm) {
-  auto count = static_cast<int>(items.size());
-  MPI_Bcast(&count, 1, MPI_INT, from, comm);
-  items.resize(count);
+  std::array<std::uint64_t, 2> header{items.size(), checksum(std::as_bytes(std::span(items)))};
+  MPI_Bcast(header.data(), 2, MPI_UINT64_T, from, comm);
+  items.resize(header[0]);
   MPI_Bcast(items.data(), static_cast<int>(std::span(items).size_bytes()), MPI_BYTE, from, comm);
+  require_whole(std::as_bytes(std::span(items)), header[1]);
   return items;
 }
 
@@ -159,16 +171,21 @@ void Team::send_to_root(std::span<const std::byte> bytes,
   wait_politely(meanwhile, [&](int* asked) { MPI_Iprobe(0, 0, comm_, asked, MPI_STATUS_IGNORE); });
   MPI_Recv(nullptr, 0, MPI_BYTE, 0, 0, comm_, MPI_STATUS_IGNORE);
   MPI_Send(bytes.data(), static_cast<int>(bytes.size()), MPI_BYTE, 0, 0, comm_);
+  const auto sum = checksum(bytes);
+  MPI_Send(&sum, 1, MPI_UINT64_T, 0, 0, comm_);
 }
 
 void Team::receive(std::span<Incoming> all) const {
   std::vector<MPI_Request> requests;
-  for (auto& [from, bytes] : all) {
+  std::vector<std::uint64_t> sums(all.size());
+  for (auto sum = sums.begin(); auto& [from, bytes] : all) {
     MPI_Irecv(bytes.data(), static_cast<int>(bytes.size()), MPI_BYTE, from, 0, comm_,
               &requests.emplace_back());
+    MPI_Irecv(&*sum++, 1, MPI_UINT64_T, from, 0, comm_, &requests.emplace_back());
     MPI_Isend(nullptr, 0, MPI_BYTE, from, 0, comm_, &requests.emplace_back());
   }
   MPI_Waitall(static_cast<int>(requests.size()), requests.data(), MPI_STATUSES_IGNORE);
+  for (std::size_t i = 0; i < all.size(); ++i) require_whole(all[i].bytes, sums[i]);
 }
 
 void Team::agree(const std::function<void()>& work, const std::function<void()>& meanwhile) const {

@@ -27,6 +27,9 @@ struct CheckpointOptions {
   int copies = 2;                   ///< Machines that hold each piece.
   std::filesystem::path archive{};  ///< A folder on a shared file system, or empty.
   double wall_time_limit_s = 0;     ///< Save and stop with `Exit::run_again` by then. 0: never.
+  /// Says what the steps keep, such as "a snapshot every 100 steps". If it is not empty, a new
+  /// output folder goes on only from a run that gave the same text.
+  std::string results{};
 };
 
 /// The same on every rank, except for `memory_bytes`.

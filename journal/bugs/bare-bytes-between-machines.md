@@ -10,5 +10,7 @@ A letter's address in a parcel lay outside its frame. A wrong receiver or chunk 
 
 **Tests.** `Sum.HaltsOnADamagedMessage` and `Parcel.RefusesAnyFlippedBitOfAnAddress`. **Cost.** 8 bytes a message of a sum, and 4 a letter.
 
-**Still bare.** MPI's own reductions carry the energy, the ledger's charges and the votes on saving. No damage to one has been shown to give a wrong answer,
-and none has been ruled out. A reduction of our own, on a type that holds a checksum, would cover them all in `Communicator`.
+**Reductions.** MPI's own carried the energy, the ledger's charges and the votes on saving. No script showed harm, but none could be ruled out.
+`comm/sealed.cpp` now reduces cells of 56 bytes and a checksum, by operations of our own. A damaged operand leaves a damaged result, so every rank that it reaches halts with 70.
+`Reduction.ThatIsDamagedOnOneRankThrowsOnAll` shows that. It costs 14% more bytes, at least 64 a reduction, and any offload of reductions to the network.
+sbx-wave's snapshots and broadcasts have a checksum too. Its own sums, such as those of `energy.csv`, have none.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "comm/sealed.hpp"
 #include "comm/wait.hpp"
 #include "sbx/error.hpp"
 
@@ -24,7 +25,7 @@ Request start(const std::shared_ptr<Lease>& lease, Request::Kind kind, int peer,
 template <class Call>
 Request start_collective(std::shared_ptr<Lease> lease, std::span<std::byte> bytes, const char* name,
                          const Call& call) {
-  if (lease) ++lease->collectives;
+  ++lease->collectives;
   auto collective = std::make_unique<Collective>(
       Collective{std::move(lease), {bytes.begin(), bytes.end()}, bytes});
   MPI_Request handle = MPI_REQUEST_NULL;
@@ -32,14 +33,23 @@ Request start_collective(std::shared_ptr<Lease> lease, std::span<std::byte> byte
   return {handle, std::move(collective)};
 }
 
+Request start_reduction(std::shared_ptr<Lease> lease, MPI_Comm comm, std::span<std::byte> values,
+                        MPI_Datatype type, MPI_Op op) {
+  if (lease) ++lease->collectives;
+  Sealed sealed = seal(values, type, op);
+  auto collective = std::make_unique<Collective>(
+      Collective{std::move(lease), std::move(sealed.bytes), values, true});
+  MPI_Request handle = MPI_REQUEST_NULL;
+  check(MPI_Iallreduce(MPI_IN_PLACE, collective->bytes.data(), sealed.cells, sealed.cell, sealed.op,
+                       comm, &handle),
+        "MPI_Iallreduce");
+  return {handle, std::move(collective)};
+}
+
 }  // namespace
 
 Request start_sum(MPI_Comm comm, std::span<int> values) {
-  const auto call = [&](void* own, MPI_Request* request) {
-    return MPI_Iallreduce(MPI_IN_PLACE, own, to_count(values.size()), MPI_INT, MPI_SUM, comm,
-                          request);
-  };
-  return start_collective(nullptr, std::as_writable_bytes(values), "MPI_Iallreduce", call);
+  return start_reduction(nullptr, comm, std::as_writable_bytes(values), MPI_INT, MPI_SUM);
 }
 
 Communicator::Communicator(MPI_Comm parent) : lease_(make_lease()) {
@@ -94,11 +104,9 @@ Request Communicator::start_barrier() const {
   });
 }
 
-Request Communicator::start_all_reduce(std::span<std::byte> values, std::size_t count,
-                                       MPI_Datatype type, MPI_Op op) const {
-  return start_collective(lease_, values, "MPI_Iallreduce", [&](void* own, MPI_Request* request) {
-    return MPI_Iallreduce(MPI_IN_PLACE, own, to_count(count), type, op, get(), request);
-  });
+Request Communicator::start_all_reduce(std::span<std::byte> values, MPI_Datatype type,
+                                       MPI_Op op) const {
+  return start_reduction(lease_, get(), values, type, op);
 }
 
 // Open MPI's non-blocking all-gather connects every rank to every other. Its reduction is a tree.
@@ -106,7 +114,7 @@ void Communicator::fill_in(std::span<const std::byte> mine, std::size_t offset,
                            std::span<std::byte> all) const {
   std::ranges::fill(all, std::byte{0});
   std::ranges::copy(mine, all.subspan(offset).begin());
-  start_all_reduce(all, all.size(), MPI_UINT8_T, MPI_BOR).wait();
+  start_all_reduce(all, MPI_UINT8_T, MPI_BOR).wait();
 }
 
 Envelope Communicator::await(int peer, int tag) const {

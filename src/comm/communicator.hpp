@@ -78,9 +78,10 @@ class Communicator {
   void barrier() const { start_barrier().wait(); }
 
   /// In place. `values` change only when the request is seen done; until then it may be dropped.
+  /// Where they arrive damaged, that throws `Exit::halted`.
   template <class T>
   [[nodiscard]] Request start_all_reduce(std::span<T> values, MPI_Op op) const {
-    return start_all_reduce(std::as_writable_bytes(values), values.size(), datatype<T>(), op);
+    return start_all_reduce(std::as_writable_bytes(values), datatype<T>(), op);
   }
   template <class T>
   [[nodiscard]] T all_reduce(T value, MPI_Op op) const {
@@ -127,8 +128,7 @@ class Communicator {
 
  private:
   [[nodiscard]] Envelope await(int peer, int tag) const;
-  Request start_all_reduce(std::span<std::byte> values, std::size_t count, MPI_Datatype type,
-                           MPI_Op op) const;
+  Request start_all_reduce(std::span<std::byte> values, MPI_Datatype type, MPI_Op op) const;
   void broadcast_in_place(std::span<std::byte> bytes, int root) const;
   /// Gives every rank `all`, of which each knows the part at its `offset`.
   void fill_in(std::span<const std::byte> mine, std::size_t offset, std::span<std::byte> all) const;

@@ -52,7 +52,12 @@ std::string Request::text() const {
       "{} {} {:g} {:g} {:g} {:d}", asked.steps, static_cast<int>(asked.compress), asked.tolerance,
       asked.block_bound.value_or(-1), asked.checkpoint.tolerance, asked.validated);
   for (const FieldBound& field : bounds_) text += fmt::format(" {} {:g}", field.norm, field.bound);
-  return text;
+  return text + results();
+}
+
+std::string Request::results() const {
+  const std::string& text = options_->checkpoint.results;
+  return text.empty() ? "" : " keeping " + text;
 }
 
 Leeway Request::stamped(Leeway leeway) const {

@@ -77,6 +77,8 @@ class Request {
 
   /// All of it, and the number of steps. Starts with the same text treat a store alike.
   [[nodiscard]] std::string text() const;
+  /// How that ends, if the client has said what its steps keep.
+  [[nodiscard]] std::string results() const;
   /// What a checkpoint of this start holds.
   [[nodiscard]] Leeway stamped(Leeway leeway) const;
   /// Why the steps so far are too lossy, or nothing.

@@ -206,6 +206,18 @@ TEST(Exchange, PairsSurviveLevelsThatChangeFromChunkToChunk) {
   }
 }
 
+TEST(Exchange, ABlockThatIsCodedTooLateGoesRaw) {
+  const Slabs slabs(kGrid);
+  Exchanger exchanger(MPI_COMM_WORLD, {.compress = Compress::always, .time_budget_s = 1e-12});
+  auto plan = exchanger.plan<float>(slabs.layout);
+  allow(exchanger, {}, kNoise);
+  for (int step = 0; step < 3; ++step) {
+    const Step in(exchanger);
+    EXPECT_EQ(errors_of(exchanged(plan, slabs, step), wave<float>(slabs.to, step)).rms, 0);
+  }
+  EXPECT_EQ(total(exchanger.take_charges({})), 0);
+}
+
 TEST(Exchange, TestNoiseFallsOnJustTheBlocksThatCrossMachinesAndCostsNothing) {
   const Slabs slabs(kGrid);
   Exchanger exchanger(MPI_COMM_WORLD, {});

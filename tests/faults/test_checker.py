@@ -222,3 +222,20 @@ def test_dead_disks_with_only_old_pieces_are_caught(original: tuple[Path, Proble
     assert not any(SHORT in violation for violation in violations(original[0], before + moved))
     found = violations(original[0], [*before, death_of(1), death_of(2), *moved])
     assert any(SHORT in violation for violation in found)
+
+
+def test_a_late_report_is_held_to_the_time_before_the_takeover(
+        original: tuple[Path, Problem]) -> None:
+    """The first start's first report moves to the end, when its pieces are long gone."""
+    entries = read_journal(original[0] / "journal")
+    reports = [entry for entry in entries if '"checkpoint_saved"' in entry.detail]
+    name = json.loads(reports[0].detail)["checkpoint"]
+    late = [entry for entry in reports if name in entry.detail]
+    moved = [entry for entry in entries if entry not in late] + late
+
+    def blames_it(journal: list[Entry]) -> bool:
+        return any(f"{name} is checkpoint_saved" in violation
+                   for violation in violations(original[0], journal))
+
+    assert not blames_it(moved)
+    assert blames_it([entry for entry in moved if f"{name}.manifest" not in entry.path])

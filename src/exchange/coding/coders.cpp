@@ -40,6 +40,8 @@ class TypedCoders final : public Coders {
     codec_->add_noise(piece.site, piece.step, rms, view_of<T>(array, piece.block));
   }
 
+  void withdraw(const Piece& piece) override { encoders_.erase({piece.site.use, piece.slot}); }
+
   void forget() override {
     encoders_.clear();
     decoders_.clear();

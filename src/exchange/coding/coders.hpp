@@ -42,6 +42,8 @@ class Coders {
   virtual void decode(const Piece& piece, std::span<const std::byte> payload, std::byte* array) = 0;
   virtual void add_noise(const Piece& piece, std::span<const double> rms, std::byte* array) = 0;
 
+  /// The piece's last payload is not sent. Its decoder will see a gap, and start again too.
+  virtual void withdraw(const Piece& piece) = 0;
   /// Frees every coder, with its history.
   virtual void forget() = 0;
 };

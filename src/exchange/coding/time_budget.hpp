@@ -26,6 +26,8 @@ class TimeBudget {
   /// fit the time that is left. Nothing means raw.
   [[nodiscard]] std::optional<codec::Effort> afford(std::optional<codec::Effort> wanted) const;
   void record(std::optional<codec::Effort> effort, std::int64_t values, double seconds);
+  /// Whether what has been recorded is past a stated budget.
+  [[nodiscard]] bool is_missed() const { return kind_ == Kind::stated && spent_s() > budget_s_; }
 
  private:
   struct Pace {

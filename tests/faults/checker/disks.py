@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tests.faults.checker.events import Event, SetId
-from tests.faults.checker.stores import Listings
+from tests.faults.checker.stores import Listings, Piece
 from tests.faults.checker.verdict import Verdict
 
 IN_STORE = re.compile(r"(stores/[^/]+|archive)/checkpoints/([^/]+)(?:/([^/]+))?")
@@ -62,6 +62,7 @@ class Disks:
         self.renamed: dict[str, set[str]] = defaultdict(set)  # by store, until its folder's sync
         self.holders: dict[str, set[str]] = defaultdict(set)  # by file name
         self.once_durable: set[str] = set()  # files that have been on two machines at a time
+        self.saved_in_time: set[SetId] = set()  # before any later start began
         self.folders: dict[str, str] = defaultdict(str)  # by store, that of its latest owner
         self.fenced: set[tuple[str, str]] = set()  # renames that a replaced start has tried
         self.harmed: list[tuple[str, str]] = []
@@ -176,6 +177,11 @@ class Disks:
         return {store for store, names in self.renamed.items() if name in names}
 
     def _manifest_is_durable(self, checkpoint: SetId, store: str) -> None:
+        if (store != ARCHIVE and checkpoint.incarnation == max(self.starts, default=0)
+                and checkpoint not in self.saved_in_time
+                and self._is_saved(checkpoint, checkpoint.incarnation)
+                and not self._short_pieces(checkpoint)):
+            self.saved_in_time.add(checkpoint)
         if store == ARCHIVE:
             self.archived = [checkpoint]
         elif self.needed and checkpoint.step > self.needed[0].step:
@@ -217,6 +223,11 @@ class Disks:
         checkpoint = SetId.of(event["checkpoint"])
         if event["error_energy"] > 0:
             self.rounded.add(checkpoint)
+        # A start can be paused between a save and its line in the log, and be replaced meanwhile.
+        if (kind == "checkpoint_saved" and incarnation < max(self.starts)
+                and checkpoint in self.saved_in_time):
+            self.verdict.counts["late reports"] += 1
+            return
         self._require_pieces(checkpoint, kind)
         if kind == "checkpoint_saved":
             self._require_all_listed(checkpoint)
@@ -236,17 +247,22 @@ class Disks:
                           f"{checkpoint} is {when} with rank {rank}'s piece durable only on "
                           f"{sorted(holders)}")
 
+    def _copies(self, name: str) -> set[str]:
+        return (self.holders[name] | self.rotted[name]) - {ARCHIVE}
+
+    def _short_pieces(self, checkpoint: SetId) -> list[Piece]:
+        return [piece for piece in self.listings.pieces(checkpoint)
+                if len(self._copies(piece.name) - self.dead) < 2]
+
     def _require_all_listed(self, checkpoint: SetId) -> None:
-        pieces = self.listings.pieces(checkpoint)
-        copies = {piece: (self.holders[piece.name] | self.rotted[piece.name]) - {ARCHIVE}
-                  for piece in pieces}
-        short = [piece for piece in pieces if len(copies[piece] - self.dead) < 2]
-        self.verdict.counts["listed pieces"] += len(pieces)
+        short = self._short_pieces(checkpoint)
+        self.verdict.counts["listed pieces"] += len(self.listings.pieces(checkpoint))
         self.verdict.counts["saves after a disk died"] += bool(self.dead)
         for piece in short[:1]:
             self._require(False, f"{checkpoint} is saved with {len(short)} pieces on under two "
                                  f"working disks: {piece.name} ({piece.item.decode()}) is on "
-                                 f"{sorted(copies[piece])}, and {sorted(self.dead)} are dead")
+                                 f"{sorted(self._copies(piece.name))}, and {sorted(self.dead)} "
+                                 "are dead")
 
     def _require(self, holds: bool, problem: str) -> None:
         self.verdict.require(holds, "promise 1", problem)

@@ -1,0 +1,13 @@
+# A new folder that asked for snapshots got only the last
+
+A model that tested 0.4 found it. Script: `new_folder_lacks_snapshots`.
+
+**How it showed.** A shot was run with no snapshots, and then into a new folder with `snapshot_every_steps = 100`, on the same stores. It took no step, and ended with 0 and one snapshot of four.
+
+**Cause.** A new folder goes on from any run of the same problem. The library could not know that this one's steps keep more.
+
+**Fix.** `CheckpointOptions::results` says in words what the steps keep. It is stored with the request, and a new folder follows only a run that gave the same. The old folder resumes as before, with snapshots from then on.
+
+**Options.** The fingerprint may never change. `Bytes` are not read when a store is only looked at, and a store need not have all that are wanted.
+
+**Test.** `test_a_new_folder_gets_snapshots_that_the_stores_run_did_not_keep`. **Cost.** A new folder with snapshots does not follow a run of 0.3.

@@ -12,6 +12,4 @@ the bounds too.
 
 **Cost.** A setting that is lowered on purpose wastes the rest of the pass. A new folder avoids that.
 
-**Left.** A finished run has no pass left, so it starts over at once. The cure would be to keep the old pass's last checkpoint until the new
-one ends, and to let a restart go back to it. That needs room for a fourth checkpoint, and steps that may fall, on which the order of
-checkpoints relies.
+**Left.** A finished run has no pass left, and started over at once. [That is mended too](lower_tolerance_replaces_result.md).

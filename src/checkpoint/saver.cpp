@@ -118,7 +118,7 @@ Restored Saver::restore() {
 
 Turn::Beginning Saver::beginning() {
   return {.saver = saves() ? this : nullptr,
-          .run = resumed_.incarnation.run(),
+          .run = resumed_.name_in_cuts,
           .step = resumed_.step,
           .cut = resumed_.cut};
 }
@@ -423,6 +423,7 @@ Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
     throw;
   }
   resumed_.incarnation = coordinator.incarnation();
+  resumed_.name_in_cuts = coordinator.name_in_cuts();
   resumed_.restarts = coordinator.restarts();
   if (const auto& newest = coordinator.newest()) {
     gauge_.saved(newest->id().step);

@@ -35,11 +35,13 @@ struct Resumption {
   bool lacked_frames = false;
   bool other_ranks = false;
   Incarnation incarnation;
+  std::uint64_t name_in_cuts = 0;
   Cut cut;
   std::vector<std::uint64_t> spectra;
   static auto fields(auto& s) {
     return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.discarded,
-                    s.ratio, s.lacked_frames, s.other_ranks, s.incarnation, s.cut, s.spectra);
+                    s.ratio, s.lacked_frames, s.other_ranks, s.incarnation, s.name_in_cuts, s.cut,
+                    s.spectra);
   }
 };
 
@@ -63,6 +65,7 @@ class Saver {
   /// save that still waits for its step's results is given up.
   ~Saver();
   Parked park(std::span<const std::byte> bytes);
+  void ask_for(const std::string& request);
   std::optional<Visited> visit();
   bool can_read_visited();
   void follow_visited(bool branches);

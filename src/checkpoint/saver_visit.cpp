@@ -3,6 +3,10 @@
 
 namespace sbx::checkpoint {
 
+void Saver::ask_for(const std::string& request) {
+  if (Coordinator* coordinator = session_.coordinator()) coordinator->ask_for(request);
+}
+
 std::optional<Visited> Saver::visit() {
   if (!session_.from_root<bool>([this] { return session_.settings().shares_stores; })) return {};
   session_.await([](Coordinator& coordinator) { return coordinator.visit().next(); });

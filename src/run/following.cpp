@@ -22,6 +22,7 @@ std::string Run::Impl::why_unsuited(const run::Totals& totals, std::int64_t step
 }
 
 void Run::Impl::follow_another_folder() {
+  checkpointer_.ask_for(request_.text());
   if (!checks_.may_follow()) return;
   std::string note;
   int finished_runs_compared = 0;
@@ -32,7 +33,7 @@ void Run::Impl::follow_another_folder() {
     const std::int64_t steps = moment.step - totals.steps_given_up;
     if (steps == 0 || (stored && checks_.is_of_this_start(*stored))) continue;
     book_restart(totals, visited->restored, stored ? stored->restart_cost : 0);
-    const bool is_finished = run::is_finished(moment.ledger);
+    const bool is_finished = run::read_stage(moment.step, moment.ledger).is_finished;
     // Only the next job of an unfinished run takes its store. Any other could spoil what is there.
     const bool is_same_request = comm_.broadcast(request_.text(), 0) == totals.leeway.request;
     const bool branches = is_finished || !is_same_request || visited->has_passed_over;

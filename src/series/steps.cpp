@@ -11,8 +11,16 @@ namespace sbx::series {
 
 using checkpoint::Catalog;
 
+namespace {
+
+checkpoint::Stage stage_of(const checkpoint::Manifest& manifest) {
+  return run::read_stage(manifest.id().step, manifest.summary.ledger);
+}
+
+}  // namespace
+
 std::int64_t steps_given_up(const checkpoint::Manifest& manifest) {
-  return run::steps_given_up(manifest.summary.ledger);
+  return stage_of(manifest).given_up;
 }
 
 std::int64_t step_of(const checkpoint::Manifest& manifest) {
@@ -41,11 +49,28 @@ std::vector<const Catalog::Checkpoint*> select_results(const Catalog& catalog,
   const auto& all = catalog.checkpoints();
   const auto newest =
       std::ranges::find_if(all, [](const auto& one) { return one.manifest.has_value(); });
-  const auto given_up = newest == all.end() ? 0 : steps_given_up(newest->manifest.value());
+  const auto now = newest == all.end() ? checkpoint::Stage{} : stage_of(newest->manifest.value());
+  const auto is_result = [&](const Catalog::Checkpoint* one) {
+    return one->manifest && stage_of(*one->manifest).outlives(now);
+  };
   auto chosen = select(catalog, step);
   std::erase_if(chosen, [&](const Catalog::Checkpoint* one) {
-    return one->manifest && one->id.step <= given_up && steps_given_up(*one->manifest) < given_up;
+    return one->manifest && one->id.step <= now.given_up &&
+           steps_given_up(*one->manifest) < now.given_up && !is_result(one);
   });
+  // With the same request, the run was taken again because its result was out of date.
+  const auto result = std::ranges::find_if(chosen, is_result);
+  if (!step && result != chosen.end() && now.given_up > 0) {
+    if (stage_of((*result)->manifest.value()).request == now.request) {
+      chosen.erase(result);
+    } else {
+      fmt::print(stderr,
+                 "sbx: this is the finished result of step {}. A pass with other settings has been "
+                 "begun since, and is at step {}\n",
+                 step_of(**result), now.step - now.given_up);
+      std::rotate(chosen.begin(), result, result + 1);
+    }
+  }
   if (step && chosen.empty()) {
     throw Error(Exit::bad_input,
                 fmt::format("step {} is of a pass that was given up, so it is no result", *step));

@@ -10,7 +10,7 @@
 namespace sbx::checkpoint {
 
 struct Link {
-  std::uint64_t run = 0;  ///< The other's `Incarnation::run`.
+  std::uint64_t run = 0;  ///< The other's `Manifest::name_in_cuts`.
   /// Checkpoints of the two belong together if they give each other the same mark. No link is 0.
   std::uint64_t mark = 0;
   bool is_open = false;         ///< Neither has ended.

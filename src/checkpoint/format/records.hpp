@@ -139,7 +139,7 @@ struct Summary {
 struct Manifest {
   static constexpr std::string_view kMagic = "SBXMANIF";
   static constexpr std::string_view kWhat = "manifest";
-  static constexpr std::uint32_t kLatest = 4;
+  static constexpr std::uint32_t kLatest = 5;
 
   std::string fingerprint;
   std::optional<SetId> parent;
@@ -153,6 +153,7 @@ struct Manifest {
   std::vector<SetId> missing;    ///< Parts that could not be read when it was saved.
   std::vector<SetId> discarded;  ///< Parts that were erased after the run's end. Sorted.
   std::vector<std::string> former_machines;  ///< Which may still hold parts.
+  std::uint64_t alias = 0;                   ///< Of a branch of a run in turn. From format 5 on.
 
   struct Part {
     SetId set;
@@ -172,6 +173,8 @@ struct Manifest {
 
   const PieceSet& state() const { return sets.front(); }
   const SetId& id() const { return own_id ? *own_id : state().id; }
+  /// What its partners' cuts call the run. A branch keeps its original's name there.
+  std::uint64_t name_in_cuts() const { return alias != 0 ? alias : id().incarnation.run(); }
   /// Null if there is none of that name.
   const SeriesIndex* series_named(const std::string& name) const;
   static auto fields(auto& s) {

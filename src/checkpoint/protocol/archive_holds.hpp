@@ -19,7 +19,8 @@ struct ArchivedCuts {
 class ArchiveHolds {
  public:
   /// `elders` were restored before this run, which must fit whatever they resume from.
-  ArchiveHolds(const Incarnation& self, const std::vector<Neighbour>& elders) : self_(self) {
+  ArchiveHolds(const Incarnation& self, std::uint64_t name, const std::vector<Neighbour>& elders)
+      : self_(self), name_(name) {
     for (const Neighbour& elder : elders) elders_[elder.run];
   }
 
@@ -33,13 +34,14 @@ class ArchiveHolds {
       const std::uint64_t mark = old.summary.cut.link_to(entry.first).mark;
       if (mark == own.summary.cut.link_to(entry.first).mark) return false;
       if (!archived || (archived->may_have_older && old.id().incarnation != self_)) return true;
-      const auto fits = [&](const Cut& cut) { return cut.link_to(self_.run()).mark == mark; };
+      const auto fits = [&](const Cut& cut) { return cut.link_to(name_).mark == mark; };
       return std::ranges::any_of(archived->cuts, fits);
     });
   }
 
  private:
   Incarnation self_;
+  std::uint64_t name_;  ///< This run's, in cuts.
   std::map<std::uint64_t, std::optional<ArchivedCuts>> elders_;
 };
 

@@ -28,13 +28,6 @@ std::string describe(const std::vector<Item>& items) {
   return fmt::format("[{}]", fmt::join(texts, ", "));
 }
 
-void require_same_items(const Wants& wants, const PieceSet& set) {
-  if (has_same_items(wants, set)) return;
-  throw Error(Exit::bad_input,
-              fmt::format("the checkpoint of step {} holds {}, but the program asks for {}",
-                          set.id.step, describe(set.items), describe(wants.items)));
-}
-
 /// The saving ranks whose pieces `rank` needs. Bytes go to the saving rank modulo the rank count.
 std::vector<int> pieces_for(const Wants& wants, const PieceSet& set, int rank, int rank_count) {
   require_same_items(wants, set);
@@ -85,6 +78,13 @@ bool has_same_items(const Wants& wants, const PieceSet& set) {
     return item.kind == ItemKind::bytes || std::ranges::count(set.items, item) > 0;
   };
   return std::ranges::all_of(set.items, wanted) && std::ranges::all_of(wants.items, stored);
+}
+
+void require_same_items(const Wants& wants, const PieceSet& set) {
+  if (has_same_items(wants, set)) return;
+  throw Error(Exit::bad_input,
+              fmt::format("the checkpoint of step {} holds {}, but the program asks for {}",
+                          set.id.step, describe(set.items), describe(wants.items)));
 }
 
 StoredFile file_of(const PieceSet& set, int saving_rank) {

@@ -42,7 +42,8 @@ std::vector<SetId> checkpoints_of(const StoresFound& seen, std::uint64_t run) {
   return best_first(all);
 }
 
-/// Whether the run was finished in a folder of this name, which has since been moved or removed.
+/// Whether the run is that of a folder of this name which has since been moved or removed, and this
+/// start is not just its next job.
 Task<bool> is_predecessors(const Cluster& cluster, const StoresFound& seen, std::uint64_t run) {
   const auto is_used = [](const Inventory& out) { return out.owner != Incarnation{}; };
   const std::vector<SetId> checkpoints = checkpoints_of(seen, run);
@@ -50,8 +51,9 @@ Task<bool> is_predecessors(const Cluster& cluster, const StoresFound& seen, std:
     co_return false;
   Lookup files(cluster, seen);
   const std::optional<Manifest> newest = co_await files.fetch(checkpoints.front());
-  if (!newest || newest->machines.empty() || !cluster.settings().is_finished(*newest))
-    co_return false;
+  if (!newest || newest->machines.empty()) co_return false;
+  const Stage stage = cluster.settings().stage_of(*newest);
+  if (!stage.is_finished && stage.request == cluster.settings().request) co_return false;
   // Unless the machine that left the mark is here with its disk, the mark may have gone with that.
   const auto marker = std::ranges::find(cluster.names(), newest->machines.front());
   if (marker == cluster.names().end()) co_return false;
@@ -67,10 +69,38 @@ Task<bool> is_copy(const Cluster& cluster, std::uint64_t run) {
   co_return std::ranges::any_of(replies, [](const auto& reply) { return reply.value; });
 }
 
-/// An archive that only the run's id ties to this folder would be closed to a branch.
-bool is_tied_to_archive(const Cluster& cluster, const StoresFound& seen, std::uint64_t run) {
-  return seen.archive && seen.archive->holds_run(run) &&
-         is_anothers(*seen.archive, {}, cluster.settings());
+/// With no fingerprint only a run's id ties an archive to it, and a branch has files with its
+/// original's id. The archive stays the original's for as long as that has a folder.
+Task<> note_archives_owner(Cluster& cluster, const StoresFound& seen) {
+  if (!seen.archive || seen.archive->manifests.empty() || !cluster.settings().shares_fingerprint)
+    co_return;
+  const std::uint64_t run = seen.archive->manifests.front().incarnation.run();
+  const auto has_saved = [](const auto& store) { return store && !store->manifests.empty(); };
+  if (!std::ranges::any_of(seen.machines, has_saved) || !checkpoints_of(seen, run).empty())
+    co_return;
+  if (const bool has_folder = co_await is_copy(cluster, run); has_folder)
+    cluster.settings().archives_owner = run;
+}
+
+/// Those that can be read, with a new run's names. Only the names of manifests say which run a
+/// store holds.
+Task<std::vector<Manifest>> renamed(Lookup& files, std::vector<SetId> checkpoints,
+                                    Incarnation founder) {
+  std::vector<Manifest> manifests;
+  std::map<SetId, SetId> names;
+  std::uint64_t alias = 0;
+  for (const SetId& id : checkpoints) {
+    std::optional<Manifest> manifest = co_await files.fetch(id);
+    if (!manifest) continue;
+    if (!manifest->summary.cut.links.empty()) alias = manifest->name_in_cuts();
+    const auto parent = names.find(manifest->parent.value_or(SetId{}));
+    manifest->parent = parent == names.end() ? std::nullopt : std::optional(parent->second);
+    const SetId name{founder, std::ssize(names) + 1, id.step};
+    manifest->own_id = names[id] = name;
+    manifests.push_back(std::move(*manifest));
+  }
+  for (Manifest& manifest : manifests) manifest.alias = alias;
+  co_return manifests;
 }
 
 }  // namespace
@@ -87,22 +117,15 @@ Task<bool> branch_off(Cluster& cluster, const StoresFound& seen, std::vector<Set
   std::ranges::sort(checkpoints);
   request::Branch branch;
   branch.founder = {checkpoints.back().incarnation.number + 1, cluster.world().random()};
-  // Only the manifests are named anew, since their names say which run a store holds.
-  std::map<SetId, SetId> names;
-  Retention needed;
   Lookup files(cluster, seen);
-  for (const SetId& id : checkpoints) {
-    std::optional<Manifest> manifest = co_await files.fetch(id);
-    if (!manifest) continue;
-    if (!manifest->summary.cut.is_empty()) co_return false;
-    retain(needed, *manifest);
-    const auto parent = names.find(manifest->parent.value_or(SetId{}));
-    manifest->parent = parent == names.end() ? std::nullopt : std::optional(parent->second);
-    const SetId name{branch.founder, std::ssize(names) + 1, id.step};
-    manifest->own_id = names[id] = name;
-    branch.manifests.push_back({manifest_name(name), seal(*manifest)});
+  auto renaming = renamed(files, std::move(checkpoints), branch.founder);
+  const std::vector<Manifest> manifests = co_await renaming;
+  if (manifests.empty()) co_return false;
+  Retention needed;
+  for (const Manifest& manifest : manifests) {
+    retain(needed, manifest);
+    branch.manifests.push_back({manifest_name(manifest.id()), seal(manifest)});
   }
-  if (names.empty()) co_return false;
   branch.sets = std::move(needed.pieces);
 
   auto round = cluster.calls().ask_all(cluster.keepers(), branch, cluster.deadline_s());
@@ -117,8 +140,10 @@ Task<bool> branch_off(Cluster& cluster, const StoresFound& seen, std::vector<Set
   co_return true;
 }
 
+namespace {
+
 // Only some machines may know the run, as when one alone sees the mark, so the others are told.
-Task<StoresFound> find_own_stores(Cluster& cluster) {
+Task<StoresFound> enter_own_stores(Cluster& cluster) {
   StoresFound seen = co_await inspect_stores(cluster);
   const auto run = run_of_folder(seen);
   if (!cluster.settings().shares_stores || cluster.follows() || !run) co_return seen;
@@ -144,10 +169,18 @@ Task<StoresFound> find_own_stores(Cluster& cluster) {
       seen = co_await inspect_stores(cluster);
     }
   }
-  if (!is_shared || is_tied_to_archive(cluster, seen, *run)) co_return seen;
+  if (!is_shared) co_return seen;
   auto branching = branch_off(cluster, seen, checkpoints_of(seen, *run));
   if (const bool has_branched = co_await branching; !has_branched) co_return seen;
   co_return co_await inspect_stores(cluster);
+}
+
+}  // namespace
+
+Task<StoresFound> find_own_stores(Cluster& cluster) {
+  StoresFound seen = co_await enter_own_stores(cluster);
+  if (cluster.settings().shares_stores) co_await note_archives_owner(cluster, seen);
+  co_return seen;
 }
 
 // A machine that misses this is told again at the next start.

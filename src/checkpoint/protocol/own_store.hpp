@@ -11,7 +11,7 @@ Task<> enter(const Cluster& cluster, std::optional<Entry> entry);
 
 /// Makes a new run out of these `checkpoints` of the stores that were `seen`, and enters it. It has
 /// stores of its own, with links to their pieces. Returns false, and changes nothing, if none can
-/// be read or one is part of a cut, which names its runs.
+/// be read.
 Task<bool> branch_off(Cluster& cluster, const StoresFound& seen, std::vector<SetId> checkpoints);
 
 /// Finds the run that the folder is known to be of, and returns what its stores hold. It branches

@@ -234,7 +234,8 @@ std::optional<std::vector<SetId>> Tenancy::seek(FileSystem& files, const std::st
 }
 
 bool Tenancy::has_original(FileSystem& files, std::uint64_t run) {
-  std::istringstream folders(Store(files, look(files)).tenants());
+  const auto place = place_of_run(files, base_, run);
+  std::istringstream folders(place ? Store(files, whole(*place)).tenants() : "");
   for (std::string folder; std::getline(folders, folder);) {
     std::error_code missing;
     if (std::filesystem::equivalent(folder, folder_.value_or(Path()), missing)) continue;

@@ -46,7 +46,7 @@ class Tenancy {
   /// Throws `Exit::halted` if another machine of this start has come to the same disk.
   Path settle(FileSystem& files, const Incarnation& start);
 
-  /// Whether another folder that has used the store still has a mark of `run`.
+  /// Whether another folder that has used the store of `run` still has its mark.
   bool has_original(FileSystem& files, std::uint64_t run);
   /// Makes a store for the graft's run, which no folder has yet.
   void branch(FileSystem& files, const Graft& graft);

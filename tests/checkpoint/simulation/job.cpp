@@ -163,8 +163,8 @@ Job::Job(Site& site, JobPlan plan, Observer& observer)
   }
   if (site.bug == Bug::no_majority_rule) plan_.settings.forced = true;
   Settings settings = plan_.settings;
-  settings.given_up = [](std::span<const std::byte> ledger) {
-    return ledger.empty() ? 0 : from_bytes<std::int64_t>(ledger, "ledger");
+  settings.read_stage = [](std::int64_t step, std::span<const std::byte> ledger) {
+    return Stage{step, ledger.empty() ? 0 : from_bytes<std::int64_t>(ledger, "ledger")};
   };
   if (site.bug == Bug::one_copy) settings.copies = 1;
   coordinator_ = std::make_unique<Coordinator>(*ranks_[0], ranks_[0]->participant,

@@ -1,0 +1,34 @@
+# A result stays
+
+Several bugs had one cause: a finished checkpoint was an ordinary one, which the next two saves replaced. The rule is now in one place, `Stage::outlives`:
+a result gives way only to another result of its run, or to further steps of its own pass. The machines, the archive and the readers all ask there.
+Any other folder gets a [branch](which-store-is-whose.md#branches), unless it is the next job of an unfinished run.
+
+## A finished run that starts over
+
+| Option | Verdict |
+| --- | --- |
+| Refuse a lower tolerance | A lower tolerance is a sound request |
+| Take the new pass in a branch | The store is claimed by then, and the folder's mark can name only one run |
+| Keep the result, and never go back to it | Whoever corrects a typing mistake would pay for a whole run |
+| **Keep it until the new pass finishes, and go back to it if the request is the result's and not the new pass's** | Chosen |
+
+Going back is decided by the request's text alone. A pass is also given up when its input is replaced, and then has the same request as the result,
+which is stale: so neither a restart nor a reader prefers that one. The second pass stays too, so a start with its settings resumes it.
+
+The costs:
+
+- Room for one more checkpoint, and for the frames of both passes, on the machines and in the archive.
+- The result's copies are not repaired at a restart, as a parent's are not.
+- Runs in turn do not go back, since each decides before the next has begun. Their results stay all the same.
+
+## Branches of runs in turn
+
+A cut names runs by their ids, and a branch has a new one.
+
+| Option | Verdict |
+| --- | --- |
+| Rewrite the links with new ids from a shared salt | The salt must outlive a crash between two runs' branches. A partner that was not copied would fit any cut |
+| **The branch keeps its original's name in cuts** (`Manifest::alias`, format 5) | Chosen. The marks still decide what fits |
+
+So one process cannot hold a run in turn and its copy open at once.

@@ -1,0 +1,124 @@
+"""A result gives way only to its own folder's next result, or to further steps."""
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tests.checkpoint.folders import exported, files, start
+from tests.support.mpirun import needs_open_mpi
+
+pytestmark = needs_open_mpi
+# It is dropped at the step that it is given, with the one before saved.
+LOSSY = """
+    N = 32
+    rows = (16 * comm.rank, 0, 0), (16, N, N)
+    columns = (0, 16 * comm.rank, 0), (N, 16, N)
+    x, y, z = np.ogrid[16 * comm.rank:16 * comm.rank + 16, :N, :N]
+    u, lines = np.cos(2 * np.pi * x / N) * np.cos(0.01 * (N * y + z)), np.zeros(columns[1])
+    with sbx.exit_on_error():
+        run = open_run("out", tolerance=float(words[0]), compress="always",
+                       checkpoint_every_steps=20, checkpoint_archive="archive")
+        there = run.plan_transpose(u.dtype, rows, columns)
+        back = run.plan_reverse(there)
+        run.protect_field("u", u, (N, N, N), rows)
+        frames = sbx.Series(run, "frames", u.dtype, (N, N, N), rows)
+        def advance(_):
+            there.exchange(u, lines)
+            back.exchange(np.roll(lines, 1, 0), u)
+        run.begin(advance=advance, energy=lambda: float(np.sum(u * u)))
+        while run.steps_done() != int(words[1]):
+            if run.step():
+                Path("stepped").touch()
+                if run.steps_done() % 10 == 0:
+                    frames.append(run.steps_done(), u)
+            elif run.audit():
+                run.finish()
+                break
+        del frames, there, back, run"""
+IN_TURN = """
+    with sbx.exit_on_error(), open_run(words[0] + "/a", checkpoint_fingerprint="a") as a, \\
+            open_run(words[0] + "/b", checkpoint_fingerprint="b") as b:
+        for run, w in (a, u), (b, v):
+            run.protect_field("u", w, *where)
+            assert run.begin(**count(w), last_step=int(words[2])) == int(words[1])
+        while a.step() & b.step():
+            pass
+        b.finish()
+        a.finish()"""
+COUNTER = """
+    options = dict(word.split("=") for word in words[3:])
+    with sbx.exit_on_error():
+        run = open_run(words[0], checkpoint_every_steps=10, **options)
+        run.protect_field(os.environ.get("ITEM", "u"), u, *where)
+        run.begin(**count(u), last_step=int(words[1]))
+        while run.steps_done() != int(words[2]) and run.step():
+            pass
+        if int(words[2]) < 0:
+            run.finish()
+        del run"""
+
+
+def test_a_result_outlasts_an_unfinished_pass_with_a_lower_tolerance(tmp_path: Path) -> None:
+    def results(stores: str = "stores") -> list[bytes]:
+        return [exported(tmp_path, "archive" if stores == "archive" else "out", item,
+                         stores).tobytes() for item in ("u", "frames")]
+
+    start(LOSSY, tmp_path, 1e-2, -1)
+    before = results()
+    assert "starts over" in start(LOSSY, tmp_path, 1e-6, 21).stderr
+    assert "of step 20" in start(LOSSY, tmp_path, 1e-6, 41).stderr
+    assert results() == results("archive") == before
+
+    (tmp_path / "stepped").unlink()
+    start(LOSSY, tmp_path, 1e-2, -1)
+    assert results() == before and not (tmp_path / "stepped").exists()
+
+    start(LOSSY, tmp_path, 1e-6, -1)
+    assert results() == results("archive") != before
+    assert len(list(tmp_path.glob("archive/checkpoints/*/*.manifest"))) == 1
+    assert not list(tmp_path.glob("stores/*/checkpoints/*/*-step100.manifest"))
+
+
+def test_a_copy_of_runs_in_turn_goes_on_in_stores_of_its_own(tmp_path: Path) -> None:
+    start(IN_TURN, tmp_path, "out", 0, 20)
+    shutil.copytree(tmp_path / "out", tmp_path / "copy")
+    start(IN_TURN, tmp_path, "copy", 20, 40)
+    start(IN_TURN, tmp_path, "copy", 40, 50)
+    start(IN_TURN, tmp_path, "out", 20, 30)
+    assert [np.max(exported(tmp_path, f"{folder}/{run}"))
+            for folder in ("out", "copy") for run in "ab"] == [30, 30, 50, 50]
+
+
+def test_a_copy_leaves_its_original_s_archive_alone(tmp_path: Path) -> None:
+    archive = "checkpoint_archive=archive"
+    start(COUNTER, tmp_path, "out", 20, -1, archive)
+    shutil.copytree(tmp_path / "out", tmp_path / "copy")
+    before = files(tmp_path / "archive")
+    for steps in 30, 40:
+        assert "archive of its own" in start(COUNTER, tmp_path, "copy", steps, -1, archive).stderr
+    assert files(tmp_path / "archive") == before
+    assert [np.max(exported(tmp_path, folder)) for folder in ("out", "copy")] == [20, 40]
+
+    shutil.rmtree(tmp_path / "out")
+    start(COUNTER, tmp_path, "copy", 40, -1, archive)
+    assert np.max(exported(tmp_path, "archive", stores="archive")) == 40
+
+
+@pytest.mark.parametrize("compress, stores", [("off", 2), ("lossless", 1)])
+def test_only_its_next_job_takes_an_unfinished_run_that_was_set_aside(
+        tmp_path: Path, compress: str, stores: int) -> None:
+    start(COUNTER, tmp_path, "out", 50, 11, "compress=lossless")
+    (tmp_path / "out").rename(tmp_path / "old")
+    assert "of step 10" in start(COUNTER, tmp_path, "out", 50, -1, f"compress={compress}").stderr
+    assert len(list(tmp_path.glob("stores/0/**/roster"))) == stores
+    assert np.max(exported(tmp_path, "old")) == (10 if stores == 2 else 50)
+
+
+def test_a_program_with_other_arrays_claims_nothing(tmp_path: Path,
+                                                    monkeypatch: pytest.MonkeyPatch) -> None:
+    start(COUNTER, tmp_path, "out", 50, 11)
+    before = files(tmp_path)
+    monkeypatch.setenv("ITEM", "pressure")
+    assert "asks for" in start(COUNTER, tmp_path, "out", 50, -1, code=64).stderr
+    assert files(tmp_path) == before

@@ -18,9 +18,12 @@ which is stale: so neither a restart nor a reader prefers that one. The second p
 
 The costs:
 
-- Room for one more checkpoint, and for the frames of both passes, on the machines and in the archive.
+- Room for one more checkpoint, and for the frames of both passes, on the machines and in the archive. On full machines the result gives way last, with a warning:
+  otherwise a pass that used to fit could never end.
 - The result's copies are not repaired at a restart, as a parent's are not.
 - Runs in turn do not go back, since each decides before the next has begun. Their results stay all the same.
+
+`ReadersServeNoStateThatWasGivenUp` used a finished run, and so asserted the loss. It now has an unfinished one, and a second test has the finished one.
 
 ## Branches of runs in turn
 

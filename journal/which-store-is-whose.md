@@ -91,8 +91,7 @@ The costs:
 
 - A new folder reads the state once more, to see that it can.
 - Each finished run that a new folder follows leaves one more store, of links, and its frames keep their room when the branch erases them.
-- A start that is refused or killed between its branch and its first save leaves the branch behind.
-- A machine that was absent when a branch was made keeps its copies only for the original.
+- A start that is refused or killed between its branch and its first save leaves the branch behind, [until its folder goes](looking-after-other-runs.md).
 
 ## What the fault campaign showed
 

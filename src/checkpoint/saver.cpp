@@ -37,6 +37,7 @@ Saver::Saver(MPI_Comm comm, const Options& options, const Environment& environme
       agreement_(session_.comm(), kMostStepsPerRound),
       test_agreement_(session_.comm(), kMostTestStepsPerRound),
       started_at_s_(environment.started_at_s) {
+  watch_archive();
   if (!saves()) return;
   stop_request_.emplace(options_.folder);
   session_.require_machines(options_.copies);
@@ -93,6 +94,7 @@ Restored Saver::restore() {
   kept_.begin(std::move(series), found.discarded);
   // If they are back, the archive must get them.
   if (found.lacked_frames) kept_.note_series_change();
+  tend_other_runs();
   // A run may end before its first round of agreement does.
   if (session_.comm().all_reduce(wishes(false).stop ? 1 : 0, MPI_MAX) > 0) {
     agree_to_stop({.stop = true});
@@ -390,6 +392,10 @@ void Saver::stop() {
     if (failure.empty()) continue;
     if (leaving_machines_) pulse::stop_failed();
     throw Error(Exit::halted, failure);
+  }
+  if (const auto why = leaving_machines_ ? why_disks_are_needed() : ""; !why.empty()) {
+    pulse::stop_failed();
+    throw Error(Exit::halted, why);
   }
   const Error error = stop_error();
   for (Saver* saver : savers) {

@@ -65,10 +65,10 @@ class Saver {
   /// save that still waits for its step's results is given up.
   ~Saver();
   Parked park(std::span<const std::byte> bytes);
-  void ask_for(const std::string& request);
+  void ask_for(const std::string& request, const IsTooLossy& is_too_lossy);
   std::optional<Visited> visit();
   bool can_read_visited();
-  void follow_visited(bool branches);
+  bool follow_visited(bool branches);
   Restored restore();
   Turn::Beginning beginning();
   bool due(std::int64_t step) const;
@@ -129,6 +129,11 @@ class Saver {
   void agree_to_stop(const Wishes& agreed);
   [[noreturn]] void stop();
   Error stop_error();
+  /// The first run of a process on these stores does it, until it is asked to stop.
+  void tend_other_runs();
+  void watch_archive();
+  /// A stop that gives up the machines needs every run of the process archived.
+  std::string why_disks_are_needed() const;
 
   // These are in saver_cuts.cpp.
 

@@ -1,10 +1,34 @@
-// The part of `Saver` that looks into other output folders' stores.
+// The part of `Saver` that is about other output folders' runs.
 #include "checkpoint/saver.hpp"
 
 namespace sbx::checkpoint {
+namespace {
 
-void Saver::ask_for(const std::string& request) {
-  if (Coordinator* coordinator = session_.coordinator()) coordinator->ask_for(request);
+/// The archives that lack their runs' newest checkpoints. It outlasts those runs.
+thread_local std::set<Path> archives_behind;
+
+}  // namespace
+
+void Saver::watch_archive() {
+  Coordinator* coordinator = session_.coordinator();
+  if (coordinator == nullptr) return;
+  coordinator->on_drain([archive = roots_[Place::archive]](bool is_archived) {
+    is_archived ? void(archives_behind.erase(archive)) : void(archives_behind.insert(archive));
+  });
+}
+
+std::string Saver::why_disks_are_needed() const {
+  return session_.comm().first_of(
+      archives_behind.empty()
+          ? ""
+          : "asked to stop, but an earlier run could not be archived in " +
+                archives_behind.begin()->string() +
+                ". Keep the machines' stores until its command has been given again");
+}
+
+void Saver::ask_for(const std::string& request, const IsTooLossy& is_too_lossy) {
+  if (Coordinator* coordinator = session_.coordinator())
+    coordinator->ask_for(request, is_too_lossy);
 }
 
 std::optional<Visited> Saver::visit() {
@@ -55,8 +79,22 @@ bool Saver::can_read_visited() {
   return session_.from_root<bool>([this] { return session_.coordinator()->visit().is_readable(); });
 }
 
-void Saver::follow_visited(bool branches) {
+bool Saver::follow_visited(bool branches) {
   session_.await([=](Coordinator& coordinator) { return coordinator.visit().follow(branches); });
+  return session_.from_root<bool>([this] { return session_.coordinator()->visit().is_readable(); });
+}
+
+void Saver::tend_other_runs() {
+  thread_local std::set<std::pair<Path, std::vector<std::string>>> tended;
+  const auto is_first = [this] {
+    return tended.emplace(roots_[Place::machine], session_.coordinator()->cluster().names()).second;
+  };
+  if (!session_.from_root<bool>(is_first)) return;
+  const auto has_more = [this] { return session_.coordinator()->steward().has_untended(); };
+  while (session_.from_root<bool>(has_more) &&
+         session_.comm().all_reduce(wants_stop() ? 1 : 0, MPI_MAX) == 0) {
+    session_.await([](Coordinator& coordinator) { return coordinator.steward().tend_next(); });
+  }
 }
 
 }  // namespace sbx::checkpoint

@@ -21,6 +21,7 @@ using checkpoint::PieceSet;
 struct Share {
   std::set<std::string> pieces;
   std::optional<checkpoint::SetId> last_saved;
+  bool has_shed = false;
 };
 
 Share share_of(const checkpoint::Path& store) {
@@ -29,20 +30,24 @@ Share share_of(const checkpoint::Path& store) {
     const auto text = [&](const char* key) {
       return event.contains(key) && event[key].is_string() ? event[key].get<std::string>() : "";
     };
-    if (event["event"] == "copy_written") share.pieces.insert(text("piece"));
-    if (event["event"] == "checkpoint_saved" || event["event"] == "restored") {
+    if (event["event"] == "copy_written" || event["event"] == "copy_linked")
+      share.pieces.insert(text("piece"));
+    if (event["event"] == "copy_shed") {
+      share.pieces.erase(text("piece"));
+      share.has_shed = true;
+    }
+    if (event.contains("checkpoint")) {
       share.last_saved = checkpoint::parse_set_prefix(text("checkpoint"));
+      share.has_shed = false;
     }
   }
   return share;
 }
 
-/// Those that it was saved with. A few pieces of a state may have had more than the rest.
-int copies_of(const Manifest& manifest, const PieceSet& set) {
-  if (set.is_of_series()) return manifest.series_named(set.items[0].name)->copies;
-  std::size_t fewest = manifest.machines.size();
-  for (const auto& piece : set.pieces) fewest = std::min(fewest, piece.holders.size());
-  return static_cast<int>(fewest);
+/// Whether its frames have given up their extra copy since its last save or restart.
+bool has_shed(const Catalog& catalog) {
+  return std::ranges::any_of(catalog.machines(),
+                             [](auto& root) { return share_of(root).has_shed; });
 }
 
 /// Reads every copy, and names each file that the given stores should have more of.
@@ -71,9 +76,13 @@ Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint,
     const int majority = machines / 2 + 1;
     note(manifest_name(checkpoint.id), checkpoint.manifest_copies, majority, false);
     for (const auto& [id, good] : checkpoint.list_copies) note(list_name(id), good, majority, true);
+    const bool is_lean = !manifest.series.empty() && has_shed(catalog);
     std::set<std::string> read;
     for (const PieceSet& set : manifest.sets) {
-      const int wanted = std::min(copies_of(manifest, set), machines);
+      const int saved = set.is_of_series() && is_lean
+                            ? manifest.least_copies_of(*manifest.series_named(set.items[0].name))
+                            : manifest.copies_of(set);
+      const int wanted = std::min(saved, machines);
       for (int p = 0; p < std::ssize(set.pieces); ++p) {
         const Catalog::Piece piece = catalog.read(set, p);
         const std::string name = checkpoint::piece_name({set.id, p});

@@ -2,6 +2,7 @@
 // See journal/which-store-is-whose.md.
 #include <fmt/format.h>
 
+#include "checkpoint/kept.hpp"
 #include "run/impl.hpp"
 
 namespace sbx {
@@ -22,10 +23,18 @@ std::string Run::Impl::why_unsuited(const run::Totals& totals, std::int64_t step
 }
 
 void Run::Impl::follow_another_folder() {
-  checkpointer_.ask_for(request_.text());
+  checkpointer_.ask_for(request_.text(), [this](const auto& stage, auto ledger) {
+    run::Totals totals = accounts_.totals();
+    if (!ledger.empty()) run::read_record(ledger, totals);
+    const bool is_audited_again =
+        stage.is_finished && totals.ledger.spent() > 0 && request_.lowers_tolerance(totals.leeway);
+    return is_audited_again || totals.ledger.overdrawn() ||
+           !request_.why_unmet(totals.leeway, totals.ledger).empty();
+  });
   if (!checks_.may_follow()) return;
   std::string note;
   int finished_runs_compared = 0;
+  std::optional<run::Pass> proven;
   while (const auto visited = checkpointer_.visit()) {
     const checkpoint::Moment& moment = visited->restored.moment;
     run::Totals totals = accounts_.totals();
@@ -43,13 +52,21 @@ void Run::Impl::follow_another_folder() {
     if (why.empty() && is_finished && ++finished_runs_compared > kMostFinishedRunsCompared)
       continue;
     if (why.empty() && !checkpointer_.can_read_visited()) why = "it cannot be read";
-    if (why.empty()) {
+    // A job that is running may have replaced the checkpoint during the comparison.
+    const run::Pass pass{totals.leeway.stepped_by, totals.steps_given_up};
+    if (why.empty() && pass != proven) {
       // The test steps' blocks carry the number that this start will have.
       exchanger_.begin(branches ? 0 : visited->restored.restarts, moment.step);
       const run::Subject subject = subject_of(solver_, last_step_);
       why = run::Checks(subject, options_, true).why_foreign(std::move(stored), steps);
     }
-    if (why.empty()) return checkpointer_.follow_visited(branches);
+    if (why.empty()) {
+      const bool follows = checkpointer_.follow_visited(branches);
+      has_branched_ = follows && branches;
+      if (follows) return;
+      if (pass.run != 0) proven = pass;
+      why = "its job has replaced it";
+    }
     if (!note.empty()) continue;
     note = fmt::format(
         "another folder's store holds step {} under this run's fingerprint, but {}. This run gets "
@@ -57,6 +74,17 @@ void Run::Impl::follow_another_folder() {
         steps, why);
   }
   if (!note.empty()) warn(note);
+}
+
+void Run::Impl::leave_original(const std::string& series) {
+  if (!has_branched_ || ended_ || step_ != first_step_) return;
+  watched([&] {
+    checkpointer_.kept()->forget_series(series);
+    if (steps_done() == 0) return;
+    start_over({"the other folder's frames of " + series + " are not what is asked for", 1});
+    // A loop that counts from what `begin` returned must not end early unnoticed.
+    is_taken_back_ = true;
+  });
 }
 
 }  // namespace sbx

@@ -1,14 +1,17 @@
 """Starts a client several times on the same stores. Each rank is a machine."""
+import os
+from collections.abc import Iterable
 from pathlib import Path
 
 import numpy as np
 import numpy.typing as npt
+import pytest
 
-from tests.support.mpirun import BUILD, PYTHON, Result, mpirun, run
+from tests.support.mpirun import BUILD, CACHE, PYTHON, Result, mpirun, run
 
 # `u` counts the steps of `count`.
 PRELUDE = """if True:
-    import os, sys, numpy as np, sbx
+    import os, signal, sys, numpy as np, sbx
     from pathlib import Path
     from mpi4py import MPI
     comm, words = MPI.COMM_WORLD, sys.argv[2:]
@@ -23,6 +26,43 @@ PRELUDE = """if True:
         return dict(sources=lambda n: [1.0], advance=lambda s: np.add(w, s[0], out=w),
                     energy=lambda: float(np.sum(w * w)))
 """
+# Takes the folder, the last step, the step at which it is dropped (or -1), and options.
+COUNTER = """
+    options = dict(word.split("=") for word in words[3:])
+    with sbx.exit_on_error():
+        run = open_run(words[0], checkpoint_every_steps=10, **options)
+        run.protect_field(os.environ.get("ITEM", "u"), u, *where)
+        frames = sbx.Series(run, "frames", u.dtype, *where)
+        run.begin(**count(u), last_step=int(words[1]))
+        while run.steps_done() != int(words[2]) and run.step():
+            if run.steps_done() % 5 == 0:
+                frames.append(run.steps_done(), u)
+        if int(words[2]) < 0:
+            run.finish()
+        del frames, run"""
+FULL_DISK = r"""
+    #define _GNU_SOURCE
+    #include <dlfcn.h>
+    #include <errno.h>
+    #include <glob.h>
+    #include <stdio.h>
+    #include <string.h>
+    #include <unistd.h>
+    static const char *const patterns[] = {PATTERNS, 0};
+    static int exists(const char *pattern) {
+      glob_t found;
+      const int result = glob(pattern, 0, 0, &found);
+      globfree(&found);
+      return result == 0;
+    }
+    ssize_t pwrite(int file, const void *bytes, size_t count, off_t offset) {
+      char link[32], name[4096] = {0};
+      sprintf(link, "/proc/self/fd/%d", file);
+      int is_full = readlink(link, name, sizeof name - 1) > 0 && strstr(name, ".piece.");
+      for (int i = 0; patterns[i]; ++i) is_full &= exists(patterns[i]);
+      if (is_full) return errno = ENOSPC, -1;
+      return ((typeof(&pwrite))dlsym(RTLD_NEXT, "pwrite"))(file, bytes, count, offset);
+    }"""
 
 
 def start(program: str, root: Path, *words: object, code: int = 0, machines: int = 2) -> Result:
@@ -31,11 +71,23 @@ def start(program: str, root: Path, *words: object, code: int = 0, machines: int
 
 def exported(root: Path, folder: str, item: str = "u",
              stores: str = "stores") -> npt.NDArray[np.float64]:
-    run([BUILD / "bin/sbx", "export", root / stores, "--folder", root / folder, "--item", item,
-         "--out", root / "item.npy"])
+    sbx("export", root / stores, "--folder", root / folder, "--item", item,
+        "--out", root / "item.npy")
     values: npt.NDArray[np.float64] = np.load(root / "item.npy")
     return values
 
 
 def files(folder: Path, pattern: str = "**/checkpoints/*/*") -> dict[Path, bytes]:
     return {path: path.read_bytes() for path in folder.glob(pattern)}
+
+
+def sbx(*arguments: object, code: int = 0) -> str:
+    return run([BUILD / "bin/sbx", *map(str, arguments)], code).stdout
+
+
+def fill_disks(root: Path, monkeypatch: pytest.MonkeyPatch, until_gone: Iterable[Path]) -> None:
+    """No store takes a piece until one of these patterns has no match."""
+    source, shim = root / "shim.c", root / "shim.so"
+    source.write_text(FULL_DISK.replace("PATTERNS", ", ".join(f'"{one}"' for one in until_gone)))
+    run([CACHE["CMAKE_C_COMPILER"], "-shared", "-fPIC", source, "-o", shim, "-ldl"])
+    monkeypatch.setenv("LD_PRELOAD", f"{os.environ.get('LD_PRELOAD', '')} {shim}".strip())

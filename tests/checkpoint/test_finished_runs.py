@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from tests.checkpoint.folders import exported, files, start
+from tests.checkpoint.folders import COUNTER, exported, files, fill_disks, start
 from tests.support.mpirun import needs_open_mpi
 
 pytestmark = needs_open_mpi
@@ -17,8 +17,9 @@ LOSSY = """
     x, y, z = np.ogrid[16 * comm.rank:16 * comm.rank + 16, :N, :N]
     u, lines = np.cos(2 * np.pi * x / N) * np.cos(0.01 * (N * y + z)), np.zeros(columns[1])
     with sbx.exit_on_error():
-        run = open_run("out", tolerance=float(words[0]), compress="always",
-                       checkpoint_every_steps=20, checkpoint_archive="archive")
+        run = open_run(os.environ.get("OUT", "out"), tolerance=float(words[0]), compress="always",
+                       checkpoint_fingerprint="shot", checkpoint_every_steps=20,
+                       checkpoint_archive="archive")
         there = run.plan_transpose(u.dtype, rows, columns)
         back = run.plan_reverse(there)
         run.protect_field("u", u, (N, N, N), rows)
@@ -46,17 +47,6 @@ IN_TURN = """
             pass
         b.finish()
         a.finish()"""
-COUNTER = """
-    options = dict(word.split("=") for word in words[3:])
-    with sbx.exit_on_error():
-        run = open_run(words[0], checkpoint_every_steps=10, **options)
-        run.protect_field(os.environ.get("ITEM", "u"), u, *where)
-        run.begin(**count(u), last_step=int(words[1]))
-        while run.steps_done() != int(words[2]) and run.step():
-            pass
-        if int(words[2]) < 0:
-            run.finish()
-        del run"""
 
 
 def test_a_result_outlasts_an_unfinished_pass_with_a_lower_tolerance(tmp_path: Path) -> None:
@@ -78,6 +68,46 @@ def test_a_result_outlasts_an_unfinished_pass_with_a_lower_tolerance(tmp_path: P
     assert results() == results("archive") != before
     assert len(list(tmp_path.glob("archive/checkpoints/*/*.manifest"))) == 1
     assert not list(tmp_path.glob("stores/*/checkpoints/*/*-step100.manifest"))
+
+
+def test_a_result_gives_way_on_full_disks(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    start(LOSSY, tmp_path, 1e-2, -1)
+    start(LOSSY, tmp_path, 1e-6, 21)
+    start(LOSSY, tmp_path, 1e-6, 41)
+    fill_disks(tmp_path, monkeypatch, [tmp_path / "stores/*/checkpoints/*/*-step100.manifest"])
+    assert "gives way" in start(LOSSY, tmp_path, 1e-6, -1).stderr
+
+
+def test_a_stricter_run_in_a_new_folder_leaves_the_archive_alone(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    start(LOSSY, tmp_path, 1e-2, -1)
+    before = files(tmp_path / "archive"), exported(tmp_path, "out").tobytes()
+    monkeypatch.setenv("OUT", "reference")
+    for last in 21, -1:
+        assert "archive of its own" in start(LOSSY, tmp_path, 1e-9, last).stderr
+    assert (files(tmp_path / "archive"), exported(tmp_path, "out").tobytes()) == before
+
+
+@pytest.mark.parametrize("problem", ["same", "other"])
+def test_a_removed_run_does_not_replace_its_successor(tmp_path: Path, problem: str) -> None:
+    options = "checkpoint_archive=out/archive", f"checkpoint_fingerprint={problem}"
+    start(COUNTER, tmp_path, "out", 50, -1, options[0], "checkpoint_fingerprint=same")
+    (tmp_path / "stores").rename(tmp_path / "away")
+    shutil.rmtree(tmp_path / "out")
+    start(COUNTER, tmp_path, "out", 50, 11, *options)
+    shutil.rmtree(tmp_path / "stores")
+    (tmp_path / "away").rename(tmp_path / "stores")
+    assert "of step 10" in start(COUNTER, tmp_path, "out", 50, 21, *options).stderr
+    assert "of step 20" in start(COUNTER, tmp_path, "out", 50, -1, *options).stderr
+
+
+def test_an_archive_keeps_the_user_s_own_drafts(tmp_path: Path) -> None:
+    (tmp_path / "project/drafts").mkdir(parents=True)
+    own = [tmp_path / "project/drafts" / name for name in ("paper.tex", "paper.2.draft")]
+    for path in own:
+        path.touch()
+    start(COUNTER, tmp_path, "out", 10, -1, "checkpoint_archive=project")
+    assert all(path.exists() for path in own)
 
 
 def test_a_copy_of_runs_in_turn_goes_on_in_stores_of_its_own(tmp_path: Path) -> None:

@@ -86,6 +86,16 @@ def test_a_backup_or_an_archive_is_no_second_machine(site: Path) -> None:
     assert sbx("ls", "local", "out")["checkpoints"][0]["copies"] == 1
 
 
+def test_a_backup_is_not_taken_for_its_original(site: Path) -> None:
+    original = site / "local/m0/checkpoints"
+    copy = shutil.copytree(site / "local/m0", site / "local/backup") / "checkpoints"
+    while copy.stat().st_ctime_ns <= original.stat().st_ctime_ns:  # The clock may be coarse.
+        copy.touch()
+    sbx("verify", "local")
+    delete(site, "local/m0/**/*.piece")
+    sbx("verify", "local", code=1)
+
+
 def test_stores_on_mounts_of_their_machines_stay_one_run(site: Path) -> None:
     for name in MACHINES:
         (site / "mounts" / name).mkdir(parents=True)

@@ -175,7 +175,12 @@ TEST_F(GoingBack, ReadersCallAStateByTheStepThatItHolds) {
 }
 
 TEST_F(GoingBack, ReadersServeNoStateThatWasGivenUp) {
-  Oscillators(options).solve();
+  options.checkpoint.every_steps = kSteps;
+  {
+    Oscillators unfinished(options);
+    while (unfinished.run.step()) {
+    }
+  }
   options.compress = Compress::off;
   Oscillators run(options);
   EXPECT_THAT([&] { run.run.finish(); }, throws(Exit::run_again));
@@ -183,6 +188,17 @@ TEST_F(GoingBack, ReadersServeNoStateThatWasGivenUp) {
   EXPECT_EQ(Reader({folder.path}).step(), 0);
   EXPECT_THAT([&] { Reader({folder.path}, {.step = kSteps}); },
               ThrowsMessage<Error>(HasSubstr("given up")));
+}
+
+TEST_F(GoingBack, ReadersServeAFinishedResultUntilTheNextPassHasOne) {
+  Oscillators(options).solve();
+  options.compress = Compress::off;
+  Oscillators run(options);
+  EXPECT_THAT([&] { run.run.finish(); }, throws(Exit::run_again));
+  MPI_Barrier(MPI_COMM_WORLD);
+  EXPECT_EQ(Reader({folder.path}).step(), kSteps);
+  EXPECT_EQ(Reader({folder.path}, {.step = 0}).step(), 0);
+  EXPECT_THAT([&] { Reader({folder.path}, {.step = 90}); }, throws(Exit::bad_input));
 }
 
 }  // namespace

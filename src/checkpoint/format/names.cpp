@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <filesystem>
 #include <string_view>
 
 namespace sbx::checkpoint {
@@ -53,6 +54,17 @@ std::string veto_name(const SetId& set) { return set_name(set) + ".veto"; }
 
 std::string piece_name(const PieceId& piece) {
   return fmt::format("{}-rank{}.piece", set_name(piece.set), piece.rank);
+}
+
+std::string draft_name(const std::string& name, std::uint64_t nonce) {
+  return fmt::format("{}.{:016x}.draft", name, nonce);
+}
+
+bool is_draft_name(const std::string& name) {
+  const std::filesystem::path path(name);
+  const std::string nonce = path.stem().extension().string();
+  return path.extension() == ".draft" && nonce.size() == 17 &&
+         nonce.find_first_not_of("0123456789abcdef", 1) == std::string::npos;
 }
 
 std::optional<Incarnation> parse_folder_name(const std::string& name) {

@@ -50,6 +50,9 @@ std::string manifest_name(const SetId& set);
 std::string list_name(const SetId& set);
 std::string veto_name(const SetId& set);
 std::string piece_name(const PieceId& piece);
+/// Of one attempt to write the file `name`.
+std::string draft_name(const std::string& name, std::uint64_t nonce);
+bool is_draft_name(const std::string& name);
 
 /// Each gives nothing unless the function above would write exactly that name.
 std::optional<Incarnation> parse_folder_name(const std::string& name);

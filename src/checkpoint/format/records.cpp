@@ -242,6 +242,20 @@ void Manifest::discard_inline_parts(const std::set<SetId>& erased) {
   tidy_discarded();
 }
 
+int Manifest::copies_of(const PieceSet& set) const {
+  if (set.is_of_series()) return series_named(set.items[0].name)->copies;
+  const auto own = std::ranges::find(sets, set.id, &PieceSet::id);
+  std::size_t fewest = machines.size();
+  for (const auto& piece : own->pieces) fewest = std::min(fewest, piece.holders.size());
+  return static_cast<int>(fewest);
+}
+
+int Manifest::least_copies_of(const SeriesIndex& index) const {
+  // Before format 4 it may have asked for any number but the usual one.
+  const int of_state = copies_of(state());
+  return index.has_own_copies || index.copies != of_state + 1 ? index.copies : of_state;
+}
+
 const SeriesIndex* Manifest::series_named(const std::string& name) const {
   const auto found =
       std::ranges::find(series, name, [](const auto& index) { return index.item.name; });

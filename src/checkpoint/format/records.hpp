@@ -175,6 +175,10 @@ struct Manifest {
   const SetId& id() const { return own_id ? *own_id : state().id; }
   /// What its partners' cuts call the run. A branch keeps its original's name there.
   std::uint64_t name_in_cuts() const { return alias != 0 ? alias : id().incarnation.run(); }
+  /// Those that the set was saved with. A few pieces of a state may have had more than the rest.
+  int copies_of(const PieceSet& set) const;
+  /// Without the extra one, which gives way on full disks.
+  int least_copies_of(const SeriesIndex& index) const;
   /// Null if there is none of that name.
   const SeriesIndex* series_named(const std::string& name) const;
   static auto fields(auto& s) {

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 
@@ -23,5 +24,6 @@ struct Stage {
 };
 
 using ReadStage = Stage (*)(std::int64_t step, std::span<const std::byte> ledger);
+using IsTooLossy = std::function<bool(const Stage& stage, std::span<const std::byte> ledger)>;
 
 }  // namespace sbx::checkpoint

@@ -199,7 +199,7 @@ Task<std::vector<int>> Cluster::find_failed(std::vector<int> machines, Haste has
 Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer bytes,
                                                         Haste haste) {
   const request::PutRecord put{Place::machine, name, std::move(bytes)};
-  const bool could_shed = may_shed();
+  const int sheddings = sheddings_;
   auto round = ask_disks(claimed_keepers(), put, put, haste);
   const auto replies = co_await round;
   throw_if_final(replies);
@@ -221,9 +221,9 @@ Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer
   // A majority of two or more machines is at least two.
   if (2 * holders.size() <= names_.size()) {
     const std::set<int> cleared = co_await make_room(full);
-    const bool sheds = cleared.empty() && could_shed && !full.empty();
-    if (sheds) co_await turn_lean();
-    if (sheds || !cleared.empty()) co_return co_await put_on_majority(name, put.bytes, haste);
+    bool has_room = !cleared.empty();
+    if (!has_room && !full.empty()) has_room = co_await shed(sheddings);
+    if (has_room) co_return co_await put_on_majority(name, put.bytes, haste);
     throw Error(Exit::halted, fmt::format("only {} of {} machines could write {} ({})",
                                           holders.size(), names_.size(), name, failure));
   }
@@ -309,7 +309,7 @@ Order Cluster::order(const PieceSet& set, int saving_rank, int reader) const {
   return order;
 }
 
-Task<> Cluster::check(std::vector<Need>& needs, Reading reading) {
+Task<> Cluster::check(std::vector<Need>& needs, Reading reading, Place place) {
   std::vector<std::pair<int, StoredFile>> files;
   std::vector<Need*> owners;
   for (Need& need : needs) {
@@ -318,7 +318,7 @@ Task<> Cluster::check(std::vector<Need>& needs, Reading reading) {
       owners.push_back(&need);
     }
   }
-  const Failures failures = co_await verify(files, Place::machine, reading);
+  const Failures failures = co_await verify(files, place, reading);
   for (std::size_t i = 0; i < files.size(); ++i) {
     const int machine = placement_.machine_of(files[i].first);
     (failures[i].empty() ? owners[i]->holders() : owners[i]->damaged).push_back(machine);

@@ -33,10 +33,6 @@ void Custody::Held::doubt_all() {
   for (int p = 0; p < std::ssize(set.pieces); ++p) doubted.insert(doubted.end(), p);
 }
 
-Custody::Custody(Cluster& cluster) : cluster_(&cluster) {
-  cluster.on_lack_of_room([this] { return shed(); });
-}
-
 Task<ListHolders> Custody::put_list(const PieceSet& set) {
   auto put = cluster_->put_on_majority(list_name(set.id), sealed_list(set));
   const std::vector<std::string> names = co_await put;
@@ -289,18 +285,6 @@ Task<std::optional<Error>> Custody::repair(std::vector<Held> sets) {
   co_return failure;
 }
 
-void Custody::choose_surplus(const Need& need, std::map<int, std::vector<PieceId>>& surplus) const {
-  std::vector<int> holders = need.holders();
-  std::ranges::stable_sort(holders, {}, [&](int machine) { return surplus[machine].size(); });
-  for (const int machine : holders) {
-    std::vector<int> rest = need.holders();
-    std::erase(rest, machine);
-    if (!cluster_->meets(need.quota, rest)) continue;
-    need.holders() = std::move(rest);
-    surplus[machine].push_back({need.set->id, need.rank});
-  }
-}
-
 Task<> Custody::shed() {
   std::vector<SetId> parts;
   for (const auto& [id, entry] : entries_) {
@@ -325,13 +309,13 @@ Task<> Custody::shed() {
     co_await cluster_->check(needs, Reading::from_disk);
     std::map<int, std::vector<PieceId>> surplus;
     for (const Need& need : needs) {
-      choose_surplus(need, surplus);
+      cluster_->choose_surplus(need, surplus);
       if (!need.damaged.empty()) held.doubted.insert(need.rank);
       std::ranges::copy(need.damaged, std::back_inserter(need.holders()));
     }
     if (!entries_.contains(id) || in_repair_.contains(id)) continue;
     remember(held);
-    co_await cluster_->delete_copies(std::move(surplus));
+    co_await cluster_->delete_copies(std::move(surplus), Place::machine);
   }
 }
 

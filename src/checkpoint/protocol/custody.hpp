@@ -23,7 +23,7 @@ class Custody {
     void doubt_all();
   };
 
-  explicit Custody(Cluster& cluster);
+  explicit Custody(Cluster& cluster) : cluster_(&cluster) {}
   Custody(const Custody&) = delete;
   Custody& operator=(const Custody&) = delete;
 
@@ -49,6 +49,9 @@ class Custody {
   /// Stops counting the copies on disks that no longer work, and replaces every copy that these
   /// sets are known to lack. Gives the reason if one that is not lost is still short.
   Task<std::optional<Error>> mend(std::vector<SetId> ids);
+
+  /// Deletes the copies of frames that are over their least, once it has read those that stay.
+  Task<> shed();
 
   /// Begins to read the next few of these sets again, in turn, and leaves what it finds to `mend`.
   /// It reads about as much as has been added since the last call, or more after damage.
@@ -81,10 +84,6 @@ class Custody {
   /// Reads the copies, and takes out and returns the needs that have no good one.
   Task<std::vector<Need>> find_sources(std::vector<Need>& needs);
   Task<> replace_copies(std::vector<Held>& sets, std::vector<Need> needs);
-  /// Deletes the copies of frames that are over their least, once it has read those that stay.
-  Task<> shed();
-  /// Takes them out of the holders, and from the machines that have lost the fewest so far.
-  void choose_surplus(const Need& need, std::map<int, std::vector<PieceId>>& surplus) const;
   Task<> examine(std::span<const SetId> ids);
   Task<> scrub_in_turn(std::vector<SetId> ids, double budget);
 

@@ -22,7 +22,7 @@ struct Disks::Job {
       Tenancy& tenancy = queue->tenancy;
       tenancy.enter(entry);
       const Path root = incarnation ? tenancy.settle(files, *incarnation) : tenancy.look(files);
-      run(Store(files, root, incarnation));
+      run(Store(files, inner.empty() ? root : root / inner, incarnation));
     } catch (const Error& error) {
       failure = error;
     } catch (const std::exception& error) {
@@ -45,6 +45,7 @@ struct Disks::Job {
   Work work;
   std::optional<Incarnation> incarnation;
   std::optional<Entry> entry;
+  std::string inner;
   std::shared_ptr<Queue> queue;
   std::optional<Error> failure;
   Flag done = false;
@@ -58,7 +59,7 @@ Disks::Disks(World& world, Scheduler& scheduler, Roots roots, double hung_after_
   for (std::size_t i = 0; i < kPlaces; ++i) {
     queues_[i] = std::make_shared<Queue>();
     queues_[i]->tenancy =
-        Tenancy(roots_.paths[i], Place(i) == Place::machine ? roots_.tenant : std::nullopt);
+        Tenancy(roots_[Place(i)], Place(i) == Place::machine ? roots_.tenant : std::nullopt);
   }
 }
 
@@ -79,7 +80,8 @@ double Disks::look(Queue& queue, double patience_s) const {
 std::shared_ptr<Disks::Job> Disks::submit(Place place, Work work) {
   auto job = std::make_shared<Job>();
   job->work = std::move(work);
-  job->incarnation = incarnation_;
+  job->incarnation = place == Place::other ? other_.owner : incarnation_;
+  if (place == Place::other) job->inner = other_.place;
   job->entry = entry_;
   job->queue = queue_of(place);
   ++job->queue->submitted;

@@ -18,7 +18,9 @@ struct Roots {
   /// If a launcher named the machine's store, the output folder says which store in it is meant.
   std::optional<Path> tenant{};
 
-  const Path& operator[](Place place) const { return paths[static_cast<std::size_t>(place)]; }
+  const Path& operator[](Place place) const {
+    return paths[static_cast<std::size_t>(place == Place::other ? Place::machine : place)];
+  }
 };
 
 /// The patience of work that no other machine can do. It ends only when the disk counts as hung.
@@ -43,6 +45,8 @@ class Disks {
   void set_incarnation(const Incarnation& incarnation) { incarnation_ = incarnation; }
   /// Later calls go to the store of this run, if one is given.
   void enter(std::optional<Entry> entry) { entry_ = entry; }
+  /// Later calls for `Place::other` go to this store, as if its owner made them.
+  void call_on(Lodging other) { other_ = std::move(other); }
   bool has_tenant() const { return roots_.tenant.has_value(); }
   bool is_slow(Place place) const { return queue_of(place)->slow; }
   bool is_idle(Place place) const {
@@ -69,8 +73,8 @@ class Disks {
 
   /// Calls a method of the machine's `Tenancy` in the same way.
   template <class Method, class... Arguments>
-  auto arrange(Method method, Arguments... arguments) {
-    return compute({}, [=, queue = queue_of(Place::machine)](const Store& store) {
+  auto arrange(Place place, Method method, Arguments... arguments) {
+    return compute({place}, [=, queue = queue_of(place)](const Store& store) {
       return (queue->tenancy.*method)(store.files(), arguments...);
     });
   }
@@ -122,6 +126,7 @@ class Disks {
   double hung_after_s_;
   std::optional<Incarnation> incarnation_;
   std::optional<Entry> entry_;
+  Lodging other_;
   std::array<std::shared_ptr<Queue>, kPlaces> queues_;
   std::array<Task<>, kPlaces> probes_;
 };

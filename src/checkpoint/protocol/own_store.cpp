@@ -10,13 +10,18 @@
 namespace sbx::checkpoint {
 namespace {
 
-/// The run that the folder's last mark names, or else the one in its store on some machine.
-std::optional<std::uint64_t> run_of_folder(const StoresFound& seen) {
+/// The run that the folder's last mark names.
+std::optional<std::uint64_t> marked_run(const StoresFound& seen) {
   std::optional<SetId> marked;
   for (const Inventory& out : seen.outs) {
     if (out.mark && out.mark->saved > marked) marked = out.mark->saved;
   }
-  if (marked) return marked->incarnation.run();
+  return marked ? std::optional(marked->incarnation.run()) : std::nullopt;
+}
+
+/// That, or else the run in its store on some machine.
+std::optional<std::uint64_t> run_of_folder(const StoresFound& seen) {
+  if (const auto marked = marked_run(seen)) return marked;
   for (const auto& store : seen.machines) {
     if (store && !store->manifests.empty()) return store->manifests.front().incarnation.run();
   }
@@ -32,21 +37,11 @@ Incarnation last_owner(const StoresFound& seen, std::uint64_t run) {
   return last;
 }
 
-/// The best first.
-std::vector<SetId> checkpoints_of(const StoresFound& seen, std::uint64_t run) {
-  std::set<SetId> all;
-  for (const auto& store : seen.machines) {
-    if (store) all.insert(store->manifests.begin(), store->manifests.end());
-  }
-  std::erase_if(all, [=](const SetId& id) { return id.incarnation.run() != run; });
-  return best_first(all);
-}
-
 /// Whether the run is that of a folder of this name which has since been moved or removed, and this
 /// start is not just its next job.
 Task<bool> is_predecessors(const Cluster& cluster, const StoresFound& seen, std::uint64_t run) {
   const auto is_used = [](const Inventory& out) { return out.owner != Incarnation{}; };
-  const std::vector<SetId> checkpoints = checkpoints_of(seen, run);
+  const std::vector<SetId> checkpoints = seen.checkpoints_of(run);
   if (seen.outs.empty() || std::ranges::any_of(seen.outs, is_used) || checkpoints.empty())
     co_return false;
   Lookup files(cluster, seen);
@@ -69,17 +64,41 @@ Task<bool> is_copy(const Cluster& cluster, std::uint64_t run) {
   co_return std::ranges::any_of(replies, [](const auto& reply) { return reply.value; });
 }
 
-/// With no fingerprint only a run's id ties an archive to it, and a branch has files with its
-/// original's id. The archive stays the original's for as long as that has a folder.
-Task<> note_archives_owner(Cluster& cluster, const StoresFound& seen) {
-  if (!seen.archive || seen.archive->manifests.empty() || !cluster.settings().shares_fingerprint)
-    co_return;
-  const std::uint64_t run = seen.archive->manifests.front().incarnation.run();
+/// Whether the archive holds another folder's run, which this one would pass for and replace.
+Task<bool> would_spoil_archive(const Cluster& cluster, const StoresFound& seen, SetId archived) {
+  const Settings& settings = cluster.settings();
+  const std::uint64_t run = archived.incarnation.run();
   const auto has_saved = [](const auto& store) { return store && !store->manifests.empty(); };
-  if (!std::ranges::any_of(seen.machines, has_saved) || !checkpoints_of(seen, run).empty())
-    co_return;
-  if (const bool has_folder = co_await is_copy(cluster, run); has_folder)
-    cluster.settings().archives_owner = run;
+  const bool has_own_run = std::ranges::any_of(seen.machines, has_saved);
+  // A copy has its original's mark until its branch has saved.
+  if (!seen.checkpoints_of(run).empty() ||
+      (marked_run(seen) == run && !(has_own_run && cluster.follows()))) {
+    co_return false;
+  }
+  // With no fingerprint only a run's id ties an archive to it, and a branch has files with its
+  // original's id.
+  if (has_own_run && settings.shares_stores && settings.shares_fingerprint) {
+    if (const bool has_folder = co_await is_copy(cluster, run); has_folder) co_return true;
+  }
+  if (!settings.is_too_lossy) co_return false;
+  Lookup files(cluster, seen);
+  const std::optional<Manifest> manifest = co_await files.fetch(archived);
+  if (!manifest) co_return false;
+  co_return settings.is_too_lossy(settings.stage_of(*manifest), manifest->summary.ledger);
+}
+
+/// Whether a store under the folder's name is of a folder that had the name before, though this
+/// start may have found no other store of the `run` that the mark names.
+bool meets_namesake(const Cluster& cluster, const StoresFound& seen, std::uint64_t run) {
+  if (marked_run(seen) != run) return false;
+  const bool is_archived = seen.archive && seen.archive->holds_run(run);
+  const bool is_held = !seen.checkpoints_of(run).empty();
+  return std::ranges::any_of(seen.machines, [&](const auto& store) {
+    if (!store || store->manifests.empty() || store->holds_run(run)) return false;
+    const std::string fingerprint = store->start ? store->start->fingerprint : "";
+    return is_archived ||
+           (is_held && !fingerprint.empty() && fingerprint != cluster.settings().fingerprint);
+  });
 }
 
 /// Those that can be read, with a new run's names. Only the names of manifests say which run a
@@ -129,10 +148,27 @@ Task<bool> branch_off(Cluster& cluster, const StoresFound& seen, std::vector<Set
   branch.sets = std::move(needed.pieces);
 
   auto round = cluster.calls().ask_all(cluster.keepers(), branch, cluster.deadline_s());
-  const auto replies = co_await round;
+  auto replies = co_await round;
   throw_if_final(replies);
-  for (const auto& reply : replies) {
+  StoresFound made;
+  bool has_failed = false;
+  for (auto& reply : replies) {
     if (reply.error) cluster.world().say(reply.error->what());
+    has_failed |= reply.error.has_value();
+    made.machines.emplace_back(std::move(reply.value));
+  }
+  StoresFound on_machines;
+  on_machines.machines = seen.machines;
+  const Lookup held(cluster, on_machines);
+  const Lookup linked(cluster, made);
+  const auto was_deleted = [&](const PieceSet& set) {
+    return held.has_all(set) && !linked.has_all(set);
+  };
+  if (!has_failed && std::ranges::any_of(manifests.back().sets, was_deleted)) {
+    const request::Evict evict{branch.founder.run()};
+    auto eviction = cluster.calls().ask_all(cluster.keepers(), evict, cluster.deadline_s());
+    co_await eviction;
+    co_return false;
   }
   const Entry entry{branch.founder.run(), true};
   co_await enter(cluster, entry);
@@ -164,23 +200,66 @@ Task<StoresFound> enter_own_stores(Cluster& cluster) {
         return lacks_it(store) && !store->manifests.empty();
       });
     }
+    entry.keeps_apart |= meets_namesake(cluster, seen, *run);
     if (entry.keeps_apart) {
+      cluster.set_follows(true);
       co_await enter(cluster, entry);
       seen = co_await inspect_stores(cluster);
     }
   }
   if (!is_shared) co_return seen;
-  auto branching = branch_off(cluster, seen, checkpoints_of(seen, *run));
-  if (const bool has_branched = co_await branching; !has_branched) co_return seen;
-  co_return co_await inspect_stores(cluster);
+  for (int tries = 0; tries < kMostCatchUps; ++tries) {
+    const std::vector<SetId> checkpoints = seen.checkpoints_of(*run);
+    auto branching = branch_off(cluster, seen, checkpoints);
+    const bool has_branched = co_await branching;
+    seen = co_await inspect_stores(cluster);
+    if (has_branched || seen.checkpoints_of(*run) == checkpoints) co_return seen;
+  }
+  throw Error(Exit::halted,
+              "this folder's original is running, and replaces its checkpoints faster than a "
+              "branch can be made of them");
 }
 
 }  // namespace
 
 Task<StoresFound> find_own_stores(Cluster& cluster) {
   StoresFound seen = co_await enter_own_stores(cluster);
-  if (cluster.settings().shares_stores) co_await note_archives_owner(cluster, seen);
+  if (!seen.archive || seen.archive->manifests.empty()) co_return seen;
+  const auto& held = seen.archive->manifests;
+  const SetId archived = best_first({held.begin(), held.end()}).front();
+  if (const bool spoils = co_await would_spoil_archive(cluster, seen, archived); spoils)
+    cluster.settings().archives_owner = archived.incarnation.run();
   co_return seen;
+}
+
+Task<> borrow_from_originals(const Cluster& cluster, StoresFound& found) {
+  const std::vector<SetId> checkpoints = found.checkpoints_of(found.incarnation.run());
+  if (!cluster.settings().shares_stores || checkpoints.empty()) co_return;
+  std::vector<int> keepers;
+  for (std::size_t m = 0; m < found.machines.size(); ++m) {
+    const auto& store = found.machines[m];
+    if (store && std::ranges::count(store->manifests, checkpoints.front()) == 0)
+      keepers.push_back(cluster.keepers()[m]);
+  }
+  if (keepers.empty()) co_return;
+  Lookup files(cluster, found);
+  const std::optional<Manifest> manifest = co_await files.fetch(checkpoints.front());
+  if (!manifest) co_return;
+  Retention listed;
+  retain(listed, *manifest);
+  request::Borrow borrow{{found.incarnation, {}, std::move(listed.pieces)}};
+  std::erase_if(borrow.sets,
+                [&](const SetId& id) { return id.incarnation.run() == found.incarnation.run(); });
+  if (borrow.sets.empty()) co_return;
+  auto round = cluster.calls().ask_all(keepers, borrow, cluster.deadline_s());
+  auto replies = co_await round;
+  throw_if_final(replies);
+  for (auto& reply : replies) {
+    if (reply.error) continue;
+    Inventory& store = found.machines[cluster.placement().machine_of(reply.rank)].value();
+    store.pieces = std::move(reply.value.pieces);
+    store.lists = std::move(reply.value.lists);
+  }
 }
 
 // A machine that misses this is told again at the next start.

@@ -6,17 +6,24 @@
 
 namespace sbx::checkpoint {
 
+/// How often a start goes on to a newer checkpoint of a job that is running.
+inline constexpr int kMostCatchUps = 16;
+
 /// Has every rank go to the store of that run, or back to its folder's own.
 Task<> enter(const Cluster& cluster, std::optional<Entry> entry);
 
 /// Makes a new run out of these `checkpoints` of the stores that were `seen`, and enters it. It has
 /// stores of its own, with links to their pieces. Returns false, and changes nothing, if none can
-/// be read.
+/// be read, or a job that runs there has deleted the newest meanwhile.
 Task<bool> branch_off(Cluster& cluster, const StoresFound& seen, std::vector<SetId> checkpoints);
 
 /// Finds the run that the folder is known to be of, and returns what its stores hold. It branches
 /// off if another folder may have a claim on them.
 Task<StoresFound> find_own_stores(Cluster& cluster);
+
+/// A machine that was absent when a branch was made has its copies only in the original's store.
+/// This gives them to the stores that were claimed.
+Task<> borrow_from_originals(const Cluster& cluster, StoresFound& found);
 
 /// Gives the folder's name to the stores that this start has entered.
 Task<> adopt_stores(const Cluster& cluster);

@@ -55,17 +55,36 @@ std::optional<int> Cluster::next_holder(const Need& need, const Fallback& fallba
   return placement_.next_holder(need.rank, need.shift, planned, failed);
 }
 
-Task<> Cluster::turn_lean() {
-  if (!std::exchange(is_lean_, true) && shed_) shedding_ = shed_();
-  while (!shedding_.done()) co_await scheduler().sleep(kLookEvery_s);
-  shedding_.result();
+Task<> Cluster::shed_once() {
+  if (const bool has_shed = co_await shed_(); has_shed) ++sheddings_;
 }
 
-Task<> Cluster::delete_copies(std::map<int, std::vector<PieceId>> by_machine) const {
+Task<bool> Cluster::shed(int since) {
+  if (shed_ && shedding_.done() && sheddings_ == since) shedding_ = shed_once();
+  while (!shedding_.done()) co_await scheduler().sleep(kLookEvery_s);
+  shedding_.result();
+  co_return sheddings_ > since;
+}
+
+void Cluster::choose_surplus(const Need& need, std::map<int, std::vector<PieceId>>& surplus) const {
+  std::vector<int> holders = need.holders();
+  std::ranges::sort(holders, {}, [this](int machine) { return names_[machine]; });
+  const std::int64_t first = (need.set->id.serial + need.rank) % std::max<int>(holders.size(), 1);
+  std::rotate(holders.begin(), holders.begin() + first, holders.end());
+  for (const int machine : holders) {
+    std::vector<int> rest = need.holders();
+    std::erase(rest, machine);
+    if (!meets(need.quota, rest)) continue;
+    need.holders() = std::move(rest);
+    surplus[machine].push_back({need.set->id, need.rank});
+  }
+}
+
+Task<> Cluster::delete_copies(std::map<int, std::vector<PieceId>> by_machine, Place place) const {
   std::map<int, request::Prune> prunes;
   for (auto& [machine, pieces] : by_machine)
-    prunes[keepers_[machine]].retention.surplus = std::move(pieces);
-  const request::Renew renew{Place::machine, patience_s(Haste::brisk)};
+    prunes[keepers_[machine]] = {place, {{}, {}, {}, std::move(pieces)}};
+  const request::Renew renew{place, patience_s(Haste::brisk)};
   throw_if_final(co_await calls().ask_all(keepers_, renew, deadline_s()));
   throw_if_final(co_await calls().ask_each(prunes, deadline_s()));
 }
@@ -86,7 +105,7 @@ Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Ori
     std::erase_if(need.holders(), is_excluded);
     if (need.set->is_of_series()) need.quota = affordable_for_frames(need.quota);
   }
-  const bool could_shed = may_shed();
+  const int sheddings = sheddings_;
   std::set<int> full;
   std::set<int> failed;
   Haste haste = Haste::brisk;
@@ -132,12 +151,13 @@ Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Ori
 
   if (needs.empty()) co_return;
   if (const Need* need = find_short(needs, failed)) {
-    if (full.empty() || !could_shed) {
+    bool has_room = false;
+    if (!full.empty()) has_room = co_await shed(sheddings);
+    if (!has_room) {
       throw Error(Exit::halted,
                   fmt::format("a piece of step {} has {} of its {} copies ({})", need->set->id.step,
                               need->holders().size(), need->quota.wanted, failure));
     }
-    co_await turn_lean();
     auto again = replicate(std::move(needs), fallback, origin, deadline_s);
     co_return co_await again;
   }

@@ -31,13 +31,23 @@ Task<std::vector<SetId>> Visit::seek() const {
   co_return best_first(checkpoints);
 }
 
+Task<> Visit::catch_up() {
+  if (catch_ups_++ >= kMostCatchUps) co_return;
+  stores_ = co_await inspect_stores(*cluster_, false);
+  std::vector<SetId> newer = stores_.checkpoints_of(run_.value());
+  std::erase_if(newer, [this](const SetId& id) { return !known_.insert(id).second; });
+  untried_.insert(untried_.begin(), newer.begin(), newer.end());
+  if (!newer.empty()) damaged_runs_.erase(*run_);
+}
+
 Task<> Visit::next() {
   if (!std::exchange(has_sought_, true)) {
     const std::vector<SetId> found = co_await seek();
     untried_.assign(found.begin(), found.end());
+    known_.insert(found.begin(), found.end());
   }
   if (is_readable()) std::erase_if(untried_, [this](auto& id) { return is_of_present_run(id); });
-  is_unreadable_ = false;
+  if (std::exchange(is_unreadable_, false)) co_await catch_up();
   manifest_.reset();
   while (!manifest_ && !untried_.empty()) {
     const SetId id = untried_.front();
@@ -51,7 +61,10 @@ Task<> Visit::next() {
     has_passed_over_ = damaged_runs_.contains(entry.run);
     if (manifest_) co_return;
     damaged_runs_.insert(entry.run);
-    cluster_->world().say("another folder's store has this run's fingerprint, but cannot be read");
+    co_await catch_up();
+    if (damaged_runs_.contains(entry.run))
+      cluster_->world().say(
+          "another folder's store has this run's fingerprint, but cannot be read");
   }
   if (std::exchange(run_, std::nullopt)) co_await enter(*cluster_, std::nullopt);
 }
@@ -109,8 +122,7 @@ Task<> Visit::follow(bool branches) {
   const StoresFound stores = std::exchange(stores_, {});
   if (!branches) co_return cluster_->set_follows(true);
   auto branching = branch_off(*cluster_, stores, std::move(checkpoints));
-  if (const bool has_branched = co_await branching; has_branched) co_return;
-  co_await enter(*cluster_, std::nullopt);
+  is_unreadable_ = !co_await branching;
 }
 
 }  // namespace sbx::checkpoint

@@ -27,17 +27,22 @@ class Visit {
   bool has_passed_over() const { return has_passed_over_; }
   /// Loads one of its kept arrays into what the participants expect.
   Task<> load(PieceSet set) const;
-  /// The start goes on from this checkpoint: in a branch, or else in its store.
+  /// The start goes on from this checkpoint: in a branch, or else in its store. It sets
+  /// `is_readable`.
   Task<> follow(bool branches);
 
  private:
   Task<std::vector<SetId>> seek() const;
+  /// A job that runs there replaces its checkpoints. Any new ones are tried next.
+  Task<> catch_up();
   Task<bool> can_read_all() const;
   bool is_of_present_run(const SetId& id) const { return id.incarnation.run() == run_; }
 
   Cluster* cluster_;
   bool has_sought_ = false;
   std::deque<SetId> untried_;
+  std::set<SetId> known_;
+  int catch_ups_ = 0;
   std::optional<std::uint64_t> run_;
   std::optional<Manifest> manifest_;
   StoresFound stores_;

@@ -9,9 +9,15 @@
 
 namespace sbx::checkpoint {
 
-/// The three stores that a rank can reach. Each has its own queue, so a hung one blocks no other.
-enum class Place : std::uint8_t { machine, out, archive, last = archive };
-inline constexpr std::size_t kPlaces = 3;
+/// The stores that a rank can reach. Each has its own queue, so a hung one blocks no other.
+enum class Place : std::uint8_t {
+  machine,
+  out,
+  archive,
+  other,  ///< Another run's on the machine. See `Steward`.
+  last = other,
+};
+inline constexpr std::size_t kPlaces = 4;
 
 enum class Traffic : std::uint8_t {
   control,

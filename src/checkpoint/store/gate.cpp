@@ -9,6 +9,9 @@ namespace {
 /// Each try takes away the drafts of a predecessor that is still writing, which then stops.
 constexpr int kMostTries = 100;
 
+/// The root may be a folder of the user's, with drafts of their own.
+bool is_ours(const std::string& name) { return parse_set_prefix(name) || is_draft_name(name); }
+
 }  // namespace
 
 Gate::Gate(FileSystem& files, const Path& root, const Incarnation& self)
@@ -18,7 +21,7 @@ bool Gate::open() const {
   for (const auto& name : files_->list(parent_)) {
     if (const auto other = parse_folder_name(name)) {
       if (*other < self_) close(parent_ / name);
-    } else if (name.find('.') != 0) {
+    } else if (is_ours(name)) {
       files_->remove(parent_ / name);
     }
   }

@@ -34,6 +34,15 @@ std::vector<SetId> Holdings::candidates() const {
   return best_first(all);
 }
 
+std::vector<SetId> Holdings::checkpoints_of(std::uint64_t run) const {
+  std::set<SetId> all;
+  for (const auto& store : machines) {
+    if (store) all.insert(store->manifests.begin(), store->manifests.end());
+  }
+  std::erase_if(all, [=](const SetId& id) { return id.incarnation.run() != run; });
+  return best_first(all);
+}
+
 std::set<SetId> Holdings::held_by_most() const {
   std::map<SetId, std::size_t> holders;
   std::set<SetId> held;

@@ -18,6 +18,8 @@ struct Holdings {
   std::vector<const Inventory*> inventories() const;
   /// The checkpoints that a manifest or a mark tells of, in the order to try them.
   std::vector<SetId> candidates() const;
+  /// Those of one run that the machines hold, the best first.
+  std::vector<SetId> checkpoints_of(std::uint64_t run) const;
   /// This job's own checkpoints. Any other may be a trial's, from the archive or an added machine.
   std::set<SetId> held_by_most() const;
   /// The job's own checkpoints, best first, if `id` is of another run that no output folder

@@ -67,7 +67,7 @@ Path Store::folder_of(const Incarnation& incarnation) const {
 Path Store::folder() const { return folder_of(self_ ? *self_ : owner().value_or(Incarnation{})); }
 
 Path Store::draft(const std::string& name, std::uint64_t nonce) const {
-  return gate().path_of(fmt::format("{}.{:016x}{}", name, nonce, kDraft));
+  return gate().path_of(draft_name(name, nonce));
 }
 
 Inventory Store::list(const Incarnation& holder) const {
@@ -138,9 +138,16 @@ void Store::branch(const Path& root, const Graft& graft) const {
   const Path target = Store(*files_, root).folder_of(graft.founder);
   files_->make_folder(target);
   const std::set wanted(graft.sets.begin(), graft.sets.end());
+  const std::vector<std::string> listed = files_->list(target);
+  const std::set present(listed.begin(), listed.end());
   const auto link = [&](const SetId& set, const std::string& name) {
-    if (!wanted.contains(set)) return;
-    with_file(name, [&](const Path& file) { files_->link(file, target / name); });
+    if (!wanted.contains(set) || present.contains(name)) return;
+    try {
+      with_file(name, [&](const Path& file) { files_->link(file, target / name); });
+    } catch (const std::system_error& error) {
+      // A job that runs here may have just deleted it.
+      if (!is_gone(error.code())) throw;
+    }
   };
   const Inventory held = inventory();
   for (const PieceId& piece : held.pieces) link(piece.set, piece_name(piece));
@@ -313,7 +320,7 @@ void Store::add_line(const std::string& name, const std::string& line, Sync sync
 }
 
 void Store::note_tenant(const std::string& line) const {
-  if (('\n' + tenants()).find('\n' + line) != std::string::npos) return;
+  if (line.empty() || ('\n' + tenants()).find('\n' + line) != std::string::npos) return;
   add_line(kFoldersName, line, Sync::with_name);
 }
 

@@ -107,7 +107,8 @@ class Store {
   /// Adds the file's next segment, if it has one.
   Digest digest(const std::string& name, Digest so_far, Reading reading) const;
 
-  /// Makes a new store at `root`, on the same disk. Files never change, so the two share them.
+  /// Makes a new store at `root` on the same disk, or adds to one. Files never change, so the two
+  /// share them.
   void branch(const Path& root, const Graft& graft) const;
 
   /// Takes the store over, or throws `Exit::fenced` if a later incarnation has it.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <fstream>
@@ -156,13 +157,24 @@ std::string log_of(const Found& store) {
   return text.str();
 }
 
+/// When it was last claimed, or copied. No copy can keep this time.
+std::pair<std::int64_t, std::int64_t> changed_at(const Found& store) {
+  struct stat status {};
+  ::stat((store.root / kCheckpointsFolder).c_str(), &status);
+  return {status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
 /// Such as `store.bak`, which lies beside its original and has not been run since.
 bool is_backup_of(const Found& store, const Found& original) {
   if (store.machine.empty() || store.machine != original.machine || store.home != original.home)
     return false;
   const std::string own = log_of(store);
   const std::string other = log_of(original);
-  return other.starts_with(own) && (own.size() < other.size() || store.root > original.root);
+  if (own != other) return other.starts_with(own);
+  const std::string name = store.root.filename();
+  const std::string other_name = original.root.filename();
+  if (name.starts_with(other_name) || other_name.starts_with(name)) return name > other_name;
+  return std::pair(changed_at(store), name) > std::pair(changed_at(original), other_name);
 }
 
 /// How alike two stores' paths are: from the start, and then in their last names.

@@ -31,9 +31,7 @@ Path own_place(const Path& folder) {
                      base::checksum(std::as_bytes(std::span(line))));
 }
 
-Path place_apart(const Path& folder, std::uint64_t run) {
-  return fmt::format("{}-{:08x}", own_place(folder).string(), run >> 32);
-}
+std::string ending_of(std::uint64_t run) { return fmt::format("-{:08x}", run >> 32); }
 
 /// Lines of a key and a place, each followed by a zero byte, which no path has.
 class Register {
@@ -68,6 +66,10 @@ class Register {
   bool is_anothers(const Path& place, const Path& own) const {
     const auto owners = places(owner_key(place));
     return !owners.empty() && owners.back() != own;
+  }
+
+  bool is_unadopted_branch(const Path& place, std::uint64_t run) const {
+    return place.string().ends_with(ending_of(run)) && places(owner_key(place)).empty();
   }
 
   /// Where in `runs` a folder with that key begins: the first place that no other has taken along.
@@ -155,7 +157,31 @@ std::optional<Path> place_of_run(FileSystem& files, const Path& base, std::uint6
   return spare;
 }
 
+/// Whether the output folder's `.sbx` passes the test. It may, if it cannot be read.
+template <class Test>
+bool may_show(FileSystem& files, const Path& folder, const Test& test) {
+  try {
+    return test(Store(files, folder / kOutStoreName).inventory());
+  } catch (const std::exception&) {
+    return true;
+  }
+}
+
+void remove_tree(FileSystem& files, const Path& path) {
+  try {
+    return files.remove(path);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::directory_not_empty) throw;
+  }
+  for (const auto& name : files.list(path)) remove_tree(files, path / name);
+  files.remove(path);
+}
+
 }  // namespace
+
+Path place_apart(const Path& folder, std::uint64_t run) {
+  return own_place(folder).string() + ending_of(run);
+}
 
 std::optional<Path> Tenancy::find(FileSystem& files) {
   if (!folder_) return kItself;
@@ -239,20 +265,62 @@ bool Tenancy::has_original(FileSystem& files, std::uint64_t run) {
   for (std::string folder; std::getline(folders, folder);) {
     std::error_code missing;
     if (std::filesystem::equivalent(folder, folder_.value_or(Path()), missing)) continue;
-    try {
-      const auto mark = Store(files, Path(folder) / kOutStoreName).inventory().mark;
-      if (mark && mark->saved.incarnation.run() == run) return true;
-    } catch (const std::exception&) {
-      return true;  // It may have, and a needless branch costs only room.
-    }
+    const auto has_mark = [=](const Inventory& out) {
+      return out.mark && out.mark->saved.incarnation.run() == run;
+    };
+    if (may_show(files, folder, has_mark)) return true;
   }
   return false;
 }
 
-void Tenancy::branch(FileSystem& files, const Graft& graft) {
-  if (!folder_) return;
-  const Store original(files, look(files));
-  original.branch(whole(place_apart(*folder_, graft.founder.run())), graft);
+Inventory Tenancy::branch(FileSystem& files, const Graft& graft) {
+  if (!folder_) return {};
+  const Path root = whole(place_apart(*folder_, graft.founder.run()));
+  Store(files, look(files)).branch(root, graft);
+  return Store(files, root).inventory();
+}
+
+void Tenancy::evict(FileSystem& files, std::uint64_t run) {
+  for (const auto& name : files.list(base_ / kRunsFolder)) {
+    const Path place = Path(kRunsFolder) / name;
+    if (!Register(files, base_).is_unadopted_branch(place, run)) continue;
+    // No reader looks into a folder of this name, so a crash leaves no half of a store in view.
+    files.rename(base_ / place, base_ / folder_name({0, run}));
+  }
+  for (const auto& name : files.list(base_)) {
+    if (const auto bin = parse_folder_name(name); bin && bin->number == 0)
+      remove_tree(files, base_ / name);
+  }
+}
+
+Inventory Tenancy::borrow(FileSystem& files, const Graft& graft) {
+  const Path own = look(files);
+  for (const auto& [place, store] : all_stores(files, base_)) {
+    if (whole(place) != own && !store.manifests.empty())
+      Store(files, whole(place)).branch(own, graft);
+  }
+  return Store(files, own, graft.founder).inventory();
+}
+
+std::vector<Tenant> Tenancy::tenants(FileSystem& files) {
+  std::vector<Tenant> found;
+  for (auto& [place, store] : all_stores(files, base_)) {
+    if (store.owner == Incarnation{}) continue;
+    const std::uint64_t run = store.owner.run();
+    Tenant& tenant = found.emplace_back();
+    tenant.lodging = {place.string(), store.owner};
+    tenant.manifests = std::move(store.manifests);
+    tenant.folders = Store(files, whole(place)).tenants();
+    // With a roster, its start has claimed the folder already.
+    tenant.is_forsaken = store.start && !tenant.folders.empty() &&
+                         Register(files, base_).is_unadopted_branch(place, run);
+    std::istringstream folders(tenant.folders);
+    for (std::string folder; tenant.is_forsaken && std::getline(folders, folder);) {
+      tenant.is_forsaken =
+          !may_show(files, folder, [=](const Inventory& out) { return out.owner.run() == run; });
+    }
+  }
+  return found;
 }
 
 void Tenancy::adopt(FileSystem& files) {

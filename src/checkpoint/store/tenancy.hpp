@@ -28,6 +28,26 @@ struct Entry {
   static auto fields(auto& s) { return std::tie(s.run, s.keeps_apart); }
 };
 
+/// One of the stores in a machine's.
+struct Lodging {
+  std::string place;  ///< Relative to that.
+  Incarnation owner;
+  static auto fields(auto& s) { return std::tie(s.place, s.owner); }
+};
+
+/// What one of them tells of its run.
+struct Tenant {
+  Lodging lodging;
+  std::vector<SetId> manifests;
+  std::string folders;
+  /// A branch that no folder has adopted, and that none seen from this machine has last started in.
+  bool is_forsaken = false;
+  static auto fields(auto& s) { return std::tie(s.lodging, s.manifests, s.folders, s.is_forsaken); }
+};
+
+/// Where a run that was in `folder` goes, on a machine that has no store for it.
+Path place_apart(const Path& folder, std::uint64_t run);
+
 /// Finds one run's store. Every call blocks on the disk.
 class Tenancy {
  public:
@@ -46,10 +66,17 @@ class Tenancy {
   /// Throws `Exit::halted` if another machine of this start has come to the same disk.
   Path settle(FileSystem& files, const Incarnation& start);
 
-  /// Whether another folder that has used the store of `run` still has its mark.
+  /// Whether another folder that has used the store of `run` still has its mark. If that cannot be
+  /// read it may, and a needless branch costs only room.
   bool has_original(FileSystem& files, std::uint64_t run);
-  /// Makes a store for the graft's run, which no folder has yet.
-  void branch(FileSystem& files, const Graft& graft);
+  /// Makes a store for the graft's run, which no folder has yet, and returns what it holds.
+  Inventory branch(FileSystem& files, const Graft& graft);
+  /// Deletes the store of a branch that no folder has adopted.
+  void evict(FileSystem& files, std::uint64_t run);
+  /// Links the graft's sets into the settled store, from any other that has them.
+  Inventory borrow(FileSystem& files, const Graft& graft);
+  /// Every store here.
+  std::vector<Tenant> tenants(FileSystem& files);
   /// The settled store is this folder's from now on, and no longer any other's.
   void adopt(FileSystem& files);
   /// Writes the folder's name in its settled store, for the tools.

@@ -1,0 +1,329 @@
+#include "checkpoint/protocol/steward.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "checkpoint/store/holdings.hpp"
+
+namespace sbx::checkpoint {
+namespace {
+
+/// A source that fails would otherwise be tried against every machine.
+constexpr int kMostRounds = 3;
+
+std::string folder_of(const std::map<int, Tenant>& stores) {
+  const std::string& folders = stores.begin()->second.folders;
+  return folders.substr(0, folders.find('\n'));
+}
+
+}  // namespace
+
+struct Steward::Ward {
+  const Stores* stores = nullptr;
+  Roster roster;
+  Manifest manifest;
+  std::map<int, Inventory> inventories;
+  std::map<PieceId, std::vector<int>> holders;
+  std::vector<PieceSet> sets;  ///< With their present holders.
+
+  bool is_at_rest() const { return roster.failed.count == 0; }
+  /// Whether any piece of the set that is left has a number of copies that `fits`.
+  bool has_piece(const SetId& set, const std::function<bool(int)>& fits) const {
+    for (auto at = holders.lower_bound({set, 0}); at != holders.end() && at->first.set == set;
+         ++at) {
+      if (fits(static_cast<int>(at->second.size()))) return true;
+    }
+    return false;
+  }
+};
+
+Task<std::vector<Steward::Stores>> Steward::list() const {
+  std::vector<Stores> found;
+  if (!cluster_->settings().shares_stores) co_return found;
+  std::vector<int> keepers = cluster_->keepers();
+  std::erase_if(keepers, [this](int rank) {
+    return cluster_->placement().is_excluded(cluster_->placement().machine_of(rank));
+  });
+  const request::ListTenants ask;
+  auto round = cluster_->calls().ask_all(keepers, ask, cluster_->deadline_s());
+  auto replies = co_await round;
+  std::map<std::uint64_t, Stores> runs;
+  for (auto& reply : replies) {
+    for (Tenant& tenant : reply.value) {
+      Stores& stores = runs[tenant.lodging.owner.run()];
+      const int machine = cluster_->placement().machine_of(reply.rank);
+      if (!stores.contains(machine) || stores[machine].lodging.owner < tenant.lodging.owner)
+        stores[machine] = std::move(tenant);
+    }
+  }
+  runs.erase(cluster_->run());
+  for (auto& run : runs) found.push_back(std::move(run.second));
+  co_return found;
+}
+
+template <class Record>
+Task<std::optional<Record>> Steward::fetch(const Stores& stores, std::string name) const {
+  const request::GetRecord get{Place::other, std::move(name)};
+  for (const auto& store : stores) {
+    auto round = cluster_->calls().ask_all(std::vector(1, cluster_->keepers()[store.first]), get,
+                                           cluster_->deadline_s());
+    const auto replies = co_await round;
+    throw_if_final(replies);
+    if (auto record = unseal_if_whole<Record>(replies[0].value)) co_return record;
+  }
+  co_return std::nullopt;
+}
+
+Task<std::optional<Steward::Ward>> Steward::call_on(const Stores& stores) const {
+  Incarnation last;
+  for (const auto& store : stores) last = std::max(last, store.second.lodging.owner);
+  // A machine that missed the run's last start may have anything in its store, and is left out.
+  Stores current = stores;
+  std::erase_if(current, [&](const auto& store) { return store.second.lodging.owner != last; });
+  std::set<SetId> checkpoints;
+  for (const auto& store : current)
+    checkpoints.insert(store.second.manifests.begin(), store.second.manifests.end());
+  if (checkpoints.empty()) co_return std::nullopt;
+
+  const Lodging anew{place_apart(folder_of(current), last.run()).string(), last};
+  std::map<int, request::CallOn> calls;
+  std::vector<int> keepers;
+  for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
+    for (const int rank : cluster_->placement().machines()[m].ranks)
+      calls[rank] = {stores.contains(m) ? stores.at(m).lodging : anew};
+    if (current.contains(m)) keepers.push_back(cluster_->keepers()[m]);
+  }
+  auto calling = cluster_->calls().ask_each(calls, cluster_->deadline_s());
+  auto called = co_await calling;
+  for (auto& reply : called) reply.get();
+
+  auto get_roster = fetch<Roster>(current, kRosterName);
+  const std::optional<Roster> roster = co_await get_roster;
+  if (!roster || roster->start.incarnation != last) co_return std::nullopt;
+  // A small job on a few of the run's machines must not take the others for lost.
+  const auto machines = std::ssize(roster->groups[0]);
+  if (2 * std::ssize(current) < machines ||
+      std::ssize(cluster_->names()) < machines - std::max<std::int64_t>(machines / 4, 1)) {
+    co_return std::nullopt;
+  }
+  auto get_manifest = fetch<Manifest>(current, manifest_name(best_first(checkpoints).front()));
+  std::optional<Manifest> manifest = co_await get_manifest;
+  if (!manifest) co_return std::nullopt;
+
+  Ward ward{&stores, *roster, std::move(*manifest), {}, {}, {}};
+  const request::Inspect inspect{Place::other};
+  auto round = cluster_->calls().ask_all(keepers, inspect, cluster_->deadline_s());
+  auto replies = co_await round;
+  throw_if_final(replies);
+  for (auto& reply : replies) {
+    if (reply.error) continue;
+    if (reply.value.owner != last) co_return std::nullopt;
+    const int machine = cluster_->placement().machine_of(reply.rank);
+    for (const PieceId& piece : std::exchange(reply.value.pieces, {}))
+      ward.holders[piece].push_back(machine);
+    ward.inventories[machine] = std::move(reply.value);
+  }
+  co_return ward;
+}
+
+Task<> Steward::find_sets(Ward& ward, std::function<bool(const Manifest::Part&)> wanted) const {
+  ward.sets = ward.manifest.sets;
+  const auto parts = ward.manifest.parts();
+  for (const auto& part : parts) {
+    if (!wanted(part) || std::ranges::count(ward.manifest.sets, part.set, &PieceSet::id) > 0)
+      continue;
+    auto get = fetch<PartList>(*ward.stores, list_name(part.set));
+    if (auto list = co_await get; list && list->set.id == part.set)
+      ward.sets.push_back(std::move(list->set));
+  }
+  for (PieceSet& set : ward.sets) {
+    for (int p = 0; p < std::ssize(set.pieces); ++p)
+      set.pieces[p].holders = ward.holders[{set.id, p}];
+  }
+}
+
+Task<> Steward::tend_next() {
+  if (!untended_) untended_ = co_await list();
+  if (untended_->empty()) co_return;
+  const Stores stores = std::move(untended_->back());
+  untended_->pop_back();
+  try {
+    co_await tend(stores);
+  } catch (const Error& error) {
+    cluster_->world().say(
+        fmt::format("the run of {} may lack copies: {}", folder_of(stores), error.what()));
+  }
+}
+
+Task<> Steward::tend(const Stores& stores) const {
+  std::optional<Ward> ward = co_await call_on(stores);
+  if (!ward) co_return;
+  const std::uint64_t run = ward->roster.start.incarnation.run();
+  // Its folder may be one that only an absent machine sees.
+  const auto is_here = [this](const std::string& name) {
+    return std::ranges::count(cluster_->names(), name) > 0;
+  };
+  const bool has_saved = ward->manifest.state().id.incarnation.run() == run;
+  if (!has_saved && std::ranges::all_of(ward->roster.groups[0], is_here) &&
+      std::ranges::all_of(stores, [](const auto& store) { return store.second.is_forsaken; })) {
+    const request::Evict evict{run};
+    auto round = cluster_->calls().ask_all(cluster_->keepers(), evict, cluster_->deadline_s());
+    co_await round;
+  } else if (ward->is_at_rest()) {
+    co_await repair(*ward);
+  }
+}
+
+Task<> Steward::repair(Ward& ward) const {
+  const Manifest& manifest = ward.manifest;
+  const auto lacks = [&](const SetId& set, int least) {
+    least = std::min<int>(least, std::ssize(cluster_->names()));
+    return ward.has_piece(set, [=](int copies) { return copies < least; });
+  };
+  const auto lacks_manifest = [&](int machine) {
+    return !ward.inventories.contains(machine) ||
+           std::ranges::count(ward.inventories[machine].manifests, manifest.id()) == 0;
+  };
+  // Extra copies that are missing by themselves may have been shed.
+  bool is_short = std::ranges::any_of(
+      ward.inventories, [](const auto& store) { return store.second.manifests.empty(); });
+  for (const PieceSet& set : manifest.sets)
+    is_short |= lacks(set.id, manifest.copies_of(manifest.state()));
+  for (const auto& part : manifest.parts())
+    is_short |= lacks(part.set, manifest.least_copies_of(*part.series));
+  if (!is_short) co_return;
+
+  cluster_->world().say(
+      fmt::format("the run of {} has lost copies, which are made again", folder_of(*ward.stores)));
+  const std::function all = [](const Manifest::Part&) { return true; };
+  co_await find_sets(ward, all);
+  const std::set<int> lodged = co_await lodge(ward);
+  co_await copy_pieces(ward, lodged);
+
+  // The manifest comes last, so that the next start goes on if this one is cut short.
+  std::vector<int> lacking;
+  for (const int machine : lodged) {
+    if (lacks_manifest(machine)) lacking.push_back(cluster_->keepers()[machine]);
+  }
+  const auto put = [&](std::string name, Buffer bytes) {
+    const request::PutRecord record{Place::other, std::move(name), std::move(bytes)};
+    return cluster_->calls().ask_all(lacking, record, cluster_->deadline_s());
+  };
+  for (const PieceSet& set : std::span(ward.sets).subspan(manifest.sets.size())) {
+    auto round = put(list_name(set.id), seal(PartList::of(set)));
+    throw_if_final(co_await round);
+  }
+  auto round = put(manifest_name(manifest.id()), seal(manifest));
+  throw_if_final(co_await round);
+  request::Log log{Event("copies_restored", manifest.id().step), Sync::with_name};
+  log.event->with("checkpoint", set_name(manifest.id()));
+  log.place = Place::other;
+  auto logged = cluster_->calls().ask_all(lacking, log, cluster_->deadline_s());
+  co_await logged;
+}
+
+Task<std::set<int>> Steward::lodge(const Ward& ward) const {
+  std::vector<int> keepers;
+  for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
+    if (cluster_->placement().is_excluded(m)) continue;
+    if (ward.inventories.contains(m) || !ward.stores->contains(m))
+      keepers.push_back(cluster_->keepers()[m]);
+  }
+  const std::string folder = folder_of(*ward.stores);
+  const request::Lodge request{folder.empty() ? "" : folder + '\n'};
+  auto round = cluster_->calls().ask_all(keepers, request, cluster_->deadline_s());
+  const auto replies = co_await round;
+  throw_if_final(replies);
+  std::set<int> lodged;
+  for (const auto& reply : replies) {
+    if (!reply.error) lodged.insert(cluster_->placement().machine_of(reply.rank));
+  }
+  co_return lodged;
+}
+
+Task<> Steward::copy_pieces(Ward& ward, std::set<int> lodged) const {
+  const Placement& placement = cluster_->placement();
+  std::set<int> failed;
+  for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
+    if (!lodged.contains(m)) failed.insert(m);
+  }
+  // Every piece gets its second copy before any gets a third.
+  for (int copies = 2, round = 0; copies <= std::ssize(lodged) && round < kMostRounds;) {
+    std::vector<std::pair<int, Order>> orders;
+    std::vector<std::vector<int>*> owners;
+    bool wants_more = false;
+    for (PieceSet& set : ward.sets) {
+      const int wanted = ward.manifest.copies_of(set);
+      wants_more |= wanted > copies;
+      for (int p = 0; p < std::ssize(set.pieces) && wanted >= copies; ++p) {
+        std::vector<int>& holders = set.pieces[p].holders;
+        if (holders.empty() || std::ssize(holders) >= copies) continue;
+        const auto machine = placement.next_holder(p, 1, holders, failed);
+        if (!machine) continue;
+        const int rank = placement.handler(p, *machine);
+        Order& order = orders.emplace_back(rank, cluster_->order(set, p, rank)).second;
+        for (Source& source : order.sources) source.place = Place::other;
+        owners.push_back(&holders);
+      }
+    }
+    const Failures failures =
+        co_await cluster_->copy(orders, Place::other, cluster_->long_deadline_s());
+    bool has_failed = false;
+    for (std::size_t i = 0; i < orders.size(); ++i) {
+      const int machine = placement.machine_of(orders[i].first);
+      if (failures[i].empty()) owners[i]->push_back(machine);
+      if (failures[i].empty() || !failed.insert(machine).second) continue;
+      has_failed = true;
+      cluster_->world().say(fmt::format("{}: {}", cluster_->names()[machine], failures[i]));
+    }
+    if (!has_failed && !wants_more) break;
+    ++(has_failed ? round : copies);
+  }
+}
+
+Task<bool> Steward::shed_next() {
+  if (!unshed_) unshed_ = co_await list();
+  while (!unshed_->empty()) {
+    const Stores stores = std::move(unshed_->back());
+    unshed_->pop_back();
+    try {
+      if (const bool has_shed = co_await shed(stores); has_shed) co_return true;
+    } catch (const Error& error) {
+      cluster_->world().say(
+          fmt::format("the run of {} keeps its extra copies: {}", folder_of(stores), error.what()));
+    }
+  }
+  co_return false;
+}
+
+Task<bool> Steward::shed(const Stores& stores) const {
+  std::optional<Ward> ward = co_await call_on(stores);
+  if (!ward || !ward->is_at_rest()) co_return false;
+  const std::function has_extra = [&](const Manifest::Part& part) {
+    const int least = ward->manifest.least_copies_of(*part.series);
+    return ward->has_piece(part.set, [=](int copies) { return copies > least; });
+  };
+  co_await find_sets(*ward, has_extra);
+
+  bool has_shed = false;
+  for (PieceSet& set : ward->sets) {
+    if (!set.is_of_series()) continue;
+    const int least =
+        ward->manifest.least_copies_of(*ward->manifest.series_named(set.items[0].name));
+    std::vector<Need> needs = needs_of(set, {least, least});
+    std::erase_if(needs, [=](const Need& need) { return std::ssize(need.holders()) <= least; });
+    co_await cluster_->check(needs, Reading::from_disk, Place::other);
+    std::map<int, std::vector<PieceId>> surplus;
+    for (const Need& need : needs) cluster_->choose_surplus(need, surplus);
+    has_shed |= !surplus.empty();
+    co_await cluster_->delete_copies(std::move(surplus), Place::other);
+  }
+  if (has_shed) {
+    cluster_->world().say(fmt::format(
+        "the disks are full, so the frames of {} give up their extra copy", folder_of(stores)));
+  }
+  co_return has_shed;
+}
+
+}  // namespace sbx::checkpoint

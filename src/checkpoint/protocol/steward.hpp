@@ -1,0 +1,48 @@
+// Looks after the other runs in the machines' stores, such as finished shots that a survey skips.
+//
+// It claims none of them, so no job is ever ended by it. It touches only those whose last start has
+// ended, and goes through that start's gates, which any later one removes.
+// See journal/looking-after-other-runs.md.
+#pragma once
+
+#include "checkpoint/protocol/cluster.hpp"
+
+namespace sbx::checkpoint {
+
+/// No failure in another run's store is this run's, so these only report them.
+class Steward {
+ public:
+  explicit Steward(Cluster& cluster) : cluster_(&cluster) {}
+
+  /// Gives the next run back the copies that it has lost, or deletes it if it is a branch that no
+  /// folder wants.
+  Task<> tend_next();
+  bool has_untended() const { return !untended_ || !untended_->empty(); }
+  /// Deletes the extra copies of one more run's frames. Returns false if none has any.
+  Task<bool> shed_next();
+
+ private:
+  /// A run's stores, by machine.
+  using Stores = std::map<int, Tenant>;
+  struct Ward;
+
+  Task<std::vector<Stores>> list() const;
+  /// Makes them `Place::other`. Nothing if they are too few to tell the run's state.
+  Task<std::optional<Ward>> call_on(const Stores& stores) const;
+  template <class Record>
+  Task<std::optional<Record>> fetch(const Stores& stores, std::string name) const;
+  /// Adds the sets of the manifest's parts that are `wanted`, and finds all holders by their names.
+  Task<> find_sets(Ward& ward, std::function<bool(const Manifest::Part&)> wanted) const;
+  Task<> tend(const Stores& stores) const;
+  Task<> repair(Ward& ward) const;
+  /// Returns the machines that can take its files.
+  Task<std::set<int>> lodge(const Ward& ward) const;
+  Task<> copy_pieces(Ward& ward, std::set<int> lodged) const;
+  Task<bool> shed(const Stores& stores) const;
+
+  Cluster* cluster_;
+  std::optional<std::vector<Stores>> untended_;
+  std::optional<std::vector<Stores>> unshed_;
+};
+
+}  // namespace sbx::checkpoint

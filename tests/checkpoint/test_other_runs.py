@@ -1,0 +1,166 @@
+"""What a job does for the other runs in its machines' stores, and takes from them."""
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tests.checkpoint.folders import COUNTER, exported, files, fill_disks, sbx, start
+from tests.support.mpirun import needs_open_mpi
+
+pytestmark = needs_open_mpi
+NAMED = "checkpoint_fingerprint=shot"
+# Its first test step waits for the file `go`.
+WAITS = COUNTER.replace("**count(u)", "**count(u) | dict(advance=advance)").replace("""
+    options =""", """
+    import time
+    def advance(amplitudes):
+        Path("waiting").touch()
+        while not Path("go").exists():
+            time.sleep(0.01)
+        np.add(u, amplitudes[0], out=u)
+    options =""")
+LATE_SERIES = """
+    with sbx.exit_on_error(), open_run(words[0], 20, checkpoint_fingerprint="shot") as run:
+        run.protect_field("u", u, *where)
+        run.begin(**count(u))
+        frames = sbx.Series(run, "frames", u.dtype, *where, norm="absolute", bound=float(words[1]))
+        wave = lambda: np.sin(u * np.arange(u.size).reshape(u.shape) + 1)
+        frames.append(run.steps_done(), wave())
+        while run.step():
+            frames.append(run.steps_done(), wave())
+        run.finish()
+        assert frames.steps == list(range(21))
+        assert np.abs(frames.read(20) - wave()).max() <= float(words[1])"""
+ONE_COPY = """
+    with sbx.exit_on_error(), open_run(words[0], checkpoint_fingerprint="shot") as run:
+        run.protect_field("u", u, *where)
+        frames = sbx.Series(run, "frames", u.dtype, *where, copies=1)
+        run.solve(**count(u), last_step=int(words[1]),
+                  after_step=lambda n: n % 10 or frames.append(n, u))
+        assert (frames.read(10) == 10).all()"""
+SURVEY = """
+    with sbx.exit_on_error():
+        with open_run("first", 10, checkpoint_archive="archive") as run:
+            run.protect_field("u", u, *where)
+            run.solve(**count(u))
+        with open_run("second", 10 ** 6, validated=True) as run:
+            run.protect_field("u", v, *where)
+            run.solve(**count(v), after_step=lambda n: os.kill(os.getpid(), signal.SIGUSR1))"""
+
+
+def test_a_shot_that_is_skipped_gets_its_copies_back(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "shot0", 20, -1, machines=3)
+    for shot, lost in (1, 2), (2, 1):
+        shutil.rmtree(tmp_path / f"stores/{lost}")
+        start(COUNTER, tmp_path, f"shot{shot}", 10, -1, machines=3)
+        sbx("verify", tmp_path / "stores")
+        sbx("verify", tmp_path / f"stores/{lost}")
+    shutil.rmtree(tmp_path / "stores/0")
+    assert np.max(exported(tmp_path, "shot0")) == 20
+    assert exported(tmp_path, "shot0", "frames")[:, 0, 0, 0].tolist() == [5, 10, 15, 20]
+
+
+def test_a_run_goes_on_from_the_copies_that_another_has_made(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "shot0", 20, -1, machines=3)
+    shutil.rmtree(tmp_path / "stores/2")
+    start(COUNTER, tmp_path, "shot1", 10, -1, machines=3)
+    assert "of step 20" in start(COUNTER, tmp_path, "shot0", 30, -1, machines=3).stderr
+    assert len(list(tmp_path.glob("stores/2/**/checkpoints"))) == 2
+    sbx("verify", tmp_path / "stores")
+
+
+def test_a_small_job_leaves_a_large_run_alone(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "large", 10, -1, machines=6)
+    before = files(tmp_path / "stores", "*/checkpoints/*/*")
+    start(COUNTER, tmp_path, "small", 10, -1, machines=3)
+    assert files(tmp_path / "stores", "*/checkpoints/*/*") == before
+
+
+def test_a_finished_run_s_extra_copies_give_way(tmp_path: Path,
+                                                monkeypatch: pytest.MonkeyPatch) -> None:
+    start(COUNTER, tmp_path, "shot0", 20, -1, machines=3)
+    part = min(tmp_path.glob("stores/0/checkpoints/*/*.list")).stem
+    copies = list(tmp_path.glob(f"stores/*/checkpoints/*/{part}-rank0.piece"))
+    fill_disks(tmp_path, monkeypatch, copies)
+    start(COUNTER, tmp_path, "shot1", 10, -1, machines=3)
+    start(COUNTER, tmp_path, "shot2", 10, -1, machines=3)
+    assert sorted(path.exists() for path in copies) == [False, True, True]
+    for stores in "stores", "stores/0", "stores/1", "stores/2":
+        sbx("verify", tmp_path / stores)
+    next(path for path in copies if path.exists()).unlink()
+    sbx("verify", tmp_path / "stores", code=1)
+
+
+def test_a_branch_that_never_saved_goes_with_its_folder(tmp_path: Path) -> None:
+    def branches() -> list[str]:
+        return sorted(path.name.split("-")[0] for path in tmp_path.glob("stores/0/runs/*"))
+
+    start(COUNTER, tmp_path, "out", 20, -1, NAMED)
+    start(COUNTER, tmp_path, "dropped", 40, 21, NAMED)
+    start(COUNTER, tmp_path, "adopted", 20, -1, NAMED)
+    assert branches() == ["adopted", "dropped"]
+    for folder in "dropped", "adopted":
+        shutil.rmtree(tmp_path / folder)
+    start(COUNTER, tmp_path, "out", 20, -1, NAMED)
+    assert branches() == ["adopted"]
+    sbx("verify", tmp_path / "stores")
+
+
+def test_a_branch_is_of_what_a_running_job_has_saved_meanwhile(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "out", 90, 11, NAMED)
+    with ThreadPoolExecutor() as pool:
+        new = pool.submit(start, WAITS, tmp_path, "new", 80, -1, NAMED, "compress=off")
+        try:
+            while not (tmp_path / "waiting").exists() and not new.done():
+                time.sleep(0.01)
+            for step in 21, 31:
+                start(COUNTER, tmp_path, "out", 90, step, NAMED)
+        finally:
+            (tmp_path / "go").touch()
+        assert "resuming from the checkpoint of step 30" in new.result().stderr
+    assert [np.max(exported(tmp_path, folder)) for folder in ("out", "new")] == [30, 80]
+
+
+def test_a_branch_starts_over_for_a_tighter_series_that_is_opened_late(tmp_path: Path) -> None:
+    start(LATE_SERIES, tmp_path, "rough", 1e-2)
+    before = exported(tmp_path, "rough", "frames")
+    start(LATE_SERIES, tmp_path, "fine", 1e-5)
+    assert (exported(tmp_path, "rough", "frames") == before).all()
+
+
+def test_a_machine_that_missed_a_branch_brings_its_copies(tmp_path: Path) -> None:
+    start(ONE_COPY, tmp_path, "first", 20, machines=3)
+    start(ONE_COPY, tmp_path, "second", 40, machines=2, code=64)
+    start(ONE_COPY, tmp_path, "second", 40, machines=3)
+
+
+def test_one_machine_must_have_what_a_branch_has_linked_there(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "first", 10, -1, NAMED)
+    start(COUNTER, tmp_path, "second", 20, -1, NAMED)
+    sbx("verify", tmp_path / "stores/0")
+    part = min(tmp_path.glob("stores/0/checkpoints/*/*.list")).stem
+    next(tmp_path.glob(f"stores/0/runs/*/checkpoints/*/{part}-rank0.piece")).unlink()
+    assert "GONE" in sbx("verify", tmp_path / "stores/0", code=1)
+
+
+def test_a_stop_needs_the_earlier_runs_archived(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "first", 5, -1)
+    (tmp_path / "archive").touch()
+    assert "earlier run could not be archived" in start(SURVEY, tmp_path, code=70).stderr
+    (tmp_path / "archive").unlink()
+    start(SURVEY, tmp_path, code=75)
+
+
+def test_frames_that_were_erased_are_not_missed_after_a_fallback(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "out", 10, -1)
+    start(COUNTER.replace("run.finish()", "run.finish(); frames.erase(0, 10)"),
+          tmp_path, "out", 20, -1)
+    frames = {path.stem for path in tmp_path.glob("stores/*/checkpoints/*/*.list")}
+    for path in tmp_path.glob("stores/*/checkpoints/*/*-step20-rank0.piece"):
+        if path.name.removesuffix("-rank0.piece") not in frames:
+            path.unlink()
+    assert "of step 10" in start(COUNTER, tmp_path, "out", 20, -1).stderr
+    assert np.max(exported(tmp_path, "out")) == 20

@@ -15,5 +15,4 @@ given as the spectrum. So is one that the first transform takes as its field, si
 
 **Cost.** A run with an FFT writes manifests of format 4, with 8 bytes for each layout.
 
-**Open.** A flattened field in space that has a complex spectrum's size on every rank, and is not the first transform's own, is refused on another layout. Nothing tells it from the reported case.
-A spectrum that is declared with the FFT's own grid and boxes, and reaches the FFT only as a copy, looks like a field in space. A store of 0.3 has no digests, so only its number of ranks is compared.
+Fields that this took for the wrong kind are in [spectrum-known-by-its-values.md](spectrum-known-by-its-values.md).

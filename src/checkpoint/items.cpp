@@ -197,6 +197,19 @@ std::optional<std::string> Items::name_at(const void* address) const {
   return {};
 }
 
+Reals Items::values_of(std::size_t item) const {
+  const auto values = [](const auto& any) -> Reals {
+    if constexpr (requires { any.values; }) {
+      auto array = any.values;
+      array.relocate();
+      return std::span<const typename decltype(array)::value_type>(array);
+    } else {
+      return {};
+    }
+  };
+  return std::visit(values, items_[item]);
+}
+
 void Items::relocate() {
   const auto find_again = [](auto& any) {
     for_each_array(any, [](auto& array) { array.relocate(); });

@@ -38,6 +38,9 @@ class Items {
   /// That of the field which holds this address, if any does.
   std::optional<std::string> name_at(const void* address) const;
 
+  /// Where a field's values are now. Empty for any other item.
+  Reals values_of(std::size_t item) const;
+
   Spectra& spectra() { return spectra_; }
 
   /// Call it once the run is restored, after so many earlier starts.

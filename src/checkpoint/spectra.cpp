@@ -1,8 +1,95 @@
 #include "checkpoint/spectra.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <complex>
+#include <numbers>
 
 namespace sbx::checkpoint {
+namespace {
+
+using Complex = std::complex<double>;
+
+constexpr double kRoundOff = 1e-5;
+
+template <class T>
+Complex pair_at(std::span<const T> reals, std::size_t i) {
+  return {reals[2 * i], reals[2 * i + 1]};
+}
+
+/// An array may hold several fields, one after another.
+template <class Test>
+bool holds_for_a_part(const Reals& derived, const Reals& values, const Test& test) {
+  return std::visit(
+      [&](auto to, auto from) {
+        if (to.empty() || from.size() % to.size() != 0) return false;
+        for (std::size_t first = 0; first < from.size(); first += to.size()) {
+          if (test(to, from.subspan(first, to.size()))) return true;
+        }
+        return false;
+      },
+      derived, values);
+}
+
+/// From the nearest axis of the complex plane, in quarter turns.
+double slant(Complex value) {
+  return std::abs(std::remainder(std::arg(value) / (std::numbers::pi / 2), 1));
+}
+
+}  // namespace
+
+bool is_derived_from(const Reals& derived, const Reals& values) {
+  constexpr int kFewest = 12;
+  constexpr int kMost = 1024;
+  constexpr double kDiffers = 0.01;
+  return holds_for_a_part(derived, values, [&](auto to, auto from) {
+    // Each counts the values that differ from the one before, and those of them whose factors
+    // agree.
+    struct Votes {
+      int cast = 0;
+      int agreed = 0;
+      void add(bool differs, bool agrees) {
+        cast += differs ? 1 : 0;
+        agreed += differs && agrees ? 1 : 0;
+      }
+      [[nodiscard]] bool carry() const { return agreed >= kFewest && 10 * agreed >= 9 * cast; }
+    } by_size, by_phase;
+    Complex last_value = 0;
+    Complex last_factor = 0;
+    int compared = 0;
+    for (std::size_t i = 0; i < to.size() / 2 && compared < kMost; ++i) {
+      const Complex value = pair_at(from, i);
+      if (value == 0.0 || pair_at(to, i) == 0.0) continue;  // A mask may leave modes out.
+      const Complex factor = pair_at(to, i) / value;
+      if (compared++ > 0) {
+        by_size.add(std::abs(std::abs(value / last_value) - 1) > kDiffers,
+                    std::abs(std::abs(factor / last_factor) - 1) < kRoundOff);
+        by_phase.add(slant(value / last_value) > kDiffers, slant(factor / last_factor) < kRoundOff);
+      }
+      last_value = value;
+      last_factor = factor;
+    }
+    return by_size.carry() || by_phase.carry();
+  });
+}
+
+bool is_multiple_of(const Reals& derived, const Reals& values) {
+  const auto size = [](auto reals) { return reals.size(); };
+  if (std::visit(size, derived) != std::visit(size, values)) return false;
+  return std::visit(
+      [](auto to, auto from) {
+        Complex factor = 0;
+        for (std::size_t i = 0; i < to.size() / 2; ++i) {
+          const Complex value = pair_at(from, i);
+          const Complex product = pair_at(to, i);
+          if ((value == 0.0) != (product == 0.0)) return false;
+          if (factor == 0.0 && value != 0.0) factor = product / value;
+          if (!(std::abs(product - factor * value) <= kRoundOff * std::abs(product))) return false;
+        }
+        return true;
+      },
+      derived, values);
+}
 
 // The real and the imaginary parts may be arrays of their own.
 bool has_size_of(const SpectrumLayout& layout, const Box& box) {

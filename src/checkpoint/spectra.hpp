@@ -3,6 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
+#include <variant>
 #include <vector>
 
 #include "checkpoint/format/records.hpp"
@@ -21,6 +23,21 @@ struct SpectrumLayout {
 bool has_size_of(const SpectrumLayout& layout, const Box& box);
 /// Whether it has one or more values for each of this rank's nodes of the transformed field.
 bool lies_on_nodes(const SpectrumLayout& layout, const Item& item, const Box& box);
+
+using Reals = std::variant<std::span<const float>, std::span<const double>>;
+
+/// The arrays of one call of an FFT, as pairs of reals.
+struct Transform {
+  Reals spectrum;
+  Reals field;
+  bool is_forward = false;
+};
+
+/// Whether `derived` is a part of `values` times a factor for each pair, in a way that cannot be
+/// chance: the factors are all of one size, or all real or imaginary, while the values vary.
+bool is_derived_from(const Reals& derived, const Reals& values);
+/// Whether the factor is the same for all, and not 0. The values need not vary.
+bool is_multiple_of(const Reals& derived, const Reals& values);
 
 /// The digests of this start's layouts, and of those that the restored state had.
 class Spectra {

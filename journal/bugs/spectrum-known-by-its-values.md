@@ -1,0 +1,17 @@
+# A field's kind was guessed from its boxes alone
+
+A model that tested 0.4 found both sides. In `spectrum_with_the_ffts_boxes` a spectrum was protected with the FFT's grid and boxes, reached `backward` only as a copy, and came back shuffled on other ranks with code 0.
+In `flat_field_taken_for_spectrum` a flattened field in space was refused there, since the FFT saw only `2 * field`.
+
+**Cause.** A protected array was tied to a transform's only by its address.
+
+**Fix.** On a layout that the checkpoint does not list, the values are compared too. One array is derived from another if the factors between them are all of one size, or all real or imaginary, while the values vary in just that respect.
+Twelve such pairs to 1e-5 are no chance. A field from which one of the first 64 `backward` calls derives its spectrum is refused, whatever its boxes. One from which the first `forward` derives its field is in space.
+
+**An option that lost.** A step that begins with `backward` usually has a spectrum as its state. But so begins one with a random forcing.
+
+**Tests.** `SpectrumAsABox.OnTheFftsOwnBoxesIsKnownByItsValues` and `FieldOfASpectrumsSize.ThatIsFlatResumesIfAWindowedCopyIsTransformed`.
+
+**Cost.** After such a resume, a small reduction for each field in each of those calls.
+
+**Open.** Boxes and values are all that sbx sees. A spectrum on the FFT's boxes that is only summed into, or mixed with others before `backward`, still looks like a field in space. A flattened field that the first call does not transform is still refused.

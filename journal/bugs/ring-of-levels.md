@@ -11,4 +11,4 @@ Loading all bytes before any field lost. On other ranks the piece with a rank's 
 
 **Test.** `Items.ComeBackToTheBuffersThatTheRestoredBytesName`. **Cost.** A passing copy of each array that moves at the restore.
 
-**Open.** An index that the program works out from the restored step's number changes after sbx has written the arrays. And a `load` must not free a followed array, unless that has a `hold`.
+**Open.** An index that the program works out from the restored step's number is [refused](ring-indexed-by-step.md). And a `load` must not free a followed array, unless that has a `hold`.

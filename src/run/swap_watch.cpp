@@ -4,49 +4,88 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
+#include "run/nodes.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::run {
 namespace {
 
-constexpr std::size_t kSamples = 64;
+constexpr std::size_t kSamples = 512;
+/// If one step changes so many samples, it is no chance that another changes none.
+constexpr std::int64_t kManySamples = 24;
 /// Two beats of three buffers are the least evidence, and four are enough.
 constexpr std::uint64_t kFewestSteps = 6;
-constexpr std::uint64_t kMostSteps = 12;
 
 }  // namespace
 
-std::vector<std::uint64_t> SwapWatch::glance() const {
-  std::vector<std::uint64_t> digests(state_->size());
-  for (std::size_t array = 0; array < digests.size(); ++array) {
-    state_->visit(array, [&](auto values) {
-      const std::size_t stride = values.size() / (kSamples + 1) + 1;  // It seldom divides a row.
-      for (std::size_t i = stride / 2; i < values.size(); i += stride) {
-        digests[array] =
-            std::rotl(digests[array], 7) + std::bit_cast<std::uint64_t, double>(values[i]);
-      }
-    });
-  }
-  return digests;
+auto SwapWatch::glance(std::size_t array) const -> Glance {
+  Glance seen;
+  state_->visit(array, [&](auto values) {
+    // One from each stretch, and not at a fixed stride, which would meet only some planes.
+    const std::size_t stretch = values.size() / kSamples + 1;
+    for (std::size_t first = 0; first < values.size(); first += stretch) {
+      const std::size_t place = first + scramble(first) % std::min(stretch, values.size() - first);
+      seen.samples.push_back(std::bit_cast<std::uint64_t, double>(values[place]));
+    }
+  });
+  return seen;
 }
 
-void SwapWatch::after_step(bool before_checkpoint) {
-  const auto before = std::exchange(last_glance_, glance());
-  if (before.empty()) return;
-  changes_.resize(before.size());
-  for (std::size_t array = 0; array < before.size(); ++array) {
-    changes_[array] = changes_[array] << 1 | (before[array] != last_glance_[array] ? 1 : 0);
+void SwapWatch::after_step(bool before_checkpoint, std::span<const std::uint64_t> digests) {
+  const bool is_first = last_glances_.empty();
+  last_glances_.resize(state_->size());
+  changes_.resize(state_->size());
+  for (std::size_t array = 0; array < state_->size(); ++array) {
+    Glance now = glance(array);
+    Glance& before = last_glances_[array];
+    if (!digests.empty()) now.digest = digests[array];
+    if (before.samples.size() == now.samples.size()) {
+      auto& changes = changes_[array];
+      std::shift_right(changes.begin(), changes.end(), 1);
+      changes[0] = {
+          std::transform_reduce(now.samples.begin(), now.samples.end(), before.samples.begin(),
+                                std::int64_t{0}, std::plus{}, std::not_equal_to{}),
+          digests.empty() || now.digest != before.digest ? 1 : 0};
+    }
+    before = std::move(now);
   }
+  if (is_first) return;
   if (++steps_ >= kFewestSteps && (before_checkpoint || std::has_single_bit(steps_))) judge();
+}
+
+// A source or a boundary may touch the buffer whose turn it is not. So an array also rests if a
+// step changes none of its samples, and another step many.
+std::vector<std::uint64_t> SwapWatch::steps_with_change() const {
+  const std::size_t steps = std::min<std::size_t>(steps_, kMostSteps);
+  std::vector<std::int64_t> samples;
+  std::vector<std::int64_t> ranks;
+  for (const auto& changes : changes_) {
+    for (const Change& change : std::span(changes).first(steps)) {
+      samples.push_back(change.samples);
+      ranks.push_back(change.ranks);
+    }
+  }
+  comm_->start_all_reduce(std::span(samples), MPI_SUM).wait();
+  comm_->start_all_reduce(std::span(ranks), MPI_SUM).wait();
+
+  std::vector<std::uint64_t> bits(changes_.size());
+  for (std::size_t array = 0; array < bits.size(); ++array) {
+    const auto counts = std::span(samples).subspan(array * steps, steps);
+    const std::int64_t most = std::ranges::max(counts);
+    for (std::size_t step = 0; step < steps; ++step) {
+      const bool rests =
+          ranks[array * steps + step] == 0 || (counts[step] == 0 && most >= kManySamples);
+      if (!rests) bits[array] |= std::uint64_t{1} << step;
+    }
+  }
+  return bits;
 }
 
 void SwapWatch::judge() const {
   const std::uint64_t every_step = (std::uint64_t{1} << std::min(steps_, kMostSteps)) - 1;
-  auto changes = changes_;
-  for (auto& steps : changes) steps &= every_step;
-  comm_->start_all_reduce(std::span(changes), MPI_BOR).wait();
-
+  const auto changes = steps_with_change();
   for (std::size_t array = 0; array < changes.size(); ++array) {
     const auto steps = changes[array];
     const auto beats = [&](int period) {

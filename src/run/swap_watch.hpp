@@ -2,7 +2,9 @@
 // would then put the time levels in the wrong places.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "comm/communicator.hpp"
@@ -16,18 +18,31 @@ class SwapWatch {
 
   /// Collective. It judges before each checkpoint, and ever more seldom besides. Throws
   /// `Exit::bad_input` if an array changes only in every second or third step, or if one time
-  /// level of a pair never does.
-  void after_step(bool before_checkpoint);
+  /// level of a pair never does. `digests` are of the whole arrays, if the run takes any.
+  void after_step(bool before_checkpoint, std::span<const std::uint64_t> digests);
 
  private:
-  /// A digest of a few values of each array. Not collective.
-  [[nodiscard]] std::vector<std::uint64_t> glance() const;
+  static constexpr std::uint64_t kMostSteps = 12;
+
+  struct Glance {
+    std::vector<std::uint64_t> samples;
+    std::uint64_t digest = 0;
+  };
+  /// What one step did to one array.
+  struct Change {
+    std::int64_t samples = 0;
+    std::int64_t ranks = 0;  ///< On which it may have changed any value.
+  };
+
+  [[nodiscard]] Glance glance(std::size_t array) const;
+  /// Collective. For each array a bit for each step, the latest lowest.
+  [[nodiscard]] std::vector<std::uint64_t> steps_with_change() const;
   void judge() const;
 
   const comm::Communicator* comm_;
   State* state_;
-  std::vector<std::uint64_t> last_glance_;
-  std::vector<std::uint64_t> changes_;  ///< A bit for each step, the latest lowest.
+  std::vector<Glance> last_glances_;
+  std::vector<std::array<Change, kMostSteps>> changes_;  ///< The latest step is first.
   std::uint64_t steps_ = 0;
 };
 

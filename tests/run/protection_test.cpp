@@ -203,6 +203,60 @@ TEST(Items, ComeBackToTheBuffersThatTheRestoredBytesName) {
   }
 }
 
+/// Counts to `last` in a ring of `size` buffers, whose slot is the step's number, less the restored
+/// step if `counts_from_restore`. Returns the count.
+double count_in_ring(const Folder& folder, int size, std::int64_t last, bool counts_from_restore) {
+  Values ring(size * volume(plane().extent));
+  std::int64_t turn = 0;
+  const auto slot = [&](std::int64_t n) {
+    return std::span(ring).subspan(n % size * volume(plane().extent), volume(plane().extent));
+  };
+  sbx::Run run(MPI_COMM_WORLD, options_in(folder, 40, 1));
+  run.protect(field("u", Array<double>(std::function([&] { return slot(turn); }))));
+  const std::int64_t first = run.restore();
+  turn = counts_from_restore ? 0 : first;
+  for (std::int64_t n = first; n < last; ++n) {
+    std::ranges::transform(slot(turn), slot(turn + 1).begin(), [](double u) { return u + 1; });
+    ++turn;
+    run.end_step();
+  }
+  run.finish();
+  return slot(turn)[0];
+}
+
+TEST(Ring, ThatIsIndexedByTheStepIsRefusedWhereItsSlotDiffers) {
+  for (const auto& [size, stop] : {std::pair{2, 7}, {3, 7}, {3, 8}}) {
+    const Folder folder;
+    EXPECT_EQ(count_in_ring(folder, size, 6, false), 6);
+    EXPECT_EQ(count_in_ring(folder, size, stop, false), stop);
+    for (const int more : {0, 1, 9}) {
+      std::string refusal;
+      try {
+        count_in_ring(folder, size, stop + more, false);
+      } catch (const Error& error) {
+        refusal = error.what();
+      }
+      EXPECT_THAT(refusal, HasSubstr("depends on the step's number")) << size << stop << more;
+    }
+    // The refused starts have spoilt nothing, and the advice works on this store.
+    for (const int more : {0, 1, 9})
+      EXPECT_EQ(count_in_ring(folder, size, stop + more, true), stop + more);
+  }
+}
+
+TEST(Items, WithAPlaneThatMovesAreNotTakenForSwapped) {
+  const Folder folder;
+  Values u(12 * 12 * 12);
+  sbx::Run run(MPI_COMM_WORLD, options_in(folder, 40, 20));
+  run.protect(Field<double>{"u", u, {36, 12, 12}, {{12 * world_rank(), 0, 0}, {12, 12, 12}}});
+  run.restore();
+  for (std::size_t step = 0; step < 40; ++step) {
+    for (std::size_t i = 0; i < u.size(); ++i) u[i] = i % 12 == step % 12 ? 1 : 0;
+    ASSERT_NO_THROW(run.end_step());
+  }
+  run.finish();
+}
+
 TEST(WavePair, ResumesInAMediumThatChangesWithTheStep) {
   const Folder folder;
   for (const int last : {3, 6}) {
@@ -406,6 +460,13 @@ struct Spectral {
     return box;
   }
 
+  void scramble() {
+    for (double i = 0; Complex & value : state) {
+      value = {std::sin(i), std::cos(i * i)};
+      ++i;
+    }
+  }
+
   /// The FFT never sees the protected array itself.
   void step() {
     auto spectrum = state;
@@ -439,6 +500,24 @@ TEST(SpectrumAsABox, ResumesOnlyWhereTheRanksHoldTheSameWavenumbers) {
   start(0);
 }
 
+TEST(SpectrumAsABox, OnTheFftsOwnBoxesIsKnownByItsValues) {
+  const Folder folder;
+  const auto start = [&](std::size_t axis) {
+    Spectral solver(folder, axis);
+    solver.run.protect(Field<double>{"psi", as_reals(solver.state), as_reals(Spectral::kCube),
+                                     as_reals(solver.box)});
+    if (solver.run.restore() == 0) solver.scramble();
+    auto derivative = solver.state;
+    auto values = solver.state;
+    for (double k = 0; Complex & mode : derivative) mode *= Complex(0, ++k);
+    solver.fft.backward(derivative, values);
+    solver.run.end_step();
+    solver.run.finish();
+  };
+  start(0);
+  EXPECT_THAT([&] { start(1); }, ThrowsMessage<Error>(HasSubstr("psi is a spectrum")));
+}
+
 TEST(FieldOfASpectrumsSize, ResumesOnOtherBoxes) {
   const Folder folder;
   for (const int axis : {0, 1}) {
@@ -463,6 +542,26 @@ TEST(FieldOfASpectrumsSize, ThatIsFlatResumesIfItIsTheOneTransformed) {
     EXPECT_EQ(solver.run.restore(), axis);
     auto spectrum = solver.state;
     solver.fft.forward(solver.state, spectrum);
+    solver.run.end_step();
+    solver.run.finish();
+  }
+}
+
+TEST(FieldOfASpectrumsSize, ThatIsFlatResumesIfAWindowedCopyIsTransformed) {
+  const Folder folder;
+  for (const int axis : {0, 1}) {
+    Spectral solver(folder, axis);
+    const std::int64_t size = 2 * std::ssize(solver.state);
+    solver.run.protect(Field<double>{"line",
+                                     as_reals(solver.state),
+                                     {1, 1, 3 * size},
+                                     {{0, 0, world_rank() * size}, {1, 1, size}}});
+    if (solver.run.restore() == 0) solver.scramble();
+    auto windowed = solver.state;
+    auto spectrum = solver.state;
+    for (double x = 0; Complex & value : windowed) value *= std::cos(++x / 100);
+    solver.fft.forward(windowed, spectrum);
+    solver.fft.backward(spectrum, windowed);
     solver.run.end_step();
     solver.run.finish();
   }

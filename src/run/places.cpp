@@ -1,0 +1,130 @@
+#include "run/places.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/serial.hpp"
+
+namespace sbx::run {
+namespace {
+
+using Serial = base::Serial<base::Integers::fixed>;
+
+constexpr std::uint8_t kFormatVersion = 1;
+constexpr std::int64_t kLargestRing = 6;
+
+}  // namespace
+
+Bytes Places::item(bool is_clients_loop) {
+  int follows = 0;
+  for (std::size_t array = 0; array < state_->size(); ++array) {
+    if (std::visit([](const auto& values) { return values.moves(); }, (*state_)[array].array))
+      follows = 1;
+  }
+  is_saved_ = comm_->all_reduce(follows, MPI_MAX) > 0 && is_clients_loop;
+  const std::function save = [this] {
+    std::vector<std::byte> bytes;
+    base::ByteWriter out(bytes);
+    out.put(kFormatVersion);
+    Serial::write(out, stored_);
+    return bytes;
+  };
+  // On fewer ranks, each is the heir of several.
+  const auto load = [this](std::span<const std::byte> bytes) {
+    base::ByteReader in(bytes, "places");
+    if (in.get<std::uint8_t>() != kFormatVersion) in.fail("a newer sbx wrote it");
+    StoredPlaces read;
+    Serial::read(in, read);
+    in.expect_end();
+    stored_.spares_initial_array |= read.spares_initial_array;
+    if (std::ranges::all_of(stored_.rings, [](const auto& ring) { return ring.empty(); }))
+      stored_.rings = std::move(read.rings);
+  };
+  return {"sbx.places", is_saved_ ? save : nullptr, load};
+}
+
+std::uint64_t Places::address_of(std::size_t array) const {
+  return reinterpret_cast<std::uintptr_t>(state_->memory(array).data());
+}
+
+void Places::begin(std::int64_t steps_done) {
+  if (!is_saved_) return;
+  first_step_ = steps_done;
+  stored_.rings.resize(state_->size());
+  const auto digests = state_->digests();
+  for (std::size_t array = 0; array < state_->size(); ++array) {
+    const std::uint64_t address = address_of(array);
+    tracks_.push_back({{address}, digests[array], state_->hold(array)});
+  }
+}
+
+// A program may know all this, and copy the restored values to their slots.
+void Places::note_moved_values(std::span<const std::uint64_t> digests) {
+  for (std::size_t array = 0; array < tracks_.size(); ++array) {
+    has_moved_values_ |= std::ranges::any_of(tracks_, [&](const Track& track) {
+      return track.restored_digest == digests[array] && track.addresses[0] != address_of(array) &&
+             !state_->memory(array).empty();
+    });
+  }
+}
+
+// The buffers need not lie as far apart as in the last start. So a return to the first one is
+// waited for, if there is time. A checkpoint of this loop is complete only a step later.
+void Places::require_turns_by_steps(bool is_last_chance) const {
+  std::string why;
+  for (std::size_t array = 0; array < tracks_.size() && !has_moved_values_; ++array) {
+    const auto& ring = stored_.rings[array];
+    const std::int64_t size = std::ssize(ring);
+    if (steps_ >= size || first_step_ % size == 0 || state_->memory(array).empty()) continue;
+    const std::uint64_t offset = address_of(array) - tracks_[array].addresses[0];
+    if (offset != ring[(first_step_ + steps_) % size] || (offset != 0 && !is_last_chance)) continue;
+    why = fmt::format(
+        "the buffer of {} depends on the step's number, as in ring[n % {}], but sbx restored it "
+        "before the program knew that number, and so into another buffer. Count the steps since "
+        "the restore in its place, or rotate the buffers themselves",
+        (*state_)[array].item, size);
+  }
+  comm_->refuse_together(why);
+}
+
+void Places::follow(std::size_t array) {
+  Track& track = tracks_[array];
+  auto& addresses = track.addresses;
+  auto& ring = stored_.rings[array];
+  if (steps_ > kLargestRing) track.holder.reset();
+  if (track.is_broken || state_->memory(array).empty()) return;
+  const std::uint64_t address = address_of(array);
+  if (track.is_closed) {
+    track.is_broken = address != addresses[steps_ % addresses.size()];
+  } else if (address == addresses[0]) {
+    track.is_closed = true;
+    if (first_step_ % steps_ != 0) return;
+    ring.clear();
+    for (const std::uint64_t slot : addresses) ring.push_back(slot - address);
+  } else {
+    track.is_broken = steps_ == kLargestRing || std::ranges::count(addresses, address) > 0;
+    addresses.push_back(address);
+  }
+  if (track.is_broken) ring.clear();
+}
+
+void Places::after_step(std::int64_t steps_done, std::span<const std::uint64_t> digests) {
+  if (steps_done != first_step_ + ++steps_) lose_track();  // It is a second pass.
+  if (tracks_.empty()) return;
+  if (first_step_ > 0 && steps_ < kLargestRing) {
+    if (steps_ == 1) note_moved_values(digests);
+    require_turns_by_steps(false);
+  }
+  for (std::size_t array = 0; array < tracks_.size(); ++array) follow(array);
+}
+
+void Places::before_finish() {
+  if (!tracks_.empty() && first_step_ > 0 && steps_ < kLargestRing) {
+    if (steps_ == 0) note_moved_values(state_->digests());
+    require_turns_by_steps(true);
+  }
+  lose_track();
+}
+
+}  // namespace sbx::run

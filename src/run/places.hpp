@@ -1,0 +1,70 @@
+// Where a loop on `end_step` keeps its followed arrays. sbx restores them before the program knows
+// its step, so a place that depends on the step's number is the wrong one. Only an earlier start
+// can show that, and so the checkpoints carry what it saw. See journal/bugs/ring-indexed-by-step.md.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "comm/communicator.hpp"
+#include "run/state.hpp"
+
+namespace sbx::run {
+
+/// docs/formats/checkpoint.md has the bytes.
+struct StoredPlaces {
+  /// For each array that goes round a ring: where it is after `n` steps, at `n` modulo the ring's
+  /// size, in bytes from where it began. Empty for any other.
+  std::vector<std::vector<std::uint64_t>> rings;
+  /// Whether the program keeps an initial array that its solver leaves as it is.
+  bool spares_initial_array = false;
+
+  static auto fields(auto& s) { return std::tie(s.rings, s.spares_initial_array); }
+};
+
+class Places {
+ public:
+  Places(const comm::Communicator& comm, State& state) : comm_(&comm), state_(&state) {}
+
+  /// Collective. It is only loaded, unless a loop on `end_step` follows an array.
+  [[nodiscard]] Bytes item(bool is_clients_loop);
+  /// After the restore of such a loop.
+  void begin(std::int64_t steps_done);
+  /// Test steps turn a ring too.
+  void lose_track() { tracks_.clear(); }
+
+  /// Both are collective, and throw `Exit::bad_input` if an array is where the step's number would
+  /// put it, and not where the steps since the restore would. `digests` are the state's.
+  void after_step(std::int64_t steps_done, std::span<const std::uint64_t> digests);
+  void before_finish();
+
+  [[nodiscard]] bool& spares_initial_array() { return stored_.spares_initial_array; }
+
+ private:
+  struct Track {
+    std::vector<std::uint64_t> addresses;  ///< Since the restore, until they come round.
+    std::uint64_t restored_digest = 0;
+    std::shared_ptr<void> holder;  ///< Lest a new array get the first address.
+    bool is_closed = false;
+    bool is_broken = false;
+  };
+
+  [[nodiscard]] std::uint64_t address_of(std::size_t array) const;
+  void note_moved_values(std::span<const std::uint64_t> digests);
+  void require_turns_by_steps(bool is_last_chance) const;
+  void follow(std::size_t array);
+
+  const comm::Communicator* comm_;
+  State* state_;
+  StoredPlaces stored_;
+  bool is_saved_ = false;
+  std::vector<Track> tracks_;
+  std::int64_t first_step_ = 0;
+  std::int64_t steps_ = 0;  ///< Since the restore.
+  bool has_moved_values_ = false;
+};
+
+}  // namespace sbx::run

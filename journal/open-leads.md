@@ -16,7 +16,6 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - MPI's own reductions have no checksum ([bare-bytes-between-machines.md](bugs/bare-bytes-between-machines.md)).
 - A plain spectrum in a store of 0.3 comes back shuffled on other machines.
 - An initial state that was recalled from a lossy run is compared only to 1e-5. An exact rerun once kept an error of 1e-6.
-- Fortran's copy of a dummy on the stack was missed in 2 runs of 300, for an unknown cause.
 
 **May end or hang a sound job**
 - A resume on another CPU may be refused if an array with energy has a coefficient that is a small difference, such as `1 - exp(-dt / tau)` in float32.

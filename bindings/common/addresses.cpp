@@ -1,6 +1,5 @@
 #include "common/addresses.hpp"
 
-#include <dlfcn.h>
 #include <fmt/format.h>
 #include <pthread.h>
 #include <sys/mman.h>
@@ -53,11 +52,6 @@ bool is_past_the_stack(Memory memory) {
          is_on_the_stack(memory);
 }
 
-bool is_static(Memory memory) {
-  Dl_info found;
-  return dladdr(memory.data(), &found) != 0;
-}
-
 /// The allocator fills the holes of its heap before it grows that. The blocks are never touched,
 /// and so take next to no memory. Nothing else is allocated here, since it could take the hole.
 bool is_handed_out(Memory memory, std::size_t block_bytes) {
@@ -78,6 +72,8 @@ bool is_freed(Memory memory) {
 }
 
 }  // namespace
+
+std::uint64_t digest_of(Memory memory) { return base::checksum(memory); }
 
 void Addresses::require_alive(const Held& held) {
   const Memory memory = held.memory;
@@ -118,15 +114,13 @@ void Addresses::require_change(const comm::Communicator& comm) const {
   if (steps_ < kFewestSteps) return;
   const bool has_changed = may_have_changed_ || digest() != initial_digest_;
   if (comm.all_reduce(has_changed ? 1 : 0, MPI_MAX) > 0) return;
-  const auto suspect = std::ranges::find_if(held_, [](const Held& held) {
-    return is_static(held.memory) || is_on_the_stack(held.memory);
-  });
+  const auto suspect = std::ranges::find_if(held_, is_on_the_stack, &Held::memory);
   comm.refuse_together(
       suspect == held_.end()
           ? ""
           : fmt::format("no step has changed '{}' or any other protected array, so the checkpoints "
-                        "hold none of the solver's state. {}. If it is the solver's own, say so "
-                        "with follow=",
+                        "hold none of the solver's state. {}. If it is the solver's own, give it "
+                        "the save attribute",
                         suspect->name, kAdvice));
 }
 

@@ -14,6 +14,8 @@
 
 namespace sbx::bindings {
 
+SBX_EXPORT std::uint64_t digest_of(std::span<const std::byte> memory);
+
 class Addresses {
  public:
   void add(std::string name, std::span<const std::byte> memory) {
@@ -27,7 +29,7 @@ class Addresses {
   void note_restore();
   /// For a loop on `end_step`. A state may come back to its start, so it is looked at on the way.
   SBX_EXPORT void note_step();
-  /// Collective. A copy of fixed size is on the stack or static, and is never freed. The only sign
+  /// Collective. A small copy of fixed size may be on the stack, and is never freed. The only sign
   /// of one is that all steps leave the arrays as they were before the restore.
   SBX_EXPORT void require_change(const comm::Communicator& comm) const;
   /// The steps may change that one in place of these.

@@ -1,9 +1,15 @@
 #include "common/session.hpp"
 
+#include "run/initial_arrays.hpp"
+
 namespace sbx::bindings {
 
 Session::Session(MPI_Comm parent, const Options& given)
     : comm(parent), options(given), run(parent, given) {}
+
+bool& Session::spares_initial_array() { return sbx::run::spares_initial_array(run); }
+
+void Session::refuse_together(const std::string& why) const { comm.refuse_together(why); }
 
 void Session::protect(AnyField field) {
   Array& weights = field.weights;
@@ -16,6 +22,7 @@ void Session::protect(AnyField field) {
     weights.data = copies.emplace_back(bytes.begin(), bytes.end()).data();
   }
   bindings::protect(run, field);
+  boxes.push_back(field.box);
 }
 
 }  // namespace sbx::bindings

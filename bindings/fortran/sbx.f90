@@ -6,7 +6,7 @@
 ! ones, and those of `start` and `sbx_field`. A call that fails ends the job with its cause, unless
 ! it is given `status`.
 module sbx
-  use sbx_c, only: sbx_calibration => c_calibration, sbx_check => c_check, &
+  use sbx_c, only: sbx_calibration => c_calibration, sbx_check => c_fortran_check, &
     sbx_statistics => c_statistics
   use sbx_constants
   use sbx_runs

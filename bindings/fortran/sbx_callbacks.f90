@@ -149,6 +149,15 @@ contains
     call_sample = 0
   end function
 
+  ! With no unit, gfortran flushes all but those of `newunit`, which count down from -10.
+  subroutine call_flush() bind(C, name="sbx_fortran_call_flush")
+    integer :: unit, ignored
+    call flush()
+    do unit = -10, -100000, -1
+      flush (unit, iostat=ignored)
+    end do
+  end subroutine
+
   type(c_ptr) function call_place(context) bind(C, name="sbx_fortran_call_place")
     type(c_ptr), value :: context
     type(callbacks), pointer :: client

@@ -6,7 +6,7 @@ set(SBX_PYTHON_INSTALL_DIR lib/python${Python_VERSION_MAJOR}.${Python_VERSION_MI
 # With build/python on PYTHONPATH, the package can be used where it was built.
 set(package ${PROJECT_BINARY_DIR}/python/sbx)
 pybind11_add_module(sbx_python NO_EXTRAS
-  checkpoints.cpp copies.cpp plans.cpp run.cpp series.cpp solve.cpp spectral.cpp)
+  checkpoints.cpp copies.cpp initial_arrays.cpp plans.cpp run.cpp series.cpp solve.cpp spectral.cpp)
 set_target_properties(sbx_python PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package})
 target_link_libraries(sbx_python PRIVATE sbx_binding)
 pybind11_add_module(sbx_python_reader NO_EXTRAS reader.cpp)

@@ -17,25 +17,40 @@ bool is_dropped(py::handle outputs) {
   return outputs.ref_count() == 1 && std::ranges::any_of(items, is_dropped);
 }
 
-bool is_on_purpose() {
-  const py::handle frame(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
+bool is_on_purpose(py::handle frame) {
   return !frame || py::module_::import("sbx._outputs")
                        .attr("makes_a_new_array")(frame.attr("f_code"), frame.attr("f_lineno"),
                                                   frame.attr("f_lasti"))
                        .cast<bool>();
 }
 
+Error lost_result() {
+  return {Exit::bad_input,
+          "sbx has written to an array that nothing refers to, so the result is lost. An "
+          "expression such as out.ravel() makes a copy if out is not contiguous. Give the "
+          "array itself, or give the copy a name"};
+}
+
+py::handle calling_frame() { return reinterpret_cast<PyObject*>(PyEval_GetFrame()); }
+
 int check_outputs(void* owned) try {
   const auto holder = py::reinterpret_steal<py::object>(static_cast<PyObject*>(owned));
-  if (!is_dropped(PyTuple_GET_ITEM(holder.ptr(), 0)) || is_on_purpose()) return 0;
-  raise(Error(Exit::bad_input,
-              "sbx has written to an array that nothing refers to, so the result is lost. An "
-              "expression such as out.ravel() makes a copy if out is not contiguous. Give the "
-              "array itself, or give the copy a name"));
+  if (!is_dropped(PyTuple_GET_ITEM(holder.ptr(), 0)) || is_on_purpose(calling_frame())) return 0;
+  raise(lost_result());
   return -1;
 } catch (py::error_already_set& error) {
   error.restore();
   return -1;
+}
+
+/// Only the main thread takes pending calls. Tracing is dearer, but any thread has it.
+void check_by_tracing(const py::object& holder) {
+  const py::handle frame = calling_frame();
+  if (is_on_purpose(frame)) return;
+  const py::cpp_function check([holder] {
+    if (is_dropped(PyTuple_GET_ITEM(holder.ptr(), 0))) throw lost_result();
+  });
+  py::module_::import("sbx._outputs").attr("before_next_instruction")(frame, check);
 }
 
 bool is_main_thread() {
@@ -58,7 +73,11 @@ bool held_once(py::handle array) {
 // The main thread takes a pending call as soon as the call has returned, and has dropped them all.
 py::object refuse_if_dropped(py::handle outputs) {
   py::object holder = py::make_tuple(outputs);
-  if (is_main_thread() && Py_AddPendingCall(check_outputs, holder.ptr()) == 0) holder.inc_ref();
+  if (is_main_thread() && Py_AddPendingCall(check_outputs, holder.ptr()) == 0) {
+    holder.inc_ref();
+  } else {
+    check_by_tracing(holder);
+  }
   return holder;
 }
 

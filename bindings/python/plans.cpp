@@ -6,12 +6,11 @@ namespace {
 
 using namespace pybind11::literals;  // NOLINT(google-build-using-namespace)
 using Numbers = std::vector<std::int64_t>;
-using SharedRun = std::shared_ptr<PyRun>;
+using PyPlan = Owned<bindings::AnyPlan>;
 
 PyPlan add_plan(const SharedRun& run, bindings::Type type, const Layout& layout,
                 double sensitivity) {
-  run->session().plan(type, layout, sensitivity);
-  return {run, run->session().plans.size() - 1};
+  return own(run, [&] { return bindings::AnyPlan(run->session().run, type, layout, sensitivity); });
 }
 
 bindings::Subarrays subarrays_of(const Index3& shape, const std::vector<PyBox>& parts) {
@@ -79,7 +78,7 @@ PyMethodDef exchange_method{
 
 void start(const PyPlan& plan, py::handle from, py::handle to) {
   plan.get().start(described(from, Access::read), described(to, Access::write));
-  plan.run->in_flight[py::int_(plan.index)] = py::make_tuple(from, refuse_if_dropped(to));
+  plan.run->in_flight[plan.handle] = py::make_tuple(from, refuse_if_dropped(to));
 }
 
 void finish(const PyPlan& plan) {
@@ -87,7 +86,7 @@ void finish(const PyPlan& plan) {
     const py::gil_scoped_release unlocked;
     plan.get().finish();
   }
-  plan.run->in_flight[py::int_(plan.index)] = py::none();
+  plan.run->in_flight.erase(plan.handle);
 }
 
 }  // namespace

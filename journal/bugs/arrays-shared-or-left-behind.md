@@ -19,5 +19,4 @@ real `previous`. So the trial steps on until each of its first arrays is left be
 
 **Cost.** A solver that rebinds holds one more copy of its state during a trial. Each trial ends with one more reduction.
 
-**Open.** A loop on `end_step` gives sbx no step with which to move the solver off the initial arrays, so `restore` overwrites them. Giving them back after the first real step
-lost: a solver may keep the array that it has just left as an unprotected `old`, and read it for its output.
+A loop on `end_step` gives sbx no step with which to move the solver off the initial arrays: see [restore-overwrote-an-initial-array.md](restore-overwrote-an-initial-array.md).

@@ -13,7 +13,7 @@ A model that tested 0.3 found each of these. The tests are in `tests/bindings/te
 **The fingerprint.** An allocatable text would have no limit, but a program that writes into the member would then crash.
 
 **Outputs.** A reference count inside the call cannot tell. A temporary has one reference or two, by the form of the call and Python's version, and so does an array in `exchange(*pair)`, which is sound.
-So the binding keeps a reference, and asks with `Py_AddPendingCall`, which runs as soon as the call has returned. Only the main thread runs those, so other threads are not checked.
+So the binding keeps a reference, and asks with `Py_AddPendingCall`, which runs as soon as the call has returned. Only the main thread runs those, so other threads are [traced](output-copy-on-a-thread.md).
 
 The first version also refused `plan.exchange(model, np.empty_like(lines))`, which another tester's sound client does on purpose. Nothing in an array tells a new one from a copy, and refusing only flat
 ones would miss `np.ascontiguousarray(force)`. So an output that was dropped is let pass if the call's own bytecode names `empty` or `zeros`.

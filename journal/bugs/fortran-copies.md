@@ -19,5 +19,6 @@ Under `solve`, the test that the arrays are the whole state covers this.
 **Cost.** Up to 512 untouched allocations for each of an array's four looks, and a few checksums of the state. A start of 8 steps or more that never changes a bit of its static arrays is refused,
 though it may be sound. It can give `follow=`.
 
-**Open.** A copy of fixed size beside other protected arrays that do change looks like a constant model. One whose place on the stack is used again may seem to change: a test with a copy on the stack failed in 2 of 300 runs, and the cause was not pinned down.
-Freed memory that the program has allocated again looks alive.
+[fortran-copy-on-the-stack.md](fortran-copy-on-the-stack.md) corrects and narrows the second sign.
+
+**Open.** Freed memory that the program has allocated again looks alive.

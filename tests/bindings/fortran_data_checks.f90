@@ -21,6 +21,14 @@ program fortran_data_checks
     call dummies_that_are_copies(12)
     call dummies_that_are_copies(200)
     call copy_of_a_fixed_size()
+  case ("copy_on_the_stack")
+    call copy_on_the_stack()
+  case ("memory_on_other_boxes")
+    call memory_on_other_boxes()
+  case ("still_state")
+    call still_state()
+  case ("log_before_a_failure")
+    call log_before_a_failure()
   case ("state_that_returns")
     call state_that_returns()
   case ("empty_sections")
@@ -106,27 +114,82 @@ contains
     end do
   end subroutine
 
-  ! It makes the static copy that a compiler would. One on the stack may be overwritten by anything.
+  subroutine protect_fixed_cube(values)
+    real, target :: values(12, 12, 12)
+    call run%protect_field("u", values, [12, 12, 12], sbx_box([1, 1, 1], [12, 12, 12]))
+  end subroutine
+
   subroutine copy_of_a_fixed_size()
-    real, save, target :: copy(12, 12, 12)
-    real :: u(0:13, 0:13, 0:13)
-    integer :: step
-    u = 0
-    copy = u(1:12, 1:12, 1:12)
+    real, save, target :: u(0:13, 12, 12) = 0
     call create("one")
-    call protect_cube(copy, 12)
-    call run%restore(done)
-    do step = 1, 9
-      u = u + 1
-      call run%end_step()
-    end do
-    call run%finish(status)
+    call protect_fixed_cube(u(1:12, :, :))
+    call run%restore(done, status)
     if (status /= SBX_BAD_INPUT) error stop "a copy of a fixed size was protected"
     call run%destroy()
   end subroutine
 
+  ! It makes the copy that a compiler would of a component. A real one may be overwritten.
+  subroutine copy_on_the_stack()
+    real, target :: copy(12, 12, 12)
+    copy = 0
+    call still_steps(copy)
+    if (status /= SBX_BAD_INPUT) error stop "a copy on the stack was protected"
+  end subroutine
+
+  subroutine still_state()
+    real, save, target :: u(12, 12, 12) = 0
+    call still_steps(u)
+    if (status /= SBX_OK) error stop "a static array was taken for a copy"
+  end subroutine
+
+  subroutine still_steps(u)
+    real, target :: u(:, :, :)
+    integer :: step
+    call create("one")
+    call run%protect_field("u", u, shape(u), sbx_box([1, 1, 1], shape(u)))
+    call run%restore(done)
+    do step = 1, 9
+      call run%end_step()
+    end do
+    call run%finish(status)
+    call run%destroy()
+  end subroutine
+
+  ! On two ranks, which take each other's boxes at the second start.
+  subroutine memory_on_other_boxes()
+    real, allocatable, target :: u(:, :, :), memory(:)
+    integer :: rank, start, values, z
+    call MPI_Comm_rank(MPI_COMM_WORLD, rank)
+    allocate(u(8, 8, 4), source=0.0)
+    do values = size(u) - 1, size(u)
+      folder = trim(folder) // "/next"
+      memory = spread(0.0, 1, values)
+      do start = 0, 1
+        z = 4 * mod(rank + start, 2)
+        call create("one")
+        call run%protect_memory("memory", memory)
+        call run%protect_field("u", u, [8, 8, 8], sbx_box([1, 1, z + 1], [8, 8, z + 4]))
+        call run%restore(done, status)
+        if (start == 1 .and. values == size(u)) exit
+        if (status /= SBX_OK .or. done /= start) error stop "other memory did not resume"
+        call step_and_end()
+      end do
+    end do
+    if (index(sbx_error_message(), "had another box") == 0) error stop "an image changed its box"
+    call run%destroy()
+  end subroutine
+
+  subroutine log_before_a_failure()
+    integer :: unit
+    open (newunit=unit, file=trim(folder) // "/log")
+    write (unit, "(a)") "the last line"
+    call run%create(MPI_COMM_WORLD, sbx_options(steps=9))
+    call run%restore(done)
+    call run%restore(done)
+  end subroutine
+
   subroutine state_that_returns()
-    real, save, target :: u(9, 9, 9) = 0
+    real, target :: u(9, 9, 9)
     integer :: step
     u = reshape([(real(step), step = 1, size(u))], shape(u))
     call create("one")

@@ -5,6 +5,7 @@ import resource
 import sys
 import weakref
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -69,6 +70,34 @@ def outputs_that_are_copies() -> None:
         with pytest.raises(sbx.Error, match="nothing refers to"):
             plan.exchange(u, u.copy())
         run.finish()
+
+
+def outputs_on_a_thread() -> None:
+    def tracer(*_: Any) -> None:
+        pass
+
+    def work() -> None:
+        outputs_that_are_copies()
+        assert sys.gettrace() is None
+        with sbx.Run(comm, steps=1) as run:
+            plan, out = run.plan_transpose(float, ROWS, ROWS), noise()
+            sys.settrace(tracer)
+            plan.exchange(noise(), out)
+            assert sys.gettrace() is tracer
+
+    ThreadPoolExecutor().submit(work).result()
+
+
+def dropped_plans() -> None:
+    u, out = noise(), np.zeros(ROWS.extent)
+    with sbx.Run(comm, steps=1, compress="off") as run:
+        kept = run.plan_transpose(float, ROWS, ROWS)
+        for _ in range(4200):
+            plan = run.plan_transpose(float, ROWS, ROWS)
+            plan.start(u, out)
+            plan.finish()
+        kept.exchange(2 * u, out)
+    assert np.array_equal(out, 2 * u)
 
 
 def subarrays_of_another_shape() -> None:
@@ -151,6 +180,34 @@ def arrays_left_behind() -> None:
                       after_step=lambda n: snapshots.append((solver.u, solver.u.copy())))
         assert len(snapshots) == 20 and all(np.array_equal(*pair) for pair in snapshots)
         assert np.array_equal(initial, (noise(), 2 * noise()))
+
+
+def initial_arrays_of_shots() -> None:
+    def shot(name: str, u: NDArray[Any], last: int) -> NDArray[Any]:
+        with sbx.Run(comm, steps=40, checkpoint_folder=Path(sys.argv[2]) / name, progress=False,
+                     checkpoint_fingerprint=name) as run:
+            run.protect_field("u", lambda: u, GRID, ROWS)
+            for _ in range(run.restore(), last):
+                u = u + 1
+                run.end_step()
+            run.finish()
+        return u
+
+    shot("first", initial := np.zeros(ROWS.extent), 10)
+    for last in 10, 20:
+        shot("first", initial := np.zeros(ROWS.extent), last)
+        with pytest.raises(sbx.Error, match="initial array of an earlier run"):
+            shot(f"after {last}", initial, 10)
+    # A later stage may go on from the array, if that is the result and nothing else.
+    stages = [np.zeros(ROWS.extent), np.zeros(ROWS.extent)]
+    with sbx.Run(comm, steps=40, checkpoint_folder=Path(sys.argv[2]) / "stage", progress=False,
+                 checkpoint_fingerprint="stage") as run:
+        run.protect_field("u", lambda: stages[0], GRID, ROWS)
+        for _ in range(run.restore(), 10):
+            stages[0] = stages[0] + 1
+            run.end_step()
+        run.finish()
+    assert np.all(shot("next stage", shot("stage", stages[1], 10), 10) == 20)
 
 
 def dropped_ffts() -> None:

@@ -12,7 +12,8 @@ FORTRAN = BUILD / "test-bin/fortran_data_checks"
 @needs_open_mpi
 @pytest.mark.parametrize("check", [
     "outputs_that_are_copies", "subarrays_of_another_shape", "masks", "byte_orders",
-    "views_of_a_subclass", "arrays_left_behind", "dropped_ffts", "solvers_of_closed_runs"])
+    "views_of_a_subclass", "arrays_left_behind", "dropped_ffts", "solvers_of_closed_runs",
+    "outputs_on_a_thread", "dropped_plans", "initial_arrays_of_shots"])
 def test_python(check: str, tmp_path: Path) -> None:
     program = ROOT / "tests/bindings/python_data_checks.py"
     assert "passed" in mpirun([PYTHON, "-m", "mpi4py", program, check, tmp_path], (1, 1)).stdout
@@ -20,13 +21,22 @@ def test_python(check: str, tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("check", [
     "size_in_a_default_integer", "long_fingerprints", "dummies_that_are_copies", "empty_sections",
-    "state_that_returns"])
+    "state_that_returns", "copy_on_the_stack", "still_state"])
 def test_fortran(check: str, tmp_path: Path) -> None:
     assert "passed" in mpirun([FORTRAN, check, tmp_path], (1,)).stdout
 
 
 def test_fortran_destroys_a_failed_run_without_the_other_ranks(tmp_path: Path) -> None:
     mpirun([FORTRAN, "destroy_after_a_failure", tmp_path], (1, 1), code=64)
+
+
+def test_an_image_in_plain_memory_resumes_only_on_its_box(tmp_path: Path) -> None:
+    assert "passed" in mpirun([FORTRAN, "memory_on_other_boxes", tmp_path], (1, 1)).stdout
+
+
+def test_fortran_flushes_its_units_before_it_ends_a_job(tmp_path: Path) -> None:
+    mpirun([FORTRAN, "log_before_a_failure", tmp_path], (1,), code=64)
+    assert (tmp_path / "log").read_text() == "the last line\n"
 
 
 def test_fortran_takes_no_size_for_a_status(tmp_path: Path) -> None:

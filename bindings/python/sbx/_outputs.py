@@ -1,8 +1,12 @@
-"""Tells an output that a program throws away on purpose from a copy that it has overlooked."""
+"""Finds an output that is a copy which the program has overlooked, and not one that it throws away
+on purpose."""
 
 import dis
 import functools
-from types import CodeType
+import sys
+from collections.abc import Callable
+from types import CodeType, FrameType
+from typing import Any
 
 NEW_ARRAYS = {"empty", "empty_like", "zeros", "zeros_like"}
 
@@ -15,3 +19,20 @@ def makes_a_new_array(code: CodeType, line: int, offset: int) -> bool:
     first = min((at for at, _ in lines if at > earlier), default=offset)
     return any(first <= word.offset <= offset and word.opcode in dis.hasname
                and word.argval in NEW_ARRAYS for word in dis.get_instructions(code))
+
+
+def before_next_instruction(frame: FrameType, check: Callable[[], None]) -> None:
+    """Calls `check` once the frame's present call has returned. A debugger's hooks come back."""
+    of_thread, of_frame, had_opcodes = sys.gettrace(), frame.f_trace, frame.f_trace_opcodes
+
+    def once(at: FrameType, event: str, argument: Any) -> Any:
+        at.f_trace, at.f_trace_opcodes = of_frame, had_opcodes
+        sys.settrace(of_thread)
+        if event != "exception":
+            check()
+        if of_frame and (had_opcodes or event != "opcode"):
+            return of_frame(at, event, argument)
+        return None
+
+    frame.f_trace, frame.f_trace_opcodes = once, True
+    sys.settrace(lambda *_: None)

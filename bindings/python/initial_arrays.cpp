@@ -1,0 +1,99 @@
+#include "python/initial_arrays.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace sbx::python {
+namespace {
+
+/// By then a solver has passed an initial array through all its levels, and sbx has let go of it.
+constexpr std::int64_t kStepsToLeave = 8;
+
+py::array array_in(const py::list& latest) { return py::reinterpret_borrow<py::array>(latest[0]); }
+
+std::span<const std::byte> memory_of(const py::array& array) {
+  return {static_cast<const std::byte*>(array.data()), static_cast<std::size_t>(array.nbytes())};
+}
+
+py::array owner_of(py::array array) {
+  while (array.base() && py::isinstance<py::array>(array.base()))
+    array = py::reinterpret_borrow<py::array>(array.base());
+  return array;
+}
+
+bool overlap(std::span<const std::byte> a, std::span<const std::byte> b) {
+  return !a.empty() && std::less()(a.data(), b.data() + b.size()) &&
+         std::less()(b.data(), a.data() + a.size());
+}
+
+}  // namespace
+
+bool InitialArrays::Begun::is_unchanged() const {
+  // NumPy does not resize an array that is weakly referred to.
+  return !owner().is_none() && bindings::digest_of(memory) == digest;
+}
+
+auto InitialArrays::overwritten() -> std::vector<Begun>& {
+  static auto* all = new std::vector<Begun>;  // Python has ended before statics do.
+  return *all;
+}
+
+void InitialArrays::add(std::string name, py::list latest) {
+  items_.push_back({std::move(name), std::move(latest)});
+}
+
+std::string InitialArrays::why_overwritten() const {
+  std::erase_if(overwritten(), [](const Begun& begun) { return begun.owner().is_none(); });
+  for (const Item& item : items_) {
+    for (const Begun& begun : overwritten()) {
+      if (!*begun.is_spared || !overlap(memory_of(array_in(item.latest)), begun.memory) ||
+          !begun.is_unchanged()) {
+        continue;
+      }
+      return fmt::format(
+          "'{}' starts from an initial array of an earlier run, which holds that run's checkpoint "
+          "since its restore. Give that run a copy, as in u = initial.copy()",
+          item.name);
+    }
+  }
+  return {};
+}
+
+std::int64_t InitialArrays::restore(bindings::Session& session) {
+  const std::string why = why_overwritten();
+  const std::int64_t steps_done = [&] {
+    const py::gil_scoped_release unlocked;
+    return session.run.restore();
+  }();
+  // A resumed run has compared its initial state with the first start's.
+  if (steps_done == 0) {
+    const py::gil_scoped_release unlocked;
+    session.refuse_together(why);
+  }
+  const auto is_spared = std::make_shared<bool>(session.spares_initial_array());
+  for (const Item& item : items_) {
+    const py::array array = array_in(item.latest);
+    const py::array owner = owner_of(array);
+    const auto memory = memory_of(array);
+    if (memory.empty() || !owner.owndata()) continue;
+    begun_.push_back(
+        {py::weakref(py::handle(owner)), memory, bindings::digest_of(memory), is_spared});
+    if (steps_done > 0) overwritten().push_back(begun_.back());
+  }
+  return steps_done;
+}
+
+void InitialArrays::after_step(bindings::Session& session) {
+  if (++steps_ != kStepsToLeave || begun_.empty()) return;
+  const auto is_spared = [&](const Begun& begun) {
+    const auto is_there = [&](const Item& item) {
+      return overlap(memory_of(array_in(item.latest)), begun.memory);
+    };
+    return std::ranges::none_of(items_, is_there) && begun.is_unchanged();
+  };
+  session.spares_initial_array() = *begun_[0].is_spared = std::ranges::any_of(begun_, is_spared);
+  begun_.clear();
+}
+
+}  // namespace sbx::python

@@ -1,0 +1,54 @@
+// A solver that makes new arrays in each step leaves its initial ones to the program, which may
+// start the next shot from them. But `restore` has to write into them, and has no step with which
+// to move the solver on. See journal/bugs/restore-overwrote-an-initial-array.md.
+#pragma once
+
+#include <pybind11/numpy.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/session.hpp"
+#include "python/errors.hpp"
+
+namespace sbx::python {
+
+/// Those of one run. Every call needs Python's lock.
+class InitialArrays {
+ public:
+  /// The only item of `latest` is the array that this name's function has last returned.
+  void add(std::string name, py::list latest);
+
+  /// Collective. Restores the run, and gives its steps done. Throws `Exit::bad_input` if the run
+  /// is to start from an array that another's restore has overwritten.
+  std::int64_t restore(bindings::Session& session);
+  void after_step(bindings::Session& session);
+  void clear() { items_.clear(); }
+
+ private:
+  struct Item {
+    std::string name;
+    py::list latest;
+  };
+  /// An array as a restore left it.
+  struct Begun {
+    py::weakref owner;
+    std::span<const std::byte> memory;
+    std::uint64_t digest = 0;
+    std::shared_ptr<bool> is_spared;  ///< Whether a run with no restart would have left it alone.
+
+    [[nodiscard]] bool is_unchanged() const;
+  };
+
+  /// Of the process's resumed runs.
+  static std::vector<Begun>& overwritten();
+  [[nodiscard]] std::string why_overwritten() const;
+
+  std::vector<Item> items_;
+  std::vector<Begun> begun_;
+  std::int64_t steps_ = 0;
+};
+
+}  // namespace sbx::python

@@ -28,4 +28,10 @@ Shaping best_shaping(const Differences& energies, std::int64_t steps) {
   return sound ? Shaping{{t0, t1}, harm} : Shaping{};
 }
 
+// With x = step * harm, the share's integral plus twice the share stays under 1.18 x from x = 1 on.
+double share_before_advance(std::int64_t step, double least_harm) {
+  if (least_harm >= 1) return 1;
+  return std::clamp(0.19 + 0.2 * static_cast<double>(step) * least_harm, 0.39, 1.0);
+}
+
 }  // namespace sbx::budget

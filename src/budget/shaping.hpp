@@ -20,4 +20,8 @@ struct Shaping {
 /// The taps that do the least harm over a run of `steps`.
 Shaping best_shaping(const Differences& energies, std::int64_t steps);
 
+/// The share of its allowance that step `step` of a pass may use. A coder begins to shape after
+/// `1 / harm` steps, and then pays up to `2 / harm` steps' allowance at once.
+double share_before_advance(std::int64_t step, double least_harm);
+
 }  // namespace sbx::budget

@@ -36,6 +36,23 @@ TEST(LimitError, HoldsForTheRoundOffThatFaintFirstStepsLeadTo) {
   EXPECT_LE(shoot(lossy_for(kSteps), cap)->error_against(*exact), 1e-7);
 }
 
+TEST(Budget, KeepsToTheRootOfTheStepsWhileShapingBegins) {
+  Pond<double> lossy(lossy_for(50'000), 96);
+  Pond<double> exact(exact_for(50'000), 96);
+  for (Pond<double>* pond : {&lossy, &exact}) {
+    pond->u = pond->swell();
+    pond->c2 = 0.01;
+  }
+  lossy.solver.last_step = 1000;
+  lossy.solver.after_step = [&](std::int64_t done) {
+    exact.swing();
+    if (done % 10 != 0) return;
+    EXPECT_LT(lossy.error_against(exact), 1e-3 * std::sqrt(static_cast<double>(done) / 50'000))
+        << done;
+  };
+  EXPECT_EQ(lossy.solve().why_exact, "");
+}
+
 TEST(Prices, GiveNoNoiseToWhatASourceMultiplies) {
   constexpr std::int64_t kSteps = 300;
   const auto shoot = [](const Options& options) {

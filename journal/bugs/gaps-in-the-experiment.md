@@ -11,6 +11,6 @@ Test: `Witness.LetsTheLastDigitOfACoefficientThatIsADifferenceBy`.
 The probe is now 2^60, or 2^54 times the loudest source. Test: `Witness.ShowsAMovedReceiverWhoseSamplesAreRoundedToFloat`.
 
 **A nonlinear store of under 38 steps was not compared closely** (`early_yield_edit`). The experiment's step had not been taken, so its source was free to change, and the experiment was skipped.
-An `advance` now uses step 0. A `step(n)` keeps step 37, since its first steps may be special, and so keeps the gap. Test: `Witness.ShowsAnotherYieldAfterAFewSteps`.
+An `advance` now uses step 0. A `step(n)` keeps step 37, since its first steps may be special, and [takes so few steps again](early-edit-of-a-step.md). Test: `Witness.ShowsAnotherYieldAfterAFewSteps`.
 
 None of the three costs a step.

@@ -1,5 +1,7 @@
 #include "run/inputs.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <mutex>
@@ -15,6 +17,8 @@ struct Process {
   std::set<Inputs*> runs;
   /// These outlast their runs, which a garbage collector frees at another time on each rank.
   std::map<fs::path, Pass> passes;
+  std::set<fs::path> with_results;
+  std::set<fs::path> read;  ///< By some run, in this start or an earlier one.
 };
 
 /// Never destroyed, since a run may be static.
@@ -53,6 +57,12 @@ void Inputs::note_pass(const Pass& pass) {
     }
   }
   if (!folder_.empty()) pass_ = process().passes[folder_] = pass;
+  for (const Input& input : leeway_->inputs) process().read.insert(normal(folder_ / input.folder));
+}
+
+void Inputs::note_results() const {
+  const std::scoped_lock lock(process().mutex);
+  if (pass_) process().with_results.insert(folder_);
 }
 
 void Inputs::note_finish() {
@@ -70,6 +80,7 @@ void Inputs::note_read() const {
     const std::string name = folder_.lexically_relative(reader->folder_);
     auto& inputs = reader->leeway_->inputs;
     if (likeness == MPI_UNEQUAL || reader->folder_ == folder_) continue;
+    process().read.insert(folder_);
     const auto input = std::ranges::find(inputs, name, &Input::folder);
     if (input == inputs.end()) {
       inputs.push_back({name, *pass_, false, true});
@@ -101,16 +112,35 @@ std::string Inputs::why_stale(const Leeway& leeway) const {
   return "";
 }
 
+bool Inputs::is_foreign(const Input& input) const {
+  const fs::path folder = normal(folder_ / input.folder);
+  const auto has_it = [&](auto& run) { return run.first == folder || run.second == input.pass; };
+  std::error_code ignored;
+  return std::ranges::none_of(process().passes, has_it) && fs::exists(folder, ignored);
+}
+
+// An input that this start has not opened may just have been skipped. But then no run has results
+// that nothing has read.
+std::string Inputs::why_displaced() const {
+  const std::scoped_lock lock(process().mutex);
+  const auto& inputs = leeway_->inputs;
+  const auto old = std::ranges::find_if(
+      inputs, [this](const Input& input) { return !input.is_scratch && is_foreign(input); });
+  const auto& offered = process().with_results;
+  const auto unread = std::ranges::find_if(offered, [this](const fs::path& folder) {
+    return folder != folder_ && !process().read.contains(folder);
+  });
+  if (old == inputs.end() || unread == offered.end()) return "";
+  return fmt::format(
+      "the store's steps have read results of {0}, but this program has run {1} in its place. Give "
+      "this run a new folder too. If both hold the same problem, remove {0}",
+      normal(folder_ / old->folder).string(), unread->string());
+}
+
 bool Inputs::are_foreign(const Leeway& leeway) const {
   const std::scoped_lock lock(process().mutex);
-  const auto& passes = process().passes;
-  const auto is_foreign = [&](const Input& input) {
-    const fs::path folder = normal(folder_ / input.folder);
-    const auto has_it = [&](auto& run) { return run.first == folder || run.second == input.pass; };
-    std::error_code ignored;
-    return std::ranges::none_of(passes, has_it) && fs::exists(folder, ignored);
-  };
-  return !passes.empty() && std::ranges::any_of(leeway.inputs, is_foreign);
+  return !process().passes.empty() &&
+         std::ranges::any_of(leeway.inputs, [this](const Input& one) { return is_foreign(one); });
 }
 
 }  // namespace sbx::run

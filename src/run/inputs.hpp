@@ -24,6 +24,8 @@ class Inputs {
 
   /// This run has been restored, or has gone back to step 0.
   void note_pass(const Pass& pass);
+  /// It is at its end, and has frames or kept arrays that a later run may read.
+  void note_results() const;
   /// It stores nothing more that could depend on what is read.
   void note_finish();
   /// One of its results is being read. Every unfinished run on the same ranks may use that.
@@ -35,11 +37,16 @@ class Inputs {
 
   /// Why steps with that `leeway` are out of date for this run, or nothing.
   [[nodiscard]] std::string why_stale(const Leeway& leeway) const;
+  /// A refusal if another run seems to have taken the place of one whose results the restored
+  /// steps have read, or nothing. That may be only this start's whim, so no steps are given up.
+  [[nodiscard]] std::string why_displaced() const;
   /// Whether they were read from a folder that this process has not used, nor taken its pass from,
   /// though it has run others. Such steps of another folder's run may have had other inputs.
   [[nodiscard]] bool are_foreign(const Leeway& leeway) const;
 
  private:
+  [[nodiscard]] bool is_foreign(const Input& input) const;
+
   const comm::Communicator* comm_;
   std::filesystem::path folder_;  ///< As rank 0 has it.
   Leeway* leeway_;

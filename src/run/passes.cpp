@@ -5,6 +5,7 @@
 #include <cmath>
 #include <utility>
 
+#include "checkpoint/kept.hpp"
 #include "run/impl.hpp"
 
 namespace sbx {
@@ -102,6 +103,7 @@ bool Run::Impl::audit(double bearable) {
 
 auto Run::Impl::object(double bearable) -> std::optional<Objection> {
   require_restore();
+  if (stores_ && checkpointer_.kept()->has_results()) inputs_.note_results();
   checks_.require_identity();
   checks_.look_at_stretches(ledger(), true);
   offer_checkpoint();
@@ -189,10 +191,10 @@ void Run::Impl::save_audited_runs() {
   }
 }
 
-void Run::Impl::note_pass() {
+run::Pass Run::Impl::pass() {
   const run::Totals& totals = accounts_.totals();
   const std::uint64_t run = totals.leeway.stepped_by;
-  inputs_.note_pass({run != 0 ? run : checkpointer_.turn().run(), totals.steps_given_up});
+  return {run != 0 ? run : checkpointer_.turn().run(), totals.steps_given_up};
 }
 
 void Run::Impl::give_up_steps(double share) {

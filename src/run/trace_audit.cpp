@@ -27,6 +27,7 @@ double Run::Impl::exposure_borne_by_traces(const run::Totals& totals) {
       !recorder_->noise())
     return by_the_checks;
 
+  checks_.drown_sources(ledger.peak_energy());
   const run::NoisyPass pass{
       .identity = &checks_.record().identity,
       .findings = &*findings,

@@ -131,6 +131,26 @@ def test_a_finished_run_opens_though_the_frames_that_it_read_are_erased(tmp_path
         start(program, tmp_path)
 
 
+def test_a_reader_is_refused_if_another_run_has_taken_its_inputs_place(tmp_path: Path) -> None:
+    program = """
+    v = np.zeros_like(u)
+    with sbx.exit_on_error():
+        for name in words:
+            first = open_run(name)
+            first.protect_field("u", u, *where)
+            frames = sbx.Series(first, "frames", u.dtype, *where)
+            first.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)),
+                        after_step=lambda n: frames.append(n - 1, u))
+        with open_run("reader") as reader:
+            reader.protect_field("v", v, *where)
+            reader.solve(lambda n: np.add(v, 1, out=v), lambda: float(np.sum(v * v)),
+                         after_step=lambda n: frames.read(n - 1))"""
+    start(program, tmp_path, "old")
+    start(program, tmp_path)
+    assert "in its place" in start(program, tmp_path, "new", code=64).stderr
+    start(program, tmp_path, "old")
+
+
 def test_frames_that_0_2_erased_are_not_missed_while_a_machine_is_away(tmp_path: Path) -> None:
     shutil.unpack_archive(HERE / "released_series.tar.gz", tmp_path)
     for machines in [1, 1], [1, 1, 1]:

@@ -156,6 +156,21 @@ TEST(Audit, HearsAFreeBodyDrift) {
   EXPECT_LT(error_of(lossy.run, exact.run), 2e-3);
 }
 
+TEST(Audit, DrownsALateSourceThatNoSweepHasHeard) {
+  Options options = lossy_for(500);
+  options.validated = true;
+  Pond<float> pond(options);
+  const std::valarray<float> pattern = pond.swell();
+  pond.solver.advance = nullptr;
+  pond.solver.step = [&](std::int64_t n) {
+    if (n >= 100) pond.v += static_cast<float>(1e12 * ricker(n, 130, 5)) * pattern;
+    pond.swing();
+  };
+  pond.solver.traces = {{world_rank()}, [&](std::span<double> row) { row[0] = pond.u[100]; }};
+  EXPECT_EQ(pond.solve().steps_given_up, 0);
+  EXPECT_EQ(pond.run.statistics().why_exact, "");
+}
+
 TEST(Audit, CostsASoundRunNoSecondPassAfterARestartOnOtherRanks) {
   for (const Way way : {Way::stencil, Way::halos, Way::edges}) {
     const Site site{.way = way, .contrast = 4, .damping = 2e-3, .receivers = {450, 500, 600, 1900}};

@@ -102,6 +102,27 @@ TEST(Witness, ShowsAnotherYieldAfterAFewSteps) {
   EXPECT_THAT(failure_of([&] { edited.run_to(100); }), HasSubstr("another model"));
 }
 
+// The experiment's step has not been taken, so only its source may have changed.
+TEST(Witness, HasAFewStepsOfANumberedStepTakenAgainIfItDiffers) {
+  for (const double yield : {1.0, 0.5}) {
+    const Folder folder;
+    const auto number_steps = [](Solver& solver) {
+      solver.step = [sources = std::exchange(solver.sources, {}),
+                     advance = std::exchange(solver.advance, {})](auto n) { advance(sources(n)); };
+    };
+    {
+      Basin<double> first(exact_for(100, &folder), {.size = 1e-4, .yield = 1});
+      number_steps(first.solver);
+      first.run.begin(first.solver);
+      while (first.run.steps_done() < 30) first.run.step();
+      first.run.finish();
+    }
+    Basin<double> next(exact_for(100, &folder), {.size = 1e-4, .yield = yield});
+    number_steps(next.solver);
+    EXPECT_EQ(next.run_to(100).steps_given_up, yield == 1 ? 0 : 30);
+  }
+}
+
 TEST(Witness, ShowsAMovedReceiverWhoseSamplesAreRoundedToFloat) {
   const Folder folder;
   for (const std::size_t node : {5, 6}) {

@@ -23,15 +23,15 @@ double weight_of_source(std::size_t source) { return weight_of(scramble(source +
 Amplitudes::Amplitudes(Trial& trial) : trial_(&trial), projections_(trial.subject().last_step) {
   const comm::Communicator& comm = *trial.subject().comm;
   std::string complaint;
-  for (std::int64_t n = 0; n < std::ssize(projections_) && complaint.empty(); ++n) {
-    const std::vector<double> amplitudes = trial.sources(n);
+  trial.list_sources([&](std::int64_t n, std::span<const double> amplitudes) {
+    if (!complaint.empty()) return;
     if (n == 0) highs_ = lows_ = std::vector<double>(amplitudes.size());
     if (amplitudes.size() != highs_.size()) {
       complaint = fmt::format(
           "sources gave {} amplitudes for step 0, and {} for step {}. Give as many for every step, "
           "with 0 for a source that is off",
           highs_.size(), amplitudes.size(), n);
-      break;
+      return;
     }
     for (std::size_t i = 0; i < amplitudes.size(); ++i) {
       highs_[i] = std::max(highs_[i], amplitudes[i]);
@@ -40,7 +40,7 @@ Amplitudes::Amplitudes(Trial& trial) : trial_(&trial), projections_(trial.subjec
     }
     if (!std::isfinite(projections_[n].sum))
       complaint = fmt::format("sources gave an amplitude that is not finite for step {}", n);
-  }
+  });
   comm.refuse_together(complaint);
 
   const auto count = std::ssize(highs_);
@@ -165,13 +165,13 @@ StepProjections Amplitudes::mark(const LocalSteps& steps,
   const double tail = scales.empty() ? 0 : 0.618e-7;
   std::vector<Projection> sources(projections_.size());
   std::vector<std::int64_t> onsets(own.size(), kNever);
-  for (std::int64_t n = 0; n < std::ssize(sources) && !empty(); ++n) {
-    const std::vector<double> amplitudes = trial_->sources(n);
+  const auto note = [&](std::int64_t n, std::span<const double> amplitudes) {
     for (std::size_t i = 0; i < std::min(units.size(), amplitudes.size()); ++i) {
       sources[n].add(weight_of_source(i), amplitudes[i] / units[i]);
       if (std::abs(amplitudes[i]) > tail * units[i]) onsets[i] = std::min(onsets[i], n);
     }
-  }
+  };
+  if (!empty()) trial_->list_sources(note);
   trial_->subject().comm->start_all_reduce(std::span(onsets), MPI_MIN).wait();
   return {std::move(sources), project_places(steps, units, onsets)};
 }

@@ -70,25 +70,31 @@ Projection LocalSteps::projection() const {
   return projection;
 }
 
+std::vector<Swept> LocalSteps::take_each(std::size_t count, const SweepStep& step) const {
+  return log_ != nullptr ? log_->take(*trial_, count, step)
+                         : sweep_range(*trial_->subject().comm, 0, count, step);
+}
+
 // Real exchanges are needed only where the source has reached one.
 std::vector<Projection> LocalSteps::project_from_rest(
     std::size_t count, const std::function<void(std::size_t)>& step) const {
-  const comm::Communicator& comm = *trial_->subject().comm;
-  std::vector<Projection> projections(count);
-  std::vector<int> sent(count);
-  for (std::size_t i = 0; i < count; ++i) {
+  const auto by_copies = take_each(count, [&](std::size_t i) {
     trial_->load_rest();
-    sent[i] = locally(0, [&] { step(i); }).silent ? 0 : 1;
-    projections[i] = projection();
+    const bool is_silent = locally(0, [&] { step(i); }).silent;
+    return Swept{.order = is_silent ? 0U : 1U, .projection = projection()};
+  });
+  std::vector<Projection> projections;
+  std::vector<std::size_t> sent;
+  for (const Swept& swept : by_copies) {
+    if (swept.order > 0) sent.push_back(projections.size());
+    projections.push_back(swept.projection);
   }
-  comm.start_all_reduce(std::span(sent), MPI_MAX).wait();
-  for (std::size_t i = 0; i < count; ++i) {
-    if (sent[i] == 0) continue;
+  const auto by_exchanges = take_each(sent.size(), [&](std::size_t i) {
     trial_->load_rest();
-    step(i);
-    projections[i] = projection();
-  }
-  sum_over_ranks(comm, projections);
+    step(sent[i]);
+    return Swept{.projection = projection()};
+  });
+  for (std::size_t i = 0; i < sent.size(); ++i) projections[sent[i]] = by_exchanges[i].projection;
   return projections;
 }
 

@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "run/checks/sweep_log.hpp"
 #include "run/checks/tiles.hpp"
 #include "run/checks/trial.hpp"
 #include "run/findings.hpp"
@@ -43,6 +44,10 @@ class LocalSteps {
   exchange::Echo take(double amplitude, const Step& step) const;
   /// This rank's part in a projection of the state, whose total is the same on any number of ranks.
   [[nodiscard]] Projection projection() const;
+  /// From now on, the next two calls leave out the steps whose results are in it. It may be null.
+  void follow(SweepLog* log) { log_ = log; }
+  /// Collective. The totals of `step(i)`, for each `i` under `count`.
+  [[nodiscard]] std::vector<Swept> take_each(std::size_t count, const SweepStep& step) const;
   /// Collective. What `step(i)` truly makes of a state at rest, for each `i` under `count`.
   std::vector<Projection> project_from_rest(std::size_t count,
                                             const std::function<void(std::size_t)>& step) const;
@@ -55,6 +60,7 @@ class LocalSteps {
   const Findings* findings_;
   std::size_t most_exchanges_;
   std::vector<double> noise_;
+  SweepLog* log_ = nullptr;
 };
 
 }  // namespace sbx::run

@@ -124,7 +124,9 @@ Credentials Whereabouts::arrive(const CheckRecord* stored) {
             .commands = std::move(commands),
             .has_fingerprint = has_fingerprint()};
 
+  const auto folders_before = std::ssize(replaced_steps);
   const auto own = replaced_in(folder_);
+  is_opened_again_ = on_any_rank(std::ssize(replaced_steps) == folders_before);
   for (auto earlier = replaced_steps.begin(); earlier != own; ++earlier)
     replaced_ += earlier->second;
   replaced_ = comm_->all_reduce(replaced_, MPI_MAX);
@@ -165,6 +167,14 @@ Credentials Whereabouts::arrive(const CheckRecord* stored) {
   }
   enter_in_roll(false);
   return credentials;
+}
+
+std::uint64_t Whereabouts::solver_key() const {
+  return has_fingerprint() ? digest_of(folder_ + '\n' + fingerprint_) + place_.turn : job_key();
+}
+
+std::uint64_t Whereabouts::job_key() const {
+  return job_.empty() ? 0 : key_ + digest_of(arguments()) + place_.turn;
 }
 
 void Whereabouts::sign(CheckRecord& record) const {

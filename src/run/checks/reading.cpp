@@ -4,50 +4,47 @@
 #include <vector>
 
 #include "base/checksum.hpp"
+#include "run/nodes.hpp"
 
 namespace sbx::run {
 namespace {
 
-struct Effect {
-  std::uint64_t digest = 0;  ///< Of all but the array.
-  bool is_silent = true;     ///< All of that is 0.
-};
-
-/// Of step `n` on a state of rest, with noise of that `size` in `array` alone.
-Effect effect_of(const LocalSteps& local, std::size_t array, double size, std::int64_t n) {
+/// Of step `n` on a state of rest, with noise of that `size` in `array` alone. The digest is of all
+/// but the array, and the order is 0 if all of that is 0.
+Swept effect_of(const LocalSteps& local, std::size_t array, double size, std::int64_t n) {
   Trial& trial = local.trial();
   std::vector<double> sizes(trial.state().size());
   sizes[array] = size;
   trial.load_rest();
   trial.add_probe(sizes, 1);
   const auto echo = local.locally(0, [&] { trial.step(n); });
-  Effect effect{echo.digest, echo.silent};
+  std::uint64_t digest = echo.digest + trial.subject().comm->rank();
+  bool is_silent = echo.silent;
   trial.state().for_each([&](auto values, std::size_t other) {
     if (other == array) return;
-    effect.digest = base::checksum(std::as_bytes(values), effect.digest);
-    effect.is_silent &= std::ranges::all_of(values, [](auto value) { return value == 0; });
+    digest = base::checksum(std::as_bytes(values), digest);
+    is_silent &= std::ranges::all_of(values, [](auto value) { return value == 0; });
   });
-  return effect;
+  return {scramble(digest), is_silent ? 0U : 1U};
 }
 
 }  // namespace
 
 // A step that is not silent may only have a source, and then does the same without the noise.
 bool is_read(const LocalSteps& local, std::size_t array, std::int64_t steps) {
-  const comm::Communicator& comm = *local.trial().subject().comm;
-  std::vector<std::uint64_t> digests;
-  std::vector<int> stirs;
-  for (std::int64_t n = 0; n < steps; ++n) {
-    const Effect effect = effect_of(local, array, local.loud(), n);
-    digests.push_back(effect.digest);
-    stirs.push_back(effect.is_silent ? 0 : 1);
+  const auto effect = [&](double size, std::size_t n) {
+    return effect_of(local, array, size, static_cast<std::int64_t>(n));
+  };
+  const auto with_noise = local.take_each(steps, [&](auto n) { return effect(local.loud(), n); });
+  std::vector<std::size_t> stirring;
+  for (std::size_t n = 0; n < with_noise.size(); ++n) {
+    if (with_noise[n].order != 0) stirring.push_back(n);
   }
-  comm.start_all_reduce(std::span(stirs), MPI_MAX).wait();
-  bool differs = false;
-  for (std::int64_t n = 0; n < steps; ++n) {
-    if (stirs[n] != 0) differs |= effect_of(local, array, 0, n).digest != digests[n];
-  }
-  return comm.all_reduce(differs ? 1 : 0, MPI_MAX) > 0;
+  const auto without =
+      local.take_each(stirring.size(), [&](auto i) { return effect(0, stirring[i]); });
+  return !std::ranges::equal(stirring, without, [&](std::size_t n, const Swept& other) {
+    return with_noise[n].digest == other.digest;
+  });
 }
 
 }  // namespace sbx::run

@@ -1,8 +1,10 @@
 // The part of `Checks` that decides whether a store is this problem's. It is compared wherever it
 // can be. Where it cannot, its credentials stand in, or else it is refused.
 #include <algorithm>
+#include <array>
 #include <utility>
 
+#include "base/checksum.hpp"
 #include "run/checks/checks.hpp"
 #include "run/checks/identity.hpp"
 #include "run/checks/recognition.hpp"
@@ -61,6 +63,7 @@ std::string Checks::after_restore(std::optional<CheckRecord> stored, std::int64_
   if (whereabouts_.is_outdated() &&
       !(surely_initial_ && steps_done > 0 && cause.empty() && !whereabouts_.place().outdated &&
         stored.value().identity.projected_steps >= steps_done &&
+        compare_bytes(stored.value()).text.empty() &&
         alike(stored.value().identity.initial.value(), initial.value(), kFloatShare))) {
     return drop_outdated_steps(steps_done);
   }
@@ -90,6 +93,10 @@ void Checks::take_up(std::optional<CheckRecord> stored, bool initial_is_unset) {
       then = then->reordered(order);
     }
     if (!initial_is_unset) require_same_start(stored->identity, initial.value());
+    const auto [difference, is_certain] = compare_bytes(*stored);
+    if (!difference.empty() && !own_restart_)
+      is_certain ? refuse_other_problem(difference) : cannot_compare(difference);
+    handed_.value().renew(stored->handed);
     if (!surely_initial_ && (!then || (initial_is_unset && !then->is_zero()))) initial_.reset();
     record_ = std::move(*stored);
   } else if (!surely_initial_) {
@@ -107,11 +114,21 @@ void Checks::take_up(std::optional<CheckRecord> stored, bool initial_is_unset) {
   if (!record_.samples) mark_constants(identity, state);
 }
 
+// A run that this process opens again may find its own results in them.
+HandedBytes::Difference Checks::compare_bytes(const CheckRecord& stored) const {
+  if (!surely_initial_ || whereabouts_.is_opened_again()) return {};
+  return handed_.value().compare(stored.handed, stored.place && stored.place->finished);
+}
+
+void Checks::before_first_step() {
+  if (handed_) record_.handed = handed_->at_first_step();
+}
+
 std::string Checks::why_foreign(std::optional<CheckRecord> stored, std::int64_t steps_done) {
   if (const auto cause = why_incomparable(stored, false); !cause.empty())
     return "sbx cannot compare it, since " + cause;
   State& state = *subject_.state;
-  before_restore(true);
+  before_restore(true, subject_.bytes);
   unproven_step_ = steps_done;
   bool is_same = false;
   try {
@@ -119,7 +136,7 @@ std::string Checks::why_foreign(std::optional<CheckRecord> stored, std::int64_t 
     // Shots whose sources differ only in steps to come must not share a store either.
     const auto known = std::min(record_.identity.projected_steps, subject_.last_step);
     identify(std::max(steps_done, known), false);
-    is_same = same_energy_;
+    is_same = same_energy_ && doubt_.empty();
   } catch (const checkpoint::ForeignStore&) {
     is_same = false;
   }
@@ -139,13 +156,21 @@ std::string Checks::drop_outdated_steps(std::int64_t steps_done) {
 }
 
 std::string Checks::why_outdated() const {
-  return whereabouts_.is_outdated()
-             ? "an earlier run, whose result may be its input, has been taken again"
-             : "";
+  if (!whereabouts_.is_outdated()) return "";
+  return doubt_.empty() ? "an earlier run, whose result may be its input, has been taken again"
+                        : doubt_;
 }
 
 void Checks::cannot_compare(std::string_view cause) const {
   if (unproven_step_) refuse_unproven(cause, *unproven_step_, whereabouts_.has_fingerprint());
+}
+
+void Checks::doubt_steps(const std::string& difference) {
+  const std::string cause = difference + ", unless only a source that is yet to come has changed";
+  if (!surely_initial_) return cannot_compare(cause);
+  doubt_ = cause;
+  whereabouts_.place().outdated = true;
+  record_.findings.reset();
 }
 
 void Checks::require_identity() {
@@ -164,6 +189,14 @@ void Checks::before_finish(std::int64_t steps_given_up) {
   Place& place = whereabouts_.place();
   place.finished = true;
   place.first_result = place.first_result.value_or(steps_given_up);
+}
+
+void Checks::after_finish(const Pass& pass) {
+  if (!stores_) return;
+  if (sweep_log_) sweep_log_->remove();
+  whereabouts_.leave(pass.steps_given_up);
+  handed_.value().hand_on(pass.run + static_cast<std::uint64_t>(pass.steps_given_up),
+                          record_.handed);
 }
 
 // The launcher gives the same command, so a solver that answers as the store says has passed the
@@ -199,9 +232,8 @@ bool Checks::recognise(std::int64_t steps_done, bool will_lose) {
 std::string Checks::hear_witness(std::int64_t steps_done) {
   const Identity& identity = record_.identity;
   const auto& recipe = identity.recipe;
-  // The answer of a step that is not linear holds its source, which may change until it is taken.
   if (witness_ || !recipe || !recipe->is_kept || recipe->step >= subject_.last_step ||
-      (recipe->from_start && !initial_) || (!recipe->linear && recipe->step >= steps_done)) {
+      (recipe->from_start && !initial_) || (!recipe->linear && steps_done == 0)) {
     return "";
   }
   Witness witness(subject_, *recipe, identity.sizes);
@@ -225,6 +257,18 @@ void Checks::compare_with_samples(std::int64_t steps_done) {
   forget_samples(record_);
 }
 
+// What it notes holds only for the same boxes, and serves only until a checkpoint has the findings.
+SweepLog* Checks::open_sweep_log(std::int64_t steps_done) {
+  const comm::Communicator& comm = *subject_.comm;
+  const bool serves = !whereabouts_.folder().empty() && whereabouts_.solver_key() != 0;
+  if (comm.all_reduce(serves ? 1 : 0, MPI_MIN) == 0) return nullptr;
+  const std::array key{
+      whereabouts_.solver_key(), comm.all_reduce(subject_.state->layout(), MPI_BXOR),
+      static_cast<std::uint64_t>(steps_done), static_cast<std::uint64_t>(subject_.last_step)};
+  return &sweep_log_.emplace(comm, std::filesystem::path(whereabouts_.folder()) / ".sbx-sweep",
+                             base::checksum(std::as_bytes(std::span(key))), whereabouts_.job_key());
+}
+
 std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_lose) {
   const bool by_samples = record_.samples.has_value();
   if (by_samples) compare_with_samples(steps_done);
@@ -234,8 +278,10 @@ std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_los
                                  .sweeps_if_sound = !validated_,
                                  .sweeps_anyway = !validated_,
                                  .wants_signature = true,
-                                 .stored = identity.has_tiles ? &stored.identity : nullptr},
+                                 .stored = identity.has_tiles ? &stored.identity : nullptr,
+                                 .log = open_sweep_log(steps_done)},
                                 identity);
+  if (sweep_log_) sweep_log_->note_end();
   for (const auto& item : steps_.value().exact_items) subject_.checkpointer->make_exact(item);
   const auto outputs = steps_.value().outputs;
   if (!will_lose && !signature.why_unidentified.empty()) steps_.reset();
@@ -250,11 +296,18 @@ std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_los
     const auto left_out = std::span(outputs).first(same_size ? 0 : outputs.size());
     auto [difference, identical] =
         compare(subject_, stored.identity, signature, steps_done, left_out);
-    if (difference.empty()) difference = hear_witness(steps_done);
+    if (difference.empty()) {
+      difference = hear_witness(steps_done);
+      // The answer of a step that is not linear holds its source, which may change until it is
+      // taken. So few steps are cheaper to take again than to doubt.
+      if (!difference.empty() && !identity.recipe->linear && identity.recipe->step >= steps_done)
+        doubt_steps(std::exchange(difference, {}));
+    }
     if (!difference.empty() && !whereabouts_.is_outdated()) refuse_other_problem(difference);
     if (!difference.empty()) record_.findings.reset();
     // The earlier run that was taken again is no input of this one.
-    if (difference.empty() && stored.identity.knows_solver()) whereabouts_.begin_anew();
+    if (difference.empty() && doubt_.empty() && stored.identity.knows_solver())
+      whereabouts_.begin_anew();
     kept = identical && identity.typical_step == stored.identity.typical_step && same_size;
     if (!signature.why_unidentified.empty()) cannot_compare(signature.why_unidentified);
     if (!signature.stored_steps_answer) cannot_compare("it was written for a longer run");

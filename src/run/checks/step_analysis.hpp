@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "run/checks/sweep_log.hpp"
 #include "run/checks/tiles.hpp"
 #include "run/checks/trial.hpp"
 #include "run/findings.hpp"
@@ -24,6 +25,7 @@ struct AnalysisPlan {
   bool wants_signature = false;
   /// What a store has, which the signature must be comparable with. Null if it has no tiles.
   const Identity* stored = nullptr;
+  SweepLog* log = nullptr;  ///< Null if no later start could go on with the sweep.
 };
 
 /// Where no source fires.

@@ -44,31 +44,27 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
     steps.limit_local_exchanges(0);
   }
 
-  std::vector<std::uint64_t> digests(count);
-  std::vector<std::uint64_t> orders(count);
-  projections_.resize(count);
-  for (std::int64_t n = 0; n < count; ++n) {
-    const exchange::Echo echo = take(n);
-    digests[n] = echo.digest;
-    orders[n] = echo.order;
-    projections_[n] =
-        n > 0 && digests[n] == digests[n - 1] ? projections_[n - 1] : steps.projection();
-  }
-  comm.start_all_reduce(std::span(digests), MPI_BXOR).wait();
-  comm.start_all_reduce(std::span(orders), MPI_MAX).wait();
+  std::optional<Swept> last;
+  const auto swept = steps.take_each(count, [&](std::size_t n) {
+    const exchange::Echo echo = take(static_cast<std::int64_t>(n));
+    const bool is_like_last = last && last->digest == echo.digest;
+    last = {echo.digest, echo.order, is_like_last ? last->projection : steps.projection()};
+    return *last;
+  });
+  std::ranges::transform(swept, std::back_inserter(projections_), &Swept::projection);
 
   std::map<std::uint64_t, std::size_t> known;
   std::set<std::uint64_t> known_orders;
   kind_of_.resize(count);
   for (std::int64_t n = count - 1; n >= 0; --n) {
-    const auto [kind, is_new] = known.try_emplace(digests[n], kinds_.size());
+    const auto [kind, is_new] = known.try_emplace(swept[n].digest, kinds_.size());
     if (is_new) kinds_.push_back(n);
     kind_of_[n] = kind->second;
-    if (orders_.size() < kMostOrders && known_orders.insert(orders[n]).second) orders_.push_back(n);
+    if (orders_.size() < kMostOrders && known_orders.insert(swept[n].order).second)
+      orders_.push_back(n);
   }
 
   // A clock has now run past whatever it set off.
-  sum_over_ranks(comm, projections_);
   for (std::size_t kind = 0; kind < kinds_.size(); ++kind) {
     if (std::popcount(kind) > 1 && kind % kKindsBetweenReplays != 0) continue;
     if (!repeats(kinds_[kind], projections_[kinds_[kind]])) refuse_hidden_state();
@@ -87,20 +83,18 @@ std::optional<std::vector<std::int64_t>> Sweep::sort_without_sources(std::int64_
     std::vector batch{typical};
     std::copy_n(left.begin(), std::min(left.size(), 3 * sorted.size() + 2),
                 std::back_inserter(batch));
-    std::vector<std::uint64_t> digests;
-    for (const std::int64_t n : batch) {
+    const auto swept = steps_->take_each(batch.size(), [&](std::size_t i) {
       steps_->load_probe(steps_->loud());
-      digests.push_back(steps_->take(steps_->loud(), [&] { trial.step(n); }).digest);
-    }
-    trial.subject().comm->start_all_reduce(std::span(digests), MPI_BXOR).wait();
-    known[digests[0]] = typical;
+      return Swept{steps_->take(steps_->loud(), [&] { trial.step(batch[i]); }).digest};
+    });
+    known[swept[0].digest] = typical;
     for (std::size_t i = 1; i < batch.size(); ++i) {
-      if (!known.contains(digests[i])) {
+      if (!known.contains(swept[i].digest)) {
         const auto stand_in = judge(batch[i]);
         if (!stand_in) return {};
-        known[digests[i]] = *stand_in;
+        known[swept[i].digest] = *stand_in;
       }
-      sorted.push_back(known[digests[i]]);
+      sorted.push_back(known[swept[i].digest]);
     }
   }
   return sorted;

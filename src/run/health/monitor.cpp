@@ -57,6 +57,18 @@ void Monitor::after_step(const Standing& standing) {
   }
 }
 
+void Monitor::after_test_step(std::int64_t step, std::int64_t taken, std::int64_t steps_left) {
+  constexpr std::int64_t kStepsInAReading = 8;
+  const std::int64_t steps = taken - timed_from_;
+  if (migrating_ || (steps > 0 && steps < kStepsInAReading)) return;
+  if (steps > 0 && timed_from_ > 0 &&
+      policy_.advance(steps, comm_.all_reduce(test_watch_.seconds(), MPI_MAX), steps_left)) {
+    look_for_straggler(step, steps_left);
+  }
+  timed_from_ = taken;
+  test_watch_ = {};
+}
+
 void Monitor::look_for_straggler(std::int64_t step, std::int64_t steps_left) {
   if (benchmark().machines() == 1) return;
   const std::optional<Straggler> straggler = policy_.judge(benchmark().run());

@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "base/stopwatch.hpp"
 #include "checkpoint/checkpointer.hpp"
 #include "run/health/benchmark.hpp"
 #include "run/observer.hpp"
@@ -19,6 +20,9 @@ class Monitor final : public Observer {
 
   void begin(std::int64_t steps_done) override;
   void after_step(const Standing& standing) override;
+  /// After each test step of an audit or a verdict that a save would keep. `step` is the last real
+  /// one, and `taken` counts the test steps since a real one or a save.
+  void after_test_step(std::int64_t step, std::int64_t taken, std::int64_t steps_left);
 
  private:
   void look_for_straggler(std::int64_t step, std::int64_t steps_left);
@@ -35,6 +39,8 @@ class Monitor final : public Observer {
   Policy policy_;
   std::optional<Benchmark> benchmark_;
   std::set<int> named_;
+  base::Stopwatch test_watch_;
+  std::int64_t timed_from_ = 0;  ///< The test step at which that began.
   double start_up_s_ = 0;
   bool migrating_ = false;
 };

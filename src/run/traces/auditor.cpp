@@ -73,8 +73,7 @@ double Auditor::hear(Checks& checks, const NoisyPass& pass, const Schedule& sche
     if (hearing.age > 0) state_->load(std::exchange(hearing.test_state, {}));
     share = run_noise(trial, pass, schedule, hearing, [&] {
       pulse::judging(stored_.step, stored_.extra_steps + trial.steps_taken(), stored_.extra_steps);
-      checkpointer_->set_resumable_tests(true);
-      return checkpointer_->tests_due();
+      return trial.is_save_due(pass.steps - hearing.age);
     });
     if (!share) hearing.test_state = state_->save();
     stored_.extra_steps += trial.steps_taken();

@@ -89,8 +89,8 @@ bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
       const auto pause = [&] {
         const auto saved = run.steps_of_audit + stored_.extra_steps;
         pulse::judging(step, saved + trial.steps_taken(), saved);
-        checkpointer_->set_resumable_tests(true);
-        return checkpointer_->tests_due();
+        // A twin is the longest tier.
+        return trial.is_save_due(run.steps * 5 / 4 - stored_.progress.age);
       };
       outcome = try_tiers(trial, run, stored_.progress, pause);
       if (outcome == Outcome::paused) {

@@ -1,0 +1,60 @@
+// A sweep may take as long as the run, and comes before the first save. So rank 0 notes its results
+// in a file, from which the next start goes on. Losing that file costs only time.
+// See journal/bugs/sweep-began-anew.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <fstream>
+#include <functional>
+#include <vector>
+
+#include "run/checks/tiles.hpp"
+#include "run/checks/trial.hpp"
+
+namespace sbx::run {
+
+/// Of one test step. Over the ranks, digests are merged, orders give their highest, and projections
+/// add up.
+struct Swept {
+  std::uint64_t digest = 0;
+  std::uint64_t order = 0;
+  Projection projection{};
+};
+using SweepStep = std::function<Swept(std::size_t)>;
+
+/// Collective. The totals of `step(i)`, for each `i` from `first` up to `end`.
+std::vector<Swept> sweep_range(const comm::Communicator& comm, std::size_t first, std::size_t end,
+                               const SweepStep& step);
+
+/// The results are in the order in which they were asked for, which the same solver repeats.
+class SweepLog {
+ public:
+  /// Collective. It takes up what was noted under the same `key`, if that sweep was cut short or is
+  /// of the same `job`, which is 0 under any launcher but sbx's. Only rank 0's arguments count.
+  SweepLog(const comm::Communicator& comm, std::filesystem::path file, std::uint64_t key,
+           std::uint64_t job);
+
+  /// Collective. As `sweep_range` from 0, but of the steps that are noted it takes only a sample.
+  std::vector<Swept> take(const Trial& trial, std::size_t count, const SweepStep& step);
+  void note_end();
+  /// Once a checkpoint has the findings.
+  void remove();
+
+ private:
+  [[nodiscard]] bool repeats(std::size_t count, const SweepStep& step) const;
+  /// Drops all but so many results.
+  void cut(std::size_t count);
+  void write(std::size_t place, const Swept& swept, std::uint64_t seed);
+
+  const comm::Communicator* comm_;
+  std::filesystem::path path_;  ///< Empty but on rank 0.
+  std::uint64_t key_;
+  std::uint64_t job_;
+  std::fstream file_;
+  std::vector<Swept> noted_;
+  std::size_t used_ = 0;
+};
+
+}  // namespace sbx::run

@@ -1,0 +1,134 @@
+// Checks that may take as long as the run hear a stop, go on in the next start, and watch the
+// machines.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <chrono>
+#include <csignal>
+#include <ctime>
+#include <stdexcept>
+
+#include "pond.hpp"
+
+namespace {
+
+std::atomic<std::int64_t> skipped_ms;
+/// A processor seems slow if each look at the clock takes this long.
+std::atomic<std::int64_t> ms_for_a_look;
+
+}  // namespace
+
+// NOLINTNEXTLINE(cert-dcl58-cpp): the library reads this clock in place of the standard one.
+std::chrono::steady_clock::time_point std::chrono::steady_clock::now() noexcept {
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time_point(seconds(time.tv_sec) + nanoseconds(time.tv_nsec) +
+                    milliseconds(skipped_ms += ms_for_a_look));
+}
+
+namespace sbx::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::int64_t kSteps = 1000;
+
+/// A `step(n)` with a source in every step, which crashes in a given call of the checks.
+struct Hum : Pond<double> {
+  Hum(const Folder& folder, const char* fingerprint, std::int64_t fatal_call)
+      : Pond(options_of(folder, fingerprint), 12) {
+    u = swell();
+    solver.advance = nullptr;
+    solver.step = [=, this](std::int64_t n) {
+      if (!has_begun && ++calls == fatal_call) throw std::runtime_error("a crash");
+      swing();
+      v[3] += loudness * std::sin(0.3 * static_cast<double>(n));
+    };
+    solver.before_steps = [this](std::int64_t /*done*/) { has_begun = true; };
+  }
+
+  static Options options_of(const Folder& folder, const char* fingerprint) {
+    Options options = exact_for(kSteps, &folder);
+    options.checkpoint.fingerprint = fingerprint;
+    return options;
+  }
+
+  double loudness = 1;
+  std::int64_t calls = 0;
+  bool has_begun = false;
+};
+
+TEST(Sweep, GoesOnInTheNextStartAndGivesWhatAWholeOneDoes) {
+  const Folder folder;
+  for (int starts = 1;; ++starts) {
+    ASSERT_LT(starts, 20);
+    try {
+      Hum(folder, "hum", 700).solve();
+      EXPECT_GT(starts, 3);
+      break;
+    } catch (const std::runtime_error& crash) {
+      ASSERT_STREQ(crash.what(), "a crash");
+    }
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  EXPECT_FALSE(std::filesystem::exists(folder.path / ".sbx-sweep"));
+  Hum again(folder, "hum", 0);
+  EXPECT_NO_THROW(again.solve());
+  EXPECT_GT(again.calls, kSteps);
+}
+
+TEST(Sweep, BeginsAgainAfterAnEditOrWithNothingToVouchForTheSolver) {
+  const auto calls_after_crash = [](const char* fingerprint, double loudness) {
+    const Folder folder;
+    EXPECT_THROW(Hum(folder, fingerprint, 900).solve(), std::runtime_error);
+    Hum next(folder, fingerprint, 0);
+    next.loudness = loudness;
+    next.solve();
+    return next.calls;
+  };
+  const auto going_on = calls_after_crash("same", 1);
+  EXPECT_GT(calls_after_crash("edited", 2), going_on + 700);
+  EXPECT_GT(calls_after_crash("", 1), going_on + 700);
+}
+
+TEST(Sources, AreNotAllAskedForAfterAStop) {
+  const Folder folder;
+  Pond<double> pond(exact_for(100 * kSteps, &folder), 12);
+  std::int64_t highest = 0;
+  pond.solver.sources = [&](std::int64_t n) {
+    if (n == 100) std::raise(SIGUSR1);
+    highest = std::max(highest, n);
+    return std::vector{0.0};
+  };
+  try {
+    pond.solve();
+    ADD_FAILURE();
+  } catch (const Error& error) {
+    EXPECT_EQ(error.exit(), Exit::run_again);
+  }
+  EXPECT_LT(highest, kSteps);
+}
+
+TEST(Verdict, NamesAMachineThatTurnsSlow) {
+  Pond<double> pond(lossy_for(kSteps), 24);
+  pond.u = pond.swell();
+  pond.solver.advance = [&](auto /*no sources*/) {
+    pond.v *= 0.9995;
+    pond.swing();
+    if (pond.run.steps_done() < kSteps) return;
+    skipped_ms += 200;
+    if (world_rank() == 2) ms_for_a_look = 50;
+  };
+  testing::internal::CaptureStderr();
+  const Statistics statistics = pond.solve();
+  ms_for_a_look = 0;
+  const std::string said = testing::internal::GetCapturedStderr();
+  EXPECT_EQ(statistics.verdict.tier, Verdict::Tier::twin);
+  if (world_rank() == 0) {
+    EXPECT_THAT(said, HasSubstr("has processors"));
+  }
+}
+
+}  // namespace
+}  // namespace sbx::test

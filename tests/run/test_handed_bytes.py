@@ -1,0 +1,59 @@
+"""A survey hands its stack from shot to shot as `Bytes`, and is given again in a new process."""
+from pathlib import Path
+
+from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
+
+pytestmark = needs_open_mpi
+PROGRAM = """if True:
+    import os, sys, time, numpy as np, sbx
+    from mpi4py import MPI
+    comm, (out, habit, *shots) = MPI.COMM_WORLD, sys.argv[1:]
+    rows = 6 // comm.size
+    stack, log = np.zeros(1), []
+    for shot, last in (map(int, each.split(":")) for each in shots):
+        u = np.zeros((rows, 1, 4))
+        log[:] = [time.time_ns().to_bytes(8, "little")]
+        with sbx.exit_on_error(), sbx.Run(
+                comm, steps=10, progress=False, checkpoint_folder=f"{out}/{shot}",
+                checkpoint_fingerprint=f"shot {shot}" if habit == "names" else "") as run:
+            run.protect_field("u", u, (6, 1, 4), ((comm.rank * rows, 0, 0), u.shape))
+            run.protect_bytes("stack", stack.tobytes,
+                              lambda saved: np.copyto(stack, np.frombuffer(saved)))
+            if habit == "logs":
+                run.protect_bytes("log", lambda: b"".join(log), log.append)
+            run.begin(sources=lambda n: [shot], advance=lambda a: np.add(u, a[0], out=u),
+                      energy=lambda: float(np.sum(u * u)))
+            if habit == "resets" and run.steps_done() == 0:
+                stack[...] = 0
+            while run.steps_done() < last and run.step():
+                stack += shot
+            run.finish()
+    if comm.rank == 0:
+        print(int(stack[0]))"""
+
+
+def survey(out: Path, shots: str, habit: str = "", ranks: int = 2, code: int = 0) -> str:
+    whole = [shot if ":" in shot else f"{shot}:10" for shot in shots.split()]
+    result = mpirun([PYTHON, "-c", PROGRAM, out, habit, *whole], [1] * ranks, code)
+    return result.stderr if code else result.stdout.strip()
+
+
+def test_the_same_list_resumes_on_other_ranks_and_another_is_refused(tmp_path: Path) -> None:
+    assert survey(tmp_path, "1 10 100:5", "logs") == "610"
+    assert survey(tmp_path, "1 10 100", "logs", ranks=3) == "1110"
+    for shots in ("1 100", "10 100", "2 1"):
+        assert "other bytes in" in survey(tmp_path, shots, "logs", code=64)
+
+
+def test_a_fingerprint_does_not_vouch_for_another_shots_stack(tmp_path: Path) -> None:
+    survey(tmp_path, "1 10 100", "names")
+    assert "other bytes in stack" in survey(tmp_path, "1 100", "names", code=64)
+
+
+def test_a_buffer_that_is_reset_takes_nothing_over(tmp_path: Path) -> None:
+    assert survey(tmp_path, "1 10 100", "resets") == "1000"
+    assert survey(tmp_path, "1 100 10", "resets") == "100"
+
+
+def test_a_run_may_be_opened_again(tmp_path: Path) -> None:
+    assert survey(tmp_path, "1 10:5 10") == "110"

@@ -112,6 +112,11 @@ std::string Inputs::why_stale(const Leeway& leeway) const {
   return "";
 }
 
+bool Inputs::may_have_changed() const {
+  const bool may = std::ranges::any_of(leeway_->inputs, &Input::is_scratch) || !why_stale(*leeway_).empty();
+  return comm_->all_reduce(may ? 1 : 0, MPI_MAX) > 0;
+}
+
 bool Inputs::is_foreign(const Input& input) const {
   const fs::path folder = normal(folder_ / input.folder);
   const auto has_it = [&](auto& run) { return run.first == folder || run.second == input.pass; };

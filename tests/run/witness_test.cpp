@@ -90,6 +90,60 @@ TEST(Witness, LetsTheLastDigitOfACoefficientThatIsADifferenceBy) {
   }
 }
 
+// Its units are far under the field's, and it acts a step later.
+TEST(Witness, ShowsAnotherQInOneRowOfAMemoryArray) {
+  const Folder folder;
+  for (const auto& [last, factor] : {std::pair{100, 1.0F}, {150, 1.0F}, {200, 1.0003F}}) {
+    Pond<float> pond(exact_for(kSteps, &folder));
+    pond.u = pond.swell();
+    std::valarray<float> memory(pond.u.size());
+    std::valarray<float> loss(1e-10F, pond.u.size());
+    loss[std::slice(0, 48, 1)] *= std::valarray(factor * factor * factor, 48);
+    pond.protect("memory", memory);
+    pond.solver.advance = [&](auto /*no sources*/) {
+      const std::valarray<float> force = pond.laplacian(pond.u);
+      pond.v += pond.c2 * (force - 1e9F * memory);
+      pond.u += pond.v;
+      memory *= 0.5F;
+      memory += loss * force;
+    };
+    pond.solver.last_step = last;
+    EXPECT_EQ(failure_of([&] { pond.solve(); }).empty(), factor == 1) << last;
+  }
+}
+
+TEST(Witness, ShowsAnEditToAFaintSumThatOnlySomeStepsAddTo) {
+  struct Sum {
+    std::int64_t first = 50;
+    std::int64_t last = 90;
+    double frequency = 0.25;
+  };
+  const auto solve = [](const Folder& folder, int ranks, std::int64_t steps, Sum sum) {
+    const Team team(ranks);
+    if (team.comm == MPI_COMM_NULL) return false;
+    Pond<float> pond(exact_for(steps, &folder), 48, team.comm);
+    pond.u = pond.swell();
+    std::valarray<float> image(pond.u.size());
+    std::valarray<float> residual(pond.u.size());
+    pond.protect("image", image);
+    pond.protect("residual", residual);
+    pond.solver.advance = nullptr;
+    pond.solver.step = [&](std::int64_t n) {
+      pond.swing();
+      const auto factor = static_cast<float>(ranks) / 7;
+      residual = 1e-9F * (pond.u * factor / factor - pond.u);
+      if (n >= sum.first && n <= sum.last)
+        image += static_cast<float>(1e-9 * std::cos(sum.frequency * static_cast<double>(n))) * pond.u;
+    };
+    return !failure_of([&] { pond.solve(); }).empty();
+  };
+  const Folder folder;
+  solve(folder, 3, 100, {});
+  for (const Sum& sum : {Sum{.first = 49}, Sum{.last = 89}, Sum{.frequency = 0.251}})
+    EXPECT_TRUE(solve(folder, 3, 120, sum));
+  EXPECT_FALSE(solve(folder, 2, 120, {}));
+}
+
 TEST(Witness, ShowsAnotherYieldAfterAFewSteps) {
   const Folder folder;
   {

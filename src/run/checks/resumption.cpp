@@ -6,6 +6,7 @@
 
 #include "base/checksum.hpp"
 #include "run/checks/checks.hpp"
+#include "run/checks/deposits.hpp"
 #include "run/checks/identity.hpp"
 #include "run/checks/recognition.hpp"
 
@@ -296,6 +297,9 @@ std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_los
     const auto left_out = std::span(outputs).first(same_size ? 0 : outputs.size());
     auto [difference, identical] =
         compare(subject_, stored.identity, signature, steps_done, left_out);
+    if (difference.empty() && steps_done > 0 && !stored.identity.deposits.steps.empty() && has_same_inputs_) {
+      with_trial_aside([&, &text = difference](Trial& trial) { text = compare_deposits(trial, stored.identity, steps_done); });
+    }
     if (difference.empty()) {
       difference = hear_witness(steps_done);
       // The answer of a step that is not linear holds its source, which may change until it is
@@ -319,6 +323,8 @@ std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_los
   with_trial_aside([&](Trial& trial) {
     if (steps_done > 0 && !by_samples && !whereabouts_.is_outdated())
       same_energy_ = require_same_readings(stored, trial, initial());
+    if (steps_done < subject_.last_step || !kept)
+      identity.deposits = measure_deposits(trial, identity, signature.deposits);
     // Those that were just compared serve again.
     if (kept && identity.readings && steps_done > 0 && same_energy_) return;
     identity.readings = signature.answer ? take_readings(identity, trial, initial()) : std::nullopt;

@@ -53,6 +53,7 @@ struct Signature {
   bool may_hide_clock = false;
   Silence silence{};
   std::optional<Recipe> recipe{};
+  Deposits deposits{};  ///< They are yet to be measured.
 
   [[nodiscard]] const std::optional<StepProjections>& like(const Identity& identity) const {
     return identity.by_amplitudes ? of_amplitudes : of_sweep;

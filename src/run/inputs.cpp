@@ -113,7 +113,8 @@ std::string Inputs::why_stale(const Leeway& leeway) const {
 }
 
 bool Inputs::may_have_changed() const {
-  const bool may = std::ranges::any_of(leeway_->inputs, &Input::is_scratch) || !why_stale(*leeway_).empty();
+  const bool may =
+      std::ranges::any_of(leeway_->inputs, &Input::is_scratch) || !why_stale(*leeway_).empty();
   return comm_->all_reduce(may ? 1 : 0, MPI_MAX) > 0;
 }
 

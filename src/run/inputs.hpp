@@ -37,7 +37,8 @@ class Inputs {
 
   /// Why steps with that `leeway` are out of date for this run, or nothing.
   [[nodiscard]] std::string why_stale(const Leeway& leeway) const;
-  /// Whether they are that, or come from inputs that the program works out in each start. Collective.
+  /// Whether they are that, or come from inputs that the program works out in each start.
+  /// Collective.
   [[nodiscard]] bool may_have_changed() const;
   /// A refusal if another run seems to have taken the place of one whose results the restored
   /// steps have read, or nothing. That may be only this start's whim, so no steps are given up.

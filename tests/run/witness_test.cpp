@@ -133,7 +133,8 @@ TEST(Witness, ShowsAnEditToAFaintSumThatOnlySomeStepsAddTo) {
       const auto factor = static_cast<float>(ranks) / 7;
       residual = 1e-9F * (pond.u * factor / factor - pond.u);
       if (n >= sum.first && n <= sum.last)
-        image += static_cast<float>(1e-9 * std::cos(sum.frequency * static_cast<double>(n))) * pond.u;
+        image +=
+            static_cast<float>(1e-9 * std::cos(sum.frequency * static_cast<double>(n))) * pond.u;
     };
     return !failure_of([&] { pond.solve(); }).empty();
   };

@@ -14,7 +14,8 @@ namespace {
 /// tenth of this on another CPU.
 constexpr double kHarmless = 5e-4;
 constexpr std::size_t kMostChanges = 8;
-/// The places of the other samples, among the steps that leave anything. A run may be stopped early.
+/// The places of the other samples, among the steps that leave anything. A run may be stopped
+/// early.
 constexpr std::array kPlaces{0.0, 0x1p-8, 0x1p-6, 0x1p-4, 0.13, 0.27, 0.41, 0.59, 0.79};
 
 bool counts(double scale) { return std::isfinite(scale); }
@@ -53,7 +54,7 @@ double sum_of(std::span<const Projection> projections, std::span<const double> s
 
 // Local copies only choose the steps here, since what they give depends on the ranks.
 Deposits plan_deposits(const LocalSteps& steps, const Identity& identity,
-                       std::span<const double> shares, double amplitude, const Sweep* sweep) {
+                       std::span<const double> shares, double amplitude, bool sweeps) {
   Trial& trial = steps.trial();
   if (!steps.has_arrays_without_energy() || std::ranges::max(shares) == 0 ||
       (identity.amplitude == 0 && trial.subject().initial == nullptr)) {
@@ -64,17 +65,17 @@ Deposits plan_deposits(const LocalSteps& steps, const Identity& identity,
     plan.scales.push_back(shares[array] == 0 && identity.sizes[array] > 0 ? 0 : HUGE_VAL);
 
   std::vector<Swept> written(trial.subject().last_step, {.order = 1});
-  if (sweep != nullptr && sweep->kinds().size() > 1) {
-    written = sweep->by_step(steps.take_each(sweep->kinds().size(), [&](std::size_t kind) {
+  if (sweeps) {
+    written = steps.take_each(written.size(), [&](std::size_t n) {
       load(trial, identity, plan);
-      steps.locally(amplitude, [&] { trial.step(sweep->kinds()[kind]); });
+      steps.locally(amplitude, [&] { trial.step(static_cast<std::int64_t>(n)); });
       Swept swept;
       trial.state().for_each([&](auto values, std::size_t array) {
         const bool is_zero = std::ranges::all_of(values, [](auto value) { return value == 0; });
         if (counts(plan.scales[array]) && !is_zero) ++swept.order;
       });
       return swept;
-    }));
+    });
   }
   std::vector<std::int64_t> busy;
   std::vector<std::int64_t> changes;
@@ -110,7 +111,8 @@ Deposits measure_deposits(Trial& trial, const Identity& identity, Deposits plan)
   std::set<std::size_t> loudest;
   for (std::size_t array = 0; array < plan.scales.size(); ++array) {
     if (!counts(plan.scales[array])) continue;
-    const auto top = std::ranges::max_element(by_step, {}, [=](auto& all) { return all[array].squares; });
+    const auto top =
+        std::ranges::max_element(by_step, {}, [=](auto& all) { return all[array].squares; });
     const double norm = std::sqrt((*top)[array].squares);
     plan.scales[array] = counts(norm) ? norm : HUGE_VAL;
     if (norm > 0) loudest.insert(top - by_step.begin());
@@ -125,7 +127,8 @@ Deposits measure_deposits(Trial& trial, const Identity& identity, Deposits plan)
     result.add_to_state(-1);
     const Sketch round_off = trial.state().sketch();
     for (std::size_t array = 0; array < plan.scales.size(); ++array)
-      plan.scales[array] = std::max(plan.scales[array], kSigmas * round_off.norm(array) / kHarmless);
+      plan.scales[array] =
+          std::max(plan.scales[array], kSigmas * round_off.norm(array) / kHarmless);
   }
   for (const auto& projections : by_step) plan.sums.push_back(sum_of(projections, plan.scales));
   return plan;
@@ -143,8 +146,10 @@ std::string compare_deposits(Trial& trial, const Identity& stored, std::int64_t 
     for (std::size_t array = 0; array < now.size(); ++array)
       differs = differs || (then.scales[array] == 0 && now[array].squares > 0);
     if (trial.subject().comm->all_reduce(differs ? 1 : 0, MPI_MAX) > 0) {
-      return fmt::format("its step {} left other values in an array with no energy, as with another weight or window for an image",
-                         then.steps[i]);
+      return fmt::format(
+          "its step {} left other values in an array with no energy, as with another weight or "
+          "window for an image",
+          then.steps[i]);
     }
   }
   return "";

@@ -9,15 +9,14 @@
 #include <vector>
 
 #include "run/checks/local_steps.hpp"
-#include "run/checks/sweep.hpp"
 #include "run/findings.hpp"
 
 namespace sbx::run {
 
 /// Every call is collective. This one chooses the steps, and measures nothing. They are none if all
-/// arrays have energy. `sweep` is null if all steps are alike.
+/// arrays have energy. If it `sweeps`, it takes every step to find the pattern.
 Deposits plan_deposits(const LocalSteps& steps, const Identity& identity,
-                       std::span<const double> shares, double amplitude, const Sweep* sweep);
+                       std::span<const double> shares, double amplitude, bool sweeps);
 Deposits measure_deposits(Trial& trial, const Identity& identity, Deposits plan);
 /// What differs from the identity's in the steps that were taken, or nothing.
 std::string compare_deposits(Trial& trial, const Identity& stored, std::int64_t steps_done);

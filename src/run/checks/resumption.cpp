@@ -297,8 +297,11 @@ std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_los
     const auto left_out = std::span(outputs).first(same_size ? 0 : outputs.size());
     auto [difference, identical] =
         compare(subject_, stored.identity, signature, steps_done, left_out);
-    if (difference.empty() && steps_done > 0 && !stored.identity.deposits.steps.empty() && has_same_inputs_) {
-      with_trial_aside([&, &text = difference](Trial& trial) { text = compare_deposits(trial, stored.identity, steps_done); });
+    if (difference.empty() && steps_done > 0 && !stored.identity.deposits.steps.empty() &&
+        has_same_inputs_) {
+      with_trial_aside([&, &text = difference](Trial& trial) {
+        text = compare_deposits(trial, stored.identity, steps_done);
+      });
     }
     if (difference.empty()) {
       difference = hear_witness(steps_done);

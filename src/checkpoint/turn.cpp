@@ -232,6 +232,8 @@ void Turn::note_call() {
   if (!is_live_) return;
   const std::int64_t previous = std::exchange(last_call_, ++thread_->clock);
   if (first_call_ == 0) first_call_ = last_call_;
+  handled_ = std::current_exception();
+  uncaught_ = std::uncaught_exceptions();
   longest_wait_ = std::max(longest_wait_, std::exchange(wait_, 0));
   bool follows_another = false;
   for (Turn* other : group()) {
@@ -249,6 +251,14 @@ void Turn::note_call() {
   note_place(runs, previous);
   if (has_ended_ || order_of(runs).size() == 1 || has_cuts(runs)) return;
   for (Turn* run : runs) run->tear();
+}
+
+bool Turn::is_interrupted() {
+  const std::exception_ptr handled = std::current_exception();
+  return std::ranges::any_of(group(), [&](const Turn* run) {
+    return run->last_call_ > 0 && !run->has_ended_ &&
+           (std::uncaught_exceptions() > run->uncaught_ || (handled && handled != run->handled_));
+  });
 }
 
 void Turn::note_step(std::int64_t step) {

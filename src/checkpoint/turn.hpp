@@ -2,6 +2,7 @@
 // one. It only watches the order of this rank's calls. See journal/one-cut-for-runs-in-turn.md.
 #pragma once
 
+#include <exception>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -68,6 +69,9 @@ class Turn {
   [[nodiscard]] bool is_cut_short() const {
     return !has_ended_ && last_call_ > 0 && thread_->failure > last_call_;
   }
+  /// Whether an exception has left the client's loop since the last step of a run of the group, and
+  /// is still under way or being handled.
+  [[nodiscard]] bool is_interrupted();
   /// The run takes no more steps. `is_saved` says that a checkpoint has its last.
   void leave(bool is_saved);
 
@@ -162,6 +166,10 @@ class Turn {
   std::optional<std::uint64_t> digest_at_last_cut_;
   std::int64_t resumed_step_ = 0;
   std::int64_t goal_ = 0;  ///< The step that the last call leads to.
+
+  // At the last call, since a whole loop may run in a handler.
+  std::exception_ptr handled_;
+  int uncaught_ = 0;
 
   // By the thread's clock, and 0 for never.
   std::int64_t began_ = 0;

@@ -82,6 +82,7 @@ auto Run::Impl::doom(const run::Totals& totals) const -> std::optional<Objection
 bool Run::Impl::audit(double bearable) {
   run::refuse_in_test_step("audit or finish");
   if (ended_) throw Error(Exit::bad_input, "audit must come before finish");
+  require_no_exception();
   if (is_taken_back_ && steps_done() == 0) return false;
   const auto objection = object_with_partners(bearable);
   if (!objection) {

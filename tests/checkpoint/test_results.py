@@ -218,3 +218,26 @@ def test_runs_in_turn_outlive_two_machines_and_fall_back_together(tmp_path: Path
         copy.unlink()
     assert "takes both back" in start(program, tmp_path, "10", code=70, machines=4).stderr
     start(program, tmp_path, "10", machines=4)
+
+
+def test_a_finish_in_a_finally_saves_no_half_step(tmp_path: Path) -> None:
+    program = """
+    image = np.zeros(1)
+    with sbx.exit_on_error(), open_run() as run:
+        run.protect_field("u", u, *where)
+        run.protect_bytes("image", image.tobytes, lambda b: np.copyto(image, np.frombuffer(b)))
+        first = run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
+        assert words[0] != "end" or first == 17
+        try:
+            while run.step():
+                if (words[0], run.steps_done()) == ("raise", 15):
+                    raise OSError
+                image += u[0, 0, 0]
+                if (words[0], run.steps_done()) == ("exit", 17):
+                    sys.exit()
+        finally:
+            run.finish()
+        assert image == 210"""
+    assert "an exception has left the loop" in start(program, tmp_path, "raise", code=70).stderr
+    start(program, tmp_path, "exit")
+    start(program, tmp_path, "end")

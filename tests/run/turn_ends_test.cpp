@@ -136,6 +136,33 @@ TEST(TurnEnds, AnExceptionEndsThePartnersToo) {
   EXPECT_EQ(exit_of([&] { b.run.step(); }), Exit::bad_input);
 }
 
+TEST(TurnEnds, AStepWhoseLoopHasThrownIsNotSaved) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 5, kShort).begin();
+    try {
+      while (job.step(a)) a.image += a.u[0];
+    } catch (const Crash&) {
+      EXPECT_EQ(exit_of([&] { a.run.finish(); }), Exit::halted);
+      throw;
+    }
+    a.run.finish();
+    return a.image;
+  };
+  expect_the_same_after_drops(program, {7, kShort});
+}
+
+TEST(TurnEnds, AWholeLoopMayRunInAHandler) {
+  const Folder folder;
+  Job job{folder.path};
+  try {
+    throw Crash();
+  } catch (const Crash&) {
+    Counter& a = job.make("a", 5).begin();
+    a.run.step();
+    EXPECT_NO_THROW(a.run.finish());
+  }
+}
+
 TEST(TurnEnds, APartnersLastSaveMayNotFail) {
   const Folder folder;
   Job job{folder.path};

@@ -429,6 +429,8 @@ Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
     resumed_.step = newest->id().step;
     resumed_.summary = newest->summary;
     resumed_.cut = newest->summary.cut;
+    resumed_.id = newest->id();
+    resumed_.cut_before = coordinator.cut_before();
     resumed_.spectra = newest->summary.spectra;
     resumed_.other_ranks = std::ssize(newest->state().pieces) != session_.comm().size();
     resumed_.items = newest->state().items;

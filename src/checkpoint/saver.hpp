@@ -36,10 +36,12 @@ struct Resumption {
   bool other_ranks = false;
   Incarnation incarnation;
   Cut cut;
+  SetId id;
+  std::optional<Cut> cut_before;  ///< That of its parent.
   std::vector<std::uint64_t> spectra;
   static auto fields(auto& s) {
     return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.discarded,
-                    s.ratio, s.lacked_frames, s.other_ranks, s.incarnation, s.cut, s.spectra);
+                    s.ratio, s.lacked_frames, s.other_ranks, s.incarnation, s.cut, s.id, s.cut_before, s.spectra);
   }
 };
 
@@ -133,7 +135,7 @@ class Saver {
   /// This one, and those of its group that it can call.
   std::vector<Saver*> covered_savers();
   std::vector<Neighbour> elders();
-  /// After a failed start: has the next one take the cut before, if that would help.
+  /// After a failed start: has later ones pass over the elder's checkpoint, if the cut before would do.
   void veto_lost_cut();
   bool is_owed_by_partner() const;
   bool needs_last_cut() const { return started_ && saves() && turn_.needs_last_cut(); }

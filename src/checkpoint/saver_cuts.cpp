@@ -26,25 +26,31 @@ std::vector<Saver*> Saver::covered_savers() {
   return savers;
 }
 
-// A veto takes all the elder's ranks, and is of the checkpoint that it has restored.
+// A veto is of the checkpoint that the elder has restored.
 std::vector<Neighbour> Saver::elders() {
   std::vector<Neighbour> all = turn_.neighbours();
   for (Neighbour& each : all) {
     const Saver* elder = turn_.saver_of(each.run);
-    if (elder == nullptr || elder->session_.coordinator() == nullptr) continue;
-    int likeness = MPI_UNEQUAL;
-    MPI_Comm_compare(session_.comm().get(), elder->session_.comm().get(), &likeness);
-    if (likeness == MPI_CONGRUENT && elder->started_ && elder->saved_step_ == elder->resumed_.step)
-      each.cut_before = elder->session_.coordinator()->cut_before();
+    if (elder != nullptr && elder->started_ && elder->saved_step_ == elder->resumed_.step)
+      each.cut_before = elder->resumed_.cut_before;
   }
   return all;
 }
 
+// The elder may have ranks that this run cannot call, so each of this run's machines writes to its
+// own store. One veto is enough.
 void Saver::veto_lost_cut() {
   const auto run =
       session_.from_root<std::optional<std::uint64_t>>([this] { return elder_of_lost_cut_; });
   if (!run) return;
-  turn_.saver_of(*run)->session_.await([](Coordinator& elder) { return elder.veto_newest(); });
+  Saver* elder = turn_.saver_of(*run);
+  if (elder != nullptr && session_.participant().is_keeper()) {
+    const Task<> put = elder->session_.participant().disks().run(
+        Place::machine, &Store::put, veto_name(elder->resumed_.id), session_.host().random(),
+        Buffer(1));
+    comm::wait_until([&] { return put.done(); });
+  }
+  session_.comm().barrier();
 }
 
 bool Saver::is_owed_by_partner() const {

@@ -272,6 +272,33 @@ TEST(TurnEnds, ARunOnFewerRanksGoesBackWithTheWiderOne) {
   }
 }
 
+// Rank 2's run shares no rank with the wide run's coordinator.
+TEST(TurnEnds, ARunOnFewerRanksTakesAllBackToTheCutBefore) {
+  const Folder folder;
+  {
+    Job job{folder.path};
+    Counter& wide = job.make("a", 5, kShort).begin();
+    Counter& narrow = job.make(world_rank() < 2 ? "b" : "c", 5, kShort, part_of_world()).begin();
+    while (step_both(job, wide, narrow) && wide.run.steps_done() < 12) {
+    }
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (world_rank() == 2) {
+    for (const auto& file : std::filesystem::recursive_directory_iterator(folder.path / "c")) {
+      if (file.path().string().ends_with("-step10-rank0.piece")) std::filesystem::remove(file);
+    }
+  }
+  for (const std::int64_t first : {10, 5}) {
+    MPI_Barrier(MPI_COMM_WORLD);
+    Job job{folder.path};
+    EXPECT_EQ(job.make("a", 5, kShort).begin().first, first);
+    Counter& narrow = job.make(world_rank() < 2 ? "b" : "c", 5, kShort, part_of_world());
+    const bool is_lost = first == 10 && world_rank() == 2;
+    EXPECT_EQ(exit_of([&] { narrow.begin(); }), is_lost ? Exit::halted : Exit{});
+    EXPECT_EQ(narrow.first, is_lost ? 0 : first);
+  }
+}
+
 TEST(Readers, ResumeIfTheProgramRemovesItsInputs) {
   const Folder folder;
   for (int start = 0; start < 2; ++start) {

@@ -75,6 +75,7 @@ class Saver {
   /// One save at a time: it is skipped while the last is under way.
   void save(const Loop::Snapshot& snapshot);
   void save_now(const Moment& moment, const std::function<void()>& lighten);
+  bool has_saved();
   void end_step(std::int64_t step);
 
   // Test steps have rounds of their own, since they must not count in the pace of real ones.
@@ -144,8 +145,6 @@ class Saver {
   std::uint64_t new_mark() { return resumed_.incarnation.id + ++marks_; }
   void hold_for(const Turn& eldest, bool is_saved);
   void release_holds();
-  /// Whether the last save that has ended did so well, if there was one.
-  bool has_saved();
   void confirm_share();
   bool are_saved(const Shares& shares);
   bool are_archived(const Shares& shares);

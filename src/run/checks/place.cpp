@@ -33,6 +33,8 @@ thread_local std::vector<Entry> roll_of_process;
 /// first finished.
 thread_local std::vector<std::pair<std::string, std::int64_t>> replaced_steps;
 
+thread_local bool has_unsaved_result = false;
+
 auto replaced_in(const std::string& folder) {
   const auto found = std::ranges::find(replaced_steps, folder, [](auto& one) { return one.first; });
   return found != replaced_steps.end() ? found : replaced_steps.insert(found, {folder, 0});
@@ -128,6 +130,7 @@ Credentials Whereabouts::arrive(const CheckRecord* stored) {
   for (auto earlier = replaced_steps.begin(); earlier != own; ++earlier)
     replaced_ += earlier->second;
   replaced_ = comm_->all_reduce(replaced_, MPI_MAX);
+  follows_unsaved_result_ = on_any_rank(has_unsaved_result);
   begin_anew();
 
   // A run that is opened again keeps its turn, if its fingerprint cannot be the next shot's too.
@@ -171,7 +174,10 @@ void Whereabouts::sign(CheckRecord& record) const {
   record.identity.job = job_;
   record.identity.start = start_;
   record.place.emplace(place_).outdated = is_outdated();
+  if (follows_unsaved_result_) --record.place->replaced_before;
 }
+
+void Whereabouts::note_unsaved_result() { has_unsaved_result = true; }
 
 void Whereabouts::leave(std::int64_t steps_given_up) const {
   replaced_in(folder_)->second = steps_given_up - place_.first_result.value_or(steps_given_up);

@@ -50,6 +50,9 @@ class Whereabouts {
     place_.replaced_before = replaced_;
     place_.outdated = false;
   }
+  /// The run's result could not be saved, so the next start works it out again, with other noise.
+  /// The process's later runs are outdated by then.
+  static void note_unsaved_result();
   /// Once the finished run is saved.
   void leave(std::int64_t steps_given_up) const;
 
@@ -64,6 +67,7 @@ class Whereabouts {
   std::int64_t start_ = 0;
   std::uint64_t key_ = 0;  ///< Of the job, the folder and the fingerprint.
   std::int64_t replaced_ = 0;
+  bool follows_unsaved_result_ = false;
   bool keeps_roll_ = false;
   Place place_;
   std::shared_ptr<const bool> presence_;

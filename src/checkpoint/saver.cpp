@@ -225,6 +225,15 @@ void Saver::save_now(const Moment& moment, const std::function<void()>& lighten)
   if (stopping_) stop();
 }
 
+bool Saver::save_new_pass(const Moment& moment) {
+  if (!started_ || session_.machines() < options_.copies) return false;
+  save({moment, {}}, Urgency::now);
+  session_.await(drain);
+  if (stopping_) stop();
+  if (has_saved()) return true;
+  throw Error(Exit::halted, "the steps must be taken again, but their new start could not be saved");
+}
+
 void Saver::end_step(std::int64_t step) {
   if (!started_) return;
   if (step > saved_step_) kept_.release_commit();

@@ -75,6 +75,7 @@ class Saver {
   /// One save at a time: it is skipped while the last is under way.
   void save(const Loop::Snapshot& snapshot);
   void save_now(const Moment& moment, const std::function<void()>& lighten);
+  bool save_new_pass(const Moment& moment);
   bool has_saved();
   void end_step(std::int64_t step);
 

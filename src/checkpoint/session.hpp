@@ -28,6 +28,7 @@ class Session {
   const Coordinator* coordinator() const { return coordinator_.get(); }
   Coordinator* coordinator() { return coordinator_.get(); }
 
+  std::int64_t machines() const { return machines_; }
   /// Throws `Exit::bad_input` unless the job has a machine for each copy, and tells the launcher.
   /// Not collective.
   void require_machines(int copies, const std::string& series = "");

@@ -231,7 +231,10 @@ void Turn::note_place(const std::vector<Turn*>& group, std::int64_t previous_cal
 void Turn::note_call() {
   if (!is_live_) return;
   const std::int64_t previous = std::exchange(last_call_, ++thread_->clock);
-  if (first_call_ == 0) first_call_ = last_call_;
+  if (first_call_ == 0) {
+    first_call_ = last_call_;
+    began_at_first_step_ = loop_->position().is_first;
+  }
   handled_ = std::current_exception();
   uncaught_ = std::uncaught_exceptions();
   longest_wait_ = std::max(longest_wait_, std::exchange(wait_, 0));
@@ -269,6 +272,9 @@ void Turn::note_step(std::int64_t step) {
 }
 
 void Turn::require_one_cut(const std::vector<Turn*>& group) const {
+  const bool is_new_pass = std::ranges::all_of(group, [](const Turn* run) {
+    return run->first_call_ > 0 ? run->began_at_first_step_ : run->loop_->position().is_first;
+  });
   const Turn* next =
       group.front()->resumed_cut_.next == 0 ? nullptr : find(group.front()->resumed_cut_.next);
   if (next != nullptr && next->last_call_ == 0 && !next->loop_->position().is_last) {
@@ -277,7 +283,7 @@ void Turn::require_one_cut(const std::vector<Turn*>& group) const {
   }
   const auto is_stranger = [](const Turn* run) { return run->resumed_cut_.links.empty(); };
   for (const Turn* run : group) {
-    if (run->resumed_cut_.is_torn) {
+    if (run->resumed_cut_.is_torn && !is_new_pass) {
       refuse(
           "they could not be saved at one cut. Give each a checkpoint folder, and both begin and "
           "step first a run that has the ranks of all. Then start");
@@ -293,7 +299,7 @@ void Turn::require_one_cut(const std::vector<Turn*>& group) const {
     // As in the stores of sbx 0.3, which saved each alone.
     const bool began_together = first_call_ > run->began_ && run->first_call_ > began_;
     const bool are_under_way = !run->has_ended_ && std::min(resumed_step_, run->resumed_step_) > 0;
-    if (is_stranger(this) && is_stranger(run) && began_together &&
+    if (is_stranger(this) && is_stranger(run) && began_together && !is_new_pass &&
         (are_under_way || is_old_ || run->is_old_) && resumed_step_ != run->resumed_step_) {
       refuse(fmt::format(
           "they were saved apart, at steps {} and {}. Step each alone to its end, or start",

@@ -183,6 +183,7 @@ class Turn {
   std::int64_t wait_ = 0;
   std::int64_t longest_wait_ = 0;
 
+  bool began_at_first_step_ = false;  ///< As of its first call.
   bool is_old_ = false;
   bool is_live_ = false;
   bool has_ended_ = false;

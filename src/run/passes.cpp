@@ -230,7 +230,7 @@ void Run::Impl::retake(const std::string& cause) {
   const std::string message = "the run is taken again, since " + cause;
   if (bytes_.empty()) return warn(message);
   retaking_ = true;
-  checkpointer_.save_now(moment_of(accounts_.exact()));
+  checkpointer_.save_new_pass(moment_of(accounts_.exact()));
   throw Error(Exit::halted, message);
 }
 
@@ -248,10 +248,20 @@ void Run::Impl::give_up_pass(const Objection& objection) {
 }
 
 void Run::Impl::leave_to_next_start(const std::string& cause) {
-  checkpointer_.save_now(moment_of(accounts_.exact()));
-  throw Error(Exit::run_again, fmt::format("the steps must be taken again, since {}. {}", cause,
-                                           saves() ? "The same command does that"
-                                                   : "Run again with compress set to lossless"));
+  const auto save = [](Impl& run) {
+    return run.checkpointer_.save_new_pass(run.moment_of(run.accounts_.exact()));
+  };
+  bool is_saved = true;
+  // With checkpoints off there is no cut that takes them along.
+  for (Impl* partner : partners()) {
+    if (!saves() || !partner->saves()) is_saved &= partner->watched([&] { return save(*partner); });
+  }
+  is_saved &= save(*this);
+  const std::string why = "the steps must be taken again, since " + cause;
+  if (comm_.all_reduce(is_saved ? 1 : 0, MPI_MIN) == 1)
+    throw Error(Exit::run_again, why + ". The same command does that");
+  throw Error(Exit::promise_lost,
+              why + ". Without checkpoints the next start cannot know that: turn them on, or set compress to lossless");
 }
 
 void Run::Impl::require_initial_bytes() {

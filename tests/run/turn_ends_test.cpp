@@ -233,6 +233,28 @@ TEST(TurnEnds, ASecondPassWaitsForAPartnerThatHasFinished) {
   start();
 }
 
+TEST(TurnEnds, ASecondPassIsLeftToTheNextStartWithCheckpointsOff) {
+  const Folder folder;
+  const auto start = [&](bool has_stores) {
+    std::vector<std::byte> log;
+    const auto options = [&](const char* name) {
+      Options own = lossy_in(has_stores ? folder.path / name : "");
+      own.checkpoint.every_s = own.checkpoint.every_steps = 0;
+      return own;
+    };
+    Oscillators a(options("a"), {.last_step = kLong + 1});
+    Oscillators b(options("b"), {.last_step = kLong}, [&](sbx::Run& run, Solver&) {
+      run.protect(Bytes{"log", [&] { return log; }, [](auto) {}});
+    });
+    do {
+      for (; a.run.step(); log.emplace_back()) b.run.step();
+    } while (!b.run.audit(0));
+  };
+  EXPECT_EQ(exit_of([&] { start(true); }), Exit::run_again);
+  EXPECT_EQ(exit_of([&] { start(true); }), Exit{});
+  EXPECT_EQ(exit_of([&] { start(false); }), Exit::promise_lost);
+}
+
 void remove_on_all(const std::filesystem::path& folder) {
   MPI_Barrier(MPI_COMM_WORLD);
   if (world_rank() == 0) std::filesystem::remove_all(folder);

@@ -189,6 +189,7 @@ void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Sha
     const auto error_energy = moment.exact ? std::nullopt : std::optional(moment.error_energy);
     id = session_.offer(moment.step, items_.encode(floors, error_energy), options_.copies,
                         spread_steps());
+    session_.await_if_overdue(*id);
   });
   saved_step_ = moment.step;
   owes_save_ = false;

@@ -136,14 +136,23 @@ void Session::end_step(bool may_linger) {
   }
 }
 
+bool Session::is_overdue() const {
+  return host_.now_s() > awaited_.second + settings_.deadline_s / 4 &&
+         std::ranges::count(participant_.offered_sets(), awaited_.first) > 0;
+}
+
 /// A save takes a dozen messages in a row, and each would wait for the rank's next visit. So the
-/// rank stays, for two steps' time in all and then for a twentieth of each step.
+/// rank stays, for two steps' time in all and then for a twentieth of each step. An overdue save gets
+/// more, but not without end: another rank may be waiting for this one in the client's code.
 void Session::linger() {
   const double began_s = host_.now_s();
   const double stay_s = std::clamp(linger_left_s_, away_s() / 20, away_s());
+  const double longest_stay_s = std::max(away_s(), settings_.deadline_s / 8);
   awaiting_ = true;
-  comm::wait_until(
-      [&] { return participant_.offered_bytes() == 0 || host_.now_s() >= began_s + stay_s; });
+  comm::wait_until([&] {
+    return participant_.offered_bytes() == 0 ||
+           host_.now_s() >= began_s + (is_overdue() ? longest_stay_s : stay_s);
+  });
   awaiting_ = false;
   linger_left_s_ -= host_.now_s() - began_s;
 }
@@ -155,7 +164,7 @@ bool Session::progress() {
     return false;
   polled_s_ = now_s;
   // Pacing only spares the steps, so it ends long before it could cost the save its deadline.
-  const bool late = now_s > offered_s_ + settings_.deadline_s / 4;
+  const bool late = now_s > offered_s_ + settings_.deadline_s / 4 || is_overdue();
   if (late) hurry();
   if (late || now_s > allowed_s_ + kLongStep_s) allow_step();
   // Messages first: a reply that is already here must not be taken for late.

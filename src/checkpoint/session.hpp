@@ -53,6 +53,8 @@ class Session {
   void expect(Wants wants, Participant::Loader loader);
   /// Offers this rank's piece, whose copies then leave over about `steps` steps.
   SetId offer(std::int64_t step, Coded coded, int copies, std::int64_t steps);
+  /// The piece that was offered last is a state's, which the steps wait for once it is overdue.
+  void await_if_overdue(const SetId& id) { awaited_ = {id, offered_s_}; }
   /// Lets the copies of the pieces on offer go at full speed.
   void hurry() { step_bytes_ = Transport::kUnlimited; }
 
@@ -73,6 +75,7 @@ class Session {
   void allow_step();
   /// How long the client stays out of sbx in a step, if that is most of the step; or else 0.
   double away_s() const { return std::ranges::min(aways_s_); }
+  bool is_overdue() const;
   void linger();
   bool progress();
 
@@ -85,6 +88,7 @@ class Session {
   int most_copies_ = 0;
   std::int64_t step_bytes_ = Transport::kUnlimited;
   double offered_s_ = 0;
+  std::pair<SetId, double> awaited_{};  ///< With the time of its offer.
   double allowed_s_ = 0;
   double polled_s_ = 0;
   double watched_s_ = 0;

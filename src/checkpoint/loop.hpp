@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "codec/field/field_codec.hpp"
@@ -50,6 +51,10 @@ class Loop {
   [[nodiscard]] virtual Position position() const = 0;
   /// Of this rank's `Bytes`, which the client may change between steps.
   [[nodiscard]] virtual std::uint64_t digest_of_bytes() const = 0;
+  /// The same, with the results that it has stored. Nothing if the run has neither.
+  [[nodiscard]] virtual std::optional<std::uint64_t> digest_of_output() = 0;
+  /// Whether this rank's arrays are as the last step left them.
+  [[nodiscard]] virtual bool is_untouched() = 0;
   /// Readies the run for a save between two steps. Collective.
   virtual Snapshot snapshot() = 0;
   /// Ends the run with an error that all its ranks have met.

@@ -193,7 +193,7 @@ void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Sha
   });
   saved_step_ = moment.step;
   owes_save_ = false;
-  const auto enqueue_commit = [=, this, cut = turn_.cut(), shares = std::move(shares)] {
+  const auto enqueue_commit = [=, this, cut = turn_.cut(), shares = std::move(shares), ends = others_ends_] {
     const bool has_shares = !shares || are_saved(*shares);
     if (session_.coordinator() != nullptr) ++commits_;
     if (!has_shares && id) {
@@ -205,6 +205,7 @@ void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Sha
     }
     saved_changes_ = kept_.result_changes();
     committed_step_ = moment.step;
+    for (const auto& end : ends) end->is_committed = true;
     session_.enqueue([=, this, series = kept_.indexes()](Coordinator& coordinator) {
       return commit(coordinator, id, counts, moment, cut, series);
     });
@@ -299,7 +300,10 @@ void Saver::finish(const Moment& moment) {
   kept_.end();
   session_.await([this](Coordinator& coordinator) { return conclude(coordinator); });
   tally_ = session_.from_root<Tally>([this] { return tally_of(*session_.coordinator()); });
-  leave(has_saved());
+  const bool is_saved = has_saved();
+  if (is_saved && is_aside_) await_eldest();
+  for (const auto& end : others_ends_) end->counts |= is_saved && end->is_committed;
+  leave(is_saved);
   started_ = false;
   reported_ = true;
 }

@@ -109,6 +109,15 @@ class Saver {
   };
   using Shares = std::vector<std::shared_ptr<Share>>;
 
+  /// A younger run's last save, which was put aside and counts from the eldest's next.
+  struct End {
+    std::uint64_t eldest = 0;
+    /// When the run ended, if the others had all their output by then.
+    std::optional<std::int64_t> clock{};
+    bool is_committed = false;  ///< The eldest has begun that commit.
+    bool counts = false;
+  };
+
   static Task<> drain(Coordinator& coordinator) { co_await coordinator.drain(); }
 
   bool is_own_due(std::int64_t step) const;
@@ -119,6 +128,7 @@ class Saver {
   /// Codes the state. The eldest of a cut has the others' `shares`, and commits once they have.
   void offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Shares> shares = {});
   void end_agreements();
+  bool everywhere(bool holds) const { return session_.comm().all_reduce(holds ? 1 : 0, MPI_MIN) == 1; }
   double now_s() { return session_.host().now_s(); }
   bool saves() const { return options_.every_s > 0 || options_.every_steps > 0; }
 
@@ -153,6 +163,10 @@ class Saver {
   void share_archived_cuts(std::span<Saver* const> others);
   void complete_cut(const Shares& shares);
   void spread_news();
+  /// After a last save that was put aside, and while the run is still in its group.
+  void await_eldest();
+  /// Before a result is kept or erased after such a save: has the eldest save now, if that is safe.
+  void make_end_count();
   void leave(bool is_saved);
 
   // The rest runs on rank 0 only.
@@ -187,6 +201,8 @@ class Saver {
   std::int64_t saved_changes_ = 0;  ///< `Kept::result_changes` as of that save.
   Resumption resumed_;
   std::shared_ptr<Share> share_;
+  std::shared_ptr<End> end_;
+  std::vector<std::shared_ptr<End>> others_ends_;
   std::uint64_t marks_ = 0;
   bool owes_save_ = false;  ///< One fell due in the middle of a turn.
   bool is_aside_ = false;   ///< The last save counts only once the eldest has saved too.

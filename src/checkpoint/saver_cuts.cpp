@@ -120,7 +120,7 @@ void Saver::confirm_share() {
 
 bool Saver::are_archived(const Shares& shares) {
   const bool all = std::ranges::all_of(shares, &Share::is_archived);
-  return session_.comm().all_reduce(all ? 1 : 0, MPI_MIN) == 1;
+  return everywhere(all);
 }
 
 void Saver::share_archived_cuts(std::span<Saver* const> others) {
@@ -144,7 +144,7 @@ bool Saver::are_saved(const Shares& shares) {
     if (share->saver != nullptr) share->saver->confirm_share();
     all &= share->is_saved.value_or(false);
   }
-  return session_.comm().all_reduce(all ? 1 : 0, MPI_MIN) == 1;
+  return everywhere(all);
 }
 
 void Saver::complete_cut(const Shares& shares) {
@@ -171,6 +171,49 @@ void Saver::spread_news() {
   session_.host().say(
       "this run is stepped in turn with one that cannot be saved at the same cut, so after a "
       "failure or a stop they will be refused");
+}
+
+void Saver::await_eldest() {
+  const auto runs = turn_.group();
+  end_ = std::make_shared<End>(End{runs.front()->run()});
+  if (Saver* eldest = runs.front()->saver()) eldest->others_ends_.push_back(end_);
+  kept_.on_amend([this] { make_end_count(); });
+  const auto has_these_ranks = [this](const Turn* run) {
+    return run->covers(turn_) && turn_.covers(*run);
+  };
+  if (!everywhere(std::ranges::all_of(runs, has_these_ranks))) return;
+  // A step's term of an image may leave some ranks' bytes as they were.
+  for (const Turn* run : runs) {
+    if (run == &turn_) continue;
+    const bool has_none = everywhere(!run->loop().digest_of_output());
+    if (!has_none && everywhere(!run->has_got_output())) return;
+  }
+  end_->clock = turn_.clock();
+}
+
+void Saver::make_end_count() {
+  Saver* eldest = turn_.saver_of(end_->eldest);
+  if (everywhere(!end_->counts && eldest != nullptr && !eldest->reported_ &&
+                 turn_.covers(eldest->turn_) && eldest->turn_.covers(turn_))) {
+    const auto is_between_steps = [](const Turn* run) {
+      return run->loop().position().step >= run->step() && run->loop().is_untouched();
+    };
+    try {
+      if (everywhere(end_->clock == turn_.clock() &&
+                     std::ranges::all_of(eldest->turn_.group(), is_between_steps))) {
+        eldest->save({eldest->turn_.loop().snapshot().moment, {}}, Urgency::now);
+        // The client may yet add to this step.
+        eldest->owes_save_ = true;
+      }
+      eldest->session_.await();
+      end_->counts = end_->is_committed && eldest->has_saved();
+    } catch (const Error& error) {
+      eldest->turn_.loop().halt(error);
+      throw;
+    }
+  }
+  if (Coordinator* coordinator = session_.coordinator())
+    coordinator->holds().spare_erased_frames(!end_->counts);
 }
 
 void Saver::leave(bool is_saved) {

@@ -92,6 +92,16 @@ void Turn::note_save() {
   }
 }
 
+void Turn::note_stepped() {
+  const bool looks = needs_last_cut();
+  for (Turn* run : group())
+    run->output_at_last_step_ = looks ? run->loop_->digest_of_output() : std::nullopt;
+}
+
+bool Turn::has_got_output() const {
+  return output_at_last_step_ && output_at_last_step_ != loop_->digest_of_output();
+}
+
 void Turn::note_going_back() {
   digest_at_last_cut_.reset();
   has_met_a_save_ = false;

@@ -59,6 +59,8 @@ class Turn {
   void note_call();
   /// That call takes or has taken a step, the one that leads to `step`.
   void note_step(std::int64_t step);
+  /// That call returns to the client.
+  void note_stepped();
   /// That call has found the pass at its end.
   void note_end() { has_ended_ = true; }
   /// The run is back at its first step, with those of `alternating()` or without any.
@@ -93,6 +95,11 @@ class Turn {
   /// step. It may be finished in the middle of a turn, where the others cannot be saved.
   [[nodiscard]] bool needs_last_cut();
   void note_save();
+  /// Whether the run's `Bytes` or results have changed since the group's last step, which shows that
+  /// the client has added that turn's output. It is known only while `needs_last_cut`.
+  [[nodiscard]] bool has_got_output() const;
+  /// It moves on with each call of any run.
+  [[nodiscard]] std::int64_t clock() const { return thread_->clock; }
   /// Whether the steps since the group's last cut have shown that it was not at the top of the
   /// loop.
   [[nodiscard]] bool was_cut_mid_turn() const { return was_cut_mid_turn_; }
@@ -164,6 +171,7 @@ class Turn {
   std::vector<const Turn*> alternates_;
   /// Of its `Bytes`, if a cut has its last step.
   std::optional<std::uint64_t> digest_at_last_cut_;
+  std::optional<std::uint64_t> output_at_last_step_;
   std::int64_t resumed_step_ = 0;
   std::int64_t goal_ = 0;  ///< The step that the last call leads to.
 

@@ -4,6 +4,7 @@ import sys
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from tests.support.mpirun import BUILD, PYTHON, Result, mpirun, needs_open_mpi
 
@@ -241,3 +242,39 @@ def test_a_finish_in_a_finally_saves_no_half_step(tmp_path: Path) -> None:
     assert "an exception has left the loop" in start(program, tmp_path, "raise", code=70).stderr
     start(program, tmp_path, "exit")
     start(program, tmp_path, "end")
+
+
+@pytest.mark.parametrize("term", ["before", "after"])
+def test_a_kill_loses_nothing_of_a_younger_run_that_has_finished(tmp_path: Path, term: str) -> None:
+    """Before the turn's term is added, the elder cannot be saved, so both go back."""
+    program = """
+    v, image = np.zeros_like(u), np.zeros(1)
+    with sbx.exit_on_error():
+        a, b = open_run("a", steps=30), open_run("b", steps=15)
+        a.protect_bytes("image", image.tobytes, lambda s: np.copyto(image, np.frombuffer(s)))
+        frames = sbx.Series(b, "frames", v.dtype, *where)
+        for run, w in (a, u), (b, v):
+            run.protect_field("w", w, *where)
+            first = run.begin(lambda n, w=w: np.add(w, 1, out=w), lambda w=w: float(np.sum(w * w)))
+        assert first == int(words[1])
+
+        def end_younger():
+            b.finish()
+            b.keep("total", sum(frames.read(n) for n in range(1, 16)), *where)
+            frames.erase()
+            if first == 0:
+                comm.Abort(9)
+
+        while b.steps_done() < 15 and a.step() & b.step():
+            frames.append(b.steps_done(), v)
+            if (words[0], b.steps_done()) == ("after", 15):
+                end_younger()
+            image += u[0, 0, 0]
+        if words[0] == "before" and first < 15:
+            end_younger()
+        b.finish()
+        b.recall("total", v, *where)
+        assert image == 120 and np.allclose(v, 120, rtol=1e-2)
+        del a, b, run, frames"""
+    start(program, tmp_path, term, "0", code=9)
+    start(program, tmp_path, term, "15" if term == "before" else "10")

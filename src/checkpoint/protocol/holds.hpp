@@ -20,6 +20,9 @@ class Holds {
     while (is_saved && held_.size() > 2) held_.pop_front();
   }
   void clear() { held_.clear(); }
+  /// While the run's end does not count, a restart needs the frames that were erased after it.
+  void spare_erased_frames(bool spares) { spares_erased_frames_ = spares; }
+  bool spares_erased_frames() const { return spares_erased_frames_; }
 
   /// Call it with each checkpoint that a newer one replaces.
   void note_replaced(const Manifest& manifest) {
@@ -41,6 +44,7 @@ class Holds {
   };
 
   std::deque<Held> held_;
+  bool spares_erased_frames_ = false;
 };
 
 }  // namespace sbx::checkpoint

@@ -69,6 +69,5 @@ back to step 0 if sbx drives them, they have the same ranks and none has been st
 
 ## Left open
 
-- If a younger run on a part of the ranks cannot read its checkpoint, the resume is refused, though the cut before may be whole.
 - Stores of 0.3 are compared only if both runs begin before either steps. Nothing in them tells a partner that begins inside the loop from a nested run.
 - Runs on disjoint ranks that the client couples by its own messages are not seen.

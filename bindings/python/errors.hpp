@@ -15,8 +15,8 @@ inline void raise(const Error& error) {
   PyErr_SetObject(type.ptr(), type(error.what(), static_cast<int>(error.exit())).ptr());
 }
 
-/// The exception that an `except` or a `finally` is handling, only to compare. Null if there is none,
-/// or if it is an orderly end: that of an iterator, or `sys.exit(0)`.
+/// The exception that an `except` or a `finally` is handling, only to compare. Null if there is
+/// none, or if it is an orderly end: that of an iterator, or `sys.exit(0)`.
 inline const PyObject* handled_error() {
   py::object type;
   py::object error;

@@ -10,4 +10,4 @@ then have written its largest checkpoint twice, since `finish` has to record the
 
 **Test.** `Readers.GetTheSameBitsOfAnAuditedRunAfterARestart`. **Cost.** One more lossless save, only in such programs.
 
-**Open.** If the first run's last save fails, the same refusal follows (`last_save_fails_in_a_chain`). So it does if the second run was restored before the first was audited.
+**Open.** The same refusal follows if the second run was restored before the first was audited. For a last save that fails, see [unsaved-input.md](unsaved-input.md).

@@ -18,4 +18,4 @@ a passing fault must not end the job for good.
 
 **Tests.** `TurnEnds.AnExceptionEndsThePartnersToo`, `APartnersLastSaveMayNotFail` and `AnOuterStepIsNotSavedAfterAnInnerRunFailed`. **Cost.** One reduction in `finish`.
 
-**Not covered.** sbx cannot see an exception of the client's own between two steps. A `finish` in its handler saves that step as whole.
+**Not covered.** An exception of the client's own between two steps: see [finish-in-a-handler.md](finish-in-a-handler.md).

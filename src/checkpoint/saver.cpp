@@ -193,7 +193,8 @@ void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Sha
   });
   saved_step_ = moment.step;
   owes_save_ = false;
-  const auto enqueue_commit = [=, this, cut = turn_.cut(), shares = std::move(shares), ends = others_ends_] {
+  const auto enqueue_commit = [=, this, cut = turn_.cut(), shares = std::move(shares),
+                               ends = others_ends_] {
     const bool has_shares = !shares || are_saved(*shares);
     if (session_.coordinator() != nullptr) ++commits_;
     if (!has_shares && id) {
@@ -233,7 +234,8 @@ bool Saver::save_new_pass(const Moment& moment) {
   session_.await(drain);
   if (stopping_) stop();
   if (has_saved()) return true;
-  throw Error(Exit::halted, "the steps must be taken again, but their new start could not be saved");
+  throw Error(Exit::halted,
+              "the steps must be taken again, but their new start could not be saved");
 }
 
 void Saver::end_step(std::int64_t step) {

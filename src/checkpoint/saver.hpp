@@ -41,7 +41,8 @@ struct Resumption {
   std::vector<std::uint64_t> spectra;
   static auto fields(auto& s) {
     return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.discarded,
-                    s.ratio, s.lacked_frames, s.other_ranks, s.incarnation, s.cut, s.id, s.cut_before, s.spectra);
+                    s.ratio, s.lacked_frames, s.other_ranks, s.incarnation, s.cut, s.id,
+                    s.cut_before, s.spectra);
   }
 };
 
@@ -128,7 +129,9 @@ class Saver {
   /// Codes the state. The eldest of a cut has the others' `shares`, and commits once they have.
   void offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Shares> shares = {});
   void end_agreements();
-  bool everywhere(bool holds) const { return session_.comm().all_reduce(holds ? 1 : 0, MPI_MIN) == 1; }
+  bool everywhere(bool holds) const {
+    return session_.comm().all_reduce(holds ? 1 : 0, MPI_MIN) == 1;
+  }
   double now_s() { return session_.host().now_s(); }
   bool saves() const { return options_.every_s > 0 || options_.every_steps > 0; }
 
@@ -147,7 +150,8 @@ class Saver {
   /// This one, and those of its group that it can call.
   std::vector<Saver*> covered_savers();
   std::vector<Neighbour> elders();
-  /// After a failed start: has later ones pass over the elder's checkpoint, if the cut before would do.
+  /// After a failed start: has later ones pass over the elder's checkpoint, if the cut before would
+  /// do.
   void veto_lost_cut();
   bool is_owed_by_partner() const;
   bool needs_last_cut() const { return started_ && saves() && turn_.needs_last_cut(); }

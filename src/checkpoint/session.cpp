@@ -142,8 +142,8 @@ bool Session::is_overdue() const {
 }
 
 /// A save takes a dozen messages in a row, and each would wait for the rank's next visit. So the
-/// rank stays, for two steps' time in all and then for a twentieth of each step. An overdue save gets
-/// more, but not without end: another rank may be waiting for this one in the client's code.
+/// rank stays, for two steps' time in all and then for a twentieth of each step. An overdue save
+/// gets more, but not without end: another rank may be waiting for this one in the client's code.
 void Session::linger() {
   const double began_s = host_.now_s();
   const double stay_s = std::clamp(linger_left_s_, away_s() / 20, away_s());

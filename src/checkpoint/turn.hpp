@@ -95,8 +95,8 @@ class Turn {
   /// step. It may be finished in the middle of a turn, where the others cannot be saved.
   [[nodiscard]] bool needs_last_cut();
   void note_save();
-  /// Whether the run's `Bytes` or results have changed since the group's last step, which shows that
-  /// the client has added that turn's output. It is known only while `needs_last_cut`.
+  /// Whether the run's `Bytes` or results have changed since the group's last step, which shows
+  /// that the client has added that turn's output. It is known only while `needs_last_cut`.
   [[nodiscard]] bool has_got_output() const;
   /// It moves on with each call of any run.
   [[nodiscard]] std::int64_t clock() const { return thread_->clock; }

@@ -260,8 +260,9 @@ void Run::Impl::leave_to_next_start(const std::string& cause) {
   const std::string why = "the steps must be taken again, since " + cause;
   if (comm_.all_reduce(is_saved ? 1 : 0, MPI_MIN) == 1)
     throw Error(Exit::run_again, why + ". The same command does that");
-  throw Error(Exit::promise_lost,
-              why + ". Without checkpoints the next start cannot know that: turn them on, or set compress to lossless");
+  throw Error(Exit::promise_lost, why +
+                                      ". Without checkpoints the next start cannot know that: turn "
+                                      "them on, or set compress to lossless");
 }
 
 void Run::Impl::require_initial_bytes() {

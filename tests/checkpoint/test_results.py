@@ -278,3 +278,54 @@ def test_a_kill_loses_nothing_of_a_younger_run_that_has_finished(tmp_path: Path,
         del a, b, run, frames"""
     start(program, tmp_path, term, "0", code=9)
     start(program, tmp_path, term, "15" if term == "before" else "10")
+
+
+def test_a_run_is_taken_again_if_its_input_s_last_save_had_failed(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error():
+        with open_run("a", steps=1) as a:
+            v = np.zeros_like(u)
+            a.protect_field("v", v, *where)
+            if a.restore() == 0:
+                v += float(words[0])
+                a.end_step()
+            a.finish()
+        u += int(words[1])
+        with open_run("b") as b:
+            b.protect_field("u", u, *where)
+            b.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
+        assert (u == 20 + int(words[1])).all()"""
+    assert "FAILED" in start(program, tmp_path, "nan", "1").stderr
+    assert "taken again" in start(program, tmp_path, "1", "2").stderr
+    start(program, tmp_path, "1", "3", code=64)
+
+
+def test_the_steps_wait_for_an_overdue_save(tmp_path: Path) -> None:
+    """The steps wait after a quarter of the deadline, for at most an eighth each."""
+    start("""
+    import time
+    os.environ["SBX_SAVE_DEADLINE_S"] = "4"
+    with open_run() as run:
+        run.protect_field("u", u, *where)
+        for n in range(run.restore(), 11):
+            u += 1
+            if n == 9:
+                began = time.monotonic()
+            time.sleep(1.01 * (n == 10))
+            run.end_step()
+        events = "".join(log.read_text() for log in out.glob("store-*/events.jsonl"))
+        assert "checkpoint_saved" in events or time.monotonic() > began + 1.5""", tmp_path)
+
+
+def test_traces_that_take_several_messages_arrive_whole(tmp_path: Path) -> None:
+    start("""
+    gains = 0.1 + np.arange(12_000 * comm.rank)
+    with sbx.Run(comm, steps=200, progress=False) as run:
+        run.protect_field("u", u, *where)
+        run.record(sbx.Traces(range(len(gains)), lambda: gains * u[0, 0, 0]))
+        for _ in range(run.restore(), 200):
+            u += 1
+            run.end_step()
+        table = run.traces()
+    assert comm.rank or np.array_equal(table, np.outer(range(1, 201), 0.1 + np.arange(12_000)))
+    """, tmp_path)

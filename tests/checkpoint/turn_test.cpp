@@ -22,6 +22,8 @@ struct Resumed : Loop {
     return {steps_done, steps_done == 0, steps_done == kSteps, true};
   }
   [[nodiscard]] std::uint64_t digest_of_bytes() const override { return 0; }
+  std::optional<std::uint64_t> digest_of_output() override { return {}; }
+  bool is_untouched() override { return true; }
   Snapshot snapshot() override { return {}; }
   void halt(const Error& /*error*/) override {}
   void step() {

@@ -174,7 +174,7 @@ void Whereabouts::sign(CheckRecord& record) const {
   record.identity.job = job_;
   record.identity.start = start_;
   record.place.emplace(place_).outdated = is_outdated();
-  if (follows_unsaved_result_) --record.place->replaced_before;
+  if (follows_unsaved_result_) record.place->replaced_before = kUnsavedInput;
 }
 
 void Whereabouts::note_unsaved_result() { has_unsaved_result = true; }

@@ -44,7 +44,8 @@ class Whereabouts {
   /// Whether an earlier run's result, which may be this one's input, has been replaced since the
   /// stored steps were taken. It holds until `begin_anew`.
   [[nodiscard]] bool is_outdated() const {
-    return place_.outdated || replaced_ > place_.replaced_before;
+    return place_.outdated || replaced_ > place_.replaced_before ||
+           place_.replaced_before == kUnsavedInput;
   }
   void begin_anew() {
     place_.replaced_before = replaced_;
@@ -57,6 +58,9 @@ class Whereabouts {
   void leave(std::int64_t steps_given_up) const;
 
  private:
+  /// Stands for `Place::replaced_before` if an earlier run's result was not saved.
+  static constexpr std::int64_t kUnsavedInput = std::int64_t{1} << 62;
+
   void enter_in_roll(bool finished) const;
 
   const comm::Communicator* comm_;

@@ -51,16 +51,23 @@ class Whereabouts {
   /// Whether an earlier run's result, which may be this one's input, has been replaced since the
   /// stored steps were taken. It holds until `begin_anew`.
   [[nodiscard]] bool is_outdated() const {
-    return place_.outdated || replaced_ > place_.replaced_before;
+    return place_.outdated || replaced_ > place_.replaced_before ||
+           place_.replaced_before == kUnsavedInput;
   }
   void begin_anew() {
     place_.replaced_before = replaced_;
     place_.outdated = false;
   }
+  /// The run's result could not be saved, so the next start works it out again, with other noise.
+  /// The process's later runs are outdated by then.
+  static void note_unsaved_result();
   /// Once the finished run is saved.
   void leave(std::int64_t steps_given_up) const;
 
  private:
+  /// Stands for `Place::replaced_before` if an earlier run's result was not saved.
+  static constexpr std::int64_t kUnsavedInput = std::int64_t{1} << 62;
+
   void enter_in_roll(bool finished) const;
 
   const comm::Communicator* comm_;
@@ -71,6 +78,7 @@ class Whereabouts {
   std::int64_t start_ = 0;
   std::uint64_t key_ = 0;  ///< Of the job, the folder and the fingerprint.
   std::int64_t replaced_ = 0;
+  bool follows_unsaved_result_ = false;
   bool keeps_roll_ = false;
   bool is_opened_again_ = false;
   Place place_;

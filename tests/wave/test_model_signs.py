@@ -28,6 +28,7 @@ HILL = np.zeros((N, N, 1))
 HILL[3, 4] = 15
 Writer = Callable[[Path], object]
 BOTTOM, ZYX = {"z_starts_at": "bottom"}, {"axes": "zyx"}
+AS_STORED = {"units": "m/s"}
 ANY_SPACING, ANY_GAPS = {"spacing": "ignored"}, {"gaps": "ignored"}
 
 
@@ -158,6 +159,12 @@ READ: dict[str, tuple[Writer, Keys]] = {
 # What the message names, and the keys that settle it.
 SETTLED: dict[str, tuple[Writer, str, Keys]] = {
     "height_from_0.nc": (nc(vp=("z y x", UP.T, {}), z=("z", AT, {})), "speeds fall", BOTTOM),
+    "packed_beside.h5": (h5({"vp": V, "scale_factor": 2.0}), "scale_factor", AS_STORED),
+    "packed_oddly.h5": (h5({"vp": V}, ScaleFactor=2.0), "ScaleFactor", AS_STORED),
+    "offset.h5": (h5({"vp": V.astype("u2"), "@offset": 1000}), "offset", AS_STORED),
+    "site_in_feet.h5": (h5({"vp": V, "z": AT / 0.3048, "z@units": "ft"}), "ft", AS_STORED),
+    "named_in_feet.h5": (h5({"vp_ft_s": V}), "vp_ft_s", AS_STORED),
+    "in_time.h5": (h5({"vp": V, "x": AT, "y": AT, "time": AT / 5000}), "in depth", ANY_SPACING),
     "order.h5": (h5({"vp": V.T}, dims=["depth", "y", "x"]), "dims", ZYX),
     "described.h5": (h5({"vp": V.T, "@comment": "stored as (nz, ny, nx)"}), "comment", ZYX),
     "cube.mat": (h5({"vp": V.T}, **MATLAB), "MATLAB", ZYX),

@@ -18,6 +18,7 @@ struct Sign {
   std::vector<double> numbers;
   std::string text{};
   std::optional<double> unit_m{};  ///< If the file says what its lengths are in.
+  bool is_applied = false;         ///< The packing of the array that it stands on.
 
   [[nodiscard]] bool is_called(const char* pattern) const {
     return has_word(words_of(name), pattern);
@@ -83,7 +84,10 @@ std::vector<Sign> signs_in(const FileModel& model, const Contents& contents,
       }
     }
     if (each.id != speeds.id && each.read && axis_named(each.name()) != 2) continue;
-    for (const auto& [name, numbers] : each.numbers) signs.push_back({name, numbers});
+    for (const auto& [name, numbers] : each.numbers) {
+      const bool packs = each.read && (name == "scale_factor" || name == "add_offset");
+      signs.push_back({.name = name, .numbers = numbers, .is_applied = packs});
+    }
     for (const auto& [name, text] : each.texts) add_text(name, each.text(name), signs);
   }
   // The survey and the run that made the file have steps, places and orders of their own.
@@ -215,17 +219,31 @@ bool gainsays_end(const Sign& sign, int axis) {
   return (sign.numbers.size() == 3 ? sign.numbers[2] : std::ranges::min(sign.numbers)) < 0;
 }
 
-/// The speeds' own `units`, `scale_factor` and `add_offset` are the only ones that are applied.
-bool gainsays_values(const Sign& sign, const Variable& speeds) {
-  if (speeds.numbers.contains(sign.name)) {
-    return matches(sign.name, "scal(e|ing)|gain|slope|multiplier")
-               ? sign.numbers[0] != 1
-               : matches(sign.name, "intercept") && sign.numbers[0] != 0;
+/// Beside real speeds, a plain "offset" or "gain" is more likely the survey's.
+bool gainsays_packing(const Sign& sign, const Variable& speeds) {
+  const bool is_own = speeds.numbers.contains(sign.name);
+  if (sign.numbers.empty() || (sign.numbers.size() > 1 && !is_own) || sign.is_applied) return false;
+  const auto is = [&](const char* clear, const char* plain) {
+    const auto named = [&](const char* words) {
+      return matches(sign.name, fmt::format("((v|vp|vel|velocity|data|value)[_ ]?)?({})", words));
+    };
+    return named(clear) || ((is_own || speeds.type.kind != 'f') && named(plain));
+  };
+  if (is("scal(e|ing)[_ ]?factor", "scal(e|ing)|gain|slope|multiplier")) {
+    return sign.numbers[0] != 1 && (is_own || !speeds.numbers.contains("scale_factor"));
   }
+  return is("add[_ ]?offset", "offset|intercept|bias") && sign.numbers[0] != 0 &&
+         (is_own || !speeds.numbers.contains("add_offset"));
+}
+
+/// Where lengths are in feet, speeds with no unit of their own may be too.
+bool gainsays_unit(const Sign& sign, const Variable& speeds) {
   return speeds.text("units").empty() && speeds.text("unit").empty() &&
          (m_per_s_in(sign.text).value_or(1) != 1 ||
           has_word(words_of(sign.text),
-                   "(km|cm|ft|feet|(kilo|centi)met(er|re)s?) (per )?s(ec|econd)?"));
+                   "(km|cm|ft|feet|(kilo|centi)met(er|re)s?) (per )?s(ec|econd)?|fps|kms") ||
+          (matches(sign.name, "units?|uom|(measurement|units?)[_ ]?system") &&
+           has_word(words_of(sign.text), "ft|feet|foot|imperial")));
 }
 
 }  // namespace
@@ -266,8 +284,10 @@ std::optional<double> unit_of(const Variable& coordinate, const Variable& file) 
 void refuse_signs(const FileModel& model, const Problem& problem, const Contents& contents,
                   const Variable& speeds, const AxisOrder& order, const Openings& open) {
   const auto signs = signs_in(model, contents, speeds);
+  if (gainsays_unit({"", {}, speeds.name()}, speeds))
+    doubt(model, fmt::format("{:.80} may name its unit", speeds.name()), kUnits);
   for (const Sign& sign : signs) {
-    unsigned doubts = gainsays_values(sign, speeds) ? kUnits : 0;
+    unsigned doubts = gainsays_packing(sign, speeds) || gainsays_unit(sign, speeds) ? kUnits : 0;
     if (open.order && gainsays_order(sign, speeds, order)) doubts |= kOrder;
     if (open.z_is_plain && sign.may_be_about(2) && says_up(sign)) doubts |= end_of(2);
     for (int axis = 0; axis < 3; ++axis) {

@@ -74,6 +74,9 @@ class Communicator {
   [[nodiscard]] std::optional<Envelope> probe(int peer = MPI_ANY_SOURCE,
                                               int tag = MPI_ANY_TAG) const;
 
+  /// Unreceived messages with `kPartingTag` then do not keep it from being freed.
+  void allow_partings() const { lease_->has_partings = true; }
+
   [[nodiscard]] Request start_barrier() const;
   void barrier() const { start_barrier().wait(); }
 

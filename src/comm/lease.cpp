@@ -39,6 +39,17 @@ std::uint64_t balance_of(const Lease& lease) {
   return lease.sent - lease.received + (rank == 0 ? mark * (size - 1) : -mark);
 }
 
+Lease& drop_partings(Lease& lease) {
+  for (int found = lease.has_partings ? 1 : 0; found != 0; lease.received += found != 0 ? 1 : 0) {
+    MPI_Message message = MPI_MESSAGE_NULL;
+    check(MPI_Improbe(MPI_ANY_SOURCE, kPartingTag, lease.comm, &found, &message, MPI_STATUS_IGNORE),
+          "MPI_Improbe");
+    if (found != 0)
+      check(MPI_Mrecv(nullptr, 0, MPI_BYTE, &message, MPI_STATUS_IGNORE), "MPI_Mrecv");
+  }
+  return lease;
+}
+
 /// A new id, and then those of this rank's retired communicators.
 std::vector<std::uint64_t> proposal() {
   std::random_device device;
@@ -63,7 +74,7 @@ std::uint64_t free_retired(const Communicator& fresh) {
   for (std::size_t i = 1; i < ids.size(); ++i) {
     const std::scoped_lock lock(retired().mutex);
     if (const auto found = retired().by_id.extract(ids[i])) {
-      balances[i] = balance_of(own[i] = found.mapped());
+      balances[i] = balance_of(drop_partings(own[i] = found.mapped()));
     }
   }
   fresh.start_all_reduce(std::span(balances), MPI_SUM).wait();

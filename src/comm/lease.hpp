@@ -19,7 +19,11 @@ struct Lease {
   std::uint64_t sent = 0;      ///< Messages.
   std::uint64_t received = 0;  ///< Those that were seen to arrive whole.
   std::uint64_t collectives = 0;
+  bool has_partings = false;
 };
+
+/// Of empty messages that nobody need receive, on a communicator that allows them.
+constexpr int kPartingTag = 32767;
 
 /// Its last owner retires it. That never waits for another rank, so it is safe during an exception.
 std::shared_ptr<Lease> make_lease();

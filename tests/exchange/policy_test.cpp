@@ -114,6 +114,12 @@ TEST(Policy, PromisesLittleForAFastLinkThatBusyCoresHaveMisread) {
   EXPECT_LT(Policy(World{500}.link_s_per_byte()).saving(), 0.05);
 }
 
+TEST(Policy, FindsASlowLinkThatItMisreadAsFast) {
+  Simulation simulation({20'000}, 1);
+  simulation.run({25}, 200);
+  EXPECT_EQ(simulation.level(), kFull);
+}
+
 TEST(Policy, SettlesWithin100StepsOfAnyChangeOfTheLink) {
   for (const double before : kLinksMbS) {
     for (const double after : kLinksMbS) {

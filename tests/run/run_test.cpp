@@ -53,6 +53,22 @@ TEST(Run, IsLosslessBelowTheRoundOff) {
   EXPECT_EQ(final_error(run), 0);
 }
 
+TEST(Run, ThatOneRankLeavesByAnErrorEndsOnTheOthers) {
+  int rank = 0;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  std::string said;
+  try {
+    Oscillators run(raw);
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank == 1) throw Error(Exit::bad_input, "its own");
+    run.solve();
+  } catch (const Error& error) {
+    said = error.what();
+  }
+  EXPECT_THAT(said, HasSubstr(rank == 1 ? "its own" : "another rank has left"));
+  Oscillators(raw).solve();
+}
+
 TEST(Run, RefusesAChangeBetweenTwoSteps) {
   Oscillators run(lossy);
   run.advance_to(3);

@@ -1,0 +1,44 @@
+#include "comm/desertion.hpp"
+
+#include <tuple>
+#include <utility>
+
+#include "sbx/error.hpp"
+
+namespace sbx::comm {
+namespace {
+
+constexpr double kPollEveryS = 0.25;
+/// Most errors arise on all ranks, and each should have the time to come to its own.
+constexpr double kPatienceS = 5;
+
+}  // namespace
+
+Desertion::Desertion(const Communicator& comm) : comm_(&comm), hook_([this] { return listen(); }) {
+  comm.allow_partings();
+}
+
+// Along a binary tree. An empty message leaves at once, so none is waited for.
+void Desertion::leave() noexcept try {
+  if (std::exchange(has_told_, true) || finalized()) return;
+  const int rank = comm_->rank();
+  for (const int peer : {(rank - 1) / 2, 2 * rank + 1, 2 * rank + 2}) {
+    if (peer != rank && peer < comm_->size()) std::ignore = comm_->send({}, peer, kPartingTag);
+  }
+} catch (const Error&) {
+  // A rank that cannot be reached is the launcher's affair.
+}
+
+bool Desertion::listen() {
+  if (!is_listening_ || since_poll_.seconds() < kPollEveryS) return false;
+  since_poll_ = {};
+  if (!since_news_ && comm_->probe(MPI_ANY_SOURCE, kPartingTag)) {
+    since_news_.emplace();
+    leave();
+  }
+  if (!since_news_ || since_news_->seconds() < kPatienceS) return false;
+  is_listening_ = false;
+  throw Error(Exit::halted, "another rank has left the run after an error");
+}
+
+}  // namespace sbx::comm

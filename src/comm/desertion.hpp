@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "base/stopwatch.hpp"
+#include "comm/communicator.hpp"
+#include "comm/wait.hpp"
+
+namespace sbx::comm {
+
+/// An error on one rank would leave the others waiting for ever, if its program goes on. So that
+/// rank tells them as it leaves, and their waits throw `Exit::halted`.
+class Desertion {
+ public:
+  explicit Desertion(const Communicator& comm);
+
+  /// Tells the others. Not collective, and never throws.
+  void leave() noexcept;
+  /// This rank needs the others no more.
+  void stop_listening() { is_listening_ = false; }
+
+ private:
+  bool listen();
+
+  const Communicator* comm_;
+  bool is_listening_ = true;
+  bool has_told_ = false;
+  base::Stopwatch since_poll_;
+  std::optional<base::Stopwatch> since_news_;
+  Hook hook_;
+};
+
+}  // namespace sbx::comm

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "run/access.hpp"
 #include "sbx/derivatives.hpp"
 #include "sbx/run.hpp"
 
@@ -31,7 +32,7 @@ void measure(const sbx::Index3& grid, sbx::Method method) {
   for (int turn = 0; turn < kTurns; ++turn) {
     const double start_s = MPI_Wtime();
     const double exchange_s = laplacian.exchange_s();
-    laplacian.apply({u}, {result});
+    sbx::run::exchanger_of(run).step([&] { laplacian.apply({u}, {result}); });
     all_s.push_back(MPI_Wtime() - start_s);
     own_s.push_back(all_s.back() - (laplacian.exchange_s() - exchange_s));
   }

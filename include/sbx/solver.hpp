@@ -32,7 +32,8 @@ struct Solver {
   /// treats the state alike, sbx first calls each one once with no exchange.
   std::function<void(std::int64_t steps_done)> step{};
   /// This rank's share of the energy of whatever the protected arrays hold: a quadratic form of
-  /// them, in any units. It may use the plans, which are then exact.
+  /// them, in any units. It may use the plans, which are then exact. Derivatives by edge modes keep
+  /// the steps' modes here, with no noise.
   std::function<double()> energy{};
   Traces traces{};
 

@@ -1,6 +1,7 @@
 // Where a loop on `end_step` keeps its followed arrays. sbx restores them before the program knows
 // its step, so a place that depends on the step's number is the wrong one. Only an earlier start
-// can show that, and so the checkpoints carry what it saw. See journal/bugs/ring-indexed-by-step.md.
+// can show that, and so the checkpoints carry what it saw.
+// See journal/bugs/ring-indexed-by-step.md.
 #pragma once
 
 #include <cstdint>

@@ -1,3 +1,3 @@
 sbx_mpi_test(derivatives_test RANKS 1 4 10 MACHINES 3
-  SOURCES derivatives_test.cpp lossy_test.cpp LINK sbx)
+  SOURCES derivatives_test.cpp lossy_test.cpp LINK sbx_whole)
 sbx_test(line_model_test SOURCES line_model_test.cpp LINK sbx_line_model)

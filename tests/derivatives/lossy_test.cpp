@@ -16,9 +16,10 @@ struct Outcome {
   Statistics statistics;
 };
 
-/// Sound in a uniform medium, from smooth noise. `hardening` makes the step nonlinear.
+/// Sound in a uniform medium, from smooth noise. `hardening` makes the step nonlinear. The energy
+/// applies its operator `energies` times.
 Outcome sound(const Index3& grid, const Box& box, Method method, Compress compress,
-              float hardening = 0) {
+              float hardening = 0, int energies = 1) {
   constexpr float kDt = 0.25;
   const auto size = static_cast<std::size_t>(volume(box.extent));
   auto state = sample<float>(box, [&](const Index3& node) {
@@ -59,7 +60,7 @@ Outcome sound(const Index3& grid, const Box& box, Method method, Compress compre
     }
   };
   const auto energy = [&] {
-    find_slopes();
+    for (int i = 0; i < energies; ++i) find_slopes();
     double sum = 0;
     for (std::size_t i = 0; i < 4 * size; ++i) {
       sum += double{state[i]} * (state[i] - (i < size ? 0 : kDt * rates[i]));
@@ -92,6 +93,13 @@ TEST_P(LossyRun, StaysWithinTheToleranceAndRepeatsItsBits) {
     EXPECT_GT(distance(lossy.state, exact.state), 2e-4) << "most of the budget should be used";
     EXPECT_LT(2 * lossy.statistics.bytes_sent, exact.statistics.bytes_sent);
   }
+}
+
+// A save by the clock asks for the energy at another step each time.
+TEST_P(LossyRun, HasTheSameBitsHoweverOftenItsEnergyIsFound) {
+  const Index3 grid{14 * ranks(), 6, 8};
+  EXPECT_TRUE(sound(grid, slab(grid, 0), GetParam(), Compress::always, 0, 1).state ==
+              sound(grid, slab(grid, 0), GetParam(), Compress::always, 0, 2).state);
 }
 
 TEST_P(LossyRun, IsExactIfTheSolverIsNotLinear) {

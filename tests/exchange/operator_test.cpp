@@ -82,6 +82,20 @@ TYPED_TEST(StatedOperator, IsRefusedIfTheClientAppliesAnother) {
   }
 }
 
+TEST(StatedOperator, IsStillCheckedAfterOnePlanWasUsedAlone) {
+  for (const double scale : {1.0, 1.01}) {
+    RoundTrip<double> trip({kSide, kSide, kSide}, stencil(0, scale));
+    trip.answer(wave<double>(trip.slabs.from, 5));
+    bool is_refused = false;
+    try {
+      trip.exchanger.step([&] { trip.send_back(trip.answer(wave<double>(trip.slabs.from, 0))); });
+    } catch (const Error&) {
+      is_refused = true;
+    }
+    EXPECT_EQ(is_refused, scale != 1);
+  }
+}
+
 TEST(StatedOperator, IsRefusedIfItIsWrongOnlyInAFaintMode) {
   // The client applies the stencil; the statement leaves out the shortest wave, where its gain is
   // -4.

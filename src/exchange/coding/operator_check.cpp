@@ -73,7 +73,7 @@ std::optional<std::vector<Stack>> find_stacks(std::span<const Block> blocks,
 OperatorCheck::OperatorCheck(LineOperator between, std::vector<Stack> stacks)
     : between_(std::move(between)), stacks_(std::move(stacks)) {}
 
-void OperatorCheck::arrived(std::uint64_t sequence, const Array& array) {
+void OperatorCheck::arrived(std::uint64_t sequence, Turn turn, const Array& array) {
   samples_.clear();
   if (stacks_.empty() || (sequence % kExchangesPerCheck != 0 && !std::has_single_bit(sequence))) {
     return;
@@ -90,10 +90,11 @@ void OperatorCheck::arrived(std::uint64_t sequence, const Array& array) {
   }
   for (const Place& place : places) samples_.push_back({place, line_at(place, array)});
   sampled_sequence_ = sequence;
+  sampled_turn_ = turn;
 }
 
-void OperatorCheck::returning(std::uint64_t sequence, const Array& array, std::uint64_t plan) {
-  if (sequence != sampled_sequence_) return;
+void OperatorCheck::returning(Turn turn, const Array& array, std::uint64_t plan) {
+  if (turn != sampled_turn_) return;
   for (const Sample& sample : std::exchange(samples_, {})) {
     const double off = mismatch(sample.line, line_at(sample.place, array));
     // NaN and Inf say nothing about the operator.

@@ -31,9 +31,16 @@ class OperatorCheck {
     int value_bytes;
   };
 
-  void arrived(std::uint64_t sequence, const Array& array);
+  /// Which use of a plan an exchange is. A return answers the arrival that has the same.
+  struct Turn {
+    std::uint64_t step = 0;  ///< 0 outside the steps.
+    std::uint64_t use = 0;   ///< Within that step, or else among all.
+    friend bool operator==(const Turn&, const Turn&) = default;
+  };
+
+  void arrived(std::uint64_t sequence, Turn turn, const Array& array);
   /// Throws `Exit::bad_input` if the array is not the operator's answer to what arrived.
-  void returning(std::uint64_t sequence, const Array& array, std::uint64_t plan);
+  void returning(Turn turn, const Array& array, std::uint64_t plan);
 
  private:
   struct Place {
@@ -56,6 +63,7 @@ class OperatorCheck {
   std::vector<Stack> stacks_;
   std::vector<Sample> samples_;
   std::uint64_t sampled_sequence_ = 0;
+  Turn sampled_turn_;
   double round_off_ = 0;  ///< The most mismatch that a correct client shows on the samples.
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assert.hpp"
+#include "base/long_work.hpp"
 
 namespace sbx::spectral {
 namespace {
@@ -36,6 +37,7 @@ Dense operator*(const Dense& a, const codec::Columns& b) {
   Dense product(a.rows(), b.count);
   std::vector<double> column(b.size);
   for (std::int64_t j = 0; j < b.count; ++j) {
+    base::note_long_work();
     b.fill(j, column);
     for (std::int64_t i = 0; i < a.rows(); ++i) product[i][j] = codec::dot(a[i], column);
   }

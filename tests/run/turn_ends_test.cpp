@@ -255,6 +255,25 @@ TEST(TurnEnds, ASecondPassIsLeftToTheNextStartWithCheckpointsOff) {
   EXPECT_EQ(exit_of([&] { start(false); }), Exit::promise_lost);
 }
 
+TEST(TurnEnds, FinishedPartnersAreAllSavedForANewStart) {
+  const Folder folder;
+  const auto start = [&](Compress compress) {
+    std::vector<std::byte> log;
+    Oscillators a(lossy_in(folder.path / "a", compress), {.last_step = kLong});
+    Oscillators b(lossy_in(folder.path / "b", compress), {.last_step = kLong}, [&](sbx::Run& run, Solver&) {
+      run.protect(Bytes{"log", [&] { return log; }, [&](auto saved) { log.resize(saved.size()); }});
+    });
+    do {
+      for (; a.run.step(); log.emplace_back()) b.run.step();
+    } while (!a.run.audit());
+    for (sbx::Run* run : {&a.run, &b.run}) run->finish();
+    EXPECT_EQ(std::ssize(log), kLong);
+  };
+  start(Compress::always);
+  EXPECT_EQ(exit_of([&] { start(Compress::off); }), Exit::run_again);
+  EXPECT_EQ(exit_of([&] { start(Compress::off); }), Exit{});
+}
+
 void remove_on_all(const std::filesystem::path& folder) {
   MPI_Barrier(MPI_COMM_WORLD);
   if (world_rank() == 0) std::filesystem::remove_all(folder);

@@ -13,6 +13,9 @@ constexpr std::int64_t kLeastPatience = 64;
 /// No run's id has low bits, so in news this one can stand for `Cut::is_torn`.
 constexpr std::uint64_t kTorn = 1;
 
+constexpr const char* kLostStore =
+    "one was saved with a run that has another store now. Bring that store back, or start";
+
 [[noreturn]] void refuse(std::string_view cause) {
   throw Error(Exit::bad_input,
               fmt::format("runs that are stepped in turn cannot resume where they were, since {} "
@@ -139,6 +142,27 @@ void Turn::require_one_pass() {
   }
 }
 
+// A long run may take turns with one new run after another. But then it began first, and has steps
+// left.
+void Turn::require_own_partner(const Turn& other) const {
+  const auto is_missing = [this](const Link& link) {
+    return link.has_alternated && find(link.run) == nullptr;
+  };
+  const bool has_finished = goal_ == resumed_step_ && loop_->position().is_last;
+  if (other.resumed_step_ == 0 && (has_finished || other.began_ < began_) &&
+      std::ranges::any_of(resumed_cut_.links, is_missing)) {
+    refuse(kLostStore);
+  }
+}
+
+void Turn::require_no_finished_partner() const {
+  if (!is_live_ || loop_->position().is_last) return;
+  for (const Turn* other : thread_->runs) {
+    if (other->is_live_ && other->last_call_ > began_ && other->has_ended_ && other != this)
+      other->require_own_partner(*this);
+  }
+}
+
 bool Turn::is_behind(const Turn& other) const {
   return cut_.link_to(other.run_).pass < other.cut_.link_to(run_).pass;
 }
@@ -254,6 +278,10 @@ void Turn::note_call() {
     ++other->wait_;
     if (other->last_call_ <= previous) continue;
     follows_another = true;
+    if (previous > 0) {
+      require_own_partner(*other);
+      other->require_own_partner(*this);
+    }
     if (previous > 0 && !has_ended_ && !alternates_with(*other)) alternates_.push_back(other);
   }
   if (follows_another) note_streak();
@@ -303,8 +331,7 @@ void Turn::require_one_cut(const std::vector<Turn*>& group) const {
     };
     if (std::ranges::any_of(run->resumed_cut_.links, is_missing) &&
         std::ranges::any_of(group, is_stranger)) {
-      refuse(
-          "one was saved with a run that has another store now. Bring that store back, or start");
+      refuse(kLostStore);
     }
     // As in the stores of sbx 0.3, which saved each alone.
     const bool began_together = first_call_ > run->began_ && run->first_call_ > began_;

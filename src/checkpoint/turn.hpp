@@ -53,6 +53,9 @@ class Turn {
   /// The restored run is where it goes on from. Throws `Exit::bad_input` if runs that took turns
   /// are in different passes, unless `left_behind` can mend that.
   void require_one_pass();
+  /// For a run that ends short of its last step. Throws `Exit::bad_input` if it stands in for the
+  /// partner of a run that has finished.
+  void require_no_finished_partner() const;
   /// Its checkpoint is from before there were cuts, so it tells of no partner that it had.
   void note_old_checkpoint() { is_old_ = true; }
   /// The client has called for a step, or has ended one.
@@ -152,6 +155,7 @@ class Turn {
   [[nodiscard]] bool has_cuts(const std::vector<Turn*>& group) const;
   [[nodiscard]] const Turn* find(std::uint64_t run) const;
   void require_one_cut(const std::vector<Turn*>& group) const;
+  void require_own_partner(const Turn& other) const;
   void note_cut();
   [[nodiscard]] bool stands_as_cut() const;
   void note_streak();

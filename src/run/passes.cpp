@@ -103,6 +103,7 @@ bool Run::Impl::audit(double bearable) {
 
 auto Run::Impl::object(double bearable) -> std::optional<Objection> {
   require_restore();
+  checkpointer_.turn().require_no_finished_partner();
   checks_.require_identity();
   checks_.look_at_stretches(ledger(), true);
   offer_checkpoint();

@@ -280,6 +280,25 @@ void remove_on_all(const std::filesystem::path& folder) {
   MPI_Barrier(MPI_COMM_WORLD);
 }
 
+TEST(TurnEnds, AFinishedRunIsRefusedBesideANewPartner) {
+  for (const bool goes_on : {true, false}) {
+    for (const char* removed : {"a", "b"}) {
+      const Folder folder;
+      const auto start = [&] {
+        Job job{folder.path};
+        Counter& a = job.make("a", 5, 3).begin();
+        Counter& b = job.make("b", 5, 3).begin();
+        while (a.run.step() && (b.run.step() || goes_on)) {
+        }
+        for (Counter* counter : {&a, &b}) counter->run.finish();
+      };
+      start();
+      remove_on_all(folder.path / removed);
+      for (int again = 0; again < 2; ++again) EXPECT_EQ(exit_of(start), Exit::bad_input) << removed;
+    }
+  }
+}
+
 /// Takes a run on a part of the ranks, and reads what it kept.
 void read_a_new_input(const Folder& folder, bool removes = true) {
   const bool is_low = world_rank() < 2;

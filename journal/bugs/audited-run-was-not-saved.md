@@ -10,4 +10,7 @@ then have written its largest checkpoint twice, since `finish` has to record the
 
 **Test.** `Readers.GetTheSameBitsOfAnAuditedRunAfterARestart`. **Cost.** One more lossless save, only in such programs.
 
+**A second find.** In `audited_run_taken_again`, a model gave such a job again with a lower tolerance, and the second run was refused. Only `finish` told later runs that a result had been replaced.
+That save now does too, which `Readers.StartOverAfterAnAuditedRunThatIsFinishedLast` tests.
+
 **Open.** The same refusal follows if the second run was restored before the first was audited. For a last save that fails, see [unsaved-input.md](unsaved-input.md).

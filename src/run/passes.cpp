@@ -187,6 +187,7 @@ void Run::Impl::save_audited_runs() {
   for (Loop* loop : checkpointer_.turn().other_open_runs()) {
     Impl& other = *static_cast<Impl*>(loop);
     if (!other.is_result_ || std::exchange(other.result_is_saved_, true)) continue;
+    other.checks_.note_result(other.accounts_.totals().steps_given_up);
     other.watched([&] { other.checkpointer_.save_now(other.moment_of(other.accounts_.exact())); });
     if (!other.checkpointer_.has_saved()) run::Whereabouts::note_unsaved_result();
   }

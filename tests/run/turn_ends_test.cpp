@@ -453,6 +453,21 @@ TEST(Readers, GetTheSameBitsOfAnAuditedRunAfterARestart) {
   EXPECT_EQ(resumed.error_against(forward), 0);
 }
 
+TEST(Readers, StartOverAfterAnAuditedRunThatIsFinishedLast) {
+  const Folder folder;
+  for (const Compress compress : {Compress::always, Compress::off}) {
+    Oscillators forward(lossy_in(folder.path / "forward", compress), {.last_step = kLong});
+    do {
+      forward.advance_to(kLong);
+    } while (!forward.run.audit());
+    Oscillators backward(lossy_in(folder.path / "backward", Compress::off),
+                         {.amplitude = compress == Compress::off ? 2.0 : 1.0, .last_step = kLong});
+    backward.solve();
+    forward.run.finish();
+    EXPECT_EQ(backward.run.statistics().steps_given_up, compress == Compress::off ? kLong : 0);
+  }
+}
+
 // With no solver to compare, only its turn in the folder speaks for the store.
 TEST(Reopening, AfterAFailureWithNothingSavedKeepsTheTurn) {
   const Folder folder;

@@ -54,8 +54,10 @@ class Whereabouts {
   /// The run's result could not be saved, so the next start works it out again, with other noise.
   /// The process's later runs are outdated by then.
   static void note_unsaved_result();
+  /// Its state may now be a later run's input.
+  void note_result(std::int64_t steps_given_up);
   /// Once the finished run is saved.
-  void leave(std::int64_t steps_given_up) const;
+  void leave() const { enter_in_roll(true); }
 
  private:
   /// Stands for `Place::replaced_before` if an earlier run's result was not saved.

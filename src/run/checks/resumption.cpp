@@ -161,9 +161,8 @@ CheckRecord& Checks::signed_record() {
 // `finish` saves nothing if no step was taken, and a restart must know that the run had finished.
 void Checks::before_finish(std::int64_t steps_given_up) {
   if (!record_.place || !record_.place->finished) subject_.checkpointer->note_change();
-  Place& place = whereabouts_.place();
-  place.finished = true;
-  place.first_result = place.first_result.value_or(steps_given_up);
+  whereabouts_.place().finished = true;
+  note_result(steps_given_up);
 }
 
 // The launcher gives the same command, so a solver that answers as the store says has passed the

@@ -329,3 +329,17 @@ def test_traces_that_take_several_messages_arrive_whole(tmp_path: Path) -> None:
         table = run.traces()
     assert comm.rank or np.array_equal(table, np.outer(range(1, 201), 0.1 + np.arange(12_000)))
     """, tmp_path)
+
+
+def test_an_array_that_is_kept_after_the_end_outlives_two_disks(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run() as run:
+        run.protect_field("u", u, *where)
+        run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
+        getattr(run, words[0])("image", u, *where)"""
+    start(program, tmp_path, "keep", machines=4)
+    copies = sorted(tmp_path.glob("store-*/checkpoints/*/*-step20-rank1.piece"),
+                    key=lambda copy: copy.name)
+    for copy in copies[:2]:
+        shutil.rmtree(copy.parents[2])
+    start(program, tmp_path, "recall", machines=4)

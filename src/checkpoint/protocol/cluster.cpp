@@ -178,9 +178,16 @@ std::vector<int> Cluster::claimed_keepers() const {
   return claimed;
 }
 
+std::vector<int> Cluster::keepers_of_failed_disks() const {
+  std::vector<int> failed;
+  for (int machine = 0; machine < std::ssize(keepers_); ++machine) {
+    if (placement_.is_excluded(machine) || suspects_.contains(machine)) failed.push_back(keepers_[machine]);
+  }
+  return failed;
+}
+
 int Cluster::sound_disks() const {
-  const auto is_sound = [&](int rank) { return !suspects_.contains(placement_.machine_of(rank)); };
-  return static_cast<int>(std::ranges::count_if(claimed_keepers(), is_sound));
+  return static_cast<int>(keepers_.size() - keepers_of_failed_disks().size());
 }
 
 Task<std::vector<int>> Cluster::find_failed(std::vector<int> machines, Haste haste) const {

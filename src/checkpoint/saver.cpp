@@ -192,7 +192,7 @@ void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Sha
     session_.await_if_overdue(*id);
   });
   saved_step_ = moment.step;
-  owes_save_ = false;
+  owes_save_ = has_narrower_inner_ = false;
   const auto enqueue_commit = [=, this, cut = turn_.cut(), shares = std::move(shares),
                                ends = others_ends_] {
     const bool has_shares = !shares || are_saved(*shares);
@@ -305,6 +305,7 @@ void Saver::finish(const Moment& moment) {
   const bool is_saved = has_saved();
   if (is_saved && is_aside_) await_eldest();
   for (const auto& end : others_ends_) end->counts |= is_saved && end->is_committed;
+  if (saves()) have_outer_steps_saved();
   leave(is_saved);
   started_ = false;
   reported_ = true;
@@ -361,6 +362,7 @@ Wishes Saver::wishes(bool between_real_steps) {
     own.stop |= may_stop && saver->wants_stop();
     own.save |= saves() && between_real_steps && saver != this && saver->owes_save_;
   }
+  own.save |= between_real_steps && has_narrower_inner_;
   own.halt = session_.failure().has_value();
   const Coordinator* coordinator = session_.coordinator();
   if (coordinator == nullptr) return own;
@@ -400,9 +402,10 @@ void Saver::stop() {
     saver->session_.await(
         [=](Coordinator& coordinator) { return saver->settle_stop(coordinator); });
   }
+  std::string failure = settle_outer_runs();
   for (Saver* saver : savers) {
-    const auto failure =
-        saver->session_.from_root<std::string>([=] { return saver->stop_failure_; });
+    if (failure.empty())
+      failure = saver->session_.from_root<std::string>([=] { return saver->stop_failure_; });
     if (failure.empty()) continue;
     if (leaving_machines_) pulse::stop_failed();
     throw Error(Exit::halted, failure);

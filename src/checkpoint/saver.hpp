@@ -167,6 +167,11 @@ class Saver {
   void share_archived_cuts(std::span<Saver* const> others);
   void complete_cut(const Shares& shares);
   void spread_news();
+  /// A run that is solved inside another's loop hears the stops, and cannot save that one in the
+  /// middle of its step. So that one saves each such step at its end.
+  void have_outer_steps_saved();
+  /// For a stop. Returns why their last saves are not safe, or nothing.
+  std::string settle_outer_runs();
   /// After a last save that was put aside, and while the run is still in its group.
   void await_eldest();
   /// Before a result is kept or erased after such a save: has the eldest save now, if that is safe.
@@ -181,6 +186,7 @@ class Saver {
                 Cut cut, std::vector<SeriesIndex> series);
   Task<> give_up(Coordinator& coordinator, SetId id);
   Task<> settle_stop(Coordinator& coordinator);
+  Task<> settle_as_outer(Coordinator& coordinator);
   Task<> conclude(Coordinator& coordinator) const;
 
   CheckpointOptions options_;
@@ -209,6 +215,8 @@ class Saver {
   std::vector<std::shared_ptr<End>> others_ends_;
   std::uint64_t marks_ = 0;
   bool owes_save_ = false;  ///< One fell due in the middle of a turn.
+  bool has_narrower_inner_ = false;  ///< Such a run has finished since the last save.
+  bool has_inner_before_step_ = false;  ///< One finished before the first step had ended.
   bool is_aside_ = false;   ///< The last save counts only once the eldest has saved too.
   bool said_torn_ = false;
   bool started_ = false;

@@ -418,6 +418,16 @@ std::vector<Loop*> Turn::other_open_runs() const {
   return loops;
 }
 
+std::vector<Turn*> Turn::outer_runs() const {
+  std::vector<Turn*> outer;
+  for (Turn* other : thread_->runs) {
+    if (other->is_live_ && other->saver_ != nullptr && !other->has_ended_ && !is_partner(*other) &&
+        std::max(other->began_, other->last_call_) < began_)
+      outer.push_back(other);
+  }
+  return outer;
+}
+
 void Turn::note_second_pass(bool with_partners) {
   has_ended_ = false;
   if (!with_partners) return;

@@ -87,6 +87,10 @@ class Turn {
   [[nodiscard]] std::vector<Loop*> alternating();
   /// The runs that have begun and not ended, if they are no partners and this run can call them.
   [[nodiscard]] std::vector<Loop*> other_open_runs() const;
+  /// The open runs that save, and have not been called since this one began.
+  [[nodiscard]] std::vector<Turn*> outer_runs() const;
+  /// Whether it has been stepped in this start.
+  [[nodiscard]] bool has_stepped() const { return last_call_ > 0; }
   /// Those that must go back to step 0, since runs that took turns have resumed in different
   /// passes.
   [[nodiscard]] std::vector<Loop*> left_behind();

@@ -343,3 +343,34 @@ def test_an_array_that_is_kept_after_the_end_outlives_two_disks(tmp_path: Path) 
     for copy in copies[:2]:
         shutil.rmtree(copy.parents[2])
     start(program, tmp_path, "recall", machines=4)
+
+
+@pytest.mark.parametrize("frames, first", [("none", "3"), ("after the shot", "2")])
+def test_a_stop_in_an_inner_run_keeps_the_outer_steps(
+        tmp_path: Path, frames: str, first: str) -> None:
+    program = """
+    def shoot(n):
+        v = np.zeros_like(u)
+        if (n, first) == (3, 0):
+            os.kill(os.getpid(), signal.SIGTERM)
+        with open_run(f"shot{n}", steps=2) as shot:
+            shot.protect_field("v", v, *where)
+            shot.solve(lambda n: np.add(v, 1, out=v), lambda: float(np.sum(v * v)))
+        return v
+
+    with sbx.exit_on_error(), open_run("model", steps=4, checkpoint_archive=out / "kept") as run:
+        run.protect_field("u", u, *where)
+        series = None if words[0] == "none" else sbx.Series(run, "frames", u.dtype, *where)
+        first = run.restore()
+        assert first == int(words[1])
+        for n in range(first + 1, 5):
+            u += shoot(n - 1) if series is None else 2
+            run.end_step()
+            if series is not None:
+                series.append(n, shoot(n))
+        run.finish()
+        assert (u == 8).all() and (series is None or series.steps == [1, 2, 3, 4])"""
+    start(program, tmp_path, frames, "0", code=75)
+    for store in tmp_path.glob("model/store-*"):
+        shutil.rmtree(store)
+    start(program, tmp_path, frames, first)

@@ -214,10 +214,10 @@ class Saver {
   std::shared_ptr<End> end_;
   std::vector<std::shared_ptr<End>> others_ends_;
   std::uint64_t marks_ = 0;
-  bool owes_save_ = false;  ///< One fell due in the middle of a turn.
-  bool has_narrower_inner_ = false;  ///< Such a run has finished since the last save.
+  bool owes_save_ = false;              ///< One fell due in the middle of a turn.
+  bool has_narrower_inner_ = false;     ///< Such a run has finished since the last save.
   bool has_inner_before_step_ = false;  ///< One finished before the first step had ended.
-  bool is_aside_ = false;   ///< The last save counts only once the eldest has saved too.
+  bool is_aside_ = false;  ///< The last save counts only once the eldest has saved too.
   bool said_torn_ = false;
   bool started_ = false;
   bool changed_ = true;  ///< Since the restore.

@@ -192,8 +192,10 @@ std::string Saver::settle_outer_runs() {
     // This run then belongs to the next step, and no result of the last one is to come.
     if (saver.has_inner_before_step_ && !saver.kept_.has_results()) saver.kept_.release_commit();
     saver.kept_.release_if_stepped();
-    saver.session_.await([&](Coordinator& coordinator) { return saver.settle_as_outer(coordinator); });
-    failure = std::max(failure, saver.session_.from_root<std::string>([&] { return saver.stop_failure_; }));
+    saver.session_.await(
+        [&](Coordinator& coordinator) { return saver.settle_as_outer(coordinator); });
+    failure = std::max(failure,
+                       saver.session_.from_root<std::string>([&] { return saver.stop_failure_; }));
   }
   return session_.comm().first_of(failure);
 }
@@ -201,8 +203,8 @@ std::string Saver::settle_outer_runs() {
 Task<> Saver::settle_as_outer(Coordinator& coordinator) {
   const bool is_archived = co_await coordinator.drain();
   if (is_archived && !last_save_failed_) co_return;
-  stop_failure_ = fmt::format("asked to stop, but the run in {} could not be {}", options_.folder.string(),
-                              last_save_failed_ ? "saved" : "archived");
+  stop_failure_ = fmt::format("asked to stop, but the run in {} could not be {}",
+                              options_.folder.string(), last_save_failed_ ? "saved" : "archived");
 }
 
 void Saver::await_eldest() {

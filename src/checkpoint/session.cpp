@@ -82,13 +82,15 @@ Buffer Session::share(const std::function<Buffer()>& compute) {
     if (coordinator_) outcome.value = compute();
   } catch (const Error& error) {
     outcome = {static_cast<int>(error.exit()), error.what(), {}};
-    if (error.exit() == Exit::halted) outcome.at_fault = coordinator_->cluster().keepers_of_failed_disks();
+    if (error.exit() == Exit::halted)
+      outcome.at_fault = coordinator_->cluster().keepers_of_failed_disks();
   }
   Buffer bytes = to_bytes(outcome);
   comm_.broadcast(bytes, 0);
   awaiting_ = false;
   outcome = from_bytes<Outcome>(bytes, "outcome");
-  if (std::ranges::count(outcome.at_fault, comm_.rank()) > 0) host_.unfit("has a full or failing disk");
+  if (std::ranges::count(outcome.at_fault, comm_.rank()) > 0)
+    host_.unfit("has a full or failing disk");
   // Those ranks tell their launchers before any ends the job.
   if (!outcome.at_fault.empty()) comm_.barrier();
   if (outcome.exit != 0) throw Error(Exit{outcome.exit}, outcome.message);

@@ -158,7 +158,7 @@ void Turn::require_own_partner(const Turn& other) const {
 void Turn::require_no_finished_partner() const {
   if (!is_live_ || loop_->position().is_last) return;
   for (const Turn* other : thread_->runs) {
-    if (other->is_live_ && other->last_call_ > began_ && other->has_ended_ && other != this)
+    if (other->last_call_ > began_ && other->has_ended_ && other != this)
       other->require_own_partner(*this);
   }
 }

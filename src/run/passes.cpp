@@ -254,7 +254,8 @@ void Run::Impl::leave_to_next_start(const std::string& cause) {
     return run.checkpointer_.save_new_pass(run.moment_of(run.accounts_.exact()));
   };
   bool is_saved = true;
-  // No cut takes them along if checkpoints are off, or if they had finished and have not stepped since.
+  // No cut takes them along if checkpoints are off, or if they had finished and have not stepped
+  // since.
   for (Impl* partner : partners()) is_saved &= partner->watched([&] { return save(*partner); });
   is_saved &= save(*this);
   const std::string why = "the steps must be taken again, since " + cause;

@@ -374,3 +374,23 @@ def test_a_stop_in_an_inner_run_keeps_the_outer_steps(
     for store in tmp_path.glob("model/store-*"):
         shutil.rmtree(store)
     start(program, tmp_path, frames, first)
+
+
+def test_a_halt_tells_the_launcher_whose_disk_has_failed(tmp_path: Path) -> None:
+    start("""
+    import shutil
+    pulses = out / f"pulses{comm.rank}"
+    pulses.mkdir()
+    os.environ["SBX_PULSE"] = str(pulses)
+    with sbx.exit_on_error(), open_run(steps=10**6, checkpoint_every_steps=1) as run:
+        run.protect_field("u", u, *where)
+        run.restore()
+        if comm.rank == 1:
+            shutil.move(out / "store-m1", out / "dead")
+            (out / "store-m1").touch()
+        while True:
+            u += 1
+            run.end_step()""", tmp_path, code=70)
+    blamed = [page.parent.name for page in tmp_path.glob("pulses*/*")
+              if b"failing disk" in page.read_bytes()]
+    assert blamed == ["pulses1"]

@@ -260,9 +260,11 @@ TEST(TurnEnds, FinishedPartnersAreAllSavedForANewStart) {
   const auto start = [&](Compress compress) {
     std::vector<std::byte> log;
     Oscillators a(lossy_in(folder.path / "a", compress), {.last_step = kLong});
-    Oscillators b(lossy_in(folder.path / "b", compress), {.last_step = kLong}, [&](sbx::Run& run, Solver&) {
-      run.protect(Bytes{"log", [&] { return log; }, [&](auto saved) { log.resize(saved.size()); }});
-    });
+    Oscillators b(
+        lossy_in(folder.path / "b", compress), {.last_step = kLong}, [&](sbx::Run& run, Solver&) {
+          run.protect(
+              Bytes{"log", [&] { return log; }, [&](auto saved) { log.resize(saved.size()); }});
+        });
     do {
       for (; a.run.step(); log.emplace_back()) b.run.step();
     } while (!a.run.audit());

@@ -181,7 +181,8 @@ std::vector<int> Cluster::claimed_keepers() const {
 std::vector<int> Cluster::keepers_of_failed_disks() const {
   std::vector<int> failed;
   for (int machine = 0; machine < std::ssize(keepers_); ++machine) {
-    if (placement_.is_excluded(machine) || suspects_.contains(machine)) failed.push_back(keepers_[machine]);
+    if (placement_.is_excluded(machine) || suspects_.contains(machine))
+      failed.push_back(keepers_[machine]);
   }
   return failed;
 }

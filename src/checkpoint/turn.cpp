@@ -445,6 +445,17 @@ std::vector<Loop*> Turn::left_behind() {
   const auto runs = connected([](const Turn& run, const Turn& other) {
     return other.can_follow(run) && run.took_turns_with(other);
   });
+  // A run that takes turns with one after another cannot go back to meet each of them.
+  const auto is_under_way = [](const Turn* run) {
+    return run->last_call_ > 0 || std::ranges::any_of(run->cut_.links, [&](const Link& link) {
+             const Turn* other = run->find(link.run);
+             return link.has_alternated && !link.is_open && (other == nullptr || !other->is_live_);
+           });
+  };
+  const bool goes_alone = std::ranges::any_of(
+      thread_->runs, [&](const Turn* other) { return is_behind(*other) && is_under_way(other); });
+  if (goes_alone) return loop_->position().is_first ? std::vector<Loop*>() : std::vector{loop_};
+
   std::vector<Loop*> loops;
   bool has_gone_back = false;
   for (const Turn* run : runs) {

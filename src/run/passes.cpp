@@ -256,7 +256,9 @@ void Run::Impl::leave_to_next_start(const std::string& cause) {
   bool is_saved = true;
   // No cut takes them along if checkpoints are off, or if they had finished and have not stepped
   // since.
-  for (Impl* partner : partners()) is_saved &= partner->watched([&] { return save(*partner); });
+  for (Impl* partner : partners()) {
+    if (partner->steps_done() == 0) is_saved &= partner->watched([&] { return save(*partner); });
+  }
   is_saved &= save(*this);
   const std::string why = "the steps must be taken again, since " + cause;
   if (comm_.all_reduce(is_saved ? 1 : 0, MPI_MIN) == 1)

@@ -282,6 +282,31 @@ void remove_on_all(const std::filesystem::path& folder) {
   MPI_Barrier(MPI_COMM_WORLD);
 }
 
+TEST(TurnEnds, EachWindowsRunFollowsALongRunIntoItsSecondPass) {
+  constexpr std::int64_t kWindow = 10;
+  const Folder folder;
+  std::vector<double> images(kLong / kWindow);
+  const auto start = [&](std::int64_t windows) {
+    Oscillators a(lossy_in(folder.path / "a"), {.last_step = kLong});
+    for (auto window = a.run.steps_done() / kWindow; window < windows; ++window) {
+      Job job{folder.path};
+      Counter& b = job.make(std::to_string(window).c_str(), 5, kWindow).begin();
+      while (b.run.step() && a.run.step()) {
+        b.image += static_cast<double>(a.run.steps_done() + a.run.statistics().steps_given_up);
+      }
+      b.run.finish();
+      images[window] = b.image;
+    }
+    if (windows == std::ssize(images)) {
+      EXPECT_TRUE(a.run.audit(0));
+    }
+  };
+  EXPECT_EQ(exit_of([&] { start(3); }), Exit::run_again);
+  start(1);
+  start(3);
+  EXPECT_EQ(images, std::vector({355.0, 455.0, 555.0}));
+}
+
 TEST(TurnEnds, AFinishedRunIsRefusedBesideANewPartner) {
   for (const bool goes_on : {true, false}) {
     for (const char* removed : {"a", "b"}) {

@@ -4,7 +4,6 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 
 **May lose data**
 - A majority of the last machines that cannot read the archive can run beside a job that took the archive on other machines, until the archive is back.
-- The archives of runs in turn have no save in common if a younger run's drain fails and the eldest then saves alone. One try with a stop did not show it.
 - A stop rereads only part of a large archive, so it can miss rot in an old file. Two tries on a small archive did not show it.
 - A trial that starts over in a run's archive may keep it. In one try the run resumed from the trial's further step.
 - A younger run in turn that is closed without `finish` may spoil its partner's later checkpoints.
@@ -20,7 +19,6 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 
 **May end or hang a sound job**
 - A resume on another CPU may be refused if an array with energy has a coefficient that is a small difference, such as `1 - exp(-dt / tau)` in float32.
-- A long run that took turns with a new run in each window was refused once, after second passes.
 - A lossy run in turn with a loop on `end_step` gets 75 for a second pass, and then 64.
 - Under the preload library, a thread pool other than OpenMP's can hang a call. `sbx run` waits for a node whose disk has hung in the kernel.
 - A stop was not heard within 90 s, once, after steps slowed from 1 ms to 3 s.

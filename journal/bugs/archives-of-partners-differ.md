@@ -16,6 +16,9 @@ fails, after which it could never succeed.
 
 **Cost.** The steps wait for the younger runs' drains at each cut; that has not been measured at scale. Their archives hold two checkpoints, and a few more while the eldest's is slow.
 
-**Left open.** The eldest archives without asking when it saves alone, or is stopped before its first cut of a start. If a partner's last drain had failed, the archives then differ until that partner's next succeeds.
+**Saves alone.** At first the eldest archived without asking when it saved alone, as after its partner's `finish`. A model reproduced that: the job was lost on wiped disks. The eldest now remembers
+whether each partner's last save was archived. If a finished partner's was not, the eldest is not archived again in that start.
+
+**Left open.** The eldest still archives without asking if it is stopped before its first cut of a start.
 
 **Test.** `turn_archives_test`.

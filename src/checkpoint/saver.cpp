@@ -201,7 +201,7 @@ void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Sha
       session_.enqueue([=, this](Coordinator& coordinator) { return give_up(coordinator, *id); });
       return;
     }
-    if (shares && !are_archived(*shares) && id && session_.coordinator() != nullptr) {
+    if (!are_archived(shares.value_or(Shares())) && id && session_.coordinator() != nullptr) {
       session_.coordinator()->archiver().withhold(*id);
     }
     saved_changes_ = kept_.result_changes();
@@ -304,6 +304,9 @@ void Saver::finish(const Moment& moment) {
   tally_ = session_.from_root<Tally>([this] { return tally_of(*session_.coordinator()); });
   const bool is_saved = has_saved();
   if (is_saved && is_aside_) await_eldest();
+  const bool has_archived = is_archived();
+  if (Saver* eldest = turn_.group().front()->saver(); eldest != nullptr && eldest != this && turn_.cut().link_to(eldest->turn_.run()).has_alternated)
+    eldest->archived_partners_[turn_.run()] = has_archived;
   for (const auto& end : others_ends_) end->counts |= is_saved && end->is_committed;
   if (saves()) have_outer_steps_saved();
   leave(is_saved);

@@ -104,6 +104,7 @@ class Saver {
 
   /// A younger run's checkpoint in a cut, which the eldest waits for.
   struct Share {
+    std::uint64_t run = 0;
     Saver* saver = nullptr;  ///< Null once its run has ended.
     std::optional<bool> is_saved{};
     bool is_archived = true;  ///< Also if its run has no archive.
@@ -162,7 +163,9 @@ class Saver {
   void release_holds();
   void confirm_share();
   bool are_saved(const Shares& shares);
+  /// Whether the younger runs' archives have their last saves, of which `shares` are the newest.
   bool are_archived(const Shares& shares);
+  bool is_archived();
   /// Tells the others which cuts their archives must keep for this one's.
   void share_archived_cuts(std::span<Saver* const> others);
   void complete_cut(const Shares& shares);
@@ -211,6 +214,7 @@ class Saver {
   std::int64_t saved_changes_ = 0;  ///< `Kept::result_changes` as of that save.
   Resumption resumed_;
   std::shared_ptr<Share> share_;
+  std::map<std::uint64_t, bool> archived_partners_;
   std::shared_ptr<End> end_;
   std::vector<std::shared_ptr<End>> others_ends_;
   std::uint64_t marks_ = 0;

@@ -79,7 +79,7 @@ void Saver::save_cut(const Loop::Snapshot& own, Urgency urgency) {
   Shares shares;
   for (std::size_t i = 1; i < savers.size(); ++i) {
     savers[i]->offer(snapshots[i], false);
-    shares.push_back(savers[i]->share_ = std::make_shared<Share>(Share{savers[i]}));
+    shares.push_back(savers[i]->share_ = std::make_shared<Share>(Share{savers[i]->turn_.run(), savers[i]}));
   }
   eldest.offer(snapshots[0], true, std::move(shares));
   if (urgency == Urgency::due || this == &eldest) return;
@@ -114,15 +114,19 @@ void Saver::confirm_share() {
   share_->is_saved = has_saved();
   if (!session_.settings().has_archive || !*share_->is_saved) return;
   session_.await(await_archive);
-  share_->is_archived = session_.from_root<bool>([this] {
+  share_->is_archived = is_archived();
+}
+
+bool Saver::is_archived() {
+  return !session_.settings().has_archive || session_.from_root<bool>([this] {
     Coordinator& coordinator = *session_.coordinator();
-    return coordinator.archiver().holds(coordinator.newest().value().id());
+    return !coordinator.newest() || coordinator.archiver().holds(coordinator.newest()->id());
   });
 }
 
 bool Saver::are_archived(const Shares& shares) {
-  const bool all = std::ranges::all_of(shares, &Share::is_archived);
-  return everywhere(all);
+  for (const auto& share : shares) archived_partners_[share->run] = share->is_archived;
+  return everywhere(std::ranges::all_of(archived_partners_, [](auto& run) { return run.second; }));
 }
 
 void Saver::share_archived_cuts(std::span<Saver* const> others) {

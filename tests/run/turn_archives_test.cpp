@@ -57,6 +57,30 @@ TEST_P(TurnArchives, HaveACutInCommonAfterOneHasFailed) {
   EXPECT_EQ(resumed_at, kEvery);
 }
 
+TEST(EldestsArchive, GetsNoSaveAloneAfterItsPartnerFailed) {
+  const Folder folder;
+  const fs::path gates = folder.path / "archives/b/drafts";
+  run_until(folder, kEvery + 5);
+  on_first_rank([&] {
+    fs::remove_all(gates);
+    std::ofstream(gates).put('\n');
+  });
+  double right = 0;
+  {
+    Job job{.folder = folder.path, .has_archives = true};
+    Counter& a = job.make("a", kEvery).begin();
+    Counter& b = job.make("b", kEvery).begin();
+    while (step_both(job, a, b)) b.image += a.u[0] * b.u[0];
+    job.drain({&b, &a});
+    right = b.image;
+  }
+  on_first_rank([&] {
+    fs::remove(gates);
+    for (const char* name : {"a", "b"}) fs::remove_all(folder.path / name);
+  });
+  EXPECT_EQ(run_until(folder, -1), right);
+}
+
 INSTANTIATE_TEST_SUITE_P(Run, TurnArchives, testing::Values("a", "b"));
 
 }  // namespace

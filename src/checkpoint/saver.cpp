@@ -305,7 +305,9 @@ void Saver::finish(const Moment& moment) {
   const bool is_saved = has_saved();
   if (is_saved && is_aside_) await_eldest();
   const bool has_archived = is_archived();
-  if (Saver* eldest = turn_.group().front()->saver(); eldest != nullptr && eldest != this && turn_.cut().link_to(eldest->turn_.run()).has_alternated)
+  if (Saver* eldest = turn_.group().front()->saver();
+      eldest != nullptr && eldest != this &&
+      turn_.cut().link_to(eldest->turn_.run()).has_alternated)
     eldest->archived_partners_[turn_.run()] = has_archived;
   for (const auto& end : others_ends_) end->counts |= is_saved && end->is_committed;
   if (saves()) have_outer_steps_saved();

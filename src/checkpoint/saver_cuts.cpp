@@ -79,7 +79,8 @@ void Saver::save_cut(const Loop::Snapshot& own, Urgency urgency) {
   Shares shares;
   for (std::size_t i = 1; i < savers.size(); ++i) {
     savers[i]->offer(snapshots[i], false);
-    shares.push_back(savers[i]->share_ = std::make_shared<Share>(Share{savers[i]->turn_.run(), savers[i]}));
+    shares.push_back(savers[i]->share_ =
+                         std::make_shared<Share>(Share{savers[i]->turn_.run(), savers[i]}));
   }
   eldest.offer(snapshots[0], true, std::move(shares));
   if (urgency == Urgency::due || this == &eldest) return;

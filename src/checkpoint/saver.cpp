@@ -37,6 +37,7 @@ Saver::Saver(MPI_Comm comm, const Options& options, const Environment& environme
       agreement_(session_.comm(), kMostStepsPerRound),
       test_agreement_(session_.comm(), kMostTestStepsPerRound),
       started_at_s_(environment.started_at_s) {
+  watch_archive();
   if (!saves()) return;
   stop_request_.emplace(options_.folder);
   session_.require_machines(options_.copies);
@@ -93,6 +94,7 @@ Restored Saver::restore() {
   kept_.begin(std::move(series), found.discarded);
   // If they are back, the archive must get them.
   if (found.lacked_frames) kept_.note_series_change();
+  tend_other_runs();
   // A run may end before its first round of agreement does.
   if (session_.comm().all_reduce(wishes(false).stop ? 1 : 0, MPI_MAX) > 0) {
     agree_to_stop({.stop = true});
@@ -118,7 +120,7 @@ Restored Saver::restore() {
 
 Turn::Beginning Saver::beginning() {
   return {.saver = saves() ? this : nullptr,
-          .run = resumed_.incarnation.run(),
+          .run = resumed_.name_in_cuts,
           .step = resumed_.step,
           .cut = resumed_.cut};
 }
@@ -316,6 +318,21 @@ void Saver::finish(const Moment& moment) {
   reported_ = true;
 }
 
+void Saver::heed_stop() {
+  if (kept_.phase() != Kept::Phase::finished) return;
+  if (session_.comm().all_reduce(wants_stop() ? 1 : 0, MPI_MAX) == 0) return;
+  // 75 gives up the disks. If that would lose the end, the work has its best chance now.
+  const bool is_safe = session_.from_root<bool>([this] {
+    Coordinator& coordinator = *session_.coordinator();
+    const auto& newest = coordinator.newest();
+    return !last_save_failed_ && newest &&
+           (!session_.settings().has_archive || coordinator.archiver().holds(newest->id()));
+  });
+  if (!is_safe) return;
+  agree_to_stop({.stop = true});
+  throw Error(stop_error());
+}
+
 void Saver::log(const Event& event) {
   if (!started_) return;
   session_.enqueue([event](Coordinator& coordinator) { return coordinator.cluster().log(event); });
@@ -415,6 +432,10 @@ void Saver::stop() {
     if (leaving_machines_) pulse::stop_failed();
     throw Error(Exit::halted, failure);
   }
+  if (const auto why = leaving_machines_ ? why_disks_are_needed() : ""; !why.empty()) {
+    pulse::stop_failed();
+    throw Error(Exit::halted, why);
+  }
   const Error error = stop_error();
   for (Saver* saver : savers) {
     if (saver != this) saver->turn_.loop().halt(error);
@@ -447,6 +468,7 @@ Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
     throw;
   }
   resumed_.incarnation = coordinator.incarnation();
+  resumed_.name_in_cuts = coordinator.name_in_cuts();
   resumed_.restarts = coordinator.restarts();
   if (const auto& newest = coordinator.newest()) {
     gauge_.saved(newest->id().step);

@@ -35,14 +35,15 @@ struct Resumption {
   bool lacked_frames = false;
   bool other_ranks = false;
   Incarnation incarnation;
+  std::uint64_t name_in_cuts = 0;
   Cut cut;
   SetId id;
   std::optional<Cut> cut_before;  ///< That of its parent.
   std::vector<std::uint64_t> spectra;
   static auto fields(auto& s) {
     return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.discarded,
-                    s.ratio, s.lacked_frames, s.other_ranks, s.incarnation, s.cut, s.id,
-                    s.cut_before, s.spectra);
+                    s.ratio, s.lacked_frames, s.other_ranks, s.incarnation, s.name_in_cuts, s.cut,
+                    s.id, s.cut_before, s.spectra);
   }
 };
 
@@ -66,9 +67,10 @@ class Saver {
   /// save that still waits for its step's results is given up.
   ~Saver();
   Parked park(std::span<const std::byte> bytes);
+  void ask_for(const std::string& request, const IsTooLossy& is_too_lossy);
   std::optional<Visited> visit();
   bool can_read_visited();
-  void follow_visited(bool branches);
+  bool follow_visited(bool branches);
   Restored restore();
   Turn::Beginning beginning();
   bool due(std::int64_t step) const;
@@ -86,6 +88,7 @@ class Saver {
   void set_resumable_tests(bool are_saved) { tests_are_saved_ = are_saved; }
   bool tests_due() const { return started_ && saves() && (tests_due_ || saved_step_ < step_); }
   void finish(const Moment& moment);
+  void heed_stop();
   Kept& kept() { return kept_; }
 
   void note_change() { changed_ = true; }
@@ -144,6 +147,11 @@ class Saver {
   void agree_to_stop(const Wishes& agreed);
   [[noreturn]] void stop();
   Error stop_error();
+  /// The first run of a process on these stores does it, until it is asked to stop.
+  void tend_other_runs();
+  void watch_archive();
+  /// A stop that gives up the machines needs every run of the process archived.
+  std::string why_disks_are_needed() const;
 
   // These are in saver_cuts.cpp.
 

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <utility>
 
+#include "checkpoint/kept.hpp"
 #include "run/impl.hpp"
 
 namespace sbx {
@@ -104,6 +105,7 @@ bool Run::Impl::audit(double bearable) {
 auto Run::Impl::object(double bearable) -> std::optional<Objection> {
   require_restore();
   checkpointer_.turn().require_no_finished_partner();
+  if (stores_ && checkpointer_.kept()->has_results()) inputs_.note_results();
   checks_.require_identity();
   checks_.look_at_stretches(ledger(), true);
   offer_checkpoint();
@@ -187,16 +189,15 @@ void Run::Impl::save_audited_runs() {
   for (Loop* loop : checkpointer_.turn().other_open_runs()) {
     Impl& other = *static_cast<Impl*>(loop);
     if (!other.is_result_ || std::exchange(other.result_is_saved_, true)) continue;
-    other.checks_.note_result(other.accounts_.totals().steps_given_up);
     other.watched([&] { other.checkpointer_.save_now(other.moment_of(other.accounts_.exact())); });
     if (!other.checkpointer_.has_saved()) run::Whereabouts::note_unsaved_result();
   }
 }
 
-void Run::Impl::note_pass() {
+run::Pass Run::Impl::pass() {
   const run::Totals& totals = accounts_.totals();
   const std::uint64_t run = totals.leeway.stepped_by;
-  inputs_.note_pass({run != 0 ? run : checkpointer_.turn().run(), totals.steps_given_up});
+  return {run != 0 ? run : checkpointer_.turn().run(), totals.steps_given_up};
 }
 
 void Run::Impl::give_up_steps(double share) {

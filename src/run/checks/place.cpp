@@ -126,7 +126,9 @@ Credentials Whereabouts::arrive(const CheckRecord* stored) {
             .commands = std::move(commands),
             .has_fingerprint = has_fingerprint()};
 
+  const auto folders_before = std::ssize(replaced_steps);
   const auto own = replaced_in(folder_);
+  is_opened_again_ = on_any_rank(std::ssize(replaced_steps) == folders_before);
   for (auto earlier = replaced_steps.begin(); earlier != own; ++earlier)
     replaced_ += earlier->second;
   replaced_ = comm_->all_reduce(replaced_, MPI_MAX);
@@ -170,6 +172,14 @@ Credentials Whereabouts::arrive(const CheckRecord* stored) {
   return credentials;
 }
 
+std::uint64_t Whereabouts::solver_key() const {
+  return has_fingerprint() ? digest_of(folder_ + '\n' + fingerprint_) + place_.turn : job_key();
+}
+
+std::uint64_t Whereabouts::job_key() const {
+  return job_.empty() ? 0 : key_ + digest_of(arguments()) + place_.turn;
+}
+
 void Whereabouts::sign(CheckRecord& record) const {
   record.identity.job = job_;
   record.identity.start = start_;
@@ -179,9 +189,9 @@ void Whereabouts::sign(CheckRecord& record) const {
 
 void Whereabouts::note_unsaved_result() { has_unsaved_result = true; }
 
-void Whereabouts::note_result(std::int64_t steps_given_up) {
-  place_.first_result = place_.first_result.value_or(steps_given_up);
-  replaced_in(folder_)->second = steps_given_up - *place_.first_result;
+void Whereabouts::leave(std::int64_t steps_given_up) const {
+  replaced_in(folder_)->second = steps_given_up - place_.first_result.value_or(steps_given_up);
+  enter_in_roll(true);
 }
 
 void Whereabouts::enter_in_roll(bool finished) const {

@@ -195,7 +195,8 @@ std::string Saver::settle_outer_runs() {
     if (!turn_.covers(*outer)) continue;
     Saver& saver = *outer->saver();
     // This run then belongs to the next step, and no result of the last one is to come.
-    if (saver.has_inner_before_step_ && !saver.kept_.may_add_results()) saver.kept_.release_commit();
+    if (saver.has_inner_before_step_ && !saver.kept_.may_add_results())
+      saver.kept_.release_commit();
     saver.kept_.release_if_stepped();
     saver.session_.await(
         [&](Coordinator& coordinator) { return saver.settle_as_outer(coordinator); });

@@ -10,3 +10,6 @@ Models that tested 0.3 found it. Scripts: `auto_stays_raw`, `auto_stays_raw_2`, 
 Taking the wait itself for the link's time was the other option, but latency and imbalance would then turn compression on.
 
 **Tests.** `Policy.FindsASlowLinkThatItMisreadAsFast`. The gather has only its script, since it needs a shaped link. **Cost.** One more reduction for each plan, and a few timings.
+
+**What failed.** At first a timing on crowded cores, which is dear, put the next one off for hundreds of steps. A raw run's first timings now come after 6, 18 and 54 rounds at the latest.
+`auto_stays_raw` then passed with 21 shots on two cores of its own. It failed once on cores that other work crowded throughout, which its text rules out.

@@ -182,26 +182,15 @@ std::int64_t Items::raw_bytes() const {
   return total;
 }
 
-std::optional<std::string> Items::name_at(const void* address) const {
-  const auto holds = [&](const auto& any) {
-    if constexpr (requires { any.values; }) {
-      const void* first = any.values.data();
-      const void* end = any.values.data() + any.values.size();
-      return !std::less()(address, first) && std::less()(address, end);
-    }
-    return false;
-  };
-  for (std::size_t i = 0; i < items_.size(); ++i) {
-    if (std::visit(holds, items_[i])) return wants_.items[i].name;
-  }
-  return {};
-}
-
 Reals Items::values_of(std::size_t item) const {
   const auto values = [](const auto& any) -> Reals {
     if constexpr (requires { any.values; }) {
       auto array = any.values;
-      array.relocate();
+      try {
+        array.relocate();
+      } catch (const std::exception&) {
+        return {};  // In the middle of a step, a solver may have no such array.
+      }
       return std::span<const typename decltype(array)::value_type>(array);
     } else {
       return {};

@@ -35,9 +35,6 @@ class Items {
   /// Of this rank's arrays.
   std::int64_t raw_bytes() const;
 
-  /// That of the field which holds this address, if any does.
-  std::optional<std::string> name_at(const void* address) const;
-
   /// Where a field's values are now. Empty for any other item.
   Reals values_of(std::size_t item) const;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <complex>
+#include <functional>
 #include <numbers>
 
 namespace sbx::checkpoint {
@@ -37,6 +38,14 @@ double slant(Complex value) {
 }
 
 }  // namespace
+
+bool lies_in(const Reals& part, const Reals& values) {
+  const auto bytes = [](auto reals) { return std::as_bytes(reals); };
+  const auto own = std::visit(bytes, part);
+  const auto all = std::visit(bytes, values);
+  return !own.empty() && !std::less()(own.data(), all.data()) &&
+         std::less()(own.data(), all.data() + all.size());
+}
 
 bool is_derived_from(const Reals& derived, const Reals& values) {
   constexpr int kFewest = 12;

@@ -33,6 +33,8 @@ struct Transform {
   bool is_forward = false;
 };
 
+/// Whether `part` begins in the memory of `values`.
+bool lies_in(const Reals& part, const Reals& values);
 /// Whether `derived` is a part of `values` times a factor for each pair, in a way that cannot be
 /// chance: the factors are all of one size, or all real or imaginary, while the values vary.
 bool is_derived_from(const Reals& derived, const Reals& values);

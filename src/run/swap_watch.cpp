@@ -105,7 +105,8 @@ void SwapWatch::judge() const {
     throw Error(Exit::bad_input,
                 fmt::format("the memory protected as {} does not change in every step, so the "
                             "solver swaps or rebinds its arrays, and a restart would mix them up. "
-                            "Declare them with sbx::follow, or update them in place",
+                            "Declare them with sbx::follow, or update them in place. If it is an "
+                            "output, call calibrate, or keep it as Bytes",
                             item));
   }
 }

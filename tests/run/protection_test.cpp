@@ -257,6 +257,26 @@ TEST(Items, WithAPlaneThatMovesAreNotTakenForSwapped) {
   run.finish();
 }
 
+TEST(Items, ThatCalibrateFindsToBeOutputsMayChangeInEverySecondStep) {
+  const Folder folder;
+  Values u = noise(0);
+  Values image(u.size());
+  const auto step = [&](std::int64_t n) {
+    shift(u);
+    for (std::size_t i = 0; n % 2 == 0 && i < u.size(); ++i) image[i] += u[i] * u[i];
+  };
+  sbx::Run run(MPI_COMM_WORLD, options_in(folder, 20, 20));
+  run.protect(field("u", u));
+  run.protect(field("image", image));
+  run.restore();
+  run.calibrate({.step = step, .energy = [&] { return squares(u); }, .last_step = 20});
+  for (int n = 0; n < 20; ++n) {
+    step(n);
+    ASSERT_NO_THROW(run.end_step());
+  }
+  run.finish();
+}
+
 TEST(WavePair, ResumesInAMediumThatChangesWithTheStep) {
   const Folder folder;
   for (const int last : {3, 6}) {
@@ -562,6 +582,22 @@ TEST(FieldOfASpectrumsSize, ThatIsFlatResumesIfAWindowedCopyIsTransformed) {
     for (double x = 0; Complex & value : windowed) value *= std::cos(++x / 100);
     solver.fft.forward(windowed, spectrum);
     solver.fft.backward(spectrum, windowed);
+    solver.run.end_step();
+    solver.run.finish();
+  }
+}
+
+TEST(FieldOfASpectrumsSize, ThatHasMovedLeavesItsMemoryToASpectrum) {
+  const Folder folder;
+  for (const int axis : {0, 1}) {
+    Spectral solver(folder, axis);
+    auto first = solver.state;
+    std::span values = as_reals(first);
+    solver.run.protect(
+        Field<double>{"psi", follow(values), as_reals(Spectral::kCube), as_reals(solver.box)});
+    EXPECT_EQ(solver.run.restore(), axis);
+    values = as_reals(solver.state);
+    solver.fft.forward(solver.state, first);
     solver.run.end_step();
     solver.run.finish();
   }

@@ -1,6 +1,8 @@
 // The part of `Saver` that saves runs that are stepped in turn. All are coded in one call. The
 // eldest commits only once the others have, so its manifest is what makes a cut count. The steps
 // wait for both, which spares a protocol between coordinators.
+#include <fmt/format.h>
+
 #include <span>
 
 #include "checkpoint/saver.hpp"
@@ -77,7 +79,8 @@ void Saver::save_cut(const Loop::Snapshot& own, Urgency urgency) {
   Shares shares;
   for (std::size_t i = 1; i < savers.size(); ++i) {
     savers[i]->offer(snapshots[i], false);
-    shares.push_back(savers[i]->share_ = std::make_shared<Share>(Share{savers[i]}));
+    shares.push_back(savers[i]->share_ =
+                         std::make_shared<Share>(Share{savers[i]->turn_.run(), savers[i]}));
   }
   eldest.offer(snapshots[0], true, std::move(shares));
   if (urgency == Urgency::due || this == &eldest) return;
@@ -112,15 +115,19 @@ void Saver::confirm_share() {
   share_->is_saved = has_saved();
   if (!session_.settings().has_archive || !*share_->is_saved) return;
   session_.await(await_archive);
-  share_->is_archived = session_.from_root<bool>([this] {
+  share_->is_archived = is_archived();
+}
+
+bool Saver::is_archived() {
+  return !session_.settings().has_archive || session_.from_root<bool>([this] {
     Coordinator& coordinator = *session_.coordinator();
-    return coordinator.archiver().holds(coordinator.newest().value().id());
+    return !coordinator.newest() || coordinator.archiver().holds(coordinator.newest()->id());
   });
 }
 
 bool Saver::are_archived(const Shares& shares) {
-  const bool all = std::ranges::all_of(shares, &Share::is_archived);
-  return everywhere(all);
+  for (const auto& share : shares) archived_partners_[share->run] = share->is_archived;
+  return everywhere(std::ranges::all_of(archived_partners_, [](auto& run) { return run.second; }));
 }
 
 void Saver::share_archived_cuts(std::span<Saver* const> others) {
@@ -171,6 +178,39 @@ void Saver::spread_news() {
   session_.host().say(
       "this run is stepped in turn with one that cannot be saved at the same cut, so after a "
       "failure or a stop they will be refused");
+}
+
+void Saver::have_outer_steps_saved() {
+  for (const Turn* outer : turn_.outer_runs()) {
+    Saver& saver = *outer->saver();
+    // Ranks outside this run learn of it by the next agreement.
+    (turn_.covers(*outer) ? saver.owes_save_ : saver.has_narrower_inner_) = true;
+    saver.has_inner_before_step_ |= turn_.covers(*outer) && !outer->has_stepped();
+  }
+}
+
+std::string Saver::settle_outer_runs() {
+  std::string failure;
+  for (const Turn* outer : turn_.outer_runs()) {
+    if (!turn_.covers(*outer)) continue;
+    Saver& saver = *outer->saver();
+    // This run then belongs to the next step, and no result of the last one is to come.
+    if (saver.has_inner_before_step_ && !saver.kept_.may_add_results())
+      saver.kept_.release_commit();
+    saver.kept_.release_if_stepped();
+    saver.session_.await(
+        [&](Coordinator& coordinator) { return saver.settle_as_outer(coordinator); });
+    failure = std::max(failure,
+                       saver.session_.from_root<std::string>([&] { return saver.stop_failure_; }));
+  }
+  return session_.comm().first_of(failure);
+}
+
+Task<> Saver::settle_as_outer(Coordinator& coordinator) {
+  const bool is_archived = co_await coordinator.drain();
+  if (is_archived && !last_save_failed_) co_return;
+  stop_failure_ = fmt::format("asked to stop, but the run in {} could not be {}",
+                              options_.folder.string(), last_save_failed_ ? "saved" : "archived");
 }
 
 void Saver::await_eldest() {

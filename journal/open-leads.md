@@ -12,7 +12,7 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - One failed link gives up a machine's whole branch.
 
 **May answer wrongly**
-- A plain spectrum in a store of 0.3 comes back shuffled on other machines.
+- A plain spectrum in a store of 0.3 may come back shuffled on as many machines, if they share the ranks otherwise.
 - An initial state that was recalled from a lossy run is compared only to 1e-5. An exact rerun once kept an error of 1e-6.
 
 **May end or hang a sound job**

@@ -14,7 +14,7 @@ So `finish` also refuses a loop on `end_step` with a store if its steps have lef
 It looks after steps 1, 2, 4 and so on, since a tester saw that the end alone would refuse a wave that has gone once round its box.
 Under `solve`, the test that the arrays are the whole state covers this.
 
-**Test.** `dummies_that_are_copies` in `tests/bindings/fortran_data_checks.f90`.
+**Test.** `dummies_that_are_copies` in `tests/bindings/fortran_data_checks.f90`, and `Addresses.AreEachLookedAtAFewTimesHoweverManyThereAre`.
 
 **Cost.** Up to 512 untouched allocations for each of an array's four looks, and a few checksums of the state. A start of 8 steps or more that never changes a bit of its static arrays is refused,
 though it may be sound. It can give `follow=`.

@@ -8,6 +8,8 @@ In `flat_field_taken_for_spectrum` a flattened field in space was refused there,
 **Fix.** On a layout that the checkpoint does not list, the values are compared too. One array is derived from another if the factors between them are all of one size, or all real or imaginary, while the values vary in just that respect.
 Twelve such pairs to 1e-5 are no chance. A field from which one of the first 64 `backward` calls derives its spectrum is refused, whatever its boxes. One from which the first `forward` derives its field is in space.
 
+A store of 0.3 lists no layouts, and only its number of ranks was compared. Now its number of machines is too (`SpectrumAsABox.IsRefusedOnOtherMachinesIfTheStoreListsNoLayout`).
+
 **An option that lost.** A step that begins with `backward` usually has a spectrum as its state. But so begins one with a random forcing.
 
 **Tests.** `SpectrumAsABox.OnTheFftsOwnBoxesIsKnownByItsValues` and `FieldOfASpectrumsSize.ThatIsFlatResumesIfAWindowedCopyIsTransformed`.

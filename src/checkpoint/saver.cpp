@@ -478,7 +478,8 @@ Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
     resumed_.id = newest->id();
     resumed_.cut_before = coordinator.cut_before();
     resumed_.spectra = newest->summary.spectra;
-    resumed_.other_ranks = std::ssize(newest->state().pieces) != session_.comm().size();
+    resumed_.other_ranks = std::ssize(newest->state().pieces) != session_.comm().size() ||
+                           (newest->is_from_other_machines && newest->summary.spectra.empty());
     resumed_.items = newest->state().items;
     for (const auto& index : newest->series) resumed_.series.push_back({index});
     resumed_.discarded = newest->discarded;

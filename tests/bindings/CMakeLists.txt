@@ -1,5 +1,6 @@
 sbx_mpi_test(c_api_test RANKS 3 MACHINES 2 SOURCES c_api_test.cpp c_spectral_test.cpp
   c_weights_test.cpp LINK sbx)
+sbx_test(addresses_test SOURCES addresses_test.cpp LINK sbx_binding MPI::MPI_CXX)
 
 if(SBX_FORTRAN)
   foreach(program fortran_checks fortran_data_checks fortran_spectral_checks)

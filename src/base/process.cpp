@@ -5,7 +5,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <ctime>
+#include <filesystem>
 #include <fstream>
 #include <span>
 #include <sstream>
@@ -27,6 +29,22 @@ std::array<std::int64_t, 53> process_stat(pid_t pid) {
     value = static_cast<std::int64_t>(bits);
   }
   return field;
+}
+
+bool hears_stops(pid_t pid) {
+  constexpr std::int64_t kExiting = 4;
+  const auto field = process_stat(pid);
+  return (field[9] & kExiting) == 0 && has_signal(field[32] | field[34], SIGUSR1);
+}
+
+bool is_launcher(pid_t pid) {
+  const std::string program = fmt::format("/proc/{}/exe", pid);
+  std::ifstream shells("/etc/shells");
+  std::error_code ignored;
+  for (std::string shell; std::getline(shells, shell);) {
+    if (std::filesystem::equivalent(program, shell, ignored)) return false;
+  }
+  return hears_stops(pid);
 }
 
 double age_of_process_s() {

@@ -11,6 +11,16 @@ namespace sbx::base {
 /// proc(5). All are 0 if there is no such process or thread.
 std::array<std::int64_t, 53> process_stat(pid_t pid);
 
+/// Whether one of its masks has the signal.
+inline bool has_signal(std::int64_t mask, int number) { return (mask >> (number - 1) & 1) != 0; }
+
+/// Whether the process is alive, and catches or blocks SIGUSR1.
+bool hears_stops(pid_t pid);
+
+/// Whether it does so and is no shell, as mpirun. A script dies of that signal, even if a trap on
+/// EXIT catches it first, and may lose its child's exit code.
+bool is_launcher(pid_t pid);
+
 /// The time since this process began, or 0 if the kernel does not tell.
 double age_of_process_s();
 

@@ -14,8 +14,9 @@ namespace {
 
 /// Copies are spread over a quarter of the interval, and no more steps than this.
 constexpr std::int64_t kMostSpreadSteps = 32;
+/// A stop takes up to two rounds, however slow their steps have become.
+constexpr int kMostStepsPerRound = 8;
 /// Tests mix quick steps with slow ones, so the pace of one round says little about the next.
-constexpr int kMostStepsPerRound = 32;
 constexpr int kMostTestStepsPerRound = 4;
 
 Tally tally_of(const Coordinator& coordinator) {

@@ -71,4 +71,4 @@ planted_bug(trusts_the_clock membership.cpp "clock_.advance(monotonic)" "monoton
 sbx_fuzzer(control_fuzz SOURCES ../fuzz/control_fuzz.cpp LINK sbx_launch)
 sbx_fuzzer(vote_file_fuzz SOURCES ../fuzz/vote_file_fuzz.cpp LINK sbx_launch)
 sbx_pytest(test_launch_run.py test_launch_nodes.py test_launch_supervise.py test_launch_codes.py
-  test_launch_host.py)
+  test_launch_host.py test_launch_stops.py)

@@ -5,7 +5,10 @@
 // of sleep, compute or send. With `shot_steps`, each so many steps are a Run, and `at` and `once`
 // are for each. Rank 0 keeps the step in FOLDER/step, from which a restart goes on, and every rank
 // adds a line to FOLDER/starts. With `exit`, an exit code is given by exit(). With `catch`, the
-// ranks end by noting an error, and exit with 0.
+// ranks end by noting an error, and exit with 0. With `archive=1` they claim to have one, and with
+// `saves=1` to have saved each step. With `hold=FILE` they wait for it, once asked to stop. With
+// `last=SIGNAL`, rank 0 raises it after MPI_Finalize at the first start, and with `last=0` calls
+// _exit(0) there at every start.
 #include <fmt/format.h>
 #include <mpi.h>
 #include <sys/socket.h>
@@ -89,6 +92,8 @@ class Solver {
       const bool stop = exchange(step);
       if (rank_ == 0) save(step + 1);
       if (number("pulse") != 0) sbx::pulse::Gauge().step(step % shot_steps + 1);
+      if (number("saves") != 0) sbx::pulse::Gauge().saved(step % shot_steps + 1);
+      if (stop) hold();
       if (stop) return static_cast<int>(sbx::Exit::run_again);
     }
     sbx::pulse::Gauge().rest();
@@ -97,7 +102,22 @@ class Solver {
     return 0;
   }
 
+  void end_after_mpi() const {
+    if (rank_ != 0 || !options_.contains("last")) return;
+    if (number("last") == 0) _exit(0);
+    if (fs::create_directory(folder_ / "last")) std::raise(number("last"));
+  }
+
  private:
+  void hold() const {
+    if (!options_.contains("hold")) return;
+    const std::ofstream holding(folder_ / "holding");
+    while (!fs::exists(options_.at("hold")))
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    MPI_Barrier(MPI_COMM_WORLD);
+    const std::ofstream stopped(folder_ / "stopped");
+  }
+
   int number(const std::string& name) const { return std::stoi(options_.at(name)); }
 
   static std::string variable(const char* name) {
@@ -114,6 +134,7 @@ class Solver {
     if (number("pulse") == 0) return;
     sbx::pulse::Gauge().rest();
     const sbx::pulse::Arrival arrival(std::to_string(shot), number("shot_steps"));
+    if (number("archive") != 0) sbx::pulse::has_archive();
     MPI_Barrier(MPI_COMM_WORLD);
     sbx::pulse::working();
   }
@@ -186,10 +207,13 @@ class Solver {
   }
 
   fs::path folder_;
-  std::map<std::string, std::string> options_{
-      {"steps", "1"}, {"step_ms", "0"}, {"bytes", "8"}, {"pulse", "1"},
-      {"rank", "-1"}, {"at", "-1"},     {"exit", "0"},  {"catch", "0"},
-      {"once", "0"},  {"before", "0"},  {"after", "0"}, {"shot_steps", "1000000000"}};
+  std::map<std::string, std::string> options_{{"steps", "1"},   {"step_ms", "0"},
+                                              {"bytes", "8"},   {"pulse", "1"},
+                                              {"rank", "-1"},   {"at", "-1"},
+                                              {"exit", "0"},    {"catch", "0"},
+                                              {"archive", "0"}, {"saves", "0"},
+                                              {"once", "0"},    {"before", "0"},
+                                              {"after", "0"},   {"shot_steps", "1000000000"}};
   int rank_ = 0;
   int size_ = 0;
 };
@@ -199,7 +223,10 @@ class Solver {
 int main(int argc, char** argv) {
   for (const int number : {SIGTERM, SIGUSR1}) std::signal(number, [](int) { stop_requested = 1; });
   MPI_Init(&argc, &argv);
-  const int code = Solver(argc, argv).run();
+  Solver solver(argc, argv);
+  const int code = solver.run();
   MPI_Finalize();
+  sbx::pulse::left_mpi();
+  solver.end_after_mpi();
   return code;
 }

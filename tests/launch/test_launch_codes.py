@@ -42,6 +42,22 @@ def test_nor_a_crash_inside_a_run_or_after_it(tmp_path: Path, when: str) -> None
     assert (result.returncode, step(tmp_path), len(starts(tmp_path))) == (0, 5, 4)
 
 
+@pytest.mark.parametrize("launcher", ["supervise", "run"])
+@pytest.mark.parametrize(("wrapper", "last", "runs"), [
+    (LOSES_THE_CODE, signal.SIGKILL.value, 2), (LOSES_THE_CODE, 0, 2), ([], 0, 1)])
+def test_nor_a_kill_after_mpi_has_ended(tmp_path: Path, launcher: str, wrapper: list[str],
+                                        last: int, runs: int) -> None:
+    result = under(launcher, tmp_path, wrapper, f"steps=5 last={last}")
+    assert (result.returncode, len(starts(tmp_path))) == (0, 2 * runs)
+
+
+def test_a_launcher_that_starts_no_rank_has_not_finished_the_run(tmp_path: Path) -> None:
+    skips = ["sh", "-c", '[ "$SBX_JOB_START" = 2 ] || "$@"', "sh"]
+    result = sbx("supervise", "--", *skips, *MPIRUN, SOLVER, tmp_path,
+                 *"steps=5 at=2 rank=0 do=3 once=1".split())
+    assert (result.returncode, step(tmp_path)) == (0, 5)
+
+
 def test_a_launcher_that_hangs_after_its_ranks_last_word_is_ended(tmp_path: Path) -> None:
     result = sbx("supervise", "--", "sh", "-c", '"$@" & exec sleep 1000', "sh", SOLVER, tmp_path,
                  "steps=5", "at=2", "do=75", "exit=1", env={"OMPI_MCA_ess_singleton_isolated": "1"})

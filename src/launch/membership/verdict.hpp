@@ -27,6 +27,9 @@ inline constexpr const char* kStoppedUnsaved =
     "stopped on request, perhaps before a new checkpoint was saved";
 inline constexpr const char* kStopFailed =
     "asked to stop, but the last step could not be saved or archived. Keep the machines' stores";
+/// Nothing tells that from `_exit(0)`, which happens again at the next start and is then believed.
+inline constexpr const char* kEndedUnseen =
+    "a rank behind a script ended without calling exit, and may have been killed";
 std::string no_progress(Time idle, const PulseSample& local);
 std::string gave_up(std::int64_t best_step, bool own_fault, const std::string& cause);
 

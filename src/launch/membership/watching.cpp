@@ -25,6 +25,7 @@ void Membership::observe(const PulseSample& sample) {
   if (!ranks_up_ || followed_ != known_.view.round) return;
   Activity& activity = known_.activity;
   pulses_ = sample;
+  at_stake_ = launch::at_stake(at_stake_, sample);
   copies_ = std::max(copies_, sample.copies);
   if (sample.ending) activity.failing.insert(self_);
   // If sleep is the program's habit, then it shows on the proven machines too.
@@ -176,7 +177,8 @@ Gossip Membership::message() const {
           .leaving = leaving(),
           .command = commands_.own(),
           .finished = own_finish_,
-          .job = last_job_seen_};
+          .job = last_job_seen_,
+          .environment = environments_.own()};
 }
 
 void Membership::gossip() {

@@ -47,8 +47,6 @@ void prepare_child(const Child& child, pid_t parent) {
   }
 }
 
-bool has_signal(std::int64_t mask, int number) { return (mask >> (number - 1) & 1) != 0; }
-
 /// Those that this process had before it started any.
 std::set<pid_t>& inherited() {
   static std::set<pid_t> pids;
@@ -143,9 +141,10 @@ bool has_variable(pid_t pid, const std::string& variable) {
   return false;
 }
 
-bool handles(pid_t pid, int signal) {
-  const auto field = base::process_stat(pid);
-  return has_signal(field[32] | field[34], signal);
+std::vector<pid_t> children_of(pid_t pid) {
+  std::vector<pid_t> found = all_processes();
+  std::erase_if(found, [pid](pid_t other) { return stat_of(other).parent != pid; });
+  return found;
 }
 
 std::optional<int> status_if_stuck(pid_t child) {
@@ -162,7 +161,7 @@ std::optional<int> status_if_stuck(pid_t child) {
        std::filesystem::directory_iterator(fmt::format("/proc/{}/task", child), gone)) {
     const auto thread = base::process_stat(std::atoi(task.path().filename().c_str()));
     if (thread[3] == 'Z') continue;
-    if (!has_signal(thread[31], SIGKILL)) return std::nullopt;
+    if (!base::has_signal(thread[31], SIGKILL)) return std::nullopt;
     stuck = true;
   }
   return stuck ? std::optional(static_cast<int>(first[52])) : std::nullopt;
@@ -215,6 +214,10 @@ bool is_final(int exit_code) {
   const auto exit = static_cast<Exit>(exit_code);
   return exit == Exit::bad_input || exit == Exit::promise_lost || exit == Exit::fenced ||
          exit == Exit::run_again;
+}
+
+bool died_of_a_stop(int exit_code) {
+  return exit_code == exit_code_of(SIGTERM) || exit_code == exit_code_of(SIGUSR1);
 }
 
 int weightier(int first, int second) {

@@ -44,8 +44,7 @@ ProcessStat stat_of(pid_t pid);
 std::vector<pid_t> all_processes();
 /// Whether the process was started with this NAME=VALUE.
 bool has_variable(pid_t pid, const std::string& variable);
-/// Whether it catches or blocks the signal.
-bool handles(pid_t pid, int signal);
+std::vector<pid_t> children_of(pid_t pid);
 /// The wait status of a child that has exited, but cannot be reaped while one of its threads is
 /// stuck in the kernel, as on a hung disk.
 std::optional<int> status_if_stuck(pid_t child);
@@ -65,6 +64,8 @@ int exit_code_of(int wait_status);
 std::string describe_exit(int exit_code);
 /// Whether running the program again at once cannot help.
 bool is_final(int exit_code);
+/// Whether it is that of a process that SIGTERM or SIGUSR1 has killed.
+bool died_of_a_stop(int exit_code);
 /// Of two ranks' codes: a final one, or else any but 0. Of equals, the first.
 int weightier(int first, int second);
 

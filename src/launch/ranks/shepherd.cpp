@@ -14,6 +14,7 @@
 #include "launch/net/seal.hpp"
 #include "launch/ranks/last_words.hpp"
 #include "launch/ranks/pmix_server.hpp"
+#include "launch/ranks/pulse_reader.hpp"
 #include "launch/wire.hpp"
 #include "sbx/error.hpp"
 
@@ -30,6 +31,7 @@ struct Rank {
   LastWords last_words{};
   std::optional<Time> stopped_since{};
   bool aborted = false;
+  int code_of_script = 0;  ///< Of one around it that a stop has killed.
 };
 
 class Shepherd {
@@ -127,13 +129,36 @@ class Shepherd {
   }
 
   void note_exit(Rank& rank, int status) {
+    const int code = weightier(exit_code_of(status), rank.code_of_script);
+    if (died_of_a_stop(exit_code_of(status)) && follow_orphan(rank)) {
+      rank.code_of_script = code;
+      return;
+    }
     rank.pid = 0;
     --running_;
-    if (const int code = exit_code_of(status); code != 0) {
+    if (code != 0) {
       fail(rank, trouble_of(code), describe_exit(code), code);
     } else if (pmix::inside_mpi(rank.number)) {
       fail(rank, Trouble::crash, "exited without calling MPI_Finalize");
     }
+  }
+
+  /// A batch system signals every process. That kills a script around a rank, while the rank saves.
+  bool follow_orphan(Rank& rank) const {
+    PulseReader pulses(pulse_folder(assignment_->folder));
+    pulses.sample();
+    for (const pid_t pid : pulses.live_ranks()) {
+      if (!has_variable(pid, fmt::format("PMIX_RANK={}", rank.number))) continue;
+      pid_t orphan = pid;
+      for (pid_t parent = 0; orphan > 1 && (parent = stat_of(orphan).parent) != getpid();) {
+        orphan = parent;
+      }
+      if (orphan <= 1) continue;
+      rank.pid = orphan;
+      kill(pid, SIGTERM);  // The signal may have come to the script alone.
+      return true;
+    }
+    return false;
   }
 
   void hear_aborts() {

@@ -36,6 +36,44 @@ TEST(Endings, AStopRequestEndsTheJobHoweverTheRanksEnd) {
   EXPECT_TRUE(cluster.run_until_step(1s));
 }
 
+TEST(Endings, AStopThatACrashCutsShortStartsTheRanksAgainToArchive) {
+  Running cluster(5, 1, {.has_archive = true});
+  cluster.crash(0);
+  cluster.run_until([&] { return cluster.views().size() == 2; }, 10s);
+  cluster.request_stop(4);  // The spare, whose own ranks have said nothing yet.
+  cluster.fail_rank(4, Trouble::crash);
+  ASSERT_TRUE(cluster.run_until_step(10s));
+  cluster.fail_rank(1, Trouble::stopped);
+  cluster.expect_exits(75, 10s);
+}
+
+TEST(Endings, AStopThatCannotReachTheArchiveHasFailed) {
+  Running unsaved(4, 0, {.save_every = 1000, .has_archive = true});
+  unsaved.request_stop(2);
+  unsaved.fail_rank(0, Trouble::crash);
+  unsaved.expect_exits(70, 1s);
+
+  Running alone(3, 0, {.has_archive = true});
+  alone.request_stop(2);
+  for (const MemberId member : {0, 1}) alone.crash(member);
+  alone.expect_exits(70, 30s);
+}
+
+TEST(Endings, ANodeThatLingersLeavesIfMostComeBackWithAnotherEnvironment) {
+  for (const int restarted : {1, 2}) {
+    for (const int environment : {0, 1}) {
+      Running cluster(3);
+      cluster.environment = environment;
+      for (MemberId member = 0; member < restarted; ++member) cluster.boot(member);
+      const bool is_left_over = restarted == 2 && environment != 0;
+      ASSERT_TRUE(cluster.run_until_step(20s));
+      EXPECT_EQ(cluster.last_view().active.size(), is_left_over ? 2 : 3);
+      cluster.run_for(15s);
+      EXPECT_EQ(cluster.alive(2), !is_left_over);
+    }
+  }
+}
+
 TEST(Endings, ANodeThatIsStartedEarlyDoesNotReportTheLastJobsSuccess) {
   Running cluster(3);
   cluster.finish();

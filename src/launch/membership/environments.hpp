@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <map>
+
+#include "launch/membership/watch.hpp"
+
+namespace sbx::launch {
+
+/// If most nodes are killed, no ending is voted. This tells one that lingers whether they have come
+/// back for its job, or for one with other variables, which its ranks would lack.
+class Environments {
+ public:
+  explicit Environments(std::uint64_t own) : own_(own) {}
+
+  [[nodiscard]] std::uint64_t own() const { return own_; }
+
+  /// `job` is the one that this node has seen run.
+  void hear(MemberId member, const Gossip& gossip, JobId job) {
+    if (job != 0 && gossip.job == job) {
+      peers_[member] = {gossip.stamp.life, gossip.environment};
+    } else if (const auto found = peers_.find(member); found != peers_.end()) {
+      found->second.changed = found->second.environment == own_ && gossip.environment != own_;
+    }
+  }
+
+  /// Whether most neighbours have left the job, and one is back with another environment.
+  [[nodiscard]] bool is_left_over(const Watch& watch, Time now) const {
+    if (std::ranges::none_of(peers_, [](const auto& entry) { return entry.second.changed; })) {
+      return false;
+    }
+    int lead_of_survivors = 1;
+    for (const auto& [member, peer] : watch.peers()) {
+      if (!peer.neighbour) continue;
+      const bool survives = peers_.contains(member) && peers_.at(member).life == peer.stamp.life &&
+                            peer.met && !watch.doubtful(peer, now);
+      lead_of_survivors += survives ? 1 : -1;
+    }
+    return lead_of_survivors < 0;
+  }
+
+ private:
+  struct InJob {
+    std::uint64_t life = 0;
+    std::uint64_t environment = 0;
+    bool changed = false;
+  };
+
+  std::uint64_t own_;
+  std::map<MemberId, InJob> peers_;
+};
+
+}  // namespace sbx::launch

@@ -23,8 +23,6 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - A long run that took turns with a new run in each window was refused once, after second passes.
 - A lossy run in turn with a loop on `end_step` gets 75 for a second pass, and then 64.
 - Under the preload library, a thread pool other than OpenMP's can hang a call. `sbx run` waits for a node whose disk has hung in the kernel.
-- A stop was not heard within 90 s, once, after steps slowed from 1 ms to 3 s.
-- `membership_schedules 12848 1` passes only because its draws have shifted. Its cause is that of `three_sick_in_turn`.
 
 **Costs**
 - A solver whose noise reaches the energy one step late runs exactly, with no cause named. One lossy run with no store peaked at 133 MB, against 117 before.

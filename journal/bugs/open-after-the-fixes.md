@@ -7,8 +7,6 @@ Models found these while they tried to break the fixes. Each script is in `tests
 | `finished_runs_keep_extra_copies` | A second shot ends with 70 on disks where it used to fit | A running job sheds only its own third copies of frames | Yes. The fix stays, since two lost machines used to lose frames |
 | `audit_hears_the_source` | A needless second pass | `validated` skips the sweep, so the audit's noise is not made loud enough to drown a late source. The ledger's peak would give the scale | Yes. The fix stays, since the old audit passed wrong traces |
 | `branch_of_a_running_job` | A new folder starts from step 0 | The running job prunes the checkpoint during the comparison | Yes. The fix stays, since a new folder used to take that job's store |
-| `stop_through_script_with_trap` | A stop saves nothing | With a `trap`, bash catches SIGUSR1 only to die of it, and the supervisor takes it for a launcher that passes signals on | No |
-| `stop_kills_ranks_in_scripts` | The same, with slow steps and a script around each rank | The supervisor signals only `mpirun`, whose signal kills the scripts | No |
 | `early_edit_of_a_step` | An edited yield value is resumed | The experiment needs a step that the run has taken. `early_yield_edit`, its form with `advance`, is mended | No |
 
 `stop_during_relaunch` and `segy_outlasts_wall_time` passed after their fixes, but each failed in a later run of all scripts under load. They stay among the known issues.

@@ -18,5 +18,4 @@ start, those with the newest pieces are the proven.
 
 **Cost.** A sound machine whose ranks fail with a sick peer's, twice in a row, is drained with it.
 
-**What is left.** `three_sick_in_turn`: one rank that fails on three machines in turn is still taken for a bug. Any other count
-would have the same edge.
+**What was left.** [three_sick_in_turn.md](three_sick_in_turn.md).

@@ -13,7 +13,7 @@ if they start later, or if its child would die of it.
 
 **Test.** `test_a_stop_reaches_the_ranks_through_a_script` and `test_a_stop_that_the_launcher_dropped_is_passed_on_again`.
 
-**What is left.** A batch system that signals every process still kills the script.
+**What is left.** See [stop_kills_scripts.md](stop_kills_scripts.md).
 
 With the stop heard, `stop_during_relaunch` still failed: mpirun hung as it ended, with one rank not reaped. Signalling the later ranks
 directly did not change that. `sbx supervise` now kills a launcher that leaves a rank a zombie for 5 s after all have given a final code

@@ -51,6 +51,17 @@ TEST_F(CheckpointerTest, ASignalToOneRankSavesAndStopsAll) {
   }
 }
 
+TEST_F(CheckpointerTest, AStopAfterQuickStepsTakesFewMore) {
+  options_.checkpoint.every_steps = 0;
+  Client client(MPI_COMM_WORLD, options_);
+  client.restore();
+  client.run_to(10);
+  std::raise(SIGUSR1);
+  EXPECT_EQ(client.run_to_halt().exit(), Exit::run_again);
+  EXPECT_LE(client.step, 10 + 17);
+  std::ignore = Client(MPI_COMM_WORLD, options_);  // It takes the stop back.
+}
+
 TEST_F(CheckpointerTest, AStopOutlastsTheRunThatItCameIn) {
   Options later = options_;
   later.checkpoint.folder /= "later";

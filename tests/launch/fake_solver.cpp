@@ -8,7 +8,7 @@
 // ranks end by noting an error, and exit with 0. With `archive=1` they claim to have one, and with
 // `saves=1` to have saved each step. With `hold=FILE` they wait for it, once asked to stop. With
 // `last=SIGNAL`, rank 0 raises it after MPI_Finalize at the first start, and with `last=0` calls
-// _exit(0) there at every start.
+// _exit(0) there at every start. A start takes no more than `shots` Runs.
 #include <fmt/format.h>
 #include <mpi.h>
 #include <sys/socket.h>
@@ -86,6 +86,7 @@ class Solver {
     const int shot_steps = number("shot_steps");
     for (const int first = step; step < number("steps"); ++step) {
       const int shot = step / shot_steps;
+      if (options_.contains("shots") && shot == first / shot_steps + number("shots")) break;
       if (step == first || step % shot_steps == 0) begin_run(shot);
       if (step % shot_steps == number("at") && is_chosen()) misbehave(shot);
       std::this_thread::sleep_for(std::chrono::milliseconds(number("step_ms")));

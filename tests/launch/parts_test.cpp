@@ -188,15 +188,17 @@ TEST(Position, AVerdictIsFurtherByItsStepsOrItsSaves) {
                     .saved_verdict_step = saved};
   };
   Position best = at(100, 0, 0);
-  EXPECT_TRUE(best.advance(at(100, 30, 0)));
-  EXPECT_FALSE(best.advance(at(100, 30, 0)));
-  EXPECT_TRUE(best.advance(at(100, 25, 20)));
-  EXPECT_FALSE(best.advance(at(100, 28, 20)));
-  EXPECT_TRUE(best.advance(at(101, 0, 0)));  // A second pass.
+  EXPECT_EQ(best.advance(at(100, 30, 0)), Gain::some);
+  EXPECT_EQ(best.advance(at(100, 30, 0)), Gain::none);
+  EXPECT_EQ(best.advance(at(100, 25, 20)), Gain::some);
+  EXPECT_EQ(best.advance(at(100, 28, 20)), Gain::none);
+  EXPECT_EQ(best.advance(at(101, 0, 0)), Gain::some);  // A second pass.
 }
 
 TEST(Position, AnotherRunIsFurtherOnlyIfOneIsOver) {
-  const auto further = [](Position best, const Position& later) { return best.advance(later); };
+  const auto further = [](Position best, const Position& later) {
+    return best.advance(later) != Gain::none;
+  };
   const Position middle{.runs = 1, .run = 7, .step = 50, .saved_step = 40};
   const Position end{.runs = 1, .run = 7, .step = 100, .saved_step = 100, .complete = true};
   EXPECT_FALSE(further(middle, middle));
@@ -207,6 +209,23 @@ TEST(Position, AnotherRunIsFurtherOnlyIfOneIsOver) {
   EXPECT_TRUE(further(end, {.runs = 1, .run = 8}));
   // A folder that is named after the time.
   EXPECT_FALSE(further(middle, {.runs = 1, .run = 8, .step = 50, .saved_step = 40}));
+}
+
+TEST(Position, AnEarlierRunThatIsOpenedAgainIsNotFurther) {
+  const Position third{.runs = 3, .run = 9, .step = 50, .saved_step = 40};
+  Position best = third;
+  EXPECT_EQ(best.advance({.runs = 1, .run = 7, .saved_step = 100, .complete = true}), Gain::none);
+  EXPECT_EQ(best.advance({.runs = 2, .run = 8}), Gain::none);
+  EXPECT_EQ(best, third);
+}
+
+TEST(Position, OneWholeRunAfterAnotherMayBeTheSameWorkAgain) {
+  const auto whole = [](std::uint64_t name) {
+    return Position{.runs = 1, .run = name, .step = 100, .complete = true};
+  };
+  EXPECT_EQ(whole(7).advance(whole(7)), Gain::none);
+  EXPECT_EQ(whole(7).advance(whole(8)), Gain::perhaps);
+  EXPECT_EQ(whole(0).advance(whole(0)), Gain::perhaps);
 }
 
 TEST(Seating, SpreadsRanksInOrderAndEvenly) {

@@ -44,6 +44,15 @@ TEST(Pulse, ShowsTheFiguresOfOneRunAtATime) {
   EXPECT_FALSE(seen.position.complete);
   first.rest();
   EXPECT_FALSE(reader.sample().in_run);
+
+  // Two are made, and then solved one after the other. A node merges all that it sees.
+  const pulse::Gauge forward = begin_run("forward", 900);
+  const pulse::Gauge backward = begin_run("backward", 900);
+  forward.step(900);
+  launch::Position merged = reader.sample().position;
+  backward.step(90);
+  merged.merge(reader.sample().position);
+  EXPECT_EQ(merged.step, 90);
   std::filesystem::remove_all(folder);
 }
 

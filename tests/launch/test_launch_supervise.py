@@ -61,6 +61,17 @@ def test_failures_are_not_counted_across_shots(tmp_path: Path) -> None:
     assert supervise(tmp_path, "steps=15 shot_steps=5 at=2 rank=0 do=3 once=1").returncode == 0
 
 
+@pytest.mark.parametrize("launcher", [["supervise", "--", *MPIRUN],
+                                      "run --machines 1 --ranks 1 --store store --".split()])
+def test_a_crash_after_a_run_with_a_new_name_is_not_retried_for_ever(tmp_path: Path,
+                                                                     launcher: list[str]) -> None:
+    """Each start does one shot more, which is all that a folder named after the time shows."""
+    program = [SOLVER, tmp_path, *"steps=1000 shot_steps=1 shots=1 after=1 do=3".split()]
+    done = subprocess.run([SBX, launcher[0], "--max-failures", "2", *launcher[1:], *program],
+                          cwd=tmp_path, timeout=PATIENCE_S)
+    assert (done.returncode, step(tmp_path)) == (3, 9)
+
+
 def test_ranks_on_another_host_get_the_variables(tmp_path: Path) -> None:
     """In place of ssh, a script starts Open MPI's daemon here, with an empty environment."""
     agent = tmp_path / "agent"

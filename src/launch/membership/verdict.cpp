@@ -41,14 +41,16 @@ void count_failure(const Knowledge& known, const Report& report, const MemberSet
   const View& last = known.view;
   next.best = last.best;
   next.proven = last.active;
-  if (!next.best.advance(known.activity.position)) {
+  const Gain gain = next.best.advance(known.activity.position);
+  if (gain == Gain::perhaps) next.strikes = last.strikes;
+  if (gain == Gain::none) {
     next.strikes = last.strikes;
     next.failed_rank = last.failed_rank;
     next.rank_failures = last.rank_failures;
     next.proven = last.proven;
     next.proven_only = last.proven_only;
   }
-  if (!is_programs_fault(report.trouble)) {
+  if (gain == Gain::perhaps || !is_programs_fault(report.trouble)) {
     ++next.strikes;
   } else if (report.where == kNobody || !named.contains(report.where)) {
     next.strikes += kStrikesPerFailure;
@@ -162,7 +164,10 @@ void drain(const Settings& settings, const Knowledge& known, const Report& repor
   next.drained_for = known.view.drained_for;
   for (const MemberId member : named.list()) {
     const bool slow = member == report.where && report.trouble == Trouble::slow;
-    if (!slow && !known.view.suspects.contains(member)) continue;
+    // The rank has failed twice on its last machine, so the next gets no second try. Then the job's
+    // failures last for more sick machines.
+    const bool is_next = member == report.where && next.rank_failures > 2;
+    if (!slow && !is_next && !known.view.suspects.contains(member)) continue;
     next.drained.insert(member);
     next.drained_for = slow ? next.cause
                             : fmt::format("two failures in a row pointed at {}; the last time, {}",
@@ -200,9 +205,9 @@ bool newcomers_may_be_at_fault(const Settings& settings, const Knowledge& known,
   const RollCall& roll_call = known.roll_call;
   Position best = view.best;
   return report.exit_code == static_cast<int>(Exit::bad_input) && job_goes_on(settings, known) &&
-         best.step > 0 && !known.activity.missed_holders && !view.proven_only &&
+         (best.step > 0 || best.runs > 1) && !known.activity.missed_holders && !view.proven_only &&
          view.active.common(view.proven) < view.active.size() &&
-         !best.advance(known.activity.position) &&
+         best.advance(known.activity.position) == Gain::none &&
          roll_call.present.common(view.proven) >= machines_needed(settings, known) &&
          !roll_call.tiers.empty() && roll_call.tiers.front().members.common(view.proven) > 0;
 }

@@ -104,6 +104,19 @@ void Membership::check_ranks() {
   if (pulses_.watched() && stall_timer_.stalled(now_)) {
     report({.trouble = Trouble::stall, .cause = no_progress(stall_timer_.idle(now_), pulses_)});
   }
+  follow_stop();
+}
+
+void Membership::follow_stop() {
+  Activity& activity = known_.activity;
+  if (!activity.stopping && !stop_requested_) return;
+  if (!stop_requested_) stop_requested();
+  changed(!std::exchange(activity.stopping, true));
+  if (!pulses_.unstopped && !activity.stopped.contains(self_)) {
+    activity.stopped.insert(self_);
+    changed();
+  }
+  if (own_stop_ && activity.stopped == known_.view.active) report(*own_stop_);
 }
 
 void Membership::stand_by() {

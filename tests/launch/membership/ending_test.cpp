@@ -47,6 +47,15 @@ TEST(Endings, AStopThatACrashCutsShortStartsTheRanksAgainToArchive) {
   cluster.expect_exits(75, 10s);
 }
 
+TEST(Endings, AStopWaitsForEveryRunSideBySide) {
+  Running cluster(4, 0, {.still_saves = 3});
+  cluster.fail_rank(0, Trouble::stopped);
+  cluster.run_for(30s);
+  EXPECT_TRUE(cluster.alive(3) && cluster.known(3).running() && cluster.known(3).activity.stopping);
+  cluster.program.still_saves.reset();
+  cluster.expect_exits(75, 1s);
+}
+
 TEST(Endings, AStopThatCannotReachTheArchiveHasFailed) {
   Running unsaved(4, 0, {.save_every = 1000, .has_archive = true});
   unsaved.request_stop(2);

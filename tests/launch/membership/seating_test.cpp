@@ -186,6 +186,20 @@ TEST(Seats, ASickRackIsReplacedAtOnce) {
   EXPECT_EQ(cluster.views().size(), 3);
 }
 
+TEST(Seats, ARankThatFindsThreeSickMachinesInTurnGetsAFourth) {
+  Running cluster(9);
+  for (int crash = 0; crash < 10 && cluster.alive(0) && cluster.seats().front() < 3; ++crash) {
+    const std::size_t views = cluster.views().size();
+    cluster.program.fails_at = cluster.step();
+    cluster.program.hangs = true;
+    cluster.fail_rank(cluster.seats().front(), Trouble::crash);
+    cluster.run_until([&] { return cluster.views().size() > views; }, 5s);
+    cluster.run_for(1s);
+  }
+  cluster.program.fails_at.reset();
+  cluster.finish();
+}
+
 TEST(Seats, AMachineThatHoldsUpEveryStepIsReplaced) {
   Running cluster(5, 1);
   cluster.sick[2] = Ailment::blocks;

@@ -1,0 +1,17 @@
+# A stop that a failure cut short gave 75, with the archive behind
+
+A model that tested 0.4 found it. Script: `kill_after_stop_exits_75`.
+
+**How it showed.** A rank was killed after the stop signal. The launcher gave 75, which lets the disks be wiped, and the archive was empty.
+The same held for a stop that came between a failure and the restart.
+
+**Cause.** Once asked to stop, a launcher gave 75 however the ranks ended.
+
+**Fix.** The pulse says whether there is an archive, and the roll call carries what is `AtStake`, so a spare knows too. With a checkpoint,
+the ranks are started again, and get the signal once they can catch it. They restore, archive and give their own 75. With steps but no
+checkpoint, or with no majority, the code is 70. Always giving 70 would have been simpler, but one kill would then end a job that requeues itself.
+
+**Test.** `test_a_kill_during_a_stop_gives_75_only_if_the_archive_is_not_behind`, `Endings.AStopThatACrashCutsShortStartsTheRanksAgainToArchive`,
+`Endings.AStopThatCannotReachTheArchiveHasFailed`.
+
+**Cost.** That stop takes a restart longer, and the batch system may kill it first. The nodes' protocol is now 5.

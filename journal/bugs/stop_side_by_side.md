@@ -1,0 +1,18 @@
+# With shots side by side, a stop saved only the quickest
+
+A model that tested 0.4 found it. Script: `stop_side_by_side`.
+
+**How it showed.** Two groups of ranks each had a `Run`. After SIGTERM the job gave 75, and the slower group had no checkpoint.
+
+**Cause.** The first rank's 75 ended the job. A signal to one node also reached only the `Run`s that had a rank there.
+
+**Fix.** The nodes gossip that the job is stopping, and each signals its ranks. A 75 is held until no node has a live rank in a `Run` that
+goes on.
+
+`mpirun` and `srun` kill all ranks at the first `MPI_Abort`, which no supervisor can prevent. `sbx supervise` gives 70 if it sees that a
+`Run` with an archive was cut short. `MPI_Finalize` in the abort's place would wait for the others, but for ever if they wait for the stopped
+group in a call of their own, as after a wall-time limit.
+
+**Test.** `Endings.AStopWaitsForEveryRunSideBySide`.
+
+**Cost.** If one rank exits with 75 of its own accord and its peers wait for it, the job ends only after `--stall-timeout`.

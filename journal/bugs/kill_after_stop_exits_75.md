@@ -1,9 +1,9 @@
 # A stop that a failure cut short gave 75, with the archive behind
 
-A model that tested 0.4 found it. Script: `kill_after_stop_exits_75`.
+A model that tested 0.4 found it. Scripts: `kill_after_stop_exits_75`, `failed_stop_exits_75`.
 
 **How it showed.** A rank was killed after the stop signal. The launcher gave 75, which lets the disks be wiped, and the archive was empty.
-The same held for a stop that came between a failure and the restart.
+The same held for a stop that came between a failure and the restart, and for a failed stop whose ending found no majority.
 
 **Cause.** Once asked to stop, a launcher gave 75 however the ranks ended.
 

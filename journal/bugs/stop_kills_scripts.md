@@ -8,8 +8,8 @@ Models that tested 0.4 found it. Scripts: `stop_kills_script_around_ranks`, `sto
 mpirun passes the signal to a rank's whole process group, and so to a script around it. And when a batch system signalled every process,
 both launchers took the script's death for the end of the ranks, and killed them.
 
-**Fix.** A shell is known by `/etc/shells`. The supervisor signals the launchers below its scripts, or only the ranks if their parents are
-scripts. If a stop signal kills a script, the shepherd follows the orphaned rank, and the supervisor waits for the ranks. A rank that then
+**Fix.** A shell is known by `/etc/shells`. The supervisor signals the ranks first. Later it signals the launchers below its scripts, unless the
+ranks' parents are scripts. If a stop signal kills a script, the shepherd follows the orphaned rank, and the supervisor waits for the ranks. A rank that then
 exits with 0 still fails, since the rest of its script has not run.
 
 With the signal delivered, `stop_kills_ranks_in_scripts` still failed: its steps slow from 1 ms to 3 s, and a round of the ranks' agreement

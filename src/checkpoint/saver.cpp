@@ -38,6 +38,7 @@ Saver::Saver(MPI_Comm comm, const Options& options, const Environment& environme
       agreement_(session_.comm(), kMostStepsPerRound),
       test_agreement_(session_.comm(), kMostTestStepsPerRound),
       started_at_s_(environment.started_at_s) {
+  watch_archive();
   if (!saves()) return;
   stop_request_.emplace(options_.folder);
   session_.require_machines(options_.copies);
@@ -94,6 +95,7 @@ Restored Saver::restore() {
   kept_.begin(std::move(series), found.discarded);
   // If they are back, the archive must get them.
   if (found.lacked_frames) kept_.note_series_change();
+  tend_other_runs();
   // A run may end before its first round of agreement does.
   if (session_.comm().all_reduce(wishes(false).stop ? 1 : 0, MPI_MAX) > 0) {
     agree_to_stop({.stop = true});
@@ -119,7 +121,7 @@ Restored Saver::restore() {
 
 Turn::Beginning Saver::beginning() {
   return {.saver = saves() ? this : nullptr,
-          .run = resumed_.incarnation.run(),
+          .run = resumed_.name_in_cuts,
           .step = resumed_.step,
           .cut = resumed_.cut};
 }
@@ -190,10 +192,12 @@ void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Sha
     const auto error_energy = moment.exact ? std::nullopt : std::optional(moment.error_energy);
     id = session_.offer(moment.step, items_.encode(floors, error_energy), options_.copies,
                         spread_steps());
+    session_.await_if_overdue(*id);
   });
   saved_step_ = moment.step;
   owes_save_ = false;
-  const auto enqueue_commit = [=, this, cut = turn_.cut(), shares = std::move(shares)] {
+  const auto enqueue_commit = [=, this, cut = turn_.cut(), shares = std::move(shares),
+                               ends = others_ends_] {
     const bool has_shares = !shares || are_saved(*shares);
     if (session_.coordinator() != nullptr) ++commits_;
     if (!has_shares && id) {
@@ -205,6 +209,7 @@ void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Sha
     }
     saved_changes_ = kept_.result_changes();
     committed_step_ = moment.step;
+    for (const auto& end : ends) end->is_committed = true;
     session_.enqueue([=, this, series = kept_.indexes()](Coordinator& coordinator) {
       return commit(coordinator, id, counts, moment, cut, series);
     });
@@ -224,6 +229,16 @@ void Saver::save_now(const Moment& moment, const std::function<void()>& lighten)
   changed_ = tests_due_ = false;
   unsaved_tests_ = 0;
   if (stopping_) stop();
+}
+
+bool Saver::save_new_pass(const Moment& moment) {
+  if (!started_ || session_.machines() < options_.copies) return false;
+  save({moment, {}}, Urgency::now);
+  session_.await(drain);
+  if (stopping_) stop();
+  if (has_saved()) return true;
+  throw Error(Exit::halted,
+              "the steps must be taken again, but their new start could not be saved");
 }
 
 void Saver::end_step(std::int64_t step) {
@@ -290,9 +305,27 @@ void Saver::finish(const Moment& moment) {
   kept_.end();
   session_.await([this](Coordinator& coordinator) { return conclude(coordinator); });
   tally_ = session_.from_root<Tally>([this] { return tally_of(*session_.coordinator()); });
-  leave(has_saved());
+  const bool is_saved = has_saved();
+  if (is_saved && is_aside_) await_eldest();
+  for (const auto& end : others_ends_) end->counts |= is_saved && end->is_committed;
+  leave(is_saved);
   started_ = false;
   reported_ = true;
+}
+
+void Saver::heed_stop() {
+  if (kept_.phase() != Kept::Phase::finished) return;
+  if (session_.comm().all_reduce(wants_stop() ? 1 : 0, MPI_MAX) == 0) return;
+  // 75 gives up the disks. If that would lose the end, the work has its best chance now.
+  const bool is_safe = session_.from_root<bool>([this] {
+    Coordinator& coordinator = *session_.coordinator();
+    const auto& newest = coordinator.newest();
+    return !last_save_failed_ && newest &&
+           (!session_.settings().has_archive || coordinator.archiver().holds(newest->id()));
+  });
+  if (!is_safe) return;
+  agree_to_stop({.stop = true});
+  throw Error(stop_error());
 }
 
 void Saver::log(const Event& event) {
@@ -392,6 +425,10 @@ void Saver::stop() {
     if (leaving_machines_) pulse::stop_failed();
     throw Error(Exit::halted, failure);
   }
+  if (const auto why = leaving_machines_ ? why_disks_are_needed() : ""; !why.empty()) {
+    pulse::stop_failed();
+    throw Error(Exit::halted, why);
+  }
   const Error error = stop_error();
   for (Saver* saver : savers) {
     if (saver != this) saver->turn_.loop().halt(error);
@@ -424,12 +461,15 @@ Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
     throw;
   }
   resumed_.incarnation = coordinator.incarnation();
+  resumed_.name_in_cuts = coordinator.name_in_cuts();
   resumed_.restarts = coordinator.restarts();
   if (const auto& newest = coordinator.newest()) {
     gauge_.saved(newest->id().step);
     resumed_.step = newest->id().step;
     resumed_.summary = newest->summary;
     resumed_.cut = newest->summary.cut;
+    resumed_.id = newest->id();
+    resumed_.cut_before = coordinator.cut_before();
     resumed_.spectra = newest->summary.spectra;
     resumed_.other_ranks = std::ssize(newest->state().pieces) != session_.comm().size();
     resumed_.items = newest->state().items;

@@ -35,11 +35,15 @@ struct Resumption {
   bool lacked_frames = false;
   bool other_ranks = false;
   Incarnation incarnation;
+  std::uint64_t name_in_cuts = 0;
   Cut cut;
+  SetId id;
+  std::optional<Cut> cut_before;  ///< That of its parent.
   std::vector<std::uint64_t> spectra;
   static auto fields(auto& s) {
     return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.discarded,
-                    s.ratio, s.lacked_frames, s.other_ranks, s.incarnation, s.cut, s.spectra);
+                    s.ratio, s.lacked_frames, s.other_ranks, s.incarnation, s.name_in_cuts, s.cut,
+                    s.id, s.cut_before, s.spectra);
   }
 };
 
@@ -63,9 +67,10 @@ class Saver {
   /// save that still waits for its step's results is given up.
   ~Saver();
   Parked park(std::span<const std::byte> bytes);
+  void ask_for(const std::string& request, const IsTooLossy& is_too_lossy);
   std::optional<Visited> visit();
   bool can_read_visited();
-  void follow_visited(bool branches);
+  bool follow_visited(bool branches);
   Restored restore();
   Turn::Beginning beginning();
   bool due(std::int64_t step) const;
@@ -73,6 +78,8 @@ class Saver {
   /// One save at a time: it is skipped while the last is under way.
   void save(const Loop::Snapshot& snapshot);
   void save_now(const Moment& moment, const std::function<void()>& lighten);
+  bool save_new_pass(const Moment& moment);
+  bool has_saved();
   void end_step(std::int64_t step);
 
   // Test steps have rounds of their own, since they must not count in the pace of real ones.
@@ -81,6 +88,7 @@ class Saver {
   void set_resumable_tests(bool are_saved) { tests_are_saved_ = are_saved; }
   bool tests_due() const { return started_ && saves() && (tests_due_ || saved_step_ < step_); }
   void finish(const Moment& moment);
+  void heed_stop();
   Kept& kept() { return kept_; }
 
   void note_change() { changed_ = true; }
@@ -105,6 +113,15 @@ class Saver {
   };
   using Shares = std::vector<std::shared_ptr<Share>>;
 
+  /// A younger run's last save, which was put aside and counts from the eldest's next.
+  struct End {
+    std::uint64_t eldest = 0;
+    /// When the run ended, if the others had all their output by then.
+    std::optional<std::int64_t> clock{};
+    bool is_committed = false;  ///< The eldest has begun that commit.
+    bool counts = false;
+  };
+
   static Task<> drain(Coordinator& coordinator) { co_await coordinator.drain(); }
 
   bool is_own_due(std::int64_t step) const;
@@ -115,6 +132,9 @@ class Saver {
   /// Codes the state. The eldest of a cut has the others' `shares`, and commits once they have.
   void offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Shares> shares = {});
   void end_agreements();
+  bool everywhere(bool holds) const {
+    return session_.comm().all_reduce(holds ? 1 : 0, MPI_MIN) == 1;
+  }
   double now_s() { return session_.host().now_s(); }
   bool saves() const { return options_.every_s > 0 || options_.every_steps > 0; }
 
@@ -126,6 +146,11 @@ class Saver {
   void agree_to_stop(const Wishes& agreed);
   [[noreturn]] void stop();
   Error stop_error();
+  /// The first run of a process on these stores does it, until it is asked to stop.
+  void tend_other_runs();
+  void watch_archive();
+  /// A stop that gives up the machines needs every run of the process archived.
+  std::string why_disks_are_needed() const;
 
   // These are in saver_cuts.cpp.
 
@@ -133,7 +158,8 @@ class Saver {
   /// This one, and those of its group that it can call.
   std::vector<Saver*> covered_savers();
   std::vector<Neighbour> elders();
-  /// After a failed start: has the next one take the cut before, if that would help.
+  /// After a failed start: has later ones pass over the elder's checkpoint, if the cut before would
+  /// do.
   void veto_lost_cut();
   bool is_owed_by_partner() const;
   bool needs_last_cut() const { return started_ && saves() && turn_.needs_last_cut(); }
@@ -142,8 +168,6 @@ class Saver {
   std::uint64_t new_mark() { return resumed_.incarnation.id + ++marks_; }
   void hold_for(const Turn& eldest, bool is_saved);
   void release_holds();
-  /// Whether the last save that has ended did so well, if there was one.
-  bool has_saved();
   void confirm_share();
   bool are_saved(const Shares& shares);
   bool are_archived(const Shares& shares);
@@ -151,6 +175,10 @@ class Saver {
   void share_archived_cuts(std::span<Saver* const> others);
   void complete_cut(const Shares& shares);
   void spread_news();
+  /// After a last save that was put aside, and while the run is still in its group.
+  void await_eldest();
+  /// Before a result is kept or erased after such a save: has the eldest save now, if that is safe.
+  void make_end_count();
   void leave(bool is_saved);
 
   // The rest runs on rank 0 only.
@@ -185,6 +213,8 @@ class Saver {
   std::int64_t saved_changes_ = 0;  ///< `Kept::result_changes` as of that save.
   Resumption resumed_;
   std::shared_ptr<Share> share_;
+  std::shared_ptr<End> end_;
+  std::vector<std::shared_ptr<End>> others_ends_;
   std::uint64_t marks_ = 0;
   bool owes_save_ = false;  ///< One fell due in the middle of a turn.
   bool is_aside_ = false;   ///< The last save counts only once the eldest has saved too.

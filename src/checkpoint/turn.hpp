@@ -2,6 +2,7 @@
 // one. It only watches the order of this rank's calls. See journal/one-cut-for-runs-in-turn.md.
 #pragma once
 
+#include <exception>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -58,6 +59,8 @@ class Turn {
   void note_call();
   /// That call takes or has taken a step, the one that leads to `step`.
   void note_step(std::int64_t step);
+  /// That call returns to the client.
+  void note_stepped();
   /// That call has found the pass at its end.
   void note_end() { has_ended_ = true; }
   /// The run is back at its first step, with those of `alternating()` or without any.
@@ -68,6 +71,9 @@ class Turn {
   [[nodiscard]] bool is_cut_short() const {
     return !has_ended_ && last_call_ > 0 && thread_->failure > last_call_;
   }
+  /// Whether an exception has left the client's loop since the last step of a run of the group, and
+  /// is still under way or being handled.
+  [[nodiscard]] bool is_interrupted();
   /// The run takes no more steps. `is_saved` says that a checkpoint has its last.
   void leave(bool is_saved);
 
@@ -89,6 +95,11 @@ class Turn {
   /// step. It may be finished in the middle of a turn, where the others cannot be saved.
   [[nodiscard]] bool needs_last_cut();
   void note_save();
+  /// Whether the run's `Bytes` or results have changed since the group's last step, which shows
+  /// that the client has added that turn's output. It is known only while `needs_last_cut`.
+  [[nodiscard]] bool has_got_output() const;
+  /// It moves on with each call of any run.
+  [[nodiscard]] std::int64_t clock() const { return thread_->clock; }
   /// Whether the steps since the group's last cut have shown that it was not at the top of the
   /// loop.
   [[nodiscard]] bool was_cut_mid_turn() const { return was_cut_mid_turn_; }
@@ -160,8 +171,13 @@ class Turn {
   std::vector<const Turn*> alternates_;
   /// Of its `Bytes`, if a cut has its last step.
   std::optional<std::uint64_t> digest_at_last_cut_;
+  std::optional<std::uint64_t> output_at_last_step_;
   std::int64_t resumed_step_ = 0;
   std::int64_t goal_ = 0;  ///< The step that the last call leads to.
+
+  // At the last call, since a whole loop may run in a handler.
+  std::exception_ptr handled_;
+  int uncaught_ = 0;
 
   // By the thread's clock, and 0 for never.
   std::int64_t began_ = 0;
@@ -175,6 +191,7 @@ class Turn {
   std::int64_t wait_ = 0;
   std::int64_t longest_wait_ = 0;
 
+  bool began_at_first_step_ = false;  ///< As of its first call.
   bool is_old_ = false;
   bool is_live_ = false;
   bool has_ended_ = false;

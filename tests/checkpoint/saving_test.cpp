@@ -55,7 +55,7 @@ TEST_F(CheckpointerTest, AStopAfterQuickStepsTakesFewMore) {
   options_.checkpoint.every_steps = 0;
   Client client(MPI_COMM_WORLD, options_);
   client.restore();
-  client.run_to(10);
+  while (client.step < 10) client.take_step();
   std::raise(SIGUSR1);
   EXPECT_EQ(client.run_to_halt().exit(), Exit::run_again);
   EXPECT_LE(client.step, 10 + 17);

@@ -4,6 +4,7 @@ import sys
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from tests.support.mpirun import BUILD, PYTHON, Result, mpirun, needs_open_mpi
 
@@ -131,6 +132,26 @@ def test_a_finished_run_opens_though_the_frames_that_it_read_are_erased(tmp_path
         start(program, tmp_path)
 
 
+def test_a_reader_is_refused_if_another_run_has_taken_its_inputs_place(tmp_path: Path) -> None:
+    program = """
+    v = np.zeros_like(u)
+    with sbx.exit_on_error():
+        for name in words:
+            first = open_run(name)
+            first.protect_field("u", u, *where)
+            frames = sbx.Series(first, "frames", u.dtype, *where)
+            first.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)),
+                        after_step=lambda n: frames.append(n - 1, u))
+        with open_run("reader") as reader:
+            reader.protect_field("v", v, *where)
+            reader.solve(lambda n: np.add(v, 1, out=v), lambda: float(np.sum(v * v)),
+                         after_step=lambda n: frames.read(n - 1))"""
+    start(program, tmp_path, "old")
+    start(program, tmp_path)
+    assert "in its place" in start(program, tmp_path, "new", code=64).stderr
+    start(program, tmp_path, "old")
+
+
 def test_frames_that_0_2_erased_are_not_missed_while_a_machine_is_away(tmp_path: Path) -> None:
     shutil.unpack_archive(HERE / "released_series.tar.gz", tmp_path)
     for machines in [1, 1], [1, 1, 1]:
@@ -218,3 +239,113 @@ def test_runs_in_turn_outlive_two_machines_and_fall_back_together(tmp_path: Path
         copy.unlink()
     assert "takes both back" in start(program, tmp_path, "10", code=70, machines=4).stderr
     start(program, tmp_path, "10", machines=4)
+
+
+def test_a_finish_in_a_finally_saves_no_half_step(tmp_path: Path) -> None:
+    program = """
+    image = np.zeros(1)
+    with sbx.exit_on_error(), open_run() as run:
+        run.protect_field("u", u, *where)
+        run.protect_bytes("image", image.tobytes, lambda b: np.copyto(image, np.frombuffer(b)))
+        first = run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
+        assert words[0] != "end" or first == 17
+        try:
+            while run.step():
+                if (words[0], run.steps_done()) == ("raise", 15):
+                    raise OSError
+                image += u[0, 0, 0]
+                if (words[0], run.steps_done()) == ("exit", 17):
+                    sys.exit()
+        finally:
+            run.finish()
+        assert image == 210"""
+    assert "an exception has left the loop" in start(program, tmp_path, "raise", code=70).stderr
+    start(program, tmp_path, "exit")
+    start(program, tmp_path, "end")
+
+
+@pytest.mark.parametrize("term", ["before", "after"])
+def test_a_kill_loses_nothing_of_a_younger_run_that_has_finished(tmp_path: Path, term: str) -> None:
+    """Before the turn's term is added, the elder cannot be saved, so both go back."""
+    program = """
+    v, image = np.zeros_like(u), np.zeros(1)
+    with sbx.exit_on_error():
+        a, b = open_run("a", steps=30), open_run("b", steps=15)
+        a.protect_bytes("image", image.tobytes, lambda s: np.copyto(image, np.frombuffer(s)))
+        frames = sbx.Series(b, "frames", v.dtype, *where)
+        for run, w in (a, u), (b, v):
+            run.protect_field("w", w, *where)
+            first = run.begin(lambda n, w=w: np.add(w, 1, out=w), lambda w=w: float(np.sum(w * w)))
+        assert first == int(words[1])
+
+        def end_younger():
+            b.finish()
+            b.keep("total", sum(frames.read(n) for n in range(1, 16)), *where)
+            frames.erase()
+            if first == 0:
+                comm.Abort(9)
+
+        while b.steps_done() < 15 and a.step() & b.step():
+            frames.append(b.steps_done(), v)
+            if (words[0], b.steps_done()) == ("after", 15):
+                end_younger()
+            image += u[0, 0, 0]
+        if words[0] == "before" and first < 15:
+            end_younger()
+        b.finish()
+        b.recall("total", v, *where)
+        assert image == 120 and np.allclose(v, 120, rtol=1e-2)
+        del a, b, run, frames"""
+    start(program, tmp_path, term, "0", code=9)
+    start(program, tmp_path, term, "15" if term == "before" else "10")
+
+
+def test_a_run_is_taken_again_if_its_input_s_last_save_had_failed(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error():
+        with open_run("a", steps=1) as a:
+            v = np.zeros_like(u)
+            a.protect_field("v", v, *where)
+            if a.restore() == 0:
+                v += float(words[0])
+                a.end_step()
+            a.finish()
+        u += int(words[1])
+        with open_run("b") as b:
+            b.protect_field("u", u, *where)
+            b.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
+        assert (u == 20 + int(words[1])).all()"""
+    assert "FAILED" in start(program, tmp_path, "nan", "1").stderr
+    assert "taken again" in start(program, tmp_path, "1", "2").stderr
+    start(program, tmp_path, "1", "3", code=64)
+
+
+def test_the_steps_wait_for_an_overdue_save(tmp_path: Path) -> None:
+    """The steps wait after a quarter of the deadline, for at most an eighth each."""
+    start("""
+    import time
+    os.environ["SBX_SAVE_DEADLINE_S"] = "4"
+    with open_run() as run:
+        run.protect_field("u", u, *where)
+        for n in range(run.restore(), 11):
+            u += 1
+            if n == 9:
+                began = time.monotonic()
+            time.sleep(1.01 * (n == 10))
+            run.end_step()
+        events = "".join(log.read_text() for log in out.glob("store-*/events.jsonl"))
+        assert "checkpoint_saved" in events or time.monotonic() > began + 1.5""", tmp_path)
+
+
+def test_traces_that_take_several_messages_arrive_whole(tmp_path: Path) -> None:
+    start("""
+    gains = 0.1 + np.arange(12_000 * comm.rank)
+    with sbx.Run(comm, steps=200, progress=False) as run:
+        run.protect_field("u", u, *where)
+        run.record(sbx.Traces(range(len(gains)), lambda: gains * u[0, 0, 0]))
+        for _ in range(run.restore(), 200):
+            u += 1
+            run.end_step()
+        table = run.traces()
+    assert comm.rank or np.array_equal(table, np.outer(range(1, 201), 0.1 + np.arange(12_000)))
+    """, tmp_path)

@@ -8,7 +8,8 @@
 // ranks end by noting an error, and exit with 0. With `archive=1` they claim to have one, and with
 // `saves=1` to have saved each step. With `hold=FILE` they wait for it, once asked to stop. With
 // `last=SIGNAL`, rank 0 raises it after MPI_Finalize at the first start, and with `last=0` calls
-// _exit(0) there at every start. A start takes no more than `shots` Runs.
+// _exit(0) there at every start. A start takes no more than `shots` Runs. The rank `bystander` is
+// in none, and dies of a stop signal.
 #include <fmt/format.h>
 #include <mpi.h>
 #include <sys/socket.h>
@@ -78,6 +79,10 @@ class Solver {
 
   int run() {
     log_start();
+    if (rank_ == number("bystander")) {
+      options_["pulse"] = std::to_string(0);
+      for (const int signal : {SIGTERM, SIGUSR1}) std::signal(signal, SIG_DFL);
+    }
     if (options_.contains("stuck_on")) leave_a_thread_stuck(options_.at("stuck_on"));
     if (number("before") != 0 && is_chosen()) misbehave(0);
     int step = 0;
@@ -132,7 +137,7 @@ class Solver {
   }
 
   void begin_run(int shot) const {
-    if (number("pulse") == 0) return;
+    if (number("pulse") == 0) return void(MPI_Barrier(MPI_COMM_WORLD));
     sbx::pulse::Gauge().rest();
     const sbx::pulse::Arrival arrival(std::to_string(shot), number("shot_steps"));
     if (number("archive") != 0) sbx::pulse::has_archive();
@@ -208,13 +213,12 @@ class Solver {
   }
 
   fs::path folder_;
-  std::map<std::string, std::string> options_{{"steps", "1"},   {"step_ms", "0"},
-                                              {"bytes", "8"},   {"pulse", "1"},
-                                              {"rank", "-1"},   {"at", "-1"},
-                                              {"exit", "0"},    {"catch", "0"},
-                                              {"archive", "0"}, {"saves", "0"},
-                                              {"once", "0"},    {"before", "0"},
-                                              {"after", "0"},   {"shot_steps", "1000000000"}};
+  std::map<std::string, std::string> options_{
+      {"steps", "1"},   {"step_ms", "0"}, {"bytes", "8"},
+      {"pulse", "1"},   {"rank", "-1"},   {"at", "-1"},
+      {"exit", "0"},    {"catch", "0"},   {"bystander", "-1"},
+      {"archive", "0"}, {"saves", "0"},   {"once", "0"},
+      {"before", "0"},  {"after", "0"},   {"shot_steps", "1000000000"}};
   int rank_ = 0;
   int size_ = 0;
 };

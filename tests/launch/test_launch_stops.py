@@ -69,6 +69,14 @@ def test_the_ranks_save_though_the_signal_has_killed_a_script(tmp_path: Path,
 
 
 @pytest.mark.parametrize("launcher", [RUN, SUPERVISE])
+def test_a_stop_spares_a_rank_that_is_in_no_run(tmp_path: Path, launcher: list[str]) -> None:
+    (tmp_path / "go").touch()
+    with stepping(tmp_path, launcher, "bystander=1") as job:
+        job.terminate()
+        assert job.wait(PATIENCE_S) == 75 and (tmp_path / "stopped").exists()
+
+
+@pytest.mark.parametrize("launcher", [RUN, SUPERVISE])
 @pytest.mark.parametrize(("options", "code", "runs"),
                          [("saves=1", 75, 1), ("archive=1", 70, 1), ("archive=1 saves=1", 75, 2)])
 def test_a_kill_during_a_stop_gives_75_only_if_the_archive_is_not_behind(

@@ -66,7 +66,7 @@ def test_failures_are_not_counted_across_shots(tmp_path: Path) -> None:
 def test_a_crash_after_a_run_with_a_new_name_is_not_retried_for_ever(tmp_path: Path,
                                                                      launcher: list[str]) -> None:
     """Each start does one shot more, which is all that a folder named after the time shows."""
-    program = [SOLVER, tmp_path, *"steps=1000 shot_steps=1 shots=1 after=1 do=3".split()]
+    program = f"{SOLVER} . steps=1000 shot_steps=1 shots=1 after=1 do=3".split()
     done = subprocess.run([SBX, launcher[0], "--max-failures", "2", *launcher[1:], *program],
                           cwd=tmp_path, timeout=PATIENCE_S)
     assert (done.returncode, step(tmp_path)) == (3, 9)

@@ -71,6 +71,7 @@ std::uint32_t version_of(const Manifest& manifest) {
   const auto is_complex = [](const PieceSet& set) {
     return std::ranges::any_of(set.items, &Item::is_complex);
   };
+  if (manifest.alias != 0) return 5;
   if (!manifest.summary.cut.is_empty() || !manifest.summary.spectra.empty()) return 4;
   if (std::ranges::any_of(manifest.series, &SeriesIndex::has_own_copies)) return 4;
   if (manifest.own_id || std::ranges::any_of(manifest.sets, is_complex)) return 3;
@@ -104,6 +105,7 @@ void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
     visit(record.summary.cut);
     for (auto& index : record.series) visit(index.has_own_copies);
     visit(record.summary.spectra);
+    if (version >= 5) visit(record.alias);
   }
 }
 
@@ -238,6 +240,20 @@ void Manifest::discard_inline_parts(const std::set<SetId>& erased) {
   discarded.insert(discarded.end(), erased.begin(), erased.end());
   std::erase_if(sets, [&](const PieceSet& set) { return erased.contains(set.id); });
   tidy_discarded();
+}
+
+int Manifest::copies_of(const PieceSet& set) const {
+  if (set.is_of_series()) return series_named(set.items[0].name)->copies;
+  const auto own = std::ranges::find(sets, set.id, &PieceSet::id);
+  std::size_t fewest = machines.size();
+  for (const auto& piece : own->pieces) fewest = std::min(fewest, piece.holders.size());
+  return static_cast<int>(fewest);
+}
+
+int Manifest::least_copies_of(const SeriesIndex& index) const {
+  // Before format 4 it may have asked for any number but the usual one.
+  const int of_state = copies_of(state());
+  return index.has_own_copies || index.copies != of_state + 1 ? index.copies : of_state;
 }
 
 const SeriesIndex* Manifest::series_named(const std::string& name) const {

@@ -4,6 +4,7 @@
 #include "launch/membership/membership.hpp"
 #include "launch/membership/seating.hpp"
 #include "launch/membership/verdict.hpp"
+#include "sbx/error.hpp"
 
 namespace sbx::launch {
 namespace {
@@ -112,11 +113,18 @@ void Membership::follow_stop() {
   if (!activity.stopping && !stop_requested_) return;
   if (!stop_requested_) stop_requested();
   changed(!std::exchange(activity.stopping, true));
-  if (!pulses_.unstopped && !activity.stopped.contains(self_)) {
+  const bool has_own_75 = own_stop_ && own_stop_->trouble == Trouble::stopped;
+  if (has_own_75 || (pulses_.stopped && !pulses_.migrating))
+    changed(!std::exchange(activity.saved, true));
+  if (pulses_.unstopped.empty() && !activity.stopped.contains(self_)) {
     activity.stopped.insert(self_);
     changed();
   }
-  if (own_stop_ && activity.stopped == known_.view.active) report(*own_stop_);
+  if (!own_stop_ || activity.stopped != known_.view.active) return;
+  if (has_own_75 || !activity.saved) return report(*own_stop_);
+  report({.trouble = Trouble::stopped,
+          .cause = "the ranks have saved and stopped; give the command again",
+          .exit_code = static_cast<std::uint8_t>(Exit::run_again)});
 }
 
 void Membership::stand_by() {

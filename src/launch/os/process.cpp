@@ -216,10 +216,6 @@ bool is_final(int exit_code) {
          exit == Exit::run_again;
 }
 
-bool died_of_a_stop(int exit_code) {
-  return exit_code == exit_code_of(SIGTERM) || exit_code == exit_code_of(SIGUSR1);
-}
-
 int weightier(int first, int second) {
   return first == 0 || (is_final(second) && !is_final(first)) ? second : first;
 }

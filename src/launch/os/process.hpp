@@ -64,8 +64,6 @@ int exit_code_of(int wait_status);
 std::string describe_exit(int exit_code);
 /// Whether running the program again at once cannot help.
 bool is_final(int exit_code);
-/// Whether it is that of a process that SIGTERM or SIGUSR1 has killed.
-bool died_of_a_stop(int exit_code);
 /// Of two ranks' codes: a final one, or else any but 0. Of equals, the first.
 int weightier(int first, int second);
 

@@ -38,22 +38,36 @@ class Whereabouts {
   [[nodiscard]] bool is_alone() const;
   /// Takes the next place in the folder. `stored` is null if the store has no record. Collective.
   Credentials arrive(const CheckRecord* stored);
+  /// Whether an earlier run of this process had that folder. It is known after `arrive`.
+  [[nodiscard]] bool is_opened_again() const { return is_opened_again_; }
   [[nodiscard]] Place& place() { return place_; }
+  /// Digests of what tells a later start that it has the same solver: the fingerprint or else the
+  /// job, and the job alone. Each has the place in it, and is 0 if there is no such thing.
+  [[nodiscard]] std::uint64_t solver_key() const;
+  [[nodiscard]] std::uint64_t job_key() const;
+  [[nodiscard]] const std::string& folder() const { return folder_; }
   /// Writes the place into the record.
   void sign(CheckRecord& record) const;
   /// Whether an earlier run's result, which may be this one's input, has been replaced since the
   /// stored steps were taken. It holds until `begin_anew`.
   [[nodiscard]] bool is_outdated() const {
-    return place_.outdated || replaced_ > place_.replaced_before;
+    return place_.outdated || replaced_ > place_.replaced_before ||
+           place_.replaced_before == kUnsavedInput;
   }
   void begin_anew() {
     place_.replaced_before = replaced_;
     place_.outdated = false;
   }
+  /// The run's result could not be saved, so the next start works it out again, with other noise.
+  /// The process's later runs are outdated by then.
+  static void note_unsaved_result();
   /// Once the finished run is saved.
   void leave(std::int64_t steps_given_up) const;
 
  private:
+  /// Stands for `Place::replaced_before` if an earlier run's result was not saved.
+  static constexpr std::int64_t kUnsavedInput = std::int64_t{1} << 62;
+
   void enter_in_roll(bool finished) const;
 
   const comm::Communicator* comm_;
@@ -64,7 +78,9 @@ class Whereabouts {
   std::int64_t start_ = 0;
   std::uint64_t key_ = 0;  ///< Of the job, the folder and the fingerprint.
   std::int64_t replaced_ = 0;
+  bool follows_unsaved_result_ = false;
   bool keeps_roll_ = false;
+  bool is_opened_again_ = false;
   Place place_;
   std::shared_ptr<const bool> presence_;
 };

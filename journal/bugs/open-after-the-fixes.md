@@ -4,8 +4,6 @@ Models found these while they tried to break the fixes. Each script is in `tests
 
 | Script | How it shows | Cause | Is it new? |
 | --- | --- | --- | --- |
-| `stop_through_script_with_trap` | A stop saves nothing | With a `trap`, bash catches SIGUSR1 only to die of it, and the supervisor takes it for a launcher that passes signals on | No |
-| `stop_kills_ranks_in_scripts` | The same, with slow steps and a script around each rank | The supervisor signals only `mpirun`, whose signal kills the scripts | No |
 
 `stop_during_relaunch` and `segy_outlasts_wall_time` passed after their fixes, but each failed in a later run of all scripts under load. They stay among the known issues.
 

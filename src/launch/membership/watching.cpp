@@ -4,6 +4,7 @@
 #include "launch/membership/membership.hpp"
 #include "launch/membership/seating.hpp"
 #include "launch/membership/verdict.hpp"
+#include "sbx/error.hpp"
 
 namespace sbx::launch {
 namespace {
@@ -25,6 +26,7 @@ void Membership::observe(const PulseSample& sample) {
   if (!ranks_up_ || followed_ != known_.view.round) return;
   Activity& activity = known_.activity;
   pulses_ = sample;
+  at_stake_ = launch::at_stake(at_stake_, sample);
   copies_ = std::max(copies_, sample.copies);
   if (sample.ending) activity.failing.insert(self_);
   // If sleep is the program's habit, then it shows on the proven machines too.
@@ -103,6 +105,26 @@ void Membership::check_ranks() {
   if (pulses_.watched() && stall_timer_.stalled(now_)) {
     report({.trouble = Trouble::stall, .cause = no_progress(stall_timer_.idle(now_), pulses_)});
   }
+  follow_stop();
+}
+
+void Membership::follow_stop() {
+  Activity& activity = known_.activity;
+  if (!activity.stopping && !stop_requested_) return;
+  if (!stop_requested_) stop_requested();
+  changed(!std::exchange(activity.stopping, true));
+  const bool has_own_75 = own_stop_ && own_stop_->trouble == Trouble::stopped;
+  if (has_own_75 || (pulses_.stopped && !pulses_.migrating))
+    changed(!std::exchange(activity.saved, true));
+  if (pulses_.unstopped.empty() && !activity.stopped.contains(self_)) {
+    activity.stopped.insert(self_);
+    changed();
+  }
+  if (!own_stop_ || activity.stopped != known_.view.active) return;
+  if (has_own_75 || !activity.saved) return report(*own_stop_);
+  report({.trouble = Trouble::stopped,
+          .cause = "the ranks have saved and stopped; give the command again",
+          .exit_code = static_cast<std::uint8_t>(Exit::run_again)});
 }
 
 void Membership::stand_by() {
@@ -176,7 +198,8 @@ Gossip Membership::message() const {
           .leaving = leaving(),
           .command = commands_.own(),
           .finished = own_finish_,
-          .job = last_job_seen_};
+          .job = last_job_seen_,
+          .environment = environments_.own()};
 }
 
 void Membership::gossip() {

@@ -65,7 +65,7 @@ class Saver {
   /// save that still waits for its step's results is given up.
   ~Saver();
   Parked park(std::span<const std::byte> bytes);
-  void ask_for(const std::string& request, const IsTooLossy& is_too_lossy);
+  void ask_for(const Asking& asking);
   std::optional<Visited> visit();
   bool can_read_visited();
   bool follow_visited(bool branches);
@@ -132,8 +132,8 @@ class Saver {
   /// The first run of a process on these stores does it, until it is asked to stop.
   void tend_other_runs();
   void watch_archive();
-  /// A stop that gives up the machines needs every run of the process archived.
-  std::string why_disks_are_needed() const;
+  /// A stop that gives up the machines needs every run of the program archived.
+  std::string why_disks_are_needed();
 
   // These are in saver_cuts.cpp.
 

@@ -6,6 +6,7 @@ namespace {
 
 /// The archives that lack their runs' newest checkpoints. It outlasts those runs.
 thread_local std::set<Path> archives_behind;
+thread_local std::set<std::uint64_t> runs_opened;
 
 }  // namespace
 
@@ -17,18 +18,27 @@ void Saver::watch_archive() {
   });
 }
 
-std::string Saver::why_disks_are_needed() const {
+std::string Saver::why_disks_are_needed() {
+  int job_size = 0;
+  MPI_Comm_size(MPI_COMM_WORLD, &job_size);
+  // A run on the job's other ranks may be archiving just now, and answers for itself.
+  if (session_.comm().size() == job_size) {
+    session_.await([opened = runs_opened](Coordinator& coordinator) {
+      return coordinator.steward().find_unarchived(opened);
+    });
+  }
+  Coordinator* coordinator = session_.coordinator();
+  std::string archive = coordinator != nullptr ? coordinator->steward().archive_behind() : "";
+  if (!archives_behind.empty()) archive = *archives_behind.begin();
   return session_.comm().first_of(
-      archives_behind.empty()
-          ? ""
-          : "asked to stop, but an earlier run could not be archived in " +
-                archives_behind.begin()->string() +
-                ". Keep the machines' stores until its command has been given again");
+      archive.empty() ? ""
+                      : "asked to stop, but another run of this program is not archived in " + archive +
+                            ". Keep the machines' stores, and give the command again with that run");
 }
 
-void Saver::ask_for(const std::string& request, const IsTooLossy& is_too_lossy) {
+void Saver::ask_for(const Asking& asking) {
   if (Coordinator* coordinator = session_.coordinator())
-    coordinator->ask_for(request, is_too_lossy);
+    coordinator->ask_for(asking);
 }
 
 std::optional<Visited> Saver::visit() {
@@ -85,6 +95,7 @@ bool Saver::follow_visited(bool branches) {
 }
 
 void Saver::tend_other_runs() {
+  runs_opened.insert(resumed_.incarnation.run());
   thread_local std::set<std::pair<Path, std::vector<std::string>>> tended;
   const auto is_first = [this] {
     return tended.emplace(roots_[Place::machine], session_.coordinator()->cluster().names()).second;

@@ -23,14 +23,20 @@ std::string Run::Impl::why_unsuited(const run::Totals& totals, std::int64_t step
 }
 
 void Run::Impl::follow_another_folder() {
-  checkpointer_.ask_for(request_.text(), [this](const auto& stage, auto ledger) {
+  const auto is_too_lossy = [this](const checkpoint::Stage& stage, auto ledger) {
     run::Totals totals = accounts_.totals();
     if (!ledger.empty()) run::read_record(ledger, totals);
     const bool is_audited_again =
         stage.is_finished && totals.ledger.spent() > 0 && request_.lowers_tolerance(totals.leeway);
     return is_audited_again || totals.ledger.overdrawn() ||
            !request_.why_unmet(totals.leeway, totals.ledger).empty();
-  });
+  };
+  const auto is_of_this_command = [this](const checkpoint::Stage& /*stage*/, auto ledger) {
+    run::Totals totals = accounts_.totals();
+    const auto record = ledger.empty() ? std::nullopt : run::read_record(ledger, totals);
+    return record && record->place && run::has_this_command(*record->place);
+  };
+  checkpointer_.ask_for({request_.text(), is_too_lossy, is_of_this_command});
   if (!checks_.may_follow()) return;
   std::string note;
   int finished_runs_compared = 0;

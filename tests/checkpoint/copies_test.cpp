@@ -173,6 +173,15 @@ TEST(Copies, SavesGoRoundADiskOnWhichOnlySomeRanksCanMakeRoom) {
 }
 
 /// Each disk has room for two copies of all frames and a few states, but not for three.
+TEST(Copies, AManifestClaimsNoExtraCopyThatADiskCouldNotTake) {
+  Schedule schedule(1, 3, 0);
+  give_series(schedule);
+  schedule.site().machines[2].most_pieces = 0;
+  const Job& job = schedule.run();
+  ASSERT_EQ(job.failure(), "");
+  EXPECT_EQ(job.newest().value().series.at(0).copies, 2);
+}
+
 TEST(Copies, ExtraCopiesOfFramesGiveWayToTheSaves) {
   constexpr int kParts = 20;
   Schedule schedule(1, 3, 0);

@@ -18,8 +18,8 @@ PRELUDE = """if True:
     os.chdir(sys.argv[1])
     os.environ.update(SBX_MACHINE=f"m{comm.rank}", SBX_STORE=f"stores/{comm.rank}",
                       SBX_HOLDER_WAIT_S="0.1")
-    u, v = np.zeros((2, 6 // comm.size, 4, 4))
-    where = (6, 4, 4), ((len(u) * comm.rank, 0, 0), u.shape)
+    u, v = np.zeros((2, 12 // comm.size, 4, 4))
+    where = (12, 4, 4), ((len(u) * comm.rank, 0, 0), u.shape)
     def open_run(folder, steps=100, **options):
         return sbx.Run(comm, steps=steps, checkpoint_folder=folder, progress=False, **options)
     def count(w):

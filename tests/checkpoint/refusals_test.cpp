@@ -151,5 +151,46 @@ TEST(Refusals, ABackupThatIsUnpackedBesideALaterFolderCounts) {
   EXPECT_EQ(disk.list(backup.parent_path()).size(), 1);
 }
 
+TEST(Refusals, OfAFileAndItsBackupTheWholeOneStays) {
+  const Incarnation old{1, 1};
+  const Buffer whole(100, std::byte{7});
+  PieceSet set{{old, 1, 10}, {{"u", ItemKind::series, 8, {1, 1, 1}}}, {}};
+  set.pieces.push_back({{Box{{}, {1, 1, 1}}}, std::ssize(whole), piece_checksum(whole), {}});
+  const std::map<std::string, Buffer> files{{piece_name({set.id, 0}), whole},
+                                            {list_name(set.id), seal(PartList::of(set))}};
+  for (const bool is_backup_damaged : {false, true}) {
+    Disk disk;
+    const Store store(disk, "/store", Incarnation{2, 2});
+    store.claim();
+    const Path backup = Path("/store") / kCheckpointsFolder / folder_name(old);
+    disk.make_folder(backup);
+    for (const auto& [name, bytes] : files) {
+      Buffer damaged = bytes;
+      damaged[20] ^= std::byte{1};
+      store.put(name, 0, is_backup_damaged ? bytes : damaged);
+      disk.write_and_sync(backup / name, 0, is_backup_damaged ? damaged : bytes);
+    }
+    const Store next(disk, "/store", Incarnation{3, 3});
+    next.claim();
+    for (const auto& [name, bytes] : files) EXPECT_EQ(next.read_record(name), bytes) << name;
+  }
+}
+
+TEST(Branching, AFileThatCannotBeLinkedCostsNoOther) {
+  Disk disk;
+  const Incarnation owner{1, 1};
+  const SetId set{owner, 1, 10};
+  const Store store(disk, "/store", owner);
+  store.claim();
+  for (const int rank : {0, 1}) store.put(piece_name({set, rank}), 0, Buffer(3));
+  const Graft graft{{2, 2}, {}, {set}};
+  disk.before = [links = 0](Disk::Call call) mutable {
+    if (call == Disk::Call::write && ++links == 2)
+      throw std::system_error(std::make_error_code(std::errc::io_error));
+  };
+  EXPECT_THROW(store.branch("/branch", graft), std::system_error);
+  EXPECT_EQ(Store(disk, "/branch").inventory().pieces.size(), 1);
+}
+
 }  // namespace
 }  // namespace sbx::checkpoint::simulation

@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from tests.checkpoint.folders import COUNTER, exported, files, fill_disks, start
+from tests.checkpoint.folders import COUNTER, exported, files, fill_disks, sbx, start
 from tests.support.mpirun import needs_open_mpi
 
 pytestmark = needs_open_mpi
@@ -101,6 +101,22 @@ def test_a_removed_run_does_not_replace_its_successor(tmp_path: Path, problem: s
     assert "of step 20" in start(COUNTER, tmp_path, "out", 50, -1, *options).stderr
 
 
+@pytest.mark.parametrize("dropped_at, stores", [(-1, 2), (11, 1)])
+def test_a_new_folder_that_resumes_from_the_archive_is_told_from_the_old(
+        tmp_path: Path, dropped_at: int, stores: int) -> None:
+    options = "checkpoint_archive=archive", "checkpoint_fingerprint=shot"
+    start(COUNTER, tmp_path, "one", 20, dropped_at, *options, machines=4)
+    (tmp_path / "all").mkdir()
+    for machine in "123":
+        (tmp_path / "stores" / machine).rename(tmp_path / "all" / machine)
+    assert "resuming" in start(COUNTER, tmp_path, "two", 40, -1, *options).stderr
+    assert len(list(tmp_path.glob("stores/0/**/roster"))) == stores
+    sbx("verify", tmp_path / "stores/0", "--folder", tmp_path / "two")
+    (tmp_path / "stores").rename(tmp_path / "all/stores")
+    assert [np.max(exported(tmp_path, folder, stores="all"))
+            for folder in ("one", "two")] == [20 if stores == 2 else 40, 40]
+
+
 def test_an_archive_keeps_the_user_s_own_drafts(tmp_path: Path) -> None:
     (tmp_path / "project/drafts").mkdir(parents=True)
     own = [tmp_path / "project/drafts" / name for name in ("paper.tex", "paper.2.draft")]
@@ -108,6 +124,28 @@ def test_an_archive_keeps_the_user_s_own_drafts(tmp_path: Path) -> None:
         path.touch()
     start(COUNTER, tmp_path, "out", 10, -1, "checkpoint_archive=project")
     assert all(path.exists() for path in own)
+
+
+@pytest.mark.parametrize("lost", [1, 2, 3])
+def test_a_result_outlives_any_two_machines(tmp_path: Path, lost: int) -> None:
+    program = COUNTER.replace("run.finish()", 'run.finish(); run.keep("image", 2 * u, *where)')
+    start(program, tmp_path, "out", 5, -1, machines=4)
+    for machine in 0, lost:
+        shutil.rmtree(tmp_path / f"stores/{machine}")
+    assert np.all(exported(tmp_path, "out") == 5)
+    assert np.all(exported(tmp_path, "out", "image") == 10)
+
+
+@pytest.mark.parametrize("folder", ["out", "next"])
+def test_a_result_s_extra_copy_gives_way(tmp_path: Path, monkeypatch: pytest.MonkeyPatch,
+                                         folder: str) -> None:
+    start(COUNTER, tmp_path, "out", 4, -1, machines=4)
+    state = next(tmp_path.glob("stores/0/checkpoints/*/*.manifest")).stem
+    holders = [path.parents[1] for path in tmp_path.glob(f"stores/*/*/*/{state}-rank0.piece")]
+    fill_disks(tmp_path, monkeypatch, [one / f"*/{state}-rank0.piece" for one in holders])
+    start(COUNTER, tmp_path, folder, 8, -1, machines=4)
+    assert [len(holders), len(list(tmp_path.glob(f"stores/*/*/*/{state}-rank0.piece")))] == [3, 2]
+    sbx("verify", tmp_path / "stores")
 
 
 def test_a_copy_of_runs_in_turn_goes_on_in_stores_of_its_own(tmp_path: Path) -> None:

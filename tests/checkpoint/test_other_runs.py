@@ -49,6 +49,15 @@ SURVEY = """
         with open_run("second", 10 ** 6, validated=True) as run:
             run.protect_field("u", v, *where)
             run.solve(**count(v), after_step=lambda n: os.kill(os.getpid(), signal.SIGUSR1))"""
+# With the file `stop`, it is asked to stop as it opens its first run.
+REOPENS = """
+    with sbx.exit_on_error():
+        for name, w in ("first", u), ("second", v):
+            with open_run(name, 10, checkpoint_archive="archives/" + name) as run:
+                if Path("stop").exists():
+                    os.kill(os.getpid(), signal.SIGUSR1)
+                run.protect_field("u", w, *where)
+                run.solve(**count(w))"""
 
 
 def test_a_shot_that_is_skipped_gets_its_copies_back(tmp_path: Path) -> None:
@@ -149,9 +158,18 @@ def test_one_machine_must_have_what_a_branch_has_linked_there(tmp_path: Path) ->
 def test_a_stop_needs_the_earlier_runs_archived(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "first", 5, -1)
     (tmp_path / "archive").touch()
-    assert "earlier run could not be archived" in start(SURVEY, tmp_path, code=70).stderr
+    assert "is not archived in" in start(SURVEY, tmp_path, code=70).stderr
     (tmp_path / "archive").unlink()
     start(SURVEY, tmp_path, code=75)
+
+
+def test_a_stop_needs_the_later_runs_of_its_command_archived(tmp_path: Path) -> None:
+    start(REOPENS, tmp_path)
+    (tmp_path / "stop").touch()
+    start(REOPENS, tmp_path, code=75)
+    shutil.rmtree(tmp_path / "archives/second")
+    assert "archives/second" in start(REOPENS, tmp_path, code=70).stderr
+    start(REOPENS, tmp_path, "another command", code=75)
 
 
 def test_frames_that_were_erased_are_not_missed_after_a_fallback(tmp_path: Path) -> None:

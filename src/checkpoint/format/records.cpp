@@ -79,7 +79,11 @@ std::uint32_t version_of(const Manifest& manifest) {
   return manifest.series.empty() ? 1 : 3;
 }
 
-std::uint32_t version_of(const Roster& roster) { return roster.failed.count == 0 ? 1 : 2; }
+std::uint32_t version_of(const Roster& roster) {
+  if (!roster.archive.empty()) return 3;
+  return roster.failed.count == 0 ? 1 : 2;
+}
+
 std::uint32_t version_of(const auto& /*record*/) { return 1; }
 
 /// Visits what each format after the first appends to the one before.
@@ -87,6 +91,7 @@ template <class Record>
 void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
   if constexpr (std::derived_from<Record, Roster>) {
     if (version >= 2) visit(record.failed);
+    if (version >= 3) visit(record.archive);
   } else if constexpr (std::derived_from<Record, Manifest>) {
     if (version >= 2) visit(record.series);
     if (version < 3) return;

@@ -208,7 +208,7 @@ struct FailedStarts {
 struct Roster {
   static constexpr std::string_view kMagic = "SBXROSTR";
   static constexpr std::string_view kWhat = "roster";
-  static constexpr std::uint32_t kLatest = 2;
+  static constexpr std::uint32_t kLatest = 3;
 
   Start start;
   /// The next start needs a majority of each group. The first is this incarnation's machines. Those
@@ -216,6 +216,7 @@ struct Roster {
   std::vector<std::vector<std::string>> groups;
   /// With this start, until it ends in good order. It follows the other fields in format 2.
   FailedStarts failed;
+  std::string archive{};  ///< Its path, in a store that runs share. From format 3 on.
 
   static auto fields(auto& s) { return std::tie(s.start, s.groups); }
 };

@@ -14,6 +14,7 @@ struct Stage {
   std::int64_t given_up = 0;  ///< The steps of earlier passes.
   bool is_finished = false;
   std::string request{};  ///< The steps and the accuracy that were asked for. Empty before 0.4.
+  std::string folder{};  ///< The output folder that saved it. So is this.
 
   /// A result gives way only to another result, or to further steps of its own pass. See
   /// journal/a-result-stays.md.
@@ -24,6 +25,14 @@ struct Stage {
 };
 
 using ReadStage = Stage (*)(std::int64_t step, std::span<const std::byte> ledger);
-using IsTooLossy = std::function<bool(const Stage& stage, std::span<const std::byte> ledger)>;
+
+/// What a start wants of the checkpoints that it meets. The tests are called on rank 0 alone.
+struct Asking {
+  using Test = std::function<bool(const Stage& stage, std::span<const std::byte> ledger)>;
+
+  std::string request{};
+  Test is_too_lossy{};        ///< This start may have to take its steps again.
+  Test is_of_this_command{};  ///< The same program and arguments saved it.
+};
 
 }  // namespace sbx::checkpoint

@@ -102,6 +102,13 @@ bool Custody::is_whole(const SetId& id) const {
   return entry != entries_.end() && entry->second.held.lost.empty();
 }
 
+bool Custody::lacks_extra(const SetId& id) const {
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end()) return false;
+  const int wanted = entry->second.held.quota.wanted;
+  return entry->second.fewest < wanted && std::ssize(cluster_->names()) >= wanted;
+}
+
 PieceSet Custody::find(const SetId& id) const {
   return from_bytes<PieceSet>(entries_.at(id).set, "set");
 }

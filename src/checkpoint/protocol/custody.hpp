@@ -39,6 +39,8 @@ class Custody {
 
   /// Whether it is known, and has no lost piece.
   bool is_whole(const SetId& id) const;
+  /// Whether a piece has fewer copies than are wanted, though there are machines for them.
+  bool lacks_extra(const SetId& id) const;
   /// With its present holders. It must be known.
   PieceSet find(const SetId& id) const;
 

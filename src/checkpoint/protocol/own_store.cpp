@@ -48,7 +48,7 @@ Task<bool> is_predecessors(const Cluster& cluster, const StoresFound& seen, std:
   const std::optional<Manifest> newest = co_await files.fetch(checkpoints.front());
   if (!newest || newest->machines.empty()) co_return false;
   const Stage stage = cluster.settings().stage_of(*newest);
-  if (!stage.is_finished && stage.request == cluster.settings().request) co_return false;
+  if (!stage.is_finished && stage.request == cluster.settings().asking.request) co_return false;
   // Unless the machine that left the mark is here with its disk, the mark may have gone with that.
   const auto marker = std::ranges::find(cluster.names(), newest->machines.front());
   if (marker == cluster.names().end()) co_return false;
@@ -56,8 +56,8 @@ Task<bool> is_predecessors(const Cluster& cluster, const StoresFound& seen, std:
   co_return store.has_value() && store->holds_run(run);
 }
 
-Task<bool> is_copy(const Cluster& cluster, std::uint64_t run) {
-  const request::FindOriginal find{run};
+Task<bool> is_copy(const Cluster& cluster, std::uint64_t run, std::string folder = {}) {
+  const request::FindOriginal find{run, std::move(folder)};
   auto round = cluster.calls().ask_all(cluster.keepers(), find, cluster.deadline_s());
   const auto replies = co_await round;
   throw_if_final(replies);
@@ -80,11 +80,11 @@ Task<bool> would_spoil_archive(const Cluster& cluster, const StoresFound& seen, 
   if (has_own_run && settings.shares_stores && settings.shares_fingerprint) {
     if (const bool has_folder = co_await is_copy(cluster, run); has_folder) co_return true;
   }
-  if (!settings.is_too_lossy) co_return false;
+  if (!settings.asking.is_too_lossy) co_return false;
   Lookup files(cluster, seen);
   const std::optional<Manifest> manifest = co_await files.fetch(archived);
   if (!manifest) co_return false;
-  co_return settings.is_too_lossy(settings.stage_of(*manifest), manifest->summary.ledger);
+  co_return settings.asking.is_too_lossy(settings.stage_of(*manifest), manifest->summary.ledger);
 }
 
 /// Whether a store under the folder's name is of a folder that had the name before, though this
@@ -220,6 +220,39 @@ Task<StoresFound> enter_own_stores(Cluster& cluster) {
               "branch can be made of them");
 }
 
+/// A folder that finds a run only in the archive treats it as it would in a visit: the next job
+/// takes whatever stores the run has here, and any other gets a branch.
+Task<StoresFound> follow_archive(Cluster& cluster, StoresFound seen, SetId archived) {
+  const Settings& settings = cluster.settings();
+  const auto is_used = [](const auto& store) { return store && !store->manifests.empty(); };
+  if (!settings.shares_stores || settings.shares_fingerprint || cluster.follows() ||
+      std::ranges::any_of(seen.machines, is_used)) {
+    co_return seen;
+  }
+  const std::uint64_t run = archived.incarnation.run();
+  Lookup files(cluster, seen);
+  const std::optional<Manifest> manifest = co_await files.fetch(archived);
+  if (!manifest || marked_run(seen).value_or(run) != run) co_return seen;
+  const Stage stage = settings.stage_of(*manifest);
+  if (const bool has_folder = co_await is_copy(cluster, run, stage.folder); !has_folder)
+    co_return seen;
+
+  const Entry entry{run, false};
+  co_await enter(cluster, entry);
+  seen = co_await inspect_stores(cluster);
+  // The machines may have more than was archived, which no visit has found fit.
+  const std::vector<SetId> held = seen.checkpoints_of(run);
+  if (!stage.is_finished && stage.request == settings.asking.request && !marked_run(seen) &&
+      (held.empty() || held.front().step <= archived.step)) {
+    cluster.set_follows(!held.empty());
+    co_return seen;
+  }
+  auto branching = branch_off(cluster, seen, std::vector(1, archived));
+  if (const bool has_branched = co_await branching; !has_branched)
+    co_await enter(cluster, std::nullopt);
+  co_return co_await inspect_stores(cluster);
+}
+
 }  // namespace
 
 Task<StoresFound> find_own_stores(Cluster& cluster) {
@@ -227,9 +260,12 @@ Task<StoresFound> find_own_stores(Cluster& cluster) {
   if (!seen.archive || seen.archive->manifests.empty()) co_return seen;
   const auto& held = seen.archive->manifests;
   const SetId archived = best_first({held.begin(), held.end()}).front();
-  if (const bool spoils = co_await would_spoil_archive(cluster, seen, archived); spoils)
+  if (const bool spoils = co_await would_spoil_archive(cluster, seen, archived); spoils) {
     cluster.settings().archives_owner = archived.incarnation.run();
-  co_return seen;
+    co_return seen;
+  }
+  auto following = follow_archive(cluster, std::move(seen), archived);
+  co_return co_await following;
 }
 
 Task<> borrow_from_originals(const Cluster& cluster, StoresFound& found) {

@@ -89,6 +89,17 @@ Task<> Cluster::delete_copies(std::map<int, std::vector<PieceId>> by_machine, Pl
   throw_if_final(co_await calls().ask_each(prunes, deadline_s()));
 }
 
+Task<bool> Cluster::shed_copies(std::vector<Need> needs, Place place) {
+  std::erase_if(needs,
+                [](const Need& need) { return std::ssize(need.holders()) <= need.quota.wanted; });
+  co_await check(needs, Reading::from_disk, place);
+  std::map<int, std::vector<PieceId>> surplus;
+  for (const Need& need : needs) choose_surplus(need, surplus);
+  if (surplus.empty()) co_return false;
+  co_await delete_copies(std::move(surplus), place);
+  co_return true;
+}
+
 const Need* Cluster::find_short(const std::vector<Need>& needs, const std::set<int>& failed) const {
   const auto working = static_cast<int>(std::ssize(claimed_keepers()) - std::ssize(failed));
   const auto found = std::ranges::find_if(needs, [&](const Need& need) {

@@ -186,8 +186,11 @@ Task<> Steward::repair(Ward& ward) const {
            std::ranges::count(ward.inventories[machine].manifests, manifest.id()) == 0;
   };
   // Extra copies that are missing by themselves may have been shed.
-  bool is_short = std::ranges::any_of(
-      ward.inventories, [](const auto& store) { return store.second.manifests.empty(); });
+  const auto with_manifest = std::ranges::count_if(
+      ward.inventories, [&](const auto& store) { return !lacks_manifest(store.first); });
+  const auto left_out = std::ssize(*ward.stores) - std::ssize(ward.inventories);
+  bool is_short = with_manifest < std::min<std::int64_t>(std::ssize(ward.roster.groups[0]),
+                                                         cluster_->sound_disks() - left_out);
   for (const PieceSet& set : manifest.sets)
     is_short |= lacks(set.id, manifest.copies_of(manifest.state()));
   for (const auto& part : manifest.parts())
@@ -248,13 +251,16 @@ Task<> Steward::copy_pieces(Ward& ward, std::set<int> lodged) const {
   for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
     if (!lodged.contains(m)) failed.insert(m);
   }
+  const bool is_spread = cluster_->outlives_two() && ward.manifest.copies_of(ward.manifest.state()) == 2 &&
+ cluster_->settings().stage_of(ward.manifest).is_finished;
   // Every piece gets its second copy before any gets a third.
   for (int copies = 2, round = 0; copies <= std::ssize(lodged) && round < kMostRounds;) {
     std::vector<std::pair<int, Order>> orders;
     std::vector<std::vector<int>*> owners;
     bool wants_more = false;
     for (PieceSet& set : ward.sets) {
-      const int wanted = ward.manifest.copies_of(set);
+      int wanted = ward.manifest.copies_of(set);
+      if (set.id == ward.manifest.state().id && is_spread) wanted = std::max(wanted, 3);
       wants_more |= wanted > copies;
       for (int p = 0; p < std::ssize(set.pieces) && wanted >= copies; ++p) {
         std::vector<int>& holders = set.pieces[p].holders;
@@ -308,22 +314,62 @@ Task<bool> Steward::shed(const Stores& stores) const {
 
   bool has_shed = false;
   for (PieceSet& set : ward->sets) {
-    if (!set.is_of_series()) continue;
-    const int least =
-        ward->manifest.least_copies_of(*ward->manifest.series_named(set.items[0].name));
-    std::vector<Need> needs = needs_of(set, {least, least});
-    std::erase_if(needs, [=](const Need& need) { return std::ssize(need.holders()) <= least; });
-    co_await cluster_->check(needs, Reading::from_disk, Place::other);
-    std::map<int, std::vector<PieceId>> surplus;
-    for (const Need& need : needs) cluster_->choose_surplus(need, surplus);
-    has_shed |= !surplus.empty();
-    co_await cluster_->delete_copies(std::move(surplus), Place::other);
+    const Manifest& manifest = ward->manifest;
+    const int least = set.is_of_series()
+                          ? manifest.least_copies_of(*manifest.series_named(set.items[0].name))
+                          : manifest.copies_of(set);
+    if (!set.is_of_series() && set.id != manifest.state().id) continue;
+    auto work = cluster_->shed_copies(needs_of(set, {least, least}), Place::other);
+    if (const bool had_extra = co_await work; had_extra) has_shed = true;
   }
   if (has_shed) {
     cluster_->world().say(fmt::format(
-        "the disks are full, so the frames of {} give up their extra copy", folder_of(stores)));
+        "the disks are full, so the run of {} gives up its extra copies", folder_of(stores)));
   }
   co_return has_shed;
+}
+
+Task<> Steward::find_unarchived(std::set<std::uint64_t> opened) {
+  if (!cluster_->settings().asking.is_of_this_command) co_return;
+  const std::vector<Stores> runs = co_await list();
+  for (const Stores& stores : runs) {
+    const auto owner = [](const auto& store) { return store.second.lodging.owner; };
+    const auto names_archive = [&](const auto& store) {
+      return std::pair(owner(store), !store.second.archive.empty());
+    };
+    const Tenant& last = std::ranges::max_element(stores, {}, names_archive)->second;
+    if (last.archive.empty() || opened.contains(last.lodging.owner.run())) continue;
+    try {
+      if (const bool lacks = co_await is_behind(stores, last.archive); !lacks) continue;
+    } catch (const Error& error) {
+      cluster_->world().say(error.what());
+      continue;
+    }
+    archive_behind_ = last.archive;
+    co_return;
+  }
+}
+
+Task<bool> Steward::is_behind(const Stores& stores, std::string archive) const {
+  std::set<SetId> saved;
+  for (const auto& store : stores)
+    saved.insert(store.second.manifests.begin(), store.second.manifests.end());
+  if (saved.empty()) co_return false;
+  const SetId best = best_first(saved).front();
+  const request::CallOn call{{std::move(archive), {}}};
+  auto calling = cluster_->calls().ask(0, call, cluster_->deadline_s());
+  co_await calling;
+  const request::Inspect inspect{Place::other};
+  auto round = cluster_->calls().ask_all(std::vector(1, 0), inspect, cluster_->deadline_s());
+  const auto replies = co_await round;
+  const auto is_as_far = [&](const SetId& id) { return std::pair(id.step, id) >= std::pair(best.step, best); };
+  if (std::ranges::any_of(replies[0].value.manifests, is_as_far)) co_return false;
+
+  const std::optional<Ward> ward = co_await call_on(stores);
+  const Settings& settings = cluster_->settings();
+  if (!ward) co_return false;
+  co_return settings.asking.is_of_this_command(settings.stage_of(ward->manifest),
+                                               ward->manifest.summary.ledger);
 }
 
 }  // namespace sbx::checkpoint

@@ -18,8 +18,13 @@ class Steward {
   /// folder wants.
   Task<> tend_next();
   bool has_untended() const { return !untended_ || !untended_->empty(); }
-  /// Deletes the extra copies of one more run's frames. Returns false if none has any.
+  /// Deletes the extra copies of one more run's frames and result. Returns false if none has any.
   Task<bool> shed_next();
+  /// Looks for a run that this command has saved in an earlier start, and whose archive lacks that
+  /// checkpoint. The `opened` ones are left out.
+  Task<> find_unarchived(std::set<std::uint64_t> opened);
+  /// That archive, or nothing.
+  const std::string& archive_behind() const { return archive_behind_; }
 
  private:
   /// A run's stores, by machine.
@@ -39,10 +44,12 @@ class Steward {
   Task<std::set<int>> lodge(const Ward& ward) const;
   Task<> copy_pieces(Ward& ward, std::set<int> lodged) const;
   Task<bool> shed(const Stores& stores) const;
+  Task<bool> is_behind(const Stores& stores, std::string archive) const;
 
   Cluster* cluster_;
   std::optional<std::vector<Stores>> untended_;
   std::optional<std::vector<Stores>> unshed_;
+  std::string archive_behind_;
 };
 
 }  // namespace sbx::checkpoint

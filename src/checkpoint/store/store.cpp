@@ -85,7 +85,10 @@ Inventory Store::list(const Incarnation& holder) const {
     if (const auto piece = parse_piece_name(name)) found.pieces.push_back(*piece);
     if (name == kMarkName) found.mark = unseal_if_whole<Mark>(read_record(name));
     if (name != kRosterName) continue;
-    if (const auto roster = unseal_if_whole<Roster>(read_record(name))) found.start = roster->start;
+    if (const auto roster = unseal_if_whole<Roster>(read_record(name))) {
+ found.start = roster->start;
+ found.archive = roster->archive;
+ }
   }
   // A folder that was renamed meanwhile would pass for an empty one.
   if (owner() != holder) {
@@ -140,13 +143,14 @@ void Store::branch(const Path& root, const Graft& graft) const {
   const std::set wanted(graft.sets.begin(), graft.sets.end());
   const std::vector<std::string> listed = files_->list(target);
   const std::set present(listed.begin(), listed.end());
+  std::exception_ptr failure;
   const auto link = [&](const SetId& set, const std::string& name) {
     if (!wanted.contains(set) || present.contains(name)) return;
     try {
       with_file(name, [&](const Path& file) { files_->link(file, target / name); });
     } catch (const std::system_error& error) {
       // A job that runs here may have just deleted it.
-      if (!is_gone(error.code())) throw;
+      if (!is_gone(error.code())) failure = std::current_exception();
     }
   };
   const Inventory held = inventory();
@@ -155,6 +159,7 @@ void Store::branch(const Path& root, const Graft& graft) const {
   files_->sync_folder(target);
   // The claim that follows syncs the folders.
   for (const auto& [name, bytes] : graft.manifests) files_->write_and_sync(target / name, 0, bytes);
+  if (failure) std::rethrow_exception(failure);
 }
 
 void Store::check_fence() const {
@@ -188,15 +193,53 @@ void Store::take_over() const {
   throw shared_by_machines(root_);
 }
 
-/// A backup's piece replaces the one here, which may be why it was fetched. Its records are older.
+std::map<std::string, Digest> Store::listed_pieces() const {
+  std::map<std::string, Digest> listed;
+  const auto add = [&](const PieceSet& set) {
+    for (int p = 0; p < std::ssize(set.pieces); ++p)
+      listed[piece_name({set.id, p})] = {set.pieces[p].size, set.pieces[p].checksum};
+  };
+  for (const Incarnation& holder : holders()) {
+    for (const auto& name : files_->list(folder_of(holder))) {
+      if (!parse_manifest_name(name) && !parse_list_name(name)) continue;
+      const Buffer bytes = files_->read(folder_of(holder) / name, 0, kMostRecordBytes);
+      if (parse_list_name(name)) {
+        if (const auto list = unseal_if_whole<PartList>(bytes)) add(list->set);
+      } else if (const auto manifest = unseal_if_whole<Manifest>(bytes)) {
+        std::ranges::for_each(manifest->sets, add);
+      }
+    }
+  }
+  return listed;
+}
+
+bool Store::is_whole(const std::string& name, const std::map<std::string, Digest>& listed) const {
+  try {
+    if (parse_manifest_name(name)) return unseal_if_whole<Manifest>(read_record(name)).has_value();
+    if (parse_list_name(name)) return unseal_if_whole<PartList>(read_record(name)).has_value();
+    if (!listed.contains(name)) return !parse_piece_name(name);
+    Digest read;
+    for (std::int64_t offset = 0; offset < listed.at(name).size; offset += kSegmentBytes)
+      read = digest(name, read, Reading::cached);
+    return read == listed.at(name);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::io_error) throw;
+    return false;
+  }
+}
+
+/// A backup's file replaces one that is damaged here, which may be why it was fetched. But it may
+/// be damaged itself, and its roster and mark are older.
 void Store::merge_earlier_folders() const {
   for (const Incarnation& holder : holders()) {
     if (holder >= self_.value()) continue;
-    const auto own = files_->list(folder());
+    const auto names = files_->list(folder());
+    const std::set own(names.begin(), names.end());
+    const auto listed = listed_pieces();
     for (const auto& name : files_->list(folder_of(holder))) {
       const Path file = folder_of(holder) / name;
-      const bool is_outdated = !parse_set_prefix(name) && std::ranges::count(own, name) > 0;
-      is_outdated ? files_->remove(file) : files_->rename(file, folder() / name);
+      const bool is_needless = own.contains(name) && is_whole(name, listed);
+      is_needless ? files_->remove(file) : files_->rename(file, folder() / name);
     }
     files_->sync_folder(folder());
     files_->remove(folder_of(holder));

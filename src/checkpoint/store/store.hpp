@@ -10,6 +10,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -29,6 +30,7 @@ inline constexpr const char* kFoldersName = "folders";
 struct Inventory {
   Incarnation owner;
   std::optional<Start> start;
+  std::string archive;  ///< As the roster has it.
   std::optional<Mark> mark;
   std::vector<SetId> manifests;
   std::vector<SetId> lists;
@@ -39,7 +41,7 @@ struct Inventory {
   /// Whether it has a manifest of that `Incarnation::run`.
   bool holds_run(std::uint64_t run) const;
   static auto fields(auto& s) {
-    return std::tie(s.owner, s.start, s.mark, s.manifests, s.lists, s.pieces, s.vetoes, s.has_gate);
+    return std::tie(s.owner, s.start, s.archive, s.mark, s.manifests, s.lists, s.pieces, s.vetoes, s.has_gate);
   }
 };
 
@@ -87,6 +89,7 @@ enum class Reading : std::uint8_t { cached, from_disk, last = from_disk };
 struct Digest {
   std::int64_t size = 0;
   std::uint64_t checksum = 0;
+  bool operator==(const Digest&) const = default;
 };
 
 /// For a machine that finds its store in use by another.
@@ -108,7 +111,7 @@ class Store {
   Digest digest(const std::string& name, Digest so_far, Reading reading) const;
 
   /// Makes a new store at `root` on the same disk, or adds to one. Files never change, so the two
-  /// share them.
+  /// share them. If some cannot be linked it does the rest, and then throws.
   void branch(const Path& root, const Graft& graft) const;
 
   /// Takes the store over, or throws `Exit::fenced` if a later incarnation has it.
@@ -165,6 +168,10 @@ class Store {
   Inventory open() const;
   /// Of a file in the root, or empty.
   std::string text_of(const std::string& name) const;
+  /// By name, from the records in all folders.
+  std::map<std::string, Digest> listed_pieces() const;
+  /// A piece that nothing lists does not count as whole.
+  bool is_whole(const std::string& name, const std::map<std::string, Digest>& listed) const;
   void merge_earlier_folders() const;
 
   FileSystem* files_;

@@ -259,9 +259,9 @@ std::optional<std::vector<SetId>> Tenancy::seek(FileSystem& files, const std::st
   return found;
 }
 
-bool Tenancy::has_original(FileSystem& files, std::uint64_t run) {
+bool Tenancy::has_original(FileSystem& files, std::uint64_t run, const std::string& also) {
   const auto place = place_of_run(files, base_, run);
-  std::istringstream folders(place ? Store(files, whole(*place)).tenants() : "");
+  std::istringstream folders((place ? Store(files, whole(*place)).tenants() : "") + also);
   for (std::string folder; std::getline(folders, folder);) {
     std::error_code missing;
     if (std::filesystem::equivalent(folder, folder_.value_or(Path()), missing)) continue;
@@ -310,6 +310,7 @@ std::vector<Tenant> Tenancy::tenants(FileSystem& files) {
     Tenant& tenant = found.emplace_back();
     tenant.lodging = {place.string(), store.owner};
     tenant.manifests = std::move(store.manifests);
+    tenant.archive = store.archive;
     tenant.folders = Store(files, whole(place)).tenants();
     // With a roster, its start has claimed the folder already.
     tenant.is_forsaken = store.start && !tenant.folders.empty() &&

@@ -30,7 +30,7 @@ struct Entry {
 
 /// One of the stores in a machine's.
 struct Lodging {
-  std::string place;  ///< Relative to that.
+  std::string place;  ///< Relative to that, unless it is an archive.
   Incarnation owner;
   static auto fields(auto& s) { return std::tie(s.place, s.owner); }
 };
@@ -40,9 +40,10 @@ struct Tenant {
   Lodging lodging;
   std::vector<SetId> manifests;
   std::string folders;
+  std::string archive;
   /// A branch that no folder has adopted, and that none seen from this machine has last started in.
   bool is_forsaken = false;
-  static auto fields(auto& s) { return std::tie(s.lodging, s.manifests, s.folders, s.is_forsaken); }
+  static auto fields(auto& s) { return std::tie(s.lodging, s.manifests, s.folders, s.archive, s.is_forsaken); }
 };
 
 /// Where a run that was in `folder` goes, on a machine that has no store for it.
@@ -68,7 +69,7 @@ class Tenancy {
 
   /// Whether another folder that has used the store of `run` still has its mark. If that cannot be
   /// read it may, and a needless branch costs only room.
-  bool has_original(FileSystem& files, std::uint64_t run);
+  bool has_original(FileSystem& files, std::uint64_t run, const std::string& also);
   /// Makes a store for the graft's run, which no folder has yet, and returns what it holds.
   Inventory branch(FileSystem& files, const Graft& graft);
   /// Deletes the store of a branch that no folder has adopted.

@@ -26,25 +26,31 @@ std::vector<Saver*> Saver::covered_savers() {
   return savers;
 }
 
-// A veto takes all the elder's ranks, and is of the checkpoint that it has restored.
+// A veto is of the checkpoint that the elder has restored.
 std::vector<Neighbour> Saver::elders() {
   std::vector<Neighbour> all = turn_.neighbours();
   for (Neighbour& each : all) {
     const Saver* elder = turn_.saver_of(each.run);
-    if (elder == nullptr || elder->session_.coordinator() == nullptr) continue;
-    int likeness = MPI_UNEQUAL;
-    MPI_Comm_compare(session_.comm().get(), elder->session_.comm().get(), &likeness);
-    if (likeness == MPI_CONGRUENT && elder->started_ && elder->saved_step_ == elder->resumed_.step)
-      each.cut_before = elder->session_.coordinator()->cut_before();
+    if (elder != nullptr && elder->started_ && elder->saved_step_ == elder->resumed_.step)
+      each.cut_before = elder->resumed_.cut_before;
   }
   return all;
 }
 
+// The elder may have ranks that this run cannot call, so each of this run's machines writes to its
+// own store. One veto is enough.
 void Saver::veto_lost_cut() {
   const auto run =
       session_.from_root<std::optional<std::uint64_t>>([this] { return elder_of_lost_cut_; });
   if (!run) return;
-  turn_.saver_of(*run)->session_.await([](Coordinator& elder) { return elder.veto_newest(); });
+  Saver* elder = turn_.saver_of(*run);
+  if (elder != nullptr && session_.participant().is_keeper()) {
+    const Task<> put = elder->session_.participant().disks().run(
+        Place::machine, &Store::put, veto_name(elder->resumed_.id), session_.host().random(),
+        Buffer(1));
+    comm::wait_until([&] { return put.done(); });
+  }
+  session_.comm().barrier();
 }
 
 bool Saver::is_owed_by_partner() const {
@@ -114,7 +120,7 @@ void Saver::confirm_share() {
 
 bool Saver::are_archived(const Shares& shares) {
   const bool all = std::ranges::all_of(shares, &Share::is_archived);
-  return session_.comm().all_reduce(all ? 1 : 0, MPI_MIN) == 1;
+  return everywhere(all);
 }
 
 void Saver::share_archived_cuts(std::span<Saver* const> others) {
@@ -138,7 +144,7 @@ bool Saver::are_saved(const Shares& shares) {
     if (share->saver != nullptr) share->saver->confirm_share();
     all &= share->is_saved.value_or(false);
   }
-  return session_.comm().all_reduce(all ? 1 : 0, MPI_MIN) == 1;
+  return everywhere(all);
 }
 
 void Saver::complete_cut(const Shares& shares) {
@@ -165,6 +171,49 @@ void Saver::spread_news() {
   session_.host().say(
       "this run is stepped in turn with one that cannot be saved at the same cut, so after a "
       "failure or a stop they will be refused");
+}
+
+void Saver::await_eldest() {
+  const auto runs = turn_.group();
+  end_ = std::make_shared<End>(End{runs.front()->run()});
+  if (Saver* eldest = runs.front()->saver()) eldest->others_ends_.push_back(end_);
+  kept_.on_amend([this] { make_end_count(); });
+  const auto has_these_ranks = [this](const Turn* run) {
+    return run->covers(turn_) && turn_.covers(*run);
+  };
+  if (!everywhere(std::ranges::all_of(runs, has_these_ranks))) return;
+  // A step's term of an image may leave some ranks' bytes as they were.
+  for (const Turn* run : runs) {
+    if (run == &turn_) continue;
+    const bool has_none = everywhere(!run->loop().digest_of_output());
+    if (!has_none && everywhere(!run->has_got_output())) return;
+  }
+  end_->clock = turn_.clock();
+}
+
+void Saver::make_end_count() {
+  Saver* eldest = turn_.saver_of(end_->eldest);
+  if (everywhere(!end_->counts && eldest != nullptr && !eldest->reported_ &&
+                 turn_.covers(eldest->turn_) && eldest->turn_.covers(turn_))) {
+    const auto is_between_steps = [](const Turn* run) {
+      return run->loop().position().step >= run->step() && run->loop().is_untouched();
+    };
+    try {
+      if (everywhere(end_->clock == turn_.clock() &&
+                     std::ranges::all_of(eldest->turn_.group(), is_between_steps))) {
+        eldest->save({eldest->turn_.loop().snapshot().moment, {}}, Urgency::now);
+        // The client may yet add to this step.
+        eldest->owes_save_ = true;
+      }
+      eldest->session_.await();
+      end_->counts = end_->is_committed && eldest->has_saved();
+    } catch (const Error& error) {
+      eldest->turn_.loop().halt(error);
+      throw;
+    }
+  }
+  if (Coordinator* coordinator = session_.coordinator())
+    coordinator->holds().spare_erased_frames(!end_->counts);
 }
 
 void Saver::leave(bool is_saved) {

@@ -136,6 +136,33 @@ TEST(TurnEnds, AnExceptionEndsThePartnersToo) {
   EXPECT_EQ(exit_of([&] { b.run.step(); }), Exit::bad_input);
 }
 
+TEST(TurnEnds, AStepWhoseLoopHasThrownIsNotSaved) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 5, kShort).begin();
+    try {
+      while (job.step(a)) a.image += a.u[0];
+    } catch (const Crash&) {
+      EXPECT_EQ(exit_of([&] { a.run.finish(); }), Exit::halted);
+      throw;
+    }
+    a.run.finish();
+    return a.image;
+  };
+  expect_the_same_after_drops(program, {7, kShort});
+}
+
+TEST(TurnEnds, AWholeLoopMayRunInAHandler) {
+  const Folder folder;
+  Job job{folder.path};
+  try {
+    throw Crash();
+  } catch (const Crash&) {
+    Counter& a = job.make("a", 5).begin();
+    a.run.step();
+    EXPECT_NO_THROW(a.run.finish());
+  }
+}
+
 TEST(TurnEnds, APartnersLastSaveMayNotFail) {
   const Folder folder;
   Job job{folder.path};
@@ -206,6 +233,28 @@ TEST(TurnEnds, ASecondPassWaitsForAPartnerThatHasFinished) {
   start();
 }
 
+TEST(TurnEnds, ASecondPassIsLeftToTheNextStartWithCheckpointsOff) {
+  const Folder folder;
+  const auto start = [&](bool has_stores) {
+    std::vector<std::byte> log;
+    const auto options = [&](const char* name) {
+      Options own = lossy_in(has_stores ? folder.path / name : "");
+      own.checkpoint.every_s = own.checkpoint.every_steps = 0;
+      return own;
+    };
+    Oscillators a(options("a"), {.last_step = kLong + 1});
+    Oscillators b(options("b"), {.last_step = kLong}, [&](sbx::Run& run, Solver&) {
+      run.protect(Bytes{"log", [&] { return log; }, [](auto) {}});
+    });
+    do {
+      for (; a.run.step(); log.emplace_back()) b.run.step();
+    } while (!b.run.audit(0));
+  };
+  EXPECT_EQ(exit_of([&] { start(true); }), Exit::run_again);
+  EXPECT_EQ(exit_of([&] { start(true); }), Exit{});
+  EXPECT_EQ(exit_of([&] { start(false); }), Exit::promise_lost);
+}
+
 void remove_on_all(const std::filesystem::path& folder) {
   MPI_Barrier(MPI_COMM_WORLD);
   if (world_rank() == 0) std::filesystem::remove_all(folder);
@@ -242,6 +291,33 @@ TEST(TurnEnds, ARunOnFewerRanksGoesBackWithTheWiderOne) {
     EXPECT_EQ(wide.run.steps_done() + narrow.run.steps_done(), is_first ? 2 * kShort : 0);
     if (is_first) job.drain({&wide, &narrow});
     remove_on_all(folder.path / "inputs");
+  }
+}
+
+// Rank 2's run shares no rank with the wide run's coordinator.
+TEST(TurnEnds, ARunOnFewerRanksTakesAllBackToTheCutBefore) {
+  const Folder folder;
+  {
+    Job job{folder.path};
+    Counter& wide = job.make("a", 5, kShort).begin();
+    Counter& narrow = job.make(world_rank() < 2 ? "b" : "c", 5, kShort, part_of_world()).begin();
+    while (step_both(job, wide, narrow) && wide.run.steps_done() < 12) {
+    }
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (world_rank() == 2) {
+    for (const auto& file : std::filesystem::recursive_directory_iterator(folder.path / "c")) {
+      if (file.path().string().ends_with("-step10-rank0.piece")) std::filesystem::remove(file);
+    }
+  }
+  for (const std::int64_t first : {10, 5}) {
+    MPI_Barrier(MPI_COMM_WORLD);
+    Job job{folder.path};
+    EXPECT_EQ(job.make("a", 5, kShort).begin().first, first);
+    Counter& narrow = job.make(world_rank() < 2 ? "b" : "c", 5, kShort, part_of_world());
+    const bool is_lost = first == 10 && world_rank() == 2;
+    EXPECT_EQ(exit_of([&] { narrow.begin(); }), is_lost ? Exit::halted : Exit{});
+    EXPECT_EQ(narrow.first, is_lost ? 0 : first);
   }
 }
 

@@ -33,6 +33,8 @@ thread_local std::vector<Entry> roll_of_process;
 /// first finished.
 thread_local std::vector<std::pair<std::string, std::int64_t>> replaced_steps;
 
+thread_local bool has_unsaved_result = false;
+
 auto replaced_in(const std::string& folder) {
   const auto found = std::ranges::find(replaced_steps, folder, [](auto& one) { return one.first; });
   return found != replaced_steps.end() ? found : replaced_steps.insert(found, {folder, 0});
@@ -128,10 +130,13 @@ Credentials Whereabouts::arrive(const CheckRecord* stored) {
             .commands = std::move(commands),
             .has_fingerprint = has_fingerprint()};
 
+  const auto folders_before = std::ssize(replaced_steps);
   const auto own = replaced_in(folder_);
+  is_opened_again_ = on_any_rank(std::ssize(replaced_steps) == folders_before);
   for (auto earlier = replaced_steps.begin(); earlier != own; ++earlier)
     replaced_ += earlier->second;
   replaced_ = comm_->all_reduce(replaced_, MPI_MAX);
+  follows_unsaved_result_ = on_any_rank(has_unsaved_result);
   begin_anew();
 
   // A run that is opened again keeps its turn, if its fingerprint cannot be the next shot's too.
@@ -171,11 +176,22 @@ Credentials Whereabouts::arrive(const CheckRecord* stored) {
   return credentials;
 }
 
+std::uint64_t Whereabouts::solver_key() const {
+  return has_fingerprint() ? digest_of(folder_ + '\n' + fingerprint_) + place_.turn : job_key();
+}
+
+std::uint64_t Whereabouts::job_key() const {
+  return job_.empty() ? 0 : key_ + digest_of(arguments()) + place_.turn;
+}
+
 void Whereabouts::sign(CheckRecord& record) const {
   record.identity.job = job_;
   record.identity.start = start_;
   record.place.emplace(place_).outdated = is_outdated();
+  if (follows_unsaved_result_) record.place->replaced_before = kUnsavedInput;
 }
+
+void Whereabouts::note_unsaved_result() { has_unsaved_result = true; }
 
 void Whereabouts::leave(std::int64_t steps_given_up) const {
   replaced_in(folder_)->second = steps_given_up - place_.first_result.value_or(steps_given_up);

@@ -146,7 +146,7 @@ class Saver {
   void agree_to_stop(const Wishes& agreed);
   [[noreturn]] void stop();
   Error stop_error();
-  /// The first run of a process on these stores does it, until it is asked to stop.
+  /// The first run of a process on these disks does it, until it is asked to stop.
   void tend_other_runs();
   void watch_archive();
   /// A stop that gives up the machines needs every run of the program archived.

@@ -31,14 +31,14 @@ std::string Saver::why_disks_are_needed() {
   std::string archive = coordinator != nullptr ? coordinator->steward().archive_behind() : "";
   if (!archives_behind.empty()) archive = *archives_behind.begin();
   return session_.comm().first_of(
-      archive.empty() ? ""
-                      : "asked to stop, but another run of this program is not archived in " + archive +
-                            ". Keep the machines' stores, and give the command again with that run");
+      archive.empty()
+          ? ""
+          : "asked to stop, but another run of this program is not archived in " + archive +
+                ". Keep the machines' stores, and give the command again with that run");
 }
 
 void Saver::ask_for(const Asking& asking) {
-  if (Coordinator* coordinator = session_.coordinator())
-    coordinator->ask_for(asking);
+  if (Coordinator* coordinator = session_.coordinator()) coordinator->ask_for(asking);
 }
 
 std::optional<Visited> Saver::visit() {
@@ -98,7 +98,12 @@ void Saver::tend_other_runs() {
   runs_opened.insert(resumed_.incarnation.run());
   thread_local std::set<std::pair<Path, std::vector<std::string>>> tended;
   const auto is_first = [this] {
-    return tended.emplace(roots_[Place::machine], session_.coordinator()->cluster().names()).second;
+    const Cluster& cluster = session_.coordinator()->cluster();
+    std::vector<std::string> disks;
+    for (int m = 0; m < std::ssize(cluster.names()); ++m) {
+      if (!cluster.placement().is_excluded(m)) disks.push_back(cluster.names()[m]);
+    }
+    return tended.emplace(roots_[Place::machine], std::move(disks)).second;
   };
   if (!session_.from_root<bool>(is_first)) return;
   const auto has_more = [this] { return session_.coordinator()->steward().has_untended(); };

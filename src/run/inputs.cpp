@@ -7,6 +7,8 @@
 #include <mutex>
 #include <set>
 
+#include "checkpoint/format/serial.hpp"
+
 namespace sbx::run {
 namespace {
 
@@ -18,7 +20,8 @@ struct Process {
   /// These outlast their runs, which a garbage collector frees at another time on each rank.
   std::map<fs::path, Pass> passes;
   std::set<fs::path> with_results;
-  std::set<fs::path> read;  ///< By some run, in this start or an earlier one.
+  std::map<const Inputs*, Pass> first_results;  ///< Of those that are still open.
+  std::set<fs::path> read;                      ///< By some run, in this start or an earlier one.
 };
 
 /// Never destroyed, since a run may be static.
@@ -46,7 +49,11 @@ Inputs::Inputs(const comm::Communicator& comm, const fs::path& folder, Leeway& l
   if (!folder_.empty()) process().runs.insert(this);
 }
 
-Inputs::~Inputs() { note_finish(); }
+Inputs::~Inputs() {
+  note_finish();
+  const std::scoped_lock lock(process().mutex);
+  process().first_results.erase(this);
+}
 
 void Inputs::note_pass(const Pass& pass) {
   const std::scoped_lock lock(process().mutex);
@@ -60,9 +67,27 @@ void Inputs::note_pass(const Pass& pass) {
   for (const Input& input : leeway_->inputs) process().read.insert(normal(folder_ / input.folder));
 }
 
-void Inputs::note_results() const {
+void Inputs::note_results(std::int64_t first_result) const {
   const std::scoped_lock lock(process().mutex);
-  if (pass_) process().with_results.insert(folder_);
+  if (!pass_) return;
+  process().with_results.insert(folder_);
+  process().first_results[this] = {pass_->run, first_result};
+}
+
+void Inputs::assume_open_runs() {
+  std::vector<Input> inputs;
+  {
+    const std::scoped_lock lock(process().mutex);
+    for (const auto& [run, pass] : process().first_results) {
+      if (run->folder_ != folder_ && !folder_.empty())
+        inputs.push_back({run->folder_.lexically_relative(folder_), pass});
+    }
+  }
+  std::ranges::sort(inputs, {}, &Input::folder);
+  // A garbage collector may have freed a run on some ranks only.
+  auto bytes = checkpoint::to_bytes(inputs);
+  comm_->broadcast(bytes, 0);
+  leeway_->inputs = checkpoint::from_bytes<std::vector<Input>>(bytes, "inputs");
 }
 
 void Inputs::note_finish() {

@@ -24,8 +24,12 @@ class Inputs {
 
   /// This run has been restored, or has gone back to step 0.
   void note_pass(const Pass& pass);
-  /// It is at its end, and has frames or kept arrays that a later run may read.
-  void note_results() const;
+  /// It is at its end, and has frames or kept arrays that a later run may read. It had given up
+  /// `first_result` steps when it first got there.
+  void note_results(std::int64_t first_result) const;
+  /// Its store is from before 0.4, and names no inputs. So it may have read any run that is still
+  /// open and has results, as that was at its first finish. Collective.
+  void assume_open_runs();
   /// It stores nothing more that could depend on what is read.
   void note_finish();
   /// One of its results is being read. Every unfinished run on the same ranks may use that.

@@ -104,7 +104,8 @@ bool Run::Impl::audit(double bearable) {
 
 auto Run::Impl::object(double bearable) -> std::optional<Objection> {
   require_restore();
-  if (stores_ && checkpointer_.kept()->has_results()) inputs_.note_results();
+  if (stores_ && checkpointer_.kept()->has_results())
+    inputs_.note_results(checks_.first_result().value_or(accounts_.totals().steps_given_up));
   checks_.require_identity();
   checks_.look_at_stretches(ledger(), true);
   offer_checkpoint();

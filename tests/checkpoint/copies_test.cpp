@@ -173,6 +173,19 @@ TEST(Copies, SavesGoRoundADiskOnWhichOnlySomeRanksCanMakeRoom) {
 }
 
 /// Each disk has room for two copies of all frames and a few states, but not for three.
+TEST(Copies, AFirstCheckpointOutlivesAnyTwoMachines) {
+  for (const int other : {1, 2, 3, 4}) {
+    Schedule schedule(1, 5, 0);
+    schedule.plan.saves = 1;
+    const SetId first = schedule.run().newest().value().id();
+    for (const int machine : {0, other}) schedule.wipe(machine);
+    schedule.plan.saves = 0;
+    const Job& next = schedule.run();
+    ASSERT_EQ(next.failure(), "") << other;
+    EXPECT_EQ(next.newest().value().id(), first);
+  }
+}
+
 TEST(Copies, AManifestClaimsNoExtraCopyThatADiskCouldNotTake) {
   Schedule schedule(1, 3, 0);
   give_series(schedule);

@@ -100,9 +100,9 @@ TEST(Refusals, ADuplicateOnOtherMachinesChangesNothingAndTheJobGoesOn) {
 }
 
 TEST(Refusals, AStartThatLacksPiecesChangesNothing) {
-  Schedule schedule(1, 6, 0);
-  run_on(schedule, {0, 1, 2, 3, 4, 5}, 1);
-  const Job& job = *run_on(schedule, {1, 2, 4, 5}, 1);
+  Schedule schedule(1, 8, 0);
+  run_on(schedule, {0, 1, 2, 3, 4, 5, 6, 7}, 1);
+  const Job& job = *run_on(schedule, {1, 2, 3, 6, 7}, 1);
   EXPECT_THAT(job.failure(), HasSubstr("was saved, but"));
   EXPECT_EQ(job.changes(), 0);
 }

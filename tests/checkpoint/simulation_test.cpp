@@ -266,11 +266,11 @@ TEST(Simulation, OfTwoPartsOfASplitOnlyAMajorityStarts) {
 }
 
 TEST(Simulation, WithNothingToReadItWaitsLongerForAbsentHolders) {
-  Schedule schedule(1, 6, 0);
+  Schedule schedule(1, 8, 0);
   schedule.plan.saves = 1;
   schedule.run();
   const double began_s = schedule.site().now_s();
-  schedule.plan.machines = {1, 2, 4, 5};
+  schedule.plan.machines = {1, 2, 3, 6, 7};
   schedule.plan.settings.last_wait_s = 50;
   EXPECT_THAT(schedule.run().failure(), HasSubstr("was saved, but"));
   EXPECT_NEAR(schedule.site().now_s() - began_s, 50, 1);

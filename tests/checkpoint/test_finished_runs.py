@@ -148,6 +148,18 @@ def test_a_result_s_extra_copy_gives_way(tmp_path: Path, monkeypatch: pytest.Mon
     sbx("verify", tmp_path / "stores")
 
 
+@pytest.mark.parametrize("step, machines", [(10, 2), (14, 3)])
+def test_its_command_replaces_a_finished_run_s_damaged_copies(tmp_path: Path, step: int,
+                                                              machines: int) -> None:
+    start(COUNTER, tmp_path, "out", 14, 11)
+    start(COUNTER, tmp_path, "out", 14, -1)
+    for path in tmp_path.glob(f"stores/0/checkpoints/*/*-step{step}[.-]*"):
+        path.write_bytes(bytes(path.stat().st_size))
+    sbx("verify", tmp_path / "stores", code=1)
+    start(COUNTER, tmp_path, "out", 14, -1, machines=machines)
+    sbx("verify", tmp_path / "stores")
+
+
 def test_a_copy_of_runs_in_turn_goes_on_in_stores_of_its_own(tmp_path: Path) -> None:
     start(IN_TURN, tmp_path, "out", 0, 20)
     shutil.copytree(tmp_path / "out", tmp_path / "copy")

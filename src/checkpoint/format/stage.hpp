@@ -14,7 +14,7 @@ struct Stage {
   std::int64_t given_up = 0;  ///< The steps of earlier passes.
   bool is_finished = false;
   std::string request{};  ///< The steps and the accuracy that were asked for. Empty before 0.4.
-  std::string folder{};  ///< The output folder that saved it. So is this.
+  std::string folder{};   ///< The output folder that saved it. So is this.
 
   /// A result gives way only to another result, or to further steps of its own pass. See
   /// journal/a-result-stays.md.

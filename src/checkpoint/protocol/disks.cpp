@@ -80,8 +80,11 @@ double Disks::look(Queue& queue, double patience_s) const {
 std::shared_ptr<Disks::Job> Disks::submit(Place place, Work work) {
   auto job = std::make_shared<Job>();
   job->work = std::move(work);
-  job->incarnation = place == Place::other ? other_.owner : incarnation_;
-  if (place == Place::other) job->inner = other_.place;
+  job->incarnation = incarnation_;
+  if (place == Place::other) {
+    job->inner = other_.place;
+    job->incarnation = other_.owner == Incarnation{} ? std::nullopt : std::optional(other_.owner);
+  }
   job->entry = entry_;
   job->queue = queue_of(place);
   ++job->queue->submitted;

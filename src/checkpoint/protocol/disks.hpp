@@ -45,7 +45,8 @@ class Disks {
   void set_incarnation(const Incarnation& incarnation) { incarnation_ = incarnation; }
   /// Later calls go to the store of this run, if one is given.
   void enter(std::optional<Entry> entry) { entry_ = entry; }
-  /// Later calls for `Place::other` go to this store, as if its owner made them.
+  /// Later calls for `Place::other` go to this store, as if its owner made them. With no owner they
+  /// only read.
   void call_on(Lodging other) { other_ = std::move(other); }
   bool has_tenant() const { return roots_.tenant.has_value(); }
   bool is_slow(Place place) const { return queue_of(place)->slow; }

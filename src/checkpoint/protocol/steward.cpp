@@ -251,8 +251,9 @@ Task<> Steward::copy_pieces(Ward& ward, std::set<int> lodged) const {
   for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
     if (!lodged.contains(m)) failed.insert(m);
   }
-  const bool is_spread = cluster_->outlives_two() && ward.manifest.copies_of(ward.manifest.state()) == 2 &&
- cluster_->settings().stage_of(ward.manifest).is_finished;
+  const bool is_spread = cluster_->outlives_two() &&
+                         ward.manifest.copies_of(ward.manifest.state()) == 2 &&
+                         cluster_->settings().stage_of(ward.manifest).is_finished;
   // Every piece gets its second copy before any gets a third.
   for (int copies = 2, round = 0; copies <= std::ssize(lodged) && round < kMostRounds;) {
     std::vector<std::pair<int, Order>> orders;
@@ -362,7 +363,9 @@ Task<bool> Steward::is_behind(const Stores& stores, std::string archive) const {
   const request::Inspect inspect{Place::other};
   auto round = cluster_->calls().ask_all(std::vector(1, 0), inspect, cluster_->deadline_s());
   const auto replies = co_await round;
-  const auto is_as_far = [&](const SetId& id) { return std::pair(id.step, id) >= std::pair(best.step, best); };
+  const auto is_as_far = [&](const SetId& id) {
+    return std::pair(id.step, id) >= std::pair(best.step, best);
+  };
   if (std::ranges::any_of(replies[0].value.manifests, is_as_far)) co_return false;
 
   const std::optional<Ward> ward = co_await call_on(stores);

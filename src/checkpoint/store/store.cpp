@@ -86,9 +86,9 @@ Inventory Store::list(const Incarnation& holder) const {
     if (name == kMarkName) found.mark = unseal_if_whole<Mark>(read_record(name));
     if (name != kRosterName) continue;
     if (const auto roster = unseal_if_whole<Roster>(read_record(name))) {
- found.start = roster->start;
- found.archive = roster->archive;
- }
+      found.start = roster->start;
+      found.archive = roster->archive;
+    }
   }
   // A folder that was renamed meanwhile would pass for an empty one.
   if (owner() != holder) {

@@ -41,7 +41,8 @@ struct Inventory {
   /// Whether it has a manifest of that `Incarnation::run`.
   bool holds_run(std::uint64_t run) const;
   static auto fields(auto& s) {
-    return std::tie(s.owner, s.start, s.archive, s.mark, s.manifests, s.lists, s.pieces, s.vetoes, s.has_gate);
+    return std::tie(s.owner, s.start, s.archive, s.mark, s.manifests, s.lists, s.pieces, s.vetoes,
+                    s.has_gate);
   }
 };
 

@@ -43,7 +43,9 @@ struct Tenant {
   std::string archive;
   /// A branch that no folder has adopted, and that none seen from this machine has last started in.
   bool is_forsaken = false;
-  static auto fields(auto& s) { return std::tie(s.lodging, s.manifests, s.folders, s.archive, s.is_forsaken); }
+  static auto fields(auto& s) {
+    return std::tie(s.lodging, s.manifests, s.folders, s.archive, s.is_forsaken);
+  }
 };
 
 /// Where a run that was in `folder` goes, on a machine that has no store for it.

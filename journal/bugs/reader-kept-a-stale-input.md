@@ -21,5 +21,5 @@ If the reader's `load` adds, as in `examples/migration.py`, it stops with 75 and
 
 **Tests.** `Readers.StartOverIfTheRunThatTheyReadHasANewStore`, `MayReadOneRunAfterAnotherInAFolder`, `ResumeIfTheProgramRemovesItsInputs` and `StartOverIfTheyReadAPassThatFailsItsAudit`. **Cost.** 9 bytes an input, in ledger 6, which no release has.
 
-**Open.** A store of 0.3 names no inputs (`upgrade_keeps_stale_image`), and `Bytes` that one run hands to the next are not compared (`stack_in_bytes_is_stale`). Comparing all `Bytes` would refuse a
+**Open.** A store of 0.3 names no inputs ([since mended](upgrade_keeps_stale_image.md)), and `Bytes` that one run hands to the next are not compared (`stack_in_bytes_is_stale`). Comparing all `Bytes` would refuse a
 time stamp. Comparing only those that an earlier run ended with cannot tell a dropped first shot from a program that skips finished shots.

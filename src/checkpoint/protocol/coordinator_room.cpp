@@ -1,0 +1,67 @@
+// The part of `Coordinator` that keeps more than the promises need, and gives it up on full disks.
+#include "checkpoint/protocol/coordinator.hpp"
+
+namespace sbx::checkpoint {
+
+void Coordinator::note_result(const Manifest& saved) {
+  const Settings& settings = cluster_.settings();
+  if (newest_ && settings.outlives(*newest_, saved)) result_ = newest_;
+  if (result_ && !settings.outlives(*result_, saved)) result_.reset();
+}
+
+Task<> Coordinator::retire() {
+  // `end` records it.
+  roster_.start.fingerprint = cluster_.settings().fingerprint;
+  co_await make_own();
+  const bool is_archived = newest_ && archiver_->holds(newest_->id());
+  if (parent_) {
+    if (is_archived) parent_.reset();
+    co_await prune();
+  }
+  if (newest_ && !is_archived && cluster_.settings().stage_of(*newest_).is_finished)
+    co_await spread_state();
+}
+
+Task<> Coordinator::spread_state() {
+  const Quota quota = cluster_.affordable_for_frames(cluster_.settings().of_kept());
+  if (!cluster_.outlives_two()) co_return;
+  const SetId id = newest_.value().state().id;
+  PieceSet state = spread_.contains(id) ? spread_[id] : custody_.find(id);
+  const Fallback none;
+  try {
+    co_await cluster_.replicate(state, quota, none, Cluster::Origin::holders,
+                                cluster_.placement().shift_like(state), cluster_.long_deadline_s());
+  } catch (const Error& error) {
+    if (error.exit() != Exit::halted) throw;
+  }
+  spread_[id] = std::move(state);
+}
+
+Task<> Coordinator::gather_states() {
+  const int copies = cluster_.settings().copies;
+  std::map<SetId, PieceSet> states = std::exchange(spread_, {});
+  for (auto& state : states) {
+    std::vector<Need> needs = needs_of(state.second, {copies, copies});
+    co_await cluster_.shed_copies(std::move(needs), Place::machine);
+  }
+}
+
+Task<bool> Coordinator::shed() {
+  if (cluster_.turn_lean()) {
+    co_await custody_.shed();
+    co_await gather_states();
+    co_return true;
+  }
+  if (const bool has_shed = co_await steward_.shed_next(); has_shed) co_return true;
+  if (!result_) co_return false;
+  const std::int64_t step = result_->id().step;
+  if (parent_ && parent_->id() == result_->id()) parent_.reset();
+  result_.reset();
+  auto note = cluster_.warn(Event("result_given_up", step),
+                            "the disks are full, so the result of the earlier pass gives way");
+  co_await note;
+  co_await prune();
+  co_return true;
+}
+
+}  // namespace sbx::checkpoint

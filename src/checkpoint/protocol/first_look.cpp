@@ -1,0 +1,76 @@
+#include "checkpoint/protocol/first_look.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "checkpoint/protocol/lookup.hpp"
+
+namespace sbx::checkpoint {
+namespace {
+
+/// Whether something was saved, and the names of the files show that none of it can be loaded. If
+/// so, it notes the machines that may have the rest.
+Task<bool> lacks_files(Cluster& cluster, const StoresFound& seen) {
+  const std::vector<SetId> candidates = seen.candidates();
+  if (candidates.empty()) co_return false;
+  Lookup files(cluster, seen);
+  const auto is_there = [&](const PieceSet& set) {
+    return set.is_of_series() || files.has_all(set);
+  };
+  std::vector<std::string> holders = seen.last ? seen.last->groups[0] : std::vector<std::string>();
+  for (const SetId& id : candidates) {
+    const std::optional<Manifest> manifest = co_await files.fetch(id);
+    if (!manifest) continue;
+    // One that is part of a cut may never have counted.
+    if (!manifest->summary.cut.is_empty() || std::ranges::all_of(manifest->sets, is_there))
+      co_return false;
+    std::ranges::copy(manifest->machines, std::back_inserter(holders));
+  }
+  if (!files.disk_failure().empty()) co_return false;
+  cluster.note_holders(holders);
+  co_return true;
+}
+
+/// Throws if no checkpoint has the items that the program asks for.
+Task<> require_fitting_items(const Cluster& cluster, const StoresFound& seen) {
+  const std::vector<SetId> candidates = seen.candidates();
+  if (candidates.empty()) co_return;
+  auto want = cluster.calls().ask(0, request::Want{}, cluster.deadline_s());
+  const Wants wants = co_await want;
+  Lookup files(cluster, seen);
+  std::optional<PieceSet> misfit;
+  for (const SetId& id : candidates) {
+    const std::optional<Manifest> manifest = co_await files.fetch(id);
+    if (!manifest) continue;
+    if (has_same_items(wants, manifest->state())) co_return;
+    if (!misfit) misfit = manifest->state();
+  }
+  if (misfit) require_same_items(wants, *misfit);
+}
+
+}  // namespace
+
+Error nothing_to_read(const Cluster& cluster, const SetId& best, const std::string& disk_failure) {
+  return {disk_failure.empty() ? Exit::bad_input : Exit::halted,
+          fmt::format("step {} was saved, but no checkpoint can be read, and nothing has been "
+                      "deleted. Bring back the machines or the archive that hold it, or use {} to "
+                      "start over. {}",
+                      best.step, new_places(cluster), disk_failure)};
+}
+
+// It looks twice, since a predecessor may be changing the stores.
+Task<StoresFound> look_for_a_start(Cluster& cluster) {
+  StoresFound seen = co_await look_at_stores(cluster);
+  co_await require_fitting_items(cluster, seen);
+  if (const bool lacks = co_await lacks_files(cluster, seen); !lacks) co_return seen;
+  const double wait_s = std::max(cluster.settings().holder_wait_s, cluster.settings().last_wait_s);
+  if (!cluster.absent().empty()) co_await cluster.await_absent(wait_s, "a checkpoint");
+  StoresFound again = co_await look_at_stores(cluster);
+  const auto manifests = [](const auto& store) { return store.value_or(Inventory{}).manifests; };
+  if (!std::ranges::equal(seen.machines, again.machines, {}, manifests, manifests)) co_return again;
+  if (const bool lacks = co_await lacks_files(cluster, again); !lacks) co_return again;
+  throw nothing_to_read(cluster, again.candidates().front(), again.archive_failure);
+}
+
+}  // namespace sbx::checkpoint

@@ -11,7 +11,7 @@ A run looked only after its own store. But a survey skips its finished shots, so
 | **A `Steward` works through the last owner's gates, before the first step** | Chosen |
 
 It takes a run only if its roster says that its last start has ended. A later start removes the gates, so the steward can change nothing from then on.
-It never writes a roster: a wiped machine with one would count towards the majority that gives a right to start.
+It writes the roster only under another name: a wiped machine with one would count towards the majority that gives a right to start.
 
 Extra copies are chosen by the piece's name, and no longer by which disk has given up the fewest. A branch and its original share files, which free no room until both have let go.
 They are made again only together with copies that are required, or each start would fill the disks and empty them.

@@ -3,14 +3,10 @@
 Models that tested or mended 0.4 read these in the code, or saw them once. No script shows them yet, so they are not among the README's known issues.
 
 **May lose data**
-- A majority of the last machines that cannot read the archive can run beside a job that took the archive on other machines, until the archive is back.
 - The archives of runs in turn have no save in common if a younger run's drain fails and the eldest then saves alone. One try with a stop did not show it.
-- A stop rereads only part of a large archive, so it can miss rot in an old file. Two tries on a small archive did not show it.
-- A trial that starts over in a run's archive may keep it. In one try the run resumed from the trial's further step.
 - A younger run in turn that is closed without `finish` may spoil its partner's later checkpoints.
-- A store of 0.2 cannot tell erased frames from lost ones, and stays refused if 0.3 has taken them for lost. So does a store of 0.3 with a wave pair in a changing medium.
-- `sbx verify` found too few copies after a run that ended well: twice on nearly full disks, and for the original of a branch after a wipe. A finished run's damaged older checkpoint is not mended.
-- One failed link gives up a machine's whole branch.
+- A store of 0.3 with a wave pair in a changing medium may stay refused.
+- [The leads on stores](leads-on-stores.md) has those that were followed up, and two on the launcher that were not tried.
 
 **May answer wrongly**
 - A plain spectrum in a store of 0.3 comes back shuffled on other machines.

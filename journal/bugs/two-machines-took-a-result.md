@@ -20,5 +20,6 @@ Asking for three copies in the save was the other option. The extra ones would c
 
 The first and third scripts kill every holder of a piece, which is now three machines. They pass with the first two holders.
 `Refusals.AStartThatLacksPiecesChangesNothing` and `Simulation.WithNothingToReadItWaitsLongerForAbsentHolders` lost a first checkpoint with two machines of six. They now lose it with three of eight.
+`test_ls_lists_the_newest_first` counts three copies of its two results.
 
 **Cost.** Half as much room and traffic again for those two checkpoints, on four machines or more.

@@ -69,6 +69,7 @@ class Saver {
   Parked park(std::span<const std::byte> bytes);
   void ask_for(const Asking& asking);
   std::optional<Visited> visit();
+  void visit_running_job(const std::function<void(const Visited&)>& compare);
   bool can_read_visited();
   bool follow_visited(bool branches);
   Restored restore();
@@ -149,6 +150,7 @@ class Saver {
   /// The first run of a process on these disks does it, until it is asked to stop.
   void tend_other_runs();
   void watch_archive();
+  std::optional<Visited> visited();
   /// A stop that gives up the machines needs every run of the program archived.
   std::string why_disks_are_needed();
 

@@ -44,6 +44,16 @@ void Saver::ask_for(const Asking& asking) {
 std::optional<Visited> Saver::visit() {
   if (!session_.from_root<bool>([this] { return session_.settings().shares_stores; })) return {};
   session_.await([](Coordinator& coordinator) { return coordinator.visit().next(); });
+  return visited();
+}
+
+void Saver::visit_running_job(const std::function<void(const Visited&)>& compare) {
+  session_.await([](Coordinator& coordinator) { return coordinator.visit().call_on_running_job(); });
+  if (const auto found = visited(); found && found->why_unfit.empty()) compare(*found);
+  if (Coordinator* coordinator = session_.coordinator()) coordinator->visit().leave();
+}
+
+std::optional<Visited> Saver::visited() {
   auto found = session_.from_root<std::optional<Visited>>([this]() -> std::optional<Visited> {
     const Visit& visit = session_.coordinator()->visit();
     const auto& manifest = visit.manifest();

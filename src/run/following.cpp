@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "checkpoint/kept.hpp"
+#include "pulse/pulse.hpp"
 #include "run/impl.hpp"
 
 namespace sbx {
@@ -24,6 +25,27 @@ std::string Run::Impl::why_unsuited(const run::Totals& totals, std::int64_t step
   return steps > last_step_ ? "it is past the last step" : "";
 }
 
+// A later run may rightly differ from its store, if an earlier one has been taken again.
+void Run::Impl::spare_running_job() {
+  thread_local bool has_run = false;
+  const bool is_first = comm_.all_reduce(std::exchange(has_run, true) ? 0 : 1, MPI_MIN) == 1;
+  if (!is_first || driver_ != run::Driver::sbx) return;
+  checkpointer_.visit_running_job([this](const checkpoint::Visited& visited) {
+    const checkpoint::Moment& moment = visited.restored.moment;
+    run::Totals totals = accounts_.totals();
+    auto stored = moment.ledger.empty() ? std::nullopt : run::read_record(moment.ledger, totals);
+    const std::int64_t steps = moment.step - totals.steps_given_up;
+    if (!stored || !stored->place || stored->place->outdated || stored->place->replaced_before != 0 ||
+        !totals.leeway.inputs.empty() || steps == 0 || steps > last_step_) {
+      return;
+    }
+    const std::string& job = stored->identity.job;
+    if (comm_.all_reduce(!job.empty() && job == pulse::job() ? 1 : 0, MPI_MAX) > 0) return;
+    exchanger_.begin(visited.restored.restarts, moment.step);
+    run::Checks(subject_of(solver_, last_step_), options_, true).refuse_if_other(std::move(stored), steps);
+  });
+}
+
 void Run::Impl::follow_another_folder() {
   const auto is_too_lossy = [this](const checkpoint::Stage& stage, auto ledger) {
     run::Totals totals = accounts_.totals();
@@ -39,6 +61,7 @@ void Run::Impl::follow_another_folder() {
     return record && record->place && run::has_this_command(*record->place);
   };
   checkpointer_.ask_for({request_.text(), is_too_lossy, is_of_this_command});
+  spare_running_job();
   if (!checks_.may_follow()) return;
   std::string note;
   int finished_runs_compared = 0;

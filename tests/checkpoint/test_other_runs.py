@@ -62,12 +62,12 @@ REOPENS = """
 
 def test_a_shot_that_is_skipped_gets_its_copies_back(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "shot0", 20, -1, machines=3)
-    for shot, lost in (1, 2), (2, 1):
+    for shot, lost in (1, 2), (2, 1), (3, 0):
         shutil.rmtree(tmp_path / f"stores/{lost}")
         start(COUNTER, tmp_path, f"shot{shot}", 10, -1, machines=3)
         sbx("verify", tmp_path / "stores")
         sbx("verify", tmp_path / f"stores/{lost}")
-    shutil.rmtree(tmp_path / "stores/0")
+    shutil.rmtree(tmp_path / "stores/2")
     assert np.max(exported(tmp_path, "shot0")) == 20
     assert exported(tmp_path, "shot0", "frames")[:, 0, 0, 0].tolist() == [5, 10, 15, 20]
 
@@ -131,6 +131,23 @@ def test_a_branch_is_of_what_a_running_job_has_saved_meanwhile(tmp_path: Path) -
             (tmp_path / "go").touch()
         assert "resuming from the checkpoint of step 30" in new.result().stderr
     assert [np.max(exported(tmp_path, folder)) for folder in ("out", "new")] == [30, 80]
+
+
+@pytest.mark.parametrize("rate, codes", [(2.0, (64, 0)), (1.0, (0, 66))])
+def test_only_the_same_problem_ends_a_running_job(tmp_path: Path, rate: float,
+                                                  codes: tuple[int, int]) -> None:
+    start(COUNTER, tmp_path, "out", 30, 11)
+    pauses = WAITS.replace("dict(advance=advance)", "dict(after_step=lambda n: advance([0]))")
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(start, pauses, tmp_path, "out", 30, -1, code=codes[1])
+        try:
+            while not (tmp_path / "waiting").exists() and not running.done():
+                time.sleep(0.01)
+            edited = COUNTER.replace("**count(u)", f"**count(u) | dict(sources=lambda n: [{rate}])")
+            start(edited, tmp_path, "out", 30, -1, code=codes[0])
+        finally:
+            (tmp_path / "go").touch()
+        running.result()
 
 
 def test_a_branch_starts_over_for_a_tighter_series_that_is_opened_late(tmp_path: Path) -> None:

@@ -159,7 +159,7 @@ def kill_ranks(out: Path) -> None:
 
 def test_ls_lists_the_newest_first(out: Path) -> None:
     listed = sbx("ls", out)["checkpoints"]
-    assert [(each["step"], each["copies"]) for each in listed] == [(45, 2), (30, 2)]
+    assert [(each["step"], each["copies"]) for each in listed] == [(45, 3), (30, 3)]
     assert listed[0]["parent"] == listed[1]["name"]
     assert not sbx("ls", "--store", out / "store-m0")["checkpoints"][0]["complete"]
     assert sbx("verify", out / "store-m0")["ok"]

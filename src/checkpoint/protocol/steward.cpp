@@ -11,6 +11,9 @@ namespace {
 
 /// A source that fails would otherwise be tried against every machine.
 constexpr int kMostRounds = 3;
+/// The roster, for later stewards. Under its own name it would give a new machine a say in who may
+/// start.
+constexpr const char* kNoteName = "ended";
 
 std::string folder_of(const std::map<int, Tenant>& stores) {
   const std::string& folders = stores.begin()->second.folders;
@@ -99,7 +102,11 @@ Task<std::optional<Steward::Ward>> Steward::call_on(const Stores& stores) const 
   for (auto& reply : called) reply.get();
 
   auto get_roster = fetch<Roster>(current, kRosterName);
-  const std::optional<Roster> roster = co_await get_roster;
+  std::optional<Roster> roster = co_await get_roster;
+  if (!roster) {
+    auto get_note = fetch<Roster>(current, kNoteName);
+    roster = co_await get_note;
+  }
   if (!roster || roster->start.incarnation != last) co_return std::nullopt;
   // A small job on a few of the run's machines must not take the others for lost.
   const auto machines = std::ssize(roster->groups[0]);
@@ -217,6 +224,8 @@ Task<> Steward::repair(Ward& ward) const {
     auto round = put(list_name(set.id), seal(PartList::of(set)));
     throw_if_final(co_await round);
   }
+  auto noted = put(kNoteName, seal(ward.roster));
+  throw_if_final(co_await noted);
   auto round = put(manifest_name(manifest.id()), seal(manifest));
   throw_if_final(co_await round);
   request::Log log{Event("copies_restored", manifest.id().step), Sync::with_name};

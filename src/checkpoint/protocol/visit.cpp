@@ -69,6 +69,26 @@ Task<> Visit::next() {
   if (std::exchange(run_, std::nullopt)) co_await enter(*cluster_, std::nullopt);
 }
 
+Task<> Visit::call_on_running_job() {
+  const request::AskOccupied ask;
+  auto round = cluster_->calls().ask_all(cluster_->keepers(), ask, cluster_->deadline_s());
+  const auto replies = co_await round;
+  throw_if_final(replies);
+  if (std::ranges::none_of(replies, [](const auto& reply) { return reply.value; })) co_return;
+  stores_ = co_await inspect_stores(*cluster_, false);
+  const std::set<SetId> saved = stores_.held_by_most();
+  if (saved.empty()) co_return;
+  Lookup files(*cluster_, stores_);
+  manifest_ = co_await files.fetch(best_first(saved).front());
+  if (!manifest_) co_return;
+  if (const bool is_whole = co_await can_read_all(false); !is_whole) manifest_.reset();
+}
+
+void Visit::leave() {
+  manifest_.reset();
+  stores_ = {};
+}
+
 std::int64_t Visit::starts() const {
   std::int64_t most = 0;
   for (const auto& store : stores_.machines) {
@@ -77,11 +97,11 @@ std::int64_t Visit::starts() const {
   return most;
 }
 
-Task<bool> Visit::can_read_all() const {
+Task<bool> Visit::can_read_all(bool with_state) const {
   const Lookup files(*cluster_, stores_);
   std::vector<std::pair<int, StoredFile>> copies;
   std::set<std::string> unread;
-  for (const PieceSet& set : manifest_.value().sets) {
+  for (const PieceSet& set : std::span(manifest_.value().sets).subspan(with_state ? 0 : 1)) {
     for (int rank = 0; !set.is_of_series() && rank < std::ssize(set.pieces); ++rank) {
       const StoredFile file = file_of(set, rank);
       unread.insert(file.name);
@@ -98,7 +118,7 @@ Task<bool> Visit::can_read_all() const {
 }
 
 Task<> Visit::read() {
-  if (const bool is_whole = co_await can_read_all(); is_whole) co_return;
+  if (const bool is_whole = co_await can_read_all(true); is_whole) co_return;
   is_unreadable_ = true;
   damaged_runs_.insert(run_.value());
   cluster_->note_holders(manifest_.value().machines);

@@ -16,6 +16,10 @@ class Visit {
   /// from the furthest down. After one that is not `readable` it tries that run's checkpoint
   /// before.
   Task<> next();
+  /// Visits this folder's own newest checkpoint instead, if a job is at work in its stores.
+  Task<> call_on_running_job();
+  /// Ends that visit.
+  void leave();
   /// The checkpoint that is being visited. It is empty if none is left.
   const std::optional<Manifest>& manifest() const { return manifest_; }
   /// How many starts its run has had.
@@ -35,7 +39,7 @@ class Visit {
   Task<std::vector<SetId>> seek() const;
   /// A job that runs there replaces its checkpoints. Any new ones are tried next.
   Task<> catch_up();
-  Task<bool> can_read_all() const;
+  Task<bool> can_read_all(bool with_state) const;
   bool is_of_present_run(const SetId& id) const { return id.incarnation.run() == run_; }
 
   Cluster* cluster_;

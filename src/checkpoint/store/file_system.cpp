@@ -1,6 +1,7 @@
 #include "checkpoint/store/file_system.hpp"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -117,6 +118,17 @@ class PosixFileSystem final : public FileSystem {
     std::error_code error;
     fs::remove(path, error);
     if (error && !is_gone(error)) throw std::system_error(error, "cannot remove " + path.string());
+  }
+
+  std::shared_ptr<void> occupy(const Path& folder) override {
+    auto open = std::make_shared<File>(folder, O_RDONLY);
+    ::flock(open->get(), LOCK_SH | LOCK_NB);
+    return open;
+  }
+
+  bool is_occupied(const Path& folder) override {
+    const File open(folder, O_RDONLY);
+    return ::flock(open.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
   }
 
   void side_by_side(const std::vector<std::function<void()>>& calls) override {

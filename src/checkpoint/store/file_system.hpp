@@ -42,6 +42,11 @@ class FileSystem {
   /// A file or an empty folder. It is no error if it is gone.
   virtual void remove(const Path& path) = 0;
 
+  /// Tells `is_occupied` that a process is at work in the folder, for as long as the result lives.
+  /// It holds nobody up, and where the file system cannot do it nothing is ever occupied.
+  virtual std::shared_ptr<void> occupy(const Path& /*folder*/) { return nullptr; }
+  virtual bool is_occupied(const Path& /*folder*/) { return false; }
+
   /// Makes calls whose order does not matter. Syncs side by side share one wait for the disk.
   virtual void side_by_side(const std::vector<std::function<void()>>& calls) {
     for (const auto& call : calls) call();

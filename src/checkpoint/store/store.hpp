@@ -121,6 +121,9 @@ class Store {
   /// full before, or if a purge has taken it.
   Inventory reclaim() const;
   void check_fence() const;
+  /// Only a hint, which no promise rests on. See `FileSystem::occupy`.
+  std::shared_ptr<void> occupy() const { return files_->occupy(root_ / kCheckpointsFolder); }
+  bool is_occupied() const { return owner() && files_->is_occupied(root_ / kCheckpointsFolder); }
 
   /// A file is written under a name of its own for each attempt, which `nonce` gives, and appears
   /// whole and durable when it is published.

@@ -21,6 +21,11 @@ void mark_constants(const Identity& identity, State& state) {
     state[i].constant = identity.sizes[i] == 0;
 }
 
+void forget_arrays(State& state) {
+  for (std::size_t array = 0; array < state.size(); ++array) state[array].constant = false;
+  state.arrange(Order::by_name);
+}
+
 /// Only the checks can say whether a checkpoint may round such an array.
 bool has_own_bounds(State& state) {
   for (std::size_t array = 0; array < state.size(); ++array) {
@@ -141,9 +146,16 @@ std::string Checks::why_foreign(std::optional<CheckRecord> stored, std::int64_t 
   } catch (const checkpoint::ForeignStore&) {
     is_same = false;
   }
-  for (std::size_t array = 0; array < state.size(); ++array) state[array].constant = false;
-  state.arrange(Order::by_name);
+  forget_arrays(state);
   return is_same ? "" : "a comparison does not show it to be this problem's";
+}
+
+void Checks::refuse_if_other(std::optional<CheckRecord> stored, std::int64_t steps_done) {
+  if (!why_incomparable(stored, false).empty()) return;
+  before_restore(true, subject_.bytes);
+  take_up(std::move(stored), false);
+  identify(steps_done, false);
+  forget_arrays(*subject_.state);
 }
 
 // sbx's own loop goes back in its audit, together with the runs that are stepped in turn with it.
@@ -253,8 +265,7 @@ void Checks::compare_with_samples(std::int64_t steps_done) {
     require_same_samples(record_.identity, record_.samples.value(), trial, steps_done, initial());
     same_energy_ = require_same_readings(record_, trial, initial());
   });
-  for (std::size_t array = 0; array < state.size(); ++array) state[array].constant = false;
-  state.arrange(Order::by_name);
+  forget_arrays(state);
   forget_samples(record_);
 }
 

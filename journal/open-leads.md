@@ -3,7 +3,6 @@
 Models that tested or mended 0.4 read these in the code, or saw them once. No script shows them yet, so they are not among the README's known issues.
 
 **May lose data**
-- The archives of runs in turn have no save in common if a younger run's drain fails and the eldest then saves alone. One try with a stop did not show it.
 - A younger run in turn that is closed without `finish` may spoil its partner's later checkpoints.
 - A store of 0.3 with a wave pair in a changing medium may stay refused.
 - [The leads on stores](leads-on-stores.md) has those that were followed up, and two on the launcher that were not tried.
@@ -14,7 +13,6 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 
 **May end or hang a sound job**
 - A resume on another CPU may be refused if an array with energy has a coefficient that is a small difference, such as `1 - exp(-dt / tau)` in float32.
-- A long run that took turns with a new run in each window was refused once, after second passes.
 - A lossy run in turn with a loop on `end_step` gets 75 for a second pass, and then 64.
 - Under the preload library, a thread pool other than OpenMP's can hang a call. `sbx run` waits for a node whose disk has hung in the kernel.
 - A stop was not heard within 90 s, once, after steps slowed from 1 ms to 3 s.

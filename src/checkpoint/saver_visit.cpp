@@ -48,7 +48,8 @@ std::optional<Visited> Saver::visit() {
 }
 
 void Saver::visit_running_job(const std::function<void(const Visited&)>& compare) {
-  session_.await([](Coordinator& coordinator) { return coordinator.visit().call_on_running_job(); });
+  session_.await(
+      [](Coordinator& coordinator) { return coordinator.visit().call_on_running_job(); });
   if (const auto found = visited(); found && found->why_unfit.empty()) compare(*found);
   if (Coordinator* coordinator = session_.coordinator()) coordinator->visit().leave();
 }

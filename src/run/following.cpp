@@ -35,14 +35,16 @@ void Run::Impl::spare_running_job() {
     run::Totals totals = accounts_.totals();
     auto stored = moment.ledger.empty() ? std::nullopt : run::read_record(moment.ledger, totals);
     const std::int64_t steps = moment.step - totals.steps_given_up;
-    if (!stored || !stored->place || stored->place->outdated || stored->place->replaced_before != 0 ||
-        !totals.leeway.inputs.empty() || steps == 0 || steps > last_step_) {
+    if (!stored || !stored->place || stored->place->outdated ||
+        stored->place->replaced_before != 0 || !totals.leeway.inputs.empty() || steps == 0 ||
+        steps > last_step_) {
       return;
     }
     const std::string& job = stored->identity.job;
     if (comm_.all_reduce(!job.empty() && job == pulse::job() ? 1 : 0, MPI_MAX) > 0) return;
     exchanger_.begin(visited.restored.restarts, moment.step);
-    run::Checks(subject_of(solver_, last_step_), options_, true).refuse_if_other(std::move(stored), steps);
+    run::Checks(subject_of(solver_, last_step_), options_, true)
+        .refuse_if_other(std::move(stored), steps);
   });
 }
 

@@ -67,8 +67,9 @@ class Saver {
   /// save that still waits for its step's results is given up.
   ~Saver();
   Parked park(std::span<const std::byte> bytes);
-  void ask_for(const std::string& request, const IsTooLossy& is_too_lossy);
+  void ask_for(const Asking& asking);
   std::optional<Visited> visit();
+  void visit_running_job(const std::function<void(const Visited&)>& compare);
   bool can_read_visited();
   bool follow_visited(bool branches);
   Restored restore();
@@ -147,11 +148,12 @@ class Saver {
   void agree_to_stop(const Wishes& agreed);
   [[noreturn]] void stop();
   Error stop_error();
-  /// The first run of a process on these stores does it, until it is asked to stop.
+  /// The first run of a process on these disks does it, until it is asked to stop.
   void tend_other_runs();
   void watch_archive();
-  /// A stop that gives up the machines needs every run of the process archived.
-  std::string why_disks_are_needed() const;
+  std::optional<Visited> visited();
+  /// A stop that gives up the machines needs every run of the program archived.
+  std::string why_disks_are_needed();
 
   // These are in saver_cuts.cpp.
 

@@ -65,8 +65,8 @@ typedef struct sbx_options {
   double noise_share; /* Of the error energy that exchanges may add. */
   sbx_compress compress;
   double block_bound;   /* A cap on each exchanged real's absolute error. Negative: none. */
-  double time_budget_s; /* Encoding time for one exchange. Negative: the break-even point. */
-  int64_t memory_bytes; /* What this rank may spend. Negative: the size of what its plans send. */
+  double time_budget_s; /* Encoding time for one exchange. Negative: as in sbx::Options. */
+  int64_t memory_bytes; /* What this rank may spend. Negative: as in sbx::Options. */
 
   const char* checkpoint_folder;      /* NULL, with no SBX_STORE set: nothing is stored. */
   const char* checkpoint_fingerprint; /* Names the problem. Another problem's store is refused. */
@@ -134,7 +134,7 @@ sbx_status sbx_plan_subarrays(sbx_run* run, sbx_type type, MPI_Comm comm,
 sbx_status sbx_plan_reverse(sbx_run* run, sbx_plan* out, double sensitivity, sbx_plan** back);
 
 /* Says that `back` returns the blocks of `out` in each step, after a periodic convolution along
- * `axis`: `y[i] = sum(taps[(i - j) mod n] * x[j])`. Most of `back` is then predicted. */
+ * `axis`: `y[i] = sum(taps[(i - j) mod n] * x[j])`. The noise of `out` then does least harm. */
 sbx_status sbx_pair(sbx_run* run, sbx_plan* out, sbx_plan* back, int axis, const double taps[],
                     int64_t n);
 
@@ -314,7 +314,7 @@ typedef struct sbx_experiment {
   sbx_step_function step;
   sbx_energy_function energy;
   void* context;
-  int64_t steps;     /* With no last step, only the steps before this one are tested. 0: 64. */
+  int64_t steps;     /* Not used. */
   int64_t last_step; /* Where your loop ends. 0: unknown. */
 } sbx_experiment;
 

@@ -87,6 +87,7 @@ bool Run::Impl::audit(double bearable) {
   const auto objection = object_with_partners(bearable);
   if (!objection) {
     is_result_ = steps_done() == last_step_;
+    if (is_result_) checks_.note_result(pass());
     return true;
   }
   // That run's audit takes all back. This one cannot reach its other ranks.

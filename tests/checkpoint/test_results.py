@@ -151,6 +151,29 @@ def test_a_reader_is_refused_if_another_run_has_taken_its_inputs_place(tmp_path:
     start(program, tmp_path, "old")
 
 
+def test_a_run_follows_one_that_is_taken_again_and_audited_but_finished_later(
+        tmp_path: Path) -> None:
+    program = """
+    u += np.random.default_rng(comm.rank).normal(size=u.shape)
+    v = np.zeros_like(u)
+    with sbx.exit_on_error(), open_run("first", compress=words[0]) as first:
+        there = first.plan_alltoallv(u.dtype, comm, [32, 32], [0, 32], [32, 32], [0, 32])
+        first.protect_field("u", u, *where)
+        first.begin(advance=lambda _: there.exchange(u.copy(), u),
+                    energy=lambda: float(np.sum(u * u)))
+        while first.step() or not first.audit():
+            pass
+        with open_run("second") as second:
+            v += u
+            second.protect_field("v", v, *where)
+            second.solve(advance=lambda _: np.negative(v, out=v),
+                         energy=lambda: float(np.sum(v * v)))
+    assert np.array_equal(u, v)
+    assert (second.statistics().steps_given_up > 0) == (words[0] == "off")"""
+    for compress in "always", "off":
+        start(program, tmp_path, compress)
+
+
 def test_frames_that_0_2_erased_are_not_missed_while_a_machine_is_away(tmp_path: Path) -> None:
     shutil.unpack_archive(HERE / "released_series.tar.gz", tmp_path)
     for machines in [1, 1], [1, 1, 1]:

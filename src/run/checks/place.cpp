@@ -183,9 +183,9 @@ void Whereabouts::sign(CheckRecord& record) const {
   record.place.emplace(place_).outdated = is_outdated();
 }
 
-void Whereabouts::leave(std::int64_t steps_given_up) const {
-  replaced_in(folder_)->second = steps_given_up - place_.first_result.value_or(steps_given_up);
-  enter_in_roll(true);
+void Whereabouts::note_result(std::int64_t steps_given_up) {
+  place_.first_result = place_.first_result.value_or(steps_given_up);
+  replaced_in(folder_)->second = steps_given_up - *place_.first_result;
 }
 
 void Whereabouts::enter_in_roll(bool finished) const {

@@ -57,8 +57,10 @@ class Whereabouts {
     place_.replaced_before = replaced_;
     place_.outdated = false;
   }
+  /// A pass counts. If an earlier one did too, the later runs of this process are outdated.
+  void note_result(std::int64_t steps_given_up);
   /// Once the finished run is saved.
-  void leave(std::int64_t steps_given_up) const;
+  void leave() const { enter_in_roll(true); }
 
  private:
   void enter_in_roll(bool finished) const;

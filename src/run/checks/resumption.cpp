@@ -184,20 +184,22 @@ CheckRecord& Checks::signed_record() {
   return record_;
 }
 
-// `finish` saves nothing if no step was taken, and a restart must know that the run had finished.
-void Checks::before_finish(std::int64_t steps_given_up) {
-  if (!record_.place || !record_.place->finished) subject_.checkpointer->note_change();
-  Place& place = whereabouts_.place();
-  place.finished = true;
-  place.first_result = place.first_result.value_or(steps_given_up);
+void Checks::note_result(const Pass& pass) {
+  if (!handed_) return;
+  whereabouts_.note_result(pass.steps_given_up);
+  handed_->hand_on(pass.run + static_cast<std::uint64_t>(pass.steps_given_up), record_.handed);
 }
 
-void Checks::after_finish(const Pass& pass) {
-  if (!stores_) return;
+// `finish` saves nothing if no step was taken, and a restart must know that the run had finished.
+void Checks::before_finish(const Pass& pass) {
+  if (!record_.place || !record_.place->finished) subject_.checkpointer->note_change();
+  whereabouts_.place().finished = true;
+  note_result(pass);
+}
+
+void Checks::after_finish() {
   if (sweep_log_) sweep_log_->remove();
-  whereabouts_.leave(pass.steps_given_up);
-  handed_.value().hand_on(pass.run + static_cast<std::uint64_t>(pass.steps_given_up),
-                          record_.handed);
+  if (stores_) whereabouts_.leave();
 }
 
 // The launcher gives the same command, so a solver that answers as the store says has passed the

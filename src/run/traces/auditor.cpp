@@ -11,12 +11,11 @@ namespace sbx::run {
 
 Bytes Auditor::item() {
   const auto save = [this] {
-    Hearing held;
-    if (!saves_test_state_) std::swap(held, stored_.hearing);
-    const bool has_news = comm_->rank() == 0 || stored_.hearing.age > 0;
-    auto bytes = has_news ? stored_.write() : std::vector<std::byte>();
-    if (!saves_test_state_) std::swap(held, stored_.hearing);
-    return bytes;
+    StoredAudit whole = stored_;
+    if (!held_.is_saved()) whole.hearing = {};
+    if (whole.hearing.age > 0) whole.hearing.test_state = held_.to_save();
+    const bool has_news = comm_->rank() == 0 || whole.hearing.age > 0;
+    return has_news ? whole.write() : std::vector<std::byte>();
   };
   return {"sbx.audit", save,
           [this](std::span<const std::byte> bytes) { stored_ = StoredAudit::read(bytes); }};
@@ -24,6 +23,7 @@ Bytes Auditor::item() {
 
 void Auditor::after_restore() {
   Hearing own = std::exchange(stored_.hearing, {});
+  held_.hold(*checkpointer_, std::exchange(own.test_state, {}));
   auto shared = stored_.write();
   comm_->broadcast(shared, 0);
   stored_ = StoredAudit::read(shared);
@@ -61,6 +61,7 @@ double Auditor::bearable_share(std::int64_t step, Checks& checks, const NoisyPas
   checkpointer_->set_resumable_tests(false);
   checkpointer_->note_change();
   hearing = {};
+  held_.drop();
   if (stored_.share >= 1) stored_.passed_at = pass.tolerance;
   return stored_.share;
 }
@@ -70,12 +71,12 @@ double Auditor::hear(Checks& checks, const NoisyPass& pass, const Schedule& sche
   Hearing& hearing = stored_.hearing;
   std::optional<double> share;
   const auto test = [&](Trial& trial) {
-    if (hearing.age > 0) state_->load(std::exchange(hearing.test_state, {}));
+    if (hearing.age > 0) held_.release(*state_);
     share = run_noise(trial, pass, schedule, hearing, [&] {
       pulse::judging(stored_.step, stored_.extra_steps + trial.steps_taken(), stored_.extra_steps);
       return trial.is_save_due(pass.steps - hearing.age);
     });
-    if (!share) hearing.test_state = state_->save();
+    if (!share) held_.hold(*checkpointer_, state_->save());
     stored_.extra_steps += trial.steps_taken();
   };
   // The last real step is saved first, so that a short audit never holds its test state as well.

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "run/checks/checks.hpp"
+#include "run/checks/held_state.hpp"
 #include "run/traces/noise_run.hpp"
 #include "run/traces/stored_audit.hpp"
 
@@ -31,7 +32,7 @@ class Auditor {
   double bearable_share(std::int64_t step, Checks& checks, const NoisyPass& pass,
                         const std::function<void()>& save);
   /// For stores that have no room for it. A restart then begins the audit again.
-  void save_no_test_state() { saves_test_state_ = false; }
+  void save_no_test_state() { held_.save_no_more(); }
 
  private:
   /// Takes the stored hearing to its end.
@@ -44,7 +45,7 @@ class Auditor {
   State* state_;
   checkpoint::Checkpointer* checkpointer_;
   StoredAudit stored_;
-  bool saves_test_state_ = true;
+  HeldState held_;
 };
 
 }  // namespace sbx::run

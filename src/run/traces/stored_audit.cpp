@@ -47,6 +47,7 @@ double Schedule::weight(std::int64_t age) const {
 
 std::vector<std::byte> StoredAudit::write() const {
   std::vector<std::byte> bytes;
+  bytes.reserve(2 * hearing.test_state.size());  // Growing would copy it once more.
   base::ByteWriter out(bytes);
   out.put(kFormatVersion);
   Serial::write(out, *this);

@@ -27,12 +27,10 @@ const char* advice_for(Tier tier) {
 
 Bytes Judge::item() {
   const auto save = [this] {
-    std::vector<std::byte> held;
-    if (!saves_test_state_) std::swap(held, stored_.test_state);
-    const bool has_news = comm_->rank() == 0 || !stored_.test_state.empty();
-    auto bytes = has_news ? stored_.write() : std::vector<std::byte>();
-    if (!saves_test_state_) std::swap(held, stored_.test_state);
-    return bytes;
+    StoredVerdict whole = stored_;
+    whole.test_state = held_.to_save();
+    const bool has_news = comm_->rank() == 0 || !whole.test_state.empty();
+    return has_news ? whole.write() : std::vector<std::byte>();
   };
   return {"sbx.verdict", save, [this](std::span<const std::byte> bytes) {
             stored_ = StoredVerdict::read(bytes);
@@ -50,7 +48,7 @@ bool Judge::after_restore() {
   if (comm_->all_reduce(layout_then == state_->layout() && !test_state.empty() ? 1 : 0, MPI_MIN) ==
       1) {
     stored_.layout = layout_then;
-    stored_.test_state = std::move(test_state);
+    held_.hold(*checkpointer_, std::move(test_state));
   } else {
     stored_.progress = {};
   }
@@ -75,6 +73,7 @@ Verdict Judge::verdict(std::int64_t step) const {
 
 void Judge::settle(std::int64_t step, Tier tier) {
   stored_ = {.step = step, .tier = tier, .surges = std::move(stored_.surges)};
+  held_.drop();
 }
 
 bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
@@ -85,7 +84,7 @@ bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
     const base::Stopwatch watch;
     Outcome outcome = Outcome::paused;
     const auto test = [&](Trial& trial) {
-      if (stored_.progress.age > 0) state_->load(std::exchange(stored_.test_state, {}));
+      if (stored_.progress.age > 0) held_.release(*state_);
       const auto pause = [&] {
         const auto saved = run.steps_of_audit + stored_.extra_steps;
         pulse::judging(step, saved + trial.steps_taken(), saved);
@@ -95,7 +94,7 @@ bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
       outcome = try_tiers(trial, run, stored_.progress, pause);
       if (outcome == Outcome::paused) {
         stored_.layout = state_->layout();
-        stored_.test_state = state_->save();
+        held_.hold(*checkpointer_, state_->save());
       }
       stored_.extra_steps += trial.steps_taken();
     };

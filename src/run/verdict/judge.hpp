@@ -10,6 +10,7 @@
 
 #include "checkpoint/checkpointer.hpp"
 #include "run/checks/checks.hpp"
+#include "run/checks/held_state.hpp"
 #include "run/verdict/stored.hpp"
 #include "run/verdict/tiers.hpp"
 
@@ -37,7 +38,7 @@ class Judge {
   /// checkpointer wants that, as between real steps, and throws if the run is to stop.
   bool judge(std::int64_t step, Checks& checks, LossyRun run, const std::function<void()>& save);
   /// For stores that have no room for it. A restart then begins the tier again.
-  void save_no_test_state() { saves_test_state_ = false; }
+  void save_no_test_state() { held_.save_no_more(); }
 
  private:
   const comm::Communicator* comm_;
@@ -46,7 +47,7 @@ class Judge {
   StoredVerdict stored_;
   double last_peak_ = 0;
   bool restored_ = false;
-  bool saves_test_state_ = true;
+  HeldState held_;
 };
 
 }  // namespace sbx::run

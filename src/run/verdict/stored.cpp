@@ -13,6 +13,7 @@ constexpr std::uint8_t kFormatVersion = 1;
 
 std::vector<std::byte> StoredVerdict::write() const {
   std::vector<std::byte> bytes;
+  bytes.reserve(2 * test_state.size());  // Growing would copy it once more.
   base::ByteWriter out(bytes);
   out.put(kFormatVersion);
   Serial::write(out, *this);

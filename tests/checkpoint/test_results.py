@@ -168,8 +168,8 @@ def test_a_run_follows_one_that_is_taken_again_and_audited_but_finished_later(
             second.protect_field("v", v, *where)
             second.solve(advance=lambda _: np.negative(v, out=v),
                          energy=lambda: float(np.sum(v * v)))
-    assert np.array_equal(u, v)
-    assert (second.statistics().steps_given_up > 0) == (words[0] == "off")"""
+            assert np.array_equal(u, v)
+            assert (second.statistics().steps_given_up > 0) == (words[0] == "off")"""
     for compress in "always", "off":
         start(program, tmp_path, compress)
 

@@ -219,6 +219,44 @@ TEST(Witness, TakesNoChangeOfRouteForAnEdit) {
   EXPECT_THAT(failure_of([&] { Basin<float>(options, site).run_to(60); }), IsEmpty());
 }
 
+// The real steps' route differs in the last digit of the loud array, as that by edges may.
+TEST(Witness, TakesNoRoundOffOfALoudArrayInAQuietOneForAnEdit) {
+  const Folder folder;
+  for (const std::int64_t last : {50, 100}) {
+    Pond<float> pond(exact_for(kSteps, &folder));
+    const std::valarray<float> force = pond.bump(8, 8);
+    float digit = 0;
+    pond.solver.sources = [](std::int64_t n) { return std::vector{ricker(n, 30, 7)}; };
+    pond.solver.advance = [&](auto amplitudes) {
+      pond.swing();
+      pond.v += static_cast<float>(amplitudes[0]) * force;
+      pond.u += static_cast<float>(amplitudes[0]) * (1e-4F + digit) * force;
+    };
+    pond.solver.before_steps = [&](std::int64_t /*done*/) { digit = 0x1p-24F; };
+    pond.solver.last_step = last;
+    EXPECT_THAT(failure_of([&] { pond.solve(); }), IsEmpty());
+  }
+}
+
+TEST(Witness, ShowsThatASourceInSmallUnitsHasMovedBeforeASave) {
+  const Folder folder;
+  for (const std::int64_t last : {50, 100}) {
+    Pond<double> pond(exact_for(kSteps, &folder));
+    std::size_t place = 7;
+    pond.solver.sources = [](std::int64_t n) {
+      return std::vector{ricker(n, 30, 7), 1e9 * ricker(n, 30, 7)};
+    };
+    pond.solver.advance = [&](auto amplitudes) {
+      pond.v[3] += amplitudes[0];
+      pond.v[place] += 1e-9 * amplitudes[1];
+      pond.swing();
+    };
+    pond.solver.after_step = [&](std::int64_t /*done*/) { place = 9; };
+    pond.solver.last_step = last;
+    EXPECT_EQ(failure_of([&] { pond.solve(); }).empty(), last == 50);
+  }
+}
+
 TEST(Witness, ShowsASmallEditThatLastsToTheEndOrToASave) {
   for (const bool is_undone : {false, true}) {
     const Folder folder;

@@ -160,7 +160,7 @@ StepProjections Amplitudes::mark(const LocalSteps& steps,
   const auto own = this->scales();
   std::vector<double> units(own.size(), 1);
   for (std::size_t i = 0; i < units.size() && !scales.empty(); ++i)
-    units[i] = std::exp2(2 * ((i < scales.size() && scales[i] > 0 ? scales[i] : own[i]) - 128));
+    units[i] = unit_of_scale(i < scales.size() && scales[i] > 0 ? scales[i] : own[i]);
   // A wavelet's far tail is no onset, or a later shot could not be added. 0.3 took it for one.
   const double tail = scales.empty() ? 0 : 0.618e-7;
   std::vector<Projection> sources(projections_.size());
@@ -179,7 +179,6 @@ StepProjections Amplitudes::mark(const LocalSteps& steps,
 std::vector<Projection> Amplitudes::project_places(const LocalSteps& steps,
                                                    std::span<const double> units,
                                                    std::span<const std::int64_t> onsets) const {
-  constexpr double kLeastUnit = 0x1p-64;  // The far tail of a wavelet would underflow in float32.
   std::vector<std::int64_t> firings;
   std::ranges::copy(std::set(onsets.begin(), onsets.end()), std::back_inserter(firings));
   std::erase(firings, kNever);

@@ -2,6 +2,7 @@
 // the state.
 #pragma once
 
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -10,6 +11,11 @@
 #include "run/checks/local_steps.hpp"
 
 namespace sbx::run {
+
+/// For a test amplitude. The far tail of a wavelet would underflow in float32.
+inline constexpr double kLeastUnit = 0x1p-64;
+/// See `Amplitudes::scales`.
+inline double unit_of_scale(std::uint8_t scale) { return std::exp2(2 * (scale - 128)); }
 
 /// Every call is collective.
 class Amplitudes {

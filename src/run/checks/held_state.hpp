@@ -1,5 +1,5 @@
-// The test state of an audit or a verdict that has paused for a save. It waits in the store, so that
-// the save has only its own copies in memory.
+// The test state of an audit or a verdict that has paused for a save. It waits in the store, so
+// that the save has only its own copies in memory.
 #pragma once
 
 #include <cstddef>

@@ -2,6 +2,7 @@
 // See journal/which-store-is-whose.md.
 #include <fmt/format.h>
 
+#include "checkpoint/kept.hpp"
 #include "run/impl.hpp"
 
 namespace sbx {
@@ -17,14 +18,25 @@ std::string Run::Impl::why_unsuited(const run::Totals& totals, std::int64_t step
     return "sbx cannot compare it, since a loop on end_step restores before it gives a solver";
   if (auto why = why_unmet(totals); !why.empty()) return why;
   if (inputs_.are_foreign(totals.leeway)) return "it has read the results of another job's run";
+  if (!totals.leeway.request.ends_with(request_.results()))
+    return "it did not keep " + options_.checkpoint.results;
   if (totals.ledger.overdrawn()) return "its error is over the tolerance";
   return steps > last_step_ ? "it is past the last step" : "";
 }
 
 void Run::Impl::follow_another_folder() {
+  checkpointer_.ask_for(request_.text(), [this](const auto& stage, auto ledger) {
+    run::Totals totals = accounts_.totals();
+    if (!ledger.empty()) run::read_record(ledger, totals);
+    const bool is_audited_again =
+        stage.is_finished && totals.ledger.spent() > 0 && request_.lowers_tolerance(totals.leeway);
+    return is_audited_again || totals.ledger.overdrawn() ||
+           !request_.why_unmet(totals.leeway, totals.ledger).empty();
+  });
   if (!checks_.may_follow()) return;
   std::string note;
   int finished_runs_compared = 0;
+  std::optional<run::Pass> proven;
   while (const auto visited = checkpointer_.visit()) {
     const checkpoint::Moment& moment = visited->restored.moment;
     run::Totals totals = accounts_.totals();
@@ -32,7 +44,7 @@ void Run::Impl::follow_another_folder() {
     const std::int64_t steps = moment.step - totals.steps_given_up;
     if (steps == 0 || (stored && checks_.is_of_this_start(*stored))) continue;
     book_restart(totals, visited->restored, stored ? stored->restart_cost : 0);
-    const bool is_finished = run::is_finished(moment.ledger);
+    const bool is_finished = run::read_stage(moment.step, moment.ledger).is_finished;
     // Only the next job of an unfinished run takes its store. Any other could spoil what is there.
     const bool is_same_request = comm_.broadcast(request_.text(), 0) == totals.leeway.request;
     const bool branches = is_finished || !is_same_request || visited->has_passed_over;
@@ -42,13 +54,21 @@ void Run::Impl::follow_another_folder() {
     if (why.empty() && is_finished && ++finished_runs_compared > kMostFinishedRunsCompared)
       continue;
     if (why.empty() && !checkpointer_.can_read_visited()) why = "it cannot be read";
-    if (why.empty()) {
+    // A job that is running may have replaced the checkpoint during the comparison.
+    const run::Pass pass{totals.leeway.stepped_by, totals.steps_given_up};
+    if (why.empty() && pass != proven) {
       // The test steps' blocks carry the number that this start will have.
       exchanger_.begin(branches ? 0 : visited->restored.restarts, moment.step);
       const run::Subject subject = subject_of(solver_, last_step_);
       why = run::Checks(subject, options_, true).why_foreign(std::move(stored), steps);
     }
-    if (why.empty()) return checkpointer_.follow_visited(branches);
+    if (why.empty()) {
+      const bool follows = checkpointer_.follow_visited(branches);
+      has_branched_ = follows && branches;
+      if (follows) return;
+      if (pass.run != 0) proven = pass;
+      why = "its job has replaced it";
+    }
     if (!note.empty()) continue;
     note = fmt::format(
         "another folder's store holds step {} under this run's fingerprint, but {}. This run gets "
@@ -56,6 +76,17 @@ void Run::Impl::follow_another_folder() {
         steps, why);
   }
   if (!note.empty()) warn(note);
+}
+
+void Run::Impl::leave_original(const std::string& series) {
+  if (!has_branched_ || ended_ || step_ != first_step_) return;
+  watched([&] {
+    checkpointer_.kept()->forget_series(series);
+    if (steps_done() == 0) return;
+    start_over({"the other folder's frames of " + series + " are not what is asked for", 1});
+    // A loop that counts from what `begin` returned must not end early unnoticed.
+    is_taken_back_ = true;
+  });
 }
 
 }  // namespace sbx

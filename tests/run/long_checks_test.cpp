@@ -92,6 +92,22 @@ TEST(Sweep, BeginsAgainAfterAnEditOrWithNothingToVouchForTheSolver) {
   EXPECT_GT(calls_after_crash("", 1), going_on + 700);
 }
 
+TEST(Sweep, SeesAPumpInOneSoftCellButLetsLastDigitsBy) {
+  for (const float depth : {0.0F, 0.03F}) {
+    Pond<float> pond(lossy_for(200), 96);
+    pond.u = pond.swell();
+    pond.solver.advance = nullptr;
+    pond.solver.step = [&](std::int64_t n) {
+      pond.c2 = n % 3 == 0 ? 0.2F : std::nextafter(0.2F, 1.0F);
+      pond.c2[200] = 3e-4F * (1 + depth * std::sin(0.07F * static_cast<float>(n)));
+      pond.swing();
+    };
+    const std::string why_exact = pond.solve().why_exact;
+    EXPECT_THAT(why_exact, testing::StartsWith(depth > 0 ? "the step changes with time" : ""));
+    EXPECT_EQ(why_exact.empty(), depth == 0) << why_exact;
+  }
+}
+
 TEST(Sources, AreNotAllAskedForAfterAStop) {
   const Folder folder;
   Pond<double> pond(exact_for(100 * kSteps, &folder), 12);

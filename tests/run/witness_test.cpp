@@ -191,6 +191,21 @@ TEST(Witness, ShowsAMovedReceiverWhoseSamplesAreRoundedToFloat) {
   }
 }
 
+TEST(Witness, ShowsAFaintHumThatWasAddedToAShot) {
+  const Folder folder;
+  for (const double hum : {0.0, 1e-8, 7e-6}) {
+    Pond<double> pond(exact_for(3000, &folder), 12);
+    pond.solver.sources = [=](std::int64_t n) {
+      return std::vector{ricker(n, 30, 3) + hum * std::sin(0.23 * static_cast<double>(n))};
+    };
+    pond.solver.advance = [&](auto amplitudes) {
+      pond.v[3] += amplitudes[0];
+      pond.swing();
+    };
+    EXPECT_EQ(failure_of([&] { pond.solve(); }).empty(), hum < 1e-6) << hum;
+  }
+}
+
 TEST(Witness, LetsALaterShotByWhoseTailIsInThePast) {
   EXPECT_THAT(refusal_of<double>({}, [](Site& site) { site.later_shot = 200; }), IsEmpty());
 }

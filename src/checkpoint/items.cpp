@@ -312,7 +312,7 @@ Coded Items::encode(std::span<const double> floors, std::optional<double> error_
         const Buffer bytes = any.save();
         coded.boxes.push_back({{}, {1, 1, std::ssize(bytes)}});
         coded.measures.emplace_back();
-        coded.sections.push_back(bytes.empty() ? bytes : codec::pack_bytes(bytes));
+        coded.sections.push_back(bytes.empty() ? Buffer() : codec::pack_bytes(bytes));
       } else {
         auto field = encode_array(any, limit[i], !error_energy);
         coded.boxes.push_back(wants_.boxes[i]);

@@ -107,6 +107,7 @@ class Saver {
 
   /// A younger run's checkpoint in a cut, which the eldest waits for.
   struct Share {
+    std::uint64_t run = 0;
     Saver* saver = nullptr;  ///< Null once its run has ended.
     std::optional<bool> is_saved{};
     bool is_archived = true;  ///< Also if its run has no archive.
@@ -170,11 +171,18 @@ class Saver {
   void release_holds();
   void confirm_share();
   bool are_saved(const Shares& shares);
+  /// Whether the younger runs' archives have their last saves, of which `shares` are the newest.
   bool are_archived(const Shares& shares);
+  bool is_archived();
   /// Tells the others which cuts their archives must keep for this one's.
   void share_archived_cuts(std::span<Saver* const> others);
   void complete_cut(const Shares& shares);
   void spread_news();
+  /// A run that is solved inside another's loop hears the stops, and cannot save that one in the
+  /// middle of its step. So that one saves each such step at its end.
+  void have_outer_steps_saved();
+  /// For a stop. Returns why their last saves are not safe, or nothing.
+  std::string settle_outer_runs();
   /// After a last save that was put aside, and while the run is still in its group.
   void await_eldest();
   /// Before a result is kept or erased after such a save: has the eldest save now, if that is safe.
@@ -189,6 +197,7 @@ class Saver {
                 Cut cut, std::vector<SeriesIndex> series);
   Task<> give_up(Coordinator& coordinator, SetId id);
   Task<> settle_stop(Coordinator& coordinator);
+  Task<> settle_as_outer(Coordinator& coordinator);
   Task<> conclude(Coordinator& coordinator) const;
 
   CheckpointOptions options_;
@@ -213,11 +222,14 @@ class Saver {
   std::int64_t saved_changes_ = 0;  ///< `Kept::result_changes` as of that save.
   Resumption resumed_;
   std::shared_ptr<Share> share_;
+  std::map<std::uint64_t, bool> archived_partners_;
   std::shared_ptr<End> end_;
   std::vector<std::shared_ptr<End>> others_ends_;
   std::uint64_t marks_ = 0;
-  bool owes_save_ = false;  ///< One fell due in the middle of a turn.
-  bool is_aside_ = false;   ///< The last save counts only once the eldest has saved too.
+  bool owes_save_ = false;              ///< One fell due in the middle of a turn.
+  bool has_narrower_inner_ = false;     ///< Such a run has finished since the last save.
+  bool has_inner_before_step_ = false;  ///< One finished before the first step had ended.
+  bool is_aside_ = false;  ///< The last save counts only once the eldest has saved too.
   bool said_torn_ = false;
   bool started_ = false;
   bool changed_ = true;  ///< Since the restore.

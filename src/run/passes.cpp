@@ -105,6 +105,7 @@ bool Run::Impl::audit(double bearable) {
 
 auto Run::Impl::object(double bearable) -> std::optional<Objection> {
   require_restore();
+  checkpointer_.turn().require_no_finished_partner();
   if (stores_ && checkpointer_.kept()->has_results()) inputs_.note_results();
   checks_.require_identity();
   checks_.look_at_stretches(ledger(), true);
@@ -255,9 +256,10 @@ void Run::Impl::leave_to_next_start(const std::string& cause) {
     return run.checkpointer_.save_new_pass(run.moment_of(run.accounts_.exact()));
   };
   bool is_saved = true;
-  // With checkpoints off there is no cut that takes them along.
+  // No cut takes them along if checkpoints are off, or if they had finished and have not stepped
+  // since.
   for (Impl* partner : partners()) {
-    if (!saves() || !partner->saves()) is_saved &= partner->watched([&] { return save(*partner); });
+    if (partner->steps_done() == 0) is_saved &= partner->watched([&] { return save(*partner); });
   }
   is_saved &= save(*this);
   const std::string why = "the steps must be taken again, since " + cause;

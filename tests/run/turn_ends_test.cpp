@@ -255,10 +255,75 @@ TEST(TurnEnds, ASecondPassIsLeftToTheNextStartWithCheckpointsOff) {
   EXPECT_EQ(exit_of([&] { start(false); }), Exit::promise_lost);
 }
 
+TEST(TurnEnds, FinishedPartnersAreAllSavedForANewStart) {
+  const Folder folder;
+  const auto start = [&](Compress compress) {
+    std::vector<std::byte> log;
+    Oscillators a(lossy_in(folder.path / "a", compress), {.last_step = kLong});
+    Oscillators b(
+        lossy_in(folder.path / "b", compress), {.last_step = kLong}, [&](sbx::Run& run, Solver&) {
+          run.protect(
+              Bytes{"log", [&] { return log; }, [&](auto saved) { log.resize(saved.size()); }});
+        });
+    do {
+      for (; a.run.step(); log.emplace_back()) b.run.step();
+    } while (!a.run.audit());
+    for (sbx::Run* run : {&a.run, &b.run}) run->finish();
+    EXPECT_EQ(std::ssize(log), kLong);
+  };
+  start(Compress::always);
+  EXPECT_EQ(exit_of([&] { start(Compress::off); }), Exit::run_again);
+  EXPECT_EQ(exit_of([&] { start(Compress::off); }), Exit{});
+}
+
 void remove_on_all(const std::filesystem::path& folder) {
   MPI_Barrier(MPI_COMM_WORLD);
   if (world_rank() == 0) std::filesystem::remove_all(folder);
   MPI_Barrier(MPI_COMM_WORLD);
+}
+
+TEST(TurnEnds, EachWindowsRunFollowsALongRunIntoItsSecondPass) {
+  constexpr std::int64_t kWindow = 10;
+  const Folder folder;
+  std::vector<double> images(kLong / kWindow);
+  const auto start = [&](std::int64_t windows) {
+    Oscillators a(lossy_in(folder.path / "a"), {.last_step = kLong});
+    for (auto window = a.run.steps_done() / kWindow; window < windows; ++window) {
+      Job job{folder.path};
+      Counter& b = job.make(std::to_string(window).c_str(), 5, kWindow).begin();
+      while (b.run.step() && a.run.step()) {
+        b.image += static_cast<double>(a.run.steps_done() + a.run.statistics().steps_given_up);
+      }
+      b.run.finish();
+      images[window] = b.image;
+    }
+    if (windows == std::ssize(images)) {
+      EXPECT_TRUE(a.run.audit(0));
+    }
+  };
+  EXPECT_EQ(exit_of([&] { start(3); }), Exit::run_again);
+  start(1);
+  start(3);
+  EXPECT_EQ(images, std::vector({355.0, 455.0, 555.0}));
+}
+
+TEST(TurnEnds, AFinishedRunIsRefusedBesideANewPartner) {
+  for (const bool goes_on : {true, false}) {
+    for (const char* removed : {"a", "b"}) {
+      const Folder folder;
+      const auto start = [&] {
+        Job job{folder.path};
+        Counter& a = job.make("a", 5, 3).begin();
+        Counter& b = job.make("b", 5, 3).begin();
+        while (a.run.step() && (b.run.step() || goes_on)) {
+        }
+        for (Counter* counter : {&a, &b}) counter->run.finish();
+      };
+      start();
+      remove_on_all(folder.path / removed);
+      for (int again = 0; again < 2; ++again) EXPECT_EQ(exit_of(start), Exit::bad_input) << removed;
+    }
+  }
 }
 
 /// Takes a run on a part of the ranks, and reads what it kept.

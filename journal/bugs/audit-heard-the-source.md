@@ -8,4 +8,4 @@ Script: `audit_hears_the_source`. A model that tested the audit found it.
 
 **Fix.** Before the audit, such a run's test states are scaled from its peak energy, with the sweep's margin of 2^24.
 
-**Test.** `Audit.DrownsALateSourceThatNoSweepHasHeard`. It costs nothing.
+**Test.** `Audit.DrownsASourceThatNoSweepHasHeard`. It costs nothing.

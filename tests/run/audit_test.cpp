@@ -156,14 +156,14 @@ TEST(Audit, HearsAFreeBodyDrift) {
   EXPECT_LT(error_of(lossy.run, exact.run), 2e-3);
 }
 
-TEST(Audit, DrownsALateSourceThatNoSweepHasHeard) {
+TEST(Audit, DrownsASourceThatNoSweepHasHeard) {
   Options options = lossy_for(500);
   options.validated = true;
   Pond<float> pond(options);
   const std::valarray<float> pattern = pond.swell();
   pond.solver.advance = nullptr;
   pond.solver.step = [&](std::int64_t n) {
-    if (n >= 100) pond.v += static_cast<float>(1e12 * ricker(n, 130, 5)) * pattern;
+    if (n < 30) pond.v += static_cast<float>(1e12 * ricker(n, 15, 2.5)) * pattern;
     pond.swing();
   };
   pond.solver.traces = {{world_rank()}, [&](std::span<double> row) { row[0] = pond.u[100]; }};

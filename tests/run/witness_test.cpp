@@ -193,10 +193,11 @@ TEST(Witness, ShowsAMovedReceiverWhoseSamplesAreRoundedToFloat) {
 
 TEST(Witness, ShowsAFaintHumThatWasAddedToAShot) {
   const Folder folder;
-  for (const double hum : {0.0, 1e-8, 7e-6}) {
+  for (const double hum : {0.0, 1e-8, 4e-6}) {
     Pond<double> pond(exact_for(3000, &folder), 12);
     pond.solver.sources = [=](std::int64_t n) {
-      return std::vector{ricker(n, 30, 3) + hum * std::sin(0.23 * static_cast<double>(n))};
+      return std::vector{ricker(n, 30, 3) +
+                         (n > 60 ? hum : 0) * std::sin(0.23 * static_cast<double>(n))};
     };
     pond.solver.advance = [&](auto amplitudes) {
       pond.v[3] += amplitudes[0];

@@ -16,3 +16,7 @@ does not have. So only a test step in every gap is sure, and that doubles the ru
 **What was tried.** In the prototype, a look every 32 steps caught both scripts, and one every 256 steps neither. It cost an eighth more steps, and a copy of the state
 written to the store and read back each time: 760 GB a rank for 50,000 steps of 488 MB. It would charge every solver with an `after_step` for that, and an edit
 of 31 steps would still pass. I left it out.
+
+**A second reading.** Another model checked the argument, and looked for a test of each real step that needs no second step. One sum would do: for a fixed `w`, `w . step(x)` must equal `(A' w) . x`.
+But sbx can only call `A`, and building `A' w` from that takes a call for each node unless the step is a short stencil. The energy gives such a sum only with `net_input`, and a moved source keeps its balance anyway.
+Looks at random gaps catch an edit by luck alone. The argument stands.

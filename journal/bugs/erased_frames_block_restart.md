@@ -7,7 +7,7 @@ exit 64, for good.
 are gone.
 
 **Fix.** Such a read gives zeros, and the trial ends in `ErasedInput`. A run with no step left then keeps its stored record, and counts as
-one that cannot be compared, which takes a fingerprint or the launcher's own restart. Any other is refused with that cause.
+one that cannot be compared, which takes a fingerprint or the launcher's own restart. So does [one with steps left](reader-that-erases.md).
 
 **Test.** `test_a_finished_run_opens_though_the_frames_that_it_read_are_erased`.
 

@@ -19,7 +19,7 @@ Sound programs that are let by: one that resets a reused buffer before step 0, o
 Where the bytes are not just those that the origin left, the difference is only a doubt, and a fingerprint settles it.
 
 **What cannot be seen.** A start that opens an *unfinished* run first, with an empty stack, makes the same calls whether the earlier shots were skipped as finished or taken off the list.
-The first needs the stored stack and the second an empty one, so no rule serves both. sbx takes it for the first. A finished run that is opened so is refused, unless it has a fingerprint.
+The first needs the stored stack and the second an empty one, so no rule serves both. sbx takes it for the first (`stack_keeps_first_shot`). A finished run that is opened so is refused, unless it has a fingerprint.
 
 **Test.** `tests/run/test_handed_bytes.py`.
 

@@ -132,6 +132,26 @@ def test_a_finished_run_opens_though_the_frames_that_it_read_are_erased(tmp_path
         start(program, tmp_path)
 
 
+def test_a_run_goes_on_though_the_frames_that_its_past_steps_read_are_erased(
+        tmp_path: Path) -> None:
+    program = """
+    v = np.zeros_like(u)
+    with sbx.exit_on_error(), open_run("first") as first:
+        first.protect_field("u", u, *where)
+        frames = sbx.Series(first, "frames", u.dtype, *where)
+        first.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)),
+                    after_step=lambda n: frames.append(n - 1, u))
+        with open_run("second") as second:
+            second.protect_field("v", v, *where)
+            second.solve(lambda n: np.add(v, frames.read(n), out=v), lambda: float(np.sum(v * v)),
+                         last_step=10 if words else 20)
+        if words:
+            frames.erase(0, 9)
+    assert np.allclose(v, 55 if words else 210, rtol=1e-3)"""
+    start(program, tmp_path, "half")
+    start(program, tmp_path)
+
+
 def test_a_reader_is_refused_if_another_run_has_taken_its_inputs_place(tmp_path: Path) -> None:
     program = """
     v = np.zeros_like(u)

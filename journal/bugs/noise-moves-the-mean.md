@@ -17,7 +17,10 @@ drift has no energy, so the ledger and the verdict did not see it.
 
 The means are now 5e-13 and 6e-12 of the rms, and the traces at 0.07 and 0.08 of their limit.
 
-**Left.** `Fft::forward` and `backward` still leave the mean to the codec. A drift that comes from there is for the audit of the traces.
+**`forward` and `backward`** were at first left to the audit of the traces. A model that followed that lead ran a leapfrog by those two on 8^3 nodes, whose blocks are packed. 2 of 17 runs ended with 0, and with traces
+1.2 and 1.35 times over their limit. The audit has one draw of a drift, the same for one layout. Here it seems to have been about ten times too low in norm, since on two other layouts the traces stayed under 0.11 of their limit.
+So a noisy `forward` now sets the wavenumber 0 to the field's sum, and a noisy `backward` the field's mean to that value. Each costs a pass or two over the field, and a sum over the ranks.
+The test is `Mean.GetsNoNoiseFromAForwardOrABackwardTransform`.
 
 **Tests.** `Fft.KeepsNoiseOutOfTheMean`, with a symbol that is not smooth, and `Transform.KeepsTheSumOfADoubleBlockToDoublesRoundOff`.
 

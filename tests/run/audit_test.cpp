@@ -156,6 +156,27 @@ TEST(Audit, HearsAFreeBodyDrift) {
   EXPECT_LT(error_of(lossy.run, exact.run), 2e-3);
 }
 
+// Blocks this small are packed, which keeps their own sums, but not the wavenumber 0 among them.
+TEST(Mean, GetsNoNoiseFromAForwardOrABackwardTransform) {
+  Pond<double> pond(lossy_for(300), 16);
+  Fft<double> fft(pond.run, {pond.sheet.grid(), {1, 1, 1}, pond.sheet.box()});
+  std::vector<std::complex<double>> spectrum(volume(fft.spectrum_extent()));
+  pond.other_laplacian = [&](Values values) {
+    fft.forward(span_of(values), spectrum);
+    auto value = spectrum.begin();
+    for (const double x : fft.wavenumbers(0)) {
+      for (const double y : fft.wavenumbers(1)) {
+        for (const double z : fft.wavenumbers(2)) *value++ *= -(1e-4 + x * x + y * y + z * z) / 512;
+      }
+    }
+    fft.backward(spectrum, span_of(values));
+    return values;
+  };
+  pond.u = pond.swell();
+  EXPECT_EQ(pond.solve().lossy_uses, 2);
+  EXPECT_NEAR(total(pond.u.sum()), 0, 1e-9);
+}
+
 TEST(Audit, DrownsASourceThatNoSweepHasHeard) {
   Options options = lossy_for(500);
   options.validated = true;

@@ -3,24 +3,18 @@
 Models that tested or mended 0.4 read these in the code, or saw them once. No script shows them yet, so they are not among the README's known issues.
 
 **May lose data**
-- A majority of the last machines that cannot read the archive can run beside a job that took the archive on other machines, until the archive is back.
-- A stop rereads only part of a large archive, so it can miss rot in an old file. Two tries on a small archive did not show it.
-- A trial that starts over in a run's archive may keep it. In one try the run resumed from the trial's further step.
 - A younger run in turn that is closed without `finish` may spoil its partner's later checkpoints.
-- A store of 0.2 cannot tell erased frames from lost ones, and stays refused if 0.3 has taken them for lost. So does a store of 0.3 with a wave pair in a changing medium.
-- `sbx verify` found too few copies after a run that ended well: twice on nearly full disks, and for the original of a branch after a wipe. A finished run's damaged older checkpoint is not mended.
-- One failed link gives up a machine's whole branch.
+- A store of 0.3 with a wave pair in a changing medium may stay refused.
+- [The leads on stores](leads-on-stores.md) has those that were followed up, and two on the launcher that were not tried.
 
 **May answer wrongly**
-- A plain spectrum in a store of 0.3 comes back shuffled on other machines.
+- A plain spectrum in a store of 0.3 may come back shuffled on as many machines, if they share the ranks otherwise.
 - An initial state that was recalled from a lossy run is compared only to 1e-5. An exact rerun once kept an error of 1e-6.
 
 **May end or hang a sound job**
 - A resume on another CPU may be refused if an array with energy has a coefficient that is a small difference, such as `1 - exp(-dt / tau)` in float32.
 - A lossy run in turn with a loop on `end_step` gets 75 for a second pass, and then 64.
 - Under the preload library, a thread pool other than OpenMP's can hang a call. `sbx run` waits for a node whose disk has hung in the kernel.
-- A stop was not heard within 90 s, once, after steps slowed from 1 ms to 3 s.
-- `membership_schedules 12848 1` passes only because its draws have shifted. Its cause is that of `three_sick_in_turn`.
 
 **Costs**
 - A solver whose noise reaches the energy one step late runs exactly, with no cause named. One lossy run with no store peaked at 133 MB, against 117 before.

@@ -153,6 +153,7 @@ struct Manifest {
   std::vector<SetId> missing;    ///< Parts that could not be read when it was saved.
   std::vector<SetId> discarded;  ///< Parts that were erased after the run's end. Sorted.
   std::vector<std::string> former_machines;  ///< Which may still hold parts.
+  bool is_from_other_machines = false;       ///< Not stored: a restore has changed their number.
   std::uint64_t alias = 0;                   ///< Of a branch of a run in turn. From format 5 on.
 
   struct Part {
@@ -208,7 +209,7 @@ struct FailedStarts {
 struct Roster {
   static constexpr std::string_view kMagic = "SBXROSTR";
   static constexpr std::string_view kWhat = "roster";
-  static constexpr std::uint32_t kLatest = 2;
+  static constexpr std::uint32_t kLatest = 3;
 
   Start start;
   /// The next start needs a majority of each group. The first is this incarnation's machines. Those
@@ -216,6 +217,7 @@ struct Roster {
   std::vector<std::vector<std::string>> groups;
   /// With this start, until it ends in good order. It follows the other fields in format 2.
   FailedStarts failed;
+  std::string archive{};  ///< Its path, in a store that runs share. From format 3 on.
 
   static auto fields(auto& s) { return std::tie(s.start, s.groups); }
 };

@@ -3,12 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <numeric>
-#include <optional>
-#include <set>
-
-#include "base/bytes.hpp"
-#include "base/checksum.hpp"
 
 namespace sbx::bindings {
 namespace {
@@ -72,35 +66,6 @@ void with_checked(const AnyField& field, const Use& use) {
   with_typed(type, field, use);
 }
 
-/// Whether so many bytes are some reals for each node of the box, or one for each node of a face,
-/// with or without ghost cells.
-bool is_shaped_like(std::int64_t bytes, const Box& box) {
-  constexpr std::int64_t kFewestNodes = 64;  // Anything may have the size of fewer.
-  constexpr std::int64_t kMostGhosts = 16;   // Of both sides together.
-  if (bytes == 0 || volume(box.extent) < kFewestNodes) return false;
-  for (std::int64_t ghosts = 0; ghosts <= kMostGhosts; ghosts += 2) {
-    Index3 padded = box.extent;
-    for (auto& side : padded) side += side > 1 ? ghosts : 0;
-    const auto is_face = [&](std::int64_t side) {
-      const std::int64_t nodes = volume(padded) / side;
-      return nodes >= kFewestNodes && (bytes == 4 * nodes || bytes == 8 * nodes);
-    };
-    if (bytes % (4 * volume(padded)) == 0 || std::ranges::any_of(padded, is_face)) return true;
-  }
-  return false;
-}
-
-/// Of the distinct boxes that memory of this size may lie on, in any order.
-std::optional<std::uint64_t> digest_of_boxes_like(std::size_t bytes, std::span<const Box> boxes) {
-  std::set<std::uint64_t> digests;
-  for (const Box& box : boxes) {
-    if (is_shaped_like(static_cast<std::int64_t>(bytes), box))
-      digests.insert(base::checksum(std::as_bytes(std::span(&box, 1))));
-  }
-  if (digests.empty()) return {};
-  return std::reduce(digests.begin(), digests.end());
-}
-
 }  // namespace
 
 void protect(Run& run, const AnyField& field) {
@@ -124,37 +89,25 @@ void protect(Run& run, const AnyWavePair& pair) {
   with_typed(type, pair, [&](const auto& reals) { run.protect(reals); });
 }
 
-void protect_memory(Run& run, std::size_t ranks, const std::vector<Box>& boxes,
-                    const std::string& name, std::span<std::byte> memory) {
+void protect_memory(Run& run, std::size_t ranks, const std::string& name,
+                    std::span<std::byte> memory) {
   const std::string text = fmt::format("{} ranks\n", ranks);
   const auto text_bytes = std::as_bytes(std::span(text));
   const std::vector<std::byte> header(text_bytes.begin(), text_bytes.end());
-  const auto save = [=, &boxes] {
+  const auto save = [=] {
     auto bytes = header;
     bytes.insert(bytes.end(), memory.begin(), memory.end());
-    const auto box = digest_of_boxes_like(memory.size(), boxes);
-    if (box) base::ByteWriter(bytes).put(*box);
     return bytes;
   };
-  const auto load = [=, &boxes](std::span<const std::byte> bytes) {
-    const std::size_t size = header.size() + memory.size();
-    const bool has_box = bytes.size() == size + sizeof(std::uint64_t);
-    if ((bytes.size() != size && !has_box) ||
+  const auto load = [=](std::span<const std::byte> bytes) {
+    if (bytes.size() != header.size() + memory.size() ||
         !std::ranges::equal(bytes.first(header.size()), header)) {
       throw Error(Exit::bad_input,
                   fmt::format("'{}' was saved with another size or number of ranks: restart as it "
                               "was saved, or protect it as a field",
                               name));
     }
-    if (has_box && base::ByteReader(bytes.subspan(size), "memory").get<std::uint64_t>() !=
-                       digest_of_boxes_like(memory.size(), boxes)) {
-      throw Error(Exit::bad_input,
-                  fmt::format("'{}' has the size of this rank's box, but was saved when the rank "
-                              "had another box, and sbx cannot move plain memory. Give the ranks "
-                              "the boxes that they had: sbx_decompose chooses by the machines",
-                              name));
-    }
-    std::ranges::copy(bytes.subspan(header.size(), memory.size()), memory.begin());
+    std::ranges::copy(bytes.subspan(header.size()), memory.begin());
   };
   run.protect(Bytes{.name = name, .save = save, .load = load});
 }

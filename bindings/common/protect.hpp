@@ -4,7 +4,6 @@
 #include <functional>
 #include <span>
 #include <string>
-#include <vector>
 
 #include "common/array.hpp"
 #include "sbx/export.h"
@@ -59,9 +58,8 @@ SBX_EXPORT void protect(Run& run, const AnyWavePair& pair);
 SBX_EXPORT void keep(Run& run, const AnyField& field);
 SBX_EXPORT void recall(Run& run, const AnyField& field);
 
-/// Memory of a fixed size, which only a run on the same number of ranks can restore. If it has the
-/// size of one of the `boxes`, as an image does, it also needs that box. They must outlive the run.
-SBX_EXPORT void protect_memory(Run& run, std::size_t ranks, const std::vector<Box>& boxes,
-                               const std::string& name, std::span<std::byte> memory);
+/// Memory of a fixed size, which only a run on the same number of ranks can restore.
+SBX_EXPORT void protect_memory(Run& run, std::size_t ranks, const std::string& name,
+                               std::span<std::byte> memory);
 
 }  // namespace sbx::bindings

@@ -22,7 +22,6 @@ void Session::protect(AnyField field) {
     weights.data = copies.emplace_back(bytes.begin(), bytes.end()).data();
   }
   bindings::protect(run, field);
-  boxes.push_back(field.box);
 }
 
 }  // namespace sbx::bindings

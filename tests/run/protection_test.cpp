@@ -277,6 +277,34 @@ TEST(Items, ThatCalibrateFindsToBeOutputsMayChangeInEverySecondStep) {
   run.finish();
 }
 
+TEST(Bytes, ThatCoverABoxResumeOnlyOnIt) {
+  const auto is_refused = [](std::int64_t size, int shift) {
+    const Folder folder;
+    for (const int start : {0, 1}) {
+      Values u(volume(plane().extent), 1);
+      Field<double> moved = field("u", u);
+      moved.box.origin[0] = (world_rank() + start * shift) % 3;
+      sbx::Run run(MPI_COMM_WORLD, options_in(folder, 1, 1));
+      run.protect(moved);
+      run.protect(Bytes{"image", [=] { return std::vector<std::byte>(size); }, [](auto) {}});
+      try {
+        if (run.restore() == 0) run.end_step();
+      } catch (const Error& error) {
+        EXPECT_THAT(error.what(), HasSubstr("had another box"));
+        return true;
+      }
+      run.finish();
+    }
+    return false;
+  };
+  constexpr std::int64_t kSide = 32;
+  EXPECT_TRUE(is_refused(8 * kSide * kSide, 1));
+  EXPECT_TRUE(is_refused(4 * (kSide + 4) * (kSide + 4), 1)) << "with ghost cells";
+  EXPECT_FALSE(is_refused(8 * kSide * kSide, 0));
+  EXPECT_FALSE(is_refused(8 * volume(kGrid), 1)) << "the whole grid";
+  EXPECT_FALSE(is_refused(5000, 1));
+}
+
 TEST(WavePair, ResumesInAMediumThatChangesWithTheStep) {
   const Folder folder;
   for (const int last : {3, 6}) {

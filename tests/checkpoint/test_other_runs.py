@@ -49,16 +49,25 @@ SURVEY = """
         with open_run("second", 10 ** 6, validated=True) as run:
             run.protect_field("u", v, *where)
             run.solve(**count(v), after_step=lambda n: os.kill(os.getpid(), signal.SIGUSR1))"""
+# With the file `stop`, it is asked to stop as it opens its first run.
+REOPENS = """
+    with sbx.exit_on_error():
+        for name, w in ("first", u), ("second", v):
+            with open_run(name, 10, checkpoint_archive="archives/" + name) as run:
+                if Path("stop").exists():
+                    os.kill(os.getpid(), signal.SIGUSR1)
+                run.protect_field("u", w, *where)
+                run.solve(**count(w))"""
 
 
 def test_a_shot_that_is_skipped_gets_its_copies_back(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "shot0", 20, -1, machines=3)
-    for shot, lost in (1, 2), (2, 1):
+    for shot, lost in (1, 2), (2, 1), (3, 0):
         shutil.rmtree(tmp_path / f"stores/{lost}")
         start(COUNTER, tmp_path, f"shot{shot}", 10, -1, machines=3)
         sbx("verify", tmp_path / "stores")
         sbx("verify", tmp_path / f"stores/{lost}")
-    shutil.rmtree(tmp_path / "stores/0")
+    shutil.rmtree(tmp_path / "stores/2")
     assert np.max(exported(tmp_path, "shot0")) == 20
     assert exported(tmp_path, "shot0", "frames")[:, 0, 0, 0].tolist() == [5, 10, 15, 20]
 
@@ -124,6 +133,23 @@ def test_a_branch_is_of_what_a_running_job_has_saved_meanwhile(tmp_path: Path) -
     assert [np.max(exported(tmp_path, folder)) for folder in ("out", "new")] == [30, 80]
 
 
+@pytest.mark.parametrize("rate, codes", [(2.0, (64, 0)), (1.0, (0, 66))])
+def test_only_the_same_problem_ends_a_running_job(tmp_path: Path, rate: float,
+                                                  codes: tuple[int, int]) -> None:
+    start(COUNTER, tmp_path, "out", 30, 11)
+    pauses = WAITS.replace("dict(advance=advance)", "dict(after_step=lambda n: advance([0]))")
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(start, pauses, tmp_path, "out", 30, -1, code=codes[1])
+        try:
+            while not (tmp_path / "waiting").exists() and not running.done():
+                time.sleep(0.01)
+            edited = COUNTER.replace("**count(u)", f"**count(u) | dict(sources=lambda n: [{rate}])")
+            start(edited, tmp_path, "out", 30, -1, code=codes[0])
+        finally:
+            (tmp_path / "go").touch()
+        running.result()
+
+
 def test_a_branch_starts_over_for_a_tighter_series_that_is_opened_late(tmp_path: Path) -> None:
     start(LATE_SERIES, tmp_path, "rough", 1e-2)
     before = exported(tmp_path, "rough", "frames")
@@ -149,9 +175,18 @@ def test_one_machine_must_have_what_a_branch_has_linked_there(tmp_path: Path) ->
 def test_a_stop_needs_the_earlier_runs_archived(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "first", 5, -1)
     (tmp_path / "archive").touch()
-    assert "earlier run could not be archived" in start(SURVEY, tmp_path, code=70).stderr
+    assert "is not archived in" in start(SURVEY, tmp_path, code=70).stderr
     (tmp_path / "archive").unlink()
     start(SURVEY, tmp_path, code=75)
+
+
+def test_a_stop_needs_the_later_runs_of_its_command_archived(tmp_path: Path) -> None:
+    start(REOPENS, tmp_path)
+    (tmp_path / "stop").touch()
+    start(REOPENS, tmp_path, code=75)
+    shutil.rmtree(tmp_path / "archives/second")
+    assert "archives/second" in start(REOPENS, tmp_path, code=70).stderr
+    start(REOPENS, tmp_path, "another command", code=75)
 
 
 def test_frames_that_were_erased_are_not_missed_after_a_fallback(tmp_path: Path) -> None:

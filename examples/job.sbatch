@@ -20,12 +20,10 @@ supervisor=$!
 
 # Five minutes before the limit, the run is asked to save and stop. It then exits 75.
 trap 'kill -USR1 $supervisor' USR1
+# Each signal interrupts the wait.
+while kill -0 $supervisor 2>/dev/null; do wait $supervisor || true; done
 status=0
 wait $supervisor || status=$?
-if ((status == 128 + $(kill -l USR1))); then
-  status=0
-  wait $supervisor || status=$?
-fi
 
 if ((status == 75)); then scontrol requeue "$SLURM_JOB_ID"; fi
 exit $status

@@ -45,7 +45,9 @@ Session::Session(MPI_Comm comm, const Environment& environment)
 
 void Session::require_machines(int copies, const std::string& series) {
   if (copies > most_copies_) pulse::needs_machines(most_copies_ = copies);
-  if (machines_ < copies) throw too_few_machines(copies, machines_, series);
+  if (machines_ >= copies) return;
+  pulse::lacks_machines();
+  throw too_few_machines(copies, machines_, series);
 }
 
 Task<> Session::after(Task<> earlier, Work work) {

@@ -2,14 +2,14 @@
 //   fake_solver FOLDER [steps=N] [step_ms=N] [bytes=N] [pulse=0] [exit=1] [catch=1] [stuck_on=FILE]
 //               [shot_steps=N] [rank=R|machine=NAME at=STEP|before=1|after=1 do=WHAT [once=1]]
 // WHAT is an exit code, or abort, segv, hang, vanish, unfit, miss, check, judge, deadlock, or 4 s
-// of sleep, compute or send. With `shot_steps`, each so many steps are a Run, and `at` and `once`
-// are for each. Rank 0 keeps the step in FOLDER/step, from which a restart goes on, and every rank
-// adds a line to FOLDER/starts. With `exit`, an exit code is given by exit(). With `catch`, the
-// ranks end by noting an error, and exit with 0. With `archive=1` they claim to have one, and with
-// `saves=1` to have saved each step. With `hold=FILE` they wait for it, once asked to stop. With
-// `last=SIGNAL`, rank 0 raises it after MPI_Finalize at the first start, and with `last=0` calls
-// _exit(0) there at every start. A start takes no more than `shots` Runs. The rank `bystander` is
-// in none, and dies of a stop signal.
+// of sleep, compute, send or work alone. With `shot_steps`, each so many steps are a Run, and `at`
+// and `once` are for each. Rank 0 keeps the step in FOLDER/step, from which a restart goes on, and
+// every rank adds a line to FOLDER/starts. With `exit`, an exit code is given by exit(). With
+// `catch`, the ranks end by noting an error, and exit with 0. With `archive=1` they claim to have
+// one, and with `saves=1` to have saved each step. With `hold=FILE` they wait for it, once asked to
+// stop. With `last=SIGNAL`, rank 0 raises it after MPI_Finalize at the first start, and with
+// `last=0` calls _exit(0) there at every start. A start takes no more than `shots` Runs. The rank
+// `bystander` is in none, and dies of a stop signal.
 #include <fmt/format.h>
 #include <mpi.h>
 #include <sys/socket.h>
@@ -140,6 +140,7 @@ class Solver {
     if (number("pulse") == 0) return void(MPI_Barrier(MPI_COMM_WORLD));
     sbx::pulse::Gauge().rest();
     const sbx::pulse::Arrival arrival(std::to_string(shot), number("shot_steps"));
+    sbx::pulse::is_one_of(size_);
     if (number("archive") != 0) sbx::pulse::has_archive();
     MPI_Barrier(MPI_COMM_WORLD);
     sbx::pulse::working();
@@ -194,6 +195,13 @@ class Solver {
       return;
     }
     if (what == "deadlock") MPI_Probe(MPI_ANY_SOURCE, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    if (what == "alone") {
+      while (std::chrono::steady_clock::now() < until) {
+        sbx::pulse::working_alone();
+        std::this_thread::sleep_for(std::chrono::milliseconds(10));
+      }
+      return;
+    }
     if (what == "segv") std::raise(SIGSEGV);
     if (what == "unfit") {
       sbx::pulse::unfit("is short of memory");

@@ -3,11 +3,13 @@
 
 #include <fstream>
 #include <random>
+#include <sstream>
 
 #include "checkpoint/format/names.hpp"
 #include "launch/membership/watch.hpp"
 #include "launch/net/address.hpp"
 #include "launch/net/message.hpp"
+#include "launch/os/stuck_connections.hpp"
 #include "launch/ranks/last_words.hpp"
 #include "launch/vintage.hpp"
 #include "launch/vote_file.hpp"
@@ -237,6 +239,35 @@ TEST(Seating, SpreadsRanksInOrderAndEvenly) {
   std::vector<MemberId> owners(settings.ranks);
   for (int rank = 0; rank < settings.ranks; ++rank) owners[rank] = seating.member_of_rank(rank);
   EXPECT_THAT(owners, ElementsAre(4, 4, 4, 4, 1, 1, 1, 1, 3, 3, 3));
+}
+
+TEST(Seating, KeepsPairsOfRanksOnTwoMachinesAfterALoss) {
+  const Settings settings{.members = std::vector<std::string>(8), .ranks = 8, .limits = {}};
+  MemberSet active;
+  for (MemberId member = 0; member < 8; ++member) {
+    active.insert(member);
+    const Seating seating(settings, active);
+    EXPECT_EQ(seating.first_rank(seating.seats()), 8);
+    for (int rank = 0; active.size() > 4 && rank < 8; rank += 2) {
+      EXPECT_NE(seating.member_of_rank(rank), seating.member_of_rank(rank + 1));
+    }
+  }
+}
+
+TEST(StuckConnections, AreThisUsersThatRepeatAPacket) {
+  std::stringstream table;
+  table << "  sl  local_address rem_address   st tx_queue rx_queue tr tm->when retrnsmt   uid\n";
+  const auto add = [&](const char* port, const char* state, int repeats, uid_t user) {
+    table << "   0: 0100090A:9C40 0300090A:" << port << " " << state
+          << " 00000001:00000000 01:00000190 0000000" << repeats << "  " << user << " 0 4711\n";
+  };
+  add("0400", "02", 2, geteuid());
+  add("0401", "01", 5, geteuid());
+  add("0402", "01", 1, geteuid());
+  add("0403", "04", 5, geteuid());
+  add("0404", "01", 5, geteuid() + 1);
+  EXPECT_THAT(stuck_connections(table),
+              ElementsAre(RemoteEnd{0x0A090003, 1024}, RemoteEnd{0x0A090003, 1025}));
 }
 
 TEST(Neighbours, AreMutualAndFew) {

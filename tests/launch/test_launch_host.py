@@ -1,6 +1,7 @@
 """What else happens on a node's host: a blocked log, a port scan, and disks that fail."""
 import contextlib
 import os
+import shutil
 import socket
 import subprocess
 from collections.abc import Iterator
@@ -8,7 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.launch.nodes import PATIENCE_S, SBX, SOLVER, is_alive, wait_for
+from tests.launch.nodes import PATIENCE_S, SBX, SOLVER, Nodes, is_alive, sbx, wait_for
+from tests.launch.test_launch_supervise import MPIRUN
 
 
 def command(folder: Path, *program: object, machines: int = 1) -> list[str]:
@@ -46,6 +48,20 @@ def test_an_idle_connection_to_the_shepherd_does_not_stop_its_ranks(tmp_path: Pa
             assert job.wait(PATIENCE_S) == 0
 
 
+def test_the_name_that_admits_a_rank_is_not_the_same_in_two_jobs(tmp_path: Path) -> None:
+    """Another user can learn the members and the round, and claim any user id."""
+    names = []
+    nodes = Nodes(tmp_path, 1)
+    nodes.program = ["sh", "-c", 'echo "$PMIX_NAMESPACE"']
+    with contextlib.closing(nodes):
+        for _ in range(2):
+            nodes.start()
+            assert nodes.wait() == [0]
+            names.append(nodes.log(0).splitlines()[-2])
+            shutil.rmtree(nodes.store(0))
+    assert names[0].startswith("sbx.") and names[0] != names[1]
+
+
 @pytest.fixture
 def disk(tmp_path: Path) -> Iterator[Path]:
     """A file system of its own."""
@@ -80,3 +96,9 @@ def test_a_store_may_be_made_in_a_folder_that_cannot_be_listed(tmp_path: Path) -
         pytest.skip("cannot drop capabilities")
     words = [*without_root, *command(tmp_path, "true")]
     assert subprocess.run(words, timeout=PATIENCE_S / 2).returncode == 0
+
+
+def test_a_hung_disk_does_not_keep_a_supervisor_from_ending(tmp_path: Path, disk: Path) -> None:
+    subprocess.run(["fsfreeze", "--freeze", disk], check=True)
+    result = sbx("supervise", "--", *MPIRUN, SOLVER, tmp_path, f"stuck_on={disk}/file")
+    assert result.returncode == 0

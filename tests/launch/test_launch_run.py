@@ -137,6 +137,14 @@ def test_a_start_that_sticks_is_tried_again(tmp_path: Path, failure: str) -> Non
     assert result.returncode == 0 and step(tmp_path) == 5 and "outside a Run" in result.stderr
 
 
+def test_a_helper_that_logs_does_not_hide_a_hang(tmp_path: Path) -> None:
+    logs = 'while sleep 0.1; do echo >> "$2/log"; done & exec "$@"'
+    result = sbx("run", "--machines", 1, "--ranks", 1, "--stall-timeout", 2, "--store",
+                 tmp_path / "store", "--", "sh", "-c", logs, "sh", SOLVER, tmp_path,
+                 "after=1", "do=deadlock", "once=1")
+    assert result.returncode == 0 and "outside a Run" in result.stderr
+
+
 def test_a_start_that_always_sticks_ends_the_job(tmp_path: Path) -> None:
     result = solve(tmp_path, "before=1 do=deadlock", "--stall-timeout", 1, "--max-failures", 2)
     assert result.returncode == 70 and len(incarnations(tmp_path)) == 2

@@ -88,6 +88,14 @@ def test_ranks_on_another_host_get_the_variables(tmp_path: Path) -> None:
     assert result.returncode == 64 and "running it again" not in result.stderr
 
 
+def test_a_rank_on_another_host_can_say_that_it_works(tmp_path: Path) -> None:
+    # A rank that has no pulse page is as one on another host.
+    elsewhere = '[ "$OMPI_COMM_WORLD_RANK" = 0 ] || mkdir "$SBX_PULSE/$$"; exec "$@"'
+    result = sbx("supervise", "--stall-timeout", 3, "--", *MPIRUN, "sh", "-c", elsewhere, "sh",
+                 SOLVER, tmp_path, *"steps=5 at=2 rank=1 do=alone".split())
+    assert (result.returncode, len(starts(tmp_path))) == (0, 2) and "working" not in result.stderr
+
+
 def test_a_program_without_a_pulse_is_not_taken_for_stalled() -> None:
     assert sbx("supervise", "--stall-timeout", 0.1, "--", "sleep", 1).returncode == 0
 

@@ -15,6 +15,8 @@ Seating::Seating(const Settings& settings, const MemberSet& active) : ranks_(set
     }
   }
   members_.insert(members_.end(), spare, all.end());
+  // Ranks 0 and 1, 2 and 3 and so on may each be a Run, which needs two machines.
+  if (seats() < settings.machines() && ranks_ < 2 * seats()) first_fuller_ = 1;
 }
 
 int Seating::seat_of(MemberId member) const {
@@ -22,7 +24,7 @@ int Seating::seat_of(MemberId member) const {
 }
 
 int Seating::first_rank(int seat) const {
-  return seat * (ranks_ / seats()) + std::min(seat, ranks_ % seats());
+  return seat * (ranks_ / seats()) + std::clamp(seat - first_fuller_, 0, ranks_ % seats());
 }
 
 MemberId Seating::member_of_rank(int rank) const {

@@ -23,6 +23,7 @@ class Seating {
  private:
   std::vector<MemberId> members_;
   int ranks_;
+  int first_fuller_ = 0;  ///< The seats from this one on take the ranks that are left over.
 };
 
 }  // namespace sbx::launch

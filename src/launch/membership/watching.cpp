@@ -62,6 +62,12 @@ void Membership::check_peers() {
   const MemberSet& running = known_.view.active;
   // An idle member that is cut off must not stop a healthy job when it returns.
   if (!known_.running() || (!active() && running.size() >= settings_.majority())) return;
+  // The idle members may be a majority, and start other ranks. On a stop they just leave.
+  const auto is_silent = [&](const auto& entry) { return watch_.silent(entry.second, now_); };
+  if (ranks_up_ && 2 * running.size() < settings_.size() && !stop_requested_ &&
+      std::ranges::count_if(watch_.peers(), is_silent) >= settings_.majority()) {
+    return report({.trouble = Trouble::lost, .cause = settings_.members[self_] + " was cut off"});
+  }
   for (const auto& [member, peer] : watch_.peers()) {
     if (!running.contains(member)) continue;
     const std::string& name = settings_.members[member];

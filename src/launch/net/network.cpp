@@ -4,10 +4,12 @@
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
 
+#include <fstream>
 #include <optional>
 
 #include "launch/net/address.hpp"
 #include "launch/net/connection.hpp"
+#include "launch/os/stuck_connections.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::launch {
@@ -81,6 +83,18 @@ void Network::send(MemberId to, const Message& message) {
     link->connection->write(link->sealer->seal(wire::encode(message)));
   }
   if (is_new) connect(to, link);
+}
+
+std::vector<MemberId> Network::unreached() const {
+  std::ifstream table("/proc/net/tcp");
+  std::set<MemberId> members;
+  for (const RemoteEnd& end : stuck_connections(table)) {
+    for (const auto& [member, node] : endpoints_) {
+      const auto ip = node.address().to_v4();
+      if (ip.to_uint() == end.ip && ip != ip_ && node.port() != end.port) members.insert(member);
+    }
+  }
+  return {members.begin(), members.end()};
 }
 
 void Network::connect(MemberId to, const std::shared_ptr<Outbound>& link) {

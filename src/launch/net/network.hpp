@@ -29,6 +29,8 @@ class Network {
   ~Network();
 
   void send(MemberId to, const Message& message);
+  /// The members on other hosts to which a connection other than the nodes' own is stuck.
+  [[nodiscard]] std::vector<MemberId> unreached() const;
 
  private:
   using Clock = std::chrono::steady_clock;

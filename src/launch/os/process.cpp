@@ -130,7 +130,8 @@ std::vector<pid_t> all_processes() {
 
 ProcessStat stat_of(pid_t pid) {
   const auto field = base::process_stat(pid);
-  return {static_cast<pid_t>(field[4]), field[10] + field[12], field[14], field[15]};
+  return {static_cast<pid_t>(field[4]), field[10] + field[12], field[14], field[15],
+          field[3] == 'R'};
 }
 
 bool has_variable(pid_t pid, const std::string& variable) {

@@ -39,6 +39,7 @@ struct ProcessStat {
   std::int64_t page_faults = 0;
   std::int64_t user_ticks = 0;
   std::int64_t system_ticks = 0;
+  bool runs = false;  ///< Or is ready to.
 };
 ProcessStat stat_of(pid_t pid);
 std::vector<pid_t> all_processes();

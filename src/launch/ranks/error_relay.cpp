@@ -38,8 +38,12 @@ void ErrorRelay::relay(const std::stop_token& stop) {
     if (poll(&source, 1, last ? 0 : kTick_ms) <= 0) continue;
     const ssize_t size = read(source.fd, buffer.data(), buffer.size());
     if (size <= 0) return;
-    write_all(STDERR_FILENO, std::as_bytes(std::span(buffer).first(size)));
-    scan({buffer.data(), static_cast<std::size_t>(size)});
+    std::string output(buffer.data(), size);
+    scan(output);
+    const std::string noise = line_start_ + pulse::kWorkingWords + '\n';
+    for (std::size_t at = 0; (at = output.find(noise, at)) != std::string::npos;)
+      output.erase(at, noise.size());
+    write_all(STDERR_FILENO, std::as_bytes(std::span(output)));
   }
 }
 
@@ -54,6 +58,7 @@ void ErrorRelay::scan(std::string_view output) {
     // The launcher may have put the rank's number in front.
     const std::size_t at = line.find(line_start_);
     if (at == std::string::npos) continue;
+    if (line.ends_with(pulse::kWorkingWords)) heard_work_ = true;
     int code = 0;
     const char* name =
         std::from_chars(line.data() + at + line_start_.size(), line.data() + line.size(), code).ptr;

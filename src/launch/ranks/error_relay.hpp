@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <string>
 #include <thread>
@@ -23,12 +24,15 @@ class ErrorRelay {
   int finish();
   /// After that: see `pulse::stop_failed`.
   [[nodiscard]] bool stop_failed() const { return stop_failed_; }
+  /// Whether a rank has said since the last call that it is working.
+  bool heard_work() { return heard_work_.exchange(false); }
 
  private:
   void relay(const std::stop_token& stop);
   void scan(std::string_view output);
 
   bool stop_failed_ = false;
+  std::atomic<bool> heard_work_ = false;
   Pipe pipe_;
   std::string line_start_;
   std::string line_;

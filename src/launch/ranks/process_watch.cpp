@@ -20,6 +20,10 @@ constexpr std::int64_t kTicksToJudge = 30;
 constexpr std::int64_t kLeastUserToSystem = 5;
 /// A wait in MPI touches 20 to 70 pages, however long it lasts. See journal/work-in-the-kernel.md.
 constexpr std::int64_t kLeastPagesOfWork = 192;
+/// A helper that does less than this only watches or logs.
+constexpr double kMostTicksOfMonitor_per_s = 10;
+constexpr double kMostBytesOfMonitor_per_s = 1e7;
+constexpr std::int64_t kPageBytes = 4096;
 
 }  // namespace
 
@@ -52,11 +56,29 @@ void ProcessWatch::add_to(PulseSample& sample, Time now) {
 bool ProcessWatch::scan(const std::vector<int>& arriving) {
   std::map<pid_t, Process> before = std::exchange(processes_, {});
   bool moved = false;
+  std::vector<pid_t> moved_a_little;
   for (const pid_t pid : all_processes()) {
     if (std::ranges::count(arriving, pid) > 0 || !has_variable(pid, variable_)) continue;
-    moved |= (processes_[pid] = before[pid]).update(usage_of(pid));
+    Process& process = processes_[pid] = before[pid];
+    process.stat = stat_of(pid);
+    const Usage then = process.last;
+    if (!process.update(usage_of(pid, process.stat))) continue;
+    const Usage& now = process.last;
+    const auto ticks = static_cast<double>(now.user_ticks + now.system_ticks - then.user_ticks -
+                                           then.system_ticks);
+    const auto bytes = static_cast<double>(now.transfers - then.transfers);
+    moved |= ticks > kMostTicksOfMonitor_per_s * seconds(period_) + 1 ||
+             bytes > kMostBytesOfMonitor_per_s * seconds(period_);
+    moved_a_little.push_back(pid);
   }
-  return moved;
+  return moved ||
+         !std::ranges::all_of(moved_a_little, [this](pid_t pid) { return is_helper(pid); });
+}
+
+bool ProcessWatch::is_helper(pid_t pid) const {
+  const auto parent = processes_.find(processes_.at(pid).stat.parent);
+  return parent != processes_.end() &&
+         ((parent->second.polls && parent->second.stat.runs) || is_helper(parent->first));
 }
 
 // No counter shows what a socket sends or what the kernel copies between two ranks, and by its
@@ -89,9 +111,8 @@ bool ProcessWatch::Process::update(const Usage& usage) {
   return worked || (polls && !polled);
 }
 
-ProcessWatch::Usage ProcessWatch::usage_of(pid_t pid) {
-  const ProcessStat stat = stat_of(pid);
-  Usage usage{stat.page_faults, stat.user_ticks, stat.system_ticks};
+ProcessWatch::Usage ProcessWatch::usage_of(pid_t pid, const ProcessStat& stat) {
+  Usage usage{stat.page_faults * kPageBytes, stat.user_ticks, stat.system_ticks};
   std::ifstream io(fmt::format("/proc/{}/io", pid));
   std::string name;
   // Calls that move nothing, `syscr` and `syscw`, are how some programs poll.

@@ -10,6 +10,7 @@
 
 #include "launch/membership/pulse_sample.hpp"
 #include "launch/membership/settings.hpp"
+#include "launch/os/process.hpp"
 
 namespace sbx::launch {
 
@@ -27,7 +28,7 @@ class ProcessWatch {
 
  private:
   struct Usage {
-    std::int64_t transfers = 0;  ///< Grows with any page fault, read or write.
+    std::int64_t transfers = 0;  ///< The bytes of its page faults, reads and writes.
     std::int64_t user_ticks = 0;
     std::int64_t system_ticks = 0;
 
@@ -37,6 +38,7 @@ class ProcessWatch {
     Usage judged;  ///< When `polls` was last decided.
     Usage last;
     bool polls = false;
+    ProcessStat stat{};
 
     /// Returns whether it has got on.
     bool update(const Usage& usage);
@@ -46,7 +48,9 @@ class ProcessWatch {
   bool scan(const std::vector<int>& arriving);
   /// Whether one has been busy in the kernel. Call it after each scan that found no work.
   bool touches_memory(Time now);
-  static Usage usage_of(pid_t pid);
+  /// Whether it has an ancestor that waits in MPI, and so not for it.
+  [[nodiscard]] bool is_helper(pid_t pid) const;
+  static Usage usage_of(pid_t pid, const ProcessStat& stat);
 
   std::string variable_;
   std::optional<int> ranks_;

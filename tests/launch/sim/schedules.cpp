@@ -274,6 +274,59 @@ class Schedule {
     }
   }
 
+  /// A machine hangs inside the Run or behind a firewall, or a spare lacks an input. The job ends
+  /// well.
+  void stuck_or_refused() {
+    cluster_.settings.limits = {.stall = 4s};
+    cluster_.program = {.steps = 100, .copies = 1};
+    cluster_.conditions = {.delay = 1ms + cluster_.draw(30ms), .sync = 1ms + cluster_.draw(100ms)};
+    cluster_.boot_all();
+    if (!cluster_.run_until([this] { return cluster_.step() > 20; }, 10s))
+      throw Violation("the job did not start");
+    const MemberId member = cluster_.draw(cluster_.settings.machines());
+    const Ailment ailment =
+        std::array{Ailment::blocks, Ailment::walled, Ailment::refuses}[cluster_.draw(3)];
+    note(fmt::format("meets kind {}", static_cast<int>(ailment)), member);
+    if (ailment == Ailment::refuses) {
+      break_the_spares(ailment);
+      cluster_.crash(member);
+    } else {
+      cluster_.sick[member] = ailment;
+    }
+    if (!cluster_.run_until_all_left(180s)) throw Violation("a node never exited");
+    if (!cluster_.finished()) throw Violation("one sick machine ended the job");
+  }
+
+  /// A stop comes among failures. The job ends soon, with 75 only by its ranks' own word if it has
+  /// an archive. A bare majority then goes on from its save.
+  void stopping() {
+    cluster_.program = {.copies = 1, .has_archive = cluster_.chance(0.7)};
+    cluster_.conditions = {.delay = 1ms + cluster_.draw(30ms), .sync = 1ms + cluster_.draw(100ms)};
+    cluster_.boot_all();
+    if (!cluster_.run_until([this] { return cluster_.step() > 15; }, 10s))
+      throw Violation("the job did not start");
+    const int machines = cluster_.settings.machines();
+    const MemberId asked = cluster_.draw(machines);
+    const bool fails_first = cluster_.chance(0.5);
+    if (fails_first) cluster_.fail_rank(cluster_.draw(machines), Trouble::crash);
+    cluster_.run_for(cluster_.draw(300ms));
+    note("is asked to stop", asked);
+    cluster_.request_stop(asked);
+    if (!fails_first) cluster_.fail_rank(cluster_.draw(machines), Trouble::interference);
+    cluster_.run_for(3s);
+    if (cluster_.program.has_archive && !cluster_.alive(asked))
+      throw Violation("a stop left the archive behind");
+    cluster_.fail_rank(asked, Trouble::stopped);
+    if (!cluster_.run_until_all_left(5s)) throw Violation("a stop did not end the job");
+    for (MemberId member = 0; member < members_; ++member) {
+      if (cluster_.ending(member)->exit_code != 75) throw Violation(cluster_.ending(member)->cause);
+    }
+    const std::int64_t saved = cluster_.saved();
+    for (MemberId member = 0; member <= members_ / 2; ++member) cluster_.boot(member);
+    if (!cluster_.run_until_step(50s) || cluster_.step() <= saved)
+      throw Violation("a bare majority did not go on");
+  }
+
   /// A job fails, and is started over on empty disks. Then a member comes back with its old one.
   void old_disk() {
     cluster_.amnesia = true;
@@ -512,6 +565,10 @@ int main(int argc, char** argv) {
       const bool is_due = seed % 12 != 11 || seed % 7 == 0;
       if (seed % 5 == 2 && is_due) sbx::launch::sim::Schedule(seed, count == 1).holders();
       if (seed % 5 == 3 && is_due) sbx::launch::sim::Schedule(seed, count == 1).old_disk();
+      if (seed % 11 == 0 && is_due && seed % 12 != 0) {
+        sbx::launch::sim::Schedule(seed, count == 1).stuck_or_refused();
+        sbx::launch::sim::Schedule(seed, count == 1).stopping();
+      }
       if (seed % 12 == 1) sbx::launch::sim::Schedule(seed, count == 1).stale_roll_call();
       with_rivals += beyond_votes.had_rivals() ? 1 : 0;
     } catch (const sbx::launch::sim::Violation& violation) {

@@ -10,6 +10,7 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - A store of 0.2 cannot tell erased frames from lost ones, and stays refused if 0.3 has taken them for lost. So does a store of 0.3 with a wave pair in a changing medium.
 - `sbx verify` found too few copies after a run that ended well: twice on nearly full disks, and for the original of a branch after a wipe. A finished run's damaged older checkpoint is not mended.
 - One failed link gives up a machine's whole branch.
+- With over 20 members and ranks on under half of them, a side that is cut off can run beside the new ranks. [More on the launcher](leads-on-the-launcher.md).
 
 **May answer wrongly**
 - A plain spectrum in a store of 0.3 comes back shuffled on other machines.

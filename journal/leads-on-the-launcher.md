@@ -1,0 +1,28 @@
+# The leads on the launcher, and what became of each
+
+Models read these in the code of 0.3 and 0.4. "Read" means that a model checked today's code, and ran nothing for it.
+
+| Lead | Outcome |
+| --- | --- |
+| The PMIx port admits another local user | It did. A client of another user was refused, but was let in once a user namespace made it claim the job's user id. The name that it needs was a digest of the members and the round. It is now made from the secret, and a client with a wrong name was refused without harm to the job. `test_the_name_that_admits_a_rank_is_not_the_same_in_two_jobs` |
+| With ranks on under half of the members, those that are cut off run beside new ones | Mended where a node watches a majority, which is up to 20 members: `Seats.RanksOnAMinorityStopWhenItIsCutOff`. Open for more |
+| A second SIGUSR1 makes `job.sbatch` exit with 138 | It did, with a stand-in for `sbx`. Mended: three signals now give 75 |
+| A killed job's best step hides the next shot's progress | Read: a new job keeps `best`, but has a fresh allowance, and a shot with another name is further once either is over. Open for a shot that fails five times before the killed one's step |
+| A hung disk under `sbx supervise` | [Mended on one host](bugs/hang_with_logging_helper.md) |
+| A stop was not heard after the steps slowed | [Mended](bugs/stop_kills_scripts.md) |
+| `stop_during_relaunch` fails under load | A launcher that leaves its ranks unreaped during a stop is now killed, whatever their codes. The failure was not seen again, before or after that |
+| `membership_schedules 12848 1` | [Its cause is mended](bugs/three_sick_in_turn.md) for three machines |
+| `broken_spare_at_a_later_start` has no test | It has: `Seats.ASickSpareIsNotProvenByBeingInAJobsFirstStart` takes the script's steps |
+| A node takes a wrapper's 0 | [Mended earlier](bugs/supervise_takes_zero.md) |
+| The supervisor kills an inherited `tee`, or hangs with SIGCHLD ignored | [Mended earlier](bugs/node_kills_its_log.md) |
+| `~Node` joins a vote on a hung disk; a read-only disk gives 64 | Mended earlier: `test_launch_host.py` |
+| `sbx run` waits for a node whose disk has hung in the kernel | Open. Read: `~Nodes` waits for each node that it has killed |
+| A restarted leader resets the count of failures | Read: members that lived through the failure lead first, and keep their count |
+| Slow DNS blocks reconnections | Read: a name is resolved once, off the node's thread |
+| `pulse::migrating` is never cleared | Read: it is set only just before the ranks' 75. A program that catches that and goes on would have its next stop taken for a migration, and be restarted once |
+| Open MPI 5's `MPI_ERR_PROC_FAILED` is 75 | Not tried. A false 75 in a job with an archive would be believed |
+| At 32,768 members two views may not fit the vote file | Open. Read: eight full sets of members take all 32 KiB. It needs suspects and drained members near the end of a list of about 30,000 |
+| Two tries of 0.2 overwrite `node.votes` | Not tried. It is 0.2's code that writes |
+
+`membership_schedules` already had one rank a machine, several holders, a reordered list, and every ending tied to its job. It now also
+draws a hang inside a `Run`, a firewall, a spare that exits with 64, a stop among failures, and a bare majority that must go on from that stop's save.

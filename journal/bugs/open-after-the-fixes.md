@@ -5,7 +5,7 @@ Models found these while they tried to break the fixes. Each script is in `tests
 | Script | How it shows | Cause | Is it new? |
 | --- | --- | --- | --- |
 
-`stop_during_relaunch` and `segy_outlasts_wall_time` passed after their fixes, but each failed in a later run of all scripts under load. They stay among the known issues.
+`stop_during_relaunch` and `segy_outlasts_wall_time` passed after their fixes, but each failed in a later run of all scripts under load. See [the leads on the launcher](../leads-on-the-launcher.md) for the first.
 
 The other scripts of `tests/known/cases` that no report names were written by a model from what the authors of the fixes said they had left. The README describes each.
 

@@ -470,6 +470,7 @@ Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
   resumed_.incarnation = coordinator.incarnation();
   resumed_.name_in_cuts = coordinator.name_in_cuts();
   resumed_.restarts = coordinator.restarts();
+  resumed_.has_passed_over = coordinator.has_passed_over();
   if (const auto& newest = coordinator.newest()) {
     gauge_.saved(newest->id().step);
     resumed_.step = newest->id().step;

@@ -34,6 +34,7 @@ struct Resumption {
   double ratio = 0;
   bool lacked_frames = false;
   bool other_ranks = false;
+  bool has_passed_over = false;
   Incarnation incarnation;
   std::uint64_t name_in_cuts = 0;
   Cut cut;
@@ -42,7 +43,7 @@ struct Resumption {
   std::vector<std::uint64_t> spectra;
   static auto fields(auto& s) {
     return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.discarded,
-                    s.ratio, s.lacked_frames, s.other_ranks, s.incarnation, s.name_in_cuts, s.cut,
+                    s.ratio, s.lacked_frames, s.other_ranks, s.has_passed_over, s.incarnation, s.name_in_cuts, s.cut,
                     s.id, s.cut_before, s.spectra);
   }
 };

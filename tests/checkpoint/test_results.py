@@ -414,3 +414,19 @@ def test_a_halt_tells_the_launcher_whose_disk_has_failed(tmp_path: Path) -> None
     blamed = [page.parent.name for page in tmp_path.glob("pulses*/*")
               if b"failing disk" in page.read_bytes()]
     assert blamed == ["pulses1"]
+
+
+def test_a_run_is_taken_again_if_its_input_has_fallen_back(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error():
+        for name in words[1:]:
+            u[...] = int(words[0]) * (name == "b")
+            with open_run(name) as run:
+                run.protect_field("u", u, *where)
+                run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))"""
+    start(program, tmp_path, "1", "a", "b")
+    for piece in tmp_path.glob("a/store-*/checkpoints/*/*-step20-rank1.piece"):
+        piece.unlink()
+    assert "PASSING OVER" in start(program, tmp_path, "2", "a").stderr
+    assert "taken again" in start(program, tmp_path, "2", "a", "b").stderr
+    start(program, tmp_path, "3", "a", "b", code=64)

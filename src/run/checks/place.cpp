@@ -167,6 +167,7 @@ Credentials Whereabouts::arrive(const CheckRecord* stored) {
     place_.first_result = then->first_result;
     place_.replaced_before = then->replaced_before;
     place_.outdated = then->outdated;
+    place_.fell_back_in = then->fell_back_in;
   }
   enter_in_roll(false);
   return credentials;
@@ -190,7 +191,7 @@ void Whereabouts::sign(CheckRecord& record) const {
 void Whereabouts::note_unsaved_result() { has_unsaved_result = true; }
 
 void Whereabouts::leave(std::int64_t steps_given_up) const {
-  replaced_in(folder_)->second = steps_given_up - place_.first_result.value_or(steps_given_up);
+  replaced_in(folder_)->second = steps_given_up - place_.first_result.value_or(steps_given_up) + place_.fell_back_in;
   enter_in_roll(true);
 }
 

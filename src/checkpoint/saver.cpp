@@ -318,6 +318,13 @@ void Saver::finish(const Moment& moment) {
   reported_ = true;
 }
 
+void Saver::heed_signal() {
+  if (kept_.phase() != Kept::Phase::finished || !saves()) return;
+  std::array any{StopRequest::stands() ? 1 : 0, turn_.is_any_live() ? 1 : 0};
+  session_.comm().start_all_reduce(std::span<int>(any), MPI_MAX).wait();
+  if (any == std::array{1, 0}) heed_stop();
+}
+
 void Saver::heed_stop() {
   if (kept_.phase() != Kept::Phase::finished) return;
   if (session_.comm().all_reduce(wants_stop() ? 1 : 0, MPI_MAX) == 0) return;
@@ -328,7 +335,7 @@ void Saver::heed_stop() {
     return !last_save_failed_ && newest &&
            (!session_.settings().has_archive || coordinator.archiver().holds(newest->id()));
   });
-  if (!is_safe) return;
+  if (!is_safe || !why_disks_are_needed().empty()) return;
   agree_to_stop({.stop = true});
   throw Error(stop_error());
 }

@@ -90,6 +90,8 @@ class Saver {
   bool tests_due() const { return started_ && saves() && (tests_due_ || saved_step_ < step_); }
   void finish(const Moment& moment);
   void heed_stop();
+  /// The same for a signal alone, unless another run is there to hear it.
+  void heed_signal();
   Kept& kept() { return kept_; }
 
   void note_change() { changed_ = true; }

@@ -105,6 +105,10 @@ class Turn {
   /// Whether the run's `Bytes` or results have changed since the group's last step, which shows
   /// that the client has added that turn's output. It is known only while `needs_last_cut`.
   [[nodiscard]] bool has_got_output() const;
+  /// Whether any run of the thread has begun and not ended.
+  [[nodiscard]] bool is_any_live() const { return std::ranges::any_of(thread_->runs, &Turn::is_live_); }
+  /// Whether sbx takes its steps.
+  [[nodiscard]] bool is_driven() const { return loop_ != nullptr && loop_->position().is_driven; }
   /// It moves on with each call of any run.
   [[nodiscard]] std::int64_t clock() const { return thread_->clock; }
   /// Whether the steps since the group's last cut have shown that it was not at the top of the

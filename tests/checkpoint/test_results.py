@@ -430,3 +430,23 @@ def test_a_run_is_taken_again_if_its_input_has_fallen_back(tmp_path: Path) -> No
     assert "PASSING OVER" in start(program, tmp_path, "2", "a").stderr
     assert "taken again" in start(program, tmp_path, "2", "a", "b").stderr
     start(program, tmp_path, "3", "a", "b", code=64)
+
+
+def test_a_finished_run_is_not_watched_and_its_reads_hear_a_stop(tmp_path: Path) -> None:
+    result = start("""
+    pulses = out / f"pulses{comm.rank}"
+    pulses.mkdir()
+    os.environ["SBX_PULSE"] = str(pulses)
+    in_run = lambda: (pulses / str(os.getpid())).read_bytes()[66]  # See src/pulse/page.hpp.
+    with sbx.exit_on_error(), open_run() as run:
+        run.protect_field("u", u, *where)
+        run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
+        while run.step():
+            assert in_run()
+        run.finish()
+        run.keep("image", u, *where)
+        assert not in_run()
+        if comm.rank == 1:
+            os.kill(os.getpid(), signal.SIGTERM)
+        run.recall("image", u, *where)""", tmp_path, code=75)
+    assert "with step 20 saved" in result.stderr

@@ -194,6 +194,8 @@ class Saver {
 
   // The rest runs on rank 0 only.
 
+  /// Throws if the job must stop while it waits for absent machines.
+  void stop_waiting();
   std::string why_unfit(const Manifest& visited) const;
   Task<> start(Coordinator& coordinator, std::vector<Neighbour> elders);
   Task<> commit(Coordinator& coordinator, std::optional<SetId> id, bool counts, Moment moment,

@@ -450,3 +450,15 @@ def test_a_finished_run_is_not_watched_and_its_reads_hear_a_stop(tmp_path: Path)
             os.kill(os.getpid(), signal.SIGTERM)
         run.recall("image", u, *where)""", tmp_path, code=75)
     assert "with step 20 saved" in result.stderr
+
+
+def test_a_stop_ends_the_wait_for_absent_machines(tmp_path: Path) -> None:
+    program = """
+    os.environ["SBX_HOLDER_WAIT_S"] = "30"
+    with sbx.exit_on_error(), open_run(checkpoint_copies=1) as run:
+        run.protect_field("u", u, (3, 8, 8), where[1])
+        if comm.size == 2:
+            os.kill(os.getpid(), signal.SIGTERM)
+        run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))"""
+    start(program, tmp_path, machines=3)
+    assert "while waiting" in start(program, tmp_path, code=75).stderr

@@ -124,6 +124,7 @@ Task<> Cluster::await_absent(double wait_s, const char* wanted) const {
                                wait_s, absent_.size(), wanted, *absent_.begin()));
   co_await note;
   for (const double end_s = world_->now_s() + wait_s; world_->now_s() < end_s;) {
+    if (on_wait_) on_wait_();
     world_->missing_machines();
     co_await scheduler().sleep(kPulseEvery_s);
   }

@@ -209,7 +209,8 @@ void Run::Impl::give_up_steps(double share) {
 
 void Run::Impl::go_back(const Objection& objection) {
   give_up_steps(objection.share);
-  checkpointer_.forget_results();
+  // What was stored of the initial state stays, unless that state may have changed.
+  checkpointer_.forget_results(checks_.why_outdated().empty() ? 1 : 0);
   const double tolerance = ledger().terms().tolerance;
   warn(fmt::format("the run starts over {}, since {}",
                    tolerance > 0 ? fmt::format("at a tolerance of {:.2g}", tolerance) : "exactly",

@@ -462,3 +462,23 @@ def test_a_stop_ends_the_wait_for_absent_machines(tmp_path: Path) -> None:
         run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))"""
     start(program, tmp_path, machines=3)
     assert "while waiting" in start(program, tmp_path, code=75).stderr
+
+
+def test_a_run_with_a_new_initial_state_stores_its_first_frame_again(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error():
+        for name in "ab":
+            with open_run(name) as run:
+                run.protect_field("u", u, *where)
+                frames = sbx.Series(run, "frames", u.dtype, *where)
+                u[...] = int(words[0]) * (name == "b")
+                if run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u))) == 0:
+                    frames.append(0, u)
+                while run.step():
+                    pass
+                run.finish()
+                assert name == "a" or (frames.read(0) == int(words[0])).all()"""
+    start(program, tmp_path, "1")
+    for piece in tmp_path.glob("a/store-*/checkpoints/*/*-step20-rank1.piece"):
+        piece.unlink()
+    start(program, tmp_path, "2")

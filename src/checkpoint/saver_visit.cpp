@@ -43,6 +43,7 @@ std::optional<Visited> Saver::visit() {
     visited.restored.moment = {manifest->id().step, summary.ledger, summary.energy,
                                summary.error_energy()};
     visited.restored.restarts = visit.starts();
+    for (const Item& item : manifest->state().items) visited.restored.items.push_back(item.name);
     visited.has_passed_over = visit.has_passed_over();
     visited.why_unfit = why_unfit(*manifest);
     for (std::size_t i = 0; i < summary.items.size(); ++i) {

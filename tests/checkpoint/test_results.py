@@ -482,3 +482,15 @@ def test_a_run_with_a_new_initial_state_stores_its_first_frame_again(tmp_path: P
     for piece in tmp_path.glob("a/store-*/checkpoints/*/*-step20-rank1.piece"):
         piece.unlink()
     start(program, tmp_path, "2")
+
+
+def test_bytes_that_the_store_lacks_are_refused(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run() as run:
+        run.protect_field("u", u, *where)
+        for name in words:
+            run.protect_bytes(name, lambda: b"", lambda saved: None)
+        run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))"""
+    for _ in range(2):
+        start(program, tmp_path, "log")
+    assert "without image" in start(program, tmp_path, "log", "image", code=64).stderr

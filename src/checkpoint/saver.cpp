@@ -40,7 +40,8 @@ Saver::Saver(MPI_Comm comm, const Options& options, const Environment& environme
   watch_archive();
   if (!saves()) return;
   stop_request_.emplace(options_.folder);
-  if (Coordinator* coordinator = session_.coordinator()) coordinator->on_wait([this] { stop_waiting(); });
+  if (Coordinator* coordinator = session_.coordinator())
+    coordinator->on_wait([this] { stop_waiting(); });
   session_.require_machines(options_.copies);
 }
 
@@ -382,7 +383,8 @@ bool Saver::wants_stop() {
   StopRequest::note_save(coordinator->longest_save_s());
   const double limit_s = options_.wall_time_limit_s;
   // A loop on `end_step` takes one more step, for which its commit waits.
-  const double agreeing_s = 3 * agreement_.round_s() + (turn_.is_driven() ? 0 : agreement_.step_s());
+  const double agreeing_s =
+      3 * agreement_.round_s() + (turn_.is_driven() ? 0 : agreement_.step_s());
   return limit_s > 0 && StopRequest::time_is_up(limit_s, started_at_s_, agreeing_s);
 }
 
@@ -471,10 +473,14 @@ Error Saver::stop_error() {
 void Saver::stop_waiting() {
   if (!wants_stop()) return;
   if (!session_.settings().has_archive) {
-    throw Error(Exit::run_again, "stopped on request while waiting for absent machines; give the same command again to go on");
+    throw Error(Exit::run_again,
+                "stopped on request while waiting for absent machines; give the same command again "
+                "to go on");
   }
   pulse::stop_failed();
-  throw Error(Exit::halted, "asked to stop while waiting for absent machines, which hold what the archive lacks. Keep the machines' stores");
+  throw Error(Exit::halted,
+              "asked to stop while waiting for absent machines, which hold what the archive lacks. "
+              "Keep the machines' stores");
 }
 
 Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {

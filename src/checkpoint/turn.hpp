@@ -106,7 +106,9 @@ class Turn {
   /// that the client has added that turn's output. It is known only while `needs_last_cut`.
   [[nodiscard]] bool has_got_output() const;
   /// Whether any run of the thread has begun and not ended.
-  [[nodiscard]] bool is_any_live() const { return std::ranges::any_of(thread_->runs, &Turn::is_live_); }
+  [[nodiscard]] bool is_any_live() const {
+    return std::ranges::any_of(thread_->runs, &Turn::is_live_);
+  }
   /// Whether sbx takes its steps.
   [[nodiscard]] bool is_driven() const { return loop_ != nullptr && loop_->position().is_driven; }
   /// It moves on with each call of any run.

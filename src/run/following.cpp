@@ -51,7 +51,8 @@ void Run::Impl::follow_another_folder() {
 
     std::string why = comm_.first_of(visited->why_unfit.empty() ? why_unsuited(totals, steps)
                                                                 : visited->why_unfit);
-    if (why.empty() && stored && stored->place) why = comm_.first_of(why_incomplete(visited->restored));
+    if (why.empty() && stored && stored->place)
+      why = comm_.first_of(why_incomplete(visited->restored));
     if (why.empty() && is_finished && ++finished_runs_compared > kMostFinishedRunsCompared)
       continue;
     if (why.empty() && !checkpointer_.can_read_visited()) why = "it cannot be read";

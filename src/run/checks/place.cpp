@@ -191,7 +191,8 @@ void Whereabouts::sign(CheckRecord& record) const {
 void Whereabouts::note_unsaved_result() { has_unsaved_result = true; }
 
 void Whereabouts::leave(std::int64_t steps_given_up) const {
-  replaced_in(folder_)->second = steps_given_up - place_.first_result.value_or(steps_given_up) + place_.fell_back_in;
+  replaced_in(folder_)->second =
+      steps_given_up - place_.first_result.value_or(steps_given_up) + place_.fell_back_in;
   enter_in_roll(true);
 }
 

@@ -41,6 +41,7 @@ class Loop {
     bool is_last = false;
     /// By sbx, which hears of a step before it is taken, and not by the client, who tells it after.
     bool is_driven = false;
+    bool has_one_step_left = false;
   };
   struct Snapshot {
     Moment moment;

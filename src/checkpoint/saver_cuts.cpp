@@ -66,6 +66,8 @@ void Saver::save_cut(const Loop::Snapshot& own, Urgency urgency) {
   const bool has_last_cut = eldest.has_saved();
   if (!make_room(savers, urgency)) return fall_behind(own.moment.step);
 
+  const bool ends_mid_turn =
+      urgency == Urgency::last && this == &eldest && is_mid_turn(std::span(savers).subspan(1));
   // These may take test steps, and stop in them, so they come before anything has changed.
   std::vector<Loop::Snapshot> snapshots;
   for (Saver* saver : savers) {
@@ -76,6 +78,11 @@ void Saver::save_cut(const Loop::Snapshot& own, Urgency urgency) {
   eldest.share_archived_cuts(std::span(savers).subspan(1));
   turn_.mark_cut(eldest.new_mark(), urgency != Urgency::due, urgency == Urgency::last);
 
+  // The others save their shares at their next call. A start before then takes the cut before.
+  if (ends_mid_turn) {
+    for (Saver* saver : std::span(savers).subspan(1)) saver->owes_save_ = true;
+    return offer(own, true);
+  }
   Shares shares;
   for (std::size_t i = 1; i < savers.size(); ++i) {
     savers[i]->offer(snapshots[i], false);
@@ -86,6 +93,16 @@ void Saver::save_cut(const Loop::Snapshot& own, Urgency urgency) {
   if (urgency == Urgency::due || this == &eldest) return;
   eldest.session_.await(drain);
   if (urgency == Urgency::last && eldest.has_saved()) release_holds();
+}
+
+// A term of an image may leave some ranks' bytes as they were.
+bool Saver::is_mid_turn(std::span<Saver* const> others) {
+  bool is_owed = false;
+  for (const Saver* other : others) {
+    const bool is_unexpected = other->everywhere(!other->turn_.expects_output());
+    is_owed |= !is_unexpected && other->everywhere(!other->turn_.has_got_output());
+  }
+  return !everywhere(!is_owed);
 }
 
 void Saver::mark_aside() {

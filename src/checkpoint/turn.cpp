@@ -96,13 +96,23 @@ void Turn::note_save() {
 }
 
 void Turn::note_stepped() {
-  const bool looks = needs_last_cut();
-  for (Turn* run : group())
-    run->output_at_last_step_ = looks ? run->loop_->digest_of_output() : std::nullopt;
+  const auto runs = group();
+  const bool looks = runs.size() > 1 && std::ranges::any_of(runs, [](const Turn* run) {
+                       const auto at = run->loop_->position();
+                       return at.has_one_step_left || (at.is_last && !run->has_met_a_save_);
+                     });
+  for (Turn* run : runs) {
+    run->output_ = {looks ? run->loop_->digest_of_output() : std::nullopt, run_,
+                    looks ? run->output_.comes_after : 0};
+  }
 }
 
 bool Turn::has_got_output() const {
-  return output_at_last_step_ && output_at_last_step_ != loop_->digest_of_output();
+  return output_.digest && output_.digest != loop_->digest_of_output();
+}
+
+bool Turn::expects_output() const {
+  return !has_ended_ && output_.digest && output_.comes_after == output_.stepped;
 }
 
 void Turn::note_going_back() {
@@ -274,6 +284,7 @@ void Turn::note_call() {
   longest_wait_ = std::max(longest_wait_, std::exchange(wait_, 0));
   bool follows_another = false;
   for (Turn* other : group()) {
+    if (other->has_got_output()) other->output_.comes_after = other->output_.stepped;
     if (other == this) continue;
     ++other->wait_;
     if (other->last_call_ <= previous) continue;

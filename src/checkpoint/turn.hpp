@@ -103,8 +103,10 @@ class Turn {
   [[nodiscard]] bool needs_last_cut();
   void note_save();
   /// Whether the run's `Bytes` or results have changed since the group's last step, which shows
-  /// that the client has added that turn's output. It is known only while `needs_last_cut`.
+  /// that the client has added that turn's output.
   [[nodiscard]] bool has_got_output() const;
+  /// Whether they changed at this point of the turn before.
+  [[nodiscard]] bool expects_output() const;
   /// Whether any run of the thread has begun and not ended.
   [[nodiscard]] bool is_any_live() const {
     return std::ranges::any_of(thread_->runs, &Turn::is_live_);
@@ -150,6 +152,13 @@ class Turn {
     std::int64_t failure = 0;  ///< When a run last failed, unless one has begun since.
   };
 
+  /// Of the run's `Bytes` and results. It is watched only in the last two turns of some run.
+  struct Output {
+    std::optional<std::uint64_t> digest;  ///< As the group's last step left them.
+    std::uint64_t stepped = 0;            ///< The run that took that step.
+    std::uint64_t comes_after = 0;        ///< The run after whose step they last changed.
+  };
+
   std::vector<Turn*> connected(const std::function<bool(const Turn&, const Turn&)>& are_tied);
   [[nodiscard]] bool is_partner(const Turn& other) const;
   [[nodiscard]] bool alternates_with(const Turn& other) const;
@@ -185,7 +194,7 @@ class Turn {
   std::vector<const Turn*> alternates_;
   /// Of its `Bytes`, if a cut has its last step.
   std::optional<std::uint64_t> digest_at_last_cut_;
-  std::optional<std::uint64_t> output_at_last_step_;
+  Output output_;
   std::int64_t resumed_step_ = 0;
   std::int64_t goal_ = 0;  ///< The step that the last call leads to.
 

@@ -43,6 +43,26 @@ TEST(TurnEnds, ARunThatEndsMidTurnLosesNoTerm) {
   expect_the_same_after_drops(finished_mid_turn<false>, {kShort + 1});
 }
 
+TEST(TurnEnds, AnEldestThatIsFinishedAtItsLastStepLosesNoTerm) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 7, kShort).begin();
+    Counter& b = job.make("b", 1000, kLong).begin();
+    while (b.run.step()) {
+      if (a.run.steps_done() < kShort) a.run.step();
+      if (a.run.steps_done() == kShort) a.run.finish();
+      job.pass();
+      b.image += a.u[0] * b.u[0];
+    }
+    b.run.finish();
+    return b.image;
+  };
+  expect_the_same_after_drops(program, {kShort + 1});
+  const Folder folder;
+  drop(program, folder, kShort);
+  EXPECT_THROW(resumed(program, folder)(), Error);  // It takes both back.
+  EXPECT_EQ(resumed(program, folder)(), resumed(program, Folder())());
+}
+
 TEST(TurnEnds, AYoungerRunsFinishCountsFromTheEldestsNextStep) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 1000, kLong).begin();

@@ -12,15 +12,13 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - One failed link gives up a machine's whole branch.
 
 **May answer wrongly**
-- A plain spectrum in a store of 0.3 comes back shuffled on other machines.
+- A plain spectrum in a store of 0.3 may come back shuffled on as many machines, if they share the ranks otherwise.
 - An initial state that was recalled from a lossy run is compared only to 1e-5. An exact rerun once kept an error of 1e-6.
 
 **May end or hang a sound job**
 - A resume on another CPU may be refused if an array with energy has a coefficient that is a small difference, such as `1 - exp(-dt / tau)` in float32.
 - A lossy run in turn with a loop on `end_step` gets 75 for a second pass, and then 64.
 - Under the preload library, a thread pool other than OpenMP's can hang a call. `sbx run` waits for a node whose disk has hung in the kernel.
-- A stop was not heard within 90 s, once, after steps slowed from 1 ms to 3 s.
-- `membership_schedules 12848 1` passes only because its draws have shifted. Its cause is that of `three_sick_in_turn`.
 
 **Costs**
 - A solver whose noise reaches the energy one step late runs exactly, with no cause named. One lossy run with no store peaked at 133 MB, against 117 before.

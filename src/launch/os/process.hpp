@@ -44,8 +44,7 @@ ProcessStat stat_of(pid_t pid);
 std::vector<pid_t> all_processes();
 /// Whether the process was started with this NAME=VALUE.
 bool has_variable(pid_t pid, const std::string& variable);
-/// Whether it catches or blocks the signal.
-bool handles(pid_t pid, int signal);
+std::vector<pid_t> children_of(pid_t pid);
 /// The wait status of a child that has exited, but cannot be reaped while one of its threads is
 /// stuck in the kernel, as on a hung disk.
 std::optional<int> status_if_stuck(pid_t child);

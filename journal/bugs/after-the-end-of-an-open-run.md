@@ -8,4 +8,4 @@ A model that tested under load found `work_after_finish_is_a_stall` and `stop_un
 
 Giving up the signals at `finish` was the other option. A batch system's early warning would then kill a program 5 s into writing its results, or in a `keep`. So work that calls sbx for nothing still runs to its end.
 
-**Test.** `test_a_finished_run_is_not_watched_and_its_reads_hear_a_stop`. **Cost.** One reduction in each such read.
+**Test.** `test_a_launcher_sees_a_finished_run_as_it_sees_a_closed_one` and `test_a_finished_run_s_reads_hear_a_stop`. **Cost.** One reduction in each such read.

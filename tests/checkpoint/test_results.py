@@ -432,24 +432,27 @@ def test_a_run_is_taken_again_if_its_input_has_fallen_back(tmp_path: Path) -> No
     start(program, tmp_path, "3", "a", "b", code=64)
 
 
-def test_a_finished_run_is_not_watched_and_its_reads_hear_a_stop(tmp_path: Path) -> None:
-    result = start("""
-    pulses = out / f"pulses{comm.rank}"
-    pulses.mkdir()
-    os.environ["SBX_PULSE"] = str(pulses)
-    in_run = lambda: (pulses / str(os.getpid())).read_bytes()[66]  # See src/pulse/page.hpp.
+FINISHED = """
     with sbx.exit_on_error(), open_run() as run:
         run.protect_field("u", u, *where)
-        run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
-        while run.step():
-            assert in_run()
-        run.finish()
-        run.keep("image", u, *where)
-        assert not in_run()
+        run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
+        run.keep("image", u, *where)"""
+
+
+def test_a_launcher_sees_a_finished_run_as_it_sees_a_closed_one(tmp_path: Path) -> None:
+    start("""
+    os.environ["SBX_PULSE"] = str(out)
+    page = lambda: (out / str(os.getpid())).read_bytes()[8:]  # All but the count of beats.
+    """ + FINISHED + """
+        while_open = page()
+    assert page() == while_open""", tmp_path)
+
+
+def test_a_finished_run_s_reads_hear_a_stop(tmp_path: Path) -> None:
+    assert "with step 20 saved" in start(FINISHED + """
         if comm.rank == 1:
             os.kill(os.getpid(), signal.SIGTERM)
-        run.recall("image", u, *where)""", tmp_path, code=75)
-    assert "with step 20 saved" in result.stderr
+        run.recall("image", u, *where)""", tmp_path, code=75).stderr
 
 
 def test_a_stop_ends_the_wait_for_absent_machines(tmp_path: Path) -> None:

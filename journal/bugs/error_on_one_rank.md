@@ -11,6 +11,9 @@ Five seconds after the news it throws `Exit::halted`. The delay lets an error th
 
 **A wrong first try** sent the news only where the exchange checks its arrays. The bindings, the FFT and the derivatives each have checks of their own, and the client's step can throw too.
 
+**A regression.** A model that tested the fix stopped two groups inside one outer `Run` (`stop_is_taken_for_desertion`). The quick group's stop unwound the outer run, whose news
+ended the slow group's save. Only the youngest run that still listens may now throw.
+
 **Test.** `Run.ThatOneRankLeavesByAnErrorEndsOnTheOthers`. **Cost.** One probe every 0.25 s.
 
 **What is left.** A rank that catches the error inside the `Run`'s scope, and goes on to other calls of it, tells nobody. A rank that waits in the client's own MPI call hears nothing.

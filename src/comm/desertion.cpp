@@ -1,7 +1,9 @@
 #include "comm/desertion.hpp"
 
+#include <mutex>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include "sbx/error.hpp"
 
@@ -12,10 +14,34 @@ constexpr double kPollEveryS = 0.25;
 /// Most errors arise on all ranks, and each should have the time to come to its own.
 constexpr double kPatienceS = 5;
 
+struct Listeners {
+  std::mutex mutex;
+  std::vector<const Desertion*> by_age;
+};
+
+/// Never destroyed: a static `Run` may end after any destructor.
+Listeners& listeners() {
+  static auto* const all = new Listeners;
+  return *all;
+}
+
+bool is_youngest(const Desertion* listener) {
+  const std::scoped_lock lock(listeners().mutex);
+  return listeners().by_age.back() == listener;
+}
+
 }  // namespace
 
 Desertion::Desertion(const Communicator& comm) : comm_(&comm), hook_([this] { return listen(); }) {
   comm.allow_partings();
+  const std::scoped_lock lock(listeners().mutex);
+  listeners().by_age.push_back(this);
+}
+
+void Desertion::stop_listening() {
+  is_listening_ = false;
+  const std::scoped_lock lock(listeners().mutex);
+  std::erase(listeners().by_age, this);
 }
 
 // Along a binary tree. An empty message leaves at once, so none is waited for.
@@ -36,8 +62,8 @@ bool Desertion::listen() {
     since_news_.emplace();
     leave();
   }
-  if (!since_news_ || since_news_->seconds() < kPatienceS) return false;
-  is_listening_ = false;
+  if (!since_news_ || since_news_->seconds() < kPatienceS || !is_youngest(this)) return false;
+  stop_listening();
   throw Error(Exit::halted, "another rank has left the run after an error");
 }
 

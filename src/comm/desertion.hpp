@@ -9,15 +9,19 @@
 namespace sbx::comm {
 
 /// An error on one rank would leave the others waiting for ever, if its program goes on. So that
-/// rank tells them as it leaves, and their waits throw `Exit::halted`.
+/// rank tells them as it leaves, and their waits throw `Exit::halted`. Work that was begun later,
+/// such as an inner run on some of the ranks, may end first.
 class Desertion {
  public:
   explicit Desertion(const Communicator& comm);
+  Desertion(const Desertion&) = delete;
+  Desertion& operator=(const Desertion&) = delete;
+  ~Desertion() { stop_listening(); }
 
   /// Tells the others. Not collective, and never throws.
   void leave() noexcept;
   /// This rank needs the others no more.
-  void stop_listening() { is_listening_ = false; }
+  void stop_listening();
 
  private:
   bool listen();

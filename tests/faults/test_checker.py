@@ -100,11 +100,11 @@ def resume_from_the_first_save(events: list[Record]) -> None:
     middle(events, "restored").update({key: first[key] for key in ("checkpoint", "step", "energy")})
 
 
-def in_last_checkpoint(pattern: str, change: Callable[[Path], object], copies: int = 1) -> Doctor:
+def in_last_checkpoint(pattern: str, change: Callable[[Path], object], spared: int) -> Doctor:
     def doctor(run: Path) -> None:
-        paths = sorted(run.glob(f"disks/stores/*/checkpoints/*/*-step800{pattern}"),
-                       key=lambda path: path.name)
-        for path in paths[-copies:]:
+        paths = list(run.glob(f"disks/stores/*/checkpoints/*/*-step800{pattern}"))
+        last = max(path.name for path in paths)
+        for path in [path for path in paths if path.name == last][spared:]:
             change(path)
     return doctor
 
@@ -138,8 +138,8 @@ DOCTORS: dict[str, Doctor] = {
     "no event says that the run finished":
         in_events(lambda events: events.remove(middle(events, "run_finished"))),
     "has 1 good copies": in_last_checkpoint(
-        "-rank0.piece", lambda path: path.write_bytes(path.read_bytes()[::-1])),
-    "has 2 manifests": in_last_checkpoint(".manifest", Path.unlink, copies=2),
+        "-rank0.piece", lambda path: path.write_bytes(path.read_bytes()[::-1]), spared=1),
+    "has 2 manifests": in_last_checkpoint(".manifest", Path.unlink, spared=2),
     "state error 1": in_result("state_800.npy", lambda state: state * 1.001),
     "traces error": in_result("traces.npy", lambda traces: np.roll(traces, 1, axis=0)),
     "lacks state_160.npy": lambda run: (run / "disks/outs/shared/state_160.npy").unlink(),

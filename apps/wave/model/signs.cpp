@@ -84,11 +84,11 @@ std::vector<Sign> signs_in(const FileModel& model, const Contents& contents,
       }
     }
     if (each.id != speeds.id && each.read && axis_named(each.name()) != 2) continue;
-    for (const auto& [name, numbers] : each.numbers) {
-      const bool packs = each.read && (name == "scale_factor" || name == "add_offset");
-      signs.push_back({.name = name, .numbers = numbers, .is_applied = packs});
-    }
+    const auto first = std::ssize(signs);
+    for (const auto& [name, numbers] : each.numbers) signs.push_back({name, numbers});
     for (const auto& [name, text] : each.texts) add_text(name, each.text(name), signs);
+    for (Sign& sign : std::span(signs).subspan(first))
+      sign.is_applied = each.read && (sign.name == "scale_factor" || sign.name == "add_offset");
   }
   // The survey and the run that made the file have steps, places and orders of their own.
   std::erase_if(signs, [](const Sign& sign) {

@@ -78,6 +78,24 @@ def test_a_result_gives_way_on_full_disks(tmp_path: Path, monkeypatch: pytest.Mo
     assert "gives way" in start(LOSSY, tmp_path, 1e-6, -1).stderr
 
 
+@pytest.mark.parametrize("doubt", ["second start", "copy", "lost mark"])
+def test_a_folder_that_may_be_another_s_does_not_start_over_in_its_store(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, doubt: str) -> None:
+    program = LOSSY.replace('checkpoint_archive="archive"', "checkpoint_copies=2")
+    start(program, tmp_path, 1e-2, -1)
+    before = exported(tmp_path, "out")
+    if doubt == "copy":
+        shutil.copytree(tmp_path / "out", tmp_path / "trial")
+        monkeypatch.setenv("OUT", "trial")
+    (tmp_path / "out").rename(tmp_path / "old")
+    if doubt == "second start":
+        start(program, tmp_path, 1e-9, 100)
+    if doubt == "lost mark":
+        shutil.rmtree(tmp_path / "stores/0")
+    start(program, tmp_path, 1e-9, -1)
+    assert (exported(tmp_path, "old") == before).all()
+
+
 def test_a_stricter_run_in_a_new_folder_leaves_the_archive_alone(
         tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     start(LOSSY, tmp_path, 1e-2, -1)

@@ -37,23 +37,35 @@ Incarnation last_owner(const StoresFound& seen, std::uint64_t run) {
   return last;
 }
 
-/// Whether the run is that of a folder of this name which has since been moved or removed, and this
-/// start is not just its next job.
-Task<bool> is_predecessors(const Cluster& cluster, const StoresFound& seen, std::uint64_t run) {
-  const auto is_used = [](const Inventory& out) { return out.owner != Incarnation{}; };
+Task<std::optional<Manifest>> newest_of(const Cluster& cluster, const StoresFound& seen,
+                                        std::uint64_t run) {
   const std::vector<SetId> checkpoints = seen.checkpoints_of(run);
-  if (seen.outs.empty() || std::ranges::any_of(seen.outs, is_used) || checkpoints.empty())
-    co_return false;
+  if (checkpoints.empty()) co_return std::nullopt;
   Lookup files(cluster, seen);
-  const std::optional<Manifest> newest = co_await files.fetch(checkpoints.front());
+  co_return co_await files.fetch(checkpoints.front());
+}
+
+/// Whether the run may be that of a folder of this name which has since been moved or removed, and
+/// this start is not just its next job.
+Task<bool> is_predecessors(const Cluster& cluster, const StoresFound& seen, std::uint64_t run) {
+  // A start in a branch claims the folder too, long before the branch is the folder's.
+  const auto knows_it = [=](const Inventory& out) {
+    return out.mark || (out.owner != Incarnation{} && out.owner.run() == run);
+  };
+  if (seen.outs.empty() || std::ranges::any_of(seen.outs, knows_it)) co_return false;
+  const std::optional<Manifest> newest = co_await newest_of(cluster, seen, run);
   if (!newest || newest->machines.empty()) co_return false;
-  const Stage stage = cluster.settings().stage_of(*newest);
-  if (!stage.is_finished && stage.request == cluster.settings().asking.request) co_return false;
+  const Settings& settings = cluster.settings();
+  const Stage stage = settings.stage_of(*newest);
+  const bool asks_the_same = stage.request == settings.asking.request;
   // Unless the machine that left the mark is here with its disk, the mark may have gone with that.
+  // A survey must not then branch off from all its shots.
   const auto marker = std::ranges::find(cluster.names(), newest->machines.front());
-  if (marker == cluster.names().end()) co_return false;
-  const auto& store = seen.machines[marker - cluster.names().begin()];
-  co_return store.has_value() && store->holds_run(run);
+  const auto store = marker == cluster.names().end()
+                         ? std::nullopt
+                         : seen.machines[marker - cluster.names().begin()];
+  if (store && store->holds_run(run)) co_return stage.is_finished || !asks_the_same;
+  co_return !asks_the_same && (stage.is_finished || settings.is_too_lossy(*newest));
 }
 
 Task<bool> is_copy(const Cluster& cluster, std::uint64_t run, std::string folder = {}) {
@@ -84,7 +96,7 @@ Task<bool> would_spoil_archive(const Cluster& cluster, const StoresFound& seen, 
   Lookup files(cluster, seen);
   const std::optional<Manifest> manifest = co_await files.fetch(archived);
   if (!manifest) co_return false;
-  co_return settings.asking.is_too_lossy(settings.stage_of(*manifest), manifest->summary.ledger);
+  co_return settings.is_too_lossy(*manifest);
 }
 
 /// Whether a store under the folder's name is of a folder that had the name before, though this
@@ -195,6 +207,9 @@ Task<StoresFound> enter_own_stores(Cluster& cluster) {
     cluster.set_follows(!std::ranges::equal(named.machines, seen.machines, {}, owner, owner));
     if (last_owner(seen, *run) > last_owner(named, *run)) {
       is_shared = co_await is_copy(cluster, *run);
+      // A folder that seems moved may be a copy whose original was.
+      const std::optional<Manifest> newest = co_await newest_of(cluster, seen, *run);
+      is_shared |= newest && cluster.settings().is_too_lossy(*newest);
       // What lies under the folder's present name is of a folder that had the name before.
       entry.keeps_apart = std::ranges::any_of(named.machines, [&](const auto& store) {
         return lacks_it(store) && !store->manifests.empty();

@@ -14,8 +14,9 @@ namespace {
 
 /// Copies are spread over a quarter of the interval, and no more steps than this.
 constexpr std::int64_t kMostSpreadSteps = 32;
+/// A stop takes up to two rounds, however slow their steps have become.
+constexpr int kMostStepsPerRound = 8;
 /// Tests mix quick steps with slow ones, so the pace of one round says little about the next.
-constexpr int kMostStepsPerRound = 32;
 constexpr int kMostTestStepsPerRound = 4;
 
 Tally tally_of(const Coordinator& coordinator) {
@@ -478,7 +479,8 @@ Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
     resumed_.id = newest->id();
     resumed_.cut_before = coordinator.cut_before();
     resumed_.spectra = newest->summary.spectra;
-    resumed_.other_ranks = std::ssize(newest->state().pieces) != session_.comm().size();
+    resumed_.other_ranks = std::ssize(newest->state().pieces) != session_.comm().size() ||
+                           (newest->is_from_other_machines && newest->summary.spectra.empty());
     resumed_.items = newest->state().items;
     for (const auto& index : newest->series) resumed_.series.push_back({index});
     resumed_.discarded = newest->discarded;

@@ -13,3 +13,6 @@ rank wrote the state.
 
 The script passed once before the fix, on a busy host, where the other disks were slow too. The cause was still there. Keeping the horizon
 below the oldest offer would also work, but erased frames would then wait for the commit to free their room.
+
+**Once more.** A new disk call in the claim shifted the simulation's draws, and seeds 411 and 531 of `RandomSchedules.KeepThePromises` then failed. A start's first save prunes before it
+copies, and spared its own state only because rank 0 was offering it. There rank 0 offers 2 ms late, and a slow disk ran the prune after the copy. Real ranks offer first, but the coordinator no longer counts on it.

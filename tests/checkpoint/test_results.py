@@ -132,6 +132,26 @@ def test_a_finished_run_opens_though_the_frames_that_it_read_are_erased(tmp_path
         start(program, tmp_path)
 
 
+def test_a_run_goes_on_though_the_frames_that_its_past_steps_read_are_erased(
+        tmp_path: Path) -> None:
+    program = """
+    v = np.zeros_like(u)
+    with sbx.exit_on_error(), open_run("first") as first:
+        first.protect_field("u", u, *where)
+        frames = sbx.Series(first, "frames", u.dtype, *where)
+        first.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)),
+                    after_step=lambda n: frames.append(n - 1, u))
+        with open_run("second") as second:
+            second.protect_field("v", v, *where)
+            second.solve(lambda n: np.add(v, frames.read(n), out=v), lambda: float(np.sum(v * v)),
+                         last_step=10 if words else 20)
+        if words:
+            frames.erase(0, 9)
+    assert np.allclose(v, 55 if words else 210, rtol=1e-3)"""
+    start(program, tmp_path, "half")
+    start(program, tmp_path)
+
+
 def test_a_reader_is_refused_if_another_run_has_taken_its_inputs_place(tmp_path: Path) -> None:
     program = """
     v = np.zeros_like(u)
@@ -150,6 +170,29 @@ def test_a_reader_is_refused_if_another_run_has_taken_its_inputs_place(tmp_path:
     start(program, tmp_path)
     assert "in its place" in start(program, tmp_path, "new", code=64).stderr
     start(program, tmp_path, "old")
+
+
+def test_a_run_follows_one_that_is_taken_again_and_audited_but_finished_later(
+        tmp_path: Path) -> None:
+    program = """
+    u += np.random.default_rng(comm.rank).normal(size=u.shape)
+    v = np.zeros_like(u)
+    with sbx.exit_on_error(), open_run("first", compress=words[0]) as first:
+        there = first.plan_alltoallv(u.dtype, comm, [32, 32], [0, 32], [32, 32], [0, 32])
+        first.protect_field("u", u, *where)
+        first.begin(advance=lambda _: there.exchange(u.copy(), u),
+                    energy=lambda: float(np.sum(u * u)))
+        while first.step() or not first.audit():
+            pass
+        with open_run("second") as second:
+            v += u
+            second.protect_field("v", v, *where)
+            second.solve(advance=lambda _: np.negative(v, out=v),
+                         energy=lambda: float(np.sum(v * v)))
+            assert np.array_equal(u, v)
+            assert (second.statistics().steps_given_up > 0) == (words[0] == "off")"""
+    for compress in "always", "off":
+        start(program, tmp_path, compress)
 
 
 def test_frames_that_0_2_erased_are_not_missed_while_a_machine_is_away(tmp_path: Path) -> None:
@@ -414,3 +457,86 @@ def test_a_halt_tells_the_launcher_whose_disk_has_failed(tmp_path: Path) -> None
     blamed = [page.parent.name for page in tmp_path.glob("pulses*/*")
               if b"failing disk" in page.read_bytes()]
     assert blamed == ["pulses1"]
+
+
+def test_a_run_is_taken_again_if_its_input_has_fallen_back(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error():
+        for name in words[1:]:
+            u[...] = int(words[0]) * (name == "b")
+            with open_run(name) as run:
+                run.protect_field("u", u, *where)
+                run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))"""
+    start(program, tmp_path, "1", "a", "b")
+    for piece in tmp_path.glob("a/store-*/checkpoints/*/*-step20-rank1.piece"):
+        piece.unlink()
+    assert "PASSING OVER" in start(program, tmp_path, "2", "a").stderr
+    assert "taken again" in start(program, tmp_path, "2", "a", "b").stderr
+    start(program, tmp_path, "3", "a", "b", code=64)
+
+
+FINISHED = """
+    with sbx.exit_on_error(), open_run() as run:
+        run.protect_field("u", u, *where)
+        run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
+        run.keep("image", u, *where)"""
+
+
+def test_a_launcher_sees_a_finished_run_as_it_sees_a_closed_one(tmp_path: Path) -> None:
+    start("""
+    os.environ["SBX_PULSE"] = str(out)
+    page = lambda: (out / str(os.getpid())).read_bytes()[8:]  # All but the count of beats.
+    """ + FINISHED + """
+        while_open = page()
+    assert page() == while_open""", tmp_path)
+
+
+def test_a_finished_run_s_reads_hear_a_stop(tmp_path: Path) -> None:
+    assert "with step 20 saved" in start(FINISHED + """
+        if comm.rank == 1:
+            os.kill(os.getpid(), signal.SIGTERM)
+        run.recall("image", u, *where)""", tmp_path, code=75).stderr
+
+
+def test_a_stop_ends_the_wait_for_absent_machines(tmp_path: Path) -> None:
+    program = """
+    os.environ["SBX_HOLDER_WAIT_S"] = "30"
+    with sbx.exit_on_error(), open_run(checkpoint_copies=1) as run:
+        run.protect_field("u", u, (3, 8, 8), where[1])
+        if comm.size == 2:
+            os.kill(os.getpid(), signal.SIGTERM)
+        run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))"""
+    start(program, tmp_path, machines=3)
+    assert "while waiting" in start(program, tmp_path, code=75).stderr
+
+
+def test_a_run_with_a_new_initial_state_stores_its_first_frame_again(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error():
+        for name in "ab":
+            with open_run(name) as run:
+                run.protect_field("u", u, *where)
+                frames = sbx.Series(run, "frames", u.dtype, *where)
+                u[...] = int(words[0]) * (name == "b")
+                if run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u))) == 0:
+                    frames.append(0, u)
+                while run.step():
+                    pass
+                run.finish()
+                assert name == "a" or (frames.read(0) == int(words[0])).all()"""
+    start(program, tmp_path, "1")
+    for piece in tmp_path.glob("a/store-*/checkpoints/*/*-step20-rank1.piece"):
+        piece.unlink()
+    start(program, tmp_path, "2")
+
+
+def test_bytes_that_the_store_lacks_are_refused(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run() as run:
+        run.protect_field("u", u, *where)
+        for name in words:
+            run.protect_bytes(name, lambda: b"", lambda saved: None)
+        run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))"""
+    for _ in range(2):
+        start(program, tmp_path, "log")
+    assert "without image" in start(program, tmp_path, "log", "image", code=64).stderr

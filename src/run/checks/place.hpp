@@ -61,11 +61,13 @@ class Whereabouts {
     place_.replaced_before = replaced_;
     place_.outdated = false;
   }
+  /// A pass counts. If an earlier one did too, the later runs of this process are outdated.
+  void note_result(std::int64_t steps_given_up);
   /// The run's result could not be saved, so the next start works it out again, with other noise.
   /// The process's later runs are outdated by then.
   static void note_unsaved_result();
   /// Once the finished run is saved.
-  void leave(std::int64_t steps_given_up) const;
+  void leave() const { enter_in_roll(true); }
 
  private:
   /// Stands for `Place::replaced_before` if an earlier run's result was not saved.

@@ -149,13 +149,16 @@ contains
     call_sample = 0
   end function
 
-  ! With no unit, gfortran flushes all but those of `newunit`, which count down from -10.
-  subroutine call_flush() bind(C, name="sbx_fortran_call_flush")
-    integer :: unit, ignored
-    call flush()
-    do unit = -10, -100000, -1
-      flush (unit, iostat=ignored)
-    end do
+  ! Flushes the unit, if any, that has this file descriptor.
+  subroutine call_flush(descriptor) bind(C, name="sbx_fortran_call_flush")
+    use, intrinsic :: iso_fortran_env, only: output_unit
+    integer(c_int), value :: descriptor
+    character(32) :: path
+    integer :: unit, failure
+    write (path, "(a, i0)") "/proc/self/fd/", descriptor
+    inquire (file=path, number=unit, iostat=failure)
+    if (failure == 0 .and. unit /= -1) flush (unit, iostat=failure)
+    if (descriptor == 1) flush (output_unit, iostat=failure)  ! Its file may be the errors' too.
   end subroutine
 
   type(c_ptr) function call_place(context) bind(C, name="sbx_fortran_call_place")

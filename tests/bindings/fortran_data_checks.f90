@@ -180,9 +180,14 @@ contains
   end subroutine
 
   subroutine log_before_a_failure()
-    integer :: unit
+    integer :: unit, other
+    character(13) :: line
     open (newunit=unit, file=trim(folder) // "/log")
-    write (unit, "(a)") "the last line"
+    open (newunit=other, status="scratch")
+    open (newunit=other, file=trim(folder) // "/closed")
+    close (other)
+    write (line, "(a)") "the last line"
+    write (unit, "(a)") line
     call run%create(MPI_COMM_WORLD, sbx_options(steps=9))
     call run%restore(done)
     call run%restore(done)

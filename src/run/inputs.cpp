@@ -20,6 +20,7 @@ struct Process {
   /// These outlast their runs, which a garbage collector frees at another time on each rank.
   std::map<fs::path, Pass> passes;
   std::set<fs::path> with_results;
+  std::map<fs::path, std::shared_ptr<const std::map<std::string, std::int64_t>>> array_steps;
   std::map<const Inputs*, Pass> first_results;  ///< Of those that are still open.
   std::set<fs::path> read;                      ///< By some run, in this start or an earlier one.
 };
@@ -96,7 +97,7 @@ void Inputs::note_finish() {
 }
 
 // A folder is named from the reader's own, so that the job's folders may be moved together.
-void Inputs::note_read() const {
+void Inputs::note_read(const std::string& array, std::int64_t step) const {
   if (!pass_) return;
   const std::scoped_lock lock(process().mutex);
   for (const Inputs* reader : process().runs) {
@@ -106,6 +107,11 @@ void Inputs::note_read() const {
     auto& inputs = reader->leeway_->inputs;
     if (likeness == MPI_UNEQUAL || reader->folder_ == folder_) continue;
     process().read.insert(folder_);
+    if (auto& recalls = reader->leeway_->recalls; !array.empty()) {
+      std::erase_if(recalls,
+                    [&](const Recall& old) { return old.folder == name && old.array == array; });
+      recalls.push_back({name, array, step});
+    }
     const auto input = std::ranges::find(inputs, name, &Input::folder);
     if (input == inputs.end()) {
       inputs.push_back({name, *pass_, false, true});
@@ -113,6 +119,11 @@ void Inputs::note_read() const {
       *input = {name, *pass_, input->is_scratch || input->pass.run != pass_->run, true};
     }
   }
+}
+
+void Inputs::note_arrays(std::shared_ptr<const std::map<std::string, std::int64_t>> steps) const {
+  const std::scoped_lock lock(process().mutex);
+  if (!folder_.empty()) process().array_steps[folder_] = std::move(steps);
 }
 
 void Inputs::note_removals() {
@@ -157,7 +168,10 @@ std::string Inputs::why_displaced() const {
   const auto& inputs = leeway_->inputs;
   const auto old = std::ranges::find_if(
       inputs, [this](const Input& input) { return !input.is_scratch && is_foreign(input); });
-  const auto& offered = process().with_results;
+  auto offered = process().with_results;
+  for (const auto& [folder, arrays] : process().array_steps) {
+    if (!arrays->empty()) offered.insert(folder);
+  }
   const auto unread = std::ranges::find_if(offered, [this](const fs::path& folder) {
     return folder != folder_ && !process().read.contains(folder);
   });
@@ -166,6 +180,22 @@ std::string Inputs::why_displaced() const {
       "the store's steps have read results of {0}, but this program has run {1} in its place. Give "
       "this run a new folder too. If both hold the same problem, remove {0}",
       normal(folder_ / old->folder).string(), unread->string());
+}
+
+std::string Inputs::why_overtaken() const {
+  if (may_have_changed()) return "";
+  const std::scoped_lock lock(process().mutex);
+  for (const Recall& recall : leeway_->recalls) {
+    const auto run = process().array_steps.find(normal(folder_ / recall.folder));
+    if (run == process().array_steps.end()) continue;
+    const auto now = run->second->find(recall.array);
+    if (now == run->second->end() || now->second <= recall.step) continue;
+    return fmt::format(
+        "the store's steps have read {} of {}, which that run has since replaced in further steps. "
+        "Give this run a new folder",
+        recall.array, run->first.string());
+  }
+  return "";
 }
 
 bool Inputs::are_foreign(const Leeway& leeway) const {

@@ -5,6 +5,8 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -33,7 +35,10 @@ class Inputs {
   /// It stores nothing more that could depend on what is read.
   void note_finish();
   /// One of its results is being read. Every unfinished run on the same ranks may use that.
-  void note_read() const;
+  /// `array` is empty unless it is a kept one, and `step` is this run's.
+  void note_read(const std::string& array, std::int64_t step) const;
+  /// The step that each of its kept arrays counts for, now and later.
+  void note_arrays(std::shared_ptr<const std::map<std::string, std::int64_t>> steps) const;
 
   /// Before a save. A program that removes its inputs itself works them out again after a restart,
   /// so their new stores are no sign of a change. Collective.
@@ -47,6 +52,9 @@ class Inputs {
   /// A refusal if another run seems to have taken the place of one whose results the restored
   /// steps have read, or nothing. That may be only this start's whim, so no steps are given up.
   [[nodiscard]] std::string why_displaced() const;
+  /// The same if a kept array that they have read has been replaced in later steps of its run.
+  /// Collective.
+  [[nodiscard]] std::string why_overtaken() const;
   /// Whether they were read from a folder that this process has not used, nor taken its pass from,
   /// though it has run others. Such steps of another folder's run may have had other inputs.
   [[nodiscard]] bool are_foreign(const Leeway& leeway) const;

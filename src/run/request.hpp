@@ -41,6 +41,14 @@ struct Input {
   static auto fields(auto& s) { return std::tie(s.folder, s.pass, s.is_scratch); }
 };
 
+/// A kept array of such a run that was read, and that run's step then, over all its passes.
+struct Recall {
+  std::string folder;
+  std::string array;
+  std::int64_t step = 0;
+  static auto fields(auto& s) { return std::tie(s.folder, s.array, s.step); }
+};
+
 /// The loosest bounds under which a pass has lost bits, and its inputs. A checkpoint holds it.
 struct Leeway {
   double block_bound = 0;             ///< Of its lossy steps. With no cap, the largest double.
@@ -52,7 +60,8 @@ struct Leeway {
   /// These three are what the start that saved it asked for.
   double tolerance = 1;
   std::vector<FieldBound> bounds{};
-  std::string request{};  ///< A `Request::text`.
+  std::string request{};          ///< A `Request::text`.
+  std::vector<Recall> recalls{};  ///< The record has them apart, and only since version 7.
 
   /// Steps have lost bits under this cap, if any.
   void note_lossy_step(std::optional<double> cap);

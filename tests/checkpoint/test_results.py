@@ -152,6 +152,26 @@ def test_a_run_goes_on_though_the_frames_that_its_past_steps_read_are_erased(
     start(program, tmp_path)
 
 
+def test_a_finished_reader_is_refused_once_more_steps_have_replaced_its_array(
+        tmp_path: Path) -> None:
+    program = """
+    v, got = np.zeros((2, *u.shape))
+    with sbx.exit_on_error(), open_run("first", steps=int(words[0])) as first:
+        first.protect_field("u", u, *where)
+        first.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)),
+                    after_step=lambda n: first.keep("early" if n < 5 else "last", u, *where))
+        for name in "early", "last":
+            with open_run(name, steps=2) as reader:
+                reader.protect_field("v", v, *where)
+                reader.solve(lambda n: np.add(v, 1, out=v), lambda: float(np.sum(v * v)),
+                             after_step=lambda n: first.recall(name, got, *where))
+            v[...] = 0"""
+    for steps in "8", "8":
+        start(program, tmp_path, steps)
+    for steps in "10", "10":
+        assert "have read last of" in start(program, tmp_path, steps, code=64).stderr
+
+
 def test_a_reader_is_refused_if_another_run_has_taken_its_inputs_place(tmp_path: Path) -> None:
     program = """
     v = np.zeros_like(u)

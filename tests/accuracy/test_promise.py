@@ -87,7 +87,7 @@ def test_a_start_that_does_not_compress_replaces_the_steps_before_it(tmp_path: P
 
 def test_a_finished_run_is_audited_again_for_a_lower_tolerance(tmp_path: Path) -> None:
     run_file, out = DARK.write(tmp_path), tmp_path / "lossy"
-    solve(run_file, out, [1, 1], checkpoint_every_s=600, tolerance=0.5, noise_share=1e-6)
+    solve(run_file, out, [1, 1], checkpoint_every_s=600, tolerance=0.5, noise_share=3e-6)
     assert summary(out)["steps_given_up"] == 0
     assert 0 < summary(out)["error_estimate"] < 7e-4  # So the state meets 1e-3.
     solve(run_file, out, [1, 1], checkpoint_every_s=600, tolerance=1e-3)

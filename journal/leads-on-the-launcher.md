@@ -5,7 +5,7 @@ Models read these in the code of 0.3 and 0.4. "Read" means that a model checked 
 | Lead | Outcome |
 | --- | --- |
 | The PMIx port admits another local user | It did. A client of another user was refused, but was let in once a user namespace made it claim the job's user id. The name that it needs was a digest of the members and the round. It is now made from the secret, and a client with a wrong name was refused without harm to the job. `test_the_name_that_admits_a_rank_is_not_the_same_in_two_jobs` |
-| With ranks on under half of the members, those that are cut off run beside new ones | Mended where a node watches a majority, which is up to 20 members: `Seats.RanksOnAMinorityStopWhenItIsCutOff`. Open for more |
+| With ranks on under half of the members, those that are cut off run beside new ones | Open. Stopping the ranks when a majority is silent was tried, and undone: `membership_schedules` seeds 940 and 2081 have a node that reaches the majority only through another, and restarted it without end |
 | A second SIGUSR1 makes `job.sbatch` exit with 138 | It did, with a stand-in for `sbx`. Mended: three signals now give 75 |
 | A killed job's best step hides the next shot's progress | Read: a new job keeps `best`, but has a fresh allowance, and a shot with another name is further once either is over. Open for a shot that fails five times before the killed one's step |
 | A hung disk under `sbx supervise` | [Mended on one host](bugs/hang_with_logging_helper.md) |

@@ -6,7 +6,7 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - A younger run in turn that is closed without `finish` may spoil its partner's later checkpoints.
 - A store of 0.3 with a wave pair in a changing medium may stay refused.
 - [The leads on stores](leads-on-stores.md) has those that were followed up, and two on the launcher that were not tried.
-- With over 20 members and ranks on under half of them, a side that is cut off can run beside the new ranks. [More on the launcher](leads-on-the-launcher.md).
+- With ranks on under half of the members, a side that is cut off can run beside the new ranks. [More on the launcher](leads-on-the-launcher.md).
 
 **May answer wrongly**
 - A plain spectrum in a store of 0.3 may come back shuffled on as many machines, if they share the ranks otherwise.

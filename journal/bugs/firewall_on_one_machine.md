@@ -7,7 +7,8 @@ A model that tested 0.3 found it. Script: `firewall_on_one_machine`.
 **Cause.** The nodes reached each other and all ranks waited, so nothing pointed at a machine.
 
 **Fix.** At a stall each node reads `/proc/net/tcp`. A connection to another member's host that has repeated a packet twice is a cut link,
-and the machine with the most cuts is left out. Trying the spare in each seat in turn would take as many stalls as there are machines.
+and the machine with the most cuts is left out. Of a single cut both ends are suspects: with two seats, the first version replaced the sound one
+again and again, as `membership_schedules` showed. Trying the spare in each seat in turn would take as many stalls as there are machines.
 
 **Test.** `Seats.AMachineWhoseFirewallLetsOnlyItsNodeThroughIsReplaced`, `StuckConnections.AreThisUsersThatRepeatAPacket`.
 

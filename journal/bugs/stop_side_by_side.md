@@ -16,4 +16,5 @@ group in a call of their own, as after a wall-time limit.
 
 **Test.** `Endings.AStopWaitsForEveryRunSideBySide`, `test_a_stop_spares_a_rank_that_is_in_no_run`.
 
-**Cost.** If one rank exits with 75 of its own accord and its peers wait for it, the job ends only after `--stall-timeout`.
+**Cost.** If one rank exits with 75 of its own accord and its peers wait for it, the job ends only after 20 s. So it does if a group waits for the
+stopped one in a call of its own (`stop_waits_for_coupled_group`), where nothing can save it.

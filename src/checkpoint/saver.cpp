@@ -310,6 +310,7 @@ void Saver::finish(const Moment& moment) {
   const bool is_saved = has_saved();
   if (is_saved && is_aside_) await_eldest();
   const bool has_archived = is_archived();
+  gauge_.finished(has_archived || !is_saved);
   if (Saver* eldest = turn_.group().front()->saver();
       eldest != nullptr && eldest != this &&
       turn_.cut().link_to(eldest->turn_.run()).has_alternated)

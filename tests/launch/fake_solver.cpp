@@ -98,7 +98,7 @@ class Solver {
       const bool stop = exchange(step);
       if (rank_ == 0) save(step + 1);
       if (number("pulse") != 0) sbx::pulse::Gauge().step(step % shot_steps + 1);
-      if (number("saves") != 0) sbx::pulse::Gauge().saved(step % shot_steps + 1);
+      if (number("saves") != 0 && rank_ == 0) sbx::pulse::Gauge().saved(step % shot_steps + 1);
       if (stop) hold();
       if (stop) return static_cast<int>(sbx::Exit::run_again);
     }

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "launch/membership/at_stake.hpp"
 #include "launch/ranks/pulse_reader.hpp"
 
 namespace sbx {
@@ -53,6 +54,24 @@ TEST(Pulse, ShowsTheFiguresOfOneRunAtATime) {
   backward.step(90);
   merged.merge(reader.sample().position);
   EXPECT_EQ(merged.step, 90);
+
+  // What a stop that is cut short would leave unarchived.
+  using launch::AtStake;
+  const auto stake = [&] {
+    const auto sample = reader.sample();
+    return launch::at_stake(AtStake::nothing, sample, sample.position);
+  };
+  for (const bool is_archived : {false, true}) {
+    const pulse::Gauge shot = begin_run("shot", 100);
+    pulse::has_archive();
+    shot.step(80);
+    EXPECT_EQ(stake(), is_archived ? AtStake::result : AtStake::steps);
+    shot.saved(80);
+    EXPECT_EQ(stake(), is_archived ? AtStake::result : AtStake::checkpoint);
+    shot.finished(is_archived);
+    EXPECT_EQ(stake(), is_archived ? AtStake::nothing : AtStake::result);
+  }
+  EXPECT_TRUE(launch::awaits_run(AtStake::checkpoint, {.in_run = true, .position = {.runs = 1}}));
   std::filesystem::remove_all(folder);
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <csignal>
 #include <cstdint>
 
@@ -19,19 +18,21 @@ enum class AtStake : std::uint8_t {
   nothing,     ///< It gives 75.
   steps,       ///< None was saved, so the stop has failed.
   checkpoint,  ///< It starts the ranks again, for them to archive it and stop.
+  result,      ///< Of a finished Run, which a restart may skip. The stop has failed.
 };
 
-[[nodiscard]] inline AtStake at_stake(AtStake before, const PulseSample& sample) {
-  if (!sample.has_archive || !sample.arriving.empty()) return before;
-  const Position& position = sample.position;
-  if (position.complete && !sample.in_run && !sample.ending) return AtStake::nothing;
-  if (position.saved_step > 0) return AtStake::checkpoint;
-  return position.step > 0 ? std::max(before, AtStake::steps) : before;
+/// `reached` is that of all ranks, since only one of a Run knows of its saves.
+[[nodiscard]] inline AtStake at_stake(AtStake before, const PulseSample& sample,
+                                      const Position& reached) {
+  if (sample.archive_is_behind) return AtStake::result;
+  if (!sample.has_stepped) return before;
+  if (!sample.owes_archive) return AtStake::nothing;
+  return reached.saved_step > 0 ? AtStake::checkpoint : AtStake::steps;
 }
 
-/// Whether a stop must wait for the ranks to make their Run.
+/// Whether a stop must wait for the Run at stake. Any that a restart opens before it takes no step.
 [[nodiscard]] inline bool awaits_run(AtStake at_stake, const PulseSample& sample) {
-  return at_stake == AtStake::checkpoint && (sample.position.runs == 0 || !sample.arriving.empty());
+  return at_stake == AtStake::checkpoint && !sample.has_stepped;
 }
 
 }  // namespace sbx::launch

@@ -149,7 +149,13 @@ MemberSet accused(const Settings& settings, const Knowledge& known, const Report
     named.insert(report.where);
     if (is_programs_fault(report.trouble)) named.merge(known.activity.failing);
   }
-  return are_few(named, known.view) ? named : MemberSet{};
+  if (!are_few(named, known.view)) named = {};
+  // One stuck link does not say which end has the firewall. The next one will.
+  if (const auto& cuts = known.roll_call.cuts;
+      report.trouble == Trouble::stall && cuts.size() == 1) {
+    for (const MemberId end : {cuts[0].low, cuts[0].high}) named.insert(end);
+  }
+  return named;
 }
 
 /// A fault that follows one machine is that machine's, not the job's. So a member is drained when

@@ -26,13 +26,15 @@ void Membership::observe(const PulseSample& sample) {
   if (!ranks_up_ || followed_ != known_.view.round) return;
   Activity& activity = known_.activity;
   pulses_ = sample;
-  at_stake_ = launch::at_stake(at_stake_, sample);
   copies_ = std::max(copies_, sample.copies);
   if (sample.ending) activity.failing.insert(self_);
   // If sleep is the program's habit, then it shows on the proven machines too.
   const bool excused = stall_timer_.excuses(now_, sample) && known_.view.proven.contains(self_);
   activity.progress += sample.moved || excused ? 1 : 0;
   activity.position.merge(sample.position);
+  at_stake_ = launch::at_stake(at_stake_, sample, activity.position);
+  if (sample.moved) own_pace_.progress(now_);
+  own_pace_.reached(now_, sample.position.step);
   if (sample.misses_holders) {
     changed(!std::exchange(activity.missed_holders, true));
     activity.missed_at = activity.position;
@@ -62,12 +64,6 @@ void Membership::check_peers() {
   const MemberSet& running = known_.view.active;
   // An idle member that is cut off must not stop a healthy job when it returns.
   if (!known_.running() || (!active() && running.size() >= settings_.majority())) return;
-  // The idle members may be a majority, and start other ranks. On a stop they just leave.
-  const auto is_silent = [&](const auto& entry) { return watch_.silent(entry.second, now_); };
-  if (ranks_up_ && 2 * running.size() < settings_.size() && !stop_requested_ &&
-      std::ranges::count_if(watch_.peers(), is_silent) >= settings_.majority()) {
-    return report({.trouble = Trouble::lost, .cause = settings_.members[self_] + " was cut off"});
-  }
   for (const auto& [member, peer] : watch_.peers()) {
     if (!running.contains(member)) continue;
     const std::string& name = settings_.members[member];
@@ -125,6 +121,13 @@ void Membership::follow_stop() {
   if (pulses_.unstopped.empty() && !activity.stopped.contains(self_)) {
     activity.stopped.insert(self_);
     changed();
+  }
+  // They may be waiting, in a call of their own, for those that have left.
+  if (activity.saved && !pulses_.unstopped.empty() && own_pace_.stalled(now_) &&
+      stall_timer_.idle(now_) > settings_.limits.stall / 3) {
+    return report(
+        {.trouble = Trouble::interference,
+         .cause = "the ranks on " + settings_.members[self_] + " did not follow the stop"});
   }
   if (!own_stop_ || activity.stopped != known_.view.active) return;
   if (has_own_75 || !activity.saved) return report(*own_stop_);

@@ -50,10 +50,16 @@ TEST(Endings, AStopThatACrashCutsShortStartsTheRanksAgainToArchive) {
 TEST(Endings, AStopWaitsForEveryRunSideBySide) {
   Running cluster(4, 0, {.still_saves = 3});
   cluster.fail_rank(0, Trouble::stopped);
-  cluster.run_for(30s);
+  cluster.run_for(15s);
   EXPECT_TRUE(cluster.alive(3) && cluster.known(3).running() && cluster.known(3).activity.stopping);
   cluster.program.still_saves.reset();
   cluster.expect_exits(75, 1s);
+}
+
+TEST(Endings, AStopDoesNotWaitLongForRanksThatAreStuck) {
+  Running cluster(4, 0, {.still_saves = 3});
+  cluster.fail_rank(0, Trouble::stopped);
+  cluster.expect_exits(75, 25s);
 }
 
 TEST(Endings, AStopThatCannotReachTheArchiveHasFailed) {
@@ -68,17 +74,19 @@ TEST(Endings, AStopThatCannotReachTheArchiveHasFailed) {
   alone.expect_exits(70, 30s);
 }
 
-TEST(Endings, ANodeThatLingersLeavesIfMostComeBackWithAnotherEnvironment) {
+TEST(Endings, ANodeThatLingersEndsTheJobIfMostComeBackWithAnotherEnvironment) {
   for (const int restarted : {1, 2}) {
     for (const int environment : {0, 1}) {
       Running cluster(3);
       cluster.environment = environment;
       for (MemberId member = 0; member < restarted; ++member) cluster.boot(member);
-      const bool is_left_over = restarted == 2 && environment != 0;
-      ASSERT_TRUE(cluster.run_until_step(20s));
-      EXPECT_EQ(cluster.last_view().active.size(), is_left_over ? 2 : 3);
-      cluster.run_for(15s);
-      EXPECT_EQ(cluster.alive(2), !is_left_over);
+      if (restarted == 2 && environment != 0) {
+        cluster.expect_exits(70, 20s);
+        EXPECT_EQ(cluster.views().size(), 1);
+      } else {
+        ASSERT_TRUE(cluster.run_until_step(20s));
+        EXPECT_EQ(cluster.last_view().active.size(), 3);
+      }
     }
   }
 }

@@ -215,16 +215,6 @@ TEST(Seats, AJobWaitsForAMachineThatOneOfItsRunsLacks) {
   EXPECT_TRUE(cluster.run_until_step(10s));
 }
 
-TEST(Seats, RanksOnAMinorityStopWhenItIsCutOff) {
-  Cluster cluster(5, 0, 1);
-  cluster.settings.ranks = 2;
-  cluster.boot_all();
-  ASSERT_TRUE(cluster.run_until_step(5s));
-  cluster.cut = [](MemberId from, MemberId to) { return (from < 2) != (to < 2); };
-  cluster.run_for(8s);
-  EXPECT_FALSE(cluster.known(0).running());
-}
-
 TEST(Seats, AMachineThatHoldsUpEveryStepIsReplaced) {
   Running cluster(5, 1);
   cluster.sick[2] = Ailment::blocks;

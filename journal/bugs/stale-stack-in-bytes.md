@@ -18,6 +18,16 @@ A resume is refused only if both differ. If an earlier run has started over, thi
 Sound programs that are let by: one that resets a reused buffer before step 0, one that opens a run again, and the launcher's own restarts.
 Where the bytes are not just those that the origin left, the difference is only a doubt, and a fingerprint settles it.
 
+**What a model that tested the fix found.**
+
+| Script | Cause | Now |
+| --- | --- | --- |
+| `save_called_before_restore`, a regression | The digest was taken for a loop on `end_step` too, which may have no bytes yet | Only sbx's loop is asked |
+| `reset_image_taken_for_stack`, a regression | A first shot resets zeros, which does not show | With a shot put in front, it is kept if the solver has `before_steps`, and else taken again |
+| `stack_of_extended_shots` | The origin did not have its steps | It has |
+| `stack_with_a_header` | Bytes that change between two runs are only doubted | Open. They cannot be told from a log that begins with the time |
+| `stack_in_own_loop` | Such a loop is not compared | Open. sbx is not called between its reset and its first step, nor may it call `save` before the restore |
+
 **What cannot be seen.** A start that opens an *unfinished* run first, with an empty stack, makes the same calls whether the earlier shots were skipped as finished or taken off the list.
 The first needs the stored stack and the second an empty one, so no rule serves both. sbx takes it for the first (`stack_keeps_first_shot`). A finished run that is opened so is refused, unless it has a fingerprint.
 

@@ -41,6 +41,8 @@ Saver::Saver(MPI_Comm comm, const Options& options, const Environment& environme
   watch_archive();
   if (!saves()) return;
   stop_request_.emplace(options_.folder);
+  if (Coordinator* coordinator = session_.coordinator())
+    coordinator->on_wait([this] { stop_waiting(); });
   session_.require_machines(options_.copies);
 }
 
@@ -319,6 +321,13 @@ void Saver::finish(const Moment& moment) {
   reported_ = true;
 }
 
+void Saver::heed_signal() {
+  if (kept_.phase() != Kept::Phase::finished || !saves()) return;
+  std::array any{StopRequest::stands() ? 1 : 0, turn_.is_any_live() ? 1 : 0};
+  session_.comm().start_all_reduce(std::span<int>(any), MPI_MAX).wait();
+  if (any == std::array{1, 0}) heed_stop();
+}
+
 void Saver::heed_stop() {
   if (kept_.phase() != Kept::Phase::finished) return;
   if (session_.comm().all_reduce(wants_stop() ? 1 : 0, MPI_MAX) == 0) return;
@@ -329,7 +338,7 @@ void Saver::heed_stop() {
     return !last_save_failed_ && newest &&
            (!session_.settings().has_archive || coordinator.archiver().holds(newest->id()));
   });
-  if (!is_safe) return;
+  if (!is_safe || !why_disks_are_needed().empty()) return;
   agree_to_stop({.stop = true});
   throw Error(stop_error());
 }
@@ -374,7 +383,10 @@ bool Saver::wants_stop() {
   if (coordinator == nullptr) return false;
   StopRequest::note_save(coordinator->longest_save_s());
   const double limit_s = options_.wall_time_limit_s;
-  return limit_s > 0 && StopRequest::time_is_up(limit_s, started_at_s_, 3 * agreement_.round_s());
+  // A loop on `end_step` takes one more step, for which its commit waits.
+  const double agreeing_s =
+      3 * agreement_.round_s() + (turn_.is_driven() ? 0 : agreement_.step_s());
+  return limit_s > 0 && StopRequest::time_is_up(limit_s, started_at_s_, agreeing_s);
 }
 
 Wishes Saver::wishes(bool between_real_steps) {
@@ -459,6 +471,19 @@ Error Saver::stop_error() {
                   step_ > 0 ? fmt::format("with step {} saved", step) : "before the first step"));
 }
 
+void Saver::stop_waiting() {
+  if (!wants_stop()) return;
+  if (!session_.settings().has_archive) {
+    throw Error(Exit::run_again,
+                "stopped on request while waiting for absent machines; give the same command again "
+                "to go on");
+  }
+  pulse::stop_failed();
+  throw Error(Exit::halted,
+              "asked to stop while waiting for absent machines, which hold what the archive lacks. "
+              "Keep the machines' stores");
+}
+
 Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
   coordinator.parts().ask(kept_.asked_copies());
   try {
@@ -471,6 +496,7 @@ Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
   resumed_.incarnation = coordinator.incarnation();
   resumed_.name_in_cuts = coordinator.name_in_cuts();
   resumed_.restarts = coordinator.restarts();
+  resumed_.has_passed_over = coordinator.has_passed_over();
   if (const auto& newest = coordinator.newest()) {
     gauge_.saved(newest->id().step);
     resumed_.step = newest->id().step;

@@ -34,6 +34,7 @@ struct Resumption {
   double ratio = 0;
   bool lacked_frames = false;
   bool other_ranks = false;
+  bool has_passed_over = false;
   Incarnation incarnation;
   std::uint64_t name_in_cuts = 0;
   Cut cut;
@@ -42,8 +43,8 @@ struct Resumption {
   std::vector<std::uint64_t> spectra;
   static auto fields(auto& s) {
     return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.discarded,
-                    s.ratio, s.lacked_frames, s.other_ranks, s.incarnation, s.name_in_cuts, s.cut,
-                    s.id, s.cut_before, s.spectra);
+                    s.ratio, s.lacked_frames, s.other_ranks, s.has_passed_over, s.incarnation,
+                    s.name_in_cuts, s.cut, s.id, s.cut_before, s.spectra);
   }
 };
 
@@ -90,6 +91,8 @@ class Saver {
   bool tests_due() const { return started_ && saves() && (tests_due_ || saved_step_ < step_); }
   void finish(const Moment& moment);
   void heed_stop();
+  /// The same for a signal alone, unless another run is there to hear it.
+  void heed_signal();
   Kept& kept() { return kept_; }
 
   void note_change() { changed_ = true; }
@@ -167,6 +170,8 @@ class Saver {
   bool is_owed_by_partner() const;
   bool needs_last_cut() const { return started_ && saves() && turn_.needs_last_cut(); }
   void save_cut(const Loop::Snapshot& own, Urgency urgency);
+  /// Whether the client has yet to add this turn's output to one of these younger runs.
+  bool is_mid_turn(std::span<Saver* const> others);
   void mark_aside();
   std::uint64_t new_mark() { return resumed_.incarnation.id + ++marks_; }
   void hold_for(const Turn& eldest, bool is_saved);
@@ -193,6 +198,8 @@ class Saver {
 
   // The rest runs on rank 0 only.
 
+  /// Throws if the job must stop while it waits for absent machines.
+  void stop_waiting();
   std::string why_unfit(const Manifest& visited) const;
   Task<> start(Coordinator& coordinator, std::vector<Neighbour> elders);
   Task<> commit(Coordinator& coordinator, std::optional<SetId> id, bool counts, Moment moment,

@@ -477,3 +477,86 @@ def test_a_halt_tells_the_launcher_whose_disk_has_failed(tmp_path: Path) -> None
     blamed = [page.parent.name for page in tmp_path.glob("pulses*/*")
               if b"failing disk" in page.read_bytes()]
     assert blamed == ["pulses1"]
+
+
+def test_a_run_is_taken_again_if_its_input_has_fallen_back(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error():
+        for name in words[1:]:
+            u[...] = int(words[0]) * (name == "b")
+            with open_run(name) as run:
+                run.protect_field("u", u, *where)
+                run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))"""
+    start(program, tmp_path, "1", "a", "b")
+    for piece in tmp_path.glob("a/store-*/checkpoints/*/*-step20-rank1.piece"):
+        piece.unlink()
+    assert "PASSING OVER" in start(program, tmp_path, "2", "a").stderr
+    assert "taken again" in start(program, tmp_path, "2", "a", "b").stderr
+    start(program, tmp_path, "3", "a", "b", code=64)
+
+
+FINISHED = """
+    with sbx.exit_on_error(), open_run() as run:
+        run.protect_field("u", u, *where)
+        run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
+        run.keep("image", u, *where)"""
+
+
+def test_a_launcher_sees_a_finished_run_as_it_sees_a_closed_one(tmp_path: Path) -> None:
+    start("""
+    os.environ["SBX_PULSE"] = str(out)
+    page = lambda: (out / str(os.getpid())).read_bytes()[8:]  # All but the count of beats.
+    """ + FINISHED + """
+        while_open = page()
+    assert page() == while_open""", tmp_path)
+
+
+def test_a_finished_run_s_reads_hear_a_stop(tmp_path: Path) -> None:
+    assert "with step 20 saved" in start(FINISHED + """
+        if comm.rank == 1:
+            os.kill(os.getpid(), signal.SIGTERM)
+        run.recall("image", u, *where)""", tmp_path, code=75).stderr
+
+
+def test_a_stop_ends_the_wait_for_absent_machines(tmp_path: Path) -> None:
+    program = """
+    os.environ["SBX_HOLDER_WAIT_S"] = "30"
+    with sbx.exit_on_error(), open_run(checkpoint_copies=1) as run:
+        run.protect_field("u", u, (3, 8, 8), where[1])
+        if comm.size == 2:
+            os.kill(os.getpid(), signal.SIGTERM)
+        run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))"""
+    start(program, tmp_path, machines=3)
+    assert "while waiting" in start(program, tmp_path, code=75).stderr
+
+
+def test_a_run_with_a_new_initial_state_stores_its_first_frame_again(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error():
+        for name in "ab":
+            with open_run(name) as run:
+                run.protect_field("u", u, *where)
+                frames = sbx.Series(run, "frames", u.dtype, *where)
+                u[...] = int(words[0]) * (name == "b")
+                if run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u))) == 0:
+                    frames.append(0, u)
+                while run.step():
+                    pass
+                run.finish()
+                assert name == "a" or (frames.read(0) == int(words[0])).all()"""
+    start(program, tmp_path, "1")
+    for piece in tmp_path.glob("a/store-*/checkpoints/*/*-step20-rank1.piece"):
+        piece.unlink()
+    start(program, tmp_path, "2")
+
+
+def test_bytes_that_the_store_lacks_are_refused(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run() as run:
+        run.protect_field("u", u, *where)
+        for name in words:
+            run.protect_bytes(name, lambda: b"", lambda saved: None)
+        run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))"""
+    for _ in range(2):
+        start(program, tmp_path, "log")
+    assert "without image" in start(program, tmp_path, "log", "image", code=64).stderr

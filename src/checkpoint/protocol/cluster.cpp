@@ -8,6 +8,8 @@
 
 #include "base/assert.hpp"
 
+#include "checkpoint/protocol/shares.hpp"
+
 namespace sbx::checkpoint {
 namespace {
 
@@ -39,6 +41,7 @@ std::vector<int> pieces_for(const Wants& wants, const PieceSet& set, int rank, i
     unchanged = !is_array(i) || set.pieces[rank].boxes[i] == boxes[i];
   }
   if (unchanged) return {rank};
+  if (std::ssize(set.pieces) == rank_count) require_shares_in_place(wants, set, rank);
 
   std::vector<int> needed;
   std::vector<std::int64_t> covered(set.items.size());
@@ -124,6 +127,7 @@ Task<> Cluster::await_absent(double wait_s, const char* wanted) const {
                                wait_s, absent_.size(), wanted, *absent_.begin()));
   co_await note;
   for (const double end_s = world_->now_s() + wait_s; world_->now_s() < end_s;) {
+    if (on_wait_) on_wait_();
     world_->missing_machines();
     co_await scheduler().sleep(kPulseEvery_s);
   }

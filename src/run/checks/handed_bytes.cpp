@@ -12,6 +12,7 @@ namespace {
 
 struct Left {
   std::uint64_t origin = 0;
+  std::int64_t steps = 0;
   std::uint64_t digest = 0;
 };
 
@@ -44,6 +45,7 @@ HandedBytes::HandedBytes(const comm::Communicator& comm, std::span<const Bytes> 
                        .digest = total(digest),
                        .ranks = comm.size(),
                        .origin = comm.all_reduce(left.origin, MPI_BOR),
+                       .origin_steps = comm.all_reduce(left.steps, MPI_MAX),
                        .is_as_left = comm.all_reduce(digest == left.digest ? 1 : 0, MPI_MIN) == 1});
   }
 }
@@ -63,17 +65,22 @@ auto HandedBytes::compare(std::span<const Handed> stored, bool has_finished) con
   Difference doubt;
   for (const Handed& now : handed_) {
     const Handed* then = find(stored, now.name);
-    if (then == nullptr || then->is_reset || then->digest == now.digest ||
-        then->origin == now.origin) {
+    if (then == nullptr || then->is_reset || then->digest == now.digest) continue;
+    const bool is_handed = now.origin != 0 && now.is_as_left && now.digest != 0;
+    if (then->origin == now.origin && (then->origin_steps == now.origin_steps || !is_handed))
+      continue;
+    if (then->origin == 0 && then->digest == 0) {
+      doubt.was_first = doubt.was_first || now.origin != 0;
       continue;
     }
-    const bool is_handed = now.origin != 0 && now.is_as_left && now.digest != 0;
     const bool was_handed = then->origin != 0 && then->is_as_left && then->digest != 0;
     if (then->ranks != now.ranks && !is_handed && now.digest != 0 && then->digest != 0) continue;
     // A program that skips its finished runs may count on the restore for what they had left.
     if (now.origin == 0 && !(has_finished && (was_handed || now.digest == 0))) continue;
-    doubt = {fmt::format("its run began with other bytes in {}, and after another run", now.name),
-             is_handed};
+    doubt = {
+        fmt::format("its run began with other bytes in {}, and after another run or other steps",
+                    now.name),
+        is_handed, doubt.was_first};
     if (is_handed) break;
   }
   return doubt;
@@ -82,16 +89,20 @@ auto HandedBytes::compare(std::span<const Handed> stored, bool has_finished) con
 void HandedBytes::renew(std::span<Handed> stored) const {
   for (const Handed& now : handed_) {
     Handed* then = find(stored, now.name);
-    if (then != nullptr && then->digest == now.digest && now.origin != 0) then->origin = now.origin;
+    if (then == nullptr || then->digest != now.digest || now.origin == 0) continue;
+    then->origin = now.origin;
+    then->origin_steps = now.origin_steps;
   }
 }
 
 // A program that resets them in one run takes nothing over in the next either.
-void HandedBytes::hand_on(std::uint64_t origin, std::span<const Handed> stored) const {
+void HandedBytes::hand_on(std::uint64_t origin, std::int64_t steps,
+                          std::span<const Handed> stored) const {
   for (const Bytes* item : items_) {
     const Handed* then = find(stored, item->name);
-    left_by_runs[item->name] =
-        then != nullptr && then->is_reset ? Left{} : Left{origin, own_digest(*item, comm_->rank())};
+    left_by_runs[item->name] = then != nullptr && then->is_reset
+                                   ? Left{}
+                                   : Left{origin, steps, own_digest(*item, comm_->rank())};
   }
 }
 

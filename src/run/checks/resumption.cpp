@@ -99,10 +99,11 @@ void Checks::take_up(std::optional<CheckRecord> stored, bool initial_is_unset) {
       then = then->reordered(order);
     }
     if (!initial_is_unset) require_same_start(stored->identity, initial.value());
-    const auto [difference, is_certain] = compare_bytes(*stored);
+    const auto [difference, is_certain, was_first] = compare_bytes(*stored);
+    was_first_ = was_first && !own_restart_;
     if (!difference.empty() && !own_restart_)
       is_certain ? refuse_other_problem(difference) : cannot_compare(difference);
-    handed_.value().renew(stored->handed);
+    if (handed_) handed_->renew(stored->handed);
     if (!surely_initial_ && (!then || (initial_is_unset && !then->is_zero()))) initial_.reset();
     record_ = std::move(*stored);
   } else if (!surely_initial_) {
@@ -122,8 +123,8 @@ void Checks::take_up(std::optional<CheckRecord> stored, bool initial_is_unset) {
 
 // A run that this process opens again may find its own results in them.
 HandedBytes::Difference Checks::compare_bytes(const CheckRecord& stored) const {
-  if (!surely_initial_ || whereabouts_.is_opened_again()) return {};
-  return handed_.value().compare(stored.handed, stored.place && stored.place->finished);
+  if (!handed_ || whereabouts_.is_opened_again()) return {};
+  return handed_->compare(stored.handed, stored.place && stored.place->finished);
 }
 
 void Checks::before_first_step() {
@@ -178,8 +179,7 @@ void Checks::cannot_compare(std::string_view cause) const {
   if (unproven_step_) refuse_unproven(cause, *unproven_step_, whereabouts_.has_fingerprint());
 }
 
-void Checks::doubt_steps(const std::string& difference) {
-  const std::string cause = difference + ", unless only a source that is yet to come has changed";
+void Checks::doubt_steps(const std::string& cause) {
   if (!surely_initial_) return cannot_compare(cause);
   doubt_ = cause;
   whereabouts_.place().outdated = true;
@@ -196,17 +196,19 @@ CheckRecord& Checks::signed_record() {
   return record_;
 }
 
-void Checks::note_result(const Pass& pass) {
-  if (!handed_) return;
+void Checks::note_result(const Pass& pass, std::int64_t steps_done) {
+  if (!stores_) return;
   whereabouts_.note_result(pass.steps_given_up);
-  handed_->hand_on(pass.run + static_cast<std::uint64_t>(pass.steps_given_up), record_.handed);
+  if (handed_)
+    handed_->hand_on(pass.run + static_cast<std::uint64_t>(pass.steps_given_up), steps_done,
+                     record_.handed);
 }
 
 // `finish` saves nothing if no step was taken, and a restart must know that the run had finished.
-void Checks::before_finish(const Pass& pass) {
+void Checks::before_finish(const Pass& pass, std::int64_t steps_done) {
   if (!record_.place || !record_.place->finished) subject_.checkpointer->note_change();
   whereabouts_.place().finished = true;
-  note_result(pass);
+  note_result(pass, steps_done);
 }
 
 void Checks::after_finish() {
@@ -321,10 +323,14 @@ std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_los
       // The answer of a step that is not linear holds its source, which may change until it is
       // taken. So few steps are cheaper to take again than to doubt.
       if (!difference.empty() && !identity.recipe->linear && identity.recipe->step >= steps_done)
-        doubt_steps(std::exchange(difference, {}));
+        doubt_steps(std::exchange(difference, {}) +
+                    ", unless only a source that is yet to come has changed");
     }
     if (!difference.empty() && !whereabouts_.is_outdated()) refuse_other_problem(difference);
     if (!difference.empty()) record_.findings.reset();
+    // Zeros did not show whether the program resets them. If it does, that is in `before_steps`.
+    if (was_first_ && !subject_.solver->before_steps)
+      doubt_steps("it began with empty Bytes, which an earlier run now hands on to it");
     // The earlier run that was taken again is no input of this one.
     if (difference.empty() && doubt_.empty() && stored.identity.knows_solver())
       whereabouts_.begin_anew();

@@ -11,6 +11,7 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 **May answer wrongly**
 - A plain spectrum in a store of 0.3 may come back shuffled on as many machines, if they share the ranks otherwise.
 - An initial state that was recalled from a lossy run is compared only to 1e-5. An exact rerun once kept an error of 1e-6.
+- The audit of the traces has one draw of a drift, which can be far too low. [The leads on accuracy](leads-on-accuracy.md) has this, and those that were followed up.
 
 **May end or hang a sound job**
 - A resume on another CPU may be refused if an array with energy has a coefficient that is a small difference, such as `1 - exp(-dt / tau)` in float32.
@@ -21,4 +22,3 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - A solver whose noise reaches the energy one step late runs exactly, with no cause named. One lossy run with no store peaked at 133 MB, against 117 before.
 - A restart on other ranks can take a needless second pass, where receivers lie in a shadow.
 - The first start of a solver with two arrays wrote 49 raw states to disk, against 12 before the new comparison. With 24 arrays the first real step came after 15 s, against 0.4 s.
-- A save during a long audit or a twin holds the test state in memory too. Nothing was measured at 488 MB a rank.

@@ -74,6 +74,8 @@ may use half of the budget that is left. That let slow growth of round-off throu
 - Every rule on a few modes is a matter of odds. An amplifier in a box whose other noise never fades makes no rebound that stands out, and we have not drawn one. Nor has
   the search drawn traces, three dimensions, or a restart on other ranks.
 
+For the later runs of these searches, and for seed 1601, see [the leads on accuracy](leads-on-accuracy.md).
+
 ## Again, after the speed work
 
 All of these ran on 1430141, after the FFT, the codec and the checks had changed.

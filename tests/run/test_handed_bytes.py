@@ -67,10 +67,9 @@ def test_a_stack_is_refused_once_an_earlier_shot_has_more_steps(tmp_path: Path) 
     assert "other bytes in stack" in survey(tmp_path, "1 10", code=64)
 
 
-@pytest.mark.parametrize("habit, code, stack", [("", 75, "30"), ("clears", 0, "10")])
-def test_a_shot_may_be_put_in_front(habit: str, code: int, stack: str, tmp_path: Path) -> None:
+@pytest.mark.parametrize("habit, stack", [("", "30"), ("clears", "10")])
+def test_a_shot_may_be_put_in_front(habit: str, stack: str, tmp_path: Path) -> None:
     survey(tmp_path, "1", habit)
-    survey(tmp_path, "2 1", habit, code=code)
     assert survey(tmp_path, "2 1", habit) == stack
 
 

@@ -88,9 +88,12 @@ Deposits plan_deposits(const LocalSteps& steps, const Identity& identity,
     const auto among = [&](std::size_t count) {
       return static_cast<std::size_t>(place * static_cast<double>(count));
     };
-    chosen.insert(busy.empty() ? static_cast<std::int64_t>(among(written.size()))
-                               : busy[among(busy.size())]);
+    chosen.insert(static_cast<std::int64_t>(among(written.size())));
+    if (!busy.empty()) chosen.insert(busy[among(busy.size())]);
   }
+  // An interval that is halved shows only in the middle of the old one.
+  for (std::size_t i = 0; i < std::min<std::size_t>(changes.size(), 3); ++i)
+    chosen.insert(((i > 0 ? changes[i - 1] : 0) + changes[i]) / 2);
   for (std::size_t i = 0; i < kMostChanges && !changes.empty(); ++i) {
     const auto n = changes[i * changes.size() / kMostChanges];
     chosen.insert({n - 1, n});

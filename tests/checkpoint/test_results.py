@@ -248,7 +248,7 @@ def test_a_finish_in_a_finally_saves_no_half_step(tmp_path: Path) -> None:
         run.protect_field("u", u, *where)
         run.protect_bytes("image", image.tobytes, lambda b: np.copyto(image, np.frombuffer(b)))
         first = run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
-        assert words[0] != "end" or first == 17
+        assert words[0] != "end" or first == 18
         try:
             while run.step():
                 if (words[0], run.steps_done()) == ("raise", 15):
@@ -256,11 +256,17 @@ def test_a_finish_in_a_finally_saves_no_half_step(tmp_path: Path) -> None:
                 image += u[0, 0, 0]
                 if (words[0], run.steps_done()) == ("exit", 17):
                     sys.exit()
+                if (words[0], run.steps_done()) == ("close", 18):
+                    raise GeneratorExit
+        except GeneratorExit:
+            run.finish()
+            sys.exit()
         finally:
             run.finish()
         assert image == 210"""
     assert "an exception has left the loop" in start(program, tmp_path, "raise", code=70).stderr
     start(program, tmp_path, "exit")
+    start(program, tmp_path, "close")
     start(program, tmp_path, "end")
 
 

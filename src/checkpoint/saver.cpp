@@ -176,6 +176,7 @@ bool Saver::make_room(const std::vector<Saver*>& savers, Urgency urgency) {
 void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Shares> shares) {
   const Moment& moment = snapshot.moment;
   spread_news();
+  share_nest();
   turn_.note_save();
   kept_.set_step(moment.step);
   kept_.settle(items_.raw_bytes());
@@ -197,7 +198,7 @@ void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Sha
     session_.await_if_overdue(*id);
   });
   saved_step_ = moment.step;
-  owes_save_ = has_narrower_inner_ = false;
+  owes_save_ = false;
   const auto enqueue_commit = [=, this, cut = turn_.cut(), shares = std::move(shares),
                                ends = others_ends_] {
     const bool has_shares = !shares || are_saved(*shares);
@@ -250,6 +251,7 @@ void Saver::end_step(std::int64_t step) {
   kept_.set_step(step);
   changed_ = true;
   if (!first_step_s_) first_step_s_ = now_s();
+  await_outer_step();
   if (stopping_ && kept_.holds_commit()) return;
   if (stopping_ && !owes_save_) stop();
   session_.end_step(!kept_.holds_commit());
@@ -315,7 +317,7 @@ void Saver::finish(const Moment& moment) {
       turn_.cut().link_to(eldest->turn_.run()).has_alternated)
     eldest->archived_partners_[turn_.run()] = has_archived;
   for (const auto& end : others_ends_) end->counts |= is_saved && end->is_committed;
-  if (saves()) have_outer_steps_saved();
+  if (saves()) tell_outer_runs();
   leave(is_saved);
   started_ = false;
   reported_ = true;
@@ -397,7 +399,7 @@ Wishes Saver::wishes(bool between_real_steps) {
     own.stop |= may_stop && saver->wants_stop();
     own.save |= saves() && between_real_steps && saver != this && saver->owes_save_;
   }
-  own.save |= between_real_steps && has_narrower_inner_;
+  own.save |= between_real_steps && nest_.has_new_inner;
   own.halt = session_.failure().has_value();
   const Coordinator* coordinator = session_.coordinator();
   if (coordinator == nullptr) return own;

@@ -81,6 +81,7 @@ class Saver {
   void save(const Loop::Snapshot& snapshot);
   void save_now(const Moment& moment, const std::function<void()>& lighten);
   bool save_new_pass(const Moment& moment);
+  void look_for_inner_runs();
   bool has_saved();
   void end_step(std::int64_t step);
 
@@ -125,6 +126,15 @@ class Saver {
     std::optional<std::int64_t> clock{};
     bool is_committed = false;  ///< The eldest has begun that commit.
     bool counts = false;
+  };
+
+  /// What a run knows of those that are solved inside its loop.
+  struct Nest {
+    bool has_new_inner = false;  ///< One has finished on this rank, and the others do not know yet.
+    bool has_had_inner = false;
+    bool looks = true;              ///< After each step, and not only in a save.
+    bool come_before_step = false;  ///< One finished before the first step had ended.
+    bool awaits_save = false;
   };
 
   static Task<> drain(Coordinator& coordinator) { co_await coordinator.drain(); }
@@ -185,16 +195,20 @@ class Saver {
   void share_archived_cuts(std::span<Saver* const> others);
   void complete_cut(const Shares& shares);
   void spread_news();
-  /// A run that is solved inside another's loop hears the stops, and cannot save that one in the
-  /// middle of its step. So that one saves each such step at its end.
-  void have_outer_steps_saved();
-  /// For a stop. Returns why their last saves are not safe, or nothing.
-  std::string settle_outer_runs();
   /// After a last save that was put aside, and while the run is still in its group.
   void await_eldest();
   /// Before a result is kept or erased after such a save: has the eldest save now, if that is safe.
   void make_end_count();
   void leave(bool is_saved);
+
+  // These are in saver_nests.cpp.
+
+  /// This run has finished.
+  void tell_outer_runs();
+  void share_nest();
+  void await_outer_step();
+  /// For a stop. Returns why their last saves are not safe, or nothing.
+  std::string settle_outer_runs();
 
   // The rest runs on rank 0 only.
 
@@ -236,8 +250,7 @@ class Saver {
   std::vector<std::shared_ptr<End>> others_ends_;
   std::uint64_t marks_ = 0;
   bool owes_save_ = false;              ///< One fell due in the middle of a turn.
-  bool has_narrower_inner_ = false;     ///< Such a run has finished since the last save.
-  bool has_inner_before_step_ = false;  ///< One finished before the first step had ended.
+  Nest nest_;
   bool is_aside_ = false;  ///< The last save counts only once the eldest has saved too.
   bool said_torn_ = false;
   bool started_ = false;

@@ -1,8 +1,6 @@
 // The part of `Saver` that saves runs that are stepped in turn. All are coded in one call. The
 // eldest commits only once the others have, so its manifest is what makes a cut count. The steps
 // wait for both, which spares a protocol between coordinators.
-#include <fmt/format.h>
-
 #include <span>
 
 #include "checkpoint/saver.hpp"
@@ -195,39 +193,6 @@ void Saver::spread_news() {
   session_.host().say(
       "this run is stepped in turn with one that cannot be saved at the same cut, so after a "
       "failure or a stop they will be refused");
-}
-
-void Saver::have_outer_steps_saved() {
-  for (const Turn* outer : turn_.outer_runs()) {
-    Saver& saver = *outer->saver();
-    // Ranks outside this run learn of it by the next agreement.
-    (turn_.covers(*outer) ? saver.owes_save_ : saver.has_narrower_inner_) = true;
-    saver.has_inner_before_step_ |= turn_.covers(*outer) && !outer->has_stepped();
-  }
-}
-
-std::string Saver::settle_outer_runs() {
-  std::string failure;
-  for (const Turn* outer : turn_.outer_runs()) {
-    if (!turn_.covers(*outer)) continue;
-    Saver& saver = *outer->saver();
-    // This run then belongs to the next step, and no result of the last one is to come.
-    if (saver.has_inner_before_step_ && !saver.kept_.may_add_results())
-      saver.kept_.release_commit();
-    saver.kept_.release_if_stepped();
-    saver.session_.await(
-        [&](Coordinator& coordinator) { return saver.settle_as_outer(coordinator); });
-    failure = std::max(failure,
-                       saver.session_.from_root<std::string>([&] { return saver.stop_failure_; }));
-  }
-  return session_.comm().first_of(failure);
-}
-
-Task<> Saver::settle_as_outer(Coordinator& coordinator) {
-  const bool is_archived = co_await coordinator.drain();
-  if (is_archived && !last_save_failed_) co_return;
-  stop_failure_ = fmt::format("asked to stop, but the run in {} could not be {}",
-                              options_.folder.string(), last_save_failed_ ? "saved" : "archived");
 }
 
 void Saver::await_eldest() {

@@ -371,7 +371,7 @@ def test_an_array_that_is_kept_after_the_end_outlives_two_disks(tmp_path: Path) 
     start(program, tmp_path, "recall", machines=4)
 
 
-@pytest.mark.parametrize("frames, first", [("none", "3"), ("after the shot", "2")])
+@pytest.mark.parametrize("frames, first", [("none", "3"), ("groups", "3"), ("after the shot", "2")])
 def test_a_stop_in_an_inner_run_keeps_the_outer_steps(
         tmp_path: Path, frames: str, first: str) -> None:
     program = """
@@ -379,14 +379,16 @@ def test_a_stop_in_an_inner_run_keeps_the_outer_steps(
         v = np.zeros_like(u)
         if (n, first) == (3, 0):
             os.kill(os.getpid(), signal.SIGTERM)
-        with open_run(f"shot{n}", steps=2) as shot:
-            shot.protect_field("v", v, *where)
+        ranks = MPI.COMM_SELF if words[0] == "groups" else comm
+        folder = out / f"shot{n}-{comm.rank - ranks.rank}"
+        with sbx.Run(ranks, steps=2, checkpoint_folder=folder, checkpoint_copies=1) as shot:
+            shot.protect_field("v", v, (ranks.size, 8, 8), ((ranks.rank, 0, 0), v.shape))
             shot.solve(lambda n: np.add(v, 1, out=v), lambda: float(np.sum(v * v)))
         return v
 
     with sbx.exit_on_error(), open_run("model", steps=4, checkpoint_archive=out / "kept") as run:
         run.protect_field("u", u, *where)
-        series = None if words[0] == "none" else sbx.Series(run, "frames", u.dtype, *where)
+        series = sbx.Series(run, "frames", u.dtype, *where) if "after" in words[0] else None
         first = run.restore()
         assert first == int(words[1])
         for n in range(first + 1, 5):

@@ -13,7 +13,6 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 
 **May end or hang a sound job**
 - A resume on another CPU may be refused if an array with energy has a coefficient that is a small difference, such as `1 - exp(-dt / tau)` in float32.
-- A lossy run in turn with a loop on `end_step` gets 75 for a second pass, and then 64.
 - Under the preload library, a thread pool other than OpenMP's can hang a call. `sbx run` waits for a node whose disk has hung in the kernel.
 
 **Costs**

@@ -248,6 +248,12 @@ void Run::Impl::give_up_pass(const Objection& objection) {
                             options_.tolerance, objection.cause));
   }
   require_no_wider_partner(objection);
+  // A loop on `end_step` can go back only as it is restored.
+  for (Loop* loop : checkpointer_.turn().alternating()) {
+    if (loop->position().is_driven) continue;
+    static_cast<Impl*>(loop)->checks_.note_outdated();
+    static_cast<Impl*>(loop)->goes_back_next_start_ = true;
+  }
   start_over(objection);
   leave_to_next_start(second_pass_cause_);
 }
@@ -259,8 +265,9 @@ void Run::Impl::leave_to_next_start(const std::string& cause) {
   bool is_saved = true;
   // No cut takes them along if checkpoints are off, or if they had finished and have not stepped
   // since.
-  for (Impl* partner : partners()) {
-    if (partner->steps_done() == 0) is_saved &= partner->watched([&] { return save(*partner); });
+  for (Loop* loop : checkpointer_.turn().alternating()) {
+    auto* partner = static_cast<Impl*>(loop);
+    if (loop->position().is_first) is_saved &= partner->watched([&] { return save(*partner); });
   }
   is_saved &= save(*this);
   const std::string why = "the steps must be taken again, since " + cause;

@@ -275,6 +275,27 @@ TEST(TurnEnds, ASecondPassIsLeftToTheNextStartWithCheckpointsOff) {
   EXPECT_EQ(exit_of([&] { start(false); }), Exit::promise_lost);
 }
 
+TEST(TurnEnds, ALoopOnEndStepFollowsASecondPassAtItsRestore) {
+  const Folder folder;
+  const auto start = [&](Compress compress, std::int64_t last) {
+    Job job{folder.path};
+    Oscillators a(lossy_in(folder.path / "a", compress), {.last_step = kLong});
+    Counter& b = job.make("b", 5, kLong);
+    b.run.restore();
+    while (a.run.steps_done() < last && a.run.step()) {
+      b.add(1);
+      b.image += b.u[0] * static_cast<double>(a.run.steps_done());
+      b.run.end_step();
+    }
+    if (last < kLong) return;
+    for (sbx::Run* run : {&a.run, &b.run}) run->finish();
+    EXPECT_EQ(b.image, kLong * (kLong + 1) * (2 * kLong + 1) / 6);
+  };
+  start(Compress::always, kShort);
+  for (const Exit exit : {Exit::run_again, Exit::halted, Exit{}})
+    EXPECT_EQ(exit_of([&] { start(Compress::off, kLong); }), exit);
+}
+
 TEST(TurnEnds, FinishedPartnersAreAllSavedForANewStart) {
   const Folder folder;
   const auto start = [&](Compress compress) {

@@ -249,7 +249,7 @@ class Saver {
   std::shared_ptr<End> end_;
   std::vector<std::shared_ptr<End>> others_ends_;
   std::uint64_t marks_ = 0;
-  bool owes_save_ = false;              ///< One fell due in the middle of a turn.
+  bool owes_save_ = false;  ///< One fell due in the middle of a turn.
   Nest nest_;
   bool is_aside_ = false;  ///< The last save counts only once the eldest has saved too.
   bool said_torn_ = false;

@@ -381,10 +381,10 @@ def test_a_stop_in_an_inner_run_keeps_the_outer_steps(
             os.kill(os.getpid(), signal.SIGTERM)
         ranks = MPI.COMM_SELF if words[0] == "groups" else comm
         folder = out / f"shot{n}-{comm.rank - ranks.rank}"
-        with sbx.Run(ranks, steps=2, checkpoint_folder=folder, checkpoint_copies=1) as shot:
+        with sbx.Run(ranks, steps=40, checkpoint_folder=folder, checkpoint_copies=1) as shot:
             shot.protect_field("v", v, (ranks.size, 8, 8), ((ranks.rank, 0, 0), v.shape))
             shot.solve(lambda n: np.add(v, 1, out=v), lambda: float(np.sum(v * v)))
-        return v
+        return v / 20
 
     with sbx.exit_on_error(), open_run("model", steps=4, checkpoint_archive=out / "kept") as run:
         run.protect_field("u", u, *where)

@@ -156,11 +156,12 @@ bool Session::is_overdue() const {
 void Session::linger() {
   const double began_s = host_.now_s();
   const double stay_s = std::clamp(linger_left_s_, away_s() / 20, away_s());
-  const double longest_stay_s = std::max(away_s(), settings_.deadline_s / 8);
+  const double longest_stay_s =
+      std::clamp(began_s - step_began_s_, settings_.deadline_s / 200, settings_.deadline_s / 8);
   awaiting_ = true;
   comm::wait_until([&] {
     return participant_.offered_bytes() == 0 ||
-           host_.now_s() >= began_s + (is_overdue() ? longest_stay_s : stay_s);
+           host_.now_s() >= began_s + std::max(is_overdue() ? longest_stay_s : 0, stay_s);
   });
   awaiting_ = false;
   linger_left_s_ -= host_.now_s() - began_s;

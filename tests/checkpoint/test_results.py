@@ -370,7 +370,7 @@ def test_a_run_is_taken_again_if_its_input_s_last_save_had_failed(tmp_path: Path
 
 
 def test_the_steps_wait_for_an_overdue_save(tmp_path: Path) -> None:
-    """The steps wait after a quarter of the deadline, for at most an eighth each."""
+    """The steps wait after a quarter of the deadline, here for an eighth of it."""
     start("""
     import time
     os.environ["SBX_SAVE_DEADLINE_S"] = "4"

@@ -50,7 +50,9 @@ int run_program(int argc, char** argv) {
   try {
     if (const auto arguments = parse_arguments(team, argc, argv)) {
       const auto& [run_file, out, overrides] = *arguments;
-      run_job(team, load_settings(team, run_file, out, overrides), out, since_start);
+      const RunFile file(team, run_file, out, overrides);
+      run_job(team, file.settings(), out, since_start);
+      file.note_finished();
     }
   } catch (const std::exception& exception) {
     team.fail(as_error(exception));

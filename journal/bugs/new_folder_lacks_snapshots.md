@@ -8,6 +8,8 @@ A model that tested 0.4 found it. Script: `new_folder_lacks_snapshots`.
 
 **Fix.** `CheckpointOptions::results` says in words what the steps keep. It is stored with the request, and a new folder follows only a run that gave the same. The old folder resumes as before, with snapshots from then on.
 
+The first fix stored the latest start's text, so a run that took up snapshots half way passed for one that had all (`new_folder_lacks_early_snapshots`, found by a model that tested the fix). Such a run is now marked.
+
 **Options.** The fingerprint may never change. `Bytes` are not read when a store is only looked at, and a store need not have all that are wanted.
 
 **Test.** `test_a_new_folder_gets_snapshots_that_the_stores_run_did_not_keep`. **Cost.** A new folder with snapshots does not follow a run of 0.3.

@@ -63,7 +63,8 @@ std::string Request::results() const {
 Leeway Request::stamped(Leeway leeway) const {
   leeway.tolerance = options_->tolerance;
   leeway.bounds = bounds_;
-  leeway.request = text();
+  const bool has_kept_all = leeway.request.empty() || leeway.request.ends_with(results());
+  leeway.request = text() + (has_kept_all ? "" : " from some step on");
   return leeway;
 }
 

@@ -42,6 +42,17 @@ def test_a_restart_keeps_the_run_file_that_its_job_began_with(tmp_path: Path) ->
         assert summary(tmp_path / "out")["steps"] == steps
 
 
+def test_a_restart_reads_the_file_that_a_script_has_written_for_its_next_run(
+        tmp_path: Path) -> None:
+    write_run(tmp_path, KEYS)
+    script = ('"$@" || exit; test -d first && exit; mv out first; '
+              'sed -i "s/^steps = 20/steps = 7/" run.toml; exit 70')
+    subprocess.run(["sbx", "supervise", "--", "sh", "-c", script, "sh", MPIEXEC, "-n", "2",
+                    "sbx-wave", "run.toml", "--out", "out"], cwd=tmp_path,
+                   env=os.environ | ENVIRONMENT, check=True, timeout=300)
+    assert [summary(tmp_path / name)["steps"] for name in ("first", "out")] == [20, 7]
+
+
 def test_a_run_file_may_be_missing_on_a_machine_but_not_differ(disks: list[Path]) -> None:
     write_run(disks[1], {**KEYS, "tolerance": 0.05})
     assert "run.toml differs between the machines of ranks 0 and 2" in refusal(start_on(disks))

@@ -106,8 +106,10 @@ def test_a_resume_that_saves_nothing_still_writes_the_earlier_snapshots(tmp_path
 def test_a_new_folder_gets_snapshots_that_the_stores_run_did_not_keep(tmp_path: Path) -> None:
     run = write_run(tmp_path, small_shot(**SAVING))
     stores = stores_in(tmp_path, "ab")
-    solve(run, tmp_path / "first", [1, 1], stores, snapshot_every_steps=0)
-    assert summary(solve(run, tmp_path / "film", [1, 1], stores))["snapshot_steps"] == [50, 100, 130]
+    solve(run, tmp_path / "first", [1, 1], stores, snapshot_every_steps=0, steps=70)
+    assert summary(solve(run, tmp_path / "first", [1, 1], stores))["snapshot_steps"] == [100, 130]
+    film = solve(run, tmp_path / "film", [1, 1], stores)
+    assert summary(film)["snapshot_steps"] == [50, 100, 130]
 
 
 def test_snapshots_of_a_pass_that_was_given_up_are_set_aside(tmp_path: Path) -> None:

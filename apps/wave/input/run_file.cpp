@@ -19,44 +19,28 @@ namespace {
 namespace fs = std::filesystem;
 using sbx::base::environment_text;
 
-/// The run file's text as this job read it, which the launcher keeps on this machine until the job
-/// ends. Its first line is the start that last used it.
-class JobsCopy {
- public:
-  explicit JobsCopy(const std::string& command)
-      : start_(environment_text(sbx::pulse::kStartVariable)) {
-    const auto roll = environment_text(sbx::pulse::kRollVariable);
-    const auto key = environment_text(sbx::pulse::kJobVariable) + '\n' + command;
-    if (!roll.empty()) path_ = fmt::format("{}-{:016x}", roll, XXH3_64bits(key.data(), key.size()));
-  }
+/// Stands in place of the text, for the rest of the job.
+constexpr std::string_view kFinished = "finished";
 
-  /// Within one start, the command comes again only if a script gives it, which may edit the file.
-  [[nodiscard]] bool is_of_an_earlier_start() const {
-    std::ifstream file(path_);
-    std::string start;
-    return std::getline(file, start) && start != start_;
-  }
+/// The launcher keeps it on this machine until the job ends. Empty under any other launcher.
+std::string path_of_copy(const std::string& command) {
+  const auto roll = environment_text(sbx::pulse::kRollVariable);
+  const auto key = environment_text(sbx::pulse::kJobVariable) + '\n' + command;
+  return roll.empty() ? "" : fmt::format("{}-{:016x}", roll, XXH3_64bits(key.data(), key.size()));
+}
 
-  [[nodiscard]] std::string text() const {
-    std::ifstream file(path_);
-    std::string start;
-    std::getline(file, start);
-    return {std::istreambuf_iterator<char>(file), {}};
-  }
+std::string read_copy(const std::string& path) {
+  std::ifstream file(path);
+  return {std::istreambuf_iterator<char>(file), {}};
+}
 
-  /// A host that no launcher of sbx runs on has no place for it.
-  void keep(const std::string& text) const {
-    if (path_.empty()) return;
-    const auto staged = fmt::format("{}.{}", path_, getpid());
-    std::error_code ignored;
-    if (std::ofstream(staged) << start_ << '\n' << text << std::flush)
-      fs::rename(staged, path_, ignored);
-  }
-
- private:
-  std::string start_;
-  std::string path_;
-};
+/// A host that no launcher of sbx runs on has no place for it.
+void write_copy(const std::string& path, std::string_view text) {
+  if (path.empty()) return;
+  const auto staged = fmt::format("{}.{}", path, getpid());
+  std::error_code ignored;
+  if (std::ofstream(staged) << text << std::flush) fs::rename(staged, path, ignored);
+}
 
 void require_same_overrides(const Team& team, const std::string& overrides) {
   const auto roots = team.broadcast(overrides);
@@ -106,21 +90,26 @@ Settings parse_once(const Team& team, const std::string& text, const fs::path& p
 
 }  // namespace
 
-Settings load_settings(const Team& team, const fs::path& run_file, const fs::path& out,
-                       const std::vector<std::string>& overrides) {
+RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
+                 const std::vector<std::string>& overrides) {
   const auto assignments = fmt::format("{}", fmt::join(overrides, " "));
   require_same_overrides(team, assignments);
-  const JobsCopy copy(fmt::format("{}\n{}\n{}\n{}", fs::current_path().string(), run_file.string(),
-                                  out.string(), assignments));
-  const auto holder = static_cast<int>(team.max(copy.is_of_an_earlier_start() ? team.rank() : -1));
-  const auto text = holder < 0 ? read_alike(team, run_file)
-                               : team.broadcast(team.rank() == holder ? copy.text() : "", holder);
-  auto settings = parse_once(team, text, run_file, overrides);
   const auto machines = sbx::machine_of_each_rank(team.comm());
   if (std::ranges::find(machines, machines[team.rank()]) == machines.begin() + team.rank()) {
-    copy.keep(text);
+    copy_ = path_of_copy(fmt::format("{}\n{}\n{}\n{}", fs::current_path().string(), path.string(),
+                                     out.string(), assignments));
   }
-  return settings;
+  // Its first line is the start that read it. Within one start, only a script gives it again.
+  const auto start = environment_text(sbx::pulse::kStartVariable) + '\n';
+  const auto copy = read_copy(copy_);
+  const bool is_scripts = team.max(copy == kFinished || copy.starts_with(start) ? 1 : 0) > 0;
+  const auto holder = static_cast<int>(team.max(copy.empty() || is_scripts ? -1 : team.rank()));
+  const auto text = holder < 0 ? read_alike(team, path)
+                               : team.broadcast(copy.substr(copy.find('\n') + 1), holder);
+  settings_ = parse_once(team, text, path, overrides);
+  write_copy(copy_, is_scripts ? std::string(kFinished) : start + text);
 }
+
+void RunFile::note_finished() const { write_copy(copy_, kFinished); }
 
 }  // namespace wave

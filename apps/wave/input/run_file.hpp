@@ -9,9 +9,21 @@
 
 namespace wave {
 
-/// The same settings on every rank. A restart by one of sbx's launchers gets those that the job
-/// began with, whatever has become of the file. Collective.
-Settings load_settings(const Team& team, const std::filesystem::path& run_file,
-                       const std::filesystem::path& out, const std::vector<std::string>& overrides);
+/// The run file of one command, which a restart by one of sbx's launchers gets as the job first
+/// read it, whatever has become of the file. Every call is collective.
+class RunFile {
+ public:
+  RunFile(const Team& team, const std::filesystem::path& path, const std::filesystem::path& out,
+          const std::vector<std::string>& overrides);
+
+  /// The same on every rank.
+  [[nodiscard]] const Settings& settings() const { return settings_; }
+  /// If the job gives this command again, it is a script's, which may write the file for each run.
+  void note_finished() const;
+
+ private:
+  Settings settings_;
+  std::string copy_;  ///< Where the text is kept, on the first rank of each machine.
+};
 
 }  // namespace wave

@@ -7,7 +7,7 @@ namespace sbx::bindings {
 Session::Session(MPI_Comm parent, const Options& given)
     : comm(parent), options(given), run(parent, given) {}
 
-bool& Session::spares_initial_array() { return sbx::run::spares_initial_array(run); }
+std::uint64_t& Session::spared_initial_arrays() { return sbx::run::spared_initial_arrays(run); }
 
 void Session::refuse_together(const std::string& why) const { comm.refuse_together(why); }
 

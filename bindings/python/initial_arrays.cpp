@@ -9,6 +9,8 @@ namespace {
 
 /// By then a solver has passed an initial array through all its levels, and sbx has let go of it.
 constexpr std::int64_t kStepsToLeave = 8;
+/// An array's bit, this much higher, says that the program has dropped it.
+constexpr int kDropped = 32;
 
 py::array array_in(const py::list& latest) { return py::reinterpret_borrow<py::array>(latest[0]); }
 
@@ -45,17 +47,24 @@ void InitialArrays::add(std::string name, py::list latest) {
 
 std::string InitialArrays::why_overwritten() const {
   std::erase_if(overwritten(), [](const Begun& begun) { return begun.owner().is_none(); });
-  for (const Item& item : items_) {
-    for (const Begun& begun : overwritten()) {
-      if (!*begun.is_spared || !overlap(memory_of(array_in(item.latest)), begun.memory) ||
-          !begun.is_unchanged()) {
-        continue;
-      }
-      return fmt::format(
-          "'{}' starts from an initial array of an earlier run, which holds that run's checkpoint "
-          "since its restore. Give that run a copy, as in u = initial.copy()",
-          item.name);
-    }
+  const auto is_spared = [](const Begun& begun) { return (*begun.spared & begun.bit) != 0; };
+  const auto user_of = [&](const Begun& begun) {
+    const auto item = std::ranges::find_if(items_, [&](const Item& one) {
+      return overlap(memory_of(array_in(one.latest)), begun.memory);
+    });
+    return item != items_.end() && begun.is_unchanged() ? &*item : nullptr;
+  };
+  for (const Begun& begun : overwritten()) {
+    const Item* item = is_spared(begun) ? user_of(begun) : nullptr;
+    // An array that the program drops can only have come as that run's result.
+    const auto is_result = [&](const Begun& other) {
+      return other.spared == begun.spared && (*other.spared & other.bit << kDropped) != 0 && user_of(other) != nullptr;
+    };
+    if (item == nullptr || std::ranges::any_of(overwritten(), is_result)) continue;
+    return fmt::format(
+        "'{}' starts from an initial array of an earlier run, which holds that run's checkpoint "
+        "since its restore. Give that run a copy, as in u = initial.copy()",
+        item->name);
   }
   return {};
 }
@@ -71,14 +80,17 @@ std::int64_t InitialArrays::restore(bindings::Session& session) {
     const py::gil_scoped_release unlocked;
     session.refuse_together(why);
   }
-  const auto is_spared = std::make_shared<bool>(session.spares_initial_array());
+  const auto spared = std::make_shared<std::uint64_t>(session.spared_initial_arrays());
+  std::ranges::stable_sort(items_, {}, &Item::name);
+  int place = 0;
   for (const Item& item : items_) {
+    const std::uint64_t bit = std::uint64_t{1} << place++ % kDropped;
     const py::array array = array_in(item.latest);
     const py::array owner = owner_of(array);
     const auto memory = memory_of(array);
     if (memory.empty() || !owner.owndata()) continue;
     begun_.push_back(
-        {py::weakref(py::handle(owner)), memory, bindings::digest_of(memory), is_spared});
+        {py::weakref(py::handle(owner)), memory, bindings::digest_of(memory), bit, spared});
     if (steps_done > 0) overwritten().push_back(begun_.back());
   }
   return steps_done;
@@ -92,7 +104,12 @@ void InitialArrays::after_step(bindings::Session& session) {
     };
     return std::ranges::none_of(items_, is_there) && begun.is_unchanged();
   };
-  session.spares_initial_array() = *begun_[0].is_spared = std::ranges::any_of(begun_, is_spared);
+  std::uint64_t spared = 0;
+  for (const Begun& begun : begun_) {
+    if (is_spared(begun)) spared |= begun.bit;
+    if (begun.owner().is_none()) spared |= begun.bit << kDropped;
+  }
+  session.spared_initial_arrays() = *begun_[0].spared = spared;
   begun_.clear();
 }
 

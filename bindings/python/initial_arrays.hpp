@@ -37,7 +37,9 @@ class InitialArrays {
     py::weakref owner;
     std::span<const std::byte> memory;
     std::uint64_t digest = 0;
-    std::shared_ptr<bool> is_spared;  ///< Whether a run with no restart would have left it alone.
+    std::uint64_t bit = 0;
+    /// Of its run: the bits of those that a run with no restart would have left to the program.
+    std::shared_ptr<std::uint64_t> spared;
 
     [[nodiscard]] bool is_unchanged() const;
   };

@@ -202,8 +202,8 @@ typedef struct sbx_wave_pair {
 sbx_status sbx_protect_wave_pair(sbx_run* run, const sbx_wave_pair* pair);
 
 /* Memory of this rank's own, such as a random generator, stored losslessly. It belongs to no grid,
- * so a restart on another number of ranks is refused. So is one on other boxes, if it has the size
- * of a protected array's box or of a face of that, as an image does. */
+ * so a restart on another number of ranks is refused. So is one on other boxes, if it looks like
+ * each rank's share of an image: see docs/library.md. */
 sbx_status sbx_protect_memory(sbx_run* run, const char* name, void* data, size_t size);
 
 /* Stores a result that never changes, such as a snapshot, losslessly and in the background. It

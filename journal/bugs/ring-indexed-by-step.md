@@ -9,7 +9,7 @@ after a whole round. If a resumed start is back sooner, at a step whose number d
 A start that finishes sooner is judged by the distances between the buffers. Counting the steps since the restore mends the program, and the store stays good.
 
 An allocator also goes round a few addresses. So the first array is held for six steps, where the language can, and then no new one gets its address.
-A program that copies the restored values to their slots itself is let pass if a protected array still shows them after the first step.
+A program that copies the restored values to their slots itself is let pass if a protected array still shows them after the first step. A tester found that two arrays of zeros passed for that (`ring_beside_two_zero_arrays`), so only a ring's other values count.
 
 **Options that lost.** Writing every slot would need their addresses, and two levels would overwrite each other. Refusing at the first start would end every solver that rotates.
 

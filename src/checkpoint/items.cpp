@@ -343,10 +343,14 @@ void Items::load(const std::vector<Item>& stored, const Sections& sections, bool
     std::visit(
         [&](const auto& any) {
           if constexpr (kIsBytes<decltype(any)>) {
-            if (heir) any.load(codec::unpack_bytes(sections[i]));
+            if (!heir) return;
+            const auto bytes = codec::unpack_bytes(sections[i]);
+            inherited_->bytes[any.name] = {std::ssize(bytes), base::checksum(bytes)};
+            any.load(bytes);
           } else {
             decode(any, sections[i]);
             const auto stream = codec::inspect_field(sections[i]);
+            if (heir) inherited_->boxes[any.name] = stream.box;
             (*loaded_errors_)[any.name][stream.box.origin] =
                 codec::share_of(stream.error, intersect(stream.box, any.box), stream.box.extent);
           }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "checkpoint/protocol/participant.hpp"
+#include "checkpoint/shares.hpp"
 #include "checkpoint/spectra.hpp"
 #include "codec/field/field_codec.hpp"
 #include "comm/communicator.hpp"
@@ -63,6 +64,8 @@ class Items {
   /// Writes what overlaps this rank's boxes. Bytes go only to the `heir` of the piece.
   void load(const std::vector<Item>& stored, const Sections& sections, bool heir) const;
 
+  const Inheritance& inherited() const { return *inherited_; }
+
   /// Collective, after `load`. The least bound under which a save could have left the field of this
   /// name so far off, in the norm that it has now. 0 unless it has a bound of its own.
   double least_bound(const comm::Communicator& comm, const std::string& name,
@@ -93,6 +96,7 @@ class Items {
   /// Copies share it, since a session loads through one.
   using Errors = std::map<std::string, std::map<Index3, double>>;
   std::shared_ptr<Errors> loaded_errors_ = std::make_shared<Errors>();
+  std::shared_ptr<Inheritance> inherited_ = std::make_shared<Inheritance>();
   Spectra spectra_;
   std::int64_t restarts_ = 0;
   std::map<std::string, std::uint64_t> media_;  ///< Digests of each pair's `c2_dt2` at `begin`.

@@ -105,6 +105,8 @@ Restored Saver::restore() {
   }
   if (!found.summary) return {{}, found.restarts};
 
+  if (!found.other_ranks)
+    require_shares_in_place(session_.comm(), items_.wants(), items_.inherited());
   items_.relocate_with_values();
   auto sums = items_.energy_sums();
   session_.comm().start_all_reduce(std::span(sums), MPI_SUM).wait();
@@ -505,8 +507,8 @@ Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
     resumed_.id = newest->id();
     resumed_.cut_before = coordinator.cut_before();
     resumed_.spectra = newest->summary.spectra;
-    resumed_.other_ranks = std::ssize(newest->state().pieces) != session_.comm().size() ||
-                           (newest->is_from_other_machines && newest->summary.spectra.empty());
+    resumed_.other_ranks = std::ssize(newest->state().pieces) != session_.comm().size();
+    resumed_.other_machines = newest->is_from_other_machines;
     resumed_.items = newest->state().items;
     for (const auto& index : newest->series) resumed_.series.push_back({index});
     resumed_.discarded = newest->discarded;

@@ -34,6 +34,7 @@ struct Resumption {
   double ratio = 0;
   bool lacked_frames = false;
   bool other_ranks = false;
+  bool other_machines = false;
   bool has_passed_over = false;
   Incarnation incarnation;
   std::uint64_t name_in_cuts = 0;
@@ -43,8 +44,8 @@ struct Resumption {
   std::vector<std::uint64_t> spectra;
   static auto fields(auto& s) {
     return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.discarded,
-                    s.ratio, s.lacked_frames, s.other_ranks, s.has_passed_over, s.incarnation,
-                    s.name_in_cuts, s.cut, s.id, s.cut_before, s.spectra);
+                    s.ratio, s.lacked_frames, s.other_ranks, s.other_machines, s.has_passed_over,
+                    s.incarnation, s.name_in_cuts, s.cut, s.id, s.cut_before, s.spectra);
   }
 };
 

@@ -1,12 +1,14 @@
 // What a language that knows who refers to an array keeps in a run's checkpoints.
 #pragma once
 
+#include <cstdint>
+
 #include "sbx/run.hpp"
 
 namespace sbx::run {
 
-/// Whether the program keeps an initial array that its loop on `end_step` has left as it was.
-/// `restore` sets it from the checkpoint.
-bool& spares_initial_array(Run& run);
+/// A bit for each initial array that the program keeps, and its loop on `end_step` has left as it
+/// was. `restore` sets it from the checkpoint.
+std::uint64_t& spared_initial_arrays(Run& run);
 
 }  // namespace sbx::run

@@ -37,7 +37,7 @@ Bytes Places::item(bool is_clients_loop) {
     StoredPlaces read;
     Serial::read(in, read);
     in.expect_end();
-    stored_.spares_initial_array |= read.spares_initial_array;
+    stored_.spared_initial_arrays |= read.spared_initial_arrays;
     if (std::ranges::all_of(stored_.rings, [](const auto& ring) { return ring.empty(); }))
       stored_.rings = std::move(read.rings);
   };
@@ -59,12 +59,15 @@ void Places::begin(std::int64_t steps_done) {
   }
 }
 
-// A program may know all this, and copy the restored values to their slots.
+// A program may know all this, and copy the restored values to their slots. Arrays of zeros are
+// alike anyway.
 void Places::note_moved_values(std::span<const std::uint64_t> digests) {
   for (std::size_t array = 0; array < tracks_.size(); ++array) {
+    const auto memory = state_->memory(array);
+    const auto is_set = [](std::byte byte) { return byte != std::byte{}; };
+    if (stored_.rings[array].size() < 2 || std::ranges::none_of(memory, is_set)) continue;
     has_moved_values_ |= std::ranges::any_of(tracks_, [&](const Track& track) {
-      return track.restored_digest == digests[array] && track.addresses[0] != address_of(array) &&
-             !state_->memory(array).empty();
+      return track.restored_digest == digests[array] && track.addresses[0] != address_of(array);
     });
   }
 }

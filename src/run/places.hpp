@@ -20,10 +20,9 @@ struct StoredPlaces {
   /// For each array that goes round a ring: where it is after `n` steps, at `n` modulo the ring's
   /// size, in bytes from where it began. Empty for any other.
   std::vector<std::vector<std::uint64_t>> rings;
-  /// Whether the program keeps an initial array that its solver leaves as it is.
-  bool spares_initial_array = false;
+  std::uint64_t spared_initial_arrays = 0;  ///< See run/initial_arrays.hpp.
 
-  static auto fields(auto& s) { return std::tie(s.rings, s.spares_initial_array); }
+  static auto fields(auto& s) { return std::tie(s.rings, s.spared_initial_arrays); }
 };
 
 class Places {
@@ -42,7 +41,7 @@ class Places {
   void after_step(std::int64_t steps_done, std::span<const std::uint64_t> digests);
   void before_finish();
 
-  [[nodiscard]] bool& spares_initial_array() { return stored_.spares_initial_array; }
+  [[nodiscard]] std::uint64_t& spared_initial_arrays() { return stored_.spared_initial_arrays; }
 
  private:
   struct Track {

@@ -161,9 +161,9 @@ contains
     integer :: rank, start, values, z
     call MPI_Comm_rank(MPI_COMM_WORLD, rank)
     allocate(u(8, 8, 4), source=0.0)
-    do values = size(u) - 1, size(u)
+    do values = 10, size(u), size(u) - 10
       folder = trim(folder) // "/next"
-      memory = spread(0.0, 1, values)
+      memory = spread(real(rank), 1, values)
       do start = 0, 1
         z = 4 * mod(rank + start, 2)
         call create("one")

@@ -210,6 +210,25 @@ def initial_arrays_of_shots() -> None:
     assert np.all(shot("next stage", shot("stage", stages[1], 10), 10) == 20)
 
 
+def stages_after_a_kept_initial_array() -> None:
+    def stages(*names: str) -> NDArray[Any]:
+        initial = noise()
+        solver = Leapfrog(initial, 2 * initial)
+        for name in names:
+            with sbx.Run(comm, steps=10, checkpoint_folder=Path(sys.argv[2]) / name, progress=False,
+                         checkpoint_fingerprint=name) as run:
+                run.protect_field("u", lambda: solver.u, GRID, ROWS)
+                run.protect_field("previous", lambda: solver.previous, GRID, ROWS)
+                for _ in range(run.restore(), 10):
+                    solver.advance(np.zeros(0))
+                    run.end_step()
+                run.finish()
+        return solver.u
+
+    stages("first")
+    assert np.array_equal(stages("first", "second"), stages("unbroken first", "unbroken second"))
+
+
 def dropped_ffts() -> None:
     def resident() -> int:
         return int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize()

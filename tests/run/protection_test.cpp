@@ -213,6 +213,9 @@ double count_in_ring(const Folder& folder, int size, std::int64_t last, bool cou
   };
   sbx::Run run(MPI_COMM_WORLD, options_in(folder, 40, 1));
   run.protect(field("u", Array<double>(std::function([&] { return slot(turn); }))));
+  std::array resting{Values(slot(0).size()), Values(slot(0).size())};
+  run.protect(field("one", resting[0]));
+  run.protect(field("another", resting[1]));
   const std::int64_t first = run.restore();
   turn = counts_from_restore ? 0 : first;
   for (std::int64_t n = first; n < last; ++n) {
@@ -278,7 +281,7 @@ TEST(Items, ThatCalibrateFindsToBeOutputsMayChangeInEverySecondStep) {
 }
 
 TEST(Bytes, ThatCoverABoxResumeOnlyOnIt) {
-  const auto is_refused = [](std::int64_t size, int shift) {
+  const auto is_refused = [](std::int64_t size, int shift, bool differs = true) {
     const Folder folder;
     for (const int start : {0, 1}) {
       Values u(volume(plane().extent), 1);
@@ -286,7 +289,10 @@ TEST(Bytes, ThatCoverABoxResumeOnlyOnIt) {
       moved.box.origin[0] = (world_rank() + start * shift) % 3;
       sbx::Run run(MPI_COMM_WORLD, options_in(folder, 1, 1));
       run.protect(moved);
-      run.protect(Bytes{"image", [=] { return std::vector<std::byte>(size); }, [](auto) {}});
+      run.protect(Bytes{
+          "image",
+          [=] { return std::vector(size, static_cast<std::byte>(differs ? world_rank() : 1)); },
+          [](auto) {}});
       try {
         if (run.restore() == 0) run.end_step();
       } catch (const Error& error) {
@@ -299,10 +305,11 @@ TEST(Bytes, ThatCoverABoxResumeOnlyOnIt) {
   };
   constexpr std::int64_t kSide = 32;
   EXPECT_TRUE(is_refused(8 * kSide * kSide, 1));
-  EXPECT_TRUE(is_refused(4 * (kSide + 4) * (kSide + 4), 1)) << "with ghost cells";
+  EXPECT_TRUE(is_refused(4 * (kSide + 1) * (kSide + 4), 1)) << "with ghost cells";
   EXPECT_FALSE(is_refused(8 * kSide * kSide, 0));
   EXPECT_FALSE(is_refused(8 * volume(kGrid), 1)) << "the whole grid";
-  EXPECT_FALSE(is_refused(5000, 1));
+  EXPECT_FALSE(is_refused(8 * kSide * kSide, 1, false)) << "the same on all ranks";
+  EXPECT_FALSE(is_refused(2500, 1));
 }
 
 TEST(WavePair, ResumesInAMediumThatChangesWithTheStep) {

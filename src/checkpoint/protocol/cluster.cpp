@@ -8,8 +8,6 @@
 
 #include "base/assert.hpp"
 
-#include "checkpoint/protocol/shares.hpp"
-
 namespace sbx::checkpoint {
 namespace {
 
@@ -41,7 +39,6 @@ std::vector<int> pieces_for(const Wants& wants, const PieceSet& set, int rank, i
     unchanged = !is_array(i) || set.pieces[rank].boxes[i] == boxes[i];
   }
   if (unchanged) return {rank};
-  if (std::ssize(set.pieces) == rank_count) require_shares_in_place(wants, set, rank);
 
   std::vector<int> needed;
   std::vector<std::int64_t> covered(set.items.size());

@@ -58,7 +58,8 @@ std::string InitialArrays::why_overwritten() const {
     const Item* item = is_spared(begun) ? user_of(begun) : nullptr;
     // An array that the program drops can only have come as that run's result.
     const auto is_result = [&](const Begun& other) {
-      return other.spared == begun.spared && (*other.spared & other.bit << kDropped) != 0 && user_of(other) != nullptr;
+      return other.spared == begun.spared && (*other.spared & other.bit << kDropped) != 0 &&
+             user_of(other) != nullptr;
     };
     if (item == nullptr || std::ranges::any_of(overwritten(), is_result)) continue;
     return fmt::format(

@@ -67,7 +67,8 @@ void require_shares_in_place(const comm::Communicator& comm, const Wants& wants,
     const auto found = inherited.bytes.find(item.name);
     const auto own = found != inherited.bytes.end() ? found->second : Inheritance::Loaded{};
     // A log that all ranks hold alike, or that one alone holds, is no share.
-    std::array counts{own.digest != comm.all_reduce(own.digest, MPI_BOR) ? 1 : 0, own.size > 0 ? 1 : 0};
+    std::array counts{own.digest != comm.all_reduce(own.digest, MPI_BOR) ? 1 : 0,
+                      own.size > 0 ? 1 : 0};
     comm.start_all_reduce(std::span<int>(counts), MPI_SUM).wait();
     if (counts[0] == 0 || counts[1] < 2) continue;
     comm.refuse_together(

@@ -117,6 +117,7 @@ TEST(Witness, ShowsAnEditToAFaintSumThatOnlySomeStepsAddTo) {
     std::int64_t first = 50;
     std::int64_t last = 90;
     double frequency = 0.25;
+    std::int64_t also = -1;
   };
   const auto solve = [](const Folder& folder, int ranks, std::int64_t steps, Sum sum) {
     const Team team(ranks);
@@ -132,7 +133,7 @@ TEST(Witness, ShowsAnEditToAFaintSumThatOnlySomeStepsAddTo) {
       pond.swing();
       const auto factor = static_cast<float>(ranks) / 7;
       residual = 1e-9F * (pond.u * factor / factor - pond.u);
-      if (n >= sum.first && n <= sum.last)
+      if ((n >= sum.first && n <= sum.last) || n == sum.also)
         image +=
             static_cast<float>(1e-9 * std::cos(sum.frequency * static_cast<double>(n))) * pond.u;
     };
@@ -140,7 +141,8 @@ TEST(Witness, ShowsAnEditToAFaintSumThatOnlySomeStepsAddTo) {
   };
   const Folder folder;
   solve(folder, 3, 100, {});
-  for (const Sum& sum : {Sum{.first = 49}, Sum{.last = 89}, Sum{.frequency = 0.251}})
+  for (const Sum& sum : {Sum{.first = 49}, Sum{.last = 89}, Sum{.frequency = 0.251},
+                         Sum{.also = 13}, Sum{.also = 25}})
     EXPECT_TRUE(solve(folder, 3, 120, sum));
   EXPECT_FALSE(solve(folder, 2, 120, {}));
 }

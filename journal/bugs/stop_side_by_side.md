@@ -16,5 +16,5 @@ group in a call of their own, as after a wall-time limit.
 
 **Test.** `Endings.AStopWaitsForEveryRunSideBySide`, `test_a_stop_spares_a_rank_that_is_in_no_run`.
 
-**Cost.** If one rank exits with 75 of its own accord and its peers wait for it, the job ends only after 20 s. So it does if a group waits for the
-stopped one in a call of its own (`stop_waits_for_coupled_group`), where nothing can save it.
+**Cost.** If a group waits for the stopped one in a call of its own, nothing can save it, and the job ends only after 20 s. The first version waited
+for a whole stall timeout (`stop_waits_for_coupled_group`). It also held a 75 that the program gave by itself (`abort_with_75_hangs`), and waited for finished `Run`s.

@@ -62,6 +62,14 @@ TEST(Endings, AStopDoesNotWaitLongForRanksThatAreStuck) {
   cluster.expect_exits(75, 25s);
 }
 
+TEST(Endings, AProgramsOwn75IsNotHeld) {
+  Running cluster(4);
+  cluster.fail_rank(0, Trouble::stopped);
+  ASSERT_TRUE(cluster.run_until([&] { return !cluster.known(0).running(); }, 1s));
+  EXPECT_FALSE(cluster.known(0).activity.stopping);
+  cluster.expect_exits(75, 1s);
+}
+
 TEST(Endings, AStopThatCannotReachTheArchiveHasFailed) {
   Running unsaved(4, 0, {.save_every = 1000, .has_archive = true});
   unsaved.request_stop(2);

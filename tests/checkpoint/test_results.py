@@ -311,7 +311,7 @@ def test_a_finish_in_a_finally_saves_no_half_step(tmp_path: Path) -> None:
         run.protect_field("u", u, *where)
         run.protect_bytes("image", image.tobytes, lambda b: np.copyto(image, np.frombuffer(b)))
         first = run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
-        assert words[0] != "end" or first == 17
+        assert words[0] != "end" or first == 18
         try:
             while run.step():
                 if (words[0], run.steps_done()) == ("raise", 15):
@@ -319,11 +319,17 @@ def test_a_finish_in_a_finally_saves_no_half_step(tmp_path: Path) -> None:
                 image += u[0, 0, 0]
                 if (words[0], run.steps_done()) == ("exit", 17):
                     sys.exit()
+                if (words[0], run.steps_done()) == ("close", 18):
+                    raise GeneratorExit
+        except GeneratorExit:
+            run.finish()
+            sys.exit()
         finally:
             run.finish()
         assert image == 210"""
     assert "an exception has left the loop" in start(program, tmp_path, "raise", code=70).stderr
     start(program, tmp_path, "exit")
+    start(program, tmp_path, "close")
     start(program, tmp_path, "end")
 
 
@@ -384,7 +390,7 @@ def test_a_run_is_taken_again_if_its_input_s_last_save_had_failed(tmp_path: Path
 
 
 def test_the_steps_wait_for_an_overdue_save(tmp_path: Path) -> None:
-    """The steps wait after a quarter of the deadline, for at most an eighth each."""
+    """The steps wait after a quarter of the deadline, here for an eighth of it."""
     start("""
     import time
     os.environ["SBX_SAVE_DEADLINE_S"] = "4"
@@ -428,7 +434,7 @@ def test_an_array_that_is_kept_after_the_end_outlives_two_disks(tmp_path: Path) 
     start(program, tmp_path, "recall", machines=4)
 
 
-@pytest.mark.parametrize("frames, first", [("none", "3"), ("after the shot", "2")])
+@pytest.mark.parametrize("frames, first", [("none", "3"), ("groups", "3"), ("after the shot", "2")])
 def test_a_stop_in_an_inner_run_keeps_the_outer_steps(
         tmp_path: Path, frames: str, first: str) -> None:
     program = """
@@ -436,14 +442,16 @@ def test_a_stop_in_an_inner_run_keeps_the_outer_steps(
         v = np.zeros_like(u)
         if (n, first) == (3, 0):
             os.kill(os.getpid(), signal.SIGTERM)
-        with open_run(f"shot{n}", steps=2) as shot:
-            shot.protect_field("v", v, *where)
+        ranks = MPI.COMM_SELF if words[0] == "groups" else comm
+        folder = out / f"shot{n}-{comm.rank - ranks.rank}"
+        with sbx.Run(ranks, steps=40, checkpoint_folder=folder, checkpoint_copies=1) as shot:
+            shot.protect_field("v", v, (ranks.size, 8, 8), ((ranks.rank, 0, 0), v.shape))
             shot.solve(lambda n: np.add(v, 1, out=v), lambda: float(np.sum(v * v)))
-        return v
+        return v / 20
 
     with sbx.exit_on_error(), open_run("model", steps=4, checkpoint_archive=out / "kept") as run:
         run.protect_field("u", u, *where)
-        series = None if words[0] == "none" else sbx.Series(run, "frames", u.dtype, *where)
+        series = sbx.Series(run, "frames", u.dtype, *where) if "after" in words[0] else None
         first = run.restore()
         assert first == int(words[1])
         for n in range(first + 1, 5):

@@ -20,6 +20,8 @@ class HandedBytes {
   struct Difference {
     std::string text{};  ///< Empty if there is none.
     bool is_certain = false;
+    /// Apart from that: the stored run had no earlier one and blank bytes, and is now handed some.
+    bool was_first = false;
   };
 
   /// Before the restore. The `items` must outlive this.
@@ -31,7 +33,7 @@ class HandedBytes {
   /// Where the contents are those that were `stored`, their present origin serves from now on.
   void renew(std::span<Handed> stored) const;
   /// The run has finished. `origin` names its pass.
-  void hand_on(std::uint64_t origin, std::span<const Handed> stored) const;
+  void hand_on(std::uint64_t origin, std::int64_t steps, std::span<const Handed> stored) const;
 
  private:
   [[nodiscard]] std::uint64_t total(std::uint64_t own_digest);

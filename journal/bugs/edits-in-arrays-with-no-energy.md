@@ -22,6 +22,7 @@ A model that tested this found that only busy steps were sampled, so that a wind
 Idle steps are now sampled too, evenly and in the middle of the first intervals.
 
 **What is left.** Comparing every step takes real exchanges, and so as long as an uncompressed run. An edit to an output in a few steps that are not sampled, such as one more snapshot, passes (`snapshot_added_to_a_step`).
+So does a move of the step at which a sum is cleared, since the arrays start at rest (`sum_reset_moved`). There was no time to try a sweep from other contents.
 
 **Tests.** `Witness.ShowsAnotherQInOneRowOfAMemoryArray`, `Witness.ShowsAnEditToAFaintSumThatOnlySomeStepsAddTo`.
 

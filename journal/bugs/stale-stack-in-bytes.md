@@ -25,6 +25,7 @@ Where the bytes are not just those that the origin left, the difference is only 
 | `save_called_before_restore`, a regression | The digest was taken for a loop on `end_step` too, which may have no bytes yet | Only sbx's loop is asked |
 | `reset_image_taken_for_stack`, a regression | A first shot resets zeros, which does not show | With a shot put in front, it is kept if the solver has `before_steps`, and else taken again |
 | `stack_of_extended_shots` | The origin did not have its steps | It has |
+| `second_pass_drops_stack` | A start that had skipped the earlier shots went back to its own empty stack | That is refused before any step is given up. Storing the first bytes would let it go on, and was not tried |
 | `stack_with_a_header` | Bytes that change between two runs are only doubted | Open. They cannot be told from a log that begins with the time |
 | `stack_in_own_loop` | Such a loop is not compared | Open. sbx is not called between its reset and its first step, nor may it call `save` before the restore |
 

@@ -20,6 +20,8 @@ struct Process {
   /// These outlast their runs, which a garbage collector frees at another time on each rank.
   std::map<fs::path, Pass> passes;
   std::set<fs::path> with_results;
+  std::set<fs::path> readers;
+  std::int64_t restores = 0;
   std::map<fs::path, std::shared_ptr<const std::map<std::string, std::int64_t>>> array_steps;
   std::map<const Inputs*, Pass> first_results;  ///< Of those that are still open.
   std::set<fs::path> read;                      ///< By some run, in this start or an earlier one.
@@ -64,6 +66,8 @@ void Inputs::note_pass(const Pass& pass) {
       for (Input& input : reader->leeway_->inputs) input.is_read_here &= input.pass != *pass_;
     }
   }
+  if (!pass_) turn_ = ++process().restores;
+  if (!leeway_->inputs.empty()) process().readers.insert(folder_);
   if (!folder_.empty()) pass_ = process().passes[folder_] = pass;
   for (const Input& input : leeway_->inputs) process().read.insert(normal(folder_ / input.folder));
 }
@@ -106,7 +110,12 @@ void Inputs::note_read(const std::string& array, std::int64_t step) const {
     const std::string name = folder_.lexically_relative(reader->folder_);
     auto& inputs = reader->leeway_->inputs;
     if (likeness == MPI_UNEQUAL || reader->folder_ == folder_) continue;
-    process().read.insert(folder_);
+    // One that is yet to be restored may find that its store has read another.
+    if (reader->pass_) process().read.insert(folder_);
+    process().readers.insert(reader->folder_);
+    auto& earlier = reader->leeway_->earlier_inputs;
+    if ((!reader->pass_ || turn_ < reader->turn_) && std::ranges::count(earlier, name) == 0)
+      earlier.push_back(name);
     if (auto& recalls = reader->leeway_->recalls; !array.empty()) {
       std::erase_if(recalls,
                     [&](const Recall& old) { return old.folder == name && old.array == array; });
@@ -162,18 +171,21 @@ bool Inputs::is_foreign(const Input& input) const {
 }
 
 // An input that this start has not opened may just have been skipped. But then no run has results
-// that nothing has read.
+// that nothing has read, but for a reader's, which may be final.
 std::string Inputs::why_displaced() const {
   const std::scoped_lock lock(process().mutex);
   const auto& inputs = leeway_->inputs;
-  const auto old = std::ranges::find_if(
-      inputs, [this](const Input& input) { return !input.is_scratch && is_foreign(input); });
+  const auto old = std::ranges::find_if(inputs, [this](const Input& input) {
+    return !input.is_scratch && is_foreign(input) &&
+           std::ranges::count(leeway_->earlier_inputs, input.folder) > 0;
+  });
   auto offered = process().with_results;
   for (const auto& [folder, arrays] : process().array_steps) {
     if (!arrays->empty()) offered.insert(folder);
   }
   const auto unread = std::ranges::find_if(offered, [this](const fs::path& folder) {
-    return folder != folder_ && !process().read.contains(folder);
+    return folder != folder_ && !process().read.contains(folder) &&
+           !process().readers.contains(folder);
   });
   if (old == inputs.end() || unread == offered.end()) return "";
   return fmt::format(

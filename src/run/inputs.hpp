@@ -66,6 +66,7 @@ class Inputs {
   std::filesystem::path folder_;  ///< As rank 0 has it.
   Leeway* leeway_;
   std::optional<Pass> pass_;
+  std::int64_t turn_ = 0;  ///< Orders the process's restores.
 };
 
 }  // namespace sbx::run

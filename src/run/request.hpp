@@ -60,8 +60,10 @@ struct Leeway {
   /// These three are what the start that saved it asked for.
   double tolerance = 1;
   std::vector<FieldBound> bounds{};
-  std::string request{};          ///< A `Request::text`.
-  std::vector<Recall> recalls{};  ///< The record has them apart, and only since version 7.
+  std::string request{};  ///< A `Request::text`.
+  /// The record has these two apart, and only since version 7.
+  std::vector<Recall> recalls{};
+  std::vector<std::string> earlier_inputs{};  ///< Those that were opened before this run.
 
   /// Steps have lost bits under this cap, if any.
   void note_lossy_step(std::optional<double> cap);

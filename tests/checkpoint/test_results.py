@@ -172,6 +172,29 @@ def test_a_finished_reader_is_refused_once_more_steps_have_replaced_its_array(
         assert "have read last of" in start(program, tmp_path, steps, code=64).stderr
 
 
+def test_a_reader_that_opens_its_inputs_as_it_goes_resumes_beside_unread_results(
+        tmp_path: Path) -> None:
+    program = """
+    got = np.zeros_like(u)
+
+    def count(name):
+        run, own = open_run(name, steps=2), np.zeros_like(u)
+        run.protect_field("u", own, *where)
+        run.solve(lambda n: np.add(own, 1, out=own), lambda: float(np.sum(own * own)))
+        run.keep("last", own, *where)
+        return run
+
+    with sbx.exit_on_error(), count("unread"), open_run("reader") as reader:
+        reader.protect_field("u", u, *where)
+        reader.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
+        with count("part") as part:
+            while reader.step():
+                part.recall("last", got, *where)
+        reader.finish()"""
+    for _ in range(2):
+        start(program, tmp_path)
+
+
 def test_a_reader_is_refused_if_another_run_has_taken_its_inputs_place(tmp_path: Path) -> None:
     program = """
     v = np.zeros_like(u)

@@ -84,5 +84,32 @@ def test_a_loop_on_end_step_is_not_asked_for_its_bytes_before_its_restore(tmp_pa
     mpirun([PYTHON, "-c", program, tmp_path], [1, 1])
 
 
+def test_no_second_pass_drops_the_shots_that_a_start_has_skipped(tmp_path: Path) -> None:
+    program = """if True:
+        import os, signal, sys, numpy as np, sbx
+        from mpi4py import MPI
+        comm, (out, compress, *shots) = MPI.COMM_WORLD, sys.argv[1:]
+        stack = np.zeros(1)
+        for shot in shots:
+            u = np.random.default_rng(comm.rank).normal(size=(1, 8, 8))
+            with sbx.exit_on_error(), sbx.Run(comm, steps=300, compress=compress, progress=False,
+                                              checkpoint_folder=f"{out}/{shot}") as run:
+                there = run.plan_alltoallv(u.dtype, comm, [32, 32], [0, 32], [32, 32], [0, 32])
+                run.protect_field("u", u, (2, 8, 8), ((comm.rank, 0, 0), u.shape))
+                run.protect_bytes("stack", stack.tobytes,
+                                  lambda saved: np.copyto(stack, np.frombuffer(saved)))
+
+                def after_step(n):
+                    stack[0] += 1
+                    if (shots, shot, n) == (["a", "b"], "b", 60) and compress == "always":
+                        os.kill(os.getpid(), signal.SIGUSR1)
+
+                run.solve(advance=lambda _: there.exchange(u.copy(), u), after_step=after_step,
+                          energy=lambda: float(np.sum(u * u)))"""
+    mpirun([PYTHON, "-c", program, tmp_path, "always", "a", "b"], [1, 1], 75)
+    refusal = mpirun([PYTHON, "-c", program, tmp_path, "off", "b"], [1, 1], 64).stderr
+    assert "has skipped that run" in refusal
+
+
 def test_a_run_may_be_opened_again(tmp_path: Path) -> None:
     assert survey(tmp_path, "1 10:5 10") == "110"

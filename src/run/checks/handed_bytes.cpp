@@ -32,6 +32,12 @@ Entry* find(std::span<Entry> list, const std::string& name) {
   return found != list.end() ? &*found : nullptr;
 }
 
+bool is_missing(const Handed& then, const Handed& now) {
+  return !then.is_reset && then.origin != 0 && now.origin == 0 && then.digest != 0 &&
+         then.digest != now.digest &&
+         (now.digest == 0 || (then.is_as_left && then.ranks == now.ranks));
+}
+
 }  // namespace
 
 HandedBytes::HandedBytes(const comm::Communicator& comm, std::span<const Bytes> items)
@@ -73,10 +79,9 @@ auto HandedBytes::compare(std::span<const Handed> stored, bool has_finished) con
       doubt.was_first = doubt.was_first || now.origin != 0;
       continue;
     }
-    const bool was_handed = then->origin != 0 && then->is_as_left && then->digest != 0;
     if (then->ranks != now.ranks && !is_handed && now.digest != 0 && then->digest != 0) continue;
     // A program that skips its finished runs may count on the restore for what they had left.
-    if (now.origin == 0 && !(has_finished && (was_handed || now.digest == 0))) continue;
+    if (now.origin == 0 && !(has_finished && is_missing(*then, now))) continue;
     doubt = {
         fmt::format("its run began with other bytes in {}, and after another run or other steps",
                     now.name),
@@ -84,6 +89,14 @@ auto HandedBytes::compare(std::span<const Handed> stored, bool has_finished) con
     if (is_handed) break;
   }
   return doubt;
+}
+
+std::string HandedBytes::missing(std::span<const Handed> stored) const {
+  for (const Handed& now : handed_) {
+    const Handed* then = find(stored, now.name);
+    if (then != nullptr && is_missing(*then, now)) return now.name;
+  }
+  return "";
 }
 
 void HandedBytes::renew(std::span<Handed> stored) const {

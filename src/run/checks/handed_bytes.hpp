@@ -30,6 +30,9 @@ class HandedBytes {
   /// For the record of a pass that is about to take its first step.
   [[nodiscard]] std::vector<Handed> at_first_step();
   [[nodiscard]] Difference compare(std::span<const Handed> stored, bool has_finished) const;
+  /// The name of an item that an earlier run had handed to the stored one, and that this start has
+  /// only from the store. Empty if there is none.
+  [[nodiscard]] std::string missing(std::span<const Handed> stored) const;
   /// Where the contents are those that were `stored`, their present origin serves from now on.
   void renew(std::span<Handed> stored) const;
   /// The run has finished. `origin` names its pass.

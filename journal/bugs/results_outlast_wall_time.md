@@ -20,4 +20,6 @@ The first try at the SEG-Y file only replaced two sines a tap by a complex produ
 **Tests.** `test_only_results_that_are_missing_or_changed_are_written_again`, `test_a_receipt_does_not_hold_for_the_steps_of_another_store`, `Checkpoints.WorkAfterTheEndCanHeedAStop` and `SegySampling.ResamplesEachColumnAsItWouldAlone`.
 `test_a_snapshot_too_large_for_one_file_is_written_in_parts` expected the earlier snapshots to be cut anew for the later ranks. It now expects the ranks that wrote each.
 
-**Cost.** The traces are gathered twice, once for each file. One C++ call is new. Steps of 0.3 have no origin, so their files are written again as before. One file is not resumed in its middle.
+**Cost.** The traces are gathered twice, once for each file. One C++ call is new. One file is not resumed in its middle.
+
+**A regression.** Steps of 0.3 had no origin at first, so each stopped job wrote the same snapshots again (`snapshots_of_0_3_never_get_written`, found by a model that tested the fix). A digest of their times now stands in.

@@ -241,9 +241,9 @@ bool gainsays_unit(const Sign& sign, const Variable& speeds) {
   return speeds.text("units").empty() && speeds.text("unit").empty() &&
          (m_per_s_in(sign.text).value_or(1) != 1 ||
           has_word(words_of(sign.text),
-                   "(km|cm|ft|feet|(kilo|centi)met(er|re)s?) (per )?s(ec|econd)?|fps|kms") ||
+                   "(km|cm|ft|feet|(kilo|centi)met(er|re)s?) (per )?s(ec|econd)?") ||
           (matches(sign.name, "units?|uom|(measurement|units?)[_ ]?system") &&
-           has_word(words_of(sign.text), "ft|feet|foot|imperial")));
+           has_word(words_of(sign.text), "ft|feet|foot|imperial|fps|kms")));
 }
 
 }  // namespace

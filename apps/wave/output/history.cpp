@@ -1,5 +1,7 @@
 #include "output/history.hpp"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <cmath>
 #include <numeric>
@@ -42,6 +44,8 @@ sbx::Bytes History::checkpointed() {
     saved.at("snapshot_steps").get_to(snapshot_steps);
     series_ = saved.at("series");
     stretches_ = saved.value("stretches", decltype(stretches_)());
+    // Steps of 0.3 have no number, but no others took just their times.
+    stretches_.try_emplace(1, XXH3_64bits(step_s_.data(), std::span(step_s_).size_bytes()));
     first_step_ = std::ssize(step_s_);
   };
   return {"history", save, load};

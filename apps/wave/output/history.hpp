@@ -24,7 +24,7 @@ class History {
   void add_step(double seconds, const sbx::Statistics& statistics);
 
   /// Names the steps up to `step` as they were taken, so what follows from them has one content.
-  /// Empty on other ranks than the root, and for steps of 0.3.
+  /// Empty on other ranks than the root.
   [[nodiscard]] std::string origin(std::int64_t step) const;
 
   /// Forgets the steps, but not the time that they took.

@@ -20,7 +20,7 @@ The costs:
 
 - Room for one more checkpoint, and for the frames of both passes, on the machines and in the archive. On full machines the result gives way last, with a warning:
   otherwise a pass that used to fit could never end.
-- The result's copies are not repaired at a restart, as a parent's are not.
+- Each restart reads and repairs the result too. Its saves and `sbx verify` look only after the newest checkpoint.
 - Runs in turn do not go back, since each decides before the next has begun. Their results stay all the same.
 
 `ReadersServeNoStateThatWasGivenUp` used a finished run, and so asserted the loss. It now has an unfinished one, and a second test has the finished one.

@@ -44,7 +44,7 @@ Share share_of(const checkpoint::Path& store) {
   return share;
 }
 
-/// Whether its frames have given up their extra copy since its last save or restart.
+/// Whether it has given up its extra copies since its last save or restart.
 bool has_shed(const Catalog& catalog) {
   return std::ranges::any_of(catalog.machines(),
                              [](auto& root) { return share_of(root).has_shed; });
@@ -76,12 +76,10 @@ Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint,
     const int majority = machines / 2 + 1;
     note(manifest_name(checkpoint.id), checkpoint.manifest_copies, majority, false);
     for (const auto& [id, good] : checkpoint.list_copies) note(list_name(id), good, majority, true);
-    const bool is_lean = !manifest.series.empty() && has_shed(catalog);
+    const bool is_lean = has_shed(catalog);
     std::set<std::string> read;
     for (const PieceSet& set : manifest.sets) {
-      const int saved = set.is_of_series() && is_lean
-                            ? manifest.least_copies_of(*manifest.series_named(set.items[0].name))
-                            : manifest.copies_of(set);
+      const int saved = is_lean ? manifest.least_copies_of(set) : manifest.copies_of(set);
       const int wanted = std::min(saved, machines);
       for (int p = 0; p < std::ssize(set.pieces); ++p) {
         const Catalog::Piece piece = catalog.read(set, p);

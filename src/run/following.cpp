@@ -78,7 +78,7 @@ void Run::Impl::follow_another_folder() {
     const bool is_finished = run::read_stage(moment.step, moment.ledger).is_finished;
     // Only the next job of an unfinished run takes its store. Any other could spoil what is there.
     const bool is_same_request = comm_.broadcast(request_.text(), 0) == totals.leeway.request;
-    const bool branches = is_finished || !is_same_request || visited->has_passed_over;
+    const bool branches = is_finished || !is_same_request || visited->has_more;
 
     std::string why = comm_.first_of(visited->why_unfit.empty() ? why_unsuited(totals, steps)
                                                                 : visited->why_unfit);

@@ -43,12 +43,14 @@ void Run::Impl::take_up_losses(const checkpoint::Restored& restored, double rest
   }
 }
 
-void Run::Impl::warn_of_futile_pass() {
+void Run::Impl::warn_of_futile_pass(bool was_finished) {
   const run::Leeway& leeway = accounts_.totals().leeway;
   std::string why = request_.why_unmet(leeway, ledger());
   if (why.empty() && ledger().overdrawn())
     why = fmt::format("the error so far is over the tolerance of {}", options_.tolerance);
-  if (why.empty() || (driver_ == run::Driver::sbx && steps_done() >= last_step_)) return;
+  // A result outlasts the next pass, but not further steps of its own.
+  const bool has_ended = was_finished || steps_done() >= last_step_;
+  if (why.empty() || (driver_ == run::Driver::sbx && has_ended)) return;
   ends_pass_first_ = true;
   warn(why +
        ", so this pass will not count. To keep it, stop the run before it ends, and start again "

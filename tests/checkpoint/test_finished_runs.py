@@ -37,6 +37,7 @@ LOSSY = """
                 run.finish()
                 break
         del frames, there, back, run"""
+UNARCHIVED = LOSSY.replace('checkpoint_archive="archive"', "checkpoint_copies=2")
 IN_TURN = """
     with sbx.exit_on_error(), open_run(words[0] + "/a", checkpoint_fingerprint="a") as a, \\
             open_run(words[0] + "/b", checkpoint_fingerprint="b") as b:
@@ -70,6 +71,22 @@ def test_a_result_outlasts_an_unfinished_pass_with_a_lower_tolerance(tmp_path: P
     assert not list(tmp_path.glob("stores/*/checkpoints/*/*-step100.manifest"))
 
 
+@pytest.mark.parametrize("threat", ["more steps", "new folder", "lost disks"])
+def test_a_result_that_waits_for_a_new_pass_is_safe(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, threat: str) -> None:
+    start(UNARCHIVED, tmp_path, 1e-2, -1)
+    before = [exported(tmp_path, "out", item).tobytes() for item in ("u", "frames")]
+    longer = UNARCHIVED.replace("tolerance=", "steps=200, tolerance=")
+    start(longer if threat == "more steps" else UNARCHIVED, tmp_path, 1e-9, 21)
+    if threat == "new folder":
+        monkeypatch.setenv("OUT", "reference")
+        assert "of step 20" in start(UNARCHIVED, tmp_path, 1e-9, -1).stderr
+    for machine in (0, 1) if threat == "lost disks" else ():
+        shutil.rmtree(tmp_path / f"stores/{machine}")
+        start(UNARCHIVED, tmp_path, 1e-9, 20)
+    assert [exported(tmp_path, "out", item).tobytes() for item in ("u", "frames")] == before
+
+
 def test_a_result_gives_way_on_full_disks(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     start(LOSSY, tmp_path, 1e-2, -1)
     start(LOSSY, tmp_path, 1e-6, 21)
@@ -81,18 +98,17 @@ def test_a_result_gives_way_on_full_disks(tmp_path: Path, monkeypatch: pytest.Mo
 @pytest.mark.parametrize("doubt", ["second start", "copy", "lost mark"])
 def test_a_folder_that_may_be_another_s_does_not_start_over_in_its_store(
         tmp_path: Path, monkeypatch: pytest.MonkeyPatch, doubt: str) -> None:
-    program = LOSSY.replace('checkpoint_archive="archive"', "checkpoint_copies=2")
-    start(program, tmp_path, 1e-2, -1)
+    start(UNARCHIVED, tmp_path, 1e-2, -1)
     before = exported(tmp_path, "out")
     if doubt == "copy":
         shutil.copytree(tmp_path / "out", tmp_path / "trial")
         monkeypatch.setenv("OUT", "trial")
     (tmp_path / "out").rename(tmp_path / "old")
     if doubt == "second start":
-        start(program, tmp_path, 1e-9, 100)
+        start(UNARCHIVED, tmp_path, 1e-9, 100)
     if doubt == "lost mark":
         shutil.rmtree(tmp_path / "stores/0")
-    start(program, tmp_path, 1e-9, -1)
+    start(UNARCHIVED, tmp_path, 1e-9, -1)
     assert (exported(tmp_path, "old") == before).all()
 
 

@@ -1,6 +1,7 @@
 """What a job does for the other runs in its machines' stores, and takes from them."""
 import shutil
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -103,6 +104,22 @@ def test_a_finished_run_s_extra_copies_give_way(tmp_path: Path,
     sbx("verify", tmp_path / "stores", code=1)
 
 
+@pytest.mark.parametrize("kind", ["kept", "repaired"])
+def test_no_copy_that_another_run_can_spare_keeps_a_job_from_saving(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kind: str) -> None:
+    program = COUNTER.replace("run.finish()", 'run.finish(); run.keep("image", u, *where)')
+    start(program, tmp_path, "shot0", 4, -1, machines=3)
+    counts = Counter(path.name for path in tmp_path.glob("stores/*/checkpoints/*/*.piece"))
+    piece = next(name for name, count in counts.items() if count == (3 if kind == "kept" else 2)
+                 and any(tmp_path.glob(f"stores/2/checkpoints/*/{name}")))
+    machines = 3 if kind == "kept" else 2
+    fill_disks(tmp_path, monkeypatch,
+               [tmp_path / f"stores/{m}/checkpoints/*/{piece}" for m in range(machines)])
+    start(COUNTER, tmp_path, "shot1", 4, -1, machines=machines)
+    assert np.all(exported(tmp_path, "shot0", "image") == 4)
+    sbx("verify", tmp_path / "stores")
+
+
 def test_a_branch_that_never_saved_goes_with_its_folder(tmp_path: Path) -> None:
     def branches() -> list[str]:
         return sorted(path.name.split("-")[0] for path in tmp_path.glob("stores/0/runs/*"))
@@ -181,12 +198,20 @@ def test_a_stop_needs_the_earlier_runs_archived(tmp_path: Path) -> None:
 
 
 def test_a_stop_needs_the_later_runs_of_its_command_archived(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "second", 5, -1)
+    (tmp_path / "archives").mkdir()
+    (tmp_path / "archives/second").touch()
     start(REOPENS, tmp_path)
     (tmp_path / "stop").touch()
-    start(REOPENS, tmp_path, code=75)
-    shutil.rmtree(tmp_path / "archives/second")
     assert "archives/second" in start(REOPENS, tmp_path, code=70).stderr
     start(REOPENS, tmp_path, "another command", code=75)
+
+    for name in "stop", "archives/second":
+        (tmp_path / name).unlink()
+    start(REOPENS, tmp_path)
+    (tmp_path / "archives/second").rename(tmp_path / "tape")
+    (tmp_path / "stop").touch()
+    start(REOPENS, tmp_path, code=75)
 
 
 def test_frames_that_were_erased_are_not_missed_after_a_fallback(tmp_path: Path) -> None:

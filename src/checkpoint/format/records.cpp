@@ -261,6 +261,11 @@ int Manifest::least_copies_of(const SeriesIndex& index) const {
   return index.has_own_copies || index.copies != of_state + 1 ? index.copies : of_state;
 }
 
+int Manifest::least_copies_of(const PieceSet& set) const {
+  if (set.is_of_series()) return least_copies_of(*series_named(set.items[0].name));
+  return std::min(copies_of(set), copies_of(state()));
+}
+
 const SeriesIndex* Manifest::series_named(const std::string& name) const {
   const auto found =
       std::ranges::find(series, name, [](const auto& index) { return index.item.name; });

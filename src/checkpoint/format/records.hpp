@@ -180,6 +180,7 @@ struct Manifest {
   int copies_of(const PieceSet& set) const;
   /// Without the extra one, which gives way on full disks.
   int least_copies_of(const SeriesIndex& index) const;
+  int least_copies_of(const PieceSet& set) const;
   /// Null if there is none of that name.
   const SeriesIndex* series_named(const std::string& name) const;
   static auto fields(auto& s) {
@@ -217,7 +218,7 @@ struct Roster {
   std::vector<std::vector<std::string>> groups;
   /// With this start, until it ends in good order. It follows the other fields in format 2.
   FailedStarts failed;
-  std::string archive{};  ///< Its path, in a store that runs share. From format 3 on.
+  std::string archive{};  ///< Its path, while it may lack a save. From format 3 on.
 
   static auto fields(auto& s) { return std::tie(s.start, s.groups); }
 };

@@ -64,7 +64,10 @@ Task<bool> is_predecessors(const Cluster& cluster, const StoresFound& seen, std:
   const auto store = marker == cluster.names().end()
                          ? std::nullopt
                          : seen.machines[marker - cluster.names().begin()];
-  if (store && store->holds_run(run)) co_return stage.is_finished || !asks_the_same;
+  if (store && store->holds_run(run)) {
+    if (stage.is_finished || !asks_the_same) co_return true;
+    co_return co_await has_result(cluster, seen, *newest);
+  }
   co_return !asks_the_same && (stage.is_finished || settings.is_too_lossy(*newest));
 }
 
@@ -141,6 +144,18 @@ Task<> enter(const Cluster& cluster, std::optional<Entry> entry) {
   auto round = cluster.calls().ask_all(cluster.ranks(), enter, cluster.deadline_s());
   auto replies = co_await round;
   for (auto& reply : replies) reply.get();
+}
+
+Task<bool> has_result(const Cluster& cluster, const StoresFound& seen, const Manifest& newest) {
+  if (cluster.settings().steps_given_up(newest) == 0) co_return false;
+  Lookup files(cluster, seen);
+  const std::vector<SetId> checkpoints = seen.candidates();
+  for (const SetId& id : checkpoints) {
+    if (id.incarnation.run() != newest.id().incarnation.run()) continue;
+    const std::optional<Manifest> older = co_await files.fetch(id);
+    if (older && cluster.settings().outlives(*older, newest)) co_return true;
+  }
+  co_return false;
 }
 
 Task<bool> branch_off(Cluster& cluster, const StoresFound& seen, std::vector<SetId> checkpoints) {
@@ -257,8 +272,9 @@ Task<StoresFound> follow_archive(Cluster& cluster, StoresFound seen, SetId archi
   seen = co_await inspect_stores(cluster);
   // The machines may have more than was archived, which no visit has found fit.
   const std::vector<SetId> held = seen.checkpoints_of(run);
-  if (!stage.is_finished && stage.request == settings.asking.request && !marked_run(seen) &&
-      (held.empty() || held.front().step <= archived.step)) {
+  const bool keeps_result = co_await has_result(cluster, seen, *manifest);
+  if (!stage.is_finished && !keeps_result && stage.request == settings.asking.request &&
+      !marked_run(seen) && (held.empty() || held.front().step <= archived.step)) {
     cluster.set_follows(!held.empty());
     co_return seen;
   }

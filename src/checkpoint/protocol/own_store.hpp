@@ -12,6 +12,9 @@ inline constexpr int kMostCatchUps = 16;
 /// Has every rank go to the store of that run, or back to its folder's own.
 Task<> enter(const Cluster& cluster, std::optional<Entry> entry);
 
+/// Whether the stores have a finished result that outlives `newest`. No other folder may take them.
+Task<bool> has_result(const Cluster& cluster, const StoresFound& seen, const Manifest& newest);
+
 /// Makes a new run out of these `checkpoints` of the stores that were `seen`, and enters it. It has
 /// stores of its own, with links to their pieces. Returns false, and changes nothing, if none can
 /// be read, or a job that runs there has deleted the newest meanwhile.

@@ -163,7 +163,7 @@ Task<> Steward::tend_next() {
   }
 }
 
-Task<> Steward::tend(const Stores& stores) const {
+Task<> Steward::tend(const Stores& stores) {
   std::optional<Ward> ward = co_await call_on(stores);
   if (!ward) co_return;
   const std::uint64_t run = ward->roster.start.incarnation.run();
@@ -182,7 +182,7 @@ Task<> Steward::tend(const Stores& stores) const {
   }
 }
 
-Task<> Steward::repair(Ward& ward) const {
+Task<> Steward::repair(Ward& ward) {
   const Manifest& manifest = ward.manifest;
   const auto lacks = [&](const SetId& set, int least) {
     least = std::min<int>(least, std::ssize(cluster_->names()));
@@ -206,6 +206,7 @@ Task<> Steward::repair(Ward& ward) const {
 
   cluster_->world().say(
       fmt::format("the run of {} has lost copies, which are made again", folder_of(*ward.stores)));
+  repaired_[ward.roster.start.incarnation.run()] = ward.holders;
   const std::function all = [](const Manifest::Part&) { return true; };
   co_await find_sets(ward, all);
   const std::set<int> lodged = co_await lodge(ward);
@@ -299,42 +300,60 @@ Task<> Steward::copy_pieces(Ward& ward, std::set<int> lodged) const {
 }
 
 Task<bool> Steward::shed_next() {
-  if (!unshed_) unshed_ = co_await list();
+  if (!unshed_) {
+    // They are taken from the back, so the repairs are undone last.
+    const std::vector<Stores> runs = co_await list();
+    unshed_.emplace();
+    for (const bool undoes : {true, false}) {
+      for (const Stores& stores : runs) {
+        if (!undoes || repaired_.contains(stores.begin()->second.lodging.owner.run()))
+          unshed_->emplace_back(stores, undoes);
+      }
+    }
+  }
   while (!unshed_->empty()) {
-    const Stores stores = std::move(unshed_->back());
+    const std::pair<Stores, bool> next = std::move(unshed_->back());
     unshed_->pop_back();
     try {
-      if (const bool has_shed = co_await shed(stores); has_shed) co_return true;
+      if (const bool has_shed = co_await shed(next.first, next.second); has_shed) co_return true;
     } catch (const Error& error) {
-      cluster_->world().say(
-          fmt::format("the run of {} keeps its extra copies: {}", folder_of(stores), error.what()));
+      cluster_->world().say(fmt::format("the run of {} keeps its extra copies: {}",
+                                        folder_of(next.first), error.what()));
     }
   }
   co_return false;
 }
 
-Task<bool> Steward::shed(const Stores& stores) const {
+Task<bool> Steward::shed(const Stores& stores, bool undoes_repair) const {
   std::optional<Ward> ward = co_await call_on(stores);
   if (!ward || !ward->is_at_rest()) co_return false;
   const std::function has_extra = [&](const Manifest::Part& part) {
     const int least = ward->manifest.least_copies_of(*part.series);
-    return ward->has_piece(part.set, [=](int copies) { return copies > least; });
+    return undoes_repair || ward->has_piece(part.set, [=](int copies) { return copies > least; });
   };
   co_await find_sets(*ward, has_extra);
 
   bool has_shed = false;
   for (PieceSet& set : ward->sets) {
-    const Manifest& manifest = ward->manifest;
-    const int least = set.is_of_series()
-                          ? manifest.least_copies_of(*manifest.series_named(set.items[0].name))
-                          : manifest.copies_of(set);
-    if (!set.is_of_series() && set.id != manifest.state().id) continue;
-    auto work = cluster_->shed_copies(needs_of(set, {least, least}), Place::other);
+    const int least = ward->manifest.least_copies_of(set);
+    std::vector<Need> needs = needs_of(set, {least, least});
+    if (undoes_repair) {
+      const auto& before = repaired_.at(ward->roster.start.incarnation.run());
+      for (Need& need : needs) {
+        const auto held = before.find({set.id, need.rank});
+        if (held == before.end() || held->second.empty()) continue;
+        const int copies = std::min<int>(least, std::ssize(held->second));
+        need.quota = {copies, copies};
+      }
+    }
+    auto work = cluster_->shed_copies(std::move(needs), Place::other);
     if (const bool had_extra = co_await work; had_extra) has_shed = true;
   }
   if (has_shed) {
-    cluster_->world().say(fmt::format(
-        "the disks are full, so the run of {} gives up its extra copies", folder_of(stores)));
+    cluster_->world().say(
+        fmt::format("the disks are full, so the run of {} gives up {}", folder_of(stores),
+                    undoes_repair ? "the copies that were just made, and LACKS them again"
+                                  : "its extra copies"));
   }
   co_return has_shed;
 }

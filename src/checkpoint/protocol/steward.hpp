@@ -18,7 +18,8 @@ class Steward {
   /// folder wants.
   Task<> tend_next();
   bool has_untended() const { return !untended_ || !untended_->empty(); }
-  /// Deletes the extra copies of one more run's frames and result. Returns false if none has any.
+  /// Deletes the extra copies of one more run. Once none has any, it undoes one of its repairs,
+  /// which must not keep this run from saving. Returns false if nothing is left.
   Task<bool> shed_next();
   /// Looks for a run that this command has saved in an earlier start, and whose archive lacks that
   /// checkpoint. The `opened` ones are left out.
@@ -38,17 +39,19 @@ class Steward {
   Task<std::optional<Record>> fetch(const Stores& stores, std::string name) const;
   /// Adds the sets of the manifest's parts that are `wanted`, and finds all holders by their names.
   Task<> find_sets(Ward& ward, std::function<bool(const Manifest::Part&)> wanted) const;
-  Task<> tend(const Stores& stores) const;
-  Task<> repair(Ward& ward) const;
+  Task<> tend(const Stores& stores);
+  Task<> repair(Ward& ward);
   /// Returns the machines that can take its files.
   Task<std::set<int>> lodge(const Ward& ward) const;
   Task<> copy_pieces(Ward& ward, std::set<int> lodged) const;
-  Task<bool> shed(const Stores& stores) const;
+  Task<bool> shed(const Stores& stores, bool undoes_repair) const;
   Task<bool> is_behind(const Stores& stores, std::string archive) const;
 
   Cluster* cluster_;
   std::optional<std::vector<Stores>> untended_;
-  std::optional<std::vector<Stores>> unshed_;
+  std::optional<std::vector<std::pair<Stores, bool>>> unshed_;
+  /// By run, the holders that its pieces had before.
+  std::map<std::uint64_t, std::map<PieceId, std::vector<int>>> repaired_;
   std::string archive_behind_;
 };
 

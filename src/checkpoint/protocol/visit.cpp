@@ -58,7 +58,8 @@ Task<> Visit::next() {
     stores_ = co_await inspect_stores(*cluster_, false);
     Lookup files(*cluster_, stores_);
     manifest_ = co_await files.fetch(id);
-    has_passed_over_ = damaged_runs_.contains(entry.run);
+    has_more_ = damaged_runs_.contains(entry.run);
+    if (manifest_ && !has_more_) has_more_ = co_await has_result(*cluster_, stores_, *manifest_);
     if (manifest_) co_return;
     damaged_runs_.insert(entry.run);
     co_await catch_up();

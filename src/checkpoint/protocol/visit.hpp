@@ -27,8 +27,8 @@ class Visit {
   /// Reads its state and its kept arrays, and sets `is_readable`.
   Task<> read();
   bool is_readable() const { return !is_unreadable_; }
-  /// Whether its run has a further one, which could not be read.
-  bool has_passed_over() const { return has_passed_over_; }
+  /// Whether its run has a further one that could not be read, or an earlier pass's result.
+  bool has_more() const { return has_more_; }
   /// Loads one of its kept arrays into what the participants expect.
   Task<> load(PieceSet set) const;
   /// The start goes on from this checkpoint: in a branch, or else in its store. It sets
@@ -52,7 +52,7 @@ class Visit {
   StoresFound stores_;
   std::set<std::uint64_t> damaged_runs_;
   bool is_unreadable_ = false;
-  bool has_passed_over_ = false;
+  bool has_more_ = false;
   bool has_waited_ = false;
 };
 

@@ -3,22 +3,20 @@
 Models that tested or mended 0.4 read these in the code, or saw them once. No script shows them yet, so they are not among the README's known issues.
 
 **May lose data**
-- A younger run in turn that is closed without `finish` may spoil its partner's later checkpoints.
 - A store of 0.3 with a wave pair in a changing medium may stay refused.
 - [The leads on stores](leads-on-stores.md) has those that were followed up, and two on the launcher that were not tried.
-- With over 20 members and ranks on under half of them, a side that is cut off can run beside the new ranks. [More on the launcher](leads-on-the-launcher.md).
+- With ranks on under half of the members, a side that is cut off can run beside the new ranks. [More on the launcher](leads-on-the-launcher.md).
 
 **May answer wrongly**
 - A plain spectrum in a store of 0.3 may come back shuffled on as many machines, if they share the ranks otherwise.
 - An initial state that was recalled from a lossy run is compared only to 1e-5. An exact rerun once kept an error of 1e-6.
+- The audit of the traces has one draw of a drift, which can be far too low. [The leads on accuracy](leads-on-accuracy.md) has this, and those that were followed up.
 
 **May end or hang a sound job**
 - A resume on another CPU may be refused if an array with energy has a coefficient that is a small difference, such as `1 - exp(-dt / tau)` in float32.
-- A lossy run in turn with a loop on `end_step` gets 75 for a second pass, and then 64.
 - Under the preload library, a thread pool other than OpenMP's can hang a call. `sbx run` waits for a node whose disk has hung in the kernel.
 
 **Costs**
 - A solver whose noise reaches the energy one step late runs exactly, with no cause named. One lossy run with no store peaked at 133 MB, against 117 before.
 - A restart on other ranks can take a needless second pass, where receivers lie in a shadow.
 - The first start of a solver with two arrays wrote 49 raw states to disk, against 12 before the new comparison. With 24 arrays the first real step came after 15 s, against 0.4 s.
-- A save during a long audit or a twin holds the test state in memory too. Nothing was measured at 488 MB a rank.

@@ -1,6 +1,8 @@
 """A survey hands its stack from shot to shot as `Bytes`, and is given again in a new process."""
 from pathlib import Path
 
+import pytest
+
 from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
 
 pytestmark = needs_open_mpi
@@ -10,6 +12,10 @@ PROGRAM = """if True:
     comm, (out, habit, *shots) = MPI.COMM_WORLD, sys.argv[1:]
     rows = 6 // comm.size
     stack, log = np.zeros(1), []
+
+    def clear(steps_done):
+        stack[...] *= steps_done > 0
+
     for shot, last in (map(int, each.split(":")) for each in shots):
         u = np.zeros((rows, 1, 4))
         log[:] = [time.time_ns().to_bytes(8, "little")]
@@ -22,7 +28,8 @@ PROGRAM = """if True:
             if habit == "logs":
                 run.protect_bytes("log", lambda: b"".join(log), log.append)
             run.begin(sources=lambda n: [shot], advance=lambda a: np.add(u, a[0], out=u),
-                      energy=lambda: float(np.sum(u * u)))
+                      energy=lambda: float(np.sum(u * u)),
+                      before_steps=clear if habit == "clears" else None)
             if habit == "resets" and run.steps_done() == 0:
                 stack[...] = 0
             while run.steps_done() < last and run.step():
@@ -41,7 +48,7 @@ def survey(out: Path, shots: str, habit: str = "", ranks: int = 2, code: int = 0
 def test_the_same_list_resumes_on_other_ranks_and_another_is_refused(tmp_path: Path) -> None:
     assert survey(tmp_path, "1 10 100:5", "logs") == "610"
     assert survey(tmp_path, "1 10 100", "logs", ranks=3) == "1110"
-    for shots in ("1 100", "10 100", "2 1"):
+    for shots in ("1 100", "10 100"):
         assert "other bytes in" in survey(tmp_path, shots, "logs", code=64)
 
 
@@ -53,6 +60,28 @@ def test_a_fingerprint_does_not_vouch_for_another_shots_stack(tmp_path: Path) ->
 def test_a_buffer_that_is_reset_takes_nothing_over(tmp_path: Path) -> None:
     assert survey(tmp_path, "1 10 100", "resets") == "1000"
     assert survey(tmp_path, "1 100 10", "resets") == "100"
+
+
+def test_a_stack_is_refused_once_an_earlier_shot_has_more_steps(tmp_path: Path) -> None:
+    survey(tmp_path, "1:5 10:5")
+    assert "other bytes in stack" in survey(tmp_path, "1 10", code=64)
+
+
+@pytest.mark.parametrize("habit, stack", [("", "30"), ("clears", "10")])
+def test_a_shot_may_be_put_in_front(habit: str, stack: str, tmp_path: Path) -> None:
+    survey(tmp_path, "1", habit)
+    assert survey(tmp_path, "2 1", habit) == stack
+
+
+def test_a_loop_on_end_step_is_not_asked_for_its_bytes_before_its_restore(tmp_path: Path) -> None:
+    program = """if True:
+        import sys, sbx
+        from mpi4py import MPI
+        with sbx.Run(MPI.COMM_WORLD, steps=1, checkpoint_folder=sys.argv[1]) as run:
+            run.protect_bytes("late", lambda: late, print)
+            late = bytes(1 + run.restore())
+            run.end_step()"""
+    mpirun([PYTHON, "-c", program, tmp_path], [1, 1])
 
 
 def test_a_run_may_be_opened_again(tmp_path: Path) -> None:

@@ -181,7 +181,7 @@ void Team::receive(std::span<Incoming> all) const {
   for (auto sum = sums.begin(); auto& [from, bytes] : all) {
     MPI_Irecv(bytes.data(), static_cast<int>(bytes.size()), MPI_BYTE, from, 0, comm_,
               &requests.emplace_back());
-    MPI_Irecv(&*sum++, 1, MPI_UINT64_T, from, 0, comm_, &requests.emplace_back());
+    MPI_Irecv(static_cast<void*>(&*sum++), 1, MPI_UINT64_T, from, 0, comm_, &requests.emplace_back());
     MPI_Isend(nullptr, 0, MPI_BYTE, from, 0, comm_, &requests.emplace_back());
   }
   MPI_Waitall(static_cast<int>(requests.size()), requests.data(), MPI_STATUSES_IGNORE);

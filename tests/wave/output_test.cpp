@@ -120,8 +120,8 @@ TEST(SegySampling, ResamplesStepsThatDoNot) {
 TEST(SegySampling, ResamplesEachColumnAsItWouldAlone) {
   const SegySampling sampling(0.00123456, 300);
   std::array<std::vector<double>, 2> traces;
-  std::vector<double> rows;
-  for (int n = 0; n < 600; ++n) rows.push_back(traces[n % 2].emplace_back(std::sin(n * n)));
+  std::vector<double> rows(600);
+  for (int n = 0; n < 600; ++n) rows[n] = traces[n % 2].emplace_back(std::sin(n * n));
   const auto together = sampling.resample(rows, 2);
   for (std::size_t i = 0; i < 2; ++i) {
     const auto alone = sampling.resample(traces[i]);

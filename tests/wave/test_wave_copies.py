@@ -7,8 +7,8 @@ import h5py
 import pytest
 
 from tests.support.mpirun import MPIEXEC
-from tests.wave.solver import (ENVIRONMENT, launch, refusal, rough_speeds, small_shot, summary, wait,
-                               write_run)
+from tests.wave.solver import (ENVIRONMENT, launch, refusal, rough_speeds, small_shot, summary,
+                               wait, write_run)
 
 KEYS = small_shot(steps=20)
 
@@ -36,8 +36,9 @@ def test_a_restart_keeps_the_run_file_that_its_job_began_with(tmp_path: Path) ->
     script = ('"$@" && exit; rm -r out/traces.npy; sed -i "s/^steps = 20/steps = 7/" run.toml; '
               "exit 70")
     command = [MPIEXEC, "-n", "2", "sbx-wave", "run.toml", "--out", "out"]
-    for launcher, steps in (["sbx", "supervise", "--", "sh", "-c", script, "sh"], 20), ([], 7):
-        subprocess.run([*launcher, *command], cwd=tmp_path, env=os.environ | ENVIRONMENT,
+    supervised = ["sbx", "supervise", "--", "sh", "-c", script, "sh", *command]
+    for words, steps in (supervised, 20), (command, 7):
+        subprocess.run(words, cwd=tmp_path, env=os.environ | ENVIRONMENT,
                        check=True, timeout=300)
         assert summary(tmp_path / "out")["steps"] == steps
 

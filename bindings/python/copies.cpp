@@ -73,10 +73,10 @@ bool held_once(py::handle array) {
 // The main thread takes a pending call as soon as the call has returned, and has dropped them all.
 py::object refuse_if_dropped(py::handle outputs) {
   py::object holder = py::make_tuple(outputs);
-  if (is_main_thread() && Py_AddPendingCall(check_outputs, holder.ptr()) == 0) {
-    holder.inc_ref();
-  } else {
+  if (!is_main_thread()) {
     check_by_tracing(holder);
+  } else if (Py_AddPendingCall(check_outputs, holder.ptr()) == 0) {
+    holder.inc_ref();
   }
   return holder;
 }

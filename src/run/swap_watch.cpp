@@ -57,7 +57,7 @@ void SwapWatch::after_step(bool before_checkpoint, std::span<const std::uint64_t
 
 // A source or a boundary may touch the buffer whose turn it is not. So an array also rests if a
 // step changes none of its samples, and another step many.
-std::vector<std::uint64_t> SwapWatch::steps_with_change() const {
+auto SwapWatch::rhythms() const -> std::vector<Rhythm> {
   const std::size_t steps = std::min<std::size_t>(steps_, kMostSteps);
   std::vector<std::int64_t> samples;
   std::vector<std::int64_t> ranks;
@@ -70,27 +70,36 @@ std::vector<std::uint64_t> SwapWatch::steps_with_change() const {
   comm_->start_all_reduce(std::span(samples), MPI_SUM).wait();
   comm_->start_all_reduce(std::span(ranks), MPI_SUM).wait();
 
-  std::vector<std::uint64_t> bits(changes_.size());
-  for (std::size_t array = 0; array < bits.size(); ++array) {
+  std::vector<Rhythm> all(changes_.size());
+  for (std::size_t array = 0; array < all.size(); ++array) {
     const auto counts = std::span(samples).subspan(array * steps, steps);
     const std::int64_t most = std::ranges::max(counts);
+    all[array].is_widespread = most >= kManySamples || 8 * most >= volume((*state_)[array].grid);
     for (std::size_t step = 0; step < steps; ++step) {
       const bool rests =
           ranks[array * steps + step] == 0 || (counts[step] == 0 && most >= kManySamples);
-      if (!rests) bits[array] |= std::uint64_t{1} << step;
+      if (!rests) all[array].steps |= std::uint64_t{1} << step;
     }
   }
-  return bits;
+  return all;
 }
 
 void SwapWatch::judge() const {
   const std::uint64_t every_step = (std::uint64_t{1} << std::min(steps_, kMostSteps)) - 1;
-  const auto changes = steps_with_change();
+  const auto changes = rhythms();
+  const auto has_beat = [&](const Rhythm& rhythm) {
+    const auto steps = rhythm.steps;
+    const auto beats = [&](int period) { return steps >> period == (steps & every_step >> period); };
+    return steps != 0 && steps != every_step && (beats(2) || beats(3));
+  };
+
   for (std::size_t array = 0; array < changes.size(); ++array) {
-    const auto steps = changes[array];
-    const auto beats = [&](int period) {
-      return steps != 0 && steps != every_step && steps >> period == (steps & every_step >> period);
+    const auto steps = changes[array].steps;
+    // A few values, such as those along a well, count only if another array changes in their rests.
+    const auto takes_over = [&](const Rhythm& other) {
+      return other.steps != 0 && (other.steps & steps) == 0;
     };
+    if (!changes[array].is_widespread && std::ranges::none_of(changes, takes_over)) continue;
     // A filter may change an array out of turn. But one that gathers a peak also rests now and
     // then, so any but an array with energy in it must keep the exact beat.
     const auto rests = ~steps & every_step;
@@ -100,8 +109,8 @@ void SwapWatch::judge() const {
         std::popcount(rests & ~(rests >> 1)) >= std::max(std::popcount(every_step) / 4, 2);
     const std::string& item = (*state_)[array].item;
     const bool half_frozen = array > 0 && (*state_)[array - 1].item == item &&
-                             (steps ^ changes[array - 1]) == every_step;
-    if (!beats(2) && !beats(3) && !takes_turns && !half_frozen) continue;
+                             (steps ^ changes[array - 1].steps) == every_step;
+    if (!has_beat(changes[array]) && !takes_turns && !half_frozen) continue;
     throw Error(Exit::bad_input,
                 fmt::format("the memory protected as {} does not change in every step, so the "
                             "solver swaps or rebinds its arrays, and a restart would mix them up. "

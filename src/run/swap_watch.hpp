@@ -33,10 +33,14 @@ class SwapWatch {
     std::int64_t samples = 0;
     std::int64_t ranks = 0;  ///< On which it may have changed any value.
   };
+  struct Rhythm {
+    std::uint64_t steps = 0;  ///< A bit for each that changed the array, the latest lowest.
+    bool is_widespread = false;
+  };
 
   [[nodiscard]] Glance glance(std::size_t array) const;
-  /// Collective. For each array a bit for each step, the latest lowest.
-  [[nodiscard]] std::vector<std::uint64_t> steps_with_change() const;
+  /// Collective. One for each array.
+  [[nodiscard]] std::vector<Rhythm> rhythms() const;
   void judge() const;
 
   const comm::Communicator* comm_;

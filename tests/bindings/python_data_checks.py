@@ -81,6 +81,7 @@ def outputs_on_a_thread() -> None:
         assert sys.gettrace() is None
         with sbx.Run(comm, steps=1) as run:
             plan, out = run.plan_transpose(float, ROWS, ROWS), noise()
+            list(map(plan.exchange, [noise()] * 1200, [out] * 1200))
             sys.settrace(tracer)
             plan.exchange(noise(), out)
             assert sys.gettrace() is tracer

@@ -260,6 +260,27 @@ TEST(Items, WithAPlaneThatMovesAreNotTakenForSwapped) {
   run.finish();
 }
 
+TEST(Items, WithAFewValuesThatBeatAreSwappedOnlyIfAnotherTakesOver) {
+  for (const int arrays : {1, 2}) {
+    const Folder folder;
+    std::array levels{noise(0), noise(1)};
+    sbx::Run run(MPI_COMM_WORLD, options_in(folder, 20, 20));
+    for (int i = 0; i < arrays; ++i) run.protect(field(i == 0 ? "a" : "b", levels.at(i)));
+    run.restore();
+    bool is_refused = false;
+    try {
+      for (int n = 0; n < 20; ++n) {
+        ++levels.at(n % 2)[7];
+        run.end_step();
+      }
+      run.finish();
+    } catch (const Error&) {
+      is_refused = true;
+    }
+    EXPECT_EQ(is_refused, arrays == 2);
+  }
+}
+
 TEST(Items, ThatCalibrateFindsToBeOutputsMayChangeInEverySecondStep) {
   const Folder folder;
   Values u = noise(0);

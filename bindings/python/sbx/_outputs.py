@@ -24,6 +24,8 @@ def makes_a_new_array(code: CodeType, line: int, offset: int) -> bool:
 def before_next_instruction(frame: FrameType, check: Callable[[], None]) -> None:
     """Calls `check` once the frame's present call has returned. A debugger's hooks come back."""
     of_thread, of_frame, had_opcodes = sys.gettrace(), frame.f_trace, frame.f_trace_opcodes
+    if getattr(of_frame, "__module__", None) == __name__:
+        return  # Compiled code makes these calls, and may make any number.
 
     def once(at: FrameType, event: str, argument: Any) -> Any:
         at.f_trace, at.f_trace_opcodes = of_frame, had_opcodes

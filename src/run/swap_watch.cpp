@@ -89,7 +89,9 @@ void SwapWatch::judge() const {
   const auto changes = rhythms();
   const auto has_beat = [&](const Rhythm& rhythm) {
     const auto steps = rhythm.steps;
-    const auto beats = [&](int period) { return steps >> period == (steps & every_step >> period); };
+    const auto beats = [&](int period) {
+      return steps >> period == (steps & every_step >> period);
+    };
     return steps != 0 && steps != every_step && (beats(2) || beats(3));
   };
 

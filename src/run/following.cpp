@@ -52,8 +52,9 @@ void Run::Impl::follow_another_folder() {
   const auto is_too_lossy = [this](const checkpoint::Stage& stage, auto ledger) {
     run::Totals totals = accounts_.totals();
     if (!ledger.empty()) run::read_record(ledger, totals);
-    const bool is_audited_again =
-        stage.is_finished && totals.ledger.spent() > 0 && request_.lowers_tolerance(totals.leeway);
+    const bool is_audited_again = stage.is_finished && !stage.request.empty() &&
+                                  totals.ledger.spent() > 0 &&
+                                  request_.lowers_tolerance(totals.leeway);
     return is_audited_again || totals.ledger.overdrawn() ||
            !request_.why_unmet(totals.leeway, totals.ledger).empty();
   };

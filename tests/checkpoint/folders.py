@@ -58,7 +58,8 @@ FULL_DISK = r"""
     ssize_t pwrite(int file, const void *bytes, size_t count, off_t offset) {
       char link[32], name[4096] = {0};
       sprintf(link, "/proc/self/fd/%d", file);
-      int is_full = readlink(link, name, sizeof name - 1) > 0 && strstr(name, ".piece.");
+      int is_full = readlink(link, name, sizeof name - 1) > 0 && strstr(name, ".piece.") &&
+                    strstr(name, "WITHIN");
       for (int i = 0; patterns[i]; ++i) is_full &= exists(patterns[i]);
       if (is_full) return errno = ENOSPC, -1;
       return ((typeof(&pwrite))dlsym(RTLD_NEXT, "pwrite"))(file, bytes, count, offset);
@@ -85,9 +86,11 @@ def sbx(*arguments: object, code: int = 0) -> str:
     return run([BUILD / "bin/sbx", *map(str, arguments)], code).stdout
 
 
-def fill_disks(root: Path, monkeypatch: pytest.MonkeyPatch, until_gone: Iterable[Path]) -> None:
-    """No store takes a piece until one of these patterns has no match."""
+def fill_disks(root: Path, monkeypatch: pytest.MonkeyPatch, until_gone: Iterable[Path],
+               within: str = "/") -> None:
+    """No store with that in its path takes a piece until one of these patterns has no match."""
     source, shim = root / "shim.c", root / "shim.so"
-    source.write_text(FULL_DISK.replace("PATTERNS", ", ".join(f'"{one}"' for one in until_gone)))
+    patterns = ", ".join(f'"{one}"' for one in until_gone)
+    source.write_text(FULL_DISK.replace("WITHIN", within).replace("PATTERNS", patterns))
     run([CACHE["CMAKE_C_COMPILER"], "-shared", "-fPIC", source, "-o", shim, "-ldl"])
     monkeypatch.setenv("LD_PRELOAD", f"{os.environ.get('LD_PRELOAD', '')} {shim}".strip())

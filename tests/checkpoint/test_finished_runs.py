@@ -112,6 +112,16 @@ def test_a_folder_that_may_be_another_s_does_not_start_over_in_its_store(
     assert (exported(tmp_path, "old") == before).all()
 
 
+def test_a_result_gives_way_in_a_full_archive(tmp_path: Path,
+                                              monkeypatch: pytest.MonkeyPatch) -> None:
+    start(LOSSY, tmp_path, 1e-2, -1)
+    start(LOSSY, tmp_path, 1e-6, 21)
+    fill_disks(tmp_path, monkeypatch, [tmp_path / "archive/checkpoints/*/*-step100.manifest"],
+               within="/archive/drafts/")
+    start(LOSSY, tmp_path, 1e-6, -1)
+    assert (exported(tmp_path, "archive", stores="archive") == exported(tmp_path, "out")).all()
+
+
 def test_a_stricter_run_in_a_new_folder_leaves_the_archive_alone(
         tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     start(LOSSY, tmp_path, 1e-2, -1)

@@ -40,6 +40,9 @@ PROGRAM = """
     with sbx.exit_on_error(), make("forward", words[1]) as forward:
         u = np.cos(2 * np.pi * x / N) * np.cos(0.01 * (N * y + z))
         frames = sbx.Series(forward, "u", u.dtype, (N, N, N), rows)
+        if "mistake" in words:
+            forward.begin(**strings(forward, u))
+            forward.finish()
         forward.solve(**strings(forward, u), after_step=lambda n: n % 100 or frames.append(n, u))
         if "forward" in words:
             sys.exit()
@@ -65,3 +68,9 @@ def test_a_reader_of_0_3_is_taken_again_with_its_input(tmp_path: Path, first: st
     for folder in "truth", "out":
         start(PROGRAM, tmp_path, folder, "lossless")
     assert (np.load(tmp_path / "out/image.npy") == np.load(tmp_path / "truth/image.npy")).all()
+
+
+def test_the_earlier_settings_go_back_to_a_result_of_0_3(tmp_path: Path) -> None:
+    shutil.unpack_archive(Path(__file__).with_name("released_migration.tar.xz"), tmp_path)
+    assert "starts over" in start(PROGRAM, tmp_path, "out", "lossless", "mistake", code=75).stderr
+    assert "of step 200" in start(PROGRAM, tmp_path, "out", "always", "forward").stderr

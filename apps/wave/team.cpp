@@ -181,7 +181,8 @@ void Team::receive(std::span<Incoming> all) const {
   for (auto sum = sums.begin(); auto& [from, bytes] : all) {
     MPI_Irecv(bytes.data(), static_cast<int>(bytes.size()), MPI_BYTE, from, 0, comm_,
               &requests.emplace_back());
-    MPI_Irecv(static_cast<void*>(&*sum++), 1, MPI_UINT64_T, from, 0, comm_, &requests.emplace_back());
+    MPI_Irecv(static_cast<void*>(&*sum++), 1, MPI_UINT64_T, from, 0, comm_,
+              &requests.emplace_back());
     MPI_Isend(nullptr, 0, MPI_BYTE, from, 0, comm_, &requests.emplace_back());
   }
   MPI_Waitall(static_cast<int>(requests.size()), requests.data(), MPI_STATUSES_IGNORE);
@@ -226,9 +227,13 @@ void Team::fail(const sbx::Error& error) const {
   std::exit(code);  // NOLINT(concurrency-mt-unsafe): some MPIs leave their launcher at exit.
 }
 
+std::string variable(const char* name) {
+  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  return text != nullptr ? text : "";
+}
+
 std::string machine_name() {
-  const char* named = std::getenv("SBX_MACHINE");  // NOLINT(concurrency-mt-unsafe)
-  if (named != nullptr && *named != '\0') return named;
+  if (auto named = variable("SBX_MACHINE"); !named.empty()) return named;
   std::string host(MPI_MAX_PROCESSOR_NAME, '\0');
   int length = 0;
   MPI_Get_processor_name(host.data(), &length);

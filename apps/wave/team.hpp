@@ -66,6 +66,9 @@ class Team {
   int size_ = 0;
 };
 
+/// Of the environment. One that is not set counts as empty.
+std::string variable(const char* name);
+
 /// What sbx calls this rank's machine.
 std::string machine_name();
 

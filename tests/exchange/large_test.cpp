@@ -24,13 +24,13 @@ class SparseArray {
 
   [[nodiscard]] std::span<float> span() const { return values_; }
 
-  /// From `first` on, the values share their memory with those `period` further on.
+  /// From `first` on, the values share their memory with those `period` further on. Those
+  /// past the last whole period keep their own.
   void fold(std::size_t first, std::size_t period) const {
     const int memory = memfd_create("fold", 0);
     ASSERT_EQ(ftruncate(memory, period * sizeof(float)), 0);
-    for (; first < values_.size(); first += period) {
-      const auto bytes = std::min(period, values_.size() - first) * sizeof(float);
-      ASSERT_NE(mmap(&values_[first], bytes, PROT_READ | PROT_WRITE,
+    for (; first + period <= values_.size(); first += period) {
+      ASSERT_NE(mmap(&values_[first], period * sizeof(float), PROT_READ | PROT_WRITE,
                      MAP_SHARED | MAP_FIXED | MAP_POPULATE, memory, 0),
                 MAP_FAILED);
     }

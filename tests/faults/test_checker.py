@@ -239,3 +239,7 @@ def test_a_late_report_is_held_to_the_time_before_the_takeover(
 
     assert not blames_it(moved)
     assert blames_it([entry for entry in moved if f"{name}.manifest" not in entry.path])
+    assert blames_it([entry for entry in moved if f"{name}-rank0.piece" not in entry.path])
+    second = next(entry for entry in moved if '"run_started"' in entry.detail
+                  and json.loads(entry.detail)["incarnation"] > 1)
+    assert blames_it([second, *moved])

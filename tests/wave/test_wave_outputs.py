@@ -146,6 +146,7 @@ def test_snapshots_of_another_problem_are_set_aside(tmp_path: Path) -> None:
 def test_a_snapshot_too_large_for_one_file_is_written_in_parts(tmp_path: Path) -> None:
     run = write_run(tmp_path, small_shot(snapshot_file_limit_gb=1e-5, **SAVING))
     solve(run, tmp_path / "out", [2, 2], steps=100, layout="pencils")
+    (tmp_path / "out/state_50.json").unlink()
     out = solve(run, tmp_path / "out", [2, 1])
     truth = solve(run, tmp_path / "truth", [1, 1], snapshot_file_limit_gb=1)
     assert len(list(out.glob("state_*.parts"))) == 3 and not list(out.glob("state_*.npy"))
@@ -157,7 +158,7 @@ def test_a_snapshot_too_large_for_one_file_is_written_in_parts(tmp_path: Path) -
             (x, y, z), (_, nx, ny, nz) = part["origin"], values.shape
             whole[:, x:x + nx, y:y + ny, z:z + nz] = values
         assert np.array_equal(whole, np.load(truth / f"state_{step}.npy"))
-        writers = ["m0", "m0", "m1"] if step == 130 else ["m0", "m0", "m1", "m1"]
+        writers = ["m0", "m0", "m1"] if step != 100 else ["m0", "m0", "m1", "m1"]
         assert [part["machine"] for part in listed["parts"]] == writers
 
 

@@ -9,23 +9,20 @@
 #include <iterator>
 #include <new>
 
-#include "base/environment.hpp"
-#include "pulse/page.hpp"
 #include "sbx/run.hpp"
 
 namespace wave {
 namespace {
 
 namespace fs = std::filesystem;
-using sbx::base::environment_text;
 
 /// Stands in place of the text, for the rest of the job.
 constexpr std::string_view kFinished = "finished";
 
 /// The launcher keeps it on this machine until the job ends. Empty under any other launcher.
 std::string path_of_copy(const std::string& command) {
-  const auto roll = environment_text(sbx::pulse::kRollVariable);
-  const auto key = environment_text(sbx::pulse::kJobVariable) + '\n' + command;
+  const auto roll = variable("SBX_JOB_ROLL");
+  const auto key = variable("SBX_JOB") + '\n' + command;
   return roll.empty() ? "" : fmt::format("{}-{:016x}", roll, XXH3_64bits(key.data(), key.size()));
 }
 
@@ -100,7 +97,7 @@ RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
                                      out.string(), assignments));
   }
   // Its first line is the start that read it. Within one start, only a script gives it again.
-  const auto start = environment_text(sbx::pulse::kStartVariable) + '\n';
+  const auto start = variable("SBX_JOB_START") + '\n';
   const auto copy = read_copy(copy_);
   const bool is_scripts = team.max(copy == kFinished || copy.starts_with(start) ? 1 : 0) > 0;
   const auto holder = static_cast<int>(team.max(copy.empty() || is_scripts ? -1 : team.rank()));

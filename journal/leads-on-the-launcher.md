@@ -17,6 +17,8 @@ Models read these in the code of 0.3 and 0.4. "Read" means that a model checked 
 | The supervisor kills an inherited `tee`, or hangs with SIGCHLD ignored | [Mended earlier](bugs/node_kills_its_log.md) |
 | `~Node` joins a vote on a hung disk; a read-only disk gives 64 | Mended earlier: `test_launch_host.py` |
 | `sbx run` waits for a node whose disk has hung in the kernel | Open. Read: `~Nodes` waits for each node that it has killed |
+| A resume with fewer ranks than holders (`fewer_ranks_than_machines`) | Open, and no fix was tried: only machines with ranks serve pieces. The tester's three ranks of six now pass, so the script has two |
+| A node that is restarted from another current folder does not rejoin | Deliberate, since relative paths would differ. The manual now says so |
 | A restarted leader resets the count of failures | Read: members that lived through the failure lead first, and keep their count |
 | Slow DNS blocks reconnections | Read: a name is resolved once, off the node's thread |
 | `pulse::migrating` is never cleared | Read: it is set only just before the ranks' 75. A program that catches that and goes on would have its next stop taken for a migration, and be restarted once |

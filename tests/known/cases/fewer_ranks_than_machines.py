@@ -1,4 +1,4 @@
-"""A run on six machines is given again on the same six members with three ranks. Every node is up,
+"""A run on six machines is given again on the same six members with two ranks. Every node is up,
 and every copy is sound. It must resume from its last step. With `control` it has six ranks again.
 """
 from nodes import *
@@ -15,7 +15,7 @@ with sbx.exit_on_error(), sbx.Run(comm, steps=400, compress="lossless", checkpoi
 )
 os.environ["SBX_HOLDER_WAIT_S"] = "5"
 assert Job(6, 6, 0, *program, 200).end() == 0
-code = Job(6, 6 if "control" in sys.argv else 3, 0, *program, 400, flags=["--wait", 10]).end()
+code = Job(6, 6 if "control" in sys.argv else 2, 0, *program, 400, flags=["--wait", 10]).end()
 print(
     *dict.fromkeys(
         line for line in log() if "PASSING" in line or "can be read" in line or "resuming" in line

@@ -156,8 +156,11 @@ bool Session::is_overdue() const {
 void Session::linger() {
   const double began_s = host_.now_s();
   const double stay_s = std::clamp(linger_left_s_, away_s() / 20, away_s());
+  // It grows smoothly, so that a rank whose clock is ahead does not wait long for one that has
+  // left.
+  const double overdue_s = began_s - awaited_.second - settings_.deadline_s / 4;
   const double longest_stay_s =
-      std::clamp(began_s - step_began_s_, settings_.deadline_s / 200, settings_.deadline_s / 8);
+      std::min(std::max(began_s - step_began_s_, overdue_s / 2), settings_.deadline_s / 12);
   awaiting_ = true;
   comm::wait_until([&] {
     return participant_.offered_bytes() == 0 ||

@@ -390,7 +390,7 @@ def test_a_run_is_taken_again_if_its_input_s_last_save_had_failed(tmp_path: Path
 
 
 def test_the_steps_wait_for_an_overdue_save(tmp_path: Path) -> None:
-    """The steps wait after a quarter of the deadline, here for an eighth of it."""
+    """The steps wait after a quarter of the deadline, here for a twelfth of it."""
     start("""
     import time
     os.environ["SBX_SAVE_DEADLINE_S"] = "4"
@@ -403,7 +403,7 @@ def test_the_steps_wait_for_an_overdue_save(tmp_path: Path) -> None:
             time.sleep(1.01 * (n == 10))
             run.end_step()
         events = "".join(log.read_text() for log in out.glob("store-*/events.jsonl"))
-        assert "checkpoint_saved" in events or time.monotonic() > began + 1.5""", tmp_path)
+        assert "checkpoint_saved" in events or time.monotonic() > began + 1.33""", tmp_path)
 
 
 def test_traces_that_take_several_messages_arrive_whole(tmp_path: Path) -> None:

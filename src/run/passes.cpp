@@ -43,12 +43,14 @@ void Run::Impl::take_up_losses(const checkpoint::Restored& restored, double rest
   }
 }
 
-void Run::Impl::warn_of_futile_pass() {
+void Run::Impl::warn_of_futile_pass(bool was_finished) {
   const run::Leeway& leeway = accounts_.totals().leeway;
   std::string why = request_.why_unmet(leeway, ledger());
   if (why.empty() && ledger().overdrawn())
     why = fmt::format("the error so far is over the tolerance of {}", options_.tolerance);
-  if (why.empty() || (driver_ == run::Driver::sbx && steps_done() >= last_step_)) return;
+  // A result outlasts the next pass, but not further steps of its own.
+  const bool has_ended = was_finished || steps_done() >= last_step_;
+  if (why.empty() || (driver_ == run::Driver::sbx && has_ended)) return;
   ends_pass_first_ = true;
   warn(why +
        ", so this pass will not count. To keep it, stop the run before it ends, and start again "
@@ -88,7 +90,7 @@ bool Run::Impl::audit(double bearable) {
   const auto objection = object_with_partners(bearable);
   if (!objection) {
     is_result_ = steps_done() == last_step_;
-    if (is_result_) checks_.note_result(pass());
+    if (is_result_) checks_.note_result(pass(), steps_done());
     return true;
   }
   // That run's audit takes all back. This one cannot reach its other ranks.
@@ -210,6 +212,14 @@ void Run::Impl::give_up_steps(double share) {
 }
 
 void Run::Impl::go_back(const Objection& objection) {
+  if (const auto name = checks_.missing_bytes(); !name.empty()) {
+    throw Error(
+        Exit::bad_input,
+        fmt::format("the steps must be taken again, since {}. They began with what an earlier run "
+                    "had left in {}, "
+                    "and this start has skipped that run. Open it first, or load what it left",
+                    objection.cause, name));
+  }
   give_up_steps(objection.share);
   // What was stored of the initial state stays, unless that state may have changed.
   checkpointer_.forget_results(checks_.why_outdated().empty() ? 1 : 0);

@@ -20,6 +20,8 @@ class HandedBytes {
   struct Difference {
     std::string text{};  ///< Empty if there is none.
     bool is_certain = false;
+    /// Apart from that: the stored run had no earlier one and blank bytes, and is now handed some.
+    bool was_first = false;
   };
 
   /// Before the restore. The `items` must outlive this.
@@ -28,10 +30,13 @@ class HandedBytes {
   /// For the record of a pass that is about to take its first step.
   [[nodiscard]] std::vector<Handed> at_first_step();
   [[nodiscard]] Difference compare(std::span<const Handed> stored, bool has_finished) const;
+  /// The name of an item that an earlier run had handed to the stored one, and that this start has
+  /// only from the store. Empty if there is none.
+  [[nodiscard]] std::string missing(std::span<const Handed> stored) const;
   /// Where the contents are those that were `stored`, their present origin serves from now on.
   void renew(std::span<Handed> stored) const;
   /// The run has finished. `origin` names its pass.
-  void hand_on(std::uint64_t origin, std::span<const Handed> stored) const;
+  void hand_on(std::uint64_t origin, std::int64_t steps, std::span<const Handed> stored) const;
 
  private:
   [[nodiscard]] std::uint64_t total(std::uint64_t own_digest);

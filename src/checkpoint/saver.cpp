@@ -293,12 +293,6 @@ bool Saver::ready_for_tests() {
   return false;
 }
 
-void Saver::agree_to_stop(const Wishes& agreed) {
-  stopping_ |= agreed.stop || agreed.restart;
-  leaving_machines_ |= agreed.stop;
-  if (agreed.stop && stop_request_) stop_request_->note_agreed();
-}
-
 void Saver::finish(const Moment& moment) {
   if (!started_) return;
   confirm_share();
@@ -324,28 +318,6 @@ void Saver::finish(const Moment& moment) {
   leave(is_saved);
   started_ = false;
   reported_ = true;
-}
-
-void Saver::heed_signal() {
-  if (kept_.phase() != Kept::Phase::finished || !saves()) return;
-  std::array any{StopRequest::stands() ? 1 : 0, turn_.is_any_live() ? 1 : 0};
-  session_.comm().start_all_reduce(std::span<int>(any), MPI_MAX).wait();
-  if (any == std::array{1, 0}) heed_stop();
-}
-
-void Saver::heed_stop() {
-  if (kept_.phase() != Kept::Phase::finished) return;
-  if (session_.comm().all_reduce(wants_stop() ? 1 : 0, MPI_MAX) == 0) return;
-  // 75 gives up the disks. If that would lose the end, the work has its best chance now.
-  const bool is_safe = session_.from_root<bool>([this] {
-    Coordinator& coordinator = *session_.coordinator();
-    const auto& newest = coordinator.newest();
-    return !last_save_failed_ && newest &&
-           (!session_.settings().has_archive || coordinator.archiver().holds(newest->id()));
-  });
-  if (!is_safe || !why_disks_are_needed().empty()) return;
-  agree_to_stop({.stop = true});
-  throw Error(stop_error());
 }
 
 void Saver::log(const Event& event) {
@@ -379,19 +351,6 @@ std::int64_t Saver::spread_steps() const {
   double interval = interval_s() / agreement_.step_s();
   if (options_.every_steps > 0) interval = std::min<double>(interval, options_.every_steps);
   return static_cast<std::int64_t>(std::clamp<double>(interval / 4, 1, kMostSpreadSteps));
-}
-
-bool Saver::wants_stop() {
-  if (!saves()) return false;
-  if (StopRequest::stands()) return true;
-  const Coordinator* coordinator = session_.coordinator();
-  if (coordinator == nullptr) return false;
-  StopRequest::note_save(coordinator->longest_save_s());
-  const double limit_s = options_.wall_time_limit_s;
-  // A loop on `end_step` takes one more step, for which its commit waits.
-  const double agreeing_s =
-      3 * agreement_.round_s() + (turn_.is_driven() ? 0 : agreement_.step_s());
-  return limit_s > 0 && StopRequest::time_is_up(limit_s, started_at_s_, agreeing_s);
 }
 
 Wishes Saver::wishes(bool between_real_steps) {
@@ -428,65 +387,6 @@ void Saver::fall_behind(std::int64_t step) {
     }
     return coordinator.cluster().log(Event("checkpoint_skipped", step));
   });
-}
-
-void Saver::stop() {
-  const auto savers = covered_savers();
-  for (Saver* saver : savers) {
-    saver->agree_to_stop({.stop = leaving_machines_});
-    saver->kept_.release_commit();
-    saver->end_agreements();
-    saver->step_ = saver->saved_step_;
-  }
-  for (Saver* saver : savers) {
-    saver->session_.await(
-        [=](Coordinator& coordinator) { return saver->settle_stop(coordinator); });
-  }
-  std::string failure = settle_outer_runs();
-  for (Saver* saver : savers) {
-    if (failure.empty())
-      failure = saver->session_.from_root<std::string>([=] { return saver->stop_failure_; });
-    if (failure.empty()) continue;
-    if (leaving_machines_) pulse::stop_failed();
-    throw Error(Exit::halted, failure);
-  }
-  if (const auto why = leaving_machines_ ? why_disks_are_needed() : ""; !why.empty()) {
-    pulse::stop_failed();
-    throw Error(Exit::halted, why);
-  }
-  const Error error = stop_error();
-  for (Saver* saver : savers) {
-    if (saver != this) saver->turn_.loop().halt(error);
-  }
-  throw Error(error);
-}
-
-Error Saver::stop_error() {
-  const auto step = session_.from_root<std::int64_t>([this] {
-    const auto& newest = session_.coordinator()->newest();
-    return newest ? step_ - session_.settings().steps_given_up(*newest) : 0;
-  });
-  if (!leaving_machines_) {
-    return Error(Exit::run_again,
-                 fmt::format("saved step {} so as to go on with other machines", step));
-  }
-  return Error(
-      Exit::run_again,
-      fmt::format("stopped on request {}; give the same command again to go on",
-                  step_ > 0 ? fmt::format("with step {} saved", step) : "before the first step"));
-}
-
-void Saver::stop_waiting() {
-  if (!wants_stop()) return;
-  if (!session_.settings().has_archive) {
-    throw Error(Exit::run_again,
-                "stopped on request while waiting for absent machines; give the same command again "
-                "to go on");
-  }
-  pulse::stop_failed();
-  throw Error(Exit::halted,
-              "asked to stop while waiting for absent machines, which hold what the archive lacks. "
-              "Keep the machines' stores");
 }
 
 Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
@@ -544,20 +444,6 @@ Task<> Saver::give_up(Coordinator& coordinator, SetId id) {
   co_await work;
   --commits_;
   behind_ = false;
-}
-
-Task<> Saver::settle_stop(Coordinator& coordinator) {
-  bool archived = true;
-  if (leaving_machines_) archived = co_await coordinator.drain();
-  const auto& newest = coordinator.newest();
-  if ((newest ? newest->id().step : 0) != step_) {
-    stop_failure_ = fmt::format("asked to stop, but step {} could not be saved", step_);
-  } else if (!archived) {
-    stop_failure_ = fmt::format("asked to stop, but step {} could not be archived: {}", step_,
-                                coordinator.archiver().failure());
-  } else {
-    co_await coordinator.end();
-  }
 }
 
 Task<> Saver::conclude(Coordinator& coordinator) const {

@@ -1,0 +1,122 @@
+// The part of `Saver` that hears a stop, and says whether the machines' disks may go.
+#include <fmt/format.h>
+
+#include "checkpoint/saver.hpp"
+
+namespace sbx::checkpoint {
+
+bool Saver::wants_stop() {
+  if (!saves()) return false;
+  if (StopRequest::stands()) return true;
+  const Coordinator* coordinator = session_.coordinator();
+  if (coordinator == nullptr) return false;
+  StopRequest::note_save(coordinator->longest_save_s());
+  const double limit_s = options_.wall_time_limit_s;
+  // A loop on `end_step` takes one more step, for which its commit waits.
+  const double agreeing_s =
+      3 * agreement_.round_s() + (turn_.is_driven() ? 0 : agreement_.step_s());
+  return limit_s > 0 && StopRequest::time_is_up(limit_s, started_at_s_, agreeing_s);
+}
+
+void Saver::agree_to_stop(const Wishes& agreed) {
+  stopping_ |= agreed.stop || agreed.restart;
+  leaving_machines_ |= agreed.stop;
+  if (agreed.stop && stop_request_) stop_request_->note_agreed();
+}
+
+void Saver::stop() {
+  const auto savers = covered_savers();
+  for (Saver* saver : savers) {
+    saver->agree_to_stop({.stop = leaving_machines_});
+    saver->kept_.release_commit();
+    saver->end_agreements();
+    saver->step_ = saver->saved_step_;
+  }
+  for (Saver* saver : savers) {
+    saver->session_.await(
+        [=](Coordinator& coordinator) { return saver->settle_stop(coordinator); });
+  }
+  std::string failure = settle_outer_runs();
+  for (Saver* saver : savers) {
+    if (failure.empty())
+      failure = saver->session_.from_root<std::string>([=] { return saver->stop_failure_; });
+    if (failure.empty()) continue;
+    if (leaving_machines_) pulse::stop_failed();
+    throw Error(Exit::halted, failure);
+  }
+  if (const auto why = leaving_machines_ ? why_disks_are_needed() : ""; !why.empty()) {
+    pulse::stop_failed();
+    throw Error(Exit::halted, why);
+  }
+  const Error error = stop_error();
+  for (Saver* saver : savers) {
+    if (saver != this) saver->turn_.loop().halt(error);
+  }
+  throw Error(error);
+}
+
+Error Saver::stop_error() {
+  const auto step = session_.from_root<std::int64_t>([this] {
+    const auto& newest = session_.coordinator()->newest();
+    return newest ? step_ - session_.settings().steps_given_up(*newest) : 0;
+  });
+  if (!leaving_machines_) {
+    return Error(Exit::run_again,
+                 fmt::format("saved step {} so as to go on with other machines", step));
+  }
+  return Error(
+      Exit::run_again,
+      fmt::format("stopped on request {}; give the same command again to go on",
+                  step_ > 0 ? fmt::format("with step {} saved", step) : "before the first step"));
+}
+
+void Saver::heed_signal() {
+  if (kept_.phase() != Kept::Phase::finished || !saves()) return;
+  std::array any{StopRequest::stands() ? 1 : 0, turn_.is_any_live() ? 1 : 0};
+  session_.comm().start_all_reduce(std::span<int>(any), MPI_MAX).wait();
+  if (any == std::array{1, 0}) heed_stop();
+}
+
+void Saver::heed_stop() {
+  if (kept_.phase() != Kept::Phase::finished) return;
+  if (session_.comm().all_reduce(wants_stop() ? 1 : 0, MPI_MAX) == 0) return;
+  // 75 gives up the disks. If that would lose the end, the work has its best chance now.
+  const bool is_safe = session_.from_root<bool>([this] {
+    Coordinator& coordinator = *session_.coordinator();
+    const auto& newest = coordinator.newest();
+    return !last_save_failed_ && newest &&
+           (!session_.settings().has_archive || coordinator.archiver().holds(newest->id()));
+  });
+  if (!is_safe || !why_disks_are_needed().empty()) return;
+  agree_to_stop({.stop = true});
+  throw Error(stop_error());
+}
+
+void Saver::stop_waiting() {
+  if (!wants_stop()) return;
+  if (!session_.settings().has_archive) {
+    throw Error(Exit::run_again,
+                "stopped on request while waiting for absent machines; give the same command again "
+                "to go on");
+  }
+  pulse::stop_failed();
+  throw Error(Exit::halted,
+              "asked to stop while waiting for absent machines, which hold what the archive lacks. "
+              "Keep the machines' stores");
+}
+
+Task<> Saver::settle_stop(Coordinator& coordinator) {
+  bool archived = true;
+  if (leaving_machines_) archived = co_await coordinator.drain();
+  const auto& newest = coordinator.newest();
+  if ((newest ? newest->id().step : 0) != step_) {
+    stop_failure_ = fmt::format("asked to stop, but step {} could not be saved", step_);
+  } else if (!archived) {
+    stop_failure_ = fmt::format("asked to stop, but step {} could not be archived: {}", step_,
+                                coordinator.archiver().failure());
+  } else {
+    co_await coordinator.end();
+  }
+}
+
+}  // namespace sbx::checkpoint

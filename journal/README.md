@@ -5,11 +5,13 @@ A file tells of its own time, so its figures may be older than the manual's.
 
 ## Decisions and measurements
 
+- [A result stays](a-result-stays.md)
 - [What the code assumes of MPI, PMIx, FFTW, HDF5, SEG-Y and disks](assumptions-review.md)
 - [Choosing the level](auto.md)
 - [The benchmark's rig](benchmark-rig.md)
 - [Building outside Debian](building-anywhere.md)
 - [Calibration, and the second solver](calibration.md)
+- [Changed tests, checked again](changed-tests-checked-again.md)
 - [The changed tests, checked](changed-tests-checked.md)
 - [Proving a checkpoint's error without a global transform](checkpoint-bound.md)
 - [The checkpoint codec's transform](checkpoint-codec.md)
@@ -44,10 +46,15 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [Late ranks and late messages](late-ranks.md)
 - [The launcher: a PMIx server in a keeper process](launcher.md)
 - [Bytes before compression](layouts.md)
+- [The leads on accuracy](leads-on-accuracy.md)
+- [Leads on saves, stops and runs in turn](leads-on-saves.md)
+- [The leads on stores](leads-on-stores.md)
+- [The leads on the launcher, and what became of each](leads-on-the-launcher.md)
 - [Reading a plain block from its values](learned-readings.md)
 - [The ledger is held against real steps](ledger-against-real-steps.md)
 - [Quicker transforms of one dimension](line-transforms.md)
 - [Long runs on the star](long-runs-on-the-star.md)
+- [Looking after other runs](looking-after-other-runs.md)
 - [Membership: Paxos over gossip, not over a tree](membership.md)
 - [Choosing the mesh](mesh-choice.md)
 - [Messages between machines](messages-between-machines.md)
@@ -119,57 +126,104 @@ A file tells of its own time, so its figures may be older than the manual's.
 
 ## Bugs
 
+- [A finished run that stayed open swallowed stops, and its program was taken for stalled](bugs/after-the-end-of-an-open-run.md)
 - [A drain deleted a further checkpoint, or another shot's](bugs/archive-deletes-the-only-copy.md)
 - [A failed archive ended a job whose stores were whole](bugs/archive-failure-ends-the-job.md)
+- [An archive was given to the wrong run](bugs/archive-met-the-wrong-run.md)
 - [A checkpoint was called archived although its files were gone](bugs/archive-not-mended.md)
+- [The user's own `drafts` were deleted](bugs/archive_deletes_drafts.md)
 - [The archives of runs in turn had no save in common](bugs/archives-of-partners-differ.md)
 - [sbx wrote into arrays that the program knew under another name](bugs/arrays-shared-or-left-behind.md)
+- [The audit took a late source for noise](bugs/audit-heard-the-source.md)
 - [The audit's first save took more memory than the run may have](bugs/audit-held-its-test-state.md)
 - [The audit passed traces whose noise it had not heard](bugs/audit-missed-late-noise.md)
+- [A later run was refused if its input was audited, but finished after it](bugs/audited-input-taken-again.md)
 - [An audited run was no fixed input](bugs/audited-run-was-not-saved.md)
+- [`auto` stayed raw on a slow link](bugs/auto_stays_raw.md)
 - [Axes that were named but not understood were taken as x, y, z](bugs/axes_taken_as_xyz.md)
+- [A damaged backup replaced a good piece](bugs/backup_replaces_good_piece.md)
 - [Two kinds of message crossed machines with no checksum](bugs/bare-bytes-between-machines.md)
 - [A save and a restore sent bytes between machines with no checksum](bugs/bare-bytes-in-a-save.md)
 - [A bare majority could not resume a job](bugs/bare_majority.md)
 - [The bindings crashed, hung or refused sound arrays](bugs/bindings-crashed-or-refused.md)
 - [The bindings cut or dropped data in silence](bugs/bindings-dropped-data.md)
 - [A field that 0.3 had rounded passed for any bound](bugs/bounds-in-stores-of-0-3.md)
+- [Branches that missed something](bugs/branches-that-missed-something.md)
+- [Bytes that the store lacked began at the resumed step](bugs/bytes-added-at-a-resume.md)
 - [A test of the fault checker counted on a save at step 400](bugs/checker-test-counted-on-a-save.md)
 - [sbx computed in the client's floating-point mode inside a step](bugs/clients-arithmetic-inside-a-step.md)
+- [Copied and emptied folders took their originals' stores](bugs/copies-took-their-originals-stores.md)
 - [Runs in turn were cut in the middle of a turn](bugs/cuts-in-the-middle-of-a-turn.md)
-- [Open: the error passes `tolerance * sqrt(n / steps)` when shaping begins](bugs/early-error-over-the-root.md)
+- [A finished run's damaged copies stayed for good](bugs/damaged_copy_is_never_replaced.md)
+- [A nonlinear `step(n)` that was stopped before step 38 was resumed after an edit](bugs/early-edit-of-a-step.md)
+- [The error passed `tolerance * sqrt(n / steps)` when shaping began](bugs/early-error-over-the-root.md)
 - [Ranks found different edge modes for one FFT operator](bugs/edge-modes-differ-by-rank.md)
+- [Edge modes served outside the steps](bugs/edge-modes-outside-a-step.md)
 - [Open: an edit that is undone between two looks is not seen](bugs/edit-undone-between-two-looks.md)
 - [A resume accepted an edited problem](bugs/edits-before-a-resume.md)
+- [Edits that showed only in arrays with no energy were resumed](bugs/edits-in-arrays-with-no-energy.md)
+- [An eldest that was finished at its last step left out its partner's term](bugs/eldest-finished-before-its-term.md)
 - [The sum of the squares of the pressure passed for an energy](bugs/energy-leaves-out-an-array.md)
 - [Checkpoints were weighed with the wrong energy](bugs/energy-of-a-checkpoint.md)
 - [Test steps of a finished run read erased frames](bugs/erased_frames_block_restart.md)
+- [Erased frames spoilt the checkpoint before](bugs/erased_frames_spoil_fallback.md)
+- [An error on one rank left the others waiting](bugs/error_on_one_rank.md)
 - [A lossy run had errors that its prices left out](bugs/errors-that-the-prices-left-out.md)
 - [A dropped run saved a step without its frame](bugs/exception_saves_without_frame.md)
 - [An error that rose and faded again passed the verdict](bugs/faded-hides-growth.md)
 - [A failed disk was tried again in every round](bugs/failed_disk_is_tried_for_ever.md)
+- [Two faint changes that act in every step went unseen](bugs/faint-changes-in-every-step.md)
 - [A run saved alone after its partner had failed](bugs/finish-after-a-partners-failure.md)
+- [A finish in a handler saved half a step](bugs/finish-in-a-handler.md)
+- [A finished run kept its image beside a new partner](bugs/finished-run-beside-a-new-partner.md)
+- [Nobody looked after finished runs](bugs/finished-runs-were-left-alone.md)
+- [A firewall that stopped only MPI ended the job](bugs/firewall_on_one_machine.md)
 - [The first failed save halted a run with three series](bugs/first_failed_save_halts.md)
 - [Fortran protected a compiler's copy of an array](bugs/fortran-copies.md)
+- [Fortran's copy on the stack was missed, and a still array was taken for one](bugs/fortran-copy-on-the-stack.md)
+- [Fortran lost its last lines when sbx ended the job](bugs/fortran-output-at-a-stop.md)
+- [A run that was taken again kept the frame of its old initial state](bugs/frame-0-outlived-its-input.md)
 - [A read failed though the archive had the frame](bugs/frame_only_in_archive.md)
 - [Frames had fewer copies than the promises need](bugs/frames_lack_copies.md)
+- [A spare never stepped in for a full disk](bugs/full-disk-with-idle-spare.md)
+- [Gaps in the care of results](bugs/gaps-in-the-care-of-results.md)
 - [Three gaps in the experiment of a resume](bugs/gaps-in-the-experiment.md)
+- [Work and hangs that the launcher could not see](bugs/hang_with_logging_helper.md)
 - [A holder that was cut off when it asked never asked again](bugs/healed_holder_never_asks_again.md)
+- [A height that starts at 0 was read as a depth](bugs/height_from_zero_read_as_depth.md)
 - [Saves were passed over while idle machines held them](bugs/holders_never_together.md)
 - [A finished job never ended if one disk had hung](bugs/hung_disk_at_the_end.md)
+- [A machine that is away keeps its old summary](bugs/idle_machine_keeps_old_summary.md)
 - [Idle nodes reported another job's finish, or missed their own](bugs/idle_node_exits_0.md)
 - [An idle connection to the shepherd's port stopped the ranks](bugs/idle_probe_stalls_job.md)
+- [An image that is summed in every second step was taken for swapped](bugs/image-taken-for-a-swap.md)
+- [A backward run kept its image when its forward run got a new folder](bugs/input-moved-to-a-new-folder.md)
+- [Two lost disks took an array that was kept after the end](bugs/kept-after-the-end-two-losses.md)
 - [A second pass dropped what was kept before the steps](bugs/kept_after_resume_dropped.md)
+- [A stop that a failure cut short gave 75, with the archive behind](bugs/kill_after_stop_exits_75.md)
+- [A launcher gave 0 for a job that had not finished](bugs/killed_after_finalize_passes.md)
+- [The fault checker blamed a true report that came late](bugs/late-report-of-a-save.md)
 - [A late prune deleted pieces of the checkpoint that was being saved](bugs/late_prune_takes_a_copy.md)
 - [A layer started one node below its depth](bugs/layer_starts_a_node_late.md)
 - [`limit_error` did not hold for round-off and the cut of the edge modes](bugs/limit-error-passed.md)
+- [A node that lingered joined the next job with its old environment](bugs/lingering_node_keeps_environment.md)
+- [Planning a long line was taken for a stall, or took hours](bugs/long-lines-looked-stuck.md)
+- [With long steps every save missed its deadline](bugs/long-steps-missed-the-deadline.md)
+- [A lower tolerance replaced a finished result](bugs/lower_tolerance_replaces_result.md)
 - [The manual named calls that had been taken out](bugs/manual-named-missing-calls.md)
+- [A save in a twin took twice the memory of a raw run](bugs/memory-of-a-save-in-a-verdict.md)
+- [An image in plain memory came back to other boxes](bugs/memory-on-other-boxes.md)
 - [Bugs of 0.3 that other fixes had already mended](bugs/mended-by-the-work-on-surveys.md)
 - [Under MPICH an error's message could be lost](bugs/message-lost-at-an-abort.md)
 - [A mistyped tolerance replaced the run at once](bugs/mistyped_tolerance.md)
 - [Three models were read by a guess](bugs/model_guesses.md)
+- [Packing, feet and a time axis were stated, and not seen](bugs/model_signs_missed.md)
+- [A plane that moves was taken for swapped arrays](bugs/moving-plane-taken-for-a-swap.md)
 - [A narrow radial filter was taken for a constant](bugs/narrow-radial-filter.md)
+- [A run on fewer ranks could not take its elder back](bugs/narrow-run-could-not-veto.md)
 - [A netCDF-3 file that lacked its last bytes was accepted](bugs/netcdf3_cut_short.md)
+- [Finished runs in turn asked for a new start without end](bugs/new-pass-saved-for-one-partner.md)
+- [A new folder that asked for snapshots got only the last](bugs/new_folder_lacks_snapshots.md)
 - [A run in one folder replaced another folder's results](bugs/new_folder_overwrites_reference.md)
 - [A branch failed on a disk with no hard links](bugs/no_hard_links.md)
 - [A launcher killed the `tee` of its log, or hung with SIGCHLD ignored](bugs/node_kills_its_log.md)
@@ -179,55 +233,90 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [An idle node's old store ended a sound job](bugs/old_disk_ends_the_job.md)
 - [With checkpoints off, one copy passed for two](bugs/one_copy_with_checkpoints_off.md)
 - [What testers of the fixes found, and is still open](bugs/open-after-the-fixes.md)
+- [Open: five sound starts that lose time or are refused](bugs/open-on-new-folders.md)
+- [Python dropped a result on any thread but the main one](bugs/output-copy-on-a-thread.md)
 - [Received planes at one address were accepted](bugs/overlap-by-zero-stride.md)
 - [Fields with a bound of their own were rounded though a step read them, and again at each restart](bugs/own-bounds.md)
+- [Wrong taps passed once a paired plan had been used alone](bugs/pair-after-a-lone-use.md)
 - [Raw states took the room of the checkpoints](bugs/parked_states_fill_the_store.md)
 - [Runs in turn could not fall back by one cut](bugs/partner_cannot_fall_back.md)
 - [A second pass left a partner behind](bugs/partners-left-behind-in-a-second-pass.md)
 - [Under the preload library, ranks treated one call differently, or MPI ran out of communicators](bugs/preload-ranks-part-ways.md)
 - [A fingerprint hid a solver's private clock](bugs/private-clock-under-a-fingerprint.md)
+- [The launcher misjudged the progress of a job with several Runs](bugs/progress_of_several_runs.md)
 - [Python never freed FFTs, or the solvers of finished shots](bugs/python-never-freed.md)
+- [Python kept every plan until its run ended](bugs/python-plans-never-freed.md)
 - [A quick look made every job start from step 0](bugs/quick_look_hides_the_run.md)
 - [Both copies of a piece lay in one rack](bugs/rack_holds_both_copies.md)
 - [Ranks that listed their items differently got each other's fields](bugs/ranks-disagree-on-items.md)
 - [Ranks outlived their node while its log was blocked](bugs/ranks_outlive_blocked_log.md)
 - [A run kept what it had made of frames that were replaced](bugs/reader-kept-a-stale-input.md)
+- [A run that erased the frames it had read could not be resumed](bugs/reader-that-erases.md)
 - [A job that only read frames had to save](bugs/reader_on_one_machine_must_save.md)
 - [`export` wrote another run's field](bugs/readers-join-runs.md)
 - [A trial's second pass replaced the real run](bugs/reference_trial_takes_the_steps.md)
 - [A refused start tied its folder's name to another's store](bugs/refused_copy_keeps_the_name.md)
+- [A start that was refused had ended the running job](bugs/refused_solver_ends_running_job.md)
 - [A start that was refused changed the stores](bugs/refused_start_changes_stores.md)
 - [A refused start left its fingerprint](bugs/refused_start_leaves_fingerprint.md)
+- [A node that is started from another folder does not rejoin](bugs/restarted_from_other_folder.md)
 - [The errors of many restarts added up in norm](bugs/restarts-add-up-in-norm.md)
+- [A second shot started from the first one's checkpoint](bugs/restore-overwrote-an-initial-array.md)
+- [sbx-wave's results could outlast every allocation](bugs/results_outlast_wall_time.md)
 - [A retry within the process blocked every later resume](bugs/retry-used-up-a-turn.md)
+- [A ring that is indexed by the step's number was restored into slot 0](bugs/ring-indexed-by-step.md)
 - [Levels in a ring of buffers came back in the wrong slots](bugs/ring-of-levels.md)
+- [A change of route was taken for a moved source](bugs/route-taken-for-a-moved-source.md)
 - [sbx-wave mixed the machines' unlike files](bugs/run_file_copies.md)
+- [An edit to the run file reached a running job](bugs/run_file_edit_reaches_restart.md)
+- [A second pass beside a loop on end_step gave 75, and then 64](bugs/second-pass-beside-end-step.md)
+- [A second pass in double went exact](bugs/second-pass-in-double-went-exact.md)
+- [With checkpoints off, a second pass was asked for without end](bugs/second-pass-with-checkpoints-off.md)
 - [A refused `sbx run` exited with the other job's 0](bugs/second_run_takes_exit_0.md)
 - [SEG-Y traces were shuffled or out of place](bugs/segy_bytes_hold_no_numbers.md)
-- [Resampling for SEG-Y outlasted the wall time](bugs/segy_outlasts_wall_time.md)
 - [A shorter branch won, and the further one was deleted](bugs/shorter_branch_wins.md)
 - [Blame missed sick machines, and the job gave up](bugs/sick_rack.md)
+- [With shots side by side, one lost machine gave 64](bugs/side_by_side_loses_machine.md)
 - [A node that missed its job's end joined the next with its old environment](bugs/sleeper_keeps_environment.md)
+- [A machine that turned slow in the verdict was never replaced](bugs/slow-machine-in-a-verdict.md)
 - [Sound programs were taken for edited ones](bugs/sound-resumes-refused.md)
 - [Sound model files were refused for their other attributes](bugs/sound_models_refused.md)
 - [Units in an attribute's name or text were not read](bugs/spacing_units_unread.md)
 - [One machine's trouble ended the job as bad input](bugs/spare_lacks_program.md)
 - [Another run's newer pieces kept a run's holders out](bugs/spares_other_shot_takes_the_seats.md)
 - [A spectrum that was protected as a box came back shuffled](bugs/spectrum-as-a-box.md)
+- [A temporary array was taken for a protected spectrum](bugs/spectrum-at-a-stale-address.md)
+- [A field's kind was guessed from its boxes alone](bugs/spectrum-known-by-its-values.md)
+- [A stack in `Bytes` kept a shot that was dropped](bugs/stale-stack-in-bytes.md)
 - [A former first machine kept its old summary](bugs/stale_summary.md)
 - [A change of the state between two steps went unseen](bugs/state-changed-between-steps.md)
 - [A stop that could not archive gave 75, or never ended](bugs/stop-hides-failed-archive.md)
+- [A stop in an inner run lost the outer run's steps](bugs/stop-in-an-inner-run.md)
+- [A stop killed a script, and the ranks with it](bugs/stop_kills_scripts.md)
+- [A stop gave 75 though another shot was not archived](bugs/stop_loses_earlier_shot.md)
+- [With shots side by side, a stop saved only the quickest](bugs/stop_side_by_side.md)
 - [A stop was lost on its way to the ranks](bugs/stop_through_wrapper.md)
+- [A stop was not heard in a wait, and a loop on end_step passed its limit](bugs/stops-that-came-late.md)
 - [A node's store could fail the whole job](bugs/store_in_a_drop_box.md)
 - [A wrapper's 0 hid the ranks' exit code](bugs/supervise_takes_zero.md)
+- [Each start began the sweep anew, and the list of sources heard no stop](bugs/sweep-began-anew.md)
 - [A symbol that makes real fields complex was accepted](bugs/symbol-not-conjugate.md)
 - [The frames' extra copies filled the disks](bugs/third_copies_fill_the_disks.md)
+- [Three sick machines in turn ended a job with six sound ones](bugs/three_sick_in_turn.md)
 - [A time budget of 0 on one rank hung the job](bugs/time-budget-on-one-rank.md)
+- [Blocks that were coded past the time budget were still sent](bugs/time_budget_is_missed.md)
+- [Over 2 GiB of one rank's traces could not be gathered](bugs/traces-over-2-gib.md)
 - [Checkpoints rounded an array that only the receivers read](bugs/traces-read-a-rounded-field.md)
+- [Two lost machines took a result](bugs/two-machines-took-a-result.md)
+- [A run was refused after its input's last save had failed](bugs/unsaved-input.md)
 - [Frames that 0.2 had erased passed for lost](bugs/upgrade_erased_frames.md)
+- [A reader of 0.3 kept its image when its input was taken again](bugs/upgrade_keeps_stale_image.md)
 - [`verify` said "ok" of stores that could not be restored](bugs/verify-calls-broken-stores-good.md)
+- [`verify` read the backup in place of the store](bugs/verify_checks_the_backup.md)
 - [A virtual dataset whose source is its own file gave the fill value](bugs/virtual_dataset_in_own_file.md)
 - [In Python the wall-time limit counted from the first Run](bugs/wall-time-from-the-first-run.md)
 - [A restarted node began the wall-time limit anew](bugs/wall_time_after_reboot.md)
 - [A wall-time limit was dropped if there was no checkpoint interval](bugs/wall_time_without_interval.md)
+- [A long run with a partner for each window could take no second pass](bugs/windows-after-a-second-pass.md)
 - [Wiped machines reopened a run that had moved on](bugs/wiped_machine_reopens_old_run.md)
+- [A kill undid a younger run's finish, keep and erase](bugs/younger-runs-end-undone.md)

@@ -10,3 +10,5 @@ A model that tested 0.4 found it. Script: `side_by_side_loses_machine`.
 refused, its pulse says why, and the job waits for one more machine.
 
 **Test.** `Seating.KeepsPairsOfRanksOnTwoMachinesAfterALoss`, `Seats.AJobWaitsForAMachineThatOneOfItsRunsLacks`.
+
+Another model found the same bug with two shots on four machines (`group_on_one_machine`).

@@ -18,3 +18,6 @@ group in a call of their own, as after a wall-time limit.
 
 **Cost.** If a group waits for the stopped one in a call of its own, nothing can save it, and the job ends only after 20 s. The first version waited
 for a whole stall timeout (`stop_waits_for_coupled_group`). It also held a 75 that the program gave by itself (`abort_with_75_hangs`), and waited for finished `Run`s.
+
+The scripts `stop_waits_for_finished_group`, `wall_time_waits_for_finished_run`, `supervise_fails_stop_beside_finished_run` and `supervise_doubts_early_finish` showed regressions of the first fix.
+A model that tested it wrote them. They had one cause: a rank's page did not say that `finish` had returned.

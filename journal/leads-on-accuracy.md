@@ -9,6 +9,7 @@ A model followed up each suspicion about the checks, the ledger and the traces. 
 | `resume_search_test`, three times as the code changed | 0 to 1,999; the first time 150 to 2,249 | None that lost a bit. The worst used 0.90 | None refused |
 | `search_test`, before these fixes | 0 to 1,999 | None | None. Seed 1016 passes |
 | `stability_search_test`, before these fixes | 1,600 to 2,049 | None | Seed 1601 |
+| `stability_search_test`, after them | 900 of those under 1,600 | None | None |
 
 In the last run of the first, 1,562 clients were lossy, 1,184 had traces, 356 had halos, 325 a contrast of over 100, and 552 were restarted on other ranks. Of 496 edits, 325 were refused. The other 171 ended within 0.88 of their limits.
 The counts of traits leave the refused ones out.

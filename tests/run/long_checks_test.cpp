@@ -142,7 +142,7 @@ TEST(Verdict, NamesAMachineThatTurnsSlow) {
   const std::string said = testing::internal::GetCapturedStderr();
   EXPECT_EQ(statistics.verdict.tier, Verdict::Tier::twin);
   if (world_rank() == 0) {
-    EXPECT_THAT(said, HasSubstr("has processors"));
+    EXPECT_THAT(said, HasSubstr("times slower than the others"));
   }
 }
 

@@ -177,6 +177,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [A finish in a handler saved half a step](bugs/finish-in-a-handler.md)
 - [A finished run kept its image beside a new partner](bugs/finished-run-beside-a-new-partner.md)
 - [Nobody looked after finished runs](bugs/finished-runs-were-left-alone.md)
+- [A script took logs and manifests for raw state](bugs/finished_shots_script.md)
 - [A firewall that stopped only MPI ended the job](bugs/firewall_on_one_machine.md)
 - [The first failed save halted a run with three series](bugs/first_failed_save_halts.md)
 - [Fortran protected a compiler's copy of an array](bugs/fortran-copies.md)

@@ -2,7 +2,7 @@
 gets "the same as a new one". With `control` it has another name."""
 from nodes import *
 from launch import WAVE
-import shutil, signal
+import signal
 
 (work / "r.toml").write_text(
     """grid = [24, 16, 20]\nspacing_m = [20.0, 20.0, 20.0]\ndt_s = 0.0013\nsteps = 600\nmodel = { kind = "basin" }

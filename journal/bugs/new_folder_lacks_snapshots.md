@@ -12,4 +12,6 @@ The first fix stored the latest start's text, so a run that took up snapshots ha
 
 **Options.** The fingerprint may never change. `Bytes` are not read when a store is only looked at, and a store need not have all that are wanted.
 
-**Test.** `test_a_new_folder_gets_snapshots_that_the_stores_run_did_not_keep`. **Cost.** A new folder with snapshots does not follow a run of 0.3.
+**Test.** `test_a_new_folder_gets_snapshots_that_the_stores_run_did_not_keep`. 
+
+**What is left.** A store of 0.3 or before does not say what it kept, and is followed as it used to be. Not following it broke `verify_old_series`.

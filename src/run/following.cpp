@@ -19,7 +19,8 @@ std::string Run::Impl::why_unsuited(const run::Totals& totals, std::int64_t step
     return "sbx cannot compare it, since a loop on end_step restores before it gives a solver";
   if (auto why = why_unmet(totals); !why.empty()) return why;
   if (inputs_.are_foreign(totals.leeway)) return "it has read the results of another job's run";
-  if (!totals.leeway.request.ends_with(request_.results()))
+  // Earlier releases did not say what they kept.
+  if (!totals.leeway.request.empty() && !totals.leeway.request.ends_with(request_.results()))
     return "it did not keep " + options_.checkpoint.results;
   if (totals.ledger.overdrawn()) return "its error is over the tolerance";
   return steps > last_step_ ? "it is past the last step" : "";

@@ -170,6 +170,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [An error on one rank left the others waiting](bugs/error_on_one_rank.md)
 - [A lossy run had errors that its prices left out](bugs/errors-that-the-prices-left-out.md)
 - [A dropped run saved a step without its frame](bugs/exception_saves_without_frame.md)
+- [`sbx export` refused a run beside its trial's archive](bugs/export_order.md)
 - [An error that rose and faded again passed the verdict](bugs/faded-hides-growth.md)
 - [A failed disk was tried again in every round](bugs/failed_disk_is_tried_for_ever.md)
 - [Two faint changes that act in every step went unseen](bugs/faint-changes-in-every-step.md)

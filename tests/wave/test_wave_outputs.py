@@ -112,6 +112,19 @@ def test_a_new_folder_gets_snapshots_that_the_stores_run_did_not_keep(tmp_path: 
     assert summary(film)["snapshot_steps"] == [50, 100, 130]
 
 
+def test_a_trial_in_the_archive_does_not_hide_the_run_that_is_further(tmp_path: Path) -> None:
+    run = write_run(tmp_path, small_shot(**SAVING))
+    stores, archive = stores_in(tmp_path, "ab"), str(tmp_path / "archive")
+    solve(run, tmp_path / "real", [1, 1], stores, steps=60, archive=archive)
+    solve(run, tmp_path / "real", [1, 1], stores)
+    trial = solve(run, tmp_path / "trial", [1, 1], stores_in(tmp_path, "cd"), steps=70,
+                  archive=archive)
+    assert summary(trial)["first_step"] == 60
+    printed = subprocess.check_output(["sbx", "export", *map(str, stores), archive, "--json",
+                                       "--out", str(tmp_path / "state.npy")])
+    assert json.loads(printed)["step"] == 130
+
+
 def test_snapshots_of_a_pass_that_was_given_up_are_set_aside(tmp_path: Path) -> None:
     run = write_run(tmp_path, small_shot(compress="always", **SAVING))
     out = solve(run, tmp_path / "out", [1, 1], steps=110, tolerance=0.1)

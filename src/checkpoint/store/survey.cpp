@@ -68,6 +68,7 @@ struct Found {
   Path root;
   std::optional<Role> role;  ///< Nothing if it has lost the files that would tell.
   std::set<std::uint64_t> ids;
+  std::set<std::uint64_t> writers;
   std::set<Path> folders;
   Path home;            ///< The folder around it, or around the machine's store that it lies in.
   std::string machine;  ///< The same for a store and its backup. Empty if it is not known.
@@ -99,6 +100,7 @@ Found examine(FileSystem& files, const Path& root) {
     found.ids.insert(id.incarnation.run());
     found.reach = std::max(found.reach, id.step);
   }
+  for (const PieceId& id : inventory.pieces) found.writers.insert(id.set.incarnation.run());
   std::istringstream tenants(store.tenants());
   for (std::string line; std::getline(tenants, line);) found.folders.insert(line);
 
@@ -255,6 +257,8 @@ void add(StoredRun& run, const Found& store) {
   run.stores.insert(store.root);
   run.roles[store.root] = store.role.value_or(Role::machine);
   run.ids.insert(store.ids.begin(), store.ids.end());
+  run.writers.insert(store.writers.begin(), store.writers.end());
+  run.reach = std::max(run.reach, store.reach);
   run.folders.insert(store.folders.begin(), store.folders.end());
   if (store.is_shared()) {
     run.places.insert(store.root.filename());
@@ -369,6 +373,15 @@ std::vector<StoredRun> Survey::select(const Path& folder) const {
 StoredRun Survey::only(const Path& folder) const {
   auto found = select(folder);
   if (found.size() == 1) return std::move(found.front());
+  // A trial that went on from a run's archive is behind that run, and a restart would ignore it.
+  const auto furthest = std::ranges::max_element(found, {}, &StoredRun::reach);
+  const auto is_its_trial = [&](const StoredRun& run) {
+    const auto is_archive = [](const auto& store) { return store.second == Role::archive; };
+    return run.reach < furthest->reach && share(run.writers, furthest->ids) &&
+           std::ranges::all_of(run.roles, is_archive);
+  };
+  if (std::ranges::count_if(found, is_its_trial) + 1 == std::ssize(found))
+    return std::move(*furthest);
   throw Error(
       Exit::bad_input,
       fmt::format("these stores hold {} runs, such as shots, a copy or a run from another job. "

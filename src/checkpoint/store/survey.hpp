@@ -23,6 +23,9 @@ struct StoredRun {
   /// What stands in for those: an archive's own path, or the folder around a store.
   std::set<Path> places;
   std::set<std::uint64_t> ids;  ///< Each `Incarnation::run` that its stores tell of.
+  std::set<std::uint64_t>
+      writers;              ///< The same for its pieces. A branch has some of its original's.
+  std::int64_t reach = -1;  ///< The step of its furthest manifest.
 
   /// What to call it, and to give `--folder`.
   const Path& name() const { return *(folders.empty() ? places : folders).begin(); }

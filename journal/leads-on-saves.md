@@ -8,7 +8,7 @@ Models that tested 0.3 and 0.4 left these suspicions. A model then tried each on
 | The same under plain `mpirun` | The archive frozen | Open: `hung_archive_holds_mpirun`. The run finishes, but `mpirun` cannot reap a rank whose thread is blocked in the kernel. Only disk work in another process would avoid that |
 | The wait for absent machines hears no stop | `stop_unheard_in_wait` | [Mended](bugs/stops-that-came-late.md) |
 | Each start copies a series, or all kept sets, to the archive again | A stop at step 150 of 300, and a resume | Does not happen. All 16 pieces that stayed kept their inodes and times. A start does read them again, which the first wall-time margin leaves out; that was not tried at size |
-| Ranks of two versions in one `mpirun` | 0.3 and 0.4, in both orders | No hang. It ends at once with 70, in making the `Run`, but the message blames MPI or the network. Not mended: they part ways before any options are compared |
+| Ranks of two versions in one `mpirun` | 0.3 and 0.4, in both orders | No hang. It ends at once with 70, in making the `Run`, but the message blames MPI or the network. [Mended later](bugs/ranks-of-two-versions.md) |
 | Each `Run` clears the stop, and starts its own clock | `stop_between_shots`, `wall_time_of_a_survey` | [Mended earlier](one-stop-for-the-process.md) |
 | The archives of runs in turn have no save in common | A test | [Mended](bugs/archives-of-partners-differ.md) |
 | A long run with a new partner in each window is refused | A test | [Mended](bugs/windows-after-a-second-pass.md) |
@@ -28,5 +28,4 @@ The restart is refused, so no answer is wrong, but the eldest's steps are of no 
 
 ## A disk that fails under the initial state
 
-`failed_disk_holds_initial_state` still ends with 70 under plain `mpirun`. Under `sbx node` the same fault cost one restart, and the job exited with 0: the program itself is the second copy.
-A copy on another machine would send the raw state over the network at every start, and double the room that [parked states](bugs/parked_states_fill_the_store.md) take. I did not build it.
+It ended the job with 70 under plain `mpirun`, and cost one restart under `sbx node`. [It is now mended](bugs/failed_disk_holds_initial_state.md).

@@ -5,11 +5,16 @@
 #include <algorithm>
 #include <chrono>
 #include <cstring>
+#include <functional>
+#include <map>
 #include <thread>
 
 #include "base/assert.hpp"
 #include "base/checksum.hpp"
+#include "checkpoint/host/transport.hpp"
 #include "checkpoint/protocol/cluster.hpp"
+#include "comm/abandon.hpp"
+#include "comm/machines.hpp"
 #include "comm/wait.hpp"
 #include "pulse/pulse.hpp"
 
@@ -25,6 +30,7 @@ struct ParkedCopy {
 
   std::string file;  ///< Empty if there is none.
   std::vector<Segment> segments;
+  bool is_spare = false;
 };
 
 namespace {
@@ -61,9 +67,46 @@ Task<Buffer> fetch(Disks& disks, const std::string& file, ParkedCopy::Segment se
   co_return stored;
 }
 
+/// Returns the disk's own error. Any other, such as a hook's in the wait, is thrown.
+std::optional<Error> read_back(Disks& disks, const ParkedCopy& copy, std::size_t segment,
+                               Buffer& stored) {
+  Task<Buffer> task = fetch(disks, copy.file, copy.segments[segment]);
+  comm::wait_until([&] { return task.done(); });
+  try {
+    stored = task.result();
+  } catch (const Error& error) {
+    if (error.exit() != Exit::halted) throw;
+    return error;
+  }
+  return std::nullopt;
+}
+
 /// The job is queued at once, and needs no task to wait for it.
 Task<> discard(Disks& disks, ParkedCopy& copy) {
   return disks.run(Place::machine, &Store::discard, std::exchange(copy.file, {}), std::uint64_t{0});
+}
+
+/// Sends what `give` returns to one rank, up to the first that is empty, and hands `take` what
+/// another rank sends in the same way. A negative rank is nobody.
+void trade(const comm::Communicator& comm, int to, const std::function<Buffer()>& give, int from,
+           const std::function<void(const Buffer&)>& take) {
+  constexpr int kTag = Transport::kTag + 2;
+  Buffer given;
+  try {
+    while (to >= 0 || from >= 0) {
+      given = to >= 0 ? give() : Buffer();
+      comm::Request sending = to >= 0 ? comm.send(given, to, kTag) : comm::Request();
+      const Buffer taken = from >= 0 ? comm.receive_all<std::byte>(from, kTag).second : Buffer();
+      sending.wait();
+      if (given.empty()) to = -1;
+      if (taken.empty()) from = -1;
+      if (from >= 0) take(taken);
+      pulse::working();
+    }
+  } catch (...) {
+    comm::abandon(std::move(given));
+    throw;
+  }
 }
 
 }  // namespace
@@ -91,7 +134,7 @@ Task<bool> Parking::vacate() {
     const auto copy = weak.lock();
     if (!copy) continue;
     for (ParkedCopy::Segment& segment : copy->segments) {
-      if (!segment.offset || copy->file.empty()) continue;
+      if (!segment.offset || copy->file.empty() || copy->is_spare) continue;
       auto read = fetch(disks, copy->file, segment);
       segment.bytes = co_await read;
       segment.offset.reset();
@@ -99,6 +142,25 @@ Task<bool> Parking::vacate() {
     if (!copy->file.empty()) co_await discard(disks, *copy);
   }
   co_return count_ > 0;
+}
+
+bool Parking::stash(const std::shared_ptr<ParkedCopy>& copy, std::span<const std::byte> part) {
+  if (copy->file.empty()) {
+    copy->file = fmt::format("parked-rank{}-{}", rank_, ++count_);
+    copies_.remove_if([](const auto& weak) { return weak.expired(); });
+    copies_.push_back(copy);
+  }
+  try {
+    wait_for(participant_->disks().run(kBrisk, &Store::stash, copy->file,
+                                       Buffer(part.begin(), part.end())));
+  } catch (const Error& error) {
+    if (!tells_of_full_disk(error.what()) || copy->is_spare) return false;
+    // It has taken the last of the room, which the log and the votes need too.
+    const Task<bool> vacated = vacate();
+    comm::wait_until([&] { return vacated.done(); });
+    return false;
+  }
+  return !is_closed_;
 }
 
 Parked::Parked(Parking* parking, std::span<const std::byte> bytes)
@@ -110,7 +172,7 @@ Parked::Parked(Parking* parking, std::span<const std::byte> bytes)
   for (std::int64_t i = 0; i < std::ssize(segments); ++i) {
     const auto part = segment_of(bytes, i);
     if (all_zero(part)) continue;
-    disk_works = disk_works && !parking->is_closed_ && stash(part);
+    disk_works = disk_works && !parking->is_closed_ && parking->stash(copy_, part);
     if (!disk_works) {
       segments[i].bytes.assign(part.begin(), part.end());
       continue;
@@ -120,49 +182,113 @@ Parked::Parked(Parking* parking, std::span<const std::byte> bytes)
   }
 }
 
-bool Parked::stash(std::span<const std::byte> part) {
-  if (copy_->file.empty()) {
-    copy_->file = fmt::format("parked-rank{}-{}", parking_->rank_, ++parking_->count_);
-    parking_->copies_.remove_if([](const auto& weak) { return weak.expired(); });
-    parking_->copies_.push_back(copy_);
-  }
-  try {
-    wait_for(parking_->participant_->disks().run(kBrisk, &Store::stash, copy_->file,
-                                                 Buffer(part.begin(), part.end())));
-  } catch (const Error& error) {
-    if (!tells_of_full_disk(error.what())) return false;
-    // It has taken the last of the room, which the log and the votes need too.
-    const Task<bool> vacated = parking_->vacate();
-    comm::wait_until([&] { return vacated.done(); });
-    return false;
-  }
-  return !parking_->is_closed_;
-}
-
 Parked::~Parked() {
   if (copy_ && !copy_->file.empty()) std::ignore = discard(parking_->participant_->disks(), *copy_);
 }
 
-void Parked::read(std::span<std::byte> bytes) const {
+std::optional<Error> Parked::load(std::span<std::byte> bytes) const {
   SBX_ASSERT(bytes.size() == size_);
   for (std::int64_t i = 0; i < std::ssize(copy_->segments); ++i) {
     const auto part = segment_of(bytes, i);
     const ParkedCopy::Segment& segment = copy_->segments[i];
     if (segment.offset) {
-      try {
-        std::ranges::copy(wait_for(fetch(parking_->participant_->disks(), copy_->file, segment)),
-                          part.begin());
-      } catch (const Error& error) {
-        if (error.exit() == Exit::halted)
-          pulse::unfit("has a failed disk, on which a state waited");
-        throw;
-      }
+      Buffer stored;
+      if (auto error = read_back(parking_->participant_->disks(), *copy_, i, stored)) return error;
+      std::ranges::copy(stored, part.begin());
     } else if (segment.bytes.empty()) {
       std::ranges::fill(part, std::byte{});
     } else {
       SBX_ASSERT(segment.bytes.size() == part.size());
       std::ranges::copy(segment.bytes, part.begin());
     }
+  }
+  return std::nullopt;
+}
+
+void Parked::read(std::span<std::byte> bytes) const {
+  if (const auto error = load(bytes)) {
+    pulse::unfit("has a failed disk, on which a state waited");
+    throw Error(*error);
+  }
+}
+
+Spares::Spares(Parking& parking, const comm::Communicator& comm,
+               std::span<const Parked* const> arrays)
+    : parking_(&parking), comm_(&comm) {
+  std::vector<const Buffer*> own;
+  for (const Parked* array : arrays) {
+    if (array->size() < kLeastForDisk) continue;
+    for (const auto& segment : array->copy_->segments)
+      if (!segment.bytes.empty()) own.push_back(&segment.bytes);
+  }
+  if (comm.all_reduce(own.empty() ? 0 : 1, MPI_MAX) == 0) return;
+  const auto machines = comm::machine_of_each_rank(comm);
+  std::vector<std::vector<int>> ranks(std::ranges::max(machines) + 1);
+  if (ranks.size() == 1) return;
+  for (int rank = 0; rank < comm.size(); ++rank) ranks[machines[rank]].push_back(rank);
+  const auto round = [&](std::size_t number) -> Round& {
+    rounds_.resize(std::max(rounds_.size(), number + 1));
+    return rounds_[number];
+  };
+  for (std::size_t machine = 0; machine < ranks.size(); ++machine) {
+    const auto& next = ranks[(machine + 1) % ranks.size()];
+    for (std::size_t i = 0; i < ranks[machine].size(); ++i) {
+      const int ward = ranks[machine][i];
+      const int holder = next[i % next.size()];
+      if (ward == comm.rank()) round(i / next.size()).holder = holder;
+      if (holder == comm.rank()) round(i / next.size()).ward = ward;
+    }
+  }
+  for (Round& one : rounds_) {
+    one.copy = std::make_shared<ParkedCopy>(ParkedCopy{{}, {}, true});
+    std::size_t given = 0;
+    bool disk_works = true;
+    const auto keep = [&](const Buffer& part) {
+      disk_works = disk_works && !parking.is_closed_ && parking.stash(one.copy, part);
+      auto& kept = one.copy->segments;
+      const auto offset = kept.empty() ? 0 : kept.back().offset.value() + kept.back().size;
+      if (disk_works) kept.push_back({{}, offset, std::ssize(part), base::checksum(part)});
+      if (!disk_works && !one.copy->file.empty())
+        std::ignore = discard(parking.participant_->disks(), *one.copy);
+    };
+    trade(
+        comm, one.holder, [&] { return given < own.size() ? *own[given++] : Buffer(); }, one.ward,
+        keep);
+  }
+}
+
+Spares::~Spares() {
+  for (const Round& round : rounds_) {
+    if (!round.copy->file.empty())
+      std::ignore = discard(parking_->participant_->disks(), *round.copy);
+  }
+}
+
+// A segment is known by its checksum, which also covers both of its ways through the network.
+void Spares::mend(std::span<const Parked* const> lost) {
+  if (rounds_.empty() || comm_->all_reduce(lost.empty() ? 0 : 1, MPI_MAX) == 0) return;
+  std::multimap<std::uint64_t, ParkedCopy::Segment*> wanted;
+  for (const Parked* array : lost) {
+    for (auto& segment : array->copy_->segments)
+      if (segment.offset) wanted.emplace(segment.checksum, &segment);
+  }
+  const auto take = [&](const Buffer& part) {
+    for (auto [one, end] = wanted.equal_range(base::checksum(part)); one != end; ++one) {
+      one->second->bytes = part;
+      one->second->offset.reset();
+    }
+  };
+  const auto in_need = comm_->all_gather(wanted.empty() ? 0 : 1);
+  for (const Round& round : rounds_) {
+    const ParkedCopy& copy = *round.copy;
+    std::size_t given = 0;
+    const auto give = [&]() -> Buffer {
+      if (copy.file.empty() || given == copy.segments.size()) return {};
+      Buffer stored;
+      return read_back(parking_->participant_->disks(), copy, given++, stored) ? Buffer() : stored;
+    };
+    trade(*comm_, round.ward >= 0 && in_need[round.ward] != 0 ? round.ward : -1, give,
+          wanted.empty() ? -1 : round.holder, take);
   }
 }
 

@@ -3,9 +3,13 @@
 #include <cstdint>
 #include <list>
 #include <memory>
+#include <optional>
 #include <span>
+#include <vector>
 
 #include "checkpoint/protocol/task.hpp"
+#include "comm/communicator.hpp"
+#include "sbx/error.hpp"
 
 namespace sbx::checkpoint {
 
@@ -24,7 +28,10 @@ class Parking {
 
  private:
   friend class Parked;
+  friend class Spares;
 
+  /// Adds a segment to the file of `copy`, and says whether it may stay there.
+  bool stash(const std::shared_ptr<ParkedCopy>& copy, std::span<const std::byte> part);
   /// Returns whether anything was ever parked. Throws while the disk is slow.
   Task<bool> vacate();
 
@@ -49,14 +56,44 @@ class Parked {
   [[nodiscard]] std::size_t size() const { return size_; }
   /// Throws `Exit::halted`, and tells the launcher, if the disk does not give the bytes back.
   void read(std::span<std::byte> bytes) const;
+  /// The same, but it only returns whether the disk did.
+  [[nodiscard]] bool try_read(std::span<std::byte> bytes) const { return !load(bytes); }
 
  private:
-  /// Adds a segment to the file, and says whether it may stay there.
-  bool stash(std::span<const std::byte> part);
+  friend class Spares;
+
+  std::optional<Error> load(std::span<std::byte> bytes) const;
 
   Parking* parking_;
   std::size_t size_;
   std::shared_ptr<ParkedCopy> copy_;
+};
+
+/// Second copies of arrays that are parked for a whole run, on the next machine's disk. They never
+/// take memory: a disk that is full or fails drops them. It must not outlive its checkpointer.
+class Spares {
+ public:
+  /// Collective. The `arrays` are still in memory.
+  Spares(Parking& parking, const comm::Communicator& comm, std::span<const Parked* const> arrays);
+  Spares(const Spares&) = delete;
+  Spares& operator=(const Spares&) = delete;
+  ~Spares();
+
+  /// Collective. Moves what the disk had of the `lost` arrays from their spares into memory, as far
+  /// as those are whole. They hold what the constructor was given.
+  void mend(std::span<const Parked* const> lost);
+
+ private:
+  /// A machine with fewer ranks than the one before serves those in several rounds.
+  struct Round {
+    int holder = -1;  ///< Of this rank's spares, or negative if it has no turn.
+    int ward = -1;    ///< Whose spares this rank holds in `copy`, or negative.
+    std::shared_ptr<ParkedCopy> copy;
+  };
+
+  Parking* parking_;
+  const comm::Communicator* comm_;
+  std::vector<Round> rounds_;
 };
 
 }  // namespace sbx::checkpoint

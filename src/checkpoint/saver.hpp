@@ -69,6 +69,9 @@ class Saver {
   /// save that still waits for its step's results is given up.
   ~Saver();
   Parked park(std::span<const std::byte> bytes);
+  std::unique_ptr<Spares> spare(std::span<const Parked* const> arrays) {
+    return started_ ? std::make_unique<Spares>(parking_, session_.comm(), arrays) : nullptr;
+  }
   void ask_for(const Asking& asking);
   std::optional<Visited> visit();
   void visit_running_job(const std::function<void(const Visited&)>& compare);

@@ -53,7 +53,7 @@ std::string why_incomparable(const std::optional<CheckRecord>& stored, bool init
 
 std::string Checks::after_restore(std::optional<CheckRecord> stored, std::int64_t steps_done) {
   if (!stores_) return "";
-  initial_.value().move_to_disk();
+  initial_.value().move_to_disk(surely_initial_);
   const Credentials credentials = whereabouts_.arrive(stored ? &*stored : nullptr);
   own_restart_ =
       credentials.own_restart && !credentials.may_be_another_shots && !whereabouts_.is_outdated();

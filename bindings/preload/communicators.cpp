@@ -26,6 +26,19 @@ int on_free(MPI_Comm /*comm*/, int /*key*/, void* known, void* /*state*/) {
 
 }  // namespace
 
+bool within_this_job(MPI_Comm comm) {
+  MPI_Group own = MPI_GROUP_NULL;
+  MPI_Group world = MPI_GROUP_NULL;
+  MPI_Group strangers = MPI_GROUP_NULL;
+  MPI_Comm_group(comm, &own);
+  MPI_Comm_group(MPI_COMM_WORLD, &world);
+  MPI_Group_difference(own, world, &strangers);
+  int count = 0;
+  MPI_Group_size(strangers, &count);
+  for (auto* group : {&own, &world, &strangers}) MPI_Group_free(group);
+  return count == 0;
+}
+
 Known::Known() : serial_(++serials) {}
 
 void Known::begin() { MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, on_free, &key, nullptr); }
@@ -52,6 +65,12 @@ Known* Known::of(MPI_Comm comm) {
 bool Known::belongs_to_fftw(const void* caller) {
   std::call_once(first_call_, [&] { fftw_ = in_fftw(caller); });
   return fftw_;
+}
+
+Poll& Known::poll(MPI_Comm comm, int peer) {
+  const auto [found, is_new] = polls_.try_emplace(peer);
+  if (is_new) found->second.is_closed = !within_this_job(comm);
+  return found->second;
 }
 
 }  // namespace sbx::preload

@@ -46,23 +46,28 @@ int after_init(int code) {
   if (settings.compress == Compress::off) return code;
   if (settings.lossy()) fftw_pairs.emplace();
   Known::begin();
+  agree_on_threads();
   routes = new Routes(std::move(settings));
+  return code;
+}
+
+template <class Native>
+int without_run(const Call& call, const Native& native) {
+  inside = true;
+  const int code = routes->of(call.comm).all_to_all(call, native);
+  inside = false;
   return code;
 }
 
 template <class Native>
 int all_to_all(const Call& call, const Native& native) try {
   if (routes == nullptr || inside || call.comm == MPI_COMM_NULL) return native();
-  if (in_step()) return run_takes(call, routes->settings().bytes_hold) ? MPI_SUCCESS : native();
-  inside = true;
-  const int code = routes->of(call.comm).all_to_all(call, native);
-  inside = false;
-  return code;
+  if (!in_step(call.comm)) return without_run(call, native);
+  return run_takes(call, routes->settings().bytes_hold) ? MPI_SUCCESS : native();
 } catch (...) {
   abort_job();
 }
 
-/// With no run.
 template <class Native>
 int swap_in_pair(const End& out, const End& in, MPI_Comm pair, const Native& native) {
   const int other = 1 - rank_in(pair);
@@ -71,19 +76,19 @@ int swap_in_pair(const End& out, const End& in, MPI_Comm pair, const Native& nat
   std::array<int, 2> receive_counts{};
   send_counts.at(other) = out.count;
   receive_counts.at(other) = in.count;
-  return all_to_all({.send = {out.buffer, 0, send_counts.data(), offsets.data(), out.type},
-                     .receive = {in.buffer, 0, receive_counts.data(), offsets.data(), in.type},
-                     .comm = pair},
-                    native);
+  return without_run({.send = {out.buffer, 0, send_counts.data(), offsets.data(), out.type},
+                      .receive = {in.buffer, 0, receive_counts.data(), offsets.data(), in.type},
+                      .comm = pair},
+                     native);
 }
 
 template <class Native>
 int swap(const End& out, const End& in, int peer, MPI_Comm comm, const void* caller,
          const Native& native) try {
   if (routes == nullptr || inside || peer == MPI_PROC_NULL) return native();
-  Known* known = in_step() || fftw_pairs ? Known::of(comm) : nullptr;
+  Known* known = may_be_in_step() || fftw_pairs ? Known::of(comm) : nullptr;
   if (known != nullptr && known->belongs_to_fftw(caller)) {
-    if (in_step()) return run_takes_swap(out, in, peer, comm) ? MPI_SUCCESS : native();
+    if (in_step(comm, peer)) return run_takes_swap(out, in, peer, comm) ? MPI_SUCCESS : native();
     MPI_Comm pair = fftw_pairs ? fftw_pairs->pair_for(comm, peer) : MPI_COMM_NULL;
     if (pair != MPI_COMM_NULL) return swap_in_pair(out, in, pair, native);
   }
@@ -115,7 +120,7 @@ namespace preload = sbx::preload;
 extern "C" {
 
 /// See `sbx::exchange::kPreloadSymbol`. This library's own exchangers get nothing.
-[[gnu::visibility("default")]] sbx::exchange::Preload* sbx_preload_2() {
+[[gnu::visibility("default")]] sbx::exchange::Preload* sbx_preload_3() {
   if (preload::routes == nullptr || preload::inside) return nullptr;
   return &preload::preload_for_runs();
 }

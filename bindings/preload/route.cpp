@@ -5,25 +5,12 @@
 
 #include "base/checksum.hpp"
 #include "comm/machines.hpp"
+#include "preload/communicators.hpp"
 
 namespace sbx::preload {
 namespace {
 
 std::atomic<std::int64_t> engines_made;
-
-/// Ranks of another job, spawned or connected to, may not be preloaded.
-bool within_this_job(MPI_Comm comm) {
-  MPI_Group own = MPI_GROUP_NULL;
-  MPI_Group world = MPI_GROUP_NULL;
-  MPI_Group strangers = MPI_GROUP_NULL;
-  MPI_Comm_group(comm, &own);
-  MPI_Comm_group(MPI_COMM_WORLD, &world);
-  MPI_Group_difference(own, world, &strangers);
-  int count = 0;
-  MPI_Group_size(strangers, &count);
-  for (auto* group : {&own, &world, &strangers}) MPI_Group_free(group);
-  return count == 0;
-}
 
 Count reason_of(Verdict verdict) {
   switch (verdict) {

@@ -1,8 +1,9 @@
 #include "preload/step.hpp"
 
-#include <dlfcn.h>
 #include <link.h>
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <string_view>
 
@@ -15,6 +16,10 @@ namespace {
 [[gnu::tls_model("initial-exec")]] thread_local exchange::StepCalls* step = nullptr;
 std::atomic<bool> run_began;
 std::atomic<bool> added_noise;
+bool any_thread_may_call = false;
+
+/// A program that has no libsbx pays for one vote in so many calls, since it may yet load it.
+constexpr std::int64_t kCallsBetweenIdleVotes = 63;
 
 class ForRuns final : public exchange::Preload {
  public:
@@ -29,14 +34,24 @@ int is_libsbx(dl_phdr_info* library, std::size_t /*size*/, void* /*state*/) {
   return std::string_view(library->dlpi_name).find("/libsbx.so") != std::string_view::npos ? 1 : 0;
 }
 
-/// In `omp single` or a task, the run's thread may make a call on some ranks and not on others.
-/// All ranks must treat it alike, and they share only that they are in a parallel region.
-bool may_be_any_thread() {
-  static auto* const omp_level = reinterpret_cast<int (*)()>(dlsym(RTLD_DEFAULT, "omp_get_level"));
-  if (omp_level == nullptr || omp_level() == 0) return false;
-  int threads = MPI_THREAD_SINGLE;
-  MPI_Query_thread(&threads);
-  return threads > MPI_THREAD_FUNNELED;
+void await(MPI_Request& request) {
+  if (step != nullptr) return step->wait(request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
+/// The bits that any of the callers has set.
+int combine(int own, MPI_Comm comm, int peer) {
+  int others = 0;
+  std::array<MPI_Request, 2> requests{MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+  if (peer == MPI_PROC_NULL) {
+    MPI_Iallreduce(&own, &others, 1, MPI_INT, MPI_BOR, comm, requests.data());
+  } else {
+    // Any tag will do, since the earlier messages of the pair have all been received.
+    MPI_Irecv(&others, 1, MPI_INT, peer, 0, comm, requests.data());
+    MPI_Isend(&own, 1, MPI_INT, peer, 0, comm, &requests[1]);
+  }
+  std::ranges::for_each(requests, await);
+  return own | others;
 }
 
 }  // namespace
@@ -53,7 +68,31 @@ bool yields_to_runs() {
 
 void note_noise() { added_noise = true; }
 
-bool in_step() { return step != nullptr && !may_be_any_thread(); }
+void agree_on_threads() {
+  int level = MPI_THREAD_SINGLE;
+  MPI_Query_thread(&level);
+  MPI_Allreduce(MPI_IN_PLACE, &level, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+  any_thread_may_call = level > MPI_THREAD_FUNNELED;
+}
+
+bool may_be_in_step() { return step != nullptr || any_thread_may_call; }
+
+// A pool may give a call to the run's thread on some ranks and to a worker on others. A worker
+// cannot tell, so calls outside a step must vote too.
+bool in_step(MPI_Comm comm, int peer) {
+  if (!any_thread_may_call) return step != nullptr;
+  Known* known = Known::of(comm);
+  if (known == nullptr) return false;
+  Poll& poll = known->poll(comm, peer);
+  if (poll.is_closed || poll.calls_to_skip-- > 0) return false;
+  enum : std::uint8_t { inside = 1, outside = 2, has_runs = 4 };
+  const int votes =
+      combine((step != nullptr ? inside : outside) | (yields_to_runs() ? has_runs : 0), comm, peer);
+  poll.calls_to_skip = (votes & has_runs) != 0 ? 0 : kCallsBetweenIdleVotes;
+  // A run knows a call by its place in the step, so it must not see some of them by chance.
+  poll.is_closed = (votes & inside) != 0 && (votes & outside) != 0;
+  return (votes & outside) == 0;
+}
 
 bool run_takes(const Call& call, int bytes_hold) {
   const Known* known = Known::of(call.comm);

@@ -15,8 +15,13 @@ exchange::Preload& preload_for_runs();
 bool yields_to_runs();
 void note_noise();
 
-/// Whether this thread is in a run's step, and so is the caller on every other rank.
-bool in_step();
+/// After `MPI_Init`. Collective over `MPI_COMM_WORLD`.
+void agree_on_threads();
+/// Whether `in_step` could hold, or has to ask other ranks.
+bool may_be_in_step();
+/// Whether this thread is in a run's step, and so is the caller on every other rank of `comm`.
+/// Each of them must ask once a call. With a `peer`, those are the two ends of one of FFTW's swaps.
+bool in_step(MPI_Comm comm, int peer = MPI_PROC_NULL);
 
 /// One half of an `MPI_Sendrecv`.
 struct End {

@@ -15,4 +15,4 @@ call would have to vote, and mpi4py starts every program at `MPI_THREAD_MULTIPLE
 
 **Cost.** A transpose in `omp master` is no longer compressed under a run, unless MPI is at `MPI_THREAD_FUNNELED`.
 
-**Open.** A pool of another kind that gives one call to different threads on different ranks still hangs under a run.
+**Later.** A pool of another kind still hung, so [the vote](preload-thread-pool.md) has replaced the look at OpenMP.

@@ -93,7 +93,7 @@ def test_fortran_loses_only_floating_point_digits(bound: float) -> None:
     assert calls_through_sbx(result.stderr) == 30 - 2  # The first call of each layout passes.
 
 
-@pytest.mark.parametrize("mix", ["threads", "counts"])
+@pytest.mark.parametrize("mix", ["threads", "pool", "counts"])
 def test_ranks_may_make_one_call_in_different_ways(mix: str) -> None:
     if "lacks" in mpirun([BUILD / "test-bin/mixed_calls", mix], (1, 1), env=PRELOAD).stdout:
         pytest.skip("it needs OpenMP, or MPI 4")

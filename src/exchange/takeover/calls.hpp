@@ -46,6 +46,8 @@ class StepCalls {
   virtual bool covers(MPI_Comm comm, std::uint64_t comm_serial) = 0;
   virtual bool all_to_all(const AllToAll& call) = 0;
   virtual bool swap(const Swap& call) = 0;
+  /// Waits as the run does, so that its saves move and the time does not count as work.
+  virtual void wait(MPI_Request& request) = 0;
 };
 
 class Preload {
@@ -63,6 +65,6 @@ class Preload {
 
 /// A function of the preload library that returns its `Preload*`, or null if it is switched off.
 /// The number changes with anything in this file.
-constexpr const char* kPreloadSymbol = "sbx_preload_2";
+constexpr const char* kPreloadSymbol = "sbx_preload_3";
 
 }  // namespace sbx::exchange

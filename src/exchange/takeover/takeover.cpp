@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "base/arithmetic.hpp"
+#include "comm/wait.hpp"
 
 namespace sbx::exchange {
 namespace {
@@ -144,6 +145,15 @@ bool Takeover::swap(const Swap& call) {
   const int peer = members_.at(call.comm_serial).at(call.peer);
   if (listening_) swaps_.note(call, peer);
   return swaps_.take(call, peer);
+}
+
+void Takeover::wait(MPI_Request& request) {
+  const Waiting waiting(context_->meter);
+  comm::wait_until([&] {
+    int done = 0;
+    comm::check(MPI_Test(&request, &done, MPI_STATUS_IGNORE), "MPI_Test");
+    return done != 0;
+  });
 }
 
 }  // namespace sbx::exchange

@@ -31,6 +31,7 @@ class Takeover final : public StepCalls {
   bool covers(MPI_Comm comm, std::uint64_t comm_serial) override;
   bool all_to_all(const AllToAll& call) override;
   bool swap(const Swap& call) override;
+  void wait(MPI_Request& request) override;
 
  private:
   void adopt();

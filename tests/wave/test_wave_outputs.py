@@ -189,11 +189,13 @@ def test_only_results_that_are_missing_or_changed_are_written_again(tmp_path: Pa
 
     before = times()
     (out / "traces.sgy").unlink()
-    next(out.glob("state_50.npy" if limit_gb == 1 else "state_50.*.parts/1.npy")).write_text("cut")
+    file = "state_{}.npy" if limit_gb == 1 else "state_{}.*.parts/1.npy"
+    next(out.glob(file.format(50))).write_text("cut")
+    np.load(next(out.glob(file.format(100))), mmap_mode="r+")[...] *= 2
     solve(run, out, [2, 1])
     assert exact_outputs(out) == truth
     assert {name for name, at in times().items() if at != before[name]} == {"traces.sgy",
-                                                                            "state_50"}
+                                                                            "state_50", "state_100"}
 
 
 def test_a_receipt_does_not_hold_for_the_steps_of_another_store(tmp_path: Path) -> None:

@@ -89,6 +89,13 @@ Box thinned(const Box& box, const Index3& stride, std::int64_t y) {
   return part;
 }
 
+/// Empty if the file cannot be read.
+std::string stamp_of(const fs::path& path) try {
+  return fmt::format("{:016x}", File::open(path).stamp());
+} catch (const sbx::Error&) {
+  return "";
+}
+
 }  // namespace
 
 FieldWriter::FieldWriter(const Team& team, const Settings& settings, const Setup& setup,
@@ -139,9 +146,8 @@ bool FieldWriter::has_state(std::int64_t step, const std::string& origin) const 
   const auto machine = machine_name();
   for (int i = 0; i < std::ssize(parts); ++i) {
     if (parts[i].at("machine") != machine && i % team_.size() != team_.rank()) continue;
-    std::error_code absent;
-    const auto bytes = fs::file_size(out / parts[i].at("file").get<std::string>(), absent);
-    seen[i] = !absent && parts[i].at("bytes") == bytes ? 1 : 0;
+    const auto stamp = stamp_of(out / parts[i].at("file").get<std::string>());
+    seen[i] = !stamp.empty() && parts[i].value("stamp", "") == stamp ? 1 : 0;
   }
   team_.sum_each(seen);
   return std::ranges::count(seen, 0) == 0;
@@ -197,6 +203,7 @@ void FieldWriter::write_parts(std::int64_t step, const std::string& origin,
   const auto file_of = [&](int rank) { return folder / fmt::format("{}.npy", rank); };
   const auto& out = setup_.options.checkpoint.folder;
   const auto meanwhile = [this] { run_.progress(); };
+  std::string stamp;
   const auto write_part = [&] {
     fs::create_directories(out / folder);
     const auto [x, y, z] = pair.boxes[team_.rank()].extent;
@@ -204,19 +211,24 @@ void FieldWriter::write_parts(std::int64_t step, const std::string& origin,
     for (const auto level : pair.levels) file.append(level);
     file.sync();
     for (const auto& path : {out / folder, out}) File::reopen(path).sync();
+    stamp = stamp_of(out / file_of(team_.rank()));
   };
   team_.agree(write_part, meanwhile);
   const auto machine = machine_name();
   const auto machines = team_.gather(std::as_bytes(std::span(machine)));
+  const auto stamps = team_.gather(std::as_bytes(std::span(stamp)));
+  const auto text_of = [](const std::vector<std::byte>& bytes) {
+    return std::string(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  };
   const auto write_list = [&] {
     if (!team_.is_root()) return;
     nlohmann::json list{{"grid", pair.grid}};
     for (int rank = 0; rank < team_.size(); ++rank) {
-      const auto* name = reinterpret_cast<const char*>(machines[rank].data());
       const auto [x, y, z] = pair.boxes[rank].extent;
       const auto header =
           sbx::base::npy_header(pair.value_bytes, std::vector<std::int64_t>{2, x, y, z});
-      list["parts"].push_back({{"machine", std::string(name, machines[rank].size())},
+      list["parts"].push_back({{"machine", text_of(machines[rank])},
+                               {"stamp", text_of(stamps[rank])},
                                {"bytes", std::ssize(header) + 2 * x * y * z * pair.value_bytes},
                                {"file", file_of(rank).string()},
                                {"origin", pair.boxes[rank].origin}});

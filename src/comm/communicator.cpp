@@ -60,7 +60,15 @@ Communicator::Communicator(MPI_Comm parent) : lease_(make_lease()) {
   check(MPI_Comm_rank(get(), &rank_), "MPI_Comm_rank");
   check(MPI_Comm_size(get(), &size_), "MPI_Comm_size");
   reap_collectives();
-  lease_->id = free_retired(*this);
+  try {
+    lease_->id = free_retired(*this);
+  } catch (const Error& error) {
+    if (error.exit() != Exit::halted) throw;
+    // Versions before 0.4 part ways with this one here, before anything can be compared.
+    const std::string advice =
+        "the ranks could not meet; check that all run the same version of sbx: ";
+    throw Error(Exit::halted, advice + error.what());
+  }
 }
 
 Request Communicator::send(std::span<const std::byte> bytes, int peer, int tag) const {

@@ -1,7 +1,9 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "comm/communicator.hpp"
@@ -10,7 +12,7 @@
 namespace {
 
 /// Broadcasts of this size get one bit flipped.
-constexpr int kDoomedBytes = 1237;
+int doomed_bytes = 1237;
 /// So does this rank's share of a reduction.
 int spoiler = -1;
 
@@ -19,7 +21,7 @@ int spoiler = -1;
 // NOLINTNEXTLINE(readability-identifier-naming,readability-inconsistent-declaration-parameter-name)
 extern "C" int MPI_Ibcast(void* data, int count, MPI_Datatype type, int root, MPI_Comm comm,
                           MPI_Request* request) {
-  if (count == kDoomedBytes) *static_cast<std::byte*>(data) ^= std::byte{1};
+  if (count == doomed_bytes) *static_cast<std::byte*>(data) ^= std::byte{1};
   return PMPI_Ibcast(data, count, type, root, comm, request);
 }
 
@@ -35,10 +37,18 @@ extern "C" int MPI_Iallreduce(const void* from, void* data, int count, MPI_Datat
 namespace sbx::comm {
 namespace {
 
+// Its header has a count and a checksum, where a rank of version 0.3 sends only the count.
+TEST(Broadcast, ThatFailsAsRanksFirstMeetSuspectsTheirVersions) {
+  const int usual = std::exchange(doomed_bytes, 2 * sizeof(std::uint64_t));
+  EXPECT_THAT([] { const Communicator comm(MPI_COMM_SELF); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("same version of sbx")));
+  doomed_bytes = usual;
+}
+
 TEST(Broadcast, ThatIsDamagedThrows) {
   const Communicator comm(MPI_COMM_WORLD);
   EXPECT_EQ(comm.broadcast(comm.rank() == 1 ? "ledger" : "", 1), "ledger");
-  EXPECT_THROW(std::ignore = comm.broadcast(std::string(kDoomedBytes, 'x'), 1), Error);
+  EXPECT_THROW(std::ignore = comm.broadcast(std::string(doomed_bytes, 'x'), 1), Error);
 }
 
 TEST(Reduction, ThatIsDamagedOnOneRankThrowsOnAll) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -56,13 +57,7 @@ class Basin : public Pond<T> {
 
   Basin(const Options& options, Site site, MPI_Comm comm = MPI_COMM_WORLD)
       : Pond<T>(options, site.side, comm, Norm::energy), site_(std::move(site)), comm_(comm) {
-    const auto side = static_cast<double>(site_.side);
-    const double patch = std::floor(side / 2);
-    this->c2 = this->sheet.fill([&](double x, double z) {
-      const double soft = (x == patch && z == patch ? site_.first_soft_cell : 1) / site_.contrast;
-      const double digits = site_.other_digits ? 1 + 0x1p-24 * std::sin(x * x + 7 * z) : 1;
-      return digits * (x >= patch && z >= patch && z < side - 4 ? soft : 1) / 8;
-    });
+    fill_medium();
     const auto at = static_cast<double>(site_.pulse_x);
     pulse_ = static_cast<T>(site_.size) * (this->bump(at, 9) - this->bump(at, 13));
     if (!site_.from_rest) this->u = pulse_ + static_cast<T>(site_.background);
@@ -83,9 +78,18 @@ class Basin : public Pond<T> {
     return this->solve();
   }
 
-  /// For the run that others are held against.
-  void track_peak() {
-    this->solver.after_step = [this](std::int64_t done) {
+  /// For the run that others are held against. From each step in `starts` on, it has the last
+  /// digits of that site.
+  void track_peak(const std::map<std::int64_t, Site>& starts = {}) {
+    const auto follow = [this, starts](std::int64_t done) {
+      if (!starts.contains(done)) return;
+      site_.other_order = starts.at(done).other_order;
+      site_.other_digits = starts.at(done).other_digits;
+      fill_medium();
+    };
+    follow(0);
+    this->solver.after_step = [this, follow](std::int64_t done) {
+      follow(done);
       if (done % 8 == 0) peak_ = std::max(peak_, total(this->solver.energy(), comm_));
     };
   }
@@ -116,6 +120,16 @@ class Basin : public Pond<T> {
   std::int64_t steps_begun_at = 0;
 
  private:
+  void fill_medium() {
+    const auto side = static_cast<double>(site_.side);
+    const double patch = std::floor(side / 2);
+    this->c2 = this->sheet.fill([&](double x, double z) {
+      const double soft = (x == patch && z == patch ? site_.first_soft_cell : 1) / site_.contrast;
+      const double digits = site_.other_digits ? 1 + 0x1p-24 * std::sin(x * x + 7 * z) : 1;
+      return digits * (x >= patch && z >= patch && z < side - 4 ? soft : 1) / 8;
+    });
+  }
+
   void advance(std::span<const double> amplitudes) {
     Values force = this->laplacian(this->u);
     const auto most = static_cast<T>(site_.yield);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <map>
 #include <sstream>
 
 #include "basin.hpp"
@@ -16,6 +17,8 @@ struct Start {
   int ranks = 3;
   std::int64_t last = 0;
 };
+
+using History = std::map<std::int64_t, Site>;
 
 struct Client {
   bool single = false;
@@ -83,22 +86,33 @@ std::string describe(const Client& client) {
 }
 
 /// Returns whether it was accepted, and has left a checkpoint just before its result.
+/// `history` has the site of each earlier start, by the first of its steps that still count.
 template <class T>
-bool take(const Client& client, const Start& start) {
+bool take(const Client& client, const Start& start, History& history) {
   const Team team(start.ranks);
-  if (team.comm == MPI_COMM_NULL) return true;
+  const auto note_start = [&](std::int64_t first_step) {
+    MPI_Bcast(&first_step, 1, MPI_INT64_T, 0, MPI_COMM_WORLD);
+    history.erase(history.lower_bound(first_step), history.end());
+    history[first_step] = start.site;
+  };
+  if (team.comm == MPI_COMM_NULL) {
+    note_start(0);
+    return true;
+  }
   const bool is_last = &start == &client.starts.back();
   try {
     Basin<T> basin(saving_at(start.last - 1, client.options), start.site, team.comm);
     basin.run_to(start.last);
+    note_start(basin.steps_begun_at);
     Basin<T> exact(exact_for(start.last), start.site, team.comm);
-    exact.track_peak();
+    exact.track_peak(history);
     exact.run_to(start.last);
     EXPECT_LE(basin.error_against(exact), client.options.tolerance) << "at step " << start.last;
     return true;
   } catch (const Error& error) {
     EXPECT_TRUE(is_last && !client.edit.empty()) << error.what();
     EXPECT_THAT(error.what(), testing::HasSubstr("another problem"));
+    note_start(0);
     return false;
   }
 }
@@ -109,9 +123,10 @@ TEST(ResumeSearch, NoSoundResumeIsRefusedAndNoneEndsOutsideItsLimits) {
     SCOPED_TRACE("seed " + std::to_string(seed) + ": " + describe(client));
     const Folder folder;
     client.options.checkpoint.folder = folder.path;
+    History history;
     for (const Start& start : client.starts) {
-      const bool accepted =
-          client.single ? take<float>(client, start) : take<double>(client, start);
+      const bool accepted = client.single ? take<float>(client, start, history)
+                                          : take<double>(client, start, history);
       if (total(accepted ? 0 : 1) > 0) break;
       if (seed % 2 == 0 && &start != &client.starts.back()) folder.lose_the_result();
     }

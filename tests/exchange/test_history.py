@@ -108,3 +108,12 @@ def test_a_doctored_window_is_caught(rolling: list[Line]) -> None:
     assert "is at exchange" in findings("finished", None)
     assert "is at exchange" in findings("delivered", {"sequence": 7})
     assert "is missing from an exchange that finished" in findings("delivered", None)
+
+
+@pytest.mark.parametrize("name", ["SBX_COMBINE", "SBX_HISTORY_VALUES"])
+def test_a_mistyped_switch_is_refused(tmp_path: Path, monkeypatch: pytest.MonkeyPatch,
+                                      name: str) -> None:
+    monkeypatch.setenv("SBX_HISTORY", str(tmp_path / "history"))
+    monkeypatch.setenv(name, "yes")
+    run_file = solver.write_run(tmp_path, solver.small_shot(steps=STEPS, layout="slabs"))
+    assert name in solver.refusal(solver.start(run_file, tmp_path / "out", [1, 1]))

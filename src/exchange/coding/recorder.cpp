@@ -19,6 +19,8 @@ namespace {
 
 std::uint64_t count_from(const char* variable, std::uint64_t least) {
   const std::string text = base::environment_text(variable);
+  if (text.find_first_not_of("0123456789") != std::string::npos)
+    throw Error(Exit::bad_input, fmt::format("{} is '{}'; give a whole number", variable, text));
   return std::max<std::uint64_t>(std::strtoull(text.c_str(), nullptr, 10), least);
 }
 

@@ -192,5 +192,41 @@ TEST(Branching, AFileThatCannotBeLinkedCostsNoOther) {
   EXPECT_EQ(Store(disk, "/branch").inventory().pieces.size(), 1);
 }
 
+/// The reads that a restart makes before it changes anything.
+int reads_of_a_first_look(std::uint64_t seed) {
+  Schedule schedule(seed, 3, 0);
+  schedule.run();
+  const Job& job = schedule.launch();
+  std::int64_t reads = 0;
+  schedule.site().run_until([&] {
+    if (job.changes() == 0) reads = job.reads();
+    return job.changes() > 0;
+  });
+  return static_cast<int>(reads);
+}
+
+// The two starts would take one number, and the seed would decide which is the later.
+TEST(Refusals, AStartThatSleptInItsFirstLookLeavesTheNextOneAlone) {
+  for (int seed = 0; seed < 8; ++seed) {
+    Schedule schedule(seed, 3, 0);
+    schedule.run();
+    Job& sleeper = schedule.launch();
+    bool sleeps = false;
+    schedule.at_call(sleeper, reads_of_a_first_look(seed) / 2, [&](int) {
+      sleeper.pause();
+      sleeps = true;
+    });
+    schedule.site().run_until([&] { return sleeps; });
+    Job& next = schedule.launch();
+    schedule.site().run_until([&] { return next.newest().has_value(); });
+    sleeper.resume();
+    schedule.await(sleeper);
+    schedule.await(next);
+    EXPECT_THAT(sleeper.failure(), HasSubstr("taken over")) << "seed " << seed;
+    EXPECT_EQ(sleeper.changes(), 0) << "seed " << seed;
+    EXPECT_TRUE(next.finished()) << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace sbx::checkpoint::simulation

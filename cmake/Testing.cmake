@@ -28,6 +28,11 @@ set(SBX_MPI_ENVIRONMENT
   OMPI_MCA_hwloc_base_binding_policy=none OMPI_MCA_mpi_yield_when_idle=1 OMPI_MCA_pml=ob1
   OMPI_MCA_btl=self,vader OMPI_MCA_btl_vader_single_copy_mechanism=none
   PRTE_MCA_rmaps_default_mapping_policy=:oversubscribe PRTE_MCA_hwloc_default_binding_policy=none)
+# Open MPI leaks, from modules that it has unloaded by the time that they could be named.
+list(APPEND SBX_MPI_ENVIRONMENT ASAN_OPTIONS=detect_leaks=0)
+
+# The least that CTest sets aside for a test that starts ranks.
+set(SBX_TEST_CORES 4)
 
 add_library(sbx_mpi_test_main STATIC ${PROJECT_SOURCE_DIR}/tests/support/mpi_main.cpp)
 target_link_libraries(sbx_mpi_test_main PUBLIC MPI::MPI_CXX GTest::gmock GTest::gtest)
@@ -47,7 +52,11 @@ function(sbx_mpi_test name)
   foreach(ranks ${ARG_RANKS})
     add_test(NAME ${name}_${ranks}
       COMMAND ${MPIEXEC_EXECUTABLE} ${MPIEXEC_NUMPROC_FLAG} ${ranks} $<TARGET_FILE:${name}>)
+    set(cores ${SBX_TEST_CORES})
+    if(ranks GREATER cores)
+      set(cores ${ranks})
+    endif()
     set_tests_properties(${name}_${ranks} PROPERTIES
-      ENVIRONMENT "${environment}" LABELS mpi TIMEOUT 600)
+      ENVIRONMENT "${environment}" LABELS mpi TIMEOUT 600 PROCESSORS ${cores})
   endforeach()
 endfunction()

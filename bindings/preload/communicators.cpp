@@ -67,9 +67,9 @@ bool Known::belongs_to_fftw(const void* caller) {
   return fftw_;
 }
 
-Poll& Known::poll(MPI_Comm comm, int peer) {
-  const auto [found, is_new] = polls_.try_emplace(peer);
-  if (is_new) found->second.is_closed = !within_this_job(comm);
+bool& Known::is_closed(MPI_Comm comm, int peer) {
+  const auto [found, is_new] = closed_.try_emplace(peer);
+  if (is_new) found->second = !within_this_job(comm);
   return found->second;
 }
 

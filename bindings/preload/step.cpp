@@ -1,5 +1,6 @@
 #include "preload/step.hpp"
 
+#include <dlfcn.h>
 #include <link.h>
 
 #include <algorithm>
@@ -18,9 +19,6 @@ std::atomic<bool> run_began;
 std::atomic<bool> added_noise;
 bool any_thread_may_call = false;
 
-/// A program that has no libsbx pays for one vote in so many calls, since it may yet load it.
-constexpr std::int64_t kCallsBetweenIdleVotes = 63;
-
 class ForRuns final : public exchange::Preload {
  public:
   bool yield_to_run() override {
@@ -32,6 +30,12 @@ class ForRuns final : public exchange::Preload {
 
 int is_libsbx(dl_phdr_info* library, std::size_t /*size*/, void* /*state*/) {
   return std::string_view(library->dlpi_name).find("/libsbx.so") != std::string_view::npos ? 1 : 0;
+}
+
+/// There even a vote that all ranks win may be luck, as in `omp single`.
+bool in_omp_region() {
+  static auto* const omp_level = reinterpret_cast<int (*)()>(dlsym(RTLD_DEFAULT, "omp_get_level"));
+  return omp_level != nullptr && omp_level() > 0;
 }
 
 void await(MPI_Request& request) {
@@ -83,15 +87,14 @@ bool in_step(MPI_Comm comm, int peer) {
   if (!any_thread_may_call) return step != nullptr;
   Known* known = Known::of(comm);
   if (known == nullptr) return false;
-  Poll& poll = known->poll(comm, peer);
-  if (poll.is_closed || poll.calls_to_skip-- > 0) return false;
-  enum : std::uint8_t { inside = 1, outside = 2, has_runs = 4 };
-  const int votes =
-      combine((step != nullptr ? inside : outside) | (yields_to_runs() ? has_runs : 0), comm, peer);
-  poll.calls_to_skip = (votes & has_runs) != 0 ? 0 : kCallsBetweenIdleVotes;
+  bool& is_closed = known->is_closed(comm, peer);
+  if (is_closed) return false;
+  constexpr int kInside = 1;
+  constexpr int kOutside = 2;
+  const int votes = combine(step != nullptr && !in_omp_region() ? kInside : kOutside, comm, peer);
   // A run knows a call by its place in the step, so it must not see some of them by chance.
-  poll.is_closed = (votes & inside) != 0 && (votes & outside) != 0;
-  return (votes & outside) == 0;
+  is_closed = votes == (kInside | kOutside);
+  return votes == kInside;
 }
 
 bool run_takes(const Call& call, int bytes_hold) {

@@ -15,4 +15,4 @@ call would have to vote, and mpi4py starts every program at `MPI_THREAD_MULTIPLE
 
 **Cost.** A transpose in `omp master` is no longer compressed under a run, unless MPI is at `MPI_THREAD_FUNNELED`.
 
-**Later.** A pool of another kind still hung, so [the vote](preload-thread-pool.md) has replaced the look at OpenMP.
+**Later.** A pool of another kind still hung, so [the vote](preload-thread-pool.md) was added after all.

@@ -142,7 +142,8 @@ TEST(Verdict, NamesAMachineThatTurnsSlow) {
   const std::string said = testing::internal::GetCapturedStderr();
   EXPECT_EQ(statistics.verdict.tier, Verdict::Tier::twin);
   if (world_rank() == 0) {
-    EXPECT_THAT(said, HasSubstr("times slower than the others"));
+    // Its link seems slow too, and a busy host can get that named first.
+    EXPECT_THAT(said, testing::ContainsRegex("machine2 has (processors|a link) .* times slower"));
   }
 }
 

@@ -106,7 +106,7 @@ void Schedule::harm_disks() {
     has_rotted_ |= harm == 1;
     if (harm == 2) volume.full = true;
     if (harm == 2 && volume.disk.file_names().empty()) filled_when_new_.insert(machine);
-    if (harm <= 1) filled_when_new_.erase(machine);
+    if (harm <= 1) lost_data_.insert(machine);
     if (harm == 3) volume.failure_rate = site_.uniform(0, 0.1);
     if (harm == 4) volume.hung_until_s = site_.now_s() + site_.uniform(0, 15);
   }
@@ -201,7 +201,7 @@ void Schedule::run_last_job() {
   // Two wiped disks may leave too few that remember the run, and the operator must then vouch.
   // A disk that has been full from its first start looks the same as a wiped one.
   const auto blank = std::ranges::count_if(filled_when_new_, [&](int machine) {
-    return site_.machines[machine].disk.file_names().empty();
+    return !lost_data_.contains(machine) && site_.machines[machine].disk.file_names().empty();
   });
   const bool may_have_forgotten = data_losses_ > 0 && data_losses_ + blank >= 2;
   if (const Job& first = run(); may_have_forgotten && has_failed_with(first, "SBX_FORCE_START")) {

@@ -50,6 +50,7 @@ class Schedule {
   std::list<Job> jobs_;
   std::int64_t votes_ = 0;
   int data_losses_ = 0;
+  std::set<int> lost_data_;
   std::set<int> filled_when_new_;
   bool has_rotted_ = false;
 };

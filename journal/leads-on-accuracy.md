@@ -15,7 +15,7 @@ In the last run of the first, 1,562 clients were lossy, 1,184 had traces, 356 ha
 The counts of traits leave the refused ones out.
 
 **Seeds 517 and 795 of the resume search fail, and the fault is the test's.** Each has one receiver, on the line about which the pulse is odd, so its trace is only the solver's own round-off. sbx ran both exactly. Their starts
-differ in last digits or in the order of a sum, which the reference does not repeat. With equal starts both pass, with an error of 0. The test is unchanged.
+differ in last digits or in the order of a sum, which the reference does not repeat. With equal starts both pass, with an error of 0. [The reference now repeats them](changed-tests-checked-a-third-time.md).
 
 **Seed 1601 stays a second pass.** Its twin fails: a checkpoint's error gains energy in this CPML as the square of its age, to twice its first in 300 of 1,232 steps. The first pass had 0.44 of the tolerance with its lossy restart, and 0.13 without.
 So the gain is real, and the verdict cannot bound it. The answer is right.

@@ -25,7 +25,6 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - One sound resume of a float32 elastic FFT solver with a source in air was refused on uneven boxes.
 - Two recorded loads ended with 70. In one the job was seated again and again on two machines, one with a full disk.
 - Removing the empty folders of an output folder ends its job with 66.
-- Seeds 517 and 795 of the resume search fail. Their only receiver reads round-off, and sbx ran both exactly, so the test may be at fault.
 - A resume on another CPU may be refused if an array with energy has a coefficient that is a small difference, such as `1 - exp(-dt / tau)` in float32.
 - `sbx run` waits for a node whose disk has hung in the kernel.
 

@@ -13,6 +13,8 @@ constexpr auto kMessageBytes = static_cast<std::size_t>(fragment_bytes(Route::fa
 constexpr double kLeastMessages = 6;
 /// A link that needs more is too fast for one rank to fill.
 constexpr double kMostMessages = 80;
+/// A whole train is held as it arrives, which would be most of what a small rank may take.
+constexpr double kMemoryShare = 0.125;
 /// Of the expected time.
 constexpr double kSlowEnough = 0.6;
 
@@ -34,7 +36,8 @@ void LinkWatch::start(double s_per_byte) {
   message_s_ = s_per_byte / ranks_a_machine_ * kMessageBytes;
   votes_ = {0};
   voted_ = false;
-  started_ = kTrainS <= kMostMessages * message_s_;
+  const double affordable = kMemoryShare * context_->memory.least_allowance_bytes / kMessageBytes;
+  started_ = kTrainS <= std::clamp(affordable, kLeastMessages, kMostMessages) * message_s_;
   const comm::Communicator& comm = context_->comm;
   const std::size_t machine = context_->placement.machines[comm.rank()];
   if (!started_ || firsts_[machine] != comm.rank()) return;

@@ -26,6 +26,7 @@ class LinkWatch {
 
   /// `s_per_byte` is the link's time for each byte that a rank sends, as it was last timed.
   void start(double s_per_byte);
+  [[nodiscard]] bool has_started() const { return started_; }
   /// Starts to share what was seen, so that `still_slow` need not wait.
   void vote();
   /// Whether most machines saw their train take nearly that long. A rank that seldom polls sees

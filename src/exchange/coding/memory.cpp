@@ -17,7 +17,8 @@ double common_rate(const comm::Communicator& comm, double bytes, double values) 
 
 MemoryRates share_memory(const comm::Communicator& comm, double allowance_bytes, Demand demand) {
   const double far = common_rate(comm, allowance_bytes, demand.far);
-  return {far, common_rate(comm, allowance_bytes - far * demand.far, demand.near)};
+  return {far, common_rate(comm, allowance_bytes - far * demand.far, demand.near),
+          comm.all_reduce(allowance_bytes, MPI_MIN)};
 }
 
 }  // namespace sbx::exchange

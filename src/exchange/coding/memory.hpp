@@ -2,6 +2,7 @@
 // all ranks use the rates that the poorest can afford.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 
 #include "comm/communicator.hpp"
@@ -15,10 +16,11 @@ struct Demand {
   double near = 0;
 };
 
-/// Bytes for each value.
 struct MemoryRates {
+  // Bytes for each value.
   double far = 0;
   double near = 0;
+  double least_allowance_bytes = HUGE_VAL;  ///< Of any rank.
 
   [[nodiscard]] double of(Route route) const { return route == Route::far ? far : near; }
 };

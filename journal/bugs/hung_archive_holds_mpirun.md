@@ -1,0 +1,13 @@
+# `mpirun` waits for a rank whose disk has hung (open)
+
+A model found it while it [followed up a lead](../leads-on-saves.md). Script: `hung_archive_holds_mpirun`. The run finishes and says that its archive hangs, but `mpirun` does not exit until the disk wakes.
+
+**Cause.** The disk's thread sleeps in the kernel, where no signal reaches it. Its process cannot be reaped, and `mpirun` waits for that. sbx's launchers [look into `/proc`](hung_disk_at_the_end.md) instead.
+
+A model went through the ways out by reading, and built none. No result is lost.
+
+| Option | Why not |
+| --- | --- |
+| Do the disk's work in a child process | It would outlive a rank that is killed and go on writing, which the fence and the launchers do not expect. Every piece would cross a pipe, and some interconnects forbid `fork` |
+| A child of `vfork` or `clone` that shares the memory | The same, and it may call next to nothing of the C library |
+| `MPI_Abort` with code 0 once the run has finished | It would kill the client before it has written its results |

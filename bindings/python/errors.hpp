@@ -15,17 +15,33 @@ inline void raise(const Error& error) {
   PyErr_SetObject(type.ptr(), type(error.what(), static_cast<int>(error.exit())).ptr());
 }
 
+/// The frame that has resumed or is closing the generator which makes this call, if one does.
+inline py::object frame_of_loop() {
+  auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
+  if (!frame) return py::none();
+  for (bool is_past_one = false; !frame.is_none(); frame = frame.attr("f_back")) {
+    const bool is_generator =
+        (frame.attr("f_code").attr("co_flags").cast<int>() & CO_GENERATOR) != 0;
+    if (is_past_one && !is_generator) break;
+    is_past_one = is_generator;
+  }
+  return frame;
+}
+
 /// The exception that an `except` or a `finally` is handling, only to compare. Null if there is
 /// none, or if it is an orderly end: that of an iterator or a generator, or `sys.exit(0)`.
-inline const PyObject* handled_error() {
+/// `loop` is what `frame_of_loop` gave at the last step.
+inline const PyObject* handled_error(const PyObject* loop = nullptr) {
   py::object type;
   py::object error;
   py::object traceback;
   PyErr_GetExcInfo(&type.ptr(), &error.ptr(), &traceback.ptr());
-  if (!error || error.is_none() || py::isinstance(error, PyExc_StopIteration)) return nullptr;
-  if (py::isinstance(error, PyExc_GeneratorExit)) return nullptr;
-  if (py::isinstance(error, PyExc_SystemExit) && !py::bool_(error.attr("code"))) return nullptr;
-  return error.ptr();
+  if (!error || error.is_none()) return nullptr;
+  const py::object frame = frame_of_loop();
+  const py::object behind =
+      py::module_::import("sbx._handlers")
+          .attr("error_behind")(error, frame.ptr() == loop ? frame : py::none());
+  return behind.is_none() ? nullptr : behind.ptr();
 }
 
 inline void translate(std::exception_ptr thrown) {

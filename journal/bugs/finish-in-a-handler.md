@@ -20,6 +20,6 @@ the call throws and saves nothing. It does so on each rank alone, since one may 
 **Cost.** A program that ends its loop by an exception of its own must call `finish` after the handler. `StopIteration` and `sys.exit(0)` are exempt.
 
 **A regression.** A model that tested the fix broke out of a generator that calls `finish` in its `finally` (`break_from_a_generator_saves_nothing`). Python ignores errors there, so nothing was saved and the
-job exited with 0. `GeneratorExit` is now exempt too. Python hides the consumer's own exception from a generator that it closes, so that case is as it was.
+job exited with 0. `GeneratorExit` is now exempt too. Python hides the consumer's own exception from a generator that it closes, which took [a fix of its own](generator-hid-its-loops-error.md).
 
 **No fix is possible** where the error is handled and gone before `finish`, or in C and Fortran. sbx then sees the same calls as after a `break` at the loop's end.

@@ -15,3 +15,15 @@ Over 64 kB they are on the heap. Smaller ones of a section are on the stack only
 
 **Open.** A small copy of a component, or for a `contiguous` dummy, stays on the stack (`fortran_component_is_a_copy`). Its address and contents are those of a local array, so sbx cannot tell.
 A loop whose steps change nothing is still refused if one of its arrays is on the stack.
+
+## A second attempt at the component
+
+A model tried to move that copy to the heap, where its end can be proved. With gfortran 12 and the script's program:
+
+| Flag for clients | Outcome |
+| --- | --- |
+| `-fmax-stack-var-size=0` | The copy is refused. But every local array becomes static: an OpenMP loop that calls a function with one gave 1,086,326 wrong sums of 3,000,000. And `-frecursive` undoes it |
+| `-fno-stack-arrays -fstack-reuse=all` | No change |
+| `-fcheck=array-temps` | It warns of every copy in the program, and gives no address |
+
+None is kept. Without the compiler's help no fix is possible: a program whose local array is a constant gives sbx the same address and bytes in every call, and is sound.

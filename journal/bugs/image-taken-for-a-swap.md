@@ -9,3 +9,6 @@ A model that tested 0.4 found it (`sampled_image_taken_for_swap`), in 0.3 too. A
 **Test.** `Items.ThatCalibrateFindsToBeOutputsMayChangeInEverySecondStep`.
 
 **Not covered.** Without `calibrate`, such an image is just what one protected half of a swapped pair looks like. Letting it pass would give wrong answers, so it is refused, and the message names both ways out.
+
+A model looked at that again (`image_in_every_second_step`). Saving only after whole beats would be right for an image and for a scratch buffer that takes turns with it. But a leapfrog solver that protects only one of its two swapped
+levels shows the same bytes in the same steps, and would then resume wrongly where it is refused today. A stop or a `finish` cannot wait for the beat either. It was not built.

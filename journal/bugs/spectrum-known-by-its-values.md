@@ -17,3 +17,7 @@ A store of 0.3 lists no layouts, and only its number of ranks was compared. Now 
 **Cost.** After such a resume, a small reduction for each field in each of those calls.
 
 **Open.** Boxes and values are all that sbx sees. A spectrum on the FFT's boxes that is only summed into, or mixed with others before `backward`, still looks like a field in space. A flattened field that the first call does not transform is still refused.
+
+**No fix is possible for those two.** A model ran `summed_spectrum_is_shuffled` beside a twin that adds a pattern in space, chosen to be the shuffled spectrum. The two make the same calls of sbx's FFT and run,
+and their exported states were equal. On other ranks the twin must get its values by their boxes, and the first must not. The same twin exists for a flattened field and a flattened spectrum (`flat_image_taken_for_spectrum`), where sbx takes the safe side.
+A layout of spectra that does not depend on the ranks would mend both, but `indices` is documented and a rank's part is no box.

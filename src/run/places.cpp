@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/serial.hpp"
 
@@ -13,6 +14,16 @@ using Serial = base::Serial<base::Integers::fixed>;
 
 constexpr std::uint8_t kFormatVersion = 1;
 constexpr std::int64_t kLargestRing = 6;
+
+/// Whether `offset` is that of the ring's `slot`. On other ranks the buffers have another size, so
+/// those that lie side by side are also counted in buffers, of which the present ones have `bytes`.
+bool is_at(std::span<const std::uint64_t> ring, std::size_t slot, std::uint64_t offset,
+           std::size_t bytes) {
+  std::int64_t stride = 0;
+  for (const std::uint64_t each : ring) stride = std::gcd(stride, static_cast<std::int64_t>(each));
+  return offset == ring[slot] ||
+         (stride > 0 && offset == static_cast<std::int64_t>(ring[slot]) / stride * bytes);
+}
 
 }  // namespace
 
@@ -81,7 +92,11 @@ void Places::require_turns_by_steps(bool is_last_chance) const {
     const std::int64_t size = std::ssize(ring);
     if (steps_ >= size || first_step_ % size == 0 || state_->memory(array).empty()) continue;
     const std::uint64_t offset = address_of(array) - tracks_[array].addresses[0];
-    if (offset != ring[(first_step_ + steps_) % size] || (offset != 0 && !is_last_chance)) continue;
+    // With no step, no buffers have rotated.
+    const bool goes_by_number =
+        (steps_ == 0 && offset != 0) ||
+        is_at(ring, (first_step_ + steps_) % size, offset, state_->memory(array).size());
+    if (!goes_by_number || (offset != 0 && !is_last_chance)) continue;
     why = fmt::format(
         "the buffer of {} depends on the step's number, as in ring[n % {}], but sbx restored it "
         "before the program knew that number, and so into another buffer. Count the steps since "

@@ -147,16 +147,18 @@ TEST(SpectrumAsABox, IsRefusedOnOtherMachinesIfTheStoreListsNoLayout) {
   };
   start(false);
   // NOLINTBEGIN(concurrency-mt-unsafe)
-  if (world_rank() == 3) setenv("SBX_MACHINE", "another", 1);
-  std::string refusal;
-  try {
-    start(true);
-  } catch (const Error& error) {
-    refusal = error.what();
+  for (const char* machine : {"machine0", "another"}) {
+    if (world_rank() == 3) setenv("SBX_MACHINE", machine, 1);
+    std::string refusal;
+    try {
+      start(true);
+    } catch (const Error& error) {
+      refusal = error.what();
+    }
+    if (world_rank() == 3) setenv("SBX_MACHINE", "machine1", 1);
+    EXPECT_THAT(refusal, testing::HasSubstr("modes is a spectrum")) << machine;
   }
-  if (world_rank() == 3) setenv("SBX_MACHINE", "machine1", 1);
   // NOLINTEND(concurrency-mt-unsafe)
-  EXPECT_THAT(refusal, testing::HasSubstr("modes is a spectrum"));
 }
 
 }  // namespace

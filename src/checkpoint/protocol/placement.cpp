@@ -114,6 +114,21 @@ bool Placement::could_leave_rack(const std::vector<int>& holders,
          std::ranges::any_of(ring_, [&](int m) { return is_outside(m) && !failed.contains(m); });
 }
 
+// A piece goes first to its own rank's machine.
+bool Placement::groups_ranks_as(const PieceSet& set) const {
+  if (std::ssize(set.pieces) != rank_count()) return false;
+  std::map<int, int> now;
+  std::map<int, int> before;
+  for (int rank = 0; rank < rank_count(); ++rank) {
+    const auto& holders = set.pieces[rank].holders;
+    if (holders.empty()) return false;
+    if (now.try_emplace(machine_of(rank), rank).first->second !=
+        before.try_emplace(holders.front(), rank).first->second)
+      return false;
+  }
+  return true;
+}
+
 std::optional<int> Placement::next_holder(int saving_rank, int shift,
                                           const std::vector<int>& holders,
                                           const std::set<int>& failed) const {

@@ -37,6 +37,9 @@ class Placement {
   const std::vector<Machine>& machines() const { return machines_; }
   int rank_count() const { return static_cast<int>(machine_of_rank_.size()); }
   int machine_of(int rank) const { return machine_of_rank_[rank]; }
+  /// Whether the same ranks share a machine as when `set` was saved. Its holders must be the
+  /// save's.
+  bool groups_ranks_as(const PieceSet& set) const;
 
   /// Takes a machine off the ring. Its ranks' first copies go to the next one.
   void exclude(int machine);

@@ -12,12 +12,9 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - With ranks on under half of the members, a side that is cut off can run beside the new ranks. [More on the launcher](leads-on-the-launcher.md).
 
 **May answer wrongly**
-- Runs in turn, in a loop that goes by `steps_done`: a finished run is never called if its partner's folder was removed, so it keeps its old result.
-  A restart may drop the last turn's term if the turn before had none, or if it goes to a file.
 - A new folder that asks for snapshots and goes on from a run of 0.3 has only those that the run kept.
 - `sbx verify` passes a damaged `roster` or `mark`, and an archive that is far behind the stores. sbx-wave checks a snapshot's parts only by their size before it skips them.
-- A sweep that is resumed may miss a private clock. A ring of arrays may go unseen when a finished run is opened on other ranks.
-- A plain spectrum in a store of 0.3 may come back shuffled on as many machines, if they share the ranks otherwise.
+- A sweep that is resumed may miss a private clock.
 - An initial state that was recalled from a lossy run is compared only to 1e-5. An exact rerun once kept an error of 1e-6.
 - The audit of the traces has one draw of a drift, which can be far too low. [The leads on accuracy](leads-on-accuracy.md) has this, and those that were followed up.
 

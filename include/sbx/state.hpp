@@ -121,6 +121,9 @@ struct Bytes {
   /// count. A second pass calls it with what `save` gave before the restore. If that does not take
   /// them back, and `Solver::before_steps` does not either, the pass is left to the next start.
   std::function<void(std::span<const std::byte>)> load;
+  /// They are not tied to the rank's box, as its part of a sum is not. Otherwise bytes that are
+  /// large enough for a box are refused once that has moved.
+  bool fits_any_box = false;
 };
 
 }  // namespace sbx

@@ -345,7 +345,7 @@ void Items::load(const std::vector<Item>& stored, const Sections& sections, bool
           if constexpr (kIsBytes<decltype(any)>) {
             if (!heir) return;
             const auto bytes = codec::unpack_bytes(sections[i]);
-            inherited_->bytes[any.name] = {std::ssize(bytes), base::checksum(bytes)};
+            if (!any.fits_any_box) inherited_->bytes[any.name] = Inheritance::Loaded::of(bytes);
             any.load(bytes);
           } else {
             decode(any, sections[i]);

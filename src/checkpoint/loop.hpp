@@ -42,6 +42,7 @@ class Loop {
     /// By sbx, which hears of a step before it is taken, and not by the client, who tells it after.
     bool is_driven = false;
     bool has_one_step_left = false;
+    bool has_bytes = false;
   };
   struct Snapshot {
     Moment moment;

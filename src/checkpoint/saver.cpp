@@ -106,7 +106,7 @@ Restored Saver::restore() {
   if (!found.summary) return {{}, found.restarts};
 
   if (!found.other_ranks)
-    require_shares_in_place(session_.comm(), items_.wants(), items_.inherited());
+    require_shares_in_place(session_.comm(), items_.wants(), items_.inherited(), found.restarts);
   items_.relocate_with_values();
   auto sums = items_.energy_sums();
   session_.comm().start_all_reduce(std::span(sums), MPI_SUM).wait();
@@ -124,16 +124,19 @@ Restored Saver::restore() {
 }
 
 Turn::Beginning Saver::beginning() {
+  resumed_.cut.partner_folders = resumed_.partner_folders;
+  std::error_code ignored;
   return {.saver = saves() ? this : nullptr,
           .run = resumed_.name_in_cuts,
           .step = resumed_.step,
-          .cut = resumed_.cut};
+          .cut = resumed_.cut,
+          .folder = (std::filesystem::absolute(options_.folder, ignored) / "").lexically_normal()};
 }
 
 bool Saver::is_own_due(std::int64_t step) const {
   const bool by_count = options_.every_steps > 0 && step % options_.every_steps == 0;
   if (stopping_ && step > agreed_step_) return owes_save_;
-  return started_ && (by_count || step == agreed_step_ || owes_save_);
+  return started_ && (by_count || step == agreed_step_ || owes_save_ || step == nest_.next_step);
 }
 
 // A partner's save will take this run along, which must then know its energy.
@@ -407,6 +410,7 @@ Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
     resumed_.step = newest->id().step;
     resumed_.summary = newest->summary;
     resumed_.cut = newest->summary.cut;
+    resumed_.partner_folders = resumed_.cut.partner_folders;
     resumed_.id = newest->id();
     resumed_.cut_before = coordinator.cut_before();
     resumed_.spectra = newest->summary.spectra;

@@ -38,14 +38,16 @@ struct Resumption {
   bool has_passed_over = false;
   Incarnation incarnation;
   std::uint64_t name_in_cuts = 0;
+  std::vector<std::uint64_t> partner_folders;  ///< The part of `cut` that is not in its fields.
   Cut cut;
   SetId id;
   std::optional<Cut> cut_before;  ///< That of its parent.
   std::vector<std::uint64_t> spectra;
   static auto fields(auto& s) {
     return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.discarded,
-                    s.ratio, s.lacked_frames, s.other_ranks, s.other_machines, s.has_passed_over,
-                    s.incarnation, s.name_in_cuts, s.cut, s.id, s.cut_before, s.spectra);
+                    s.ratio, s.lacked_frames, s.other_ranks, s.other_machines, s.partner_folders,
+                    s.has_passed_over, s.incarnation, s.name_in_cuts, s.cut, s.id, s.cut_before,
+                    s.spectra);
   }
 };
 
@@ -136,6 +138,9 @@ class Saver {
     bool looks = true;              ///< After each step, and not only in a save.
     bool come_before_step = false;  ///< One finished before the first step had ended.
     bool awaits_save = false;
+    /// The whole steps before the last inner run, and before the next if that keeps the beat.
+    std::optional<std::int64_t> last_step;
+    std::int64_t next_step = -1;
   };
 
   static Task<> drain(Coordinator& coordinator) { co_await coordinator.drain(); }

@@ -73,8 +73,8 @@ void Saver::save_cut(const Loop::Snapshot& own, Urgency urgency) {
     if (urgency != Urgency::due) snapshots.back().between_steps = {};
   }
   for (Saver* saver : std::span(savers).subspan(1)) saver->hold_for(eldest.turn_, has_last_cut);
-  eldest.share_archived_cuts(std::span(savers).subspan(1));
   turn_.mark_cut(eldest.new_mark(), urgency != Urgency::due, urgency == Urgency::last);
+  eldest.share_archived_cuts(std::span(savers).subspan(1));
 
   // The others save their shares at their next call. A start before then takes the cut before.
   if (ends_mid_turn) {
@@ -152,6 +152,8 @@ void Saver::share_archived_cuts(std::span<Saver* const> others) {
     ArchivedCuts cuts = coordinator.archiver().archived_cuts();
     // A stop drains it, if this cut fails.
     if (const auto& newest = coordinator.newest()) cuts.cuts.push_back(newest->summary.cut);
+    // The others' next save may be put aside, and this cut then stays the last.
+    cuts.cuts.push_back(turn_.cut());
     return cuts;
   });
   for (Saver* saver : others) {

@@ -1,5 +1,6 @@
 // The part of `Saver` for a run whose loop solves other runs. Those hear the stops, and cannot save
-// it in the middle of its step. So it saves each such step at its end, and waits for that.
+// it in the middle of its step. So it saves each such step at its end, and waits for that. It
+// also saves the step before the one in which it expects the next.
 #include <fmt/format.h>
 
 #include "checkpoint/saver.hpp"
@@ -28,6 +29,9 @@ void Saver::share_nest() {
   nest_.awaits_save |= any[0] > 0;
   nest_.looks = nest_.has_had_inner |= any[0] > 0;
   nest_.come_before_step = any[1] > 0;
+  if (any[0] == 0) return;
+  nest_.next_step = 2 * step_ - nest_.last_step.value_or(resumed_.step - 1);
+  nest_.last_step = step_;
 }
 
 void Saver::await_outer_step() {

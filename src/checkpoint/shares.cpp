@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/checksum.hpp"
+
 namespace sbx::checkpoint {
 namespace {
 
@@ -20,11 +22,12 @@ bool is_one_real_each(std::int64_t bytes, std::int64_t nodes) {
 
 /// Ghost cells and components may add any amount. An array over the whole grid, which the ranks add
 /// up at the end, fits any box.
-bool covers(std::int64_t bytes, const Box& box, const Index3& grid) {
+bool covers(std::int64_t bytes, const Box& box, const Index3& grid, bool may_be_whole) {
   constexpr std::int64_t kLongestHeader = 256;
   const std::int64_t nodes = volume(box.extent);
   const std::int64_t whole = 4 * volume(grid);
   if (nodes < kFewestNodes || bytes < 4 * nodes) return false;
+  if (!may_be_whole && bytes % (4 * nodes) <= kLongestHeader) return true;
   return is_one_real_each(bytes, nodes) || bytes < whole || bytes % whole > kLongestHeader;
 }
 
@@ -45,12 +48,13 @@ bool covers_a_moved_face(std::int64_t bytes, const Box& before, const Box& now,
   return false;
 }
 
-bool is_misplaced(std::int64_t bytes, const Wants& wants, const Inheritance& inherited) {
+bool is_misplaced(std::int64_t bytes, const Wants& wants, const Inheritance& inherited,
+                  bool may_be_whole) {
   for (std::size_t i = 0; i < wants.items.size(); ++i) {
     const auto saved = inherited.boxes.find(wants.items[i].name);
     if (saved == inherited.boxes.end() || saved->second == wants.boxes[i]) continue;
     const Index3& grid = wants.items[i].grid;
-    if (covers(bytes, saved->second, grid) ||
+    if (covers(bytes, saved->second, grid, may_be_whole) ||
         covers_a_moved_face(bytes, saved->second, wants.boxes[i], grid)) {
       return true;
     }
@@ -60,8 +64,20 @@ bool is_misplaced(std::int64_t bytes, const Wants& wants, const Inheritance& inh
 
 }  // namespace
 
+auto Inheritance::Loaded::of(std::span<const std::byte> bytes) -> Loaded {
+  constexpr std::size_t kLongestValue = 16;
+  std::size_t filled = 0;
+  for (std::size_t at = kLongestValue; at + kLongestValue <= bytes.size(); at += kLongestValue) {
+    const auto before = bytes.subspan(at - kLongestValue, kLongestValue);
+    if (!std::ranges::equal(before, bytes.subspan(at, kLongestValue))) filled += kLongestValue;
+  }
+  return {
+      std::ssize(bytes), base::checksum(bytes),
+      static_cast<double>(filled) / static_cast<double>(std::max<std::size_t>(bytes.size(), 1))};
+}
+
 void require_shares_in_place(const comm::Communicator& comm, const Wants& wants,
-                             const Inheritance& inherited) {
+                             const Inheritance& inherited, std::int64_t earlier_starts) {
   for (const Item& item : wants.items) {
     if (item.kind != ItemKind::bytes || item.name.starts_with("sbx.")) continue;
     const auto found = inherited.bytes.find(item.name);
@@ -71,8 +87,13 @@ void require_shares_in_place(const comm::Communicator& comm, const Wants& wants,
                       own.size > 0 ? 1 : 0};
     comm.start_all_reduce(std::span<int>(counts), MPI_SUM).wait();
     if (counts[0] == 0 || counts[1] < 2) continue;
+    // A share with many values a node may have the size of the whole grid. But in arrays over that,
+    // each start's boxes fill one grid between them, and their edges and ghost cells a little more.
+    const double most = std::min(
+        2.0 * static_cast<double>(std::max<std::int64_t>(earlier_starts, 1)), 0.95 * comm.size());
+    const bool may_be_whole = comm.all_reduce(own.filled, MPI_SUM) <= most;
     comm.refuse_together(
-        is_misplaced(own.size, wants, inherited)
+        is_misplaced(own.size, wants, inherited, may_be_whole)
             ? fmt::format("'{}' looks like each rank's share of the grid, but rank {} had another "
                           "box when it was saved, and sbx cannot move plain bytes. Give the ranks "
                           "the boxes that they had: decompose chooses by the machines",

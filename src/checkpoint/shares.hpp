@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <string>
 
 #include "checkpoint/protocol/requests.hpp"
@@ -16,6 +17,9 @@ struct Inheritance {
   struct Loaded {
     std::int64_t size = 0;
     std::uint64_t digest = 0;
+    double filled = 0;  ///< The share of them that is no constant background.
+
+    static Loaded of(std::span<const std::byte> bytes);
   };
 
   std::map<std::string, Box> boxes;
@@ -25,6 +29,6 @@ struct Inheritance {
 /// Collective. For as many ranks as saved them. Throws `Exit::bad_input` if some bytes differ
 /// between the ranks, and are large enough for a box that has moved, or fit a moved face.
 void require_shares_in_place(const comm::Communicator& comm, const Wants& wants,
-                             const Inheritance& inherited);
+                             const Inheritance& inherited, std::int64_t earlier_starts);
 
 }  // namespace sbx::checkpoint

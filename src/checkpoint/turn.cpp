@@ -4,6 +4,8 @@
 
 #include <limits>
 
+#include "base/checksum.hpp"
+
 namespace sbx::checkpoint {
 namespace {
 
@@ -21,6 +23,12 @@ constexpr const char* kLostStore =
               fmt::format("runs that are stepped in turn cannot resume where they were, since {} "
                           "all of them over with new folders",
                           cause));
+}
+
+/// It stays the same if both folders are moved or copied together. 0 if either is not given.
+std::uint64_t digest_of_way(const std::filesystem::path& from, const std::filesystem::path& to) {
+  const std::string way = to.lexically_relative(from).string();
+  return way.empty() || way == "." ? 0 : base::checksum(std::as_bytes(std::span(way)));
 }
 
 }  // namespace
@@ -51,8 +59,9 @@ void Turn::begin(Beginning beginning) {
   saver_ = beginning.saver;
   ranks_ = std::move(beginning.ranks);
   run_ = beginning.run;
+  folder_ = std::move(beginning.folder);
   cut_ = resumed_cut_ = std::move(beginning.cut);
-  goal_ = resumed_step_ = beginning.step;
+  goal_ = resumed_step_ = step_at_cut_ = beginning.step;
   longest_wait_ = cut_.longest_wait;
   if (loop_ == nullptr) return;
   is_live_ = true;
@@ -85,7 +94,19 @@ bool Turn::needs_last_cut() {
   std::erase_if(runs, [this](const Turn* run) { return run->ranks_ != ranks_; });
   const auto is_last = [](const Turn* run) { return run->loop_->position().is_last; };
   const auto is_unsaved = [&](const Turn* run) { return is_last(run) && !run->has_met_a_save_; };
-  return std::ranges::any_of(runs, is_unsaved) && !std::ranges::all_of(runs, is_last);
+  if (std::ranges::any_of(runs, is_unsaved) && !std::ranges::all_of(runs, is_last)) return true;
+  const auto needs_way_back = [&](const Turn* run) { return run->needs_way_back(*runs.front()); };
+  return std::ranges::any_of(runs, needs_way_back) && runs == group() && has_cuts(runs);
+}
+
+// A run that is finished in its last turn may have to go back to the cut before.
+bool Turn::needs_way_back(const Turn& eldest) const {
+  if (this == &eldest) return false;
+  const auto at = loop_->position();
+  const auto eldest_at = eldest.loop_->position();
+  if (eldest_at.has_one_step_left) return at.has_bytes && eldest.cut_.link_to(run_).mark == 0;
+  // A stop may come in the next run's `begin`, where the eldest cannot be saved.
+  return at.has_one_step_left && at.is_driven && !eldest_at.is_last && at.step > step_at_cut_;
 }
 
 void Turn::note_save() {
@@ -112,7 +133,9 @@ bool Turn::has_got_output() const {
 }
 
 bool Turn::expects_output() const {
-  return !has_ended_ && output_.digest && output_.comes_after == output_.stepped;
+  // Not every turn need add to an image.
+  const bool may_come = output_.comes_after == 0 && loop_->position().has_bytes;
+  return !has_ended_ && output_.digest && (may_come || output_.comes_after == output_.stepped);
 }
 
 void Turn::note_going_back() {
@@ -139,6 +162,11 @@ void Turn::join_passes() {
 
 void Turn::require_one_pass() {
   if (!is_live_) return;
+  for (const Turn* other : thread_->runs) {
+    if (other->is_live_ &&
+        (had_partner_in_place_of(*other) || other->had_partner_in_place_of(*this)))
+      refuse(kLostStore);
+  }
   join_passes();
   const auto runs = connected(&Turn::took_turns_with);
   for (const Turn* run : runs) {
@@ -152,14 +180,26 @@ void Turn::require_one_pass() {
   }
 }
 
+bool Turn::resumed_finished() const { return goal_ == resumed_step_ && loop_->position().is_last; }
+
+bool Turn::had_partner_in_place_of(const Turn& other) const {
+  return resumed_finished() && std::ranges::count(cut_.links, other.run_, &Link::run) == 0 &&
+         std::ranges::count(cut_.partner_folders, digest_of_way(folder_, other.folder_)) > 0;
+}
+
+void Turn::note_folder_of(const Turn& partner) {
+  const std::uint64_t way = digest_of_way(folder_, partner.folder_);
+  if (way != 0 && std::ranges::count(cut_.partner_folders, way) == 0)
+    cut_.partner_folders.push_back(way);
+}
+
 // A long run may take turns with one new run after another. But then it began first, and has steps
 // left.
 void Turn::require_own_partner(const Turn& other) const {
   const auto is_missing = [this](const Link& link) {
     return link.has_alternated && find(link.run) == nullptr;
   };
-  const bool has_finished = goal_ == resumed_step_ && loop_->position().is_last;
-  if (other.resumed_step_ == 0 && (has_finished || other.began_ < began_) &&
+  if (other.resumed_step_ == 0 && (resumed_finished() || other.began_ < began_) &&
       std::ranges::any_of(resumed_cut_.links, is_missing)) {
     refuse(kLostStore);
   }
@@ -168,8 +208,10 @@ void Turn::require_own_partner(const Turn& other) const {
 void Turn::require_no_finished_partner() const {
   if (!is_live_ || loop_->position().is_last) return;
   for (const Turn* other : thread_->runs) {
-    if (other->last_call_ > began_ && other->has_ended_ && other != this)
-      other->require_own_partner(*this);
+    // A loop that goes by `steps_done` calls neither.
+    const bool has_ended_loop = (other->last_call_ > began_ && other->has_ended_) ||
+                                (last_call_ == 0 && other->resumed_finished());
+    if (has_ended_loop && other != this) other->require_own_partner(*this);
   }
 }
 
@@ -488,6 +530,7 @@ void Turn::mark_cut(std::uint64_t mark, bool is_forced, bool is_last) {
   for (Turn* run : runs) {
     if (!is_forced) run->note_cut();
     run->was_cut_mid_turn_ = false;
+    run->step_at_cut_ = run->goal_;
     run->cut_.next = is_forced ? 0 : order.front()->run_;
     run->cut_.longest_wait = !is_forced && order.size() == runs.size() ? longest_wait : 0;
     if (run == &eldest) continue;
@@ -495,6 +538,9 @@ void Turn::mark_cut(std::uint64_t mark, bool is_forced, bool is_last) {
     const bool has_alternated = run->alternates_with(eldest);
     run->cut_.set({eldest.run_, mark, is_open, has_alternated});
     eldest.tell({run->run_, mark, is_open, has_alternated});
+    if (!has_alternated) continue;
+    run->note_folder_of(eldest);
+    eldest.note_folder_of(*run);
   }
 }
 

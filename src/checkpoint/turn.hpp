@@ -3,6 +3,7 @@
 #pragma once
 
 #include <exception>
+#include <filesystem>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -35,6 +36,7 @@ class Turn {
     std::uint64_t run = 0;
     std::int64_t step = 0;
     Cut cut{};
+    std::filesystem::path folder{};  ///< Absolute, or empty.
   };
 
   Turn();
@@ -51,7 +53,8 @@ class Turn {
   /// The run has given up its steps, and stands at step 0.
   void note_going_back();
   /// The restored run is where it goes on from. Throws `Exit::bad_input` if runs that took turns
-  /// are in different passes, unless `left_behind` can mend that.
+  /// are in different passes, unless `left_behind` can mend that, or if a finished one's partner
+  /// has been replaced.
   void require_one_pass();
   /// For a run that ends short of its last step. Throws `Exit::bad_input` if it stands in for the
   /// partner of a run that has finished.
@@ -99,13 +102,14 @@ class Turn {
   /// Whether a run that took turns with this one has ended, so that only a new start takes it back.
   [[nodiscard]] bool has_lost_partner() const { return has_lost_partner_; }
   /// Whether a run of the group has taken its last step before the others, and no cut has that
-  /// step. It may be finished in the middle of a turn, where the others cannot be saved.
+  /// step. It may be finished in the middle of a turn, where the others cannot be saved. So a cut
+  /// may also be due before a run's last step.
   [[nodiscard]] bool needs_last_cut();
   void note_save();
   /// Whether the run's `Bytes` or results have changed since the group's last step, which shows
   /// that the client has added that turn's output.
   [[nodiscard]] bool has_got_output() const;
-  /// Whether they changed at this point of the turn before.
+  /// Whether they changed at this point of the turn before, or are `Bytes` that it left alone.
   [[nodiscard]] bool expects_output() const;
   /// Whether any run of the thread has begun and not ended.
   [[nodiscard]] bool is_any_live() const {
@@ -175,6 +179,12 @@ class Turn {
   [[nodiscard]] const Turn* find(std::uint64_t run) const;
   void require_one_cut(const std::vector<Turn*>& group) const;
   void require_own_partner(const Turn& other) const;
+  /// Whether it was at its last step when it resumed.
+  [[nodiscard]] bool resumed_finished() const;
+  /// Whether this run has finished in turn with another that had the folder which `other` has now.
+  [[nodiscard]] bool had_partner_in_place_of(const Turn& other) const;
+  void note_folder_of(const Turn& partner);
+  [[nodiscard]] bool needs_way_back(const Turn& eldest) const;
   void note_cut();
   [[nodiscard]] bool stands_as_cut() const;
   void note_streak();
@@ -188,6 +198,7 @@ class Turn {
   Saver* saver_ = nullptr;
   std::vector<int> ranks_;
   std::uint64_t run_ = 0;
+  std::filesystem::path folder_;
   Cut cut_;
   Cut resumed_cut_;
   std::vector<Link> news_;
@@ -196,6 +207,7 @@ class Turn {
   std::optional<std::uint64_t> digest_at_last_cut_;
   Output output_;
   std::int64_t resumed_step_ = 0;
+  std::int64_t step_at_cut_ = 0;
   std::int64_t goal_ = 0;  ///< The step that the last call leads to.
 
   // At the last call, since a whole loop may run in a handler.

@@ -198,6 +198,17 @@ void Run::Impl::save_audited_runs() {
   }
 }
 
+bool Run::Impl::follows_new_noise() {
+  const auto has_new_noise = [](const checkpoint::Turn* turn) {
+    auto& outer = static_cast<Impl&>(turn->loop());
+    if (!turn->has_stepped() && outer.position().is_last) return false;
+    return outer.accounts_.totals().steps_given_up > 0 ||
+           (outer.restarts_ > 0 && outer.ledger().spent() > 0);
+  };
+  const bool follows = std::ranges::any_of(checkpointer_.turn().outer_runs(), has_new_noise);
+  return comm_.all_reduce(follows ? 1 : 0, MPI_MAX) > 0;
+}
+
 run::Pass Run::Impl::pass() {
   const run::Totals& totals = accounts_.totals();
   const std::uint64_t run = totals.leeway.stepped_by;

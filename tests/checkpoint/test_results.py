@@ -356,6 +356,39 @@ def test_a_finish_in_a_finally_saves_no_half_step(tmp_path: Path) -> None:
     start(program, tmp_path, "end")
 
 
+def test_a_generator_saves_its_last_step_unless_an_error_has_left_the_loop(tmp_path: Path) -> None:
+    program = """
+    import contextlib
+    sys.unraisablehook = lambda _: None
+
+    def steps(run):
+        try:
+            while run.step():
+                yield run.steps_done()
+        finally:
+            run.finish()
+
+    def first_step(name, loop):
+        with contextlib.suppress(BaseException), open_run(name) as run:
+            run.protect_field("u", u, *where)
+            u[:] = 0
+            first = run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
+            exec(loop, globals() | {"run": run})
+        return first
+
+    bare = "for n in steps(run):\\n if n < 15: continue\\n "
+    closed = "with contextlib.closing(steps(run)) as all:\\n for n in all:\\n  if n == 15: "
+    for number, (loop, saved) in enumerate([
+            (bare + "raise OSError", 10), (bare + "{}[n]", 10), (bare + "sys.exit(1)", 10),
+            (bare + "try: 1 / 0\\n finally: pass", 10), (closed + "raise OSError", 10),
+            (bare + "break", 15), (bare + "sys.exit(0)", 15), (bare + "next(iter(()))", 15),
+            (bare + "try: sys.exit()\\n finally: pass", 15), (closed + "break", 15),
+            (bare + "try: 1 / 0\\n except Exception as error: kept = error\\n break", 15)]):
+        first_step(str(number), loop)
+        assert (first_step(str(number), "") == 15) == (saved == 15), loop"""
+    start(program, tmp_path)
+
+
 @pytest.mark.parametrize("term", ["before", "after"])
 def test_a_kill_loses_nothing_of_a_younger_run_that_has_finished(tmp_path: Path, term: str) -> None:
     """Before the turn's term is added, the elder cannot be saved, so both go back."""
@@ -389,7 +422,7 @@ def test_a_kill_loses_nothing_of_a_younger_run_that_has_finished(tmp_path: Path,
         assert image == 120 and np.allclose(v, 120, rtol=1e-2)
         del a, b, run, frames"""
     start(program, tmp_path, term, "0", code=9)
-    start(program, tmp_path, term, "15" if term == "before" else "10")
+    start(program, tmp_path, term, "15" if term == "before" else "14")
 
 
 def test_a_run_is_taken_again_if_its_input_s_last_save_had_failed(tmp_path: Path) -> None:

@@ -205,15 +205,17 @@ TEST(Items, ComeBackToTheBuffersThatTheRestoredBytesName) {
 
 /// Counts to `last` in a ring of `size` buffers, whose slot is the step's number, less the restored
 /// step if `counts_from_restore`. Returns the count.
-double count_in_ring(const Folder& folder, int size, std::int64_t last, bool counts_from_restore) {
-  Values ring(size * volume(plane().extent));
+double count_in_ring(const Folder& folder, int size, std::int64_t last, bool counts_from_restore,
+                     const Box& box = plane()) {
+  Values ring(size * volume(box.extent));
   std::int64_t turn = 0;
   const auto slot = [&](std::int64_t n) {
-    return std::span(ring).subspan(n % size * volume(plane().extent), volume(plane().extent));
+    return std::span(ring).subspan(n % size * volume(box.extent), volume(box.extent));
   };
   sbx::Run run(MPI_COMM_WORLD, options_in(folder, 40, 1));
-  run.protect(field("u", Array<double>(std::function([&] { return slot(turn); }))));
-  std::array resting{Values(slot(0).size()), Values(slot(0).size())};
+  run.protect(
+      Field<double>{"u", Array<double>(std::function([&] { return slot(turn); })), kGrid, box});
+  std::array resting{Values(volume(plane().extent)), Values(volume(plane().extent))};
   run.protect(field("one", resting[0]));
   run.protect(field("another", resting[1]));
   const std::int64_t first = run.restore();
@@ -245,6 +247,22 @@ TEST(Ring, ThatIsIndexedByTheStepIsRefusedWhereItsSlotDiffers) {
     for (const int more : {0, 1, 9})
       EXPECT_EQ(count_in_ring(folder, size, stop + more, true), stop + more);
   }
+}
+
+TEST(Ring, ThatIsIndexedByTheStepIsRefusedOnOtherBoxesToo) {
+  const Folder folder;
+  const auto refusal = [&](std::int64_t last, const Box& box, bool counts_from_restore) {
+    try {
+      EXPECT_EQ(count_in_ring(folder, 3, last, counts_from_restore, box), last);
+    } catch (const Error& error) {
+      return std::string(error.what());
+    }
+    return std::string();
+  };
+  EXPECT_EQ(refusal(7, plane(), false), "");
+  const Box rows{{0, world_rank() * 11, 0}, {3, world_rank() < 2 ? 11 : 10, 32}};
+  for (const int last : {7, 8}) EXPECT_THAT(refusal(last, rows, false), HasSubstr("step's number"));
+  for (const int last : {7, 8}) EXPECT_EQ(refusal(last, rows, true), "");
 }
 
 TEST(Items, WithAPlaneThatMovesAreNotTakenForSwapped) {
@@ -331,6 +349,42 @@ TEST(Bytes, ThatCoverABoxResumeOnlyOnIt) {
   EXPECT_FALSE(is_refused(8 * volume(kGrid), 1)) << "the whole grid";
   EXPECT_FALSE(is_refused(8 * kSide * kSide, 1, false)) << "the same on all ranks";
   EXPECT_FALSE(is_refused(2500, 1));
+}
+
+TEST(Bytes, OfTheWholeGridsSizeAreAShareIfEveryRankHasFilledThem) {
+  const auto is_refused = [](bool fills_all, bool fits_any_box) {
+    const Folder folder;
+    Values image(volume(kGrid), 1e-9);
+    for (const int start : {0, 1, 2}) {
+      const Values term = noise(start);
+      Values u(term.size(), 1);
+      Field<double> moved = field("u", u);
+      moved.box.origin[0] = (world_rank() + start) % 3;
+      const auto save = [&] {
+        const auto bytes = std::as_bytes(std::span(image));
+        return std::vector(bytes.begin(), bytes.end());
+      };
+      for (std::int64_t x = 0; x < 3; ++x) {
+        if (fills_all || x == moved.box.origin[0])
+          std::ranges::copy(term, image.begin() + x * std::ssize(u));
+      }
+      sbx::Run run(MPI_COMM_WORLD, options_in(folder, 3, 1));
+      run.protect(moved);
+      run.protect(Bytes{"image", save, [](auto) {}, fits_any_box});
+      try {
+        EXPECT_EQ(run.restore(), start);
+      } catch (const Error& error) {
+        EXPECT_THAT(error.what(), HasSubstr("had another box"));
+        return true;
+      }
+      run.end_step();
+      run.finish();
+    }
+    return false;
+  };
+  EXPECT_TRUE(is_refused(true, false));
+  EXPECT_FALSE(is_refused(false, false));
+  EXPECT_FALSE(is_refused(true, true));
 }
 
 TEST(WavePair, ResumesInAMediumThatChangesWithTheStep) {

@@ -81,6 +81,24 @@ TEST(EldestsArchive, GetsNoSaveAloneAfterItsPartnerFailed) {
   EXPECT_EQ(run_until(folder, -1), right);
 }
 
+TEST(EldestsArchive, FitsThatOfAWindowThatEndedAfterItsLastSave) {
+  constexpr std::int64_t kWindow = 25;
+  const Folder folder;
+  for (const std::int64_t first : {std::int64_t{0}, kWindow - 1}) {
+    {
+      Job job{.folder = folder.path, .has_archives = true};
+      Counter& a = job.make("a", kEvery).begin();
+      Counter& b = job.make("b", kEvery, kWindow).begin();
+      EXPECT_EQ(b.first, first);
+      while (b.run.steps_done() < kWindow) step_both(job, a, b);
+      b.run.finish();
+    }
+    on_first_rank([&] {
+      for (const char* name : {"a", "b"}) fs::remove_all(folder.path / name);
+    });
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Run, TurnArchives, testing::Values("a", "b"));
 
 }  // namespace

@@ -63,6 +63,27 @@ TEST(TurnEnds, AnEldestThatIsFinishedAtItsLastStepLosesNoTerm) {
   EXPECT_EQ(resumed(program, folder)(), resumed(program, Folder())());
 }
 
+// Nor is a save due before that step.
+TEST(TurnEnds, AnEldestThatIsFinishedLosesNoTermThatTheTurnBeforeLacked) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 1000, kShort).begin();
+    Counter& b = job.make("b", 1000, kLong).begin();
+    while (b.run.step()) {
+      if (a.run.steps_done() < kShort) a.run.step();
+      if (a.run.steps_done() == kShort) a.run.finish();
+      job.pass();
+      if (b.run.steps_done() % 2 == 0) b.image += a.u[0] * b.u[0];
+    }
+    b.run.finish();
+    return b.image;
+  };
+  expect_the_same_after_drops(program, {kShort + 1});
+  const Folder folder;
+  drop(program, folder, kShort);
+  EXPECT_THROW(resumed(program, folder)(), Error);  // It takes both back.
+  EXPECT_EQ(resumed(program, folder)(), resumed(program, Folder())());
+}
+
 TEST(TurnEnds, AYoungerRunsFinishCountsFromTheEldestsNextStep) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 1000, kLong).begin();
@@ -76,6 +97,39 @@ TEST(TurnEnds, AYoungerRunsFinishCountsFromTheEldestsNextStep) {
   const Folder folder;
   drop(program, folder, 2);
   EXPECT_EQ(resumed(program, folder)(), kShort);
+}
+
+TEST(TurnEnds, AFailureBetweenTwoWindowsCostsOneTurn) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 1000, kLong).begin();
+    Counter& b = job.make("b", 1000, kShort).begin();
+    while (b.run.steps_done() < kShort && a.run.step()) b.run.step();
+    b.run.finish();
+    job.pass();
+    return static_cast<double>(a.first);
+  };
+  const Folder folder;
+  drop(program, folder, 1);
+  EXPECT_EQ(resumed(program, folder)(), kShort - 1);
+}
+
+TEST(InnerRuns, ThatKeepABeatFindTheStepBeforeThemSaved) {
+  const Program program = [](Job& job) {
+    Counter& outer = job.make("outer", 1000, kLong).begin();
+    while (outer.run.step()) {
+      if (outer.run.steps_done() % 7 != 0) continue;
+      Job inner{job.folder};
+      Counter& shot = inner.make(std::to_string(outer.run.steps_done()).c_str(), 1000, 2).begin();
+      job.pass();
+      shot.drain();
+    }
+    return static_cast<double>(outer.first);
+  };
+  for (const std::int64_t shot : {2, 3}) {
+    const Folder folder;
+    drop(program, folder, shot);
+    EXPECT_EQ(resumed(program, folder)(), 7 * shot - 1);
+  }
 }
 
 /// In turn `n` the second run is stepped `steps_in(n)` times, and the third once.
@@ -205,6 +259,42 @@ TEST(TurnEnds, AnOuterStepIsNotSavedAfterAnInnerRunFailed) {
   Oscillators inner(lossy_in(folder.path / "b"), {.last_step = kLong});
   fail_in_the_next_step(inner);
   EXPECT_EQ(exit_of([&] { outer.run.finish(); }), Exit::halted);
+}
+
+// The initial state stands for a copy of the outer run's, which has new noise in each start.
+TEST(InnerRuns, ThatBeginOtherwiseInARestartedLossyRunAreTakenAgainAFewTimes) {
+  for (const Compress compress : {Compress::always, Compress::off}) {
+    const Folder folder;
+    const auto start = [&](double initial) {
+      Oscillators outer(lossy_in(folder.path / "outer", compress), {.last_step = kLong});
+      outer.advance_to(kShort - 1);
+      Job job{folder.path};
+      Counter& inner = job.make("inner", 5, kShort);
+      inner.add(initial);
+      EXPECT_EQ(inner.begin().first, 0);
+      while (inner.run.steps_done() < 7) inner.run.step();
+      EXPECT_EQ(inner.u[0], initial + 7);
+    };
+    for (int n = 1; n <= 5; ++n) {
+      const bool goes_on = n == 1 || (compress == Compress::always && n < 5);
+      EXPECT_EQ(exit_of([&] { start(n); }), goes_on ? Exit{} : Exit::bad_input) << n;
+    }
+  }
+}
+
+TEST(InnerRuns, ThatBeginOtherwiseInASecondPassAreTakenAgain) {
+  const Folder folder;
+  Oscillators outer(lossy_in(folder.path / "outer"), {.last_step = kLong});
+  for (const double initial : {1, 2}) {
+    outer.advance_to(kShort);
+    Job job{folder.path};
+    Counter& inner = job.make("inner", 5, 7);
+    inner.add(initial);
+    inner.begin().drain();
+    EXPECT_EQ(inner.u[0], initial + 7);
+    outer.advance_to(kLong);
+    EXPECT_EQ(outer.run.audit(0), initial == 2);
+  }
 }
 
 TEST(TurnEnds, AnAuditedRunFinishesAfterAnotherFailed) {
@@ -365,6 +455,27 @@ TEST(TurnEnds, AFinishedRunIsRefusedBesideANewPartner) {
       for (int again = 0; again < 2; ++again) EXPECT_EQ(exit_of(start), Exit::bad_input) << removed;
     }
   }
+}
+
+TEST(TurnEnds, AFinishedRunThatTheLoopNeverCallsIsRefusedBesideANewPartner) {
+  const Folder folder;
+  const auto start = [&](const char* partner, bool steps_alone) {
+    return exit_of([&] {
+      Job job{folder.path};
+      Counter& a = job.make(partner, 5, 3).begin();
+      Counter& b = job.make("b", 5, 3).begin();
+      while (a.run.steps_done() < 3 && (steps_alone || b.run.steps_done() < 3)) {
+        a.run.step();
+        if (b.run.steps_done() < 3) b.run.step();
+      }
+      for (Counter* counter : {&a, &b}) counter->run.finish();
+    });
+  };
+  for (int again = 0; again < 2; ++again) EXPECT_EQ(start("a", true), Exit{});
+  EXPECT_EQ(start("another", false), Exit::bad_input);
+  EXPECT_EQ(start("unrelated", true), Exit{});
+  remove_on_all(folder.path / "a");
+  for (int again = 0; again < 2; ++again) EXPECT_EQ(start("a", true), Exit::bad_input);
 }
 
 /// Takes a run on a part of the ranks, and reads what it kept.

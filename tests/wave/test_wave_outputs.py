@@ -38,6 +38,16 @@ def test_a_run_extended_on_other_ranks_has_no_gap_or_repeat(tmp_path: Path) -> N
     assert "the store holds step 230" in refusal(start(run, out, [1, 1, 1], stores, steps=200))
 
 
+def test_a_long_run_resumes_on_other_boxes(tmp_path: Path) -> None:
+    """By then a rank's rows of energies have more bytes than its box has values."""
+    run = write_run(tmp_path, small_shot(
+        grid=[8, 8, 4], steps=2500, checkpoint_every_s=600, boundary={"kind": "periodic"},
+        sources=[{"position_m": [0.0] * 3, "peak_hz": 15.0, "delay_s": 0.09, "amplitude": 1e9}],
+        receivers_m=[]))
+    solve(run, tmp_path / "out", [4], layout="slabs")
+    assert summary(solve(run, tmp_path / "out", [4], layout="pencils"))["first_step"] == 2500
+
+
 @pytest.mark.parametrize("compress", ["off", "always"])
 def test_results_survive_the_first_machine(tmp_path: Path, compress: str) -> None:
     run = write_run(tmp_path, small_shot(compress=compress, **SAVING))

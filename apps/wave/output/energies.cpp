@@ -18,7 +18,8 @@ sbx::Bytes Energies::checkpointed() {
     std::transform(rows.begin(), rows.end(), rows_.begin(), rows_.begin(), std::plus{});
     latest_ += saved.at("latest").get<double>();
   };
-  return {"energies", [this] { return to_cbor({{"rows", rows_}, {"latest", latest_}}); }, add};
+  const auto save = [this] { return to_cbor({{"rows", rows_}, {"latest", latest_}}); };
+  return {.name = "energies", .save = save, .load = add, .fits_any_box = true};
 }
 
 void Energies::record(std::int64_t steps_done, double share) {

@@ -32,6 +32,9 @@ struct Cut {
   std::int64_t longest_wait = 0;
   /// Whether it has been stepped in turn with a run that could not be saved at the same cuts.
   bool is_torn = false;
+  /// For each run that it has alternated with, a digest of the path from its folder to that one's.
+  /// From format 6 on.
+  std::vector<std::uint64_t> partner_folders{};
 
   [[nodiscard]] Link link_to(std::uint64_t run) const {
     const auto found = std::ranges::find(links, run, &Link::run);

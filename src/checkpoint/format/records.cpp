@@ -71,6 +71,7 @@ std::uint32_t version_of(const Manifest& manifest) {
   const auto is_complex = [](const PieceSet& set) {
     return std::ranges::any_of(set.items, &Item::is_complex);
   };
+  if (!manifest.summary.cut.partner_folders.empty()) return 6;
   if (manifest.alias != 0) return 5;
   if (!manifest.summary.cut.is_empty() || !manifest.summary.spectra.empty()) return 4;
   if (std::ranges::any_of(manifest.series, &SeriesIndex::has_own_copies)) return 4;
@@ -111,6 +112,7 @@ void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
     for (auto& index : record.series) visit(index.has_own_copies);
     visit(record.summary.spectra);
     if (version >= 5) visit(record.alias);
+    if (version >= 6) visit(record.summary.cut.partner_folders);
   }
 }
 

@@ -139,7 +139,7 @@ struct Summary {
 struct Manifest {
   static constexpr std::string_view kMagic = "SBXMANIF";
   static constexpr std::string_view kWhat = "manifest";
-  static constexpr std::uint32_t kLatest = 5;
+  static constexpr std::uint32_t kLatest = 6;
 
   std::string fingerprint;
   std::optional<SetId> parent;
@@ -153,7 +153,7 @@ struct Manifest {
   std::vector<SetId> missing;    ///< Parts that could not be read when it was saved.
   std::vector<SetId> discarded;  ///< Parts that were erased after the run's end. Sorted.
   std::vector<std::string> former_machines;  ///< Which may still hold parts.
-  bool is_from_other_machines = false;       ///< Not stored: a restore has changed their number.
+  bool is_from_other_machines = false;       ///< Not stored: they now share the ranks otherwise.
   std::uint64_t alias = 0;                   ///< Of a branch of a run in turn. From format 5 on.
 
   struct Part {

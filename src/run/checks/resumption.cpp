@@ -51,7 +51,8 @@ std::string why_incomparable(const std::optional<CheckRecord>& stored, bool init
 
 }  // namespace
 
-std::string Checks::after_restore(std::optional<CheckRecord> stored, std::int64_t steps_done) {
+std::string Checks::after_restore(std::optional<CheckRecord> stored, std::int64_t steps_done,
+                                  bool follows_new_noise) {
   if (!stores_) return "";
   initial_.value().move_to_disk();
   const Credentials credentials = whereabouts_.arrive(stored ? &*stored : nullptr);
@@ -65,6 +66,14 @@ std::string Checks::after_restore(std::optional<CheckRecord> stored, std::int64_
   // A program that knows that it will resume may leave its arrays empty.
   const bool unset = !surely_initial_ && initial.value().is_zero();
   const std::string cause = why_incomparable(stored, unset);
+  // Lossy steps do not repeat, so a copy of that run's state is not the one that the store began
+  // with.
+  if (follows_new_noise && !unset && !whereabouts_.is_outdated() && stored && stored->place &&
+      stored->identity.initial && !alike(*stored->identity.initial, initial.value(), kFloatShare) &&
+      ++whereabouts_.place().retakes <= kMostRetakes) {
+    doubt_ = "it may have begun from the state of a lossy run, whose steps have been taken again";
+    whereabouts_.place().outdated = true;
+  }
   // A client's loop learns its first step before there is a solver to compare.
   if (whereabouts_.is_outdated() &&
       !(surely_initial_ && steps_done > 0 && cause.empty() && !whereabouts_.place().outdated &&

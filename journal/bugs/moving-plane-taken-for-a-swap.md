@@ -9,4 +9,4 @@ samples on each rank, while another changes 24 or more.
 
 The checksums then refused an image of one well that is summed in every second step, as a model that tested the fix found (`well_image_taken_for_swap`). So a change in few values counts only if another array changes in its rests.
 
-**Tests.** `Items.WithAPlaneThatMovesAreNotTakenForSwapped` and `Items.WithAFewValuesThatBeatAreSwappedOnlyIfAnotherTakesOver`. **Cost.** 512 reads of each array in a step, for 64. With no store, a swap of a nearly empty field is no longer noticed, and does no harm.
+**Tests.** `Items.WithAPlaneThatMovesAreNotTakenForSwapped` and `Items.WithAFewValuesThatBeatAreSwappedUnlessAFieldGoesOnBesideThem`. **Cost.** 512 reads of each array in a step, for 64. With no store, a swap of a nearly empty field is no longer noticed, and does no harm.

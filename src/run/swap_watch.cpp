@@ -97,11 +97,15 @@ void SwapWatch::judge() const {
 
   for (std::size_t array = 0; array < changes.size(); ++array) {
     const auto steps = changes[array].steps;
-    // A few values, such as those along a well, count only if another array changes in their rests.
+    // A few values may be an output, as along a well, but only of a field that goes on in their
+    // rests, and not of one that takes turns with them.
+    const auto goes_on = [&](const Rhythm& other) { return (other.steps & ~steps) != 0; };
     const auto takes_over = [&](const Rhythm& other) {
       return other.steps != 0 && (other.steps & steps) == 0;
     };
-    if (!changes[array].is_widespread && std::ranges::none_of(changes, takes_over)) continue;
+    if (!changes[array].is_widespread && std::ranges::any_of(changes, goes_on) &&
+        std::ranges::none_of(changes, takes_over))
+      continue;
     // A filter may change an array out of turn. But one that gathers a peak also rests now and
     // then, so any but an array with energy in it must keep the exact beat.
     const auto rests = ~steps & every_step;

@@ -278,24 +278,27 @@ TEST(Items, WithAPlaneThatMovesAreNotTakenForSwapped) {
   run.finish();
 }
 
-TEST(Items, WithAFewValuesThatBeatAreSwappedOnlyIfAnotherTakesOver) {
-  for (const int arrays : {1, 2}) {
+TEST(Items, WithAFewValuesThatBeatAreSwappedUnlessAFieldGoesOnBesideThem) {
+  for (const auto& [arrays, has_field] : {std::pair{1, true}, {2, true}, {2, false}, {1, false}}) {
     const Folder folder;
     std::array levels{noise(0), noise(1)};
     sbx::Run run(MPI_COMM_WORLD, options_in(folder, 20, 20));
     for (int i = 0; i < arrays; ++i) run.protect(field(i == 0 ? "a" : "b", levels.at(i)));
+    Values u = noise(2);
+    if (has_field) run.protect(field("u", u));
     run.restore();
     bool is_refused = false;
     try {
       for (int n = 0; n < 20; ++n) {
         ++levels.at(n % 2)[7];
+        shift(u);
         run.end_step();
       }
       run.finish();
     } catch (const Error&) {
       is_refused = true;
     }
-    EXPECT_EQ(is_refused, arrays == 2);
+    EXPECT_EQ(is_refused, arrays == 2 || !has_field) << arrays << has_field;
   }
 }
 

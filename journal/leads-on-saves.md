@@ -23,6 +23,7 @@ The restart is refused, so no answer is wrong, but the eldest's steps are of no 
 | Option | Why not |
 | --- | --- |
 | Save the run as it is closed | In C++ its arrays may be gone by then, and the turn may be half done |
+| Do so in Python alone, which holds the arrays | Its `save` functions may use what the program has closed by then, and the languages would differ |
 | Resume it from its last cut | Its remaining steps would meet the eldest's later field |
 | Let the eldest save nothing more | A program that skips the younger run at a restart works today, and would stop saving |
 

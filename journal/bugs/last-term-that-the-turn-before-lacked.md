@@ -15,4 +15,5 @@ After a kill the image was 1,140 for 1,540, with exit code 0. A kill within that
 
 **Not a bug.** A term that goes to a file is lost only by a kill between `finish` and the write, as with a run alone.
 
-**Open.** A `finish` short of the last step comes unannounced, so the output is not watched (`eldest_ends_early_mid_turn`). Putting the shares off there too would stop all progress of a program that takes some steps in each start and finishes only the eldest.
+**Open.** A `finish` short of the last step comes unannounced, so the output is not watched. The partners now save again after their next step (`AnEldestThatEndsEarlyHasItsLastTermSavedWithTheNextStep`), and a failure before that still loses the term (`eldest_ends_early_mid_turn`).
+Putting the shares off there too would stop all progress of a program that takes some steps in each start and finishes only the eldest.

@@ -88,6 +88,11 @@ void Saver::save_cut(const Loop::Snapshot& own, Urgency urgency) {
                          std::make_shared<Share>(Share{savers[i]->turn_.run(), savers[i]}));
   }
   eldest.offer(snapshots[0], true, std::move(shares));
+  // Nothing has watched the output of a run's early end, so its turn's term may be still to come.
+  if (urgency == Urgency::last && this == &eldest && !turn_.loop().position().is_last) {
+    for (Saver* saver : std::span(savers).subspan(1))
+      saver->owes_save_ = saver->turn_.loop().position().has_bytes;
+  }
   if (urgency == Urgency::due || this == &eldest) return;
   eldest.session_.await(drain);
   if (urgency == Urgency::last && eldest.has_saved()) release_holds();

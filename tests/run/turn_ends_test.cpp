@@ -84,6 +84,21 @@ TEST(TurnEnds, AnEldestThatIsFinishedLosesNoTermThatTheTurnBeforeLacked) {
   EXPECT_EQ(resumed(program, folder)(), resumed(program, Folder())());
 }
 
+TEST(TurnEnds, AnEldestThatEndsEarlyHasItsLastTermSavedWithTheNextStep) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 1000, kLong).begin();
+    Counter& b = job.make("b", 1000, kLong).begin();
+    for (; b.run.step(); job.pass()) {
+      if (a.run.steps_done() < kShort) a.run.step();
+      if (a.run.steps_done() == kShort) a.run.finish();
+      b.image += a.u[0] * b.u[0];
+    }
+    b.run.finish();
+    return b.image;
+  };
+  expect_the_same_after_drops(program, {kShort + 3});
+}
+
 TEST(TurnEnds, AYoungerRunsFinishCountsFromTheEldestsNextStep) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 1000, kLong).begin();

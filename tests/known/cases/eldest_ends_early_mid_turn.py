@@ -1,5 +1,5 @@
 """Two runs are stepped in turn. The eldest is finished short of its last step, before that turn's
-term is added to the other's image, and a rank is killed later. The same command must end with the
+term is added to the other's image, and a rank is killed just then. The same command must end with the
 right image. With `control` the term is added first.
 """
 from starts import *
@@ -19,7 +19,7 @@ with sbx.exit_on_error(), make("source") as a, make("receiver") as b:
     b.finish()
 tell(image.mean())
 """
-assert start(PROGRAM, 25)[0] == 137
+assert start(PROGRAM, 20)[0] == 137
 code, image = start(PROGRAM, -1)
 if code == 70:
     code, image = start(PROGRAM, -1)

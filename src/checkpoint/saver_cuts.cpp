@@ -73,8 +73,8 @@ void Saver::save_cut(const Loop::Snapshot& own, Urgency urgency) {
     if (urgency != Urgency::due) snapshots.back().between_steps = {};
   }
   for (Saver* saver : std::span(savers).subspan(1)) saver->hold_for(eldest.turn_, has_last_cut);
-  eldest.share_archived_cuts(std::span(savers).subspan(1));
   turn_.mark_cut(eldest.new_mark(), urgency != Urgency::due, urgency == Urgency::last);
+  eldest.share_archived_cuts(std::span(savers).subspan(1));
 
   // The others save their shares at their next call. A start before then takes the cut before.
   if (ends_mid_turn) {
@@ -88,6 +88,11 @@ void Saver::save_cut(const Loop::Snapshot& own, Urgency urgency) {
                          std::make_shared<Share>(Share{savers[i]->turn_.run(), savers[i]}));
   }
   eldest.offer(snapshots[0], true, std::move(shares));
+  // Nothing has watched the output of a run's early end, so its turn's term may be still to come.
+  if (urgency == Urgency::last && this == &eldest && !turn_.loop().position().is_last) {
+    for (Saver* saver : std::span(savers).subspan(1))
+      saver->owes_save_ = saver->turn_.loop().position().has_bytes;
+  }
   if (urgency == Urgency::due || this == &eldest) return;
   eldest.session_.await(drain);
   if (urgency == Urgency::last && eldest.has_saved()) release_holds();
@@ -152,6 +157,8 @@ void Saver::share_archived_cuts(std::span<Saver* const> others) {
     ArchivedCuts cuts = coordinator.archiver().archived_cuts();
     // A stop drains it, if this cut fails.
     if (const auto& newest = coordinator.newest()) cuts.cuts.push_back(newest->summary.cut);
+    // The others' next save may be put aside, and this cut then stays the last.
+    cuts.cuts.push_back(turn_.cut());
     return cuts;
   });
   for (Saver* saver : others) {

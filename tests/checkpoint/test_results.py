@@ -614,6 +614,36 @@ def test_a_run_with_a_new_initial_state_stores_its_first_frame_again(tmp_path: P
     start(program, tmp_path, "2")
 
 
+def test_runs_in_turn_that_go_back_keep_what_this_start_kept_first(tmp_path: Path) -> None:
+    program = """
+    def counting(field):
+        return lambda n: np.add(field, 1, out=field), lambda: float(np.sum(field * field))
+
+    with sbx.exit_on_error():
+        with open_run("a") as run:
+            run.protect_field("u", u, *where)
+            run.solve(*counting(u))
+        u[...] = int(words[0])
+        v, initial = u.copy(), u.copy()
+        with open_run("b") as elder, open_run("c") as younger:
+            for run, field in (elder, u), (younger, v):
+                run.protect_field("u", field, *where)
+                run.begin(*counting(field))
+            elder.keep("initial", initial, *where)
+            for _ in range(2):
+                while all([elder.step(), younger.step()]):
+                    pass
+                if all([elder.audit(), younger.audit()]):
+                    break
+            elder.finish()
+            younger.finish()"""
+    start(program, tmp_path, "1")
+    for piece in tmp_path.glob("a/store-*/checkpoints/*/*-step20-rank1.piece"):
+        piece.unlink()
+    assert "starts over" in start(program, tmp_path, "2").stderr
+    assert np.all(np.asarray(sbx.open(tmp_path / "b")["initial"]) == 2)
+
+
 def test_bytes_that_the_store_lacks_are_refused(tmp_path: Path) -> None:
     program = """
     with sbx.exit_on_error(), open_run() as run:

@@ -31,16 +31,17 @@ struct Outcome {
 Session::Session(MPI_Comm comm, const Environment& environment)
     : comm_(comm),
       host_(comm_),
-      participant_(host_, comm_.rank(), environment.roots, environment.disk_patience_s),
+      gathered_(gather_machines(comm_)),
+      participant_(host_, comm_.rank(), find_roots(comm_, gathered_, environment),
+                   environment.disk_patience_s),
       settings_(environment.settings),
       visited_s_(host_.now_s()),
       step_began_s_(visited_s_),
       hook_([this] { return progress(); }) {
-  auto machines = gather_machines(comm_);
-  machines_ = comm_.all_reduce(std::ssize(machines), MPI_MAX);
+  machines_ = comm_.all_reduce(std::ssize(gathered_), MPI_MAX);
   if (comm_.rank() != 0) return;
   coordinator_ =
-      std::make_unique<Coordinator>(host_, participant_, Placement(std::move(machines)), settings_);
+      std::make_unique<Coordinator>(host_, participant_, Placement(gathered_), settings_);
 }
 
 void Session::require_machines(int copies, const std::string& series) {

@@ -81,6 +81,7 @@ class Session {
 
   comm::Communicator comm_;
   Host host_;
+  std::vector<Machine> gathered_;  ///< On rank 0.
   Participant participant_;
   std::unique_ptr<Coordinator> coordinator_;
   Settings settings_;

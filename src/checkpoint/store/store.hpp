@@ -104,6 +104,8 @@ class Store {
 
   FileSystem& files() const { return *files_; }
 
+  /// The latest incarnation to have claimed it.
+  std::optional<Incarnation> owner() const;
   Inventory inventory() const;
   /// At most `count` bytes.
   Buffer read(const std::string& name, std::int64_t offset, std::int64_t count) const;
@@ -158,7 +160,6 @@ class Store {
  private:
   /// Those that have a folder, the latest first.
   std::vector<Incarnation> holders() const;
-  std::optional<Incarnation> owner() const;
   /// Gives the file's path to `call`. If it is gone, that tries the folders of earlier owners.
   template <class Call>
   auto with_file(const std::string& name, const Call& call) const;

@@ -9,6 +9,7 @@
 #include <functional>
 #include <sstream>
 
+#include "checkpoint/store/dealing.hpp"
 #include "checkpoint/store/tenancy.hpp"
 #include "sbx/error.hpp"
 
@@ -78,17 +79,6 @@ struct Found {
 };
 using Group = std::vector<Found>;
 
-/// The log up to its first piece, which has times to the microsecond.
-std::string head_of_log(const Path& root) {
-  std::ifstream log(root / kEventsName);
-  std::string head;
-  for (std::string line; std::getline(log, line);) {
-    head += line;
-    if (line.find("\"copy_written\"") != std::string::npos) return head;
-  }
-  return {};
-}
-
 Found examine(FileSystem& files, const Path& root) {
   const Store store(files, root);
   const Inventory inventory = store.inventory();
@@ -113,7 +103,7 @@ Found examine(FileSystem& files, const Path& root) {
     found.folders.insert(around);
   } else if (inventory.mark) {
     found.role = has_files ? Role::archive : Role::out;
-  } else if (found.folders.empty() && name.starts_with("store-")) {
+  } else if (found.folders.empty() && name.starts_with(kStorePrefix)) {
     found.role = Role::machine;
     found.folders.insert(around);
     found.machine = has(root, kEventsName) ? head_of_log(root) : name;
@@ -296,6 +286,16 @@ std::string names_of(const std::vector<StoredRun>& runs) {
 }
 
 }  // namespace
+
+std::string head_of_log(const Path& root) {
+  std::ifstream log(root / kEventsName);
+  std::string head;
+  for (std::string line; std::getline(log, line);) {
+    head += line;
+    if (line.find("\"copy_written\"") != std::string::npos) return head;
+  }
+  return {};
+}
 
 Survey::Survey(const std::vector<Path>& paths, const char* marker) : paths_(paths) {
   if (paths.empty()) throw Error(Exit::bad_input, "no store was given");

@@ -31,6 +31,10 @@ struct StoredRun {
   const Path& name() const { return *(folders.empty() ? places : folders).begin(); }
 };
 
+/// A machine's log up to its first piece, which has times to the microsecond. So only a copy of its
+/// store has the same. Empty if it has been given no piece.
+std::string head_of_log(const Path& root);
+
 class Survey {
  public:
   /// Each path is a store or an archive, or has them at any depth. A store is a folder that has

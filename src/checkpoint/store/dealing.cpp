@@ -1,0 +1,85 @@
+#include "checkpoint/store/dealing.hpp"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include "checkpoint/store/survey.hpp"
+#include "checkpoint/store/tenancy.hpp"
+
+namespace sbx::checkpoint {
+namespace {
+
+struct Claimed {
+  std::string name;
+  Incarnation owner;
+  bool is_left = false;  ///< Its machine is not in the job.
+};
+
+/// Those of the run that last started in the folder. The latest come first, and of those the job's
+/// own. A backup's name is longer than its original's.
+std::vector<Claimed> stores_of_run(FileSystem& files, const Path& folder,
+                                   const std::vector<std::string>& names,
+                                   const std::set<std::string>& own) {
+  std::vector<Claimed> stores;
+  for (const std::string& name : names) {
+    try {
+      if (const auto owner = Store(files, folder / name).owner())
+        stores.push_back({name, *owner, !own.contains(name)});
+    } catch (const std::system_error&) {
+      continue;  // It would serve no machine.
+    }
+  }
+  std::ranges::sort(stores, [](const Claimed& a, const Claimed& b) {
+    return std::tuple(b.owner, a.is_left, a.name.size(), a.name) <
+           std::tuple(a.owner, b.is_left, b.name.size(), b.name);
+  });
+  if (stores.empty()) return stores;
+  const Incarnation last = Store(files, folder / kOutStoreName).owner().value_or(stores[0].owner);
+  std::erase_if(stores, [&](const Claimed& store) { return store.owner.run() != last.run(); });
+  return stores;
+}
+
+}  // namespace
+
+std::string store_name(std::string machine) {
+  std::ranges::replace(machine, '/', '_');
+  return kStorePrefix + machine;
+}
+
+std::vector<std::string> deal_stores(FileSystem& files, const Path& folder,
+                                     const std::vector<std::string>& own) {
+  std::vector<std::string> dealt(own.size());
+  const std::set present(own.begin(), own.end());
+  std::vector<std::string> names = files.list(folder);
+  std::erase_if(names, [](const std::string& name) { return !name.starts_with(kStorePrefix); });
+  if (std::ranges::all_of(names, [&](auto& name) { return present.contains(name); })) return dealt;
+
+  std::set<std::string> logs;
+  std::set<std::string> kept;
+  std::vector<std::string> left;
+  for (const Claimed& store : stores_of_run(files, folder, names, present)) {
+    if (kept.size() + left.size() == own.size()) break;
+    const std::string log = head_of_log(folder / store.name);
+    const bool is_backup = !log.empty() && !logs.insert(log).second;
+    if (!store.is_left) kept.insert(store.name);
+    if (store.is_left && !is_backup) left.push_back(store.name);
+  }
+  // Machines that have no store go first, so that older stores stay in use if there is room.
+  auto next = left.begin();
+  for (const int has_store : {0, 1}) {
+    for (std::size_t m = 0; m < own.size() && next != left.end(); ++m) {
+      if (!kept.contains(own[m]) && std::ranges::count(names, own[m]) == has_store)
+        dealt[m] = *next++;
+    }
+  }
+  return dealt;
+}
+
+bool supersedes(FileSystem& files, const Path& dealt, const Path& own) {
+  const auto offered = Store(files, dealt).owner();
+  const auto held = Store(files, own).owner();
+  return offered && (!held || (held->run() == offered->run() && held < offered));
+}
+
+}  // namespace sbx::checkpoint

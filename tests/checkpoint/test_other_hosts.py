@@ -1,0 +1,48 @@
+"""With no SBX_STORE the stores lie in the output folder, which the next job's hosts may share."""
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.checkpoint.folders import sbx, start
+from tests.support.mpirun import needs_open_mpi
+
+pytestmark = needs_open_mpi
+
+# Takes a letter for each rank's host, and the steps at which it must begin and end.
+PROGRAM = """
+    os.environ["SBX_MACHINE"] = words[0][comm.rank]
+    del os.environ["SBX_STORE"]
+    with sbx.exit_on_error(), open_run("out", compress="lossless") as run:
+        run.protect_field("u", u, *where)
+        assert run.begin(**count(u), last_step=int(words[2])) == int(words[1])
+        while run.step():
+            pass
+        run.finish()
+    assert (u == int(words[2])).all()"""
+
+
+def go_on(root: Path, hosts: str, first: int) -> None:
+    start(PROGRAM, root, hosts, first, first + 10, machines=len(hosts))
+
+
+@pytest.mark.parametrize("jobs", [("abc", "ddef", "gha"), ("abc", "ab", "cd", "efg")], ids=str)
+def test_each_job_goes_on_from_the_last_on_any_hosts(tmp_path: Path, jobs: tuple[str]) -> None:
+    for job, hosts in enumerate(jobs):
+        go_on(tmp_path, hosts, 10 * job)
+    assert len(list(tmp_path.glob("out/store-*"))) == 3
+    sbx("verify", tmp_path / "out")
+
+
+def test_no_host_is_given_a_backup_or_another_runs_store(tmp_path: Path) -> None:
+    for first in 0, 10, 20:
+        go_on(tmp_path, "xy", first)
+    other = (tmp_path / "out").rename(tmp_path / "other")
+    go_on(tmp_path, "a-", 0)
+    out = tmp_path / "out"
+    (other / "store-x").rename(out / "store-x")
+    (out / "store--").rename(out / "store-of-a-long-name")
+    shutil.copytree(out / "store-a", out / "store-a.bak")
+    go_on(tmp_path, "cd", 10)
+    for name in "a", "of-a-long-name":
+        assert list(out.glob(f"store-{name}/checkpoints/*/*-step20.manifest"))

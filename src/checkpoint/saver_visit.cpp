@@ -66,6 +66,7 @@ std::optional<Visited> Saver::visited() {
     visited.restored.restarts = visit.starts();
     for (const Item& item : manifest->state().items) visited.restored.items.push_back(item.name);
     visited.has_more = visit.has_more();
+    visited.has_series = !manifest->series.empty();
     visited.why_unfit = why_unfit(*manifest);
     for (std::size_t i = 0; i < summary.items.size(); ++i) {
       if (summary.items[i].max_error == 0) continue;

@@ -21,7 +21,8 @@ using checkpoint::PieceSet;
 struct Share {
   std::set<std::string> pieces;
   std::optional<checkpoint::SetId> last_saved;
-  bool has_shed = false;
+  bool has_shed = false;  ///< It has given up its extra copies since its last save or restart.
+  bool has_archive_failed = false;  ///< In the last try.
 };
 
 Share share_of(const checkpoint::Path& store) {
@@ -36,6 +37,8 @@ Share share_of(const checkpoint::Path& store) {
       share.pieces.erase(text("piece"));
       share.has_shed = true;
     }
+    if (event["event"] == "archive_failed") share.has_archive_failed = true;
+    if (event["event"] == "checkpoint_archived") share.has_archive_failed = false;
     if (event.contains("checkpoint")) {
       share.last_saved = checkpoint::parse_set_prefix(text("checkpoint"));
       share.has_shed = false;
@@ -44,10 +47,21 @@ Share share_of(const checkpoint::Path& store) {
   return share;
 }
 
-/// Whether it has given up its extra copies since its last save or restart.
-bool has_shed(const Catalog& catalog) {
-  return std::ranges::any_of(catalog.machines(),
-                             [](auto& root) { return share_of(root).has_shed; });
+bool any_log_says(const Catalog& catalog, bool Share::*fact) {
+  return std::ranges::any_of(catalog.machines(), [=](auto& root) { return share_of(root).*fact; });
+}
+
+Json as_json(const std::vector<Catalog::Copy>& copies) {
+  Json list = Json::array();
+  for (const auto& copy : copies) list.push_back({{"store", copy.store}, {"file", copy.name}});
+  return list;
+}
+
+void print_damaged(const Json& copies) {
+  for (const Json& copy : copies) {
+    fmt::print("  DAMAGED in {}: {}\n", copy["store"].get<std::string>(),
+               copy["file"].get<std::string>());
+  }
 }
 
 /// Reads every copy, and names each file that the given stores should have more of.
@@ -55,8 +69,8 @@ Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint,
                 const std::optional<Share>& share) {
   Json json = describe(catalog, checkpoint);
   std::vector<Catalog::Copy> damaged = checkpoint.damaged_manifests;
-  for (const char* key : {"missing", "missing_of_series", "short_of_copies", "missing_here",
-                          "missing_in_archive", "damaged"}) {
+  for (const char* key :
+       {"missing", "missing_of_series", "short_of_copies", "missing_here", "missing_in_archive"}) {
     json[key] = Json::array();
   }
   const bool is_archived = checkpoint.manifest_copies.archived > 0;
@@ -76,7 +90,7 @@ Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint,
     const int majority = machines / 2 + 1;
     note(manifest_name(checkpoint.id), checkpoint.manifest_copies, majority, false);
     for (const auto& [id, good] : checkpoint.list_copies) note(list_name(id), good, majority, true);
-    const bool is_lean = has_shed(catalog);
+    const bool is_lean = any_log_says(catalog, &Share::has_shed);
     std::set<std::string> read;
     for (const PieceSet& set : manifest.sets) {
       const int saved = is_lean ? manifest.least_copies_of(set) : manifest.copies_of(set);
@@ -103,8 +117,7 @@ Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint,
         json["missing_here"].push_back(name);
     }
   }
-  for (const auto& copy : damaged)
-    json["damaged"].push_back({{"store", copy.store}, {"file", copy.name}});
+  json["damaged"] = as_json(damaged);
   json["good_copies"] = good_copies;
   json["archived"] = is_archived;
   json["restorable"] = checkpoint.manifest && json["missing"].empty();
@@ -121,7 +134,8 @@ std::string fault_of(const Catalog& catalog, const Json& checkpoints,
     const auto found = std::find_if(checkpoints.begin(), checkpoints.end(), fits);
     return found == checkpoints.end() ? nullptr : &*found;
   };
-  if (first([](const Json& one) { return !one["damaged"].empty(); }) != nullptr) {
+  if (!catalog.damaged_records().empty() ||
+      first([](const Json& one) { return !one["damaged"].empty(); }) != nullptr) {
     return "files are damaged";
   }
   // The archive's mark runs ahead of its files, and a restart from it passes that step over.
@@ -136,6 +150,10 @@ std::string fault_of(const Catalog& catalog, const Json& checkpoints,
 
   const Json& newest = checkpoints.front();
   if (!newest.contains("machines")) return "no readable manifest";
+  // An archive lags while it is written, but one whose last copy failed may never catch up.
+  if (archived != nullptr && archived != &newest &&
+      any_log_says(catalog, &Share::has_archive_failed))
+    return "the archive is behind, and the last copy to it failed";
   if (share && newest["machines"].size() > 1) {
     if (!share->last_saved) return "its log names no save, so what it should hold is not known";
     const auto is_no_older = [&](const auto& one) {
@@ -174,10 +192,7 @@ void print_one(const Json& checkpoint) {
   if (const auto count = checkpoint["missing_in_archive"].size(); count > 0) {
     fmt::print("  {} files have no good copy in the archive\n", count);
   }
-  for (const Json& copy : checkpoint["damaged"]) {
-    fmt::print("  DAMAGED in {}: {}\n", copy["store"].get<std::string>(),
-               copy["file"].get<std::string>());
-  }
+  print_damaged(checkpoint["damaged"]);
 }
 
 Json verify_run(const StoreArguments& arguments, const Catalog& catalog) {
@@ -192,7 +207,10 @@ Json verify_run(const StoreArguments& arguments, const Catalog& catalog) {
     checkpoints.push_back(verify_one(catalog, *checkpoint, share));
   }
   const std::string fault = fault_of(catalog, checkpoints, share, arguments.step.has_value());
-  return {{"ok", fault.empty()}, {"fault", fault}, {"checkpoints", checkpoints}};
+  return {{"ok", fault.empty()},
+          {"fault", fault},
+          {"damaged", as_json(catalog.damaged_records())},
+          {"checkpoints", checkpoints}};
 }
 
 int verify(const StoreArguments& arguments) {
@@ -207,6 +225,7 @@ int verify(const StoreArguments& arguments) {
   }
   for (const Json& run : runs) {
     fmt::print("run {}\n", run["folder"].get<std::string>());
+    print_damaged(run["damaged"]);
     for (const Json& checkpoint : run["checkpoints"]) print_one(checkpoint);
     fmt::print("{}\n", run["ok"] ? "ok" : "FAILED: " + run["fault"].get<std::string>());
   }

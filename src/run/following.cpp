@@ -64,7 +64,9 @@ void Run::Impl::follow_another_folder() {
     const auto record = ledger.empty() ? std::nullopt : run::read_record(ledger, totals);
     return record && record->place && run::has_this_command(*record->place);
   };
-  checkpointer_.ask_for({request_.text(), is_too_lossy, is_of_this_command});
+  checkpoint::Asking asking{request_.text(), is_too_lossy, is_of_this_command};
+  if (driver_ == run::Driver::sbx) asking.most_steps = last_step_;
+  checkpointer_.ask_for(asking);
   spare_running_job();
   if (!checks_.may_follow()) return;
   std::string note;
@@ -84,6 +86,11 @@ void Run::Impl::follow_another_folder() {
 
     std::string why = comm_.first_of(visited->why_unfit.empty() ? why_unsuited(totals, steps)
                                                                 : visited->why_unfit);
+    // Earlier releases did not say what they kept. With no step to take, this folder would get
+    // none.
+    if (why.empty() && totals.leeway.request.empty() && !visited->has_series &&
+        steps == last_step_ && !request_.results().empty())
+      why = "it may not have kept " + options_.checkpoint.results;
     if (why.empty() && stored && stored->place)
       why = comm_.first_of(why_incomplete(visited->restored));
     if (why.empty() && is_finished && ++finished_runs_compared > kMostFinishedRunsCompared)

@@ -246,3 +246,39 @@ def test_a_program_with_other_arrays_claims_nothing(tmp_path: Path,
     monkeypatch.setenv("ITEM", "pressure")
     assert "asks for" in start(COUNTER, tmp_path, "out", 50, -1, code=64).stderr
     assert files(tmp_path) == before
+
+
+def test_a_result_short_of_its_budget_outlasts_more_steps_that_will_not_count(
+        tmp_path: Path) -> None:
+    short = UNARCHIVED.replace("run.begin(", "run.begin(last_step=50, ")
+    start(short, tmp_path, 1e-2, -1)
+    assert "starts over" in start(UNARCHIVED, tmp_path, 1e-9, 81).stderr
+    (tmp_path / "stepped").unlink()
+    start(short, tmp_path, 1e-2, -1)
+    assert not (tmp_path / "stepped").exists()
+
+
+def test_a_copy_does_not_extend_an_original_that_was_renamed(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "out", 20, -1)
+    shutil.copytree(tmp_path / "out", tmp_path / "copy")
+    (tmp_path / "out").rename(tmp_path / "old")
+    start(COUNTER, tmp_path, "copy", 30, -1)
+    assert np.max(exported(tmp_path, "old")) == 20
+    for folder in "old", "copy":
+        (tmp_path / folder).rename(tmp_path / f"{folder}-moved")
+        start(COUNTER, tmp_path, f"{folder}-moved", 40, -1)
+    assert len(list(tmp_path.glob("stores/0/**/roster"))) == 2
+
+
+@pytest.mark.parametrize("problem, steps", [("other", 40), ("shot", 15)])
+def test_the_name_of_a_moved_folder_is_free_for_any_run(tmp_path: Path, problem: str,
+                                                        steps: int) -> None:
+    start(COUNTER, tmp_path, "out", 20, -1, "checkpoint_fingerprint=shot")
+    (tmp_path / "out").rename(tmp_path / "old")
+    for last, said in (3, "fresh start"), (11, "fresh start"), (-1, "of step 10"):
+        result = start(COUNTER, tmp_path, "out", steps, last, f"checkpoint_fingerprint={problem}")
+        assert said in result.stderr
+    assert "of step 20" in start(COUNTER, tmp_path, "old", 30, -1,
+                                 "checkpoint_fingerprint=shot").stderr
+    assert [np.max(exported(tmp_path, folder)) for folder in ("old", "out")] == [30, steps]
+    assert len(list(tmp_path.glob("stores/0/**/roster"))) == 2

@@ -1,6 +1,7 @@
 """Results are data too: they survive restarts and lost machines, and are never seen half made."""
 import json
 import shutil
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -299,3 +300,15 @@ def test_a_run_needs_no_source_or_receiver(tmp_path: Path) -> None:
     assert {"steps", "wall_s", "step_s_p50", "step_s_p99", "last_quarter_s", "bytes_raw",
             "bytes_sent", "error_estimate", "peak_rss_bytes", "checkpoint_ratio",
             "restarts"} <= summary(out).keys()
+
+
+def test_a_job_is_not_fenced_by_a_clear_out_of_empty_folders(tmp_path: Path) -> None:
+    run = write_run(tmp_path, small_shot(steps=10_000_000, checkpoint_every_s=600))
+    out = tmp_path / "out"
+    job = start(run, out, [1])
+    while not (out / "UNFINISHED.txt").exists():
+        assert job.poll() is None
+        time.sleep(0.01)
+    subprocess.run(["find", out, "-type", "d", "-empty", "-delete"], check=False)
+    job.send_signal(signal.SIGUSR1)
+    wait(job, RUN_AGAIN)

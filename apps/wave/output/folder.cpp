@@ -73,6 +73,8 @@ OutputFolder::OutputFolder(fs::path folder) : folder_(std::move(folder)), receip
         is_disks_fault(error, folder_) ? sbx::Exit::halted : sbx::Exit::bad_input,
         fmt::format("cannot write in --out {}: {}", folder_.string(), error.message()));
   }
+  // Whoever cleared it out as empty would fence this start.
+  std::ofstream(staged("in-use")) << start_ << '\n';
   for (const auto& entry : fs::directory_iterator(folder_)) {
     if (entry.path().filename().string().starts_with(kStagingPrefix) && entry.path() != staging_) {
       earlier_.push_back(entry.path());

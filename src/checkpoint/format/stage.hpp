@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <span>
 #include <string>
 
@@ -33,6 +34,8 @@ struct Asking {
   std::string request{};
   Test is_too_lossy{};        ///< This start may have to take its steps again.
   Test is_of_this_command{};  ///< The same program and arguments saved it.
+  /// A checkpoint with more steps is refused.
+  std::int64_t most_steps = std::numeric_limits<std::int64_t>::max();
 };
 
 }  // namespace sbx::checkpoint

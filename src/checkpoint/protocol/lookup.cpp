@@ -60,7 +60,7 @@ Task<std::optional<Manifest>> Lookup::fetch_from(Source source, SetId id) {
   if (const auto& error = replies[0].error) disk_failure_ = error->what();
   auto manifest = unseal_if_whole<Manifest>(replies[0].value);
   if (!manifest || manifest->id() != id) co_return std::nullopt;
-  require_same_problem(*cluster_, manifest->fingerprint);
+  if (!takes_any_problem_) require_same_problem(*cluster_, manifest->fingerprint);
   co_return manifest;
 }
 

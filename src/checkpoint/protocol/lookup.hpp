@@ -25,6 +25,8 @@ class Lookup {
   Task<std::optional<Manifest>> fetch(SetId id);
   /// One of those that the start has met, if any.
   const std::string& disk_failure() const { return disk_failure_; }
+  /// From now on a manifest with another fingerprint is no error.
+  void take_any_problem() { takes_any_problem_ = true; }
 
  private:
   std::size_t count_named(const PieceSet& set) const;
@@ -34,6 +36,7 @@ class Lookup {
   std::map<SetId, std::vector<Source>> lists_;
   std::map<PieceId, std::vector<int>> pieces_;  ///< With no machines if only the archive has it.
   std::string disk_failure_;
+  bool takes_any_problem_ = false;
 };
 
 }  // namespace sbx::checkpoint

@@ -42,33 +42,81 @@ Task<std::optional<Manifest>> newest_of(const Cluster& cluster, const StoresFoun
   const std::vector<SetId> checkpoints = seen.checkpoints_of(run);
   if (checkpoints.empty()) co_return std::nullopt;
   Lookup files(cluster, seen);
+  files.take_any_problem();
   co_return co_await files.fetch(checkpoints.front());
 }
 
-/// Whether the run may be that of a folder of this name which has since been moved or removed, and
-/// this start is not just its next job.
-Task<bool> is_predecessors(const Cluster& cluster, const StoresFound& seen, std::uint64_t run) {
+/// Whether a start in another folder is just the next job of that run, and so may take its stores.
+Task<bool> is_next_job(const Cluster& cluster, const StoresFound& seen, const Manifest& newest) {
+  const Stage stage = cluster.settings().stage_of(newest);
+  if (stage.is_finished || stage.request != cluster.settings().asking.request) co_return false;
+  const bool keeps_result = co_await has_result(cluster, seen, newest);
+  co_return !keeps_result;
+}
+
+enum class Heir : std::uint8_t { to_store, to_branch, to_nothing };
+
+/// What the folder gets of the run under its name. That may be of a folder which has since been
+/// moved or removed.
+Task<Heir> as_namesake(const Cluster& cluster, const StoresFound& seen, std::uint64_t run) {
   // A start in a branch claims the folder too, long before the branch is the folder's.
   const auto knows_it = [=](const Inventory& out) {
     return out.mark || (out.owner != Incarnation{} && out.owner.run() == run);
   };
-  if (seen.outs.empty() || std::ranges::any_of(seen.outs, knows_it)) co_return false;
+  if (seen.outs.empty() || std::ranges::any_of(seen.outs, knows_it)) co_return Heir::to_store;
   const std::optional<Manifest> newest = co_await newest_of(cluster, seen, run);
-  if (!newest || newest->machines.empty()) co_return false;
+  if (!newest || newest->machines.empty()) co_return Heir::to_store;
   const Settings& settings = cluster.settings();
   const Stage stage = settings.stage_of(*newest);
-  const bool asks_the_same = stage.request == settings.asking.request;
   // Unless the machine that left the mark is here with its disk, the mark may have gone with that.
   // A survey must not then branch off from all its shots.
   const auto marker = std::ranges::find(cluster.names(), newest->machines.front());
   const auto store = marker == cluster.names().end()
                          ? std::nullopt
                          : seen.machines[marker - cluster.names().begin()];
-  if (store && store->holds_run(run)) {
-    if (stage.is_finished || !asks_the_same) co_return true;
-    co_return co_await has_result(cluster, seen, *newest);
+  if (!store || !store->holds_run(run)) {
+    const bool may_spoil = stage.request != settings.asking.request &&
+                           (stage.is_finished || settings.is_too_lossy(*newest));
+    co_return may_spoil ? Heir::to_branch : Heir::to_store;
   }
-  co_return !asks_the_same && (stage.is_finished || settings.is_too_lossy(*newest));
+  const bool cannot_go_on =
+      stage.step - stage.given_up > settings.asking.most_steps ||
+      (!newest->fingerprint.empty() && newest->fingerprint != settings.fingerprint);
+  // An archive with a checkpoint refuses a new folder too.
+  if (cannot_go_on && (!seen.archive || seen.archive->manifests.empty()))
+    co_return Heir::to_nothing;
+  const bool is_next = co_await is_next_job(cluster, seen, *newest);
+  co_return is_next ? Heir::to_store : Heir::to_branch;
+}
+
+/// Whether the output folder was copied from the one that its run began in, wherever that is now.
+Task<bool> was_copied(const Cluster& cluster) {
+  const request::AskCopied ask{Place::out};
+  auto round = cluster.calls().ask_all(std::vector(1, 0), ask, cluster.deadline_s());
+  const auto replies = co_await round;
+  throw_if_final(replies);
+  co_return replies.front().value;
+}
+
+/// Enters empty stores, which get the folder's name at their first save. They are those of the
+/// folder's `last` start, if that was such a one too.
+Task<StoresFound> found_new_run(Cluster& cluster, Incarnation last) {
+  cluster.set_follows(true);
+  cluster.world().say(
+      "an earlier folder of this name had another problem or more steps, so this run gets a store "
+      "of its own");
+  const auto is_in_use = [&](const auto& store) {
+    return store && (!store->manifests.empty() ||
+                     (store->start && store->start->fingerprint != cluster.settings().fingerprint));
+  };
+  for (Incarnation founder = last;; founder = {}) {
+    if (founder == Incarnation{}) founder.id = cluster.world().random();
+    const Entry entry{founder.run(), true};
+    cluster.settings().new_run = entry.run;
+    co_await enter(cluster, entry);
+    StoresFound seen = co_await inspect_stores(cluster);
+    if (founder != last || std::ranges::none_of(seen.machines, is_in_use)) co_return seen;
+  }
 }
 
 Task<bool> is_copy(const Cluster& cluster, std::uint64_t run, std::string folder = {}) {
@@ -211,7 +259,9 @@ Task<StoresFound> enter_own_stores(Cluster& cluster) {
   const auto run = run_of_folder(seen);
   if (!cluster.settings().shares_stores || cluster.follows() || !run) co_return seen;
 
-  bool is_shared = co_await is_predecessors(cluster, seen, *run);
+  const Heir heir = co_await as_namesake(cluster, seen, *run);
+  if (heir == Heir::to_nothing) co_return co_await found_new_run(cluster, seen.outs.front().owner);
+  bool is_shared = heir == Heir::to_branch;
   const auto lacks_it = [&](const auto& store) { return store && !store->holds_run(*run); };
   if (std::ranges::any_of(seen.machines, lacks_it)) {
     const StoresFound named = seen;
@@ -225,6 +275,10 @@ Task<StoresFound> enter_own_stores(Cluster& cluster) {
       // A folder that seems moved may be a copy whose original was.
       const std::optional<Manifest> newest = co_await newest_of(cluster, seen, *run);
       is_shared |= newest && cluster.settings().is_too_lossy(*newest);
+      if (newest && !is_shared && !seen.outs.empty()) {
+        const bool is_next = co_await is_next_job(cluster, seen, *newest);
+        if (!is_next) is_shared = co_await was_copied(cluster);
+      }
       // What lies under the folder's present name is of a folder that had the name before.
       entry.keeps_apart = std::ranges::any_of(named.machines, [&](const auto& store) {
         return lacks_it(store) && !store->manifests.empty();
@@ -272,9 +326,8 @@ Task<StoresFound> follow_archive(Cluster& cluster, StoresFound seen, SetId archi
   seen = co_await inspect_stores(cluster);
   // The machines may have more than was archived, which no visit has found fit.
   const std::vector<SetId> held = seen.checkpoints_of(run);
-  const bool keeps_result = co_await has_result(cluster, seen, *manifest);
-  if (!stage.is_finished && !keeps_result && stage.request == settings.asking.request &&
-      !marked_run(seen) && (held.empty() || held.front().step <= archived.step)) {
+  const bool is_next = co_await is_next_job(cluster, seen, *manifest);
+  if (is_next && !marked_run(seen) && (held.empty() || held.front().step <= archived.step)) {
     cluster.set_follows(!held.empty());
     co_return seen;
   }

@@ -56,6 +56,8 @@ void Catalog::add_store(const Path& root, Role role, std::map<SetId, Checkpoint>
   if (inventory.mark) found[inventory.mark->saved];
   manifests_[root] = inventory.manifests;
   const bool is_archive = role == Role::archive;
+  for (const std::string& name : inventory.damaged)
+    damaged_records_.push_back({root, name, is_archive});
   if (is_archive) {
     holdings_.archive = inventory;
   } else if (role == Role::out) {

@@ -59,6 +59,8 @@ class Catalog {
   const std::vector<Checkpoint>& checkpoints() const { return checkpoints_; }
   const std::vector<Path>& machines() const { return machines_; }
   bool has_archive() const { return holdings_.archive.has_value(); }
+  /// Rosters and marks.
+  const std::vector<Copy>& damaged_records() const { return damaged_records_; }
   /// How many machines the run last had, if a roster says.
   std::optional<int> machine_count() const { return machine_count_; }
   /// Whether a job has added or deleted a manifest since the stores were listed.
@@ -94,6 +96,7 @@ class Catalog {
   std::vector<Checkpoint> checkpoints_;
   std::map<PieceId, std::vector<Copy>> pieces_;
   std::map<SetId, std::vector<Copy>> lists_;
+  std::vector<Copy> damaged_records_;
   Holdings holdings_;
 };
 

@@ -120,6 +120,11 @@ class PosixFileSystem final : public FileSystem {
     if (error && !is_gone(error)) throw std::system_error(error, "cannot remove " + path.string());
   }
 
+  std::optional<std::uint64_t> inode_of(const Path& folder) override {
+    struct stat status {};
+    return ::stat(folder.c_str(), &status) == 0 ? std::optional(status.st_ino) : std::nullopt;
+  }
+
   std::shared_ptr<void> occupy(const Path& folder) override {
     auto open = std::make_shared<File>(folder, O_RDONLY);
     ::flock(open->get(), LOCK_SH | LOCK_NB);

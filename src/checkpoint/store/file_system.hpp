@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <system_error>
@@ -41,6 +42,9 @@ class FileSystem {
   virtual void link(const Path& file, const Path& name) = 0;
   /// A file or an empty folder. It is no error if it is gone.
   virtual void remove(const Path& path) = 0;
+
+  /// The folder's number on its disk, if it exists and has one.
+  virtual std::optional<std::uint64_t> inode_of(const Path& /*folder*/) { return std::nullopt; }
 
   /// Tells `is_occupied` that a process is at work in the folder, for as long as the result lives.
   /// It holds nobody up, and where the file system cannot do it nothing is ever occupied.

@@ -15,6 +15,11 @@ namespace sbx::checkpoint {
 namespace {
 
 constexpr std::string_view kDraft = ".draft";
+constexpr const char* kInodeName = "inode";
+
+std::span<const std::byte> bytes_of(const std::string& text) {
+  return std::as_bytes(std::span(text));
+}
 
 /// For work that fails when another start renames the folder under it.
 template <class Work>
@@ -83,11 +88,16 @@ Inventory Store::list(const Incarnation& holder) const {
     if (const auto set = parse_list_name(name)) found.lists.push_back(*set);
     if (const auto set = parse_veto_name(name)) found.vetoes.push_back(*set);
     if (const auto piece = parse_piece_name(name)) found.pieces.push_back(*piece);
-    if (name == kMarkName) found.mark = unseal_if_whole<Mark>(read_record(name));
+    if (name == kMarkName) {
+      found.mark = unseal_if_whole<Mark>(read_record(name));
+      if (!found.mark) found.damaged.push_back(name);
+    }
     if (name != kRosterName) continue;
     if (const auto roster = unseal_if_whole<Roster>(read_record(name))) {
       found.start = roster->start;
       found.archive = roster->archive;
+    } else {
+      found.damaged.push_back(name);
     }
   }
   // A folder that was renamed meanwhile would pass for an empty one.
@@ -253,7 +263,10 @@ Inventory Store::claim() const {
 
 Inventory Store::reclaim() const {
   if (owner() != self_) return claim();
-  if (gate().is_open()) return open();
+  return gate().is_open() ? open() : reopen();
+}
+
+Inventory Store::reopen() const {
   try {
     return open();
   } catch (const std::system_error&) {
@@ -287,9 +300,23 @@ Inventory Store::open() const {
   return found;
 }
 
+/// A gate is empty between saves, so whoever clears out empty folders takes it. A successor takes
+/// the store before it removes the gate.
+template <class Write>
+void Store::in_gate(const Write& write) const {
+  try {
+    write();
+  } catch (const std::system_error& error) {
+    if (!is_gone(error.code()) || gate().is_open() || owner() != self_) throw;
+    reopen();
+    write();
+  }
+}
+
 void Store::write_draft(const std::string& name, std::uint64_t nonce, std::int64_t offset,
                         std::span<const std::byte> bytes) const {
-  files_->write_and_sync(draft(name, nonce), offset, bytes);
+  const auto write = [&] { files_->write_and_sync(draft(name, nonce), offset, bytes); };
+  offset == 0 ? in_gate(write) : write();
 }
 
 void Store::publish(const std::string& name, std::uint64_t nonce) const {
@@ -358,13 +385,34 @@ void Store::attest(std::uint64_t nonce) const {
 }
 
 void Store::add_line(const std::string& name, const std::string& line, Sync sync) const {
-  files_->append(root_ / name, std::as_bytes(std::span(line)), sync != Sync::no);
+  files_->append(root_ / name, bytes_of(line), sync != Sync::no);
   if (sync == Sync::with_name) files_->sync_folder(root_);
 }
 
 void Store::note_tenant(const std::string& line) const {
   if (line.empty() || ('\n' + tenants()).find('\n' + line) != std::string::npos) return;
   add_line(kFoldersName, line, Sync::with_name);
+}
+
+std::optional<bool> Store::is_original() const {
+  try {
+    return std::ranges::equal(read_record(kInodeName), bytes_of(inode_line()));
+  } catch (const std::system_error& error) {
+    if (!is_gone(error.code())) throw;
+    return std::nullopt;
+  }
+}
+
+void Store::note_inode(std::uint64_t nonce, bool replaces) const {
+  const std::string line = inode_line();
+  if (line.empty()) return;
+  const auto is_same = is_original();
+  if (!is_same || (replaces && !*is_same)) put(kInodeName, nonce, bytes_of(line));
+}
+
+std::string Store::inode_line() const {
+  const auto inode = files_->inode_of(root_);
+  return inode ? fmt::format("{}\n", *inode) : "";
 }
 
 std::string Store::tenants() const { return text_of(kFoldersName); }
@@ -389,7 +437,7 @@ std::string Store::text_of(const std::string& name) const {
 }
 
 void Store::stash(const std::string& name, std::span<const std::byte> bytes) const {
-  files_->append(draft(name, 0), bytes, false);
+  in_gate([&] { files_->append(draft(name, 0), bytes, false); });
 }
 
 Buffer Store::read_stash(const std::string& name, std::int64_t offset, std::int64_t count) const {

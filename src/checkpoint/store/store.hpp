@@ -35,14 +35,15 @@ struct Inventory {
   std::vector<SetId> manifests;
   std::vector<SetId> lists;
   std::vector<PieceId> pieces;
-  std::vector<SetId> vetoes;  ///< Checkpoints of a cut that another run could not read.
-  bool has_gate = false;      ///< After a claim: whether the disk had room for it.
+  std::vector<SetId> vetoes;         ///< Checkpoints of a cut that another run could not read.
+  std::vector<std::string> damaged;  ///< Of the roster and the mark.
+  bool has_gate = false;             ///< After a claim: whether the disk had room for it.
 
   /// Whether it has a manifest of that `Incarnation::run`.
   bool holds_run(std::uint64_t run) const;
   static auto fields(auto& s) {
     return std::tie(s.owner, s.start, s.archive, s.mark, s.manifests, s.lists, s.pieces, s.vetoes,
-                    s.has_gate);
+                    s.damaged, s.has_gate);
   }
 };
 
@@ -148,6 +149,11 @@ class Store {
   void note_tenant(const std::string& line) const;
   /// That list, or an empty text.
   std::string tenants() const;
+  /// Notes which folder on its disk the root is, unless that is noted and not to be replaced. A
+  /// move keeps that, and a copy does not.
+  void note_inode(std::uint64_t nonce, bool replaces) const;
+  /// Whether the root is that folder. Nothing if none was noted.
+  std::optional<bool> is_original() const;
   /// Whether the log shows files deleted after a run's end, which is how 0.2 erased frames then.
   /// Nothing if it shows no end.
   std::optional<bool> erased_after_end() const;
@@ -171,6 +177,12 @@ class Store {
   void create() const;
   void take_over() const;
   Inventory open() const;
+  /// The same after the gate has gone.
+  Inventory reopen() const;
+  /// Makes a file in the gate, and the gate again if need be.
+  template <class Write>
+  void in_gate(const Write& write) const;
+  std::string inode_line() const;
   /// Of a file in the root, or empty.
   std::string text_of(const std::string& name) const;
   /// By name, from the records in all folders.

@@ -1,0 +1,55 @@
+"""What befalls the folders of a run: a clear-out, rot in its small files, an archive that fails."""
+from pathlib import Path
+
+import pytest
+
+from tests.checkpoint.folders import COUNTER, fill_disks, sbx, start
+from tests.support.mpirun import needs_open_mpi
+
+pytestmark = needs_open_mpi
+ARCHIVE = "checkpoint_archive=archive"
+
+
+def test_a_run_goes_on_after_its_empty_folders_are_cleared_out(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run("out", 5, compress="lossless") as run:
+        run.protect_field("u", u, *where)
+        run.restore()
+        comm.Barrier()
+        if comm.rank == 0:
+            os.system("find . -mindepth 1 -type d -empty -delete")
+        comm.Barrier()
+        u += 1
+        run.end_step()
+        run.finish()"""
+    assert "FAILED" not in start(program, tmp_path).stderr
+    assert list(tmp_path.glob("out/.sbx/checkpoints/*/mark"))
+    sbx("verify", tmp_path)
+
+
+def test_a_damaged_roster_or_mark_fails_verify_until_a_start_mends_it(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "out", 10, -1, ARCHIVE)
+    records = [*tmp_path.rglob("roster"), *tmp_path.rglob("mark")]
+    assert len(records) == 5
+    for path in records:
+        whole = path.read_bytes()
+        path.write_bytes(bytes(len(whole)))
+        assert f"DAMAGED in {path.parents[2]}: {path.name}" in sbx("verify", tmp_path, code=1)
+        path.write_bytes(whole)
+    for path in records[1:]:
+        path.write_bytes(bytes(path.stat().st_size))
+    start(COUNTER, tmp_path, "out", 10, -1, ARCHIVE)
+    sbx("verify", tmp_path)
+
+
+def test_an_archive_that_was_left_behind_fails_verify(tmp_path: Path,
+                                                      monkeypatch: pytest.MonkeyPatch) -> None:
+    start(COUNTER, tmp_path, "out", 10, -1, ARCHIVE)
+    (tmp_path / "full").touch()
+    fill_disks(tmp_path, monkeypatch, [tmp_path / "full"], within="/archive/drafts/")
+    start(COUNTER, tmp_path, "out", 20, -1, ARCHIVE)
+    assert "the archive is behind" in sbx("verify", tmp_path, code=1)
+    sbx("verify", tmp_path / "stores")
+    (tmp_path / "full").unlink()
+    start(COUNTER, tmp_path, "out", 20, -1, ARCHIVE)
+    sbx("verify", tmp_path)

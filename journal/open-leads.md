@@ -3,8 +3,8 @@
 Models that tested or mended 0.4 read these in the code, or saw them once. No script shows them yet, so they are not among the README's known issues.
 
 **May lose data**
-- More steps with stricter settings replace the result of a run that finished short of its budget, after a warning.
-- A copy of an output folder can extend its original's run if that was renamed, or take its archive on wiped disks if the options have no fingerprint.
+- More steps with stricter settings replace the results of runs in turn that finished short of their budget, after a warning.
+- A copy of an output folder can take its original's archive on wiped disks, if the options have no fingerprint.
 - A stop and a kill in a job with nested runs gave 75 while an outer step was not in the archive. A launcher's restart may forget that a skipped shot's archive is behind.
 - A node that joins at a job's start with another shot's arguments may be admitted.
 - A store of 0.3 with a wave pair in a changing medium may stay refused.
@@ -14,8 +14,8 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 **May answer wrongly**
 - Runs in turn, in a loop that goes by `steps_done`: a finished run is never called if its partner's folder was removed, so it keeps its old result.
   A restart may drop the last turn's term if the turn before had none, or if it goes to a file.
-- A new folder that asks for snapshots and goes on from a run of 0.3 has only those that the run kept.
-- `sbx verify` passes a damaged `roster` or `mark`, and an archive that is far behind the stores. sbx-wave checks a snapshot's parts only by their size before it skips them.
+- A new folder that asks for snapshots and adds steps to a run of 0.3 has only those that the run kept.
+- sbx-wave checks a snapshot's parts only by their size before it skips them.
 - A sweep that is resumed may miss a private clock. A ring of arrays may go unseen when a finished run is opened on other ranks.
 - A plain spectrum in a store of 0.3 may come back shuffled on as many machines, if they share the ranks otherwise.
 - An initial state that was recalled from a lossy run is compared only to 1e-5. An exact rerun once kept an error of 1e-6.
@@ -24,7 +24,7 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 **May end or hang a sound job**
 - One sound resume of a float32 elastic FFT solver with a source in air was refused on uneven boxes.
 - Two recorded loads ended with 70. In one the job was seated again and again on two machines, one with a full disk.
-- Ranks of 0.3 and 0.4 in one `mpirun` end with a message that blames the network. Removing the empty folders of an output folder ends its job with 66.
+- Ranks of 0.3 and 0.4 in one `mpirun` end with a message that blames the network.
 - Seeds 517 and 795 of the resume search fail. Their only receiver reads round-off, and sbx ran both exactly, so the test may be at fault.
 - A resume on another CPU may be refused if an array with energy has a coefficient that is a small difference, such as `1 - exp(-dt / tau)` in float32.
 - Under the preload library, a thread pool other than OpenMP's can hang a call. `sbx run` waits for a node whose disk has hung in the kernel.

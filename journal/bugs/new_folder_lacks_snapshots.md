@@ -15,3 +15,5 @@ The first fix stored the latest start's text, so a run that took up snapshots ha
 **Test.** `test_a_new_folder_gets_snapshots_that_the_stores_run_did_not_keep`. 
 
 **What is left.** A store of 0.3 or before does not say what it kept, and is followed as it used to be. Not following it broke `verify_old_series`.
+The exception is one that has no series and leaves no step to take: the new folder would then get no snapshot but the last. It starts from step 0, which costs one run.
+Test: `test_a_new_folder_gets_snapshots_that_a_finished_run_of_0_3_lacks`.

@@ -1,11 +1,9 @@
-# Open: five sound starts that lose time or are refused
+# Open: three sound starts that lose time or are refused
 
-None loses data or gives a wrong answer. A model that tested 0.4 found the last three, and models that mended it wrote the others.
+None loses data or gives a wrong answer. A model that tested 0.4 found the last, and models that mended it wrote the others.
 
 | Script | Cause | Why it is open |
 | --- | --- | --- |
 | `upgrade_new_folder_starts_over` | 0.3 did not test an exact solver, so its store holds nothing to compare | Only the fingerprint is left, and following by that gave one shot another's answer. sbx-wave's covers its whole problem, but the library cannot know that |
 | `late_series_in_unfinished_run` | The store has been taken by the time that the series is opened | Starting over there would replace the other folder's steps. Branching for every series that is not open yet would leave two checkpoints behind for each job of a chain |
 | `erased_input_refuses_new_folder` | The forward run is followed, and the backward one can neither be compared nor taken again | Following that by its fingerprint could return the image of other data. Not following a run with erased frames would repeat every migration of a survey at each allocation |
-| `shared_out_on_other_hosts` | A machine looks only at `store-` and its own name | The machines would have to deal out the stores of absent ones. Not tried |
-| `name_of_moved_folder_is_refused` | An empty folder with an old name always goes on from the old run, with none of a visit's tests | The name would have to be taken from a store that may be its own. Not tried |

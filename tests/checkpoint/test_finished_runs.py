@@ -1,5 +1,6 @@
 """A result gives way only to its own folder's next result, or to further steps."""
 import shutil
+import subprocess
 from pathlib import Path
 
 import numpy as np
@@ -256,6 +257,52 @@ def test_a_result_short_of_its_budget_outlasts_more_steps_that_will_not_count(
     (tmp_path / "stepped").unlink()
     start(short, tmp_path, 1e-2, -1)
     assert not (tmp_path / "stepped").exists()
+
+
+@pytest.mark.parametrize("how, archive", [("mv", "archive"), ("cp -a", "{}/archive")])
+def test_a_folder_that_starts_over_under_a_new_name_keeps_its_own_archive(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, how: str, archive: str) -> None:
+    def program(folder: str) -> str:
+        monkeypatch.setenv("OUT", folder)
+        return LOSSY.replace('"archive"', repr(archive.format(folder)))
+
+    start(program("out"), tmp_path, 1e-2, -1)
+    subprocess.run([*how.split(), "out", "shot"], cwd=tmp_path, check=True)
+    assert "not archived" not in start(program("shot"), tmp_path, 1e-9, 21).stderr
+    assert list((tmp_path / archive.format("shot")).rglob("*-step120.manifest"))
+
+
+def test_a_later_run_goes_on_when_an_earlier_one_goes_back_to_its_result(tmp_path: Path) -> None:
+    program = LOSSY + """
+        if int(words[1]) < 0:
+            run = open_run("second", checkpoint_fingerprint="second", checkpoint_every_steps=10)
+            run.protect_field("v", v, *where)
+            assert run.restore() == int(words[2])
+            for _ in range(11):
+                v += 1
+                run.end_step()
+            del run"""
+    start(program, tmp_path, 1e-2, -1, 0)
+    start(program, tmp_path, 1e-9, 21)
+    for first in 10, 20:
+        start(program, tmp_path, 1e-2, -1, first)
+
+
+def test_an_extension_counts_when_the_machine_with_the_old_mark_is_back(tmp_path: Path) -> None:
+    """Each machine has the output folder on its own disk, and is stood for by a working folder."""
+    program = """
+    host = words[0][comm.rank]
+    os.environ.update(SBX_MACHINE=host, SBX_STORE=os.path.abspath(f"stores/{host}"))
+    os.makedirs(f"disks/{host}", exist_ok=True)
+    os.chdir(f"disks/{host}")
+    with sbx.exit_on_error(), open_run("out", int(words[2]), compress="lossless") as run:
+        run.protect_field("u", u, *where)
+        assert run.begin(**count(u)) == int(words[1])
+        while run.step():
+            pass
+        run.finish()"""
+    for hosts, first, last in ("abcd", 0, 10), ("bcd", 10, 20), ("acd", 20, 20):
+        start(program, tmp_path, hosts, first, last, machines=len(hosts))
 
 
 def test_a_copy_does_not_extend_an_original_that_was_renamed(tmp_path: Path) -> None:

@@ -5,13 +5,14 @@ one rank each, so the traces lie in several segments. traces.npy is what that st
 0.2 took its first 40 steps twice, since their traces were faint.
 """
 import shutil
+import subprocess
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 from bench.accuracy import Medium, compare
-from tests.wave.solver import solve, summary
+from tests.wave.solver import solve, start, summary, wait
 
 HERE = Path(__file__).parent
 RUN = HERE / "run.toml"
@@ -58,3 +59,22 @@ def test_a_new_folder_gets_snapshots_that_a_finished_run_of_0_3_lacks(tmp_path: 
     film = solve(RUN, tmp_path / "film", [1, 1], [tmp_path / "a", tmp_path / "b"], steps=80,
                  compress="always", snapshot_every_steps=40)
     assert summary(film)["snapshot_steps"] == [40, 80]
+
+
+def test_a_result_of_0_3_short_of_its_budget_outlasts_a_new_pass(tmp_path: Path) -> None:
+    """The new pass ends at a snapshot that cannot be written."""
+    shutil.unpack_archive(HERE / "stores-0.3.tar.xz", tmp_path)
+    out = tmp_path / "out"
+    (out / "state_150.npy").mkdir(parents=True)
+    for machine, name in enumerate("ab"):
+        (tmp_path / name).rename(out / f"store-m{machine}")
+
+    def exported() -> bytes:
+        subprocess.run(["sbx", "export", out, "--out", tmp_path / "state.npy"], check=True)
+        return (tmp_path / "state.npy").read_bytes()
+
+    result = exported()
+    job = start(RUN, out, [1, 1], compress="off", checkpoint_every_steps=10,
+                snapshot_every_steps=150)
+    assert "starts over" in wait(job, 70)
+    assert exported() == result

@@ -29,7 +29,7 @@ class Stored : public testing::TestWithParam<std::int64_t> {
     run.run.finish();
   }
 
-  /// Returns the steps that it gave up. A pass that will not count is taken to its end.
+  /// Returns the steps that it gave up. It adds none to a result that will not count.
   std::int64_t resume() {
     Oscillators exact({.steps = kSteps, .compress = Compress::off});
     exact.solve();
@@ -58,29 +58,29 @@ TEST_P(Stored, StepsServeTheSameRequestAndALooserOne) {
 
 TEST_P(Stored, LossyStepsAreTakenAgainForAnExactRun) {
   options.compress = GetParam() == kSteps ? Compress::off : Compress::lossless;
-  EXPECT_EQ(resume(), kSteps);
+  EXPECT_EQ(resume(), GetParam());
   EXPECT_EQ(error, 0);
-  EXPECT_EQ(resume(), kSteps);
+  EXPECT_EQ(resume(), GetParam());
   EXPECT_EQ(Oscillators(options).run.statistics().why_exact, "that was asked for");
 }
 
 TEST_P(Stored, LossyStepsAreTakenAgainForALowerTolerance) {
   options.tolerance = 1e-5;
-  EXPECT_EQ(resume(), kSteps);
+  EXPECT_EQ(resume(), GetParam());
   EXPECT_LT(error, 1e-5);
 }
 
 TEST_P(Stored, LossyStepsAreTakenAgainForALowerBlockBound) {
   options.block_bound = 1e-9;
-  EXPECT_EQ(resume(), kSteps);
+  EXPECT_EQ(resume(), GetParam());
   EXPECT_LT(error, 1e-4);
-  EXPECT_EQ(resume(), kSteps);
+  EXPECT_EQ(resume(), GetParam());
 }
 
 TEST_P(Stored, ARestartIsHeldToTheCheckpointTolerance) {
   options.checkpoint.tolerance = 1e-8;
-  EXPECT_EQ(resume(), kSteps);
-  EXPECT_EQ(resume(), kSteps);
+  EXPECT_EQ(resume(), GetParam());
+  EXPECT_EQ(resume(), GetParam());
 }
 
 TEST_P(Stored, AVerdictServesOnlyItsToleranceOrAHigherOne) {

@@ -54,6 +54,35 @@ Task<bool> is_next_job(const Cluster& cluster, const StoresFound& seen, const Ma
   co_return !keeps_result;
 }
 
+/// As rank 0 sees it. It is empty if there is no such store, or its disk fails.
+Task<Location> locate(const Cluster& cluster, Place place) {
+  if (place == Place::out && !cluster.settings().has_out) co_return Location();
+  const request::Locate ask{place};
+  auto round = cluster.calls().ask_all(std::vector(1, 0), ask, cluster.deadline_s());
+  const auto replies = co_await round;
+  throw_if_final(replies);
+  co_return replies.front().value;
+}
+
+/// Whether several machines are seen to have one output folder between them.
+Task<bool> shares_out(const Cluster& cluster) {
+  const request::Locate ask{Place::out};
+  auto round = cluster.calls().ask_all(cluster.keepers(), ask, cluster.deadline_s());
+  const auto replies = co_await round;
+  throw_if_final(replies);
+  const std::string& stamp = replies.front().value.stamp;
+  const auto sees_it = [&](const auto& reply) { return reply.value.stamp == stamp; };
+  co_return !stamp.empty() && std::ranges::count_if(replies, sees_it) > 1;
+}
+
+/// Such an archive is moved and copied with the folder, so it is no other's.
+Task<bool> is_archive_inside(const Cluster& cluster) {
+  const Location out = co_await locate(cluster, Place::out);
+  const Location archive = co_await locate(cluster, Place::archive);
+  co_return !out.path.empty() &&
+      archive.path.starts_with((Path(out.path).parent_path() / "").string());
+}
+
 enum class Heir : std::uint8_t { to_store, to_branch, to_nothing };
 
 /// What the folder gets of the run under its name. That may be of a folder which has since been
@@ -77,7 +106,11 @@ Task<Heir> as_namesake(const Cluster& cluster, const StoresFound& seen, std::uin
   if (!store || !store->holds_run(run)) {
     const bool may_spoil = stage.request != settings.asking.request &&
                            (stage.is_finished || settings.is_too_lossy(*newest));
-    co_return may_spoil ? Heir::to_branch : Heir::to_store;
+    if (!may_spoil) co_return Heir::to_store;
+    if (store) co_return Heir::to_branch;
+    // A mark that came back with its machine would lead past the branch.
+    const bool has_no_mark_left = co_await shares_out(cluster);
+    co_return has_no_mark_left ? Heir::to_branch : Heir::to_store;
   }
   const bool cannot_go_on =
       stage.step - stage.given_up > settings.asking.most_steps ||
@@ -87,15 +120,6 @@ Task<Heir> as_namesake(const Cluster& cluster, const StoresFound& seen, std::uin
     co_return Heir::to_nothing;
   const bool is_next = co_await is_next_job(cluster, seen, *newest);
   co_return is_next ? Heir::to_store : Heir::to_branch;
-}
-
-/// Whether the output folder was copied from the one that its run began in, wherever that is now.
-Task<bool> was_copied(const Cluster& cluster) {
-  const request::AskCopied ask{Place::out};
-  auto round = cluster.calls().ask_all(std::vector(1, 0), ask, cluster.deadline_s());
-  const auto replies = co_await round;
-  throw_if_final(replies);
-  co_return replies.front().value;
 }
 
 /// Enters empty stores, which get the folder's name at their first save. They are those of the
@@ -127,6 +151,18 @@ Task<bool> is_copy(const Cluster& cluster, std::uint64_t run, std::string folder
   co_return std::ranges::any_of(replies, [](const auto& reply) { return reply.value; });
 }
 
+/// A folder that seems moved may be a copy whose original was. One that an earlier release left
+/// cannot tell.
+Task<bool> may_spoil_moved_original(const Cluster& cluster, const StoresFound& seen,
+                                    std::uint64_t run) {
+  const std::optional<Manifest> newest = co_await newest_of(cluster, seen, run);
+  const Location out = co_await locate(cluster, Place::out);
+  if (!newest || out.is_original.value_or(false)) co_return false;
+  if (!out.is_original.has_value()) co_return cluster.settings().is_too_lossy(*newest);
+  const bool is_next = co_await is_next_job(cluster, seen, *newest);
+  co_return !is_next || cluster.settings().is_too_lossy(*newest);
+}
+
 /// Whether the archive holds another folder's run, which this one would pass for and replace.
 Task<bool> would_spoil_archive(const Cluster& cluster, const StoresFound& seen, SetId archived) {
   const Settings& settings = cluster.settings();
@@ -137,6 +173,9 @@ Task<bool> would_spoil_archive(const Cluster& cluster, const StoresFound& seen, 
   if (!seen.checkpoints_of(run).empty() ||
       (marked_run(seen) == run && !(has_own_run && cluster.follows()))) {
     co_return false;
+  }
+  if (has_own_run && marked_run(seen)) {
+    if (const bool is_own = co_await is_archive_inside(cluster); is_own) co_return false;
   }
   // With no fingerprint only a run's id ties an archive to it, and a branch has files with its
   // original's id.
@@ -272,13 +311,7 @@ Task<StoresFound> enter_own_stores(Cluster& cluster) {
     cluster.set_follows(!std::ranges::equal(named.machines, seen.machines, {}, owner, owner));
     if (last_owner(seen, *run) > last_owner(named, *run)) {
       is_shared = co_await is_copy(cluster, *run);
-      // A folder that seems moved may be a copy whose original was.
-      const std::optional<Manifest> newest = co_await newest_of(cluster, seen, *run);
-      is_shared |= newest && cluster.settings().is_too_lossy(*newest);
-      if (newest && !is_shared && !seen.outs.empty()) {
-        const bool is_next = co_await is_next_job(cluster, seen, *newest);
-        if (!is_next) is_shared = co_await was_copied(cluster);
-      }
+      if (!is_shared) is_shared = co_await may_spoil_moved_original(cluster, seen, *run);
       // What lies under the folder's present name is of a folder that had the name before.
       entry.keeps_apart = std::ranges::any_of(named.machines, [&](const auto& store) {
         return lacks_it(store) && !store->manifests.empty();

@@ -120,9 +120,11 @@ class PosixFileSystem final : public FileSystem {
     if (error && !is_gone(error)) throw std::system_error(error, "cannot remove " + path.string());
   }
 
-  std::optional<std::uint64_t> inode_of(const Path& folder) override {
+  std::optional<Inode> inode_of(const Path& folder) override {
     struct stat status {};
-    return ::stat(folder.c_str(), &status) == 0 ? std::optional(status.st_ino) : std::nullopt;
+    if (::stat(folder.c_str(), &status) != 0) return std::nullopt;
+    return Inode{status.st_ino, status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec,
+                 fs::canonical(folder)};
   }
 
   std::shared_ptr<void> occupy(const Path& folder) override {

@@ -43,8 +43,13 @@ class FileSystem {
   /// A file or an empty folder. It is no error if it is gone.
   virtual void remove(const Path& path) = 0;
 
-  /// The folder's number on its disk, if it exists and has one.
-  virtual std::optional<std::uint64_t> inode_of(const Path& /*folder*/) { return std::nullopt; }
+  struct Inode {
+    std::uint64_t number = 0;
+    std::int64_t changed_ns = 0;
+    Path path;  ///< With no links in it.
+  };
+  /// Nothing if the folder does not exist.
+  virtual std::optional<Inode> inode_of(const Path& /*folder*/) { return std::nullopt; }
 
   /// Tells `is_occupied` that a process is at work in the folder, for as long as the result lives.
   /// It holds nobody up, and where the file system cannot do it nothing is ever occupied.

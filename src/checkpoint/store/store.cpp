@@ -410,9 +410,22 @@ void Store::note_inode(std::uint64_t nonce, bool replaces) const {
   if (!is_same || (replaces && !*is_same)) put(kInodeName, nonce, bytes_of(line));
 }
 
+Location Store::locate() const {
+  Location found;
+  found.is_original = is_original();
+  for (Path level = root_; level.has_relative_path(); level = level.parent_path()) {
+    const auto inode = files_->inode_of(level);
+    if (!inode) continue;
+    if (level == root_) found.path = inode->path;
+    found.stamp = fmt::format("{} {} {}", inode->number, inode->changed_ns, root_.string());
+    break;
+  }
+  return found;
+}
+
 std::string Store::inode_line() const {
   const auto inode = files_->inode_of(root_);
-  return inode ? fmt::format("{}\n", *inode) : "";
+  return inode ? fmt::format("{}\n", inode->number) : "";
 }
 
 std::string Store::tenants() const { return text_of(kFoldersName); }

@@ -94,6 +94,16 @@ struct Digest {
   bool operator==(const Digest&) const = default;
 };
 
+/// Where a store lies, whatever it is called.
+struct Location {
+  std::string path;  ///< With no links in it. Empty if it does not exist.
+  /// Of the nearest folder that exists. Machines that share the store see the same.
+  std::string stamp;
+  /// False for a copy, and nothing if no inode was noted in it. See `Store::note_inode`.
+  std::optional<bool> is_original;
+  static auto fields(auto& s) { return std::tie(s.path, s.stamp, s.is_original); }
+};
+
 /// For a machine that finds its store in use by another.
 Error shared_by_machines(const Path& root);
 
@@ -152,8 +162,7 @@ class Store {
   /// Notes which folder on its disk the root is, unless that is noted and not to be replaced. A
   /// move keeps that, and a copy does not.
   void note_inode(std::uint64_t nonce, bool replaces) const;
-  /// Whether the root is that folder. Nothing if none was noted.
-  std::optional<bool> is_original() const;
+  Location locate() const;
   /// Whether the log shows files deleted after a run's end, which is how 0.2 erased frames then.
   /// Nothing if it shows no end.
   std::optional<bool> erased_after_end() const;
@@ -183,6 +192,7 @@ class Store {
   template <class Write>
   void in_gate(const Write& write) const;
   std::string inode_line() const;
+  std::optional<bool> is_original() const;
   /// Of a file in the root, or empty.
   std::string text_of(const std::string& name) const;
   /// By name, from the records in all folders.

@@ -1,0 +1,23 @@
+# Stores in a shared output folder were not found from other hosts
+
+A model that tested 0.4 found it. Script: `shared_out_on_other_hosts`.
+
+**How it showed.** The manual's `sbx supervise` command ran with `--out` on a shared file system and no `SBX_STORE`. The next allocation had other hosts, and was refused with 64, though every store was in reach.
+
+**Cause.** A machine looked only at `store-` and its own name.
+
+**Fix.** When a `Run` is made, rank 0 lists the folder. If it has stores of absent machines, the job gets the stores of the folder's run that were claimed last, one for each machine.
+A machine keeps its own if that is among them. A backup is left out by the head of its log, as the readers do. Each machine then checks that it too sees the store it was dealt, and that this is newer than its own,
+since the folder need not be shared. The protocol is unchanged: it already counted a store under whatever name its machine has.
+
+| Option | Verdict |
+| --- | --- |
+| Rename each store to its new host | A job that still runs on the old hosts would not be fenced in its stores, and two starts could race for the names |
+| Name stores by the machine's number in the job | Old folders would need a second rule, and a folder on local disks would lose its store when the order changes |
+| Deal only to machines that have none | A host that comes back with an old store would push a current one out of the majority |
+| **Deal the latest, and leave the names** | Chosen |
+
+**Tests.** `test_other_hosts.py`.
+
+**Cost.** One listing and one broadcast for each `Run` with no `SBX_STORE`. If the folder hangs, the start waits out the disk's patience once more.
+A job with half as many machines or fewer is still refused, as it is on the same hosts.

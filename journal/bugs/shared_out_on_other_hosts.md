@@ -8,7 +8,7 @@ A model that tested 0.4 found it. Script: `shared_out_on_other_hosts`.
 
 **Fix.** When a `Run` is made, rank 0 lists the folder. If it has stores of absent machines, the job gets the stores of the folder's run that were claimed last, one for each machine.
 A machine keeps its own if that is among them. A backup is left out by the head of its log, as the readers do. Each machine then checks that it too sees the store it was dealt, and that this is newer than its own,
-since the folder need not be shared. The protocol is unchanged: it already counted a store under whatever name its machine has.
+since the folder need not be shared. The majority rule already counted a store under whatever name its machine has. The wait for absent machines now does too: it took 20 s in each allocation.
 
 | Option | Verdict |
 | --- | --- |

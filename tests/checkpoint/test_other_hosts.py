@@ -23,7 +23,8 @@ PROGRAM = """
 
 
 def go_on(root: Path, hosts: str, first: int) -> None:
-    start(PROGRAM, root, hosts, first, first + 10, machines=len(hosts))
+    result = start(PROGRAM, root, hosts, first, first + 10, machines=len(hosts))
+    assert "waiting" not in result.stderr
 
 
 @pytest.mark.parametrize("jobs", [("abc", "ddef", "gha"), ("abc", "ab", "cd", "efg")], ids=str)

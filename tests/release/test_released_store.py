@@ -5,13 +5,16 @@ one rank each, so the traces lie in several segments. traces.npy is what that st
 0.2 took its first 40 steps twice, since their traces were faint.
 """
 import shutil
+import signal
 import subprocess
+import time
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 from bench.accuracy import Medium, compare
+from tests.support.mpirun import needs_open_mpi
 from tests.wave.solver import solve, start, summary, wait
 
 HERE = Path(__file__).parent
@@ -61,11 +64,13 @@ def test_a_new_folder_gets_snapshots_that_a_finished_run_of_0_3_lacks(tmp_path: 
     assert summary(film)["snapshot_steps"] == [40, 80]
 
 
-def test_a_result_of_0_3_short_of_its_budget_outlasts_a_new_pass(tmp_path: Path) -> None:
-    """The new pass ends at a snapshot that cannot be written."""
+@needs_open_mpi
+def test_a_result_of_0_3_short_of_its_budget_outlasts_a_new_pass(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SBX_HOLDER_WAIT_S", "0.1")
     shutil.unpack_archive(HERE / "stores-0.3.tar.xz", tmp_path)
     out = tmp_path / "out"
-    (out / "state_150.npy").mkdir(parents=True)
+    out.mkdir()
     for machine, name in enumerate("ab"):
         (tmp_path / name).rename(out / f"store-m{machine}")
 
@@ -74,7 +79,12 @@ def test_a_result_of_0_3_short_of_its_budget_outlasts_a_new_pass(tmp_path: Path)
         return (tmp_path / "state.npy").read_bytes()
 
     result = exported()
-    job = start(RUN, out, [1, 1], compress="off", checkpoint_every_steps=10,
-                snapshot_every_steps=150)
-    assert "starts over" in wait(job, 70)
+    for _ in range(2):
+        snapshots = set(out.glob("state_*"))
+        job = start(RUN, out, [1, 1], compress="off", steps=10_000_000, budget_steps=10_000_000,
+                    snapshot_every_steps=100)
+        while job.poll() is None and set(out.glob("state_*")) <= snapshots:
+            time.sleep(0.01)
+        job.send_signal(signal.SIGUSR1)
+        wait(job, 75)
     assert exported() == result

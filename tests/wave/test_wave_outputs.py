@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 import segyio
 
+from tests.support.mpirun import needs_open_mpi
 from tests.wave.solver import (energies, exact_outputs, refusal, small_shot, solve, start, summary,
                                wait, write_run)
 
@@ -302,6 +303,7 @@ def test_a_run_needs_no_source_or_receiver(tmp_path: Path) -> None:
             "restarts"} <= summary(out).keys()
 
 
+@needs_open_mpi
 def test_a_job_is_not_fenced_by_a_clear_out_of_empty_folders(tmp_path: Path) -> None:
     run = write_run(tmp_path, small_shot(steps=10_000_000, checkpoint_every_s=600))
     out = tmp_path / "out"

@@ -5,13 +5,17 @@ one rank each, so the traces lie in several segments. traces.npy is what that st
 0.2 took its first 40 steps twice, since their traces were faint.
 """
 import shutil
+import signal
+import subprocess
+import time
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 from bench.accuracy import Medium, compare
-from tests.wave.solver import solve, summary
+from tests.support.mpirun import needs_open_mpi
+from tests.wave.solver import solve, start, summary, wait
 
 HERE = Path(__file__).parent
 RUN = HERE / "run.toml"
@@ -50,3 +54,37 @@ def test_it_resumes_on_other_ranks_and_again_after_that(release: Path, out: Path
         if not (out / path.name).exists():
             path.unlink()
     assert compare(out, raw, Medium.of(RUN)).violations() == []
+
+
+def test_a_new_folder_gets_snapshots_that_a_finished_run_of_0_3_lacks(tmp_path: Path) -> None:
+    """That run took 80 lossy steps of run.toml, with no snapshots."""
+    shutil.unpack_archive(HERE / "stores-0.3.tar.xz", tmp_path)
+    film = solve(RUN, tmp_path / "film", [1, 1], [tmp_path / "a", tmp_path / "b"], steps=80,
+                 compress="always", snapshot_every_steps=40)
+    assert summary(film)["snapshot_steps"] == [40, 80]
+
+
+@needs_open_mpi
+def test_a_result_of_0_3_short_of_its_budget_outlasts_a_new_pass(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SBX_HOLDER_WAIT_S", "0.1")
+    shutil.unpack_archive(HERE / "stores-0.3.tar.xz", tmp_path)
+    out = tmp_path / "out"
+    out.mkdir()
+    for machine, name in enumerate("ab"):
+        (tmp_path / name).rename(out / f"store-m{machine}")
+
+    def exported() -> bytes:
+        subprocess.run(["sbx", "export", out, "--out", tmp_path / "state.npy"], check=True)
+        return (tmp_path / "state.npy").read_bytes()
+
+    result = exported()
+    for _ in range(2):
+        snapshots = set(out.glob("state_*"))
+        job = start(RUN, out, [1, 1], compress="off", steps=10_000_000, budget_steps=10_000_000,
+                    snapshot_every_steps=100)
+        while job.poll() is None and set(out.glob("state_*")) <= snapshots:
+            time.sleep(0.01)
+        job.send_signal(signal.SIGUSR1)
+        wait(job, 75)
+    assert exported() == result

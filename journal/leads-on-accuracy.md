@@ -47,7 +47,7 @@ So the gain is real, and the verdict cannot bound it. The answer is right.
 | `Precedent::trace_noise` shares the old guess | By reading: each shot runs its own noise. The shared figure can only lower what that allows |
 | The traces' noise reads low in one draw of ten | That estimate no longer passes any trace by itself in sbx's loop. See the search |
 | A Born step that reads a finished lossy series | Not run. The tolerance covers a run's own steps, as the manual says |
-| An initial state from a lossy run is compared only to 1e-5 | Open. By reading it is also held to a tenth of the tolerance, so only an exact rerun can notice |
-| A resume on another CPU, with a coefficient that is a small difference in an array with energy | Open, not run. Its digits look like an edit to a soft cell, which must be refused |
+| An initial state from a lossy run is compared only to 1e-5 | Run: an exact rerun kept 2e-6. [Mended](bugs/exact-rerun-kept-an-error.md) |
+| A resume on another CPU, with a coefficient that is a small difference in an array with energy | Run: refused. [Open](bugs/small-difference-on-another-cpu.md) |
 | Trapped noise outlasts the forecast of a fading field | Open, and outside the promise |
 | Memory and room at a large size | [Measured and mended](bugs/memory-of-a-save-in-a-verdict.md) |

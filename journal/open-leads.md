@@ -16,17 +16,14 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
   A restart may drop the last turn's term if the turn before had none, or if it goes to a file.
 - A new folder that asks for snapshots and goes on from a run of 0.3 has only those that the run kept.
 - `sbx verify` passes a damaged `roster` or `mark`, and an archive that is far behind the stores. sbx-wave checks a snapshot's parts only by their size before it skips them.
-- A sweep that is resumed may miss a private clock. A ring of arrays may go unseen when a finished run is opened on other ranks.
+- A ring of arrays may go unseen when a finished run is opened on other ranks.
 - A plain spectrum in a store of 0.3 may come back shuffled on as many machines, if they share the ranks otherwise.
-- An initial state that was recalled from a lossy run is compared only to 1e-5. An exact rerun once kept an error of 1e-6.
 - The audit of the traces has one draw of a drift, which can be far too low. [The leads on accuracy](leads-on-accuracy.md) has this, and those that were followed up.
 
 **May end or hang a sound job**
-- One sound resume of a float32 elastic FFT solver with a source in air was refused on uneven boxes.
 - Two recorded loads ended with 70. In one the job was seated again and again on two machines, one with a full disk.
 - Ranks of 0.3 and 0.4 in one `mpirun` end with a message that blames the network. Removing the empty folders of an output folder ends its job with 66.
 - Seeds 517 and 795 of the resume search fail. Their only receiver reads round-off, and sbx ran both exactly, so the test may be at fault.
-- A resume on another CPU may be refused if an array with energy has a coefficient that is a small difference, such as `1 - exp(-dt / tau)` in float32.
 - Under the preload library, a thread pool other than OpenMP's can hang a call. `sbx run` waits for a node whose disk has hung in the kernel.
 
 **Costs**

@@ -13,4 +13,4 @@ A second experiment at step 0 would not do, since a scheme's first steps may be 
 
 **Cost.** At most 37 steps, and only after an edit.
 
-**Open.** If the older comparison by tiles sees the new source first, the run is refused, as it was before (`early_stop_new_source`). That comparison cannot tell it from another model.
+[The comparison by tiles](new-source-after-an-early-stop.md) had to follow the same rule.

@@ -20,3 +20,6 @@ of 31 steps would still pass. I left it out.
 **A second reading.** Another model checked the argument, and looked for a test of each real step that needs no second step. One sum would do: for a fixed `w`, `w . step(x)` must equal `(A' w) . x`.
 But sbx can only call `A`, and building `A' w` from that takes a call for each node unless the step is a short stencil. The energy gives such a sum only with `net_input`, and a moved source keeps its balance anyway.
 Looks at random gaps catch an edit by luck alone. The argument stands.
+
+A third model tried the other place to look: the memory that `after_step` writes. Write protection of the process's pages would show each edit, but not whether the step reads that page. An image or a log is written
+in the same way, so every such solver would be taken for edited. Telling them apart again takes a test step after each `after_step`. It was not built.

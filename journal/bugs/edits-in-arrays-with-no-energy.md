@@ -21,8 +21,7 @@ Deposits are not compared if the frames that a step may read have been worked ou
 A model that tested this found that only busy steps were sampled, so that a window which was moved into the past, or an interval that was halved, passed (`window_moved_into_past`, `image_interval_halved`).
 Idle steps are now sampled too, evenly and in the middle of the first intervals.
 
-**What is left.** Comparing every step takes real exchanges, and so as long as an uncompressed run. An edit to an output in a few steps that are not sampled, such as one more snapshot, passes (`snapshot_added_to_a_step`).
-So does a move of the step at which a sum is cleared, since the arrays start at rest (`sum_reset_moved`). There was no time to try a sweep from other contents.
+Edits in the steps that are not sampled [were mended later](edits-to-an-output-in-a-few-steps.md).
 
 **Tests.** `Witness.ShowsAnotherQInOneRowOfAMemoryArray`, `Witness.ShowsAnEditToAFaintSumThatOnlySomeStepsAddTo`.
 

@@ -16,7 +16,9 @@ opened before their reader count, and a reader's own results never stand in for 
 A reader with no step left is refused if that array now counts for a later step. One with steps left is let by: it makes the same calls as a partner that follows its source from window to window.
 The test is `test_a_finished_reader_is_refused_once_more_steps_have_replaced_its_array`, and the cost one broadcast at each restore.
 
-**What is left.** If the old folder was removed as well, the start looks like that of such a program, and is accepted (`forward_replaced_and_removed`). Nor does a run depend on frames that were read before it was made (`image_of_frames_read_early`).
-Charging such reads to the next run would tie each shot of a survey to the one before, whose output was written then, so that redoing one shot would redo all later ones.
+That reader's case is open (`unfinished_reader_of_an_extended_run`). The partner that is stopped between its source's second window and its own first read of it leaves the same stores, and then makes the same calls.
+It needs its steps kept, and the backward run needs them dropped.
+
+An old folder that was removed as well, and frames that were read before their reader was made, [were mended later](input-known-by-its-problem.md).
 
 **Test.** `test_a_reader_is_refused_if_another_run_has_taken_its_inputs_place`. It costs nothing.

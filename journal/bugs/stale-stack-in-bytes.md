@@ -26,11 +26,15 @@ Where the bytes are not just those that the origin left, the difference is only 
 | `reset_image_taken_for_stack`, a regression | A first shot resets zeros, which does not show | With a shot put in front, it is kept if the solver has `before_steps`, and else taken again |
 | `stack_of_extended_shots` | The origin did not have its steps | It has |
 | `second_pass_drops_stack` | A start that had skipped the earlier shots went back to its own empty stack | That is refused before any step is given up. Storing the first bytes would let it go on, and was not tried |
-| `stack_with_a_header` | Bytes that change between two runs are only doubted | Open. They cannot be told from a log that begins with the time |
-| `stack_in_own_loop` | Such a loop is not compared | Open. sbx is not called between its reset and its first step, nor may it call `save` before the restore |
+| `stack_with_a_header` | Bytes that change between two runs are only doubted | [Mended](stack-beside-a-header-or-in-own-loop.md) |
+| `stack_in_own_loop` | Such a loop is not compared | The same |
 
 **What cannot be seen.** A start that opens an *unfinished* run first, with an empty stack, makes the same calls whether the earlier shots were skipped as finished or taken off the list.
 The first needs the stored stack and the second an empty one, so no rule serves both. sbx takes it for the first (`stack_keeps_first_shot`). A finished run that is opened so is refused, unless it has a fingerprint.
+
+A second model looked for any other sign. Let both programs read their shots from a file, and let one of them skip those that it has marked as done. After the edit, the two starts have the same
+command, environment and stores, and make the same calls with the same bytes. Only the meaning of a file that sbx never sees differs. The command line would tell in the script, which lists the shots
+there, but so does a sound `--from-shot 2`. The argument stands.
 
 **Test.** `tests/run/test_handed_bytes.py`.
 

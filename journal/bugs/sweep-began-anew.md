@@ -19,6 +19,10 @@ A sweep that was completed serves only its own job, so a fingerprint spares no s
 
 **What is left.** With no fingerprint, a new allocation begins the sweep again (`sweep_outlasts_allocation`). So does a start whose rank 0 has another folder, or whose boxes differ.
 
+**Why that stays.** Let a start have time for fewer calls of the step than the run has steps. Whichever start ends the job has then never called some step `k`, in a test or for real. A program that was edited in step `k` alone, just before
+that start, answers every call alike, so sbx would hand it the old program's result. That is the wrong answer which the comparison exists to prevent. Only a word from outside tells the two apart, and the fingerprint is that word.
+A digest of the program and its arguments is no such word, since the edit may be in a file that it reads. Going on from the file only until the first save would not help either: the resume after it must call all the steps that were taken.
+
 **Tests.** `Sweep.*` and `Sources.AreNotAllAskedForAfterAStop` in `long_checks_test`.
 
 **Cost.** Four small sums over the ranks for every 16 swept steps, and 40 bytes of file for each.

@@ -14,6 +14,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// Each takes a kilobyte of the manifest.
+constexpr std::size_t kMostEarlyReads = 8;
+
+struct Problem {
+  Outline outline;
+  std::set<std::string> bytes;
+};
+
 struct Process {
   std::mutex mutex;
   std::set<Inputs*> runs;
@@ -25,6 +33,9 @@ struct Process {
   std::map<fs::path, std::shared_ptr<const std::map<std::string, std::int64_t>>> array_steps;
   std::map<const Inputs*, Pass> first_results;  ///< Of those that are still open.
   std::set<fs::path> read;                      ///< By some run, in this start or an earlier one.
+  std::map<fs::path, Problem> problems;
+  std::vector<fs::path> order;       ///< In which their solvers were given.
+  std::vector<fs::path> read_early;  ///< With no run open that could have used it.
 };
 
 /// Never destroyed, since a run may be static.
@@ -35,6 +46,17 @@ Process& process() {
 
 /// It ends in a separator, so that a folder has one spelling.
 fs::path normal(const fs::path& folder) { return (folder / "").lexically_normal(); }
+
+bool has_results(const fs::path& folder) {
+  const auto arrays = process().array_steps.find(folder);
+  return process().with_results.contains(folder) ||
+         (arrays != process().array_steps.end() && !arrays->second->empty());
+}
+
+bool is_same_problem(const Outline& a, const Outline& b) {
+  constexpr double kLastDigits = 1e-4;
+  return a.kind == b.kind && a.units == b.units && alike(a.sketch, b.sketch, kLastDigits);
+}
 
 // A program may put one run after another in a folder, and read each in its turn.
 bool is_replaced(const Input& input, const Pass& now) {
@@ -104,12 +126,14 @@ void Inputs::note_finish() {
 void Inputs::note_read(const std::string& array, std::int64_t step) const {
   if (!pass_) return;
   const std::scoped_lock lock(process().mutex);
+  bool has_reader = false;
   for (const Inputs* reader : process().runs) {
     int likeness = MPI_UNEQUAL;
     MPI_Comm_compare(comm_->get(), reader->comm_->get(), &likeness);
     const std::string name = folder_.lexically_relative(reader->folder_);
     auto& inputs = reader->leeway_->inputs;
     if (likeness == MPI_UNEQUAL || reader->folder_ == folder_) continue;
+    has_reader = true;
     // One that is yet to be restored may find that its store has read another.
     if (reader->pass_) process().read.insert(folder_);
     process().readers.insert(reader->folder_);
@@ -128,6 +152,78 @@ void Inputs::note_read(const std::string& array, std::int64_t step) const {
       *input = {name, *pass_, input->is_scratch || input->pass.run != pass_->run, true};
     }
   }
+  auto& early = process().read_early;
+  if (has_reader || std::ranges::count(early, folder_) > 0) return;
+  if (early.size() == kMostEarlyReads) early.erase(early.begin());
+  early.push_back(folder_);
+}
+
+void Inputs::note_problem(const std::optional<Outline>& outline,
+                          std::span<const Bytes> bytes) const {
+  const std::scoped_lock lock(process().mutex);
+  std::erase(process().order, folder_);
+  process().problems.erase(folder_);
+  if (!outline || folder_.empty()) return;
+  process().order.push_back(folder_);
+  Problem& problem = process().problems[folder_] = {*outline, {}};
+  for (const Bytes& item : bytes) problem.bytes.insert(item.name);
+}
+
+// The next shot has not used what was read of the last one for its output. An image that is summed
+// between the steps is in `Bytes` that the forward run does not have.
+void Inputs::find_forerunners(std::span<const Bytes> bytes) {
+  const std::scoped_lock lock(process().mutex);
+  const auto add = [this](const fs::path& folder, bool was_read_early) {
+    forerunners_.push_back({folder.lexically_relative(folder_),
+                            process().problems.at(folder).outline, was_read_early});
+  };
+  const auto last = std::find_if(process().order.rbegin(), process().order.rend(), has_results);
+  bool has_last = last == process().order.rend() || *last == folder_;
+  std::erase_if(process().read_early, [&](const fs::path& folder) {
+    const auto source = process().problems.find(folder);
+    if (source == process().problems.end() || folder == folder_) return true;
+    const auto is_shared = [&](const Bytes& item) {
+      return source->second.bytes.contains(item.name);
+    };
+    if (std::ranges::all_of(bytes, is_shared)) return false;
+    add(folder, true);
+    has_last = has_last || folder == *last;
+    return true;
+  });
+  if (!has_last) add(*last, false);
+}
+
+// A program may skip a forward run, so only one that comes just as that one did takes its place.
+fs::path Inputs::successor_of(const Forerunner& old) const {
+  const auto is_here = [&](const auto& run) {
+    return is_same_problem(run.second.outline, old.outline);
+  };
+  if (std::ranges::any_of(process().problems, is_here)) return {};
+  for (const Forerunner& now : forerunners_) {
+    const auto is_known = [&](const Forerunner& one) {
+      return is_same_problem(one.outline, now.outline);
+    };
+    fs::path folder = normal(folder_ / now.folder);
+    if (now.outline.kind == old.outline.kind &&
+        std::ranges::none_of(leeway_->forerunners, is_known) &&
+        (old.was_read_early ? now.was_read_early : !process().read.contains(folder))) {
+      return folder;
+    }
+  }
+  return {};
+}
+
+std::string Inputs::why_early_read_is_stale() const {
+  const std::scoped_lock lock(process().mutex);
+  for (const Forerunner& old : leeway_->forerunners) {
+    const fs::path now = old.was_read_early ? successor_of(old) : "";
+    if (now.empty()) continue;
+    return fmt::format(
+        "it may have used results of {} that were read before it was made, and this start has read "
+        "another problem's from {}",
+        normal(folder_ / old.folder).string(), now.string());
+  }
+  return "";
 }
 
 void Inputs::note_arrays(std::shared_ptr<const std::map<std::string, std::int64_t>> steps) const {
@@ -175,6 +271,18 @@ bool Inputs::is_foreign(const Input& input) const {
 std::string Inputs::why_displaced() const {
   const std::scoped_lock lock(process().mutex);
   const auto& inputs = leeway_->inputs;
+  // A scratch folder may have a new name in each start, but it has the same problem.
+  for (const Forerunner& forerunner : leeway_->forerunners) {
+    const auto input = std::ranges::find(inputs, forerunner.folder, &Input::folder);
+    const fs::path then = normal(folder_ / forerunner.folder);
+    if (input == inputs.end() || input->is_scratch || process().passes.contains(then)) continue;
+    if (const auto now = successor_of(forerunner); !now.empty()) {
+      return fmt::format(
+          "the store's steps have read results of {}, but this program has run another problem in "
+          "its place, in {}. Give this run a new folder too",
+          then.string(), now.string());
+    }
+  }
   const auto old = std::ranges::find_if(inputs, [this](const Input& input) {
     return !input.is_scratch && is_foreign(input) &&
            std::ranges::count(leeway_->earlier_inputs, input.folder) > 0;

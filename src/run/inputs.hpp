@@ -8,7 +8,9 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "comm/communicator.hpp"
 #include "run/request.hpp"
@@ -40,6 +42,13 @@ class Inputs {
   /// The step that each of its kept arrays counts for, now and later.
   void note_arrays(std::shared_ptr<const std::map<std::string, std::int64_t>> steps) const;
 
+  /// Its problem, if that is known, and its `Bytes`.
+  void note_problem(const std::optional<Outline>& outline, std::span<const Bytes> bytes) const;
+  /// Once, at the restore of a run with these `bytes`.
+  void find_forerunners(std::span<const Bytes> bytes);
+  /// The steps from here on go with those.
+  void adopt_forerunners() { leeway_->forerunners = forerunners_; }
+
   /// Before a save. A program that removes its inputs itself works them out again after a restart,
   /// so their new stores are no sign of a change. Collective.
   void note_removals();
@@ -52,7 +61,10 @@ class Inputs {
   /// A refusal if another run seems to have taken the place of one whose results the restored
   /// steps have read, or nothing. That may be only this start's whim, so no steps are given up.
   [[nodiscard]] std::string why_displaced() const;
-  /// The same if a kept array that they have read has been replaced in later steps of its run.
+  /// Why the restored steps may be out of date, if they came after a read of another problem's
+  /// results than this start has read. Else nothing.
+  [[nodiscard]] std::string why_early_read_is_stale() const;
+  /// A refusal if a kept array that they have read has been replaced in later steps of its run.
   /// Collective.
   [[nodiscard]] std::string why_overtaken() const;
   /// Whether they were read from a folder that this process has not used, nor taken its pass from,
@@ -61,12 +73,15 @@ class Inputs {
 
  private:
   [[nodiscard]] bool is_foreign(const Input& input) const;
+  /// The folder of a run that has another problem than this one had, in its place. It may be empty.
+  [[nodiscard]] std::filesystem::path successor_of(const Forerunner& old) const;
 
   const comm::Communicator* comm_;
   std::filesystem::path folder_;  ///< As rank 0 has it.
   Leeway* leeway_;
   std::optional<Pass> pass_;
-  std::int64_t turn_ = 0;  ///< Orders the process's restores.
+  std::vector<Forerunner> forerunners_;  ///< In this start.
+  std::int64_t turn_ = 0;                ///< Orders the process's restores.
 };
 
 }  // namespace sbx::run

@@ -206,6 +206,7 @@ run::Pass Run::Impl::pass() {
 
 void Run::Impl::give_up_steps(double share) {
   accounts_.start_over(accounts_.exact(), step_, share);
+  inputs_.adopt_forerunners();
   checkpointer_.turn().note_going_back();
   note_pass();
   is_result_ = result_is_saved_ = false;

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "budget/ledger.hpp"
+#include "run/findings.hpp"
 #include "sbx/options.hpp"
 #include "sbx/state.hpp"
 
@@ -64,6 +65,7 @@ struct Leeway {
   /// The record has these two apart, and only since version 7.
   std::vector<Recall> recalls{};
   std::vector<std::string> earlier_inputs{};  ///< Those that were opened before this run.
+  std::vector<Forerunner> forerunners{};      ///< It has these apart too, since version 8.
 
   /// Steps have lost bits under this cap, if any.
   void note_lossy_step(std::optional<double> cap);

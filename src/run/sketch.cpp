@@ -14,9 +14,7 @@ Sketch::Sketch(std::vector<double> sums) : sums_(std::move(sums)) {
 
 double Sketch::norm(std::size_t array) const {
   double norm = 0;
-  for (const double sum : std::span(sums_).subspan(array * kSums, kSums)) {
-    norm = std::hypot(norm, sum);
-  }
+  for (const double sum : sums(array)) norm = std::hypot(norm, sum);
   return norm;
 }
 
@@ -41,7 +39,7 @@ void Sketch::add_term(std::size_t array, double norm) {
 Sketch Sketch::reordered(std::span<const std::size_t> order) const {
   std::vector<double> sums;
   for (const std::size_t array : order)
-    std::ranges::copy(std::span(sums_).subspan(array * kSums, kSums), std::back_inserter(sums));
+    std::ranges::copy(this->sums(array), std::back_inserter(sums));
   return Sketch(std::move(sums));
 }
 

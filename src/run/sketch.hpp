@@ -24,6 +24,9 @@ class Sketch {
   [[nodiscard]] double norm(std::size_t array) const;
   /// The norm of the terms that were combined.
   [[nodiscard]] double size(std::size_t array) const { return sizes_[array]; }
+  [[nodiscard]] std::span<const double> sums(std::size_t array) const {
+    return std::span(sums_).subspan(array * kSums, kSums);
+  }
   [[nodiscard]] bool is_zero() const;
   /// The norm against that of the terms that were combined, which their round-off goes with.
   /// It is infinite if a value was not finite.

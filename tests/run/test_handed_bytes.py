@@ -21,7 +21,7 @@ PROGRAM = """if True:
         log[:] = [time.time_ns().to_bytes(8, "little")]
         with sbx.exit_on_error(), sbx.Run(
                 comm, steps=10, progress=False, checkpoint_folder=f"{out}/{shot}",
-                checkpoint_fingerprint=f"shot {shot}" if habit == "names" else "") as run:
+                checkpoint_fingerprint=f"shot {shot}" if habit in ("names", "doubles") else "") as run:
             run.protect_field("u", u, (6, 1, 4), ((comm.rank * rows, 0, 0), u.shape))
             run.protect_bytes("stack", stack.tobytes,
                               lambda saved: np.copyto(stack, np.frombuffer(saved)))
@@ -35,6 +35,7 @@ PROGRAM = """if True:
             while run.steps_done() < last and run.step():
                 stack += shot
             run.finish()
+        stack *= 2 if habit == "doubles" else 1
     if comm.rank == 0:
         print(int(stack[0]))"""
 
@@ -55,6 +56,11 @@ def test_the_same_list_resumes_on_other_ranks_and_another_is_refused(tmp_path: P
 def test_a_fingerprint_does_not_vouch_for_another_shots_stack(tmp_path: Path) -> None:
     survey(tmp_path, "1 10 100", "names")
     assert "other bytes in stack" in survey(tmp_path, "1 100", "names", code=64)
+
+
+def test_nor_for_one_that_the_program_changes_between_the_runs(tmp_path: Path) -> None:
+    survey(tmp_path, "1 10 100", "doubles")
+    assert "other bytes in stack" in survey(tmp_path, "1 100", "doubles", code=64)
 
 
 def test_a_buffer_that_is_reset_takes_nothing_over(tmp_path: Path) -> None:
@@ -109,6 +115,56 @@ def test_no_second_pass_drops_the_shots_that_a_start_has_skipped(tmp_path: Path)
     mpirun([PYTHON, "-c", program, tmp_path, "always", "a", "b"], [1, 1], 75)
     refusal = mpirun([PYTHON, "-c", program, tmp_path, "off", "b"], [1, 1], 64).stderr
     assert "has skipped that run" in refusal
+
+
+def images(out: Path, shots: str, *habits: str, code: int = 0) -> str:
+    program = """if True:
+        import pickle, sys, time, numpy as np, sbx
+        from mpi4py import MPI
+        comm, (out, shots, *habits) = MPI.COMM_WORLD, sys.argv[1:]
+        image, pattern = np.zeros(50), np.random.default_rng(1).uniform(1, 2, 50)
+        for shot in map(int, shots.split()):
+            u, head = np.zeros((1, 1, 4)), ("x" * shot, time.time()) if "header" in habits else ()
+            image *= "fresh" not in habits
+            with sbx.exit_on_error(), sbx.Run(comm, steps=10, progress=False,
+                                              checkpoint_folder=f"{out}/{shot}",
+                                              checkpoint_fingerprint=f"shot {shot}") as run:
+                run.protect_field("u", u, (2, 1, 4), ((comm.rank, 0, 0), u.shape))
+                run.protect_bytes("image", (lambda: pickle.dumps(head) + image.tobytes()) if head
+                                  else image.tobytes,
+                                  lambda saved: np.copyto(image, np.frombuffer(saved[-400:])))
+                solver = lambda n: np.add(u, shot, out=u), lambda: float(np.sum(u * u))
+                if "own" not in habits:
+                    run.solve(*solver, before_steps=lambda n: None,
+                              after_step=lambda n: np.add(image, shot * pattern, out=image))
+                    continue
+                done = run.restore()
+                run.calibrate(*solver, last_step=10)
+                for n in range(done, 10):
+                    image *= n > 0 or "resets" not in habits
+                    solver[0](n)
+                    image += shot * pattern
+                    run.end_step()
+                run.finish()
+        if comm.rank == 0:
+            print(round(image[0] / pattern[0]))"""
+    result = mpirun([PYTHON, "-c", program, out, shots, *habits], [1, 1], code)
+    return result.stderr if code else result.stdout.strip()
+
+
+@pytest.mark.parametrize("habit", ["header", "own"])
+def test_a_stack_is_known_beside_a_header_and_in_a_loop_on_end_step(habit: str,
+                                                                    tmp_path: Path) -> None:
+    images(tmp_path, "4 5", habit)
+    assert images(tmp_path, "4 5 6", habit) == "150"
+    for shots in ("4 6", "3 4 5 6"):
+        assert "other bytes in image" in images(tmp_path, shots, habit, code=64)
+
+
+@pytest.mark.parametrize("habits", ["header fresh", "own resets"])
+def test_a_shots_own_image_is_not_taken_for_such_a_stack(habits: str, tmp_path: Path) -> None:
+    images(tmp_path, "4 5 6", *habits.split())
+    assert images(tmp_path, "3 4 6 5", *habits.split()) == "50"
 
 
 def test_a_run_may_be_opened_again(tmp_path: Path) -> None:

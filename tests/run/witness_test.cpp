@@ -147,6 +147,90 @@ TEST(Witness, ShowsAnEditToAFaintSumThatOnlySomeStepsAddTo) {
   EXPECT_FALSE(solve(folder, 2, 120, {}));
 }
 
+TEST(Witness, ShowsAnEditToAnOutputInAnyOneStep) {
+  struct Outputs {
+    std::int64_t snapshot = 100;  ///< Beside step 100.
+    std::int64_t cleared = 50;
+    std::int64_t doubled = -1;
+    std::int64_t skipped = -1;
+  };
+  const auto refusal = [](const Folder& folder, int ranks, std::int64_t steps, Outputs edit) {
+    const Team team(ranks);
+    if (team.comm == MPI_COMM_NULL) return std::string();
+    Pond<float> pond(exact_for(steps, &folder), 12, team.comm);
+    std::valarray<float> snapshots(pond.u.size());
+    std::valarray<float> sum(pond.u.size());
+    std::valarray<float> arrival(pond.u.size());
+    pond.protect("snapshots", snapshots);
+    pond.protect("sum", sum);
+    pond.protect("arrival", arrival);
+    pond.solver.step = [&, advance = std::exchange(pond.solver.advance, {})](std::int64_t n) {
+      advance(std::vector{ricker(n, 30, 3)});
+      if (n == 100 || n == edit.snapshot) snapshots += 1e-9F * pond.u;
+      if (n == edit.cleared) sum = 0;
+      if (n != edit.skipped) sum += (n == edit.doubled ? 2.0F : 1.0F) * pond.v;
+      arrival[arrival == 0.0F && std::abs(pond.v) > 0.05F] = static_cast<float>(n);
+    };
+    pond.solver.sources = nullptr;
+    return failure_of([&] { pond.solve(); });
+  };
+  const Folder folder;
+  refusal(folder, 3, 150, {});
+  for (const Outputs& edit : {Outputs{.snapshot = 77}, Outputs{.cleared = 70},
+                              Outputs{.doubled = 111}, Outputs{.skipped = 17}})
+    EXPECT_THAT(refusal(folder, 3, 200, edit), HasSubstr("treated"));
+  EXPECT_THAT(refusal(folder, 2, 200, {.snapshot = 177}), IsEmpty());
+  EXPECT_THAT(refusal(folder, 3, 220, {}), HasSubstr("step 177"));
+}
+
+TEST(Witness, LetsTheSourceOfANumberedStepChangeUntilItIsTaken) {
+  const auto solve = [](const Folder& folder, double loudness, double stiffness, int steps) {
+    Pond<double> pond(exact_for(100, &folder), 12);
+    pond.u = pond.swell();
+    pond.solver.advance = nullptr;
+    pond.solver.step = [&](std::int64_t n) {
+      pond.v -= stiffness * std::tanh(pond.u);
+      if (n >= 30) pond.v[0] += loudness;
+      pond.swing();
+    };
+    pond.run.begin(pond.solver);
+    while (pond.run.steps_done() < steps) pond.run.step();
+    pond.run.finish();
+    return std::vector(std::begin(pond.u), std::end(pond.u));
+  };
+  const Folder folder;
+  solve(folder, 1, 1e-3, 20);
+  EXPECT_THAT(failure_of([&] { solve(folder, 1, 1e-1, 100); }), HasSubstr("another model"));
+  EXPECT_EQ(solve(folder, 2, 1e-3, 100), solve(Folder(), 2, 1e-3, 100));
+}
+
+// Each value gets round-off from the source, as in a transform, and each start has its own.
+TEST(Witness, LetsTheRoundOffOfASourceInAirBy) {
+  const auto refusal = [](const Folder& folder, std::int64_t steps, float loudness) {
+    Pond<float> pond(exact_for(steps, &folder), 12);
+    const auto stiffness =
+        pond.sheet.fill([](double /*x*/, double z) { return z < 6 ? 1e-7 : 0.1; });
+    const auto noise = pond.sheet.fill([=](double x, double z) {
+      return 2e-8 * std::sin(static_cast<double>(steps) * (7 * x + z * z));
+    });
+    const auto force = pond.sheet.fill([](double x, double z) { return x == 1 && z == 2; });
+    pond.solver.advance = nullptr;
+    pond.solver.step = [&](std::int64_t n) {
+      const auto source = static_cast<float>(loudness * ricker(n, 8, 3));
+      pond.v += source * force;
+      pond.u += stiffness * (pond.laplacian(pond.v) + source * noise);
+      pond.v -= pond.laplacian(pond.u);
+    };
+    pond.solver.energy = [&] {
+      return static_cast<double>((pond.u * pond.u / stiffness + pond.v * pond.v).sum());
+    };
+    return failure_of([&] { pond.solve(); });
+  };
+  const Folder folder;
+  for (const std::int64_t steps : {20, 40, 60}) EXPECT_THAT(refusal(folder, steps, 1), IsEmpty());
+  EXPECT_THAT(refusal(folder, 80, 1.002F), HasSubstr("its sources"));
+}
+
 TEST(Witness, ShowsAnotherYieldAfterAFewSteps) {
   const Folder folder;
   {

@@ -52,9 +52,9 @@ double sum_of(std::span<const Projection> projections, std::span<const double> s
 
 }  // namespace
 
-// Local copies only choose the steps here, since what they give depends on the ranks.
 Deposits plan_deposits(const LocalSteps& steps, const Identity& identity,
-                       std::span<const double> shares, double amplitude, bool sweeps) {
+                       std::span<const double> shares, double amplitude,
+                       std::vector<std::size_t> written) {
   Trial& trial = steps.trial();
   if (!steps.has_arrays_without_energy() || std::ranges::max(shares) == 0 ||
       (identity.amplitude == 0 && trial.subject().initial == nullptr)) {
@@ -64,24 +64,12 @@ Deposits plan_deposits(const LocalSteps& steps, const Identity& identity,
   for (std::size_t array = 0; array < shares.size(); ++array)
     plan.scales.push_back(shares[array] == 0 && identity.sizes[array] > 0 ? 0 : HUGE_VAL);
 
-  std::vector<Swept> written(trial.subject().last_step, {.order = 1});
-  if (sweeps) {
-    written = steps.take_each(written.size(), [&](std::size_t n) {
-      load(trial, identity, plan);
-      steps.locally(amplitude, [&] { trial.step(static_cast<std::int64_t>(n)); });
-      Swept swept;
-      trial.state().for_each([&](auto values, std::size_t array) {
-        const bool is_zero = std::ranges::all_of(values, [](auto value) { return value == 0; });
-        if (counts(plan.scales[array]) && !is_zero) ++swept.order;
-      });
-      return swept;
-    });
-  }
+  if (written.empty()) written.assign(trial.subject().last_step, 1);
   std::vector<std::int64_t> busy;
   std::vector<std::int64_t> changes;
   for (std::int64_t n = 0; n < std::ssize(written); ++n) {
-    if (written[n].order > 0) busy.push_back(n);
-    if (n > 0 && written[n].order != written[n - 1].order) changes.push_back(n);
+    if (written[n] > 0) busy.push_back(n);
+    if (n > 0 && written[n] != written[n - 1]) changes.push_back(n);
   }
   std::set<std::int64_t> chosen{0};
   for (const double place : kPlaces) {

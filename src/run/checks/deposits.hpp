@@ -14,9 +14,10 @@
 namespace sbx::run {
 
 /// Every call is collective. This one chooses the steps, and measures nothing. They are none if all
-/// arrays have energy. If it `sweeps`, it takes every step to find the pattern.
+/// arrays have energy. `written` is an `OutputPattern`'s, and may be empty.
 Deposits plan_deposits(const LocalSteps& steps, const Identity& identity,
-                       std::span<const double> shares, double amplitude, bool sweeps);
+                       std::span<const double> shares, double amplitude,
+                       std::vector<std::size_t> written);
 Deposits measure_deposits(Trial& trial, const Identity& identity, Deposits plan);
 /// What differs from the identity's in the steps that were taken, or nothing.
 std::string compare_deposits(Trial& trial, const Identity& stored, std::int64_t steps_done);

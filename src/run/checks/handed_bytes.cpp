@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/checksum.hpp"
+#include "sbx/error.hpp"
 
 namespace sbx::run {
 namespace {
@@ -14,14 +15,18 @@ struct Left {
   std::uint64_t origin = 0;
   std::int64_t steps = 0;
   std::uint64_t digest = 0;
+  Excerpts all{};
+  Excerpts written{};  ///< By that run.
+  /// It was restored from a store that began with blank bytes, though it was handed some.
+  bool lacks_a_run = false;
+  bool began_blank = false;  ///< In the first of the runs that have handed it on.
 };
 
 /// By name, what the last run to finish with such an item has left on this rank.
 thread_local std::map<std::string, Left> left_by_runs;
 
 /// It is 0 for zeros or nothing, which are the same on any ranks.
-std::uint64_t own_digest(const Bytes& item, int rank) {
-  const auto bytes = item.save();
+std::uint64_t own_digest(std::span<const std::byte> bytes, int rank) {
   const bool is_blank = std::ranges::count(bytes, std::byte{}) == std::ssize(bytes);
   return is_blank ? 0 : base::checksum(bytes, rank);
 }
@@ -40,19 +45,21 @@ bool is_missing(const Handed& then, const Handed& now) {
 
 }  // namespace
 
-HandedBytes::HandedBytes(const comm::Communicator& comm, std::span<const Bytes> items)
-    : comm_(&comm) {
-  for (const Bytes& item : items) items_.push_back(&item);
-  std::ranges::sort(items_, {}, &Bytes::name);
-  for (const Bytes* item : items_) {
-    const Left left = left_by_runs[item->name];
-    const auto digest = own_digest(*item, comm.rank());
-    handed_.push_back({.name = item->name,
-                       .digest = total(digest),
+HandedBytes::HandedBytes(const comm::Communicator& comm, std::span<const Bytes> items,
+                         bool may_be_read)
+    : comm_(&comm), may_be_read_(may_be_read) {
+  for (const Bytes& item : items) items_.push_back({&item});
+  std::ranges::sort(items_, {}, [](const Item& item) { return item.bytes->name; });
+  for (std::size_t i = 0; i < items_.size(); ++i) {
+    const Left& left = left_by_runs[items_[i].bytes->name];
+    handed_.push_back({.name = items_[i].bytes->name,
                        .ranks = comm.size(),
                        .origin = comm.all_reduce(left.origin, MPI_BOR),
                        .origin_steps = comm.all_reduce(left.steps, MPI_MAX),
-                       .is_as_left = comm.all_reduce(digest == left.digest ? 1 : 0, MPI_MIN) == 1});
+                       .is_as_left = true});
+    items_[i].lacks_a_run = comm.all_reduce(left.lacks_a_run ? 1 : 0, MPI_MAX) > 0;
+    if (left.origin != 0) items_[i].before = left.all;
+    handed_[i].digest = total(may_be_read ? own_digest(look_at(i), comm.rank()) : left.digest);
   }
 }
 
@@ -60,11 +67,64 @@ std::uint64_t HandedBytes::total(std::uint64_t own_digest) {
   return comm_->all_reduce(own_digest, MPI_BXOR);
 }
 
+bool HandedBytes::is_most(std::int64_t own_part, std::int64_t own_whole) {
+  return comm_->all_reduce(2 * own_part - own_whole, MPI_SUM) > 0;
+}
+
+// The program may have put the next shot's number beside its stack, or have added to it since. A
+// time stamp is never blank.
+std::vector<std::byte> HandedBytes::look_at(std::size_t number) {
+  Item& item = items_[number];
+  const Left& left = left_by_runs[item.bytes->name];
+  auto bytes = item.bytes->save();
+  const Excerpts& now = item.before.emplace(bytes);
+  const auto digest = own_digest(bytes, comm_->rank());
+  const bool has_grown = total(digest) != 0 && left.began_blank && may_be_read_;
+  const bool is_same = digest == left.digest || has_grown;
+  handed_[number].is_as_left =
+      comm_->all_reduce(is_same ? 1 : 0, MPI_MIN) == 1 ||
+      is_most(left.written.found_in(now), left.written.comparable_with(now));
+  return bytes;
+}
+
 std::vector<Handed> HandedBytes::at_first_step() {
   auto all = handed_;
   for (std::size_t i = 0; i < all.size(); ++i)
-    all[i].is_reset = total(own_digest(*items_[i], comm_->rank())) != all[i].digest;
+    all[i].is_reset = total(own_digest(items_[i].bytes->save(), comm_->rank())) != all[i].digest;
   return all;
+}
+
+void HandedBytes::before_clients_step() {
+  was_looked_at_ = true;
+  for (std::size_t i = 0; i < items_.size(); ++i) items_[i].magnitudes = Magnitudes(look_at(i));
+}
+
+// sbx is not called between a reset and that step. But one term leaves most of a stack standing.
+std::vector<Handed> HandedBytes::after_clients_step() {
+  if (!was_looked_at_) before_clients_step();
+  auto all = handed_;
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    const Magnitudes& before = items_[i].magnitudes;
+    const bool has_fallen = is_most(before.fallen_in(items_[i].bytes->save()), before.count());
+    all[i].is_reset = all[i].origin != 0 && (!all[i].is_as_left || has_fallen);
+  }
+  return all;
+}
+
+void HandedBytes::require_whole(std::span<const Handed> record) const {
+  for (std::size_t i = 0; i < handed_.size(); ++i) {
+    const Handed* then = find(record, handed_[i].name);
+    if (!items_[i].lacks_a_run || !handed_[i].is_as_left || then == nullptr || then->is_reset ||
+        !then->is_as_left || then->origin == 0 || then->digest == 0) {
+      continue;
+    }
+    throw Error(
+        Exit::bad_input,
+        fmt::format("this run takes {0} over from the one before it. That one's store began "
+                    "with other bytes in {0}, since no run came before it then. Give "
+                    "both new folders",
+                    then->name));
+  }
 }
 
 auto HandedBytes::compare(std::span<const Handed> stored, bool has_finished) const -> Difference {
@@ -75,10 +135,11 @@ auto HandedBytes::compare(std::span<const Handed> stored, bool has_finished) con
     const bool is_handed = now.origin != 0 && now.is_as_left && now.digest != 0;
     if (then->origin == now.origin && (then->origin_steps == now.origin_steps || !is_handed))
       continue;
-    if (then->origin == 0 && then->digest == 0) {
+    if (then->digest == 0 && (then->origin == 0 || !may_be_read_)) {
       doubt.was_first = doubt.was_first || now.origin != 0;
       continue;
     }
+    if (!may_be_read_ && (then->origin == 0 || !then->is_as_left)) continue;
     if (then->ranks != now.ranks && !is_handed && now.digest != 0 && then->digest != 0) continue;
     // A program that skips its finished runs may count on the restore for what they had left.
     if (now.origin == 0 && !(has_finished && is_missing(*then, now))) continue;
@@ -111,11 +172,19 @@ void HandedBytes::renew(std::span<Handed> stored) const {
 // A program that resets them in one run takes nothing over in the next either.
 void HandedBytes::hand_on(std::uint64_t origin, std::int64_t steps,
                           std::span<const Handed> stored) const {
-  for (const Bytes* item : items_) {
-    const Handed* then = find(stored, item->name);
-    left_by_runs[item->name] = then != nullptr && then->is_reset
-                                   ? Left{}
-                                   : Left{origin, steps, own_digest(*item, comm_->rank())};
+  for (std::size_t i = 0; i < items_.size(); ++i) {
+    const Handed& now = handed_[i];
+    const Handed* then = find(stored, now.name);
+    Left& left = left_by_runs[now.name];
+    const bool began_blank = may_be_read_ && (now.origin != 0 ? left.began_blank : now.digest == 0);
+    left = {};
+    if (then != nullptr && then->is_reset) continue;
+    const auto bytes = items_[i].bytes->save();
+    left = {origin, steps, own_digest(bytes, comm_->rank()), Excerpts(bytes)};
+    left.began_blank = began_blank;
+    if (const auto& before = items_[i].before) left.written = left.all.without(*before);
+    left.lacks_a_run = then != nullptr && then->digest == 0 && then->origin != now.origin &&
+                       now.origin != 0 && now.digest != 0 && now.is_as_left;
   }
 }
 

@@ -59,15 +59,26 @@ exchange::Echo LocalSteps::take(double amplitude, const Step& step) const {
 
 Projection LocalSteps::projection() const {
   Projection projection;
-  trial_->state().for_each([&](auto values, std::size_t array) {
+  trial_->state().for_each(
+      [&](auto /*values*/, std::size_t array) { add_to(projection, array, 1); });
+  return projection;
+}
+
+Projection LocalSteps::projection(std::size_t array, double amplitude) const {
+  Projection projection;
+  add_to(projection, array, amplitude);
+  return projection;
+}
+
+void LocalSteps::add_to(Projection& projection, std::size_t array, double amplitude) const {
+  trial_->state().visit(array, [&](auto values) {
     if (std::ranges::all_of(values, [](auto value) { return value == 0; })) return;
-    const double unit = 1 / identity_->sizes[array];
+    const double unit = 1 / (amplitude * identity_->sizes[array]);
     for_each_node(values, trial_->state()[array], array,
                   [&](double value, std::uint64_t bits, std::int64_t /*node*/) {
                     projection.add(weight_of(bits), unit * value);
                   });
   });
-  return projection;
 }
 
 std::vector<Swept> LocalSteps::take_each(std::size_t count, const SweepStep& step) const {

@@ -44,6 +44,8 @@ class LocalSteps {
   exchange::Echo take(double amplitude, const Step& step) const;
   /// This rank's part in a projection of the state, whose total is the same on any number of ranks.
   [[nodiscard]] Projection projection() const;
+  /// The same for one array, per unit of a probe's `amplitude`.
+  [[nodiscard]] Projection projection(std::size_t array, double amplitude) const;
   /// From now on, the next two calls leave out the steps whose results are in it. It may be null.
   void follow(SweepLog* log) { log_ = log; }
   /// Collective. The totals of `step(i)`, for each `i` under `count`.
@@ -54,6 +56,7 @@ class LocalSteps {
 
  private:
   [[nodiscard]] bool in_float() const { return trial_->subject().precision > 1e-10; }
+  void add_to(Projection& projection, std::size_t array, double amplitude) const;
 
   Trial* trial_;
   const Identity* identity_;

@@ -70,7 +70,7 @@ std::string Checks::after_restore(std::optional<CheckRecord> stored, std::int64_
       !(surely_initial_ && steps_done > 0 && cause.empty() && !whereabouts_.place().outdated &&
         stored.value().identity.projected_steps >= steps_done &&
         compare_bytes(stored.value()).text.empty() &&
-        alike(stored.value().identity.initial.value(), initial.value(), kFloatShare))) {
+        alike(stored.value().identity.initial.value(), initial.value(), input_share()))) {
     return drop_outdated_steps(steps_done);
   }
   if (!cause.empty() && credentials.may_be_another_shots && steps_done > 0) {
@@ -100,9 +100,10 @@ void Checks::take_up(std::optional<CheckRecord> stored, bool initial_is_unset) {
     }
     if (!initial_is_unset) require_same_start(stored->identity, initial.value());
     const auto [difference, is_certain, was_first] = compare_bytes(*stored);
-    was_first_ = was_first && !own_restart_;
+    was_first_ = was_first && !own_restart_ && surely_initial_;
     if (!difference.empty() && !own_restart_)
       is_certain ? refuse_other_problem(difference) : cannot_compare(difference);
+    if (handed_ && !whereabouts_.is_opened_again()) handed_->require_whole(stored->handed);
     if (handed_) handed_->renew(stored->handed);
     if (!surely_initial_ && (!then || (initial_is_unset && !then->is_zero()))) initial_.reset();
     record_ = std::move(*stored);
@@ -121,6 +122,12 @@ void Checks::take_up(std::optional<CheckRecord> stored, bool initial_is_unset) {
   if (!record_.samples) mark_constants(identity, state);
 }
 
+// An earlier run's errors may be in the inputs, and an exact run must keep none of them.
+double Checks::input_share() const {
+  constexpr double kOrderOfSums = 1e-12;
+  return compress_ == Compress::off || compress_ == Compress::lossless ? kOrderOfSums : kFloatShare;
+}
+
 // A run that this process opens again may find its own results in them.
 HandedBytes::Difference Checks::compare_bytes(const CheckRecord& stored) const {
   if (!handed_ || whereabouts_.is_opened_again()) return {};
@@ -128,7 +135,11 @@ HandedBytes::Difference Checks::compare_bytes(const CheckRecord& stored) const {
 }
 
 void Checks::before_first_step() {
-  if (handed_) record_.handed = handed_->at_first_step();
+  if (handed_) handed_->require_whole(record_.handed = handed_->at_first_step());
+}
+
+void Checks::after_clients_first_step() {
+  if (handed_) handed_->require_whole(record_.handed = handed_->after_clients_step());
 }
 
 std::string Checks::why_foreign(std::optional<CheckRecord> stored, std::int64_t steps_done) {
@@ -312,19 +323,36 @@ std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_los
     const auto left_out = std::span(outputs).first(same_size ? 0 : outputs.size());
     auto [difference, identical] =
         compare(subject_, stored.identity, signature, steps_done, left_out);
-    if (difference.empty() && steps_done > 0 && !stored.identity.deposits.steps.empty() &&
-        has_same_inputs_) {
+    // The answer of a step that is not linear holds its source, which may change until it is
+    // taken. So few steps are cheaper to take again than to doubt.
+    const auto& recipe = stored.identity.recipe;
+    const bool source_may_differ =
+        recipe && !recipe->linear && recipe->step >= steps_done && steps_done > 0;
+    const auto doubt_source = [this](const std::string& text) {
+      doubt_steps(text + ", unless only a source that is yet to come has changed");
+    };
+    if (!difference.empty() && source_may_differ &&
+        compare_steps(subject_, stored.identity, signature, steps_done).difference.empty())
+      doubt_source(std::exchange(difference, {}));
+    const bool has_deposits = difference.empty() && steps_done > 0 && has_same_inputs_;
+    if (has_deposits && !stored.identity.deposits.steps.empty()) {
       with_trial_aside([&, &text = difference](Trial& trial) {
         text = compare_deposits(trial, stored.identity, steps_done);
       });
     }
+    const OutputPattern pattern(subject_, stored.identity.pattern);
+    if (has_deposits && difference.empty())
+      difference = signature.pattern.departure(pattern, subject_, steps_done);
+    identical =
+        identical && (steps_done >= subject_.last_step || signature.pattern.is_kept_as(pattern));
     if (difference.empty()) {
       difference = hear_witness(steps_done);
-      // The answer of a step that is not linear holds its source, which may change until it is
-      // taken. So few steps are cheaper to take again than to doubt.
-      if (!difference.empty() && !identity.recipe->linear && identity.recipe->step >= steps_done)
-        doubt_steps(std::exchange(difference, {}) +
-                    ", unless only a source that is yet to come has changed");
+      if (!difference.empty() && source_may_differ) doubt_source(std::exchange(difference, {}));
+    }
+    if (const auto& then = stored.identity.outline;
+        difference.empty() && whereabouts_.is_outdated() && input_share() < kFloatShare && then) {
+      const auto now = outline_of(subject_, signature, identity);
+      if (!now || !alike(then->sketch, now->sketch, input_share())) difference = "its last digits";
     }
     if (!difference.empty() && !whereabouts_.is_outdated()) refuse_other_problem(difference);
     if (!difference.empty()) record_.findings.reset();
@@ -352,6 +380,7 @@ std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_los
     identity.readings = signature.answer ? take_readings(identity, trial, initial()) : std::nullopt;
   });
   identity.why_unidentified = signature.why_unidentified;
+  identity.outline = outline_of(subject_, signature, identity);
   if (!witness_) identity.recipe = signature.recipe;
   if (kept) return {};
   return signature;

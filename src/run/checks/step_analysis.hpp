@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "run/checks/output_pattern.hpp"
 #include "run/checks/sweep_log.hpp"
 #include "run/checks/tiles.hpp"
 #include "run/checks/trial.hpp"
@@ -46,6 +47,8 @@ struct Signature {
   std::vector<std::uint8_t> scales{};
   /// The same on the store's scales, if those are others.
   std::optional<StepProjections> of_amplitudes_as_stored{};
+  /// The share by which round-off may move what a step makes of its source.
+  double source_round_off = 0;
   bool amplitudes_suffice = false;
   /// If it is not empty, why these cannot tell the problem from another.
   std::string why_unidentified{};
@@ -54,6 +57,7 @@ struct Signature {
   Silence silence{};
   std::optional<Recipe> recipe{};
   Deposits deposits{};  ///< They are yet to be measured.
+  OutputPattern pattern{};
 
   [[nodiscard]] const std::optional<StepProjections>& like(const Identity& identity) const {
     return identity.by_amplitudes ? of_amplitudes : of_sweep;

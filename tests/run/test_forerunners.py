@@ -30,7 +30,7 @@ PROGRAM = """if True:
                            lambda run: sbx.Series(run, "u", float, *where, bound=0))
             last = frames.read(10) if when == "early" else None
         count("backward", 1,
-              lambda _, n, u: np.add(image, (frames.read(10) if last is None else last).max(), image),
+              lambda *_: np.add(image, (frames.read(10) if last is None else last).max(), image),
               lambda run: run.protect_bytes("image", image.tobytes,
                                             lambda saved: np.copyto(image, np.frombuffer(saved))))
     if comm.rank == 0:

@@ -21,7 +21,7 @@ PROGRAM = """if True:
         log[:] = [time.time_ns().to_bytes(8, "little")]
         with sbx.exit_on_error(), sbx.Run(
                 comm, steps=10, progress=False, checkpoint_folder=f"{out}/{shot}",
-                checkpoint_fingerprint=f"shot {shot}" if habit in ("names", "doubles") else "") as run:
+                checkpoint_fingerprint=f"shot {shot}" * (habit in ("names", "doubles"))) as run:
             run.protect_field("u", u, (6, 1, 4), ((comm.rank * rows, 0, 0), u.shape))
             run.protect_bytes("stack", stack.tobytes,
                               lambda saved: np.copyto(stack, np.frombuffer(saved)))

@@ -14,14 +14,12 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 **May answer wrongly**
 - A sweep that is resumed may miss a private clock.
 - A new folder that asks for snapshots and adds steps to a run of 0.3 has only those that the run kept.
-- An initial state that was recalled from a lossy run is compared only to 1e-5. An exact rerun once kept an error of 1e-6.
+- A ring of arrays may go unseen when a finished run is opened on other ranks.
 - The audit of the traces has one draw of a drift, which can be far too low. [The leads on accuracy](leads-on-accuracy.md) has this, and those that were followed up.
 
 **May end or hang a sound job**
-- One sound resume of a float32 elastic FFT solver with a source in air was refused on uneven boxes.
 - Two recorded loads ended with 70. In one the job was seated again and again on two machines, one with a full disk.
 - Seeds 517 and 795 of the resume search fail. Their only receiver reads round-off, and sbx ran both exactly, so the test may be at fault.
-- A resume on another CPU may be refused if an array with energy has a coefficient that is a small difference, such as `1 - exp(-dt / tau)` in float32.
 - `sbx run` waits for a node whose disk has hung in the kernel.
 
 **Costs**

@@ -75,8 +75,7 @@ int main(int argc, char** argv) {
     simulate(rank, ranks);
   } catch (const sbx::Error& error) {
     std::fprintf(stderr, "sbx: %s\n", error.what());
-    sbx::note_exit(error.exit());
-    MPI_Abort(MPI_COMM_WORLD, static_cast<int>(error.exit()));
+    sbx::end_job(error.exit());
   }
   MPI_Finalize();
 }

@@ -37,7 +37,5 @@ const char* sbx_error_message() { return last_message.c_str(); }
 void sbx_check(sbx_status status) {
   if (status == SBX_OK) return;
   std::fprintf(stderr, "sbx: %s\n", sbx_error_message());
-  std::fflush(nullptr);
-  sbx::note_exit(static_cast<sbx::Exit>(status));
-  MPI_Abort(MPI_COMM_WORLD, status);
+  sbx::end_job(static_cast<sbx::Exit>(status));
 }

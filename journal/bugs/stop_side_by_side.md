@@ -10,9 +10,8 @@ A model that tested 0.4 found it. Scripts: `stop_side_by_side`, `stop_kills_rank
 goes on. So is the death of a rank outside a `Run`, such as one that collects output, which the signal used to kill at once. Both launchers now
 signal those last.
 
-`mpirun` and `srun` kill all ranks at the first `MPI_Abort`, which no supervisor can prevent (`stop_side_by_side_under_mpirun`). `sbx supervise` gives 70 if it sees that a
-`Run` with an archive was cut short. `MPI_Finalize` in the abort's place would wait for the others, but for ever if they wait for the stopped
-group in a call of their own, as after a wall-time limit.
+`mpirun` and `srun` kill all ranks at the first `MPI_Abort`, which no supervisor can prevent ([mended in the ranks](stop_side_by_side_under_mpirun.md)). `sbx supervise` gives 70 if it sees that a
+`Run` with an archive was cut short.
 
 **Test.** `Endings.AStopWaitsForEveryRunSideBySide`, `test_a_stop_spares_a_rank_that_is_in_no_run`.
 

@@ -168,6 +168,7 @@ class Saver {
   std::optional<Visited> visited();
   /// A stop that gives up the machines needs every run of the program archived.
   std::string why_disks_are_needed();
+  [[nodiscard]] bool is_whole_job();
 
   // These are in saver_cuts.cpp.
 

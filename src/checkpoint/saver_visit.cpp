@@ -18,11 +18,15 @@ void Saver::watch_archive() {
   });
 }
 
-std::string Saver::why_disks_are_needed() {
+bool Saver::is_whole_job() {
   int job_size = 0;
   MPI_Comm_size(MPI_COMM_WORLD, &job_size);
+  return session_.comm().size() == job_size;
+}
+
+std::string Saver::why_disks_are_needed() {
   // A run on the job's other ranks may be archiving just now, and answers for itself.
-  if (session_.comm().size() == job_size) {
+  if (is_whole_job()) {
     session_.await([opened = runs_opened](Coordinator& coordinator) {
       return coordinator.steward().find_unarchived(opened);
     });

@@ -43,6 +43,8 @@ Clock::time_point start_of_process() {
 std::mutex mutex;
 Clock::time_point started = start_of_process();
 double longest_save_s = 0;
+bool stopped_in_part = false;
+Clock::time_point must_end = Clock::time_point::max();
 
 std::set<std::filesystem::path>& stopped_folders() {
   static std::set<std::filesystem::path> folders;
@@ -99,7 +101,8 @@ StopRequest::StopRequest(std::filesystem::path folder) : folder_(std::move(folde
   const std::scoped_lock lock(mutex);
   if (stopped_folders().contains(folder_)) {
     stopped_folders().clear();
-    requested = false;
+    requested = stopped_in_part = false;
+    must_end = Clock::time_point::max();
     started = Clock::now();
   }
   if (runs++ == 0) catch_signals();
@@ -122,7 +125,13 @@ bool StopRequest::time_is_up(double limit_s, std::optional<double> started_at_s,
     age_s = std::max(age_s, now_s - *started_at_s);
   }
   // Time to wait for one save and make another, and some to spare.
-  return age_s + agreeing_s + 2 * longest_save_s + std::min(limit_s / 10, 300.0) >= limit_s;
+  const double margin_s = std::min(limit_s / 10, 300.0);
+  const bool is_up = age_s + agreeing_s + 2 * longest_save_s + margin_s >= limit_s;
+  if (is_up) {
+    const Seconds left(limit_s - margin_s / 2 - age_s);
+    must_end = Clock::now() + std::chrono::duration_cast<Clock::duration>(left);
+  }
+  return is_up;
 }
 
 void StopRequest::note_save(double seconds) {
@@ -130,10 +139,21 @@ void StopRequest::note_save(double seconds) {
   longest_save_s = std::max(longest_save_s, seconds);
 }
 
-void StopRequest::note_agreed() const {
+void StopRequest::note_agreed(bool is_whole_job) const {
   const std::scoped_lock lock(mutex);
   requested = true;
+  stopped_in_part |= !is_whole_job;
   stopped_folders().insert(folder_);
+}
+
+bool StopRequest::may_have_peers() {
+  const std::scoped_lock lock(mutex);
+  return stopped_in_part;
+}
+
+double StopRequest::spare_s() {
+  const std::scoped_lock lock(mutex);
+  return std::chrono::duration<double>(must_end - Clock::now()).count();
 }
 
 }  // namespace sbx::checkpoint

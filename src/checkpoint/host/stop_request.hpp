@@ -28,7 +28,11 @@ class StopRequest {
   static void note_save(double seconds);
 
   /// The ranks have agreed to stop. It holds for the other runs of those that had no signal too.
-  void note_agreed() const;
+  void note_agreed(bool is_whole_job) const;
+  /// Whether a run on only some of the job's ranks has, so that others may still be stopping.
+  [[nodiscard]] static bool may_have_peers();
+  /// How long the process can wait for them, and still end within a limit that it has been given.
+  [[nodiscard]] static double spare_s();
 
  private:
   std::filesystem::path folder_;

@@ -34,7 +34,7 @@ void Membership::observe(const PulseSample& sample) {
   activity.position.merge(sample.position);
   at_stake_ = launch::at_stake(at_stake_, sample, activity.position);
   if (sample.moved) own_pace_.progress(now_);
-  own_pace_.reached(now_, sample.position.step);
+  own_pace_.reached(now_, sample.least_step.value_or(sample.position.step));
   if (sample.misses_holders) {
     changed(!std::exchange(activity.missed_holders, true));
     activity.missed_at = activity.position;

@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include <fstream>
+#include <thread>
 
 #include "launch/net/seal.hpp"
 #include "launch/os/process.hpp"
@@ -40,6 +41,12 @@ struct ReservedPort {
   Descriptor socket;
   std::string member;
 };
+
+/// Of a child that has exited, even if a thread on a hung disk keeps it from being reaped.
+std::optional<int> status_of(pid_t child) {
+  int status = 0;
+  return waitpid(child, &status, WNOHANG) == 0 ? status_if_stuck(child) : status;
+}
 
 class Nodes {
  public:
@@ -77,7 +84,10 @@ class Nodes {
   /// Only the nodes are killed, since their shepherds and janitors have cleaning up to do.
   ~Nodes() {
     for (const auto& node : stores_) kill(node.first, SIGKILL);
-    for (const auto& node : stores_) waitpid(node.first, nullptr, 0);
+    while (!stores_.empty()) {
+      std::erase_if(stores_, [](const auto& node) { return status_of(node.first).has_value(); });
+      if (!stores_.empty()) std::this_thread::sleep_for(Time{5});
+    }
   }
 
   int wait() {
@@ -87,10 +97,11 @@ class Nodes {
       if (signal && signal != SIGCHLD) {
         for (const auto& node : stores_) kill(node.first, *signal);
       }
-      int status = 0;
-      for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
-        if (const auto node = stores_.extract(pid)) note_exit(node.mapped(), exit_code_of(status));
-      }
+      std::erase_if(stores_, [this](const auto& node) {
+        const auto status = status_of(node.first);
+        if (status) note_exit(node.second, exit_code_of(*status));
+        return status.has_value();
+      });
       if (refused_) return exit_code_;
     }
     if (!cause_.empty() && exit_code_ != 0) fmt::print(stderr, "sbx: {}\n", cause_);

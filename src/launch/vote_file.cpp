@@ -18,13 +18,17 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Room for two views of 32,768 members, and the texts.
 constexpr std::size_t kHalfBytes = 32768;
+/// A record that fits no half goes into one of two places after them, as format 5. Each has room
+/// for two views of 32,768 members, and the texts.
+constexpr std::size_t kWideBytes = 2 * kHalfBytes;
+constexpr std::array<std::size_t, 4> kPlaces{0, kHalfBytes, kWideBytes, 2 * kWideBytes};
 /// "sbxvote" and the format's version.
 constexpr std::uint64_t kFormat1 = 0x0165746f76786273;
 constexpr std::uint64_t kFormat2 = 0x0265746f76786273;
 constexpr std::uint64_t kFormat3 = 0x0365746f76786273;
 constexpr std::uint64_t kFormat = 0x0465746f76786273;
+constexpr std::uint64_t kWideFormat = 0x0565746f76786273;
 
 struct Half {
   std::uint64_t format = kFormat;
@@ -71,10 +75,10 @@ std::optional<Votes> parse_half(std::span<const std::byte> bytes) try {
   base::ByteReader in(bytes, "vote file");
   Half half;
   wire::Serial::read(in, half);
-  const std::array known{kFormat1, kFormat2, kFormat3, kFormat};
+  const std::array known{kFormat1, kFormat2, kFormat3, kFormat, kWideFormat};
   if (std::ranges::count(known, half.format) == 0) return std::nullopt;
   if (half.checksum != base::checksum(half.votes)) return std::nullopt;
-  auto votes = half.format == kFormat ? wire::decode<Votes>(half.votes, "vote file")
+  auto votes = half.format >= kFormat ? wire::decode<Votes>(half.votes, "vote file")
                                       : migrate(half.votes, half.format);
   if (!votes.record.fits(votes.members)) return std::nullopt;
   return votes;
@@ -83,7 +87,7 @@ std::optional<Votes> parse_half(std::span<const std::byte> bytes) try {
 }
 
 std::optional<Votes> read_votes(const Descriptor& file) {
-  std::vector<std::byte> bytes(2 * kHalfBytes);
+  std::vector<std::byte> bytes(kPlaces.back() + kWideBytes);
   bytes.resize(std::max<ssize_t>(pread(file.get(), bytes.data(), bytes.size(), 0), 0));
   return parse_vote_file(bytes);
 }
@@ -109,10 +113,13 @@ void lock(const Descriptor& file, const fs::path& store) {
 }  // namespace
 
 std::optional<Votes> parse_vote_file(std::span<const std::byte> bytes) {
-  const std::size_t middle = std::min(bytes.size(), kHalfBytes);
-  const auto first = parse_half(bytes.first(middle));
-  const auto second = parse_half(bytes.subspan(middle));
-  return !first || (second && second->serial > first->serial) ? second : first;
+  std::optional<Votes> newest;
+  for (const std::size_t place : kPlaces) {
+    if (place >= bytes.size()) break;
+    const auto votes = parse_half(bytes.subspan(place));
+    if (votes && (!newest || votes->serial > newest->serial)) newest = votes;
+  }
+  return newest;
 }
 
 StoreVotes inspect_votes(const fs::path& store) {
@@ -156,10 +163,12 @@ bool VoteFile::write(Votes votes) try {
   votes.serial = serial_ + 1;
   Half half{.votes = wire::encode(votes)};
   half.checksum = base::checksum(half.votes);
+  const bool is_wide = wire::encode(half).size() > kHalfBytes;
+  if (is_wide) half.format = kWideFormat;
   const std::vector<std::byte> bytes = wire::encode(half);
-  const auto offset = static_cast<off_t>(votes.serial % 2 * kHalfBytes);
+  const auto offset = static_cast<off_t>(kPlaces.at(votes.serial % 2 + (is_wide ? 2 : 0)));
   const bool durable =
-      bytes.size() <= kHalfBytes &&
+      bytes.size() <= kWideBytes &&
       pwrite(file_.get(), bytes.data(), bytes.size(), offset) == std::ssize(bytes) &&
       fdatasync(file_.get()) == 0;
   serial_ += durable ? 1 : 0;

@@ -29,7 +29,7 @@ struct Votes {
   }
 };
 
-/// The newer of a vote file's two halves that is whole. A damaged file is like an empty disk.
+/// The newest of a vote file's records that is whole. A damaged file is like an empty disk.
 std::optional<Votes> parse_vote_file(std::span<const std::byte> bytes);
 
 /// What is in a store's vote file, and whether a node is using it.

@@ -161,6 +161,21 @@ TEST(VoteFile, ATornWriteLeavesTheRecordBefore) {
   std::filesystem::remove_all(store);
 }
 
+TEST(VoteFile, HoldsTwoViewsOfTheMostMembers) {
+  const std::filesystem::path store = testing::TempDir() + "sbx-wide-" + std::to_string(getpid());
+  MemberSet last;
+  last.insert(32'767);
+  const View view{.round = 1, .active = last, .suspects = last, .drained = last, .proven = last};
+  const Record wide{.promised = 2, .proposal = {.round = 2, .view = view}, .view = view};
+  Record wider = wide;
+  wider.view.cause = std::string(kMaxText, 'x');
+  for (const Record& record : {Record{.promised = 1}, wide, wider, Record{.promised = 3}, wide}) {
+    EXPECT_TRUE(VoteFile(store).write({.members = 32'768, .record = record}));
+    EXPECT_TRUE(VoteFile(store).found().record == record);
+  }
+  std::filesystem::remove_all(store);
+}
+
 Record record_of_version(int version) {
   const std::string file = read_file(SBX_OLD_VOTES "/version" + std::to_string(version) + ".votes");
   return parse_vote_file(std::as_bytes(std::span(file))).value_or(Votes{}).record;

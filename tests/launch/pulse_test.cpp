@@ -21,6 +21,9 @@ TEST(Pulse, ShowsTheFiguresOfOneRunAtATime) {
       std::filesystem::temp_directory_path() / ("sbx-pulse-test-" + std::to_string(getpid()));
   std::filesystem::create_directories(folder);
   setenv(pulse::kFolderVariable, folder.c_str(), 1);
+  const auto roll = folder / "job" / "roll";
+  std::filesystem::create_directory(roll.parent_path());
+  setenv(pulse::kRollVariable, roll.c_str(), 1);
   launch::PulseReader reader(folder);
 
   const pulse::Gauge first = begin_run("first", 900);
@@ -70,7 +73,15 @@ TEST(Pulse, ShowsTheFiguresOfOneRunAtATime) {
     EXPECT_EQ(stake(), is_archived ? AtStake::result : AtStake::checkpoint);
     shot.finished(is_archived);
     EXPECT_EQ(stake(), is_archived ? AtStake::nothing : AtStake::result);
+    // A restart that skips the shot has other pages.
+    EXPECT_EQ(launch::PulseReader(folder / "next", roll).sample().archive_is_behind, !is_archived);
   }
+  const pulse::Gauge outer = begin_run("outer", 100);
+  pulse::has_archive();
+  begin_run("inner", 100).step(5);
+  EXPECT_EQ(stake(), AtStake::checkpoint);
+  outer.rest();
+  EXPECT_EQ(stake(), AtStake::nothing);
   EXPECT_TRUE(launch::awaits_run(AtStake::checkpoint, {.in_run = true, .position = {.runs = 1}}));
   std::filesystem::remove_all(folder);
 }

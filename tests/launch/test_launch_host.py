@@ -81,6 +81,13 @@ def test_a_rank_has_exited_even_if_its_disk_thread_is_stuck(tmp_path: Path, disk
     assert subprocess.run(words, timeout=PATIENCE_S).returncode == 0
 
 
+def test_a_local_job_ends_even_if_a_nodes_disk_has_hung(tmp_path: Path, disk: Path) -> None:
+    script = 'fsfreeze --freeze "$0"'
+    words = command(tmp_path, "sh", "-c", script, disk, machines=3)
+    words[2:2] = ["--timeout", "2"]
+    assert subprocess.run(words, timeout=PATIENCE_S / 2).returncode == 0
+
+
 def test_a_store_that_has_turned_read_only_is_no_bad_input(tmp_path: Path, disk: Path) -> None:
     words = command(tmp_path, "true", machines=4)
     subprocess.run(words, check=True, timeout=PATIENCE_S)

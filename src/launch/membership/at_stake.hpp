@@ -26,7 +26,8 @@ enum class AtStake : std::uint8_t {
                                       const Position& reached) {
   if (sample.archive_is_behind) return AtStake::result;
   if (!sample.has_stepped) return before;
-  if (!sample.owes_archive) return AtStake::nothing;
+  // An outer Run waits for the inner ones of its first step, and may have resumed a checkpoint.
+  if (!sample.owes_archive) return sample.has_waiting_run ? AtStake::checkpoint : AtStake::nothing;
   return reached.saved_step > 0 ? AtStake::checkpoint : AtStake::steps;
 }
 

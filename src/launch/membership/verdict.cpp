@@ -316,6 +316,13 @@ std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known
   return proposal;
 }
 
+Report failed_stop(std::string quote) {
+  return {.trouble = Trouble::fatal,
+          .quote = std::move(quote),
+          .cause = kStopFailed,
+          .exit_code = static_cast<std::uint8_t>(Exit::halted)};
+}
+
 std::string no_progress(Time idle, const PulseSample& local) {
   const std::int64_t step = local.position.step - local.steps_given_up;
   const std::string when = local.in_run ? fmt::format("after step {}", step)

@@ -33,6 +33,9 @@ inline constexpr const char* kEndedUnseen =
 std::string no_progress(Time idle, const PulseSample& local);
 std::string gave_up(std::int64_t best_step, bool own_fault, const std::string& cause);
 
+/// Ends the job with 70 and `kStopFailed`.
+Report failed_stop(std::string quote);
+
 /// "a, b, c and 7 more"
 std::string name_some(const Settings& settings, const std::vector<MemberId>& members);
 

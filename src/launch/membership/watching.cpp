@@ -93,6 +93,24 @@ void Membership::check_peers() {
   }
 }
 
+/// If the idle members are a majority, they start new ranks once they lose touch with the active
+/// ones, which may still hear each other. So those go on only while news gets round a majority, by
+/// whatever links. That fails well before the others stop waiting for the last holders.
+void Membership::check_majority() {
+  const int idle = settings_.size() - known_.view.active.size();
+  if (!known_.running() || idle < settings_.majority()) return;
+  Activity& activity = known_.activity;
+  if (activity.on_lap.size() >= settings_.majority()) {
+    ++activity.lap;
+    activity.on_lap = {};
+  }
+  activity.on_lap.insert(self_);
+  if (std::exchange(seen_.lap, activity.lap) != activity.lap || !ranks_up_) lap_began_ = now_;
+  if (now_ - lap_began_ > 3 * settings_.timeout) {
+    report({.trouble = Trouble::lost, .cause = "the ranks were cut off from most members"});
+  }
+}
+
 void Membership::check_ranks() {
   if (!known_.running()) return;
   const Activity& activity = known_.activity;
@@ -120,6 +138,7 @@ void Membership::follow_stop() {
     changed(!std::exchange(activity.saved, true));
   if (pulses_.unstopped.empty() && !activity.stopped.contains(self_)) {
     activity.stopped.insert(self_);
+    activity.lacks_result |= pulses_.archive_is_behind;
     changed();
   }
   // They may be waiting, in a call of their own, for those that have left.
@@ -130,6 +149,8 @@ void Membership::follow_stop() {
          .cause = "the ranks on " + settings_.members[self_] + " did not follow the stop"});
   }
   if (!own_stop_ || activity.stopped != known_.view.active) return;
+  // A Run on some of the ranks does not know of the others' results.
+  if (activity.lacks_result) return report(failed_stop(""));
   if (has_own_75 || !activity.saved) return report(*own_stop_);
   report({.trouble = Trouble::stopped,
           .cause = "the ranks have saved and stopped; give the command again",

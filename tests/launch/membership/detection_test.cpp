@@ -39,6 +39,27 @@ TEST(Detection, ACutBetweenRanksIsFoundThoughTheirNodesAreNotNeighbours) {
   EXPECT_EQ(cluster.last_view().active.size(), 69);
 }
 
+TEST(Detection, RanksOnAMinorityThatIsCutOffEndBeforeNewOnesStart) {
+  for (const int members : {5, 70}) {
+    Running cluster(members, members - 2);
+    cluster.cut = [](MemberId from, MemberId to) { return (from < 2) != (to < 2); };
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.views().size() == 2; }, 60s));
+    const Round first = cluster.views().begin()->first;
+    EXPECT_GT(cluster.known(0).roll_call.round, first);
+    EXPECT_GT(cluster.known(1).roll_call.round, first);
+  }
+}
+
+TEST(Detection, RanksOnAMinorityGoOnIfOneMachineReachesTheRestThroughAnother) {
+  for (const int members : {5, 9}) {
+    Running cluster(members, members - 2);
+    cluster.cut = [](MemberId from, MemberId to) { return from * to == 0 && from + to > 1; };
+    cluster.run_for(40s);
+    EXPECT_EQ(cluster.views().size(), 1);
+    EXPECT_TRUE(cluster.known(0).running());
+  }
+}
+
 TEST(Detection, PausingEveryMachineAtOnceCostsNoRestart) {
   Running cluster(5);
   for (MemberId member = 0; member < 5; ++member) cluster.pause(member, 600s + member * 300ms);

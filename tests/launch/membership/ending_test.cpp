@@ -56,6 +56,14 @@ TEST(Endings, AStopWaitsForEveryRunSideBySide) {
   cluster.expect_exits(75, 1s);
 }
 
+TEST(Endings, AStopHasFailedIfARunBesideItIsNotArchived) {
+  Running cluster(5, 0, {.still_saves = 3, .unarchived = 4});
+  cluster.fail_rank(0, Trouble::stopped);
+  cluster.run_for(1s);
+  cluster.program.still_saves.reset();
+  cluster.expect_exits(70, 1s);
+}
+
 TEST(Endings, AStopDoesNotWaitLongForRanksThatAreStuck) {
   Running cluster(4, 0, {.still_saves = 3});
   cluster.fail_rank(0, Trouble::stopped);

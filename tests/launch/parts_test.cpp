@@ -269,6 +269,23 @@ TEST(Seating, KeepsPairsOfRanksOnTwoMachinesAfterALoss) {
   }
 }
 
+TEST(Seating, LeavesEachSurvivorItsOneRank) {
+  for (const int machines : {4, 6, 7, 16}) {
+    const Settings settings{
+        .members = std::vector<std::string>(machines), .ranks = machines, .limits = {}};
+    for (MemberId lost = 0; lost < machines; ++lost) {
+      MemberSet active;
+      for (MemberId member = 0; member < machines; ++member) {
+        if (member != lost) active.insert(member);
+      }
+      const Seating seating(settings, active);
+      for (const MemberId member : active.list()) EXPECT_EQ(seating.member_of_rank(member), member);
+      EXPECT_NE(seating.member_of_rank(lost) % 2, lost % 2);
+      EXPECT_NE(seating.member_of_rank(lost) / 2, lost / 2);
+    }
+  }
+}
+
 TEST(StuckConnections, AreThisUsersThatRepeatAPacket) {
   std::stringstream table;
   table << "  sl  local_address rem_address   st tx_queue rx_queue tr tm->when retrnsmt   uid\n";

@@ -86,5 +86,13 @@ TEST(Pulse, ShowsTheFiguresOfOneRunAtATime) {
   std::filesystem::remove_all(folder);
 }
 
+TEST(Pulse, AStopWaitsOnlyUntilARestartHasResumedTheRunAtStake) {
+  launch::PulseSample sample{.in_run = true, .position = {.runs = 1, .saved_step = 200}};
+  sample.has_waiting_run = true;
+  EXPECT_FALSE(launch::awaits_run(launch::AtStake::checkpoint, sample));
+  sample.position.complete = true;
+  EXPECT_TRUE(launch::awaits_run(launch::AtStake::checkpoint, sample));
+}
+
 }  // namespace
 }  // namespace sbx

@@ -31,9 +31,12 @@ enum class AtStake : std::uint8_t {
   return reached.saved_step > 0 ? AtStake::checkpoint : AtStake::steps;
 }
 
-/// Whether a stop must wait for the Run at stake. Any that a restart opens before it takes no step.
+/// Whether a stop must wait for the Run at stake. Any that a restart opens before it has finished,
+/// or has no archive. A stop in its checks archives what it has resumed.
 [[nodiscard]] inline bool awaits_run(AtStake at_stake, const PulseSample& sample) {
-  return at_stake == AtStake::checkpoint && !sample.has_stepped;
+  const bool has_resumed =
+      sample.has_waiting_run && sample.position.saved_step > 0 && !sample.position.complete;
+  return at_stake == AtStake::checkpoint && !sample.has_stepped && !has_resumed;
 }
 
 }  // namespace sbx::launch

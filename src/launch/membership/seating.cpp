@@ -1,22 +1,65 @@
 #include "launch/membership/seating.hpp"
 
 #include <algorithm>
+#include <bit>
 
 namespace sbx::launch {
+namespace {
 
-Seating::Seating(const Settings& settings, const MemberSet& active) : ranks_(settings.ranks) {
-  const std::vector<MemberId> all = active.list();
-  auto spare = std::lower_bound(all.begin(), all.end(), settings.machines());
-  for (MemberId member = 0; member < settings.machines(); ++member) {
-    if (active.contains(member)) {
-      members_.push_back(member);
-    } else if (spare != all.end()) {
-      members_.push_back(*spare++);
+constexpr int kNoSeat = -1;
+
+/// Gives each seat its ranks in order, and the first seats those that are left over.
+std::vector<int> spread(int ranks, const std::vector<int>& seats) {
+  const int count = static_cast<int>(seats.size());
+  std::vector<int> seat_of_rank;
+  for (int place = 0; place < count; ++place) {
+    seat_of_rank.insert(seat_of_rank.end(), ranks / count + (place < ranks % count ? 1 : 0),
+                        seats[place]);
+  }
+  return seat_of_rank;
+}
+
+/// Gives each rank with no seat to one that has a single rank. A Run needs two machines, and may be
+/// a pair of neighbours, or every second rank. So the two should be of no pair, and one be odd.
+void hand_out(int seats, std::vector<int>& seat_of_rank) {
+  const int ranks = static_cast<int>(seat_of_rank.size());
+  std::vector<int> load(seats);
+  for (const int seat : seat_of_rank) {
+    if (seat != kNoSeat) ++load[seat];
+  }
+  const int end = static_cast<int>(std::bit_ceil(seat_of_rank.size()));
+  for (int rank = 0; rank < ranks; ++rank) {
+    int& own = seat_of_rank[rank];
+    for (const int first_flip : {3, 2, 1}) {
+      for (int flip = first_flip; own == kNoSeat && flip < end; flip += 2) {
+        const int seat = (rank ^ flip) < ranks ? seat_of_rank[rank ^ flip] : kNoSeat;
+        if (seat != kNoSeat && load[seat] == 1) ++load[own = seat];
+      }
     }
   }
-  members_.insert(members_.end(), spare, all.end());
-  // Ranks 0 and 1, 2 and 3 and so on may each be a Run, which needs two machines.
-  if (seats() < settings.machines() && ranks_ < 2 * seats()) first_fuller_ = 1;
+}
+
+}  // namespace
+
+Seating::Seating(const Settings& settings, const MemberSet& active) {
+  const std::vector<MemberId> all = active.list();
+  auto spare = std::lower_bound(all.begin(), all.end(), settings.machines());
+  std::vector<int> homes;
+  for (MemberId member = 0; member < settings.machines(); ++member) {
+    const bool is_taken = active.contains(member) || spare != all.end();
+    homes.push_back(is_taken ? seats() : kNoSeat);
+    if (is_taken) members_.push_back(active.contains(member) ? member : *spare++);
+  }
+  for (; spare != all.end(); ++spare) {
+    homes.push_back(seats());
+    members_.push_back(*spare);
+  }
+  // A Run on some of the ranks reads only its own machines' stores. With so few ranks on each, a
+  // shift by one would take it off most of them.
+  if (settings.ranks >= 2 * seats()) std::erase(homes, kNoSeat);
+  if (homes.empty()) return;
+  seat_of_rank_ = spread(settings.ranks, homes);
+  hand_out(seats(), seat_of_rank_);
 }
 
 int Seating::seat_of(MemberId member) const {
@@ -24,13 +67,11 @@ int Seating::seat_of(MemberId member) const {
 }
 
 int Seating::first_rank(int seat) const {
-  return seat * (ranks_ / seats()) + std::clamp(seat - first_fuller_, 0, ranks_ % seats());
+  return static_cast<int>(std::ranges::find(seat_of_rank_, seat) - seat_of_rank_.begin());
 }
 
 MemberId Seating::member_of_rank(int rank) const {
-  int seat = 0;
-  while (seat + 1 < seats() && first_rank(seat + 1) <= rank) ++seat;
-  return members_[seat];
+  return members_[seat_of_rank_[std::clamp<std::size_t>(rank, 0, seat_of_rank_.size() - 1)]];
 }
 
 }  // namespace sbx::launch

@@ -6,7 +6,7 @@
 
 namespace sbx::launch {
 
-/// Which member runs which ranks. A seat is a machine's place in rank order.
+/// Which member runs which ranks. A seat is a machine's place among those that run any.
 class Seating {
  public:
   /// A spare takes the seat of a machine that is gone, so the others keep their ranks and pieces.
@@ -16,14 +16,14 @@ class Seating {
   [[nodiscard]] MemberId member(int seat) const { return members_.at(seat); }
   /// `seats()` if the member is idle.
   [[nodiscard]] int seat_of(MemberId member) const;
-  /// For `seat == seats()`, the number of ranks.
+  [[nodiscard]] const std::vector<int>& seat_of_rank() const { return seat_of_rank_; }
+  /// Its lowest. For `seat == seats()`, the number of ranks.
   [[nodiscard]] int first_rank(int seat) const;
   [[nodiscard]] MemberId member_of_rank(int rank) const;
 
  private:
   std::vector<MemberId> members_;
-  int ranks_;
-  int first_fuller_ = 0;  ///< The seats from this one on take the ranks that are left over.
+  std::vector<int> seat_of_rank_;
 };
 
 }  // namespace sbx::launch

@@ -19,17 +19,23 @@ struct Assignment {
   /// Open MPI admits any TCP peer with the same name, so each job and incarnation has its own.
   std::string name{};
   std::vector<std::string> hosts{};  ///< By seat.
-  std::vector<int> first_ranks{};    ///< By seat, and then the number of ranks.
+  std::vector<int> seat_of_rank{};
   int seat = 0;
   std::string machine{};  ///< The name to use in messages.
   std::vector<std::string> program{};
   std::string folder{};  ///< For the PMIx server's and Open MPI's files.
   std::int64_t timeout_ms = 0;
 
-  [[nodiscard]] int first_rank() const { return first_ranks[seat]; }
-  [[nodiscard]] int local_ranks() const { return first_ranks[seat + 1] - first_rank(); }
+  [[nodiscard]] int ranks() const { return static_cast<int>(seat_of_rank.size()); }
+  [[nodiscard]] std::vector<int> local_ranks() const {
+    std::vector<int> local;
+    for (int rank = 0; rank < ranks(); ++rank) {
+      if (seat_of_rank[rank] == seat) local.push_back(rank);
+    }
+    return local;
+  }
   static auto fields(auto& self) {
-    return std::tie(self.name, self.hosts, self.first_ranks, self.seat, self.machine, self.program,
+    return std::tie(self.name, self.hosts, self.seat_of_rank, self.seat, self.machine, self.program,
                     self.folder, self.timeout_ms);
   }
 };

@@ -10,7 +10,6 @@
 
 #include <filesystem>
 #include <mutex>
-#include <numeric>
 #include <set>
 #include <thread>
 
@@ -125,39 +124,38 @@ pmix_status_t on_fence(const pmix_proc_t* procs, size_t count, const pmix_info_t
 /// Each rank is described by itself, not by a map of host names. Machines that share a host then
 /// share its name, which Open MPI needs on loopback, and still are not each other's local peers.
 void describe_ranks(const Assignment& assignment, InfoList& job) {
-  for (int seat = 0; seat < std::ssize(assignment.hosts); ++seat) {
-    const int first = assignment.first_ranks[seat];
-    for (int rank = first; rank < assignment.first_ranks[seat + 1]; ++rank) {
-      InfoList one;
-      one.add<pmix_rank_t>(PMIX_RANK, rank, PMIX_PROC_RANK);
-      one.add(PMIX_HOSTNAME, assignment.hosts[seat]);
-      one.add(PMIX_NODEID, seat);
-      if (seat == assignment.seat) {
-        one.add<std::uint16_t>(PMIX_LOCAL_RANK, rank - first, PMIX_UINT16);
-        one.add<std::uint16_t>(PMIX_NODE_RANK, rank - first, PMIX_UINT16);
-        one.add(PMIX_APPNUM, 0);
-      }
-      job.add(PMIX_PROC_DATA, one);
+  std::uint16_t local = 0;
+  for (int rank = 0; rank < assignment.ranks(); ++rank) {
+    const int seat = assignment.seat_of_rank[rank];
+    InfoList one;
+    one.add<pmix_rank_t>(PMIX_RANK, rank, PMIX_PROC_RANK);
+    one.add(PMIX_HOSTNAME, assignment.hosts[seat]);
+    one.add(PMIX_NODEID, seat);
+    if (seat == assignment.seat) {
+      one.add<std::uint16_t>(PMIX_LOCAL_RANK, local, PMIX_UINT16);
+      one.add<std::uint16_t>(PMIX_NODE_RANK, local++, PMIX_UINT16);
+      one.add(PMIX_APPNUM, 0);
     }
+    job.add(PMIX_PROC_DATA, one);
   }
 }
 
 void register_job(const Assignment& assignment) {
-  std::vector<int> local(assignment.local_ranks());
-  std::iota(local.begin(), local.end(), assignment.first_rank());
+  const std::vector<int> local = assignment.local_ranks();
+  const int local_size = static_cast<int>(local.size());
   InfoList job;
   for (const char* key : {PMIX_UNIV_SIZE, PMIX_JOB_SIZE, PMIX_MAX_PROCS}) {
-    job.add(key, assignment.first_ranks.back());
+    job.add(key, assignment.ranks());
   }
   job.add(PMIX_NUM_NODES, static_cast<int>(assignment.hosts.size()));
-  job.add(PMIX_LOCAL_SIZE, assignment.local_ranks());
+  job.add(PMIX_LOCAL_SIZE, local_size);
   job.add(PMIX_LOCAL_PEERS, fmt::format("{}", fmt::join(local, ",")));
   job.add(PMIX_TMPDIR, assignment.folder);
   job.add(PMIX_NSDIR, assignment.folder);
   job.add(PMIX_TDIR_RMCLEAN, true, PMIX_BOOL);
   describe_ranks(assignment, job);
   const pmix_data_array_t& array = job.finish();
-  require(PMIx_server_register_nspace(server().name.c_str(), assignment.local_ranks(),
+  require(PMIx_server_register_nspace(server().name.c_str(), local_size,
                                       static_cast<pmix_info_t*>(array.array), array.size, nullptr,
                                       nullptr),
           "register the job");

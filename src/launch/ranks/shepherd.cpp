@@ -80,8 +80,7 @@ class Shepherd {
                                    }});
     // A restart could not replay any input, so there is none.
     const Descriptor nothing(check(open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
-    for (int local = 0; local < assignment_->local_ranks(); ++local) {
-      const int number = assignment_->first_rank() + local;
+    for (const int number : assignment_->local_ranks()) {
       Pipe errors;
       fcntl(errors.read_end.get(), F_SETFL, O_NONBLOCK);
       Environment environment = pmix::admit(number);

@@ -5,7 +5,7 @@ Models read these in the code of 0.3 and 0.4. "Read" means that a model checked 
 | Lead | Outcome |
 | --- | --- |
 | The PMIx port admits another local user | It did. A client of another user was refused, but was let in once a user namespace made it claim the job's user id. The name that it needs was a digest of the members and the round. It is now made from the secret, and a client with a wrong name was refused without harm to the job. `test_the_name_that_admits_a_rank_is_not_the_same_in_two_jobs` |
-| With ranks on under half of the members, those that are cut off run beside new ones | Open. Stopping the ranks when a majority is silent was tried, and undone: `membership_schedules` seeds 940 and 2081 have a node that reaches the majority only through another, and restarted it without end |
+| With ranks on under half of the members, those that are cut off run beside new ones | [Mended](bugs/minority_runs_beside_new_ranks.md) |
 | A second SIGUSR1 makes `job.sbatch` exit with 138 | It did, with a stand-in for `sbx`. Mended: three signals now give 75 |
 | A killed job's best step hides the next shot's progress | Read: a new job keeps `best`, but has a fresh allowance, and a shot with another name is further once either is over. Open for a shot that fails five times before the killed one's step |
 | A hung disk under `sbx supervise` | [Mended on one host](bugs/hang_with_logging_helper.md) |
@@ -16,14 +16,14 @@ Models read these in the code of 0.3 and 0.4. "Read" means that a model checked 
 | A node takes a wrapper's 0 | [Mended earlier](bugs/supervise_takes_zero.md) |
 | The supervisor kills an inherited `tee`, or hangs with SIGCHLD ignored | [Mended earlier](bugs/node_kills_its_log.md) |
 | `~Node` joins a vote on a hung disk; a read-only disk gives 64 | Mended earlier: `test_launch_host.py` |
-| `sbx run` waits for a node whose disk has hung in the kernel | Open. Read: `~Nodes` waits for each node that it has killed |
+| `sbx run` waits for a node whose disk has hung in the kernel | [Mended](bugs/run_waits_for_hung_node.md) |
 | A resume with fewer ranks than holders (`fewer_ranks_than_machines`) | Open, and no fix was tried: only machines with ranks serve pieces. The tester's three ranks of six now pass, so the script has two |
 | A node that is restarted from another current folder does not rejoin | Deliberate, since relative paths would differ. The manual now says so |
 | A restarted leader resets the count of failures | Read: members that lived through the failure lead first, and keep their count |
 | Slow DNS blocks reconnections | Read: a name is resolved once, off the node's thread |
 | `pulse::migrating` is never cleared | Read: it is set only just before the ranks' 75. A program that catches that and goes on would have its next stop taken for a migration, and be restarted once |
-| Open MPI 5's `MPI_ERR_PROC_FAILED` is 75 | Not tried. A false 75 in a job with an archive would be believed |
-| At 32,768 members two views may not fit the vote file | Open. Read: eight full sets of members take all 32 KiB. It needs suspects and drained members near the end of a list of about 30,000 |
+| Open MPI 5's `MPI_ERR_PROC_FAILED` is 75 | It happened with its fault tolerance on. [Mended](bugs/mpi_error_taken_for_stop.md) |
+| At 32,768 members two views may not fit the vote file | They did not. [Mended](bugs/two_views_fit_no_vote_file.md) |
 | Two tries of 0.2 overwrite `node.votes` | Not tried. It is 0.2's code that writes |
 
 `membership_schedules` already had one rank a machine, several holders, a reordered list, and every ending tied to its job. It now also

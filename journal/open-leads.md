@@ -5,11 +5,10 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 **May lose data**
 - More steps with stricter settings replace the result of a run that finished short of its budget, after a warning.
 - A copy of an output folder can extend its original's run if that was renamed, or take its archive on wiped disks if the options have no fingerprint.
-- A stop and a kill in a job with nested runs gave 75 while an outer step was not in the archive. A launcher's restart may forget that a skipped shot's archive is behind.
 - A node that joins at a job's start with another shot's arguments may be admitted.
 - A store of 0.3 with a wave pair in a changing medium may stay refused.
 - [The leads on stores](leads-on-stores.md) has those that were followed up, and two on the launcher that were not tried.
-- With ranks on under half of the members, a side that is cut off can run beside the new ranks. [More on the launcher](leads-on-the-launcher.md).
+- [The leads on the launcher](leads-on-the-launcher.md) has those that were followed up there.
 
 **May answer wrongly**
 - Runs in turn, in a loop that goes by `steps_done`: a finished run is never called if its partner's folder was removed, so it keeps its old result.
@@ -27,7 +26,7 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - Ranks of 0.3 and 0.4 in one `mpirun` end with a message that blames the network. Removing the empty folders of an output folder ends its job with 66.
 - Seeds 517 and 795 of the resume search fail. Their only receiver reads round-off, and sbx ran both exactly, so the test may be at fault.
 - A resume on another CPU may be refused if an array with energy has a coefficient that is a small difference, such as `1 - exp(-dt / tau)` in float32.
-- Under the preload library, a thread pool other than OpenMP's can hang a call. `sbx run` waits for a node whose disk has hung in the kernel.
+- Under the preload library, a thread pool other than OpenMP's can hang a call.
 
 **Costs**
 - A solver whose noise reaches the energy one step late runs exactly, with no cause named. One lossy run with no store peaked at 133 MB, against 117 before.

@@ -1,15 +1,15 @@
 // An MPI program for the launcher's tests. Each step is an all-to-all whose result is checked.
 //   fake_solver FOLDER [steps=N] [step_ms=N] [bytes=N] [pulse=0] [exit=1] [catch=1] [stuck_on=FILE]
 //               [shot_steps=N] [rank=R|machine=NAME at=STEP|before=1|after=1 do=WHAT [once=1]]
-// WHAT is an exit code, or abort, segv, hang, vanish, unfit, miss, check, judge, deadlock, or 4 s
-// of sleep, compute, send or work alone. With `shot_steps`, each so many steps are a Run, and `at`
-// and `once` are for each. Rank 0 keeps the step in FOLDER/step, from which a restart goes on, and
-// every rank adds a line to FOLDER/starts. With `exit`, an exit code is given by exit(). With
-// `catch`, the ranks end by noting an error, and exit with 0. With `archive=1` they claim to have
-// one, and with `saves=1` to have saved each step. With `hold=FILE` they wait for it, once asked to
-// stop. With `last=SIGNAL`, rank 0 raises it after MPI_Finalize at the first start, and with
-// `last=0` calls _exit(0) there at every start. A start takes no more than `shots` Runs. The rank
-// `bystander` is in none, and dies of a stop signal.
+// WHAT is an exit code, or abort, mpi_error, segv, hang, vanish, unfit, miss, check, judge,
+// deadlock, or 4 s of sleep, compute, send or work alone. With `shot_steps`, each so many steps are
+// a Run, and `at` and `once` are for each. Rank 0 keeps the step in FOLDER/step, from which a
+// restart goes on, and every rank adds a line to FOLDER/starts. With `exit`, an exit code is given
+// by exit(). With `catch`, the ranks end by noting an error, and exit with 0. With `archive=1` they
+// claim to have one, and with `saves=1` to have saved each step. With `hold=FILE` they wait for it,
+// once asked to stop. With `last=SIGNAL`, rank 0 raises it after MPI_Finalize at the first start,
+// and with `last=0` calls _exit(0) there at every start. A start takes no more than `shots` Runs.
+// The rank `bystander` is in none, and dies of a stop signal.
 #include <fmt/format.h>
 #include <mpi.h>
 #include <sys/socket.h>
@@ -202,6 +202,8 @@ class Solver {
       }
       return;
     }
+    if (what == "mpi_error")
+      MPI_Comm_call_errhandler(MPI_COMM_WORLD, static_cast<int>(sbx::Exit::run_again));
     if (what == "segv") std::raise(SIGSEGV);
     if (what == "unfit") {
       sbx::pulse::unfit("is short of memory");

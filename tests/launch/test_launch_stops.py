@@ -90,3 +90,11 @@ def test_a_kill_during_a_stop_gives_75_only_if_the_archive_is_not_behind(
         (tmp_path / "go").touch()
         assert (job.wait(PATIENCE_S), len(starts(tmp_path))) == (code, 2 * runs)
         assert runs == 1 or (tmp_path / "stopped").exists()
+
+
+@pytest.mark.parametrize("launcher", [RUN, SUPERVISE])
+def test_mpis_own_error_75_is_no_stop(tmp_path: Path, launcher: list[str]) -> None:
+    options = "steps=5 at=2 rank=1 do=mpi_error once=1".split()
+    done = subprocess.run([SBX, *launcher, SOLVER, tmp_path, *options], cwd=tmp_path,
+                          timeout=PATIENCE_S)
+    assert (done.returncode, len(starts(tmp_path))) == (0, 4)

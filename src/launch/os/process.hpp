@@ -67,6 +67,11 @@ std::string describe_exit(int exit_code);
 bool is_final(int exit_code);
 /// Of two ranks' codes: a final one, or else any but 0. Of equals, the first.
 int weightier(int first, int second);
+/// Whether the output has Open MPI's notice of a fatal error. It then aborts with the error's
+/// number, which may be any of sbx's codes: MPI_ERR_PROC_FAILED is 75.
+inline bool tells_of_mpi_error(std::string_view output) {
+  return output.find("MPI_ERRORS_ARE_FATAL (") != std::string_view::npos;
+}
 
 Time monotonic_now();
 

@@ -55,6 +55,7 @@ void ErrorRelay::scan(std::string_view output) {
     }
     const std::string line = std::exchange(line_, {});
     stop_failed_ |= line.find(line_start_ + pulse::kStopFailedWords) != std::string::npos;
+    mpi_has_failed_ |= tells_of_mpi_error(line);
     // The launcher may have put the rank's number in front.
     const std::size_t at = line.find(line_start_);
     if (at == std::string::npos) continue;

@@ -24,6 +24,8 @@ class ErrorRelay {
   int finish();
   /// After that: see `pulse::stop_failed`.
   [[nodiscard]] bool stop_failed() const { return stop_failed_; }
+  /// After that too: see `tells_of_mpi_error`.
+  [[nodiscard]] bool mpi_has_failed() const { return mpi_has_failed_; }
   /// Whether a rank has said since the last call that it is working.
   bool heard_work() { return heard_work_.exchange(false); }
 
@@ -32,6 +34,7 @@ class ErrorRelay {
   void scan(std::string_view output);
 
   bool stop_failed_ = false;
+  bool mpi_has_failed_ = false;
   std::atomic<bool> heard_work_ = false;
   Pipe pipe_;
   std::string line_start_;

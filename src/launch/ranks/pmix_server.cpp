@@ -98,7 +98,7 @@ void on_log(const pmix_proc_t* /*client*/, const pmix_info_t* entries, size_t co
             void* tracker) {
   for (const pmix_info_t& entry : std::span(entries, count)) {
     if (entry.value.type != PMIX_STRING || entry.value.data.string == nullptr) continue;
-    write_all(STDERR_FILENO, std::as_bytes(std::span(std::string_view(entry.value.data.string))));
+    server().handlers.log(entry.value.data.string);
   }
   // The library holds a lock during this call, which `done` takes too.
   if (done != nullptr) std::thread(done, PMIX_SUCCESS, tracker).detach();

@@ -17,6 +17,7 @@ struct Handlers {
   /// The local ranks have entered a fence. Answer with `complete_fence`.
   std::function<void(Blob)> fence;
   std::function<void(int rank, int exit_code)> abort;
+  std::function<void(std::string_view text)> log;
 };
 
 void start(const Assignment& assignment, Handlers handlers);

@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <thread>
 
@@ -77,7 +78,8 @@ class Shepherd {
                                    [this](int rank, int exit_code) {
                                      const std::scoped_lock lock(mutex_);
                                      aborts_.emplace(rank, exit_code);
-                                   }});
+                                   },
+                               .log = [this](std::string_view text) { pass_on(text); }});
     // A restart could not replay any input, so there is none.
     const Descriptor nothing(check(open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
     for (const int number : assignment_->local_ranks()) {
@@ -102,12 +104,17 @@ class Shepherd {
     }
   }
 
+  void pass_on(std::string_view errors) {
+    if (tells_of_mpi_error(errors)) mpi_has_failed_ = true;
+    write_all(STDERR_FILENO, std::as_bytes(std::span(errors)));
+  }
+
   /// One read takes all that a pipe can hold.
   void pass_on_errors(Rank& rank) {
     const ssize_t size = read(rank.errors.get(), buffer_.data(), buffer_.size());
     if (size == 0) rank.errors = Descriptor();
     if (size <= 0) return;
-    write_all(STDERR_FILENO, std::as_bytes(std::span(buffer_).first(size)));
+    pass_on({buffer_.data(), static_cast<std::size_t>(size)});
     rank.last_words.add({buffer_.data(), static_cast<std::size_t>(size)}, now_);
   }
 
@@ -185,9 +192,15 @@ class Shepherd {
     }
   }
 
-  void fail(Rank& rank, Trouble trouble, const std::string& what, int exit_code = 0) {
+  void fail(Rank& rank, Trouble trouble, std::string what, int exit_code = 0) {
     failed_ = true;
     pass_on_errors(rank);
+    if (mpi_has_failed_ && is_final(exit_code) &&
+        PulseReader(pulse_folder(assignment_->folder)).failure().code != exit_code) {
+      what = fmt::format("was aborted for MPI's error {}", exit_code);
+      exit_code = static_cast<int>(Exit::halted);
+      trouble = Trouble::crash;
+    }
     const std::string quote = trouble == Trouble::interference ? "" : rank.last_words.get(now_);
     const bool bystander = trouble == Trouble::crash && rank.aborted && quote.empty();
     tell(Report{.trouble = bystander ? Trouble::bystander : trouble,
@@ -213,6 +226,7 @@ class Shepherd {
   std::mutex mutex_;  ///< The PMIx thread uses these too.
   Sealer sealer_;
   std::map<int, int> aborts_;
+  std::atomic<bool> mpi_has_failed_ = false;
 };
 
 /// The shepherd may be blocked on a log that nobody reads. Its ranks must still die with the node.

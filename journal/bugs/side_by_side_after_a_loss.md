@@ -13,6 +13,6 @@ This replaces the rule of [side_by_side_loses_machine](side_by_side_loses_machin
 
 **Test.** `Seating.LeavesEachSurvivorItsOneRank`.
 
-**Cost.** If such a job loses its first machine, rank 0 and the results move to another than the second.
+**What failed.** Handing out rank 0 like any other moved the results to the fourth machine. It now displaces the first rank that has a seat.
 
 **What is left.** Teams that take every third rank or fewer, with two or more ranks a machine, can still be moved off their stores.

@@ -279,9 +279,13 @@ TEST(Seating, LeavesEachSurvivorItsOneRank) {
         if (member != lost) active.insert(member);
       }
       const Seating seating(settings, active);
-      for (const MemberId member : active.list()) EXPECT_EQ(seating.member_of_rank(member), member);
-      EXPECT_NE(seating.member_of_rank(lost) % 2, lost % 2);
-      EXPECT_NE(seating.member_of_rank(lost) / 2, lost / 2);
+      const int moved = std::max(lost, 1);
+      for (int rank = 1; rank < machines; ++rank) {
+        EXPECT_EQ(seating.member_of_rank(rank) == rank, rank != moved);
+      }
+      EXPECT_EQ(seating.member_of_rank(0), seating.member(0));
+      EXPECT_NE(seating.member_of_rank(moved) % 2, moved % 2);
+      EXPECT_NE(seating.member_of_rank(moved) / 2, moved / 2);
     }
   }
 }

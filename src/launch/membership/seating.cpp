@@ -59,6 +59,8 @@ Seating::Seating(const Settings& settings, const MemberSet& active) {
   if (settings.ranks >= 2 * seats()) std::erase(homes, kNoSeat);
   if (homes.empty()) return;
   seat_of_rank_ = spread(settings.ranks, homes);
+  // The results go where rank 0 is, which stays the first seat.
+  std::swap(seat_of_rank_[0], seat_of_rank_[first_rank(0)]);
   hand_out(seats(), seat_of_rank_);
 }
 

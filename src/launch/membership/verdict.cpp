@@ -241,7 +241,7 @@ MemberSet proven_by_pieces(const RollCall& roll_call, const MemberSet& active) {
 
 std::string finished(const Settings& settings, const View& view) {
   return fmt::format("the program has finished; its results are on {}, which ran rank 0",
-                     settings.members[Seating(settings, view.active).member_of_rank(0)]);
+                     settings.members[Seating(settings, view.active).member(0)]);
 }
 
 Proposal end_with(const Knowledge& known, int exit_code, const std::string& cause,

@@ -5,11 +5,10 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 **May lose data**
 - More steps with stricter settings replace the results of runs in turn that finished short of their budget, after a warning.
 - A copy of an output folder can take its original's archive on wiped disks, if the options have no fingerprint.
-- A stop and a kill in a job with nested runs gave 75 while an outer step was not in the archive. A launcher's restart may forget that a skipped shot's archive is behind.
 - A node that joins at a job's start with another shot's arguments may be admitted.
 - A store of 0.3 with a wave pair in a changing medium may stay refused.
 - [The leads on stores](leads-on-stores.md) has those that were followed up, and two on the launcher that were not tried.
-- With ranks on under half of the members, a side that is cut off can run beside the new ranks. [More on the launcher](leads-on-the-launcher.md).
+- [The leads on the launcher](leads-on-the-launcher.md) has those that were followed up there.
 
 **May answer wrongly**
 - A sweep that is resumed may miss a private clock.
@@ -21,6 +20,7 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - Two recorded loads ended with 70. In one the job was seated again and again on two machines, one with a full disk.
 - Seeds 517 and 795 of the resume search fail. Their only receiver reads round-off, and sbx ran both exactly, so the test may be at fault.
 - `sbx run` waits for a node whose disk has hung in the kernel.
+- Under the preload library, a thread pool other than OpenMP's can hang a call.
 
 **Costs**
 - A solver whose noise reaches the energy one step late runs exactly, with no cause named. One lossy run with no store peaked at 133 MB, against 117 before.

@@ -18,11 +18,15 @@ void Saver::watch_archive() {
   });
 }
 
-std::string Saver::why_disks_are_needed() {
+bool Saver::is_whole_job() {
   int job_size = 0;
   MPI_Comm_size(MPI_COMM_WORLD, &job_size);
+  return session_.comm().size() == job_size;
+}
+
+std::string Saver::why_disks_are_needed() {
   // A run on the job's other ranks may be archiving just now, and answers for itself.
-  if (session_.comm().size() == job_size) {
+  if (is_whole_job()) {
     session_.await([opened = runs_opened](Coordinator& coordinator) {
       return coordinator.steward().find_unarchived(opened);
     });
@@ -66,6 +70,7 @@ std::optional<Visited> Saver::visited() {
     visited.restored.restarts = visit.starts();
     for (const Item& item : manifest->state().items) visited.restored.items.push_back(item.name);
     visited.has_more = visit.has_more();
+    visited.has_series = !manifest->series.empty();
     visited.why_unfit = why_unfit(*manifest);
     for (std::size_t i = 0; i < summary.items.size(); ++i) {
       if (summary.items[i].max_error == 0) continue;

@@ -161,6 +161,21 @@ TEST(VoteFile, ATornWriteLeavesTheRecordBefore) {
   std::filesystem::remove_all(store);
 }
 
+TEST(VoteFile, HoldsTwoViewsOfTheMostMembers) {
+  const std::filesystem::path store = testing::TempDir() + "sbx-wide-" + std::to_string(getpid());
+  MemberSet last;
+  last.insert(32'767);
+  const View view{.round = 1, .active = last, .suspects = last, .drained = last, .proven = last};
+  const Record wide{.promised = 2, .proposal = {.round = 2, .view = view}, .view = view};
+  Record wider = wide;
+  wider.view.cause = std::string(kMaxText, 'x');
+  for (const Record& record : {Record{.promised = 1}, wide, wider, Record{.promised = 3}, wide}) {
+    EXPECT_TRUE(VoteFile(store).write({.members = 32'768, .record = record}));
+    EXPECT_TRUE(VoteFile(store).found().record == record);
+  }
+  std::filesystem::remove_all(store);
+}
+
 Record record_of_version(int version) {
   const std::string file = read_file(SBX_OLD_VOTES "/version" + std::to_string(version) + ".votes");
   return parse_vote_file(std::as_bytes(std::span(file))).value_or(Votes{}).record;
@@ -250,6 +265,27 @@ TEST(Seating, KeepsPairsOfRanksOnTwoMachinesAfterALoss) {
     EXPECT_EQ(seating.first_rank(seating.seats()), 8);
     for (int rank = 0; active.size() > 4 && rank < 8; rank += 2) {
       EXPECT_NE(seating.member_of_rank(rank), seating.member_of_rank(rank + 1));
+    }
+  }
+}
+
+TEST(Seating, LeavesEachSurvivorItsOneRank) {
+  for (const int machines : {4, 6, 7, 16}) {
+    const Settings settings{
+        .members = std::vector<std::string>(machines), .ranks = machines, .limits = {}};
+    for (MemberId lost = 0; lost < machines; ++lost) {
+      MemberSet active;
+      for (MemberId member = 0; member < machines; ++member) {
+        if (member != lost) active.insert(member);
+      }
+      const Seating seating(settings, active);
+      const int moved = std::max(lost, 1);
+      for (int rank = 1; rank < machines; ++rank) {
+        EXPECT_EQ(seating.member_of_rank(rank) == rank, rank != moved);
+      }
+      EXPECT_EQ(seating.member_of_rank(0), seating.member(0));
+      EXPECT_NE(seating.member_of_rank(moved) % 2, moved % 2);
+      EXPECT_NE(seating.member_of_rank(moved) / 2, moved / 2);
     }
   }
 }

@@ -30,7 +30,7 @@ std::chrono::steady_clock::time_point std::chrono::steady_clock::now() noexcept 
 namespace sbx::test {
 namespace {
 
-using testing::HasSubstr;
+using testing::ContainsRegex;
 
 constexpr std::int64_t kSteps = 1000;
 
@@ -143,7 +143,7 @@ TEST(Verdict, NamesAMachineThatTurnsSlow) {
   EXPECT_EQ(statistics.verdict.tier, Verdict::Tier::twin);
   if (world_rank() == 0) {
     // Its link seems slow too, and a busy host can get that named first.
-    EXPECT_THAT(said, testing::ContainsRegex("machine2 has (processors|a link) .* times slower"));
+    EXPECT_THAT(said, ContainsRegex("machine2 has (processors|a link) .* times slower"));
   }
 }
 

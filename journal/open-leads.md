@@ -19,8 +19,6 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 **May end or hang a sound job**
 - Two recorded loads ended with 70. In one the job was seated again and again on two machines, one with a full disk.
 - Seeds 517 and 795 of the resume search fail. Their only receiver reads round-off, and sbx ran both exactly, so the test may be at fault.
-- `sbx run` waits for a node whose disk has hung in the kernel.
-- Under the preload library, a thread pool other than OpenMP's can hang a call.
 
 **Costs**
 - A solver whose noise reaches the energy one step late runs exactly, with no cause named. One lossy run with no store peaked at 133 MB, against 117 before.

@@ -18,7 +18,6 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 
 **May end or hang a sound job**
 - Two recorded loads ended with 70. In one the job was seated again and again on two machines, one with a full disk.
-- `sbx run` waits for a node whose disk has hung in the kernel.
 
 **Costs**
 - A solver whose noise reaches the energy one step late runs exactly, with no cause named. One lossy run with no store peaked at 133 MB, against 117 before.

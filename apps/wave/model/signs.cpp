@@ -236,14 +236,20 @@ bool gainsays_packing(const Sign& sign, const Variable& speeds) {
          (is_own || !speeds.numbers.contains("add_offset"));
 }
 
-/// Where lengths are in feet, speeds with no unit of their own may be too.
+/// Where lengths are in feet, speeds with no unit of their own may be too. A sign with no name is
+/// the speeds' name. "fps" and "kms" have other meanings, so they count only where speeds are
+/// meant.
 bool gainsays_unit(const Sign& sign, const Variable& speeds) {
-  return speeds.text("units").empty() && speeds.text("unit").empty() &&
-         (m_per_s_in(sign.text).value_or(1) != 1 ||
-          has_word(words_of(sign.text),
-                   "(km|cm|ft|feet|(kilo|centi)met(er|re)s?) (per )?s(ec|econd)?") ||
-          (matches(sign.name, "units?|uom|(measurement|units?)[_ ]?system") &&
-           has_word(words_of(sign.text), "ft|feet|foot|imperial|fps|kms")));
+  if (!speeds.text("units").empty() || !speeds.text("unit").empty()) return false;
+  const auto says = [&](const char* words) { return has_word(words_of(sign.text), words); };
+  const bool is_a_unit = matches(sign.name, "units?|uom|(measurement|units?)[_ ]?system") ||
+                         (sign.is_called("units?|uom") &&
+                          sign.is_called("v|vp|vel|velocit(y|ies)|speeds?|data|values?"));
+  const bool describes_speeds = speeds.texts.contains(sign.name);
+  return m_per_s_in(sign.text).value_or(1) != 1 ||
+         says("(km|cm|ft|feet|(kilo|centi)met(er|re)s?) (per )?s(ec|econd)?|ftps|kmps") ||
+         (is_a_unit && says("ft|feet|foot|imperial")) ||
+         ((is_a_unit || sign.name.empty()) && says("fps|kms")) || (describes_speeds && says("fps"));
 }
 
 }  // namespace

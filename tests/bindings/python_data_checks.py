@@ -1,5 +1,6 @@
 """What NumPy can do to an array behind sbx's back. It takes a check's name and a new folder."""
 
+import ctypes
 import functools
 import resource
 import sys
@@ -154,6 +155,22 @@ def views_of_a_subclass() -> None:
         del vector
         run.end_step()
     assert "vector" not in locals()
+
+
+def views_of_foreign_memory() -> None:
+    def as_f2py_makes_it() -> NDArray[Any]:
+        """It has no base, and does not own its values. Only NumPy's C interface offers that."""
+        array = noise().copy()
+        flags = id(array) + object.__basicsize__ + 6 * ctypes.sizeof(ctypes.c_void_p)
+        ctypes.c_int.from_address(flags).value &= ~4
+        assert array.base is None and not array.flags.owndata
+        return array
+
+    with sbx.Run(comm, steps=1) as run:
+        run.protect_field("u", as_f2py_makes_it()[...], GRID, ROWS)
+        run.restore()
+        run.end_step()
+        run.finish()
 
 
 class Leapfrog:

@@ -12,7 +12,8 @@ FORTRAN = BUILD / "test-bin/fortran_data_checks"
 @needs_open_mpi
 @pytest.mark.parametrize("check", [
     "outputs_that_are_copies", "subarrays_of_another_shape", "masks", "byte_orders",
-    "views_of_a_subclass", "arrays_left_behind", "dropped_ffts", "solvers_of_closed_runs",
+    "views_of_a_subclass", "views_of_foreign_memory",
+    "arrays_left_behind", "dropped_ffts", "solvers_of_closed_runs",
     "outputs_on_a_thread", "dropped_plans", "initial_arrays_of_shots",
     "stages_after_a_kept_initial_array"])
 def test_python(check: str, tmp_path: Path) -> None:

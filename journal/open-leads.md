@@ -11,6 +11,7 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - [The leads on the launcher](leads-on-the-launcher.md) has those that were followed up there.
 
 **May answer wrongly**
+- A step's work in `Bytes` that are compressed together with a clock [is not seen](bugs/bytes-with-a-clock.md).
 - A sweep that is resumed may miss a private clock.
 - A new folder that asks for snapshots and adds steps to a run of 0.3 has only those that the run kept.
 - A ring of arrays may go unseen when a finished run is opened on other ranks.

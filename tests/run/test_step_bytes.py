@@ -1,4 +1,4 @@
-"""A step changes protected `Bytes`, though not from rest. Their size must not matter."""
+"""Whether a step changes protected `Bytes` is seen whatever their size, and beside a clock."""
 from pathlib import Path
 
 import pytest
@@ -34,3 +34,41 @@ PROGRAM = """if True:
 @pytest.mark.parametrize("values", [4, 20_000])
 def test_the_run_is_exact_and_names_the_bytes(values: int, tmp_path: Path) -> None:
     assert "memory" in mpirun([PYTHON, "-c", PROGRAM, tmp_path, str(values)], [1, 1]).stdout
+
+
+TIMED = """if True:
+    import json, pickle, sys, time, numpy as np, sbx
+    from mpi4py import MPI
+    comm, (out, form, habit) = MPI.COMM_WORLD, sys.argv[1:]
+    u, total, calls = np.zeros((1, 1, 4)), [0.0], [0]
+    codec = pickle if form == "binary" else json
+
+    def save():
+        # The coarse clock stands still until the second test step.
+        now = time.time() if form != "coarse" else int(time.time()) * (calls[0] > 1)
+        saved = codec.dumps({"total": total[0], "time": now})
+        return saved if codec is pickle else saved.encode()
+
+    def load(saved):
+        total[0] = codec.loads(saved)["total"]
+
+    def advance(amplitudes):
+        u[...] += amplitudes[0]
+        total[0] += float(u[0, 0, 0]) * (habit == "sums")
+        calls[0] += 1
+
+    with sbx.exit_on_error(), sbx.Run(comm, steps=10, progress=False, compress="always",
+                                      checkpoint_folder=out) as run:
+        run.protect_field("u", u, (comm.size, 1, 4), ((comm.rank, 0, 0), u.shape))
+        run.protect_bytes("results", save, load)
+        run.solve(sources=lambda n: [1.0], advance=advance, energy=lambda: float(np.sum(u * u)))
+        if comm.rank == 0:
+            print(total[0], "results" in run.statistics().why_exact)"""
+
+
+@pytest.mark.parametrize("form, habit, told", [
+    ("binary", "sums", "55.0 True"), ("text", "sums", "55.0 True"), ("binary", "", "0.0 False"),
+    ("text", "", "0.0 False"), ("coarse", "", "0.0 False")])
+def test_a_clock_in_them_neither_hides_a_step_s_work_nor_passes_for_it(
+        form: str, habit: str, told: str, tmp_path: Path) -> None:
+    assert mpirun([PYTHON, "-c", TIMED, tmp_path, form, habit], [1, 1]).stdout.strip() == told

@@ -14,8 +14,6 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 **May answer wrongly**
 - A new folder that asks for snapshots and goes on from a run of 0.3 has only those that the run kept.
 - `sbx verify` passes a damaged `roster` or `mark`, and an archive that is far behind the stores.
-- A sweep that is resumed may miss a private clock.
-- A ring of arrays may go unseen when a finished run is opened on other ranks.
 - The audit of the traces has one draw of a drift, which can be far too low. [The leads on accuracy](leads-on-accuracy.md) has this, and those that were followed up.
 
 **May end or hang a sound job**

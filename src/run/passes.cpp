@@ -43,6 +43,27 @@ void Run::Impl::take_up_losses(const checkpoint::Restored& restored, double rest
   }
 }
 
+void Run::Impl::check_inputs(bool had_ended) {
+  if (inputs_.may_have_changed()) checks_.note_other_inputs();
+  if (stores_) inputs_.find_forerunners(bytes_);
+  // A run that is extended may go on with the next window's input.
+  if (steps_done() == 0 || (had_ended && steps_done() < last_step_)) inputs_.adopt_forerunners();
+  if (steps_done() > 0 && !checks_.is_own_restart()) {
+    comm_.refuse_together(inputs_.why_displaced());
+    // One with steps left may be a partner that follows its source from window to window.
+    comm_.refuse_together(steps_done() == last_step_ ? inputs_.why_overtaken() : "");
+    // No program must start over in each of its starts.
+    stale_read_ = comm_.first_of(inputs_.why_early_read_is_stale());
+    if (!stale_read_.empty() &&
+        (driver_ != run::Driver::sbx || accounts_.totals().steps_given_up > 0)) {
+      throw Error(Exit::bad_input,
+                  fmt::format("the store holds step {}, but {}. Give this run a new folder",
+                              steps_done(), stale_read_));
+    }
+  }
+  if (stores_) inputs_.note_arrays(checkpointer_.kept()->array_steps());
+}
+
 void Run::Impl::warn_of_futile_pass(bool was_finished) {
   const run::Leeway& leeway = accounts_.totals().leeway;
   std::string why = request_.why_unmet(leeway, ledger());

@@ -57,7 +57,8 @@ def test_an_exact_rerun_keeps_no_faint_error_of_an_earlier_run(tmp_path: Path) -
         u, given_up = np.random.default_rng(comm.rank).normal(size=(1, 8, 8)), []
 
         def solve(name, a, make_advance, source=0.0):
-            with sbx.Run(comm, steps=100, compress=compress, tolerance=1e-7, progress=False,
+            with sbx.Run(comm, steps=100, compress=compress, progress=False,
+                         tolerance=1e-7 if name == "first" else 1e-3,
                          checkpoint_folder=f"{out}/{name}") as run:
                 advance = make_advance(run)
                 run.protect_field("a", a, (2, 8, 8), ((comm.rank, 0, 0), a.shape))

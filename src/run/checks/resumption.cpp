@@ -305,6 +305,43 @@ SweepLog* Checks::open_sweep_log(std::int64_t steps_done) {
                              base::checksum(std::as_bytes(std::span(key))), whereabouts_.job_key());
 }
 
+Comparison Checks::compare_all(const Identity& stored, const Signature& signature,
+                               std::int64_t steps_done, std::span<const std::uint8_t> left_out) {
+  auto [difference, identical] = compare(subject_, stored, signature, steps_done, left_out);
+  // The answer of a step that is not linear holds its source, which may change until it is
+  // taken. So few steps are cheaper to take again than to doubt.
+  const auto& recipe = stored.recipe;
+  const bool source_may_differ =
+      recipe && !recipe->linear && recipe->step >= steps_done && steps_done > 0;
+  const auto doubt_source = [this](const std::string& text) {
+    doubt_steps(text + ", unless only a source that is yet to come has changed");
+  };
+  if (!difference.empty() && source_may_differ &&
+      compare_steps(subject_, stored, signature, steps_done).difference.empty())
+    doubt_source(std::exchange(difference, {}));
+  const bool has_deposits = difference.empty() && steps_done > 0 && has_same_inputs_;
+  if (has_deposits && !stored.deposits.steps.empty()) {
+    with_trial_aside([&, &text = difference](Trial& trial) {
+      text = compare_deposits(trial, stored, steps_done);
+    });
+  }
+  const OutputPattern pattern(subject_, stored.pattern);
+  if (has_deposits && difference.empty())
+    difference = signature.pattern.departure(pattern, subject_, steps_done);
+  identical =
+      identical && (steps_done >= subject_.last_step || signature.pattern.is_kept_as(pattern));
+  if (difference.empty()) {
+    difference = hear_witness(steps_done);
+    if (!difference.empty() && source_may_differ) doubt_source(std::exchange(difference, {}));
+  }
+  if (const auto& then = stored.outline;
+      difference.empty() && whereabouts_.is_outdated() && input_share() < kFloatShare && then) {
+    const auto now = outline_of(subject_, signature, record_.identity);
+    if (!now || !alike(then->sketch, now->sketch, input_share())) difference = "its last digits";
+  }
+  return {difference, identical};
+}
+
 std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_lose) {
   const bool by_samples = record_.samples.has_value();
   if (by_samples) compare_with_samples(steps_done);
@@ -330,39 +367,8 @@ std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_los
     // An output that is not linear answers a probe of another size otherwise.
     const bool same_size = identity.amplitude == stored.identity.amplitude;
     const auto left_out = std::span(outputs).first(same_size ? 0 : outputs.size());
-    auto [difference, identical] =
-        compare(subject_, stored.identity, signature, steps_done, left_out);
-    // The answer of a step that is not linear holds its source, which may change until it is
-    // taken. So few steps are cheaper to take again than to doubt.
-    const auto& recipe = stored.identity.recipe;
-    const bool source_may_differ =
-        recipe && !recipe->linear && recipe->step >= steps_done && steps_done > 0;
-    const auto doubt_source = [this](const std::string& text) {
-      doubt_steps(text + ", unless only a source that is yet to come has changed");
-    };
-    if (!difference.empty() && source_may_differ &&
-        compare_steps(subject_, stored.identity, signature, steps_done).difference.empty())
-      doubt_source(std::exchange(difference, {}));
-    const bool has_deposits = difference.empty() && steps_done > 0 && has_same_inputs_;
-    if (has_deposits && !stored.identity.deposits.steps.empty()) {
-      with_trial_aside([&, &text = difference](Trial& trial) {
-        text = compare_deposits(trial, stored.identity, steps_done);
-      });
-    }
-    const OutputPattern pattern(subject_, stored.identity.pattern);
-    if (has_deposits && difference.empty())
-      difference = signature.pattern.departure(pattern, subject_, steps_done);
-    identical =
-        identical && (steps_done >= subject_.last_step || signature.pattern.is_kept_as(pattern));
-    if (difference.empty()) {
-      difference = hear_witness(steps_done);
-      if (!difference.empty() && source_may_differ) doubt_source(std::exchange(difference, {}));
-    }
-    if (const auto& then = stored.identity.outline;
-        difference.empty() && whereabouts_.is_outdated() && input_share() < kFloatShare && then) {
-      const auto now = outline_of(subject_, signature, identity);
-      if (!now || !alike(then->sketch, now->sketch, input_share())) difference = "its last digits";
-    }
+    const auto [difference, identical] =
+        compare_all(stored.identity, signature, steps_done, left_out);
     if (!difference.empty() && !whereabouts_.is_outdated()) refuse_other_problem(difference);
     if (!difference.empty()) record_.findings.reset();
     // Zeros did not show whether the program resets them. If it does, that is in `before_steps`.

@@ -42,33 +42,105 @@ Task<std::optional<Manifest>> newest_of(const Cluster& cluster, const StoresFoun
   const std::vector<SetId> checkpoints = seen.checkpoints_of(run);
   if (checkpoints.empty()) co_return std::nullopt;
   Lookup files(cluster, seen);
+  files.take_any_problem();
   co_return co_await files.fetch(checkpoints.front());
 }
 
-/// Whether the run may be that of a folder of this name which has since been moved or removed, and
-/// this start is not just its next job.
-Task<bool> is_predecessors(const Cluster& cluster, const StoresFound& seen, std::uint64_t run) {
+/// Whether a start in another folder is just the next job of that run, and so may take its stores.
+Task<bool> is_next_job(const Cluster& cluster, const StoresFound& seen, const Manifest& newest) {
+  const Stage stage = cluster.settings().stage_of(newest);
+  if (stage.is_finished || stage.request != cluster.settings().asking.request) co_return false;
+  const bool keeps_result = co_await has_result(cluster, seen, newest);
+  co_return !keeps_result;
+}
+
+/// As rank 0 sees it. It is empty if there is no such store, or its disk fails.
+Task<Location> locate(const Cluster& cluster, Place place) {
+  if (place == Place::out && !cluster.settings().has_out) co_return Location();
+  const request::Locate ask{place};
+  auto round = cluster.calls().ask_all(std::vector(1, 0), ask, cluster.deadline_s());
+  const auto replies = co_await round;
+  throw_if_final(replies);
+  co_return replies.front().value;
+}
+
+/// Whether several machines are seen to have one output folder between them.
+Task<bool> shares_out(const Cluster& cluster) {
+  const request::Locate ask{Place::out};
+  auto round = cluster.calls().ask_all(cluster.keepers(), ask, cluster.deadline_s());
+  const auto replies = co_await round;
+  throw_if_final(replies);
+  const std::string& stamp = replies.front().value.stamp;
+  const auto sees_it = [&](const auto& reply) { return reply.value.stamp == stamp; };
+  co_return !stamp.empty() && std::ranges::count_if(replies, sees_it) > 1;
+}
+
+/// Such an archive is moved and copied with the folder, so it is no other's.
+Task<bool> is_archive_inside(const Cluster& cluster) {
+  const Location out = co_await locate(cluster, Place::out);
+  const Location archive = co_await locate(cluster, Place::archive);
+  co_return !out.path.empty() &&
+      archive.path.starts_with((Path(out.path).parent_path() / "").string());
+}
+
+enum class Heir : std::uint8_t { to_store, to_branch, to_nothing };
+
+/// What the folder gets of the run under its name. That may be of a folder which has since been
+/// moved or removed.
+Task<Heir> as_namesake(const Cluster& cluster, const StoresFound& seen, std::uint64_t run) {
   // A start in a branch claims the folder too, long before the branch is the folder's.
   const auto knows_it = [=](const Inventory& out) {
     return out.mark || (out.owner != Incarnation{} && out.owner.run() == run);
   };
-  if (seen.outs.empty() || std::ranges::any_of(seen.outs, knows_it)) co_return false;
+  if (seen.outs.empty() || std::ranges::any_of(seen.outs, knows_it)) co_return Heir::to_store;
   const std::optional<Manifest> newest = co_await newest_of(cluster, seen, run);
-  if (!newest || newest->machines.empty()) co_return false;
+  if (!newest || newest->machines.empty()) co_return Heir::to_store;
   const Settings& settings = cluster.settings();
   const Stage stage = settings.stage_of(*newest);
-  const bool asks_the_same = stage.request == settings.asking.request;
   // Unless the machine that left the mark is here with its disk, the mark may have gone with that.
   // A survey must not then branch off from all its shots.
   const auto marker = std::ranges::find(cluster.names(), newest->machines.front());
   const auto store = marker == cluster.names().end()
                          ? std::nullopt
                          : seen.machines[marker - cluster.names().begin()];
-  if (store && store->holds_run(run)) {
-    if (stage.is_finished || !asks_the_same) co_return true;
-    co_return co_await has_result(cluster, seen, *newest);
+  if (!store || !store->holds_run(run)) {
+    const bool may_spoil = stage.request != settings.asking.request &&
+                           (stage.is_finished || settings.is_too_lossy(*newest));
+    if (!may_spoil) co_return Heir::to_store;
+    if (store) co_return Heir::to_branch;
+    // A mark that came back with its machine would lead past the branch.
+    const bool has_no_mark_left = co_await shares_out(cluster);
+    co_return has_no_mark_left ? Heir::to_branch : Heir::to_store;
   }
-  co_return !asks_the_same && (stage.is_finished || settings.is_too_lossy(*newest));
+  const bool cannot_go_on =
+      stage.step - stage.given_up > settings.asking.most_steps ||
+      (!newest->fingerprint.empty() && newest->fingerprint != settings.fingerprint);
+  // An archive with a checkpoint refuses a new folder too.
+  if (cannot_go_on && (!seen.archive || seen.archive->manifests.empty()))
+    co_return Heir::to_nothing;
+  const bool is_next = co_await is_next_job(cluster, seen, *newest);
+  co_return is_next ? Heir::to_store : Heir::to_branch;
+}
+
+/// Enters empty stores, which get the folder's name at their first save. They are those of the
+/// folder's `last` start, if that was such a one too.
+Task<StoresFound> found_new_run(Cluster& cluster, Incarnation last) {
+  cluster.set_follows(true);
+  cluster.world().say(
+      "an earlier folder of this name had another problem or more steps, so this run gets a store "
+      "of its own");
+  const auto is_in_use = [&](const auto& store) {
+    return store && (!store->manifests.empty() ||
+                     (store->start && store->start->fingerprint != cluster.settings().fingerprint));
+  };
+  for (Incarnation founder = last;; founder = {}) {
+    if (founder == Incarnation{}) founder.id = cluster.world().random();
+    const Entry entry{founder.run(), true};
+    cluster.settings().new_run = entry.run;
+    co_await enter(cluster, entry);
+    StoresFound seen = co_await inspect_stores(cluster);
+    if (founder != last || std::ranges::none_of(seen.machines, is_in_use)) co_return seen;
+  }
 }
 
 Task<bool> is_copy(const Cluster& cluster, std::uint64_t run, std::string folder = {}) {
@@ -77,6 +149,18 @@ Task<bool> is_copy(const Cluster& cluster, std::uint64_t run, std::string folder
   const auto replies = co_await round;
   throw_if_final(replies);
   co_return std::ranges::any_of(replies, [](const auto& reply) { return reply.value; });
+}
+
+/// A folder that seems moved may be a copy whose original was. One that an earlier release left
+/// cannot tell.
+Task<bool> may_spoil_moved_original(const Cluster& cluster, const StoresFound& seen,
+                                    std::uint64_t run) {
+  const std::optional<Manifest> newest = co_await newest_of(cluster, seen, run);
+  const Location out = co_await locate(cluster, Place::out);
+  if (!newest || out.is_original.value_or(false)) co_return false;
+  if (!out.is_original.has_value()) co_return cluster.settings().is_too_lossy(*newest);
+  const bool is_next = co_await is_next_job(cluster, seen, *newest);
+  co_return !is_next || cluster.settings().is_too_lossy(*newest);
 }
 
 /// Whether the archive holds another folder's run, which this one would pass for and replace.
@@ -89,6 +173,9 @@ Task<bool> would_spoil_archive(const Cluster& cluster, const StoresFound& seen, 
   if (!seen.checkpoints_of(run).empty() ||
       (marked_run(seen) == run && !(has_own_run && cluster.follows()))) {
     co_return false;
+  }
+  if (has_own_run && marked_run(seen)) {
+    if (const bool is_own = co_await is_archive_inside(cluster); is_own) co_return false;
   }
   // With no fingerprint only a run's id ties an archive to it, and a branch has files with its
   // original's id.
@@ -211,7 +298,9 @@ Task<StoresFound> enter_own_stores(Cluster& cluster) {
   const auto run = run_of_folder(seen);
   if (!cluster.settings().shares_stores || cluster.follows() || !run) co_return seen;
 
-  bool is_shared = co_await is_predecessors(cluster, seen, *run);
+  const Heir heir = co_await as_namesake(cluster, seen, *run);
+  if (heir == Heir::to_nothing) co_return co_await found_new_run(cluster, seen.outs.front().owner);
+  bool is_shared = heir == Heir::to_branch;
   const auto lacks_it = [&](const auto& store) { return store && !store->holds_run(*run); };
   if (std::ranges::any_of(seen.machines, lacks_it)) {
     const StoresFound named = seen;
@@ -222,9 +311,7 @@ Task<StoresFound> enter_own_stores(Cluster& cluster) {
     cluster.set_follows(!std::ranges::equal(named.machines, seen.machines, {}, owner, owner));
     if (last_owner(seen, *run) > last_owner(named, *run)) {
       is_shared = co_await is_copy(cluster, *run);
-      // A folder that seems moved may be a copy whose original was.
-      const std::optional<Manifest> newest = co_await newest_of(cluster, seen, *run);
-      is_shared |= newest && cluster.settings().is_too_lossy(*newest);
+      if (!is_shared) is_shared = co_await may_spoil_moved_original(cluster, seen, *run);
       // What lies under the folder's present name is of a folder that had the name before.
       entry.keeps_apart = std::ranges::any_of(named.machines, [&](const auto& store) {
         return lacks_it(store) && !store->manifests.empty();
@@ -272,9 +359,8 @@ Task<StoresFound> follow_archive(Cluster& cluster, StoresFound seen, SetId archi
   seen = co_await inspect_stores(cluster);
   // The machines may have more than was archived, which no visit has found fit.
   const std::vector<SetId> held = seen.checkpoints_of(run);
-  const bool keeps_result = co_await has_result(cluster, seen, *manifest);
-  if (!stage.is_finished && !keeps_result && stage.request == settings.asking.request &&
-      !marked_run(seen) && (held.empty() || held.front().step <= archived.step)) {
+  const bool is_next = co_await is_next_job(cluster, seen, *manifest);
+  if (is_next && !marked_run(seen) && (held.empty() || held.front().step <= archived.step)) {
     cluster.set_follows(!held.empty());
     co_return seen;
   }

@@ -17,11 +17,13 @@ bool is_dropped(py::handle outputs) {
   return outputs.ref_count() == 1 && std::ranges::any_of(items, is_dropped);
 }
 
-bool is_on_purpose(py::handle frame) {
-  return !frame || py::module_::import("sbx._outputs")
-                       .attr("makes_a_new_array")(frame.attr("f_code"), frame.attr("f_lineno"),
-                                                  frame.attr("f_lasti"))
-                       .cast<bool>();
+/// The frame, with the line and the offset of its present call.
+py::tuple call_of(py::handle frame) {
+  return py::make_tuple(frame, frame.attr("f_lineno"), frame.attr("f_lasti"));
+}
+
+bool has_overlooked_it(const py::tuple& call) {
+  return py::module_::import("sbx._outputs").attr("has_overlooked_it")(*call).cast<bool>();
 }
 
 Error lost_result() {
@@ -35,7 +37,10 @@ py::handle calling_frame() { return reinterpret_cast<PyObject*>(PyEval_GetFrame(
 
 int check_outputs(void* owned) try {
   const auto holder = py::reinterpret_steal<py::object>(static_cast<PyObject*>(owned));
-  if (!is_dropped(PyTuple_GET_ITEM(holder.ptr(), 0)) || is_on_purpose(calling_frame())) return 0;
+  const py::handle frame = calling_frame();
+  if (!frame || !is_dropped(PyTuple_GET_ITEM(holder.ptr(), 0)) ||
+      !has_overlooked_it(call_of(frame)))
+    return 0;
   raise(lost_result());
   return -1;
 } catch (py::error_already_set& error) {
@@ -46,9 +51,10 @@ int check_outputs(void* owned) try {
 /// Only the main thread takes pending calls. Tracing is dearer, but any thread has it.
 void check_by_tracing(const py::object& holder) {
   const py::handle frame = calling_frame();
-  if (is_on_purpose(frame)) return;
-  const py::cpp_function check([holder] {
-    if (is_dropped(PyTuple_GET_ITEM(holder.ptr(), 0))) throw lost_result();
+  if (!frame) return;
+  const py::cpp_function check([holder, call = call_of(frame)] {
+    if (is_dropped(PyTuple_GET_ITEM(holder.ptr(), 0)) && has_overlooked_it(call))
+      throw lost_result();
   });
   py::module_::import("sbx._outputs").attr("before_next_instruction")(frame, check);
 }

@@ -11,7 +11,8 @@ bool held_once(py::handle array);
 
 /// For the output of a call that is about to return: an array, or a list or tuple of them. If the
 /// program then has no way to read one of them, the call's line raises `sbx.Error`, unless it
-/// has made a new array itself. Keep the result, and not the outputs, if they must stay alive.
+/// has made a new array itself, or is compiled code's.
+/// Keep the result, and not the outputs, if they must stay alive.
 py::object refuse_if_dropped(py::handle outputs);
 
 }  // namespace sbx::python

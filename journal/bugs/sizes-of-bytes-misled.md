@@ -12,7 +12,7 @@ After a lost machine a long run of sbx-wave ended with 64. Its rows of energies 
 
 **Test.** `test_a_long_run_resumes_on_other_boxes`. **Open.** A client's log needs that word too (`log_taken_for_share`).
 
-## A share was taken for an array over the whole grid: `gather_share_is_shuffled`
+## A share was taken for an array over the whole grid: `gather_share_is_shuffled`, `share_taken_for_whole_grid`
 
 Eight ranks summed four complex frequencies over their boxes, which is 4 bytes for each node of the whole grid. After a lost machine the sums were 67% off, with exit code 0.
 

@@ -190,7 +190,7 @@ class Saver {
   bool needs_last_cut() const { return started_ && saves() && turn_.needs_last_cut(); }
   void save_cut(const Loop::Snapshot& own, Urgency urgency);
   /// Whether the client has yet to add this turn's output to one of these younger runs.
-  bool is_mid_turn(std::span<Saver* const> others);
+  bool is_mid_turn(std::span<Saver* const> others, bool in_doubt);
   void mark_aside();
   std::uint64_t new_mark() { return resumed_.incarnation.id + ++marks_; }
   void hold_for(const Turn& eldest, bool is_saved);

@@ -10,6 +10,11 @@ namespace {
 
 Task<> await_archive(Coordinator& coordinator) { co_await coordinator.archiver().drained(); }
 
+Task<> keep_way_back(Coordinator& coordinator) {
+  co_await coordinator.archiver().drained();
+  coordinator.archiver().partners().keep_cut_before();
+}
+
 }  // namespace
 
 Turn::Role Saver::agree_on_role(Urgency urgency) {
@@ -64,8 +69,13 @@ void Saver::save_cut(const Loop::Snapshot& own, Urgency urgency) {
   const bool has_last_cut = eldest.has_saved();
   if (!make_room(savers, urgency)) return fall_behind(own.moment.step);
 
-  const bool ends_mid_turn =
-      urgency == Urgency::last && this == &eldest && is_mid_turn(std::span(savers).subspan(1));
+  // A verdict that is saved in the middle of a turn cannot be resumed, so a doubt is not enough.
+  const bool is_ending =
+      urgency == Urgency::last || (urgency == Urgency::now && turn_.loop().position().is_last);
+  const bool ends_mid_turn = is_ending && this == &eldest &&
+                             is_mid_turn(std::span(savers).subspan(1), urgency == Urgency::last);
+  // The cut before must be whole in the archive too.
+  if (ends_mid_turn) session_.await(keep_way_back);
   // These may take test steps, and stop in them, so they come before anything has changed.
   std::vector<Loop::Snapshot> snapshots;
   for (Saver* saver : savers) {
@@ -99,10 +109,10 @@ void Saver::save_cut(const Loop::Snapshot& own, Urgency urgency) {
 }
 
 // A term of an image may leave some ranks' bytes as they were.
-bool Saver::is_mid_turn(std::span<Saver* const> others) {
+bool Saver::is_mid_turn(std::span<Saver* const> others, bool in_doubt) {
   bool is_owed = false;
   for (const Saver* other : others) {
-    const bool is_unexpected = other->everywhere(!other->turn_.expects_output());
+    const bool is_unexpected = other->everywhere(!other->turn_.expects_output(in_doubt));
     is_owed |= !is_unexpected && other->everywhere(!other->turn_.has_got_output());
   }
   return !everywhere(!is_owed);

@@ -37,8 +37,6 @@ void Saver::share_nest() {
 void Saver::await_outer_step() {
   if (!nest_.awaits_save || owes_save_) return;
   nest_.awaits_save = false;
-  // The next inner run then belongs to the next step, and no result of this one is to come.
-  if (nest_.come_before_step && !kept_.may_add_results()) kept_.release_commit();
   session_.await(drain);
 }
 
@@ -47,6 +45,9 @@ std::string Saver::settle_outer_runs() {
   for (const Turn* outer : turn_.outer_runs()) {
     if (!turn_.covers(*outer)) continue;
     Saver& saver = *outer->saver();
+    // This run then belongs to the outer one's next step, so the last has all its results.
+    if (saver.nest_.come_before_step && !saver.kept_.may_add_results())
+      saver.kept_.release_commit();
     saver.kept_.release_if_stepped();
     saver.session_.await(
         [&](Coordinator& coordinator) { return saver.settle_as_outer(coordinator); });

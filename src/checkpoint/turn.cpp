@@ -117,6 +117,7 @@ void Turn::note_save() {
 }
 
 void Turn::note_stepped() {
+  is_in_call_ = false;
   const auto runs = group();
   const bool looks = runs.size() > 1 && std::ranges::any_of(runs, [](const Turn* run) {
                        const auto at = run->loop_->position();
@@ -132,9 +133,9 @@ bool Turn::has_got_output() const {
   return output_.digest && output_.digest != loop_->digest_of_output();
 }
 
-bool Turn::expects_output() const {
+bool Turn::expects_output(bool in_doubt) const {
   // Not every turn need add to an image.
-  const bool may_come = output_.comes_after == 0 && loop_->position().has_bytes;
+  const bool may_come = in_doubt && output_.comes_after == 0 && loop_->position().has_bytes;
   return !has_ended_ && output_.digest && (may_come || output_.comes_after == output_.stepped);
 }
 
@@ -316,6 +317,7 @@ void Turn::note_place(const std::vector<Turn*>& group, std::int64_t previous_cal
 
 void Turn::note_call() {
   if (!is_live_) return;
+  is_in_call_ = true;
   const std::int64_t previous = std::exchange(last_call_, ++thread_->clock);
   if (first_call_ == 0) {
     first_call_ = last_call_;
@@ -425,7 +427,8 @@ Turn::Role Turn::role(bool is_forced) {
   const bool is_boundary = order.front()->loop_->position().is_driven
                                ? order.front() == this && streak_ == 1
                                : order.back() == this && streak_ == longest_streak_;
-  if ((order.size() > 1 && !is_boundary) || !are_between_steps) return Role::wait;
+  // `audit` and `finish` may come anywhere in a turn.
+  if ((order.size() > 1 && !(is_boundary && is_in_call_)) || !are_between_steps) return Role::wait;
   return covers(eldest) ? Role::cut : Role::aside;
 }
 

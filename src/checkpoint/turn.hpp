@@ -68,7 +68,10 @@ class Turn {
   /// That call returns to the client.
   void note_stepped();
   /// That call has found the pass at its end.
-  void note_end() { has_ended_ = true; }
+  void note_end() {
+    has_ended_ = true;
+    is_in_call_ = false;
+  }
   /// The run is back at its first step, with those of `alternating()` or without any.
   void note_second_pass(bool with_partners);
   /// An exception has ended the run.
@@ -109,8 +112,9 @@ class Turn {
   /// Whether the run's `Bytes` or results have changed since the group's last step, which shows
   /// that the client has added that turn's output.
   [[nodiscard]] bool has_got_output() const;
-  /// Whether they changed at this point of the turn before, or are `Bytes` that it left alone.
-  [[nodiscard]] bool expects_output() const;
+  /// Whether they changed at this point of the turn before, or if `in_doubt`, are `Bytes` that it
+  /// left alone.
+  [[nodiscard]] bool expects_output(bool in_doubt) const;
   /// Whether any run of the thread has begun and not ended.
   [[nodiscard]] bool is_any_live() const {
     return std::ranges::any_of(thread_->runs, &Turn::is_live_);
@@ -229,6 +233,7 @@ class Turn {
   bool began_at_first_step_ = false;  ///< As of its first call.
   bool is_old_ = false;
   bool is_live_ = false;
+  bool is_in_call_ = false;  ///< Of `step` or `end_step`.
   bool has_ended_ = false;
   bool has_met_a_save_ = false;  ///< The group has saved since this run's last step.
   bool has_lost_partner_ = false;

@@ -46,7 +46,10 @@ def outputs_that_are_copies() -> None:
             finally:
                 plan.finish()
 
+        alias, plans = plan.exchange, [plan]
         calls: list[Callable[[NDArray[Any]], None]] = [
+            lambda out: alias(u, out.ravel()),
+            lambda out: plans[0].exchange(u, out.ravel()),
             lambda out: plan.exchange(u, out.ravel()),
             lambda out: plan.exchange(u, np.ascontiguousarray(out)),
             overlapped,
@@ -67,6 +70,9 @@ def outputs_that_are_copies() -> None:
         laplacian.apply(
             [u],
             [np.zeros(ROWS.extent)])
+        # Compiled code, as these iterators are, frees its own array before it returns.
+        compiled = map(laplacian.apply, [u], map(np.negative, [u]))
+        list(compiled)
         with pytest.raises(sbx.Error, match="nothing refers to"):
             plan.exchange(u, u.copy())
         run.finish()

@@ -490,7 +490,7 @@ def test_an_array_that_is_kept_after_the_end_outlives_two_disks(tmp_path: Path) 
     start(program, tmp_path, "recall", machines=4)
 
 
-@pytest.mark.parametrize("frames, first", [("none", "3"), ("groups", "3"), ("after the shot", "2")])
+@pytest.mark.parametrize("frames, first", [("none", "3"), ("groups", "2"), ("after the shot", "2")])
 def test_a_stop_in_an_inner_run_keeps_the_outer_steps(
         tmp_path: Path, frames: str, first: str) -> None:
     program = """
@@ -521,6 +521,27 @@ def test_a_stop_in_an_inner_run_keeps_the_outer_steps(
     for store in tmp_path.glob("model/store-*"):
         shutil.rmtree(store)
     start(program, tmp_path, frames, first)
+
+
+def test_a_stop_in_an_inner_run_loses_no_array_that_was_kept_after_end_step(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run("model", steps=2) as run:
+        run.protect_field("u", u, *where)
+        for n in range(run.restore(), 2):
+            if words and n == 1:
+                os.kill(os.getpid(), signal.SIGTERM)
+            with open_run(f"shot{n}") as shot:
+                v = np.zeros_like(u)
+                shot.protect_field("v", v, *where)
+                shot.solve(lambda n: np.add(v, 1, out=v), lambda: float(np.sum(v * v)))
+            u += v
+            run.end_step()
+            run.keep(f"model{n}", u, *where)
+        run.finish()
+        run.recall("model0", u, *where)
+        assert (u == 20).all()"""
+    start(program, tmp_path, "stop", code=75)
+    start(program, tmp_path)
 
 
 def test_a_halt_tells_the_launcher_whose_disk_has_failed(tmp_path: Path) -> None:

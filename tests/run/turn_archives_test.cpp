@@ -99,6 +99,34 @@ TEST(EldestsArchive, FitsThatOfAWindowThatEndedAfterItsLastSave) {
   }
 }
 
+TEST(EldestsArchive, KeepsTheCutBeforeAnEndInTheMiddleOfATurn) {
+  constexpr std::int64_t kLast = 15;
+  const Program program = [](Job& job) {
+    job.has_archives = true;
+    Counter& a = job.make("a", kEvery, kLast).begin();
+    Counter& b = job.make("b", kEvery, kLast + 2).begin();
+    while (b.run.step()) {
+      if (a.run.steps_done() < kLast) a.run.step();
+      if (a.run.steps_done() == kLast) a.run.finish();
+      job.pass();
+      b.image += 1;
+    }
+    b.run.finish();
+    return b.image;
+  };
+  for (const bool is_wiped : {false, true}) {
+    const Folder folder;
+    drop(program, folder, kLast);
+    on_first_rank([&] {
+      for (const char* name : {"a", "b"}) {
+        if (is_wiped) fs::remove_all(folder.path / name);
+      }
+    });
+    EXPECT_THROW(resumed(program, folder)(), Error);  // It takes both back.
+    EXPECT_EQ(resumed(program, folder)(), kLast + 2);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Run, TurnArchives, testing::Values("a", "b"));
 
 }  // namespace

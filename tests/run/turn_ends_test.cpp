@@ -99,6 +99,40 @@ TEST(TurnEnds, AnEldestThatEndsEarlyHasItsLastTermSavedWithTheNextStep) {
   expect_the_same_after_drops(program, {kShort + 3});
 }
 
+// It is lossy, so its verdict saves too.
+TEST(TurnEnds, AnEldestThatStepsFirstIsNotCutInItsFinish) {
+  const auto start = [](const Folder& folder, std::int64_t last, bool finishes) {
+    Job job{folder.path};
+    Oscillators a(
+        {.steps = kShort,
+         .compress = Compress::always,
+         .checkpoint = {.folder = folder.path / "a", .fingerprint = "a", .every_steps = 5},
+         .progress = nullptr},
+        {.last_step = kShort});
+    Counter& b = job.make("b", 1000, kLong).begin();
+    while (b.run.steps_done() < kLong) {
+      if (a.run.steps_done() < kShort) a.run.step();
+      b.run.step();
+      if (b.run.steps_done() == kShort) finishes ? a.run.finish() : void(a.run.audit());
+      if (b.run.steps_done() == last) break;
+      b.image += 1;
+    }
+    return b.image;
+  };
+  for (const bool finishes : {true, false}) {
+    for (const std::int64_t last : {kShort, kShort + 3}) {
+      const Folder folder;
+      start(folder, last, finishes);
+      try {
+        EXPECT_EQ(start(folder, -1, true), kLong);
+      } catch (const Error& error) {
+        EXPECT_EQ(error.exit(), Exit::halted);  // It takes both back.
+        EXPECT_EQ(start(folder, -1, true), kLong);
+      }
+    }
+  }
+}
+
 TEST(TurnEnds, AYoungerRunsFinishCountsFromTheEldestsNextStep) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 1000, kLong).begin();

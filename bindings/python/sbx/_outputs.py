@@ -1,6 +1,7 @@
 """Finds an output that is a copy which the program has overlooked, and not one that it throws away
 on purpose."""
 
+import collections
 import dis
 import functools
 import sys
@@ -9,16 +10,50 @@ from types import CodeType, FrameType
 from typing import Any
 
 NEW_ARRAYS = {"empty", "empty_like", "zeros", "zeros_like"}
+WRITERS = {"apply", "backward", "exchange", "forward", "recall", "start"}
 
 
 @functools.lru_cache(maxsize=256)
-def makes_a_new_array(code: CodeType, line: int, offset: int) -> bool:
-    """Whether the call at `offset`, which starts in `line`, has such a function among its words."""
+def words_of_call(code: CodeType, line: int, offset: int) -> list[dis.Instruction]:
+    """Those of the call at `offset`, which starts in `line`."""
     lines = [(at, number) for at, number in dis.findlinestarts(code) if number and at <= offset]
     earlier = max((at for at, number in lines if number < line), default=-1)
     first = min((at for at, _ in lines if at > earlier), default=offset)
-    return any(first <= word.offset <= offset and word.opcode in dis.hasname
-               and word.argval in NEW_ARRAYS for word in dis.get_instructions(code))
+    return [word for word in dis.get_instructions(code) if first <= word.offset <= offset]
+
+
+def is_a_writer(value: object) -> bool:
+    value = value.func if isinstance(value, functools.partial) else value
+    if not callable(value) or getattr(value, "__name__", None) not in WRITERS:
+        return False
+    owners = value, getattr(value, "__self__", None), getattr(value, "__objclass__", None)
+    return any(getattr(owner, "__module__", None) == "sbx._native" for owner in owners)
+
+
+def calls_sbx(frame: FrameType, words: list[dis.Instruction]) -> bool:
+    """Whether they name a method that writes an output, under any name. If they name compiled code
+    instead, that has had its own variable for the array, and has used it before it returned."""
+    variables = collections.ChainMap(frame.f_locals, frame.f_globals)
+    value: object = None
+    for word in words:
+        if word.opname in ("LOAD_ATTR", "LOAD_METHOD"):
+            if value is None and word.argval in WRITERS:
+                return True
+            value = None if value is None else getattr(value, word.argval, None)
+        elif word.opname.startswith("LOAD_") and word.opcode not in dis.hasconst:
+            value = variables.get(word.argval)
+        elif word.opname not in ("PUSH_NULL", "EXTENDED_ARG"):
+            value = None
+        if is_a_writer(value):
+            return True
+    return False
+
+
+def has_overlooked_it(frame: FrameType, line: int, offset: int) -> bool:
+    """For a call after which nothing refers to an output."""
+    words = words_of_call(frame.f_code, line, offset)
+    makes_it = any(word.opcode in dis.hasname and word.argval in NEW_ARRAYS for word in words)
+    return not makes_it and calls_sbx(frame, words)
 
 
 def before_next_instruction(frame: FrameType, check: Callable[[], None]) -> None:

@@ -35,14 +35,15 @@ struct Inventory {
   std::vector<SetId> manifests;
   std::vector<SetId> lists;
   std::vector<PieceId> pieces;
-  std::vector<SetId> vetoes;  ///< Checkpoints of a cut that another run could not read.
-  bool has_gate = false;      ///< After a claim: whether the disk had room for it.
+  std::vector<SetId> vetoes;         ///< Checkpoints of a cut that another run could not read.
+  std::vector<std::string> damaged;  ///< Of the roster and the mark.
+  bool has_gate = false;             ///< After a claim: whether the disk had room for it.
 
   /// Whether it has a manifest of that `Incarnation::run`.
   bool holds_run(std::uint64_t run) const;
   static auto fields(auto& s) {
     return std::tie(s.owner, s.start, s.archive, s.mark, s.manifests, s.lists, s.pieces, s.vetoes,
-                    s.has_gate);
+                    s.damaged, s.has_gate);
   }
 };
 
@@ -93,6 +94,16 @@ struct Digest {
   bool operator==(const Digest&) const = default;
 };
 
+/// Where a store lies, whatever it is called.
+struct Location {
+  std::string path;  ///< With no links in it. Empty if it does not exist.
+  /// Of the nearest folder that exists. Machines that share the store see the same.
+  std::string stamp;
+  /// False for a copy, and nothing if no inode was noted in it. See `Store::note_inode`.
+  std::optional<bool> is_original;
+  static auto fields(auto& s) { return std::tie(s.path, s.stamp, s.is_original); }
+};
+
 /// For a machine that finds its store in use by another.
 Error shared_by_machines(const Path& root);
 
@@ -104,6 +115,8 @@ class Store {
 
   FileSystem& files() const { return *files_; }
 
+  /// The latest incarnation to have claimed it.
+  std::optional<Incarnation> owner() const;
   Inventory inventory() const;
   /// At most `count` bytes.
   Buffer read(const std::string& name, std::int64_t offset, std::int64_t count) const;
@@ -146,6 +159,10 @@ class Store {
   void note_tenant(const std::string& line) const;
   /// That list, or an empty text.
   std::string tenants() const;
+  /// Notes which folder on its disk the root is, unless that is noted and not to be replaced. A
+  /// move keeps that, and a copy does not.
+  void note_inode(std::uint64_t nonce, bool replaces) const;
+  Location locate() const;
   /// Whether the log shows files deleted after a run's end, which is how 0.2 erased frames then.
   /// Nothing if it shows no end.
   std::optional<bool> erased_after_end() const;
@@ -158,7 +175,6 @@ class Store {
  private:
   /// Those that have a folder, the latest first.
   std::vector<Incarnation> holders() const;
-  std::optional<Incarnation> owner() const;
   /// Gives the file's path to `call`. If it is gone, that tries the folders of earlier owners.
   template <class Call>
   auto with_file(const std::string& name, const Call& call) const;
@@ -170,6 +186,13 @@ class Store {
   void create() const;
   void take_over() const;
   Inventory open() const;
+  /// The same after the gate has gone.
+  Inventory reopen() const;
+  /// Makes a file in the gate, and the gate again if need be.
+  template <class Write>
+  void in_gate(const Write& write) const;
+  std::string inode_line() const;
+  std::optional<bool> is_original() const;
   /// Of a file in the root, or empty.
   std::string text_of(const std::string& name) const;
   /// By name, from the records in all folders.

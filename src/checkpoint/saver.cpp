@@ -88,6 +88,7 @@ Restored Saver::restore() {
   const Resumption& found = resumed_;
   started_ = true;
   step_ = saved_step_ = committed_step_ = found.step;
+  gauge_.saved(found.step);
   tally_.ratio = found.ratio;
   last_begun_s_ = now_s();
   if (saves()) interval_ = Interval(options_.every_s, found.failed.count, found.failed.fruitless);
@@ -403,7 +404,6 @@ Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
   resumed_.restarts = coordinator.restarts();
   resumed_.has_passed_over = coordinator.has_passed_over();
   if (const auto& newest = coordinator.newest()) {
-    gauge_.saved(newest->id().step);
     resumed_.step = newest->id().step;
     resumed_.summary = newest->summary;
     resumed_.cut = newest->summary.cut;

@@ -3,6 +3,9 @@
 
 #include <memory>
 
+#include "base/environment.hpp"
+#include "checkpoint/format/names.hpp"
+#include "checkpoint/format/records.hpp"
 #include "cli/command.hpp"
 #include "launch/local_job.hpp"
 #include "launch/net/address.hpp"
@@ -74,6 +77,23 @@ std::string read_secret(const std::string& path) {
                           path, kLeastSecretBytes));
 }
 
+/// A roster names the archive for as long as that may lack a save.
+launch::AtStake left_in(const std::filesystem::path& store) {
+  const auto is_manifest = [](const auto& path) { return path.extension() == ".manifest"; };
+  for (const auto& path : launch::list_tree(store)) try {
+      if (path.filename() != checkpoint::kRosterName) continue;
+      const std::string bytes = launch::read_file(path);
+      const auto roster = checkpoint::unseal<checkpoint::Roster>(std::as_bytes(std::span(bytes)));
+      if (!roster.archive.empty() &&
+          std::ranges::any_of(launch::list_tree(path.parent_path()), is_manifest)) {
+        return launch::AtStake::checkpoint;
+      }
+    } catch (const Error&) {
+      continue;  // Other machines have copies.
+    }
+  return launch::AtStake::nothing;
+}
+
 Action define_node(CLI::App& app) {
   struct Arguments {
     launch::NodeOptions options;
@@ -104,6 +124,7 @@ Action define_node(CLI::App& app) {
     if (options.machine.empty()) options.machine = given->self;
     options.program = program_to_run();
     options.secret = read_secret(given->secret_file);
+    options.at_stake = left_in(options.store);
     return launch::run_node(options);
   };
 }
@@ -137,7 +158,10 @@ Action define_run(CLI::App& app) {
 Action define_supervise(CLI::App& app) {
   const auto limits = std::make_shared<launch::RetryLimits>();
   add_limits(app, *limits);
-  return [limits] { return launch::supervise(program_to_run(), *limits); };
+  return [limits] {
+    return launch::supervise(program_to_run(), *limits,
+                             left_in(base::environment_text("SBX_STORE")));
+  };
 }
 
 Action define_shepherd(CLI::App& app) {

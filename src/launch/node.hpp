@@ -17,6 +17,7 @@ struct NodeOptions {
   std::vector<std::string> program;
   /// Other nodes write to the same terminal. Only one tells of a restart, and none of the end.
   bool quiet = false;
+  AtStake at_stake = AtStake::nothing;  ///< By what earlier jobs have left in the store.
 };
 
 /// Takes part in the job until it ends, and returns the exit code.

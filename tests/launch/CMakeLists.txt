@@ -73,5 +73,5 @@ sbx_fuzzer(vote_file_fuzz SOURCES ../fuzz/vote_file_fuzz.cpp LINK sbx_launch)
 sbx_pytest(test_launch_run.py test_launch_nodes.py test_launch_supervise.py test_launch_codes.py
   test_launch_host.py test_launch_stops.py)
 if(SBX_PYTHON)
-  sbx_pytest(test_launch_side_by_side.py)
+  sbx_pytest(test_launch_runs.py)
 endif()

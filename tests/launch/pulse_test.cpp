@@ -90,6 +90,8 @@ TEST(Pulse, AStopWaitsOnlyUntilARestartHasResumedTheRunAtStake) {
   launch::PulseSample sample{.in_run = true, .position = {.runs = 1, .saved_step = 200}};
   sample.has_waiting_run = true;
   EXPECT_FALSE(launch::awaits_run(launch::AtStake::checkpoint, sample));
+  EXPECT_EQ(launch::at_stake(launch::AtStake::nothing, sample, sample.position),
+            launch::AtStake::checkpoint);
   sample.position.complete = true;
   EXPECT_TRUE(launch::awaits_run(launch::AtStake::checkpoint, sample));
 }

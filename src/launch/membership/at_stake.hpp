@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <csignal>
 #include <cstdint>
 
@@ -25,18 +26,21 @@ enum class AtStake : std::uint8_t {
 [[nodiscard]] inline AtStake at_stake(AtStake before, const PulseSample& sample,
                                       const Position& reached) {
   if (sample.archive_is_behind) return AtStake::result;
-  if (!sample.has_stepped) return before;
+  if (!sample.has_stepped) {
+    const bool has_resumed = sample.has_waiting_run && reached.saved_step > 0 && !reached.complete;
+    return has_resumed ? std::max(before, AtStake::checkpoint) : before;
+  }
   // An outer Run waits for the inner ones of its first step, and may have resumed a checkpoint.
   if (!sample.owes_archive) return sample.has_waiting_run ? AtStake::checkpoint : AtStake::nothing;
   return reached.saved_step > 0 ? AtStake::checkpoint : AtStake::steps;
 }
 
-/// Whether a stop must wait for the Run at stake. Any that a restart opens before it has finished,
-/// or has no archive. A stop in its checks archives what it has resumed.
+/// Whether a stop must wait for the Run at stake. Any that a start opens before it has finished. A
+/// stop in its checks archives what it has resumed.
 [[nodiscard]] inline bool awaits_run(AtStake at_stake, const PulseSample& sample) {
-  const bool has_resumed =
-      sample.has_waiting_run && sample.position.saved_step > 0 && !sample.position.complete;
-  return at_stake == AtStake::checkpoint && !sample.has_stepped && !has_resumed;
+  const bool has_begun = sample.position.saved_step > 0 || !sample.phase.empty();
+  return at_stake == AtStake::checkpoint && !sample.has_stepped && !sample.misses_holders &&
+         (!has_begun || sample.position.complete);
 }
 
 }  // namespace sbx::launch

@@ -90,6 +90,16 @@ TEST(Endings, AStopThatCannotReachTheArchiveHasFailed) {
   alone.expect_exits(70, 30s);
 }
 
+TEST(Endings, AStopAfterARebootHasFailedIfTheStoresHoldMoreThanTheArchive) {
+  Running cluster(3);
+  for (const MemberId member : {0, 1, 2}) cluster.crash(member);
+  cluster.left_at_stake = AtStake::checkpoint;
+  cluster.boot(0);
+  cluster.run_for(1s);
+  cluster.request_stop(0);
+  cluster.expect_exits(70, 30s);
+}
+
 TEST(Endings, ANodeThatLingersEndsTheJobIfMostComeBackWithAnotherEnvironment) {
   for (const int restarted : {1, 2}) {
     for (const int environment : {0, 1}) {

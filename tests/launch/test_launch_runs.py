@@ -1,15 +1,16 @@
-"""Runs side by side under mpirun, which kills every rank at the first abort."""
+"""Stops of real runs: side by side, and before a job has opened one."""
 import os
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from tests.launch.nodes import PATIENCE_S, SBX
+from tests.launch.nodes import PATIENCE_S, SBX, wait_for
 from tests.launch.test_launch_supervise import MPIRUN
 from tests.support.mpirun import BUILD, PYTHON, needs_open_mpi
 
 pytestmark = needs_open_mpi
+# mpirun kills every rank at the first abort.
 # Rank 0's run stops. Rank 1's stands in its fifth step until rank 0 has begun to leave MPI.
 PROGRAM = """if True:
     import os, signal, sys, time, numpy as np, sbx
@@ -56,3 +57,48 @@ def test_the_first_run_to_stop_waits_for_those_that_get_on(
                           timeout=PATIENCE_S)
     assert [any(tmp_path.glob(f"archive{rank}/**/*.manifest")) for rank in (0, 1)] == archived
     assert done.returncode == code
+
+
+# The first job saves while a file stands in its archive's way. The second waits before its run.
+LEFT_BEHIND = """if True:
+    import os, shutil, signal, time, numpy as np, sbx
+    from pathlib import Path
+    from mpi4py import MPI
+    u = np.zeros((1, 8, 8))
+    Path("starting").touch()
+    while not Path("go").exists():
+        time.sleep(0.01)
+
+    def after_step(step):
+        if step == 5:
+            shutil.rmtree("shared")
+            Path("shared").touch()
+            os.kill(os.getpid(), signal.SIGUSR1)
+        time.sleep(0.005)
+
+    with sbx.exit_on_error(), sbx.Run(
+            MPI.COMM_WORLD, steps=20_000, compress="lossless", progress=False, checkpoint_copies=1,
+            checkpoint_folder="out", checkpoint_archive=Path("shared/archive").absolute()) as run:
+        run.protect_field("u", u, u.shape, ((0, 0, 0), u.shape))
+        run.solve(sources=lambda n: [1.0], advance=lambda a: np.add(u, a[0], out=u),
+                  energy=lambda: float(np.sum(u * u)), after_step=after_step)
+"""
+
+
+@pytest.mark.parametrize("launcher", [["supervise", "--", *MPIRUN[:5], "-n", "1"],
+                                      "run --machines 1 --ranks 1 --store store --".split()])
+def test_a_stop_before_the_run_archives_what_the_last_job_could_not(
+        tmp_path: Path, launcher: list[str]) -> None:
+    command = [str(SBX), *launcher, str(PYTHON), "-c", LEFT_BEHIND]
+    environment = os.environ | {"PYTHONPATH": str(BUILD / "python"), "SBX_STORE": "store"}
+    (tmp_path / "shared").mkdir()
+    (tmp_path / "go").touch()
+    assert subprocess.call(command, cwd=tmp_path, env=environment, timeout=PATIENCE_S) == 70
+    for name in ("shared", "go", "starting"):
+        (tmp_path / name).unlink()
+    with subprocess.Popen(command, cwd=tmp_path, env=environment) as job:
+        wait_for((tmp_path / "starting").exists)
+        job.terminate()
+        (tmp_path / "go").touch()
+        assert job.wait(PATIENCE_S) == 75
+    assert any(tmp_path.glob("shared/**/*.manifest"))

@@ -3,6 +3,8 @@
 #include <dlfcn.h>
 #include <link.h>
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <string_view>
 
@@ -15,6 +17,7 @@ namespace {
 [[gnu::tls_model("initial-exec")]] thread_local exchange::StepCalls* step = nullptr;
 std::atomic<bool> run_began;
 std::atomic<bool> added_noise;
+bool any_thread_may_call = false;
 
 class ForRuns final : public exchange::Preload {
  public:
@@ -29,14 +32,30 @@ int is_libsbx(dl_phdr_info* library, std::size_t /*size*/, void* /*state*/) {
   return std::string_view(library->dlpi_name).find("/libsbx.so") != std::string_view::npos ? 1 : 0;
 }
 
-/// In `omp single` or a task, the run's thread may make a call on some ranks and not on others.
-/// All ranks must treat it alike, and they share only that they are in a parallel region.
-bool may_be_any_thread() {
+/// There even a vote that all ranks win may be luck, as in `omp single`.
+bool in_omp_region() {
   static auto* const omp_level = reinterpret_cast<int (*)()>(dlsym(RTLD_DEFAULT, "omp_get_level"));
-  if (omp_level == nullptr || omp_level() == 0) return false;
-  int threads = MPI_THREAD_SINGLE;
-  MPI_Query_thread(&threads);
-  return threads > MPI_THREAD_FUNNELED;
+  return omp_level != nullptr && omp_level() > 0;
+}
+
+void await(MPI_Request& request) {
+  if (step != nullptr) return step->wait(request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
+/// The bits that any of the callers has set.
+int combine(int own, MPI_Comm comm, int peer) {
+  int others = 0;
+  std::array<MPI_Request, 2> requests{MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+  if (peer == MPI_PROC_NULL) {
+    MPI_Iallreduce(&own, &others, 1, MPI_INT, MPI_BOR, comm, requests.data());
+  } else {
+    // Any tag will do, since the earlier messages of the pair have all been received.
+    MPI_Irecv(&others, 1, MPI_INT, peer, 0, comm, requests.data());
+    MPI_Isend(&own, 1, MPI_INT, peer, 0, comm, &requests[1]);
+  }
+  std::ranges::for_each(requests, await);
+  return own | others;
 }
 
 }  // namespace
@@ -53,7 +72,30 @@ bool yields_to_runs() {
 
 void note_noise() { added_noise = true; }
 
-bool in_step() { return step != nullptr && !may_be_any_thread(); }
+void agree_on_threads() {
+  int level = MPI_THREAD_SINGLE;
+  MPI_Query_thread(&level);
+  MPI_Allreduce(MPI_IN_PLACE, &level, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+  any_thread_may_call = level > MPI_THREAD_FUNNELED;
+}
+
+bool may_be_in_step() { return step != nullptr || any_thread_may_call; }
+
+// A pool may give a call to the run's thread on some ranks and to a worker on others. A worker
+// cannot tell, so calls outside a step must vote too.
+bool in_step(MPI_Comm comm, int peer) {
+  if (!any_thread_may_call) return step != nullptr;
+  Known* known = Known::of(comm);
+  if (known == nullptr) return false;
+  bool& is_closed = known->is_closed(comm, peer);
+  if (is_closed) return false;
+  constexpr int kInside = 1;
+  constexpr int kOutside = 2;
+  const int votes = combine(step != nullptr && !in_omp_region() ? kInside : kOutside, comm, peer);
+  // A run knows a call by its place in the step, so it must not see some of them by chance.
+  is_closed = votes == (kInside | kOutside);
+  return votes == kInside;
+}
 
 bool run_takes(const Call& call, int bytes_hold) {
   const Known* known = Known::of(call.comm);

@@ -38,6 +38,16 @@ def test_a_run_extended_on_other_ranks_has_no_gap_or_repeat(tmp_path: Path) -> N
     assert "the store holds step 230" in refusal(start(run, out, [1, 1, 1], stores, steps=200))
 
 
+def test_a_long_run_resumes_on_other_boxes(tmp_path: Path) -> None:
+    """By then a rank's rows of energies have more bytes than its box has values."""
+    run = write_run(tmp_path, small_shot(
+        grid=[8, 8, 4], steps=2500, checkpoint_every_s=600, boundary={"kind": "periodic"},
+        sources=[{"position_m": [0.0] * 3, "peak_hz": 15.0, "delay_s": 0.09, "amplitude": 1e9}],
+        receivers_m=[]))
+    solve(run, tmp_path / "out", [4], layout="slabs")
+    assert summary(solve(run, tmp_path / "out", [4], layout="pencils"))["first_step"] == 2500
+
+
 @pytest.mark.parametrize("compress", ["off", "always"])
 def test_results_survive_the_first_machine(tmp_path: Path, compress: str) -> None:
     run = write_run(tmp_path, small_shot(compress=compress, **SAVING))
@@ -189,11 +199,13 @@ def test_only_results_that_are_missing_or_changed_are_written_again(tmp_path: Pa
 
     before = times()
     (out / "traces.sgy").unlink()
-    next(out.glob("state_50.npy" if limit_gb == 1 else "state_50.*.parts/1.npy")).write_text("cut")
+    file = "state_{}.npy" if limit_gb == 1 else "state_{}.*.parts/1.npy"
+    next(out.glob(file.format(50))).write_text("cut")
+    np.load(next(out.glob(file.format(100))), mmap_mode="r+")[...] *= 2
     solve(run, out, [2, 1])
     assert exact_outputs(out) == truth
     assert {name for name, at in times().items() if at != before[name]} == {"traces.sgy",
-                                                                            "state_50"}
+                                                                            "state_50", "state_100"}
 
 
 def test_a_receipt_does_not_hold_for_the_steps_of_another_store(tmp_path: Path) -> None:

@@ -18,6 +18,4 @@ nor as a whole failure.
 **Cost.** A survey that crashes after exactly one shot at each start gives up after over 30 such starts in a row. A nameless `Run` with
 checkpoints off that always crashes after its end is tried as often.
 
-**What is left.** A program with two or more `Run`s a start, all named after the time, is still retried without end
-(`new_folders_each_start`). It looks like a survey
-that skips its finished shots and leaks memory, which must go on.
+Programs with two or more `Run`s a start were [mended later](progress_by_results.md).

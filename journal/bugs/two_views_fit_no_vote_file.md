@@ -4,7 +4,7 @@ A model read this in the code of 0.4. A unit test showed it.
 
 **Cause.** Two views have eight sets of members, of up to 4 KiB each, and a half of the file has 32 KiB. A node could then sync no vote.
 
-**Fix.** Such a record goes into one of two places of 64 KiB after the halves, as format 5. All others are written as before.
+**Fix.** Such a record goes into one of two places of 64 KiB after the halves. The file's format is now 5.
 
 **Test.** `VoteFile.HoldsTwoViewsOfTheMostMembers`.
 

@@ -433,7 +433,7 @@ Task<> Saver::commit(Coordinator& coordinator, std::optional<SetId> id, bool cou
         *id, items_.saved(), {moment.ledger, moment.energy, {}, cut, items_.spectra().to_save()},
         std::move(series));
     last_save_failed_ = !co_await work;
-    if (!last_save_failed_ && counts) gauge_.saved(moment.step);
+    if (!last_save_failed_ && counts) gauge_.made_save(moment.step);
   } else {
     auto work = coordinator.fail(moment.step, "the state holds NaN or Inf");
     co_await work;

@@ -181,7 +181,7 @@ void Saver::complete_cut(const Shares& shares) {
   if (!has_saved()) return;
   for (const auto& share : shares) {
     if (share->saver == nullptr) continue;
-    share->saver->gauge_.saved(share->saver->saved_step_);
+    share->saver->gauge_.made_save(share->saver->saved_step_);
     share->saver->session_.enqueue([](Coordinator& coordinator) { return coordinator.confirm(); });
   }
 }

@@ -19,7 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kHalfBytes = 32768;
-/// A record that fits no half goes into one of two places after them, as format 5. Each has room
+/// A record that fits no half goes into one of two places after them. Each has room
 /// for two views of 32,768 members, and the texts.
 constexpr std::size_t kWideBytes = 2 * kHalfBytes;
 constexpr std::array<std::size_t, 4> kPlaces{0, kHalfBytes, kWideBytes, 2 * kWideBytes};
@@ -27,8 +27,8 @@ constexpr std::array<std::size_t, 4> kPlaces{0, kHalfBytes, kWideBytes, 2 * kWid
 constexpr std::uint64_t kFormat1 = 0x0165746f76786273;
 constexpr std::uint64_t kFormat2 = 0x0265746f76786273;
 constexpr std::uint64_t kFormat3 = 0x0365746f76786273;
-constexpr std::uint64_t kFormat = 0x0465746f76786273;
-constexpr std::uint64_t kWideFormat = 0x0565746f76786273;
+constexpr std::uint64_t kFormat4 = 0x0465746f76786273;
+constexpr std::uint64_t kFormat = 0x0565746f76786273;
 
 struct Half {
   std::uint64_t format = kFormat;
@@ -38,26 +38,30 @@ struct Half {
   static auto fields(auto& self) { return std::tie(self.format, self.checksum, self.votes); }
 };
 
-/// Format 3 lacks only a verdict's steps and an ending's job. From the ones before it only the
-/// round matters, since incarnations must go on growing.
+/// Format 4 lacks a position's last three fields. Format 3 also lacks a verdict's steps, a view's
+/// start and an ending's job. From the ones before it only the round matters, since incarnations
+/// must go on growing.
 Votes migrate(std::span<const std::byte> bytes, std::uint64_t format) {
   base::ByteReader in(bytes, "vote file");
   const auto read = [&in](auto&... field) { (wire::Serial::read(in, field), ...); };
   const auto read_view = [&](View& view) {
     Position& best = view.best;
     read(view.round, view.active, view.unanimous, view.widened, best.runs, best.run, best.step,
-         best.saved_step, best.complete, view.strikes, view.cause, view.job, view.suspects,
-         view.drained, view.drained_for, view.failed_rank, view.rank_failures, view.proven,
-         view.proven_only);
+         best.saved_step, best.complete);
+    if (format == kFormat4) read(best.verdict_step, best.saved_verdict_step);
+    read(view.strikes, view.cause, view.job, view.suspects, view.drained, view.drained_for,
+         view.failed_rank, view.rank_failures, view.proven, view.proven_only);
+    if (format == kFormat4) read(view.started_at);
   };
   const auto read_ending = [&](Ending& ending) {
     read(ending.round, ending.exit_code, ending.cause, ending.quote, ending.view);
+    if (format == kFormat4) read(ending.job);
   };
   Votes votes;
   Record& record = votes.record;
   read(votes.serial, votes.member, votes.members, votes.command, votes.self, votes.scratch,
        record.promised);
-  if (format != kFormat3) return votes;
+  if (format < kFormat3) return votes;
   read(record.voted, record.proposal.round);
   read_ending(record.proposal.ending);
   read_view(record.proposal.view);
@@ -65,7 +69,7 @@ Votes migrate(std::span<const std::byte> bytes, std::uint64_t format) {
   read_ending(record.ending);
   read(record.finished);
   for (Ending* ending : {&record.proposal.ending, &record.ending}) {
-    if (ending->view == record.view.id()) ending->job = record.view.job;
+    if (format == kFormat3 && ending->view == record.view.id()) ending->job = record.view.job;
   }
   in.expect_end();
   return votes;
@@ -75,10 +79,10 @@ std::optional<Votes> parse_half(std::span<const std::byte> bytes) try {
   base::ByteReader in(bytes, "vote file");
   Half half;
   wire::Serial::read(in, half);
-  const std::array known{kFormat1, kFormat2, kFormat3, kFormat, kWideFormat};
+  const std::array known{kFormat1, kFormat2, kFormat3, kFormat4, kFormat};
   if (std::ranges::count(known, half.format) == 0) return std::nullopt;
   if (half.checksum != base::checksum(half.votes)) return std::nullopt;
-  auto votes = half.format >= kFormat ? wire::decode<Votes>(half.votes, "vote file")
+  auto votes = half.format == kFormat ? wire::decode<Votes>(half.votes, "vote file")
                                       : migrate(half.votes, half.format);
   if (!votes.record.fits(votes.members)) return std::nullopt;
   return votes;
@@ -163,9 +167,8 @@ bool VoteFile::write(Votes votes) try {
   votes.serial = serial_ + 1;
   Half half{.votes = wire::encode(votes)};
   half.checksum = base::checksum(half.votes);
-  const bool is_wide = wire::encode(half).size() > kHalfBytes;
-  if (is_wide) half.format = kWideFormat;
   const std::vector<std::byte> bytes = wire::encode(half);
+  const bool is_wide = bytes.size() > kHalfBytes;
   const auto offset = static_cast<off_t>(kPlaces.at(votes.serial % 2 + (is_wide ? 2 : 0)));
   const bool durable =
       bytes.size() <= kWideBytes &&

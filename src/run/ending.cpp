@@ -1,4 +1,5 @@
-// How a rank ends its job. See journal/bugs/stop_side_by_side_under_mpirun.md.
+// How a rank ends its job, and what it shows of a run's end. See
+// journal/bugs/stop_side_by_side_under_mpirun.md.
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,7 +11,7 @@
 #include "base/process.hpp"
 #include "checkpoint/host/stop_request.hpp"
 #include "pulse/pulse.hpp"
-#include "sbx/run.hpp"
+#include "run/impl.hpp"
 
 namespace sbx {
 namespace {
@@ -38,6 +39,14 @@ constexpr double kEndless_s = 1e9;
 }
 
 }  // namespace
+
+/// By this a launcher tells the next shot from the last one under a new name.
+void Run::Impl::show_result() {
+  const bool is_driven = driver_ == run::Driver::sbx;
+  const bool is_known = state_.size() > 0 && (is_driven || stores_);
+  const std::uint64_t own = !is_known ? 0 : is_driven ? state_.digest() : digest_;
+  gauge_.has_result(comm_.all_reduce(own, MPI_SUM));
+}
 
 void note_exit(Exit exit) {
   pulse::ending(static_cast<int>(exit));

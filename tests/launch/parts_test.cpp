@@ -196,6 +196,35 @@ TEST(VoteFile, Version3KeepsEverything) {
   EXPECT_EQ(record.ending.exit_code, 3);
 }
 
+TEST(VoteFile, Version4KeepsEverything) {
+  const Record record = record_of_version(4);
+  EXPECT_EQ(record.view.best.step, 5);
+  EXPECT_EQ(record.view.proven.size(), 3);
+  EXPECT_GT(record.view.started_at, 0);
+  EXPECT_EQ(record.proposal.ending.job, record.view.job);
+  EXPECT_EQ(record.proposal.ending.exit_code, 3);
+}
+
+TEST(Position, ATeamWithFewerRunsIsFurtherByItsSaves) {
+  const auto beside_a_finished_team = [](std::int64_t saved) {
+    Position all{.runs = 1, .run = 5, .step = saved, .saving_run = 5, .saving_step = saved};
+    all.merge({.runs = 2, .run = 7, .saved_step = 9, .complete = true});
+    return all;
+  };
+  Position best = beside_a_finished_team(140);
+  EXPECT_EQ(best.advance(beside_a_finished_team(280)), Gain::some);
+  EXPECT_EQ(best.advance(beside_a_finished_team(260)), Gain::none);
+  EXPECT_EQ(best.advance(beside_a_finished_team(280)), Gain::none);
+}
+
+TEST(Position, RunsWithNewNamesAreFurtherOnlyByNewResults) {
+  for (const std::int64_t step : {0, 10}) {
+    Position best{.runs = 3, .run = 7, .step = step, .result = 1};
+    EXPECT_EQ(best.advance({.runs = 3, .run = 8, .step = step, .result = 2}), Gain::some);
+    EXPECT_NE(best.advance({.runs = 3, .run = 9, .step = step, .result = 2}), Gain::some);
+  }
+}
+
 TEST(Position, AVerdictIsFurtherByItsStepsOrItsSaves) {
   const auto at = [](int step, int verdict_step, int saved) {
     return Position{.runs = 1,

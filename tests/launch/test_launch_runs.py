@@ -1,4 +1,4 @@
-"""Stops of real runs: side by side, and before a job has opened one."""
+"""The launchers with real runs: side by side, left by an earlier job, and done again."""
 import os
 import subprocess
 from pathlib import Path
@@ -102,3 +102,28 @@ def test_a_stop_before_the_run_archives_what_the_last_job_could_not(
         (tmp_path / "go").touch()
         assert job.wait(PATIENCE_S) == 75
     assert any(tmp_path.glob("shared/**/*.manifest"))
+
+
+# Each start does two runs in new folders, and crashes. A survey's have another source each time.
+AGAIN = """if True:
+    import os, sys, numpy as np, sbx
+    from mpi4py import MPI
+    start = int(os.environ["SBX_JOB_START"])
+    for shot in "ab":
+        u = np.zeros((1, 8, 8))
+        with sbx.Run(MPI.COMM_WORLD, steps=2, compress="lossless", progress=False,
+                     checkpoint_copies=1, checkpoint_folder=f"{shot}{start}") as run:
+            run.protect_field("u", u, u.shape, ((0, 0, 0), u.shape))
+            run.solve(sources=lambda n: [start if sys.argv[1] == "survey" else 1],
+                      advance=lambda a: np.add(u, a[0], out=u), energy=lambda: float(np.sum(u * u)))
+    sys.exit(3 if start < 10 else 0)
+"""
+
+
+@pytest.mark.parametrize(("work", "code"), [("survey", 0), ("same", 3)])
+def test_new_folders_are_progress_only_with_new_results(tmp_path: Path, work: str,
+                                                        code: int) -> None:
+    command = [str(SBX), "supervise", "--max-failures", "2", "--", *MPIRUN[:5], "-n", "1",
+               str(PYTHON), "-c", AGAIN, work]
+    environment = os.environ | {"PYTHONPATH": str(BUILD / "python")}
+    assert subprocess.call(command, cwd=tmp_path, env=environment, timeout=PATIENCE_S) == code

@@ -1,5 +1,6 @@
 """A program names the folders of its two Runs after the time, and always crashes after both have
-finished. With --max-failures 2 the job must give up with the rank's code, well within 10 starts.
+finished. Each start has other initial values. With --max-failures 2 the job must give up with
+the code of the rank, within 10 starts.
 With `control` the folders are fixed.
 """
 from starts import *
@@ -9,7 +10,7 @@ name = "fixed" if control else comm.bcast(str(time.time_ns()))
 if comm.rank == 0: print(file=open("starts", "a"), flush=True)
 if Path("starts").stat().st_size > 10: sys.exit(64)
 for shot in "ab":
-    u[:] = 0
+    u[:] = 0 if control else int(name) % 9973
     with sbx.exit_on_error(), open_run(name + shot, 20, compress="lossless", checkpoint_fingerprint=name + shot) as run:
         run.protect_field("u", u, *where); run.solve(**counter(u))
 sys.exit(3)

@@ -221,7 +221,7 @@ TEST(Position, RunsWithNewNamesAreFurtherOnlyByNewResults) {
   for (const std::int64_t step : {0, 10}) {
     Position best{.runs = 3, .run = 7, .step = step, .result = 1};
     EXPECT_EQ(best.advance({.runs = 3, .run = 8, .step = step, .result = 2}), Gain::some);
-    EXPECT_NE(best.advance({.runs = 3, .run = 9, .step = step, .result = 2}), Gain::some);
+    EXPECT_EQ(best.advance({.runs = 3, .run = 9, .step = step, .result = 2}), Gain::perhaps);
   }
 }
 

@@ -52,7 +52,7 @@ struct Position {
     const Gain gain = advance_last_run(later);
     if (saves_on) return Gain::some;
     // New names may be the time's, but another shot has another result.
-    if (is_redone && is_other && !has_more_runs) return std::min(gain, Gain::perhaps);
+    if (is_redone && is_other && !has_more_runs) return Gain::perhaps;
     if (!has_result || gain != Gain::none) return gain;
     return is_other && later.runs > 2 ? Gain::some : Gain::perhaps;
   }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <cstring>
 #include <thread>
 
@@ -106,6 +107,43 @@ void lock(const Descriptor& file, const fs::path& store) {
                                         store.string()));
 }
 
+/// Those that can be listed.
+std::vector<fs::path> entries_of(const fs::path& folder) {
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (fs::directory_iterator at(folder, error); !error && at != end(at); at.increment(error))
+    paths.push_back(at->path());
+  return paths;
+}
+
+/// The numbers of the starts that have a folder among one run's checkpoints. See
+/// docs/formats/checkpoint.md.
+std::vector<Round> starts_in(const fs::path& root) {
+  std::vector<Round> starts;
+  for (const fs::path& folder : entries_of(root / "checkpoints")) {
+    const std::string name = folder.filename();
+    Round number = 0;
+    const auto [end, error] = std::from_chars(&name[1], &name[name.size()], number);
+    if (name[0] == 'i' && error == std::errc{} && *end == '-') starts.push_back(number);
+  }
+  return starts;
+}
+
+/// A backup that is unpacked over a store puts old votes back, and leaves a second folder beside
+/// that of a run's last start. No start has a lower number than its vote.
+Round last_start_under_backup(const fs::path& store) {
+  std::vector<fs::path> roots = entries_of(store / "runs");
+  roots.push_back(store);
+  Round last = 0;
+  bool has_backup = false;
+  for (const fs::path& root : roots) {
+    const std::vector<Round> starts = starts_in(root);
+    has_backup |= starts.size() > 1;
+    for (const Round start : starts) last = std::max(last, start);
+  }
+  return has_backup ? last : 0;
+}
+
 }  // namespace
 
 std::optional<Votes> parse_vote_file(std::span<const std::byte> bytes) {
@@ -145,6 +183,7 @@ VoteFile::VoteFile(const fs::path& store) : unsynced_{store} {
   if (const auto votes = read_votes(file_)) {
     found_ = *votes;
     serial_ = found_.serial;
+    found_.record.promised = std::max(found_.record.promised, last_start_under_backup(store));
     return;
   }
   posix_fallocate(file_.get(), 0, 2 * kHalfBytes);

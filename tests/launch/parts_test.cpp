@@ -161,6 +161,17 @@ TEST(VoteFile, ATornWriteLeavesTheRecordBefore) {
   std::filesystem::remove_all(store);
 }
 
+TEST(VoteFile, FromABackupIsNotBehindTheStartsInItsStore) {
+  const std::filesystem::path store = testing::TempDir() + "sbx-backup-" + std::to_string(getpid());
+  ASSERT_TRUE(VoteFile(store).write({.record = {.promised = 2}}));
+  std::filesystem::create_directories(store / "checkpoints/i000005-0c1f7755dec04088");
+  std::filesystem::create_directories(store / "runs/shot/checkpoints/i000007-1c1f7755dec04088");
+  EXPECT_EQ(VoteFile(store).found().record.promised, 2);
+  std::filesystem::create_directories(store / "checkpoints/i000002-0c1f7755dec04011");
+  EXPECT_EQ(VoteFile(store).found().record.promised, 7);
+  std::filesystem::remove_all(store);
+}
+
 Record record_of_version(int version) {
   const std::string file = read_file(SBX_OLD_VOTES "/version" + std::to_string(version) + ".votes");
   return parse_vote_file(std::as_bytes(std::span(file))).value_or(Votes{}).record;

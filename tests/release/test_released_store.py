@@ -81,7 +81,7 @@ def test_a_result_of_0_3_short_of_its_budget_outlasts_a_new_pass(
     result = exported()
     for _ in range(2):
         snapshots = set(out.glob("state_*"))
-        job = start(RUN, out, [1, 1], compress="off", steps=10_000_000, budget_steps=10_000_000,
+        job = start(RUN, out, [1, 1], compress="off", steps=300_000, budget_steps=300_000,
                     snapshot_every_steps=100)
         while job.poll() is None and set(out.glob("state_*")) <= snapshots:
             time.sleep(0.01)

@@ -305,7 +305,7 @@ def test_a_run_needs_no_source_or_receiver(tmp_path: Path) -> None:
 
 @needs_open_mpi
 def test_a_job_is_not_fenced_by_a_clear_out_of_empty_folders(tmp_path: Path) -> None:
-    run = write_run(tmp_path, small_shot(steps=10_000_000, checkpoint_every_s=600))
+    run = write_run(tmp_path, small_shot(steps=300_000, checkpoint_every_s=600))
     out = tmp_path / "out"
     job = start(run, out, [1])
     while not (out / "UNFINISHED.txt").exists():

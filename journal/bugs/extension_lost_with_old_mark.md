@@ -1,6 +1,6 @@
 # An extension was ignored once the machine with the old mark was back
 
-Two models that tested 0.4 found it. Scripts: `extension_lost_with_old_mark`, and `old_mark_takes_run_back` under `sbx node`.
+Two models that tested 0.4 found it. Scripts: `extension_lost_with_old_mark`, and under `sbx node` `old_mark_takes_run_back` and `export_follows_old_mark`.
 
 **How it showed.** `--out` lay on each machine's own disk. A finished run was extended while machine 0 was away. With machine 0 back and machine 1 away, it resumed from the old end, with no word.
 

@@ -64,7 +64,8 @@ Leeway Request::stamped(Leeway leeway) const {
   leeway.tolerance = options_->tolerance;
   leeway.bounds = bounds_;
   const bool has_kept_all = leeway.request.empty() || leeway.request.ends_with(results());
-  leeway.request = text() + (has_kept_all ? "" : " from some step on");
+  leeway.request = text();
+  if (!has_kept_all) leeway.request += kKeptInPart;
   return leeway;
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -16,6 +17,9 @@
 #include "sbx/state.hpp"
 
 namespace sbx::run {
+
+/// Ends the stored request of a run whose earlier steps kept other results.
+inline constexpr std::string_view kKeptInPart = " from some step on";
 
 /// How a checkpoint may round a protected field.
 struct FieldBound {

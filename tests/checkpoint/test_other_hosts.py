@@ -47,3 +47,15 @@ def test_no_host_is_given_a_backup_or_another_runs_store(tmp_path: Path) -> None
     go_on(tmp_path, "cd", 10)
     for name in "a", "of-a-long-name":
         assert list(out.glob(f"store-{name}/checkpoints/*/*-step20.manifest"))
+
+
+def test_no_job_waits_for_hosts_that_stopped_with_nothing_saved(tmp_path: Path) -> None:
+    program = """
+    host = words[0][comm.rank]
+    os.environ.update(SBX_MACHINE=host, SBX_STORE=f"stores/{host}", SBX_HOLDER_WAIT_S="30")
+    with sbx.exit_on_error(), open_run("out", checkpoint_archive="archive") as run:
+        run.protect_field("u", u, *where)
+        os.kill(os.getpid(), signal.SIGUSR1)
+        run.solve(**count(u))"""
+    for hosts in "ab", "cd":
+        assert "waiting" not in start(program, tmp_path, hosts, code=75).stderr

@@ -95,6 +95,27 @@ TEST_P(Stored, AVerdictServesOnlyItsToleranceOrAHigherOne) {
 
 INSTANTIATE_TEST_SUITE_P(HalfDoneOrFinished, Stored, testing::Values(kSteps / 2, kSteps));
 
+TEST(Results, WhoseLastStepsKeptMoreAreGoneBackTo) {
+  const Folder folder;
+  Options options{.steps = kSteps,
+                  .compress = Compress::always,
+                  .checkpoint = {.folder = folder.path, .every_steps = 20},
+                  .progress = nullptr};
+  Oscillators(options).advance_to(21);
+  options.checkpoint.results = "snapshots";
+  Oscillators(options).solve();
+  Options mistyped = options;
+  mistyped.tolerance = 1e-9;
+  {
+    Oscillators run(mistyped);
+    ASSERT_FALSE(run.run.audit());
+    run.advance_to(21);
+  }
+  Oscillators run(options);
+  EXPECT_EQ(run.run.steps_done(), kSteps);
+  EXPECT_EQ(run.run.statistics().steps_given_up, 0);
+}
+
 TEST(Verdicts, ThatWereTakenOnTrustServeOnlyAValidatedRun) {
   const Folder folder;
   for (const bool validated : {true, false}) {

@@ -43,11 +43,12 @@ void Run::Impl::take_up_losses(const checkpoint::Restored& restored, double rest
   }
 }
 
-void Run::Impl::check_inputs(bool was_finished) {
+void Run::Impl::check_inputs(bool had_reached_budget) {
   if (inputs_.may_have_changed()) checks_.note_other_inputs();
   if (stores_) inputs_.find_forerunners(bytes_);
   // A run that is extended may go on with the next window's input.
-  if (steps_done() == 0 || (was_finished && steps_done() < last_step_)) inputs_.adopt_forerunners();
+  if (steps_done() == 0 || (had_reached_budget && steps_done() < last_step_))
+    inputs_.adopt_forerunners();
   if (steps_done() > 0 && !checks_.is_own_restart()) {
     comm_.refuse_together(inputs_.why_displaced());
     // One with steps left may be a partner that follows its source from window to window.

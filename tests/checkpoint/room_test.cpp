@@ -57,7 +57,10 @@ TEST_F(RoomTest, ASaveThatFailsIsLightenedAndTriedAgain) {
   const Moment moment = client.moment();
   const fs::path drafts = store(world_.rank()) / "drafts";
   fs::rename(drafts, folder_ / std::to_string(world_.rank()));
+  // A folder that is merely gone would be made again.
+  fs::create_symlink("/dev/full", drafts);
   client.checkpointer.save_now(moment, [&] {
+    fs::remove(drafts);
     fs::rename(folder_ / std::to_string(world_.rank()), drafts);
     world_.barrier();
   });

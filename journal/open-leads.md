@@ -5,7 +5,6 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 **May lose data**
 - More steps with stricter settings replace the results of runs in turn that finished short of their budget, after a warning.
 - A copy of an output folder can take its original's archive on wiped disks, if the options have no fingerprint.
-- A node that joins at a job's start with another shot's arguments may be admitted.
 - A store of 0.3 with a wave pair in a changing medium may stay refused.
 - [The leads on stores](leads-on-stores.md) has those that were followed up, and two on the launcher that were not tried.
 - [The leads on the launcher](leads-on-the-launcher.md) has those that were followed up there.
@@ -17,7 +16,7 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - The audit of the traces has one draw of a drift, which can be far too low. [The leads on accuracy](leads-on-accuracy.md) has this, and those that were followed up.
 
 **May end or hang a sound job**
-- Two recorded loads ended with 70. In one the job was seated again and again on two machines, one with a full disk.
+- One recorded load ended with 70, for no known cause.
 - Seeds 517 and 795 of the resume search fail. Their only receiver reads round-off, and sbx ran both exactly, so the test may be at fault.
 
 **Costs**

@@ -14,3 +14,6 @@ after this change. With ranks on other hosts it cannot know that they have finis
 `work_taken_for_stall_2` is open. Ranks that compute a third of the time and poll for the rest have about 1.5 times as much user as system
 time by estimate, and a plain wait has up to 1.2 ([work-in-the-kernel.md](../work-in-the-kernel.md)). With more ranks in turn the gap closes, so
 no lower limit was tried.
+
+A later model ran both scripts once on a heavily loaded host, where they passed with no change. That is their timing, so they stay listed.
+It tried no fix: counting MPI's messages as work would hide the hang of a job whose ranks ping each other.

@@ -17,4 +17,5 @@ A start with no `Run` after one that died inside a `Run` is a failure.
 
 **What is left.** A rank that is killed there twice in a row. And `supervise_passes_empty_launch` itself: at a first start, a launcher
 that starts nothing looks exactly like a script that finds its results and skips `mpirun`, a program without libsbx, or a survey on other
-hosts with no shot left. All of those are sound, so no rule can fail only the first.
+hosts with no shot left. All of those are sound, so no rule can fail only the first. A second model checked this: the script's command is `true`, which does
+exactly what `test -e results || mpirun ...` does once the results are there.

@@ -38,9 +38,9 @@ struct Half {
   static auto fields(auto& self) { return std::tie(self.format, self.checksum, self.votes); }
 };
 
-/// Format 4 lacks a position's last three fields. Format 3 also lacks a verdict's steps, a view's
-/// start and an ending's job. From the ones before it only the round matters, since incarnations
-/// must go on growing.
+/// Format 4 lacks a position's last three fields, and the common command. Format 3 also lacks a
+/// verdict's steps, a view's start and an ending's job. From the ones before it only the round
+/// matters, since incarnations must go on growing.
 Votes migrate(std::span<const std::byte> bytes, std::uint64_t format) {
   base::ByteReader in(bytes, "vote file");
   const auto read = [&in](auto&... field) { (wire::Serial::read(in, field), ...); };

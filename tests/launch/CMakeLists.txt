@@ -52,7 +52,7 @@ planted_bug(early_finish verdict.cpp "activity.done == known.view.active" "known
 planted_bug(spare_accuses watching.cpp
   "!active() && running.size() >= settings_.majority()" "false")
 planted_bug(any_finish_will_do membership.cpp "!saw_the_finish()" "false")
-planted_bug(any_command_will_do membership.cpp "commands_(birth.command)" "commands_(0)")
+planted_bug(any_command_will_do membership.cpp "commands_(birth.command," "commands_(0,")
 planted_bug(rivals_share_an_id knowledge.cpp
   "base::checksum(std::as_bytes(std::span(members)), seed)" "round")
 planted_bug(no_catching_up voting.cpp

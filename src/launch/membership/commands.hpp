@@ -11,9 +11,12 @@ namespace sbx::launch {
 /// members. Commands may differ between members, as in `--out`, so it goes by what has changed.
 class Commands {
  public:
-  explicit Commands(std::uint64_t own) : own_(own) {}
+  /// `last` is as in `Record::common_command`.
+  Commands(std::uint64_t own, std::uint64_t last) : own_(own), last_(last) {}
 
   [[nodiscard]] std::uint64_t own() const { return own_; }
+  /// Its own if no member that it has met has another, or else 0.
+  [[nodiscard]] std::uint64_t common() const { return all_alike_ ? own_ : 0; }
 
   /// Call it once the member has admitted this node too.
   void note(MemberId member, std::uint64_t command) {
@@ -26,11 +29,14 @@ class Commands {
       changed_ |= found->second != command;
       return found->second == command;
     }
+    // Commands that were alike change together. One that has not is the last job's.
+    if (last_ != 0 && (command == last_) != (own_ == last_)) return false;
     return command == own_ || !all_alike_ || !(in_job || changed_);
   }
 
  private:
   std::uint64_t own_;
+  std::uint64_t last_;
   std::map<MemberId, std::uint64_t> known_;
   bool all_alike_ = true;
   bool changed_ = false;

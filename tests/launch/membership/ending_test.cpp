@@ -173,6 +173,19 @@ TEST(Endings, AJobOnNewStoresDoesNotTakeTheLastJobsEndingForItsOwn) {
   }
 }
 
+TEST(Endings, ANodeThatIsStartedAgainWithTheLastCommandStaysOutOfTheNextJob) {
+  Running cluster(3);
+  cluster.crash(2);
+  cluster.program.steps = 100;
+  ASSERT_TRUE(cluster.run_until_all_left(60s));
+  cluster.boot(2);
+  cluster.begin_next_job(false);
+  cluster.program.steps = 1'000'000;
+  for (const MemberId member : {0, 1}) cluster.boot(member);
+  ASSERT_TRUE(cluster.run_until_step(100s));
+  EXPECT_FALSE(cluster.last_view().active.contains(2));
+}
+
 TEST(Endings, ANewCommandThatNeverRanIsNotTakenForFinished) {
   Running cluster(3);
   cluster.finish();

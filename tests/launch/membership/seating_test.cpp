@@ -399,5 +399,15 @@ TEST(Seats, AreFoundWheneverEnoughMachinesReachEachOther) {
   }
 }
 
+TEST(Seats, AJobThatNeedsAnUnfitMachineWaitsForAnAbsentOne) {
+  Running cluster(3);
+  cluster.sick[1] = Ailment::says_so;
+  cluster.crash(2);
+  cluster.run_for(100s);
+  cluster.boot(2);
+  ASSERT_TRUE(cluster.run_until_step(20s));
+  EXPECT_THAT(cluster.last_view().active.list(), testing::ElementsAre(0, 2));
+}
+
 }  // namespace
 }  // namespace sbx::launch::sim

@@ -3,8 +3,6 @@
 Models that tested or mended 0.4 read these in the code, or saw them once. No script shows them yet, so they are not among the README's known issues.
 
 **May lose data**
-- More steps with stricter settings replace the results of runs in turn that finished short of their budget, after a warning.
-- A copy of an output folder can take its original's archive on wiped disks, if the options have no fingerprint.
 - A node that joins at a job's start with another shot's arguments may be admitted.
 - A store of 0.3 with a wave pair in a changing medium may stay refused.
 - [The leads on stores](leads-on-stores.md) has those that were followed up, and two on the launcher that were not tried.

@@ -329,3 +329,15 @@ def test_the_name_of_a_moved_folder_is_free_for_any_run(tmp_path: Path, problem:
                                  "checkpoint_fingerprint=shot").stderr
     assert [np.max(exported(tmp_path, folder)) for folder in ("old", "out")] == [30, steps]
     assert len(list(tmp_path.glob("stores/0/**/roster"))) == 2
+
+
+def test_a_copy_on_wiped_disks_needs_a_copy_of_the_archive(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "out", 20, -1, "checkpoint_archive=archive")
+    shutil.rmtree(tmp_path / "stores")
+    shutil.copytree(tmp_path / "out", tmp_path / "copy")
+    before = files(tmp_path / "archive")
+    refused = start(COUNTER, tmp_path, "copy", 30, -1, "checkpoint_archive=archive", code=64)
+    assert "archive of its own" in refused.stderr and files(tmp_path / "archive") == before
+    shutil.copytree(tmp_path / "archive", tmp_path / "own")
+    assert "of step 20" in start(COUNTER, tmp_path, "copy", 30, -1, "checkpoint_archive=own").stderr
+    assert np.max(exported(tmp_path, "own", stores="own")) == 30

@@ -48,6 +48,7 @@ class Disks {
   /// Later calls for `Place::other` go to this store, as if its owner made them. With no owner they
   /// only read.
   void call_on(Lodging other) { other_ = std::move(other); }
+  const Roots& roots() const { return roots_; }
   bool has_tenant() const { return roots_.tenant.has_value(); }
   bool is_slow(Place place) const { return queue_of(place)->slow; }
   bool is_idle(Place place) const {

@@ -163,17 +163,30 @@ Task<bool> may_spoil_moved_original(const Cluster& cluster, const StoresFound& s
   co_return !is_next || cluster.settings().is_too_lossy(*newest);
 }
 
+/// Whether a copy with no fingerprint was given the very archive of an original that is still
+/// there. No machine has the run, so that archive may be all that is left of it.
+Task<bool> has_originals_archive(const Cluster& cluster, const StoresFound& seen, SetId archived) {
+  const Settings& settings = cluster.settings();
+  if (!settings.shares_stores || !settings.shares_fingerprint) co_return false;
+  const Location out = co_await locate(cluster, Place::out);
+  if (out.is_original.value_or(true) || out.archive != settings.archive) co_return false;
+  Lookup files(cluster, seen);
+  const std::optional<Manifest> manifest = co_await files.fetch(archived);
+  if (!manifest) co_return false;
+  const Stage stage = settings.stage_of(*manifest);
+  co_return co_await is_copy(cluster, archived.incarnation.run(), stage.folder);
+}
+
 /// Whether the archive holds another folder's run, which this one would pass for and replace.
 Task<bool> would_spoil_archive(const Cluster& cluster, const StoresFound& seen, SetId archived) {
   const Settings& settings = cluster.settings();
   const std::uint64_t run = archived.incarnation.run();
   const auto has_saved = [](const auto& store) { return store && !store->manifests.empty(); };
   const bool has_own_run = std::ranges::any_of(seen.machines, has_saved);
+  if (!seen.checkpoints_of(run).empty()) co_return false;
   // A copy has its original's mark until its branch has saved.
-  if (!seen.checkpoints_of(run).empty() ||
-      (marked_run(seen) == run && !(has_own_run && cluster.follows()))) {
-    co_return false;
-  }
+  if (marked_run(seen) == run && !(has_own_run && cluster.follows()))
+    co_return co_await has_originals_archive(cluster, seen, archived);
   if (has_own_run && marked_run(seen)) {
     if (const bool is_own = co_await is_archive_inside(cluster); is_own) co_return false;
   }

@@ -394,25 +394,30 @@ void Store::note_tenant(const std::string& line) const {
   add_line(kFoldersName, line, Sync::with_name);
 }
 
-std::optional<bool> Store::is_original() const {
+std::string Store::inode_note() const {
   try {
-    return std::ranges::equal(read_record(kInodeName), bytes_of(inode_line()));
+    const Buffer bytes = read_record(kInodeName);
+    return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
   } catch (const std::system_error& error) {
     if (!is_gone(error.code())) throw;
-    return std::nullopt;
+    return {};
   }
 }
 
-void Store::note_inode(std::uint64_t nonce, bool replaces) const {
+void Store::note_inode(const Path& archive, std::uint64_t nonce, bool replaces) const {
   const std::string line = inode_line();
   if (line.empty()) return;
-  const auto is_same = is_original();
-  if (!is_same || (replaces && !*is_same)) put(kInodeName, nonce, bytes_of(line));
+  const std::string note = line + archive.string();
+  const std::string old = inode_note();
+  if (old.empty() || (replaces && old != note)) put(kInodeName, nonce, bytes_of(note));
 }
 
 Location Store::locate() const {
   Location found;
-  found.is_original = is_original();
+  if (const std::string note = inode_note(); !note.empty()) {
+    found.is_original = note.starts_with(inode_line());
+    found.archive = note.substr(note.find('\n') + 1);
+  }
   for (Path level = root_; level.has_relative_path(); level = level.parent_path()) {
     const auto inode = files_->inode_of(level);
     if (!inode) continue;

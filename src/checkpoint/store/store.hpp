@@ -101,7 +101,8 @@ struct Location {
   std::string stamp;
   /// False for a copy, and nothing if no inode was noted in it. See `Store::note_inode`.
   std::optional<bool> is_original;
-  static auto fields(auto& s) { return std::tie(s.path, s.stamp, s.is_original); }
+  std::string archive;  ///< What was noted with that.
+  static auto fields(auto& s) { return std::tie(s.path, s.stamp, s.is_original, s.archive); }
 };
 
 /// For a machine that finds its store in use by another.
@@ -159,9 +160,9 @@ class Store {
   void note_tenant(const std::string& line) const;
   /// That list, or an empty text.
   std::string tenants() const;
-  /// Notes which folder on its disk the root is, unless that is noted and not to be replaced. A
-  /// move keeps that, and a copy does not.
-  void note_inode(std::uint64_t nonce, bool replaces) const;
+  /// Notes which folder on its disk the root is, and its run's archive, unless a note is there and
+  /// not to be replaced. A move keeps the inode, and a copy does not.
+  void note_inode(const Path& archive, std::uint64_t nonce, bool replaces) const;
   Location locate() const;
   /// Whether the log shows files deleted after a run's end, which is how 0.2 erased frames then.
   /// Nothing if it shows no end.
@@ -192,7 +193,8 @@ class Store {
   template <class Write>
   void in_gate(const Write& write) const;
   std::string inode_line() const;
-  std::optional<bool> is_original() const;
+  /// Empty if there is none.
+  std::string inode_note() const;
   /// Of a file in the root, or empty.
   std::string text_of(const std::string& name) const;
   /// By name, from the records in all folders.

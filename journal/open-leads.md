@@ -9,14 +9,12 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - [The leads on the launcher](leads-on-the-launcher.md) has those that were followed up there.
 
 **May answer wrongly**
-- A sweep that is resumed may miss a private clock.
+- A step's work in `Bytes` that are compressed together with a clock [is not seen](bugs/bytes-with-a-clock.md).
 - A new folder that asks for snapshots and adds steps to a run of 0.3 has only those that the run kept.
-- A ring of arrays may go unseen when a finished run is opened on other ranks.
-- The audit of the traces has one draw of a drift, which can be far too low. [The leads on accuracy](leads-on-accuracy.md) has this, and those that were followed up.
+- The audit of the traces has one draw of a drift, which can be far too low, though a search of 4,000 runs found none. [The leads on accuracy](leads-on-accuracy.md) has this, and those that were followed up.
 
 **May end or hang a sound job**
 - Two recorded loads ended with 70. In one the job was seated again and again on two machines, one with a full disk.
-- Seeds 517 and 795 of the resume search fail. Their only receiver reads round-off, and sbx ran both exactly, so the test may be at fault.
 
 **Costs**
 - A solver whose noise reaches the energy one step late runs exactly, with no cause named. One lossy run with no store peaked at 133 MB, against 117 before.

@@ -4,7 +4,6 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 
 **May lose data**
 - A node that joins at a job's start with another shot's arguments may be admitted.
-- A store of 0.3 with a wave pair in a changing medium may stay refused.
 - [The leads on stores](leads-on-stores.md) has those that were followed up, and two on the launcher that were not tried.
 - [The leads on the launcher](leads-on-the-launcher.md) has those that were followed up there.
 

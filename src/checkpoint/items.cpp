@@ -115,6 +115,11 @@ std::uint64_t digest_of_medium(const WavePair<T>& pair) {
 
 std::uint64_t digest_of_medium(const auto& /*other*/) { return 0; }
 
+bool is_changed(const auto& item, const std::map<std::string, std::uint64_t>& media) {
+  const auto medium = media.find(item.name);
+  return medium != media.end() && medium->second != digest_of_medium(item);
+}
+
 template <class T>
 void decode(const WavePair<T>& pair, std::span<const std::byte> section) {
   codec::decode_field(section, pair.box, pair.u, pair.u_previous);
@@ -306,8 +311,7 @@ Coded Items::encode(std::span<const double> floors, std::optional<double> error_
         auto field = encode_array(any, limit[i], !error_energy);
         coded.boxes.push_back(wants_.boxes[i]);
         // A restart weighs the levels with the medium as it is before any step.
-        const auto medium = media_.find(any.name);
-        const bool has_changed = medium != media_.end() && medium->second != digest_of_medium(any);
+        const bool has_changed = is_changed(any, media_);
         coded.measures.push_back(
             {field.max_error, field.error, has_changed ? std::nan("") : kinetic_sums(any)[0]});
         coded.sections.push_back(std::move(field.bytes));
@@ -402,8 +406,14 @@ std::vector<double> Items::energy_sums() const {
   return sums;
 }
 
-void Items::check_energy(std::span<const double> sums, const std::vector<Item>& stored,
-                         const Summary& saved) const {
+bool Items::has_medium_changed() const {
+  return std::ranges::any_of(items_, [this](const Any& item) {
+    return std::visit([this](const auto& any) { return is_changed(any, media_); }, item);
+  });
+}
+
+std::string Items::check_energy(std::span<const double> sums, const std::vector<Item>& stored,
+                                const Summary& saved) const {
   // Sums in another order differ by round-off, and squares of tiny values underflow.
   constexpr double kRoundOff = 1e-6;
   constexpr double kUnderflow = 1e-120;
@@ -414,12 +424,13 @@ void Items::check_energy(std::span<const double> sums, const std::vector<Item>& 
     const double before = std::sqrt(measures.kinetic_energy);
     const double bound = 2 * measures.max_error * std::sqrt(sums[2 * i + 1]);
     if (std::abs(std::sqrt(sums[2 * i]) - before) > bound + kRoundOff * before + kUnderflow) {
-      throw Error(Exit::bad_input,
-                  fmt::format("{} was saved with a kinetic energy of {:g}, but has {:g} now. Has "
-                              "the model or the step changed, and the fingerprint not?",
-                              wants_.items[i].name, measures.kinetic_energy, sums[2 * i]));
+      return fmt::format(
+          "{} was saved with a kinetic energy of {:g}, but has {:g} now. Has "
+          "the model or the step changed, and the fingerprint not?",
+          wants_.items[i].name, measures.kinetic_energy, sums[2 * i]);
     }
   }
+  return "";
 }
 
 }  // namespace sbx::checkpoint

@@ -73,10 +73,12 @@ class Items {
 
   /// Two numbers for each item, to add up over the ranks for `check_energy`.
   std::vector<double> energy_sums() const;
-  /// Throws `Exit::bad_input` unless each loaded wave pair has the kinetic energy that was saved,
-  /// within its bound. That part of the energy needs no derivative, so any ranks can sum it.
-  void check_energy(std::span<const double> sums, const std::vector<Item>& stored,
-                    const Summary& saved) const;
+  /// Complains unless each loaded wave pair has the kinetic energy that was saved, within its
+  /// bound. That part of the energy needs no derivative, so any ranks can sum it.
+  std::string check_energy(std::span<const double> sums, const std::vector<Item>& stored,
+                           const Summary& saved) const;
+  /// Of any wave pair on this rank, since `begin`.
+  bool has_medium_changed() const;
 
  private:
   /// What each item's squared error may be, over the whole grid.

@@ -111,7 +111,12 @@ Restored Saver::restore() {
   items_.relocate_with_values();
   auto sums = items_.energy_sums();
   session_.comm().start_all_reduce(std::span(sums), MPI_SUM).wait();
-  items_.check_energy(sums, found.items, *found.summary);
+  energy_doubt_ = items_.check_energy(sums, found.items, *found.summary);
+  // Before 0.4 a pair was weighed with the medium of its step, which only a step can show to
+  // change.
+  const ReadStage read_stage = session_.settings().read_stage;
+  if (read_stage == nullptr || !read_stage(found.step, found.summary->ledger).request.empty())
+    settle_energy_doubt();
   changed_ = false;
   std::map<std::string, double> rounded;
   for (std::size_t i = 0; i < found.items.size(); ++i) {
@@ -122,6 +127,13 @@ Restored Saver::restore() {
   return {{found.step, found.summary->ledger, found.summary->energy, found.summary->error_energy()},
           found.restarts,
           rounded};
+}
+
+void Saver::settle_energy_doubt() {
+  const std::string doubt = std::exchange(energy_doubt_, {});
+  if (!doubt.empty() &&
+      session_.comm().all_reduce(items_.has_medium_changed() ? 1 : 0, MPI_MAX) == 0)
+    throw Error(Exit::bad_input, doubt);
 }
 
 Turn::Beginning Saver::beginning() {
@@ -181,6 +193,7 @@ bool Saver::make_room(const std::vector<Saver*>& savers, Urgency urgency) {
 
 void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Shares> shares) {
   const Moment& moment = snapshot.moment;
+  settle_energy_doubt();
   spread_news();
   share_nest();
   turn_.note_save();
@@ -252,6 +265,7 @@ bool Saver::save_new_pass(const Moment& moment) {
 
 void Saver::end_step(std::int64_t step) {
   if (!started_) return;
+  settle_energy_doubt();
   if (step > saved_step_) kept_.release_commit();
   step_ = step;
   kept_.set_step(step);
@@ -299,6 +313,7 @@ bool Saver::ready_for_tests() {
 
 void Saver::finish(const Moment& moment) {
   if (!started_) return;
+  settle_energy_doubt();
   confirm_share();
   kept_.release_commit();
   end_agreements();

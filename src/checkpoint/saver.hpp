@@ -153,6 +153,8 @@ class Saver {
   /// Lets their earlier saves go on, or end if this one cannot be skipped. Returns false to skip
   /// it.
   bool make_room(const std::vector<Saver*>& savers, Urgency urgency);
+  /// Collective.
+  void settle_energy_doubt();
   /// Codes the state. The eldest of a cut has the others' `shares`, and commits once they have.
   void offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Shares> shares = {});
   void end_agreements();
@@ -264,7 +266,8 @@ class Saver {
   bool is_aside_ = false;  ///< The last save counts only once the eldest has saved too.
   bool said_torn_ = false;
   bool started_ = false;
-  bool changed_ = true;  ///< Since the restore.
+  std::string energy_doubt_;  ///< Why what was restored is refused, unless its medium changes.
+  bool changed_ = true;       ///< Since the restore.
   std::int64_t unsaved_tests_ = 0;
   bool tests_are_saved_ = false;
   bool tests_due_ = false;

@@ -8,7 +8,10 @@ A log that held the time in whole seconds ended a sound job with 64, if a second
 **Cause.** `Bytes` whose `save` gave two results in a row were left out of the checks altogether. Any others were held to every bit.
 
 **Fix.** `SavedBytes` notes where such an item changes by itself, and overlooks a change that fits in one number there. A wider change is the step's: it is loaded back, and the run is exact.
-If a load does not undo a change, the item is watched for 1.1 s with no step. It is refused only if it then stands still.
+Before the first load, an item with a clock, or with a change of one number, is watched for 1.1 s with no step, in case a slower clock explains the change.
+
+**My first fix gave a wrong answer** (`two_clocks_double_a_sum`, from the model that tested it). It loaded first, and watched only if the load did not undo the change. With a date beside a fine clock, and a `load` that adds, that doubled a sum.
+The doubled sum was then taken for part of the clock. Now a load that does not put the bytes back is always refused.
 
 | Option | Why not |
 | --- | --- |
@@ -16,8 +19,7 @@ If a load does not undo a change, the item is watched for 1.1 s with no step. It
 | Run exactly if any item changes by itself | A wall time in a log is ordinary, and sbx must still compress |
 
 **Limits.** An item that is compressed together with a fine clock changes all over, and a step's work in it stays unseen. So can work that lies between two clocks. A clock that ticks less often than once a second can still be refused.
-A coarse clock whose `load` does set it back is taken for the step's work, which makes the run exact.
 
-**Test.** `test_a_clock_in_them_neither_hides_a_step_s_work_nor_passes_for_it`. Three of its five cases failed before the fix.
+**Test.** `test_a_clock_in_them_neither_hides_a_step_s_work_nor_passes_for_it`. Three of its first five cases failed before the fix.
 
-**Cost.** A coarse clock costs one load and 1.1 s in each series of test steps in which it ticks.
+**Cost.** A coarse clock costs 1.1 s in each series of test steps in which it ticks. A step that changes one number in `Bytes` costs 1.1 s at each start.

@@ -44,12 +44,14 @@ TIMED = """if True:
     codec = pickle if form == "binary" else json
 
     def save():
-        # The coarse clock stands still until the second test step.
-        now = time.time() if form != "coarse" else int(time.time()) * (calls[0] > 1)
-        saved = codec.dumps({"total": total[0], "time": now})
+        # The coarse clock jumps in the second test step.
+        coarse = int(time.time()) + 7 * (calls[0] > 1)
+        saved = codec.dumps({"date": coarse * (form in ("coarse", "both")), "total": total[0],
+                             "time": time.time() * (form != "coarse")})
         return saved if codec is pickle else saved.encode()
 
     def load(saved):
+        assert habit == "sums"
         total[0] = codec.loads(saved)["total"]
 
     def advance(amplitudes):
@@ -68,7 +70,7 @@ TIMED = """if True:
 
 @pytest.mark.parametrize("form, habit, told", [
     ("binary", "sums", "55.0 True"), ("text", "sums", "55.0 True"), ("binary", "", "0.0 False"),
-    ("text", "", "0.0 False"), ("coarse", "", "0.0 False")])
+    ("text", "", "0.0 False"), ("coarse", "", "0.0 False"), ("both", "", "0.0 False")])
 def test_a_clock_in_them_neither_hides_a_step_s_work_nor_passes_for_it(
         form: str, habit: str, told: str, tmp_path: Path) -> None:
     assert mpirun([PYTHON, "-c", TIMED, tmp_path, form, habit], [1, 1]).stdout.strip() == told

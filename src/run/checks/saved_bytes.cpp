@@ -47,7 +47,8 @@ struct Difference {
 
 }  // namespace
 
-SavedBytes::SavedBytes(const Bytes& item) : item_(&item), saved_(item.save()) {
+SavedBytes::SavedBytes(const Bytes& item, std::set<std::string>& stepped)
+    : item_(&item), stepped_(&stepped), saved_(item.save()) {
   find_clock(saved_, item.save());
 }
 
@@ -66,20 +67,21 @@ bool SavedBytes::is_as_saved(const Buffer& now) const {
          (since.is_one_number() && std::abs(since.head - clock_->at) <= kTimeBytes);
 }
 
-SavedBytes::Change SavedBytes::put_back() {
-  const Buffer changed = item_->save();
-  if (is_as_saved(changed)) return Change::none;
-  if (!saved_.empty() && item_->load) item_->load(saved_);
-  const Buffer loaded = item_->save();
-  if (is_as_saved(loaded)) return Change::undone;
-  // What no load undoes is no step's work here: a clock has moved more than it was seen to.
-  if (clock_) {
-    find_clock(saved_, loaded);
-    return is_as_saved(changed) ? Change::none : Change::undone;
-  }
+// A `load` may add, so it is not called for what a slower clock explains.
+bool SavedBytes::is_a_tick(const Buffer& now) {
+  if (!clock_ && !Difference(saved_, now).is_one_number()) return false;
+  if (stepped_->contains(name())) return false;
   std::this_thread::sleep_for(kLongestTick);
-  if (!find_clock(loaded, item_->save())) return Change::lasting;
-  return is_as_saved(changed) ? Change::none : Change::undone;
+  if (find_clock(now, item_->save()) && is_as_saved(now)) return true;
+  stepped_->insert(name());
+  return false;
+}
+
+SavedBytes::Change SavedBytes::put_back() {
+  const Buffer now = item_->save();
+  if (is_as_saved(now) || is_a_tick(now)) return Change::none;
+  if (!saved_.empty() && item_->load) item_->load(saved_);
+  return is_as_saved(item_->save()) ? Change::undone : Change::lasting;
 }
 
 }  // namespace sbx::run

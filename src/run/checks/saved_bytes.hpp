@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,7 +16,8 @@ class SavedBytes {
  public:
   enum class Change { none, undone, lasting };
 
-  explicit SavedBytes(const Bytes& item);
+  /// `stepped` gathers the names of items with a change that no clock explains.
+  SavedBytes(const Bytes& item, std::set<std::string>& stepped);
 
   [[nodiscard]] const std::string& name() const { return item_->name; }
   /// Loads them again if more than a clock has changed in them.
@@ -30,10 +32,13 @@ class SavedBytes {
   };
 
   [[nodiscard]] bool is_as_saved(const Buffer& now) const;
+  /// Watches them for a tick, with no step.
+  bool is_a_tick(const Buffer& now);
   /// Notes what changes between two calls of `save`, with no step between them.
   bool find_clock(const Buffer& first, const Buffer& second);
 
   const Bytes* item_;
+  std::set<std::string>* stepped_;
   Buffer saved_;
   std::optional<Clock> clock_;
 };

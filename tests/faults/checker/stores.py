@@ -89,7 +89,7 @@ class PartList(_Record):
 
 class Manifest(_Record):
     def __init__(self, data: bytes) -> None:
-        super().__init__(data, b"SBXMANIF", 4)
+        super().__init__(data, b"SBXMANIF", 6)
         self._string()  # the fingerprint
         self.parent = self._set_id() if self._count() else None
         self._string()  # the ledger

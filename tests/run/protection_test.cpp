@@ -464,6 +464,31 @@ TEST(OwnBound, NeverRoundsOneThatIsReadSeldomOrLateOrInOtherUnits) {
   EXPECT_EQ(rounding_of_w(Loop::held, 60, [](auto n) { return n == 50 ? 1e-20 : 0.0; }), 0);
 }
 
+TEST(OwnBound, NeverRoundsAMapThatTheStepFillsWhereItIsZero) {
+  const Folder folder;
+  const auto step = [](Values& wave, Values& first) {
+    shift(wave);
+    for (std::size_t i = 0; i < wave.size(); ++i) {
+      if (first[i] == 0 && wave[i] > 0.5) first[i] = wave[i];
+    }
+  };
+  Values u = noise(0);
+  Values truth(u.size());
+  for (const int start : {0, 1}) {
+    Values wave = noise(0);
+    Values first(wave.size());
+    sbx::Run run(MPI_COMM_WORLD, options_in(folder, 60, 2));
+    run.protect(field("u", wave));
+    run.protect(field("first", first, Norm::absolute, 1e-2));
+    ASSERT_EQ(run.begin({.advance = [&](auto /*no sources*/) { step(wave, first); },
+                         .energy = [&] { return squares(wave); }}),
+              2 * start);
+    EXPECT_EQ(first, truth);
+    step_to(run, 2 * start + 2);
+    for (int n = 0; n < 2; ++n) step(u, truth);
+  }
+}
+
 TEST(OwnBound, HoldsOverAllRestarts) {
   constexpr int kStarts = 8;
   constexpr double kBound = 1e-2;

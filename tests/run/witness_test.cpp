@@ -231,6 +231,48 @@ TEST(Witness, LetsTheRoundOffOfASourceInAirBy) {
   EXPECT_THAT(refusal(folder, 80, 1.002F), HasSubstr("its sources"));
 }
 
+TEST(Witness, ShowsAnEditToParametersThatARestoreWouldUndo) {
+  struct Parameters {
+    double damping = 0.01;
+    double began_at = 1;
+    double steps = 0;
+  };
+  const auto solve = [](const Folder& folder, std::int64_t steps, Parameters own) {
+    Pond<double> pond(exact_for(steps, &folder), 12);
+    pond.u = pond.swell();
+    const auto memory = std::as_writable_bytes(std::span(&own, 1));
+    pond.run.protect(Bytes{"parameters", [&] { return std::vector(memory.begin(), memory.end()); },
+                           [&](auto saved) { std::ranges::copy(saved, memory.begin()); }});
+    pond.solver.advance = [&](auto /*no sources*/) {
+      pond.v *= 1 - own.damping;
+      pond.swing();
+    };
+    pond.solver.after_step = [&](auto /*n*/) { ++own.steps; };
+    pond.solve();
+    return std::pair(own.began_at, own.steps);
+  };
+  const Folder folder;
+  solve(folder, 50, {});
+  EXPECT_THAT(failure_of([&] { solve(folder, 60, {.damping = 0.02}); }),
+              HasSubstr("in parameters"));
+  EXPECT_EQ(solve(folder, 60, {.began_at = 2}), std::pair(1.0, 60.0));
+}
+
+TEST(Witness, LetsAShortRunBeExtendedWhoseSourcesNearlyCancel) {
+  const Folder folder;
+  for (const std::int64_t steps : {20, 100}) {
+    Pond<float> pond(exact_for(steps, &folder), 12);
+    pond.solver.sources = [](std::int64_t n) {
+      return std::vector{ricker(n, 40, 10), -0.99999 * ricker(n, 40, 10)};
+    };
+    pond.solver.advance = [&](std::span<const double> amplitudes) {
+      pond.swing();
+      for (const double amplitude : amplitudes) pond.v[5] += static_cast<float>(amplitude);
+    };
+    EXPECT_THAT(failure_of([&] { pond.solve(); }), IsEmpty());
+  }
+}
+
 TEST(Witness, ShowsAnotherYieldAfterAFewSteps) {
   const Folder folder;
   {

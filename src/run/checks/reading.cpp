@@ -1,6 +1,7 @@
 #include "run/checks/reading.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <vector>
 
 #include "base/checksum.hpp"
@@ -45,6 +46,43 @@ bool is_read(const LocalSteps& local, std::size_t array, std::int64_t steps) {
   return !std::ranges::equal(stirring, without, [&](std::size_t n, const Swept& other) {
     return with_noise[n].digest == other.digest;
   });
+}
+
+bool enlarges_error(const LocalSteps& local, std::size_t array, std::int64_t steps,
+                    std::vector<double> sizes, double amplitude) {
+  // The error is far under what the step writes, and far over the round-off of that.
+  constexpr double kShare = 0x1p-10;
+  constexpr double kMostGain = 1 + 0x1p-8;
+  Trial& trial = local.trial();
+  sizes[array] = 0;
+  const auto result = [&](double error, std::size_t n) {
+    trial.load_rest();
+    if (const StateCopy* initial = trial.subject().initial) initial->put_back(array);
+    std::vector<double> all = sizes;
+    all[array] = error / amplitude;
+    trial.add_probe(all, amplitude);
+    local.locally(amplitude, [&] { trial.step(static_cast<std::int64_t>(n)); });
+  };
+  const auto swept = local.take_each(steps, [&](std::size_t n) {
+    result(0, n);
+    return trial.state().visit(array, [&]<class T>(std::span<T> values) {
+      const std::vector<T> plain(values.begin(), values.end());
+      double largest = 0;
+      for (const double value : plain) {
+        if (std::isfinite(value)) largest = std::max(largest, std::abs(value));
+      }
+      // One that underflows would be no error.
+      const double error = largest > 0 ? std::max(kShare * largest, 1e-30) : 1;
+      result(error, n);
+      const auto is_near = [=](double a, double b) {
+        return !(std::abs(a - b) > kMostGain * error);
+      };
+      const bool stays = trial.state().visit(
+          array, [&](auto now) { return std::ranges::equal(now, plain, is_near); });
+      return Swept{.order = stays ? 0U : 1U};
+    });
+  });
+  return std::ranges::any_of(swept, [](const Swept& step) { return step.order != 0; });
 }
 
 }  // namespace sbx::run

@@ -1,8 +1,8 @@
 # An eldest that ended in the middle of a turn lost a term, or its way back
 
-A model that tested 0.4 found both, in [the fix for such ends](eldest-finished-before-its-term.md).
+Models that tested 0.4 found both, in [the fix for such ends](eldest-finished-before-its-term.md).
 
-## It stepped first: `first_of_turn_finished_mid_turn`
+## It stepped first: `first_of_turn_finished_mid_turn`, `finish_mid_turn_loses_a_term`
 
 After a crash the image had 79 terms of 80, with exit code 0.
 
@@ -14,7 +14,7 @@ After a crash the image had 79 terms of 80, with exit code 0.
 
 **Not covered.** A failure during the verdict, if the turn before had no term. Putting the shares off on a doubt would make every verdict in a loop that ends by `steps_done` begin again.
 
-## It had an archive: `archived_eldest_strands_partner`
+## It had an archive: `archived_eldest_strands_partner`, `kill_after_mid_turn_finish`
 
 A crash before the partner's next call was refused for good.
 

@@ -162,6 +162,7 @@ void Saver::save(const Loop::Snapshot& snapshot, Urgency urgency) {
   }
   owes_save_ = false;
   if (!make_room({this}, urgency)) return fall_behind(snapshot.moment.step);
+  if (role == Turn::Role::apart && urgency == Urgency::last) turn_.mark_end_apart(new_mark());
   role == Turn::Role::aside ? mark_aside() : turn_.mark_alone();
   offer(snapshot, role != Turn::Role::aside);
 }

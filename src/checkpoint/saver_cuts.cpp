@@ -19,7 +19,12 @@ Task<> keep_way_back(Coordinator& coordinator) {
 
 Turn::Role Saver::agree_on_role(Urgency urgency) {
   const auto own = static_cast<int>(turn_.role(urgency != Urgency::due));
-  return static_cast<Turn::Role>(session_.comm().all_reduce(own, MPI_MAX));
+  const auto role = static_cast<Turn::Role>(session_.comm().all_reduce(own, MPI_MAX));
+  const bool takes_it_for_the_top =
+      role == Turn::Role::cut && urgency == Urgency::due && turn_.is_driven();
+  if (!takes_it_for_the_top || everywhere(!turn_.has_partner_in_a_step())) return role;
+  turn_.note_call_within_a_step();
+  return Turn::Role::wait;
 }
 
 std::vector<Saver*> Saver::covered_savers() {
@@ -110,7 +115,7 @@ void Saver::save_cut(const Loop::Snapshot& own, Urgency urgency) {
 
 // A term of an image may leave some ranks' bytes as they were.
 bool Saver::is_mid_turn(std::span<Saver* const> others, bool in_doubt) {
-  bool is_owed = false;
+  bool is_owed = turn_.has_partner_in_a_step();
   for (const Saver* other : others) {
     const bool is_unexpected = other->everywhere(!other->turn_.expects_output(in_doubt));
     is_owed |= !is_unexpected && other->everywhere(!other->turn_.has_got_output());

@@ -1,10 +1,6 @@
 #include "checkpoint/turn.hpp"
 
-#include <fmt/format.h>
-
 #include <limits>
-
-#include "base/checksum.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -14,22 +10,6 @@ namespace {
 constexpr std::int64_t kLeastPatience = 64;
 /// No run's id has low bits, so in news this one can stand for `Cut::is_torn`.
 constexpr std::uint64_t kTorn = 1;
-
-constexpr const char* kLostStore =
-    "one was saved with a run that has another store now. Bring that store back, or start";
-
-[[noreturn]] void refuse(std::string_view cause) {
-  throw Error(Exit::bad_input,
-              fmt::format("runs that are stepped in turn cannot resume where they were, since {} "
-                          "all of them over with new folders",
-                          cause));
-}
-
-/// It stays the same if both folders are moved or copied together. 0 if either is not given.
-std::uint64_t digest_of_way(const std::filesystem::path& from, const std::filesystem::path& to) {
-  const std::string way = to.lexically_relative(from).string();
-  return way.empty() || way == "." ? 0 : base::checksum(std::as_bytes(std::span(way)));
-}
 
 }  // namespace
 
@@ -52,30 +32,6 @@ std::vector<Neighbour> Turn::neighbours() const {
 Saver* Turn::saver_of(std::uint64_t run) const {
   const Turn* other = find(run);
   return other != nullptr ? other->saver_ : nullptr;
-}
-
-void Turn::begin(Beginning beginning) {
-  loop_ = beginning.loop;
-  saver_ = beginning.saver;
-  ranks_ = std::move(beginning.ranks);
-  run_ = beginning.run;
-  folder_ = std::move(beginning.folder);
-  cut_ = resumed_cut_ = std::move(beginning.cut);
-  goal_ = resumed_step_ = step_at_cut_ = beginning.step;
-  longest_wait_ = cut_.longest_wait;
-  if (loop_ == nullptr) return;
-  is_live_ = true;
-  began_ = ++thread_->clock;
-  thread_->failure = 0;
-  has_met_a_save_ = loop_->position().is_last;
-  if (!cut_.links.empty()) note_cut();
-  for (const Turn* other : thread_->runs) {
-    const std::int64_t ahead = other->goal_ - other->resumed_step_;
-    if (!is_partner(*other) || cut_.longest_wait == 0 || ahead <= cut_.longest_wait) continue;
-    refuse(fmt::format(
-        "one has taken {} more steps before this one began. Go by steps_done, or start", ahead));
-  }
-  thread_->runs.push_back(this);
 }
 
 void Turn::note_cut() {
@@ -104,7 +60,8 @@ bool Turn::needs_way_back(const Turn& eldest) const {
   if (this == &eldest) return false;
   const auto at = loop_->position();
   const auto eldest_at = eldest.loop_->position();
-  if (eldest_at.has_one_step_left) return at.has_bytes && eldest.cut_.link_to(run_).mark == 0;
+  if (eldest_at.has_one_step_left)
+    return (at.has_bytes || !at.is_driven) && eldest.cut_.link_to(run_).mark == 0;
   // A stop may come in the next run's `begin`, where the eldest cannot be saved.
   return at.has_one_step_left && at.is_driven && !eldest_at.is_last && at.step > step_at_cut_;
 }
@@ -158,61 +115,6 @@ void Turn::join_passes() {
       link.pass = other->cut_.link_to(run->run_).pass;
       run->tell(link);
     }
-  }
-}
-
-void Turn::require_one_pass() {
-  if (!is_live_) return;
-  for (const Turn* other : thread_->runs) {
-    if (other->is_live_ &&
-        (had_partner_in_place_of(*other) || other->had_partner_in_place_of(*this)))
-      refuse(kLostStore);
-  }
-  join_passes();
-  const auto runs = connected(&Turn::took_turns_with);
-  for (const Turn* run : runs) {
-    const auto stays_behind = [&](const Turn* other) {
-      return run->is_behind(*other) && !(run->can_follow(*other) && other->can_follow(*run));
-    };
-    if (std::ranges::none_of(runs, stays_behind)) continue;
-    refuse(
-        "one is taken again from step 0, and the other cannot go back with it. Give each a "
-        "fingerprint in its options, and call begin for both before either steps. Then start");
-  }
-}
-
-bool Turn::resumed_finished() const { return goal_ == resumed_step_ && loop_->position().is_last; }
-
-bool Turn::had_partner_in_place_of(const Turn& other) const {
-  return resumed_finished() && std::ranges::count(cut_.links, other.run_, &Link::run) == 0 &&
-         std::ranges::count(cut_.partner_folders, digest_of_way(folder_, other.folder_)) > 0;
-}
-
-void Turn::note_folder_of(const Turn& partner) {
-  const std::uint64_t way = digest_of_way(folder_, partner.folder_);
-  if (way != 0 && std::ranges::count(cut_.partner_folders, way) == 0)
-    cut_.partner_folders.push_back(way);
-}
-
-// A long run may take turns with one new run after another. But then it began first, and has steps
-// left.
-void Turn::require_own_partner(const Turn& other) const {
-  const auto is_missing = [this](const Link& link) {
-    return link.has_alternated && find(link.run) == nullptr;
-  };
-  if (other.resumed_step_ == 0 && (resumed_finished() || other.began_ < began_) &&
-      std::ranges::any_of(resumed_cut_.links, is_missing)) {
-    refuse(kLostStore);
-  }
-}
-
-void Turn::require_no_finished_partner() const {
-  if (!is_live_ || loop_->position().is_last) return;
-  for (const Turn* other : thread_->runs) {
-    // A loop that goes by `steps_done` calls neither.
-    const bool has_ended_loop = (other->last_call_ > began_ && other->has_ended_) ||
-                                (last_call_ == 0 && other->resumed_finished());
-    if (has_ended_loop && other != this) other->require_own_partner(*this);
   }
 }
 
@@ -276,6 +178,16 @@ std::vector<Turn*> Turn::order_of(std::vector<Turn*> group) const {
   return group;
 }
 
+bool Turn::begins_turns() const { return loop_->position().is_driven && !comes_within_a_step_; }
+
+bool Turn::has_partner_in_a_step() {
+  return std::ranges::any_of(group(), [this](Turn* run) {
+    const auto at = run->loop_->position();
+    return run != this && !at.is_driven && !at.is_last && run->last_call_ > 0 &&
+           !run->is_resting() && !run->loop_->is_untouched();
+  });
+}
+
 // A turn begins in the first run's `step`, or ends in the last run's `end_step`. All ranks must be
 // in that call, and in the eldest's commit.
 bool Turn::has_cuts(const std::vector<Turn*>& group) const {
@@ -286,7 +198,7 @@ bool Turn::has_cuts(const std::vector<Turn*>& group) const {
   if (!std::ranges::all_of(group, can_be_saved)) return false;
   const auto order = order_of(group);
   if (order.size() == 1) return true;
-  if (order.front()->loop_->position().is_driven) return order.front()->covers(eldest);
+  if (order.front()->begins_turns()) return order.front()->covers(eldest);
   return !order.back()->loop_->position().is_driven && order.back()->covers(eldest);
 }
 
@@ -364,42 +276,6 @@ void Turn::note_step(std::int64_t step) {
   has_ended_ = false;
 }
 
-void Turn::require_one_cut(const std::vector<Turn*>& group) const {
-  const bool is_new_pass = std::ranges::all_of(group, [](const Turn* run) {
-    return run->first_call_ > 0 ? run->began_at_first_step_ : run->loop_->position().is_first;
-  });
-  const Turn* next =
-      group.front()->resumed_cut_.next == 0 ? nullptr : find(group.front()->resumed_cut_.next);
-  if (next != nullptr && next->last_call_ == 0 && !next->loop_->position().is_last) {
-    refuse(
-        "another was to be stepped first. Step first the one that began its steps first, or start");
-  }
-  const auto is_stranger = [](const Turn* run) { return run->resumed_cut_.links.empty(); };
-  for (const Turn* run : group) {
-    if (run->resumed_cut_.is_torn && !is_new_pass) {
-      refuse(
-          "they could not be saved at one cut. Give each a checkpoint folder, and both begin and "
-          "step first a run that has the ranks of all. Then start");
-    }
-    const auto is_missing = [&](const Link& link) {
-      return link.is_open && find(link.run) == nullptr && run->cut_.link_to(link.run).is_open;
-    };
-    if (std::ranges::any_of(run->resumed_cut_.links, is_missing) &&
-        std::ranges::any_of(group, is_stranger)) {
-      refuse(kLostStore);
-    }
-    // As in the stores of sbx 0.3, which saved each alone.
-    const bool began_together = first_call_ > run->began_ && run->first_call_ > began_;
-    const bool are_under_way = !run->has_ended_ && std::min(resumed_step_, run->resumed_step_) > 0;
-    if (is_stranger(this) && is_stranger(run) && began_together && !is_new_pass &&
-        (are_under_way || is_old_ || run->is_old_) && resumed_step_ != run->resumed_step_) {
-      refuse(fmt::format(
-          "they were saved apart, at steps {} and {}. Step each alone to its end, or start",
-          run->resumed_step_, resumed_step_));
-    }
-  }
-}
-
 Turn::Role Turn::role(bool is_forced) {
   const auto runs = group();
   if (runs.size() == 1) return Role::alone;
@@ -424,7 +300,7 @@ Turn::Role Turn::role(bool is_forced) {
     return is_turn_over && are_between_steps && covers(eldest) ? Role::cut : Role::aside;
   }
   const auto order = order_of(runs);
-  const bool is_boundary = order.front()->loop_->position().is_driven
+  const bool is_boundary = order.front()->begins_turns()
                                ? order.front() == this && streak_ == 1
                                : order.back() == this && streak_ == longest_streak_;
   // `audit` and `finish` may come anywhere in a turn.
@@ -544,6 +420,15 @@ void Turn::mark_cut(std::uint64_t mark, bool is_forced, bool is_last) {
     if (!has_alternated) continue;
     run->note_folder_of(eldest);
     eldest.note_folder_of(*run);
+  }
+}
+
+// The others' earlier checkpoints then fit this one no more.
+void Turn::mark_end_apart(std::uint64_t mark) {
+  for (Turn* other : group()) {
+    if (other == this || other->saver_ == nullptr || !took_turns_with(*other)) continue;
+    tell({other->run_, mark});
+    other->tell({run_, mark});
   }
 }
 

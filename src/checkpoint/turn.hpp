@@ -59,6 +59,9 @@ class Turn {
   /// For a run that ends short of its last step. Throws `Exit::bad_input` if it stands in for the
   /// partner of a run that has finished.
   void require_no_finished_partner() const;
+  /// For a loop on `end_step` that has resumed at its last step, and was not finished. It takes no
+  /// step that could be refused. Throws `Exit::bad_input` if it was saved apart from its partners.
+  void require_whole_last_turn() const;
   /// Its checkpoint is from before there were cuts, so it tells of no partner that it had.
   void note_old_checkpoint() { is_old_ = true; }
   /// The client has called for a step, or has ended one.
@@ -126,6 +129,10 @@ class Turn {
   /// Whether the steps since the group's last cut have shown that it was not at the top of the
   /// loop.
   [[nodiscard]] bool was_cut_mid_turn() const { return was_cut_mid_turn_; }
+  /// Whether a loop on `end_step` of the group has changed this rank's arrays since that call.
+  [[nodiscard]] bool has_partner_in_a_step();
+  /// That was so in this run's `step`, which therefore is not the top of the loop.
+  void note_call_within_a_step() { comes_within_a_step_ = true; }
   /// `is_forced` if the save cannot wait.
   [[nodiscard]] Role role(bool is_forced);
   /// The partners that have all this run's ranks and are not at their end.
@@ -137,6 +144,8 @@ class Turn {
   void mark_cut(std::uint64_t mark, bool is_forced, bool is_last);
   /// Gives this run's next checkpoint a mark that the eldest lacks.
   void mark_aside(std::uint64_t mark);
+  /// Gives a mark to the last checkpoint of a run whose group has no cuts, and to the others' next.
+  void mark_end_apart(std::uint64_t mark);
   /// The next checkpoint is of this run alone.
   void mark_alone() { cut_.next = 0; }
 
@@ -177,6 +186,8 @@ class Turn {
   /// Whether a call of the other can take this run back, unseen by the client's loop.
   [[nodiscard]] bool can_follow(const Turn& other) const;
   [[nodiscard]] bool is_resting() const;
+  /// For the first run of a turn: whether its call is the top of the loop.
+  [[nodiscard]] bool begins_turns() const;
   /// Those of the group that are still being stepped, in the order of a turn.
   [[nodiscard]] std::vector<Turn*> order_of(std::vector<Turn*> group) const;
   [[nodiscard]] bool has_cuts(const std::vector<Turn*>& group) const;
@@ -234,6 +245,7 @@ class Turn {
   bool is_old_ = false;
   bool is_live_ = false;
   bool is_in_call_ = false;  ///< Of `step` or `end_step`.
+  bool comes_within_a_step_ = false;
   bool has_ended_ = false;
   bool has_met_a_save_ = false;  ///< The group has saved since this run's last step.
   bool has_lost_partner_ = false;

@@ -6,22 +6,10 @@
 #include <stdexcept>
 
 #include "oscillators.hpp"
-#include "turn_job.hpp"
+#include "turn_ends.hpp"
 
 namespace sbx::test {
 namespace {
-
-constexpr std::int64_t kShort = 20;
-constexpr std::int64_t kLong = 30;
-
-void expect_the_same_after_drops(Program program, std::initializer_list<std::int64_t> moments) {
-  const double right = resumed(program, Folder())();
-  for (const std::int64_t moment : moments) {
-    const Folder folder;
-    drop(program, folder, moment);
-    EXPECT_EQ(resumed(program, folder)(), right) << "at moment " << moment;
-  }
-}
 
 /// The shorter is finished after the longer's step, and before that turn's output.
 template <bool kShorterIsEldest>
@@ -63,76 +51,6 @@ TEST(TurnEnds, AnEldestThatIsFinishedAtItsLastStepLosesNoTerm) {
   EXPECT_EQ(resumed(program, folder)(), resumed(program, Folder())());
 }
 
-// Nor is a save due before that step.
-TEST(TurnEnds, AnEldestThatIsFinishedLosesNoTermThatTheTurnBeforeLacked) {
-  const Program program = [](Job& job) {
-    Counter& a = job.make("a", 1000, kShort).begin();
-    Counter& b = job.make("b", 1000, kLong).begin();
-    while (b.run.step()) {
-      if (a.run.steps_done() < kShort) a.run.step();
-      if (a.run.steps_done() == kShort) a.run.finish();
-      job.pass();
-      if (b.run.steps_done() % 2 == 0) b.image += a.u[0] * b.u[0];
-    }
-    b.run.finish();
-    return b.image;
-  };
-  expect_the_same_after_drops(program, {kShort + 1});
-  const Folder folder;
-  drop(program, folder, kShort);
-  EXPECT_THROW(resumed(program, folder)(), Error);  // It takes both back.
-  EXPECT_EQ(resumed(program, folder)(), resumed(program, Folder())());
-}
-
-TEST(TurnEnds, AnEldestThatEndsEarlyHasItsLastTermSavedWithTheNextStep) {
-  const Program program = [](Job& job) {
-    Counter& a = job.make("a", 1000, kLong).begin();
-    Counter& b = job.make("b", 1000, kLong).begin();
-    for (; b.run.step(); job.pass()) {
-      if (a.run.steps_done() < kShort) a.run.step();
-      if (a.run.steps_done() == kShort) a.run.finish();
-      b.image += a.u[0] * b.u[0];
-    }
-    b.run.finish();
-    return b.image;
-  };
-  expect_the_same_after_drops(program, {kShort + 3});
-}
-
-// It is lossy, so its verdict saves too.
-TEST(TurnEnds, AnEldestThatStepsFirstIsNotCutInItsFinish) {
-  const auto start = [](const Folder& folder, std::int64_t last, bool finishes) {
-    Job job{folder.path};
-    Oscillators a(
-        {.steps = kShort,
-         .compress = Compress::always,
-         .checkpoint = {.folder = folder.path / "a", .fingerprint = "a", .every_steps = 5},
-         .progress = nullptr},
-        {.last_step = kShort});
-    Counter& b = job.make("b", 1000, kLong).begin();
-    while (b.run.steps_done() < kLong) {
-      if (a.run.steps_done() < kShort) a.run.step();
-      b.run.step();
-      if (b.run.steps_done() == kShort) finishes ? a.run.finish() : void(a.run.audit());
-      if (b.run.steps_done() == last) break;
-      b.image += 1;
-    }
-    return b.image;
-  };
-  for (const bool finishes : {true, false}) {
-    for (const std::int64_t last : {kShort, kShort + 3}) {
-      const Folder folder;
-      start(folder, last, finishes);
-      try {
-        EXPECT_EQ(start(folder, -1, true), kLong);
-      } catch (const Error& error) {
-        EXPECT_EQ(error.exit(), Exit::halted);  // It takes both back.
-        EXPECT_EQ(start(folder, -1, true), kLong);
-      }
-    }
-  }
-}
-
 TEST(TurnEnds, AYoungerRunsFinishCountsFromTheEldestsNextStep) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 1000, kLong).begin();
@@ -146,39 +64,6 @@ TEST(TurnEnds, AYoungerRunsFinishCountsFromTheEldestsNextStep) {
   const Folder folder;
   drop(program, folder, 2);
   EXPECT_EQ(resumed(program, folder)(), kShort);
-}
-
-TEST(TurnEnds, AFailureBetweenTwoWindowsCostsOneTurn) {
-  const Program program = [](Job& job) {
-    Counter& a = job.make("a", 1000, kLong).begin();
-    Counter& b = job.make("b", 1000, kShort).begin();
-    while (b.run.steps_done() < kShort && a.run.step()) b.run.step();
-    b.run.finish();
-    job.pass();
-    return static_cast<double>(a.first);
-  };
-  const Folder folder;
-  drop(program, folder, 1);
-  EXPECT_EQ(resumed(program, folder)(), kShort - 1);
-}
-
-TEST(InnerRuns, ThatKeepABeatFindTheStepBeforeThemSaved) {
-  const Program program = [](Job& job) {
-    Counter& outer = job.make("outer", 1000, kLong).begin();
-    while (outer.run.step()) {
-      if (outer.run.steps_done() % 7 != 0) continue;
-      Job inner{job.folder};
-      Counter& shot = inner.make(std::to_string(outer.run.steps_done()).c_str(), 1000, 2).begin();
-      job.pass();
-      shot.drain();
-    }
-    return static_cast<double>(outer.first);
-  };
-  for (const std::int64_t shot : {2, 3}) {
-    const Folder folder;
-    drop(program, folder, shot);
-    EXPECT_EQ(resumed(program, folder)(), 7 * shot - 1);
-  }
 }
 
 /// In turn `n` the second run is stepped `steps_in(n)` times, and the third once.
@@ -226,25 +111,9 @@ TEST(TurnEnds, ARunThatSkipsTurnsKeepsItsPlaceAfterARestart) {
   EXPECT_EQ(resumed(program, folder)(), resumed(program, Folder())());
 }
 
-Options lossy_in(const std::filesystem::path& folder, Compress compress = Compress::always) {
-  return {.steps = kLong,
-          .compress = compress,
-          .checkpoint = {.folder = folder, .fingerprint = "lossy", .every_steps = 5},
-          .progress = nullptr};
-}
-
 void fail_in_the_next_step(Oscillators& run) {
   run.in_each_step = [] { throw std::runtime_error("an input cannot be read"); };
   EXPECT_THROW(run.run.step(), std::runtime_error);
-}
-
-Exit exit_of(const std::function<void()>& call) {
-  try {
-    call();
-  } catch (const Error& error) {
-    return error.exit();
-  }
-  return {};
 }
 
 TEST(TurnEnds, AnExceptionEndsThePartnersToo) {
@@ -308,42 +177,6 @@ TEST(TurnEnds, AnOuterStepIsNotSavedAfterAnInnerRunFailed) {
   Oscillators inner(lossy_in(folder.path / "b"), {.last_step = kLong});
   fail_in_the_next_step(inner);
   EXPECT_EQ(exit_of([&] { outer.run.finish(); }), Exit::halted);
-}
-
-// The initial state stands for a copy of the outer run's, which has new noise in each start.
-TEST(InnerRuns, ThatBeginOtherwiseInARestartedLossyRunAreTakenAgainAFewTimes) {
-  for (const Compress compress : {Compress::always, Compress::off}) {
-    const Folder folder;
-    const auto start = [&](double initial) {
-      Oscillators outer(lossy_in(folder.path / "outer", compress), {.last_step = kLong});
-      outer.advance_to(kShort - 1);
-      Job job{folder.path};
-      Counter& inner = job.make("inner", 5, kShort);
-      inner.add(initial);
-      EXPECT_EQ(inner.begin().first, 0);
-      while (inner.run.steps_done() < 7) inner.run.step();
-      EXPECT_EQ(inner.u[0], initial + 7);
-    };
-    for (int n = 1; n <= 5; ++n) {
-      const bool goes_on = n == 1 || (compress == Compress::always && n < 5);
-      EXPECT_EQ(exit_of([&] { start(n); }), goes_on ? Exit{} : Exit::bad_input) << n;
-    }
-  }
-}
-
-TEST(InnerRuns, ThatBeginOtherwiseInASecondPassAreTakenAgain) {
-  const Folder folder;
-  Oscillators outer(lossy_in(folder.path / "outer"), {.last_step = kLong});
-  for (const double initial : {1, 2}) {
-    outer.advance_to(kShort);
-    Job job{folder.path};
-    Counter& inner = job.make("inner", 5, 7);
-    inner.add(initial);
-    inner.begin().drain();
-    EXPECT_EQ(inner.u[0], initial + 7);
-    outer.advance_to(kLong);
-    EXPECT_EQ(outer.run.audit(0), initial == 2);
-  }
 }
 
 TEST(TurnEnds, AnAuditedRunFinishesAfterAnotherFailed) {

@@ -1,0 +1,230 @@
+// Calls that come in the middle of a turn, or of an outer run's step.
+#include <gtest/gtest.h>
+
+#include "oscillators.hpp"
+#include "turn_ends.hpp"
+
+namespace sbx::test {
+namespace {
+
+// Nor is a save due before that step.
+TEST(TurnEnds, AnEldestThatIsFinishedLosesNoTermThatTheTurnBeforeLacked) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 1000, kShort).begin();
+    Counter& b = job.make("b", 1000, kLong).begin();
+    while (b.run.step()) {
+      if (a.run.steps_done() < kShort) a.run.step();
+      if (a.run.steps_done() == kShort) a.run.finish();
+      job.pass();
+      if (b.run.steps_done() % 2 == 0) b.image += a.u[0] * b.u[0];
+    }
+    b.run.finish();
+    return b.image;
+  };
+  expect_the_same_after_drops(program, {kShort + 1});
+  const Folder folder;
+  drop(program, folder, kShort);
+  EXPECT_THROW(resumed(program, folder)(), Error);  // It takes both back.
+  EXPECT_EQ(resumed(program, folder)(), resumed(program, Folder())());
+}
+
+TEST(TurnEnds, AnEldestThatEndsEarlyHasItsLastTermSavedWithTheNextStep) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 1000, kLong).begin();
+    Counter& b = job.make("b", 1000, kLong).begin();
+    for (; b.run.step(); job.pass()) {
+      if (a.run.steps_done() < kShort) a.run.step();
+      if (a.run.steps_done() == kShort) a.run.finish();
+      b.image += a.u[0] * b.u[0];
+    }
+    b.run.finish();
+    return b.image;
+  };
+  expect_the_same_after_drops(program, {kShort + 3});
+}
+
+// It is lossy, so its verdict saves too.
+TEST(TurnEnds, AnEldestThatStepsFirstIsNotCutInItsFinish) {
+  const auto start = [](const Folder& folder, std::int64_t last, bool finishes) {
+    Job job{folder.path};
+    Oscillators a(
+        {.steps = kShort,
+         .compress = Compress::always,
+         .checkpoint = {.folder = folder.path / "a", .fingerprint = "a", .every_steps = 5},
+         .progress = nullptr},
+        {.last_step = kShort});
+    Counter& b = job.make("b", 1000, kLong).begin();
+    while (b.run.steps_done() < kLong) {
+      if (a.run.steps_done() < kShort) a.run.step();
+      b.run.step();
+      if (b.run.steps_done() == kShort) finishes ? a.run.finish() : void(a.run.audit());
+      if (b.run.steps_done() == last) break;
+      b.image += 1;
+    }
+    return b.image;
+  };
+  for (const bool finishes : {true, false}) {
+    for (const std::int64_t last : {kShort, kShort + 3}) {
+      const Folder folder;
+      start(folder, last, finishes);
+      try {
+        EXPECT_EQ(start(folder, -1, true), kLong);
+      } catch (const Error& error) {
+        EXPECT_EQ(error.exit(), Exit::halted);  // It takes both back.
+        EXPECT_EQ(start(folder, -1, true), kLong);
+      }
+    }
+  }
+}
+
+TEST(TurnEnds, AStepWithinAPartnersStepIsNotTheTopOfTheLoop) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 5, kShort);
+    Counter& b = job.make("b", 5, kShort);
+    const auto first = a.run.restore();
+    b.begin();
+    for (auto n = first; n < kShort; ++n, job.pass()) {
+      if (world_rank() == 1) a.add(1);
+      b.run.step();
+      a.image += a.u[0] * b.u[0];
+      a.run.end_step();
+    }
+    for (Counter* counter : {&a, &b}) counter->run.finish();
+    return a.image;
+  };
+  expect_the_same_after_drops(program, {9, 18});
+  const Folder folder;
+  drop(program, folder, 18);
+  Job job{folder.path};
+  EXPECT_EQ(job.make("a", 5, kShort).run.restore(), 15);
+}
+
+TEST(TurnEnds, AnEldestThatEndsWithinAPartnersStepDoesNotSaveThat) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 1000, kShort);
+    Counter& b = job.make("b", 1000, kLong);
+    a.run.restore();
+    for (auto n = b.run.restore() + 1; n <= kLong; ++n, job.pass()) {
+      b.add(1);
+      b.image = b.u[0];
+      if (n <= kShort) a.run.end_step();
+      if (n == kShort) a.run.finish();
+      b.run.end_step();
+    }
+    b.run.finish();
+    return b.image;
+  };
+  expect_the_same_after_drops(program, {kShort + 3});
+}
+
+// A turn that begins with `end_step` and ends with `step` has no cut.
+TEST(TurnEnds, RunsThatWereSavedApartAreRefusedThoughOneHasNoStepLeft) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 1000, 7);
+    Counter& b = job.make("b", 5, kShort);
+    a.run.restore();
+    b.begin();
+    for (; b.run.steps_done() < kShort; job.pass()) {
+      if (a.run.steps_done() < 7) {
+        a.add(1);
+        a.run.end_step();
+      }
+      b.run.step();
+      b.image += a.u[0] * b.u[0];
+      if (b.run.steps_done() == 7) a.run.finish();
+    }
+    for (Counter* counter : {&a, &b}) counter->run.finish();
+    return b.image;
+  };
+  expect_the_same_after_drops(program, {13, kShort});
+  const Folder folder;
+  drop(program, folder, 9);
+  EXPECT_EQ(exit_of(resumed(program, folder)), Exit::bad_input);
+}
+
+// The second start ends at the step that was saved, as after a stop in the last turn.
+TEST(TurnEnds, ARunThatWasSavedApartInItsLastTurnIsRefused) {
+  const Folder folder;
+  {
+    Job job{folder.path};
+    Counter& a = job.make("a", 5, kShort);
+    Counter& b = job.make("b", 5, kShort);
+    a.run.restore();
+    b.begin();
+    for (; b.run.steps_done() < 7; b.run.step()) a.run.end_step();
+  }
+  Job job{folder.path};
+  EXPECT_EQ(exit_of([&] { job.make("a", 5, 5).run.restore(); }), Exit::bad_input);
+}
+
+TEST(TurnEnds, AFailureBetweenTwoWindowsCostsOneTurn) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 1000, kLong).begin();
+    Counter& b = job.make("b", 1000, kShort).begin();
+    while (b.run.steps_done() < kShort && a.run.step()) b.run.step();
+    b.run.finish();
+    job.pass();
+    return static_cast<double>(a.first);
+  };
+  const Folder folder;
+  drop(program, folder, 1);
+  EXPECT_EQ(resumed(program, folder)(), kShort - 1);
+}
+
+TEST(InnerRuns, ThatKeepABeatFindTheStepBeforeThemSaved) {
+  const Program program = [](Job& job) {
+    Counter& outer = job.make("outer", 1000, kLong).begin();
+    while (outer.run.step()) {
+      if (outer.run.steps_done() % 7 != 0) continue;
+      Job inner{job.folder};
+      Counter& shot = inner.make(std::to_string(outer.run.steps_done()).c_str(), 1000, 2).begin();
+      job.pass();
+      shot.drain();
+    }
+    return static_cast<double>(outer.first);
+  };
+  for (const std::int64_t shot : {2, 3}) {
+    const Folder folder;
+    drop(program, folder, shot);
+    EXPECT_EQ(resumed(program, folder)(), 7 * shot - 1);
+  }
+}
+
+// The initial state stands for a copy of the outer run's, which has new noise in each start.
+TEST(InnerRuns, ThatBeginOtherwiseInARestartedLossyRunAreTakenAgainAFewTimes) {
+  for (const Compress compress : {Compress::always, Compress::off}) {
+    const Folder folder;
+    const auto start = [&](double initial) {
+      Oscillators outer(lossy_in(folder.path / "outer", compress), {.last_step = kLong});
+      outer.advance_to(kShort - 1);
+      Job job{folder.path};
+      Counter& inner = job.make("inner", 5, kShort);
+      inner.add(initial);
+      EXPECT_EQ(inner.begin().first, 0);
+      while (inner.run.steps_done() < 7) inner.run.step();
+      EXPECT_EQ(inner.u[0], initial + 7);
+    };
+    for (int n = 1; n <= 5; ++n) {
+      const bool goes_on = n == 1 || (compress == Compress::always && n < 5);
+      EXPECT_EQ(exit_of([&] { start(n); }), goes_on ? Exit{} : Exit::bad_input) << n;
+    }
+  }
+}
+
+TEST(InnerRuns, ThatBeginOtherwiseInASecondPassAreTakenAgain) {
+  const Folder folder;
+  Oscillators outer(lossy_in(folder.path / "outer"), {.last_step = kLong});
+  for (const double initial : {1, 2}) {
+    outer.advance_to(kShort);
+    Job job{folder.path};
+    Counter& inner = job.make("inner", 5, 7);
+    inner.add(initial);
+    inner.begin().drain();
+    EXPECT_EQ(inner.u[0], initial + 7);
+    outer.advance_to(kLong);
+    EXPECT_EQ(outer.run.audit(0), initial == 2);
+  }
+}
+
+}  // namespace
+}  // namespace sbx::test

@@ -1,0 +1,37 @@
+// What the tests of the ends of runs in turn share.
+#pragma once
+
+#include "turn_job.hpp"
+
+namespace sbx::test {
+
+constexpr std::int64_t kShort = 20;
+constexpr std::int64_t kLong = 30;
+
+inline void expect_the_same_after_drops(Program program,
+                                        std::initializer_list<std::int64_t> moments) {
+  const double right = resumed(program, Folder())();
+  for (const std::int64_t moment : moments) {
+    const Folder folder;
+    drop(program, folder, moment);
+    EXPECT_EQ(resumed(program, folder)(), right) << "at moment " << moment;
+  }
+}
+
+inline Options lossy_in(const std::filesystem::path& folder, Compress compress = Compress::always) {
+  return {.steps = kLong,
+          .compress = compress,
+          .checkpoint = {.folder = folder, .fingerprint = "lossy", .every_steps = 5},
+          .progress = nullptr};
+}
+
+inline Exit exit_of(const std::function<void()>& call) {
+  try {
+    call();
+  } catch (const Error& error) {
+    return error.exit();
+  }
+  return {};
+}
+
+}  // namespace sbx::test

@@ -15,7 +15,7 @@ In the last run of the first, 1,562 clients were lossy, 1,184 had traces, 356 ha
 The counts of traits leave the refused ones out.
 
 **Seeds 517 and 795 of the resume search fail, and the fault is the test's.** Each has one receiver, on the line about which the pulse is odd, so its trace is only the solver's own round-off. sbx ran both exactly. Their starts
-differ in last digits or in the order of a sum, which the reference does not repeat. With equal starts both pass, with an error of 0. The test is unchanged.
+differ in last digits or in the order of a sum, which the reference does not repeat. With equal starts both pass, with an error of 0. [The reference now repeats them](changed-tests-checked-a-third-time.md).
 
 **Seed 1601 stays a second pass.** Its twin fails: a checkpoint's error gains energy in this CPML as the square of its age, to twice its first in 300 of 1,232 steps. The first pass had 0.44 of the tolerance with its lossy restart, and 0.13 without.
 So the gain is real, and the verdict cannot bound it. The answer is right.
@@ -33,7 +33,7 @@ So the gain is real, and the verdict cannot bound it. The answer is right.
 | `require_replay` goes by 1e-5 of an array | Not tried. Hidden state that faint is the client's word |
 | The energy may change by 2% at a resume | By reading: the budget keeps 5% in hand |
 | `Fft::forward` and `backward` leave the mean to the codec | Traces were 1.35 times over their limit. [Mended](bugs/noise-moves-the-mean.md) |
-| Other modes with no energy may drift unseen by the audit | The audit runs them, but **with one draw**. The case above seems to be a draw that was ten times too low. That risk stays for any other single drifting mode. More draws would each cost up to a whole run |
+| Other modes with no energy may drift unseen by the audit | The audit runs them, but **with one draw**. The case above seems to be a draw that was ten times too low. [A search](#a-search-for-a-low-draw) found no other |
 | A drift in a run with no traces | It has no energy, so it breaks no promise |
 | Restart errors may add up in a static stress | By reading: [they are booked in norm](bugs/restarts-add-up-in-norm.md), whatever their direction |
 | `examples/migration.py` may miss 8.2e-4 when it is resumed | Run on one rank with 9 stops: 7.1e-4 |
@@ -51,3 +51,18 @@ So the gain is real, and the verdict cannot bound it. The answer is right.
 | A resume on another CPU, with a coefficient that is a small difference in an array with energy | Run: refused. [Open](bugs/small-difference-on-another-cpu.md) |
 | Trapped noise outlasts the forecast of a fading field | Open, and outside the promise |
 | Memory and room at a large size | [Measured and mended](bugs/memory-of-a-save-in-a-verdict.md) |
+
+## A search for a low draw
+
+A ring of 200 to 296 masses on each of two ranks sent its forces through a plan, with weights that let the noise reach the mean. One receiver read the displacement, so a single drifting mode had nearly all of its error.
+Each seed had other weights and waves. An offset of the field set how much the trace could bear, from a first pass that nearly always failed the audit to one that always passed.
+
+| Offset | Runs of 100 steps | First pass accepted | Worst error, over the limit |
+| --- | --- | --- | --- |
+| 0 | 1,200 | 1 | 0.35 |
+| 6 | 600 | 37 | 0.49 |
+| 12 | 600 | 323 | 0.28 |
+| 25 | 600 | 598 | 0.18 |
+| 50 | 600 | 600 | 0.09 |
+
+Another 551 runs of 1,000 steps had 0.34 at worst. None was over its limit, so the audit was left as it is. That bounds the risk, and does not remove it: a margin on a random draw always has a tail. A second draw would thin it, at up to a whole run's steps.

@@ -161,6 +161,17 @@ TEST(VoteFile, ATornWriteLeavesTheRecordBefore) {
   std::filesystem::remove_all(store);
 }
 
+TEST(VoteFile, FromABackupIsNotBehindTheStartsInItsStore) {
+  const std::filesystem::path store = testing::TempDir() + "sbx-backup-" + std::to_string(getpid());
+  ASSERT_TRUE(VoteFile(store).write({.record = {.promised = 2}}));
+  std::filesystem::create_directories(store / "checkpoints/i000005-0c1f7755dec04088");
+  std::filesystem::create_directories(store / "runs/shot/checkpoints/i000007-1c1f7755dec04088");
+  EXPECT_EQ(VoteFile(store).found().record.promised, 2);
+  std::filesystem::create_directories(store / "checkpoints/i000002-0c1f7755dec04011");
+  EXPECT_EQ(VoteFile(store).found().record.promised, 7);
+  std::filesystem::remove_all(store);
+}
+
 TEST(VoteFile, HoldsTwoViewsOfTheMostMembers) {
   const std::filesystem::path store = testing::TempDir() + "sbx-wide-" + std::to_string(getpid());
   MemberSet last;
@@ -194,6 +205,35 @@ TEST(VoteFile, Version3KeepsEverything) {
   EXPECT_EQ(record.ending, record.proposal.ending);
   EXPECT_EQ(record.ending.view, record.view.id());
   EXPECT_EQ(record.ending.exit_code, 3);
+}
+
+TEST(VoteFile, Version4KeepsEverything) {
+  const Record record = record_of_version(4);
+  EXPECT_EQ(record.view.best.step, 5);
+  EXPECT_EQ(record.view.proven.size(), 3);
+  EXPECT_GT(record.view.started_at, 0);
+  EXPECT_EQ(record.proposal.ending.job, record.view.job);
+  EXPECT_EQ(record.proposal.ending.exit_code, 3);
+}
+
+TEST(Position, ATeamWithFewerRunsIsFurtherByItsSaves) {
+  const auto beside_a_finished_team = [](std::int64_t saved) {
+    Position all{.runs = 1, .run = 5, .step = saved, .saving_run = 5, .saving_step = saved};
+    all.merge({.runs = 2, .run = 7, .saved_step = 9, .complete = true});
+    return all;
+  };
+  Position best = beside_a_finished_team(140);
+  EXPECT_EQ(best.advance(beside_a_finished_team(280)), Gain::some);
+  EXPECT_EQ(best.advance(beside_a_finished_team(260)), Gain::none);
+  EXPECT_EQ(best.advance(beside_a_finished_team(280)), Gain::none);
+}
+
+TEST(Position, RunsWithNewNamesAreFurtherOnlyByNewResults) {
+  for (const std::int64_t step : {0, 10}) {
+    Position best{.runs = 3, .run = 7, .step = step, .result = 1};
+    EXPECT_EQ(best.advance({.runs = 3, .run = 8, .step = step, .result = 2}), Gain::some);
+    EXPECT_EQ(best.advance({.runs = 3, .run = 9, .step = step, .result = 2}), Gain::perhaps);
+  }
 }
 
 TEST(Position, AVerdictIsFurtherByItsStepsOrItsSaves) {

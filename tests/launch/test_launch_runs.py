@@ -1,0 +1,127 @@
+"""The launchers with real runs: side by side, left by an earlier job, and done again."""
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tests.launch.nodes import PATIENCE_S, SBX, wait_for
+from tests.launch.test_launch_supervise import MPIRUN
+from tests.support.mpirun import BUILD, PYTHON, needs_open_mpi
+
+pytestmark = needs_open_mpi
+# mpirun kills every rank at the first abort.
+# Rank 0's run stops. Rank 1's stands in its fifth step until rank 0 has begun to leave MPI.
+PROGRAM = """if True:
+    import os, signal, sys, time, numpy as np, sbx
+    from pathlib import Path
+    from mpi4py import MPI
+    world, u = MPI.COMM_WORLD, np.zeros((1, 8, 8))
+    rank = world.rank
+    os.environ["SBX_STORE"] = f"store{rank}"
+    if rank == 0:
+        key = MPI.Comm.Create_keyval(delete_fn=lambda *_: Path("leaving").touch())
+        MPI.COMM_SELF.Set_attr(key, 0)
+
+    def after_step(step):
+        time.sleep(0.005)
+        if step != 5:
+            return
+        world.Barrier()
+        while rank == 1 and not Path("leaving").exists():
+            time.sleep(0.01)
+        if rank == 0 or sys.argv[1] == "signalled":
+            os.kill(os.getpid(), signal.SIGUSR1)
+        elif sys.argv[1] == "coupled":
+            world.Barrier()
+
+    with sbx.exit_on_error(), sbx.Run(
+            MPI.COMM_SELF, steps=20_000, compress="lossless", progress=False, checkpoint_copies=1,
+            checkpoint_folder=f"shot{rank}", checkpoint_fingerprint=str(rank),
+            checkpoint_archive=Path(f"archive{rank}").absolute()) as run:
+        run.protect_field("u", u, u.shape, ((0, 0, 0), u.shape))
+        run.solve(sources=lambda n: [1.0], advance=lambda a: np.add(u, a[0], out=u),
+                  energy=lambda: float(np.sum(u * u)), after_step=after_step)
+"""
+
+
+@pytest.mark.parametrize(("launcher", "other_run", "code", "archived"), [
+    ([], "signalled", 75, [True, True]),
+    ([SBX, "supervise", "--"], "unaware", 75, [True, True]),
+    ([SBX, "supervise", "--stall-timeout", "6", "--"], "coupled", 70, [True, False])])
+def test_the_first_run_to_stop_waits_for_those_that_get_on(
+        tmp_path: Path, launcher: list[str], other_run: str, code: int,
+        archived: list[bool]) -> None:
+    done = subprocess.run([*launcher, *MPIRUN, PYTHON, "-c", PROGRAM, other_run], cwd=tmp_path,
+                          env=os.environ | {"PYTHONPATH": str(BUILD / "python")},
+                          timeout=PATIENCE_S)
+    assert [any(tmp_path.glob(f"archive{rank}/**/*.manifest")) for rank in (0, 1)] == archived
+    assert done.returncode == code
+
+
+# The first job saves while a file stands in its archive's way. The second waits before its run.
+LEFT_BEHIND = """if True:
+    import os, shutil, signal, time, numpy as np, sbx
+    from pathlib import Path
+    from mpi4py import MPI
+    u = np.zeros((1, 8, 8))
+    Path("starting").touch()
+    while not Path("go").exists():
+        time.sleep(0.01)
+
+    def after_step(step):
+        if step == 5:
+            shutil.rmtree("shared")
+            Path("shared").touch()
+            os.kill(os.getpid(), signal.SIGUSR1)
+        time.sleep(0.005)
+
+    with sbx.exit_on_error(), sbx.Run(
+            MPI.COMM_WORLD, steps=20_000, compress="lossless", progress=False, checkpoint_copies=1,
+            checkpoint_folder="out", checkpoint_archive=Path("shared/archive").absolute()) as run:
+        run.protect_field("u", u, u.shape, ((0, 0, 0), u.shape))
+        run.solve(sources=lambda n: [1.0], advance=lambda a: np.add(u, a[0], out=u),
+                  energy=lambda: float(np.sum(u * u)), after_step=after_step)
+"""
+
+
+@pytest.mark.parametrize("launcher", [["supervise", "--", *MPIRUN[:5], "-n", "1"],
+                                      "run --machines 1 --ranks 1 --store store --".split()])
+def test_a_stop_before_the_run_archives_what_the_last_job_could_not(
+        tmp_path: Path, launcher: list[str]) -> None:
+    command = [str(SBX), *launcher, str(PYTHON), "-c", LEFT_BEHIND]
+    environment = os.environ | {"PYTHONPATH": str(BUILD / "python"), "SBX_STORE": "store"}
+    (tmp_path / "shared").mkdir()
+    (tmp_path / "go").touch()
+    assert subprocess.call(command, cwd=tmp_path, env=environment, timeout=PATIENCE_S) == 70
+    for name in ("shared", "go", "starting"):
+        (tmp_path / name).unlink()
+    with subprocess.Popen(command, cwd=tmp_path, env=environment) as job:
+        wait_for((tmp_path / "starting").exists)
+        job.terminate()
+        (tmp_path / "go").touch()
+        assert job.wait(PATIENCE_S) == 75
+    assert any(tmp_path.glob("shared/**/*.manifest"))
+
+
+# Each start does two runs in new folders, and crashes.
+AGAIN = """if True:
+    import os, sys, numpy as np, sbx
+    from mpi4py import MPI
+    start = int(os.environ["SBX_JOB_START"])
+    for shot in "ab":
+        u = np.zeros((1, 8, 8))
+        with sbx.Run(MPI.COMM_WORLD, steps=2, compress="lossless", progress=False,
+                     checkpoint_copies=1, checkpoint_folder=f"{shot}{start}") as run:
+            run.protect_field("u", u, u.shape, ((0, 0, 0), u.shape))
+            run.solve(sources=lambda n: [1.0],
+                      advance=lambda a: np.add(u, a[0], out=u), energy=lambda: float(np.sum(u * u)))
+    sys.exit(3 if start < 10 else 0)
+"""
+
+
+def test_new_folders_are_progress_only_with_new_results(tmp_path: Path) -> None:
+    command = [str(SBX), "supervise", "--max-failures", "2", "--", *MPIRUN[:5], "-n", "1",
+               str(PYTHON), "-c", AGAIN]
+    environment = os.environ | {"PYTHONPATH": str(BUILD / "python")}
+    assert subprocess.call(command, cwd=tmp_path, env=environment, timeout=PATIENCE_S) == 3

@@ -16,6 +16,19 @@ No change hides a failure of the system. Two came out less strict than they need
 | `test_a_finished_run_is_audited_again_for_a_lower_tolerance` (29e0e290) | Three times the noise | Justified, with the same assertions. The old workload was run again: its traces are truly within 2.6e-4 and its state within 2.7e-4, so sbx was right not to take it again |
 | `Schedule::run_last_job` (8b8c7056) | A disk that was full before its first file counts as one that forgot | Justified, since no start can tell it from a wiped one. But **less strict**: one disk that was wiped and then filled counted twice, so a refusal after a single loss passed. Each disk now counts once, and the simulations pass |
 
+## Later changes
+
+The same model read those that other models made to existing tests up to 5f3b3986.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `RoomTest.ASaveThatFailsIsLightenedAndTriedAgain` | A link stands where the folder of drafts was | As strict. It still needs a failed save, and then a good one |
+| `test_a_kill_loses_nothing_of_a_younger_run_that_has_finished` | Resumes at step 14, not 10 | Stricter |
+| `record_test`, `spectrum_test`, `count_in_ring`, `test_handed_bytes`, the launcher's simulation | More cases | The old ones stay |
+| `Stored.*` | A result that will not count gets no more steps | As exact, with the same limits on the error |
+| `test_a_stop_in_an_inner_run_keeps_the_outer_steps[groups]` | Resumes at step 2, not 3 | The product is weaker here, not the test: such a stop now repeats an outer step. It is the recorded cost of a fix for lost data |
+| `Items.WithAFewValuesThatBeat...` | A lone array that beats is now refused | Justified: it was a swap that gave a wrong answer. The sound case stays, beside a field |
+
 ## Seeds 517 and 795 of the resume search
 
 **The fault was the test's.** Both failed when run again, by 47 and 6 times their limit. Each has one receiver, which reads only round-off. The starts differ in last digits, and the reference took all its steps with those of the last start.

@@ -14,7 +14,7 @@ no more calls of that communicator or pair, since it knows a call by its place i
 | Vote only where libsbx is loaded | Ranks may load it at different times |
 | Vote on one call in 64 until some rank has a run | Tried, and undone. A Python run's first calls were missed, it took them up in the middle of its checks, and `preload_indices_as_doubles` was refused as giving two results |
 
-**Test.** `test_ranks_may_make_one_call_in_different_ways[pool]`.
+**Test.** `test_ranks_may_make_one_call_in_different_ways[pool]`. It compares bits, and at first ran under `auto`, which on a busy host chose loss for the early calls. It is now lossless.
 
 **Cost.** One small reduction before each all-to-all, or one message before each swap, in programs that ask for more than `MPI_THREAD_FUNNELED`, as mpi4py does unless `mpi4py.rc.thread_level` says otherwise. It was not timed.
 If the first split vote falls between two test steps that must agree, the run could be refused where it used to hang. That was not seen.

@@ -22,8 +22,9 @@ void transpose(std::vector<double>& u) {
   MPI_Alltoall(packed.data(), kHalf, MPI_DOUBLE, u.data(), kHalf, MPI_DOUBLE, MPI_COMM_WORLD);
 }
 
-void solve(int rank, std::vector<double>& u, const std::function<void()>& step) {
-  sbx::Run run(MPI_COMM_WORLD, {.steps = kSteps, .progress = nullptr});
+void solve(int rank, std::vector<double>& u, sbx::Compress compress,
+           const std::function<void()>& step) {
+  sbx::Run run(MPI_COMM_WORLD, {.steps = kSteps, .compress = compress, .progress = nullptr});
   run.protect(sbx::Field<double>{"u", u, {2, 2, kHalf}, {{rank, 0, 0}, {1, 2, kHalf}}});
   run.solve({.advance = [&](auto /*no sources*/) { step(); },
              .energy = [&] { return std::inner_product(u.begin(), u.end(), u.begin(), 0.0); }});
@@ -32,7 +33,7 @@ void solve(int rank, std::vector<double>& u, const std::function<void()>& step) 
 /// Each rank makes the call on another thread, as `omp single` may have it.
 void by_threads([[maybe_unused]] int rank, [[maybe_unused]] std::vector<double>& u) {
 #ifdef _OPENMP
-  solve(rank, u, [&] {
+  solve(rank, u, sbx::Compress::automatic, [&] {
 #pragma omp parallel for schedule(static, 1) num_threads(2)
     for (int thread = 0; thread < 2; ++thread) {
       if (thread == rank) transpose(u);
@@ -43,10 +44,11 @@ void by_threads([[maybe_unused]] int rank, [[maybe_unused]] std::vector<double>&
 #endif
 }
 
-/// From its hundredth call on, rank 1 leaves them to a worker.
+/// From its hundredth call on, rank 1 leaves them to a worker. The run takes those before,
+/// and must keep their bits.
 void by_pool(int rank, std::vector<double>& u) {
   int calls = 0;
-  solve(rank, u, [&] {
+  solve(rank, u, sbx::Compress::lossless, [&] {
     rank == 1 && ++calls >= 100 ? std::thread(transpose, std::ref(u)).join() : transpose(u);
   });
 }

@@ -23,7 +23,10 @@ the present forerunners, since it may follow its source from window to window.
 
 My first rule took any run in the old folder for the successor. A survey that reuses one scratch folder, and opens its finished images at the end, would then have started them over with no frames.
 
-**What is not seen.** An edit that moves the outline by less than 1e-4, a source that sbx cannot compare, and an early read whose image is a kept array.
+A model that tested this found that a survey which skips its forward runs was refused (`skipped_forward_runs_refused`, a regression). The last shot's backward run had the same arrays and an unread image, and was taken for the successor.
+A run with inputs of its own is now none, and an old folder that is still there is left to the earlier rule.
+
+**What is not seen.** A forward run that has inputs itself, an edit that moves the outline by less than 1e-4, a source that sbx cannot compare, and an early read whose image is a kept array.
 
 **Tests.** `tests/run/test_forerunners.py`.
 

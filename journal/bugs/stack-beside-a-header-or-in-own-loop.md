@@ -21,6 +21,9 @@ Scripts: `stack_with_a_header`, `stack_in_own_loop`. A model that tested [the fi
 | Start over on any doubt | A queue that deals its shots in another order in each start would never be done |
 | Compare blocks at fixed places | A pickled header changes its length |
 
+A model that tested this found that constant settings were taken for a stack, so that a finished loop on `end_step` was refused when it was opened alone (`finished_shot_alone_refused`, a regression).
+Bytes that such a run has left as it got them now count as none.
+
 **What is left.** If the program rewrites the whole stack between two runs, nothing of the last run is in it. If it did not begin as zeros either, it is to sbx just what a time stamp is: bytes that differ, and that no step changes.
 A time stamp must be restored and a stack must not. That is a doubt, which is refused unless a fingerprint vouches for the store (`stack_summed_between_runs`). The same holds for a loop with no `calibrate` whose first step
 changes most of the stack, and for a shot that is put in front of the only one.

@@ -204,7 +204,8 @@ fs::path Inputs::successor_of(const Forerunner& old) const {
       return is_same_problem(one.outline, now.outline);
     };
     fs::path folder = normal(folder_ / now.folder);
-    if (now.outline.kind == old.outline.kind &&
+    // A backward run may have the arrays of a forward run, and results that are final.
+    if (now.outline.kind == old.outline.kind && !process().readers.contains(folder) &&
         std::ranges::none_of(leeway_->forerunners, is_known) &&
         (old.was_read_early ? now.was_read_early : !process().read.contains(folder))) {
       return folder;
@@ -275,7 +276,11 @@ std::string Inputs::why_displaced() const {
   for (const Forerunner& forerunner : leeway_->forerunners) {
     const auto input = std::ranges::find(inputs, forerunner.folder, &Input::folder);
     const fs::path then = normal(folder_ / forerunner.folder);
-    if (input == inputs.end() || input->is_scratch || process().passes.contains(then)) continue;
+    std::error_code unknown;
+    if (input == inputs.end() || input->is_scratch || process().passes.contains(then) ||
+        fs::exists(then, unknown)) {
+      continue;
+    }
     if (const auto now = successor_of(forerunner); !now.empty()) {
       return fmt::format(
           "the store's steps have read results of {}, but this program has run another problem in "

@@ -49,6 +49,20 @@ def test_only_the_same_problem_may_take_a_removed_inputs_place(tmp_path: Path) -
     assert "another problem in its place" in migrate(tmp_path, "late new:4", code=64)
 
 
+def test_the_last_backward_run_does_not_stand_for_a_forward_run_that_is_gone(
+        tmp_path: Path) -> None:
+    program = PROGRAM[:PROGRAM.index("    with sbx.exit_on_error")] + """
+    for shot in 1, 2:
+        if when == "first":
+            frames = count(f"forward{shot}", shot, lambda frames, n, u: frames.append(n, u),
+                           lambda run: sbx.Series(run, "u", float, *where, bound=0))
+        count(f"backward{shot}", 3 + shot,
+              lambda run, n, u: run.keep("image", u * frames.read(n), *where), lambda run: run)"""
+    mpirun([PYTHON, "-c", program, tmp_path, "first"], [1, 1])
+    shutil.rmtree(tmp_path / "forward2")
+    mpirun([PYTHON, "-c", program, tmp_path, "again"], [1, 1])
+
+
 def test_an_exact_rerun_keeps_no_faint_error_of_an_earlier_run(tmp_path: Path) -> None:
     program = """if True:
         import sys, numpy as np, sbx

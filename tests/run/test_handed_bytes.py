@@ -126,9 +126,10 @@ def images(out: Path, shots: str, *habits: str, code: int = 0) -> str:
         for shot in map(int, shots.split()):
             u, head = np.zeros((1, 1, 4)), ("x" * shot, time.time()) if "header" in habits else ()
             image *= "fresh" not in habits
+            name = "" if "constant" in habits else f"shot {shot}"
             with sbx.exit_on_error(), sbx.Run(comm, steps=10, progress=False,
                                               checkpoint_folder=f"{out}/{shot}",
-                                              checkpoint_fingerprint=f"shot {shot}") as run:
+                                              checkpoint_fingerprint=name) as run:
                 run.protect_field("u", u, (2, 1, 4), ((comm.rank, 0, 0), u.shape))
                 run.protect_bytes("image", (lambda: pickle.dumps(head) + image.tobytes()) if head
                                   else image.tobytes,
@@ -143,7 +144,7 @@ def images(out: Path, shots: str, *habits: str, code: int = 0) -> str:
                 for n in range(done, 10):
                     image *= n > 0 or "resets" not in habits
                     solver[0](n)
-                    image += shot * pattern
+                    image[...] = pattern if "constant" in habits else image + shot * pattern
                     run.end_step()
                 run.finish()
         if comm.rank == 0:
@@ -165,6 +166,11 @@ def test_a_stack_is_known_beside_a_header_and_in_a_loop_on_end_step(habit: str,
 def test_a_shots_own_image_is_not_taken_for_such_a_stack(habits: str, tmp_path: Path) -> None:
     images(tmp_path, "4 5 6", *habits.split())
     assert images(tmp_path, "3 4 6 5", *habits.split()) == "50"
+
+
+def test_a_loop_on_end_step_is_opened_alone_if_no_shot_changes_its_bytes(tmp_path: Path) -> None:
+    images(tmp_path, "4 5", "own", "constant")
+    assert images(tmp_path, "5", "own", "constant") == "1"
 
 
 def test_a_run_may_be_opened_again(tmp_path: Path) -> None:

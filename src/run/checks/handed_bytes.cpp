@@ -182,11 +182,10 @@ void HandedBytes::renew(std::span<Handed> stored) const {
 }
 
 // A program that resets them in one run takes nothing over in the next either.
-void HandedBytes::hand_on(std::uint64_t origin, std::int64_t steps,
-                          std::span<const Handed> stored) const {
+void HandedBytes::hand_on(std::uint64_t origin, std::int64_t steps, std::span<Handed> stored) {
   for (std::size_t i = 0; i < items_.size(); ++i) {
     const Handed& now = handed_[i];
-    const Handed* then = find(stored, now.name);
+    Handed* then = find(stored, now.name);
     Left& left = left_by_runs[now.name];
     const bool began_blank = may_be_read_ && (now.origin != 0 ? left.began_blank : now.digest == 0);
     left = {};
@@ -195,6 +194,14 @@ void HandedBytes::hand_on(std::uint64_t origin, std::int64_t steps,
     left = {origin, steps, own_digest(bytes, comm_->rank()), Excerpts(bytes)};
     left.began_blank = began_blank;
     if (const auto& before = items_[i].before) left.written = left.all.without(*before);
+    // A client's loop cannot be asked for bytes that no run changes, such as its settings.
+    if (!may_be_read_ && then != nullptr) {
+      const bool has_written = is_most(left.written.comparable_with(left.all), 0);
+      if (then->ranks == now.ranks ? total(left.digest) == then->digest
+                                   : now.origin != 0 && !has_written) {
+        then->is_as_left = false;
+      }
+    }
     left.lacks_a_run = then != nullptr && then->digest == 0 && then->origin != now.origin &&
                        now.origin != 0 && now.digest != 0 && now.is_as_left;
   }

@@ -46,7 +46,7 @@ class HandedBytes {
   /// Where the contents are those that were `stored`, their present origin serves from now on.
   void renew(std::span<Handed> stored) const;
   /// The run has finished. `origin` names its pass.
-  void hand_on(std::uint64_t origin, std::int64_t steps, std::span<const Handed> stored) const;
+  void hand_on(std::uint64_t origin, std::int64_t steps, std::span<Handed> stored);
 
  private:
   struct Item {

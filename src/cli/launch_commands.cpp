@@ -77,7 +77,8 @@ std::string read_secret(const std::string& path) {
                           path, kLeastSecretBytes));
 }
 
-/// A roster names the archive for as long as that may lack a save.
+/// A roster names the archive for as long as that may lack a save. This job may never open that
+/// run, so no stop waits for it.
 launch::AtStake left_in(const std::filesystem::path& store) {
   const auto is_manifest = [](const auto& path) { return path.extension() == ".manifest"; };
   for (const auto& path : launch::list_tree(store)) try {
@@ -86,7 +87,7 @@ launch::AtStake left_in(const std::filesystem::path& store) {
       const auto roster = checkpoint::unseal<checkpoint::Roster>(std::as_bytes(std::span(bytes)));
       if (!roster.archive.empty() &&
           std::ranges::any_of(launch::list_tree(path.parent_path()), is_manifest)) {
-        return launch::AtStake::checkpoint;
+        return launch::AtStake::steps;
       }
     } catch (const Error&) {
       continue;  // Other machines have copies.

@@ -17,7 +17,7 @@ inline bool died_of_a_stop(int exit_code) {
 /// what a launcher does if a stop was asked for and the ranks end without their own 75.
 enum class AtStake : std::uint8_t {
   nothing,     ///< It gives 75.
-  steps,       ///< None was saved, so the stop has failed.
+  steps,       ///< None was saved, or an earlier job did that. The stop has failed.
   checkpoint,  ///< It starts the ranks again, for them to archive it and stop.
   result,      ///< Of a finished Run, which a restart may skip. The stop has failed.
 };

@@ -93,7 +93,7 @@ TEST(Endings, AStopThatCannotReachTheArchiveHasFailed) {
 TEST(Endings, AStopAfterARebootHasFailedIfTheStoresHoldMoreThanTheArchive) {
   Running cluster(3);
   for (const MemberId member : {0, 1, 2}) cluster.crash(member);
-  cluster.left_at_stake = AtStake::checkpoint;
+  cluster.left_at_stake = AtStake::steps;
   cluster.boot(0);
   cluster.run_for(1s);
   cluster.request_stop(0);

@@ -7,7 +7,6 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - [The leads on the launcher](leads-on-the-launcher.md) has those that were followed up there.
 
 **May answer wrongly**
-- A step's work in `Bytes` that are compressed together with a clock [is not seen](bugs/bytes-with-a-clock.md).
 - A new folder that asks for snapshots and adds steps to a run of 0.3 has only those that the run kept.
 - The audit of the traces has one draw of a drift, which can be far too low, though a search of 4,000 runs found none. [The leads on accuracy](leads-on-accuracy.md) has this, and those that were followed up.
 

@@ -10,7 +10,7 @@ A log that held the time in whole seconds ended a sound job with 64, if a second
 **Fix.** `SavedBytes` notes where such an item changes by itself, and overlooks a change that fits in one number there. A wider change is the step's: it is loaded back, and the run is exact.
 Before the first load, an item with a clock, or with a change of one number, is watched for 1.1 s with no step, in case a slower clock explains the change.
 
-**My first fix gave a wrong answer** (`two_clocks_double_a_sum`, from the model that tested it). It loaded first, and watched only if the load did not undo the change. With a date beside a fine clock, and a `load` that adds, that doubled a sum.
+**My first fix gave a wrong answer** (`two_clocks_double_a_sum` and `coarse_clock_doubles_a_sum`, from the model that tested it). It loaded first, and watched only if the load did not undo the change. With a date beside a fine clock, and a `load` that adds, that doubled a sum.
 The doubled sum was then taken for part of the clock. Now a load that does not put the bytes back is always refused.
 
 | Option | Why not |
@@ -18,7 +18,7 @@ The doubled sum was then taken for part of the clock. Now a load that does not p
 | Load every such item back after the checks | A `load` that adds the saved time to the elapsed time would count it twice, in programs that work today |
 | Run exactly if any item changes by itself | A wall time in a log is ordinary, and sbx must still compress |
 
-**Limits.** An item that is compressed together with a fine clock changes all over, and a step's work in it stays unseen. So can work that lies between two clocks. A clock that ticks less often than once a second can still be refused.
+**Limits.** An item that is compressed together with a fine clock changes all over, and a step's work in it stays unseen. So does work that lies between two clocks (`image_between_two_clocks`, open). A mask for each byte would need saves of one length, and would refuse a compressed log whose lengths agree by chance. It was not built. A clock that ticks less often than once a second can still be refused.
 
 **Test.** `test_a_clock_in_them_neither_hides_a_step_s_work_nor_passes_for_it`. Three of its first five cases failed before the fix.
 

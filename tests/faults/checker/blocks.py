@@ -15,7 +15,7 @@ from tests.faults.checker.verdict import Verdict
 
 Record = dict[str, Any]
 
-FILE_NAME = re.compile(r"incarnation(\d+)-rank(\d+)-pid\d+\.jsonl")
+FILE_NAME = re.compile(r"incarnation(\d+)-rank(\d+)-pid(\d+)\.jsonl")
 EXACT_CODINGS = ("plain", "raw", "lossless")
 
 
@@ -38,15 +38,19 @@ class Chunk(NamedTuple):
 
 
 def check_blocks(files: Iterable[Path], events: list[Event], verdict: Verdict) -> None:
-    starts: dict[int, dict[int, Path]] = defaultdict(dict)
-    for file in files:
-        if match := FILE_NAME.fullmatch(file.name):
-            number, rank = int(match[1]), int(match[2])
-            verdict.require(rank not in starts[number], "promise 4",
-                            f"two processes ran as rank {rank} of start {number}")
-            starts[number][rank] = file
+    found = {file: (int(match[1]), int(match[2]), int(match[3]))
+             for file in files if (match := FILE_NAME.fullmatch(file.name))}
+    # Test steps before the claim carry the number that the start expects. If a rival takes that
+    # first, the same process goes on under a later one.
+    last = {(rank, pid): number for number, rank, pid in sorted(found.values())}
+    starts: dict[tuple[int, int], dict[int, Path]] = defaultdict(dict)
+    for file, (number, rank, pid) in found.items():
+        ranks = starts[number, last[rank, pid]]
+        verdict.require(rank not in ranks, "promise 4",
+                        f"two processes ran as rank {rank} of start {number}")
+        ranks[rank] = file
     rank_counts = {event["ranks"] for event in named(events, "run_started")}
-    for number, ranks in starts.items():
+    for (number, _), ranks in starts.items():
         # The last ranks' files may be gone with their machine.
         count = min((n for n in rank_counts if n > max(ranks)), default=max(ranks) + 1)
         Start(number, count, verdict).check(ranks)

@@ -74,9 +74,11 @@ def survey(trial: Trial, shape: str, fault: str) -> None:
 @scenario(shape=PLANS, kind=[Run, Mpirun])
 def survey_killed_again_and_again(trial: Trial, shape: str, kind: type[Job]) -> None:
     """At each moment of a shot, and in a save. The finished job is then given again."""
+    hold_at(trial, "shot1-50", "other team")  # Side by side, it could finish first.
     launch(trial, kind, PLANS[shape], "shot0-50" if shape != "in_turn" else "shot0-checks")
     for moment in MOMENTS:
         restart_and_go_to(trial, f"shot1-{moment}")
+        trial.probe.drop("other team")
         if moment.isdigit():
             go_into_a_save(trial, trial.rng.choice(SAVE_STAGES))
     trial.kill_all()

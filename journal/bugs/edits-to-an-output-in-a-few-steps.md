@@ -14,6 +14,7 @@ steps leave the same bits. The store has a code for each step and output. A resu
 | A window whose tail underflows at another step on other ranks | Steps under 1e-3 of the loudest are not compared |
 | First arrivals, by a threshold | A linear step's probe drowns its sources. Any other step is compared only on the same boxes |
 | A sum at one node, where two steps may agree by chance | Steps count as the same only with four values or more |
+| An output that records exchanged data, where local copies bring only zeros on some boxes | On other boxes, an array that either start never saw written is not compared |
 | An edit to a step that is yet to come | Only the steps taken are compared |
 
 I first meant to keep each step's norm. With a term of two arrays at a few nodes, that is another random number on other ranks.

@@ -183,6 +183,29 @@ TEST(Witness, ShowsAnEditToAnOutputInAnyOneStep) {
   EXPECT_THAT(refusal(folder, 3, 220, {}), HasSubstr("step 177"));
 }
 
+// Local copies give the last rank its own zeros, unless it is alone.
+TEST(Witness, LetsAnOutputByThatLocalCopiesReachOnlyOnSomeRanks) {
+  const Folder folder;
+  for (const auto& [ranks, steps] : {std::pair{1, 50}, {3, 60}}) {
+    const Team team(ranks);
+    if (team.comm == MPI_COMM_NULL) continue;
+    Options options = exact_for(steps, &folder);
+    options.checkpoint.copies = 1;
+    Pond<double> pond(options, 12, team.comm);
+    pond.u = pond.swell();
+    std::valarray<double> record(pond.u.size());
+    pond.protect("record", record);
+    const auto first_row = pond.sheet.fill([](double x, double /*z*/) { return x == 0; });
+    const auto last_row = pond.sheet.fill([](double x, double /*z*/) { return x == 11; });
+    pond.solver.advance = nullptr;
+    pond.solver.step = [&](auto /*n*/) {
+      pond.swing();
+      record += last_row * pond.sheet.apply({1, {1}}, Axis::x, first_row * pond.u);
+    };
+    EXPECT_THAT(failure_of([&] { pond.solve(); }), IsEmpty());
+  }
+}
+
 TEST(Witness, LetsTheSourceOfANumberedStepChangeUntilItIsTaken) {
   const auto solve = [](const Folder& folder, double loudness, double stiffness, int steps) {
     Pond<double> pond(exact_for(100, &folder), 12);

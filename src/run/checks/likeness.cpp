@@ -19,7 +19,10 @@ std::uint64_t word_at(std::span<const std::byte> bytes, std::size_t place) {
 }
 
 std::uint64_t magnitude_at(std::span<const std::byte> bytes, std::size_t place) {
-  return word_at(bytes, place) << 1 >> 1;
+  std::uint64_t word = 0;
+  if (place < bytes.size())
+    std::memcpy(&word, &bytes[place], std::min(kWord, bytes.size() - place));
+  return word << 1 >> 1;
 }
 
 }  // namespace

@@ -103,22 +103,22 @@ OutputPattern::OutputPattern(const LocalSteps& steps, const Identity& identity,
                              std::vector<std::uint32_t> outputs, double amplitude) {
   Trial& trial = steps.trial();
   const Subject& subject = trial.subject();
-  const bool is_linear = identity.source_step.has_value();
+  is_linear_ = identity.source_step.has_value();
   const auto layout = subject.comm->all_reduce(trial.state().layout(), MPI_BXOR);
-  shape_ = {std::move(outputs), subject.last_step, is_linear ? 0 : layout};
+  shape_ = {std::move(outputs), subject.last_step, layout};
   std::vector<double> others = identity.sizes;
   std::vector<double> own(others.size());
   for (const auto array : shape_.arrays) std::swap(own[array], others[array]);
 
   for (const bool fills_outputs : {false, true}) {
-    const double size = fills_outputs && is_linear ? steps.loud() : amplitude;
+    const double size = fills_outputs && is_linear_ ? steps.loud() : amplitude;
     const auto rows = sweep(steps, shape_.arrays, size, [&] {
       identity.amplitude > 0 ? trial.load_rest() : subject.initial->put_back();
       trial.add_probe(fills_outputs ? own : others, size);
     });
     for (std::size_t i = 0; i < rows.size(); ++i) {
       const auto nodes = static_cast<double>(volume(trial.state()[shape_.arrays[i]].grid));
-      std::ranges::copy(encode(rows[i], fills_outputs && is_linear ? nodes : 0),
+      std::ranges::copy(encode(rows[i], fills_outputs && is_linear_ ? nodes : 0),
                         std::back_inserter(codes_));
       std::ranges::transform(rows[i], std::back_inserter(projections_), &Swept::projection);
     }
@@ -154,10 +154,15 @@ std::vector<std::size_t> OutputPattern::written() const {
 
 std::string OutputPattern::departure(const OutputPattern& stored, const Subject& subject,
                                      std::int64_t steps_done) const {
-  if (shape_.arrays != stored.shape_.arrays || shape_.layout != stored.shape_.layout) return "";
+  const bool has_moved = shape_.layout != stored.shape_.layout;
+  if (shape_.arrays != stored.shape_.arrays || (has_moved && !is_linear_)) return "";
+  const auto is_blank = [](auto codes) { return std::ranges::max(codes) == nothing; };
   const auto steps =
       static_cast<std::size_t>(std::min({steps_done, shape_.steps, stored.shape_.steps}));
   for (std::size_t number = 0; number < rows(); ++number) {
+    // On some boxes, local copies may put only zeros where the step reads what it records.
+    if (has_moved && (is_blank(stored.row(stored.codes_, number)) || is_blank(row(codes_, number))))
+      continue;
     const auto own = first_contradiction(stored.row(stored.codes_, number).first(steps),
                                          row(codes_, number), row(projections_, number));
     const auto n = subject.comm->all_reduce<std::uint64_t>(own, MPI_MIN);

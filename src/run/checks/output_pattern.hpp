@@ -48,6 +48,7 @@ class OutputPattern {
   }
 
   PatternShape shape_;
+  bool is_linear_ = false;
   /// A row for what the steps add to each output, and then one for what they leave of each.
   std::vector<std::uint8_t> codes_;
   std::vector<Projection> projections_;  ///< In the same order. The store has none.

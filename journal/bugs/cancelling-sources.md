@@ -6,6 +6,6 @@ Script: `cancelling_sources_refused`. A model that tested 0.4 found it, in `sbx-
 
 **Cause.** As with [a source in air](source-in-air.md), the stored step was probed at another size. The step rounds at the size of each source, and sbx allowed for that of their sum.
 
-**Fix.** The stored step is probed at just the stored size, so the same program rounds as it did.
+**Fix.** The stored step is probed at just the stored size, so the same program rounds as it did. That also mends a nonlinear trial of 20 steps whose source still rises (`nonlinear_short_trial_refused`).
 
 **Test.** `Witness.LetsAShortRunBeExtendedWhoseSourcesNearlyCancel`. It costs nothing.

@@ -19,6 +19,9 @@ steps leave the same bits. The store has a code for each step and output. A resu
 
 I first meant to keep each step's norm. With a term of two arrays at a few nodes, that is another random number on other ranks.
 
+A model that tested this found that a nonlinear run was refused more steps with a louder source (`threshold_output_refuses_more_steps`, a regression). The probe had grown past the map's threshold.
+Another probe now counts as other boxes do. The test is `Witness.LetsAStepThatIsNotLinearBeExtendedToALouderSource`.
+
 **What is not seen.** Another weight in a single step that no other step is like, as in a Fourier sum, unless it is among the 37.
 
 **Test.** `Witness.ShowsAnEditToAnOutputInAnyOneStep`.

@@ -206,6 +206,36 @@ TEST(Witness, LetsAnOutputByThatLocalCopiesReachOnlyOnSomeRanks) {
   }
 }
 
+/// Why a run of `steps` with a map of the cells over a threshold is not extended, or nothing.
+std::string refusal_of_more_steps(std::int64_t steps, double drag,
+                                  const std::function<double(std::int64_t)>& source) {
+  const Folder folder;
+  return failure_of([&] {
+    for (const std::int64_t last : {steps, std::int64_t{150}}) {
+      Pond<double> pond(exact_for(last, &folder), 12);
+      std::valarray<double> map(pond.u.size());
+      pond.protect("map", map);
+      pond.solver.advance = nullptr;
+      pond.solver.step = [&](std::int64_t n) {
+        pond.swing();
+        pond.v += source(n) - drag * pond.v * std::abs(pond.v);
+        map[map == 0.0 && std::abs(pond.v) > 0.5] = static_cast<double>(n);
+      };
+      pond.solve();
+    }
+  });
+}
+
+TEST(Witness, LetsAMapOfTimesBeExtendedPastTheMiddleOfItsWavelet) {
+  EXPECT_THAT(refusal_of_more_steps(60, 0, [](auto n) { return ricker(n, 60, 10); }), IsEmpty());
+}
+
+TEST(Witness, LetsAStepThatIsNotLinearBeExtendedToALouderSource) {
+  const auto shocks = [](auto n) { return 0.01 * ricker(n, 30, 6) + ricker(n, 100, 6); };
+  for (const std::int64_t steps : {20, 60})
+    EXPECT_THAT(refusal_of_more_steps(steps, 0.01, shocks), IsEmpty());
+}
+
 TEST(Witness, LetsTheSourceOfANumberedStepChangeUntilItIsTaken) {
   const auto solve = [](const Folder& folder, double loudness, double stiffness, int steps) {
     Pond<double> pond(exact_for(100, &folder), 12);

@@ -98,14 +98,15 @@ std::size_t first_contradiction(std::span<const std::uint8_t> then,
 }  // namespace
 
 // A linear step bears a probe that drowns its sources. In any other, a threshold may be passed on
-// some boxes and not on others.
+// some boxes or by some probes, and not by others.
 OutputPattern::OutputPattern(const LocalSteps& steps, const Identity& identity,
                              std::vector<std::uint32_t> outputs, double amplitude) {
   Trial& trial = steps.trial();
   const Subject& subject = trial.subject();
   is_linear_ = identity.source_step.has_value();
   const auto layout = subject.comm->all_reduce(trial.state().layout(), MPI_BXOR);
-  shape_ = {std::move(outputs), subject.last_step, layout};
+  shape_ = {std::move(outputs), subject.last_step,
+            base::checksum(std::as_bytes(std::span(&amplitude, 1)), layout)};
   std::vector<double> others = identity.sizes;
   std::vector<double> own(others.size());
   for (const auto array : shape_.arrays) std::swap(own[array], others[array]);

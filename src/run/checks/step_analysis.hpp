@@ -45,8 +45,8 @@ struct Signature {
   /// Each step's amplitudes, and where the ones that fire first in it act.
   std::optional<StepProjections> of_amplitudes{};
   std::vector<std::uint8_t> scales{};
-  /// The same on the store's scales, if those are others.
-  std::optional<StepProjections> of_amplitudes_as_stored{};
+  /// Either of those as the store has it, if that is with other scales or by other steps.
+  std::optional<StepProjections> as_stored{};
   /// The share by which round-off may move what a step makes of its source.
   double source_round_off = 0;
   bool amplitudes_suffice = false;

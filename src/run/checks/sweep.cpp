@@ -71,6 +71,12 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
   }
 }
 
+std::vector<std::int64_t> Sweep::first_of_each_kind() const {
+  std::vector<std::int64_t> firsts(kinds_.size());
+  for (auto n = std::ssize(kind_of_) - 1; n >= 0; --n) firsts[kind_of_[n]] = n;
+  return firsts;
+}
+
 // Batches grow, since the first judgements may end the search, or show that an array is an output.
 std::optional<std::vector<std::int64_t>> Sweep::sort_without_sources(std::int64_t typical,
                                                                      const Judge& judge) const {

@@ -11,6 +11,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [The benchmark's rig](benchmark-rig.md)
 - [Building outside Debian](building-anywhere.md)
 - [Calibration, and the second solver](calibration.md)
+- [Changed tests, checked a third time](changed-tests-checked-a-third-time.md)
 - [Changed tests, checked again](changed-tests-checked-again.md)
 - [The changed tests, checked](changed-tests-checked.md)
 - [Proving a checkpoint's error without a global transform](checkpoint-bound.md)
@@ -78,6 +79,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [The preload library](preload.md)
 - [The promises, checked under faults](promise-check.md)
 - [Cosines and the transform along z, by a real first pass](real-passes.md)
+- [The old records, settled](records-settled.md)
 - [The figures of the first release](release-1-figures.md)
 - [How the first release scaled](release-1-scaling.md)
 - [Resuming without trust](resuming-without-trust.md)
@@ -112,6 +114,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [Tests that count on time](tests-that-count-on-time.md)
 - [The archive is read, not remembered](the-archive-is-read.md)
 - [The tile codec](tile-codec.md)
+- [The time that CI takes](time-of-ci.md)
 - [Traces: forecast, audit, start over](trace-audit.md)
 - [Traces in the library](traces-in-the-library.md)
 - [How blocks travel over MPI](transport.md)
@@ -120,6 +123,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [A verdict under failures](verdict-under-failures.md)
 - [A verdict from the real state](verdict.md)
 - [What grows with the job](what-grows.md)
+- [What the fixes cost a whole run](what-the-fixes-cost.md)
 - [Which store is whose](which-store-is-whose.md)
 - [Which machines get ranks](who-gets-ranks.md)
 - [Work that the kernel does for a rank](work-in-the-kernel.md)
@@ -139,19 +143,27 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [The audit passed traces whose noise it had not heard](bugs/audit-missed-late-noise.md)
 - [A later run was refused if its input was audited, but finished after it](bugs/audited-input-taken-again.md)
 - [An audited run was no fixed input](bugs/audited-run-was-not-saved.md)
+- [`auto` took more memory than `memory_factor` allows](bugs/auto-took-memory-for-its-train.md)
 - [`auto` stayed raw on a slow link](bugs/auto_stays_raw.md)
 - [Axes that were named but not understood were taken as x, y, z](bugs/axes_taken_as_xyz.md)
+- [A backup that was unpacked over the stores of `sbx node` gave 66](bugs/backup_over_stores_gives_66.md)
 - [A damaged backup replaced a good piece](bugs/backup_replaces_good_piece.md)
 - [Two kinds of message crossed machines with no checksum](bugs/bare-bytes-between-machines.md)
 - [A save and a restore sent bytes between machines with no checksum](bugs/bare-bytes-in-a-save.md)
 - [A bare majority could not resume a job](bugs/bare_majority.md)
 - [The bindings crashed, hung or refused sound arrays](bugs/bindings-crashed-or-refused.md)
 - [The bindings cut or dropped data in silence](bugs/bindings-dropped-data.md)
+- [A blocking call between `start` and `finish` hangs (open)](bugs/blocks_between_start_and_finish.md)
 - [A field that 0.3 had rounded passed for any bound](bugs/bounds-in-stores-of-0-3.md)
 - [Branches that missed something](bugs/branches-that-missed-something.md)
 - [Bytes that the store lacked began at the resumed step](bugs/bytes-added-at-a-resume.md)
+- [Bytes that hold a clock hid a step's work, or were taken for it](bugs/bytes-with-a-clock.md)
+- [A short run whose sources nearly cancel could not be extended](bugs/cancelling-sources.md)
 - [A test of the fault checker counted on a save at step 400](bugs/checker-test-counted-on-a-save.md)
 - [sbx computed in the client's floating-point mode inside a step](bugs/clients-arithmetic-inside-a-step.md)
+- [Open: a sweep that is resumed can miss a private clock](bugs/clock-in-a-resumed-sweep.md)
+- [A small plume that was swapped with a scratch array went unseen](bugs/compact-field-swapped-unseen.md)
+- [A compiled step's local array was taken for a lost output](bugs/compiled-step-taken-for-a-lost-output.md)
 - [Copied and emptied folders took their originals' stores](bugs/copies-took-their-originals-stores.md)
 - [Runs in turn were cut in the middle of a turn](bugs/cuts-in-the-middle-of-a-turn.md)
 - [A finished run's damaged copies stayed for good](bugs/damaged_copy_is_never_replaced.md)
@@ -162,24 +174,33 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [Open: an edit that is undone between two looks is not seen](bugs/edit-undone-between-two-looks.md)
 - [A resume accepted an edited problem](bugs/edits-before-a-resume.md)
 - [Edits that showed only in arrays with no energy were resumed](bugs/edits-in-arrays-with-no-energy.md)
+- [An edit to an output in a few steps was resumed](bugs/edits-to-an-output-in-a-few-steps.md)
 - [An eldest that was finished at its last step left out its partner's term](bugs/eldest-finished-before-its-term.md)
+- [Clearing out empty folders ended a job](bugs/empty_folders_cleared_out.md)
 - [The sum of the squares of the pressure passed for an energy](bugs/energy-leaves-out-an-array.md)
 - [Checkpoints were weighed with the wrong energy](bugs/energy-of-a-checkpoint.md)
 - [Test steps of a finished run read erased frames](bugs/erased_frames_block_restart.md)
 - [Erased frames spoilt the checkpoint before](bugs/erased_frames_spoil_fallback.md)
 - [An error on one rank left the others waiting](bugs/error_on_one_rank.md)
 - [A lossy run had errors that its prices left out](bugs/errors-that-the-prices-left-out.md)
+- [An exact rerun kept the error of a lossy input](bugs/exact-rerun-kept-an-error.md)
 - [A dropped run saved a step without its frame](bugs/exception_saves_without_frame.md)
 - [`sbx export` refused a run beside its trial's archive](bugs/export_order.md)
+- [An extension was ignored once the machine with the old mark was back](bugs/extension_lost_with_old_mark.md)
+- [An array of f2py was taken for a copy](bugs/f2py_array_taken_for_copy.md)
 - [An error that rose and faded again passed the verdict](bugs/faded-hides-growth.md)
+- [One failed disk halted a second pass](bugs/failed_disk_holds_initial_state.md)
 - [A failed disk was tried again in every round](bugs/failed_disk_is_tried_for_ever.md)
 - [Two faint changes that act in every step went unseen](bugs/faint-changes-in-every-step.md)
 - [A run saved alone after its partner had failed](bugs/finish-after-a-partners-failure.md)
 - [A finish in a handler saved half a step](bugs/finish-in-a-handler.md)
+- [An eldest that ended in the middle of a turn lost a term, or its way back](bugs/finish-taken-for-the-top-of-the-loop.md)
 - [A finished run kept its image beside a new partner](bugs/finished-run-beside-a-new-partner.md)
+- [A finished run that the loop never called kept its image](bugs/finished-run-that-is-never-called.md)
 - [Nobody looked after finished runs](bugs/finished-runs-were-left-alone.md)
 - [A script took logs and manifests for raw state](bugs/finished_shots_script.md)
 - [A firewall that stopped only MPI ended the job](bugs/firewall_on_one_machine.md)
+- [An inversion lost the first array that it kept after end_step](bugs/first-keep-of-an-inversion.md)
 - [The first failed save halted a run with three series](bugs/first_failed_save_halts.md)
 - [Fortran protected a compiler's copy of an array](bugs/fortran-copies.md)
 - [Fortran's copy on the stack was missed, and a still array was taken for one](bugs/fortran-copy-on-the-stack.md)
@@ -188,23 +209,32 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [A read failed though the archive had the frame](bugs/frame_only_in_archive.md)
 - [Frames had fewer copies than the promises need](bugs/frames_lack_copies.md)
 - [A spare never stepped in for a full disk](bugs/full-disk-with-idle-spare.md)
+- [A full disk used up a job's failures while another machine was away](bugs/full_disk_uses_up_failures.md)
 - [Gaps in the care of results](bugs/gaps-in-the-care-of-results.md)
 - [Three gaps in the experiment of a resume](bugs/gaps-in-the-experiment.md)
+- [A generator's finish saved half a step](bugs/generator-hid-its-loops-error.md)
+- [Runs in turn dropped an array that the start had just kept](bugs/going-back-dropped-a-first-keep.md)
 - [Work and hangs that the launcher could not see](bugs/hang_with_logging_helper.md)
 - [A holder that was cut off when it asked never asked again](bugs/healed_holder_never_asks_again.md)
 - [A height that starts at 0 was read as a depth](bugs/height_from_zero_read_as_depth.md)
 - [Saves were passed over while idle machines held them](bugs/holders_never_together.md)
+- [`mpirun` waits for a rank whose disk has hung (open)](bugs/hung_archive_holds_mpirun.md)
 - [A finished job never ended if one disk had hung](bugs/hung_disk_at_the_end.md)
 - [A machine that is away keeps its old summary](bugs/idle_machine_keeps_old_summary.md)
 - [Idle nodes reported another job's finish, or missed their own](bugs/idle_node_exits_0.md)
 - [An idle connection to the shepherd's port stopped the ranks](bugs/idle_probe_stalls_job.md)
 - [An image that is summed in every second step was taken for swapped](bugs/image-taken-for-a-swap.md)
+- [Inner runs that come now and then](bugs/inner-runs-now-and-then.md)
+- [An image outlived its forward run, if that was removed or read early](bugs/input-known-by-its-problem.md)
 - [A backward run kept its image when its forward run got a new folder](bugs/input-moved-to-a-new-folder.md)
 - [Two lost disks took an array that was kept after the end](bugs/kept-after-the-end-two-losses.md)
 - [A second pass dropped what was kept before the steps](bugs/kept_after_resume_dropped.md)
 - [A stop that a failure cut short gave 75, with the archive behind](bugs/kill_after_stop_exits_75.md)
 - [A launcher gave 0 for a job that had not finished](bugs/killed_after_finalize_passes.md)
+- [Large Bytes were compared only after the first test step](bugs/large-bytes-were-compared-once.md)
+- [An eldest's finish dropped a term that the turn before had not had](bugs/last-term-that-the-turn-before-lacked.md)
 - [The fault checker blamed a true report that came late](bugs/late-report-of-a-save.md)
+- [A node that came back late brought the last shot's arguments into the next job](bugs/late_node_brings_last_shot.md)
 - [A late prune deleted pieces of the checkpoint that was being saved](bugs/late_prune_takes_a_copy.md)
 - [A layer started one node below its depth](bugs/layer_starts_a_node_late.md)
 - [`limit_error` did not hold for round-off and the cut of the edge modes](bugs/limit-error-passed.md)
@@ -213,21 +243,32 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [With long steps every save missed its deadline](bugs/long-steps-missed-the-deadline.md)
 - [A lower tolerance replaced a finished result](bugs/lower_tolerance_replaces_result.md)
 - [The manual named calls that had been taken out](bugs/manual-named-missing-calls.md)
+- [A run with a map of arrival times could not be extended](bugs/map-of-times-refused-more-steps.md)
+- [A map of first arrivals was rounded, and stopped filling](bugs/map-that-reads-itself.md)
 - [A save in a twin took twice the memory of a raw run](bugs/memory-of-a-save-in-a-verdict.md)
 - [An image in plain memory came back to other boxes](bugs/memory-on-other-boxes.md)
+- [Small ranks pass a low `memory_factor` (open)](bugs/memory_of_small_ranks.md)
 - [Bugs of 0.3 that other fixes had already mended](bugs/mended-by-the-work-on-surveys.md)
 - [Under MPICH an error's message could be lost](bugs/message-lost-at-an-abort.md)
+- [Ranks on a minority that was cut off ran beside new ones](bugs/minority_runs_beside_new_ranks.md)
+- [Mistyped switches were ignored](bugs/mistyped-switches.md)
 - [A mistyped tolerance replaced the run at once](bugs/mistyped_tolerance.md)
 - [Three models were read by a guess](bugs/model_guesses.md)
+- [A model in "fps" was taken as m/s](bugs/model_in_fps_misread.md)
 - [Packing, feet and a time axis were stated, and not seen](bugs/model_signs_missed.md)
+- [A moved folder and a copy could not be told apart](bugs/moved_or_copied.md)
 - [A plane that moves was taken for swapped arrays](bugs/moving-plane-taken-for-a-swap.md)
+- [MPI's error 75 was taken for a stop](bugs/mpi_error_taken_for_stop.md)
+- [The name of a moved folder could not be used for another problem](bugs/name_of_moved_folder_is_refused.md)
 - [A narrow radial filter was taken for a constant](bugs/narrow-radial-filter.md)
 - [A run on fewer ranks could not take its elder back](bugs/narrow-run-could-not-veto.md)
 - [A netCDF-3 file that lacked its last bytes was accepted](bugs/netcdf3_cut_short.md)
 - [Finished runs in turn asked for a new start without end](bugs/new-pass-saved-for-one-partner.md)
+- [A nonlinear `step(n)` was refused for a source that was yet to come](bugs/new-source-after-an-early-stop.md)
 - [A new folder that asked for snapshots got only the last](bugs/new_folder_lacks_snapshots.md)
 - [A run in one folder replaced another folder's results](bugs/new_folder_overwrites_reference.md)
 - [A branch failed on a disk with no hard links](bugs/no_hard_links.md)
+- [The earlier settings did not go back to a result whose snapshots had changed on the way](bugs/no_way_back_to_the_result.md)
 - [A launcher killed the `tee` of its log, or hung with SIGCHLD ignored](bugs/node_kills_its_log.md)
 - [Noise reached the mean of a force, and the field drifted](bugs/noise-moves-the-mean.md)
 - [A source's pattern got noise at the price of one early step](bugs/noise-on-a-source-pattern.md)
@@ -235,22 +276,29 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [An idle node's old store ended a sound job](bugs/old_disk_ends_the_job.md)
 - [With checkpoints off, one copy passed for two](bugs/one_copy_with_checkpoints_off.md)
 - [What testers of the fixes found, and is still open](bugs/open-after-the-fixes.md)
-- [Open: five sound starts that lose time or are refused](bugs/open-on-new-folders.md)
+- [Open: three sound starts that lose time or are refused](bugs/open-on-new-folders.md)
 - [Python dropped a result on any thread but the main one](bugs/output-copy-on-a-thread.md)
 - [Received planes at one address were accepted](bugs/overlap-by-zero-stride.md)
 - [Fields with a bound of their own were rounded though a step read them, and again at each restart](bugs/own-bounds.md)
 - [Wrong taps passed once a paired plan had been used alone](bugs/pair-after-a-lone-use.md)
+- [A restore undid an edit to parameters in `Bytes`](bugs/parameters-in-bytes.md)
 - [Raw states took the room of the checkpoints](bugs/parked_states_fill_the_store.md)
+- [A loop on end_step was saved in the middle of its step](bugs/partner-saved-in-its-step.md)
 - [Runs in turn could not fall back by one cut](bugs/partner_cannot_fall_back.md)
 - [A second pass left a partner behind](bugs/partners-left-behind-in-a-second-pass.md)
+- [One mistyped start made all later runs start over in each allocation](bugs/passed_over_for_ever.md)
+- [A run cannot read pieces on machines where it has no rank](bugs/pieces_outside_the_run.md)
 - [Under the preload library, ranks treated one call differently, or MPI ran out of communicators](bugs/preload-ranks-part-ways.md)
+- [Under the preload library, a thread pool could hang a call](bugs/preload-thread-pool.md)
 - [A fingerprint hid a solver's private clock](bugs/private-clock-under-a-fingerprint.md)
+- [The launcher judged a start by its last Run alone](bugs/progress_by_results.md)
 - [The launcher misjudged the progress of a job with several Runs](bugs/progress_of_several_runs.md)
 - [Python never freed FFTs, or the solvers of finished shots](bugs/python-never-freed.md)
 - [Python kept every plan until its run ended](bugs/python-plans-never-freed.md)
 - [A quick look made every job start from step 0](bugs/quick_look_hides_the_run.md)
 - [Both copies of a piece lay in one rack](bugs/rack_holds_both_copies.md)
 - [Ranks that listed their items differently got each other's fields](bugs/ranks-disagree-on-items.md)
+- [Ranks of two versions blamed the network](bugs/ranks-of-two-versions.md)
 - [Ranks outlived their node while its log was blocked](bugs/ranks_outlive_blocked_log.md)
 - [A run kept what it had made of frames that were replaced](bugs/reader-kept-a-stale-input.md)
 - [A run that erased the frames it had read could not be resumed](bugs/reader-that-erases.md)
@@ -268,53 +316,75 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [A retry within the process blocked every later resume](bugs/retry-used-up-a-turn.md)
 - [A ring that is indexed by the step's number was restored into slot 0](bugs/ring-indexed-by-step.md)
 - [Levels in a ring of buffers came back in the wrong slots](bugs/ring-of-levels.md)
+- [A ring that is indexed by the step went unseen on other ranks](bugs/ring-on-other-ranks.md)
 - [A change of route was taken for a moved source](bugs/route-taken-for-a-moved-source.md)
 - [sbx-wave mixed the machines' unlike files](bugs/run_file_copies.md)
 - [An edit to the run file reached a running job](bugs/run_file_edit_reaches_restart.md)
+- [`sbx run` waited for a node whose disk had hung](bugs/run_waits_for_hung_node.md)
 - [A second pass beside a loop on end_step gave 75, and then 64](bugs/second-pass-beside-end-step.md)
 - [A second pass in double went exact](bugs/second-pass-in-double-went-exact.md)
 - [With checkpoints off, a second pass was asked for without end](bugs/second-pass-with-checkpoints-off.md)
 - [A refused `sbx run` exited with the other job's 0](bugs/second_run_takes_exit_0.md)
 - [SEG-Y traces were shuffled or out of place](bugs/segy_bytes_hold_no_numbers.md)
+- [Stores in a shared output folder were not found from other hosts](bugs/shared_out_on_other_hosts.md)
+- [A result short of its budget of steps was replaced by an unfinished pass](bugs/short_result_is_replaced.md)
 - [A shorter branch won, and the further one was deleted](bugs/shorter_branch_wins.md)
 - [Blame missed sick machines, and the job gave up](bugs/sick_rack.md)
+- [One lost machine moved shots off their stores](bugs/side_by_side_after_a_loss.md)
 - [With shots side by side, one lost machine gave 64](bugs/side_by_side_loses_machine.md)
+- [The size of Bytes misled in both directions](bugs/sizes-of-bytes-misled.md)
 - [A node that missed its job's end joined the next with its old environment](bugs/sleeper_keeps_environment.md)
 - [A machine that turned slow in the verdict was never replaced](bugs/slow-machine-in-a-verdict.md)
+- [Open: a coefficient that is a small difference is refused on another CPU](bugs/small-difference-on-another-cpu.md)
+- [sbx-wave kept a snapshot whose part had been changed](bugs/snapshot-part-changed-in-place.md)
 - [Sound programs were taken for edited ones](bugs/sound-resumes-refused.md)
 - [Sound model files were refused for their other attributes](bugs/sound_models_refused.md)
+- [A sound resume with a source in air was refused](bugs/source-in-air.md)
 - [Units in an attribute's name or text were not read](bugs/spacing_units_unread.md)
 - [One machine's trouble ended the job as bad input](bugs/spare_lacks_program.md)
 - [Another run's newer pieces kept a run's holders out](bugs/spares_other_shot_takes_the_seats.md)
 - [A spectrum that was protected as a box came back shuffled](bugs/spectrum-as-a-box.md)
 - [A temporary array was taken for a protected spectrum](bugs/spectrum-at-a-stale-address.md)
 - [A field's kind was guessed from its boxes alone](bugs/spectrum-known-by-its-values.md)
+- [A spectrum in a store of 0.3 came back shuffled on as many machines](bugs/spectrum-on-regrouped-ranks.md)
+- [A stale stack passed beside a header, and in a loop on `end_step`](bugs/stack-beside-a-header-or-in-own-loop.md)
 - [A stack in `Bytes` kept a shot that was dropped](bugs/stale-stack-in-bytes.md)
 - [A former first machine kept its old summary](bugs/stale_summary.md)
+- [A start that slept in its first look ended the next job, and then itself](bugs/start-that-slept-in-its-first-look.md)
 - [A change of the state between two steps went unseen](bugs/state-changed-between-steps.md)
 - [A stop that could not archive gave 75, or never ended](bugs/stop-hides-failed-archive.md)
 - [A stop in an inner run lost the outer run's steps](bugs/stop-in-an-inner-run.md)
+- [A stop gave 75 though another run was not archived](bugs/stop_forgets_unarchived_run.md)
 - [A stop killed a script, and the ranks with it](bugs/stop_kills_scripts.md)
 - [A stop gave 75 though another shot was not archived](bugs/stop_loses_earlier_shot.md)
 - [With shots side by side, a stop saved only the quickest](bugs/stop_side_by_side.md)
+- [Under mpirun, the first run to stop killed those beside it](bugs/stop_side_by_side_under_mpirun.md)
 - [A stop was lost on its way to the ranks](bugs/stop_through_wrapper.md)
+- [After a failure, a stop waited for the restart's checks](bugs/stop_unheard_after_a_failure.md)
+- [A stop gave 70 for machines that had saved nothing](bugs/stop_with_nothing_saved_gives_70.md)
+- [A stop between two windows lost steps, or the whole job](bugs/stops-between-windows.md)
 - [A stop was not heard in a wait, and a loop on end_step passed its limit](bugs/stops-that-came-late.md)
 - [A node's store could fail the whole job](bugs/store_in_a_drop_box.md)
 - [A wrapper's 0 hid the ranks' exit code](bugs/supervise_takes_zero.md)
 - [Each start began the sweep anew, and the list of sources heard no stop](bugs/sweep-began-anew.md)
 - [A symbol that makes real fields complex was accepted](bugs/symbol-not-conjugate.md)
+- [A term that is added before each step counts twice at a resume (open)](bugs/term-before-the-step-counts-twice.md)
 - [The frames' extra copies filled the disks](bugs/third_copies_fill_the_disks.md)
 - [Three sick machines in turn ended a job with six sound ones](bugs/three_sick_in_turn.md)
 - [A time budget of 0 on one rank hung the job](bugs/time-budget-on-one-rank.md)
 - [Blocks that were coded past the time budget were still sent](bugs/time_budget_is_missed.md)
+- [Runs that were saved apart resumed without the refusal](bugs/torn-runs-resumed-apart.md)
 - [Over 2 GiB of one rank's traces could not be gathered](bugs/traces-over-2-gib.md)
 - [Checkpoints rounded an array that only the receivers read](bugs/traces-read-a-rounded-field.md)
 - [Two lost machines took a result](bugs/two-machines-took-a-result.md)
+- [Two scenarios of the fault campaign failed by races of their own](bugs/two-races-in-the-campaign.md)
+- [Two views of 32,768 members did not fit the vote file](bugs/two_views_fit_no_vote_file.md)
 - [A run was refused after its input's last save had failed](bugs/unsaved-input.md)
 - [Frames that 0.2 had erased passed for lost](bugs/upgrade_erased_frames.md)
 - [A reader of 0.3 kept its image when its input was taken again](bugs/upgrade_keeps_stale_image.md)
 - [`verify` said "ok" of stores that could not be restored](bugs/verify-calls-broken-stores-good.md)
 - [`verify` read the backup in place of the store](bugs/verify_checks_the_backup.md)
+- [`sbx verify` passed a damaged roster or mark, and an archive that was left behind](bugs/verify_passes_damaged_records.md)
 - [A virtual dataset whose source is its own file gave the fill value](bugs/virtual_dataset_in_own_file.md)
 - [In Python the wall-time limit counted from the first Run](bugs/wall-time-from-the-first-run.md)
 - [A restarted node began the wall-time limit anew](bugs/wall_time_after_reboot.md)

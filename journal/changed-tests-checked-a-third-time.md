@@ -18,7 +18,7 @@ No change hides a failure of the system. Two came out less strict than they need
 
 ## Later changes
 
-The same model read those that other models made to existing tests up to 5f3b3986.
+The same model read those that other models made to existing tests up to 5f3b3986, and 503791ba.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
@@ -27,6 +27,8 @@ The same model read those that other models made to existing tests up to 5f3b398
 | `record_test`, `spectrum_test`, `count_in_ring`, `test_handed_bytes`, the launcher's simulation | More cases | The old ones stay |
 | `Stored.*` | A result that will not count gets no more steps | As exact, with the same limits on the error |
 | `test_a_stop_in_an_inner_run_keeps_the_outer_steps[groups]` | Resumes at step 2, not 3 | The product is weaker here, not the test: such a stop now repeats an outer step. It is the recorded cost of a fix for lost data |
+| Checker: two processes as one rank | Starts are told apart by the number that each process ended with | Justified: two that keep one number still fail. If a kill leaves a start's ranks with different last numbers, its earlier exchanges are counted but not judged |
+| `survey_killed_again_and_again` | The second team is held in the first start | As strict. It is let go at the first moment, and every kill is still made |
 | `Items.WithAFewValuesThatBeat...` | A lone array that beats is now refused | Justified: it was a swap that gave a wrong answer. The sound case stays, beside a field |
 
 ## Seeds 517 and 795 of the resume search

@@ -8,4 +8,7 @@ A model that tested 0.4 found it (`compiled_step_output_taken_for_lost`). A step
 
 **Test.** `outputs_that_are_copies`, with iterators as the compiled code. It now also has an alias, and a plan in a list.
 
-**Cost.** A copy goes unseen in compiled code, or if the method comes out of a container or a call. A line that hands such a method to compiled code can still be refused.
+**That fix missed a copy** (`output_copy_through_table`, from a model that tested it). `operators["laplacian"](u, out.ravel())` names no method, and its result was lost with code 0.
+A call of an item or of a result now counts as sbx's. The same test has both.
+
+**Cost.** A copy goes unseen in compiled code, and before Python 3.11 also if the method comes out of a container or a call. Compiled code can still be refused if it is called in that way, or the line hands it such a method.

@@ -47,9 +47,11 @@ def outputs_that_are_copies() -> None:
             finally:
                 plan.finish()
 
-        alias, plans = plan.exchange, [plan]
+        alias, plans, methods = plan.exchange, [plan], [plan.exchange]
         calls: list[Callable[[NDArray[Any]], None]] = [
             lambda out: alias(u, out.ravel()),
+            lambda out: methods[0](u, out.ravel()),
+            lambda out: next(iter(methods))(u, out.ravel()),
             lambda out: plans[0].exchange(u, out.ravel()),
             lambda out: plan.exchange(u, out.ravel()),
             lambda out: plan.exchange(u, np.ascontiguousarray(out)),
@@ -74,6 +76,8 @@ def outputs_that_are_copies() -> None:
         # Compiled code, as these iterators are, frees its own array before it returns.
         compiled = map(laplacian.apply, [u], map(np.negative, [u]))
         list(compiled)
+        steppers = [map(laplacian.apply, [u], map(np.negative, [u]))]
+        steppers[0].__next__()
         with pytest.raises(sbx.Error, match="nothing refers to"):
             plan.exchange(u, u.copy())
         run.finish()

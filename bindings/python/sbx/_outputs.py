@@ -49,11 +49,25 @@ def calls_sbx(frame: FrameType, words: list[dis.Instruction]) -> bool:
     return False
 
 
+def hides_its_callee(words: list[dis.Instruction]) -> bool:
+    """Whether the last of them calls an item or a result, as in `table[name](...)`. That may be
+    sbx's. Python knows where each word stands from 3.11 on."""
+    call = getattr(words[-1], "positions", None) if words else None
+    if call is None or call.col_offset is None:
+        return False
+    heads: dict[tuple[int, int], list[str]] = collections.defaultdict(list)
+    for word in words:
+        at = getattr(word, "positions")
+        if at != call and (at.lineno, at.col_offset) == (call.lineno, call.col_offset):
+            heads[at.end_lineno, at.end_col_offset].append(word.opname)
+    return any(name.startswith(("BINARY_", "CALL")) for name in heads[max(heads, default=(0, 0))])
+
+
 def has_overlooked_it(frame: FrameType, line: int, offset: int) -> bool:
     """For a call after which nothing refers to an output."""
     words = words_of_call(frame.f_code, line, offset)
     makes_it = any(word.opcode in dis.hasname and word.argval in NEW_ARRAYS for word in words)
-    return not makes_it and calls_sbx(frame, words)
+    return not makes_it and (hides_its_callee(words) or calls_sbx(frame, words))
 
 
 def before_next_instruction(frame: FrameType, check: Callable[[], None]) -> None:

@@ -18,6 +18,8 @@ PROGRAM = """if True:
 
     for shot, last in (map(int, each.split(":")) for each in shots):
         u = np.zeros((rows, 1, 4))
+        if habit == "numbers":
+            stack[0] = shot
         log[:] = [time.time_ns().to_bytes(8, "little")]
         with sbx.exit_on_error(), sbx.Run(
                 comm, steps=10, progress=False, checkpoint_folder=f"{out}/{shot}",
@@ -171,6 +173,16 @@ def test_a_shots_own_image_is_not_taken_for_such_a_stack(habits: str, tmp_path: 
 def test_a_loop_on_end_step_is_opened_alone_if_no_shot_changes_its_bytes(tmp_path: Path) -> None:
     images(tmp_path, "4 5", "own", "constant")
     assert images(tmp_path, "5", "own", "constant") == "1"
+
+
+def test_nor_do_such_bytes_lack_a_shot_that_is_put_in_front(tmp_path: Path) -> None:
+    images(tmp_path, "5", "own", "constant")
+    assert images(tmp_path, "4 5 6", "own", "constant") == "1"
+
+
+def test_shots_that_count_from_0_may_protect_their_numbers(tmp_path: Path) -> None:
+    survey(tmp_path, "0:5 1:5", "numbers")
+    assert survey(tmp_path, "0 1", "numbers", ranks=3) == "11"
 
 
 def test_a_run_may_be_opened_again(tmp_path: Path) -> None:

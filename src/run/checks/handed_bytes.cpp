@@ -58,6 +58,7 @@ HandedBytes::HandedBytes(const comm::Communicator& comm, std::span<const Bytes> 
                        .origin_steps = comm.all_reduce(left.steps, MPI_MAX),
                        .is_as_left = true});
     items_[i].lacks_a_run = comm.all_reduce(left.lacks_a_run ? 1 : 0, MPI_MAX) > 0;
+    items_[i].began_blank = may_be_read && comm.all_reduce(left.began_blank ? 1 : 0, MPI_MIN) == 1;
     if (left.origin != 0) items_[i].before = left.all;
     handed_[i].digest = total(may_be_read ? own_digest(look_at(i), comm.rank()) : left.digest);
   }
@@ -71,16 +72,13 @@ bool HandedBytes::is_most(std::int64_t own_part, std::int64_t own_whole) {
   return comm_->all_reduce(2 * own_part - own_whole, MPI_SUM) > 0;
 }
 
-// The program may have put the next shot's number beside its stack, or have added to it since. A
-// time stamp is never blank.
+// The program may have put the next shot's number beside its stack.
 std::vector<std::byte> HandedBytes::look_at(std::size_t number) {
   Item& item = items_[number];
   const Left& left = left_by_runs[item.bytes->name];
   auto bytes = item.bytes->save();
   const Excerpts& now = item.before.emplace(bytes);
-  const auto digest = own_digest(bytes, comm_->rank());
-  const bool has_grown = total(digest) != 0 && left.began_blank && may_be_read_;
-  const bool is_same = digest == left.digest || has_grown;
+  const bool is_same = own_digest(bytes, comm_->rank()) == left.digest;
   handed_[number].is_as_left =
       comm_->all_reduce(is_same ? 1 : 0, MPI_MIN) == 1 ||
       is_most(left.written.found_in(now), left.written.comparable_with(now));
@@ -129,10 +127,14 @@ void HandedBytes::require_whole(std::span<const Handed> record) const {
 
 auto HandedBytes::compare(std::span<const Handed> stored, bool has_finished) const -> Difference {
   Difference doubt;
-  for (const Handed& now : handed_) {
+  for (std::size_t i = 0; i < handed_.size(); ++i) {
+    const Handed& now = handed_[i];
     const Handed* then = find(stored, now.name);
     if (then == nullptr || then->is_reset || then->digest == now.digest) continue;
-    const bool is_handed = now.origin != 0 && now.is_as_left && now.digest != 0;
+    // The program may add to a stack between the runs. A time stamp is never blank, and a shot's
+    // number has the same digest on as many ranks.
+    const bool has_grown = items_[i].began_blank && then->ranks == now.ranks;
+    const bool is_handed = now.origin != 0 && (now.is_as_left || has_grown) && now.digest != 0;
     if (then->origin == now.origin && (then->origin_steps == now.origin_steps || !is_handed))
       continue;
     if (then->digest == 0 && (then->origin == 0 || !may_be_read_)) {
@@ -186,24 +188,22 @@ void HandedBytes::hand_on(std::uint64_t origin, std::int64_t steps, std::span<Ha
   for (std::size_t i = 0; i < items_.size(); ++i) {
     const Handed& now = handed_[i];
     Handed* then = find(stored, now.name);
-    Left& left = left_by_runs[now.name];
-    const bool began_blank = may_be_read_ && (now.origin != 0 ? left.began_blank : now.digest == 0);
-    left = {};
+    Left& left = left_by_runs[now.name] = {};
     if (then != nullptr && then->is_reset) continue;
     const auto bytes = items_[i].bytes->save();
     left = {origin, steps, own_digest(bytes, comm_->rank()), Excerpts(bytes)};
-    left.began_blank = began_blank;
+    left.began_blank = now.origin != 0 ? items_[i].began_blank : may_be_read_ && now.digest == 0;
+    const auto digest = total(left.digest);
     if (const auto& before = items_[i].before) left.written = left.all.without(*before);
     // A client's loop cannot be asked for bytes that no run changes, such as its settings.
     if (!may_be_read_ && then != nullptr) {
       const bool has_written = is_most(left.written.comparable_with(left.all), 0);
-      if (then->ranks == now.ranks ? total(left.digest) == then->digest
-                                   : now.origin != 0 && !has_written) {
+      if (then->ranks == now.ranks ? digest == then->digest : now.origin != 0 && !has_written) {
         then->is_as_left = false;
       }
     }
     left.lacks_a_run = then != nullptr && then->digest == 0 && then->origin != now.origin &&
-                       now.origin != 0 && now.digest != 0 && now.is_as_left;
+                       now.origin != 0 && now.digest != 0 && now.is_as_left && digest != now.digest;
   }
 }
 

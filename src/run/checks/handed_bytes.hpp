@@ -54,6 +54,7 @@ class HandedBytes {
     std::optional<Excerpts> before{};  ///< This run's steps, if that is known.
     Magnitudes magnitudes{};
     bool lacks_a_run = false;
+    bool began_blank = false;  ///< In the first of the earlier runs.
   };
 
   [[nodiscard]] std::uint64_t total(std::uint64_t own_digest);

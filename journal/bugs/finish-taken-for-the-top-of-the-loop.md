@@ -23,3 +23,11 @@ A crash before the partner's next call was refused for good.
 **Fix.** It keeps the one before, in the stores and the archive. Withholding the end from the archive lost, since no later call of that run would archive it.
 
 **Test.** `EldestsArchive.KeepsTheCutBeforeAnEndInTheMiddleOfATurn`. **Cost.** Room for one checkpoint, until the finished run is next started.
+
+## A younger run of the same length
+
+The model that mended those found this one in a sweep of loops. The younger run was finished before the last term of the eldest's image, and a kill before the eldest's `finish` lost that term.
+
+**Cause.** Once all had their last step, the turn was taken to be over. **Fix.** If a term may still come, by the same signs as for the eldest, the younger run's end is put aside until the eldest saves.
+
+**Test.** `TurnEnds.AYoungerRunThatEndsWithTheEldestLosesNoTerm`. **Cost.** A kill between the two calls of `finish` takes both back to the cut before.

@@ -6,6 +6,8 @@ Models that tested 0.4 found both. A turn began with `end_step` and ended with `
 
 **Fix.** Such a run's last checkpoint gets a mark, which the others' later checkpoints share, so their earlier ones do not fit it. And a loop on `end_step` that was saved apart at its last step, but not finished, is refused as it is restored.
 
+A sweep of loops then showed that a driven run could fall back on a save of its last step that had come just before the marked one. All such saves are now marked (`ADrivenRunThatEndedApartFitsNoEarlierCheckpointOfItsPartner`).
+
 **An option that lost.** Refusing every step of a torn run. One that has saved since its partner's end is sound, and resumes.
 
 **Tests.** `TurnEnds.RunsThatWereSavedApartAreRefusedThoughOneHasNoStepLeft` and `ARunThatWasSavedApartInItsLastTurnIsRefused`. **Cost.** None to a run that has cuts.

@@ -175,7 +175,9 @@ void Saver::save(const Loop::Snapshot& snapshot, Urgency urgency) {
   }
   owes_save_ = false;
   if (!make_room({this}, urgency)) return fall_behind(snapshot.moment.step);
-  if (role == Turn::Role::apart && urgency == Urgency::last) turn_.mark_end_apart(new_mark());
+  const bool is_end =
+      urgency == Urgency::last || (turn_.is_driven() && turn_.loop().position().is_last);
+  if (role == Turn::Role::apart && is_end) turn_.mark_end_apart(new_mark());
   role == Turn::Role::aside ? mark_aside() : turn_.mark_alone();
   offer(snapshot, role != Turn::Role::aside);
 }

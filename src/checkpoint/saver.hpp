@@ -192,7 +192,7 @@ class Saver {
   bool is_owed_by_partner() const;
   bool needs_last_cut() const { return started_ && saves() && turn_.needs_last_cut(); }
   void save_cut(const Loop::Snapshot& own, Urgency urgency);
-  /// Whether the client has yet to end the step of one of these younger runs, or to add its output.
+  /// Whether the client has yet to end the step of one of these partners, or to add its output.
   bool is_mid_turn(std::span<Saver* const> others, bool in_doubt);
   void mark_aside();
   std::uint64_t new_mark() { return resumed_.incarnation.id + ++marks_; }

@@ -20,6 +20,13 @@ Task<> keep_way_back(Coordinator& coordinator) {
 Turn::Role Saver::agree_on_role(Urgency urgency) {
   const auto own = static_cast<int>(turn_.role(urgency != Urgency::due));
   const auto role = static_cast<Turn::Role>(session_.comm().all_reduce(own, MPI_MAX));
+  // A younger run that ends with all the others may yet do so before their last output.
+  if (role == Turn::Role::cut && urgency != Urgency::due && turn_.group().front() != &turn_ &&
+      turn_.loop().position().is_last) {
+    const auto savers = covered_savers();
+    if (is_mid_turn(std::span(savers).subspan(1), urgency == Urgency::last))
+      return Turn::Role::aside;
+  }
   const bool takes_it_for_the_top =
       role == Turn::Role::cut && urgency == Urgency::due && turn_.is_driven();
   if (!takes_it_for_the_top || everywhere(!turn_.has_partner_in_a_step())) return role;

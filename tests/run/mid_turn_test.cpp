@@ -77,6 +77,23 @@ TEST(TurnEnds, AnEldestThatStepsFirstIsNotCutInItsFinish) {
   }
 }
 
+TEST(TurnEnds, AYoungerRunThatEndsWithTheEldestLosesNoTerm) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 7, kShort).begin();
+    Counter& b = job.make("b", 7, kShort).begin();
+    while (a.run.steps_done() < kShort) {
+      a.run.step();
+      b.run.step();
+      if (b.run.steps_done() == kShort) b.run.finish();
+      job.pass();
+      if (a.run.steps_done() % 2 == 0) a.image += a.u[0] * b.u[0];
+    }
+    a.run.finish();
+    return a.image;
+  };
+  expect_the_same_after_drops(program, {kShort});
+}
+
 TEST(TurnEnds, AStepWithinAPartnersStepIsNotTheTopOfTheLoop) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 5, kShort);
@@ -140,6 +157,30 @@ TEST(TurnEnds, RunsThatWereSavedApartAreRefusedThoughOneHasNoStepLeft) {
   const Folder folder;
   drop(program, folder, 9);
   EXPECT_EQ(exit_of(resumed(program, folder)), Exit::bad_input);
+}
+
+// Its finish first takes the save that is due.
+TEST(TurnEnds, ADrivenRunThatEndedApartFitsNoEarlierCheckpointOfItsPartner) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 1000, kShort);
+    Counter& b = job.make("b", 7, 7);
+    a.run.restore();
+    b.begin();
+    for (; a.run.steps_done() < kShort; job.pass()) {
+      a.run.end_step();
+      if (b.run.steps_done() < 7) b.run.step();
+      if (a.run.steps_done() == 7) b.run.finish();
+      a.image += b.u[0];
+    }
+    a.run.finish();
+    return a.image;
+  };
+  const Folder folder;
+  drop(program, folder, 7);
+  double image = 0;
+  if (exit_of([&] { image = resumed(program, folder)(); }) != Exit::bad_input) {
+    EXPECT_EQ(image, resumed(program, Folder())());
+  }
 }
 
 // The second start ends at the step that was saved, as after a stop in the last turn.

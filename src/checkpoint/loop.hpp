@@ -55,6 +55,8 @@ class Loop {
   [[nodiscard]] virtual std::uint64_t digest_of_bytes() const = 0;
   /// The same, with the results that it has stored. Nothing if the run has neither.
   [[nodiscard]] virtual std::optional<std::uint64_t> digest_of_output() = 0;
+  /// Of this rank's arrays.
+  [[nodiscard]] virtual std::uint64_t digest_of_arrays() = 0;
   /// Whether this rank's arrays are as the last step left them.
   [[nodiscard]] virtual bool is_untouched() = 0;
   /// Readies the run for a save between two steps. Collective.

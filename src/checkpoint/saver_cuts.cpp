@@ -29,7 +29,9 @@ Turn::Role Saver::agree_on_role(Urgency urgency) {
   }
   const bool takes_it_for_the_top =
       role == Turn::Role::cut && urgency == Urgency::due && turn_.is_driven();
-  if (!takes_it_for_the_top || everywhere(!turn_.has_partner_in_a_step())) return role;
+  if (!takes_it_for_the_top) return role;
+  const Turn::FirstStep seen = turn_.first_steps_of_partners();
+  if (everywhere(!seen.had_begun) || !everywhere(!seen.went_on)) return role;
   turn_.note_call_within_a_step();
   return Turn::Role::wait;
 }

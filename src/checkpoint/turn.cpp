@@ -180,6 +180,31 @@ std::vector<Turn*> Turn::order_of(std::vector<Turn*> group) const {
 
 bool Turn::begins_turns() const { return loop_->position().is_driven && !comes_within_a_step_; }
 
+// Later on, work on the arrays before a `step` could also be the end of the turn before.
+void Turn::watch_first_steps() {
+  if (!is_driven()) {
+    if (first_step_.watcher != 0)
+      first_step_.went_on = first_step_.digest != loop_->digest_of_arrays();
+    return;
+  }
+  for (Turn* other : thread_->runs) {
+    FirstStep& step = other->first_step_;
+    if (!other->is_live_ || other->last_call_ > 0 || !step.digest || step.watcher != 0) continue;
+    const std::uint64_t now = other->loop_->digest_of_arrays();
+    step = {now, began_, step.digest != now};
+  }
+}
+
+auto Turn::first_steps_of_partners() -> FirstStep {
+  FirstStep all;
+  for (const Turn* run : group()) {
+    if (run->first_step_.watcher != began_) continue;
+    all.had_begun |= run->first_step_.had_begun;
+    all.went_on |= run->first_step_.went_on;
+  }
+  return all;
+}
+
 bool Turn::has_partner_in_a_step() {
   return std::ranges::any_of(group(), [this](Turn* run) {
     const auto at = run->loop_->position();
@@ -233,6 +258,7 @@ void Turn::note_call() {
   const std::int64_t previous = std::exchange(last_call_, ++thread_->clock);
   if (first_call_ == 0) {
     first_call_ = last_call_;
+    watch_first_steps();
     began_at_first_step_ = loop_->position().is_first;
   }
   handled_ = std::current_exception();

@@ -39,6 +39,15 @@ class Turn {
     std::filesystem::path folder{};  ///< Absolute, or empty.
   };
 
+  /// What a start's first step in a loop on `end_step` did to this rank's arrays, before and after
+  /// another run's first `step`.
+  struct FirstStep {
+    std::optional<std::uint64_t> digest{};  ///< At the restore, and then at that call.
+    std::int64_t watcher = 0;               ///< When that run began.
+    bool had_begun = false;
+    bool went_on = false;
+  };
+
   Turn();
   Turn(const Turn&) = delete;
   Turn& operator=(const Turn&) = delete;
@@ -131,7 +140,8 @@ class Turn {
   [[nodiscard]] bool was_cut_mid_turn() const { return was_cut_mid_turn_; }
   /// Whether a loop on `end_step` of the group has changed this rank's arrays since that call.
   [[nodiscard]] bool has_partner_in_a_step();
-  /// That was so in this run's `step`, which therefore is not the top of the loop.
+  [[nodiscard]] FirstStep first_steps_of_partners();
+  /// They were all taken before this run's `step`, which therefore is not the top of the loop.
   void note_call_within_a_step() { comes_within_a_step_ = true; }
   /// `is_forced` if the save cannot wait.
   [[nodiscard]] Role role(bool is_forced);
@@ -200,6 +210,7 @@ class Turn {
   [[nodiscard]] bool had_partner_in_place_of(const Turn& other) const;
   void note_folder_of(const Turn& partner);
   [[nodiscard]] bool needs_way_back(const Turn& eldest) const;
+  void watch_first_steps();
   void note_cut();
   [[nodiscard]] bool stands_as_cut() const;
   void note_streak();
@@ -221,6 +232,7 @@ class Turn {
   /// Of its `Bytes`, if a cut has its last step.
   std::optional<std::uint64_t> digest_at_last_cut_;
   Output output_;
+  FirstStep first_step_;
   std::int64_t resumed_step_ = 0;
   std::int64_t step_at_cut_ = 0;
   std::int64_t goal_ = 0;  ///< The step that the last call leads to.

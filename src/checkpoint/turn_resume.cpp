@@ -36,6 +36,7 @@ void Turn::begin(Beginning beginning) {
   longest_wait_ = cut_.longest_wait;
   if (loop_ == nullptr) return;
   is_live_ = true;
+  if (saver_ != nullptr && !is_driven()) first_step_.digest = loop_->digest_of_arrays();
   began_ = ++thread_->clock;
   thread_->failure = 0;
   has_met_a_save_ = loop_->position().is_last;

@@ -24,6 +24,7 @@ struct Resumed : Loop {
   [[nodiscard]] std::uint64_t digest_of_bytes() const override { return 0; }
   std::optional<std::uint64_t> digest_of_output() override { return {}; }
   bool is_untouched() override { return true; }
+  std::uint64_t digest_of_arrays() override { return 0; }
   Snapshot snapshot() override { return {}; }
   void halt(const Error& /*error*/) override {}
   void step() {

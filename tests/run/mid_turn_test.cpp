@@ -116,6 +116,25 @@ TEST(TurnEnds, AStepWithinAPartnersStepIsNotTheTopOfTheLoop) {
   EXPECT_EQ(job.make("a", 5, kShort).run.restore(), 15);
 }
 
+// The state is set after the restore, so it has changed by the first `step` too.
+TEST(TurnEnds, WorkOnArraysAfterEndStepLeavesTheCutAtTheTop) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 5, kShort).begin();
+    Counter& b = job.make("b", 5, kShort);
+    const auto first = b.run.restore();
+    if (first == 0) b.add(1);
+    for (auto n = first; n < kShort; ++n, job.pass()) {
+      a.run.step();
+      b.u[0] += 1;
+      b.run.end_step();
+      b.u[1] += a.u[0] * b.u[0];
+    }
+    for (Counter* counter : {&a, &b}) counter->run.finish();
+    return b.u[1];
+  };
+  expect_the_same_after_drops(program, {9, 18});
+}
+
 TEST(TurnEnds, AnEldestThatEndsWithinAPartnersStepDoesNotSaveThat) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 1000, kShort);

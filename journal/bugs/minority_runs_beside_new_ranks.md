@@ -10,8 +10,11 @@ A model read this in the code of 0.4. It was shown in the simulated cluster only
 Ranks end if no lap has passed for three timeouts. The others wait five for the last holders.
 
 **What failed.** An earlier try counted the peers that a node hears itself. It restarted a node that reaches the majority only through another without end.
+The first version of laps ended a stop that took long, since idle members leave at a stop (`stop_cut_short_by_idle_majority`, which a model that tested it wrote).
+Ranks that are stopping now need no laps.
 
-**Test.** `Detection.RanksOnAMinorityThatIsCutOffEndBeforeNewOnesStart`, and the next for that node.
+**Test.** `Detection.RanksOnAMinorityThatIsCutOffEndBeforeNewOnesStart`, the next for that node, and
+`Endings.AStopIsNotCutShortByTheIdleMajoritysLeaving`.
 
 **Cost.** A job with ranks on a minority no longer outlives the death of most members. Nothing tells that from a cut. Nodes speak protocol 6.
 

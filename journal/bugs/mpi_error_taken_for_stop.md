@@ -9,4 +9,7 @@ Without that setting the error was 14, and the job went on.
 
 **Fix.** Both look for Open MPI's notice of a fatal error. After one, a final code that no rank's page states counts as 70, and is retried.
 
-**Test.** `test_mpis_own_error_75_is_no_stop`.
+**Test.** `test_mpis_own_error_75_is_no_stop`, `test_nor_is_it_under_a_supervisor`. The second first used Open MPI 4.1's `mpirun`, and failed once
+when that could not unpack the notice. That version has no error 75.
+
+**What is left.** A launcher that loses the notice is believed.

@@ -92,9 +92,14 @@ def test_a_kill_during_a_stop_gives_75_only_if_the_archive_is_not_behind(
         assert runs == 1 or (tmp_path / "stopped").exists()
 
 
-@pytest.mark.parametrize("launcher", [RUN, SUPERVISE])
-def test_mpis_own_error_75_is_no_stop(tmp_path: Path, launcher: list[str]) -> None:
+def test_mpis_own_error_75_is_no_stop(tmp_path: Path) -> None:
     options = "steps=5 at=2 rank=1 do=mpi_error once=1".split()
-    done = subprocess.run([SBX, *launcher, SOLVER, tmp_path, *options], cwd=tmp_path,
-                          timeout=PATIENCE_S)
+    done = subprocess.run([SBX, *RUN, SOLVER, tmp_path, *options], cwd=tmp_path, timeout=PATIENCE_S)
     assert (done.returncode, len(starts(tmp_path))) == (0, 4)
+
+
+def test_nor_is_it_under_a_supervisor() -> None:
+    """Open MPI 4's mpirun loses its notices now and then, so a script gives version 5's."""
+    notice = "[a:00000] *** MPI_ERRORS_ARE_FATAL (processes in this communicator will now abort,"
+    script = f'[ "$SBX_JOB_START" = 2 ] || {{ echo "{notice}" >&2; exit 75; }}'
+    assert subprocess.call([SBX, "supervise", "--", "sh", "-c", script], timeout=PATIENCE_S) == 0

@@ -106,7 +106,8 @@ void Membership::check_majority() {
   }
   activity.on_lap.insert(self_);
   if (std::exchange(seen_.lap, activity.lap) != activity.lap || !ranks_up_) lap_began_ = now_;
-  if (now_ - lap_began_ > 3 * settings_.timeout) {
+  // Idle members leave at a stop, and the ranks must still save.
+  if (!stop_requested_ && now_ - lap_began_ > 3 * settings_.timeout) {
     report({.trouble = Trouble::lost, .cause = "the ranks were cut off from most members"});
   }
 }

@@ -64,6 +64,14 @@ TEST(Endings, AStopHasFailedIfARunBesideItIsNotArchived) {
   cluster.expect_exits(70, 1s);
 }
 
+TEST(Endings, AStopIsNotCutShortByTheIdleMajoritysLeaving) {
+  Running cluster(5, 3, {.still_saves = 1});
+  for (MemberId member = 0; member < 5; ++member) cluster.request_stop(member);
+  cluster.run_for(40s);
+  EXPECT_FALSE(cluster.alive(4));
+  EXPECT_TRUE(cluster.alive(1) && cluster.known(1).running());
+}
+
 TEST(Endings, AStopDoesNotWaitLongForRanksThatAreStuck) {
   Running cluster(4, 0, {.still_saves = 3});
   cluster.fail_rank(0, Trouble::stopped);

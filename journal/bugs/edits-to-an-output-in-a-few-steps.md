@@ -14,9 +14,13 @@ steps leave the same bits. The store has a code for each step and output. A resu
 | A window whose tail underflows at another step on other ranks | Steps under 1e-3 of the loudest are not compared |
 | First arrivals, by a threshold | A linear step's probe drowns its sources. Any other step is compared only on the same boxes |
 | A sum at one node, where two steps may agree by chance | Steps count as the same only with four values or more |
+| An output that records exchanged data, where local copies bring only zeros on some boxes | On other boxes, an array that either start never saw written is not compared |
 | An edit to a step that is yet to come | Only the steps taken are compared |
 
 I first meant to keep each step's norm. With a term of two arrays at a few nodes, that is another random number on other ranks.
+
+A model that tested this found that a nonlinear run was refused more steps with a louder source (`threshold_output_refuses_more_steps`, a regression). The probe had grown past the map's threshold.
+Another probe now counts as other boxes do. The test is `Witness.LetsAStepThatIsNotLinearBeExtendedToALouderSource`.
 
 **What is not seen.** Another weight in a single step that no other step is like, as in a Fourier sum, unless it is among the 37.
 

@@ -183,6 +183,59 @@ TEST(Witness, ShowsAnEditToAnOutputInAnyOneStep) {
   EXPECT_THAT(refusal(folder, 3, 220, {}), HasSubstr("step 177"));
 }
 
+// Local copies give the last rank its own zeros, unless it is alone.
+TEST(Witness, LetsAnOutputByThatLocalCopiesReachOnlyOnSomeRanks) {
+  const Folder folder;
+  for (const auto& [ranks, steps] : {std::pair{1, 50}, {3, 60}}) {
+    const Team team(ranks);
+    if (team.comm == MPI_COMM_NULL) continue;
+    Options options = exact_for(steps, &folder);
+    options.checkpoint.copies = 1;
+    Pond<double> pond(options, 12, team.comm);
+    pond.u = pond.swell();
+    std::valarray<double> record(pond.u.size());
+    pond.protect("record", record);
+    const auto first_row = pond.sheet.fill([](double x, double /*z*/) { return x == 0; });
+    const auto last_row = pond.sheet.fill([](double x, double /*z*/) { return x == 11; });
+    pond.solver.advance = nullptr;
+    pond.solver.step = [&](auto /*n*/) {
+      pond.swing();
+      record += last_row * pond.sheet.apply({1, {1}}, Axis::x, first_row * pond.u);
+    };
+    EXPECT_THAT(failure_of([&] { pond.solve(); }), IsEmpty());
+  }
+}
+
+/// Why a run of `steps` with a map of the cells over a threshold is not extended, or nothing.
+std::string refusal_of_more_steps(std::int64_t steps, double drag,
+                                  const std::function<double(std::int64_t)>& source) {
+  const Folder folder;
+  return failure_of([&] {
+    for (const std::int64_t last : {steps, std::int64_t{150}}) {
+      Pond<double> pond(exact_for(last, &folder), 12);
+      std::valarray<double> map(pond.u.size());
+      pond.protect("map", map);
+      pond.solver.advance = nullptr;
+      pond.solver.step = [&](std::int64_t n) {
+        pond.swing();
+        pond.v += source(n) - drag * pond.v * std::abs(pond.v);
+        map[map == 0.0 && std::abs(pond.v) > 0.5] = static_cast<double>(n);
+      };
+      pond.solve();
+    }
+  });
+}
+
+TEST(Witness, LetsAMapOfTimesBeExtendedPastTheMiddleOfItsWavelet) {
+  EXPECT_THAT(refusal_of_more_steps(60, 0, [](auto n) { return ricker(n, 60, 10); }), IsEmpty());
+}
+
+TEST(Witness, LetsAStepThatIsNotLinearBeExtendedToALouderSource) {
+  const auto shocks = [](auto n) { return 0.01 * ricker(n, 30, 6) + ricker(n, 100, 6); };
+  for (const std::int64_t steps : {20, 60})
+    EXPECT_THAT(refusal_of_more_steps(steps, 0.01, shocks), IsEmpty());
+}
+
 TEST(Witness, LetsTheSourceOfANumberedStepChangeUntilItIsTaken) {
   const auto solve = [](const Folder& folder, double loudness, double stiffness, int steps) {
     Pond<double> pond(exact_for(100, &folder), 12);

@@ -3,6 +3,7 @@
 Models that tested or mended 0.4 read these in the code, or saw them once. No script shows them yet, so they are not among the README's known issues.
 
 **May lose data**
+- Under plain `mpirun` or `srun`, a run that needs over 60 s more to stop than one beside it loses its steps since the last save.
 - [The leads on stores](leads-on-stores.md) has those that were followed up, and two on the launcher that were not tried.
 - [The leads on the launcher](leads-on-the-launcher.md) has those that were followed up there.
 

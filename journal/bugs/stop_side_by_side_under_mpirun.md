@@ -16,6 +16,9 @@ A rank that no supervisor sees ends it after 60 s. A run on all ranks, and any u
 | A communicator of sbx's own | All ranks would have to make it together, and a run has only some |
 | Wait inside the run, by the pulse pages | Only one host has them, and plain `mpirun` none |
 
+**What failed.** At first, under plain `mpirun`, a team that had finished died of the signal 5 s later, during that wait, and the job gave 138.
+Such ranks now outlive the signal by 120 s.
+
 **Test.** `test_the_first_run_to_stop_waits_for_those_that_get_on`.
 
 **Cost.** If other ranks wait for the stopped ones in a call of their own, the job ends up to 60 s later.

@@ -40,7 +40,7 @@ Saver::Saver(MPI_Comm comm, const Options& options, const Environment& environme
       started_at_s_(environment.started_at_s) {
   watch_archive();
   if (!saves()) return;
-  stop_request_.emplace(options_.folder);
+  stop_request_.emplace(options_.folder, is_whole_job());
   if (Coordinator* coordinator = session_.coordinator())
     coordinator->on_wait([this] { stop_waiting(); });
   session_.require_machines(options_.copies);

@@ -21,7 +21,7 @@ bool Saver::wants_stop() {
 void Saver::agree_to_stop(const Wishes& agreed) {
   stopping_ |= agreed.stop || agreed.restart;
   leaving_machines_ |= agreed.stop;
-  if (agreed.stop && stop_request_) stop_request_->note_agreed(is_whole_job());
+  if (agreed.stop && stop_request_) stop_request_->note_agreed();
 }
 
 void Saver::stop() {

@@ -18,8 +18,6 @@ namespace {
 
 using checkpoint::StopRequest;
 
-/// What the other runs get to stop, if no supervisor can see whether they get on.
-constexpr double kUnwatchedWait_s = 60;
 constexpr double kEndless_s = 1e9;
 
 /// MPI_Finalize waits for every rank, and takes no part in the program's own messages. Some ranks
@@ -28,7 +26,7 @@ constexpr double kEndless_s = 1e9;
   constexpr int kCode = static_cast<int>(Exit::run_again);
   // The launcher may yet pass the stop on to all.
   for (const int number : {SIGTERM, SIGUSR1}) std::signal(number, [](int) {});
-  const double wait_s = pulse::awaits_other_runs() ? kEndless_s : kUnwatchedWait_s;
+  const double wait_s = pulse::awaits_other_runs() ? kEndless_s : StopRequest::kPeersWait_s;
   const std::chrono::duration<double> wait(std::min(wait_s, StopRequest::spare_s()));
   std::thread([wait] {
     std::this_thread::sleep_for(wait);

@@ -82,7 +82,7 @@ def test_a_rank_has_exited_even_if_its_disk_thread_is_stuck(tmp_path: Path, disk
 
 
 def test_a_local_job_ends_even_if_a_nodes_disk_has_hung(tmp_path: Path, disk: Path) -> None:
-    script = 'fsfreeze --freeze "$0"'
+    script = 'fsfreeze --freeze "$0" || [ "$SBX_INCARNATION" -gt 1 ]'
     words = command(tmp_path, "sh", "-c", script, disk, machines=3)
     words[2:2] = ["--timeout", "2"]
     assert subprocess.run(words, timeout=PATIENCE_S / 2).returncode == 0

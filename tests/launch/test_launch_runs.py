@@ -18,6 +18,7 @@ PROGRAM = """if True:
     from mpi4py import MPI
     world, u = MPI.COMM_WORLD, np.zeros((1, 8, 8))
     rank = world.rank
+    has_finished = rank == 1 and sys.argv[1] == "finished"
     os.environ["SBX_STORE"] = f"store{rank}"
     if rank == 0:
         key = MPI.Comm.Create_keyval(delete_fn=lambda *_: Path("leaving").touch())
@@ -25,7 +26,7 @@ PROGRAM = """if True:
 
     def after_step(step):
         time.sleep(0.005)
-        if step != 5:
+        if step != 5 or has_finished:
             return
         world.Barrier()
         while rank == 1 and not Path("leaving").exists():
@@ -36,17 +37,21 @@ PROGRAM = """if True:
             world.Barrier()
 
     with sbx.exit_on_error(), sbx.Run(
-            MPI.COMM_SELF, steps=20_000, compress="lossless", progress=False, checkpoint_copies=1,
-            checkpoint_folder=f"shot{rank}", checkpoint_fingerprint=str(rank),
+            MPI.COMM_SELF, steps=3 if has_finished else 20_000, compress="lossless", progress=False,
+            checkpoint_copies=1, checkpoint_folder=f"shot{rank}", checkpoint_fingerprint=str(rank),
             checkpoint_archive=Path(f"archive{rank}").absolute()) as run:
         run.protect_field("u", u, u.shape, ((0, 0, 0), u.shape))
         run.solve(sources=lambda n: [1.0], advance=lambda a: np.add(u, a[0], out=u),
                   energy=lambda: float(np.sum(u * u)), after_step=after_step)
+    os.kill(os.getpid(), signal.SIGUSR1)
+    world.Barrier()
+    time.sleep(6)  # A signal that finds no run waits 5 s in other programs.
 """
 
 
 @pytest.mark.parametrize(("launcher", "other_run", "code", "archived"), [
     ([], "signalled", 75, [True, True]),
+    ([], "finished", 75, [True, True]),
     ([SBX, "supervise", "--"], "unaware", 75, [True, True]),
     ([SBX, "supervise", "--stall-timeout", "6", "--"], "coupled", 70, [True, False])])
 def test_the_first_run_to_stop_waits_for_those_that_get_on(

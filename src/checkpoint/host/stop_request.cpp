@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "base/process.hpp"
+#include "pulse/pulse.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -31,6 +32,7 @@ struct Caught {
 // What the handler reads.
 std::atomic<bool> requested = false;
 std::atomic<int> runs = 0;
+std::atomic<int> grace_s = kGrace_s;
 std::atomic<pid_t> owner = 0;
 std::array<Caught, 2> caught{{{SIGTERM}, {SIGUSR1}}};
 
@@ -64,7 +66,7 @@ void on_signal(int number, siginfo_t* info, void* /*context*/) {
     return;
   }
   requested = true;
-  if (runs == 0) set_grace(*std::ranges::find(caught, number, &Caught::number), kGrace_s);
+  if (runs == 0) set_grace(*std::ranges::find(caught, number, &Caught::number), grace_s);
 }
 
 void catch_signals() {
@@ -97,7 +99,10 @@ void release_signals() {
 
 }  // namespace
 
-StopRequest::StopRequest(std::filesystem::path folder) : folder_(std::move(folder)) {
+StopRequest::StopRequest(std::filesystem::path folder, bool is_whole_job)
+    : folder_(std::move(folder)), is_whole_job_(is_whole_job) {
+  // mpirun signals all ranks, and the death of one would end the runs that are still stopping.
+  if (!is_whole_job && pulse::job().empty()) grace_s = 2 * kPeersWait_s;
   const std::scoped_lock lock(mutex);
   if (stopped_folders().contains(folder_)) {
     stopped_folders().clear();
@@ -139,10 +144,10 @@ void StopRequest::note_save(double seconds) {
   longest_save_s = std::max(longest_save_s, seconds);
 }
 
-void StopRequest::note_agreed(bool is_whole_job) const {
+void StopRequest::note_agreed() const {
   const std::scoped_lock lock(mutex);
   requested = true;
-  stopped_in_part |= !is_whole_job;
+  stopped_in_part |= !is_whole_job_;
   stopped_folders().insert(folder_);
 }
 

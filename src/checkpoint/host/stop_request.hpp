@@ -11,9 +11,12 @@ namespace sbx::checkpoint {
 /// Between two they do so too, but end the process as usual unless a run soon comes to act on it.
 class StopRequest {
  public:
+  /// What runs on the job's other ranks get to stop, if no launcher can see whether they get on.
+  static constexpr int kPeersWait_s = 60;
+
   /// If the run in `folder` has stopped in this process, the program has chosen to go on. That is
   /// the same command given again, so the request is met and the clock starts anew.
-  explicit StopRequest(std::filesystem::path folder);
+  StopRequest(std::filesystem::path folder, bool is_whole_job);
   StopRequest(const StopRequest&) = delete;
   StopRequest& operator=(const StopRequest&) = delete;
   ~StopRequest();
@@ -28,7 +31,7 @@ class StopRequest {
   static void note_save(double seconds);
 
   /// The ranks have agreed to stop. It holds for the other runs of those that had no signal too.
-  void note_agreed(bool is_whole_job) const;
+  void note_agreed() const;
   /// Whether a run on only some of the job's ranks has, so that others may still be stopping.
   [[nodiscard]] static bool may_have_peers();
   /// How long the process can wait for them, and still end within a limit that it has been given.
@@ -36,6 +39,7 @@ class StopRequest {
 
  private:
   std::filesystem::path folder_;
+  bool is_whole_job_;
 };
 
 }  // namespace sbx::checkpoint

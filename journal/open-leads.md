@@ -12,6 +12,7 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - The audit of the traces has one draw of a drift, which can be far too low, though a search of 4,000 runs found none. [The leads on accuracy](leads-on-accuracy.md) has this, and those that were followed up.
 
 **May end or hang a sound job**
+- Teams that take every third rank or fewer, with two or more ranks a machine, may be moved off their stores by one lost machine.
 - One recorded load ended with 70, for no known cause.
 
 **Costs**

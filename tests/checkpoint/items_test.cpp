@@ -235,6 +235,7 @@ TEST_F(CheckpointerTest, AParkedArrayComesBackWithOrWithoutADisk) {
   client.restore();
   EXPECT_TRUE(comes_back());
   fs::rename(store(world_.rank()) / "drafts", store(world_.rank()) / "gone");
+  fs::create_symlink("/dev/full", store(world_.rank()) / "drafts");
   EXPECT_TRUE(comes_back());
 }
 

@@ -11,6 +11,9 @@ This needs the machine that left the mark to be here with its store, since the m
 
 My first version drew a new id at each start. A start that was dropped before its first save then left a store behind, and the next did not know of its failure. The id of the folder's last claim is now used again.
 
-**Test.** `test_the_name_of_a_moved_folder_is_free_for_any_run`.
+A model that tested the fix found `returning_machine_brings_namesake`. A machine that was away still had the old run under the name. The new run claimed that store, and the readers then took the two for one.
+A store is now left alone if another machine keeps its run apart from the folder's. That holds for branches too.
+
+**Tests.** `test_the_name_of_a_moved_folder_is_free_for_any_run` and `test_a_machine_that_missed_a_name_s_new_run_keeps_the_old_one_apart`.
 
 **What is left.** With no fingerprint, or the same, only the comparison shows another problem. That comes after the claim, and still refuses.

@@ -17,6 +17,9 @@ since the folder need not be shared. The majority rule already counted a store u
 | Deal only to machines that have none | A host that comes back with an old store would push a current one out of the majority |
 | **Deal the latest, and leave the names** | Chosen |
 
+My first version went by the claim alone. A start that 0.3 had refused left empty stores with a later claim, which then displaced the full ones (`empty_stores_are_dealt`, found by a model that tested the fix).
+Stores with a checkpoint now come first.
+
 **Tests.** `test_other_hosts.py`.
 
 **Cost.** One listing and one broadcast for each `Run` with no `SBX_STORE`. If the folder hangs, the start waits out the disk's patience once more.

@@ -341,3 +341,15 @@ def test_a_copy_on_wiped_disks_needs_a_copy_of_the_archive(tmp_path: Path) -> No
     shutil.copytree(tmp_path / "archive", tmp_path / "own")
     assert "of step 20" in start(COUNTER, tmp_path, "copy", 30, -1, "checkpoint_archive=own").stderr
     assert np.max(exported(tmp_path, "own", stores="own")) == 30
+
+
+@pytest.mark.parametrize("steps", [15, 40], ids=["afresh", "branch"])
+def test_a_machine_that_missed_a_name_s_new_run_keeps_the_old_one_apart(tmp_path: Path,
+                                                                       steps: int) -> None:
+    start(COUNTER, tmp_path, "out", 20, -1, machines=3)
+    (tmp_path / "out").rename(tmp_path / "old")
+    before = files(tmp_path / "stores/2", "checkpoints/*/*")
+    for machines in 2, 3:
+        start(COUNTER, tmp_path, "out", steps, -1, machines=machines)
+    assert files(tmp_path / "stores/2", "checkpoints/*/*") == before
+    assert [np.max(exported(tmp_path, folder)) for folder in ("old", "out")] == [20, steps]

@@ -59,3 +59,13 @@ def test_no_job_waits_for_hosts_that_stopped_with_nothing_saved(tmp_path: Path) 
         run.solve(**count(u))"""
     for hosts in "ab", "cd":
         assert "waiting" not in start(program, tmp_path, hosts, code=75).stderr
+
+
+def test_stores_that_were_only_claimed_displace_no_checkpoint(tmp_path: Path) -> None:
+    """0.3 left those on the other hosts that it refused."""
+    go_on(tmp_path, "ab", 0)
+    [owner] = tmp_path.glob("out/store-a/checkpoints/*")
+    for host in "cd":
+        (tmp_path / f"out/store-{host}/checkpoints/i000002{owner.name[7:]}").mkdir(parents=True)
+    go_on(tmp_path, "cd", 10)
+    go_on(tmp_path, "ab", 20)

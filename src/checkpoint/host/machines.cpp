@@ -70,7 +70,7 @@ Result look_at_disk(double patience_s, Look look) {
   });
   try {
     return is_done() ? result.get() : Result();
-  } catch (const std::system_error&) {
+  } catch (const std::exception&) {
     return Result();
   }
 }

@@ -216,6 +216,32 @@ bool meets_namesake(const Cluster& cluster, const StoresFound& seen, std::uint64
   });
 }
 
+/// Whether a machine has, under the folder's name, a run that others keep apart from `run`. It was
+/// away when the name was handed over. If so, the ranks are left in the stores of that run.
+Task<bool> has_missed_handover(const Cluster& cluster, const StoresFound& seen, std::uint64_t run) {
+  std::set<std::uint64_t> others;
+  for (const auto& store : seen.machines) {
+    if (store && !store->manifests.empty() && !store->holds_run(run))
+      others.insert(store->manifests.front().incarnation.run());
+  }
+  for (const std::uint64_t other : others) {
+    const Entry entry{other, false};
+    co_await enter(cluster, entry);
+    const StoresFound there = co_await inspect_stores(cluster, false);
+    for (std::size_t m = 0; m < seen.machines.size(); ++m) {
+      const auto& own = seen.machines[m];
+      const auto& store = there.machines[m];
+      if (own && own->holds_run(run) && store && store->holds_run(other) && !store->holds_run(run))
+        co_return true;
+    }
+  }
+  if (!others.empty()) {
+    const Entry entry{run, false};
+    co_await enter(cluster, entry);
+  }
+  co_return false;
+}
+
 /// Those that can be read, with a new run's names. Only the names of manifests say which run a
 /// store holds.
 Task<std::vector<Manifest>> renamed(Lookup& files, std::vector<SetId> checkpoints,
@@ -331,6 +357,8 @@ Task<StoresFound> enter_own_stores(Cluster& cluster) {
       });
     }
     entry.keeps_apart |= meets_namesake(cluster, seen, *run);
+    if (!entry.keeps_apart && marked_run(seen) == run)
+      entry.keeps_apart = co_await has_missed_handover(cluster, seen, *run);
     if (entry.keeps_apart) {
       cluster.set_follows(true);
       co_await enter(cluster, entry);

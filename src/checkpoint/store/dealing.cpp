@@ -13,10 +13,20 @@ namespace {
 struct Claimed {
   std::string name;
   Incarnation owner;
+  bool has_saved = false;
   bool is_left = false;  ///< Its machine is not in the job.
+
+  /// A start that was refused, or killed early, may have claimed stores that hold nothing.
+  std::pair<bool, Incarnation> worth() const { return {has_saved, owner}; }
 };
 
-/// Those of the run that last started in the folder. The latest come first, and of those the job's
+std::optional<Claimed> examine(FileSystem& files, const Path& root) {
+  const Inventory inventory = Store(files, root).inventory();
+  if (inventory.owner == Incarnation{}) return std::nullopt;
+  return Claimed{root.filename(), inventory.owner, !inventory.manifests.empty()};
+}
+
+/// Those of the run that last started in the folder. The best come first, and of those the job's
 /// own. A backup's name is longer than its original's.
 std::vector<Claimed> stores_of_run(FileSystem& files, const Path& folder,
                                    const std::vector<std::string>& names,
@@ -24,15 +34,15 @@ std::vector<Claimed> stores_of_run(FileSystem& files, const Path& folder,
   std::vector<Claimed> stores;
   for (const std::string& name : names) {
     try {
-      if (const auto owner = Store(files, folder / name).owner())
-        stores.push_back({name, *owner, !own.contains(name)});
-    } catch (const std::system_error&) {
+      if (const auto store = examine(files, folder / name))
+        stores.emplace_back(*store).is_left = !own.contains(name);
+    } catch (const std::exception&) {
       continue;  // It would serve no machine.
     }
   }
   std::ranges::sort(stores, [](const Claimed& a, const Claimed& b) {
-    return std::tuple(b.owner, a.is_left, a.name.size(), a.name) <
-           std::tuple(a.owner, b.is_left, b.name.size(), b.name);
+    return std::tuple(b.worth(), a.is_left, a.name.size(), a.name) <
+           std::tuple(a.worth(), b.is_left, b.name.size(), b.name);
   });
   if (stores.empty()) return stores;
   const Incarnation last = Store(files, folder / kOutStoreName).owner().value_or(stores[0].owner);
@@ -77,9 +87,10 @@ std::vector<std::string> deal_stores(FileSystem& files, const Path& folder,
 }
 
 bool supersedes(FileSystem& files, const Path& dealt, const Path& own) {
-  const auto offered = Store(files, dealt).owner();
-  const auto held = Store(files, own).owner();
-  return offered && (!held || (held->run() == offered->run() && held < offered));
+  const auto offered = examine(files, dealt);
+  const auto held = examine(files, own);
+  if (!offered || !held) return offered.has_value();
+  return held->owner.run() == offered->owner.run() && held->worth() < offered->worth();
 }
 
 }  // namespace sbx::checkpoint

@@ -344,8 +344,8 @@ def test_a_copy_on_wiped_disks_needs_a_copy_of_the_archive(tmp_path: Path) -> No
 
 
 @pytest.mark.parametrize("steps", [15, 40], ids=["afresh", "branch"])
-def test_a_machine_that_missed_a_name_s_new_run_keeps_the_old_one_apart(tmp_path: Path,
-                                                                       steps: int) -> None:
+def test_a_machine_that_missed_a_name_s_new_run_keeps_the_old_one_apart(
+        tmp_path: Path, steps: int) -> None:
     start(COUNTER, tmp_path, "out", 20, -1, machines=3)
     (tmp_path / "out").rename(tmp_path / "old")
     before = files(tmp_path / "stores/2", "checkpoints/*/*")

@@ -46,13 +46,13 @@ TIMED = """if True:
     def save():
         # The coarse clock jumps in the second test step.
         coarse = int(time.time()) + 7 * (calls[0] > 1)
-        saved = codec.dumps({"date": coarse * (form in ("coarse", "both")), "total": total[0],
+        saved = codec.dumps({"date": coarse * (form in ("coarse", "both")), "total": total * 40,
                              "time": time.time() * (form != "coarse")})
         return saved if codec is pickle else saved.encode()
 
     def load(saved):
         assert habit == "sums"
-        total[0] = codec.loads(saved)["total"]
+        total[0] = codec.loads(saved)["total"][0]
 
     def advance(amplitudes):
         u[...] += amplitudes[0]
@@ -70,7 +70,20 @@ TIMED = """if True:
 
 @pytest.mark.parametrize("form, habit, told", [
     ("binary", "sums", "55.0 True"), ("text", "sums", "55.0 True"), ("binary", "", "0.0 False"),
-    ("text", "", "0.0 False"), ("coarse", "", "0.0 False"), ("both", "", "0.0 False")])
+    ("text", "", "0.0 False"), ("coarse", "", "0.0 False"), ("both", "sums", "55.0 True"), ("both", "", "0.0 False")])
 def test_a_clock_in_them_neither_hides_a_step_s_work_nor_passes_for_it(
         form: str, habit: str, told: str, tmp_path: Path) -> None:
     assert mpirun([PYTHON, "-c", TIMED, tmp_path, form, habit], [1, 1]).stdout.strip() == told
+
+
+def test_a_sweep_does_not_save_large_ones_in_every_step(tmp_path: Path) -> None:
+    program = """if True:
+    import sys, numpy as np, sbx
+    from mpi4py import MPI
+    comm, u, calls = MPI.COMM_WORLD, np.zeros((1, 1, 4)), []
+    with sbx.Run(comm, steps=1000, progress=False, checkpoint_folder=sys.argv[1]) as run:
+        run.protect_field("u", u, (comm.size, 1, 4), ((comm.rank, 0, 0), u.shape))
+        run.protect_bytes("image", lambda: calls.append(1) or bytes(2_000_000), lambda saved: None)
+        run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
+    assert len(calls) < 250, len(calls)"""
+    mpirun([PYTHON, "-c", program, tmp_path], [1, 1])

@@ -3,81 +3,93 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdlib>
-#include <span>
+#include <functional>
+#include <numeric>
 #include <string_view>
 #include <thread>
 
 namespace sbx::run {
 namespace {
 
-using Stretch = std::span<const std::byte>;
+using Buffer = std::vector<std::byte>;
 
 constexpr std::size_t kNumberBytes = 8;
-constexpr std::ptrdiff_t kTimeBytes = 32;  ///< As text.
-/// A clock in whole seconds ticks within this.
-constexpr std::chrono::milliseconds kLongestTick(1100);
+constexpr std::size_t kMostClocks = 4;
+/// A clock in whole seconds ticks within these looks.
+constexpr int kLooks = 22;
+constexpr std::chrono::milliseconds kBetweenLooks(50);
 
-/// What is left of both without their common start and end.
-struct Difference {
-  Stretch a;
-  Stretch b;
-  std::ptrdiff_t head;
+std::string_view text_of(const Buffer& bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
 
-  Difference(Stretch first, Stretch second)
-      : a(first), b(second), head(std::ranges::mismatch(a, b).in1 - a.begin()) {
-    a = a.subspan(head);
-    b = b.subspan(head);
-    const auto tail = std::mismatch(a.rbegin(), a.rend(), b.rbegin(), b.rend()).first - a.rbegin();
-    a = a.first(a.size() - tail);
-    b = b.first(b.size() - tail);
-  }
+/// Takes one number or time off the front, or else one byte.
+std::string_view take_word(std::string_view& text) {
+  const auto word =
+      text.substr(0, std::max<std::size_t>(text.find_first_not_of("0123456789.:e-"), 1));
+  text.remove_prefix(word.size());
+  return word;
+}
 
-  [[nodiscard]] std::size_t size() const { return std::max(a.size(), b.size()); }
+/// Whether they differ in no more than so many numbers, in binary or as text.
+bool differ_in_at_most(std::size_t numbers, const Buffer& first, const Buffer& second) {
+  std::size_t words = 0;
+  auto a = text_of(first);
+  auto b = text_of(second);
+  while (words <= numbers && !(a.empty() && b.empty())) words += take_word(a) != take_word(b);
+  if (words <= numbers || first.size() != second.size()) return words <= numbers;
+  return std::inner_product(first.begin(), first.end(), second.begin(), std::size_t{0}, std::plus(),
+                            std::not_equal_to()) <= numbers * kNumberBytes;
+}
 
-  /// Whether it fits in one number or time, in binary or as text.
-  [[nodiscard]] bool is_one_number() const {
-    const auto is_numeral = [](std::byte each) {
-      return std::string_view("0123456789.:e-").find(static_cast<char>(each)) !=
-             std::string_view::npos;
-    };
-    return size() <= kNumberBytes ||
-           (std::ranges::all_of(a, is_numeral) && std::ranges::all_of(b, is_numeral));
-  }
-};
+std::ptrdiff_t first_difference(const Buffer& a, const Buffer& b) {
+  return std::ranges::mismatch(a, b).in1 - a.begin();
+}
+
+/// Whether the first difference is in the number at that place.
+bool is_near(const Buffer& a, const Buffer& b, std::ptrdiff_t place) {
+  const std::ptrdiff_t at = first_difference(a, b);
+  const auto apart = static_cast<std::size_t>(std::abs(at - place));
+  auto rest = text_of(a).substr(std::min({at, place, std::ssize(a)}));
+  return apart < kNumberBytes / 2 || apart < take_word(rest).size();
+}
 
 }  // namespace
 
 SavedBytes::SavedBytes(const Bytes& item, std::set<std::string>& stepped)
     : item_(&item), stepped_(&stepped), saved_(item.save()) {
-  find_clock(saved_, item.save());
-}
-
-bool SavedBytes::find_clock(const Buffer& first, const Buffer& second) {
-  if (first == second) return false;
-  const Difference idle(first, second);
-  // With several clocks, or with a length or a checksum that follows one, much more changes.
-  clock_ = {idle.head, idle.is_one_number() ? 0 : idle.size() + kTimeBytes};
-  return true;
+  const Buffer again = item.save();
+  if (again == saved_) return;
+  clock_ = differ_in_at_most(kMostClocks, saved_, again) ? Clock::fine : Clock::everywhere;
 }
 
 bool SavedBytes::is_as_saved(const Buffer& now) const {
-  if (now == saved_ || !clock_) return now == saved_;
-  const Difference since(saved_, now);
-  return since.size() <= clock_->reach ||
-         (since.is_one_number() && std::abs(since.head - clock_->at) <= kTimeBytes);
+  if (now == saved_ || clock_ == Clock::everywhere) return true;
+  if (clock_ == Clock::fine) return differ_in_at_most(kMostClocks, saved_, now);
+  return clock_ == Clock::coarse && differ_in_at_most(1, saved_, now) &&
+         is_near(saved_, now, coarse_clock_at_);
 }
 
-// A `load` may add, so it is not called for what a slower clock explains.
+// A `load` may add, so it is not called for what a clock explains.
 bool SavedBytes::is_a_tick(const Buffer& now) {
-  if (!clock_ && !Difference(saved_, now).is_one_number()) return false;
-  if (stepped_->contains(name())) return false;
-  std::this_thread::sleep_for(kLongestTick);
-  if (find_clock(now, item_->save()) && is_as_saved(now)) return true;
+  const bool is_fine = clock_ == Clock::fine;
+  if (stepped_->contains(name()) || !(is_fine || differ_in_at_most(1, saved_, now))) return false;
+  for (int look = 0; look < kLooks; ++look) {
+    std::this_thread::sleep_for(kBetweenLooks);
+    const Buffer later = item_->save();
+    if (is_fine && !differ_in_at_most(kMostClocks, now, later)) clock_ = Clock::everywhere;
+    if (!is_fine && later != now) {
+      clock_ = Clock::coarse;
+      coarse_clock_at_ = first_difference(now, later);
+    }
+    if (is_as_saved(now)) return true;
+  }
   stepped_->insert(name());
   return false;
 }
 
 SavedBytes::Change SavedBytes::put_back() {
+  if (clock_ == Clock::everywhere) return Change::none;
   const Buffer now = item_->save();
   if (is_as_saved(now) || is_a_tick(now)) return Change::none;
   if (!saved_.empty() && item_->load) item_->load(saved_);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstddef>
-#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -20,27 +19,24 @@ class SavedBytes {
   SavedBytes(const Bytes& item, std::set<std::string>& stepped);
 
   [[nodiscard]] const std::string& name() const { return item_->name; }
+  [[nodiscard]] std::size_t size() const { return saved_.size(); }
   /// Loads them again if more than a clock has changed in them.
   Change put_back();
 
  private:
   using Buffer = std::vector<std::byte>;
-  /// What changes by itself.
-  struct Clock {
-    std::ptrdiff_t at;
-    std::size_t reach;  ///< How long a stretch may change, if that is more than one number.
-  };
+  /// What changes by itself. A clock that is compressed with the rest changes them everywhere.
+  enum class Clock { none, coarse, fine, everywhere };
 
   [[nodiscard]] bool is_as_saved(const Buffer& now) const;
   /// Watches them for a tick, with no step.
   bool is_a_tick(const Buffer& now);
-  /// Notes what changes between two calls of `save`, with no step between them.
-  bool find_clock(const Buffer& first, const Buffer& second);
 
   const Bytes* item_;
   std::set<std::string>* stepped_;
   Buffer saved_;
-  std::optional<Clock> clock_;
+  Clock clock_ = Clock::none;
+  std::ptrdiff_t coarse_clock_at_ = 0;
 };
 
 }  // namespace sbx::run

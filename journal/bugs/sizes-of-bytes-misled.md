@@ -21,6 +21,9 @@ Bytes that are filled to more than twice that, or nearly everywhere on every ran
 
 **Test.** `Bytes.OfTheWholeGridsSizeAreAShareIfEveryRankHasFilledThem`.
 
-**Cost.** Arrays over the whole grid that every rank fills with sums of its own need `fits_any_box`, which C and Fortran do not have.
+A model that tested this began its image as a starting model, and was refused (`whole_grid_model_refused`). Under `solve` and `begin`, what is still as at step 0 is now background too (`Bytes.OverTheWholeGridMayBeginAsAModel`).
+A loop on `end_step` need not have its bytes ready before the restore, so there it takes `fits_any_box`.
+
+**Cost.** One more `save` in a restore. Arrays over the whole grid that every rank fills with sums of its own need `fits_any_box`, which C and Fortran do not have.
 
 **Not covered.** A share of that size which is still mostly background.

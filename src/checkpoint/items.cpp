@@ -349,7 +349,10 @@ void Items::load(const std::vector<Item>& stored, const Sections& sections, bool
           if constexpr (kIsBytes<decltype(any)>) {
             if (!heir) return;
             const auto bytes = codec::unpack_bytes(sections[i]);
-            if (!any.fits_any_box) inherited_->bytes[any.name] = Inheritance::Loaded::of(bytes);
+            if (!any.fits_any_box && !any.name.starts_with("sbx.")) {
+              const Buffer initial = bytes_are_initial_ && any.save ? any.save() : Buffer();
+              inherited_->bytes[any.name] = Inheritance::Loaded::of(bytes, initial);
+            }
             any.load(bytes);
           } else {
             decode(any, sections[i]);

@@ -41,6 +41,8 @@ class Items {
 
   Spectra& spectra() { return spectra_; }
 
+  /// The `Bytes` hold those of step 0, and may be read before they are loaded.
+  void note_initial_bytes() { bytes_are_initial_ = true; }
   /// Call it once the run is restored, after so many earlier starts.
   void begin(std::int64_t restarts);
   /// Finds the arrays that have moved, and checks their sizes again.
@@ -89,6 +91,7 @@ class Items {
   codec::EncodedField encode_array(Array array, double limit, bool exact = false) const;
 
   bool exact_;
+  bool bytes_are_initial_ = false;
   std::set<std::string> exact_names_;
   double unit_ = 1;
   std::vector<Any> items_;

@@ -64,12 +64,18 @@ bool is_misplaced(std::int64_t bytes, const Wants& wants, const Inheritance& inh
 
 }  // namespace
 
-auto Inheritance::Loaded::of(std::span<const std::byte> bytes) -> Loaded {
+auto Inheritance::Loaded::of(std::span<const std::byte> bytes, std::span<const std::byte> initial)
+    -> Loaded {
   constexpr std::size_t kLongestValue = 16;
   std::size_t filled = 0;
   for (std::size_t at = kLongestValue; at + kLongestValue <= bytes.size(); at += kLongestValue) {
-    const auto before = bytes.subspan(at - kLongestValue, kLongestValue);
-    if (!std::ranges::equal(before, bytes.subspan(at, kLongestValue))) filled += kLongestValue;
+    const auto is_at = [&](auto other, std::size_t place) {
+      return std::ranges::equal(bytes.subspan(at, kLongestValue),
+                                other.subspan(place, kLongestValue));
+    };
+    if (is_at(bytes, at - kLongestValue) || (initial.size() == bytes.size() && is_at(initial, at)))
+      continue;
+    filled += kLongestValue;
   }
   return {
       std::ssize(bytes), base::checksum(bytes),
@@ -96,7 +102,8 @@ void require_shares_in_place(const comm::Communicator& comm, const Wants& wants,
         is_misplaced(own.size, wants, inherited, may_be_whole)
             ? fmt::format("'{}' looks like each rank's share of the grid, but rank {} had another "
                           "box when it was saved, and sbx cannot move plain bytes. Give the ranks "
-                          "the boxes that they had: decompose chooses by the machines",
+                          "the boxes that they had: decompose chooses by the machines. If they are "
+                          "no share, set fits_any_box",
                           item.name, comm.rank())
             : "");
   }

@@ -17,9 +17,9 @@ struct Inheritance {
   struct Loaded {
     std::int64_t size = 0;
     std::uint64_t digest = 0;
-    double filled = 0;  ///< The share of them that is no constant background.
+    double filled = 0;  ///< The share of them that is neither constant nor as at step 0.
 
-    static Loaded of(std::span<const std::byte> bytes);
+    static Loaded of(std::span<const std::byte> bytes, std::span<const std::byte> initial);
   };
 
   std::map<std::string, Box> boxes;

@@ -390,6 +390,26 @@ TEST(Bytes, OfTheWholeGridsSizeAreAShareIfEveryRankHasFilledThem) {
   EXPECT_FALSE(is_refused(true, true));
 }
 
+TEST(Bytes, OverTheWholeGridMayBeginAsAModel) {
+  const Folder folder;
+  for (const int start : {0, 1}) {
+    Values image(volume(kGrid));
+    std::iota(image.begin(), image.end(), world_rank());
+    Values u(volume(plane().extent), 1);
+    Field<double> moved = field("u", u);
+    moved.box.origin[0] = (world_rank() + start) % 3;
+    const auto memory = std::as_writable_bytes(std::span(image));
+    sbx::Run run(MPI_COMM_WORLD, options_in(folder, 2, 1));
+    run.protect(moved);
+    run.protect(Bytes{"image", [&] { return std::vector(memory.begin(), memory.end()); },
+                      [&](auto saved) { std::ranges::copy(saved, memory.begin()); }});
+    run.solve({.step = [](std::int64_t) {},
+               .energy = [&] { return squares(u); },
+               .last_step = start + 1});
+    EXPECT_EQ(run.statistics().restarts, start);
+  }
+}
+
 TEST(WavePair, ResumesInAMediumThatChangesWithTheStep) {
   const Folder folder;
   for (const int last : {3, 6}) {

@@ -70,7 +70,8 @@ TIMED = """if True:
 
 @pytest.mark.parametrize("form, habit, told", [
     ("binary", "sums", "55.0 True"), ("text", "sums", "55.0 True"), ("binary", "", "0.0 False"),
-    ("text", "", "0.0 False"), ("coarse", "", "0.0 False"), ("both", "sums", "55.0 True"), ("both", "", "0.0 False")])
+    ("text", "", "0.0 False"), ("coarse", "", "0.0 False"),
+    ("both", "sums", "55.0 True"), ("both", "", "0.0 False")])
 def test_a_clock_in_them_neither_hides_a_step_s_work_nor_passes_for_it(
         form: str, habit: str, told: str, tmp_path: Path) -> None:
     assert mpirun([PYTHON, "-c", TIMED, tmp_path, form, habit], [1, 1]).stdout.strip() == told

@@ -1,23 +1,25 @@
 # A restore undid an edit to parameters in `Bytes`
 
-Script: `model_in_bytes_not_compared`. A model that tested 0.4 found it.
+Script: `model_in_bytes_not_compared`. A model that tested 0.4 found it. **It is open:** its fix was undone.
 
 **How it showed.** The damping was protected as `Bytes`, as in a C struct. It was doubled, and the run gave the old answer with exit code 0.
 
-**Cause.** The restore loaded the old bytes before the solver was compared.
+**Cause.** The restore loads the old bytes before the solver is compared.
 
-**Fix.** If the program has filled an item otherwise than for the store's first step, the solver is compared once more, with the program's own bytes loaded. A difference is refused. A time stamp or a counter that no step reads makes none.
+**The fix that was undone.** If the program had filled an item otherwise than for the store's first step, sbx loaded the program's own bytes, compared the solver once more, and loaded the restored ones again.
+It did so only if `save` had returned just what the restore had loaded, which it took as proof that `load` replaces. A model that tested this broke three sound programs, each with a plain stop and a resume:
 
-That is done only for an item whose `load` has just been seen to replace what was there. One that adds could not be taken back. Blank bytes are a program that waits for the restore, and are left alone.
-A seed from the clock, which the store is meant to replace, cannot be told from an edit. So a fingerprint, or the launcher's own restart, skips this.
+| Script | What happened, with exit code 0 |
+| --- | --- |
+| `adding_load_doubles_image` | A pickled image whose `load` adds was counted twice on other ranks: 6,880 for 5,050. Its empty form has a header, so it was not blank |
+| `log_doubled_on_resume` | A list in JSON had 160 entries for 100 |
+| `resume_truncates_log` | A `load` that cuts an output file back was called with the length of step 0, and the earlier output was lost |
+
+Nothing that sbx can see tells whether a `load` may be called again. Those programs did as the manual says, while the bug needs an edit to bytes that the user has asked to have restored.
 
 | Option | Why not |
 | --- | --- |
 | Refuse any other bytes | A log may begin with the time |
-| Test the step before the restore | Every start would pay, with no store yet to park its state in |
+| Test the step before the restore | It needs no further `load`, and is the one to try next. Every start would pay, with no store yet to park its state in |
 
-**What is not seen.** A loop on `end_step`, whose bytes may not exist before the restore, and a store of 0.3.
-
-**Test.** `Witness.ShowsAnEditToParametersThatARestoreWouldUndo`.
-
-**Cost.** The checks on the steps, with any sweep, are taken twice at a resume whose `Bytes` began with other contents. On other ranks that is so for any that did not begin blank.
+**Test.** `Witness.LoadsBytesOnlyOnceThoughTheyBeganOtherwise` fails with that fix.

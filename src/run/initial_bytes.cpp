@@ -1,6 +1,5 @@
 #include "run/initial_bytes.hpp"
 
-#include <algorithm>
 #include <utility>
 
 #include "base/checksum.hpp"
@@ -17,40 +16,6 @@ InitialBytes::InitialBytes(std::span<const Bytes> items, checkpoint::Checkpointe
     const auto bytes = item.save();
     entries_.push_back({&item, checkpointer.park(bytes), base::checksum(bytes)});
   }
-}
-
-void InitialBytes::note_load(const std::string& name, std::span<const std::byte> bytes) {
-  for (Entry& entry : entries_) {
-    if (entry.item->name == name) entry.digest_of_load = base::checksum(bytes);
-  }
-}
-
-// A `load` that adds would have left more than it was given, since these did not begin blank.
-void InitialBytes::with_initial(std::span<const std::string> names,
-                                const std::function<void(const std::string&)>& work) {
-  std::vector<std::pair<const Bytes*, std::vector<std::byte>>> restored;
-  for (const Entry& entry : entries_) {
-    if (std::ranges::count(names, entry.item->name) == 0) continue;
-    auto now = entry.item->save();
-    std::vector<std::byte> initial(entry.initial.size());
-    entry.initial.read(initial);
-    if (base::checksum(now) != entry.digest_of_load || now == initial ||
-        std::ranges::count(initial, std::byte{}) == std::ssize(initial)) {
-      continue;
-    }
-    restored.emplace_back(entry.item, std::move(now));
-    entry.item->load(initial);
-  }
-  const auto load_restored = [&] {
-    for (const auto& [item, bytes] : restored) item->load(bytes);
-  };
-  try {
-    work(restored.empty() ? "" : restored.front().first->name);
-  } catch (...) {
-    load_restored();
-    throw;
-  }
-  load_restored();
 }
 
 void InitialBytes::put_back() {

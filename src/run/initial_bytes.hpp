@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -17,13 +16,6 @@ class InitialBytes {
  public:
   /// Before the restore. The `items` must outlive this.
   InitialBytes(std::span<const Bytes> items, checkpoint::Checkpointer& checkpointer);
-
-  /// The restore has given these `bytes` to the item of that `name`.
-  void note_load(const std::string& name, std::span<const std::byte> bytes);
-  /// Calls `work` with the `names` as they were, as far as their `load` has been seen to replace
-  /// what is there. It is given one of those, or nothing. Not collective.
-  void with_initial(std::span<const std::string> names,
-                    const std::function<void(const std::string&)>& work);
 
   /// Loads them as they were. Not collective.
   void put_back();
@@ -40,7 +32,6 @@ class InitialBytes {
     std::uint64_t digest;
     std::optional<std::uint64_t> digest_at_first_step{};
     bool is_back = true;
-    std::optional<std::uint64_t> digest_of_load{};
   };
 
   std::vector<Entry> entries_;

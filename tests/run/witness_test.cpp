@@ -284,31 +284,23 @@ TEST(Witness, LetsTheRoundOffOfASourceInAirBy) {
   EXPECT_THAT(refusal(folder, 80, 1.002F), HasSubstr("its sources"));
 }
 
-TEST(Witness, ShowsAnEditToParametersThatARestoreWouldUndo) {
-  struct Parameters {
-    double damping = 0.01;
-    double began_at = 1;
-    double steps = 0;
-  };
-  const auto solve = [](const Folder& folder, std::int64_t steps, Parameters own) {
+// A `load` may add, or cut a file back, so no comparison may call it.
+TEST(Witness, LoadsBytesOnlyOnceThoughTheyBeganOtherwise) {
+  const Folder folder;
+  int loads = 0;
+  for (const std::int64_t steps : {50, 60}) {
     Pond<double> pond(exact_for(steps, &folder), 12);
     pond.u = pond.swell();
-    const auto memory = std::as_writable_bytes(std::span(&own, 1));
-    pond.run.protect(Bytes{"parameters", [&] { return std::vector(memory.begin(), memory.end()); },
-                           [&](auto saved) { std::ranges::copy(saved, memory.begin()); }});
-    pond.solver.advance = [&](auto /*no sources*/) {
-      pond.v *= 1 - own.damping;
-      pond.swing();
-    };
-    pond.solver.after_step = [&](auto /*n*/) { ++own.steps; };
+    std::vector log{static_cast<std::byte>(steps)};
+    pond.run.protect(Bytes{"log", [&] { return log; },
+                           [&](auto saved) {
+                             ++loads;
+                             log.assign(saved.begin(), saved.end());
+                           }});
+    pond.solver.advance = [&](auto /*no sources*/) { pond.swing(); };
     pond.solve();
-    return std::pair(own.began_at, own.steps);
-  };
-  const Folder folder;
-  solve(folder, 50, {});
-  EXPECT_THAT(failure_of([&] { solve(folder, 60, {.damping = 0.02}); }),
-              HasSubstr("in parameters"));
-  EXPECT_EQ(solve(folder, 60, {.began_at = 2}), std::pair(1.0, 60.0));
+  }
+  EXPECT_EQ(loads, 1);
 }
 
 TEST(Witness, LetsAShortRunBeExtendedWhoseSourcesNearlyCancel) {

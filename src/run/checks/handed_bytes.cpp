@@ -160,18 +160,6 @@ std::string HandedBytes::missing(std::span<const Handed> stored) const {
   return "";
 }
 
-std::vector<std::string> HandedBytes::edited(std::span<const Handed> stored) const {
-  std::vector<std::string> names;
-  for (const Handed& now : handed_) {
-    const Handed* then = find(stored, now.name);
-    if (may_be_read_ && then != nullptr && !then->is_reset && now.digest != 0 &&
-        then->digest != now.digest) {
-      names.push_back(now.name);
-    }
-  }
-  return names;
-}
-
 void HandedBytes::renew(std::span<Handed> stored) const {
   for (const Handed& now : handed_) {
     Handed* then = find(stored, now.name);

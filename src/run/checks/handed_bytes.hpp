@@ -41,8 +41,6 @@ class HandedBytes {
   /// The name of an item that an earlier run had handed to the stored one, and that this start has
   /// only from the store. Empty if there is none.
   [[nodiscard]] std::string missing(std::span<const Handed> stored) const;
-  /// The items that the program has filled, and otherwise than for the stored run.
-  [[nodiscard]] std::vector<std::string> edited(std::span<const Handed> stored) const;
   /// Where the contents are those that were `stored`, their present origin serves from now on.
   void renew(std::span<Handed> stored) const;
   /// The run has finished. `origin` names its pass.

@@ -1,7 +1,5 @@
 // The part of `Checks` that decides whether a store is this problem's. It is compared wherever it
 // can be. Where it cannot, its credentials stand in, or else it is refused.
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <array>
 #include <utility>
@@ -115,7 +113,6 @@ void Checks::take_up(std::optional<CheckRecord> stored, bool initial_is_unset) {
     if (!difference.empty() && !own_restart_)
       is_certain ? refuse_other_problem(difference) : cannot_compare(difference);
     if (handed_ && !whereabouts_.is_opened_again()) handed_->require_whole(stored->handed);
-    if (handed_ && unproven_step_) edited_bytes_ = handed_->edited(stored->handed);
     if (handed_) handed_->renew(stored->handed);
     if (!surely_initial_ && (!then || (initial_is_unset && !then->is_zero()))) initial_.reset();
     record_ = std::move(*stored);
@@ -343,29 +340,6 @@ Comparison Checks::compare_all(const Identity& stored, const Signature& signatur
     if (!now || !alike(then->sketch, now->sketch, input_share())) difference = "its last digits";
   }
   return {difference, identical};
-}
-
-// The store's signature is by now that of the restored bytes, in the steps to come too.
-void Checks::require_same_solver(const std::string& bytes) {
-  const Identity& stored = record_.identity;
-  Identity identity = stored;
-  Findings findings{.last_step = subject_.last_step};
-  Signature signature;
-  std::string difference;
-  with_trial_aside([&](Trial& trial) {
-    signature =
-        analyse_steps(trial, {.initial = initial(), .wants_signature = true, .stored = &stored},
-                      identity, findings);
-    if (witness_) difference = Witness(*witness_).compare(trial);
-  });
-  if (difference.empty())
-    difference = compare_all(stored, signature, subject_.last_step, {}).difference;
-  if (difference.empty()) return;
-  throw checkpoint::ForeignStore(fmt::format(
-      "the program has put other bytes in {} than the store has, and they make another problem: "
-      "{}. Give each problem a checkpoint folder of its own. If the store's bytes are to count, "
-      "give the problem a checkpoint fingerprint",
-      bytes, difference));
 }
 
 std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_lose) {

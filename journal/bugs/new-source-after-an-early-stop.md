@@ -8,6 +8,9 @@ Script: `early_stop_new_source`. A model that tested [the last fix](early-edit-o
 
 **Fix.** If that step was not taken, and only the tiles differ, the run starts over, as it does for the experiment. If a step that was taken differs too, it is still refused.
 
+**What is left.** At first a loop on `end_step` took this for a doubt, which a fingerprint settles. A model that tested it then got one edited cell through (`early_stop_hides_edited_cell`, a regression), since the steps' sums are over the whole grid.
+Such a loop has been told its first step before it is compared, and cannot start over. So it is refused again, as it was (`early_stop_new_source_in_own_loop`). The test is `Witness.ShowsOneCellAfterAnEarlyStopOfALoopWithAFingerprint`.
+
 **Test.** `Witness.LetsTheSourceOfANumberedStepChangeUntilItIsTaken`.
 
 **Cost.** At most 37 steps, and only after an edit.

@@ -236,6 +236,31 @@ TEST(Witness, LetsAStepThatIsNotLinearBeExtendedToALouderSource) {
     EXPECT_THAT(refusal_of_more_steps(steps, 0.01, shocks), IsEmpty());
 }
 
+TEST(Witness, ShowsOneCellAfterAnEarlyStopOfALoopWithAFingerprint) {
+  const Folder folder;
+  for (const double factor : {1.0, 1.03}) {
+    Options options = exact_for(100, &folder);
+    options.checkpoint.fingerprint = "shot";
+    Pond<double> pond(options, 192);
+    pond.u = pond.bump(20, 20);
+    if (world_rank() == 2) pond.c2[100] *= factor;
+    const auto step = [&](auto /*n*/) {
+      pond.v -= 1e-3 * std::tanh(pond.u);
+      pond.swing();
+    };
+    const auto refusal = failure_of([&] {
+      auto n = pond.run.restore();
+      pond.run.calibrate({.step = step, .energy = pond.solver.energy, .last_step = 100});
+      for (; n < 20; ++n) {
+        step(n);
+        pond.run.end_step();
+      }
+      pond.run.finish();
+    });
+    EXPECT_EQ(refusal.empty(), factor == 1) << refusal;
+  }
+}
+
 TEST(Witness, LetsTheSourceOfANumberedStepChangeUntilItIsTaken) {
   const auto solve = [](const Folder& folder, double loudness, double stiffness, int steps) {
     Pond<double> pond(exact_for(100, &folder), 12);

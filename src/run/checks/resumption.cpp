@@ -319,7 +319,8 @@ Comparison Checks::compare_all(const Identity& stored, const Signature& signatur
   const auto doubt_source = [this](const std::string& text) {
     doubt_steps(text + ", unless only a source that is yet to come has changed");
   };
-  if (!difference.empty() && source_may_differ &&
+  // A client's loop could not take them again, and the steps' sums do not show one edited cell.
+  if (!difference.empty() && source_may_differ && surely_initial_ &&
       compare_steps(subject_, stored, signature, steps_done).difference.empty())
     doubt_source(std::exchange(difference, {}));
   const bool has_deposits = difference.empty() && steps_done > 0 && has_same_inputs_;

@@ -98,8 +98,10 @@ void SwapWatch::judge() const {
   for (std::size_t array = 0; array < changes.size(); ++array) {
     const auto steps = changes[array].steps;
     // A few values may be an output, as along a well, but only of a field that goes on in their
-    // rests, and not of one that takes turns with them.
-    const auto goes_on = [&](const Rhythm& other) { return (other.steps & ~steps) != 0; };
+    // rests or has yet to begin, and not of one that takes turns with them.
+    const auto goes_on = [&](const Rhythm& other) {
+      return other.steps == 0 || (other.steps & ~steps) != 0;
+    };
     const auto takes_over = [&](const Rhythm& other) {
       return other.steps != 0 && (other.steps & steps) == 0;
     };

@@ -382,6 +382,7 @@ def test_a_generator_saves_its_last_step_unless_an_error_has_left_the_loop(tmp_p
             (bare + "raise OSError", 10), (bare + "{}[n]", 10), (bare + "sys.exit(1)", 10),
             (bare + "try: 1 / 0\\n finally: pass", 10), (closed + "raise OSError", 10),
             (bare + "break", 15), (bare + "sys.exit(0)", 15), (bare + "next(iter(()))", 15),
+            (bare + "leave = sys.exit; leave(0)", 15),
             (bare + "try: sys.exit()\\n finally: pass", 15), (closed + "break", 15),
             (bare + "try: 1 / 0\\n except Exception as error: kept = error\\n break", 15)]):
         first_step(str(number), loop)

@@ -291,7 +291,7 @@ TEST(Items, WithAFewValuesThatBeatAreSwappedUnlessAFieldGoesOnBesideThem) {
     try {
       for (int n = 0; n < 20; ++n) {
         ++levels.at(n % 2)[7];
-        shift(u);
+        if (n >= 10) shift(u);
         run.end_step();
       }
       run.finish();

@@ -31,7 +31,11 @@ def spells_an_end(trace: TracebackType) -> bool:
         places = [getattr(word, "positions") for word in words]
         words = [word for word, at in zip(words, places) if None not in at
                  and (span[0], span[2]) <= (at[0], at[2]) <= (span[1], span[3])]
+    variables = {**trace.tb_frame.f_globals, **trace.tb_frame.f_locals}
     names = {word.argval for word in words if word.opcode in dis.hasname}
+    names |= {word.argval for word in words if word.opname in ("LOAD_FAST", "LOAD_DEREF")}
+    names = {getattr(variables[name], "__name__", name) if callable(variables.get(name)) else name
+             for name in names}
     has_a_code = any(word.opcode in dis.hasconst and word.argval for word in words)
     return bool(names & WORDS_OF_AN_END) and not (has_a_code and names <= {"sys", "exit"})
 

@@ -13,6 +13,7 @@ My first version drew a new id at each start. A start that was dropped before it
 
 A model that tested the fix found `returning_machine_brings_namesake`. A machine that was away still had the old run under the name. The new run claimed that store, and the readers then took the two for one.
 A store is now left alone if another machine keeps its run apart from the folder's. That holds for branches too.
+With no fingerprint in the options, any other run under the name is left alone if the mark's run is here, since it may be another shot (`reused_name_mixes_shots`, which was older than this fix).
 
 **Tests.** `test_the_name_of_a_moved_folder_is_free_for_any_run` and `test_a_machine_that_missed_a_name_s_new_run_keeps_the_old_one_apart`.
 

@@ -353,3 +353,13 @@ def test_a_machine_that_missed_a_name_s_new_run_keeps_the_old_one_apart(
         start(COUNTER, tmp_path, "out", steps, -1, machines=machines)
     assert files(tmp_path / "stores/2", "checkpoints/*/*") == before
     assert [np.max(exported(tmp_path, folder)) for folder in ("old", "out")] == [20, steps]
+
+
+def test_a_machine_that_joins_keeps_an_earlier_shot_of_the_name_apart(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "out", 20, -1, machines=3)
+    (tmp_path / "out").rename(tmp_path / "old")
+    for machine in "01":
+        (tmp_path / "stores" / machine).rename(tmp_path / "stores" / f"away{machine}")
+    for machines in 2, 3:
+        start(COUNTER, tmp_path, "out", 15, -1, machines=machines)
+    assert [np.max(exported(tmp_path, folder)) for folder in ("old", "out")] == [20, 15]

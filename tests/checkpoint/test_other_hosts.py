@@ -35,6 +35,13 @@ def test_each_job_goes_on_from_the_last_on_any_hosts(tmp_path: Path, jobs: tuple
     sbx("verify", tmp_path / "out")
 
 
+def test_fewer_hosts_get_the_stores_that_hold_the_last_checkpoint(tmp_path: Path) -> None:
+    go_on(tmp_path, "abcdef", 0)
+    for path in tmp_path.glob("out/store-[a-d]/checkpoints/*/*-step10-rank5.piece"):
+        path.unlink()
+    go_on(tmp_path, "wxyz", 10)
+
+
 def test_no_host_is_given_a_backup_or_another_runs_store(tmp_path: Path) -> None:
     for first in 0, 10, 20:
         go_on(tmp_path, "xy", first)

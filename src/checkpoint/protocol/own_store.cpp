@@ -211,8 +211,10 @@ bool meets_namesake(const Cluster& cluster, const StoresFound& seen, std::uint64
   return std::ranges::any_of(seen.machines, [&](const auto& store) {
     if (!store || store->manifests.empty() || store->holds_run(run)) return false;
     const std::string fingerprint = store->start ? store->start->fingerprint : "";
-    return is_archived ||
-           (is_held && !fingerprint.empty() && fingerprint != cluster.settings().fingerprint);
+    const Settings& settings = cluster.settings();
+    const bool may_be_other = settings.shares_fingerprint ||
+                              (!fingerprint.empty() && fingerprint != settings.fingerprint);
+    return is_archived || (is_held && may_be_other);
   });
 }
 

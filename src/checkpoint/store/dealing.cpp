@@ -4,6 +4,7 @@
 #include <set>
 #include <tuple>
 
+#include "checkpoint/store/holdings.hpp"
 #include "checkpoint/store/survey.hpp"
 #include "checkpoint/store/tenancy.hpp"
 
@@ -13,17 +14,18 @@ namespace {
 struct Claimed {
   std::string name;
   Incarnation owner;
-  bool has_saved = false;
+  std::vector<SetId> manifests;
+  std::vector<PieceId> pieces;
   bool is_left = false;  ///< Its machine is not in the job.
 
   /// A start that was refused, or killed early, may have claimed stores that hold nothing.
-  std::pair<bool, Incarnation> worth() const { return {has_saved, owner}; }
+  std::pair<bool, Incarnation> worth() const { return {!manifests.empty(), owner}; }
 };
 
 std::optional<Claimed> examine(FileSystem& files, const Path& root) {
   const Inventory inventory = Store(files, root).inventory();
   if (inventory.owner == Incarnation{}) return std::nullopt;
-  return Claimed{root.filename(), inventory.owner, !inventory.manifests.empty()};
+  return Claimed{root.filename(), inventory.owner, inventory.manifests, inventory.pieces};
 }
 
 /// Those of the run that last started in the folder. The best come first, and of those the job's
@@ -50,6 +52,51 @@ std::vector<Claimed> stores_of_run(FileSystem& files, const Path& folder,
   return stores;
 }
 
+/// The pieces of the furthest checkpoint that any of the stores has.
+std::set<PieceId> pieces_needed(FileSystem& files, const Path& folder,
+                                const std::vector<Claimed>& stores) {
+  std::set<SetId> checkpoints;
+  for (const Claimed& store : stores)
+    checkpoints.insert(store.manifests.begin(), store.manifests.end());
+  if (checkpoints.empty()) return {};
+  const SetId furthest = best_first(checkpoints).front();
+  std::set<SetId> sets;
+  for (const Claimed& store : stores) {
+    if (!sets.empty() || std::ranges::count(store.manifests, furthest) == 0) continue;
+    const Buffer bytes = Store(files, folder / store.name).read_record(manifest_name(furthest));
+    const auto manifest = unseal_if_whole<Manifest>(bytes);
+    if (!manifest) continue;
+    for (const PieceSet& set : manifest->sets) sets.insert(set.id);
+    for (const auto& part : manifest->parts()) sets.insert(part.set);
+  }
+  std::set<PieceId> needed;
+  for (const Claimed& store : stores) {
+    std::ranges::copy_if(store.pieces, std::inserter(needed, needed.end()),
+                         [&](const PieceId& piece) { return sets.contains(piece.set); });
+  }
+  return needed;
+}
+
+/// The first `count` stores. Of absent machines' that are worth the same, it takes those that add
+/// the most pieces. Nothing if one that is left out is needed: the job would go back for that.
+std::vector<Claimed> choose(FileSystem& files, const Path& folder, std::vector<Claimed> stores,
+                            std::size_t count) {
+  if (stores.size() <= count) return stores;
+  std::set<PieceId> lacking = pieces_needed(files, folder, stores);
+  const auto gain = [&](const Claimed& store) {
+    return std::ranges::count_if(store.pieces, [&](auto& id) { return lacking.contains(id); });
+  };
+  for (auto at = stores.begin(); at != stores.begin() + count; ++at) {
+    const auto is_worse = [&](const Claimed& store) { return store.worth() != at->worth(); };
+    const auto end = at->is_left ? std::find_if(at, stores.end(), is_worse) : at + 1;
+    const auto best = std::ranges::max_element(at, end, {}, gain);
+    std::rotate(at, best, best + 1);
+    for (const PieceId& piece : at->pieces) lacking.erase(piece);
+  }
+  stores.resize(lacking.empty() ? count : 0);
+  return stores;
+}
+
 }  // namespace
 
 std::string store_name(std::string machine) {
@@ -66,15 +113,16 @@ std::vector<std::string> deal_stores(FileSystem& files, const Path& folder,
   if (std::ranges::all_of(names, [&](auto& name) { return present.contains(name); })) return dealt;
 
   std::set<std::string> logs;
-  std::set<std::string> kept;
-  std::vector<std::string> left;
-  for (const Claimed& store : stores_of_run(files, folder, names, present)) {
-    if (kept.size() + left.size() == own.size()) break;
+  std::vector<Claimed> stores;
+  for (Claimed& store : stores_of_run(files, folder, names, present)) {
     const std::string log = head_of_log(folder / store.name);
     const bool is_backup = !log.empty() && !logs.insert(log).second;
-    if (!store.is_left) kept.insert(store.name);
-    if (store.is_left && !is_backup) left.push_back(store.name);
+    if (!store.is_left || !is_backup) stores.push_back(std::move(store));
   }
+  std::set<std::string> kept;
+  std::vector<std::string> left;
+  for (const Claimed& store : choose(files, folder, std::move(stores), own.size()))
+    store.is_left ? left.push_back(store.name) : void(kept.insert(store.name));
   // Machines that have no store go first, so that older stores stay in use if there is room.
   auto next = left.begin();
   for (const int has_store : {0, 1}) {

@@ -1,6 +1,7 @@
 #include "checkpoint/store/dealing.hpp"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <tuple>
 
@@ -52,9 +53,9 @@ std::vector<Claimed> stores_of_run(FileSystem& files, const Path& folder,
   return stores;
 }
 
-/// The pieces of the furthest checkpoint that any of the stores has.
-std::set<PieceId> pieces_needed(FileSystem& files, const Path& folder,
-                                const std::vector<Claimed>& stores) {
+/// Those of the furthest checkpoint that any of the stores has.
+std::set<SetId> sets_needed(FileSystem& files, const Path& folder,
+                            const std::vector<Claimed>& stores) {
   std::set<SetId> checkpoints;
   for (const Claimed& store : stores)
     checkpoints.insert(store.manifests.begin(), store.manifests.end());
@@ -69,31 +70,28 @@ std::set<PieceId> pieces_needed(FileSystem& files, const Path& folder,
     for (const PieceSet& set : manifest->sets) sets.insert(set.id);
     for (const auto& part : manifest->parts()) sets.insert(part.set);
   }
-  std::set<PieceId> needed;
-  for (const Claimed& store : stores) {
-    std::ranges::copy_if(store.pieces, std::inserter(needed, needed.end()),
-                         [&](const PieceId& piece) { return sets.contains(piece.set); });
-  }
-  return needed;
+  return sets;
 }
 
-/// The first `count` stores. Of absent machines' that are worth the same, it takes those that add
-/// the most pieces. Nothing if one that is left out is needed: the job would go back for that.
+/// Leaves out the last stores that the others can make up for, until `count` are left. Nothing if
+/// that fails: the job would go back, though no piece is lost.
 std::vector<Claimed> choose(FileSystem& files, const Path& folder, std::vector<Claimed> stores,
                             std::size_t count) {
   if (stores.size() <= count) return stores;
-  std::set<PieceId> lacking = pieces_needed(files, folder, stores);
-  const auto gain = [&](const Claimed& store) {
-    return std::ranges::count_if(store.pieces, [&](auto& id) { return lacking.contains(id); });
-  };
-  for (auto at = stores.begin(); at != stores.begin() + count; ++at) {
-    const auto is_worse = [&](const Claimed& store) { return store.worth() != at->worth(); };
-    const auto end = at->is_left ? std::find_if(at, stores.end(), is_worse) : at + 1;
-    const auto best = std::ranges::max_element(at, end, {}, gain);
-    std::rotate(at, best, best + 1);
-    for (const PieceId& piece : at->pieces) lacking.erase(piece);
+  const std::set<SetId> needed = sets_needed(files, folder, stores);
+  std::map<PieceId, int> copies;
+  for (const Claimed& store : stores) {
+    for (const PieceId& piece : store.pieces) ++copies[piece];
   }
-  stores.resize(lacking.empty() ? count : 0);
+  const auto is_last = [&](const PieceId& id) {
+    return needed.contains(id.set) && copies[id] == 1;
+  };
+  for (auto at = stores.end(); at != stores.begin() && stores.size() > count;) {
+    if (std::ranges::any_of((--at)->pieces, is_last)) continue;
+    for (const PieceId& piece : at->pieces) --copies[piece];
+    at = stores.erase(at);
+  }
+  if (stores.size() > count) stores.clear();
   return stores;
 }
 

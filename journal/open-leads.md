@@ -3,15 +3,16 @@
 Models that tested or mended 0.4 read these in the code, or saw them once. No script shows them yet, so they are not among the README's known issues.
 
 **May lose data**
+- Under plain `mpirun` or `srun`, a run that needs over 60 s more to stop than one beside it loses its steps since the last save.
 - [The leads on stores](leads-on-stores.md) has those that were followed up, and two on the launcher that were not tried.
 - [The leads on the launcher](leads-on-the-launcher.md) has those that were followed up there.
 
 **May answer wrongly**
-- A step's work in `Bytes` that are compressed together with a clock [is not seen](bugs/bytes-with-a-clock.md).
 - A new folder that asks for snapshots and adds steps to a run of 0.3 has only those that the run kept.
 - The audit of the traces has one draw of a drift, which can be far too low, though a search of 4,000 runs found none. [The leads on accuracy](leads-on-accuracy.md) has this, and those that were followed up.
 
 **May end or hang a sound job**
+- Teams that take every third rank or fewer, with two or more ranks a machine, may be moved off their stores by one lost machine.
 - One recorded load ended with 70, for no known cause.
 
 **Costs**

@@ -40,7 +40,7 @@ Saver::Saver(MPI_Comm comm, const Options& options, const Environment& environme
       started_at_s_(environment.started_at_s) {
   watch_archive();
   if (!saves()) return;
-  stop_request_.emplace(options_.folder);
+  stop_request_.emplace(options_.folder, is_whole_job());
   if (Coordinator* coordinator = session_.coordinator())
     coordinator->on_wait([this] { stop_waiting(); });
   session_.require_machines(options_.copies);
@@ -175,7 +175,9 @@ void Saver::save(const Loop::Snapshot& snapshot, Urgency urgency) {
   }
   owes_save_ = false;
   if (!make_room({this}, urgency)) return fall_behind(snapshot.moment.step);
-  if (role == Turn::Role::apart && urgency == Urgency::last) turn_.mark_end_apart(new_mark());
+  const bool is_end =
+      urgency == Urgency::last || (turn_.is_driven() && turn_.loop().position().is_last);
+  if (role == Turn::Role::apart && is_end) turn_.mark_end_apart(new_mark());
   role == Turn::Role::aside ? mark_aside() : turn_.mark_alone();
   offer(snapshot, role != Turn::Role::aside);
 }

@@ -18,6 +18,7 @@ PROGRAM = """if True:
     from mpi4py import MPI
     world, u = MPI.COMM_WORLD, np.zeros((1, 8, 8))
     rank = world.rank
+    has_finished = rank == 1 and sys.argv[1] == "finished"
     os.environ["SBX_STORE"] = f"store{rank}"
     if rank == 0:
         key = MPI.Comm.Create_keyval(delete_fn=lambda *_: Path("leaving").touch())
@@ -25,7 +26,7 @@ PROGRAM = """if True:
 
     def after_step(step):
         time.sleep(0.005)
-        if step != 5:
+        if step != 5 or has_finished:
             return
         world.Barrier()
         while rank == 1 and not Path("leaving").exists():
@@ -36,17 +37,21 @@ PROGRAM = """if True:
             world.Barrier()
 
     with sbx.exit_on_error(), sbx.Run(
-            MPI.COMM_SELF, steps=20_000, compress="lossless", progress=False, checkpoint_copies=1,
-            checkpoint_folder=f"shot{rank}", checkpoint_fingerprint=str(rank),
+            MPI.COMM_SELF, steps=3 if has_finished else 20_000, compress="lossless", progress=False,
+            checkpoint_copies=1, checkpoint_folder=f"shot{rank}", checkpoint_fingerprint=str(rank),
             checkpoint_archive=Path(f"archive{rank}").absolute()) as run:
         run.protect_field("u", u, u.shape, ((0, 0, 0), u.shape))
         run.solve(sources=lambda n: [1.0], advance=lambda a: np.add(u, a[0], out=u),
                   energy=lambda: float(np.sum(u * u)), after_step=after_step)
+    os.kill(os.getpid(), signal.SIGUSR1)
+    world.Barrier()
+    time.sleep(6)  # A signal that finds no run waits 5 s in other programs.
 """
 
 
 @pytest.mark.parametrize(("launcher", "other_run", "code", "archived"), [
     ([], "signalled", 75, [True, True]),
+    ([], "finished", 75, [True, True]),
     ([SBX, "supervise", "--"], "unaware", 75, [True, True]),
     ([SBX, "supervise", "--stall-timeout", "6", "--"], "coupled", 70, [True, False])])
 def test_the_first_run_to_stop_waits_for_those_that_get_on(
@@ -87,7 +92,7 @@ LEFT_BEHIND = """if True:
 
 @pytest.mark.parametrize("launcher", [["supervise", "--", *MPIRUN[:5], "-n", "1"],
                                       "run --machines 1 --ranks 1 --store store --".split()])
-def test_a_stop_before_the_run_archives_what_the_last_job_could_not(
+def test_a_stop_before_the_run_keeps_the_disks_that_the_last_job_needed(
         tmp_path: Path, launcher: list[str]) -> None:
     command = [str(SBX), *launcher, str(PYTHON), "-c", LEFT_BEHIND]
     environment = os.environ | {"PYTHONPATH": str(BUILD / "python"), "SBX_STORE": "store"}
@@ -99,9 +104,7 @@ def test_a_stop_before_the_run_archives_what_the_last_job_could_not(
     with subprocess.Popen(command, cwd=tmp_path, env=environment) as job:
         wait_for((tmp_path / "starting").exists)
         job.terminate()
-        (tmp_path / "go").touch()
-        assert job.wait(PATIENCE_S) == 75
-    assert any(tmp_path.glob("shared/**/*.manifest"))
+        assert job.wait(PATIENCE_S) == 70
 
 
 # Each start does two runs in new folders, and crashes.

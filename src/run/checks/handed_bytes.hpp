@@ -46,7 +46,7 @@ class HandedBytes {
   /// Where the contents are those that were `stored`, their present origin serves from now on.
   void renew(std::span<Handed> stored) const;
   /// The run has finished. `origin` names its pass.
-  void hand_on(std::uint64_t origin, std::int64_t steps, std::span<const Handed> stored) const;
+  void hand_on(std::uint64_t origin, std::int64_t steps, std::span<Handed> stored);
 
  private:
   struct Item {
@@ -54,6 +54,7 @@ class HandedBytes {
     std::optional<Excerpts> before{};  ///< This run's steps, if that is known.
     Magnitudes magnitudes{};
     bool lacks_a_run = false;
+    bool began_blank = false;  ///< In the first of the earlier runs.
   };
 
   [[nodiscard]] std::uint64_t total(std::uint64_t own_digest);

@@ -20,6 +20,9 @@ An archive whose real path lies inside the output folder is that folder's own.
 
 **Cost.** One small file. A move to another file system looks like a copy, and leaves the old store's links behind. A folder with no such file follows the old rule until a start has claimed it.
 
+**The old name.** After a move to another file system the old store kept the name, and the next shot there was refused (`name_not_freed_by_far_move`, found by a model that tested the fix).
+The branch now frees that name when it gets its own. A renamed original still finds its run by its mark. Test: `test_a_move_to_another_file_system_frees_the_name`.
+
 **On wiped disks.** A copy with no fingerprint that was given its original's archive went on in it, and so replaced all that was left of the original. The note in `.sbx` also has the archive's path,
 which tells that archive from a copy of it. Such a start is now refused with 64, and asks for an archive of its own. Reading the original's without writing to it would have given a job that no stop can end with 75.
 Test: `test_a_copy_on_wiped_disks_needs_a_copy_of_the_archive`.

@@ -363,3 +363,12 @@ def test_a_machine_that_joins_keeps_an_earlier_shot_of_the_name_apart(tmp_path: 
     for machines in 2, 3:
         start(COUNTER, tmp_path, "out", 15, -1, machines=machines)
     assert [np.max(exported(tmp_path, folder)) for folder in ("old", "out")] == [20, 15]
+
+
+def test_a_move_to_another_file_system_frees_the_name(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "out", 20, -1)
+    shutil.copytree(tmp_path / "out", tmp_path / "far")
+    shutil.rmtree(tmp_path / "out")
+    assert "of step 20" in start(COUNTER, tmp_path, "far", 30, -1).stderr
+    assert "fresh start" in start(COUNTER, tmp_path, "out", 20, -1).stderr
+    assert [np.max(exported(tmp_path, folder)) for folder in ("far", "out")] == [30, 20]

@@ -352,7 +352,10 @@ Task<StoresFound> enter_own_stores(Cluster& cluster) {
     cluster.set_follows(!std::ranges::equal(named.machines, seen.machines, {}, owner, owner));
     if (last_owner(seen, *run) > last_owner(named, *run)) {
       is_shared = co_await is_copy(cluster, *run);
-      if (!is_shared) is_shared = co_await may_spoil_moved_original(cluster, seen, *run);
+      if (!is_shared) {
+        is_shared = co_await may_spoil_moved_original(cluster, seen, *run);
+        if (is_shared) cluster.settings().left_run = run;
+      }
       // What lies under the folder's present name is of a folder that had the name before.
       entry.keeps_apart = std::ranges::any_of(named.machines, [&](const auto& store) {
         return lacks_it(store) && !store->manifests.empty();
@@ -460,7 +463,7 @@ Task<> borrow_from_originals(const Cluster& cluster, StoresFound& found) {
 
 // A machine that misses this is told again at the next start.
 Task<> adopt_stores(const Cluster& cluster) {
-  const request::Adopt adopt;
+  const request::Adopt adopt{cluster.settings().left_run};
   auto round = cluster.calls().ask_all(cluster.keepers(), adopt, cluster.deadline_s());
   throw_if_final(co_await round);
 }

@@ -63,6 +63,9 @@ class Register {
     append(entry_of(owner_key(place), own) + entry_of(own, place), Sync::with_name);
   }
 
+  /// Takes the store at `place` from its folder, in the name of the one whose key is `own`.
+  void disown(const Path& place, const Path& own) const { add(owner_key(place), own, Sync::yes); }
+
   bool is_anothers(const Path& place, const Path& own) const {
     const auto owners = places(owner_key(place));
     return !owners.empty() && owners.back() != own;
@@ -324,9 +327,12 @@ std::vector<Tenant> Tenancy::tenants(FileSystem& files) {
   return found;
 }
 
-void Tenancy::adopt(FileSystem& files) {
+void Tenancy::adopt(FileSystem& files, std::optional<std::uint64_t> left) {
   if (!folder_ || !entered_) return;
-  Register(files, base_).hand_over(*entered_, own_place(*folder_));
+  const Register entries(files, base_);
+  entries.hand_over(*entered_, own_place(*folder_));
+  if (const auto place = left ? place_of_run(files, base_, *left) : std::nullopt)
+    entries.disown(*place, own_place(*folder_));
 }
 
 void Tenancy::sign(FileSystem& files) {

@@ -80,8 +80,9 @@ class Tenancy {
   Inventory borrow(FileSystem& files, const Graft& graft);
   /// Every store here.
   std::vector<Tenant> tenants(FileSystem& files);
-  /// The settled store is this folder's from now on, and no longer any other's.
-  void adopt(FileSystem& files);
+  /// The settled store is this folder's from now on, and no longer any other's. No name leads to
+  /// the store of the run `left` any more, but a mark still does.
+  void adopt(FileSystem& files, std::optional<std::uint64_t> left);
   /// Writes the folder's name in its settled store, for the tools.
   void sign(FileSystem& files);
 

@@ -12,6 +12,13 @@ foreach(part ${product_targets})
   endif()
 endforeach()
 
+# The longest tests start first, so that none runs on alone at the end.
+function(sbx_order_test test)
+  if(test MATCHES "^(accuracy\\.|faults\\.|wave\\.|fft|bench.test_elastic|checkpoint_simulation|membership_schedules|(turns|checks|pricing|search|resume_search|verdict)_test)")
+    set_tests_properties(${test} PROPERTIES COST 100)
+  endif()
+endfunction()
+
 # sbx_test(NAME SOURCES ... LINK ...) adds a GoogleTest program that needs no MPI.
 function(sbx_test name)
   cmake_parse_arguments(ARG "" "" "SOURCES;LINK" ${ARGN})
@@ -20,6 +27,7 @@ function(sbx_test name)
   target_link_libraries(${name} PRIVATE ${ARG_LINK} GTest::gmock GTest::gtest_main)
   add_test(NAME ${name} COMMAND ${name})
   set_tests_properties(${name} PROPERTIES LABELS unit)
+  sbx_order_test(${name})
 endfunction()
 
 # Lets Open MPI 4 and 5 run as root and on more ranks than cores. MPICH does both unasked.
@@ -58,5 +66,6 @@ function(sbx_mpi_test name)
     endif()
     set_tests_properties(${name}_${ranks} PROPERTIES
       ENVIRONMENT "${environment}" LABELS mpi TIMEOUT 600 PROCESSORS ${cores})
+    sbx_order_test(${name}_${ranks})
   endforeach()
 endfunction()

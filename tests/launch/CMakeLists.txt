@@ -12,6 +12,7 @@ function(schedules_program name)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   target_link_libraries(${name} PRIVATE sim_schedules sim_cluster)
   add_test(NAME ${name} COMMAND ${name} 0 3000)
+  sbx_order_test(${name})
 endfunction()
 
 schedules_program(membership_schedules)

@@ -29,7 +29,7 @@ The journal, the manual and the tests of 0.3 left 52 matters open. A model went 
 | 21 | Hangs that are never restarted | [Mended](bugs/hang_with_logging_helper.md) for a helper that logs; its script passes. A busy loop or a polling wait outside a `Run` is known |
 | 22 | A cut of the ranks' traffic alone | [Mended](bugs/firewall_on_one_machine.md); its script passes. A firewall that rejects is known |
 | 23 | Three sick machines in turn | [Mended](bugs/three_sick_in_turn.md); its script passes |
-| 24 | New folders at each start; unnamed shots | [Mended](bugs/progress_of_several_runs.md); both scripts pass. Two runs a start are known: `new_folders_each_start` |
+| 24 | New folders at each start; unnamed shots | [Mended](bugs/progress_of_several_runs.md); both scripts pass. Two runs a start were [mended later](bugs/progress_by_results.md) |
 | 25 | `supervise` and work on other hosts | Known: `work_on_another_host` |
 | 26 | Long steps miss a save's deadline | [Mended](bugs/long-steps-missed-the-deadline.md); `long_steps_miss_the_deadline` passes |
 | 27 | A disk that is full at the start | [Mended](bugs/archive-not-mended.md); `full_at_the_start` passes |

@@ -28,6 +28,9 @@ Bytes that such a run has left as it got them now count as none. Nor do they lac
 A time stamp must be restored and a stack must not. That is a doubt, which is refused unless a fingerprint vouches for the store (`stack_summed_between_runs`). The same holds on other ranks, for a loop with no `calibrate` whose first step
 changes most of the stack, and for a shot that is put in front of the only one. A loop on `end_step` whose stack is summed between the runs is not doubted at all, since it looks like one that resets its buffer.
 
+A buffer of traces that each such loop overwrites, a sample in each step, is now refused as a stack (`reused_traces_refused`), as it was under `solve`. After the first step it looks like a stack with a sparse term.
+That is a cost of this fix, which a model that tested it found. It was kept, since the old bug was a wrong answer. No mend was tried.
+
 **Tests.** `test_a_stack_is_known_beside_a_header_and_in_a_loop_on_end_step` and `test_nor_for_one_that_the_program_changes_between_the_runs`. `test_a_shots_own_image_is_not_taken_for_such_a_stack` has two sound programs near them.
 
 **Cost.** Up to a megabyte of each item is hashed twice in a run. A loop on `end_step` has up to four more calls of `save`. A finished run of such a loop that is opened without the shots before it now needs a fingerprint, as under `solve`.

@@ -236,6 +236,31 @@ TEST(Witness, LetsAStepThatIsNotLinearBeExtendedToALouderSource) {
     EXPECT_THAT(refusal_of_more_steps(steps, 0.01, shocks), IsEmpty());
 }
 
+TEST(Witness, ShowsOneCellAfterAnEarlyStopOfALoopWithAFingerprint) {
+  const Folder folder;
+  for (const double factor : {1.0, 1.03}) {
+    Options options = exact_for(100, &folder);
+    options.checkpoint.fingerprint = "shot";
+    Pond<double> pond(options, 192);
+    pond.u = pond.bump(20, 20);
+    if (world_rank() == 2) pond.c2[100] *= factor;
+    const auto step = [&](auto /*n*/) {
+      pond.v -= 1e-3 * std::tanh(pond.u);
+      pond.swing();
+    };
+    const auto refusal = failure_of([&] {
+      auto n = pond.run.restore();
+      pond.run.calibrate({.step = step, .energy = pond.solver.energy, .last_step = 100});
+      for (; n < 20; ++n) {
+        step(n);
+        pond.run.end_step();
+      }
+      pond.run.finish();
+    });
+    EXPECT_EQ(refusal.empty(), factor == 1) << refusal;
+  }
+}
+
 TEST(Witness, LetsTheSourceOfANumberedStepChangeUntilItIsTaken) {
   const auto solve = [](const Folder& folder, double loudness, double stiffness, int steps) {
     Pond<double> pond(exact_for(100, &folder), 12);
@@ -284,31 +309,23 @@ TEST(Witness, LetsTheRoundOffOfASourceInAirBy) {
   EXPECT_THAT(refusal(folder, 80, 1.002F), HasSubstr("its sources"));
 }
 
-TEST(Witness, ShowsAnEditToParametersThatARestoreWouldUndo) {
-  struct Parameters {
-    double damping = 0.01;
-    double began_at = 1;
-    double steps = 0;
-  };
-  const auto solve = [](const Folder& folder, std::int64_t steps, Parameters own) {
+// A `load` may add, or cut a file back, so no comparison may call it.
+TEST(Witness, LoadsBytesOnlyOnceThoughTheyBeganOtherwise) {
+  const Folder folder;
+  int loads = 0;
+  for (const std::int64_t steps : {50, 60}) {
     Pond<double> pond(exact_for(steps, &folder), 12);
     pond.u = pond.swell();
-    const auto memory = std::as_writable_bytes(std::span(&own, 1));
-    pond.run.protect(Bytes{"parameters", [&] { return std::vector(memory.begin(), memory.end()); },
-                           [&](auto saved) { std::ranges::copy(saved, memory.begin()); }});
-    pond.solver.advance = [&](auto /*no sources*/) {
-      pond.v *= 1 - own.damping;
-      pond.swing();
-    };
-    pond.solver.after_step = [&](auto /*n*/) { ++own.steps; };
+    std::vector log{static_cast<std::byte>(steps)};
+    pond.run.protect(Bytes{"log", [&] { return log; },
+                           [&](auto saved) {
+                             ++loads;
+                             log.assign(saved.begin(), saved.end());
+                           }});
+    pond.solver.advance = [&](auto /*no sources*/) { pond.swing(); };
     pond.solve();
-    return std::pair(own.began_at, own.steps);
-  };
-  const Folder folder;
-  solve(folder, 50, {});
-  EXPECT_THAT(failure_of([&] { solve(folder, 60, {.damping = 0.02}); }),
-              HasSubstr("in parameters"));
-  EXPECT_EQ(solve(folder, 60, {.began_at = 2}), std::pair(1.0, 60.0));
+  }
+  EXPECT_EQ(loads, 1);
 }
 
 TEST(Witness, LetsAShortRunBeExtendedWhoseSourcesNearlyCancel) {

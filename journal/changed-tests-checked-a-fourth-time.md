@@ -35,3 +35,5 @@ These come from reading. None was seen to fail.
 | `test_a_local_job_ends_even_if_a_nodes_disk_has_hung` | A timeout of 2 s, and half the usual patience |
 | `test_a_job_is_not_fenced_by_a_clear_out_of_empty_folders` | The clear-out and the signal come at a moment of the start that varies |
 | `test_a_clock_in_them_neither_hides_a_step_s_work_nor_passes_for_it` | It saves the real time, whose text varies in length |
+
+After this reading, the checker splits only a number that two starts claimed, and the test of an archive that is left behind renames its folder in a loop.

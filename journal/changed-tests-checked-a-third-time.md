@@ -14,7 +14,7 @@ No change hides a failure of the system. Two came out less strict than they need
 | `test_the_steps_wait_for_an_overdue_save` | 1.33 s for 1.5 | Justified: the wait is now a twelfth of the deadline, since an eighth was taken for a stall. With no wait the step ends after about 1.06 s, which still fails |
 | `Verdict.NamesAMachineThatTurnsSlow` | Either cause may be named | **Less strict.** It passed if a healthy machine was named for its link. It must now name the slow one. It still allows either cause: the test's clock slows both, and a busy host can give the link an earlier count |
 | `test_a_finished_run_is_audited_again_for_a_lower_tolerance` (29e0e290) | Three times the noise | Justified, with the same assertions. The old workload was run again: its traces are truly within 2.6e-4 and its state within 2.7e-4, so sbx was right not to take it again |
-| `Schedule::run_last_job` (8b8c7056) | A disk that was full before its first file counts as one that forgot | Justified, since no start can tell it from a wiped one. But **less strict**: one disk that was wiped and then filled counted twice, so a refusal after a single loss passed. Each disk now counts once, and the simulations pass |
+| `Schedule::run_last_job` (8b8c7056) | A disk that was full before its first file counts as one that forgot | Justified, since no start can tell it from a wiped one. But **less strict**: one disk that was wiped and then filled counted twice, so a refusal after a single loss passed. A disk that was wiped and then filled now counts once, and the simulations pass |
 
 ## Later changes
 

@@ -494,6 +494,7 @@ def test_an_array_that_is_kept_after_the_end_outlives_two_disks(tmp_path: Path) 
 @pytest.mark.parametrize("frames, first", [("none", "3"), ("groups", "2"), ("after the shot", "2")])
 def test_a_stop_in_an_inner_run_keeps_the_outer_steps(
         tmp_path: Path, frames: str, first: str) -> None:
+    """Inner runs on groups of ranks cost one repeated outer step."""
     program = """
     def shoot(n):
         v = np.zeros_like(u)

@@ -66,7 +66,7 @@ def test_the_first_run_to_stop_waits_for_those_that_get_on(
 
 # The first job saves while a file stands in its archive's way. The second waits before its run.
 LEFT_BEHIND = """if True:
-    import os, shutil, signal, time, numpy as np, sbx
+    import os, signal, time, numpy as np, sbx
     from pathlib import Path
     from mpi4py import MPI
     u = np.zeros((1, 8, 8))
@@ -76,8 +76,10 @@ LEFT_BEHIND = """if True:
 
     def after_step(step):
         if step == 5:
-            shutil.rmtree("shared")
-            Path("shared").touch()
+            while not Path("shared").is_file():  # A save may make the folder again.
+                if Path("shared").exists():
+                    os.rename("shared", f"gone{time.time_ns()}")
+                Path("shared").touch()
             os.kill(os.getpid(), signal.SIGUSR1)
         time.sleep(0.005)
 

@@ -1,7 +1,7 @@
 """Promises 3 and 4, from the files that SBX_HISTORY names."""
 import json
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -43,9 +43,11 @@ def check_blocks(files: Iterable[Path], events: list[Event], verdict: Verdict) -
     # Test steps before the claim carry the number that the start expects. If a rival takes that
     # first, the same process goes on under a later one.
     last = {(rank, pid): number for number, rank, pid in sorted(found.values())}
+    claims = Counter((number, rank) for number, rank, _ in found.values())
+    contested = {number for (number, _), count in claims.items() if count > 1}
     starts: dict[tuple[int, int], dict[int, Path]] = defaultdict(dict)
     for file, (number, rank, pid) in found.items():
-        ranks = starts[number, last[rank, pid]]
+        ranks = starts[number, last[rank, pid] if number in contested else number]
         verdict.require(rank not in ranks, "promise 4",
                         f"two processes ran as rank {rank} of start {number}")
         ranks[rank] = file

@@ -42,8 +42,7 @@ constexpr double kEndless_s = 1e9;
 void Run::Impl::show_result() {
   const bool is_driven = driver_ == run::Driver::sbx;
   const bool is_known = state_.size() > 0 && (is_driven || stores_);
-  const std::uint64_t own = !is_known ? 0 : is_driven ? state_.digest() : digest_;
-  gauge_.has_result(comm_.all_reduce(own, MPI_SUM));
+  gauge_.has_result(comm_.all_reduce(is_known ? digest_ : 0, MPI_SUM));
 }
 
 void note_exit(Exit exit) {

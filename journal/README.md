@@ -11,6 +11,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [The benchmark's rig](benchmark-rig.md)
 - [Building outside Debian](building-anywhere.md)
 - [Calibration, and the second solver](calibration.md)
+- [Parts of the fault campaign, on a busy host](campaign-in-parts.md)
 - [Changed tests, checked a fourth time](changed-tests-checked-a-fourth-time.md)
 - [Changed tests, checked a third time](changed-tests-checked-a-third-time.md)
 - [Changed tests, checked again](changed-tests-checked-again.md)

@@ -4,16 +4,26 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 
 **May lose data**
 - Under plain `mpirun` or `srun`, a run that needs over 60 s more to stop than one beside it loses its steps since the last save.
+- A stop may give 75 while a slow team has not yet reopened its unarchived run. The roster drops the archive's path before a later `keep` can fail to be archived.
+- A reader may pick one of two bare archives without asking.
 - [The leads on stores](leads-on-stores.md) has those that were followed up, and two on the launcher that were not tried.
 - [The leads on the launcher](leads-on-the-launcher.md) has those that were followed up there.
 
 **May answer wrongly**
+- On a cube, netCDF axes named `(j, i, k)` or `(n3, n2, n1)` are read as x, y, z. A lone array named `slowness` or `density` is taken for speeds.
+- A finished run that is given a `snapshot_bound` exits with 0, but stores no frame of its last step.
 - A new folder that asks for snapshots and adds steps to a run of 0.3 has only those that the run kept.
 - The audit of the traces has one draw of a drift, which can be far too low, though a search of 4,000 runs found none. [The leads on accuracy](leads-on-accuracy.md) has this, and those that were followed up.
 
 **May end or hang a sound job**
 - Teams that take every third rank or fewer, with two or more ranks a machine, may be moved off their stores by one lost machine.
-- One recorded load ended with 70, for no known cause.
+- One recorded load ended with 70, for no known cause. In another, one full disk drained both machines of a team, which then got 64 for good.
+- Under MPICH, a SIGUSR1 during a rank's start-up gave a segmentation fault, once.
+- An inversion that 0.3 had stopped was refused with "began from another state", once.
+- A note that an archive is behind may outlive its mending, so that every stop gives 70. A run that was given up may do the same to a stop of waiting nodes.
+- A lost machine's old `archive_failed` may fail `sbx verify`. A damaged roster on an idle machine may never be mended.
+- `sbx supervise` reads the stores with no time limit, so a disk that hangs on reads could block it.
+- Parked drafts stayed on a node that was killed and restarted, after its job had finished.
 
 **Costs**
 - A solver whose noise reaches the energy one step late runs exactly, with no cause named. One lossy run with no store peaked at 133 MB, against 117 before.

@@ -41,6 +41,11 @@ list(APPEND SBX_MPI_ENVIRONMENT ASAN_OPTIONS=detect_leaks=0)
 
 # The least that CTest sets aside for a test that starts ranks.
 set(SBX_TEST_CORES 4)
+# This only ends a test that hangs. Under a sanitizer, some take ten minutes on a busy host.
+set(SBX_MPI_TIMEOUT_S 600)
+if(SBX_SANITIZE)
+  set(SBX_MPI_TIMEOUT_S 1200)
+endif()
 
 add_library(sbx_mpi_test_main STATIC ${PROJECT_SOURCE_DIR}/tests/support/mpi_main.cpp)
 target_link_libraries(sbx_mpi_test_main PUBLIC MPI::MPI_CXX GTest::gmock GTest::gtest)
@@ -65,7 +70,7 @@ function(sbx_mpi_test name)
       set(cores ${ranks})
     endif()
     set_tests_properties(${name}_${ranks} PROPERTIES
-      ENVIRONMENT "${environment}" LABELS mpi TIMEOUT 600 PROCESSORS ${cores})
+      ENVIRONMENT "${environment}" LABELS mpi TIMEOUT ${SBX_MPI_TIMEOUT_S} PROCESSORS ${cores})
     sbx_order_test(${name}_${ranks})
   endforeach()
 endfunction()

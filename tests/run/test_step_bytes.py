@@ -77,6 +77,49 @@ def test_a_clock_in_them_neither_hides_a_step_s_work_nor_passes_for_it(
     assert mpirun([PYTHON, "-c", TIMED, tmp_path, form, habit], [1, 1]).stdout.strip() == told
 
 
+ONE_NUMBER = """if True:
+    import itertools, json, pickle, struct, sys, numpy as np, sbx
+    from mpi4py import MPI
+    comm, (out, form, habit) = MPI.COMM_WORLD, sys.argv[1:]
+    u, total, calls, ticks = np.zeros((1, 1, 4)), [3.0], [0], itertools.count(1)
+    dumps, loads = {
+        "text": (lambda numbers: json.dumps(numbers).encode(), json.loads),
+        "pickle": (pickle.dumps, pickle.loads),
+        "packed": (lambda numbers: struct.pack("4d", *numbers), struct.Struct("4d").unpack)}[form]
+
+    def save():
+        time = next(ticks) * 1.234567e-4
+        # A clock in minutes ticks once. The memory in use grows, and no load puts that back.
+        other = {"minutes": min(calls[0] // 3, 1), "memory": calls[0]}.get(habit, 0)
+        return dumps([1.8e9 + time, total[0], time, 1000.0 + other])
+
+    def load(saved):
+        assert habit != "minutes"
+        total[0] = loads(saved)[1]
+
+    def advance(amplitudes):
+        u[...] += amplitudes[0]
+        total[0] += float(u[0, 0, 0]) * (habit == "sums")
+        calls[0] += 1
+
+    with sbx.exit_on_error(), sbx.Run(comm, steps=10, progress=False, compress="always",
+                                      checkpoint_folder=out) as run:
+        run.protect_field("u", u, (comm.size, 1, 4), ((comm.rank, 0, 0), u.shape))
+        run.protect_bytes("results", save, load)
+        run.solve(sources=lambda n: [1.0], advance=advance, energy=lambda: float(np.sum(u * u)))
+        if comm.rank == 0:
+            print(total[0], "results" in run.statistics().why_exact)"""
+
+
+@pytest.mark.parametrize("form, habit, told", [
+    ("text", "sums", "58.0 True"), ("pickle", "sums", "58.0 True"), ("packed", "sums", "58.0 True"),
+    ("pickle", "minutes", "3.0 False"), ("text", "memory", "3.0 False")])
+def test_one_number_between_two_clocks_is_the_step_s_work_or_another_reading(
+        form: str, habit: str, told: str, tmp_path: Path) -> None:
+    done = mpirun([PYTHON, "-c", ONE_NUMBER, tmp_path, form, habit], [1, 1])
+    assert done.stdout.strip() == told
+
+
 def test_a_sweep_does_not_save_large_ones_in_every_step(tmp_path: Path) -> None:
     program = """if True:
     import sys, numpy as np, sbx

@@ -3,21 +3,25 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdlib>
-#include <functional>
-#include <numeric>
 #include <string_view>
 #include <thread>
+#include <utility>
 
 namespace sbx::run {
 namespace {
 
 using Buffer = std::vector<std::byte>;
+using Places = SavedBytes::Places;
 
 constexpr std::size_t kNumberBytes = 8;
 constexpr std::size_t kMostClocks = 4;
 /// A clock in whole seconds ticks within these looks.
 constexpr int kLooks = 22;
 constexpr std::chrono::milliseconds kBetweenLooks(50);
+/// A slower one, as in minutes, does not tick twice within this.
+constexpr std::chrono::seconds kUnderATick(30);
+/// A carry moves so many more bytes of a binary number.
+constexpr std::int64_t kCarryBytes = 2;
 
 std::string_view text_of(const Buffer& bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
@@ -31,15 +35,31 @@ std::string_view take_word(std::string_view& text) {
   return word;
 }
 
-/// Whether they differ in no more than so many numbers, in binary or as text.
-bool differ_in_at_most(std::size_t numbers, const Buffer& first, const Buffer& second) {
-  std::size_t words = 0;
+bool is_binary(const Buffer& bytes) {
+  return std::ranges::any_of(text_of(bytes), [](unsigned char byte) { return byte < '\t'; });
+}
+
+/// Where they differ, if that is in no more than so many numbers, in binary or as text.
+std::optional<Places> differences(std::size_t numbers, const Buffer& first, const Buffer& second) {
+  Places words;
   auto a = text_of(first);
   auto b = text_of(second);
-  while (words <= numbers && !(a.empty() && b.empty())) words += take_word(a) != take_word(b);
-  if (words <= numbers || first.size() != second.size()) return words <= numbers;
-  return std::inner_product(first.begin(), first.end(), second.begin(), std::size_t{0}, std::plus(),
-                            std::not_equal_to()) <= numbers * kNumberBytes;
+  for (std::int64_t word = 1; words.size() <= numbers && !(a.empty() && b.empty()); ++word) {
+    if (take_word(a) != take_word(b)) words.insert(-word);
+  }
+  const auto as_text = words.size() <= numbers ? std::optional(words) : std::nullopt;
+  if (first.size() != second.size() || (as_text && !is_binary(first))) return as_text;
+  Places bytes;
+  for (std::size_t place = 0; place < first.size(); ++place) {
+    if (first[place] == second[place]) continue;
+    if (bytes.size() == numbers * kNumberBytes) return as_text;
+    bytes.insert(static_cast<std::int64_t>(place));
+  }
+  return bytes;
+}
+
+bool differ_in_at_most(std::size_t numbers, const Buffer& first, const Buffer& second) {
+  return differences(numbers, first, second).has_value();
 }
 
 std::ptrdiff_t first_difference(const Buffer& a, const Buffer& b) {
@@ -61,13 +81,41 @@ SavedBytes::SavedBytes(const Bytes& item, std::set<std::string>& stepped)
   const Buffer again = item.save();
   if (again == saved_) return;
   clock_ = differ_in_at_most(kMostClocks, saved_, again) ? Clock::fine : Clock::everywhere;
+  if (clock_ == Clock::fine) note_ticks(saved_, last_look_ = again);
+}
+
+void SavedBytes::note_ticks(const Buffer& before, const Buffer& after) {
+  const auto places = differences(kMostClocks, before, after);
+  if (!places) clock_ = Clock::everywhere;
+  for (const std::int64_t place : places.value_or(Places())) {
+    const std::int64_t first = place < 0 ? place : std::max<std::int64_t>(place - kCarryBytes, 0);
+    for (auto at = first; at <= (place < 0 ? place : place + kCarryBytes); ++at) ticking_.insert(at);
+  }
+}
+
+std::optional<Places> SavedBytes::beside_clocks(const Buffer& before, const Buffer& after) const {
+  auto places = differences(kMostClocks, before, after);
+  if (places) std::erase_if(*places, [&](std::int64_t place) { return ticking_.contains(place); });
+  return places;
 }
 
 bool SavedBytes::is_as_saved(const Buffer& now) const {
   if (now == saved_ || clock_ == Clock::everywhere) return true;
-  if (clock_ == Clock::fine) return differ_in_at_most(kMostClocks, saved_, now);
+  if (clock_ == Clock::fine) return beside_clocks(saved_, now) == Places();
   return clock_ == Clock::coarse && differ_in_at_most(1, saved_, now) &&
          is_near(saved_, now, coarse_clock_at_);
+}
+
+bool SavedBytes::may_be_a_slow_tick(const Buffer& now) {
+  if (clock_ != Clock::fine || stepped_->contains(name())) return false;
+  const auto places = beside_clocks(std::exchange(last_look_, now), now);
+  const auto time = std::chrono::steady_clock::now();
+  bool is_slow = places && differ_in_at_most(kMostClocks, saved_, now);
+  for (const std::int64_t place : places.value_or(Places())) {
+    const auto [last, is_first] = changed_at_.try_emplace(place, time);
+    if (!is_first && time - std::exchange(last->second, time) < kUnderATick) is_slow = false;
+  }
+  return is_slow;
 }
 
 // A `load` may add, so it is not called for what a clock explains.
@@ -77,7 +125,7 @@ bool SavedBytes::is_a_tick(const Buffer& now) {
   for (int look = 0; look < kLooks; ++look) {
     std::this_thread::sleep_for(kBetweenLooks);
     const Buffer later = item_->save();
-    if (is_fine && !differ_in_at_most(kMostClocks, now, later)) clock_ = Clock::everywhere;
+    if (is_fine) note_ticks(now, later);
     if (!is_fine && later != now) {
       clock_ = Clock::coarse;
       coarse_clock_at_ = first_difference(now, later);
@@ -91,9 +139,17 @@ bool SavedBytes::is_a_tick(const Buffer& now) {
 SavedBytes::Change SavedBytes::put_back() {
   if (clock_ == Clock::everywhere) return Change::none;
   const Buffer now = item_->save();
-  if (is_as_saved(now) || is_a_tick(now)) return Change::none;
+  if (is_as_saved(now) || may_be_a_slow_tick(now) || is_a_tick(now)) return Change::none;
   if (!saved_.empty() && item_->load) item_->load(saved_);
-  return is_as_saved(item_->save()) ? Change::undone : Change::lasting;
+  const Buffer loaded = item_->save();
+  if (is_as_saved(loaded)) return Change::undone;
+  const auto left = clock_ == Clock::fine ? beside_clocks(saved_, loaded) : std::nullopt;
+  if (!left) return Change::lasting;
+  // What a load leaves alone is no state, but a reading such as the memory in use.
+  const auto changed = beside_clocks(saved_, now);
+  if (changed && !std::ranges::includes(*changed, *left)) return Change::lasting;
+  note_ticks(saved_, loaded);
+  return changed == left ? Change::none : Change::undone;
 }
 
 }  // namespace sbx::run

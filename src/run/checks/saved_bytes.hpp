@@ -1,7 +1,11 @@
 // Protected `Bytes` as they were before the test steps. They may hold the time of day.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
+#include <cstdint>
+#include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -14,6 +18,8 @@ namespace sbx::run {
 class SavedBytes {
  public:
   enum class Change { none, undone, lasting };
+  /// Offsets in binary bytes. The words of a text, whose lengths may change, count down from -1.
+  using Places = std::set<std::int64_t>;
 
   /// `stepped` gathers the names of items with a change that no clock explains.
   SavedBytes(const Bytes& item, std::set<std::string>& stepped);
@@ -28,7 +34,13 @@ class SavedBytes {
   /// What changes by itself. A clock that is compressed with the rest changes them everywhere.
   enum class Clock { none, coarse, fine, everywhere };
 
+  /// No step came between these two.
+  void note_ticks(const Buffer& before, const Buffer& after);
+  /// Nothing if more than a few numbers differ.
+  [[nodiscard]] std::optional<Places> beside_clocks(const Buffer& before, const Buffer& after) const;
   [[nodiscard]] bool is_as_saved(const Buffer& now) const;
+  /// Beside a fine clock, a number may be a slow one until it changes twice in a short time.
+  bool may_be_a_slow_tick(const Buffer& now);
   /// Watches them for a tick, with no step.
   bool is_a_tick(const Buffer& now);
 
@@ -37,6 +49,10 @@ class SavedBytes {
   Buffer saved_;
   Clock clock_ = Clock::none;
   std::ptrdiff_t coarse_clock_at_ = 0;
+  /// The rest is for a fine clock.
+  Places ticking_;
+  Buffer last_look_;
+  std::map<std::int64_t, std::chrono::steady_clock::time_point> changed_at_;
 };
 
 }  // namespace sbx::run

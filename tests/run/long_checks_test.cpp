@@ -92,6 +92,50 @@ TEST(Sweep, BeginsAgainAfterAnEditOrWithNothingToVouchForTheSolver) {
   EXPECT_GT(calls_after_crash("", 1), going_on + 700);
 }
 
+TEST(Sweep, ThatWasResumedMeetsAClockInCallsThatNoStartHasTested) {
+  const auto solve = [](const Folder& folder, std::int64_t fatal_call, double pulse) {
+    Hum hum(folder, "clock", fatal_call);
+    hum.loudness = 0;
+    std::int64_t clock = 0;
+    hum.solver.step = [&, swing = hum.solver.step](std::int64_t n) {
+      swing(n);
+      hum.v *= 0.99;
+      if (++clock == 950) hum.v[5] += pulse;
+    };
+    hum.solve();
+    return std::vector(std::begin(hum.u), std::end(hum.u));
+  };
+  const Folder clocked;
+  EXPECT_THROW(solve(clocked, 900, 1e-3), std::runtime_error);
+  EXPECT_THAT([&] { solve(clocked, 0, 1e-3); },
+              testing::ThrowsMessage<Error>(ContainsRegex("two results")));
+  const Folder sound;
+  EXPECT_THROW(solve(sound, 900, 0), std::runtime_error);
+  const auto resumed = solve(sound, 0, 0);
+  EXPECT_EQ(resumed, solve(Folder(), 0, 0));
+}
+
+TEST(Sweep, LetsAnOutputDependOnTheStepsNumberButNotOnAClock) {
+  for (const bool has_clock : {false, true}) {
+    Pond<double> pond(lossy_for(200), 12);
+    pond.u = pond.swell();
+    std::valarray<double> mean(pond.u.size());
+    pond.protect("mean", mean);
+    std::int64_t clock = 0;
+    pond.solver.advance = nullptr;
+    pond.solver.step = [&](std::int64_t n) {
+      pond.swing();
+      const std::int64_t terms = has_clock ? ++clock / 150 + 2 : n + 1;
+      mean += (pond.u * pond.u - mean) / static_cast<double>(terms);
+    };
+    if (has_clock) {
+      EXPECT_THROW(pond.solve(), Error);
+    } else {
+      EXPECT_EQ(pond.solve().why_exact, "");
+    }
+  }
+}
+
 TEST(Sweep, SeesAPumpInOneSoftCellButLetsLastDigitsBy) {
   for (const float depth : {0.0F, 0.03F}) {
     Pond<float> pond(lossy_for(200), 96);

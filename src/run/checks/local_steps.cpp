@@ -64,6 +64,14 @@ Projection LocalSteps::projection() const {
   return projection;
 }
 
+Projection LocalSteps::projection_of_digested() const {
+  Projection projection;
+  for (std::size_t array = 0; array < trial_->state().size(); ++array) {
+    if (findings_->outputs[array] == 0) add_to(projection, array, 1);
+  }
+  return projection;
+}
+
 Projection LocalSteps::projection(std::size_t array, double amplitude) const {
   Projection projection;
   add_to(projection, array, amplitude);

@@ -33,6 +33,7 @@ class LocalSteps {
   [[nodiscard]] bool has_arrays_without_energy() const {
     return std::ranges::count(findings_->shares, 0) > std::ranges::count(identity_->sizes, 0);
   }
+  [[nodiscard]] bool has_outputs() const { return std::ranges::max(findings_->outputs) != 0; }
   /// Those after so many in a step are real.
   [[nodiscard]] std::size_t most_exchanges() const { return most_exchanges_; }
   void limit_local_exchanges(std::size_t most) { most_exchanges_ = most; }
@@ -44,6 +45,8 @@ class LocalSteps {
   exchange::Echo take(double amplitude, const Step& step) const;
   /// This rank's part in a projection of the state, whose total is the same on any number of ranks.
   [[nodiscard]] Projection projection() const;
+  /// The same without the outputs, so that steps with one digest have one such projection.
+  [[nodiscard]] Projection projection_of_digested() const;
   /// The same for one array, per unit of a probe's `amplitude`.
   [[nodiscard]] Projection projection(std::size_t array, double amplitude) const;
   /// From now on, the next two calls leave out the steps whose results are in it. It may be null.

@@ -26,29 +26,36 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
     load();
     return steps.take(amplitude, [&] { trial.step(n); });
   };
-  const auto total_projection = [&](std::int64_t n) {
-    take(n);
-    Projection projection = steps.projection();
+  const auto total = [&](Projection projection) {
     sum_over_ranks(comm, std::span(&projection, 1));
     return projection;
   };
-  const auto repeats = [&](std::int64_t n, const Projection& first) {
-    return !differ(total_projection(n).sum, first.sum, kReplayShare * std::sqrt(first.squares));
+  const auto agree = [](const Projection& again, const Projection& first) {
+    return !differ(again.sum, first.sum, kReplayShare * std::sqrt(first.squares));
+  };
+  const auto first_step = [&] {
+    take(0);
+    return total(steps.projection());
   };
 
   // A copy may move stale padding to where it is read. Unlike a clock's pulse, that happens again.
-  const auto copies_repeat = [&] { return repeats(0, total_projection(0)); };
+  Projection before;
+  const auto copies_repeat = [&] {
+    before = first_step();
+    return agree(first_step(), before);
+  };
   if (!copies_repeat()) {
     take_real_step();
     if (copies_repeat()) refuse_hidden_state();
     steps.limit_local_exchanges(0);
+    if (steps.has_outputs()) before = first_step();
   }
 
   std::optional<Swept> last;
   const auto swept = steps.take_each(count, [&](std::size_t n) {
     const exchange::Echo echo = take(static_cast<std::int64_t>(n));
     const bool is_like_last = last && last->digest == echo.digest;
-    last = {echo.digest, echo.order, is_like_last ? last->projection : steps.projection()};
+    last = {echo.digest, echo.order, is_like_last ? last->projection : steps.projection_of_digested()};
     return *last;
   });
   std::ranges::transform(swept, std::back_inserter(projections_), &Swept::projection);
@@ -67,8 +74,12 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
   // A clock has now run past whatever it set off.
   for (std::size_t kind = 0; kind < kinds_.size(); ++kind) {
     if (std::popcount(kind) > 1 && kind % kKindsBetweenReplays != 0) continue;
-    if (!repeats(kinds_[kind], projections_[kinds_[kind]])) refuse_hidden_state();
+    take(kinds_[kind]);
+    if (!agree(total(steps.projection_of_digested()), projections_[kinds_[kind]]))
+      refuse_hidden_state();
   }
+  // Steps of one kind may treat an output otherwise, as a running mean's do.
+  if (steps.has_outputs() && !agree(first_step(), before)) refuse_hidden_state();
 }
 
 std::vector<std::int64_t> Sweep::first_of_each_kind() const {

@@ -23,7 +23,7 @@ class Sweep {
   [[nodiscard]] const std::vector<std::int64_t>& kinds() const { return kinds_; }
   /// In the same order.
   [[nodiscard]] std::vector<std::int64_t> first_of_each_kind() const;
-  /// Of each step's result, over all ranks.
+  /// Of each step's result but for the outputs, over all ranks.
   [[nodiscard]] const std::vector<Projection>& projections() const { return projections_; }
   /// A step for each of the first few orders in which the steps use the plans.
   [[nodiscard]] const std::vector<std::int64_t>& orders() const { return orders_; }

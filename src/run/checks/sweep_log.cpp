@@ -70,21 +70,27 @@ SweepLog::SweepLog(const comm::Communicator& comm, std::filesystem::path file, s
 std::vector<Swept> SweepLog::take(const Trial& trial, std::size_t count, const SweepStep& step) {
   const auto known = std::min(count, noted_.size() - used_);
   if (known > 0 && !repeats(known, step)) cut(used_);
+  const bool leaves_steps_out = used_ == 0 && !noted_.empty();
   const auto end = used_ + count;
   while (noted_.size() < end) {
     const auto first = noted_.size() - used_;
-    const auto more = sweep_range(*comm_, first, std::min(first + kStepsInANote, count), step);
+    auto more = sweep_range(*comm_, first, std::min(first + kStepsInANote, count), step);
     // A later start must meet such a step itself.
     const bool is_odd =
         !trial.changed_bytes().empty() || !trial.read_series().empty() || trial.read_erased_frame();
     if (comm_->all_reduce(is_odd ? 1 : 0, MPI_MAX) > 0) remove();
-    for (const Swept& swept : more) {
+    for (Swept& swept : more) {
+      swept.calls = trial.steps_taken();
       write(noted_.size(), swept, key_ + noted_.size());
       noted_.push_back(swept);
     }
     if (!path_.empty() && file_.flush()) pulse::judging(0, std::ssize(noted_), std::ssize(noted_));
   }
   const auto results = std::span(noted_).subspan(std::exchange(used_, end), count);
+  if (leaves_steps_out) {
+    const auto most = std::ranges::max(results, {}, &Swept::calls).calls;
+    if (std::cmp_less(most, count)) tested_calls_ = most;
+  }
   return {results.begin(), results.end()};
 }
 

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <fstream>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "run/checks/tiles.hpp"
@@ -21,6 +22,7 @@ struct Swept {
   std::uint64_t digest = 0;
   std::uint64_t order = 0;
   Projection projection{};
+  std::int64_t calls = 0;  ///< Of the step, when a start noted this.
 };
 using SweepStep = std::function<Swept(std::size_t)>;
 
@@ -38,6 +40,9 @@ class SweepLog {
 
   /// Collective. As `sweep_range` from 0, but of the steps that are noted it takes only a sample.
   std::vector<Swept> take(const Trial& trial, std::size_t count, const SweepStep& step);
+  /// A clock of the step's own counts the calls of one process. If this start has left steps out,
+  /// no start may have swept up to the run's last. This is then the number of calls that one has.
+  [[nodiscard]] std::optional<std::int64_t> tested_calls() const { return tested_calls_; }
   void note_end();
   /// Once a checkpoint has the findings.
   void remove();
@@ -55,6 +60,7 @@ class SweepLog {
   std::fstream file_;
   std::vector<Swept> noted_;
   std::size_t used_ = 0;
+  std::optional<std::int64_t> tested_calls_;
 };
 
 }  // namespace sbx::run

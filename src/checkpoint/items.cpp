@@ -165,7 +165,16 @@ void Items::arrange(const std::vector<Item>& order) {
   }
 }
 
+void Items::note_initial_bytes() {
+  for (const Any& any : items_) {
+    const auto* bytes = std::get_if<Bytes>(&any);
+    if (bytes != nullptr && bytes->save && !bytes->fits_any_box && !bytes->name.starts_with("sbx."))
+      (*initial_bytes_)[bytes->name] = bytes->save();
+  }
+}
+
 void Items::begin(std::int64_t restarts) {
+  initial_bytes_->clear();
   restarts_ = restarts;
   for (const Any& item : items_)
     std::visit([this](const auto& any) { media_[any.name] = digest_of_medium(any); }, item);
@@ -350,8 +359,8 @@ void Items::load(const std::vector<Item>& stored, const Sections& sections, bool
             if (!heir) return;
             const auto bytes = codec::unpack_bytes(sections[i]);
             if (!any.fits_any_box && !any.name.starts_with("sbx.")) {
-              const Buffer initial = bytes_are_initial_ && any.save ? any.save() : Buffer();
-              inherited_->bytes[any.name] = Inheritance::Loaded::of(bytes, initial);
+              inherited_->bytes[any.name] =
+                  Inheritance::Loaded::of(bytes, (*initial_bytes_)[any.name]);
             }
             any.load(bytes);
           } else {

@@ -41,8 +41,9 @@ class Items {
 
   Spectra& spectra() { return spectra_; }
 
-  /// The `Bytes` hold those of step 0, and may be read before they are loaded.
-  void note_initial_bytes() { bytes_are_initial_ = true; }
+  /// The `Bytes` hold those of step 0, which are kept until `begin`. Their `save` may be
+  /// collective.
+  void note_initial_bytes();
   /// Call it once the run is restored, after so many earlier starts.
   void begin(std::int64_t restarts);
   /// Finds the arrays that have moved, and checks their sizes again.
@@ -91,7 +92,6 @@ class Items {
   codec::EncodedField encode_array(Array array, double limit, bool exact = false) const;
 
   bool exact_;
-  bool bytes_are_initial_ = false;
   std::set<std::string> exact_names_;
   double unit_ = 1;
   std::vector<Any> items_;
@@ -102,6 +102,8 @@ class Items {
   using Errors = std::map<std::string, std::map<Index3, double>>;
   std::shared_ptr<Errors> loaded_errors_ = std::make_shared<Errors>();
   std::shared_ptr<Inheritance> inherited_ = std::make_shared<Inheritance>();
+  using Buffers = std::map<std::string, Buffer>;
+  std::shared_ptr<Buffers> initial_bytes_ = std::make_shared<Buffers>();
   Spectra spectra_;
   std::int64_t restarts_ = 0;
   std::map<std::string, std::uint64_t> media_;  ///< Digests of each pair's `c2_dt2` at `begin`.

@@ -120,6 +120,42 @@ def test_one_number_between_two_clocks_is_the_step_s_work_or_another_reading(
     assert done.stdout.strip() == told
 
 
+GATHERED = """if True:
+    import json, sys, time, numpy as np, sbx
+    from mpi4py import MPI
+    comm, (out, last_step, place) = MPI.COMM_WORLD, sys.argv[1:]
+    u, total, saves = np.zeros((1, 1, 4)), [0.0], [0]
+
+    def save():
+        # Ranks that gathered unequally often would hang.
+        saves[0] += 1
+        return json.dumps([time.time(), total[0]]).encode() if comm.rank == 0 else b""
+
+    def advance(amplitudes):
+        u[...] += amplitudes[0]
+        total[0] += float(u[0, 0, 0]) * (place == "step")
+
+    def after_step(done):
+        total[0] += float(u[0, 0, 0]) * (place == "after")
+
+    with sbx.exit_on_error(), sbx.Run(comm, steps=20, progress=False, checkpoint_folder=out,
+                                      checkpoint_fingerprint="shot") as run:
+        run.protect_field("u", u, (comm.size, 1, 4), ((comm.rank, 0, 0), u.shape))
+        run.protect_bytes("sum", save, lambda saved: total.__setitem__(0, json.loads(saved)[1]))
+        run.solve(sources=lambda n: [1.0], advance=advance, energy=lambda: float(np.sum(u * u)),
+                  after_step=after_step, last_step=int(last_step))
+    counts = set(comm.allgather(saves[0]))
+    if comm.rank == 0:
+        print(total[0], len(counts))"""
+
+
+@pytest.mark.parametrize("place", ["after", "step"])
+def test_all_ranks_save_them_equally_often(place: str, tmp_path: Path) -> None:
+    for last_step, told in ("10", "55.0 1"), ("20", "210.0 1"):
+        done = mpirun([PYTHON, "-c", GATHERED, tmp_path, last_step, place], [1, 1])
+        assert done.stdout.strip() == told
+
+
 def test_a_sweep_does_not_save_large_ones_in_every_step(tmp_path: Path) -> None:
     program = """if True:
     import sys, numpy as np, sbx

@@ -89,7 +89,8 @@ void SavedBytes::note_ticks(const Buffer& before, const Buffer& after) {
   if (!places) clock_ = Clock::everywhere;
   for (const std::int64_t place : places.value_or(Places())) {
     const std::int64_t first = place < 0 ? place : std::max<std::int64_t>(place - kCarryBytes, 0);
-    for (auto at = first; at <= (place < 0 ? place : place + kCarryBytes); ++at) ticking_.insert(at);
+    for (auto at = first; at <= (place < 0 ? place : place + kCarryBytes); ++at)
+      ticking_.insert(at);
   }
 }
 
@@ -118,38 +119,64 @@ bool SavedBytes::may_be_a_slow_tick(const Buffer& now) {
   return is_slow;
 }
 
-// A `load` may add, so it is not called for what a clock explains.
-bool SavedBytes::is_a_tick(const Buffer& now) {
-  const bool is_fine = clock_ == Clock::fine;
-  if (stepped_->contains(name()) || !(is_fine || differ_in_at_most(1, saved_, now))) return false;
-  for (int look = 0; look < kLooks; ++look) {
-    std::this_thread::sleep_for(kBetweenLooks);
-    const Buffer later = item_->save();
-    if (is_fine) note_ticks(now, later);
-    if (!is_fine && later != now) {
-      clock_ = Clock::coarse;
-      coarse_clock_at_ = first_difference(now, later);
-    }
-    if (is_as_saved(now)) return true;
-  }
-  stepped_->insert(name());
-  return false;
+bool SavedBytes::look() {
+  change_ = Change::none;
+  Buffer now = item_->save();
+  changed_.reset();
+  if (!is_as_saved(now) && !may_be_a_slow_tick(now)) changed_ = std::move(now);
+  return changed_.has_value();
 }
 
-SavedBytes::Change SavedBytes::put_back() {
-  if (clock_ == Clock::everywhere) return Change::none;
-  const Buffer now = item_->save();
-  if (is_as_saved(now) || may_be_a_slow_tick(now) || is_a_tick(now)) return Change::none;
-  if (!saved_.empty() && item_->load) item_->load(saved_);
+bool SavedBytes::may_be_a_tick() const {
+  return changed_ && !stepped_->contains(name()) &&
+         (clock_ == Clock::fine || differ_in_at_most(1, saved_, *changed_));
+}
+
+void SavedBytes::watch() {
+  const Buffer later = item_->save();
+  if (!may_be_a_tick()) return;
+  const Buffer& now = changed_.value();
+  if (clock_ == Clock::fine) {
+    note_ticks(now, later);
+  } else if (later != now) {
+    clock_ = Clock::coarse;
+    coarse_clock_at_ = first_difference(now, later);
+  }
+  if (is_as_saved(now)) changed_.reset();
+}
+
+void SavedBytes::load() {
+  if (may_be_a_tick()) stepped_->insert(name());
+  if (changed_ && !saved_.empty() && item_->load) item_->load(saved_);
+}
+
+SavedBytes::Change SavedBytes::judge_load() {
   const Buffer loaded = item_->save();
+  const auto now = std::exchange(changed_, {});
+  if (!now) return Change::none;
   if (is_as_saved(loaded)) return Change::undone;
   const auto left = clock_ == Clock::fine ? beside_clocks(saved_, loaded) : std::nullopt;
   if (!left) return Change::lasting;
   // What a load leaves alone is no state, but a reading such as the memory in use.
-  const auto changed = beside_clocks(saved_, now);
+  const auto changed = beside_clocks(saved_, *now);
   if (changed && !std::ranges::includes(*changed, *left)) return Change::lasting;
   note_ticks(saved_, loaded);
   return changed == left ? Change::none : Change::undone;
+}
+
+// A `load` may add, so it is not called for what a clock explains.
+bool SavedBytes::put_back(std::span<SavedBytes> all, const std::function<bool(bool)>& anywhere) {
+  if (!anywhere(std::ranges::count_if(all, &SavedBytes::look) > 0)) return false;
+  const auto is_in_doubt = [&] {
+    return anywhere(std::ranges::any_of(all, &SavedBytes::may_be_a_tick));
+  };
+  for (int look = 0; look < kLooks && is_in_doubt(); ++look) {
+    std::this_thread::sleep_for(kBetweenLooks);
+    for (SavedBytes& saved : all) saved.watch();
+  }
+  for (SavedBytes& saved : all) saved.load();
+  for (SavedBytes& saved : all) saved.change_ = saved.judge_load();
+  return true;
 }
 
 }  // namespace sbx::run

@@ -4,9 +4,11 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -14,7 +16,7 @@
 
 namespace sbx::run {
 
-/// Nothing here is collective.
+/// A `save` may be collective, so every rank calls it equally often.
 class SavedBytes {
  public:
   enum class Change { none, undone, lasting };
@@ -26,8 +28,11 @@ class SavedBytes {
 
   [[nodiscard]] const std::string& name() const { return item_->name; }
   [[nodiscard]] std::size_t size() const { return saved_.size(); }
-  /// Loads them again if more than a clock has changed in them.
-  Change put_back();
+  /// What the last `put_back` found on this rank.
+  [[nodiscard]] Change change() const { return change_; }
+  /// Loads those again in which more than a clock has changed. `anywhere` says whether its argument
+  /// is true on any rank. Returns false if no rank has seen a change.
+  static bool put_back(std::span<SavedBytes> all, const std::function<bool(bool)>& anywhere);
 
  private:
   using Buffer = std::vector<std::byte>;
@@ -37,16 +42,24 @@ class SavedBytes {
   /// No step came between these two.
   void note_ticks(const Buffer& before, const Buffer& after);
   /// Nothing if more than a few numbers differ.
-  [[nodiscard]] std::optional<Places> beside_clocks(const Buffer& before, const Buffer& after) const;
+  [[nodiscard]] std::optional<Places> beside_clocks(const Buffer& before,
+                                                    const Buffer& after) const;
   [[nodiscard]] bool is_as_saved(const Buffer& now) const;
   /// Beside a fine clock, a number may be a slow one until it changes twice in a short time.
   bool may_be_a_slow_tick(const Buffer& now);
-  /// Watches them for a tick, with no step.
-  bool is_a_tick(const Buffer& now);
+  /// The stages of `put_back`. The first returns whether they have changed.
+  bool look();
+  [[nodiscard]] bool may_be_a_tick() const;
+  /// For a tick, with no step.
+  void watch();
+  void load();
+  Change judge_load();
 
   const Bytes* item_;
   std::set<std::string>* stepped_;
   Buffer saved_;
+  std::optional<Buffer> changed_;  ///< As they are, during `put_back`.
+  Change change_ = Change::none;
   Clock clock_ = Clock::none;
   std::ptrdiff_t coarse_clock_at_ = 0;
   /// The rest is for a fine clock.

@@ -55,7 +55,8 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
   const auto swept = steps.take_each(count, [&](std::size_t n) {
     const exchange::Echo echo = take(static_cast<std::int64_t>(n));
     const bool is_like_last = last && last->digest == echo.digest;
-    last = {echo.digest, echo.order, is_like_last ? last->projection : steps.projection_of_digested()};
+    last = {echo.digest, echo.order,
+            is_like_last ? last->projection : steps.projection_of_digested()};
     return *last;
   });
   std::ranges::transform(swept, std::back_inserter(projections_), &Swept::projection);

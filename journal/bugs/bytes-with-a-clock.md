@@ -22,7 +22,7 @@ Before the first load the item is watched for 1.1 s with no step. That finds a c
 | Load every such item back after the checks | A `load` that adds would count twice, in programs that work today |
 | Run exactly if any item changes by itself | A wall time in a log is ordinary, and sbx must still compress |
 
-**Still open.** A step's work on a few numbers beside a fine clock passes for more clocks (`sum_between_clocks`). So does any work that is compressed together with one.
+**Still open.** Work that is compressed together with a clock is not seen. Work on a few numbers beside one was [mended later](sum-between-clocks.md).
 A clock that ticks less often than once a second can still be refused.
 
 **Test.** `test_a_clock_in_them_neither_hides_a_step_s_work_nor_passes_for_it`. Three of its first five cases failed before the fix; they then summed one number, where they now sum forty.

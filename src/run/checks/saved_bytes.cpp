@@ -47,7 +47,7 @@ std::optional<Places> differences(std::size_t numbers, const Buffer& first, cons
   for (std::int64_t word = 1; words.size() <= numbers && !(a.empty() && b.empty()); ++word) {
     if (take_word(a) != take_word(b)) words.insert(-word);
   }
-  const auto as_text = words.size() <= numbers ? std::optional(words) : std::nullopt;
+  auto as_text = words.size() <= numbers ? std::optional(words) : std::nullopt;
   if (first.size() != second.size() || (as_text && !is_binary(first))) return as_text;
   Places bytes;
   for (std::size_t place = 0; place < first.size(); ++place) {

@@ -26,13 +26,20 @@ bool all_zero(std::span<const std::byte> bytes) {
   return std::ranges::all_of(values, [](T value) { return value == 0; });
 }
 
+bool is_silent(std::span<const std::byte> bytes, int value_bytes) {
+  return (value_bytes == sizeof(float) ? all_zero<float> : all_zero<double>)(bytes);
+}
+
 }  // namespace
 
 void note_sent(LocalMode& mode, std::span<const std::byte> bytes, int value_bytes) {
   Echo& echo = mode.echo;
   echo.digest = base::checksum(bytes, echo.digest);
-  const bool single = value_bytes == sizeof(float);
-  echo.silent = echo.silent && (single ? all_zero<float> : all_zero<double>)(bytes);
+  echo.silent = echo.silent && is_silent(bytes, value_bytes);
+}
+
+void note_read(LocalMode& mode, std::span<const std::byte> bytes, int value_bytes) {
+  mode.echo.seemed_silent = mode.echo.seemed_silent && is_silent(bytes, value_bytes);
 }
 
 Loopback::Loopback(LocalMode& mode, Framer& framer, const std::byte* from, std::byte* to)
@@ -40,7 +47,17 @@ Loopback::Loopback(LocalMode& mode, Framer& framer, const std::byte* from, std::
   const std::size_t plan = framer.number();
   mode.echo.order = base::checksum(std::as_bytes(std::span(&plan, 1)), mode.echo.order);
   std::iota(unsent_.rbegin(), unsent_.rend(), 0);
+  unnoted_.assign(unsent_.rbegin(), unsent_.rend());
   framer.checklist().begin(framer.received().chunks);
+}
+
+void Loopback::note_released() {
+  std::erase_if(unnoted_, [this, queued = queue_.size()](std::size_t slot) {
+    if (!framer_->ready(slot)) return false;
+    note_sent(*mode_, append(framer_->sent().chunks[slot]), framer_->value_bytes());
+    queue_.resize(queued);
+    return true;
+  });
 }
 
 void Loopback::fill(std::size_t received_block) {
@@ -52,11 +69,12 @@ void Loopback::fill(std::size_t received_block) {
 }
 
 void Loopback::finish() {
+  note_released();
   const Checklist& checklist = framer_->checklist();
   for (const Chunk& chunk : framer_->received().chunks) {
     if (!checklist.arrived(checklist.received_block(chunk))) fill(chunk);
   }
-  while (send_one()) queue_.clear();
+  while (mode_->echo.seemed_silent && send_one()) queue_.clear();
 }
 
 void Loopback::fill(const Chunk& target) {
@@ -78,7 +96,7 @@ bool Loopback::send_one() {
   const auto bytes = append(framer_->sent().chunks[*next]);
   if (!bytes.empty()) sent_.push_back(*next);
   unsent_.erase(std::next(next).base());
-  note_sent(*mode_, bytes, framer_->value_bytes());
+  note_read(*mode_, bytes, framer_->value_bytes());
   return true;
 }
 

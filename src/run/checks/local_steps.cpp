@@ -94,18 +94,29 @@ std::vector<Swept> LocalSteps::take_each(std::size_t count, const SweepStep& ste
                          : sweep_range(*trial_->subject().comm, 0, count, step);
 }
 
+LocalSteps LocalSteps::as_for(const Identity& stored) const {
+  LocalSteps steps = *this;
+  steps.hears_all_ = stored.hears_all_sends;
+  return steps;
+}
+
 // Real exchanges are needed only where the source has reached one.
 std::vector<Projection> LocalSteps::project_from_rest(
     std::size_t count, const std::function<void(std::size_t)>& step) const {
+  constexpr std::uint64_t kSilent = 0;
+  constexpr std::uint64_t kSeemedSilent = 1;
+  constexpr std::uint64_t kHeard = 2;
   const auto by_copies = take_each(count, [&](std::size_t i) {
     trial_->load_rest();
-    const bool is_silent = locally(0, [&] { step(i); }).silent;
-    return Swept{.order = is_silent ? 0U : 1U, .projection = projection()};
+    const exchange::Echo echo = locally(0, [&] { step(i); });
+    const std::uint64_t hidden = echo.silent ? kSilent : kSeemedSilent;
+    return Swept{.order = echo.seemed_silent ? hidden : kHeard, .projection = projection()};
   });
   std::vector<Projection> projections;
   std::vector<std::size_t> sent;
   for (const Swept& swept : by_copies) {
-    if (swept.order > 0) sent.push_back(projections.size());
+    has_heard_more_ |= swept.order == kSeemedSilent;
+    if (swept.order >= (hears_all_ ? kSeemedSilent : kHeard)) sent.push_back(projections.size());
     projections.push_back(swept.projection);
   }
   const auto by_exchanges = take_each(sent.size(), [&](std::size_t i) {

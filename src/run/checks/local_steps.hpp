@@ -56,6 +56,10 @@ class LocalSteps {
   /// Collective. What `step(i)` truly makes of a state at rest, for each `i` under `count`.
   std::vector<Projection> project_from_rest(std::size_t count,
                                             const std::function<void(std::size_t)>& step) const;
+  /// Whether that has met a source which stores before version 9 had missed.
+  [[nodiscard]] bool has_heard_more() const { return has_heard_more_; }
+  /// A copy whose `project_from_rest` gives what it gave when the `stored` identity was taken.
+  [[nodiscard]] LocalSteps as_for(const Identity& stored) const;
 
  private:
   [[nodiscard]] bool in_float() const { return trial_->subject().precision > 1e-10; }
@@ -67,6 +71,8 @@ class LocalSteps {
   std::size_t most_exchanges_;
   std::vector<double> noise_;
   SweepLog* log_ = nullptr;
+  bool hears_all_ = true;
+  mutable bool has_heard_more_ = false;
 };
 
 }  // namespace sbx::run

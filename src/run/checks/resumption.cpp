@@ -401,6 +401,7 @@ std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_los
   identity.why_unidentified = signature.why_unidentified;
   identity.outline = outline_of(subject_, signature, identity);
   if (!witness_) identity.recipe = signature.recipe;
+  identity.hears_all_sends |= kept;
   if (kept) return {};
   return signature;
 }

@@ -15,4 +15,4 @@ If they differ at the eldest's `finish` from what its last `end_step` left, the 
 **A regression.** At first any change since `end_step` moved the cut. A model that tested this added to an image field after `end_step`, and lost a term at each resume (`field_image_loses_term`, `halo_moves_the_cut`).
 Only the first turn has no turn before it whose work that could be. The test is `WorkOnArraysAfterEndStepLeavesTheCutAtTheTop`.
 
-**Open.** A first step that changes nothing shows nothing. And one that changes arrays on both sides of the `step` looks like a state that was set after the restore (`step_within_a_partners_step`).
+**Not seen here.** A first step that changes nothing shows nothing. And one that changes arrays on both sides of the `step` looks like a state that was set after the restore. [The resume tells them apart](step_within_a_partners_step.md).

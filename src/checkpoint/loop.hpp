@@ -59,6 +59,8 @@ class Loop {
   [[nodiscard]] virtual std::uint64_t digest_of_arrays() = 0;
   /// Whether this rank's arrays are as the last step left them.
   [[nodiscard]] virtual bool is_untouched() = 0;
+  /// For a loop on `end_step` that has ended no step in this start: a driven run is being called.
+  virtual void note_partners_first_step() {}
   /// Readies the run for a save between two steps. Collective.
   virtual Snapshot snapshot() = 0;
   /// Ends the run with an error that all its ranks have met.

@@ -79,6 +79,14 @@ void Run::Impl::warn_of_futile_pass(bool was_finished) {
        "with the earlier settings");
 }
 
+bool Run::Impl::is_pass_futile() {
+  const checkpoint::Turn& own = checkpointer_.turn();
+  const bool is = std::ranges::any_of(checkpointer_.turn().group(), [&](const auto* turn) {
+    return (turn == &own ? *this : static_cast<Impl&>(turn->loop())).ends_pass_first_;
+  });
+  return comm_.all_reduce(is ? 1 : 0, MPI_MAX) > 0;
+}
+
 std::string Run::Impl::why_unmet(const run::Totals& totals) const {
   const std::string why = request_.why_unmet(totals.leeway, totals.ledger);
   return why.empty() ? inputs_.why_stale(totals.leeway) : why;

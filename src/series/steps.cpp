@@ -60,8 +60,8 @@ std::vector<const Catalog::Checkpoint*> select_results(const Catalog& catalog,
   });
   // With the same request, the run was taken again because its result was out of date.
   const auto result = std::ranges::find_if(chosen, is_result);
-  if (!step && result != chosen.end() && now.given_up > 0) {
-    if (stage_of((*result)->manifest.value()).request == now.request) {
+  if (!step && result != chosen.end() && (now.given_up > 0 || now.is_futile)) {
+    if (!now.is_futile && stage_of((*result)->manifest.value()).request == now.request) {
       chosen.erase(result);
     } else {
       fmt::print(stderr,

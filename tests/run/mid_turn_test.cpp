@@ -135,6 +135,73 @@ TEST(TurnEnds, WorkOnArraysAfterEndStepLeavesTheCutAtTheTop) {
   expect_the_same_after_drops(program, {9, 18});
 }
 
+// Its first start makes the same calls on the same values as a loop like the last test's.
+TEST(TurnEnds, AStepThatWasSavedInPartIsNotTakenAgain) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 5, kShort);
+    Counter& b = job.make("b", 5, kShort);
+    const auto first = a.run.restore();
+    b.begin();
+    for (auto n = first; n < kShort; ++n, job.pass()) {
+      if (world_rank() == 1) a.u[0] += 1;
+      b.run.step();
+      a.u[1] += a.u[0] * b.u[0];
+      a.run.end_step();
+    }
+    return a.u[0];
+  };
+  const Folder folder;
+  drop(program, folder, 18);
+  for (int again = 0; again < 2; ++again)
+    EXPECT_EQ(exit_of(resumed(program, folder)), Exit::bad_input);
+}
+
+// The halo is filled after each restore, and another array gets a term after each `end_step`.
+TEST(TurnEnds, WorkOnAnotherArrayAfterTheRestoreIsNoSuchStep) {
+  const Program program = [](Job& job) {
+    double sum = 0;
+    Counter& a = job.make("a", 5, kShort).begin();
+    Counter& b = job.make("b", 5, kShort);
+    b.run.protect(Field<double>{.name = "sum",
+                                .values = std::span(&sum, 1),
+                                .grid = {3, 1, 1},
+                                .box = {{world_rank(), 0, 0}, {1, 1, 1}}});
+    const auto first = b.run.restore();
+    b.u[1] = b.u[0];
+    for (auto n = first; n < kShort; ++n, job.pass()) {
+      a.run.step();
+      b.u[1] = b.u[0]++;
+      b.run.end_step();
+      sum += a.u[0] * b.u[1];
+    }
+    return sum;
+  };
+  expect_the_same_after_drops(program, {18});
+}
+
+TEST(TurnEnds, ALoopThatEndsTheTurnGivesCutsToThoseBeforeIt) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 5, kShort);
+    Counter& c = job.make("c", 5, kShort);
+    const auto first = a.run.restore();
+    c.run.restore();
+    Counter& b = job.make("b", 5, kShort).begin();
+    for (auto n = first; n < kShort; ++n, job.pass()) {
+      a.add(1);
+      a.run.end_step();
+      b.run.step();
+      c.add(1);
+      c.image += a.u[0] * b.u[0] * c.u[0];
+      c.run.end_step();
+    }
+    for (Counter* counter : {&a, &b, &c}) counter->run.finish();
+    return c.image;
+  };
+  const Folder folder;
+  for (int start = 0; start < 2; ++start) drop(program, folder, 7);
+  EXPECT_EQ(resumed(program, folder)(), resumed(program, Folder())());
+}
+
 TEST(TurnEnds, AnEldestThatEndsWithinAPartnersStepDoesNotSaveThat) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 1000, kShort);

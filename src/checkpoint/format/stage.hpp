@@ -18,15 +18,16 @@ struct Stage {
   std::string request{};  ///< The steps and the accuracy that were asked for. Empty before 0.4.
   std::string folder{};   ///< The output folder that saved it. So is this.
   std::optional<std::int64_t> first_result{};  ///< `given_up` of the first pass that had finished.
+  bool is_futile = false;  ///< Its steps do not meet the request of this run or of a partner.
 
-  /// A result gives way only to another result, or to further steps of its own pass. See
-  /// journal/a-result-stays.md.
+  /// A result gives way only to another result, or to further steps of its own pass that can count.
+  /// See journal/a-result-stays.md.
   [[nodiscard]] bool outlives(const Stage& later) const {
     // Before 0.4 a run did not say that it had finished short of its budget. Its next pass does.
     const bool is_result = is_finished || (request.empty() && later.first_result == given_up &&
                                            later.given_up > given_up);
     return is_result && !later.is_finished && later.step >= step &&
-           (later.step == step || later.given_up > given_up);
+           (later.step == step || later.given_up > given_up || later.is_futile);
   }
 };
 

@@ -446,11 +446,18 @@ void Turn::mark_cut(std::uint64_t mark, bool is_forced, bool is_last) {
   has_cut_ = !is_forced && order.size() > 1 && !loop_->position().is_driven;
   std::int64_t longest_wait = 0;
   for (const Turn* run : runs) longest_wait = std::max(longest_wait, run->longest_wait_);
+  // One that has only just found its end still leads, if the next start gives it more steps.
+  const Turn* next = order.front();
+  for (const Turn* run : runs) {
+    const bool has_just_ended =
+        run->has_ended_ && run->loop_->position().is_last && !run->has_met_a_save_;
+    if (has_just_ended && run->first_call_ < next->first_call_) next = run;
+  }
   for (Turn* run : runs) {
     if (!is_forced) run->note_cut();
     run->was_cut_mid_turn_ = false;
     run->step_at_cut_ = run->goal_;
-    run->cut_.next = is_forced ? 0 : order.front()->run_;
+    run->cut_.next = is_forced ? 0 : next->run_;
     run->cut_.longest_wait = !is_forced && order.size() == runs.size() ? longest_wait : 0;
     if (run == &eldest) continue;
     const bool is_open = !is_last || (run != this && &eldest != this);

@@ -51,6 +51,21 @@ TEST(TurnEnds, AnEldestThatIsFinishedAtItsLastStepLosesNoTerm) {
   EXPECT_EQ(resumed(program, folder)(), resumed(program, Folder())());
 }
 
+// Only the second run's last call has a save due.
+TEST(TurnEnds, RunsThatWereSavedAfterTheFirstHadEndedTakeMoreSteps) {
+  const Folder folder;
+  for (const std::int64_t steps : {kShort, kShort, kLong}) {
+    Job job{folder.path};
+    Counter& a = job.make("a", 1000, steps).begin();
+    Counter& b = job.make("b", kShort, steps).begin();
+    while (step_both(job, a, b)) b.image += a.u[0] * b.u[0];
+    EXPECT_EQ(b.image, steps * (steps + 1) * (2 * steps + 1) / 6);
+    if (steps == kLong) {
+      EXPECT_EQ(a.first, kShort);
+    }
+  }
+}
+
 TEST(TurnEnds, AYoungerRunsFinishCountsFromTheEldestsNextStep) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 1000, kLong).begin();

@@ -192,6 +192,7 @@ void Turn::watch_first_steps() {
     if (!other->is_live_ || other->last_call_ > 0 || !step.digest || step.watcher != 0) continue;
     const std::uint64_t now = other->loop_->digest_of_arrays();
     step = {now, began_, step.digest != now};
+    other->loop_->note_partners_first_step();
   }
 }
 
@@ -284,6 +285,15 @@ void Turn::note_call() {
   const auto runs = group();
   note_place(runs, previous);
   if (has_ended_ || order_of(runs).size() == 1 || has_cuts(runs)) return;
+  // A loop that has yet to be called may end this first turn. A save before then tears them.
+  const auto may_end_turn = [](const Turn* run) {
+    return run->is_live_ && run->last_call_ == 0 && !run->is_driven();
+  };
+  if (previous == 0 && std::ranges::all_of(runs, &Turn::saver_) &&
+      std::ranges::any_of(thread_->runs, may_end_turn)) {
+    is_cut_in_doubt_ = true;
+    return;
+  }
   for (Turn* run : runs) run->tear();
 }
 
@@ -305,7 +315,11 @@ void Turn::note_step(std::int64_t step) {
 Turn::Role Turn::role(bool is_forced) {
   const auto runs = group();
   if (runs.size() == 1) return Role::alone;
-  if (!has_cuts(runs)) return Role::apart;
+  if (!has_cuts(runs)) {
+    if (std::ranges::any_of(runs, &Turn::is_cut_in_doubt_))
+      std::ranges::for_each(runs, &Turn::tear);
+    return Role::apart;
+  }
   const auto others = [&](const auto& test) {
     return std::ranges::all_of(
         runs, [&](const Turn* run) { return run == this || test(*run, run->loop_->position()); });
@@ -432,11 +446,18 @@ void Turn::mark_cut(std::uint64_t mark, bool is_forced, bool is_last) {
   has_cut_ = !is_forced && order.size() > 1 && !loop_->position().is_driven;
   std::int64_t longest_wait = 0;
   for (const Turn* run : runs) longest_wait = std::max(longest_wait, run->longest_wait_);
+  // One that has only just found its end still leads, if the next start gives it more steps.
+  const Turn* next = order.front();
+  for (const Turn* run : runs) {
+    const bool has_just_ended =
+        run->has_ended_ && run->loop_->position().is_last && !run->has_met_a_save_;
+    if (has_just_ended && run->first_call_ < next->first_call_) next = run;
+  }
   for (Turn* run : runs) {
     if (!is_forced) run->note_cut();
     run->was_cut_mid_turn_ = false;
     run->step_at_cut_ = run->goal_;
-    run->cut_.next = is_forced ? 0 : order.front()->run_;
+    run->cut_.next = is_forced ? 0 : next->run_;
     run->cut_.longest_wait = !is_forced && order.size() == runs.size() ? longest_wait : 0;
     if (run == &eldest) continue;
     const bool is_open = !is_last || (run != this && &eldest != this);

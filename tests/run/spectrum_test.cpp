@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <complex>
+#include <numeric>
 #include <vector>
 
 #include "membrane.hpp"
@@ -159,6 +160,36 @@ TEST(SpectrumAsABox, IsRefusedOnOtherMachinesIfTheStoreListsNoLayout) {
     EXPECT_THAT(refusal, testing::HasSubstr("modes is a spectrum")) << machine;
   }
   // NOLINTEND(concurrency-mt-unsafe)
+}
+
+// On a grid that is one node thick, only rank 0 holds lines of the FFT.
+TEST(Source, ThatOnlyARankWithNoLinesTransformsIsHeard) {
+  constexpr Index3 kSheet{12, 1, 8};
+  const auto solve = [&](const Folder& folder, std::size_t place, std::int64_t last_step) {
+    const Options options{
+        .steps = 40, .checkpoint = {.folder = folder.path, .copies = 1}, .progress = nullptr};
+    sbx::Run run(MPI_COMM_WORLD, options);
+    const Box box =
+        decompose(MPI_COMM_WORLD, kSheet, options, {.method = Method::fft}).home(world_rank());
+    Fft<double> fft(run, {kSheet, {1, 1, 1}, box});
+    auto laplacian = fft.plan_laplacian();
+    std::vector<double> u(volume(box.extent));
+    run.protect(Field<double>{.name = "u", .values = u, .grid = kSheet, .box = box});
+    const auto step = [&](std::int64_t n) {
+      auto forced = u;
+      auto change = u;
+      if (world_rank() == 1 && n == 5) forced.at(place) += 1;
+      laplacian.apply(forced, change);
+      for (std::size_t i = 0; i < u.size(); ++i) u[i] += 0.01 * change[i];
+    };
+    const auto energy = [&] { return std::inner_product(u.begin(), u.end(), u.begin(), 0.0); };
+    run.solve({.step = step, .energy = energy, .last_step = last_step});
+  };
+  const Folder folder;
+  solve(folder, 3, 20);
+  EXPECT_THAT([&] { solve(folder, 4, 40); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("its sources were not these")));
+  solve(folder, 3, 40);
 }
 
 }  // namespace

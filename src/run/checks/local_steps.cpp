@@ -66,9 +66,9 @@ Projection LocalSteps::projection() const {
 
 Projection LocalSteps::projection_of_digested() const {
   Projection projection;
-  for (std::size_t array = 0; array < trial_->state().size(); ++array) {
+  trial_->state().for_each([&](auto /*values*/, std::size_t array) {
     if (findings_->outputs[array] == 0) add_to(projection, array, 1);
-  }
+  });
   return projection;
 }
 

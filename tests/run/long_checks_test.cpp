@@ -96,6 +96,7 @@ TEST(Sweep, ThatWasResumedMeetsAClockInCallsThatNoStartHasTested) {
   const auto solve = [](const Folder& folder, std::int64_t fatal_call, double pulse) {
     Hum hum(folder, "clock", fatal_call);
     hum.loudness = 0;
+    hum.protect("c2", hum.c2);
     std::int64_t clock = 0;
     hum.solver.step = [&, swing = hum.solver.step](std::int64_t n) {
       swing(n);

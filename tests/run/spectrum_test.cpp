@@ -172,7 +172,7 @@ TEST(Source, ThatOnlyARankWithNoLinesTransformsIsHeard) {
     const Box box =
         decompose(MPI_COMM_WORLD, kSheet, options, {.method = Method::fft}).home(world_rank());
     Fft<double> fft(run, {kSheet, {1, 1, 1}, box});
-    auto laplacian = fft.plan_laplacian();
+    auto laplacian = fft.plan(symbols::laplacian());
     std::vector<double> u(volume(box.extent));
     run.protect(Field<double>{.name = "u", .values = u, .grid = kSheet, .box = box});
     const auto step = [&](std::int64_t n) {

@@ -331,6 +331,7 @@ void Saver::finish(const Moment& moment) {
   if (is_saved && is_aside_) await_eldest();
   const bool has_archived = is_archived();
   gauge_.finished(has_archived || !is_saved);
+  kept_.after_amend([this] { gauge_.finished(is_archived()); });
   if (Saver* eldest = turn_.group().front()->saver();
       eldest != nullptr && eldest != this &&
       turn_.cut().link_to(eldest->turn_.run()).has_alternated)

@@ -4,9 +4,8 @@
 #include <memory>
 
 #include "base/environment.hpp"
-#include "checkpoint/format/names.hpp"
-#include "checkpoint/format/records.hpp"
 #include "cli/command.hpp"
+#include "cli/unarchived.hpp"
 #include "launch/local_job.hpp"
 #include "launch/net/address.hpp"
 #include "launch/node.hpp"
@@ -77,22 +76,9 @@ std::string read_secret(const std::string& path) {
                           path, kLeastSecretBytes));
 }
 
-/// A roster names the archive for as long as that may lack a save. This job may never open that
-/// run, so no stop waits for it.
+/// This job may never open the run that an earlier one has left, so no stop waits for it.
 launch::AtStake left_in(const std::filesystem::path& store) {
-  const auto is_manifest = [](const auto& path) { return path.extension() == ".manifest"; };
-  for (const auto& path : launch::list_tree(store)) try {
-      if (path.filename() != checkpoint::kRosterName) continue;
-      const std::string bytes = launch::read_file(path);
-      const auto roster = checkpoint::unseal<checkpoint::Roster>(std::as_bytes(std::span(bytes)));
-      if (!roster.archive.empty() &&
-          std::ranges::any_of(launch::list_tree(path.parent_path()), is_manifest)) {
-        return launch::AtStake::steps;
-      }
-    } catch (const Error&) {
-      continue;  // Other machines have copies.
-    }
-  return launch::AtStake::nothing;
+  return holds_unarchived(store) ? launch::AtStake::steps : launch::AtStake::nothing;
 }
 
 Action define_node(CLI::App& app) {
@@ -126,6 +112,7 @@ Action define_node(CLI::App& app) {
     options.program = program_to_run();
     options.secret = read_secret(given->secret_file);
     options.at_stake = left_in(options.store);
+    options.holds_unarchived = [store = options.store] { return holds_unarchived(store); };
     return launch::run_node(options);
   };
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 #include <set>
+#include <tuple>
 
 #include "checkpoint/store/tenancy.hpp"
 #include "cli/checkpoint_report.hpp"
@@ -22,7 +23,8 @@ struct Share {
   std::set<std::string> pieces;
   std::optional<checkpoint::SetId> last_saved;
   bool has_shed = false;  ///< It has given up its extra copies since its last save or restart.
-  bool has_archive_failed = false;  ///< In the last try.
+  /// The incarnation and step of the last try to archive, and whether it failed.
+  std::tuple<std::int64_t, std::int64_t, bool> last_drain{};
 };
 
 Share share_of(const checkpoint::Path& store) {
@@ -37,8 +39,12 @@ Share share_of(const checkpoint::Path& store) {
       share.pieces.erase(text("piece"));
       share.has_shed = true;
     }
-    if (event["event"] == "archive_failed") share.has_archive_failed = true;
-    if (event["event"] == "checkpoint_archived") share.has_archive_failed = false;
+    const auto number = [&](const char* key) {
+      return event.contains(key) && event[key].is_number() ? event[key].get<std::int64_t>() : 0;
+    };
+    const bool has_failed = event["event"] == "archive_failed";
+    if (has_failed || event["event"] == "checkpoint_archived")
+      share.last_drain = {number("incarnation"), number("step"), has_failed};
     if (event.contains("checkpoint")) {
       share.last_saved = checkpoint::parse_set_prefix(text("checkpoint"));
       share.has_shed = false;
@@ -47,8 +53,16 @@ Share share_of(const checkpoint::Path& store) {
   return share;
 }
 
-bool any_log_says(const Catalog& catalog, bool Share::*fact) {
-  return std::ranges::any_of(catalog.machines(), [=](auto& root) { return share_of(root).*fact; });
+bool has_shed(const Catalog& catalog) {
+  return std::ranges::any_of(catalog.machines(),
+                             [](auto& root) { return share_of(root).has_shed; });
+}
+
+/// The log of a machine that has left the job ends with an older try.
+bool has_archive_failed(const Catalog& catalog) {
+  auto last = Share().last_drain;
+  for (const auto& root : catalog.machines()) last = std::max(last, share_of(root).last_drain);
+  return std::get<bool>(last);
 }
 
 Json as_json(const std::vector<Catalog::Copy>& copies) {
@@ -90,7 +104,7 @@ Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint,
     const int majority = machines / 2 + 1;
     note(manifest_name(checkpoint.id), checkpoint.manifest_copies, majority, false);
     for (const auto& [id, good] : checkpoint.list_copies) note(list_name(id), good, majority, true);
-    const bool is_lean = any_log_says(catalog, &Share::has_shed);
+    const bool is_lean = has_shed(catalog);
     std::set<std::string> read;
     for (const PieceSet& set : manifest.sets) {
       const int saved = is_lean ? manifest.least_copies_of(set) : manifest.copies_of(set);
@@ -151,8 +165,7 @@ std::string fault_of(const Catalog& catalog, const Json& checkpoints,
   const Json& newest = checkpoints.front();
   if (!newest.contains("machines")) return "no readable manifest";
   // An archive lags while it is written, but one whose last copy failed may never catch up.
-  if (archived != nullptr && archived != &newest &&
-      any_log_says(catalog, &Share::has_archive_failed))
+  if (archived != nullptr && archived != &newest && has_archive_failed(catalog))
     return "the archive is behind, and the last copy to it failed";
   if (share && newest["machines"].size() > 1) {
     if (!share->last_saved) return "its log names no save, so what it should hold is not known";

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,8 @@ struct NodeOptions {
   /// Other nodes write to the same terminal. Only one tells of a restart, and none of the end.
   bool quiet = false;
   AtStake at_stake = AtStake::nothing;  ///< By what earlier jobs have left in the store.
+  /// Whether the store now has a checkpoint that its archive lacks. It may take seconds.
+  std::function<bool()> holds_unarchived;
 };
 
 /// Takes part in the job until it ends, and returns the exit code.

@@ -1,8 +1,11 @@
-"""What the launchers make of a stop whose step cannot be archived."""
+"""What the launchers and the readers make of an archive that lags."""
+import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 
+from tests.checkpoint.folders import COUNTER, sbx, start
 from tests.support.mpirun import BUILD, MPIEXEC, needs_open_mpi, run
 from tests.wave import solver
 
@@ -40,3 +43,34 @@ def test_an_archive_that_names_a_file_stops_only_a_fresh_start(tmp_path: Path) -
     assert "the archive cannot be read" in solver.refusal(started)
     solver.solve(run_file, tmp_path / "out", [1], steps=10)
     solver.solve(run_file, tmp_path / "out", [1], steps=20, archive=str(run_file))
+
+
+@needs_open_mpi
+def test_a_reader_does_not_choose_between_two_archives(tmp_path: Path) -> None:
+    for folder, steps in ("run", 20), ("trial", 30), ("run", 40):
+        start(COUNTER, tmp_path, folder, steps, -1, "checkpoint_fingerprint=shot",
+              f"checkpoint_archive=archives/{folder}")
+    export = "export", tmp_path / "archives", "--item", "u", "--out", tmp_path / "u.npy"
+    sbx(*export, code=64)
+    sbx(*export, "--folder", "trial")
+    assert (np.load(tmp_path / "u.npy") == 30).all()
+
+
+@needs_open_mpi
+def test_verify_goes_by_the_last_try_to_archive(tmp_path: Path) -> None:
+    archive, with_archive = tmp_path / "archive", "checkpoint_archive=archive"
+
+    def fail_to_archive(steps: int, machines: int) -> None:
+        archive.rename(tmp_path / "away")
+        archive.touch()
+        start(COUNTER, tmp_path, "out", steps, -1, with_archive, machines=machines)
+        archive.unlink()
+        shutil.move(tmp_path / "away", archive)
+        assert "last copy to it failed" in sbx("verify", tmp_path / "stores", archive, code=1)
+
+    start(COUNTER, tmp_path, "out", 10, -1, with_archive, machines=3)
+    fail_to_archive(20, 3)
+    start(COUNTER, tmp_path, "out", 30, -1, with_archive)
+    start(COUNTER, tmp_path, "out", 40, -1)  # The archive lags, as it does during a copy.
+    sbx("verify", tmp_path / "stores", archive)
+    fail_to_archive(50, 2)

@@ -214,6 +214,27 @@ def test_a_stop_needs_the_later_runs_of_its_command_archived(tmp_path: Path) -> 
     start(REOPENS, tmp_path, code=75)
 
 
+def test_a_stop_needs_what_was_kept_after_a_runs_end_archived(tmp_path: Path) -> None:
+    program = REOPENS + """
+                if name == "second" and Path("spoil").exists():
+                    if comm.rank == 0:
+                        os.rename("archives/second", "away")
+                        Path("archives/second").touch()
+                    comm.Barrier()
+                run.keep("image", w, *where)"""
+    (tmp_path / "spoil").touch()
+    start(program, tmp_path)
+    (tmp_path / "spoil").rename(tmp_path / "stop")
+    assert "archives/second" in start(program, tmp_path, code=70).stderr
+
+    for name in "stop", "archives/second":
+        (tmp_path / name).unlink()
+    start(program, tmp_path)
+    (tmp_path / "archives/second").rename(tmp_path / "tape")
+    (tmp_path / "stop").touch()
+    start(program, tmp_path, code=75)
+
+
 def test_frames_that_were_erased_are_not_missed_after_a_fallback(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "out", 10, -1)
     start(COUNTER.replace("run.finish()", "run.finish(); frames.erase(0, 10)"),

@@ -1,5 +1,6 @@
 """The launchers with real runs: side by side, left by an earlier job, and done again."""
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -107,6 +108,82 @@ def test_a_stop_before_the_run_keeps_the_disks_that_the_last_job_needed(
         wait_for((tmp_path / "starting").exists)
         job.terminate()
         assert job.wait(PATIENCE_S) == 70
+
+
+def test_a_stop_before_the_run_gives_75_once_the_archive_has_caught_up(tmp_path: Path) -> None:
+    command = [str(SBX), "supervise", "--", *MPIRUN[:5], "-n", "1", str(PYTHON), "-c", LEFT_BEHIND]
+    environment = os.environ | {"PYTHONPATH": str(BUILD / "python"), "SBX_STORE": "store"}
+    (tmp_path / "shared").mkdir()
+    (tmp_path / "go").touch()
+    assert subprocess.call(command, cwd=tmp_path, env=environment, timeout=PATIENCE_S) == 70
+    (tmp_path / "shared").unlink()
+    shutil.copytree(tmp_path / "store", tmp_path / "idle")
+    going_on = command[:-1] + [LEFT_BEHIND.replace("step == 5", "Path('go').exists()")
+                               .replace('not Path("shared").is_file()', "False")]
+    assert subprocess.call(going_on, cwd=tmp_path, env=environment, timeout=PATIENCE_S) == 75
+    for name in ("go", "starting"):
+        (tmp_path / name).unlink()
+    with subprocess.Popen(command, cwd=tmp_path, env=environment | {"SBX_STORE": "idle"}) as job:
+        wait_for((tmp_path / "starting").exists)
+        job.terminate()
+        assert job.wait(PATIENCE_S) == 75
+
+
+def test_a_store_that_hangs_does_not_keep_a_supervisor_from_starting(tmp_path: Path) -> None:
+    os.mkfifo(tmp_path / "roster")
+    assert subprocess.call([SBX, "supervise", "--", "sh", "-c", "exit 64"], timeout=PATIENCE_S,
+                           env=os.environ | {"SBX_STORE": str(tmp_path)}) == 64
+
+
+# Each rank is a team. In the first job, team 1 finishes while a file stands in its archive's way.
+# In the next, team 0 stops before team 1 has opened its run.
+TEAMS = """if True:
+    import os, signal, sys, time, numpy as np, sbx
+    from pathlib import Path
+    from mpi4py import MPI
+    rank, u, is_first = MPI.COMM_WORLD.rank, np.zeros((1, 8, 8)), sys.argv[1] == "first"
+    while rank == 1 and not is_first and not (sys.argv[1] == "late" and Path("left").exists()):
+        time.sleep(0.01)
+
+    def after_step(step):
+        while is_first and rank == 1 and not Path("shared1").is_file():
+            if Path("shared1").exists():
+                os.rename("shared1", f"gone{time.time_ns()}")
+            Path("shared1").touch()
+        if not is_first:
+            Path("stepping").touch()
+            time.sleep(0.005)
+
+    with sbx.exit_on_error():
+        try:
+            with sbx.Run(MPI.COMM_SELF, steps=20_000, compress="lossless", progress=False,
+                         checkpoint_copies=1, checkpoint_folder=f"shot{rank}",
+                         checkpoint_archive=Path(f"shared{rank}/archive").absolute()) as run:
+                run.protect_field("u", u, u.shape, ((0, 0, 0), u.shape))
+                run.solve(sources=lambda n: [1.0], advance=lambda a: np.add(u, a[0], out=u),
+                          energy=lambda: float(np.sum(u * u)), after_step=after_step,
+                          last_step=5 if is_first else 20_000)
+        finally:
+            if not is_first:
+                Path("left").touch()
+"""
+
+
+@pytest.mark.parametrize(("team", "stall_s", "code"), [("late", 180, 75), ("never", 6, 70)])
+def test_a_stop_needs_the_run_that_a_slow_team_has_yet_to_open(tmp_path: Path, team: str,
+                                                               stall_s: int, code: int) -> None:
+    command = [str(SBX), *"run --machines 2 --ranks 2 --store stores --stall-timeout".split()]
+    program = ["--", str(PYTHON), "-c", TEAMS]
+    environment = os.environ | {"PYTHONPATH": str(BUILD / "python")}
+    subprocess.run([*command, "180", *program, "first"], cwd=tmp_path, env=environment,
+                   timeout=PATIENCE_S, check=True)
+    (tmp_path / "shared1").unlink()
+    with subprocess.Popen([*command, str(stall_s), *program, team], cwd=tmp_path,
+                          env=environment) as job:
+        wait_for((tmp_path / "stepping").exists)
+        job.terminate()
+        assert job.wait(PATIENCE_S) == code
+    assert any(tmp_path.glob("shared1/**/*.manifest")) == (code == 75)
 
 
 # Each start does two runs in new folders, and crashes.

@@ -137,11 +137,7 @@ void Membership::follow_stop() {
   const bool has_own_75 = own_stop_ && own_stop_->trouble == Trouble::stopped;
   if (has_own_75 || (pulses_.stopped && !pulses_.migrating))
     changed(!std::exchange(activity.saved, true));
-  if (pulses_.unstopped.empty() && !activity.stopped.contains(self_)) {
-    activity.stopped.insert(self_);
-    activity.lacks_result |= pulses_.archive_is_behind;
-    changed();
-  }
+  if (pulses_.unstopped.empty() && !activity.stopped.contains(self_)) join_stop(has_own_75);
   // They may be waiting, in a call of their own, for those that have left.
   if (activity.saved && !pulses_.unstopped.empty() && own_pace_.stalled(now_) &&
       stall_timer_.idle(now_) > settings_.limits.stall / 3) {
@@ -151,11 +147,31 @@ void Membership::follow_stop() {
   }
   if (!own_stop_ || activity.stopped != known_.view.active) return;
   // A Run on some of the ranks does not know of the others' results.
-  if (activity.lacks_result) return report(failed_stop(""));
+  if (activity.lacks_result || (activity.saved && activity.lacks_run))
+    return report(failed_stop(""));
   if (has_own_75 || !activity.saved) return report(*own_stop_);
   report({.trouble = Trouble::stopped,
           .cause = "the ranks have saved and stopped; give the command again",
           .exit_code = static_cast<std::uint8_t>(Exit::run_again)});
+}
+
+/// A team may be slow to open a run that its archive lacks, and the others' 75 says nothing of
+/// that.
+void Membership::join_stop(bool has_own_75) {
+  Activity& activity = known_.activity;
+  if (!has_own_75 && has_yet_to_resume(at_stake_, pulses_)) {
+    // The signal is held back until such a run is open, so the wait counts from the first save.
+    const bool is_held = at_stake_ == AtStake::checkpoint && !activity.saved;
+    if (is_held || !awaits_own_run_) awaits_own_run_ = now_;
+    if (!pulses_.holds_unarchived) return;
+    if (*pulses_.holds_unarchived && (own_stop_ || is_held || activity.position.runs > 0)) {
+      if (!own_stop_ && now_ - *awaits_own_run_ < settings_.limits.stall / 3) return;
+      activity.lacks_run = true;
+    }
+  }
+  activity.stopped.insert(self_);
+  activity.lacks_result |= pulses_.archive_is_behind;
+  changed();
 }
 
 void Membership::stand_by() {

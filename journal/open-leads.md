@@ -4,8 +4,6 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 
 **May lose data**
 - Under plain `mpirun` or `srun`, a run that needs over 60 s more to stop than one beside it loses its steps since the last save.
-- A stop may give 75 while a slow team has not yet reopened its unarchived run. The roster drops the archive's path before a later `keep` can fail to be archived.
-- A reader may pick one of two bare archives without asking.
 - [The leads on stores](leads-on-stores.md) has those that were followed up, and two on the launcher that were not tried.
 - [The leads on the launcher](leads-on-the-launcher.md) has those that were followed up there.
 
@@ -20,9 +18,8 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - One recorded load ended with 70, for no known cause. In another, one full disk drained both machines of a team, which then got 64 for good.
 - Under MPICH, a SIGUSR1 during a rank's start-up gave a segmentation fault, once.
 - An inversion that 0.3 had stopped was refused with "began from another state", once.
-- A note that an archive is behind may outlive its mending, so that every stop gives 70. A run that was given up may do the same to a stop of waiting nodes.
-- A lost machine's old `archive_failed` may fail `sbx verify`. A damaged roster on an idle machine may never be mended.
-- `sbx supervise` reads the stores with no time limit, so a disk that hangs on reads could block it.
+- A machine that was idle while a finished shot was archived keeps its note that the archive is behind until its node ends, so that job's stop may give 70.
+- A damaged roster on an idle machine may never be mended.
 - Parked drafts stayed on a node that was killed and restarted, after its job had finished.
 
 **Costs**

@@ -20,7 +20,7 @@ since the folder need not be shared. The majority rule already counted a store u
 My first version went by the claim alone. A start that 0.3 had refused left empty stores with a later claim, which then displaced the full ones (`empty_stores_are_dealt`, found by a model that tested the fix).
 Stores with a checkpoint now come first. It also took the first stores by name, so four hosts after seven passed over a whole checkpoint (`fewer_new_hosts_drop_a_save`).
 It now leaves a store out only if the others have its pieces of that checkpoint. If too many remain, nothing is dealt, and the start is refused as before.
-That script is now refused with nothing deleted: no four of its seven stores have all of the state and the kept arrays. A machine would have to read several stores. That stays open, as `fewer_hosts_than_stores`.
+That script is now refused with nothing deleted: no four of its seven stores have all of the state and the kept arrays. A machine would have to read several stores. That was [mended later](fewer_hosts_than_stores.md).
 
 **Tests.** `test_other_hosts.py`.
 

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.checkpoint.folders import sbx, start
+from tests.checkpoint.folders import files, sbx, start
 from tests.support.mpirun import needs_open_mpi
 
 pytestmark = needs_open_mpi
@@ -40,6 +40,19 @@ def test_fewer_hosts_get_the_stores_that_hold_the_last_checkpoint(tmp_path: Path
     for path in tmp_path.glob("out/store-[a-d]/checkpoints/*/*-step10-rank5.piece"):
         path.unlink()
     go_on(tmp_path, "wxyz", 10)
+
+
+def test_fewer_hosts_go_on_though_each_store_has_a_last_copy(tmp_path: Path) -> None:
+    go_on(tmp_path, "abc", 0)
+    for rank, host in enumerate("abc"):
+        for path in tmp_path.glob(f"out/store-[!{host}]/checkpoints/*/*-step10-rank{rank}.piece"):
+            path.unlink()
+    before = files(tmp_path)
+    start(PROGRAM, tmp_path, "x", 10, 20, machines=1, code=64)
+    assert files(tmp_path) == before
+    go_on(tmp_path, "xy", 10)
+    sbx("verify", tmp_path / "out")
+    go_on(tmp_path, "def", 20)
 
 
 def test_no_host_is_given_a_backup_or_another_runs_store(tmp_path: Path) -> None:

@@ -73,8 +73,26 @@ std::set<SetId> sets_needed(FileSystem& files, const Path& folder,
   return sets;
 }
 
-/// Leaves out the last stores that the others can make up for, until `count` are left. Nothing if
-/// that fails: the job would go back, though no piece is lost.
+/// Keeps the first `count`, and links the files of the rest into those. Nothing if they are too few
+/// to start on, so that such a refusal changes no file.
+std::vector<Claimed> fold(FileSystem& files, const Path& folder, std::vector<Claimed> stores,
+                          std::size_t count, const std::set<SetId>& needed) {
+  const auto latest = stores.front().worth();
+  if (2 * count <= static_cast<std::size_t>(std::ranges::count(stores, latest, &Claimed::worth)))
+    return {};
+  for (std::size_t i = count; i < stores.size(); ++i) {
+    std::set<SetId> sets = needed;
+    // The checkpoint before is what a restart falls back on.
+    for (const PieceId& piece : stores[i].pieces) {
+      if (stores[i].worth() == latest) sets.insert(piece.set);
+    }
+    Store(files, folder / stores[i].name).lend(sets, Store(files, folder / stores[i % count].name));
+  }
+  stores.resize(count);
+  return stores;
+}
+
+/// Leaves out the last stores that the others can make up for, until `count` are left.
 std::vector<Claimed> choose(FileSystem& files, const Path& folder, std::vector<Claimed> stores,
                             std::size_t count) {
   if (stores.size() <= count) return stores;
@@ -86,12 +104,13 @@ std::vector<Claimed> choose(FileSystem& files, const Path& folder, std::vector<C
   const auto is_last = [&](const PieceId& id) {
     return needed.contains(id.set) && copies[id] == 1;
   };
+  std::vector<Claimed> all = stores;
   for (auto at = stores.end(); at != stores.begin() && stores.size() > count;) {
     if (std::ranges::any_of((--at)->pieces, is_last)) continue;
     for (const PieceId& piece : at->pieces) --copies[piece];
     at = stores.erase(at);
   }
-  if (stores.size() > count) stores.clear();
+  if (stores.size() > count) return fold(files, folder, std::move(all), count, needed);
   return stores;
 }
 

@@ -17,6 +17,7 @@ std::string store_name(std::string machine);
 
 /// For each of the job's stores in `folder`, an absent machine's to use in its place, or nothing.
 /// The job gets those that were claimed last, so it meets any job that is still running there.
+/// Where no choice of stores has the whole checkpoint, those that are dealt get links to the rest.
 std::vector<std::string> deal_stores(FileSystem& files, const Path& folder,
                                      const std::vector<std::string>& own);
 

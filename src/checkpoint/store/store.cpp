@@ -172,6 +172,24 @@ void Store::branch(const Path& root, const Graft& graft) const {
   if (failure) std::rethrow_exception(failure);
 }
 
+void Store::lend(const std::set<SetId>& sets, const Store& other) const {
+  const Path target = other.folder();
+  const std::vector<std::string> listed = files_->list(target);
+  const std::set present(listed.begin(), listed.end());
+  const auto link = [&](const SetId& set, const std::string& name) {
+    if (!sets.contains(set) || present.contains(name)) return;
+    // Without hard links it is a copy, which may be cut short.
+    const Path draft = target / (name + std::string(kDraft));
+    files_->remove(draft);
+    with_file(name, [&](const Path& file) { files_->link(file, draft); });
+    files_->rename(draft, target / name);
+  };
+  const Inventory held = inventory();
+  for (const PieceId& piece : held.pieces) link(piece.set, piece_name(piece));
+  for (const SetId& set : held.lists) link(set, list_name(set));
+  files_->sync_folder(target);
+}
+
 void Store::check_fence() const {
   if (const auto holder = owner(); self_ && holder > self_) {
     throw Error(Exit::fenced,

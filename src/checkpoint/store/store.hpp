@@ -12,6 +12,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -128,6 +129,8 @@ class Store {
   /// Makes a new store at `root` on the same disk, or adds to one. Files never change, so the two
   /// share them. If some cannot be linked it does the rest, and then throws.
   void branch(const Path& root, const Graft& graft) const;
+  /// Gives another store of the same run hard links to the files of these sets that it lacks.
+  void lend(const std::set<SetId>& sets, const Store& other) const;
 
   /// Takes the store over, or throws `Exit::fenced` if a later incarnation has it.
   Inventory claim() const;

@@ -89,8 +89,21 @@ def sbx(*arguments: object, code: int = 0) -> str:
 def fill_disks(root: Path, monkeypatch: pytest.MonkeyPatch, until_gone: Iterable[Path],
                within: str = "/") -> None:
     """No store with that in its path takes a piece until one of these patterns has no match."""
-    source, shim = root / "shim.c", root / "shim.so"
     patterns = ", ".join(f'"{one}"' for one in until_gone)
-    source.write_text(FULL_DISK.replace("WITHIN", within).replace("PATTERNS", patterns))
+    preload(root, monkeypatch, FULL_DISK.replace("WITHIN", within).replace("PATTERNS", patterns))
+
+
+def fail_reads(root: Path, monkeypatch: pytest.MonkeyPatch, until_gone: Path) -> None:
+    """No piece can be read until that file is gone."""
+    text = FULL_DISK.replace("WITHIN", "/").replace("PATTERNS", f'"{until_gone}"')
+    for old, new in ("pwrite", "pread"), ("const void", "void"), ("ENOSPC", "EIO"), (".piece.",
+                                                                                     ".piece"):
+        text = text.replace(old, new)
+    preload(root, monkeypatch, text)
+
+
+def preload(root: Path, monkeypatch: pytest.MonkeyPatch, text: str) -> None:
+    source, shim = root / "shim.c", root / "shim.so"
+    source.write_text(text)
     run([CACHE["CMAKE_C_COMPILER"], "-shared", "-fPIC", source, "-o", shim, "-ldl"])
     monkeypatch.setenv("LD_PRELOAD", f"{os.environ.get('LD_PRELOAD', '')} {shim}".strip())

@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from tests.checkpoint.folders import COUNTER, sbx, start
+from tests.checkpoint.folders import COUNTER, fail_reads, sbx, start
 from tests.support.mpirun import BUILD, MPIEXEC, needs_open_mpi, run
 from tests.wave import solver
 
@@ -74,3 +74,17 @@ def test_verify_goes_by_the_last_try_to_archive(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "out", 40, -1)  # The archive lags, as it does during a copy.
     sbx("verify", tmp_path / "stores", archive)
     fail_to_archive(50, 2)
+
+
+@needs_open_mpi
+@pytest.mark.parametrize("wiped", ["stores", "archive"])
+def test_a_read_error_on_a_piece_is_no_bad_input(tmp_path: Path, monkeypatch: pytest.MonkeyPatch,
+                                                 wiped: str) -> None:
+    words = "out", 10, -1, "checkpoint_archive=archive"
+    start(COUNTER, tmp_path, *words)
+    shutil.rmtree(tmp_path / wiped)
+    fail_reads(tmp_path, monkeypatch, tmp_path / "failing")
+    (tmp_path / "failing").touch()
+    assert "Input/output error" in start(COUNTER, tmp_path, *words, code=70).stderr
+    (tmp_path / "failing").unlink()
+    assert "of step 10" in start(COUNTER, tmp_path, *words).stderr

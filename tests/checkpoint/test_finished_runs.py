@@ -331,6 +331,30 @@ def test_the_name_of_a_moved_folder_is_free_for_any_run(tmp_path: Path, problem:
     assert len(list(tmp_path.glob("stores/0/**/roster"))) == 2
 
 
+def test_the_name_of_a_folder_that_never_saved_is_free_once_it_is_removed(tmp_path: Path) -> None:
+    def shot(problem: str, last: int, code: int = 0) -> None:
+        start(COUNTER, tmp_path, "out", 20, last, f"checkpoint_fingerprint={problem}",
+              "checkpoint_archive=out/archive", code=code)
+
+    shot("typo", 3)
+    shot("right", -1, code=64)
+    shutil.rmtree(tmp_path / "out")
+    for last in 3, -1:
+        shot("right", last)
+    assert np.max(exported(tmp_path, "out")) == 20
+
+
+def test_the_name_of_a_moved_folder_is_free_without_its_first_machine(tmp_path: Path) -> None:
+    program = """
+    host = words.pop(0)[comm.rank]
+    os.environ.update(SBX_MACHINE=host, SBX_STORE=f"stores/{host}")""" + COUNTER
+    start(program, tmp_path, "abc", "out", 20, -1, "checkpoint_fingerprint=first", machines=3)
+    (tmp_path / "out").rename(tmp_path / "old")
+    for hosts, steps in ("bcd", 30), ("abc", 40):
+        start(program, tmp_path, hosts, "out", steps, -1, "checkpoint_fingerprint=next", machines=3)
+    assert [np.max(exported(tmp_path, folder)) for folder in ("old", "out")] == [20, 40]
+
+
 def test_a_copy_on_wiped_disks_needs_a_copy_of_the_archive(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "out", 20, -1, "checkpoint_archive=archive")
     shutil.rmtree(tmp_path / "stores")

@@ -73,6 +73,35 @@ def test_a_shot_that_is_skipped_gets_its_copies_back(tmp_path: Path) -> None:
     assert exported(tmp_path, "shot0", "frames")[:, 0, 0, 0].tolist() == [5, 10, 15, 20]
 
 
+def test_a_machine_that_missed_a_shots_end_takes_its_copies(tmp_path: Path) -> None:
+    stores = tmp_path / "stores"
+    start(COUNTER, tmp_path, "shot0", 10, -1)
+    shutil.copytree(stores / "1", tmp_path / "outdated")
+    start(COUNTER, tmp_path, "shot0", 20, -1)
+    shutil.rmtree(stores / "1")
+    (tmp_path / "outdated").rename(stores / "1")
+    assert "made again" in start(COUNTER, tmp_path, "shot1", 10, -1).stderr
+    assert "made again" not in start(COUNTER, tmp_path, "shot2", 10, -1).stderr
+    sbx("verify", stores)
+    shutil.rmtree(stores / "0")
+    start(COUNTER, tmp_path, "shot3", 10, -1)
+    sbx("verify", stores)
+    assert exported(tmp_path, "shot0", "frames")[:, 0, 0, 0].tolist() == [5, 10, 15, 20]
+    assert "of step 20" in start(COUNTER, tmp_path, "shot0", 30, -1).stderr
+
+
+def test_a_shot_is_repaired_though_the_first_disk_missed_its_end(tmp_path: Path) -> None:
+    program = COUNTER.replace("            run.finish()", """
+            rosters = {path: path.read_bytes() for path in Path().glob("stores/0/**/roster")}
+            run.finish()
+            for path in rosters if comm.rank == 0 else []:
+                path.write_bytes(rosters[path])""")
+    start(program, tmp_path, "shot0", 20, -1, machines=3)
+    shutil.rmtree(tmp_path / "stores/1")
+    start(COUNTER, tmp_path, "shot1", 10, -1, machines=3)
+    sbx("verify", tmp_path / "stores")
+
+
 def test_a_run_goes_on_from_the_copies_that_another_has_made(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "shot0", 20, -1, machines=3)
     shutil.rmtree(tmp_path / "stores/2")

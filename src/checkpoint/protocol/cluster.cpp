@@ -331,13 +331,14 @@ Task<> Cluster::check(std::vector<Need>& needs, Reading reading, Place place) {
   for (std::size_t i = 0; i < files.size(); ++i) {
     const int machine = placement_.machine_of(files[i].first);
     (failures[i].empty() ? owners[i]->holders() : owners[i]->damaged).push_back(machine);
+    if (tells_of_failing_disk(failures[i])) read_failure_ = failures[i];
     if (!failures[i].empty() && bad_copies_++ == 0) {
       world_->say(fmt::format("{}: {}", names_[machine], failures[i]));
     }
   }
 }
 
-Task<std::vector<Need>> Cluster::remove_unreadable(std::vector<Need>& needs) const {
+Task<std::vector<Need>> Cluster::remove_unreadable(std::vector<Need>& needs) {
   const auto has_source = [](const Need& need) {
     return !need.holders().empty() || !need.donors.empty();
   };
@@ -347,6 +348,9 @@ Task<std::vector<Need>> Cluster::remove_unreadable(std::vector<Need>& needs) con
     files.emplace_back(need.rank % placement_.rank_count(), file_of(*need.set, need.rank));
   }
   const Failures failures = co_await verify(files, Place::archive, Reading::cached);
+  for (const std::string& failure : failures) {
+    if (tells_of_failing_disk(failure)) read_failure_ = failure;
+  }
   std::vector<Need> unreadable;
   auto failure = failures.begin();
   for (Need& need : std::exchange(needs, {})) {

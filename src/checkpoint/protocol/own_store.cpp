@@ -85,18 +85,44 @@ Task<bool> is_archive_inside(const Cluster& cluster) {
 
 enum class Heir : std::uint8_t { to_store, to_branch, to_nothing };
 
-/// What the folder gets of the run under its name. That may be of a folder which has since been
-/// moved or removed.
-Task<Heir> as_namesake(const Cluster& cluster, const StoresFound& seen, std::uint64_t run) {
+/// Whether the folder shows no sign of the run, nor of any save.
+bool is_new_to(const StoresFound& seen, std::uint64_t run) {
   // A start in a branch claims the folder too, long before the branch is the folder's.
   const auto knows_it = [=](const Inventory& out) {
     return out.mark || (out.owner != Incarnation{} && out.owner.run() == run);
   };
-  if (seen.outs.empty() || std::ranges::any_of(seen.outs, knows_it)) co_return Heir::to_store;
+  return !seen.outs.empty() && std::ranges::none_of(seen.outs, knows_it);
+}
+
+/// An archive with a checkpoint refuses a new folder too.
+bool has_archived(const StoresFound& seen) {
+  return seen.archive && !seen.archive->manifests.empty();
+}
+
+/// For stores with no checkpoint: whether a folder that had the name before began another problem.
+bool meets_unsaved_namesake(const Cluster& cluster, const StoresFound& seen) {
+  bool meets = false;
+  for (const auto& store : seen.machines) {
+    if (!store || !store->start) continue;
+    if (!is_new_to(seen, store->start->incarnation.run())) return false;
+    const std::string& fingerprint = store->start->fingerprint;
+    meets |= !fingerprint.empty() && fingerprint != cluster.settings().fingerprint;
+  }
+  return meets && !has_archived(seen);
+}
+
+/// What the folder gets of the run under its name. That may be of a folder which has since been
+/// moved or removed.
+Task<Heir> as_namesake(const Cluster& cluster, const StoresFound& seen, std::uint64_t run) {
+  if (!is_new_to(seen, run)) co_return Heir::to_store;
   const std::optional<Manifest> newest = co_await newest_of(cluster, seen, run);
   if (!newest || newest->machines.empty()) co_return Heir::to_store;
   const Settings& settings = cluster.settings();
   const Stage stage = settings.stage_of(*newest);
+  const bool cannot_go_on =
+      stage.step - stage.given_up > settings.asking.most_steps ||
+      (!newest->fingerprint.empty() && newest->fingerprint != settings.fingerprint);
+  const bool starts_anew = cannot_go_on && !has_archived(seen);
   // Unless the machine that left the mark is here with its disk, the mark may have gone with that.
   // A survey must not then branch off from all its shots.
   const auto marker = std::ranges::find(cluster.names(), newest->machines.front());
@@ -106,18 +132,14 @@ Task<Heir> as_namesake(const Cluster& cluster, const StoresFound& seen, std::uin
   if (!store || !store->holds_run(run)) {
     const bool may_spoil = stage.request != settings.asking.request &&
                            (stage.is_finished || settings.is_too_lossy(*newest));
-    if (!may_spoil) co_return Heir::to_store;
-    if (store) co_return Heir::to_branch;
+    if (!may_spoil && !starts_anew) co_return Heir::to_store;
+    const Heir apart = starts_anew ? Heir::to_nothing : Heir::to_branch;
+    if (store) co_return apart;
     // A mark that came back with its machine would lead past the branch.
     const bool has_no_mark_left = co_await shares_out(cluster);
-    co_return has_no_mark_left ? Heir::to_branch : Heir::to_store;
+    co_return has_no_mark_left ? apart : Heir::to_store;
   }
-  const bool cannot_go_on =
-      stage.step - stage.given_up > settings.asking.most_steps ||
-      (!newest->fingerprint.empty() && newest->fingerprint != settings.fingerprint);
-  // An archive with a checkpoint refuses a new folder too.
-  if (cannot_go_on && (!seen.archive || seen.archive->manifests.empty()))
-    co_return Heir::to_nothing;
+  if (starts_anew) co_return Heir::to_nothing;
   const bool is_next = co_await is_next_job(cluster, seen, *newest);
   co_return is_next ? Heir::to_store : Heir::to_branch;
 }
@@ -337,7 +359,10 @@ namespace {
 Task<StoresFound> enter_own_stores(Cluster& cluster) {
   StoresFound seen = co_await inspect_stores(cluster);
   const auto run = run_of_folder(seen);
-  if (!cluster.settings().shares_stores || cluster.follows() || !run) co_return seen;
+  if (!cluster.settings().shares_stores || cluster.follows()) co_return seen;
+  if (!run && meets_unsaved_namesake(cluster, seen))
+    co_return co_await found_new_run(cluster, seen.outs.front().owner);
+  if (!run) co_return seen;
 
   const Heir heir = co_await as_namesake(cluster, seen, *run);
   if (heir == Heir::to_nothing) co_return co_await found_new_run(cluster, seen.outs.front().owner);
@@ -420,7 +445,7 @@ Task<StoresFound> follow_archive(Cluster& cluster, StoresFound seen, SetId archi
 
 Task<StoresFound> find_own_stores(Cluster& cluster) {
   StoresFound seen = co_await enter_own_stores(cluster);
-  if (!seen.archive || seen.archive->manifests.empty()) co_return seen;
+  if (!has_archived(seen)) co_return seen;
   const auto& held = seen.archive->manifests;
   const SetId archived = best_first({held.begin(), held.end()}).front();
   if (const bool spoils = co_await would_spoil_archive(cluster, seen, archived); spoils) {

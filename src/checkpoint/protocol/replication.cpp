@@ -15,10 +15,21 @@ constexpr double kLookEvery_s = 0.01;
 
 }  // namespace
 
-bool tells_of_full_disk(const std::string& failure) {
-  return std::ranges::any_of(std::array{ENOSPC, EDQUOT}, [&](int code) {
+namespace {
+
+bool tells_of(const std::string& failure, std::initializer_list<int> codes) {
+  return std::ranges::any_of(codes, [&](int code) {
     return failure.find(std::generic_category().message(code)) != std::string::npos;
   });
+}
+
+}  // namespace
+
+bool tells_of_full_disk(const std::string& failure) { return tells_of(failure, {ENOSPC, EDQUOT}); }
+
+bool tells_of_failing_disk(const std::string& failure) {
+  return tells_of(failure, {EIO, ESTALE, ETIMEDOUT, ENOTCONN}) ||
+         failure.find("has not answered") != std::string::npos;
 }
 
 bool Cluster::meets(Quota quota, const std::vector<int>& holders,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "checkpoint/store/holdings.hpp"
 
@@ -14,6 +15,7 @@ constexpr int kMostRounds = 3;
 /// The roster, for later stewards. Under its own name it would give a new machine a say in who may
 /// start.
 constexpr const char* kNoteName = "ended";
+constexpr std::array kRosterNames{kRosterName, kNoteName};
 
 std::string folder_of(const std::map<int, Tenant>& stores) {
   const std::string& folders = stores.begin()->second.folders;
@@ -26,6 +28,7 @@ struct Steward::Ward {
   const Stores* stores = nullptr;
   Roster roster;
   Manifest manifest;
+  std::set<int> outdated;  ///< Machines that missed its last start, and may take copies.
   std::map<int, Inventory> inventories;
   std::map<PieceId, std::vector<int>> holders;
   std::vector<PieceSet> sets;  ///< With their present holders.
@@ -78,47 +81,78 @@ Task<std::optional<Record>> Steward::fetch(const Stores& stores, std::string nam
   co_return std::nullopt;
 }
 
+/// A machine whose disk was full has an older one, or has missed the end.
+Task<std::optional<Roster>> Steward::last_roster(const Stores& stores, Incarnation last) const {
+  std::vector<int> all;
+  for (const auto& store : stores) all.push_back(cluster_->keepers()[store.first]);
+  const std::vector<std::vector<int>> asked{{all.front()}, all};
+  std::optional<Roster> found;
+  for (const std::vector<int>& keepers : asked) {
+    for (const char* name : kRosterNames) {
+      const request::GetRecord get{Place::other, name};
+      auto round = cluster_->calls().ask_all(keepers, get, cluster_->deadline_s());
+      const auto replies = co_await round;
+      throw_if_final(replies);
+      for (const auto& reply : replies) {
+        auto roster = unseal_if_whole<Roster>(reply.value);
+        if (!roster || roster->start.incarnation != last) continue;
+        if (roster->failed.count == 0) co_return roster;
+        found = std::move(roster);
+      }
+    }
+  }
+  co_return found;
+}
+
 Task<std::optional<Steward::Ward>> Steward::call_on(const Stores& stores) const {
   Incarnation last;
   for (const auto& store : stores) last = std::max(last, store.second.lodging.owner);
-  // A machine that missed the run's last start may have anything in its store, and is left out.
+  // A machine that missed the run's last start may have anything in its store, which is not read.
   Stores current = stores;
   std::erase_if(current, [&](const auto& store) { return store.second.lodging.owner != last; });
   std::set<SetId> checkpoints;
   for (const auto& store : current)
     checkpoints.insert(store.second.manifests.begin(), store.second.manifests.end());
   if (checkpoints.empty()) co_return std::nullopt;
+  const SetId best = best_first(checkpoints).front();
+  // It takes copies under that start's name, unless it has a further checkpoint, which may be of a
+  // job that is still running.
+  std::set<int> outdated;
+  for (const auto& store : stores) {
+    const auto is_further = [&](const SetId& id) {
+      return std::pair(id.step, id) > std::pair(best.step, best);
+    };
+    if (!current.contains(store.first) && std::ranges::none_of(store.second.manifests, is_further))
+      outdated.insert(store.first);
+  }
 
   const Lodging anew{place_apart(folder_of(current), last.run()).string(), last};
   std::map<int, request::CallOn> calls;
   std::vector<int> keepers;
   for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
-    for (const int rank : cluster_->placement().machines()[m].ranks)
-      calls[rank] = {stores.contains(m) ? stores.at(m).lodging : anew};
+    Lodging lodging = stores.contains(m) ? stores.at(m).lodging : anew;
+    if (outdated.contains(m)) lodging.owner = last;
+    for (const int rank : cluster_->placement().machines()[m].ranks) calls[rank] = {lodging};
     if (current.contains(m)) keepers.push_back(cluster_->keepers()[m]);
   }
   auto calling = cluster_->calls().ask_each(calls, cluster_->deadline_s());
   auto called = co_await calling;
   for (auto& reply : called) reply.get();
 
-  auto get_roster = fetch<Roster>(current, kRosterName);
-  std::optional<Roster> roster = co_await get_roster;
-  if (!roster) {
-    auto get_note = fetch<Roster>(current, kNoteName);
-    roster = co_await get_note;
-  }
-  if (!roster || roster->start.incarnation != last) co_return std::nullopt;
+  auto get_roster = last_roster(current, last);
+  const std::optional<Roster> roster = co_await get_roster;
+  if (!roster) co_return std::nullopt;
   // A small job on a few of the run's machines must not take the others for lost.
   const auto machines = std::ssize(roster->groups[0]);
   if (2 * std::ssize(current) < machines ||
       std::ssize(cluster_->names()) < machines - std::max<std::int64_t>(machines / 4, 1)) {
     co_return std::nullopt;
   }
-  auto get_manifest = fetch<Manifest>(current, manifest_name(best_first(checkpoints).front()));
+  auto get_manifest = fetch<Manifest>(current, manifest_name(best));
   std::optional<Manifest> manifest = co_await get_manifest;
   if (!manifest) co_return std::nullopt;
 
-  Ward ward{&stores, *roster, std::move(*manifest), {}, {}, {}};
+  Ward ward{&stores, *roster, std::move(*manifest), std::move(outdated), {}, {}, {}};
   const request::Inspect inspect{Place::other};
   auto round = cluster_->calls().ask_all(keepers, inspect, cluster_->deadline_s());
   auto replies = co_await round;
@@ -195,7 +229,8 @@ Task<> Steward::repair(Ward& ward) {
   // Extra copies that are missing by themselves may have been shed.
   const auto with_manifest = std::ranges::count_if(
       ward.inventories, [&](const auto& store) { return !lacks_manifest(store.first); });
-  const auto left_out = std::ssize(*ward.stores) - std::ssize(ward.inventories);
+  const auto left_out =
+      std::ssize(*ward.stores) - std::ssize(ward.inventories) - std::ssize(ward.outdated);
   bool is_short = with_manifest < std::min<std::int64_t>(std::ssize(ward.roster.groups[0]),
                                                          cluster_->sound_disks() - left_out);
   for (const PieceSet& set : manifest.sets)
@@ -211,6 +246,12 @@ Task<> Steward::repair(Ward& ward) {
   co_await find_sets(ward, all);
   const std::set<int> lodged = co_await lodge(ward);
   co_await copy_pieces(ward, lodged);
+  if (std::ssize(lodged) <
+      std::min<std::int64_t>(manifest.copies_of(manifest.state()), std::ssize(cluster_->names()))) {
+    cluster_->world().say(
+        fmt::format("the run of {} still LACKS copies: too few machines can take them",
+                    folder_of(*ward.stores)));
+  }
 
   // The manifest comes last, so that the next start goes on if this one is cut short.
   std::vector<int> lacking;
@@ -240,7 +281,7 @@ Task<std::set<int>> Steward::lodge(const Ward& ward) const {
   std::vector<int> keepers;
   for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
     if (cluster_->placement().is_excluded(m)) continue;
-    if (ward.inventories.contains(m) || !ward.stores->contains(m))
+    if (ward.inventories.contains(m) || ward.outdated.contains(m) || !ward.stores->contains(m))
       keepers.push_back(cluster_->keepers()[m]);
   }
   const std::string folder = folder_of(*ward.stores);

@@ -35,6 +35,7 @@ class Steward {
   Task<std::vector<Stores>> list() const;
   /// Makes them `Place::other`. Nothing if they are too few to tell the run's state.
   Task<std::optional<Ward>> call_on(const Stores& stores) const;
+  Task<std::optional<Roster>> last_roster(const Stores& stores, Incarnation last) const;
   template <class Record>
   Task<std::optional<Record>> fetch(const Stores& stores, std::string name) const;
   /// Adds the sets of the manifest's parts that are `wanted`, and finds all holders by their names.

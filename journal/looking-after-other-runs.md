@@ -11,6 +11,7 @@ A run looked only after its own store. But a survey skips its finished shots, so
 | **A `Steward` works through the last owner's gates, before the first step** | Chosen |
 
 It takes a run only if its roster says that its last start has ended. A later start removes the gates, so the steward can change nothing from then on.
+A store that missed that start [takes copies too](bugs/skipped_shot_is_not_repaired.md).
 It writes the roster only under another name: a wiped machine with one would count towards the majority that gives a right to start.
 
 Extra copies are chosen by the piece's name, and no longer by which disk has given up the fewest. A branch and its original share files, which free no room until both have let go.

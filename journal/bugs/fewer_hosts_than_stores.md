@@ -15,6 +15,6 @@ Nothing is linked for a job with half as many machines or fewer, which is refuse
 | Let a machine read several stores | Every read, the inventory and the pruning would need a second root |
 | **Link the files** | Chosen. Pieces never change and are checked as they are read, so an extra one harms no job, even one that is running |
 
-**Test.** `test_fewer_hosts_go_on_though_each_store_has_a_last_copy`.
+**Test.** `test_fewer_hosts_go_on_though_each_store_has_a_last_copy`. `test_a_stop_ends_the_wait_for_absent_machines` had left the absent machine's store in the shared folder, where it is now found, so it moves that store away.
 
 **Cost.** The links are made before the start is checked. So a job on fewer hosts that is then refused, as for another fingerprint, leaves them.

@@ -355,6 +355,15 @@ def test_the_name_of_a_moved_folder_is_free_without_its_first_machine(tmp_path: 
     assert [np.max(exported(tmp_path, folder)) for folder in ("old", "out")] == [20, 40]
 
 
+def test_a_branch_in_the_archive_at_the_same_step_does_not_lock_its_original_out(
+        tmp_path: Path) -> None:
+    options = "checkpoint_fingerprint=shot", "checkpoint_archive=archive"
+    for folder in "first", "second":
+        start(COUNTER, tmp_path, folder, 20, -1, *options)
+    assert "of step 20" in start(COUNTER, tmp_path, "first", 30, -1, *options).stderr
+    assert [np.max(exported(tmp_path, folder)) for folder in ("first", "second")] == [30, 20]
+
+
 def test_a_copy_on_wiped_disks_needs_a_copy_of_the_archive(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "out", 20, -1, "checkpoint_archive=archive")
     shutil.rmtree(tmp_path / "stores")

@@ -614,6 +614,8 @@ def test_a_stop_ends_the_wait_for_absent_machines(tmp_path: Path) -> None:
             os.kill(os.getpid(), signal.SIGTERM)
         run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))"""
     start(program, tmp_path, machines=3)
+    [absent] = tmp_path.glob("**/store-m2")
+    absent.rename(tmp_path / "on its own disk")
     assert "while waiting" in start(program, tmp_path, code=75).stderr
 
 

@@ -31,7 +31,16 @@ std::vector<SetId> Holdings::candidates() const {
     newest = std::max(newest, inventory->mark->saved);
   }
   for (const auto& [run, saved] : last_marks) all.insert(saved);
-  return best_first(all);
+  // Another job's checkpoint of the same step, such as a branch's in the archive, is no further.
+  std::set<SetId> foreign;
+  for (const SetId& id : all) {
+    if (!displaced_by(id).empty()) foreign.insert(id);
+  }
+  std::vector<SetId> order = best_first(all);
+  std::ranges::stable_sort(order, std::greater(), [&](const SetId& id) {
+    return std::pair(id.step, !foreign.contains(id));
+  });
+  return order;
 }
 
 std::vector<SetId> Holdings::checkpoints_of(std::uint64_t run) const {

@@ -1,4 +1,5 @@
 """A result gives way only to its own folder's next result, or to further steps."""
+import json
 import shutil
 import subprocess
 from pathlib import Path
@@ -7,7 +8,7 @@ import numpy as np
 import pytest
 
 from tests.checkpoint.folders import COUNTER, exported, files, fill_disks, sbx, start
-from tests.support.mpirun import needs_open_mpi
+from tests.support.mpirun import BUILD, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
 # It is dropped at the step that it is given, with the one before saved.
@@ -362,6 +363,28 @@ def test_a_branch_in_the_archive_at_the_same_step_does_not_lock_its_original_out
         start(COUNTER, tmp_path, folder, 20, -1, *options)
     assert "of step 20" in start(COUNTER, tmp_path, "first", 30, -1, *options).stderr
     assert [np.max(exported(tmp_path, folder)) for folder in ("first", "second")] == [30, 20]
+
+
+@pytest.mark.parametrize(("folder", "archive"), [("out", ""), ("out", "shared"), ("new", "shared")])
+def test_with_no_fingerprint_an_empty_folder_gets_no_earlier_result(
+        tmp_path: Path, folder: str, archive: str) -> None:
+    options = [f"checkpoint_archive={archive}"] if archive else []
+    start(COUNTER, tmp_path, "out", 20, -1, *options)
+    if folder == "out":
+        (tmp_path / "out").rename(tmp_path / "old")
+    before = files(tmp_path / "shared")
+    for last, said in (3, "fresh start"), (-1, "fresh start"), (-1, "of step 20"):
+        assert said in start(COUNTER, tmp_path, folder, 20, last, *options).stderr
+    assert files(tmp_path / "shared") == before
+
+
+def test_the_tools_know_a_reused_name_s_run_before_its_first_save(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "out", 20, -1, "checkpoint_fingerprint=first")
+    shutil.rmtree(tmp_path / "out")
+    start(COUNTER, tmp_path, "out", 20, 3, "checkpoint_fingerprint=next")
+    for stores in tmp_path / "stores", tmp_path:
+        listed = run([BUILD / "bin/sbx", "ls", stores, "--folder", tmp_path / "out", "--json"])
+        assert json.loads(listed.stdout)["checkpoints"] == []
 
 
 def test_a_copy_on_wiped_disks_needs_a_copy_of_the_archive(tmp_path: Path) -> None:

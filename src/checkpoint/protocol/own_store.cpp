@@ -99,6 +99,13 @@ bool has_archived(const StoresFound& seen) {
   return seen.archive && !seen.archive->manifests.empty();
 }
 
+/// With no fingerprint, nothing says that another folder's result is of this problem. Runs in turn
+/// cannot start anew one at a time.
+bool is_unnamed_result(const Settings& settings, const Manifest& manifest) {
+  return settings.shares_fingerprint && settings.stage_of(manifest).is_finished &&
+         manifest.summary.cut.is_empty();
+}
+
 /// For stores with no checkpoint: whether a folder that had the name before began another problem.
 bool meets_unsaved_namesake(const Cluster& cluster, const StoresFound& seen) {
   bool meets = false;
@@ -129,6 +136,10 @@ Task<Heir> as_namesake(const Cluster& cluster, const StoresFound& seen, std::uin
   const auto store = marker == cluster.names().end()
                          ? std::nullopt
                          : seen.machines[marker - cluster.names().begin()];
+  if (!cannot_go_on && is_unnamed_result(settings, *newest)) {
+    if (store && store->holds_run(run)) co_return Heir::to_nothing;
+    if (const bool is_shared = co_await shares_out(cluster); is_shared) co_return Heir::to_nothing;
+  }
   if (!store || !store->holds_run(run)) {
     const bool may_spoil = stage.request != settings.asking.request &&
                            (stage.is_finished || settings.is_too_lossy(*newest));
@@ -221,6 +232,11 @@ Task<bool> would_spoil_archive(const Cluster& cluster, const StoresFound& seen, 
   Lookup files(cluster, seen);
   const std::optional<Manifest> manifest = co_await files.fetch(archived);
   if (!manifest) co_return false;
+  if (settings.shares_stores && is_unnamed_result(settings, *manifest)) {
+    const std::string folder = settings.stage_of(*manifest).folder;
+    const bool has_folder = co_await is_copy(cluster, run, folder);
+    if (has_folder || settings.new_run) co_return true;
+  }
   co_return settings.is_too_lossy(*manifest);
 }
 

@@ -340,8 +340,15 @@ std::vector<StoredRun> Survey::of_folder(const Path& folder) const {
   const Path whole = normal_path(folder);
   const Path real = fs::weakly_canonical(whole);
   const Path out = real / kOutStoreName;
-  const auto mark =
-      fs::is_directory(out) ? Store(*posix_file_system(), out).inventory().mark : std::nullopt;
+  const Inventory signs =
+      fs::is_directory(out) ? Store(*posix_file_system(), out).inventory() : Inventory();
+  const auto& mark = signs.mark;
+  // Until the first save, only the folder's claim tells its run from an earlier one of the name.
+  const auto has_claimed = [&](const StoredRun& run) {
+    return run.ids.contains(signs.owner.run()) &&
+           (run.folders.contains(whole) || run.folders.contains(real));
+  };
+  if (!mark && signs.owner != Incarnation{}) narrow(has_claimed);
   const auto has_mark = [&](auto& run) { return run.ids.contains(mark->saved.incarnation.run()); };
   if (mark && !narrow(has_mark)) return {};
 
@@ -374,8 +381,8 @@ StoredRun Survey::only(const Path& folder) const {
   auto found = select(folder);
   if (found.size() == 1) return std::move(found.front());
   // A trial that went on from a run's archive is behind that run, and a restart would ignore it.
+  // Of archives alone, nothing says which is meant.
   const auto furthest = std::ranges::max_element(found, {}, &StoredRun::reach);
-  // But of two bare archives, either may be the one that is wanted.
   const auto is_bare = [](const StoredRun& run) {
     return std::ranges::all_of(run.roles,
                                [](auto& store) { return store.second == Role::archive; });

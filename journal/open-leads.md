@@ -3,7 +3,6 @@
 Models that tested or mended 0.4 read these in the code, or saw them once. No script shows them yet, so they are not among the README's known issues.
 
 **May lose data**
-- Under plain `mpirun` or `srun`, a run that needs over 60 s more to stop than one beside it loses its steps since the last save.
 - [The leads on stores](leads-on-stores.md) has those that were followed up, and two on the launcher that were not tried.
 - [The leads on the launcher](leads-on-the-launcher.md) has those that were followed up there.
 
@@ -19,7 +18,6 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - Under MPICH, a SIGUSR1 during a rank's start-up gave a segmentation fault, once.
 - An inversion that 0.3 had stopped was refused with "began from another state", once.
 - A machine that was idle while a finished shot was archived keeps its note that the archive is behind until its node ends, so that job's stop may give 70.
-- A damaged roster on an idle machine may never be mended.
 - Parked drafts stayed on a node that was killed and restarted, after its job had finished.
 
 **Costs**

@@ -1,6 +1,6 @@
 # A stop gave 75 though an array that was kept after a run's end was not archived
 
-A model read this in the code, and another reproduced it with the test below.
+A model read this in the code, and another reproduced it with the test below. A model that tested under load found it too. Scripts: `late_keep_not_archived`, `late_keep_stop_after_run`.
 
 **How it showed.** A shot finished and was archived. The archive then failed, and the program kept its image. The next job was stopped in an earlier shot, and gave 75.
 

@@ -28,6 +28,23 @@ PieceSet save_after(const Placement& placement, const PieceSet& parent) {
   return set;
 }
 
+TEST(Placement, ASpareIsNoPartnerOfItsNeighboursInTheList) {
+  constexpr int kMachines = 10;
+  for (int seat = 0; seat < kMachines; ++seat) {
+    std::vector<Machine> all = cluster_of(kMachines).machines();
+    for (int m = 0; m < kMachines; ++m) all[m].member = m == seat ? kMachines : m;
+    const Placement placement(all);
+    PieceSet set;
+    for (int save = 0; save < 2; ++save) {
+      set = save_after(placement, set);
+      for (const PieceEntry& piece : set.pieces) {
+        const int distance = std::abs(all[piece.holders[0]].member - all[piece.holders[1]].member);
+        EXPECT_GE(distance, kMachines / 2 - 1) << seat;
+      }
+    }
+  }
+}
+
 TEST(Placement, ACheckpointAndItsParentShareNoPartnersAndLoadMachinesAlike) {
   for (int machines = 4; machines <= 40; ++machines) {
     // Two racks of two have only four pairs that cross, so `Fallback` asks for third copies there.

@@ -387,6 +387,16 @@ def test_the_tools_know_a_reused_name_s_run_before_its_first_save(tmp_path: Path
         assert json.loads(listed.stdout)["checkpoints"] == []
 
 
+def test_the_first_run_can_be_removed_as_the_manual_says(tmp_path: Path) -> None:
+    for folder in "first", "second":
+        start(COUNTER, tmp_path, folder, 10, -1)
+    for store in (tmp_path / "stores").iterdir():
+        run(["rm", "-r", *(store / name
+                           for name in ("checkpoints", "drafts", "events.jsonl", "folders"))])
+    assert "of step 10" in start(COUNTER, tmp_path, "second", 20, -1).stderr
+    sbx("verify", tmp_path / "stores")
+
+
 def test_a_copy_on_wiped_disks_needs_a_copy_of_the_archive(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "out", 20, -1, "checkpoint_archive=archive")
     shutil.rmtree(tmp_path / "stores")

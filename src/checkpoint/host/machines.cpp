@@ -11,6 +11,7 @@
 #include "checkpoint/store/dealing.hpp"
 #include "comm/machines.hpp"
 #include "comm/wait.hpp"
+#include "pulse/pulse.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -18,7 +19,8 @@ namespace {
 struct Address {
   std::string machine;
   std::string rack;
-  static auto fields(auto& s) { return std::tie(s.machine, s.rack); }
+  int member = 0;
+  static auto fields(auto& s) { return std::tie(s.machine, s.rack, s.member); }
 };
 
 /// Every rank's bytes, one after the other, on rank 0. It goes up a binomial tree, because Open
@@ -93,8 +95,9 @@ std::vector<Deal> deals_for(const std::vector<Machine>& machines, const Environm
 }  // namespace
 
 std::vector<Machine> gather_machines(const comm::Communicator& comm) {
-  const Buffer all =
-      gather(comm, to_bytes(Address{comm::machine_name(), base::environment_text("SBX_RACK")}));
+  const Buffer all = gather(
+      comm,
+      to_bytes(Address{comm::machine_name(), base::environment_text("SBX_RACK"), pulse::member()}));
   std::vector<Machine> machines;
   std::map<std::string, std::size_t> numbers;
   base::ByteReader in(all, "list of machines");
@@ -102,7 +105,7 @@ std::vector<Machine> gather_machines(const comm::Communicator& comm) {
     Address address;
     Serial::read(in, address);
     const auto [entry, is_new] = numbers.try_emplace(address.machine, machines.size());
-    if (is_new) machines.push_back({address.machine, address.rack, {}});
+    if (is_new) machines.push_back({address.machine, address.rack, {}, address.member});
     machines[entry->second].ranks.push_back(rank);
   }
   return machines;

@@ -52,14 +52,15 @@ Placement::Placement(std::vector<Machine> machines)
   has_racks_ = rack_size.size() > 1;
 
   std::map<std::string, double> seen;
-  std::vector<double> angle;
-  for (int m = 0; m < std::ssize(machines_); ++m) {
+  std::vector<double> angle(machines_.size());
+  std::iota(ring_.begin(), ring_.end(), 0);
+  std::ranges::stable_sort(ring_, {}, [&](int m) { return machines_[m].member; });
+  for (const int m : ring_) {
     const Machine& machine = machines_[m];
-    angle.push_back((seen[machine.rack]++ + 0.5) / rack_size[machine.rack]);
+    angle[m] = (seen[machine.rack]++ + 0.5) / rack_size[machine.rack];
     machine_of_rank_.resize(std::max(rank_count(), machine.ranks.back() + 1));
     for (const int rank : machine.ranks) machine_of_rank_[rank] = m;
   }
-  std::iota(ring_.begin(), ring_.end(), 0);
   std::ranges::stable_sort(ring_, {}, [&](int m) { return std::tie(angle[m], machines_[m].rack); });
   for (int place = 0; place < std::ssize(ring_); ++place) place_on_ring_[ring_[place]] = place;
 }

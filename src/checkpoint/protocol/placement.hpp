@@ -14,6 +14,7 @@ struct Machine {
   std::string name;
   std::string rack;        ///< Empty if unknown.
   std::vector<int> ranks;  ///< Rising. The first keeps the machine's records and log.
+  int member = 0;  ///< Its place in a launcher's list, where a spare's is not that of its ranks.
 };
 
 /// The losses of two machines that a checkpoint's parent would not survive. A piece that lies on

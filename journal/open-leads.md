@@ -5,14 +5,10 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 **May lose data**
 - Under plain `mpirun` or `srun`, a run that needs over 60 s more to stop than one beside it loses its steps since the last save.
 - A stop may give 75 while a slow team has not yet reopened its unarchived run. The roster drops the archive's path before a later `keep` can fail to be archived.
-- A reader may pick one of two bare archives without asking.
 - [The leads on stores](leads-on-stores.md) has those that were followed up, and two on the launcher that were not tried.
 - [The leads on the launcher](leads-on-the-launcher.md) has those that were followed up there.
 
 **May answer wrongly**
-- On a cube, netCDF axes named `(j, i, k)` or `(n3, n2, n1)` are read as x, y, z. A lone array named `slowness` or `density` is taken for speeds.
-- A finished run that is given a `snapshot_bound` exits with 0, but stores no frame of its last step.
-- A new folder that asks for snapshots and adds steps to a run of 0.3 has only those that the run kept.
 - The audit of the traces has one draw of a drift, which can be far too low, though a search of 4,000 runs found none. [The leads on accuracy](leads-on-accuracy.md) has this, and those that were followed up.
 
 **May end or hang a sound job**

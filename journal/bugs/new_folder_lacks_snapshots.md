@@ -17,3 +17,17 @@ The first fix stored the latest start's text, so a run that took up snapshots ha
 **What is left.** A store of 0.3 or before does not say what it kept, and is followed as it used to be. Not following it broke `verify_old_series`.
 The exception is one that has no series and leaves no step to take: the new folder would then get no snapshot but the last. It starts from step 0, which costs one run.
 Test: `test_a_new_folder_gets_snapshots_that_a_finished_run_of_0_3_lacks`.
+
+**More steps after 0.3.** A model that read the code suspected the rest, and another reproduced it. 0.3 took 100 steps with no snapshots. A new folder
+asked for 160 steps and a snapshot every 40, got those of steps 120 and 160, and ended with 0.
+
+A run that has spent its budget of steps always has a snapshot of its last, if it took any. So one with no kept array and no series is now
+not followed either. The same test shows that, with `finished-0.3.tar.xz`.
+
+It stays open for a run of 0.3 that is short of its budget, or has snapshots of other steps: `new_folder_after_0_3_lacks_snapshots`. These options were weighed, and none was built:
+
+| Option | Why not |
+| --- | --- |
+| Follow no store of 0.3 if snapshots are asked for | Every job with snapshots and a new folder for each start would begin again at the upgrade |
+| Follow none that has kept nothing | So would a job that keeps only its last step, however far it is |
+| Compare the steps of the kept arrays | The library has only a text for what is wanted. `sbx-wave` knows the steps, but only after the restore, and no call lets a client start over |

@@ -71,6 +71,9 @@ std::optional<Visited> Saver::visited() {
     for (const Item& item : manifest->state().items) visited.restored.items.push_back(item.name);
     visited.has_more = visit.has_more();
     visited.has_series = !manifest->series.empty();
+    visited.has_kept_arrays =
+        std::ranges::any_of(std::span(manifest->sets).subspan(1),
+                            [](const PieceSet& set) { return is_clients(set.items[0].name); });
     visited.why_unfit = why_unfit(*manifest);
     for (std::size_t i = 0; i < summary.items.size(); ++i) {
       if (summary.items[i].max_error == 0) continue;

@@ -87,9 +87,10 @@ void Run::Impl::follow_another_folder() {
     std::string why = comm_.first_of(visited->why_unfit.empty() ? why_unsuited(totals, steps)
                                                                 : visited->why_unfit);
     // Earlier releases did not say what they kept. With no step to take, this folder would get
-    // none.
+    // none. A finished run that has nothing has kept nothing.
     if (why.empty() && totals.leeway.request.empty() && !visited->has_series &&
-        steps == last_step_ && !request_.results().empty())
+        (steps == last_step_ || (is_finished && !visited->has_kept_arrays)) &&
+        !request_.results().empty())
       why = "it may not have kept " + options_.checkpoint.results;
     if (why.empty() && stored && stored->place)
       why = comm_.first_of(why_incomplete(visited->restored));

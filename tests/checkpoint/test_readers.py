@@ -125,6 +125,19 @@ def test_archives_without_marks_are_told_apart(site: Path) -> None:
     assert "no run with" in sbx("export", "all/b", "--folder=all/a", "-o", "u.npy", code=64)
 
 
+def test_the_archives_of_a_run_and_its_branch_are_two_runs(site: Path) -> None:
+    def solve(out: str, steps: int) -> None:
+        solver.solve(site / "run.toml", site / out, [1, 1], stores_in(site / "new"), steps=steps,
+                     archive=str(site / "all" / out))
+
+    solve("original", 10)
+    shutil.copytree("original", "branch")
+    solve("branch", 20)
+    solve("original", 30)
+    assert "hold 2 runs" in sbx("export", "all", "-o", "u.npy", code=64)
+    assert exported_step("all", "--folder", "branch") == 20
+
+
 @pytest.mark.parametrize("lost", ["mark", "roster"])
 def test_an_archive_must_be_whole_by_itself(site: Path, lost: str) -> None:
     delete(site, f"out/archive/**/{lost}")

@@ -56,9 +56,11 @@ def test_it_resumes_on_other_ranks_and_again_after_that(release: Path, out: Path
     assert compare(out, raw, Medium.of(RUN)).violations() == []
 
 
-def test_a_new_folder_gets_snapshots_that_a_finished_run_of_0_3_lacks(tmp_path: Path) -> None:
-    """That run took 80 lossy steps of run.toml, with no snapshots."""
-    shutil.unpack_archive(HERE / "stores-0.3.tar.xz", tmp_path)
+@pytest.mark.parametrize("stores", ["stores-0.3.tar.xz", "finished-0.3.tar.xz"])
+def test_a_new_folder_gets_snapshots_that_a_finished_run_of_0_3_lacks(tmp_path: Path,
+                                                                      stores: str) -> None:
+    """Those runs took lossy steps of run.toml, with no snapshots: 80 of 160, and 60 of 60."""
+    shutil.unpack_archive(HERE / stores, tmp_path)
     film = solve(RUN, tmp_path / "film", [1, 1], [tmp_path / "a", tmp_path / "b"], steps=80,
                  compress="always", snapshot_every_steps=40)
     assert summary(film)["snapshot_steps"] == [40, 80]

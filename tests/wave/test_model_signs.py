@@ -151,6 +151,12 @@ READ: dict[str, tuple[Writer, Keys]] = {
                            lon=("x y", X[..., 0] / 7e4, {})), {}),
     "linked_grid.h5": (beside(h5({"vp": UP, "grid": h5py.ExternalLink("axes", "/")}),
                               axes=h5({"z": ELEVATION})), {}),
+    "counted.nc": (nc(vp=("i j k", V, {})), {}),
+    "numbered.nc": (nc(vp=("dim_9 dim_10 dim_11", V, {})), {}),
+    "phony.nc": (nc(vp=("phony_dim_1 phony_dim_2 phony_dim_0", V, {})), {}),
+    "any_name.h5": (h5({"marmousi": V}), {}),
+    "acoustic.h5": (h5({"constant_density/vp": V}, long_name="1 / slowness"), {}),
+    "speed_by_units.h5": (h5({"constant_density": V}, units="m/s"), {}),
     "water.h5": (written(np.s_[:]), {}),
     "chunks.h5": (written(np.s_[:], chunks=(3, 3, 3), compression="gzip"), {}),
     "tiles.h5": (beside(HALVES, west=h5({"vp": V[:4]}), east=h5({"vp": V[4:]})), {}),
@@ -171,6 +177,8 @@ SETTLED: dict[str, tuple[Writer, str, Keys]] = {
     "described.h5": (h5({"vp": V.T, "@comment": "stored as (nz, ny, nx)"}), "comment", ZYX),
     "cube.mat": (h5({"vp": V.T}, **MATLAB), "MATLAB", ZYX),
     "foreign.nc": (nc(vp=("tiefe nord ost", V.T, {})), "tiefe", ZYX),
+    "rows_first.nc": (nc(vp=("j i k", V.swapaxes(0, 1), {})), '"j", "i"', {"axes": "yxz"}),
+    "counted_down.nc": (nc(vp=("n3 n2 n1", V.T, {})), "n3", ZYX),
     "copied.h5": (copied, "(lost)", ZYX),
     "step.h5": (h5({"vp": V}, dz=10), "dz", ANY_SPACING),
     "step_in_feet.h5": (h5({"vp": V}, dx_ft=20), "dx_ft", ANY_SPACING),
@@ -281,6 +289,17 @@ def test_the_keys_that_a_refusal_names_settle_it(tmp_path: Path, truth: bytes, n
     assert code == BAD_INPUT and cause in errors
     assert any(f"model.{key}" in errors for key in keys)
     assert traces(tmp_path, model | keys) == truth
+
+
+@pytest.mark.parametrize("path, about", [
+    ("slowness", {}), ("velocity_model/rho", {}), ("density/values", {}),
+    ("Band1", {"long_name": "Bulk density"})])
+def test_a_lone_array_of_another_property_must_be_named(tmp_path: Path, truth: bytes, path: str,
+                                                        about: Keys) -> None:
+    h5({path: V}, **about)(tmp_path / "rock.h5")
+    code, errors = run(tmp_path, {"file": "rock.h5"})
+    assert code == BAD_INPUT and f'model.dataset = "/{path}"' in errors
+    assert traces(tmp_path, {"file": "rock.h5", "dataset": f"/{path}"}) == truth
 
 
 @pytest.mark.parametrize("name", LACKING)

@@ -245,6 +245,17 @@ def test_a_finished_run_that_is_asked_for_snapshots_writes_the_last(tmp_path: Pa
         (out / "state_130.npy").unlink()
 
 
+def test_a_finished_run_that_is_given_a_bound_stores_its_last_frame(tmp_path: Path) -> None:
+    run = write_run(tmp_path, small_shot(**SAVING))
+    out = solve(run, tmp_path / "out", [1, 1])
+    truth = exact_outputs(out)
+    for ranks in ([2, 1], [1, 1]):
+        solve(run, out, ranks, snapshot_bound=0)
+        subprocess.run(["sbx", "export", out, "--item=u", "--out", tmp_path / "u.npy"], check=True)
+        assert np.array_equal(np.load(tmp_path / "u.npy"), np.load(out / "state_130.npy")[:1])
+        assert exact_outputs(out) == truth and summary(out)["snapshot_steps"] == [50, 100, 130]
+
+
 def test_a_failure_on_one_rank_ends_the_job(tmp_path: Path) -> None:
     (tmp_path / "out/state_50.npy/in the way").mkdir(parents=True)
     run = write_run(tmp_path, small_shot(snapshot_every_steps=50))

@@ -106,6 +106,23 @@ std::vector<const Variable*> data_of_rank(const Contents& contents, std::size_t 
   return found;
 }
 
+/// The first of its name, its descriptions and its groups to speak of a property decides.
+bool is_another_property(const Variable& array) {
+  if (m_per_s_in(array.text("units"))) return false;
+  for (const auto& text :
+       {array.name(), array.text("standard_name"), array.text("long_name"), array.path}) {
+    const auto words = words_of(text);
+    if (has_word(words, "slowness(es)?")) return true;
+    if (has_word(words, "[vc]p?|vel|velocit(y|ies)|(sound|wave)?speeds?")) return false;
+    if (has_word(words,
+                 "slow|dens(ity|ities)?|rhob?|impedance|modulus|q[ps]?|attenuation|"
+                 "epsilon|porosity|reflectivity|temperature|salinity|pressure")) {
+      return true;
+    }
+  }
+  return false;
+}
+
 /// A writer's own fill value is often the speed of water. So it passes as a cover from the top, and
 /// is taken for a gap beneath another speed or at the bottom. `box` starts a plane above its part.
 void refuse_fill(const FileModel& model, const Index3& grid, const Box& box,
@@ -167,7 +184,12 @@ const Variable& choose_speeds(const FileModel& model, const Contents& contents) 
         "{} has no 3D or 2D dataset; a model has no time axis, and a link needs its file",
         model.path.string());
   }
-  if (found.size() == 1 && model.dataset.empty()) return *found.front();
+  if (found.size() == 1 && model.dataset.empty()) {
+    if (!is_another_property(*found.front())) return *found.front();
+    throw bad_input(
+        R"({}: its only array is described as something other than a speed; if it does hold speeds, set model.dataset = "{}")",
+        model.path.string(), found.front()->path);
+  }
   std::vector<std::string> paths(found.size());
   std::ranges::transform(found, paths.begin(), &Variable::path);
   throw bad_input("{}: set model.dataset to one of its {}D datasets: {}", model.path.string(),

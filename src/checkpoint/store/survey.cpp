@@ -374,13 +374,16 @@ StoredRun Survey::only(const Path& folder) const {
   auto found = select(folder);
   if (found.size() == 1) return std::move(found.front());
   // A trial that went on from a run's archive is behind that run, and a restart would ignore it.
+  // Of archives alone, nothing says which is meant.
   const auto furthest = std::ranges::max_element(found, {}, &StoredRun::reach);
-  const auto is_its_trial = [&](const StoredRun& run) {
-    const auto is_archive = [](const auto& store) { return store.second == Role::archive; };
-    return run.reach < furthest->reach && share(run.writers, furthest->ids) &&
-           std::ranges::all_of(run.roles, is_archive);
+  const auto is_bare = [](const StoredRun& run) {
+    return std::ranges::all_of(run.roles,
+                               [](auto& store) { return store.second == Role::archive; });
   };
-  if (std::ranges::count_if(found, is_its_trial) + 1 == std::ssize(found))
+  const auto is_its_trial = [&](const StoredRun& run) {
+    return run.reach < furthest->reach && share(run.writers, furthest->ids) && is_bare(run);
+  };
+  if (!is_bare(*furthest) && std::ranges::count_if(found, is_its_trial) + 1 == std::ssize(found))
     return std::move(*furthest);
   throw Error(
       Exit::bad_input,

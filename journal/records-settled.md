@@ -26,8 +26,8 @@ The journal, the manual and the tests of 0.3 left 52 matters open. A model went 
 | 18 | Traffic is not authenticated or encrypted | Known |
 | 19 | `MPI_Alltoall_c` under the preload library | [Mended](bugs/preload-ranks-part-ways.md): `test_ranks_may_make_one_call_in_different_ways[counts]`, which needs MPI 4 |
 | 20 | Blocking between `start` and `finish` | Known, and [no fix was found](bugs/blocks_between_start_and_finish.md) |
-| 21 | Hangs that are never restarted | [Mended](bugs/hang_with_logging_helper.md) for a helper that logs; its script passes. A busy loop or a polling wait outside a `Run` is known |
-| 22 | A cut of the ranks' traffic alone | [Mended](bugs/firewall_on_one_machine.md); its script passes. A firewall that rejects is known |
+| 21 | Hangs that are never restarted | [Mended](bugs/hang_with_logging_helper.md) for a helper that logs; its script passes. A busy loop or a polling wait outside a `Run` is known: `busy_loop_outside_a_run` |
+| 22 | A cut of the ranks' traffic alone | [Mended](bugs/firewall_on_one_machine.md); its script passes. A firewall that rejects new connections is known: `firewall_rejects_the_ranks` |
 | 23 | Three sick machines in turn | [Mended](bugs/three_sick_in_turn.md); its script passes |
 | 24 | New folders at each start; unnamed shots | [Mended](bugs/progress_of_several_runs.md); both scripts pass. Two runs a start were [mended later](bugs/progress_by_results.md) |
 | 25 | `supervise` and work on other hosts | Known: `work_on_another_host` |
@@ -35,7 +35,7 @@ The journal, the manual and the tests of 0.3 left 52 matters open. A model went 
 | 27 | A disk that is full at the start | [Mended](bugs/archive-not-mended.md); `full_at_the_start` passes |
 | 28 | Requests in flight at `MPI_Finalize`; the thread level | No harm in 33 runs (earlier). The manual asks to destroy the `Run` first, and sbx's own threads never call MPI |
 | 29 | A node vanished under packet loss | Not seen in 40 spells of loss (earlier) |
-| 30 | An error on only some ranks | [Mended](bugs/error_on_one_rank.md); its script passes. Going on with the same `Run` is known |
+| 30 | An error on only some ranks | [Mended](bugs/error_on_one_rank.md); its script passes. Going on with the same `Run` is known: `run_used_after_an_error` |
 | 31 | A run file that needs 2 GB to parse | [Mended](bugs/run_file_edit_reaches_restart.md): it is refused. `run_file_memory` passes |
 | 32 | Every rank, or only rank 0, reports the energy | Does not happen: `total_energy` and `energy_on_rank0` pass |
 | 33 | An output or a dummy that is a copy | Mended for [Python](bugs/bindings-dropped-data.md) and [Fortran](bugs/fortran-copies.md); both scripts pass. A small component is known: `fortran_component_is_a_copy` |

@@ -216,6 +216,18 @@ TEST(VoteFile, Version4KeepsEverything) {
   EXPECT_EQ(record.proposal.ending.exit_code, 3);
 }
 
+TEST(VoteFile, Version5KeepsEverything) {
+  const Record record = record_of_version(5);
+  EXPECT_EQ(record.view.round, 8);
+  EXPECT_EQ(record.view.best.runs, 2);
+  EXPECT_EQ(record.view.best.saving_run, record.view.best.run);
+  EXPECT_EQ(record.view.best.saving_step, 20);
+  EXPECT_EQ(record.view.best.result, 0xd33d554377d27262);
+  EXPECT_EQ(record.view.drained.size(), 1);
+  EXPECT_EQ(record.ending.exit_code, 3);
+  EXPECT_EQ(record.common_command, 0xea79f7c2e5bd4b90);
+}
+
 TEST(Position, ATeamWithFewerRunsIsFurtherByItsSaves) {
   const auto beside_a_finished_team = [](std::int64_t saved) {
     Position all{.runs = 1, .run = 5, .step = saved, .saving_run = 5, .saving_step = saved};

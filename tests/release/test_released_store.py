@@ -1,4 +1,4 @@
-"""A store that sbx-wave 0.1 or 0.2 wrote resumes, with its traces, energies and snapshot.
+"""A store that sbx-wave 0.1, 0.2 or 0.4 wrote resumes, with its traces, energies and snapshot.
 
 Each was made from run.toml on two machines: 40 steps on 2 and 1 ranks, and then up to step 90 on
 one rank each, so the traces lie in several segments. traces.npy is what that start wrote.
@@ -21,7 +21,7 @@ HERE = Path(__file__).parent
 RUN = HERE / "run.toml"
 
 
-@pytest.fixture(params=[HERE, HERE / "v02"], ids=["0.1", "0.2"])
+@pytest.fixture(params=[HERE, HERE / "v02", HERE / "v04"], ids=["0.1", "0.2", "0.4"])
 def release(request: pytest.FixtureRequest) -> Path:
     return Path(request.param)
 
@@ -40,7 +40,7 @@ def test_an_exact_start_takes_its_lossy_steps_again(out: Path) -> None:
 
 
 def test_it_resumes_on_other_ranks_and_again_after_that(release: Path, out: Path) -> None:
-    given_up = 0 if release == HERE else 40
+    given_up = 40 if release.name == "v02" else 0
     solve(RUN, out, [2, 3], steps=120, compress="always")
     assert (summary(out)["first_step"], summary(out)["steps_given_up"]) == (90, given_up)
     solve(RUN, out, [1, 2], compress="always")

@@ -28,6 +28,7 @@ HILL = np.zeros((N, N, 1))
 HILL[3, 4] = 15
 Writer = Callable[[Path], object]
 BOTTOM, ZYX = {"z_starts_at": "bottom"}, {"axes": "zyx"}
+TOP = {"z_starts_at": "top"}
 AS_STORED = {"units": "m/s"}
 ANY_SPACING, ANY_GAPS = {"spacing": "ignored"}, {"gaps": "ignored"}
 
@@ -110,6 +111,11 @@ def segy(fields: Callable[[int, int], dict[int, int]]) -> Writer:
     return write
 
 
+def described(values: Array, z: Array, text: str) -> Writer:
+    return nc(vp=("x y z", values, {}), z=("z", z, {"long_name": text}))
+
+
+PROSE = "A model of the survey, from the third pass of tomography, smoothed and merged. " * 40
 CRUST = nc(vp=("z y x", UP.T, {}), z=("z", AT, {"positive": "up"}))
 WRAPPED = (179.9 + AT / 1000 + 180) % 360 - 180
 MATLAB = {"MATLAB_class": np.bytes_("double")}
@@ -157,6 +163,10 @@ READ: dict[str, tuple[Writer, Keys]] = {
     "any_name.h5": (h5({"marmousi": V}), {}),
     "acoustic.h5": (h5({"constant_density/vp": V}, long_name="1 / slowness"), {}),
     "speed_by_units.h5": (h5({"constant_density": V}, units="m/s"), {}),
+    "long_notes.h5": (h5({"vp": V, "@history": PROSE * 20, "@blob": "Ab" * 9999 + "b" * 99999},
+                         description=PROSE + "Values are in m/s; dz = 20"), {}),
+    "over_base.nc": (described(UP, AT, "Model level height above the base"), {}),
+    "under_ground.nc": (described(UP, ELEVATION, "offset from the ground elevation"), {}),
     "water.h5": (written(np.s_[:]), {}),
     "chunks.h5": (written(np.s_[:], chunks=(3, 3, 3), compression="gzip"), {}),
     "tiles.h5": (beside(HALVES, west=h5({"vp": V[:4]}), east=h5({"vp": V[4:]})), {}),
@@ -167,6 +177,14 @@ READ: dict[str, tuple[Writer, Keys]] = {
 # What the message names, and the keys that settle it.
 SETTLED: dict[str, tuple[Writer, str, Keys]] = {
     "height_from_0.nc": (nc(vp=("z y x", UP.T, {}), z=("z", AT, {})), "speeds fall", BOTTOM),
+    "under_datum.nc": (described(V, AT, "distance below ground elevation"), "z runs", TOP),
+    "cell_height.nc": (described(V, AT, "cell centres; cell height 20 m"), "z runs", TOP),
+    "high_datum.nc": (described(V, AT, "from the datum, 350 m above sea level"), "z runs", TOP),
+    "height_below.nc": (described(V, AT, "height below datum"), "z runs", TOP),
+    "over_depth.nc": (described(UP, AT, "distance up from the greatest depth"), "z runs", BOTTOM),
+    "late_unit.h5": (h5({"vp": V}, description=PROSE + "Values are in ft/s"), "description",
+                     AS_STORED),
+    "late_step.h5": (h5({"vp": V}, description=PROSE + "dz = 10"), "dz", ANY_SPACING),
     "packed_beside.h5": (h5({"vp": V, "scale_factor": 2.0}), "scale_factor", AS_STORED),
     "packed_oddly.h5": (h5({"vp": V}, ScaleFactor=2.0), "ScaleFactor", AS_STORED),
     "offset.h5": (h5({"vp": V.astype("u2"), "@offset": 1000}), "offset", AS_STORED),

@@ -9,25 +9,41 @@
 #include <string>
 
 namespace wave {
+namespace {
+
+/// A file may have thousands of variables to ask about.
+const std::regex& compiled(const std::string& pattern) {
+  thread_local std::map<std::string, std::regex> all;
+  return all.try_emplace(pattern, pattern, std::regex::icase).first->second;
+}
+
+}  // namespace
 
 bool matches(std::string_view text, const std::string& pattern) {
   constexpr std::size_t kLongest = 256;  // std::regex recurses for each character.
-  // A file may have thousands of variables to ask about.
-  thread_local std::map<std::string, std::regex> compiled;
-  const std::regex& regex = compiled.try_emplace(pattern, pattern, std::regex::icase).first->second;
-  return text.size() <= kLongest && std::regex_match(text.begin(), text.end(), regex);
+  return text.size() <= kLongest && std::regex_match(text.begin(), text.end(), compiled(pattern));
 }
 
 std::string words_of(const std::string& text) {
-  static const std::regex kHump("([a-z])([A-Z])");
-  static const std::regex kBetween("[^A-Za-z]+");
-  constexpr std::size_t kLongest = 170;
-  return std::regex_replace(std::regex_replace(text.substr(0, kLongest), kHump, "$1 $2"), kBetween,
-                            " ");
+  constexpr int kLongestWord = 64;  // A search recurses for each character that it matches.
+  std::string words;
+  int length = 0;
+  bool follows_lower = false;
+  for (const char each : text) {
+    const bool is_lower = each >= 'a' && each <= 'z';
+    const bool is_upper = each >= 'A' && each <= 'Z';
+    if (!is_lower && (!is_upper || follows_lower)) {
+      if (!words.ends_with(' ')) words += ' ';
+      length = 0;
+    }
+    if ((is_lower || is_upper) && ++length <= kLongestWord) words += each;
+    follows_lower = is_lower;
+  }
+  return words;
 }
 
 bool has_word(const std::string& words, const std::string& pattern) {
-  return matches(words, "(.* )?(" + pattern + ")( .*)?");
+  return std::regex_search(words, compiled("(^| )(" + pattern + ")( |$)"));
 }
 
 bool is_length(double stated, double length_m, std::optional<double> unit_m, double slack) {

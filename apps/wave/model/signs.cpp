@@ -8,6 +8,7 @@
 #include <regex>
 #include <set>
 #include <sstream>
+#include <utility>
 
 namespace wave {
 namespace {
@@ -34,17 +35,17 @@ struct Sign {
 
 /// A text may itself hold numbers, or keys and values as JSON does.
 void add_text(const std::string& name, const std::string& text, std::vector<Sign>& signs) {
-  constexpr std::size_t kLongest = 2000;  // std::regex recurses for each character.
-  static const std::regex kPair(R"((\w+)["']? *[:=] *([\[(][^\])]*|[^,;}\n]*))");
+  // std::regex recurses for each character that it matches.
+  static const std::regex kPair(
+      R"(\b(\w{1,80})["']? {0,80}[:=] {0,80}([\[(][^\])]{0,1000}|[^,;}\n]{0,1000}))");
   static const std::regex kMarks(R"([,()\[\]"'])");
   const auto add = [&](const std::string& key, const std::string& value) {
     Sign& sign = signs.emplace_back(Sign{key, {}, std::regex_replace(value, kMarks, " ")});
     std::istringstream list(sign.text);
     for (double number = 0; list >> number;) sign.numbers.push_back(number);
   };
-  const auto head = text.substr(0, kLongest);
-  add(name, head);
-  for (std::sregex_iterator pair(head.begin(), head.end(), kPair), end; pair != end; ++pair) {
+  add(name, text);
+  for (std::sregex_iterator pair(text.begin(), text.end(), kPair), end; pair != end; ++pair) {
     add(pair->str(1), pair->str(2));
   }
 }
@@ -292,6 +293,7 @@ void refuse_signs(const FileModel& model, const Problem& problem, const Contents
   const auto signs = signs_in(model, contents, speeds);
   if (gainsays_unit({"", {}, speeds.name()}, speeds))
     doubt(model, fmt::format("{:.80} may name its unit", speeds.name()), kUnits);
+  std::array<bool, 3> is_length_checked{};
   for (const Sign& sign : signs) {
     unsigned doubts = gainsays_packing(sign, speeds) || gainsays_unit(sign, speeds) ? kUnits : 0;
     if (open.order && gainsays_order(sign, speeds, order)) doubts |= kOrder;
@@ -302,7 +304,7 @@ void refuse_signs(const FileModel& model, const Problem& problem, const Contents
         doubts |= kSpacing | (std::ranges::min(sign.numbers) < 0 ? end_of(axis) : 0);
       }
       if (sign.is_called(kFarEnd) && !sign.numbers.empty() &&
-          gainsays_length(signs, problem, axis)) {
+          !std::exchange(is_length_checked[axis], true) && gainsays_length(signs, problem, axis)) {
         doubts |= kSpacing;
       }
       if (gainsays_end(sign, axis)) doubts |= end_of(axis);

@@ -8,6 +8,11 @@
 namespace wave {
 namespace {
 
+constexpr auto kHeights = "z?elev(ation)?s?|heights?|hgt|alt(itude)?s?|radi(us|i)";
+constexpr auto kDepths = "z?depths?|tvd(ss)?";
+constexpr auto kUpward = "z?up(wards?)?|above|m?am?sl|agl|bottom (to )?top";
+constexpr auto kDownward = "z?down(wards?)?|below|m?bsl";
+
 /// Where a coordinate rises, by all that was heard of it.
 struct Sense {
   bool up = false;
@@ -43,20 +48,28 @@ std::vector<std::string> descriptions_of(const Variable& coordinate) {
 /// What the quantity is. Lesser words count only without these, as in "depth above the Moho".
 Sense by_quantity(const Variable& coordinate) {
   Sense sense;
-  for (const auto& words : descriptions_of(coordinate)) {
-    sense.hear(words, "z?elev(ation)?s?|heights?|hgt|alt(itude)?s?|radi(us|i)",
-               "z?depths?|tvd(ss)?");
-  }
+  for (const auto& words : descriptions_of(coordinate)) sense.hear(words, kHeights, kDepths);
   return sense;
 }
 
 Sense by_lesser_words(const Variable& coordinate) {
   Sense sense;
-  for (const auto& words : descriptions_of(coordinate)) {
-    sense.hear(words, "z?up(wards?)?|above|m?am?sl|agl|bottom (to )?top",
-               "z?down(wards?)?|below|m?bsl");
-  }
+  for (const auto& words : descriptions_of(coordinate)) sense.hear(words, kUpward, kDownward);
   return sense;
+}
+
+/// Whether its name has such a word, or a description begins with one. Later in a description it
+/// may be the datum's or a cell's, as in "distance below ground elevation".
+bool is_called(const Variable& coordinate, const std::string& pattern) {
+  constexpr auto kBefore =
+      "z|vertical|coord(inate)?s?|axis|model|level|grid|nodes?|distance|position|k?m|met(er|re)s|"
+      "geo(potential|metric)|ellipsoid(al)?|orthometric|true|absolute|the|is|in";
+  constexpr std::size_t kHead = 120;
+  const auto all = descriptions_of(coordinate);
+  return has_word(all.front(), pattern) || std::ranges::any_of(all, [&](const std::string& words) {
+           return matches(words.substr(0, kHead),
+                          fmt::format(" ?(({}) )*({})( .*)?", kBefore, pattern));
+         });
 }
 
 Sense by_statement(const FileModel& model, const Variable& coordinate, const Variable& speeds,
@@ -108,12 +121,17 @@ bool starts_at_bottom(const FileModel& model, const Variable& coordinate,
   // A plain z that starts far from 0 is as likely the height of a site as a depth.
   const double step = (most - least) / std::max<double>(std::ssize(values) - 1, 1);
   const bool starts_at_surface = least >= 0 && least <= 1.01 * step;
+  const Sense lesser = by_lesser_words(coordinate);
   if (stated.is_heard()) {
     const bool is_gainsaid = stated.up ? named.down && !named.up : named.up && !named.down;
     if (!is_gainsaid || stated.up == looks_up) return falls != stated.up;
-  } else if (named.up || (most <= 0 && (is_plain || named.down))) {
+  } else if (named.up) {
+    const bool is_height = is_called(coordinate, fmt::format("{}|{}", kHeights, kUpward));
+    if (looks_up || (is_height && !lesser.down)) return !falls;
+  } else if (most <= 0 && (is_plain || named.down)) {
     return !falls;
-  } else if (named.down ? !looks_up : starts_at_surface && is_plain) {
+  } else if (named.down ? !looks_up && (!lesser.up || is_called(coordinate, kDepths))
+                        : starts_at_surface && is_plain) {
     if (!named.down) model.presumes_depth(name);
     return falls;
   }

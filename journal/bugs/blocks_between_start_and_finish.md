@@ -13,3 +13,6 @@ A model went through the ways out by reading, and built none. Rank 1 can finish 
 | Intercept MPI's blocking calls | The library would clash with profilers, and work only if linked ahead of MPI |
 | `start` waits until its part is done | It would be collective. A rank that starts, and then sends what another needs before its own `start`, works today and would hang |
 | `start` codes and posts everything, and `finish` leaves its sends in flight | It holds a copy of the array for each plan in flight, against the memory that is promised, and drops the pacing. A relaying rank would still have to forward what arrives later. No rank knows whether another will block, so every plan would lose the relay |
+
+A second model ran the script again, which still hangs, and looked for a hook in MPI's own progress. It built nothing either. Open MPI 4.1 exports
+`opal_progress_register`, which is internal, and Debian's MPICH exports no such call. sbx's work may wait and throw, and could do neither inside the client's MPI call.

@@ -66,6 +66,7 @@ void Run::Impl::follow_another_folder() {
   };
   checkpoint::Asking asking{request_.text(), is_too_lossy, is_of_this_command};
   if (driver_ == run::Driver::sbx) asking.most_steps = last_step_;
+  asking.results = request_.results();
   checkpointer_.ask_for(asking);
   spare_running_job();
   if (!checks_.may_follow()) return;

@@ -124,6 +124,36 @@ def test_a_new_folder_gets_snapshots_that_the_stores_run_did_not_keep(tmp_path: 
     assert summary(film)["snapshot_steps"] == [50, 100, 130]
 
 
+@pytest.mark.parametrize("name, is_archived", [("out", False), ("out", True), ("film", True)])
+def test_nor_does_an_old_name_or_an_archive_cost_it_snapshots(tmp_path: Path, name: str,
+                                                              is_archived: bool) -> None:
+    archive = {"archive": str(tmp_path / "archive")} if is_archived else {}
+    run = write_run(tmp_path, small_shot(**SAVING, **archive))
+    stores = stores_in(tmp_path, "ab")
+    first = solve(run, tmp_path / "out", [1, 1], stores, steps=60, snapshot_every_steps=0)
+    if name == "out":
+        first = first.rename(tmp_path / "moved")
+    solve(run, tmp_path / name, [1, 1], stores, steps=70)
+    film = summary(solve(run, tmp_path / name, [1, 1], stores))
+    assert (film["first_step"], film["snapshot_steps"]) == (70, [50, 70, 100, 130])
+    assert summary(solve(run, first, [1, 1], stores, snapshot_every_steps=0))["first_step"] == 60
+
+
+def test_another_runs_archive_fences_no_start_by_its_number(tmp_path: Path) -> None:
+    run = write_run(tmp_path, small_shot(**SAVING, archive=str(tmp_path / "archive")))
+    stores = stores_in(tmp_path, "ab")
+    for steps in (60, 130):
+        solve(run, tmp_path / "lossy", [1, 1], stores, steps=steps, compress="always")
+    assert "archive of its own" in wait(start(run, tmp_path / "exact", [1, 1], stores))
+
+
+def test_an_archive_that_is_all_that_is_left_resumes_with_other_snapshots(tmp_path: Path) -> None:
+    run = write_run(tmp_path, small_shot(**SAVING, archive=str(tmp_path / "archive")))
+    shutil.rmtree(solve(run, tmp_path / "out", [1, 1], stores_in(tmp_path, "ab"), steps=60))
+    out = solve(run, tmp_path / "out", [1, 1], stores_in(tmp_path, "cd"), snapshot_every_steps=99)
+    assert (summary(out)["first_step"], summary(out)["snapshot_steps"]) == (60, [50, 60, 99, 130])
+
+
 def test_a_trial_in_the_archive_does_not_hide_the_run_that_is_further(tmp_path: Path) -> None:
     run = write_run(tmp_path, small_shot(**SAVING))
     stores, archive = stores_in(tmp_path, "ab"), str(tmp_path / "archive")

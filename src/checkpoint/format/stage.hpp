@@ -41,6 +41,12 @@ struct Asking {
   Test is_of_this_command{};  ///< The same program and arguments saved it.
   /// A checkpoint with more steps is refused.
   std::int64_t most_steps = std::numeric_limits<std::int64_t>::max();
+  std::string results{};  ///< The end of `request` that says what the steps are to keep.
+
+  /// Whether the start that saved it asked for something else. Those before 0.4 did not say.
+  [[nodiscard]] bool wants_other_results(const Stage& stage) const {
+    return !stage.request.empty() && !stage.request.ends_with(results);
+  }
 };
 
 }  // namespace sbx::checkpoint

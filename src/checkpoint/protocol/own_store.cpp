@@ -119,6 +119,7 @@ Task<Heir> as_namesake(const Cluster& cluster, const StoresFound& seen, std::uin
   if (cannot_go_on && (!seen.archive || seen.archive->manifests.empty()))
     co_return Heir::to_nothing;
   const bool is_next = co_await is_next_job(cluster, seen, *newest);
+  if (settings.asking.wants_other_results(stage)) co_return Heir::to_nothing;
   co_return is_next ? Heir::to_store : Heir::to_branch;
 }
 
@@ -127,8 +128,8 @@ Task<Heir> as_namesake(const Cluster& cluster, const StoresFound& seen, std::uin
 Task<StoresFound> found_new_run(Cluster& cluster, Incarnation last) {
   cluster.set_follows(true);
   cluster.world().say(
-      "an earlier folder of this name had another problem or more steps, so this run gets a store "
-      "of its own");
+      "an earlier folder of this name had another problem, more steps or other results, so this "
+      "run gets a store of its own");
   const auto is_in_use = [&](const auto& store) {
     return store && (!store->manifests.empty() ||
                      (store->start && store->start->fingerprint != cluster.settings().fingerprint));
@@ -199,7 +200,12 @@ Task<bool> would_spoil_archive(const Cluster& cluster, const StoresFound& seen, 
   Lookup files(cluster, seen);
   const std::optional<Manifest> manifest = co_await files.fetch(archived);
   if (!manifest) co_return false;
-  co_return settings.is_too_lossy(*manifest);
+  if (settings.is_too_lossy(*manifest)) co_return true;
+  const Stage stage = settings.stage_of(*manifest);
+  if (!settings.shares_stores || !settings.asking.wants_other_results(stage)) co_return false;
+  // If the archive is all that is left of that run, this start is its resume.
+  if (has_own_run || settings.new_run) co_return true;
+  co_return co_await is_copy(cluster, run, stage.folder);
 }
 
 /// Whether a store under the folder's name is of a folder that had the name before, though this

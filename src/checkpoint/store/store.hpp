@@ -119,6 +119,8 @@ class Store {
   /// The latest incarnation to have claimed it.
   std::optional<Incarnation> owner() const;
   Inventory inventory() const;
+  /// The same as one with no incarnation sees it, which no owner can fence.
+  Inventory as_stranger() const { return Store(*files_, root_).inventory(); }
   /// At most `count` bytes.
   Buffer read(const std::string& name, std::int64_t offset, std::int64_t count) const;
   Buffer read_record(const std::string& name) const;

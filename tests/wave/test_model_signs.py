@@ -28,6 +28,7 @@ HILL = np.zeros((N, N, 1))
 HILL[3, 4] = 15
 Writer = Callable[[Path], object]
 BOTTOM, ZYX = {"z_starts_at": "bottom"}, {"axes": "zyx"}
+TOP = {"z_starts_at": "top"}
 AS_STORED = {"units": "m/s"}
 ANY_SPACING, ANY_GAPS = {"spacing": "ignored"}, {"gaps": "ignored"}
 
@@ -110,6 +111,11 @@ def segy(fields: Callable[[int, int], dict[int, int]]) -> Writer:
     return write
 
 
+def described(values: Array, z: Array, text: str) -> Writer:
+    return nc(vp=("x y z", values, {}), z=("z", z, {"long_name": text}))
+
+
+PROSE = "A model of the survey, from the third pass of tomography, smoothed and merged. " * 40
 CRUST = nc(vp=("z y x", UP.T, {}), z=("z", AT, {"positive": "up"}))
 WRAPPED = (179.9 + AT / 1000 + 180) % 360 - 180
 MATLAB = {"MATLAB_class": np.bytes_("double")}
@@ -151,6 +157,16 @@ READ: dict[str, tuple[Writer, Keys]] = {
                            lon=("x y", X[..., 0] / 7e4, {})), {}),
     "linked_grid.h5": (beside(h5({"vp": UP, "grid": h5py.ExternalLink("axes", "/")}),
                               axes=h5({"z": ELEVATION})), {}),
+    "counted.nc": (nc(vp=("i j k", V, {})), {}),
+    "numbered.nc": (nc(vp=("dim_9 dim_10 dim_11", V, {})), {}),
+    "phony.nc": (nc(vp=("phony_dim_1 phony_dim_2 phony_dim_0", V, {})), {}),
+    "any_name.h5": (h5({"marmousi": V}), {}),
+    "acoustic.h5": (h5({"constant_density/vp": V}, long_name="1 / slowness"), {}),
+    "speed_by_units.h5": (h5({"constant_density": V}, units="m/s"), {}),
+    "long_notes.h5": (h5({"vp": V, "@history": PROSE * 20, "@blob": "Ab" * 9999 + "b" * 99999},
+                         description=PROSE + "Values are in m/s; dz = 20"), {}),
+    "over_base.nc": (described(UP, AT, "Model level height above the base"), {}),
+    "under_ground.nc": (described(UP, ELEVATION, "offset from the ground elevation"), {}),
     "water.h5": (written(np.s_[:]), {}),
     "chunks.h5": (written(np.s_[:], chunks=(3, 3, 3), compression="gzip"), {}),
     "tiles.h5": (beside(HALVES, west=h5({"vp": V[:4]}), east=h5({"vp": V[4:]})), {}),
@@ -161,6 +177,14 @@ READ: dict[str, tuple[Writer, Keys]] = {
 # What the message names, and the keys that settle it.
 SETTLED: dict[str, tuple[Writer, str, Keys]] = {
     "height_from_0.nc": (nc(vp=("z y x", UP.T, {}), z=("z", AT, {})), "speeds fall", BOTTOM),
+    "under_datum.nc": (described(V, AT, "distance below ground elevation"), "z runs", TOP),
+    "cell_height.nc": (described(V, AT, "cell centres; cell height 20 m"), "z runs", TOP),
+    "high_datum.nc": (described(V, AT, "from the datum, 350 m above sea level"), "z runs", TOP),
+    "height_below.nc": (described(V, AT, "height below datum"), "z runs", TOP),
+    "over_depth.nc": (described(UP, AT, "distance up from the greatest depth"), "z runs", BOTTOM),
+    "late_unit.h5": (h5({"vp": V}, description=PROSE + "Values are in ft/s"), "description",
+                     AS_STORED),
+    "late_step.h5": (h5({"vp": V}, description=PROSE + "dz = 10"), "dz", ANY_SPACING),
     "packed_beside.h5": (h5({"vp": V, "scale_factor": 2.0}), "scale_factor", AS_STORED),
     "packed_oddly.h5": (h5({"vp": V}, ScaleFactor=2.0), "ScaleFactor", AS_STORED),
     "offset.h5": (h5({"vp": V.astype("u2"), "@offset": 1000}), "offset", AS_STORED),
@@ -171,6 +195,8 @@ SETTLED: dict[str, tuple[Writer, str, Keys]] = {
     "described.h5": (h5({"vp": V.T, "@comment": "stored as (nz, ny, nx)"}), "comment", ZYX),
     "cube.mat": (h5({"vp": V.T}, **MATLAB), "MATLAB", ZYX),
     "foreign.nc": (nc(vp=("tiefe nord ost", V.T, {})), "tiefe", ZYX),
+    "rows_first.nc": (nc(vp=("j i k", V.swapaxes(0, 1), {})), '"j", "i"', {"axes": "yxz"}),
+    "counted_down.nc": (nc(vp=("n3 n2 n1", V.T, {})), "n3", ZYX),
     "copied.h5": (copied, "(lost)", ZYX),
     "step.h5": (h5({"vp": V}, dz=10), "dz", ANY_SPACING),
     "step_in_feet.h5": (h5({"vp": V}, dx_ft=20), "dx_ft", ANY_SPACING),
@@ -281,6 +307,17 @@ def test_the_keys_that_a_refusal_names_settle_it(tmp_path: Path, truth: bytes, n
     assert code == BAD_INPUT and cause in errors
     assert any(f"model.{key}" in errors for key in keys)
     assert traces(tmp_path, model | keys) == truth
+
+
+@pytest.mark.parametrize("path, about", [
+    ("slowness", {}), ("velocity_model/rho", {}), ("density/values", {}),
+    ("Band1", {"long_name": "Bulk density"})])
+def test_a_lone_array_of_another_property_must_be_named(tmp_path: Path, truth: bytes, path: str,
+                                                        about: Keys) -> None:
+    h5({path: V}, **about)(tmp_path / "rock.h5")
+    code, errors = run(tmp_path, {"file": "rock.h5"})
+    assert code == BAD_INPUT and f'model.dataset = "/{path}"' in errors
+    assert traces(tmp_path, {"file": "rock.h5", "dataset": f"/{path}"}) == truth
 
 
 @pytest.mark.parametrize("name", LACKING)

@@ -36,7 +36,7 @@ draws a hang inside a `Run`, a firewall, a spare that exits with 64, a stop amon
 | Under plain `mpirun`, a run that needs over 60 s more to stop is cut short | It is: `slow_run_cut_short_under_mpirun`. No fix was tried. The rank that waits in `MPI_Finalize` has no channel on which to hear that another gets on |
 | A stop gives 75 before a slow team has opened its unarchived run | It did. [Mended under `sbx node`](bugs/stop_leaves_slow_team.md) |
 | The roster drops the archive's path before a later `keep` | It did. [Mended](bugs/late_keep_is_not_archived.md) |
-| A reader picks one of two bare archives | It did. [Mended](bugs/reader_picks_an_archive.md) |
+| A reader picks one of two bare archives | It did. [Mended](bugs/reader-picks-one-of-two-archives.md) |
 | A note that an archive is behind outlives its mending; `sbx supervise` reads with no limit | [Mended](bugs/old_roster_fails_a_stop.md) for rosters. A node's own note, which lasts for one job, was only read |
 | An old `archive_failed` fails `sbx verify` | It did. [Mended](bugs/old_archive_failure_fails_verify.md) |
 | A damaged roster on an idle machine is never mended | True: `damaged_roster_on_idle_machine`. No fix was tried, since only ranks write a store |

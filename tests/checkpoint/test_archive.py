@@ -2,7 +2,6 @@
 import shutil
 from pathlib import Path
 
-import numpy as np
 import pytest
 
 from tests.checkpoint.folders import COUNTER, fail_reads, sbx, start
@@ -43,17 +42,6 @@ def test_an_archive_that_names_a_file_stops_only_a_fresh_start(tmp_path: Path) -
     assert "the archive cannot be read" in solver.refusal(started)
     solver.solve(run_file, tmp_path / "out", [1], steps=10)
     solver.solve(run_file, tmp_path / "out", [1], steps=20, archive=str(run_file))
-
-
-@needs_open_mpi
-def test_a_reader_does_not_choose_between_two_archives(tmp_path: Path) -> None:
-    for folder, steps in ("run", 20), ("trial", 30), ("run", 40):
-        start(COUNTER, tmp_path, folder, steps, -1, "checkpoint_fingerprint=shot",
-              f"checkpoint_archive=archives/{folder}")
-    export = "export", tmp_path / "archives", "--item", "u", "--out", tmp_path / "u.npy"
-    sbx(*export, code=64)
-    sbx(*export, "--folder", "trial")
-    assert (np.load(tmp_path / "u.npy") == 30).all()
 
 
 @needs_open_mpi

@@ -15,7 +15,7 @@ A store that missed that start [takes copies too](bugs/skipped_shot_is_not_repai
 It writes the roster only under another name: a wiped machine with one would count towards the majority that gives a right to start.
 
 Extra copies are chosen by the piece's name, and no longer by which disk has given up the fewest. A branch and its original share files, which free no room until both have let go.
-They are made again only together with copies that are required, or each start would fill the disks and empty them.
+They are made again only together with copies that are required, or if a lost machine took some and others are left. Otherwise each start would fill the disks and empty them.
 
 The costs:
 

@@ -102,6 +102,19 @@ def test_a_shot_is_repaired_though_the_first_disk_missed_its_end(tmp_path: Path)
     sbx("verify", tmp_path / "stores")
 
 
+def test_a_skipped_shot_gets_its_third_copies_back_with_no_spare(tmp_path: Path) -> None:
+    program = """
+    u = u[:1]
+    where = (comm.size, 4, 4), ((comm.rank, 0, 0), u.shape)""" + COUNTER
+    start(program, tmp_path, "shot0", 10, -1, machines=5)
+    shutil.rmtree(tmp_path / "stores/4")
+    said = [start(program, tmp_path, shot, 4, -1, machines=4).stderr for shot in ("a", "b")]
+    assert ["made again" in text for text in said] == [True, False]
+    for part in tmp_path.glob("stores/0/checkpoints/*/*.list"):
+        for rank in range(5):
+            assert len(files(tmp_path, f"stores/*/checkpoints/*/{part.stem}-rank{rank}.piece")) == 3
+
+
 def test_a_run_goes_on_from_the_copies_that_another_has_made(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "shot0", 20, -1, machines=3)
     shutil.rmtree(tmp_path / "stores/2")

@@ -226,17 +226,25 @@ Task<> Steward::repair(Ward& ward) {
     return !ward.inventories.contains(machine) ||
            std::ranges::count(ward.inventories[machine].manifests, manifest.id()) == 0;
   };
-  // Extra copies that are missing by themselves may have been shed.
   const auto with_manifest = std::ranges::count_if(
       ward.inventories, [&](const auto& store) { return !lacks_manifest(store.first); });
   const auto left_out =
       std::ssize(*ward.stores) - std::ssize(ward.inventories) - std::ssize(ward.outdated);
   bool is_short = with_manifest < std::min<std::int64_t>(std::ssize(ward.roster.groups[0]),
                                                          cluster_->sound_disks() - left_out);
+  bool has_extra = false;
+  bool lacks_extra = false;
+  const auto count = [&](const SetId& set, int least, int wanted) {
+    is_short |= lacks(set, least);
+    lacks_extra |= lacks(set, wanted);
+    has_extra |= wanted > least && ward.has_piece(set, [=](int copies) { return copies > least; });
+  };
   for (const PieceSet& set : manifest.sets)
-    is_short |= lacks(set.id, manifest.copies_of(manifest.state()));
+    count(set.id, manifest.copies_of(manifest.state()), manifest.copies_of(set));
   for (const auto& part : manifest.parts())
-    is_short |= lacks(part.set, manifest.least_copies_of(*part.series));
+    count(part.set, manifest.least_copies_of(*part.series), part.series->copies);
+  // Full disks give up all the extra copies, and a machine that is gone takes only some.
+  is_short |= has_extra && lacks_extra && with_manifest < std::ssize(ward.roster.groups[0]);
   if (!is_short) co_return;
 
   cluster_->world().say(

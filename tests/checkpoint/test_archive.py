@@ -1,8 +1,10 @@
-"""What the launchers make of a stop whose step cannot be archived."""
+"""What the launchers and the readers make of an archive that lags."""
+import shutil
 from pathlib import Path
 
 import pytest
 
+from tests.checkpoint.folders import COUNTER, fail_reads, sbx, start
 from tests.support.mpirun import BUILD, MPIEXEC, needs_open_mpi, run
 from tests.wave import solver
 
@@ -40,3 +42,37 @@ def test_an_archive_that_names_a_file_stops_only_a_fresh_start(tmp_path: Path) -
     assert "the archive cannot be read" in solver.refusal(started)
     solver.solve(run_file, tmp_path / "out", [1], steps=10)
     solver.solve(run_file, tmp_path / "out", [1], steps=20, archive=str(run_file))
+
+
+@needs_open_mpi
+def test_verify_goes_by_the_last_try_to_archive(tmp_path: Path) -> None:
+    archive, with_archive = tmp_path / "archive", "checkpoint_archive=archive"
+
+    def fail_to_archive(steps: int, machines: int) -> None:
+        archive.rename(tmp_path / "away")
+        archive.touch()
+        start(COUNTER, tmp_path, "out", steps, -1, with_archive, machines=machines)
+        archive.unlink()
+        shutil.move(tmp_path / "away", archive)
+        assert "last copy to it failed" in sbx("verify", tmp_path / "stores", archive, code=1)
+
+    start(COUNTER, tmp_path, "out", 10, -1, with_archive, machines=3)
+    fail_to_archive(20, 3)
+    start(COUNTER, tmp_path, "out", 30, -1, with_archive)
+    start(COUNTER, tmp_path, "out", 40, -1)  # The archive lags, as it does during a copy.
+    sbx("verify", tmp_path / "stores", archive)
+    fail_to_archive(50, 2)
+
+
+@needs_open_mpi
+@pytest.mark.parametrize("wiped", ["stores", "archive"])
+def test_a_read_error_on_a_piece_is_no_bad_input(tmp_path: Path, monkeypatch: pytest.MonkeyPatch,
+                                                 wiped: str) -> None:
+    words = "out", 10, -1, "checkpoint_archive=archive"
+    start(COUNTER, tmp_path, *words)
+    shutil.rmtree(tmp_path / wiped)
+    fail_reads(tmp_path, monkeypatch, tmp_path / "failing")
+    (tmp_path / "failing").touch()
+    assert "Input/output error" in start(COUNTER, tmp_path, *words, code=70).stderr
+    (tmp_path / "failing").unlink()
+    assert "of step 10" in start(COUNTER, tmp_path, *words).stderr

@@ -1,4 +1,5 @@
 """A result gives way only to its own folder's next result, or to further steps."""
+import json
 import shutil
 import subprocess
 from pathlib import Path
@@ -7,7 +8,7 @@ import numpy as np
 import pytest
 
 from tests.checkpoint.folders import COUNTER, exported, files, fill_disks, sbx, start
-from tests.support.mpirun import needs_open_mpi
+from tests.support.mpirun import BUILD, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
 # It is dropped at the step that it is given, with the one before saved.
@@ -329,6 +330,71 @@ def test_the_name_of_a_moved_folder_is_free_for_any_run(tmp_path: Path, problem:
                                  "checkpoint_fingerprint=shot").stderr
     assert [np.max(exported(tmp_path, folder)) for folder in ("old", "out")] == [30, steps]
     assert len(list(tmp_path.glob("stores/0/**/roster"))) == 2
+
+
+def test_the_name_of_a_folder_that_never_saved_is_free_once_it_is_removed(tmp_path: Path) -> None:
+    def shot(problem: str, last: int, code: int = 0) -> None:
+        start(COUNTER, tmp_path, "out", 20, last, f"checkpoint_fingerprint={problem}",
+              "checkpoint_archive=out/archive", code=code)
+
+    shot("typo", 3)
+    shot("right", -1, code=64)
+    shutil.rmtree(tmp_path / "out")
+    for last in 3, -1:
+        shot("right", last)
+    assert np.max(exported(tmp_path, "out")) == 20
+
+
+def test_the_name_of_a_moved_folder_is_free_without_its_first_machine(tmp_path: Path) -> None:
+    program = """
+    host = words.pop(0)[comm.rank]
+    os.environ.update(SBX_MACHINE=host, SBX_STORE=f"stores/{host}")""" + COUNTER
+    start(program, tmp_path, "abc", "out", 20, -1, "checkpoint_fingerprint=first", machines=3)
+    (tmp_path / "out").rename(tmp_path / "old")
+    for hosts, steps in ("bcd", 30), ("abc", 40):
+        start(program, tmp_path, hosts, "out", steps, -1, "checkpoint_fingerprint=next", machines=3)
+    assert [np.max(exported(tmp_path, folder)) for folder in ("old", "out")] == [20, 40]
+
+
+def test_a_branch_in_the_archive_at_the_same_step_does_not_lock_its_original_out(
+        tmp_path: Path) -> None:
+    options = "checkpoint_fingerprint=shot", "checkpoint_archive=archive"
+    for folder in "first", "second":
+        start(COUNTER, tmp_path, folder, 20, -1, *options)
+    assert "of step 20" in start(COUNTER, tmp_path, "first", 30, -1, *options).stderr
+    assert [np.max(exported(tmp_path, folder)) for folder in ("first", "second")] == [30, 20]
+
+
+@pytest.mark.parametrize(("folder", "archive"), [("out", ""), ("out", "shared"), ("new", "shared")])
+def test_with_no_fingerprint_an_empty_folder_gets_no_earlier_result(
+        tmp_path: Path, folder: str, archive: str) -> None:
+    options = [f"checkpoint_archive={archive}"] if archive else []
+    start(COUNTER, tmp_path, "out", 20, -1, *options)
+    if folder == "out":
+        (tmp_path / "out").rename(tmp_path / "old")
+    before = files(tmp_path / "shared")
+    for last, said in (3, "fresh start"), (-1, "fresh start"), (-1, "of step 20"):
+        assert said in start(COUNTER, tmp_path, folder, 20, last, *options).stderr
+    assert files(tmp_path / "shared") == before
+
+
+def test_the_tools_know_a_reused_name_s_run_before_its_first_save(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "out", 20, -1, "checkpoint_fingerprint=first")
+    shutil.rmtree(tmp_path / "out")
+    start(COUNTER, tmp_path, "out", 20, 3, "checkpoint_fingerprint=next")
+    for stores in tmp_path / "stores", tmp_path:
+        listed = run([BUILD / "bin/sbx", "ls", stores, "--folder", tmp_path / "out", "--json"])
+        assert json.loads(listed.stdout)["checkpoints"] == []
+
+
+def test_the_first_run_can_be_removed_as_the_manual_says(tmp_path: Path) -> None:
+    for folder in "first", "second":
+        start(COUNTER, tmp_path, folder, 10, -1)
+    for store in (tmp_path / "stores").iterdir():
+        run(["rm", "-r", *(store / name
+                           for name in ("checkpoints", "drafts", "events.jsonl", "folders"))])
+    assert "of step 10" in start(COUNTER, tmp_path, "second", 20, -1).stderr
+    sbx("verify", tmp_path / "stores")
 
 
 def test_a_copy_on_wiped_disks_needs_a_copy_of_the_archive(tmp_path: Path) -> None:

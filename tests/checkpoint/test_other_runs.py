@@ -73,6 +73,48 @@ def test_a_shot_that_is_skipped_gets_its_copies_back(tmp_path: Path) -> None:
     assert exported(tmp_path, "shot0", "frames")[:, 0, 0, 0].tolist() == [5, 10, 15, 20]
 
 
+def test_a_machine_that_missed_a_shots_end_takes_its_copies(tmp_path: Path) -> None:
+    stores = tmp_path / "stores"
+    start(COUNTER, tmp_path, "shot0", 10, -1)
+    shutil.copytree(stores / "1", tmp_path / "outdated")
+    start(COUNTER, tmp_path, "shot0", 20, -1)
+    shutil.rmtree(stores / "1")
+    (tmp_path / "outdated").rename(stores / "1")
+    assert "made again" in start(COUNTER, tmp_path, "shot1", 10, -1).stderr
+    assert "made again" not in start(COUNTER, tmp_path, "shot2", 10, -1).stderr
+    sbx("verify", stores)
+    shutil.rmtree(stores / "0")
+    start(COUNTER, tmp_path, "shot3", 10, -1)
+    sbx("verify", stores)
+    assert exported(tmp_path, "shot0", "frames")[:, 0, 0, 0].tolist() == [5, 10, 15, 20]
+    assert "of step 20" in start(COUNTER, tmp_path, "shot0", 30, -1).stderr
+
+
+def test_a_shot_is_repaired_though_the_first_disk_missed_its_end(tmp_path: Path) -> None:
+    program = COUNTER.replace("            run.finish()", """
+            rosters = {path: path.read_bytes() for path in Path().glob("stores/0/**/roster")}
+            run.finish()
+            for path in rosters if comm.rank == 0 else []:
+                path.write_bytes(rosters[path])""")
+    start(program, tmp_path, "shot0", 20, -1, machines=3)
+    shutil.rmtree(tmp_path / "stores/1")
+    start(COUNTER, tmp_path, "shot1", 10, -1, machines=3)
+    sbx("verify", tmp_path / "stores")
+
+
+def test_a_skipped_shot_gets_its_third_copies_back_with_no_spare(tmp_path: Path) -> None:
+    program = """
+    u = u[:1]
+    where = (comm.size, 4, 4), ((comm.rank, 0, 0), u.shape)""" + COUNTER
+    start(program, tmp_path, "shot0", 10, -1, machines=5)
+    shutil.rmtree(tmp_path / "stores/4")
+    said = [start(program, tmp_path, shot, 4, -1, machines=4).stderr for shot in ("a", "b")]
+    assert ["made again" in text for text in said] == [True, False]
+    for part in tmp_path.glob("stores/0/checkpoints/*/*.list"):
+        for rank in range(5):
+            assert len(files(tmp_path, f"stores/*/checkpoints/*/{part.stem}-rank{rank}.piece")) == 3
+
+
 def test_a_run_goes_on_from_the_copies_that_another_has_made(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "shot0", 20, -1, machines=3)
     shutil.rmtree(tmp_path / "stores/2")
@@ -212,6 +254,27 @@ def test_a_stop_needs_the_later_runs_of_its_command_archived(tmp_path: Path) -> 
     (tmp_path / "archives/second").rename(tmp_path / "tape")
     (tmp_path / "stop").touch()
     start(REOPENS, tmp_path, code=75)
+
+
+def test_a_stop_needs_what_was_kept_after_a_runs_end_archived(tmp_path: Path) -> None:
+    program = REOPENS + """
+                if name == "second" and Path("spoil").exists():
+                    if comm.rank == 0:
+                        os.rename("archives/second", "away")
+                        Path("archives/second").touch()
+                    comm.Barrier()
+                run.keep("image", w, *where)"""
+    (tmp_path / "spoil").touch()
+    start(program, tmp_path)
+    (tmp_path / "spoil").rename(tmp_path / "stop")
+    assert "archives/second" in start(program, tmp_path, code=70).stderr
+
+    for name in "stop", "archives/second":
+        (tmp_path / name).unlink()
+    start(program, tmp_path)
+    (tmp_path / "archives/second").rename(tmp_path / "tape")
+    (tmp_path / "stop").touch()
+    start(program, tmp_path, code=75)
 
 
 def test_frames_that_were_erased_are_not_missed_after_a_fallback(tmp_path: Path) -> None:

@@ -12,6 +12,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -119,6 +120,8 @@ class Store {
   /// The latest incarnation to have claimed it.
   std::optional<Incarnation> owner() const;
   Inventory inventory() const;
+  /// The same as one with no incarnation sees it, which no owner can fence.
+  Inventory as_stranger() const { return Store(*files_, root_).inventory(); }
   /// At most `count` bytes.
   Buffer read(const std::string& name, std::int64_t offset, std::int64_t count) const;
   Buffer read_record(const std::string& name) const;
@@ -128,6 +131,8 @@ class Store {
   /// Makes a new store at `root` on the same disk, or adds to one. Files never change, so the two
   /// share them. If some cannot be linked it does the rest, and then throws.
   void branch(const Path& root, const Graft& graft) const;
+  /// Gives another store of the same run hard links to the files of these sets that it lacks.
+  void lend(const std::set<SetId>& sets, const Store& other) const;
 
   /// Takes the store over, or throws `Exit::fenced` if a later incarnation has it.
   Inventory claim() const;

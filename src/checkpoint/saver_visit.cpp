@@ -11,6 +11,7 @@ thread_local std::set<std::uint64_t> runs_opened;
 }  // namespace
 
 void Saver::watch_archive() {
+  if (session_.settings().has_archive) kept_.on_amended([this] { gauge_.amended(is_archived()); });
   Coordinator* coordinator = session_.coordinator();
   if (coordinator == nullptr) return;
   coordinator->on_drain([archive = roots_[Place::archive]](bool is_archived) {
@@ -26,11 +27,9 @@ bool Saver::is_whole_job() {
 
 std::string Saver::why_disks_are_needed() {
   // A run on the job's other ranks may be archiving just now, and answers for itself.
-  if (is_whole_job()) {
-    session_.await([opened = runs_opened](Coordinator& coordinator) {
-      return coordinator.steward().find_unarchived(opened);
-    });
-  }
+  session_.await([opened = runs_opened, only_at_rest = !is_whole_job()](Coordinator& coordinator) {
+    return coordinator.steward().find_unarchived(opened, only_at_rest);
+  });
   Coordinator* coordinator = session_.coordinator();
   std::string archive = coordinator != nullptr ? coordinator->steward().archive_behind() : "";
   if (!archives_behind.empty()) archive = *archives_behind.begin();

@@ -358,7 +358,7 @@ Task<bool> Steward::shed(const Stores& stores, bool undoes_repair) const {
   co_return has_shed;
 }
 
-Task<> Steward::find_unarchived(std::set<std::uint64_t> opened) {
+Task<> Steward::find_unarchived(std::set<std::uint64_t> opened, bool only_at_rest) {
   if (!cluster_->settings().asking.is_of_this_command) co_return;
   const std::vector<Stores> runs = co_await list();
   for (const Stores& stores : runs) {
@@ -369,7 +369,8 @@ Task<> Steward::find_unarchived(std::set<std::uint64_t> opened) {
     const Tenant& last = std::ranges::max_element(stores, {}, names_archive)->second;
     if (last.archive.empty() || opened.contains(last.lodging.owner.run())) continue;
     try {
-      if (const bool lacks = co_await is_behind(stores, last.archive); !lacks) continue;
+      if (const bool lacks = co_await is_behind(stores, last.archive, only_at_rest); !lacks)
+        continue;
     } catch (const Error& error) {
       cluster_->world().say(error.what());
       continue;
@@ -379,7 +380,7 @@ Task<> Steward::find_unarchived(std::set<std::uint64_t> opened) {
   }
 }
 
-Task<bool> Steward::is_behind(const Stores& stores, std::string archive) const {
+Task<bool> Steward::is_behind(const Stores& stores, std::string archive, bool only_at_rest) const {
   std::set<SetId> saved;
   for (const auto& store : stores)
     saved.insert(store.second.manifests.begin(), store.second.manifests.end());
@@ -399,6 +400,8 @@ Task<bool> Steward::is_behind(const Stores& stores, std::string archive) const {
   const std::optional<Ward> ward = co_await call_on(stores);
   const Settings& settings = cluster_->settings();
   if (!ward) co_return false;
+  // It may have archived and ended since the archive was listed.
+  if (only_at_rest && (!ward->is_at_rest() || ward->roster.archive.empty())) co_return false;
   co_return settings.asking.is_of_this_command(settings.stage_of(ward->manifest),
                                                ward->manifest.summary.ledger);
 }

@@ -22,8 +22,8 @@ class Steward {
   /// which must not keep this run from saving. Returns false if nothing is left.
   Task<bool> shed_next();
   /// Looks for a run that this command has saved in an earlier start, and whose archive lacks that
-  /// checkpoint. The `opened` ones are left out.
-  Task<> find_unarchived(std::set<std::uint64_t> opened);
+  /// checkpoint. The `opened` ones are left out, and if `only_at_rest`, any that may be running.
+  Task<> find_unarchived(std::set<std::uint64_t> opened, bool only_at_rest);
   /// That archive, or nothing.
   const std::string& archive_behind() const { return archive_behind_; }
 
@@ -45,7 +45,7 @@ class Steward {
   Task<std::set<int>> lodge(const Ward& ward) const;
   Task<> copy_pieces(Ward& ward, std::set<int> lodged) const;
   Task<bool> shed(const Stores& stores, bool undoes_repair) const;
-  Task<bool> is_behind(const Stores& stores, std::string archive) const;
+  Task<bool> is_behind(const Stores& stores, std::string archive, bool only_at_rest) const;
 
   Cluster* cluster_;
   std::optional<std::vector<Stores>> untended_;

@@ -11,7 +11,6 @@ thread_local std::set<std::uint64_t> runs_opened;
 }  // namespace
 
 void Saver::watch_archive() {
-  if (session_.settings().has_archive) kept_.on_amended([this] { gauge_.amended(is_archived()); });
   Coordinator* coordinator = session_.coordinator();
   if (coordinator == nullptr) return;
   coordinator->on_drain([archive = roots_[Place::archive]](bool is_archived) {

@@ -197,6 +197,29 @@ def test_a_stop_needs_the_earlier_runs_archived(tmp_path: Path) -> None:
     start(SURVEY, tmp_path, code=75)
 
 
+def test_a_stop_of_a_team_needs_its_skipped_run_archived(tmp_path: Path) -> None:
+    program = """
+    if comm.rank == 1:
+        sys.exit()
+    comm, where, is_first = MPI.COMM_SELF, (u.shape, ((0, 0, 0), u.shape)), not Path("1").exists()
+    def after_step(n):
+        if not is_first:
+            os.kill(os.getpid(), signal.SIGUSR1)
+        elif n == 3:
+            os.rename("shared", "gone")
+            Path("shared").touch()
+    options = dict(checkpoint_archive="shared/archive") if is_first else dict(validated=True)
+    with sbx.exit_on_error(), open_run("1" if is_first else "2", 3 if is_first else 10 ** 6,
+                                       checkpoint_copies=1, **options) as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u), after_step=after_step)"""
+    (tmp_path / "shared").mkdir()
+    start(program, tmp_path)
+    (tmp_path / "shared").unlink()
+    (tmp_path / "gone").rename(tmp_path / "shared")
+    assert "is not archived in" in start(program, tmp_path, code=70).stderr
+
+
 def test_a_stop_needs_the_later_runs_of_its_command_archived(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "second", 5, -1)
     (tmp_path / "archives").mkdir()

@@ -1,6 +1,6 @@
 # Open: lost steps and wrong answers in jobs of many runs
 
-A model took up the known issues of runs in turn, inner runs and chains of shots. It built two fixes, and undid both.
+A model took up the known issues of runs in turn, inner runs and chains of shots. It built three fixes, and undid them.
 
 ## `eldest_ends_early_mid_turn`: an attempt failed
 
@@ -23,6 +23,14 @@ A program that adds the inner run's result to an image ended with 0 for 100, and
 
 The state that a resume needs is that of step 49. Step 50 overwrites it before any call tells of an inner run. Only a copy of every run's state and `Bytes` in every step would keep it. That was not tried.
 No checkpoint that was saved is lost.
+
+## `stack_keeps_dropped_shot_on_other_ranks`: an attempt failed
+
+A model that tested 0.4 found it. A stack that began as zeros is summed between the shots, one shot is dropped, and the survey resumes on other ranks. The stack was 13 for 11, with exit code 0.
+
+Such bytes [count as a stack only on as many ranks](stack-beside-a-header-or-in-own-loop.md). The attempt dropped that condition, and the script was then refused, as it should be.
+But so were sound shots that count from 0 and protect their numbers (`test_shots_that_count_from_0_may_protect_their_numbers`), since a digest over the ranks changes with their number.
+A digest that does not would serve for bytes that all ranks hold alike, though not for partial sums. That was not tried.
 
 ## Where a sound program makes the same calls
 

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/checksum.hpp"
 #include "checkpoint/format/serial.hpp"
 
 namespace sbx::run {
@@ -28,7 +29,7 @@ struct Process {
   /// These outlast their runs, which a garbage collector frees at another time on each rank.
   std::map<fs::path, Pass> passes;
   std::set<fs::path> with_results;
-  std::set<fs::path> readers;
+  std::map<fs::path, std::set<fs::path>> readers;  ///< And what each has read.
   std::int64_t restores = 0;
   std::map<fs::path, std::shared_ptr<const std::map<std::string, std::int64_t>>> array_steps;
   std::map<const Inputs*, Pass> first_results;  ///< Of those that are still open.
@@ -51,6 +52,24 @@ bool has_results(const fs::path& folder) {
   const auto arrays = process().array_steps.find(folder);
   return process().with_results.contains(folder) ||
          (arrays != process().array_steps.end() && !arrays->second->empty());
+}
+
+/// Of the folders that the run in `folder` has read, as seen `from` another. 0 if there are none.
+std::uint64_t digest_of_inputs(const fs::path& folder, const fs::path& from) {
+  const auto reader = process().readers.find(folder);
+  if (reader == process().readers.end()) return 0;
+  std::uint64_t digest = 0;
+  for (const fs::path& input : reader->second) {
+    const std::string name = input.lexically_relative(from).string();
+    digest += base::checksum(std::as_bytes(std::span(name)));
+  }
+  return digest;
+}
+
+/// Whether the run in `folder` is a later stage than one that had read `inputs`. Its results may
+/// be final, and so they stand in for none of that one's.
+bool is_other_stage(const fs::path& folder, std::uint64_t inputs, const fs::path& from) {
+  return process().readers.contains(folder) && digest_of_inputs(folder, from) != inputs;
 }
 
 bool is_same_problem(const Outline& a, const Outline& b) {
@@ -89,9 +108,11 @@ void Inputs::note_pass(const Pass& pass) {
     }
   }
   if (!pass_) turn_ = ++process().restores;
-  if (!leeway_->inputs.empty()) process().readers.insert(folder_);
   if (!folder_.empty()) pass_ = process().passes[folder_] = pass;
-  for (const Input& input : leeway_->inputs) process().read.insert(normal(folder_ / input.folder));
+  for (const Input& input : leeway_->inputs) {
+    process().read.insert(normal(folder_ / input.folder));
+    process().readers[folder_].insert(normal(folder_ / input.folder));
+  }
 }
 
 void Inputs::note_results(std::int64_t first_result) const {
@@ -136,7 +157,7 @@ void Inputs::note_read(const std::string& array, std::int64_t step) const {
     has_reader = true;
     // One that is yet to be restored may find that its store has read another.
     if (reader->pass_) process().read.insert(folder_);
-    process().readers.insert(reader->folder_);
+    process().readers[reader->folder_].insert(folder_);
     auto& earlier = reader->leeway_->earlier_inputs;
     if ((!reader->pass_ || turn_ < reader->turn_) && std::ranges::count(earlier, name) == 0)
       earlier.push_back(name);
@@ -175,7 +196,8 @@ void Inputs::find_forerunners(std::span<const Bytes> bytes) {
   const std::scoped_lock lock(process().mutex);
   const auto add = [this](const fs::path& folder, bool was_read_early) {
     forerunners_.push_back({folder.lexically_relative(folder_),
-                            process().problems.at(folder).outline, was_read_early});
+                            process().problems.at(folder).outline, was_read_early,
+                            digest_of_inputs(folder, folder_)});
   };
   const auto last = std::find_if(process().order.rbegin(), process().order.rend(), has_results);
   bool has_last = last == process().order.rend() || *last == folder_;
@@ -205,7 +227,7 @@ fs::path Inputs::successor_of(const Forerunner& old) const {
     };
     fs::path folder = normal(folder_ / now.folder);
     // A backward run may have the arrays of a forward run, and results that are final.
-    if (now.outline.kind == old.outline.kind && !process().readers.contains(folder) &&
+    if (now.outline.kind == old.outline.kind && !is_other_stage(folder, old.inputs, folder_) &&
         std::ranges::none_of(leeway_->forerunners, is_known) &&
         (old.was_read_early ? now.was_read_early : !process().read.contains(folder))) {
       return folder;
@@ -268,7 +290,7 @@ bool Inputs::is_foreign(const Input& input) const {
 }
 
 // An input that this start has not opened may just have been skipped. But then no run has results
-// that nothing has read, but for a reader's, which may be final.
+// that nothing has read, but for a later stage's, which may be final.
 std::string Inputs::why_displaced() const {
   const std::scoped_lock lock(process().mutex);
   const auto& inputs = leeway_->inputs;
@@ -292,15 +314,18 @@ std::string Inputs::why_displaced() const {
     return !input.is_scratch && is_foreign(input) &&
            std::ranges::count(leeway_->earlier_inputs, input.folder) > 0;
   });
+  if (old == inputs.end()) return "";
+  const auto known = std::ranges::find(leeway_->forerunners, old->folder, &Forerunner::folder);
+  const std::uint64_t its_inputs = known != leeway_->forerunners.end() ? known->inputs : 0;
   auto offered = process().with_results;
   for (const auto& [folder, arrays] : process().array_steps) {
     if (!arrays->empty()) offered.insert(folder);
   }
-  const auto unread = std::ranges::find_if(offered, [this](const fs::path& folder) {
+  const auto unread = std::ranges::find_if(offered, [&](const fs::path& folder) {
     return folder != folder_ && !process().read.contains(folder) &&
-           !process().readers.contains(folder);
+           !is_other_stage(folder, its_inputs, folder_);
   });
-  if (old == inputs.end() || unread == offered.end()) return "";
+  if (unread == offered.end()) return "";
   return fmt::format(
       "the store's steps have read results of {0}, but this program has run {1} in its place. Give "
       "this run a new folder too. If both hold the same problem, remove {0}",

@@ -195,6 +195,37 @@ def test_a_reader_that_opens_its_inputs_as_it_goes_resumes_beside_unread_results
         start(program, tmp_path)
 
 
+def test_a_forward_run_that_reads_a_model_is_not_replaced_unseen(tmp_path: Path) -> None:
+    # A word is a shot. With a `-` its forward run is skipped, and with a `+` that is a new one.
+    program = """
+    def solve(run, w, gain, **calls):
+        run.solve(lambda n: np.add(w, gain, out=w), lambda: float(np.sum(w * w)), **calls)
+    def open_with_model(name):
+        run, w = open_run(name), np.zeros_like(u)
+        if name != "model":
+            model.recall("result", u, *where)
+        run.protect_field("u", w, *where)
+        return run, w
+    with sbx.exit_on_error():
+        model, w = open_with_model("model")
+        solve(model, w, 7.0)
+        model.keep("result", w, *where)
+        for word in words:
+            if "-" not in word:
+                forward, w = open_with_model("forward" + word)
+                solve(forward, w, len(word))
+                forward.keep("result", w, *where)
+            backward, w = open_with_model("backward" + word[0])
+            solve(backward, w, 5.0, after_step=lambda n: forward.recall("result", u, *where))
+            backward.keep("image", w, *where)"""
+    start(program, tmp_path, "a", "b")
+    start(program, tmp_path, "a", "b-")
+    assert "in its place" in start(program, tmp_path, "b+", code=64).stderr
+    shutil.rmtree(tmp_path / "forwardb")
+    start(program, tmp_path, "a-", "b-")
+    assert "in its place" in start(program, tmp_path, "b+", code=64).stderr
+
+
 def test_a_reader_is_refused_if_another_run_has_taken_its_inputs_place(tmp_path: Path) -> None:
     program = """
     v = np.zeros_like(u)

@@ -26,11 +26,9 @@ bool Saver::is_whole_job() {
 
 std::string Saver::why_disks_are_needed() {
   // A run on the job's other ranks may be archiving just now, and answers for itself.
-  if (is_whole_job()) {
-    session_.await([opened = runs_opened](Coordinator& coordinator) {
-      return coordinator.steward().find_unarchived(opened);
-    });
-  }
+  session_.await([opened = runs_opened, only_at_rest = !is_whole_job()](Coordinator& coordinator) {
+    return coordinator.steward().find_unarchived(opened, only_at_rest);
+  });
   Coordinator* coordinator = session_.coordinator();
   std::string archive = coordinator != nullptr ? coordinator->steward().archive_behind() : "";
   if (!archives_behind.empty()) archive = *archives_behind.begin();

@@ -17,3 +17,5 @@ owner's files and takes that owner for a successor. An archive that the start do
 `test_an_archive_that_is_all_that_is_left_resumes_with_other_snapshots` is the sound neighbour.
 
 **Cost.** The new run is not archived until it has an archive of its own. Its start says so.
+
+**What is left.** A tighter bound on frames is refused in both cases, since a series may be opened after the store is chosen: `tighter_frames_in_a_reused_name`. No fix was tried.

@@ -138,6 +138,19 @@ def test_the_archives_of_a_run_and_its_branch_are_two_runs(site: Path) -> None:
     assert exported_step("all", "--folder", "branch") == 20
 
 
+def test_a_copy_that_goes_on_from_its_archive_is_not_its_moved_original(site: Path) -> None:
+    def solve(out: str, steps: int) -> Path:
+        return solver.solve(site / "run.toml", site / out, [1, 1], stores_in(site / "all" / out),
+                            steps=steps, archive=str(site / out / "archive"))
+
+    shutil.copytree(solve("shot", 10), "trial")
+    (site / "shot").rename("done")
+    assert solver.summary(solve("trial", 20))["first_step"] == 10
+    assert [exported_step("all", "--folder", name) for name in ("done", "trial")] == [10, 20]
+    shutil.rmtree("all/trial")
+    assert solver.summary(solve("trial", 30))["first_step"] == 20
+
+
 @pytest.mark.parametrize("lost", ["mark", "roster"])
 def test_an_archive_must_be_whole_by_itself(site: Path, lost: str) -> None:
     delete(site, f"out/archive/**/{lost}")

@@ -403,8 +403,11 @@ Task<StoresFound> follow_archive(Cluster& cluster, StoresFound seen, SetId archi
   const std::optional<Manifest> manifest = co_await files.fetch(archived);
   if (!manifest || marked_run(seen).value_or(run) != run) co_return seen;
   const Stage stage = settings.stage_of(*manifest);
-  if (const bool has_folder = co_await is_copy(cluster, run, stage.folder); !has_folder)
-    co_return seen;
+  if (const bool has_folder = co_await is_copy(cluster, run, stage.folder); !has_folder) {
+    // A copy's original may only have been moved, and two runs must not have one id.
+    const Location out = co_await locate(cluster, Place::out);
+    if (out.is_original.value_or(true)) co_return seen;
+  }
 
   const Entry entry{run, false};
   co_await enter(cluster, entry);

@@ -374,8 +374,8 @@ StoredRun Survey::only(const Path& folder) const {
   auto found = select(folder);
   if (found.size() == 1) return std::move(found.front());
   // A trial that went on from a run's archive is behind that run, and a restart would ignore it.
-  // Of archives alone, nothing says which is meant.
   const auto furthest = std::ranges::max_element(found, {}, &StoredRun::reach);
+  // But of two bare archives, either may be the one that is wanted.
   const auto is_bare = [](const StoredRun& run) {
     return std::ranges::all_of(run.roles,
                                [](auto& store) { return store.second == Role::archive; });

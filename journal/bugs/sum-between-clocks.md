@@ -11,10 +11,14 @@ still for 1.1 s, which a clock in seconds does not. It is loaded back, and the r
 
 The watch calls `save` more often, and [a `save` may gather](gathering-save-hangs-resume.md). So all ranks now look, watch and look again together.
 
+**What it broke.** A model that tested it found that the processor's time stood still while the watch slept, and so passed for the step's work. A run that carried it over restarts was exact, and refused at its resume
+(`cpu_time_taken_for_the_steps_work`). A `load` that adds doubled a sum, in a byte that passed for the clock's carry, and the run ended with 0 (`load_adds_twice_beside_cpu_time`). The watch now keeps the processor busy.
+After a watched load, any byte that neither a step nor a clock had moved must be as it was. The test is `test_a_reading_beside_a_clock_never_doubles_a_sum`.
+
 **Test.** `test_one_number_between_two_clocks_is_the_step_s_work_or_another_reading`. Its three cases with a sum failed before the fix.
 
 **Cost.** A step that changes a number beside a clock now makes the run exact, as it always did with no clock there. That includes a timer of the step, if `load` puts it back. Such a start waits 1.1 s once.
-If the test steps raise a reading beside a clock twice, `load` is called. One that adds is then refused, if it has something to add.
+If the test steps raise a reading beside a clock twice, `load` is called. One that adds is then refused, if it has something to add (`reading_beside_a_clock_refused`). That job ran before. The fix stays, since the old bug was a wrong answer.
 
 **Still open** (`sum_compressed_with_a_clock`). Bytes that change everywhere by themselves look the same whatever the step does. A program whose step sums needs them loaded back. One that sums between the steps, with a `load`
 that adds, must not have that. sbx sees the same from both, so no fix serves both. The same holds for a number that changes only once, which may be a slow clock. A sum in the step with a `load` that adds cannot be put back, and beside a clock it is

@@ -120,6 +120,56 @@ def test_one_number_between_two_clocks_is_the_step_s_work_or_another_reading(
     assert done.stdout.strip() == told
 
 
+READINGS = """if True:
+    import os, sys, time, numpy as np, sbx
+    from mpi4py import MPI
+    comm, (out, reading) = MPI.COMM_WORLD, sys.argv[1:]
+    u, total, calls = np.zeros((1, 1, 4)), np.array([3.0]), [0]
+
+    def save():
+        other = os.times().user if reading == "processor" else calls[0]
+        return np.array([total[0], time.time_ns() * 1e-9, other]).tobytes()
+
+    def advance(amplitudes):
+        u[...] += amplitudes[0]
+        calls[0] += 1
+        began = os.times().user
+        while calls[0] < 6 and os.times().user == began:
+            pass
+
+    def load(saved):
+        total[...] += np.frombuffer(saved)[0]
+
+    try:
+        with sbx.Run(comm, steps=10, progress=False, checkpoint_folder=out) as run:
+            run.protect_field("u", u, (comm.size, 1, 4), ((comm.rank, 0, 0), u.shape))
+            run.protect_bytes("sum", save, load)
+            run.solve(sources=lambda n: [1.0], advance=advance, energy=lambda: float(np.sum(u * u)))
+        told = total[0]
+    except sbx.Error as error:
+        told = "refused" if "did not put it back" in str(error) else error
+    if comm.rank == 0:
+        print(told)"""
+
+
+@pytest.mark.parametrize("reading, told", [("processor", "3.0"), ("memory", "refused")])
+def test_a_reading_beside_a_clock_never_doubles_a_sum(
+        reading: str, told: str, tmp_path: Path) -> None:
+    assert mpirun([PYTHON, "-c", READINGS, tmp_path, reading], [1, 1]).stdout.strip() == told
+
+
+def test_a_run_that_needs_none_does_not_save_them() -> None:
+    program = """if True:
+    import numpy as np, sbx
+    from mpi4py import MPI
+    comm, u = MPI.COMM_WORLD, np.zeros((1, 1, 4))
+    with sbx.Run(comm, steps=10, progress=False, compress="off") as run:
+        run.protect_field("u", u, (comm.size, 1, 4), ((comm.rank, 0, 0), u.shape))
+        run.protect_bytes("rows", lambda: np.stack([]).tobytes(), lambda saved: None)
+        run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))"""
+    mpirun([PYTHON, "-c", program], [1, 1])
+
+
 GATHERED = """if True:
     import json, sys, time, numpy as np, sbx
     from mpi4py import MPI

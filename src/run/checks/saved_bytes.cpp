@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdlib>
+#include <ctime>
 #include <string_view>
-#include <thread>
+#include <tuple>
 #include <utility>
 
 namespace sbx::run {
@@ -74,6 +75,14 @@ bool is_near(const Buffer& a, const Buffer& b, std::ptrdiff_t place) {
   return apart < kNumberBytes / 2 || apart < take_word(rest).size();
 }
 
+/// Clocks of the processor's time tick only if it works, in the program and in the kernel.
+void work_for(std::chrono::milliseconds time) {
+  const auto start = std::chrono::steady_clock::now();
+  for (auto now = start; now < start + time; now = std::chrono::steady_clock::now()) {
+    if (now > start + time / 2) std::ignore = std::clock();
+  }
+}
+
 }  // namespace
 
 SavedBytes::SavedBytes(const Bytes& item, std::set<std::string>& stepped)
@@ -88,6 +97,7 @@ void SavedBytes::note_ticks(const Buffer& before, const Buffer& after) {
   const auto places = differences(kMostClocks, before, after);
   if (!places) clock_ = Clock::everywhere;
   for (const std::int64_t place : places.value_or(Places())) {
+    seen_ticking_.insert(place);
     const std::int64_t first = place < 0 ? place : std::max<std::int64_t>(place - kCarryBytes, 0);
     for (auto at = first; at <= (place < 0 ? place : place + kCarryBytes); ++at)
       ticking_.insert(at);
@@ -146,14 +156,26 @@ void SavedBytes::watch() {
 }
 
 void SavedBytes::load() {
-  if (may_be_a_tick()) stepped_->insert(name());
   if (changed_ && !saved_.empty() && item_->load) item_->load(saved_);
+}
+
+// A sum that is doubled may change only in bytes that pass for a clock's carry.
+bool SavedBytes::has_added(const Buffer& before, const Buffer& loaded) const {
+  const auto moved = differences(kMostClocks, before, loaded).value_or(Places());
+  const auto left = differences(kMostClocks, saved_, loaded).value_or(Places());
+  const auto stepped = differences(kMostClocks, saved_, before);
+  return stepped && std::ranges::any_of(moved, [&](std::int64_t place) {
+           return left.contains(place) && !stepped->contains(place) &&
+                  !seen_ticking_.contains(place);
+         });
 }
 
 SavedBytes::Change SavedBytes::judge_load() {
   const Buffer loaded = item_->save();
+  const bool was_watched = may_be_a_tick();
   const auto now = std::exchange(changed_, {});
   if (!now) return Change::none;
+  if (was_watched && clock_ == Clock::fine && has_added(*now, loaded)) return Change::lasting;
   if (is_as_saved(loaded)) return Change::undone;
   const auto left = clock_ == Clock::fine ? beside_clocks(saved_, loaded) : std::nullopt;
   if (!left) return Change::lasting;
@@ -171,11 +193,14 @@ bool SavedBytes::put_back(std::span<SavedBytes> all, const std::function<bool(bo
     return anywhere(std::ranges::any_of(all, &SavedBytes::may_be_a_tick));
   };
   for (int look = 0; look < kLooks && is_in_doubt(); ++look) {
-    std::this_thread::sleep_for(kBetweenLooks);
+    work_for(kBetweenLooks);
     for (SavedBytes& saved : all) saved.watch();
   }
   for (SavedBytes& saved : all) saved.load();
-  for (SavedBytes& saved : all) saved.change_ = saved.judge_load();
+  for (SavedBytes& saved : all) {
+    saved.change_ = saved.judge_load();
+    if (saved.change_ != Change::none) saved.stepped_->insert(saved.name());
+  }
   return true;
 }
 

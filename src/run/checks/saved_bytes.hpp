@@ -53,6 +53,8 @@ class SavedBytes {
   /// For a tick, with no step.
   void watch();
   void load();
+  /// Whether the load has changed what neither a step nor a clock had.
+  [[nodiscard]] bool has_added(const Buffer& before, const Buffer& loaded) const;
   Change judge_load();
 
   const Bytes* item_;
@@ -63,7 +65,8 @@ class SavedBytes {
   Clock clock_ = Clock::none;
   std::ptrdiff_t coarse_clock_at_ = 0;
   /// The rest is for a fine clock.
-  Places ticking_;
+  Places seen_ticking_;
+  Places ticking_;  ///< Those, and where they may carry to.
   Buffer last_look_;
   std::map<std::int64_t, std::chrono::steady_clock::time_point> changed_at_;
 };

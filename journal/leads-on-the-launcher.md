@@ -37,6 +37,6 @@ draws a hang inside a `Run`, a firewall, a spare that exits with 64, a stop amon
 | A stop gives 75 before a slow team has opened its unarchived run | It did. [Mended under `sbx node`](bugs/stop_leaves_slow_team.md) |
 | The roster drops the archive's path before a later `keep` | It did. [Mended](bugs/late_keep_is_not_archived.md) |
 | A reader picks one of two bare archives | It did. [Mended](bugs/reader-picks-one-of-two-archives.md) |
-| A note that an archive is behind outlives its mending; `sbx supervise` reads with no limit | [Mended](bugs/old_roster_fails_a_stop.md) for rosters. A node's own note, which lasts for one job, was only read |
+| A note that an archive is behind outlives its mending; `sbx supervise` reads with no limit | [The limit is mended](bugs/old_roster_fails_a_stop.md), and a fix for rosters was undone. A node's own note, which lasts for one job, was only read |
 | An old `archive_failed` fails `sbx verify` | It did. [Mended](bugs/old_archive_failure_fails_verify.md) |
 | A damaged roster on an idle machine is never mended | True: `damaged_roster_on_idle_machine`. No fix was tried, since only ranks write a store |

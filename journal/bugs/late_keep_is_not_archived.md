@@ -12,3 +12,6 @@ so one that mends the archive also clears an earlier note.
 **Test.** `test_a_stop_needs_what_was_kept_after_a_runs_end_archived`.
 
 **Cost.** With an archive, each `keep` after the end writes the roster twice. Erasing frames does not.
+
+**What failed.** At first the roster said during the `keep` that the run had ended. Another team's stop then gave 70 for a run that was archiving just then (`stop_during_late_keep_gives_70`, found by a model that tested the fix).
+The run now counts as under way until the copy has ended. So one that is killed in a `keep` is not repaired by other runs until it is opened again.

@@ -13,3 +13,6 @@ A second store for the shot on that machine would need no claim. But a start fin
 A store with a further checkpoint than the shot's last start has is still left alone, since a job may be running in it. If too few machines remain, sbx now says that the run lacks copies.
 
 **Cost.** For each unfinished run in the stores, a job reads the roster of every machine.
+
+**What failed.** A model that tested the fix found `repaired_machine_fails_every_stop`. The outdated roster now passed for the last start's, and still named the archive. Once that was moved away, each stop gave 70.
+The last start's own roster now decides (`test_an_outdated_roster_that_took_copies_fails_no_stop`).

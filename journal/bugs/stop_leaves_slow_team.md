@@ -17,3 +17,6 @@ Going by what is `AtStake` alone would be simpler. But all nodes share that, so 
 **Cost.** Such a stop takes up to 20 s more. A run that was given up with its archive behind fails the stop of a job whose ranks on that machine never step. The nodes' protocol is now 7.
 
 **What is left.** `sbx supervise` and plain `mpirun` (`stop_leaves_slow_team_under_mpirun`), and teams that share every machine. No fix was tried for those: their stores do not say which runs the job would open, so a run that was given up would fail every stop.
+
+**What failed.** At first a node that knew of no `Run` in the job did not wait. The test then failed under load, when the signal came before the news of the other team. Such a node now waits one `--timeout`,
+so a stop before any `Run` takes 5 s longer if the stores may hold more than the archive.

@@ -78,7 +78,7 @@ std::string read_secret(const std::string& path) {
 
 /// This job may never open the run that an earlier one has left, so no stop waits for it.
 launch::AtStake left_in(const std::filesystem::path& store) {
-  return holds_unarchived(store) ? launch::AtStake::steps : launch::AtStake::nothing;
+  return may_hold_unarchived(store) ? launch::AtStake::steps : launch::AtStake::nothing;
 }
 
 Action define_node(CLI::App& app) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <optional>
 
 #include "checkpoint/store/holdings.hpp"
 #include "launch/os/background.hpp"
@@ -15,7 +16,6 @@ using checkpoint::Path;
 using checkpoint::SetId;
 
 constexpr std::chrono::seconds kStorePatience{10};
-/// A job must start though its archive hangs.
 constexpr std::chrono::seconds kArchivePatience{2};
 
 /// A run's furthest checkpoint on this machine.
@@ -53,13 +53,25 @@ bool is_archived(const Held& held) {
   });
 }
 
+/// Nothing if the store does not answer.
+std::optional<std::vector<Held>> read_in_time(const Path& store) {
+  auto listed = launch::in_background([store] { return in_doubt(store); });
+  if (listed.wait_for(kStorePatience) != std::future_status::ready) return std::nullopt;
+  return listed.get();
+}
+
 }  // namespace
 
+bool may_hold_unarchived(const Path& store) {
+  const auto held = read_in_time(store);
+  return !held || !held->empty();
+}
+
 bool holds_unarchived(const Path& store) {
-  auto listed = launch::in_background([store] { return in_doubt(store); });
-  if (listed.wait_for(kStorePatience) != std::future_status::ready) return true;
+  const auto held = read_in_time(store);
+  if (!held) return true;
   auto compared =
-      launch::in_background([all = listed.get()] { return std::ranges::all_of(all, is_archived); });
+      launch::in_background([all = *held] { return std::ranges::all_of(all, is_archived); });
   return compared.wait_for(kArchivePatience) != std::future_status::ready || !compared.get();
 }
 

@@ -365,17 +365,22 @@ def test_a_branch_in_the_archive_at_the_same_step_does_not_lock_its_original_out
     assert [np.max(exported(tmp_path, folder)) for folder in ("first", "second")] == [30, 20]
 
 
-@pytest.mark.parametrize(("folder", "archive"), [("out", ""), ("out", "shared"), ("new", "shared")])
-def test_with_no_fingerprint_an_empty_folder_gets_no_earlier_result(
-        tmp_path: Path, folder: str, archive: str) -> None:
-    options = [f"checkpoint_archive={archive}"] if archive else []
+@pytest.mark.parametrize("options", [[], ["checkpoint_archive=out/archive"]])
+def test_with_no_fingerprint_an_empty_folder_gets_no_earlier_result(tmp_path: Path,
+                                                                    options: list[str]) -> None:
     start(COUNTER, tmp_path, "out", 20, -1, *options)
-    if folder == "out":
-        (tmp_path / "out").rename(tmp_path / "old")
-    before = files(tmp_path / "shared")
-    for last, said in (3, "fresh start"), (-1, "fresh start"), (-1, "of step 20"):
-        assert said in start(COUNTER, tmp_path, folder, 20, last, *options).stderr
-    assert files(tmp_path / "shared") == before
+    (tmp_path / "out").rename(tmp_path / "old")
+    for last, said in (3, "fresh start"), (11, "fresh start"), (-1, "of step 10"):
+        assert said in start(COUNTER, tmp_path, "out", 20, last, *options).stderr
+
+
+def test_an_emptied_folder_with_its_old_archive_can_resume(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "out", 20, -1, "checkpoint_archive=archive")
+    shutil.rmtree(tmp_path / "out")
+    program = COUNTER.replace("run.steps_done() != int(words[2])",
+                              "not 0 <= int(words[2]) <= run.steps_done()")
+    for last in 11, -1:
+        start(program, tmp_path, "out", 20, last, "checkpoint_archive=archive")
 
 
 def test_the_tools_know_a_reused_name_s_run_before_its_first_save(tmp_path: Path) -> None:

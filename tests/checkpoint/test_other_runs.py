@@ -300,6 +300,22 @@ def test_a_stop_needs_what_was_kept_after_a_runs_end_archived(tmp_path: Path) ->
     start(program, tmp_path, code=75)
 
 
+def test_an_outdated_roster_that_took_copies_fails_no_stop(tmp_path: Path) -> None:
+    program = REOPENS.replace('("first", u), ("second", v):', """[
+                (name, u) for name in ("first", "second") if not Path("skip_" + name).exists()]:""")
+    (tmp_path / "skip_second").touch()
+    start(program.replace("run.solve(", "run.begin("), tmp_path)
+    shutil.copytree(tmp_path / "stores/1", tmp_path / "outdated")
+    start(program, tmp_path)
+    shutil.rmtree(tmp_path / "stores/1")
+    (tmp_path / "outdated").rename(tmp_path / "stores/1")
+    (tmp_path / "archives/first").rename(tmp_path / "tape")
+    (tmp_path / "skip_second").rename(tmp_path / "skip_first")
+    assert "made again" in start(program, tmp_path).stderr
+    (tmp_path / "stop").touch()
+    start(program, tmp_path, code=75)
+
+
 def test_frames_that_were_erased_are_not_missed_after_a_fallback(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "out", 10, -1)
     start(COUNTER.replace("run.finish()", "run.finish(); frames.erase(0, 10)"),

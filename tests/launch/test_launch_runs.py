@@ -110,23 +110,21 @@ def test_a_stop_before_the_run_keeps_the_disks_that_the_last_job_needed(
         assert job.wait(PATIENCE_S) == 70
 
 
-def test_a_stop_before_the_run_gives_75_once_the_archive_has_caught_up(tmp_path: Path) -> None:
+def test_a_manifest_in_the_archive_does_not_overrule_the_roster(tmp_path: Path) -> None:
+    """The archive may have lost pieces of it."""
     command = [str(SBX), "supervise", "--", *MPIRUN[:5], "-n", "1", str(PYTHON), "-c", LEFT_BEHIND]
     environment = os.environ | {"PYTHONPATH": str(BUILD / "python"), "SBX_STORE": "store"}
     (tmp_path / "shared").mkdir()
     (tmp_path / "go").touch()
     assert subprocess.call(command, cwd=tmp_path, env=environment, timeout=PATIENCE_S) == 70
-    (tmp_path / "shared").unlink()
-    shutil.copytree(tmp_path / "store", tmp_path / "idle")
-    going_on = command[:-1] + [LEFT_BEHIND.replace("step == 5", "Path('go').exists()")
-                               .replace('not Path("shared").is_file()', "False")]
-    assert subprocess.call(going_on, cwd=tmp_path, env=environment, timeout=PATIENCE_S) == 75
-    for name in ("go", "starting"):
+    for name in ("shared", "go", "starting"):
         (tmp_path / name).unlink()
-    with subprocess.Popen(command, cwd=tmp_path, env=environment | {"SBX_STORE": "idle"}) as job:
+    shutil.copytree(tmp_path / "store", tmp_path / "shared/archive",
+                    ignore=shutil.ignore_patterns("*.piece"))
+    with subprocess.Popen(command, cwd=tmp_path, env=environment) as job:
         wait_for((tmp_path / "starting").exists)
         job.terminate()
-        assert job.wait(PATIENCE_S) == 75
+        assert job.wait(PATIENCE_S) == 70
 
 
 def test_a_store_that_hangs_does_not_keep_a_supervisor_from_starting(tmp_path: Path) -> None:

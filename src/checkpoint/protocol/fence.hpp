@@ -49,6 +49,8 @@ Task<Roster> record_roster(Cluster& cluster, const StoresFound& found, FailedSta
                            std::string fingerprint);
 /// If this fails, the next start only saves earlier than it need.
 Task<> record_good_end(Cluster& cluster, Roster roster);
+/// The same for any roster of this incarnation.
+Task<> rewrite_roster(Cluster& cluster, Roster roster);
 
 /// Throws `Exit::bad_input` unless `fingerprint` is the run's. A store with none may adopt that.
 void require_same_problem(const Cluster& cluster, const std::string& fingerprint);

@@ -136,7 +136,7 @@ Task<Heir> as_namesake(const Cluster& cluster, const StoresFound& seen, std::uin
   const auto store = marker == cluster.names().end()
                          ? std::nullopt
                          : seen.machines[marker - cluster.names().begin()];
-  if (!cannot_go_on && is_unnamed_result(settings, *newest)) {
+  if (!cannot_go_on && !has_archived(seen) && is_unnamed_result(settings, *newest)) {
     if (store && store->holds_run(run)) co_return Heir::to_nothing;
     if (const bool is_shared = co_await shares_out(cluster); is_shared) co_return Heir::to_nothing;
   }
@@ -235,9 +235,7 @@ Task<bool> would_spoil_archive(const Cluster& cluster, const StoresFound& seen, 
   if (!manifest) co_return false;
   if (settings.is_too_lossy(*manifest)) co_return true;
   const Stage stage = settings.stage_of(*manifest);
-  const bool is_unfit = settings.asking.wants_other_results(stage) ||
-                        (!has_own_run && is_unnamed_result(settings, *manifest));
-  if (!settings.shares_stores || !is_unfit) co_return false;
+  if (!settings.shares_stores || !settings.asking.wants_other_results(stage)) co_return false;
   // If the archive is all that is left of that run, this start is its resume.
   if (has_own_run || settings.new_run) co_return true;
   co_return co_await is_copy(cluster, run, stage.folder);

@@ -449,8 +449,8 @@ Task<bool> Steward::is_behind(const Stores& stores, std::string archive, bool on
   const std::optional<Ward> ward = co_await call_on(stores);
   const Settings& settings = cluster_->settings();
   if (!ward) co_return false;
-  // It may have archived and ended since the archive was listed.
-  if (only_at_rest && (!ward->is_at_rest() || ward->roster.archive.empty())) co_return false;
+  // It may have ended since the archive was listed, or an outdated roster have named that.
+  if (ward->roster.archive.empty() || (only_at_rest && !ward->is_at_rest())) co_return false;
   co_return settings.asking.is_of_this_command(settings.stage_of(ward->manifest),
                                                ward->manifest.summary.ledger);
 }

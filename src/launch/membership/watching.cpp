@@ -163,8 +163,12 @@ void Membership::join_stop(bool has_own_75) {
     // The signal is held back until such a run is open, so the wait counts from the first save.
     const bool is_held = at_stake_ == AtStake::checkpoint && !activity.saved;
     if (is_held || !awaits_own_run_) awaits_own_run_ = now_;
-    if (!pulses_.holds_unarchived) return;
-    if (*pulses_.holds_unarchived && (own_stop_ || is_held || activity.position.runs > 0)) {
+    if (at_stake_ != AtStake::checkpoint && activity.position.runs == 0) {
+      // The signal may have come before the news that another team has begun.
+      if (now_ - *awaits_own_run_ < settings_.timeout) return;
+    } else if (!pulses_.holds_unarchived) {
+      return;
+    } else if (*pulses_.holds_unarchived) {
       if (!own_stop_ && now_ - *awaits_own_run_ < settings_.limits.stall / 3) return;
       activity.lacks_run = true;
     }

@@ -22,4 +22,7 @@ If one of those changes again between the restore and the first `step`, the resu
 
 **Tests.** `TurnEnds.AStepThatWasSavedInPartIsNotTakenAgain`, and `WorkOnAnotherArrayAfterTheRestoreIsNoSuchStep` for the sound loop near it.
 
+**A regression.** A model that tested the fix worked out a field with a bound of its own again after the restore, and was refused (`derived_field_refuses_turns`). The checkpoint had rounded it.
+Such arrays are now left out. The test is `test_a_rounded_field_may_be_worked_out_again_before_the_first_turn`. A lossless one that comes out with other last digits, as on other ranks, would still be refused. That was not run.
+
 **Cost.** The ledger's format is 9. One more checksum of such a loop's arrays at each cut. The loop still cannot resume. Checkpoints of format 8 have no list, and resume as before.

@@ -82,7 +82,7 @@ void Turn::note_stepped() {
                      });
   for (Turn* run : runs) {
     run->output_ = {looks ? run->loop_->digest_of_output() : std::nullopt, run_,
-                    looks ? run->output_.comes_after : 0};
+                    looks ? run->output_.comes_after : 0, run != this && run->output_.has_come};
   }
 }
 
@@ -267,7 +267,10 @@ void Turn::note_call() {
   longest_wait_ = std::max(longest_wait_, std::exchange(wait_, 0));
   bool follows_another = false;
   for (Turn* other : group()) {
-    if (other->has_got_output()) other->output_.comes_after = other->output_.stepped;
+    if (other->has_got_output()) {
+      other->output_.comes_after = other->output_.stepped;
+      other->output_.has_come = true;
+    }
     if (other == this) continue;
     ++other->wait_;
     if (other->last_call_ <= previous) continue;

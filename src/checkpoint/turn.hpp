@@ -127,6 +127,10 @@ class Turn {
   /// Whether they changed at this point of the turn before, or if `in_doubt`, are `Bytes` that it
   /// left alone.
   [[nodiscard]] bool expects_output(bool in_doubt) const;
+  /// Whether they changed between two calls of the turn before, and whether they have since this
+  /// run's last step.
+  [[nodiscard]] bool had_output() const { return !has_ended_ && output_.comes_after != 0; }
+  [[nodiscard]] bool has_output_of_step() const { return has_got_output() || output_.has_come; }
   /// Whether any run of the thread has begun and not ended.
   [[nodiscard]] bool is_any_live() const {
     return std::ranges::any_of(thread_->runs, &Turn::is_live_);
@@ -184,6 +188,7 @@ class Turn {
     std::optional<std::uint64_t> digest;  ///< As the group's last step left them.
     std::uint64_t stepped = 0;            ///< The run that took that step.
     std::uint64_t comes_after = 0;        ///< The run after whose step they last changed.
+    bool has_come = false;                ///< Since this run's last step.
   };
 
   std::vector<Turn*> connected(const std::function<bool(const Turn&, const Turn&)>& are_tied);

@@ -6,19 +6,27 @@
 #include <utility>
 
 namespace sbx::run {
+namespace {
+
+std::uint64_t bit_of(std::size_t array) { return std::uint64_t{1} << array % 64; }
+
+}  // namespace
 
 std::uint64_t OpenStep::changed() {
   if (digests_.empty()) return 0;
   const auto now = state_->digests();
   std::uint64_t arrays = 0;
   for (std::size_t array = 0; array < now.size(); ++array) {
-    if (now[array] != digests_[array]) arrays |= std::uint64_t{1} << array % 64;
+    if (now[array] != digests_[array]) arrays |= bit_of(array);
   }
   return arrays;
 }
 
-void OpenStep::after_restore(std::uint64_t saved) {
+void OpenStep::after_restore(std::uint64_t saved, const std::map<std::string, double>& rounded) {
   saved_ = saved;
+  for (std::size_t array = 0; array < state_->size(); ++array) {
+    if (rounded.contains((*state_)[array].item)) saved_ &= ~bit_of(array);
+  }
   if (saved_ != 0) digests_ = state_->digests();
 }
 

@@ -4,6 +4,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <string>
 #include <vector>
 
 #include "comm/communicator.hpp"
@@ -16,8 +18,9 @@ class OpenStep {
  public:
   OpenStep(const comm::Communicator& comm, State& state) : comm_(&comm), state_(&state) {}
 
-  /// `saved` is what `to_save` gave for that checkpoint.
-  void after_restore(std::uint64_t saved);
+  /// `saved` is what `to_save` gave for that checkpoint. Items that it has `rounded` are left out,
+  /// since they change when they are only worked out again.
+  void after_restore(std::uint64_t saved, const std::map<std::string, double>& rounded);
   /// A run that sbx drives is about to take its first step since then.
   void before_partners_step();
   /// Collective. Throws `Exit::bad_input` if the arrays have got a part of this step twice.

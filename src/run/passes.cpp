@@ -174,6 +174,18 @@ auto Run::Impl::partners() -> std::vector<Impl*> {
   return runs;
 }
 
+bool Run::Impl::partner_awaits_output() {
+  bool awaits = false;
+  for (Impl* partner : partners()) {
+    if (!partner->stores_ || partner->steps_done() < partner->last_step_) continue;
+    const checkpoint::Turn& turn = partner->checkpointer_.turn();
+    // A term of an image may leave some ranks' bytes as they were.
+    const bool had = partner->comm_.all_reduce(turn.had_output() ? 1 : 0, MPI_MAX) > 0;
+    awaits |= had && partner->comm_.all_reduce(turn.has_output_of_step() ? 1 : 0, MPI_MAX) == 0;
+  }
+  return comm_.all_reduce(awaits ? 1 : 0, MPI_MAX) > 0;
+}
+
 bool Run::Impl::has_wider_partner() {
   const bool has = driver_ == run::Driver::sbx && checkpointer_.turn().has_wider_partner();
   return comm_.all_reduce(has ? 1 : 0, MPI_MAX) > 0;

@@ -46,3 +46,27 @@ def test_results_short_of_their_budget_outlast_steps_that_will_not_count(tmp_pat
     assert "starts over" not in start(PROGRAM, tmp_path, "always", "100", "-1").stderr
     assert (exported(tmp_path / "b", "v") == 100).all()
     assert not list(tmp_path.rglob("*-step20.manifest"))
+
+
+def test_a_rounded_field_may_be_worked_out_again_before_the_first_turn(tmp_path: Path) -> None:
+    program = """
+    v, speed = np.zeros((2, *u.shape))
+    pattern = np.sin(np.arange(64.0) / 9).reshape(v.shape)
+    with sbx.exit_on_error(), open_run("a", steps=100) as a, open_run("b", steps=100) as b:
+        a.protect_field("u", u, *where)
+        a.begin(advance=lambda s: np.add(u, s[0], out=u), sources=lambda n: [1.0],
+                energy=lambda: float(np.sum(u * u)))
+        b.protect_field("v", v, *where)
+        b.protect_field("speed", speed, *where, norm="l2", bound=1e-4)
+        first = b.restore()
+        b.calibrate(lambda n: np.add(v, pattern, out=v), lambda: float(np.sum(v * v)),
+                    last_step=100)
+        assert first == 0 or (speed != np.abs(v)).any()
+        np.abs(v, out=speed)
+        while a.steps_done() < first + 15 and a.step():
+            v += pattern
+            b.end_step(float(np.sum(v * v)))
+            np.abs(v, out=speed)
+        assert first == int(words[0])"""
+    for first in "0", "10":
+        start(program, tmp_path, first)

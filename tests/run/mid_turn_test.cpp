@@ -77,6 +77,34 @@ TEST(TurnEnds, AnEldestThatStepsFirstIsNotCutInItsFinish) {
   }
 }
 
+// The eldest does not report its losses, so its verdict takes test steps, and would save it.
+TEST(TurnEnds, AFinishBeforeTheLastTermLeavesThePartnersVerdictForLater) {
+  for (const int runs : {2, 3}) {
+    const Folder folder;
+    for (const bool is_dropped : {true, false}) {
+      Job job{folder.path};
+      std::vector<std::byte> log;
+      Options options = lossy_in(folder.path / "a");
+      options.steps = kShort;
+      Oscillators a(options, {.gain = 0.9995, .last_step = kShort}, [&](sbx::Run& run, Solver&) {
+        run.protect(
+            Bytes{"log", [&] { return log; }, [&](auto saved) { log.resize(saved.size()); }});
+      });
+      Counter& b = job.make("b", 1000, kShort).begin();
+      Counter* c = runs == 3 ? &job.make("c", 1000, kShort).begin() : nullptr;
+      for (; a.run.steps_done() < kShort; log.emplace_back()) {
+        a.run.step();
+        b.run.step();
+        if (b.run.steps_done() == kShort) b.run.finish();
+        if (c != nullptr) c->run.step();
+      }
+      if (is_dropped) continue;
+      a.run.finish();
+      EXPECT_EQ(std::ssize(log), kShort) << runs;
+    }
+  }
+}
+
 TEST(TurnEnds, AYoungerRunThatEndsWithTheEldestLosesNoTerm) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 7, kShort).begin();

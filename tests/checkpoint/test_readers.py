@@ -1,5 +1,7 @@
 """Which run the tools read, and what `verify` calls whole."""
+import fcntl
 import json
+import os
 import random
 import shutil
 import subprocess
@@ -149,6 +151,23 @@ def test_a_copy_that_goes_on_from_its_archive_is_not_its_moved_original(site: Pa
     assert [exported_step("all", "--folder", name) for name in ("done", "trial")] == [10, 20]
     shutil.rmtree("all/trial")
     assert solver.summary(solve("trial", 30))["first_step"] == 20
+
+
+def test_an_export_goes_through_a_link_and_into_a_pipe(site: Path) -> None:
+    exported_step("own")
+    array = Path("exported.npy").read_bytes()
+    link, target, pipe = site / "own/link.npy", site / "own/target.npy", site / "pipe"
+    link.symlink_to(target.name)
+    for _ in ("with no target", "with one"):
+        sbx("export", "own", "--out", link)
+        assert link.is_symlink() and target.read_bytes() == array
+        target.write_text("an earlier export")
+    os.mkfifo(pipe)
+    end = os.open(pipe, os.O_RDONLY | os.O_NONBLOCK)
+    fcntl.fcntl(end, fcntl.F_SETPIPE_SZ, len(array))
+    sbx("export", "own", "--out", pipe)
+    with open(end, "rb") as reader:
+        assert pipe.is_fifo() and reader.read() == array
 
 
 @pytest.mark.parametrize("lost", ["mark", "roster"])

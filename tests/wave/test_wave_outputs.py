@@ -154,6 +154,29 @@ def test_an_archive_that_is_all_that_is_left_resumes_with_other_snapshots(tmp_pa
     assert (summary(out)["first_step"], summary(out)["snapshot_steps"]) == (60, [50, 60, 99, 130])
 
 
+def test_a_moved_folder_keeps_its_archive_with_other_snapshots(tmp_path: Path) -> None:
+    run = write_run(tmp_path, small_shot(**SAVING, archive=str(tmp_path / "archive")))
+    out = solve(run, tmp_path / "out", [1, 1], stores_in(tmp_path, "ab"), steps=60,
+                snapshot_every_steps=0)
+    moved = shutil.copytree(out, tmp_path / "moved")
+    shutil.rmtree(out)
+    for names, first_step in (("ab", 60), ("cd", 130)):
+        solve(run, moved, [1, 1], stores_in(tmp_path, names))
+        assert summary(moved)["first_step"] == first_step
+
+
+def test_an_archive_that_was_left_alone_is_not_taken_after_a_wipe(tmp_path: Path) -> None:
+    run = write_run(tmp_path, small_shot(**SAVING, archive=str(tmp_path / "archive")))
+    stores = stores_in(tmp_path, "ab")
+    shutil.rmtree(solve(run, tmp_path / "out", [1, 1], stores, snapshot_every_steps=0))
+    out = solve(run, tmp_path / "out", [1, 1], stores)
+    results = exact_outputs(out)
+    for store in stores:
+        shutil.rmtree(store)
+    refusal(start(run, out, [1, 1], stores))
+    assert exact_outputs(out) == results
+
+
 def test_a_trial_in_the_archive_does_not_hide_the_run_that_is_further(tmp_path: Path) -> None:
     run = write_run(tmp_path, small_shot(**SAVING))
     stores, archive = stores_in(tmp_path, "ab"), str(tmp_path / "archive")

@@ -239,7 +239,13 @@ Task<bool> would_spoil_archive(const Cluster& cluster, const StoresFound& seen, 
                         (!has_own_run && is_unnamed_result(settings, *manifest));
   if (!settings.shares_stores || !is_unfit) co_return false;
   // If the archive is all that is left of that run, this start is its resume.
-  if (has_own_run || settings.new_run) co_return true;
+  // So is a branch's, which has that run's mark or some of its pieces.
+  const auto is_its_branch = [=](const auto& store) {
+    const auto is_its = [=](const PieceId& piece) { return piece.set.incarnation.run() == run; };
+    return store && std::ranges::any_of(store->pieces, is_its);
+  };
+  if (marked_run(seen) == run || std::ranges::any_of(seen.machines, is_its_branch)) co_return false;
+  if (has_own_run || settings.new_run || marked_run(seen)) co_return true;
   co_return co_await is_copy(cluster, run, stage.folder);
 }
 

@@ -18,3 +18,5 @@ Nothing is linked for a job with half as many machines or fewer, which is refuse
 **Test.** `test_fewer_hosts_go_on_though_each_store_has_a_last_copy`. `test_a_stop_ends_the_wait_for_absent_machines` had left the absent machine's store in the shared folder, where it is now found, so it moves that store away.
 
 **Cost.** The links are made before the start is checked. So a job on fewer hosts that is then refused, as for another fingerprint, leaves them.
+
+**What is left.** `fewer_hosts_after_idle_start`, found by a model that tested the fix, and older than it. A machine turns down the store that it is dealt if its own was claimed by the same start, though that has no piece. No fix was tried.

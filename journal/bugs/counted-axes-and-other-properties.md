@@ -14,6 +14,6 @@ its description or its group speaks of another property, and its units are no sp
 **Not taken.** To accept only known names of speeds would refuse `data`, `Band1` and `marmousi`. So a property under a name that is not listed still passes.
 
 **Tests.** In `test_model_signs.py`: `rows_first.nc`, `counted_down.nc` and `test_a_lone_array_of_another_property_must_be_named`.
-Six sound files beside them, from `counted.nc` to `speed_by_units.h5`, are read as before.
+A model that tested the fix found "constant density model" refused. That phrase now passes. Seven sound files beside them, from `counted.nc` to `speed_by_units.h5`, are read as before.
 
 **Cost.** A sound file with such names needs one key.

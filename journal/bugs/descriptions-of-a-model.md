@@ -14,4 +14,4 @@ A model that tested 0.4 found both. Each run ended with 0.
 
 **Tests.** In `test_model_signs.py`, from `under_datum.nc` to `late_step.h5`. The sound `long_notes.h5`, `over_base.nc` and `under_ground.nc` are read as before.
 
-**Cost.** A height above 0 with an unusual description needs a key. So may a file with a long text, which has more chances to contradict the run.
+**Cost.** A height above 0 with an unusual description needs a key. So may a file with a long text, which has more chances to contradict the run. A model that tested the fix measured 12 s at the start for an attribute of 1 MB. That was left.

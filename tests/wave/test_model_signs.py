@@ -162,6 +162,7 @@ READ: dict[str, tuple[Writer, Keys]] = {
     "phony.nc": (nc(vp=("phony_dim_1 phony_dim_2 phony_dim_0", V, {})), {}),
     "any_name.h5": (h5({"marmousi": V}), {}),
     "acoustic.h5": (h5({"constant_density/vp": V}, long_name="1 / slowness"), {}),
+    "equation.h5": (h5({"model": V}, long_name="constant density model"), {}),
     "speed_by_units.h5": (h5({"constant_density": V}, units="m/s"), {}),
     "long_notes.h5": (h5({"vp": V, "@history": PROSE * 20, "@blob": "Ab" * 9999 + "b" * 99999},
                          description=PROSE + "Values are in m/s; dz = 20"), {}),

@@ -113,6 +113,7 @@ bool is_another_property(const Variable& array) {
        {array.name(), array.text("standard_name"), array.text("long_name"), array.path}) {
     const auto words = words_of(text);
     if (has_word(words, "slowness(es)?")) return true;
+    if (has_word(words, "constant density")) return false;  // That names the wave equation.
     if (has_word(words, "[vc]p?|vel|velocit(y|ies)|(sound|wave)?speeds?")) return false;
     if (has_word(words,
                  "slow|dens(ity|ities)?|rhob?|impedance|modulus|q[ps]?|attenuation|"

@@ -3,13 +3,21 @@
 Models that tested or mended 0.4 read these in the code, or saw them once. No script shows them yet, so they are not among the README's known issues.
 
 **May lose data**
+- If a disk fails during a long shot, finished shots may stay unrepaired until the next `Run`.
+- A stop gave 75 over a skipped shot that was not archived, once, when the command's arguments had changed. So it may with no `SBX_STORE`, or if the team that skipped it is idle.
 - [The leads on stores](leads-on-stores.md) has those that were followed up, and two on the launcher that were not tried.
 - [The leads on the launcher](leads-on-the-launcher.md) has those that were followed up there.
 
 **May answer wrongly**
+- Very large `Bytes` that a step changes only now and then may go unseen until the trial closes, and leave the run lossy.
+- Loops on `end_step` in turn, of which one takes two steps for the other's one, can be saved in their first turn at steps 2 and 0. A loop that reads its position from only one of them then gets a wrong image.
 - The audit of the traces has one draw of a drift, which can be far too low, though a search of 4,000 runs found none. [The leads on accuracy](leads-on-accuracy.md) has this, and those that were followed up.
 
 **May end or hang a sound job**
+- One stop gave 70 with checkpoints off and an archive. A stop may also give 70 though a slow team has opened and archived its run meanwhile.
+- Under failing stores and changing hosts, one start was refused with "1 of 3 machines are here". In another load the nodes ended with unlike codes after they had lost their majority, but that harness had disk errors of its own.
+- Two stores of 0.3 by `edges` were refused as reading something unprotected. A skipped forward run that was the only reader of a kept model gives 64.
+- A 2D SEG-Y line is refused on a grid `[x, 1, z]`, and the message names no key.
 - Teams that take every third rank or fewer, with two or more ranks a machine, may be moved off their stores by one lost machine.
 - One recorded load ended with 70, for no known cause. In another, one full disk drained both machines of a team, which then got 64 for good.
 - Under MPICH, a SIGUSR1 during a rank's start-up gave a segmentation fault, once.
@@ -18,6 +26,7 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - Parked drafts stayed on a node that was killed and restarted, after its job had finished.
 
 **Costs**
+- A resumed sweep took 3,008 calls of the step, against 1,942 to 2,248 at a fresh start of 400 steps.
 - A solver whose noise reaches the energy one step late runs exactly, with no cause named. One lossy run with no store peaked at 133 MB, against 117 before.
 - A restart on other ranks can take a needless second pass, where receivers lie in a shadow.
 - The first start of a solver with two arrays wrote 49 raw states to disk, against 12 before the new comparison. With 24 arrays the first real step came after 15 s, against 0.4 s.

@@ -1,4 +1,4 @@
-# Three runs in turn were torn before the last had joined
+# Open: three runs in turn are torn before the last had joined
 
 A model that tested 0.4 found it. Script: `three_in_turn_refused`.
 
@@ -6,8 +6,8 @@ A model that tested 0.4 found it. Script: `three_in_turn_refused`.
 
 **Cause.** At the first turn's `step` the group had two runs, and ended with a `step`. It was [marked as having no cuts](torn-runs-resumed-apart.md) for good.
 
-**Fix.** A run's first call does not mark the group while a loop on `end_step` has been restored and not yet called. The second turn does, if there is still no cut, and so does any save before then.
+**An attempt, undone.** A run's first call did not mark the group while a loop on `end_step` had been restored and not yet called. The script then passed.
+But a model that tested this saw one wrong answer with exit code 0: with a save due in every step, the runs resumed at steps 7, 12 and 11, and were not refused.
+It also saw 7 of 63 such jobs still refused, as was a driven run that takes two steps a turn.
 
-**Test.** `TurnEnds.ALoopThatEndsTheTurnGivesCutsToThoseBeforeIt`. It resumes twice, and begins the runs in another order than it steps them.
-
-**Cost.** None. A third run that is restored only after the first turn's `step` still comes too late.
+The cause of that wrong answer was not found, and it was not run on the code before the attempt. So [it stays a lead](../open-leads.md).

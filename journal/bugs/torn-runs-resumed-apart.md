@@ -13,4 +13,4 @@ A sweep of loops then showed that a driven run could fall back on a save of its 
 **Tests.** `TurnEnds.RunsThatWereSavedApartAreRefusedThoughOneHasNoStepLeft` and `ARunThatWasSavedApartInItsLastTurnIsRefused`. **Cost.** None to a run that has cuts.
 
 **Open.** Such a loop still cannot resume (`end_step_before_driven_partner`), and the refusal now says why. A cut at the first `end_step` would leave that run a step ahead, and a loop that counts from its `restore` would then go wrong in silence.
-A third run whose `end_step` ends the turn [now gives all three their cuts](three_in_turn_refused.md).
+A third run whose `end_step` ends the turn does not help, and [a fix for that was undone](three_in_turn_refused.md).

@@ -288,15 +288,6 @@ void Turn::note_call() {
   const auto runs = group();
   note_place(runs, previous);
   if (has_ended_ || order_of(runs).size() == 1 || has_cuts(runs)) return;
-  // A loop that has yet to be called may end this first turn. A save before then tears them.
-  const auto may_end_turn = [](const Turn* run) {
-    return run->is_live_ && run->last_call_ == 0 && !run->is_driven();
-  };
-  if (previous == 0 && std::ranges::all_of(runs, &Turn::saver_) &&
-      std::ranges::any_of(thread_->runs, may_end_turn)) {
-    is_cut_in_doubt_ = true;
-    return;
-  }
   for (Turn* run : runs) run->tear();
 }
 
@@ -318,11 +309,7 @@ void Turn::note_step(std::int64_t step) {
 Turn::Role Turn::role(bool is_forced) {
   const auto runs = group();
   if (runs.size() == 1) return Role::alone;
-  if (!has_cuts(runs)) {
-    if (std::ranges::any_of(runs, &Turn::is_cut_in_doubt_))
-      std::ranges::for_each(runs, &Turn::tear);
-    return Role::apart;
-  }
+  if (!has_cuts(runs)) return Role::apart;
   const auto others = [&](const auto& test) {
     return std::ranges::all_of(
         runs, [&](const Turn* run) { return run == this || test(*run, run->loop_->position()); });

@@ -263,7 +263,6 @@ class Turn {
   bool is_live_ = false;
   bool is_in_call_ = false;  ///< Of `step` or `end_step`.
   bool comes_within_a_step_ = false;
-  bool is_cut_in_doubt_ = false;  ///< At its first call the group had no cuts, and was not torn.
   bool has_ended_ = false;
   bool has_met_a_save_ = false;  ///< The group has saved since this run's last step.
   bool has_lost_partner_ = false;

@@ -316,14 +316,20 @@ std::string Inputs::why_displaced() const {
   });
   if (old == inputs.end()) return "";
   const auto known = std::ranges::find(leeway_->forerunners, old->folder, &Forerunner::folder);
-  const std::uint64_t its_inputs = known != leeway_->forerunners.end() ? known->inputs : 0;
+  // A reader with other arrays, such as a preview, may have the same inputs.
+  const auto its_inputs = [&](const fs::path& folder) -> std::uint64_t {
+    const auto now = process().problems.find(folder);
+    const bool is_alike = known != leeway_->forerunners.end() && now != process().problems.end() &&
+                          now->second.outline.kind == known->outline.kind;
+    return is_alike ? known->inputs : 0;
+  };
   auto offered = process().with_results;
   for (const auto& [folder, arrays] : process().array_steps) {
     if (!arrays->empty()) offered.insert(folder);
   }
   const auto unread = std::ranges::find_if(offered, [&](const fs::path& folder) {
     return folder != folder_ && !process().read.contains(folder) &&
-           !is_other_stage(folder, its_inputs, folder_);
+           !is_other_stage(folder, its_inputs(folder), folder_);
   });
   if (unread == offered.end()) return "";
   return fmt::format(

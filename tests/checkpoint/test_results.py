@@ -204,12 +204,15 @@ def test_a_forward_run_that_reads_a_model_is_not_replaced_unseen(tmp_path: Path)
         run, w = open_run(name), np.zeros_like(u)
         if name != "model":
             model.recall("result", u, *where)
-        run.protect_field("u", w, *where)
+        run.protect_field("p" if name == "preview" else "u", w, *where)
         return run, w
     with sbx.exit_on_error():
         model, w = open_with_model("model")
         solve(model, w, 7.0)
         model.keep("result", w, *where)
+        preview, w = open_with_model("preview")
+        solve(preview, w, 9.0)
+        preview.keep("result", w, *where)
         for word in words:
             if "-" not in word:
                 forward, w = open_with_model("forward" + word)

@@ -207,29 +207,6 @@ TEST(TurnEnds, WorkOnAnotherArrayAfterTheRestoreIsNoSuchStep) {
   expect_the_same_after_drops(program, {18});
 }
 
-TEST(TurnEnds, ALoopThatEndsTheTurnGivesCutsToThoseBeforeIt) {
-  const Program program = [](Job& job) {
-    Counter& a = job.make("a", 5, kShort);
-    Counter& c = job.make("c", 5, kShort);
-    const auto first = a.run.restore();
-    c.run.restore();
-    Counter& b = job.make("b", 5, kShort).begin();
-    for (auto n = first; n < kShort; ++n, job.pass()) {
-      a.add(1);
-      a.run.end_step();
-      b.run.step();
-      c.add(1);
-      c.image += a.u[0] * b.u[0] * c.u[0];
-      c.run.end_step();
-    }
-    for (Counter* counter : {&a, &b, &c}) counter->run.finish();
-    return c.image;
-  };
-  const Folder folder;
-  for (int start = 0; start < 2; ++start) drop(program, folder, 7);
-  EXPECT_EQ(resumed(program, folder)(), resumed(program, Folder())());
-}
-
 TEST(TurnEnds, AnEldestThatEndsWithinAPartnersStepDoesNotSaveThat) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 1000, kShort);

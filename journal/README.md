@@ -157,18 +157,22 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [The bindings cut or dropped data in silence](bugs/bindings-dropped-data.md)
 - [A blocking call between `start` and `finish` hangs (open)](bugs/blocks_between_start_and_finish.md)
 - [A field that 0.3 had rounded passed for any bound](bugs/bounds-in-stores-of-0-3.md)
+- [A branch's checkpoint of the same step locked a folder out](bugs/branch_of_the_same_step_intrudes.md)
 - [Branches that missed something](bugs/branches-that-missed-something.md)
 - [Bytes that the store lacked began at the resumed step](bugs/bytes-added-at-a-resume.md)
 - [Bytes that hold a clock hid a step's work, or were taken for it](bugs/bytes-with-a-clock.md)
 - [A short run whose sources nearly cancel could not be extended](bugs/cancelling-sources.md)
 - [A test of the fault checker counted on a save at step 400](bugs/checker-test-counted-on-a-save.md)
 - [sbx computed in the client's floating-point mode inside a step](bugs/clients-arithmetic-inside-a-step.md)
-- [Open: a sweep that is resumed can miss a private clock](bugs/clock-in-a-resumed-sweep.md)
+- [A sweep that was resumed missed a private clock](bugs/clock-in-a-resumed-sweep.md)
 - [A small plume that was swapped with a scratch array went unseen](bugs/compact-field-swapped-unseen.md)
 - [A compiled step's local array was taken for a lost output](bugs/compiled-step-taken-for-a-lost-output.md)
 - [Copied and emptied folders took their originals' stores](bugs/copies-took-their-originals-stores.md)
+- [A copy kept the id of its moved original](bugs/copy-keeps-its-originals-id.md)
+- [Axes that count down, and a lone density, were read as a model](bugs/counted-axes-and-other-properties.md)
 - [Runs in turn were cut in the middle of a turn](bugs/cuts-in-the-middle-of-a-turn.md)
 - [A finished run's damaged copies stayed for good](bugs/damaged_copy_is_never_replaced.md)
+- [Descriptions of a model were misread, or read in part](bugs/descriptions-of-a-model.md)
 - [A nonlinear `step(n)` that was stopped before step 38 was resumed after an edit](bugs/early-edit-of-a-step.md)
 - [The error passed `tolerance * sqrt(n / steps)` when shaping began](bugs/early-error-over-the-root.md)
 - [Ranks found different edge modes for one FFT operator](bugs/edge-modes-differ-by-rank.md)
@@ -178,6 +182,8 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [Edits that showed only in arrays with no energy were resumed](bugs/edits-in-arrays-with-no-energy.md)
 - [An edit to an output in a few steps was resumed](bugs/edits-to-an-output-in-a-few-steps.md)
 - [An eldest that was finished at its last step left out its partner's term](bugs/eldest-finished-before-its-term.md)
+- [With no fingerprint, an empty folder got another's result](bugs/empty_folder_gets_old_result.md)
+- [An empty folder with an earlier one's name was refused](bugs/empty_folder_is_refused.md)
 - [Clearing out empty folders ended a job](bugs/empty_folders_cleared_out.md)
 - [The sum of the squares of the pressure passed for an energy](bugs/energy-leaves-out-an-array.md)
 - [Checkpoints were weighed with the wrong energy](bugs/energy-of-a-checkpoint.md)
@@ -187,6 +193,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [A lossy run had errors that its prices left out](bugs/errors-that-the-prices-left-out.md)
 - [An exact rerun kept the error of a lossy input](bugs/exact-rerun-kept-an-error.md)
 - [A dropped run saved a step without its frame](bugs/exception_saves_without_frame.md)
+- [`export` replaced a link or a pipe](bugs/export-replaced-a-link.md)
 - [`sbx export` refused a run beside its trial's archive](bugs/export_order.md)
 - [An extension was ignored once the machine with the old mark was back](bugs/extension_lost_with_old_mark.md)
 - [An array of f2py was taken for a copy](bugs/f2py_array_taken_for_copy.md)
@@ -194,10 +201,12 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [One failed disk halted a second pass](bugs/failed_disk_holds_initial_state.md)
 - [A failed disk was tried again in every round](bugs/failed_disk_is_tried_for_ever.md)
 - [Two faint changes that act in every step went unseen](bugs/faint-changes-in-every-step.md)
+- [Four hosts could not go on from the stores of seven](bugs/fewer_hosts_than_stores.md)
 - [A run saved alone after its partner had failed](bugs/finish-after-a-partners-failure.md)
 - [A finish in a handler saved half a step](bugs/finish-in-a-handler.md)
 - [An eldest that ended in the middle of a turn lost a term, or its way back](bugs/finish-taken-for-the-top-of-the-loop.md)
 - [A finished run kept its image beside a new partner](bugs/finished-run-beside-a-new-partner.md)
+- [A finished run that was given `snapshot_bound` stored no frame](bugs/finished-run-lacks-its-last-frame.md)
 - [A finished run that the loop never called kept its image](bugs/finished-run-that-is-never-called.md)
 - [Nobody looked after finished runs](bugs/finished-runs-were-left-alone.md)
 - [A script took logs and manifests for raw state](bugs/finished_shots_script.md)
@@ -207,13 +216,16 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [Fortran protected a compiler's copy of an array](bugs/fortran-copies.md)
 - [Fortran's copy on the stack was missed, and a still array was taken for one](bugs/fortran-copy-on-the-stack.md)
 - [Fortran lost its last lines when sbx ended the job](bugs/fortran-output-at-a-stop.md)
+- [A forward run that had read its model was replaced unseen](bugs/forward_that_reads_is_replaced_unseen.md)
 - [A run that was taken again kept the frame of its old initial state](bugs/frame-0-outlived-its-input.md)
 - [A read failed though the archive had the frame](bugs/frame_only_in_archive.md)
 - [Frames had fewer copies than the promises need](bugs/frames_lack_copies.md)
+- [The manual's way to free a run's room deleted every run](bugs/freeing_first_shot_deletes_all.md)
 - [A spare never stepped in for a full disk](bugs/full-disk-with-idle-spare.md)
 - [A full disk used up a job's failures while another machine was away](bugs/full_disk_uses_up_failures.md)
 - [Gaps in the care of results](bugs/gaps-in-the-care-of-results.md)
 - [Three gaps in the experiment of a resume](bugs/gaps-in-the-experiment.md)
+- [A `save` that gathers over the ranks hung every resume](bugs/gathering-save-hangs-resume.md)
 - [A generator's finish saved half a step](bugs/generator-hid-its-loops-error.md)
 - [Runs in turn dropped an array that the start had just kept](bugs/going-back-dropped-a-first-keep.md)
 - [Work and hangs that the launcher could not see](bugs/hang_with_logging_helper.md)
@@ -236,6 +248,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [Large Bytes were compared only after the first test step](bugs/large-bytes-were-compared-once.md)
 - [An eldest's finish dropped a term that the turn before had not had](bugs/last-term-that-the-turn-before-lacked.md)
 - [The fault checker blamed a true report that came late](bugs/late-report-of-a-save.md)
+- [A stop gave 75 though an array that was kept after a run's end was not archived](bugs/late_keep_is_not_archived.md)
 - [A node that came back late brought the last shot's arguments into the next job](bugs/late_node_brings_last_shot.md)
 - [A late prune deleted pieces of the checkpoint that was being saved](bugs/late_prune_takes_a_copy.md)
 - [A layer started one node below its depth](bugs/layer_starts_a_node_late.md)
@@ -275,10 +288,14 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [Noise reached the mean of a force, and the field drifted](bugs/noise-moves-the-mean.md)
 - [A source's pattern got noise at the price of one early step](bugs/noise-on-a-source-pattern.md)
 - [Lost frames of 0.2 passed for erased ones](bugs/old-frames-taken-for-erased.md)
+- [An old failure of the archive failed `sbx verify`](bugs/old_archive_failure_fails_verify.md)
 - [An idle node's old store ended a sound job](bugs/old_disk_ends_the_job.md)
+- [The launchers' look at the stores had no time limit, and can be out of date](bugs/old_roster_fails_a_stop.md)
 - [With checkpoints off, one copy passed for two](bugs/one_copy_with_checkpoints_off.md)
 - [What testers of the fixes found, and is still open](bugs/open-after-the-fixes.md)
+- [Open: lost steps and wrong answers in jobs of many runs](bugs/open-in-jobs-of-many-runs.md)
 - [Open: three sound starts that lose time or are refused](bugs/open-on-new-folders.md)
+- [An old name or an archive cost a folder its snapshots](bugs/other-results-by-name-or-archive.md)
 - [Python dropped a result on any thread but the main one](bugs/output-copy-on-a-thread.md)
 - [Received planes at one address were accepted](bugs/overlap-by-zero-stride.md)
 - [Fields with a bound of their own were rounded though a step read them, and again at each restart](bugs/own-bounds.md)
@@ -289,6 +306,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [Runs in turn could not fall back by one cut](bugs/partner_cannot_fall_back.md)
 - [A second pass left a partner behind](bugs/partners-left-behind-in-a-second-pass.md)
 - [One mistyped start made all later runs start over in each allocation](bugs/passed_over_for_ever.md)
+- [A passing read error on a piece gave 64](bugs/piece_read_error_is_bad_input.md)
 - [A run cannot read pieces on machines where it has no rank](bugs/pieces_outside_the_run.md)
 - [Under the preload library, ranks treated one call differently, or MPI ran out of communicators](bugs/preload-ranks-part-ways.md)
 - [Under the preload library, a thread pool could hang a call](bugs/preload-thread-pool.md)
@@ -303,6 +321,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [Ranks of two versions blamed the network](bugs/ranks-of-two-versions.md)
 - [Ranks outlived their node while its log was blocked](bugs/ranks_outlive_blocked_log.md)
 - [A run kept what it had made of frames that were replaced](bugs/reader-kept-a-stale-input.md)
+- [A reader picked one of two archives](bugs/reader-picks-one-of-two-archives.md)
 - [A run that erased the frames it had read could not be resumed](bugs/reader-that-erases.md)
 - [A job that only read frames had to save](bugs/reader_on_one_machine_must_save.md)
 - [`export` wrote another run's field](bugs/readers-join-runs.md)
@@ -311,6 +330,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [A start that was refused had ended the running job](bugs/refused_solver_ends_running_job.md)
 - [A start that was refused changed the stores](bugs/refused_start_changes_stores.md)
 - [A refused start left its fingerprint](bugs/refused_start_leaves_fingerprint.md)
+- [Open: a short trial with a hard source that is released is refused more steps](bugs/released-hard-source.md)
 - [A node that is started from another folder does not rejoin](bugs/restarted_from_other_folder.md)
 - [The errors of many restarts added up in norm](bugs/restarts-add-up-in-norm.md)
 - [A second shot started from the first one's checkpoint](bugs/restore-overwrote-an-initial-array.md)
@@ -323,6 +343,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [sbx-wave mixed the machines' unlike files](bugs/run_file_copies.md)
 - [An edit to the run file reached a running job](bugs/run_file_edit_reaches_restart.md)
 - [`sbx run` waited for a node whose disk had hung](bugs/run_waits_for_hung_node.md)
+- [A running mean in the step was refused as hidden state](bugs/running-mean-taken-for-hidden-state.md)
 - [A second pass beside a loop on end_step gave 75, and then 64](bugs/second-pass-beside-end-step.md)
 - [A second pass in double went exact](bugs/second-pass-in-double-went-exact.md)
 - [With checkpoints off, a second pass was asked for without end](bugs/second-pass-with-checkpoints-off.md)
@@ -330,11 +351,13 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [SEG-Y traces were shuffled or out of place](bugs/segy_bytes_hold_no_numbers.md)
 - [Stores in a shared output folder were not found from other hosts](bugs/shared_out_on_other_hosts.md)
 - [A result short of its budget of steps was replaced by an unfinished pass](bugs/short_result_is_replaced.md)
+- [Steps that could not count replaced the results of runs in turn](bugs/short_results_in_turn.md)
 - [A shorter branch won, and the further one was deleted](bugs/shorter_branch_wins.md)
 - [Blame missed sick machines, and the job gave up](bugs/sick_rack.md)
 - [One lost machine moved shots off their stores](bugs/side_by_side_after_a_loss.md)
 - [With shots side by side, one lost machine gave 64](bugs/side_by_side_loses_machine.md)
 - [The size of Bytes misled in both directions](bugs/sizes-of-bytes-misled.md)
+- [A skipped shot was not repaired, and a later loss took it](bugs/skipped_shot_is_not_repaired.md)
 - [A node that missed its job's end joined the next with its old environment](bugs/sleeper_keeps_environment.md)
 - [A machine that turned slow in the verdict was never replaced](bugs/slow-machine-in-a-verdict.md)
 - [Open: a coefficient that is a small difference is refused on another CPU](bugs/small-difference-on-another-cpu.md)
@@ -342,7 +365,9 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [Sound programs were taken for edited ones](bugs/sound-resumes-refused.md)
 - [Sound model files were refused for their other attributes](bugs/sound_models_refused.md)
 - [A sound resume with a source in air was refused](bugs/source-in-air.md)
+- [A source that went through the FFT was not heard on a rank with no lines](bugs/source-sent-by-a-rank-with-no-lines.md)
 - [Units in an attribute's name or text were not read](bugs/spacing_units_unread.md)
+- [After a spare had stepped in, three neighbours of ten took both checkpoints](bugs/spare_breaks_neighbour_limit.md)
 - [One machine's trouble ended the job as bad input](bugs/spare_lacks_program.md)
 - [Another run's newer pieces kept a run's holders out](bugs/spares_other_shot_takes_the_seats.md)
 - [A spectrum that was protected as a box came back shuffled](bugs/spectrum-as-a-box.md)
@@ -354,10 +379,14 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [A former first machine kept its old summary](bugs/stale_summary.md)
 - [A start that slept in its first look ended the next job, and then itself](bugs/start-that-slept-in-its-first-look.md)
 - [A change of the state between two steps went unseen](bugs/state-changed-between-steps.md)
+- [A step that a partner had saved in part was taken again](bugs/step_within_a_partners_step.md)
 - [A stop that could not archive gave 75, or never ended](bugs/stop-hides-failed-archive.md)
 - [A stop in an inner run lost the outer run's steps](bugs/stop-in-an-inner-run.md)
+- [Runs in turn that were stopped at their last step were refused more steps](bugs/stop_at_end_of_turns_refuses_more_steps.md)
 - [A stop gave 75 though another run was not archived](bugs/stop_forgets_unarchived_run.md)
+- [A finish in the last turn saved a lossy partner without that turn's term](bugs/stop_in_last_turn_loses_term.md)
 - [A stop killed a script, and the ranks with it](bugs/stop_kills_scripts.md)
+- [A stop gave 75 before a slow team had opened its unarchived run](bugs/stop_leaves_slow_team.md)
 - [A stop gave 75 though another shot was not archived](bugs/stop_loses_earlier_shot.md)
 - [With shots side by side, a stop saved only the quickest](bugs/stop_side_by_side.md)
 - [Under mpirun, the first run to stop killed those beside it](bugs/stop_side_by_side_under_mpirun.md)
@@ -367,11 +396,14 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [A stop between two windows lost steps, or the whole job](bugs/stops-between-windows.md)
 - [A stop was not heard in a wait, and a loop on end_step passed its limit](bugs/stops-that-came-late.md)
 - [A node's store could fail the whole job](bugs/store_in_a_drop_box.md)
+- [A step's sum beside a clock passed for another clock](bugs/sum-between-clocks.md)
 - [A wrapper's 0 hid the ranks' exit code](bugs/supervise_takes_zero.md)
 - [Each start began the sweep anew, and the list of sources heard no stop](bugs/sweep-began-anew.md)
 - [A symbol that makes real fields complex was accepted](bugs/symbol-not-conjugate.md)
+- [A team's stop gave up the disks that alone held a skipped shot](bugs/teams_stop_hides_skipped_shot.md)
 - [A term that is added before each step counts twice at a resume (open)](bugs/term-before-the-step-counts-twice.md)
 - [The frames' extra copies filled the disks](bugs/third_copies_fill_the_disks.md)
+- [Open: three runs in turn are torn before the last had joined](bugs/three_in_turn_refused.md)
 - [Three sick machines in turn ended a job with six sound ones](bugs/three_sick_in_turn.md)
 - [A time budget of 0 on one rank hung the job](bugs/time-budget-on-one-rank.md)
 - [Blocks that were coded past the time budget were still sent](bugs/time_budget_is_missed.md)

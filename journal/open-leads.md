@@ -21,10 +21,13 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - Teams that take every third rank or fewer, with two or more ranks a machine, may be moved off their stores by one lost machine.
 - One recorded load ended with 70, for no known cause. In another, one full disk drained both machines of a team, which then got 64 for good.
 - Under MPICH, a SIGUSR1 during a rank's start-up gave a segmentation fault, once.
-- Three runs in turn once resumed at different steps with no refusal, under [a fix that was then undone](bugs/three_in_turn_refused.md). They had been saved at one cut, and were torn in their second start. Whether that can happen without it is not known.
 - An inversion that 0.3 had stopped was refused with "began from another state", once.
 - A machine that was idle while a finished shot was archived keeps its note that the archive is behind until its node ends, so that job's stop may give 70.
 - Parked drafts stayed on a node that was killed and restarted, after its job had finished.
+
+**Messages**
+- Nodes that exit with 75 for a second pass, just as a machine is reset, can say "stopped on request".
+- `sbx export -o` into its own piped standard output adds its last line to the array's bytes.
 
 **Costs**
 - A resumed sweep took 3,008 calls of the step, against 1,942 to 2,248 at a fresh start of 400 steps.

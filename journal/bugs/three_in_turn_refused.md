@@ -10,4 +10,4 @@ A model that tested 0.4 found it. Script: `three_in_turn_refused`.
 But a model that tested this saw one wrong answer with exit code 0: with a save due in every step, the runs resumed at steps 7, 12 and 11, and were not refused.
 It also saw 7 of 63 such jobs still refused, as was a driven run that takes two steps a turn (its script was `two_steps_between_end_steps`).
 
-The cause of that wrong answer was not found, and it was not run on the code before the attempt. So [it stays a lead](../open-leads.md).
+Another model replayed that job. It went wrong in both tries with the attempt, and was refused in both before it and after it was undone. The hole that it went through [had another way in, and is now closed](torn_last_turn.md).

@@ -96,7 +96,7 @@ void Turn::require_own_partner(const Turn& other) const {
 }
 
 void Turn::require_whole_last_turn() const {
-  if (!cut_.is_torn || !cut_.links.empty()) return;
+  if (!cut_.is_torn) return;
   refuse("they could not be saved at one cut, and one was stopped in its last turn. Start");
 }
 

@@ -289,6 +289,27 @@ TEST(TurnEnds, ARunThatWasSavedApartInItsLastTurnIsRefused) {
   EXPECT_EQ(exit_of([&] { job.make("a", 5, 5).run.restore(); }), Exit::bad_input);
 }
 
+// Two loops have a cut in common before a third run's step tears the group.
+TEST(TurnEnds, ARunThatWasSavedApartInItsLastTurnIsRefusedThoughItOnceHadACut) {
+  const Folder folder;
+  {
+    Job job{folder.path};
+    Counter& a = job.make("a", 5, kShort);
+    Counter& b = job.make("b", 5, kShort);
+    Counter& c = job.make("c", 5, kShort);
+    a.run.restore();
+    b.run.restore();
+    c.begin();
+    while (a.run.steps_done() < 12) {
+      a.run.end_step();
+      b.run.end_step();
+      if (a.run.steps_done() > 7) c.run.step();
+    }
+  }
+  Job job{folder.path};
+  EXPECT_EQ(exit_of([&] { job.make("a", 5, 10).run.restore(); }), Exit::bad_input);
+}
+
 TEST(TurnEnds, AFailureBetweenTwoWindowsCostsOneTurn) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 1000, kLong).begin();

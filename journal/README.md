@@ -156,6 +156,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [The bindings crashed, hung or refused sound arrays](bugs/bindings-crashed-or-refused.md)
 - [The bindings cut or dropped data in silence](bugs/bindings-dropped-data.md)
 - [A blocking call between `start` and `finish` hangs (open)](bugs/blocks_between_start_and_finish.md)
+- [Open: a rounded image gets a term twice](bugs/bounded_image_gets_term_twice.md)
 - [A field that 0.3 had rounded passed for any bound](bugs/bounds-in-stores-of-0-3.md)
 - [A branch's checkpoint of the same step locked a folder out](bugs/branch_of_the_same_step_intrudes.md)
 - [Branches that missed something](bugs/branches-that-missed-something.md)
@@ -408,6 +409,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [A time budget of 0 on one rank hung the job](bugs/time-budget-on-one-rank.md)
 - [Blocks that were coded past the time budget were still sent](bugs/time_budget_is_missed.md)
 - [Runs that were saved apart resumed without the refusal](bugs/torn-runs-resumed-apart.md)
+- [Runs that once had a cut, and were then torn, resumed apart in their last turn](bugs/torn_last_turn.md)
 - [Over 2 GiB of one rank's traces could not be gathered](bugs/traces-over-2-gib.md)
 - [Checkpoints rounded an array that only the receivers read](bugs/traces-read-a-rounded-field.md)
 - [Two lost machines took a result](bugs/two-machines-took-a-result.md)

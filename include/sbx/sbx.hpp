@@ -5,6 +5,7 @@
 #include "sbx/decomposition.hpp"
 #include "sbx/derivatives.hpp"
 #include "sbx/fft.hpp"
+#include "sbx/job.hpp"
 #include "sbx/launcher.hpp"
 #include "sbx/reader.hpp"
 #include "sbx/run.hpp"

@@ -110,6 +110,8 @@ struct Field {
   /// For an array that is no box, as `Fft::as_field` gives. It is then dense over these, and
   /// lossless, and `box` is unused.
   std::optional<Indices> indices{};
+  /// Your word that it is dense over `box`, though it has the size of an `Fft`'s spectrum.
+  bool in_space = false;
 };
 
 /// The client's own bytes, stored losslessly. They may differ in size from save to save.
@@ -124,6 +126,9 @@ struct Bytes {
   /// They are not tied to the rank's box, as its part of a sum is not. Otherwise bytes that are
   /// large enough for a box are refused once that has moved.
   bool fits_any_box = false;
+  /// A log or a clock: it is saved and loaded, is never compared, and fits any box. It is your word
+  /// that no step or result depends on it.
+  bool is_note = false;
 };
 
 }  // namespace sbx

@@ -1,0 +1,20 @@
+// For a job whose ranks split into teams, each with runs of its own.
+#pragma once
+
+#include <mpi.h>
+
+#include <cstdint>
+
+#include "sbx/export.h"
+
+namespace sbx {
+
+enum class Teams : std::uint8_t {
+  unknown,
+  independent,  ///< Your word that runs with no rank in common are not coupled.
+};
+
+/// Call it once, after MPI_Init, on all the job's ranks, if runs go side by side. Collective.
+SBX_EXPORT void join_job(MPI_Comm all, Teams teams = Teams::unknown);
+
+}  // namespace sbx

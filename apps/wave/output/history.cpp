@@ -48,7 +48,8 @@ sbx::Bytes History::checkpointed() {
     stretches_.try_emplace(1, XXH3_64bits(step_s_.data(), std::span(step_s_).size_bytes()));
     first_step_ = std::ssize(step_s_);
   };
-  return {"history", save, load};
+  // It has times, and says which snapshots were taken. No field, trace or energy depends on it.
+  return {.name = "history", .save = save, .load = load, .is_note = true};
 }
 
 void History::add_step(double seconds, const sbx::Statistics& statistics) {

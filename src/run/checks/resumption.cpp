@@ -37,7 +37,9 @@ bool has_own_bounds(State& state) {
 void forget_samples(CheckRecord& record) {
   const Identity& old = record.identity;
   record = {.identity = {.initial = old.initial, .budget_steps = old.budget_steps},
-            .restart_cost = record.restart_cost};
+            .restart_cost = record.restart_cost,
+            .handed = record.handed,
+            .program = record.program};
 }
 
 /// Why the store cannot be compared, as far as that shows before there is a solver.
@@ -126,7 +128,9 @@ void Checks::take_up(std::optional<CheckRecord> stored, bool initial_is_unset) {
     if (identity.knows_solver()) cannot_compare("it has other arrays");
     record_ = {.identity = {.initial = identity.initial},
                .restart_cost = record_.restart_cost,
-               .place = record_.place};
+               .place = record_.place,
+               .handed = record_.handed,
+               .program = record_.program};
   }
   if (!record_.samples) mark_constants(identity, state);
 }

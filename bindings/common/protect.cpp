@@ -19,7 +19,8 @@ Field<T> typed(const AnyField& field) {
       .bound = field.bound,
       .preserve_sum = field.preserve_sum,
       .weights = field.weights.reals<T>(field.weights.size),
-      .is_complex = is_complex(type)};
+      .is_complex = is_complex(type),
+      .in_space = field.in_space};
 }
 
 template <class T>

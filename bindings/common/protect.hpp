@@ -38,6 +38,7 @@ struct AnyField {
   bool preserve_sum = false;
   Array weights{};
   Locate locate{};
+  bool in_space = false;
 };
 
 struct AnyWavePair {

@@ -6,7 +6,8 @@ set(SBX_PYTHON_INSTALL_DIR lib/python${Python_VERSION_MAJOR}.${Python_VERSION_MI
 # With build/python on PYTHONPATH, the package can be used where it was built.
 set(package ${PROJECT_BINARY_DIR}/python/sbx)
 pybind11_add_module(sbx_python NO_EXTRAS
-  checkpoints.cpp copies.cpp initial_arrays.cpp plans.cpp run.cpp series.cpp solve.cpp spectral.cpp)
+  checkpoints.cpp copies.cpp held.cpp initial_arrays.cpp inputs.cpp plans.cpp run.cpp series.cpp
+  solve.cpp spectral.cpp)
 set_target_properties(sbx_python PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package})
 target_link_libraries(sbx_python PRIVATE sbx_binding)
 pybind11_add_module(sbx_python_reader NO_EXTRAS reader.cpp)
@@ -14,7 +15,7 @@ set_target_properties(sbx_python_reader PROPERTIES
   OUTPUT_NAME _reader LIBRARY_OUTPUT_DIRECTORY ${package})
 target_include_directories(sbx_python_reader PRIVATE ..)
 target_link_libraries(sbx_python_reader PRIVATE sbx_reader -Wl,--exclude-libs,ALL)
-foreach(file __init__.py _handlers.py _native.pyi _outputs.py _reader.pyi py.typed spectral.py
-    stored.py)
+foreach(file __init__.py _handlers.py _inputs.py _native.pyi _outputs.py _reader.pyi py.typed
+    spectral.py stored.py)
   configure_file(sbx/${file} ${package}/${file} COPYONLY)
 endforeach()

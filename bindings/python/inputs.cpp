@@ -1,0 +1,51 @@
+#include "python/inputs.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace sbx::python {
+
+bool Inputs::Input::is_dropped() const {
+  return array && array->array().size() > 0 && !array->is_in_use();
+}
+
+std::span<const std::byte> Inputs::Input::read() {
+  const py::gil_scoped_acquire locked;
+  latest = py::object();
+  // The step reads another array by now. All ranks then hear of a change.
+  if (is_dropped()) return {};
+  const py::object given = array ? py::object(array->array()) : function();
+  const py::array dense = py::module_::import("sbx._inputs").attr("dense")(name, given);
+  if (!array || !dense.is(given)) latest = dense;
+  return {static_cast<const std::byte*>(dense.data()), static_cast<std::size_t>(dense.nbytes())};
+}
+
+Array<const std::byte> Inputs::add(const std::string& name, py::handle given) {
+  const bool is_array = py::isinstance<py::array>(given);
+  if (!is_array && PyCallable_Check(given.ptr()) == 0) {
+    throw Error(Exit::bad_input,
+                fmt::format("the input '{0}' is a {1}, whose name sbx cannot follow. Give a NumPy "
+                            "array, or a function, as in run.input(\"{0}\", lambda: value)",
+                            name, Py_TYPE(given.ptr())->tp_name));
+  }
+  Input& input = inputs_.emplace_back();
+  input.name = name;
+  if (is_array) {
+    input.array.emplace(given);
+  } else {
+    input.function = py::reinterpret_borrow<py::object>(given);
+  }
+  return Array<const std::byte>(std::function([&input] { return input.read(); }));
+}
+
+std::string Inputs::why_unused() const {
+  const auto dropped = std::ranges::find_if(inputs_, &Input::is_dropped);
+  if (dropped == inputs_.end()) return {};
+  return fmt::format(
+      "the program no longer uses the array that was given as the input '{0}', or it was a copy. "
+      "Give the one that the step reads, or a function, as in run.input(\"{0}\", lambda: solver.c)",
+      dropped->name);
+}
+
+}  // namespace sbx::python

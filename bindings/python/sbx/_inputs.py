@@ -1,0 +1,32 @@
+"""The bytes of an input, whose checksum must change whenever its values do."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import Error, Exit
+
+
+def joined(parts: list[NDArray[Any]]) -> NDArray[Any]:
+    return np.frombuffer(b"".join(np.int64(part.nbytes).tobytes() + part.tobytes("A")
+                                  for part in parts), np.uint8)
+
+
+def dense(name: str, value: object) -> NDArray[Any]:
+    """A contiguous array is returned as it is. Anything else is copied, and nothing refers to the
+    original afterwards."""
+    if isinstance(value, np.ma.MaskedArray):
+        return joined([dense(name, value.data), np.ma.getmaskarray(value)])
+    if isinstance(value, (list, tuple)):
+        return joined([dense(name, item) for item in value])
+    if isinstance(value, dict):
+        return dense(name, sorted(value.items(), key=lambda item: repr(item[0])))
+    if value is None or isinstance(value, int):
+        value = repr(value)  # It may not fit 64 bits.
+    array = value if isinstance(value, np.ndarray) else np.asarray(value)
+    if array.dtype.hasobject:
+        raise Error(f"the input '{name}' holds Python objects, whose contents sbx cannot see. Give "
+                    "a function that returns their numbers: arrays, scalars or strings, or lists, "
+                    "tuples or dicts of them", Exit.BAD_INPUT)
+    return array if array.flags.forc else np.ascontiguousarray(array)

@@ -1,8 +1,90 @@
-#include "sbx/run.hpp"
+#include "run/guarded.hpp"
 
-namespace sbx {
+#include <fmt/format.h>
 
-void Run::input(std::string /*name*/, Array<const std::byte> /*bytes*/) {}
-void Run::no_inputs() {}
+#include <iterator>
+#include <utility>
 
-}  // namespace sbx
+#include "base/checksum.hpp"
+
+namespace sbx::run {
+namespace {
+
+std::uint64_t present_digest(Array<const std::byte>& bytes) {
+  bytes.relocate();
+  return base::checksum(bytes);
+}
+
+}  // namespace
+
+void Guarded::require_unsealed(const char* call) const {
+  if (is_sealed_)
+    throw Error(Exit::bad_input, fmt::format("{} must come before solve, begin or restore", call));
+}
+
+void Guarded::add(std::string name, Array<const std::byte> bytes) {
+  require_unsealed("input");
+  if (inputs_.contains(name))
+    throw Error(Exit::bad_input, fmt::format("two inputs are named {}", name));
+  inputs_.emplace(std::move(name), Input{std::move(bytes)});
+}
+
+void Guarded::declare_none() {
+  require_unsealed("no_inputs");
+  has_none_ = true;
+}
+
+void Guarded::seal() {
+  is_sealed_ = true;
+  std::string declared;
+  for (auto& [name, input] : inputs_) {
+    input.digest = present_digest(input.bytes);
+    declared += fmt::format("{}{}", declared.empty() ? "the inputs " : ", ", name);
+  }
+  if (inputs_.empty()) declared = has_none_ ? "no_inputs" : "nothing";
+  const std::string first = comm_->broadcast(declared, 0);
+  comm_->refuse_together(
+      declared == first ? ""
+                        : fmt::format("rank 0 has declared {}, but rank {} {}. Call input on every "
+                                      "rank, with an empty array where it has no part of one",
+                                      first, comm_->rank(), declared));
+}
+
+std::vector<InputDigest> Guarded::digests() const {
+  std::vector<InputDigest> all;
+  all.reserve(inputs_.size());
+  for (const auto& [name, input] : inputs_) all.push_back({name, input.digest});
+  return all;
+}
+
+void Guarded::require_unchanged(std::int64_t steps_done) {
+  finish_comparison();
+  start_comparison(steps_done);
+  finish_comparison();
+}
+
+void Guarded::start_comparison(std::int64_t steps_done) {
+  if (inputs_.empty() || !is_sealed_) return;
+  Comparison& comparison = comparison_.emplace(Comparison{steps_done});
+  for (auto& [name, input] : inputs_) {
+    if (present_digest(input.bytes) != input.digest) break;
+    ++comparison.first_changed;
+  }
+  comparison.request = comm_->start_all_reduce(std::span(&comparison.first_changed, 1), MPI_MIN);
+}
+
+void Guarded::finish_comparison() {
+  if (!comparison_) return;
+  comparison_->request.wait();
+  const Comparison done = std::move(*comparison_);
+  comparison_.reset();
+  if (done.first_changed == std::ssize(inputs_)) return;
+  throw Error(Exit::bad_input,
+              fmt::format("the input {} had changed after step {}, and nothing more is saved. If "
+                          "it must change, work it out in step(n) from the step's number, and take "
+                          "out its call of input. If it is for the next run, move the change after "
+                          "finish",
+                          std::next(inputs_.begin(), done.first_changed)->first, done.steps_done));
+}
+
+}  // namespace sbx::run

@@ -140,6 +140,7 @@ auto Run::Impl::object(double bearable) -> std::optional<Objection> {
   checkpointer_.turn().require_no_finished_partner();
   if (stores_ && checkpointer_.kept()->has_results())
     inputs_.note_results(checks_.first_result().value_or(accounts_.totals().steps_given_up));
+  if (!is_result_) guarded_.require_unchanged(steps_done());
   checks_.require_identity();
   checks_.look_at_stretches(ledger(), true);
   offer_checkpoint();

@@ -1,0 +1,61 @@
+// The memory that a program has declared with `Run::input`, and the checksums that show a change.
+// docs/inputs.md has the rules.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "comm/communicator.hpp"
+#include "run/record.hpp"
+#include "sbx/state.hpp"
+
+namespace sbx::run {
+
+/// Every call from `seal` on is collective unless it is const. With no inputs, those after it do
+/// nothing.
+class Guarded {
+ public:
+  explicit Guarded(const comm::Communicator& comm) : comm_(&comm) {}
+
+  /// Both throw `Exit::bad_input` after `seal`, and the first also for a name that is taken.
+  void add(std::string name, Array<const std::byte> bytes);
+  void declare_none();
+
+  /// Takes the checksums. Throws `Exit::bad_input` unless all ranks have declared the same.
+  void seal();
+  [[nodiscard]] bool is_declared() const { return has_none_ || !inputs_.empty(); }
+  /// Of this rank's part of each input at `seal`, in the order of their names.
+  [[nodiscard]] std::vector<InputDigest> digests() const;
+
+  /// Throws `Exit::bad_input` on all ranks if an input has changed on any.
+  void require_unchanged(std::int64_t steps_done);
+  /// The same in two halves, so that a step hides the wait for the other ranks. Only the second
+  /// throws, and it does nothing without the first.
+  void start_comparison(std::int64_t steps_done);
+  void finish_comparison();
+
+ private:
+  struct Input {
+    Array<const std::byte> bytes;
+    std::uint64_t digest = 0;
+  };
+  struct Comparison {
+    std::int64_t steps_done = 0;
+    std::int64_t first_changed = 0;  ///< Its place among the inputs, or their number.
+    comm::Request request{};
+  };
+
+  void require_unsealed(const char* call) const;
+
+  const comm::Communicator* comm_;
+  std::map<std::string, Input> inputs_;
+  std::optional<Comparison> comparison_;
+  bool has_none_ = false;
+  bool is_sealed_ = false;
+};
+
+}  // namespace sbx::run

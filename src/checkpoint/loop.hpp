@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "codec/field/field_codec.hpp"
@@ -43,6 +44,7 @@ class Loop {
     bool is_driven = false;
     bool has_one_step_left = false;
     bool has_bytes = false;
+    bool has_ended_here = false;  ///< By `Run::end_here`, in this start or for good.
   };
   struct Snapshot {
     Moment moment;
@@ -59,9 +61,14 @@ class Loop {
   [[nodiscard]] virtual std::uint64_t digest_of_arrays() = 0;
   /// Whether this rank's arrays are as the last step left them.
   [[nodiscard]] virtual bool is_untouched() = 0;
-  /// For a loop on `end_step` that has ended no step in this start: a driven run is being called.
-  virtual void note_partners_first_step() {}
-  /// Readies the run for a save between two steps. Collective.
+  /// Whether the work that follows its last step may be half done.
+  [[nodiscard]] virtual bool has_open_body() const = 0;
+  /// Whether it holds checksums of this rank's arrays and `Bytes`, which must not change.
+  [[nodiscard]] virtual bool is_sealed() const = 0;
+  /// A refusal if they have, or nothing.
+  [[nodiscard]] virtual std::string why_seal_is_broken() = 0;
+  /// Readies the run for a save between two steps, or refuses a state that has changed since the
+  /// step. Collective.
   virtual Snapshot snapshot() = 0;
   /// Ends the run with an error that all its ranks have met.
   virtual void halt(const Error& error) = 0;

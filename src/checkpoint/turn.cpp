@@ -192,7 +192,6 @@ void Turn::watch_first_steps() {
     if (!other->is_live_ || other->last_call_ > 0 || !step.digest || step.watcher != 0) continue;
     const std::uint64_t now = other->loop_->digest_of_arrays();
     step = {now, began_, step.digest != now};
-    other->loop_->note_partners_first_step();
   }
 }
 

@@ -117,9 +117,10 @@ bool Run::Impl::audit(double bearable) {
   if (ended_) throw Error(Exit::bad_input, "audit must come before finish");
   require_no_exception();
   if (is_taken_back_ && steps_done() == 0) return false;
+  require_whole_bodies("audit");
   const auto objection = object_with_partners(bearable);
   if (!objection) {
-    is_result_ = steps_done() == last_step_;
+    is_result_ = steps_done() == last_step_ || body_.has_ended_for_good(last_step_);
     if (is_result_) checks_.note_result(pass(), steps_done());
     return true;
   }
@@ -262,6 +263,7 @@ void Run::Impl::give_up_steps(double share) {
   accounts_.start_over(accounts_.exact(), step_, share);
   inputs_.adopt_forerunners();
   checkpointer_.turn().note_going_back();
+  forget_bodies();
   note_pass();
   is_result_ = result_is_saved_ = false;
 }

@@ -1,0 +1,158 @@
+// The part of a run that holds its program to whole bodies: it resumes at the call that saved it,
+// and ends only when no run of its group has work left to do. See journal/whole-bodies.md.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "checkpoint/kept.hpp"
+#include "run/impl.hpp"
+
+namespace sbx {
+
+using Cut = run::Body::Cut;
+using Place = run::Seal::Place;
+
+auto Run::Impl::group() -> std::vector<Impl*> {
+  std::vector<Impl*> runs;
+  for (const checkpoint::Turn* turn : checkpointer_.turn().group())
+    runs.push_back(turn == &checkpointer_.turn() ? this : static_cast<Impl*>(&turn->loop()));
+  return runs;
+}
+
+void Run::Impl::seal(Place place) {
+  if (stores_ && restored_) seal_.take(place);
+}
+
+void Run::Impl::seal_restored() {
+  if (steps_done() == 0) return;
+  const bool is_driven = driver_ == run::Driver::sbx;
+  const bool is_lone = checkpointer_.turn().cut().links.empty();
+  // An older record does not tell its cut, but a lone loop on `step` has only one kind.
+  if (body_.cut() == Cut::unknown && is_driven && is_lone) body_.note_cut(Cut::step);
+  if (body_.cut() == Cut::step) return seal(Place::restore);
+  if (is_driven) return;
+  if (body_.open_arrays() != 0) return seal_.take_arrays(body_.open_arrays());
+  if (is_lone && steps_done() == last_step_) seal(Place::last_end_step);
+}
+
+std::string Run::Impl::why_touched() {
+  if (driver_ != run::Driver::sbx || is_untouched()) return "";
+  return "a protected array was changed between two steps, as by after_step, or after the last. Do "
+         "that in the step, where sbx can check it, or after finish";
+}
+
+std::string Run::Impl::why_group_has_changed() {
+  for (Impl* run : group()) {
+    if (auto why = run->seal_.why_broken(); !why.empty()) return why;
+  }
+  return "";
+}
+
+void Run::Impl::lift_seals() {
+  for (Impl* run : group()) run->seal_.lift();
+}
+
+void Run::Impl::note_cut(Cut cut) {
+  for (Impl* run : group()) run->body_.note_cut(cut);
+}
+
+// A vote in every step would slow it. Without one, the other ranks hear that this one has left.
+void Run::Impl::enter_step() {
+  const bool is_first_call = !checkpointer_.turn().has_stepped();
+  checkpointer_.turn().note_call();
+  std::string why = why_group_has_changed();
+  const bool saves_now = checkpoint_due(step_);
+  if (why.empty() && (body_.is_open() || !is_at_end() || saves_now)) why = why_touched();
+  if (is_first_call || saves_now || is_at_end()) comm_.refuse_together(why);
+  if (!why.empty()) throw Error(Exit::bad_input, why);
+  body_.close();
+  note_cut(Cut::step);
+}
+
+// With no body, nothing of the program runs before `finish`.
+void Run::Impl::leave_loop() {
+  checkpointer_.turn().note_end();
+  const auto runs = group();
+  if (!has_body_ || std::ranges::any_of(runs, &Impl::has_open_body)) return;
+  for (Impl* run : runs) run->seal(Place::end_of_loop);
+}
+
+void Run::Impl::require_no_end() const {
+  if (!body_.has_ended(last_step_)) return;
+  throw Error(Exit::bad_input,
+              fmt::format("end_here has ended this run at step {}, so it takes no more. Test "
+                          "whether the loop is over before each step, or raise the last step",
+                          steps_done()));
+}
+
+void Run::Impl::note_clients_step() {
+  const bool has_partners = group().size() > 1;
+  body_.begin_step();
+  has_partners ? body_.open() : body_.close();
+  lift_seals();
+  note_cut(Cut::end_step);
+  if (!has_partners && steps_done() == last_step_) seal(Place::last_end_step);
+}
+
+void Run::Impl::close_bodies() {
+  const auto runs = group();
+  std::string why = why_group_has_changed();
+  for (Impl* run : runs) {
+    if (why.empty() && (run->body_.is_open() || run->stores_)) why = run->why_touched();
+  }
+  comm_.refuse_together(why);
+  for (Impl* run : runs) {
+    run->body_.close();
+    if (run->has_body_ && !run->seal_.is_set()) run->seal(Place::end_of_loop);
+  }
+  note_cut(Cut::step);
+}
+
+void Run::Impl::end_here(Ending ending) {
+  run::refuse_in_test_step("end_here");
+  if (ended_ || (protects_ && !restored_)) {
+    throw Error(Exit::bad_input, "end_here must come after begin or restore, and before finish");
+  }
+  require_no_exception();
+  const int own = static_cast<int>(ending);
+  if (comm_.all_reduce(own, MPI_MIN) != comm_.all_reduce(own, MPI_MAX))
+    throw Error(Exit::bad_input, "give end_here the same ending on every rank");
+  const bool is_news = ending == Ending::for_good && !body_.has_ended_for_good(last_step_);
+  if (is_news && steps_done() != last_step_) checkpointer_.note_change();
+  body_.end(ending, last_step_);
+  // From `after_step`. The body goes on until the next call of `step`, which returns false.
+  if (body_.is_in_step()) return;
+  close_bodies();
+  checkpointer_.turn().note_end();
+}
+
+bool Run::Impl::has_results() {
+  const checkpoint::Kept* kept = checkpointer_.kept();
+  return !bytes_.empty() || (kept != nullptr && (kept->may_add_results() || kept->has_results()));
+}
+
+void Run::Impl::require_whole_bodies(const char* call) {
+  const auto runs = group();
+  const bool matters =
+      std::ranges::any_of(runs, &Impl::stores_) && (runs.size() > 1 || has_results());
+  if (comm_.all_reduce(matters && std::ranges::any_of(runs, &Impl::has_open_body) ? 1 : 0,
+                       MPI_MAX) > 0) {
+    throw Error(
+        Exit::bad_input,
+        fmt::format("{0} was called while the work that follows {1} may be half done, and "
+                    "a later start would not make up for it. Call end_here once that work "
+                    "is whole, before {0}, or go on until step returns false. After an "
+                    "error, call neither",
+                    call,
+                    runs.size() > 1 ? "a step of this run, or of one that takes turns with it,"
+                                    : "the last step"));
+  }
+  close_bodies();
+}
+
+void Run::Impl::forget_bodies() {
+  lift_seals();
+  body_ = {};
+}
+
+}  // namespace sbx

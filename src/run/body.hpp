@@ -1,0 +1,74 @@
+// Where a run's program stands: in the work that follows a step, or past the end of its loop.
+// See journal/whole-bodies.md.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "run/record.hpp"
+#include "sbx/run.hpp"
+
+namespace sbx::run {
+
+/// A *body* is what the program does after a step. It is *open* until a call says that it is whole.
+class Body {
+ public:
+  /// The call of the group that a save stands for.
+  enum class Cut : std::uint8_t {
+    unknown,  ///< As in a record before version 10.
+    step,     ///< Or the end of the loop.
+    end_step,
+  };
+
+  /// An end for now does not outlast its start.
+  void resume(const CheckRecord& stored) {
+    const ProgramRecord& program = stored.program;
+    if (!program.is_missing) cut_ = program.cut_is_step ? Cut::step : Cut::end_step;
+    if (program.early_end && program.early_end->is_for_good) end_ = program.early_end;
+    open_arrays_ = stored.open_arrays;
+  }
+  void sign(CheckRecord& record) const {
+    record.program.cut_is_step = cut_ == Cut::step;
+    record.program.early_end = end_;
+    record.open_arrays = open_arrays_;
+  }
+
+  void note_cut(Cut cut) {
+    cut_ = cut;
+    open_arrays_ = 0;
+  }
+  [[nodiscard]] Cut cut() const { return cut_; }
+  /// See `Seal::take_arrays`.
+  [[nodiscard]] std::uint64_t open_arrays() const { return open_arrays_; }
+
+  /// The run takes a step, so no earlier end holds.
+  void begin_step() {
+    phase_ = Phase::in_step;
+    end_.reset();
+  }
+  void open() { phase_ = Phase::open; }
+  void close() { phase_ = Phase::closed; }
+  [[nodiscard]] bool is_in_step() const { return phase_ == Phase::in_step; }
+  [[nodiscard]] bool is_open() const { return phase_ != Phase::closed; }
+
+  /// An end for good is not undone by one for now.
+  void end(Ending ending, std::int64_t last_step) {
+    if (!has_ended_for_good(last_step)) end_ = EarlyEnd{ending == Ending::for_good, last_step};
+  }
+  [[nodiscard]] bool has_ended(std::int64_t last_step) const {
+    return end_ && last_step <= end_->last_step;
+  }
+  [[nodiscard]] bool has_ended_for_good(std::int64_t last_step) const {
+    return end_ && end_->is_for_good && has_ended(last_step);
+  }
+
+ private:
+  enum class Phase : std::uint8_t { closed, in_step, open };
+
+  Phase phase_ = Phase::closed;
+  Cut cut_ = Cut::unknown;
+  std::uint64_t open_arrays_ = 0;
+  std::optional<EarlyEnd> end_;
+};
+
+}  // namespace sbx::run

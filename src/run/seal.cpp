@@ -1,0 +1,69 @@
+#include "run/seal.hpp"
+
+#include <fmt/format.h>
+
+#include "base/checksum.hpp"
+
+namespace sbx::run {
+namespace {
+
+std::string refusal(Seal::Place place, const std::string& name) {
+  if (place == Seal::Place::restore) {
+    return fmt::format(
+        "{} has changed between the restore and the first call of step, and the checkpoint may "
+        "have that change already. Call step first and do that work after it, or do it only if no "
+        "step is done. If that changes what the stored steps mean, start over with new folders",
+        name);
+  }
+  if (place == Seal::Place::end_of_loop) {
+    return fmt::format(
+        "{} has changed since the loop ended, so a later start would change the saved result "
+        "again. Move that work after finish. If it belongs to the last step, move it before "
+        "end_here, or before the call of step that returns false",
+        name);
+  }
+  return fmt::format(
+      "{} has changed since the last end_step. If that work follows the loop, move it after "
+      "finish. If it follows each step, move it before end_step, and start over with a new folder, "
+      "since each checkpoint lacks it",
+      name);
+}
+
+}  // namespace
+
+void Seal::take(Place place) {
+  lift();
+  checksums_.clear();
+  for (std::size_t array = 0; array < state_->size(); ++array) add(true, array);
+  for (std::size_t item = 0; item < bytes_->size(); ++item) {
+    if (!(*bytes_)[item].is_note) add(false, item);
+  }
+  place_ = place;
+}
+
+void Seal::take_arrays(std::uint64_t arrays) {
+  checksums_.clear();
+  for (std::size_t array = 0; array < state_->size(); ++array) {
+    if ((arrays >> array % 64 & 1) != 0) add(true, array);
+  }
+  place_ = Place::restore;
+}
+
+std::string Seal::why_broken() const {
+  if (!place_) return "";
+  for (const auto& [is_array, index, value] : checksums_) {
+    if (checksum_of(is_array, index) == value) continue;
+    return refusal(*place_, is_array ? (*state_)[index].item : (*bytes_)[index].name);
+  }
+  return "";
+}
+
+void Seal::add(bool is_array, std::size_t index) {
+  checksums_.push_back({is_array, index, checksum_of(is_array, index)});
+}
+
+std::uint64_t Seal::checksum_of(bool is_array, std::size_t index) const {
+  return is_array ? base::checksum(state_->memory(index)) : base::checksum((*bytes_)[index].save());
+}
+
+}  // namespace sbx::run

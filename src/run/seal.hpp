@@ -1,0 +1,54 @@
+// Whole checksums of what a run protects, for a stretch of the program that must not change it.
+// See journal/whole-bodies.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "run/state.hpp"
+#include "sbx/state.hpp"
+
+namespace sbx::run {
+
+/// It covers this rank's arrays, and its `Bytes` apart from notes. No call is collective.
+class Seal {
+ public:
+  /// Where in the program it is taken, which decides what a refusal asks for.
+  enum class Place : std::uint8_t {
+    restore,
+    end_of_loop,
+    last_end_step,  ///< Of a lone loop on `end_step`.
+  };
+
+  /// Both must outlive it.
+  Seal(State& state, const std::vector<Bytes>& bytes) : state_(&state), bytes_(&bytes) {}
+
+  void take(Place place);
+  /// At the restore of a record of 0.4, which lists the `arrays` that its cut has in mid-step. Each
+  /// has a bit, by its number modulo 64.
+  void take_arrays(std::uint64_t arrays);
+  void lift() { place_.reset(); }
+  [[nodiscard]] bool is_set() const { return place_.has_value(); }
+  /// A refusal that names an item which has changed, or nothing.
+  [[nodiscard]] std::string why_broken() const;
+
+ private:
+  struct Checksum {
+    bool is_array = false;
+    std::size_t index = 0;
+    std::uint64_t value = 0;
+  };
+
+  void add(bool is_array, std::size_t index);
+  [[nodiscard]] std::uint64_t checksum_of(bool is_array, std::size_t index) const;
+
+  State* state_;
+  const std::vector<Bytes>* bytes_;
+  std::optional<Place> place_;
+  std::vector<Checksum> checksums_;
+};
+
+}  // namespace sbx::run

@@ -1,6 +1,7 @@
 // What the C interface shares with the Fortran one: its handles, and exceptions as status codes.
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 #include "common/session.hpp"
@@ -44,7 +45,7 @@ inline Session& session_of(sbx_run* run) {
 /// For the call that restores the run, after which no array can be protected.
 inline Run& run_to_restore(sbx_run* run) {
   Session& session = required(reinterpret_cast<Session*>(run), "the run");
-  session.addresses.note_restore();
+  session.refuse_together(session.addresses.why_unfit());
   return session.run;
 }
 inline const Session& session_of(const sbx_run* run) {
@@ -76,6 +77,13 @@ inline std::vector<FftTerm> terms_of_symbol(int symbol, double shift_cells, doub
   if (enumerator(symbol, SBX_DIVERGENCE, "symbol") == SBX_LAPLACIAN)
     return symbols::laplacian(c_dt);
   return (symbol == SBX_GRADIENT ? symbols::gradient : symbols::divergence)(shift_cells, c_dt);
+}
+
+inline std::span<std::byte> memory_at(const void* data, std::size_t size) {
+  if (size > PTRDIFF_MAX)
+    throw Error(Exit::bad_input, "the size of the memory is negative; count it in 64 bits");
+  if (size > 0 && data == nullptr) throw Error(Exit::bad_input, "the memory is a null pointer");
+  return {static_cast<std::byte*>(const_cast<void*>(data)), size};
 }
 
 /// A C array, whose size nobody can check.

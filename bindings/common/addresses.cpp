@@ -7,11 +7,11 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cerrno>
 #include <cstdint>
 #include <memory>
 #include <new>
+#include <utility>
 
 #include "base/checksum.hpp"
 #include "sbx/error.hpp"
@@ -20,9 +20,8 @@ namespace sbx::bindings {
 namespace {
 
 constexpr const char* kAdvice =
-    "If it reached sbx through a procedure of yours, that was handed a copy: declare its dummy "
-    "with "
-    "(:, :, :) and target, and give it a whole array";
+    "If it reached sbx through a procedure of yours, that may have been handed a copy: declare its "
+    "dummy with (:, :, :) and target, and give it a whole array";
 
 using Memory = std::span<const std::byte>;
 
@@ -34,17 +33,25 @@ bool is_unmapped(Memory memory) {
   return msync(page, skipped + memory.size(), MS_ASYNC) != 0 && errno == ENOMEM;
 }
 
-bool is_on_the_stack(Memory memory) {
-  // With no limit on the stack, its range reaches down to the heap, which then grows into it.
-  const auto first = number_of(memory.data());
-  if (first + 2 * memory.size() + (1 << 20) < number_of(__builtin_frame_address(0))) return false;
+/// The lowest address of this thread's stack, and the one past its highest.
+std::pair<std::uintptr_t, std::uintptr_t> find_stack() {
   pthread_attr_t thread;
-  if (pthread_getattr_np(pthread_self(), &thread) != 0) return false;
+  if (pthread_getattr_np(pthread_self(), &thread) != 0) {
+    throw Error(Exit::halted, "this thread's stack cannot be found. Is /proc mounted?");
+  }
   void* lowest = nullptr;
   std::size_t size = 0;
   pthread_attr_getstack(&thread, &lowest, &size);
   pthread_attr_destroy(&thread);
-  return first >= number_of(lowest) && first < number_of(lowest) + size;
+  return {number_of(lowest), number_of(lowest) + size};
+}
+
+bool is_on_the_stack(Memory memory) {
+  thread_local const auto stack = find_stack();
+  // With no limit on the stack, its range reaches down to the heap, which then grows into it.
+  const auto first = number_of(memory.data());
+  if (first + 2 * memory.size() + (1 << 20) < number_of(__builtin_frame_address(0))) return false;
+  return first >= stack.first && first < stack.second;
 }
 
 bool is_past_the_stack(Memory memory) {
@@ -75,53 +82,34 @@ bool is_freed(Memory memory) {
 
 std::uint64_t digest_of(Memory memory) { return base::checksum(memory); }
 
-void Addresses::require_alive(const Held& held) {
+std::string Addresses::why_dead(const Held& held) {
   const Memory memory = held.memory;
-  if (!is_unmapped(memory) && !is_freed(memory) && !is_past_the_stack(memory)) return;
-  throw Error(
-      Exit::bad_input,
-      fmt::format("an array that was protected as '{}' no longer exists. {}", held.name, kAdvice));
+  if (!is_unmapped(memory) && !is_freed(memory) && !is_past_the_stack(memory)) return {};
+  return fmt::format("an array that was given as '{}' no longer exists. {}", held.name, kAdvice);
+}
+
+void Addresses::forbid_stack(const std::string& name, Memory memory) {
+  if (!on_the_stack_.empty() || memory.empty() || !is_on_the_stack(memory)) return;
+  on_the_stack_ = fmt::format(
+      "an array of '{}' lies on the stack, where sbx cannot tell it from a compiler's copy. "
+      "Declare it with save or allocatable. {}",
+      name, kAdvice);
 }
 
 void Addresses::require_new_ones_alive() {
   for (auto held = held_.rbegin(); held != held_.rend() && held->looks_left > 0; ++held) {
     --held->looks_left;
-    require_alive(*held);
+    if (const auto why = why_dead(*held); !why.empty()) throw Error(Exit::bad_input, why);
   }
 }
 
-std::uint64_t Addresses::digest() const {
-  std::uint64_t digest = 0;
-  for (const Held& held : held_) digest = base::checksum(held.memory, digest);
-  return digest;
-}
-
-void Addresses::note_restore() {
+std::string Addresses::why_unfit() {
+  std::string why = on_the_stack_;
   for (Held& held : held_) {
     held.looks_left = 0;
-    require_alive(held);
+    if (why.empty()) why = why_dead(held);
   }
-  initial_digest_ = digest();
-}
-
-void Addresses::note_step() {
-  if (std::has_single_bit(++steps_) && !may_have_changed_)
-    may_have_changed_ = digest() != initial_digest_;
-}
-
-void Addresses::require_change(const comm::Communicator& comm) const {
-  constexpr std::uint64_t kFewestSteps = 8;
-  if (steps_ < kFewestSteps) return;
-  const bool has_changed = may_have_changed_ || digest() != initial_digest_;
-  if (comm.all_reduce(has_changed ? 1 : 0, MPI_MAX) > 0) return;
-  const auto suspect = std::ranges::find_if(held_, is_on_the_stack, &Held::memory);
-  comm.refuse_together(
-      suspect == held_.end()
-          ? ""
-          : fmt::format("no step has changed '{}' or any other protected array, so the checkpoints "
-                        "hold none of the solver's state. {}. If it is the solver's own, give it "
-                        "the save attribute",
-                        suspect->name, kAdvice));
+  return why;
 }
 
 }  // namespace sbx::bindings

@@ -1,15 +1,13 @@
 // A Fortran compiler may hand a procedure a copy of an array, which dies on return. Nothing in the
-// call shows that, so sbx looks for signs of it later. See journal/bugs/fortran-copies.md.
+// call shows that. See journal/fortran-stack-arrays.md.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "comm/communicator.hpp"
 #include "sbx/export.h"
 
 namespace sbx::bindings {
@@ -21,19 +19,15 @@ class Addresses {
   void add(std::string name, std::span<const std::byte> memory) {
     if (!memory.empty()) held_.push_back({std::move(name), memory});
   }
+  /// A copy on the stack is never freed, and so cannot be told from a local array. `why_unfit`
+  /// refuses both. Call it on the thread that gave the array.
+  SBX_EXPORT void forbid_stack(const std::string& name, std::span<const std::byte> memory);
   /// Throws `Exit::bad_input` only on proof: the memory is not mapped, or lies past the end of the
   /// stack, or the allocator hands it out. Memory that the program has taken again is not noticed.
   /// Each look takes about a millisecond, so an array gets one only at the next few calls.
   SBX_EXPORT void require_new_ones_alive();
-  /// Takes a last look at all of them.
-  void note_restore();
-  /// For a loop on `end_step`. A state may come back to its start, so it is looked at on the way.
-  SBX_EXPORT void note_step();
-  /// Collective. A small copy of fixed size may be on the stack, and is never freed. The only sign
-  /// of one is that all steps leave the arrays as they were before the restore.
-  SBX_EXPORT void require_change(const comm::Communicator& comm) const;
-  /// The steps may change that one in place of these.
-  void note_followed_array() { may_have_changed_ = true; }
+  /// Takes a last look at all of them. A refusal, or nothing.
+  [[nodiscard]] SBX_EXPORT std::string why_unfit();
 
  private:
   struct Held {
@@ -42,13 +36,10 @@ class Addresses {
     int looks_left = 3;
   };
 
-  static void require_alive(const Held& held);
-  [[nodiscard]] std::uint64_t digest() const;
+  static std::string why_dead(const Held& held);
 
   std::vector<Held> held_;
-  std::optional<std::uint64_t> initial_digest_;
-  std::uint64_t steps_ = 0;  ///< Of this start.
-  bool may_have_changed_ = false;
+  std::string on_the_stack_;  ///< The first refusal of `forbid_stack`.
 };
 
 }  // namespace sbx::bindings

@@ -59,8 +59,7 @@ SBX_EXPORT void protect(Run& run, const AnyWavePair& pair);
 SBX_EXPORT void keep(Run& run, const AnyField& field);
 SBX_EXPORT void recall(Run& run, const AnyField& field);
 
-/// Memory of a fixed size, which only a run on the same number of ranks can restore.
-SBX_EXPORT void protect_memory(Run& run, std::size_t ranks, const std::string& name,
-                               std::span<std::byte> memory);
+void protect_memory(Run& run, std::size_t ranks, const std::string& name,
+                    std::span<std::byte> memory);
 
 }  // namespace sbx::bindings

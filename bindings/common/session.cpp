@@ -1,6 +1,8 @@
 #include "common/session.hpp"
 
+#include "run/access.hpp"
 #include "run/initial_arrays.hpp"
+#include "run/marks.hpp"
 
 namespace sbx::bindings {
 
@@ -23,5 +25,20 @@ void Session::protect(AnyField field) {
   }
   bindings::protect(run, field);
 }
+
+void Session::protect_memory(const std::string& name, std::span<std::byte> memory) {
+  bindings::protect_memory(run, comm.size(), name, memory);
+}
+
+void Session::set_note(const std::string& name) { sbx::run::set_note(run, name); }
+
+void Session::set_in_space(const std::string& name) { sbx::run::set_in_space(run, name); }
+
+void Session::input(const std::string& name, std::span<const std::byte> memory,
+                    const Locate& locate) {
+  run.input(name, followed(memory, locate, name));
+}
+
+bool Session::has_store() { return sbx::run::has_store(run); }
 
 }  // namespace sbx::bindings

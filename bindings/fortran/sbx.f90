@@ -3,8 +3,9 @@
 !
 ! Axes, shapes and boxes are in Fortran order. Boxes, receivers, axes and fields count from 1.
 ! Arrays must be contiguous. Those whose address sbx keeps need the `target` attribute: protected
-! ones, and those of `start` and `sbx_field`. A call that fails ends the job with its cause, unless
-! it is given `status`.
+! ones, inputs, and those of `start` and `sbx_field`. Inputs, and protected arrays of a run with a
+! store, must be `save` or `allocatable`. A call that fails ends the job with its cause, unless it
+! is given `status`.
 module sbx
   use sbx_c, only: sbx_calibration => c_calibration, sbx_check => c_fortran_check, &
     sbx_statistics => c_statistics

@@ -6,11 +6,15 @@ module sbx_runs
   implicit none
   private
   public :: sbx_run, sbx_plan, sbx_box, sbx_array, sbx_field
-  public :: sbx_version, sbx_error_message, callbacks_of
+  public :: sbx_join_job, sbx_version, sbx_error_message, callbacks_of
 
   ! Describes an array with the `target` attribute, for `apply_each`.
   interface sbx_field
     module procedure field_float32, field_float64, field_complex64, field_complex128
+  end interface
+
+  interface sbx_join_job
+    module procedure join_job_f90, join_job_f08
   end interface
 
   ! Fortran cuts a text to fit its variable. So that has room for twice this, to show a longer one.
@@ -49,7 +53,10 @@ module sbx_runs
       protect_wave_pair_complex64, protect_wave_pair_complex128
     procedure, private :: protect_scalar, protect_address, protect_address_int32
     generic :: protect_memory => protect_scalar, protect_address, protect_address_int32
-    include "typed_memory_generics.inc"
+    procedure, private :: input_address, input_address_int32
+    generic :: input => input_address, input_address_int32
+    include "typed_generics.inc"
+    procedure :: no_inputs, end_here, save_next
     procedure :: restore, keep, recall
     procedure :: solve, begin, steps_done, record, traces
     procedure :: step => take_step
@@ -78,6 +85,20 @@ module sbx_runs
 contains
 
   include "typed_procedures.inc"
+
+  subroutine join_job_f90(all, teams, status)
+    integer, intent(in) :: all
+    integer, intent(in), optional :: teams
+    integer, intent(out), optional :: status
+    call report(c_fortran_join_job(all, given_or(teams, SBX_TEAMS_UNKNOWN)), status)
+  end subroutine
+
+  subroutine join_job_f08(all, teams, status)
+    type(MPI_Comm), intent(in) :: all
+    integer, intent(in), optional :: teams
+    integer, intent(out), optional :: status
+    call join_job_f90(all%MPI_VAL, teams, status)
+  end subroutine
 
   subroutine create_f90(run, comm, options, status)
     class(sbx_run), intent(out) :: run
@@ -271,12 +292,13 @@ contains
 
   ! `data` is of any type that holds no pointers or allocatables. A size after it must not be
   ! taken for the status.
-  subroutine protect_scalar(run, name, data, keywords, status)
+  subroutine protect_scalar(run, name, data, keywords, status, is_note)
     class(sbx_run), intent(in) :: run
     character(*), intent(in) :: name
     class(*), intent(inout), target :: data
     type(keywords_only), intent(in), optional :: keywords
     integer, intent(out), optional :: status
+    logical, intent(in), optional :: is_note
     integer(c_size_t) :: bytes
     if (present(keywords)) error stop
     bytes = storage_size(data, c_size_t) / 8
@@ -284,26 +306,71 @@ contains
     type is (character(*))
       bytes = len(data, c_size_t)  ! gfortran 12 gives the size of one letter.
     end select
-    call protect_address(run, name, address_of(data), bytes, status)
+    call report(c_fortran_protect_address(run%handle, c_text(name), address_of(data), bytes, &
+      .false._c_bool, or_false(is_note)), status)
   end subroutine
 
   ! For any other array: `c_loc(array)` and `c_sizeof(array)`.
-  subroutine protect_address(run, name, address, bytes, status)
+  subroutine protect_address(run, name, address, bytes, status, is_note)
     class(sbx_run), intent(in) :: run
     character(*), intent(in) :: name
     type(c_ptr), intent(in) :: address
     integer(c_size_t), intent(in) :: bytes
     integer, intent(out), optional :: status
-    call report(c_protect_memory(run%handle, c_text(name), address, bytes), status)
+    logical, intent(in), optional :: is_note
+    call report(c_fortran_protect_address(run%handle, c_text(name), address, bytes, .true._c_bool, &
+      or_false(is_note)), status)
   end subroutine
 
-  subroutine protect_address_int32(run, name, address, bytes, status)
+  subroutine protect_address_int32(run, name, address, bytes, status, is_note)
     class(sbx_run), intent(in) :: run
     character(*), intent(in) :: name
     type(c_ptr), intent(in) :: address
     integer(c_int32_t), intent(in) :: bytes
     integer, intent(out), optional :: status
-    call protect_address(run, name, address, int(bytes, c_size_t), status)
+    logical, intent(in), optional :: is_note
+    call protect_address(run, name, address, int(bytes, c_size_t), status, is_note)
+  end subroutine
+
+  ! For an input of any other type: `c_loc(model)` and its bytes.
+  subroutine input_address(run, name, address, bytes, status, follow)
+    class(sbx_run), intent(in) :: run
+    character(*), intent(in) :: name
+    type(c_ptr), intent(in) :: address
+    integer(c_size_t), intent(in) :: bytes
+    integer, intent(out), optional :: status
+    procedure(place_callback), optional :: follow
+    call report(c_fortran_input_address(run%handle, c_text(name), address, bytes, &
+      followed(run%kept, follow)), status)
+  end subroutine
+
+  subroutine input_address_int32(run, name, address, bytes, status, follow)
+    class(sbx_run), intent(in) :: run
+    character(*), intent(in) :: name
+    type(c_ptr), intent(in) :: address
+    integer(c_int32_t), intent(in) :: bytes
+    integer, intent(out), optional :: status
+    procedure(place_callback), optional :: follow
+    call input_address(run, name, address, int(bytes, c_size_t), status, follow)
+  end subroutine
+
+  subroutine no_inputs(run, status)
+    class(sbx_run), intent(in) :: run
+    integer, intent(out), optional :: status
+    call report(c_no_inputs(run%handle), status)
+  end subroutine
+
+  subroutine end_here(run, ending, status)
+    class(sbx_run), intent(in) :: run
+    integer, intent(in), optional :: ending
+    integer, intent(out), optional :: status
+    call report(c_end_here(run%handle, given_or(ending, SBX_FOR_GOOD)), status)
+  end subroutine
+
+  subroutine save_next(run, status)
+    class(sbx_run), intent(in) :: run
+    integer, intent(out), optional :: status
+    call report(c_save_next(run%handle), status)
   end subroutine
 
   subroutine restore(run, steps_done, status)
@@ -502,7 +569,7 @@ contains
   subroutine finish(run, status)
     class(sbx_run), intent(in) :: run
     integer, intent(out), optional :: status
-    call report(c_fortran_finish(run%handle), status)
+    call report(c_finish(run%handle), status)
   end subroutine
 
   type(c_statistics) function statistics(run)

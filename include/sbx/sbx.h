@@ -46,6 +46,16 @@ const char* sbx_error_message(void);
 /* Returns if `status` is SBX_OK. Otherwise prints the cause and ends the job with that code. */
 void sbx_check(sbx_status status);
 
+/* ---- The job ---- */
+
+typedef enum sbx_teams {
+  SBX_TEAMS_UNKNOWN,
+  SBX_TEAMS_INDEPENDENT /* Your word that runs with no rank in common are not coupled. */
+} sbx_teams;
+
+/* Call it once, after MPI_Init, on all the job's ranks, if runs go side by side. */
+sbx_status sbx_join_job(MPI_Comm all, sbx_teams teams);
+
 /* ---- The run ---- */
 
 typedef struct sbx_run sbx_run;
@@ -206,6 +216,14 @@ sbx_status sbx_protect_wave_pair(sbx_run* run, const sbx_wave_pair* pair);
  * each rank's share of an image: see docs/library.md. */
 sbx_status sbx_protect_memory(sbx_run* run, const char* name, void* data, size_t size);
 
+/* Says that the memory which has been protected under this name is a log or a clock. It is saved
+ * and loaded, and never compared: your word that no step or result depends on it. */
+sbx_status sbx_set_note(sbx_run* run, const char* name);
+
+/* Your word that the field which has been protected under this name is dense over its box, though
+ * it has the size of an FFT's spectrum. */
+sbx_status sbx_set_in_space(sbx_run* run, const char* name);
+
 /* Stores a result that never changes, such as a snapshot, losslessly and in the background. It
  * belongs to every later checkpoint, and the same name again replaces it. Call it between
  * steps. The values may be changed as soon as it returns. */
@@ -256,6 +274,17 @@ typedef struct sbx_solver {
   int64_t source_count;
 } sbx_solver;
 
+/* Declares `size` bytes that the step reads and that nobody changes during the run, such as the
+ * model. A loop with a body is exact until it has declared its inputs. Call it before `sbx_solve`
+ * or `sbx_begin`. The memory must outlive the run. */
+sbx_status sbx_input(sbx_run* run, const char* name, const void* data, size_t size);
+
+/* The same for an input whose pointer may be set anew: `follow` is the address of that pointer. */
+sbx_status sbx_follow_input(sbx_run* run, const char* name, const void* follow, size_t size);
+
+/* Your word that the step reads no memory that a body could change. */
+sbx_status sbx_no_inputs(sbx_run* run);
+
 /* Takes the solver to its last step: restores, checks the solver, steps, saves, judges the run and
  * finishes. The protected arrays must hold the state at step 0, also in a run that resumes. */
 sbx_status sbx_solve(sbx_run* run, const sbx_solver* solver);
@@ -278,6 +307,19 @@ sbx_status sbx_step(sbx_run* run, int* taken);
 
 /* Not collective. */
 int64_t sbx_steps_done(const sbx_run* run);
+
+typedef enum sbx_ending {
+  SBX_FOR_GOOD, /* Later starts take no more steps, until the last step is raised. */
+  SBX_FOR_NOW   /* The next start goes on. */
+} sbx_ending;
+
+/* Says that the work after this step is whole, and that the loop ends here. A loop that is left
+ * before `sbx_step` gives 0 calls it before `sbx_audit` or `sbx_finish`. */
+sbx_status sbx_end_here(sbx_run* run, sbx_ending ending);
+
+/* Saves at the next cut, and waits for that. Call it in the body before one that begins a run of
+ * its own. */
+sbx_status sbx_save_next(sbx_run* run);
 
 /* Gives the verdict on the steps so far, and audits the traces. `bearable` is HUGE_VAL, or for
  * another result that every step adds to, the most that the error's energy may be, summed over the

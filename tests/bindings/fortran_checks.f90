@@ -228,9 +228,10 @@ contains
     complex, allocatable, target :: field(:, :, :)
     complex, allocatable :: snapshot(:, :, :)
     real, allocatable, target, dimension(:, :, :) :: u, u_previous, c2_dt2
-    integer, target :: seeds(2)
+    integer, save, target :: seeds(2)
     character(5), target :: label
-    type(sbx_box), target :: record, records(2)
+    type(sbx_box), target :: record
+    type(sbx_box), save, target :: records(2)
     integer :: done, step
     logical :: passed
 

@@ -23,6 +23,10 @@ program fortran_data_checks
     call copy_of_a_fixed_size()
   case ("copy_on_the_stack")
     call copy_on_the_stack()
+  case ("component_is_a_copy")
+    call component_is_a_copy()
+  case ("stack_without_a_store")
+    call stack_without_a_store()
   case ("memory_on_other_boxes")
     call memory_on_other_boxes()
   case ("still_state")
@@ -58,7 +62,7 @@ contains
   end subroutine
 
   subroutine size_in_a_default_integer()
-    type(sbx_box), target :: records(5)
+    type(sbx_box), save, target :: records(5)
     type(c_ptr) :: address
     integer :: start, bytes
     do start = 1, 2
@@ -136,6 +140,31 @@ contains
     if (status /= SBX_BAD_INPUT) error stop "a copy on the stack was protected"
   end subroutine
 
+  ! Another array changes, so nothing but the copy's place shows it.
+  subroutine component_is_a_copy()
+    type cell
+      real :: u = 0, other = 0
+    end type
+    type(cell), save, target :: cells(12, 12, 12)
+    real, save, target :: v(12, 12, 12) = 0
+    call create("one")
+    call protect_fixed_cube(cells%u)
+    call run%protect_field("v", v, shape(v), sbx_box([1, 1, 1], shape(v)), status=status)
+    if (status == SBX_OK) call run%restore(done, status)
+    if (status /= SBX_BAD_INPUT) error stop "a component's copy was protected"
+    if (index(sbx_error_message(), "declare its dummy") == 0) error stop "no way on was named"
+    call run%destroy()
+  end subroutine
+
+  subroutine stack_without_a_store()
+    real, target :: u(12, 12, 12)
+    u = 0
+    call run%create(MPI_COMM_WORLD, sbx_options(steps=9))
+    call protect_fixed_cube(u)
+    call run%restore(done)
+    call step_and_end()
+  end subroutine
+
   subroutine still_state()
     real, save, target :: u(12, 12, 12) = 0
     call still_steps(u)
@@ -147,11 +176,13 @@ contains
     integer :: step
     call create("one")
     call run%protect_field("u", u, shape(u), sbx_box([1, 1, 1], shape(u)))
-    call run%restore(done)
-    do step = 1, 9
-      call run%end_step()
-    end do
-    call run%finish(status)
+    call run%restore(done, status)
+    if (status == SBX_OK) then
+      do step = 1, 9
+        call run%end_step()
+      end do
+      call run%finish(status)
+    end if
     call run%destroy()
   end subroutine
 
@@ -194,7 +225,7 @@ contains
   end subroutine
 
   subroutine state_that_returns()
-    real, target :: u(9, 9, 9)
+    real, save, target :: u(9, 9, 9)
     integer :: step
     u = reshape([(real(step), step = 1, size(u))], shape(u))
     call create("one")

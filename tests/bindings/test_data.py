@@ -23,7 +23,8 @@ def test_python(check: str, tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("check", [
     "size_in_a_default_integer", "long_fingerprints", "dummies_that_are_copies", "empty_sections",
-    "state_that_returns", "copy_on_the_stack", "still_state"])
+    "state_that_returns", "copy_on_the_stack", "component_is_a_copy", "stack_without_a_store",
+    "still_state"])
 def test_fortran(check: str, tmp_path: Path) -> None:
     assert "passed" in mpirun([FORTRAN, check, tmp_path], (1,)).stdout
 

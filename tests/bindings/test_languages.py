@@ -88,6 +88,7 @@ def test_fortran_module(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("call", [
     "run%protect_field('u', {}, [2, 1, 1], box)", "run%protect_memory('u', {})",
+    "run%input('u', {})",
     "run%protect_wave_pair('u', u, u, {}, [2, 1, 1], box, [1d0, 1d0, 1d0], 1d0)",
     "plan%start({}, u)", "plan%start(u, {})", "op%apply_each([sbx_field(u)], [sbx_field({})])"])
 def test_fortran_keeps_the_address_of_no_temporary(call: str, tmp_path: Path) -> None:

@@ -161,8 +161,11 @@ bool Saver::due(std::int64_t step) const {
 
 void Saver::save(const Loop::Snapshot& snapshot) {
   const std::int64_t step = snapshot.moment.step;
-  if (step > saved_step_ && (is_own_due(step) || is_owed_by_partner() || needs_last_cut()))
-    save(snapshot, Urgency::due);
+  if (step <= saved_step_ || !(is_own_due(step) || is_owed_by_partner() || needs_last_cut()))
+    return;
+  const double began_s = now_s();
+  save(snapshot, Urgency::due);
+  note_wait(began_s);
 }
 
 void Saver::save(const Loop::Snapshot& snapshot, Urgency urgency) {
@@ -223,6 +226,7 @@ void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Sha
   owes_save_ = false;
   const auto enqueue_commit = [=, this, cut = turn_.cut(), shares = std::move(shares),
                                ends = others_ends_] {
+    const double began_s = now_s();
     const bool has_shares = !shares || are_saved(*shares);
     if (session_.coordinator() != nullptr) ++commits_;
     if (!has_shares && id) {
@@ -239,14 +243,18 @@ void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Sha
       return commit(coordinator, id, counts, moment, cut, series);
     });
     if (shares) complete_cut(*shares);
+    note_wait(began_s);
   };
   kept_.commit_when_complete(enqueue_commit, snapshot.between_steps);
 }
 
 void Saver::save_now(const Moment& moment, const std::function<void()>& lighten) {
   if (!started_ || !saves()) return;
+  const double began_s = now_s();
   save({moment, {}}, Urgency::now);
-  session_.await(drain);
+  // Test steps go on beside the archive, as real ones do. A stop and the end wait for it.
+  tests_are_saved_ ? session_.await() : session_.await(drain);
+  note_wait(began_s);
   if (lighten && !has_saved()) {
     lighten();
     return save_now(moment, {});
@@ -370,6 +378,15 @@ double Saver::interval_s() const {
                            coordinator != nullptr ? coordinator->longest_save_s() : 0);
 }
 
+// A save that outlasts the interval would otherwise be followed by the next after a single step.
+bool Saver::is_due_by_clock() {
+  const double now = now_s();
+  return now >= last_begun_s_ + interval_s() &&
+         std::ranges::all_of(turn_.group(), [now](const Turn* run) {
+           return run->saver() == nullptr || now >= run->saver()->earliest_due_s_;
+         });
+}
+
 std::int64_t Saver::spread_steps() const {
   double interval = interval_s() / agreement_.step_s();
   if (options_.every_steps > 0) interval = std::min<double>(interval, options_.every_steps);
@@ -390,7 +407,7 @@ Wishes Saver::wishes(bool between_real_steps) {
   if (coordinator == nullptr) return own;
 
   const bool is_due = between_real_steps ? is_own_due(step_ + 1) : tests_due_;
-  if (now_s() >= last_begun_s_ + interval_s() && !is_due) {
+  if (!is_due && is_due_by_clock()) {
     if (commits_ > 0) fall_behind(step_);
     own.save |= commits_ == 0;
   }

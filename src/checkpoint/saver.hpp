@@ -165,6 +165,11 @@ class Saver {
   bool saves() const { return options_.every_s > 0 || options_.every_steps > 0; }
 
   double interval_s() const;
+  /// The steps have waited for a save since then. They get as long before the clock brings another.
+  void note_wait(double since_s) {
+    earliest_due_s_ = std::max(earliest_due_s_, 2 * now_s() - since_s);
+  }
+  bool is_due_by_clock();
   std::int64_t spread_steps() const;
   Wishes wishes(bool between_real_steps);
   bool wants_stop();
@@ -280,6 +285,7 @@ class Saver {
   std::optional<double> started_at_s_;
   std::optional<std::uint64_t> elder_of_lost_cut_;
   double last_begun_s_ = 0;
+  double earliest_due_s_ = 0;
   int commits_ = 0;  ///< Under way, or queued.
   bool last_save_failed_ = false;
   std::string stop_failure_;

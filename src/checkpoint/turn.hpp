@@ -100,6 +100,11 @@ class Turn {
 
   /// The eldest first. It always has this run.
   [[nodiscard]] std::vector<Turn*> group();
+  /// Whether it or a partner has this many ranks.
+  [[nodiscard]] bool group_spans(int ranks) {
+    return std::ranges::any_of(group(),
+                               [=](auto* run) { return std::ssize(run->ranks_) == ranks; });
+  }
   /// The runs that have taken turns with this one or with each other, in any start, if they have
   /// not ended and this run can call them.
   [[nodiscard]] std::vector<Loop*> alternating();

@@ -49,6 +49,8 @@ class Waves:
         self.c2_dt2 = c2_dt2[:models]
         for name, values in ("u", self.u), ("previous", self.previous):
             run.protect_field(name, values, (models, NX, NZ), ((0, first, 0), values.shape))
+        run.input("c2_dt2", self.c2_dt2)
+        run.input("damping", damping)
 
     def advance(self, amplitudes: NDArray[np.float64]) -> None:
         u, previous = self.u, self.previous

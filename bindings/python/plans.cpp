@@ -21,7 +21,8 @@ bindings::Subarrays subarrays_of(const Index3& shape, const std::vector<PyBox>& 
 
 PyPlan plan_transpose(const SharedRun& run, const py::object& dtype, const PyBox& from,
                       const PyBox& to, double sensitivity) {
-  const auto layout = transpose(run->session().comm.get(), box_of(from), box_of(to));
+  const auto layout =
+      without_gil([&] { return transpose(run->session().comm.get(), box_of(from), box_of(to)); });
   return add_plan(run, type_named(dtype), layout, sensitivity);
 }
 
@@ -29,8 +30,11 @@ PyPlan plan_alltoallv(const SharedRun& run, const py::object& dtype, py::handle 
                       const Numbers& send_counts, const Numbers& send_offsets,
                       const Numbers& receive_counts, const Numbers& receive_offsets,
                       double sensitivity) {
-  const auto layout = layout_of(comm_of(comm), bindings::Segments{send_counts, send_offsets},
-                                bindings::Segments{receive_counts, receive_offsets});
+  MPI_Comm part = comm_of(comm);
+  const auto layout = without_gil([&] {
+    return layout_of(part, bindings::Segments{send_counts, send_offsets},
+                     bindings::Segments{receive_counts, receive_offsets});
+  });
   return add_plan(run, type_named(dtype), layout, sensitivity);
 }
 
@@ -38,8 +42,10 @@ PyPlan plan_subarrays(const SharedRun& run, const py::object& dtype, py::handle 
                       const Index3& from_shape, const std::vector<PyBox>& send,
                       const Index3& to_shape, const std::vector<PyBox>& receive,
                       double sensitivity) {
-  const auto layout =
-      layout_of(comm_of(comm), subarrays_of(from_shape, send), subarrays_of(to_shape, receive));
+  MPI_Comm part = comm_of(comm);
+  const auto layout = without_gil([&] {
+    return layout_of(part, subarrays_of(from_shape, send), subarrays_of(to_shape, receive));
+  });
   return add_plan(run, type_named(dtype), layout, sensitivity);
 }
 
@@ -77,7 +83,9 @@ PyMethodDef exchange_method{
     "exchange(source, target)\n\nReturns once target is complete. The two must not overlap."};
 
 void start(const PyPlan& plan, py::handle from, py::handle to) {
-  plan.get().start(described(from, Access::read), described(to, Access::write));
+  const auto source = described(from, Access::read);
+  const auto target = described(to, Access::write);
+  without_gil([&] { plan.get().start(source, target); });
   plan.run->in_flight[plan.handle] = py::make_tuple(from, refuse_if_dropped(to));
 }
 
@@ -114,7 +122,7 @@ void define_plans(py::module_& module, RunClass& run) {
           "The exchange of Alltoallw, with a box of each local array for each rank of comm.");
   run.def("plan_reverse", &plan_reverse, "out"_a, sensitivity,
           "The exchange that takes the data of out back.");
-  run.def("pair", &pair, "out"_a, "back"_a, "axis"_a, "taps"_a,
+  run.def("pair", &pair, "out"_a, "back"_a, "axis"_a, "taps"_a, NoGil(),
           "Says that back returns the blocks of out, after a periodic convolution along axis.");
 }
 

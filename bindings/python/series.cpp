@@ -20,7 +20,10 @@ PySeries make_series(const std::shared_ptr<PyRun>& run, const std::string& name,
   const SeriesOptions options{
       name,  grid,  box_of(box), named<Norm>(norm, {"lossless", "absolute", "relative", "l2"}),
       bound, floor, copies,      memory_bytes};
-  return {run, type, {run->session().run, type_of(type), options}};
+  const auto make = [&, element = type_of(type)] {
+    return bindings::AnySeries(run->session().run, element, options);
+  };
+  return {run, type, without_gil(make)};
 }
 
 void append(PySeries& self, std::int64_t step, py::handle values) {
@@ -57,8 +60,8 @@ void define_series(py::module_& module) {
           [](PySeries& self, std::int64_t first, std::int64_t last) {
             self.series.erase(first, last);
           },
-          "first"_a = 0, "last"_a = std::numeric_limits<std::int64_t>::max(),
-          py::call_guard<py::gil_scoped_release>(), "Deletes the frames from first to last.")
+          "first"_a = 0, "last"_a = std::numeric_limits<std::int64_t>::max(), NoGil(),
+          "Deletes the frames from first to last.")
       .def_property_readonly(
           "steps", [](const PySeries& self) { return self.series.steps(); },
           "Those that have a frame, rising. Not collective.");

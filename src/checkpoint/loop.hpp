@@ -62,11 +62,11 @@ class Loop {
   /// Whether this rank's arrays are as the last step left them.
   [[nodiscard]] virtual bool is_untouched() = 0;
   /// Whether the work that follows its last step may be half done.
-  [[nodiscard]] virtual bool has_open_body() const = 0;
+  [[nodiscard]] virtual bool has_open_body() const { return false; }
   /// Whether it holds checksums of this rank's arrays and `Bytes`, which must not change.
-  [[nodiscard]] virtual bool is_sealed() const = 0;
+  [[nodiscard]] virtual bool is_sealed() const { return false; }
   /// A refusal if they have, or nothing.
-  [[nodiscard]] virtual std::string why_seal_is_broken() = 0;
+  [[nodiscard]] virtual std::string why_seal_is_broken() { return ""; }
   /// Readies the run for a save between two steps, or refuses a state that has changed since the
   /// step. Collective.
   virtual Snapshot snapshot() = 0;

@@ -179,6 +179,7 @@ TEST_F(Bodies, TheLastBodyMayNotChangeTheStateHoweverTheLoopEnds) {
 }
 
 TEST_F(Bodies, NorMayTheLastAfterStep) {
+  leave_checkpoint();
   {
     Tally tally(folder);
     tally.solver.after_step = [&](std::int64_t steps_done) {
@@ -191,6 +192,7 @@ TEST_F(Bodies, NorMayTheLastAfterStep) {
 }
 
 TEST_F(Bodies, AnImageIsScaledAfterFinishAndNotBefore) {
+  leave_checkpoint();
   for (const bool audits : {false, true}) {
     Tally tally(folder);
     tally.begin();
@@ -214,6 +216,7 @@ TEST_F(Bodies, ARunWithNoStoreIsNotSealed) {
 }
 
 TEST_F(Bodies, AnOpenBodyRefusesAuditAndFinishAndLosesNothing) {
+  leave_checkpoint();
   for (const bool audits : {false, true}) {
     Tally tally(folder);
     tally.begin();

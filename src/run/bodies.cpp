@@ -41,9 +41,9 @@ std::string Run::Impl::why_touched() {
          "that in the step, where sbx can check it, or after finish";
 }
 
-std::string Run::Impl::why_group_has_changed() {
+std::string Run::Impl::why_group_has_changed(bool is_ending) {
   for (Impl* run : group()) {
-    if (auto why = run->seal_.why_broken(); !why.empty()) return why;
+    if (auto why = run->seal_.why_broken(is_ending); !why.empty()) return why;
   }
   return "";
 }
@@ -60,7 +60,7 @@ void Run::Impl::note_cut(Cut cut) {
 void Run::Impl::enter_step() {
   const bool is_first_call = !checkpointer_.turn().has_stepped();
   checkpointer_.turn().note_call();
-  std::string why = why_group_has_changed();
+  std::string why = why_group_has_changed(is_at_end());
   const bool saves_now = checkpoint_due(step_);
   if (why.empty() && (body_.is_open() || !is_at_end() || saves_now)) why = why_touched();
   if (is_first_call || saves_now || is_at_end()) comm_.refuse_together(why);
@@ -96,7 +96,7 @@ void Run::Impl::note_clients_step() {
 
 void Run::Impl::close_bodies() {
   const auto runs = group();
-  std::string why = why_group_has_changed();
+  std::string why = why_group_has_changed(true);
   for (Impl* run : runs) {
     if (why.empty() && (run->body_.is_open() || run->stores_)) why = run->why_touched();
   }

@@ -7,7 +7,13 @@
 namespace sbx::run {
 namespace {
 
-std::string refusal(Seal::Place place, const std::string& name) {
+std::string refusal(Seal::Place place, bool is_ending, const std::string& name) {
+  if (place == Seal::Place::restore && is_ending) {
+    return fmt::format(
+        "{} has changed since the restore, with no step between, so each start would change the "
+        "saved result again. Move that work after finish",
+        name);
+  }
   if (place == Seal::Place::restore) {
     return fmt::format(
         "{} has changed between the restore and the first call of step, and the checkpoint may "
@@ -49,11 +55,11 @@ void Seal::take_arrays(std::uint64_t arrays) {
   place_ = Place::restore;
 }
 
-std::string Seal::why_broken() const {
+std::string Seal::why_broken(bool is_ending) const {
   if (!place_) return "";
   for (const auto& [is_array, index, value] : checksums_) {
     if (checksum_of(is_array, index) == value) continue;
-    return refusal(*place_, is_array ? (*state_)[index].item : (*bytes_)[index].name);
+    return refusal(*place_, is_ending, is_array ? (*state_)[index].item : (*bytes_)[index].name);
   }
   return "";
 }

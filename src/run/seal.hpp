@@ -32,8 +32,9 @@ class Seal {
   void take_arrays(std::uint64_t arrays);
   void lift() { place_.reset(); }
   [[nodiscard]] bool is_set() const { return place_.has_value(); }
-  /// A refusal that names an item which has changed, or nothing.
-  [[nodiscard]] std::string why_broken() const;
+  /// A refusal that names an item which has changed, or nothing. Its advice depends on whether the
+  /// program `is_ending` its loop.
+  [[nodiscard]] std::string why_broken(bool is_ending) const;
 
  private:
   struct Checksum {

@@ -14,7 +14,7 @@ std::span<const std::byte> Inputs::Input::read() {
   const py::gil_scoped_acquire locked;
   latest = py::object();
   // The step reads another array by now. All ranks then hear of a change.
-  if (is_dropped()) return {};
+  if (is_dropped() || (is_reached && !is_reached().cast<bool>())) return {};
   const py::object given = array ? py::object(array->array()) : function();
   const py::array dense = py::module_::import("sbx._inputs").attr("dense")(name, given);
   if (!array || !dense.is(given)) latest = dense;
@@ -37,6 +37,19 @@ Array<const std::byte> Inputs::add(const std::string& name, py::handle given) {
     input.function = py::reinterpret_borrow<py::object>(given);
   }
   return Array<const std::byte>(std::function([&input] { return input.read(); }));
+}
+
+void Inputs::watch_names(const py::tuple& functions) {
+  py::list arrays;
+  for (const Input& input : inputs_) {
+    if (input.array) arrays.append(input.array->array());
+  }
+  if (arrays.empty()) return;
+  const py::list tests = py::module_::import("sbx._names").attr("watch")(functions, arrays);
+  std::size_t place = 0;
+  for (Input& input : inputs_) {
+    if (input.array) input.is_reached = tests[place++];
+  }
 }
 
 std::string Inputs::why_unused() const {

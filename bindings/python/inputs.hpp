@@ -17,6 +17,8 @@ class Inputs {
   Array<const std::byte> add(const std::string& name, py::handle given);
   /// A refusal if an array was a temporary, or nothing.
   [[nodiscard]] std::string why_unused() const;
+  /// From now on, an array also counts as changed if these functions reach another in its place.
+  void watch_names(const py::tuple& functions);
   void clear() { inputs_.clear(); }
 
  private:
@@ -24,6 +26,7 @@ class Inputs {
     std::string name;
     std::optional<Held> array;  ///< Or else it has a function.
     py::object function;
+    py::object is_reached;  ///< A test of its names, once there is a solver.
     py::object latest;  ///< Keeps the bytes alive that were last read, unless `array` does.
 
     [[nodiscard]] bool is_dropped() const;

@@ -1,0 +1,113 @@
+"""Finds the names through which a solver's functions reach an input, to see one that is bound anew
+while the program keeps the old array. See journal/python-inputs.md."""
+
+import collections
+import functools
+from collections.abc import Callable, Iterable, Iterator
+from types import CellType, CodeType, FunctionType, MemberDescriptorType, MethodType, ModuleType
+from typing import Any
+
+import numpy as np
+
+# Each link leads from an object to one that it refers to.
+Link = Callable[[Any], object]
+Path = tuple[Link, ...]
+
+MOST_OBJECTS, MOST_ITEMS = 5000, 100
+LIBRARIES = {"builtins", "mpi4py", "numpy", "sbx", "scipy"}
+
+
+def words_in(code: CodeType) -> set[str]:
+    inner = (words_in(each) for each in code.co_consts if isinstance(each, CodeType))
+    return set(code.co_names).union(*inner)
+
+
+def is_a_librarys(value: object) -> bool:
+    module = vars(value).get("__name__") if type(value) is ModuleType else (
+        value if type(value) in (FunctionType, type) else type(value)).__module__
+    return str(module).partition(".")[0] in LIBRARIES
+
+
+def attribute(name: str) -> Link:
+    """It runs none of the program's code, as a property would."""
+    def link(owner: Any) -> object:
+        for holder in owner, *type(owner).__mro__:
+            if name in getattr(holder, "__dict__", ()):
+                found = vars(holder)[name]
+                return found.__get__(owner) if type(found) is MemberDescriptorType else found
+        raise AttributeError(name)
+    return link
+
+
+def links_of(value: Any, words: set[str]) -> Iterator[Link]:
+    """`words` are the names that the code has mentioned so far. A function adds its own."""
+    kind = type(value)
+    if kind is MethodType:
+        yield from (lambda method: method.__func__, lambda method: method.__self__)
+    elif kind is functools.partial:
+        yield from (lambda call: call.func, lambda call: call.args, lambda call: call.keywords)
+    elif kind is CellType:
+        yield lambda cell: cell.cell_contents
+    elif kind is property:
+        yield lambda getter: getter.fget
+    elif kind in (list, tuple, dict):
+        keys = list(value if kind is dict else range(len(value)))
+        yield from (functools.partial(lambda key, items: items[key], key)
+                    for key in keys[:MOST_ITEMS])
+    elif is_a_librarys(value):
+        return
+    elif kind is FunctionType:
+        own = words_in(value.__code__)
+        words |= own
+        yield from (lambda call: call.__closure__, lambda call: call.__defaults__)
+        yield from (functools.partial(lambda name, call: call.__globals__[name], name)
+                    for name in own)
+    else:
+        yield from map(attribute, list(words))
+
+
+def follow(value: object, path: Path) -> object:
+    try:
+        return functools.reduce(lambda here, link: link(here), path, value)
+    except (AttributeError, LookupError, TypeError, ValueError):
+        return None
+
+
+def paths_to_arrays(functions: object, words: set[str]) -> list[tuple[Path, object]]:
+    found, seen = [], {id(functions): functions}
+    queue: collections.deque[tuple[Path, object]] = collections.deque([((), functions)])
+    while queue and len(seen) < MOST_OBJECTS:
+        path, value = queue.popleft()
+        for link in links_of(value, words):
+            further = follow(value, (link,))
+            if isinstance(further, np.ndarray):
+                found.append(((*path, link), further))
+            elif id(further) not in seen:
+                seen[id(further)] = further
+                queue.append(((*path, link), further))
+    return found
+
+
+def with_bases(array: object) -> Iterator[object]:
+    while isinstance(array, np.ndarray):
+        yield array
+        array = array.base
+
+
+def watch(functions: tuple[object, ...], arrays: Iterable[object]) -> list[Callable[[], bool]]:
+    """For each array, a test of whether the functions still reach it as they do now. The tests hold
+    no array, so the caller must."""
+    words: set[str] = set()
+    known = -1
+    while known < len(words):
+        known = len(words)
+        reached = paths_to_arrays(functions, words)
+
+    def test_of(array: object) -> Callable[[], bool]:
+        own = set(map(id, with_bases(array)))
+        paths = [(path, id(end)) for path, end in reached if id(end) in own]
+        return lambda: all(id(follow(functions, path)) == end for path, end in paths)
+
+    tests = list(map(test_of, arrays))
+    reached.clear()
+    return tests

@@ -21,6 +21,15 @@ def test_python(check: str, tmp_path: Path) -> None:
     assert "passed" in mpirun([PYTHON, "-m", "mpi4py", program, check, tmp_path], (1, 1)).stdout
 
 
+@needs_open_mpi
+@pytest.mark.parametrize("check", [
+    "temporaries", "layouts", "values_of_functions", "dropped_arrays", "rebound_names",
+    "runs_on_two_threads"])
+def test_python_inputs(check: str) -> None:
+    program = ROOT / "tests/bindings/python_input_checks.py"
+    assert "passed" in mpirun([PYTHON, "-m", "mpi4py", program, check], (1, 1)).stdout
+
+
 @pytest.mark.parametrize("check", [
     "size_in_a_default_integer", "long_fingerprints", "dummies_that_are_copies", "empty_sections",
     "state_that_returns", "copy_on_the_stack", "component_is_a_copy", "stack_without_a_store",

@@ -22,8 +22,8 @@ def dense(name: str, value: object) -> NDArray[Any]:
         return joined([dense(name, item) for item in value])
     if isinstance(value, dict):
         return dense(name, sorted(value.items(), key=lambda item: repr(item[0])))
-    if value is None or isinstance(value, int):
-        value = repr(value)  # It may not fit 64 bits.
+    if value is None or isinstance(value, (int, str, bytes)):
+        value = repr(value)  # NumPy would cut an integer to 64 bits, and pad a text with zeros.
     array = value if isinstance(value, np.ndarray) else np.asarray(value)
     if array.dtype.hasobject:
         raise Error(f"the input '{name}' holds Python objects, whose contents sbx cannot see. Give "

@@ -48,6 +48,8 @@ def links_of(value: Any, words: set[str]) -> Iterator[Link]:
         yield from (lambda call: call.func, lambda call: call.args, lambda call: call.keywords)
     elif kind is CellType:
         yield lambda cell: cell.cell_contents
+    elif kind in (classmethod, staticmethod):
+        yield lambda method: method.__func__
     elif kind is property:
         yield lambda getter: getter.fget
     elif kind in (list, tuple, dict):
@@ -63,7 +65,9 @@ def links_of(value: Any, words: set[str]) -> Iterator[Link]:
         yield from (functools.partial(lambda name, call: call.__globals__[name], name)
                     for name in own)
     else:
-        yield from map(attribute, list(words))
+        holders = value, *kind.__mro__
+        yield from map(attribute, {name for holder in holders
+                                   for name in words.intersection(getattr(holder, "__dict__", ()))})
 
 
 def follow(value: object, path: Path) -> object:
@@ -108,6 +112,4 @@ def watch(functions: tuple[object, ...], arrays: Iterable[object]) -> list[Calla
         paths = [(path, id(end)) for path, end in reached if id(end) in own]
         return lambda: all(id(follow(functions, path)) == end for path, end in paths)
 
-    tests = list(map(test_of, arrays))
-    reached.clear()
-    return tests
+    return list(map(test_of, arrays))

@@ -1,0 +1,91 @@
+"""A fading field with a body. Each word after the folder adds a fault, or a line that sbx asks for.
+lines_client.c and lines_client.f90 are the same program."""
+
+import os
+import sys
+
+import numpy as np
+from mpi4py import MPI
+from numpy.typing import NDArray
+
+import sbx
+
+N, STEPS = 8, 20
+GRID = (N, N, N)
+folder, words = sys.argv[1], set(sys.argv[2:])
+comm: MPI.Comm = MPI.COMM_WORLD
+if "join" in words:
+    sbx.join_job(comm, "independent")
+if "teams" in words:
+    folder += str(comm.rank)
+    comm = MPI.COMM_SELF
+first, count = N * comm.rank // comm.size, N // comm.size
+rows, columns = sbx.Box((first, 0, 0), (count, N, N)), sbx.Box((0, first, 0), (N, count, N))
+u, lines, c = np.ones(rows.extent), np.zeros(columns.extent), np.full(rows.extent, 0.9)
+image = np.zeros(rows.extent, complex)
+total, clock = np.array([float("other_start" in words)]), np.array([os.getpid()])
+
+
+def advance(amplitudes: object) -> None:
+    out.exchange(u, lines)
+    back.exchange(lines, u)
+    u[...] *= c
+
+
+def open_run(folder: str) -> sbx.Run:
+    return sbx.Run(comm, steps=STEPS, compress="always", checkpoint_folder=folder,
+                   checkpoint_copies=1, progress=False)
+
+
+def protect_memory(name: str, values: NDArray[np.generic], is_note: bool = False) -> None:
+    run.protect_bytes(name, values.tobytes, is_note=is_note,
+                      load=lambda saved: np.copyto(values, np.frombuffer(saved, values.dtype)))
+
+
+def take_inner_run() -> None:
+    with open_run(folder + "-inner") as inner:
+        inner.restore()
+        inner.finish()
+
+
+with sbx.exit_on_error(), open_run(folder) as run:
+    out = run.plan_transpose(float, rows, columns)
+    back = run.plan_reverse(out)
+    run.protect_field("u", u, GRID, rows)
+    if "sum" in words:
+        protect_memory("total", total)
+    if "clock" in words:
+        protect_memory("clock", clock, "note" in words)
+    if "image" in words:
+        fft = run.plan_fft(complex, GRID, (1, 1, 1), rows)
+        fft.forward(image.copy(), np.zeros(fft.spectrum_shape, complex))
+        run.protect_field("image", image, GRID, rows, in_space="in_space" in words)
+    if "input" in words:
+        run.input("c", c)
+    if "follow" in words:
+        run.input("c", lambda: c)
+    if "no_inputs" in words:
+        run.no_inputs()
+    start = run.begin(advance=advance, energy=lambda: float(np.sum(u * u)))
+    while run.step():
+        step = run.steps_done()
+        total += step
+        if step == 5 and "edit" in words:
+            c[-1, -1, -1] += comm.rank
+        if step == 5 and "move" in words:
+            c = c + comm.rank
+        if step == 6 and "save_next" in words:
+            run.save_next()
+        if step == 7 and "inner" in words:
+            take_inner_run()
+        if step == 10 and "leave" in words:
+            break
+    if "for_good" in words:
+        run.end_here()
+    if "for_now" in words:
+        run.end_here("for_now")
+    if "scale" in words:
+        total *= 2
+    run.finish()
+    if MPI.COMM_WORLD.rank == 0:
+        print(start, run.steps_done(), int(total[0]), run.statistics().lossy_uses)

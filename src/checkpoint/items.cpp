@@ -165,6 +165,13 @@ void Items::arrange(const std::vector<Item>& order) {
   }
 }
 
+void Items::let_fit_any_box(const std::string& name) {
+  for (Any& any : items_) {
+    if (auto* bytes = std::get_if<Bytes>(&any); bytes != nullptr && bytes->name == name)
+      bytes->fits_any_box = true;
+  }
+}
+
 void Items::note_initial_bytes() {
   for (const Any& any : items_) {
     const auto* bytes = std::get_if<Bytes>(&any);

@@ -51,6 +51,8 @@ class Items {
   /// The same, and it takes their values along. Loaded bytes may say which buffer is which.
   void relocate_with_values();
   void make_exact(const std::string& name) { exact_names_.insert(name); }
+  /// Sets `Bytes::fits_any_box`.
+  void let_fit_any_box(const std::string& name);
   /// The client's energy for one unit of the items' own.
   void set_unit(double unit) { unit_ = unit; }
 

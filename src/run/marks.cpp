@@ -20,7 +20,8 @@ void require_markable(const char* call, const char* kind, const std::string& nam
 void Run::Impl::set_note(const std::string& name) {
   const auto bytes = std::ranges::find(bytes_, name, &Bytes::name);
   require_markable("sbx_set_note", "memory", name, bytes != bytes_.end(), restored_);
-  bytes->is_note = true;
+  bytes_.erase(bytes);
+  checkpointer_.let_fit_any_box(name);
 }
 
 void Run::Impl::set_in_space(const std::string& name) {

@@ -269,13 +269,9 @@ void Run::Impl::give_up_steps(double share) {
 }
 
 void Run::Impl::go_back(const Objection& objection) {
-  if (const auto name = checks_.missing_bytes(); !name.empty()) {
-    throw Error(
-        Exit::bad_input,
-        fmt::format("the steps must be taken again, since {}. They began with what an earlier run "
-                    "had left in {}, "
-                    "and this start has skipped that run. Open it first, or load what it left",
-                    objection.cause, name));
+  if (const auto why = checks_.why_no_way_back(); !why.empty()) {
+    throw Error(Exit::bad_input,
+                fmt::format("the steps must be taken again, since {}. {}", objection.cause, why));
   }
   give_up_steps(objection.share);
   // What was stored of the initial state stays, unless that state may have changed.

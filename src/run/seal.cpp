@@ -41,9 +41,7 @@ void Seal::take(Place place) {
   lift();
   checksums_.clear();
   for (std::size_t array = 0; array < state_->size(); ++array) add(true, array);
-  for (std::size_t item = 0; item < bytes_->size(); ++item) {
-    if (!(*bytes_)[item].is_note) add(false, item);
-  }
+  for (std::size_t item = 0; item < bytes_->size(); ++item) add(false, item);
   place_ = place;
 }
 

@@ -20,6 +20,8 @@ PROGRAM = """if True:
         u = np.zeros((rows, 1, 4))
         if habit == "numbers":
             stack[0] = shot
+        if habit == "fresh":
+            stack[0] = 0
         log[:] = [time.time_ns().to_bytes(8, "little")]
         with sbx.exit_on_error(), sbx.Run(
                 comm, steps=10, progress=False, checkpoint_folder=f"{out}/{shot}",
@@ -28,7 +30,7 @@ PROGRAM = """if True:
             run.protect_bytes("stack", stack.tobytes,
                               lambda saved: np.copyto(stack, np.frombuffer(saved)))
             if habit == "logs":
-                run.protect_bytes("log", lambda: b"".join(log), log.append)
+                run.protect_bytes("log", lambda: b"".join(log), log.append, is_note=True)
             run.begin(sources=lambda n: [shot], advance=lambda a: np.add(u, a[0], out=u),
                       energy=lambda: float(np.sum(u * u)),
                       before_steps=clear if habit == "clears" else None)
@@ -36,6 +38,7 @@ PROGRAM = """if True:
                 stack[...] = 0
             while run.steps_done() < last and run.step():
                 stack += shot
+            run.end_here("for_now")
             run.finish()
         stack *= 2 if habit == "doubles" else 1
     if comm.rank == 0:
@@ -75,18 +78,30 @@ def test_a_stack_is_refused_once_an_earlier_shot_has_more_steps(tmp_path: Path) 
     assert "other bytes in stack" in survey(tmp_path, "1 10", code=64)
 
 
-@pytest.mark.parametrize("habit, stack", [("", "30"), ("clears", "10")])
-def test_a_shot_may_be_put_in_front(habit: str, stack: str, tmp_path: Path) -> None:
+@pytest.mark.parametrize("habit", ["", "clears"])
+def test_zeros_do_not_show_that_a_shot_may_be_put_in_front(habit: str, tmp_path: Path) -> None:
     survey(tmp_path, "1", habit)
-    assert survey(tmp_path, "2 1", habit) == stack
+    assert "clear them before begin" in survey(tmp_path, "2 1", habit, code=64)
 
 
-def test_a_loop_on_end_step_is_not_asked_for_its_bytes_before_its_restore(tmp_path: Path) -> None:
+def test_it_may_if_each_begins_with_a_cleared_buffer(tmp_path: Path) -> None:
+    survey(tmp_path, "1", "fresh")
+    assert survey(tmp_path, "2 1", "fresh") == "10"
+
+
+@pytest.mark.parametrize("habit", ["", "names"])
+def test_the_shots_before_an_unfinished_one_must_be_opened(habit: str, tmp_path: Path) -> None:
+    survey(tmp_path, "1 10:5", habit)
+    assert "also those that have finished" in survey(tmp_path, "10", habit, code=64)
+    assert survey(tmp_path, "1 10", habit) == "110"
+
+
+def test_a_loop_on_end_step_is_not_asked_for_a_note_before_its_restore(tmp_path: Path) -> None:
     program = """if True:
         import sys, sbx
         from mpi4py import MPI
         with sbx.Run(MPI.COMM_WORLD, steps=1, checkpoint_folder=sys.argv[1]) as run:
-            run.protect_bytes("late", lambda: late, print)
+            run.protect_bytes("late", lambda: late, print, is_note=True)
             late = bytes(1 + run.restore())
             run.end_step()"""
     mpirun([PYTHON, "-c", program, tmp_path], [1, 1])
@@ -106,6 +121,7 @@ def test_no_second_pass_drops_the_shots_that_a_start_has_skipped(tmp_path: Path)
                 run.protect_field("u", u, (2, 8, 8), ((comm.rank, 0, 0), u.shape))
                 run.protect_bytes("stack", stack.tobytes,
                                   lambda saved: np.copyto(stack, np.frombuffer(saved)))
+                run.no_inputs()
 
                 def after_step(n):
                     stack[0] += 1
@@ -116,18 +132,20 @@ def test_no_second_pass_drops_the_shots_that_a_start_has_skipped(tmp_path: Path)
                           energy=lambda: float(np.sum(u * u)))"""
     mpirun([PYTHON, "-c", program, tmp_path, "always", "a", "b"], [1, 1], 75)
     refusal = mpirun([PYTHON, "-c", program, tmp_path, "off", "b"], [1, 1], 64).stderr
-    assert "has skipped that run" in refusal
+    assert "other bytes in stack" in refusal
 
 
 def images(out: Path, shots: str, *habits: str, code: int = 0) -> str:
     program = """if True:
-        import pickle, sys, time, numpy as np, sbx
+        import pickle, sys, numpy as np, sbx
         from mpi4py import MPI
         comm, (out, shots, *habits) = MPI.COMM_WORLD, sys.argv[1:]
         image, pattern = np.zeros(50), np.random.default_rng(1).uniform(1, 2, 50)
         for shot in map(int, shots.split()):
-            u, head = np.zeros((1, 1, 4)), ("x" * shot, time.time()) if "header" in habits else ()
+            u, head = np.zeros((1, 1, 4)), ("x" * shot, shot) if "header" in habits else ()
             image *= "fresh" not in habits
+            if "constant" in habits:
+                image[...] = pattern
             name = "" if "constant" in habits else f"shot {shot}"
             with sbx.exit_on_error(), sbx.Run(comm, steps=10, progress=False,
                                               checkpoint_folder=f"{out}/{shot}",
@@ -142,9 +160,9 @@ def images(out: Path, shots: str, *habits: str, code: int = 0) -> str:
                               after_step=lambda n: np.add(image, shot * pattern, out=image))
                     continue
                 done = run.restore()
+                image *= done > 0 or "resets" not in habits
                 run.calibrate(*solver, last_step=10)
                 for n in range(done, 10):
-                    image *= n > 0 or "resets" not in habits
                     solver[0](n)
                     image[...] = pattern if "constant" in habits else image + shot * pattern
                     run.end_step()
@@ -167,7 +185,7 @@ def test_a_stack_is_known_beside_a_header_and_in_a_loop_on_end_step(habit: str,
 @pytest.mark.parametrize("habits", ["header fresh", "own resets"])
 def test_a_shots_own_image_is_not_taken_for_such_a_stack(habits: str, tmp_path: Path) -> None:
     images(tmp_path, "4 5 6", *habits.split())
-    assert images(tmp_path, "3 4 6 5", *habits.split()) == "50"
+    assert images(tmp_path, "4 3 6 5" if "resets" in habits else "3 4 6 5", *habits.split()) == "50"
 
 
 def test_a_loop_on_end_step_is_opened_alone_if_no_shot_changes_its_bytes(tmp_path: Path) -> None:
@@ -187,3 +205,7 @@ def test_shots_that_count_from_0_may_protect_their_numbers(tmp_path: Path) -> No
 
 def test_a_run_may_be_opened_again(tmp_path: Path) -> None:
     assert survey(tmp_path, "1 10:5 10") == "110"
+
+
+def test_but_not_over_what_a_later_shot_has_added(tmp_path: Path) -> None:
+    assert "other bytes in stack" in survey(tmp_path, "1:5 10 1", code=64)

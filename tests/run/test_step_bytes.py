@@ -1,4 +1,4 @@
-"""Whether a step changes protected `Bytes` is seen whatever their size, and beside a clock."""
+"""Whether a step changes protected `Bytes` is seen whatever their size. A clock is a note."""
 from pathlib import Path
 
 import pytest
@@ -37,65 +37,23 @@ def test_the_run_is_exact_and_names_the_bytes(values: int, tmp_path: Path) -> No
 
 
 TIMED = """if True:
-    import json, pickle, sys, time, numpy as np, sbx
+    import itertools, json, pickle, sys, zlib, numpy as np, sbx
     from mpi4py import MPI
-    comm, (out, form, habit) = MPI.COMM_WORLD, sys.argv[1:]
-    u, total, calls = np.zeros((1, 1, 4)), [0.0], [0]
-    codec = pickle if form == "binary" else json
-
-    def save():
-        # The coarse clock jumps in the second test step.
-        coarse = int(time.time()) + 7 * (calls[0] > 1)
-        saved = codec.dumps({"date": coarse * (form in ("coarse", "both")), "total": total * 40,
-                             "time": time.time() * (form != "coarse")})
-        return saved if codec is pickle else saved.encode()
-
-    def load(saved):
-        assert habit == "sums"
-        total[0] = codec.loads(saved)["total"][0]
-
-    def advance(amplitudes):
-        u[...] += amplitudes[0]
-        total[0] += float(u[0, 0, 0]) * (habit == "sums")
-        calls[0] += 1
-
-    with sbx.exit_on_error(), sbx.Run(comm, steps=10, progress=False, compress="always",
-                                      checkpoint_folder=out) as run:
-        run.protect_field("u", u, (comm.size, 1, 4), ((comm.rank, 0, 0), u.shape))
-        run.protect_bytes("results", save, load)
-        run.solve(sources=lambda n: [1.0], advance=advance, energy=lambda: float(np.sum(u * u)))
-        if comm.rank == 0:
-            print(total[0], "results" in run.statistics().why_exact)"""
-
-
-@pytest.mark.parametrize("form, habit, told", [
-    ("binary", "sums", "55.0 True"), ("text", "sums", "55.0 True"), ("binary", "", "0.0 False"),
-    ("text", "", "0.0 False"), ("coarse", "", "0.0 False"),
-    ("both", "sums", "55.0 True"), ("both", "", "0.0 False")])
-def test_a_clock_in_them_neither_hides_a_step_s_work_nor_passes_for_it(
-        form: str, habit: str, told: str, tmp_path: Path) -> None:
-    assert mpirun([PYTHON, "-c", TIMED, tmp_path, form, habit], [1, 1]).stdout.strip() == told
-
-
-ONE_NUMBER = """if True:
-    import itertools, json, pickle, struct, sys, numpy as np, sbx
-    from mpi4py import MPI
-    comm, (out, form, habit) = MPI.COMM_WORLD, sys.argv[1:]
-    u, total, calls, ticks = np.zeros((1, 1, 4)), [3.0], [0], itertools.count(1)
+    comm, (out, form, clock, place, habit) = MPI.COMM_WORLD, sys.argv[1:]
+    u, total, calls, ticks = np.zeros((1, 1, 4)), [3.0], [0], itertools.count()
     dumps, loads = {
         "text": (lambda numbers: json.dumps(numbers).encode(), json.loads),
         "pickle": (pickle.dumps, pickle.loads),
-        "packed": (lambda numbers: struct.pack("4d", *numbers), struct.Struct("4d").unpack)}[form]
+        "zipped": (lambda numbers: zlib.compress(pickle.dumps(numbers)),
+                   lambda saved: pickle.loads(zlib.decompress(saved)))}[form]
 
-    def save():
-        time = next(ticks) * 1.234567e-4
-        # A clock in minutes ticks once. The memory in use grows, and no load puts that back.
-        other = {"minutes": min(calls[0] // 3, 1), "memory": calls[0]}.get(habit, 0)
-        return dumps([1.8e9 + time, total[0], time, 1000.0 + other])
+    def read():
+        # A slow clock ticks once. The memory in use grows, and no load puts that back.
+        return {"fine": next(ticks), "slow": int(calls[0] > 1), "memory": calls[0]}[clock]
 
     def load(saved):
-        assert habit != "minutes"
-        total[0] = loads(saved)[1]
+        assert habit != "idles"
+        total[0] = loads(saved)[0] + total[0] * (habit == "adds")
 
     def advance(amplitudes):
         u[...] += amplitudes[0]
@@ -105,57 +63,60 @@ ONE_NUMBER = """if True:
     with sbx.exit_on_error(), sbx.Run(comm, steps=10, progress=False, compress="always",
                                       checkpoint_folder=out) as run:
         run.protect_field("u", u, (comm.size, 1, 4), ((comm.rank, 0, 0), u.shape))
-        run.protect_bytes("results", save, load)
+        run.protect_bytes("results", lambda: dumps([*total, read() * (place == "beside")]), load)
+        run.protect_bytes("clock", lambda: dumps(read()), print, is_note=True)
         run.solve(sources=lambda n: [1.0], advance=advance, energy=lambda: float(np.sum(u * u)))
         if comm.rank == 0:
             print(total[0], "results" in run.statistics().why_exact)"""
+CLOCKS = [("zipped", "fine"), ("pickle", "slow"), ("text", "memory")]
 
 
-@pytest.mark.parametrize("form, habit, told", [
-    ("text", "sums", "58.0 True"), ("pickle", "sums", "58.0 True"), ("packed", "sums", "58.0 True"),
-    ("pickle", "minutes", "3.0 False"), ("text", "memory", "3.0 False")])
-def test_one_number_between_two_clocks_is_the_step_s_work_or_another_reading(
-        form: str, habit: str, told: str, tmp_path: Path) -> None:
-    done = mpirun([PYTHON, "-c", ONE_NUMBER, tmp_path, form, habit], [1, 1])
-    assert done.stdout.strip() == told
+@pytest.mark.parametrize("habit", ["sums", "adds"])
+@pytest.mark.parametrize("form, clock", CLOCKS)
+def test_a_clock_in_them_is_refused(form: str, clock: str, habit: str, tmp_path: Path) -> None:
+    command = [PYTHON, "-c", TIMED, str(tmp_path), form, clock, "beside", habit]
+    refusal = mpirun(command, [1, 1], 64).stderr
+    assert "results" in refusal and "is_note" in refusal
 
 
-READINGS = """if True:
-    import os, sys, time, numpy as np, sbx
+@pytest.mark.parametrize("habit, told", [("sums", "58.0 True"), ("idles", "3.0 False")])
+@pytest.mark.parametrize("form, clock", CLOCKS)
+def test_one_in_a_note_neither_hides_a_step_s_work_nor_passes_for_it(
+        form: str, clock: str, habit: str, told: str, tmp_path: Path) -> None:
+    command = [PYTHON, "-c", TIMED, str(tmp_path), form, clock, "apart", habit]
+    assert mpirun(command, [1, 1]).stdout.strip() == told
+
+
+def test_a_note_is_one_on_every_rank(tmp_path: Path) -> None:
+    program = """if True:
+    import sys, sbx
     from mpi4py import MPI
-    comm, (out, reading) = MPI.COMM_WORLD, sys.argv[1:]
-    u, total, calls = np.zeros((1, 1, 4)), np.array([3.0]), [0]
-
-    def save():
-        other = os.times().user if reading == "processor" else calls[0]
-        return np.array([total[0], time.time_ns() * 1e-9, other]).tobytes()
-
-    def advance(amplitudes):
-        u[...] += amplitudes[0]
-        calls[0] += 1
-        began = os.times().user
-        while calls[0] < 6 and os.times().user == began:
-            pass
-
-    def load(saved):
-        total[...] += np.frombuffer(saved)[0]
-
-    try:
-        with sbx.Run(comm, steps=10, progress=False, checkpoint_folder=out) as run:
-            run.protect_field("u", u, (comm.size, 1, 4), ((comm.rank, 0, 0), u.shape))
-            run.protect_bytes("sum", save, load)
-            run.solve(sources=lambda n: [1.0], advance=advance, energy=lambda: float(np.sum(u * u)))
-        told = total[0]
-    except sbx.Error as error:
-        told = "refused" if "did not put it back" in str(error) else error
-    if comm.rank == 0:
-        print(told)"""
+    comm = MPI.COMM_WORLD
+    with sbx.exit_on_error(), sbx.Run(comm, steps=1, checkpoint_folder=sys.argv[1]) as run:
+        run.protect_bytes("log", bytes, print, is_note=comm.rank == 0)
+        run.restore()"""
+    assert "is_note for the same" in mpirun([PYTHON, "-c", program, tmp_path], [1, 1], 64).stderr
 
 
-@pytest.mark.parametrize("reading, told", [("processor", "3.0"), ("memory", "refused")])
-def test_a_reading_beside_a_clock_never_doubles_a_sum(
-        reading: str, told: str, tmp_path: Path) -> None:
-    assert mpirun([PYTHON, "-c", READINGS, tmp_path, reading], [1, 1]).stdout.strip() == told
+@pytest.mark.parametrize("is_note", [False, True])
+def test_a_long_log_fits_any_box_as_a_note(is_note: bool, tmp_path: Path) -> None:
+    program = """if True:
+    import sys, numpy as np, sbx
+    from mpi4py import MPI
+    comm, (out, shift, is_note) = MPI.COMM_WORLD, sys.argv[1:]
+    u, log = np.zeros((1, 8, 8)), bytearray()
+    with sbx.exit_on_error(), sbx.Run(comm, steps=80, progress=False, checkpoint_folder=out,
+                                      checkpoint_fingerprint="shot") as run:
+        run.protect_field("u", u, (2, 8, 8), (((comm.rank + int(shift)) % 2, 0, 0), u.shape))
+        run.protect_bytes("log", lambda: bytes(log), log.extend, is_note=is_note == "True")
+        for n in range(run.restore(), 80):
+            u += 1
+            log += b"%d: %d," % (comm.rank, n)
+            run.end_step()
+        run.finish()
+    assert log.count(b",") == 80"""
+    mpirun([PYTHON, "-c", program, tmp_path, "0", str(is_note)], [1, 1])
+    mpirun([PYTHON, "-c", program, tmp_path, "1", str(is_note)], [1, 1], 0 if is_note else 64)
 
 
 def test_a_run_that_needs_none_does_not_save_them() -> None:
@@ -171,7 +132,7 @@ def test_a_run_that_needs_none_does_not_save_them() -> None:
 
 
 GATHERED = """if True:
-    import json, sys, time, numpy as np, sbx
+    import json, sys, numpy as np, sbx
     from mpi4py import MPI
     comm, (out, last_step, place) = MPI.COMM_WORLD, sys.argv[1:]
     u, total, saves = np.zeros((1, 1, 4)), [0.0], [0]
@@ -179,7 +140,7 @@ GATHERED = """if True:
     def save():
         # Ranks that gathered unequally often would hang.
         saves[0] += 1
-        return json.dumps([time.time(), total[0]]).encode() if comm.rank == 0 else b""
+        return json.dumps(["sum", total[0]]).encode() if comm.rank == 0 else b""
 
     def advance(amplitudes):
         u[...] += amplitudes[0]

@@ -317,11 +317,12 @@ TEST(Witness, LoadsBytesOnlyOnceThoughTheyBeganOtherwise) {
     Pond<double> pond(exact_for(steps, &folder), 12);
     pond.u = pond.swell();
     std::vector log{static_cast<std::byte>(steps)};
-    pond.run.protect(Bytes{"log", [&] { return log; },
-                           [&](auto saved) {
-                             ++loads;
-                             log.assign(saved.begin(), saved.end());
-                           }});
+    const auto load = [&](std::span<const std::byte> saved) {
+      ++loads;
+      log.assign(saved.begin(), saved.end());
+    };
+    pond.run.protect(
+        Bytes{.name = "log", .save = [&] { return log; }, .load = load, .is_note = true});
     pond.solver.advance = [&](auto /*no sources*/) { pond.swing(); };
     pond.solve();
   }

@@ -3,7 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <map>
+#include <mutex>
+#include <thread>
+#include <utility>
 
 #include "base/checksum.hpp"
 #include "sbx/error.hpp"
@@ -11,187 +15,277 @@
 namespace sbx::run {
 namespace {
 
+/// What a run has left in an item on this rank.
 struct Left {
-  std::uint64_t origin = 0;
+  std::string store{};
+  std::thread::id thread = std::this_thread::get_id();
+  std::uint64_t origin = 0;  ///< 0 until the run has finished.
   std::int64_t steps = 0;
   std::uint64_t digest = 0;
-  Excerpts all{};
-  Excerpts written{};  ///< By that run.
-  /// It was restored from a store that began with blank bytes, though it was handed some.
-  bool lacks_a_run = false;
-  bool began_blank = false;  ///< In the first of the runs that have handed it on.
+  Handed began{};  ///< As its record has it.
 };
 
-/// By name, what the last run to finish with such an item has left on this rank.
-thread_local std::map<std::string, Left> left_by_runs;
+struct Process {
+  std::mutex mutex;
+  /// By the item's name. Each list has the latest last, and each store once.
+  std::map<std::string, std::vector<Left>> left;
+};
 
-/// It is 0 for zeros or nothing, which are the same on any ranks.
-std::uint64_t own_digest(std::span<const std::byte> bytes, int rank) {
-  const bool is_blank = std::ranges::count(bytes, std::byte{}) == std::ssize(bytes);
-  return is_blank ? 0 : base::checksum(bytes, rank);
+/// Never destroyed, since a run may be static.
+Process& process() {
+  static auto* const one = new Process;
+  return *one;
 }
 
-template <class Entry>
-Entry* find(std::span<Entry> list, const std::string& name) {
+void leave(const std::string& name, Left left) {
+  const std::scoped_lock lock(process().mutex);
+  auto& all = process().left[name];
+  std::erase_if(all, [&](const Left& old) { return old.store == left.store; });
+  all.push_back(std::move(left));
+}
+
+template <class Test>
+std::optional<Left> last_left(const std::string& name, const Test& test) {
+  const std::scoped_lock lock(process().mutex);
+  const auto& all = process().left[name];
+  const auto found = std::find_if(all.rbegin(), all.rend(), test);
+  return found != all.rend() ? std::optional(*found) : std::nullopt;
+}
+
+/// Zeros or nothing. `protect_memory` of C and Fortran puts the number of ranks in front.
+bool is_blank(std::span<const std::byte> bytes, int ranks) {
+  const std::string text = fmt::format("{} ranks\n", ranks);
+  const auto header = std::as_bytes(std::span(text));
+  if (bytes.size() >= header.size() && std::ranges::equal(bytes.first(header.size()), header))
+    bytes = bytes.subspan(header.size());
+  return std::ranges::count(bytes, std::byte{}) == std::ssize(bytes);
+}
+
+/// It is 0 for blank bytes, which are the same on any ranks.
+std::uint64_t own_digest(std::span<const std::byte> bytes, const comm::Communicator& comm) {
+  return is_blank(bytes, comm.size()) ? 0 : base::checksum(bytes, comm.rank());
+}
+
+const Handed* find(std::span<const Handed> list, const std::string& name) {
   const auto found = std::ranges::find(list, name, &Handed::name);
   return found != list.end() ? &*found : nullptr;
 }
 
-bool is_missing(const Handed& then, const Handed& now) {
-  return !then.is_reset && then.origin != 0 && now.origin == 0 && then.digest != 0 &&
-         then.digest != now.digest &&
+bool have_one_origin(const Handed& then, const Handed& now) {
+  return then.origin == now.origin && then.origin_steps == now.origin_steps;
+}
+
+/// 0.4 let a start skip its finished shots, and take their stack from the next one's store.
+bool is_only_in_store(const Handed& then, const Handed& now) {
+  return then.is_of_0_4 && !then.is_reset && then.origin != 0 && now.origin == 0 &&
+         then.digest != 0 && then.digest != now.digest &&
          (now.digest == 0 || (then.is_as_left && then.ranks == now.ranks));
+}
+
+std::string refusal(const Handed& then, const Handed& now) {
+  const bool is_handed_on = then.origin != 0 || now.origin != 0;
+  return fmt::format(
+      "the store holds another problem: its run began with other bytes in {0}. {1} If no result "
+      "depends on them, as with a clock, set is_note. Otherwise give this run a new folder",
+      now.name,
+      is_handed_on ? "If runs hand them on, open the same runs before this one, also those that "
+                     "have finished. If each run has its own, clear them before begin or restore."
+                   : "Fill them as for its first start, before begin or restore.");
+}
+
+std::string refusal_on_other_ranks(const Handed& then, bool takes_fingerprint) {
+  return fmt::format(
+      "sbx cannot tell whether the store's run began with other bytes in {}, since they depend on "
+      "the ranks, of which it had {}. Resume on as many{}. If no result depends on them, set "
+      "is_note",
+      then.name, then.ranks,
+      takes_fingerprint ? ", or give the problem a checkpoint fingerprint, in the options or in "
+                          "SBX_FINGERPRINT"
+                        : ", since a fingerprint does not vouch for what earlier runs may have "
+                          "handed on");
 }
 
 }  // namespace
 
+void require_same_notes(const comm::Communicator& comm, std::span<const Bytes> items) {
+  std::uint64_t names = 0;
+  for (const Bytes& item : items) names += base::checksum(std::as_bytes(std::span(item.name)));
+  if (comm.all_reduce(names, MPI_BOR) == comm.all_reduce(names, MPI_BAND)) return;
+  throw Error(Exit::bad_input, "set is_note for the same bytes on every rank");
+}
+
 HandedBytes::HandedBytes(const comm::Communicator& comm, std::span<const Bytes> items,
-                         bool may_be_read)
-    : comm_(&comm), may_be_read_(may_be_read) {
-  for (const Bytes& item : items) items_.push_back({&item});
-  std::ranges::sort(items_, {}, [](const Item& item) { return item.bytes->name; });
-  for (std::size_t i = 0; i < items_.size(); ++i) {
-    const Left& left = left_by_runs[items_[i].bytes->name];
-    handed_.push_back({.name = items_[i].bytes->name,
-                       .ranks = comm.size(),
-                       .origin = comm.all_reduce(left.origin, MPI_BOR),
-                       .origin_steps = comm.all_reduce(left.steps, MPI_MAX),
-                       .is_as_left = true});
-    items_[i].lacks_a_run = comm.all_reduce(left.lacks_a_run ? 1 : 0, MPI_MAX) > 0;
-    items_[i].began_blank = may_be_read && comm.all_reduce(left.began_blank ? 1 : 0, MPI_MIN) == 1;
-    if (left.origin != 0) items_[i].before = left.all;
-    handed_[i].digest = total(may_be_read ? own_digest(look_at(i), comm.rank()) : left.digest);
+                         std::string store)
+    : comm_(&comm), store_(std::move(store)) {
+  for (const Bytes& item : items) items_.push_back({&item, {item.name}});
+  std::ranges::sort(items_, {}, [](const Item& item) { return item.first.name; });
+  for (Item& item : items_) {
+    const auto bytes = item.bytes->save();
+    comm.refuse_together(
+        item.bytes->save() == bytes
+            ? ""
+            : fmt::format("the bytes of {} differ from one call of its save to the next, as with a "
+                          "clock. Protect what changes by itself apart, and set is_note for that",
+                          item.first.name));
+    const std::uint64_t digest = own_digest(bytes, comm);
+    item.first.digest = comm.all_reduce(digest, MPI_BXOR);
+    item.first.ranks = comm.size();
+    find_common_bytes(item.first, bytes);
+    find_origin(item, digest);
   }
 }
 
-std::uint64_t HandedBytes::total(std::uint64_t own_digest) {
-  return comm_->all_reduce(own_digest, MPI_BXOR);
+bool HandedBytes::on_all_ranks(bool holds) const {
+  return comm_->all_reduce(holds ? 1 : 0, MPI_MIN) == 1;
 }
 
-bool HandedBytes::is_most(std::int64_t own_part, std::int64_t own_whole) {
-  return comm_->all_reduce(2 * own_part - own_whole, MPI_SUM) > 0;
+void HandedBytes::find_common_bytes(Handed& first, std::span<const std::byte> bytes) {
+  constexpr auto kAllBits = std::numeric_limits<std::uint64_t>::max();
+  const std::uint64_t own = bytes.empty() ? 0 : base::checksum(bytes);
+  const std::uint64_t digest = comm_->all_reduce(own, MPI_BOR);
+  if (comm_->all_reduce(bytes.empty() ? kAllBits : own, MPI_BAND) != digest) return;
+  first.common_digest = digest;
+  first.common_size = comm_->all_reduce<std::uint64_t>(bytes.size(), MPI_BOR);
 }
 
-// The program may have put the next shot's number beside its stack.
-std::vector<std::byte> HandedBytes::look_at(std::size_t number) {
-  Item& item = items_[number];
-  const Left& left = left_by_runs[item.bytes->name];
-  auto bytes = item.bytes->save();
-  const Excerpts& now = item.before.emplace(bytes);
-  const bool is_same = own_digest(bytes, comm_->rank()) == left.digest;
-  handed_[number].is_as_left =
-      comm_->all_reduce(is_same ? 1 : 0, MPI_MIN) == 1 ||
-      is_most(left.written.found_in(now), left.written.comparable_with(now));
-  return bytes;
+// A run that is under way on another thread has left nothing, so it does not count as earlier.
+void HandedBytes::find_origin(Item& item, std::uint64_t own_digest) {
+  Handed& first = item.first;
+  const auto is_on_this_thread = [](const Left& left) {
+    return left.thread == std::this_thread::get_id();
+  };
+  const auto is_as_left = [&](const Left& left) {
+    const std::uint64_t pass = left.origin + static_cast<std::uint64_t>(left.steps);
+    const bool is_one_run = comm_->all_reduce(pass, MPI_BOR) == comm_->all_reduce(pass, MPI_BAND);
+    return on_all_ranks(is_one_run && left.origin != 0 && left.digest == own_digest);
+  };
+  const auto last = [&](const auto& test) {
+    const auto has_finished = [&](const Left& left) { return left.origin != 0 && test(left); };
+    return last_left(first.name, has_finished).value_or(Left{});
+  };
+
+  Left left = last([](const Left&) { return true; });
+  first.is_as_left = is_as_left(left);
+  // Threads that work side by side may each hand on a stack of their own.
+  if (const Left own = last(is_on_this_thread); !first.is_as_left && is_as_left(own)) {
+    left = own;
+    first.is_as_left = true;
+  }
+  first.origin = comm_->all_reduce(left.origin, MPI_BOR);
+  first.origin_steps = comm_->all_reduce(left.steps, MPI_MAX);
+  item.follows_a_reset = !on_all_ranks(!left.began.is_reset);
+
+  const Left here = last([&](const Left& one) { return one.store == store_; });
+  if (is_as_left(here)) item.own_result_of = here.began.digest;
+  item.follows_a_run = !on_all_ranks(!last_left(first.name, [&](const Left& one) {
+    return one.store != store_ && (one.origin != 0 || is_on_this_thread(one));
+  }));
+  if (here.origin == 0) leave(first.name, {store_});
+}
+
+std::vector<Handed> HandedBytes::first() const {
+  std::vector<Handed> all;
+  for (const Item& item : items_) all.push_back(item.first);
+  return all;
 }
 
 std::vector<Handed> HandedBytes::at_first_step() {
-  auto all = handed_;
-  for (std::size_t i = 0; i < all.size(); ++i)
-    all[i].is_reset = total(own_digest(items_[i].bytes->save(), comm_->rank())) != all[i].digest;
-  return all;
-}
-
-void HandedBytes::before_clients_step() {
-  was_looked_at_ = true;
-  for (std::size_t i = 0; i < items_.size(); ++i) items_[i].magnitudes = Magnitudes(look_at(i));
-}
-
-// sbx is not called between a reset and that step. But one term leaves most of a stack standing.
-std::vector<Handed> HandedBytes::after_clients_step() {
-  if (!was_looked_at_) before_clients_step();
-  auto all = handed_;
+  auto all = first();
   for (std::size_t i = 0; i < all.size(); ++i) {
-    const Magnitudes& before = items_[i].magnitudes;
-    const bool has_fallen = is_most(before.fallen_in(items_[i].bytes->save()), before.count());
-    all[i].is_reset = all[i].origin != 0 && (!all[i].is_as_left || has_fallen);
+    if (all[i].digest != 0)
+      all[i].is_reset = on_all_ranks(is_blank(items_[i].bytes->save(), comm_->size()));
   }
   return all;
 }
 
-void HandedBytes::require_whole(std::span<const Handed> record) const {
-  for (std::size_t i = 0; i < handed_.size(); ++i) {
-    const Handed* then = find(record, handed_[i].name);
-    if (!items_[i].lacks_a_run || !handed_[i].is_as_left || then == nullptr || then->is_reset ||
-        !then->is_as_left || then->origin == 0 || then->digest == 0) {
+std::string HandedBytes::why_other(const CheckRecord& stored, const Credentials& credentials,
+                                   bool is_driven) const {
+  const bool has_finished = stored.place && stored.place->finished;
+  for (const Item& item : items_) {
+    const Handed* then = find(stored.handed, item.first.name);
+    if (then == nullptr || then->is_reset || then->digest == item.first.digest ||
+        item.own_result_of == then->digest) {
       continue;
     }
-    throw Error(
-        Exit::bad_input,
-        fmt::format("this run takes {0} over from the one before it. That one's store began "
-                    "with other bytes in {0}, since no run came before it then. Give "
-                    "both new folders",
-                    then->name));
-  }
-}
-
-auto HandedBytes::compare(std::span<const Handed> stored, bool has_finished) const -> Difference {
-  Difference doubt;
-  for (std::size_t i = 0; i < handed_.size(); ++i) {
-    const Handed& now = handed_[i];
-    const Handed* then = find(stored, now.name);
-    if (then == nullptr || then->is_reset || then->digest == now.digest) continue;
-    // The program may add to a stack between the runs. A time stamp is never blank, and a shot's
-    // number has the same digest on as many ranks.
-    const bool has_grown = items_[i].began_blank && then->ranks == now.ranks;
-    const bool is_handed = now.origin != 0 && (now.is_as_left || has_grown) && now.digest != 0;
-    if (then->origin == now.origin && (then->origin_steps == now.origin_steps || !is_handed))
-      continue;
-    if (then->digest == 0 && (then->origin == 0 || !may_be_read_)) {
-      doubt.was_first = doubt.was_first || now.origin != 0;
-      continue;
-    }
-    if (!may_be_read_ && (then->origin == 0 || !then->is_as_left)) continue;
-    if (then->ranks != now.ranks && !is_handed && now.digest != 0 && then->digest != 0) continue;
-    // A program that skips its finished runs may count on the restore for what they had left.
-    if (now.origin == 0 && !(has_finished && is_missing(*then, now))) continue;
-    doubt = {
-        fmt::format("its run began with other bytes in {}, and after another run or other steps",
-                    now.name),
-        is_handed, doubt.was_first};
-    if (is_handed) break;
-  }
-  return doubt;
-}
-
-std::string HandedBytes::missing(std::span<const Handed> stored) const {
-  for (const Handed& now : handed_) {
-    const Handed* then = find(stored, now.name);
-    if (then != nullptr && is_missing(*then, now)) return now.name;
+    auto why = then->is_of_0_4 ? why_other_in_0_4(*then, item, credentials, is_driven, has_finished)
+                               : why_other(*then, item, credentials);
+    if (!why.empty()) return why;
   }
   return "";
 }
 
-void HandedBytes::renew(std::span<Handed> stored) const {
-  for (const Handed& now : handed_) {
-    Handed* then = find(stored, now.name);
-    if (then == nullptr || then->digest != now.digest || now.origin == 0) continue;
-    then->origin = now.origin;
-    then->origin_steps = now.origin_steps;
-  }
+// The digests over the ranks differ. On other ranks that need not mean other contents.
+std::string HandedBytes::why_other(const Handed& then, const Item& item,
+                                   const Credentials& credentials) {
+  const Handed& now = item.first;
+  if (then.is_as_left && now.is_as_left && have_one_origin(then, now)) return "";
+  if (then.digest == 0 || now.digest == 0 || then.ranks == now.ranks) return refusal(then, now);
+  if (then.common_size != 0 && then.common_size == now.common_size)
+    return then.common_digest == now.common_digest ? "" : refusal(then, now);
+  const bool takes_fingerprint = then.origin == 0 && !item.follows_a_run;
+  if (credentials.own_restart || (credentials.fingerprint && takes_fingerprint)) return "";
+  return refusal_on_other_ranks(then, takes_fingerprint);
 }
 
-// A program that resets them in one run takes nothing over in the next either.
-void HandedBytes::hand_on(std::uint64_t origin, std::int64_t steps, std::span<Handed> stored) {
-  for (std::size_t i = 0; i < items_.size(); ++i) {
-    const Handed& now = handed_[i];
-    Handed* then = find(stored, now.name);
-    Left& left = left_by_runs[now.name] = {};
-    if (then != nullptr && then->is_reset) continue;
-    const auto bytes = items_[i].bytes->save();
-    left = {origin, steps, own_digest(bytes, comm_->rank()), Excerpts(bytes)};
-    left.began_blank = now.origin != 0 ? items_[i].began_blank : may_be_read_ && now.digest == 0;
-    const auto digest = total(left.digest);
-    if (const auto& before = items_[i].before) left.written = left.all.without(*before);
-    // A client's loop cannot be asked for bytes that no run changes, such as its settings.
-    if (!may_be_read_ && then != nullptr) {
-      const bool has_written = is_most(left.written.comparable_with(left.all), 0);
-      if (then->ranks == now.ranks ? digest == then->digest : now.origin != 0 && !has_written) {
-        then->is_as_left = false;
-      }
+// Such bytes could hold the time, so only another origin spoke against them. A loop on `end_step`
+// was not read, and has the digest of what its origin had left. A reset run was no origin.
+std::string HandedBytes::why_other_in_0_4(const Handed& then, const Item& item,
+                                          const Credentials& credentials, bool is_driven,
+                                          bool has_finished) {
+  const Handed& now = item.first;
+  const bool has_origin = now.origin != 0 && !item.follows_a_reset;
+  const bool is_stack =
+      has_origin && now.digest != 0 && (now.is_as_left || then.ranks == now.ranks);
+  if (credentials.own_restart) return "";
+  if (then.origin == now.origin && (then.origin_steps == now.origin_steps || !is_stack)) return "";
+  if (!is_driven && then.origin != 0 && !then.is_as_left) return "";
+  if (is_stack) return refusal(then, now);
+  const bool is_in_doubt = has_origin ? then.ranks == now.ranks || now.digest == 0
+                                      : has_finished && is_only_in_store(then, now);
+  return is_in_doubt && !credentials.fingerprint ? refusal(then, now) : "";
+}
+
+std::vector<Handed> HandedBytes::renewed(std::span<const Handed> stored) const {
+  auto all = first();
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    const Handed* then = find(stored, all[i].name);
+    if (then == nullptr) continue;
+    const bool is_own_result =
+        items_[i].own_result_of == then->digest && then->digest != all[i].digest;
+    if (then->is_reset || is_own_result || is_only_in_store(*then, all[i])) all[i] = *then;
+  }
+  return all;
+}
+
+std::string HandedBytes::why_no_way_back(std::span<const Handed> stored) const {
+  for (const Item& item : items_) {
+    const Handed* then = find(stored, item.first.name);
+    if (then == nullptr || then->is_reset || then->digest == item.first.digest) continue;
+    if (is_only_in_store(*then, item.first)) {
+      return fmt::format(
+          "They began with what an earlier run had left in {}, and this start has skipped that "
+          "run. Open it first, or load what it left",
+          then->name);
     }
-    left.lacks_a_run = then != nullptr && then->digest == 0 && then->origin != now.origin &&
-                       now.origin != 0 && now.digest != 0 && now.is_as_left && digest != now.digest;
+    if (item.own_result_of == then->digest) {
+      return fmt::format(
+          "The run was opened again with its own results in {}. Fill that as for its first start, "
+          "before begin or restore",
+          then->name);
+    }
+  }
+  return "";
+}
+
+void HandedBytes::hand_on(std::uint64_t origin, std::int64_t steps,
+                          std::span<const Handed> stored) {
+  for (const Item& item : items_) {
+    const Handed* then = find(stored, item.first.name);
+    leave(item.first.name, {.store = store_,
+                            .origin = origin,
+                            .steps = steps,
+                            .digest = own_digest(item.bytes->save(), *comm_),
+                            .began = then != nullptr ? *then : item.first});
   }
 }
 

@@ -1,9 +1,11 @@
 #include "run/checks/place.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
+#include <mutex>
 #include <set>
 
 #include "base/checksum.hpp"
@@ -26,28 +28,53 @@ struct Entry {
   std::int64_t finished = 0;
 };
 
-/// It serves alone where no launcher keeps a roll for the whole job.
-thread_local std::vector<Entry> roll_of_process;
+/// What the process's runs have done, on any of its threads.
+struct Process {
+  std::mutex mutex;
+  /// It serves alone where no launcher keeps a roll for the whole job.
+  std::vector<Entry> roll;
+  /// For each folder, in the order of their first use, the steps that its run has given up since it
+  /// first finished. That is 0 for one that is under way, so it does not count as earlier.
+  std::vector<std::pair<std::string, std::int64_t>> replaced_steps;
+  std::atomic<bool> has_unsaved_result = false;
+  std::set<std::string> fingerprints;
+  /// Each live run holds a share.
+  std::shared_ptr<const bool> presence = std::make_shared<const bool>();
 
-/// For each folder, in the order of their first use, the steps that its run has given up since it
-/// first finished.
-thread_local std::vector<std::pair<std::string, std::int64_t>> replaced_steps;
+  auto replaced_in(const std::string& folder) {
+    const auto found =
+        std::ranges::find(replaced_steps, folder, [](auto& one) { return one.first; });
+    return found != replaced_steps.end() ? found : replaced_steps.insert(found, {folder, 0});
+  }
+};
 
-thread_local bool has_unsaved_result = false;
-
-auto replaced_in(const std::string& folder) {
-  const auto found = std::ranges::find(replaced_steps, folder, [](auto& one) { return one.first; });
-  return found != replaced_steps.end() ? found : replaced_steps.insert(found, {folder, 0});
+/// Never destroyed, since a run may be static.
+Process& process() {
+  static auto* const one = new Process;
+  return *one;
 }
 
-/// Each live run holds a share.
-thread_local const auto presence_of_runs = std::make_shared<const bool>();
+/// Enters the folder in the list, and returns the replaced steps of those before it.
+std::int64_t enter_folder(const std::string& folder) {
+  const std::scoped_lock lock(process().mutex);
+  const auto own = process().replaced_in(folder);
+  std::int64_t steps = 0;
+  for (auto earlier = process().replaced_steps.begin(); earlier != own; ++earlier)
+    steps += earlier->second;
+  return steps;
+}
+
+bool enter_fingerprint(const std::string& fingerprint) {
+  const std::scoped_lock lock(process().mutex);
+  return process().fingerprints.insert(fingerprint).second;
+}
 
 std::string roll_file() { return base::environment_text(pulse::kRollVariable); }
 
 std::vector<Entry> read_roll(std::int64_t start) {
+  const std::scoped_lock lock(process().mutex);
   std::ifstream file(roll_file(), std::ios::binary);
-  std::vector<Entry> roll = file ? std::vector<Entry>() : roll_of_process;
+  std::vector<Entry> roll = file ? std::vector<Entry>() : process().roll;
   for (Entry entry; file.read(reinterpret_cast<char*>(&entry), sizeof entry);)
     roll.push_back(entry);
   std::erase_if(roll, [=](const Entry& entry) { return entry.start != start; });
@@ -91,7 +118,7 @@ Whereabouts::Whereabouts(const comm::Communicator& comm, const CheckpointOptions
       fingerprint_(checkpoint::fingerprint_of(options)),
       names_this_run_(!options.fingerprint.empty()),
       folder_(options.folder.empty() ? "" : checkpoint::normal_path(options.folder).string()),
-      presence_(presence_of_runs) {}
+      presence_(process().presence) {}
 
 bool Whereabouts::is_alone() const {
   constexpr std::int64_t kItselfAndThisRun = 2;
@@ -99,8 +126,7 @@ bool Whereabouts::is_alone() const {
 }
 
 bool Whereabouts::is_first_of_its_name() const {
-  thread_local std::set<std::string> names;
-  const bool is_first = names_this_run_ && names.insert(fingerprint_).second;
+  const bool is_first = names_this_run_ && enter_fingerprint(fingerprint_);
   return comm_->all_reduce(is_first ? 1 : 0, MPI_MIN) == 1;
 }
 
@@ -130,13 +156,8 @@ Credentials Whereabouts::arrive(const CheckRecord* stored) {
             .commands = std::move(commands),
             .has_fingerprint = has_fingerprint()};
 
-  const auto folders_before = std::ssize(replaced_steps);
-  const auto own = replaced_in(folder_);
-  is_opened_again_ = on_any_rank(std::ssize(replaced_steps) == folders_before);
-  for (auto earlier = replaced_steps.begin(); earlier != own; ++earlier)
-    replaced_ += earlier->second;
-  replaced_ = comm_->all_reduce(replaced_, MPI_MAX);
-  follows_unsaved_result_ = on_any_rank(has_unsaved_result);
+  replaced_ = comm_->all_reduce(enter_folder(folder_), MPI_MAX);
+  follows_unsaved_result_ = on_any_rank(process().has_unsaved_result);
   begin_anew();
 
   // A run that is opened again keeps its turn, if its fingerprint cannot be the next shot's too.
@@ -192,17 +213,20 @@ void Whereabouts::sign(CheckRecord& record) const {
   if (follows_unsaved_result_) record.place->replaced_before = kUnsavedInput;
 }
 
-void Whereabouts::note_unsaved_result() { has_unsaved_result = true; }
+void Whereabouts::note_unsaved_result() { process().has_unsaved_result = true; }
 
 void Whereabouts::note_result(std::int64_t steps_given_up) {
   place_.first_result = place_.first_result.value_or(steps_given_up);
-  replaced_in(folder_)->second = steps_given_up - *place_.first_result + place_.fell_back_in;
+  const std::scoped_lock lock(process().mutex);
+  process().replaced_in(folder_)->second =
+      steps_given_up - *place_.first_result + place_.fell_back_in;
 }
 
 void Whereabouts::enter_in_roll(bool finished) const {
   if (!keeps_roll_) return;
+  const std::scoped_lock lock(process().mutex);
   const Entry& entry =
-      roll_of_process.emplace_back(Entry{start_, key_, place_.turn, finished ? 1 : 0});
+      process().roll.emplace_back(Entry{start_, key_, place_.turn, finished ? 1 : 0});
   std::ofstream(roll_file(), std::ios::binary | std::ios::app)
       .write(reinterpret_cast<const char*>(&entry), sizeof entry);
 }

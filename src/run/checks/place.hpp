@@ -41,14 +41,14 @@ class Whereabouts {
   [[nodiscard]] bool is_alone() const;
   /// Takes the next place in the folder. `stored` is null if the store has no record. Collective.
   Credentials arrive(const CheckRecord* stored);
-  /// Whether an earlier run of this process had that folder. It is known after `arrive`.
-  [[nodiscard]] bool is_opened_again() const { return is_opened_again_; }
   [[nodiscard]] Place& place() { return place_; }
   /// Digests of what tells a later start that it has the same solver: the fingerprint or else the
   /// job, and the job alone. Each has the place in it, and is 0 if there is no such thing.
   [[nodiscard]] std::uint64_t solver_key() const;
   [[nodiscard]] std::uint64_t job_key() const;
   [[nodiscard]] const std::string& folder() const { return folder_; }
+  /// Tells the stores of one process apart.
+  [[nodiscard]] std::string store_name() const { return folder_ + '\n' + fingerprint_; }
   /// Writes the place into the record.
   void sign(CheckRecord& record) const;
   /// Whether an earlier run's result, which may be this one's input, has been replaced since the
@@ -85,7 +85,6 @@ class Whereabouts {
   std::int64_t replaced_ = 0;
   bool follows_unsaved_result_ = false;
   bool keeps_roll_ = false;
-  bool is_opened_again_ = false;
   Place place_;
   std::shared_ptr<const bool> presence_;
 };

@@ -9,6 +9,7 @@
 #include "run/checks/deposits.hpp"
 #include "run/checks/identity.hpp"
 #include "run/checks/recognition.hpp"
+#include "run/provenance.hpp"
 
 namespace sbx::run {
 namespace {
@@ -68,10 +69,15 @@ std::string Checks::after_restore(std::optional<CheckRecord> stored, std::int64_
   // A program that knows that it will resume may leave its arrays empty.
   const bool unset = !surely_initial_ && initial.value().is_zero();
   const std::string cause = why_incomparable(stored, unset);
+  // The launcher's restart does not vouch for what comes from a run that has been taken again.
+  const bool has_other_bytes =
+      stored &&
+      !why_other_bytes(*stored, steps_done, {.fingerprint = credentials.fingerprint}).empty();
   // Lossy steps do not repeat, so a copy of that run's state is not the one that the store began
   // with.
-  if (follows_new_noise && !unset && !whereabouts_.is_outdated() && stored && stored->place &&
-      stored->identity.initial && !alike(*stored->identity.initial, initial.value(), kFloatShare) &&
+  if (follows_new_noise && !whereabouts_.is_outdated() && stored && stored->place &&
+      (has_other_bytes || (!unset && stored->identity.initial &&
+                           !alike(*stored->identity.initial, initial.value(), kFloatShare))) &&
       ++whereabouts_.place().retakes <= kMostRetakes) {
     doubt_ = "it may have begun from the state of a lossy run, whose steps have been taken again";
     whereabouts_.place().outdated = true;
@@ -79,8 +85,7 @@ std::string Checks::after_restore(std::optional<CheckRecord> stored, std::int64_
   // A client's loop learns its first step before there is a solver to compare.
   if (whereabouts_.is_outdated() &&
       !(surely_initial_ && steps_done > 0 && cause.empty() && !whereabouts_.place().outdated &&
-        stored.value().identity.projected_steps >= steps_done &&
-        compare_bytes(stored.value()).text.empty() &&
+        stored.value().identity.projected_steps >= steps_done && !has_other_bytes &&
         alike(stored.value().identity.initial.value(), initial.value(), input_share()))) {
     return drop_outdated_steps(steps_done);
   }
@@ -88,11 +93,13 @@ std::string Checks::after_restore(std::optional<CheckRecord> stored, std::int64_
     if (++whereabouts_.place().retakes > kMostRetakes) refuse_unproven(cause, steps_done, false);
     whereabouts_.place().first_result.reset();
     unproven_step_.reset();
+    record_.handed.clear();
     initial_.value().put_back();
     return "its store may be that of another shot in this folder, and sbx cannot compare them, "
            "since " +
            cause + ". Give each shot a fingerprint of its own in its options";
   }
+  if (stored) require_same_bytes(*stored, steps_done, credentials, credentials.fingerprint);
   take_up(std::move(stored), unset);
   return "";
 }
@@ -110,12 +117,8 @@ void Checks::take_up(std::optional<CheckRecord> stored, bool initial_is_unset) {
       then = then->reordered(order);
     }
     if (!initial_is_unset) require_same_start(stored->identity, initial.value());
-    const auto [difference, is_certain, was_first] = compare_bytes(*stored);
-    was_first_ = was_first && !own_restart_ && surely_initial_;
-    if (!difference.empty() && !own_restart_)
-      is_certain ? refuse_other_problem(difference) : cannot_compare(difference);
-    if (handed_ && !whereabouts_.is_opened_again()) handed_->require_whole(stored->handed);
-    if (handed_) handed_->renew(stored->handed);
+    stored->handed = handed_.value().renewed(stored->handed);
+    stored->program.provenance = subject_.provenance;
     if (!surely_initial_ && (!then || (initial_is_unset && !then->is_zero()))) initial_.reset();
     record_ = std::move(*stored);
   } else if (!surely_initial_) {
@@ -141,18 +144,27 @@ double Checks::input_share() const {
   return compress_ == Compress::off || compress_ == Compress::lossless ? kOrderOfSums : kFloatShare;
 }
 
-// A run that this process opens again may find its own results in them.
-HandedBytes::Difference Checks::compare_bytes(const CheckRecord& stored) const {
-  if (!handed_ || whereabouts_.is_opened_again()) return {};
-  return handed_->compare(stored.handed, stored.place && stored.place->finished);
+std::string Checks::why_other_bytes(const CheckRecord& stored, std::int64_t steps_done,
+                                    const Credentials& credentials) const {
+  auto why = handed_.value().why_other(stored, credentials, surely_initial_);
+  if (!why.empty() || steps_done == 0 || credentials.own_restart) return why;
+  return why_other_inputs(stored.program.provenance, subject_.provenance);
+}
+
+void Checks::require_same_bytes(const CheckRecord& stored, std::int64_t steps_done,
+                                const Credentials& credentials, bool may_be_edited) const {
+  auto why = why_other_bytes(stored, steps_done, credentials);
+  if (why.empty() && steps_done > 0 && !may_be_edited && !credentials.own_restart)
+    why = why_other_program(stored.program.provenance, subject_.provenance);
+  if (!why.empty()) throw checkpoint::ForeignStore(why);
 }
 
 void Checks::before_first_step() {
-  if (handed_) handed_->require_whole(record_.handed = handed_->at_first_step());
+  if (handed_) record_.handed = handed_->at_first_step();
 }
 
 void Checks::after_clients_first_step() {
-  if (handed_) handed_->require_whole(record_.handed = handed_->after_clients_step());
+  if (handed_ && record_.handed.empty()) record_.handed = handed_->first();
 }
 
 std::string Checks::why_foreign(std::optional<CheckRecord> stored, std::int64_t steps_done) {
@@ -163,6 +175,8 @@ std::string Checks::why_foreign(std::optional<CheckRecord> stored, std::int64_t 
   unproven_step_ = steps_done;
   bool is_same = false;
   try {
+    // A new folder is how the user starts over after an edit.
+    require_same_bytes(stored.value(), steps_done, {.fingerprint = true}, false);
     take_up(std::move(stored), false);
     // Shots whose sources differ only in steps to come must not share a store either.
     const auto known = std::min(record_.identity.projected_steps, subject_.last_step);
@@ -178,6 +192,8 @@ std::string Checks::why_foreign(std::optional<CheckRecord> stored, std::int64_t 
 void Checks::refuse_if_other(std::optional<CheckRecord> stored, std::int64_t steps_done) {
   if (!why_incomparable(stored, false).empty()) return;
   before_restore(true, subject_.bytes);
+  const bool has_fingerprint = whereabouts_.has_fingerprint();
+  require_same_bytes(stored.value(), steps_done, {.fingerprint = has_fingerprint}, has_fingerprint);
   take_up(std::move(stored), false);
   identify(steps_done, false);
   forget_arrays(*subject_.state);
@@ -186,6 +202,7 @@ void Checks::refuse_if_other(std::optional<CheckRecord> stored, std::int64_t ste
 // sbx's own loop goes back in its audit, together with the runs that are stepped in turn with it.
 std::string Checks::drop_outdated_steps(std::int64_t steps_done) {
   unproven_step_.reset();
+  record_.handed.clear();
   if (surely_initial_ && steps_done > 0) return "";
   std::string why = steps_done > 0 ? why_outdated() : "";
   initial_.value().put_back();
@@ -379,9 +396,6 @@ std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_los
         compare_all(stored.identity, signature, steps_done, left_out);
     if (!difference.empty() && !whereabouts_.is_outdated()) refuse_other_problem(difference);
     if (!difference.empty()) record_.findings.reset();
-    // Zeros did not show whether the program resets them. If it does, that is in `before_steps`.
-    if (was_first_ && !subject_.solver->before_steps)
-      doubt_steps("it began with empty Bytes, which an earlier run now hands on to it");
     // The earlier run that was taken again is no input of this one.
     if (difference.empty() && doubt_.empty() && stored.identity.knows_solver())
       whereabouts_.begin_anew();

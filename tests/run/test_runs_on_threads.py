@@ -1,0 +1,86 @@
+"""The runs of a process know of each other, whichever of its threads they are on."""
+from pathlib import Path
+
+import pytest
+
+from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
+
+pytestmark = needs_open_mpi
+SHOTS = """if True:
+    import sys, numpy as np, sbx
+    from concurrent.futures import ThreadPoolExecutor
+    from mpi4py import MPI
+    comm, (out, *words) = MPI.COMM_WORLD, sys.argv[1:]
+    rows = 6 // comm.size
+
+    def begin(name, strength, stack, u=None):
+        u = np.zeros((rows, 1, 4)) if u is None else u
+        run = sbx.Run(comm, steps=10, progress=False, checkpoint_folder=f"{out}/{name}")
+        run.protect_field("u", u, (6, 1, 4), ((comm.rank * rows, 0, 0), u.shape))
+        run.protect_bytes("stack", stack.tobytes,
+                          lambda saved: np.copyto(stack, np.frombuffer(saved)))
+        run.begin(sources=lambda n: [strength], advance=lambda a: np.add(u, a[0], out=u),
+                  energy=lambda: float(np.sum(u * u)),
+                  after_step=lambda n: np.add(stack, strength * (1 + comm.rank), out=stack))
+        return run
+
+    def end(run):
+        while run.step():
+            pass
+        run.finish()
+
+    def on_a_thread(work):
+        with ThreadPoolExecutor(1) as worker:
+            return worker.submit(work).result()
+"""
+
+
+def start(program: str, *words: str | Path, ranks: int = 2, code: int = 0) -> str:
+    result = mpirun([PYTHON, "-c", SHOTS + program, *words], [ranks - 1, 1], code)
+    return result.stderr if code else result.stdout.strip()
+
+
+def test_a_stack_is_handed_from_thread_to_thread(tmp_path: Path) -> None:
+    program = """
+    stack = np.zeros(1)
+    with sbx.exit_on_error():
+        for shot in words:
+            on_a_thread(lambda: end(begin(shot, int(shot), stack)))
+    if comm.rank == 0:
+        print(int(stack[0]))"""
+    assert start(program, tmp_path, "1", "10", "100") == "1110"
+    assert start(program, tmp_path, "1", "10", "100", ranks=3) == "1110"
+    assert "other bytes in stack" in start(program, tmp_path, "2", "10", "100", code=64)
+
+
+def test_threads_side_by_side_each_hand_on_their_own(tmp_path: Path) -> None:
+    program = """
+    stacks, workers = np.zeros((2, 1)), [ThreadPoolExecutor(1), ThreadPoolExecutor(1)]
+    with sbx.exit_on_error():
+        for shot in map(int, words):
+            workers[shot % 2].submit(lambda: end(begin(shot, shot, stacks[shot % 2]))).result()
+    if comm.rank == 0:
+        print(stacks.sum())"""
+    assert start(program, tmp_path, "1", "2", "3", "4") == "100.0"
+    assert start(program, tmp_path, "2", "1", "3", "4", ranks=3) == "100.0"
+
+
+@pytest.mark.parametrize("shared, refusal", [
+    ("folder", "the same checkpoint folder"), ("memory", "u shares memory with u"), ("", "")])
+def test_runs_that_overlap_share_neither_folder_nor_memory(shared: str, refusal: str,
+                                                           tmp_path: Path) -> None:
+    program = """
+    u, stacks = np.zeros((rows, 1, 4)), np.zeros((2, 1))
+    first = begin("a", 1, stacks[0], u)
+    try:
+        on_a_thread(lambda: end(begin("a" if "folder" in words else "b", 2, stacks[1],
+                                      u if "memory" in words and comm.rank == 1 else None)))
+    except sbx.Error as error:
+        assert error.exit == sbx.Exit.BAD_INPUT
+        print(error)
+    end(first)
+    assert stacks[0] == 10 * (1 + comm.rank)
+    u[...] = stacks[...] = 0
+    on_a_thread(lambda: end(begin("a", 1, stacks[0], u)))"""
+    told = start(program, tmp_path, shared)
+    assert told.count(refusal) == 2 if refusal else not told

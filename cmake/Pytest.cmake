@@ -4,11 +4,7 @@ function(sbx_pytest)
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME part)
   foreach(file ${ARGN})
     cmake_path(GET file STEM stem)
-    add_test(NAME ${part}.${stem} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+    sbx_add_test(${part}.${stem} RUNNER pytest CORES ${SBX_TEST_CORES}
       COMMAND ${Python_EXECUTABLE} -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/${file})
-    set_tests_properties(${part}.${stem} PROPERTIES PROCESSORS ${SBX_TEST_CORES})
-    sbx_order_test(${part}.${stem})
-    set_property(TEST ${part}.${stem} PROPERTY ENVIRONMENT_MODIFICATION
-      PATH=path_list_prepend:${PROJECT_BINARY_DIR}/bin SBX_BUILD=set:${PROJECT_BINARY_DIR})
   endforeach()
 endfunction()

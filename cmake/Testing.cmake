@@ -12,22 +12,17 @@ foreach(part ${product_targets})
   endif()
 endforeach()
 
-# The longest tests start first, so that none runs on alone at the end.
-function(sbx_order_test test)
-  if(test MATCHES "^(accuracy\\.|faults\\.|wave\\.|fft|bench.test_elastic|checkpoint_simulation|membership_schedules|(turns|checks|pricing|search|resume_search|verdict)_test)")
-    set_tests_properties(${test} PROPERTIES COST 100)
-  endif()
-endfunction()
+# The programs that need no MPI, for `scripts/test --quick`.
+add_custom_target(unit_tests)
 
-# sbx_test(NAME SOURCES ... LINK ...) adds a GoogleTest program that needs no MPI.
+# sbx_test(NAME SOURCES ... LINK ... [ENVIRONMENT ...]) adds a GoogleTest program that needs no MPI.
 function(sbx_test name)
-  cmake_parse_arguments(ARG "" "" "SOURCES;LINK" ${ARGN})
+  cmake_parse_arguments(ARG "" "" "SOURCES;LINK;ENVIRONMENT" ${ARGN})
   add_executable(${name} ${ARG_SOURCES})
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   target_link_libraries(${name} PRIVATE ${ARG_LINK} GTest::gmock GTest::gtest_main)
-  add_test(NAME ${name} COMMAND ${name})
-  set_tests_properties(${name} PROPERTIES LABELS unit)
-  sbx_order_test(${name})
+  add_dependencies(unit_tests ${name})
+  sbx_add_test(${name} RUNNER gtest LABEL unit ENVIRONMENT ${ARG_ENVIRONMENT} COMMAND ${name})
 endfunction()
 
 # Lets Open MPI 4 and 5 run as root and on more ranks than cores. MPICH does both unasked.
@@ -39,8 +34,6 @@ set(SBX_MPI_ENVIRONMENT
 # Open MPI leaks, from modules that it has unloaded by the time that they could be named.
 list(APPEND SBX_MPI_ENVIRONMENT ASAN_OPTIONS=detect_leaks=0)
 
-# The least that CTest sets aside for a test that starts ranks.
-set(SBX_TEST_CORES 4)
 # This only ends a test that hangs. Under a sanitizer, some take ten minutes on a busy host.
 set(SBX_MPI_TIMEOUT_S 600)
 if(SBX_SANITIZE)
@@ -63,14 +56,12 @@ function(sbx_mpi_test name)
     list(APPEND environment SBX_TEST_MACHINES=${ARG_MACHINES})
   endif()
   foreach(ranks ${ARG_RANKS})
-    add_test(NAME ${name}_${ranks}
-      COMMAND ${MPIEXEC_EXECUTABLE} ${MPIEXEC_NUMPROC_FLAG} ${ranks} $<TARGET_FILE:${name}>)
     set(cores ${SBX_TEST_CORES})
     if(ranks GREATER cores)
       set(cores ${ranks})
     endif()
-    set_tests_properties(${name}_${ranks} PROPERTIES
-      ENVIRONMENT "${environment}" LABELS mpi TIMEOUT ${SBX_MPI_TIMEOUT_S} PROCESSORS ${cores})
-    sbx_order_test(${name}_${ranks})
+    sbx_add_test(${name}_${ranks} RUNNER gtest CORES ${cores} LABEL mpi TIMEOUT ${SBX_MPI_TIMEOUT_S}
+      ENVIRONMENT ${environment}
+      COMMAND ${MPIEXEC_EXECUTABLE} ${MPIEXEC_NUMPROC_FLAG} ${ranks} $<TARGET_FILE:${name}>)
   endforeach()
 endfunction()

@@ -11,11 +11,14 @@ function(schedules_program name)
   add_executable(${name} ${ARGN})
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   target_link_libraries(${name} PRIVATE sim_schedules sim_cluster)
-  add_test(NAME ${name} COMMAND ${name} 0 3000)
-  sbx_order_test(${name})
 endfunction()
 
+# Seeds 0 to 2,999, in parts.
 schedules_program(membership_schedules)
+foreach(first RANGE 0 2250 750)
+  add_test(NAME membership_schedules/${first} COMMAND membership_schedules ${first} 750)
+  set_tests_properties(membership_schedules/${first} PROPERTIES COST ${sbx_part_s})
+endforeach()
 sbx_test(membership_test
   SOURCES membership/detection_test.cpp membership/ending_test.cpp membership/retry_test.cpp
           membership/seating_test.cpp membership/voting_test.cpp
@@ -35,6 +38,7 @@ function(planted_bug name file right wrong)
   string(REPLACE "${right}" "${wrong}" code "${code}")
   file(GENERATE OUTPUT planted/${name}.cpp CONTENT "${code}")
   schedules_program(planted_${name} ${CMAKE_CURRENT_BINARY_DIR}/planted/${name}.cpp)
+  sbx_add_test(planted_${name} RUNNER whole COMMAND planted_${name} 0 3000)
   set_target_properties(planted_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
   target_compile_options(planted_${name} PRIVATE -w)
   set_tests_properties(planted_${name} PROPERTIES PASS_REGULAR_EXPRESSION "violation with seed")

@@ -23,11 +23,11 @@ constexpr const char* kAdvice =
     "If it reached sbx through a procedure of yours, that may have been handed a copy: declare its "
     "dummy with (:, :, :) and target, and give it a whole array";
 
-using Memory = std::span<const std::byte>;
+using Span = std::span<const std::byte>;
 
 std::uintptr_t number_of(const void* address) { return reinterpret_cast<std::uintptr_t>(address); }
 
-bool is_unmapped(Memory memory) {
+bool is_unmapped(Span memory) {
   const auto skipped = number_of(memory.data()) % sysconf(_SC_PAGESIZE);
   auto* page = const_cast<std::byte*>(memory.data() - skipped);
   return msync(page, skipped + memory.size(), MS_ASYNC) != 0 && errno == ENOMEM;
@@ -46,7 +46,7 @@ std::pair<std::uintptr_t, std::uintptr_t> find_stack() {
   return {number_of(lowest), number_of(lowest) + size};
 }
 
-bool is_on_the_stack(Memory memory) {
+bool is_on_the_stack(Span memory) {
   thread_local const auto stack = find_stack();
   // With no limit on the stack, its range reaches down to the heap, which then grows into it.
   const auto first = number_of(memory.data());
@@ -54,14 +54,14 @@ bool is_on_the_stack(Memory memory) {
   return first >= stack.first && first < stack.second;
 }
 
-bool is_past_the_stack(Memory memory) {
+bool is_past_the_stack(Span memory) {
   return number_of(memory.data()) < number_of(__builtin_frame_address(0)) &&
          is_on_the_stack(memory);
 }
 
 /// The allocator fills the holes of its heap before it grows that. The blocks are never touched,
 /// and so take next to no memory. Nothing else is allocated here, since it could take the hole.
-bool is_handed_out(Memory memory, std::size_t block_bytes) {
+bool is_handed_out(Span memory, std::size_t block_bytes) {
   constexpr std::size_t kBytesOfHoles = 16 << 20;
   std::array<std::unique_ptr<std::byte[]>, 256> blocks;  // NOLINT(*-avoid-c-arrays)
   const auto tries = std::clamp<std::size_t>(kBytesOfHoles / block_bytes, 8, blocks.size());
@@ -74,21 +74,21 @@ bool is_handed_out(Memory memory, std::size_t block_bytes) {
 }
 
 /// A part of it may have been taken again.
-bool is_freed(Memory memory) {
+bool is_freed(Span memory) {
   return is_handed_out(memory, memory.size()) || is_handed_out(memory, memory.size() / 4 + 1);
 }
 
 }  // namespace
 
-std::uint64_t digest_of(Memory memory) { return base::checksum(memory); }
+std::uint64_t digest_of(Span memory) { return base::checksum(memory); }
 
 std::string Addresses::why_dead(const Held& held) {
-  const Memory memory = held.memory;
+  const Span memory = held.memory;
   if (!is_unmapped(memory) && !is_freed(memory) && !is_past_the_stack(memory)) return {};
   return fmt::format("an array that was given as '{}' no longer exists. {}", held.name, kAdvice);
 }
 
-void Addresses::forbid_stack(const std::string& name, Memory memory) {
+void Addresses::forbid_stack(const std::string& name, Span memory) {
   if (!on_the_stack_.empty() || memory.empty() || !is_on_the_stack(memory)) return;
   on_the_stack_ = fmt::format(
       "an array of '{}' lies on the stack, where sbx cannot tell it from a compiler's copy. "

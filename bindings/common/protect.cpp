@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
 namespace sbx::bindings {
 namespace {
 
@@ -88,29 +86,6 @@ void protect(Run& run, const AnyWavePair& pair) {
   pair.u_previous.require_box("u_previous", type, pair.box);
   pair.c2_dt2.require_box("c2_dt2", type, pair.box);
   with_typed(type, pair, [&](const auto& reals) { run.protect(reals); });
-}
-
-void protect_memory(Run& run, std::size_t ranks, const std::string& name,
-                    std::span<std::byte> memory) {
-  const std::string text = fmt::format("{} ranks\n", ranks);
-  const auto text_bytes = std::as_bytes(std::span(text));
-  const std::vector<std::byte> header(text_bytes.begin(), text_bytes.end());
-  const auto save = [=] {
-    auto bytes = header;
-    bytes.insert(bytes.end(), memory.begin(), memory.end());
-    return bytes;
-  };
-  const auto load = [=](std::span<const std::byte> bytes) {
-    if (bytes.size() != header.size() + memory.size() ||
-        !std::ranges::equal(bytes.first(header.size()), header)) {
-      throw Error(Exit::bad_input,
-                  fmt::format("'{}' was saved with another size or number of ranks: restart as it "
-                              "was saved, or protect it as a field",
-                              name));
-    }
-    std::ranges::copy(bytes.subspan(header.size()), memory.begin());
-  };
-  run.protect(Bytes{.name = name, .save = save, .load = load});
 }
 
 }  // namespace sbx::bindings

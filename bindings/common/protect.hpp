@@ -59,7 +59,4 @@ SBX_EXPORT void protect(Run& run, const AnyWavePair& pair);
 SBX_EXPORT void keep(Run& run, const AnyField& field);
 SBX_EXPORT void recall(Run& run, const AnyField& field);
 
-void protect_memory(Run& run, std::size_t ranks, const std::string& name,
-                    std::span<std::byte> memory);
-
 }  // namespace sbx::bindings

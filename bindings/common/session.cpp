@@ -27,10 +27,13 @@ void Session::protect(AnyField field) {
 }
 
 void Session::protect_memory(const std::string& name, std::span<std::byte> memory) {
-  bindings::protect_memory(run, comm.size(), name, memory);
+  run.protect(memories.emplace_back(Memory{name, memory, comm.rank(), comm.size()}).as_bytes());
 }
 
-void Session::set_note(const std::string& name) { sbx::run::set_note(run, name); }
+void Session::set_note(const std::string& name) {
+  sbx::run::set_note(run, name);
+  for (Memory& memory : memories) memory.is_note |= memory.name == name;
+}
 
 void Session::set_in_space(const std::string& name) { sbx::run::set_in_space(run, name); }
 

@@ -27,7 +27,7 @@ class Inputs {
     std::optional<Held> array;  ///< Or else it has a function.
     py::object function;
     py::object is_reached;  ///< A test of its names, once there is a solver.
-    py::object latest;  ///< Keeps the bytes alive that were last read, unless `array` does.
+    py::object latest;      ///< Keeps the bytes alive that were last read, unless `array` does.
 
     [[nodiscard]] bool is_dropped() const;
     std::span<const std::byte> read();

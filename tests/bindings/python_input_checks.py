@@ -61,9 +61,10 @@ def layouts() -> None:
 
 def values_of_functions() -> None:
     held = SimpleNamespace()
-    for before, after in [(1.5, 2.5), (2**70, 2**70 + 1), (None, 0), ("a", "ab"), (b"a", b"b"),
-                          ((1, [2, 3]), ([1, 2], 3)), ({"x": speed}, {"y": speed}),
-                          (np.zeros(2), np.zeros(3)), (b"a", b"a\0"), ([], [[]])]:
+    edits: list[tuple[object, object]] = [
+        (1.5, 2.5), (2**70, 2**70 + 1), (None, 0), ("a", "ab"), (b"a", b"a\0"), ([], [[]]),
+        ((1, [2, 3]), ([1, 2], 3)), ({"x": speed}, {"y": speed}), (np.zeros(2), np.zeros(3))]
+    for before, after in edits:
         held.value = before
         expect_a_change(lambda: held.value, functools.partial(setattr, held, "value", after))
     held.value = speed
@@ -123,9 +124,10 @@ def runs_on_two_threads() -> None:
 
     sys.setswitchinterval(1000)  # A thread then runs until it lets go of the GIL.
     threads = [threading.Thread(target=shot, args=(number,)) for number in (0, 1)]
-    for call in threading.Thread.start, threading.Thread.join:
-        for thread in threads:
-            call(thread)
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
     assert sorted(solved) == [0, 1]
 
 

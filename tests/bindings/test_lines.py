@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import pytest
 
-from tests.support.mpirun import BUILD, PYTHON, ROOT, mpirun, needs_open_mpi
+from tests.support.mpirun import BUILD, PYTHON, ROOT, Command, mpirun, needs_open_mpi
 
 
 class Outcome(NamedTuple):
@@ -23,7 +23,8 @@ class Client:
 
     def launch(self, words: str, code: int, machines: Sequence[int]) -> tuple[str, str]:
         python = [PYTHON] if self.program.suffix == ".py" else []
-        result = mpirun([*python, self.program, self.folder / "out", *words.split()], machines, code)
+        command: Command = [*python, self.program, self.folder / "out", *words.split()]
+        result = mpirun(command, machines, code)
         assert "::" not in result.stderr.replace("Run::solve", ""), "it speaks C++"
         return result.stdout, result.stderr
 
@@ -66,6 +67,11 @@ def test_a_clock_must_be_a_note(client: Client) -> None:
     client.solve("input clock leave for_now")
     assert "note" in client.refusal("input clock")
     assert client.solve("input clock note")[:2] == (10, 20)
+
+
+def test_a_note_resumes_on_other_ranks(client: Client) -> None:
+    client.solve("input clock note leave for_now", (2,))
+    assert client.solve("input clock note", (1,))[:2] == (10, 20)
 
 
 def test_a_sum_keeps_its_first_value(client: Client) -> None:

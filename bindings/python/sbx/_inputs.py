@@ -17,7 +17,7 @@ def dense(name: str, value: object) -> NDArray[Any]:
     """A contiguous array is returned as it is. Anything else is copied, and nothing refers to the
     original afterwards."""
     if isinstance(value, np.ma.MaskedArray):
-        return joined([dense(name, value.data), np.ma.getmaskarray(value)])
+        return joined([dense(name, value.data), np.broadcast_to(value.mask, value.shape)])
     if isinstance(value, (list, tuple)):
         return joined([dense(name, item) for item in value])
     if isinstance(value, dict):

@@ -78,7 +78,8 @@ def follow(value: object, path: Path) -> object:
 
 
 def paths_to_arrays(functions: object, words: set[str]) -> list[tuple[Path, object]]:
-    found, seen = [], {id(functions): functions}
+    found: list[tuple[Path, object]] = []
+    seen = {id(functions): functions}
     queue: collections.deque[tuple[Path, object]] = collections.deque([((), functions)])
     while queue and len(seen) < MOST_OBJECTS:
         path, value = queue.popleft()

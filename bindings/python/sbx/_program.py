@@ -39,8 +39,8 @@ def command() -> bytes | None:
 
 def root_of(module: dict[str, Any]) -> Path:
     """The entry of `sys.path` under which the module was found."""
-    package = module.get("__package__")
-    parents = Path(module["__file__"]).resolve().parents
+    package: str | None = module.get("__package__")
+    parents = list(Path(module["__file__"]).resolve().parents)
     return parents[min(package.count(".") + 1 if package else 0, len(parents) - 1)]
 
 

@@ -1,17 +1,22 @@
-"""The text of the program, whose digest a run keeps if its body sums into bytes."""
+"""The text of the program, whose digest a run keeps if its body sums into bytes.
+
+See journal/python-program.md."""
 
 import hashlib
+import os
 import sys
 import threading
 from pathlib import Path
-from types import FrameType
+from types import FrameType, ModuleType
 from typing import Any
 
+Globals = dict[str, Any]
+
 # A file may be edited while the job runs, so each is read as early as can be, and once.
-texts: dict[str, bytes | None] = {}
+hashes: dict[str, bytes | None] = {}
 
 
-def main_globals() -> dict[str, Any]:
+def main_globals() -> Globals:
     """A profiler or a debugger is `__main__` too, and runs the script further in."""
     frame: FrameType | None = sys._current_frames().get(threading.main_thread().ident or 0)
     while frame and frame.f_globals.get("__name__") != "__main__":
@@ -19,47 +24,61 @@ def main_globals() -> dict[str, Any]:
     return frame.f_globals if frame else vars(sys.modules["__main__"])
 
 
-def text_of(module: dict[str, Any]) -> bytes | None:
+def has_file(module: Globals) -> bool:
+    return isinstance(module.get("__file__"), str) and module["__file__"] != "<stdin>"
+
+
+def hash_of(module: Globals) -> bytes | None:
     file = module["__file__"]
-    if file not in texts:
+    if file not in hashes:
         read = getattr(module.get("__loader__"), "get_data", lambda path: Path(path).read_bytes())
         try:
-            texts[file] = read(file)
+            hashes[file] = hashlib.sha256(read(file)).digest()
         except OSError:
-            texts[file] = None
-    return texts[file]
+            hashes[file] = None
+    return hashes[file]
 
 
 def command() -> bytes | None:
-    """Of `python -c`."""
-    options = [i for i, word in enumerate(sys.orig_argv) if word[:1] == "-" and word[-1] == "c"]
-    is_given = sys.argv[:1] == ["-c"] and options and options[0] + 1 < len(sys.orig_argv)
-    return sys.orig_argv[options[0] + 1].encode(errors="surrogateescape") if is_given else None
+    """The text of `python -c`."""
+    for option, text in zip(sys.orig_argv, sys.orig_argv[1:]):
+        if option.startswith("-") and option.endswith("c") and sys.argv[:1] == ["-c"]:
+            return os.fsencode(text)
+    return None
 
 
-def root_of(module: dict[str, Any]) -> Path:
-    """The entry of `sys.path` under which the module was found."""
-    package: str | None = module.get("__package__")
-    parents = list(Path(module["__file__"]).resolve().parents)
-    return parents[min(package.count(".") + 1 if package else 0, len(parents) - 1)]
+def root_of(file: str, package: str | None) -> str:
+    """The entry of `sys.path` under which a module was found."""
+    depth = package.count(".") + 1 if package else 0
+    return os.path.abspath(os.path.join(file, *[os.pardir] * (depth + 1)))
 
 
-def read() -> list[bytes | None]:
-    """The main script, and the modules that have been imported from its folder."""
+def package_of(module: Globals) -> str:
+    return str(module.get("__name__")).partition(".")[0]
+
+
+def read(caller: Globals | None = None) -> list[bytes | None]:
+    """Of the main script, and what has been imported from its folder or the caller's package."""
     main = main_globals()
-    if not main.get("__file__") or main["__file__"] == "<stdin>":
-        return [command()]
-    root = root_of(main)
-    modules = [vars(module) for name, module in sorted(dict(sys.modules).items())
-               if type(module) is type(sys) and name.partition(".")[0] not in ("__main__", "sbx")]
-    return [text_of(main), *(text_of(module) for module in modules if module is not main
-                             and str(module.get("__file__")).endswith(".py")
-                             and root_of(module) == root)]
+    files = [main["__file__"], os.path.realpath(main["__file__"])] if has_file(main) else ["-c"]
+    roots = {root_of(file, main.get("__package__")) for file in files}
+
+    def is_own(module: Globals) -> bool:
+        if package_of(module) in ("__main__", "sbx") or not has_file(module):
+            return False
+        is_callers = caller is not None and package_of(module) == package_of(caller)
+        return is_callers or root_of(module["__file__"], module.get("__package__")) in roots
+
+    modules = [vars(module) for _, module in sorted(sys.modules.copy().items())
+               if type(module) is ModuleType]
+    return [hash_of(main) if has_file(main) else command(), *map(hash_of, filter(is_own, modules))]
 
 
-def digest() -> int | None:
-    """None if the program has no text, as in a notebook."""
-    parts = [hashlib.sha256(text).digest() if text is not None else None for text in read()]
-    if None in parts:
-        return None
-    return int.from_bytes(hashlib.sha256(b"".join(filter(None, parts))).digest()[:8], "little")
+def digest(caller: Globals) -> int | None:
+    """`caller` makes the process's first run. None if the program has no text, as in a notebook."""
+    whole = hashlib.sha256()
+    for part in read(caller):
+        if part is None:
+            return None
+        whole.update(part)
+    return int.from_bytes(whole.digest()[:8], "little")

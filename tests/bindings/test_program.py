@@ -1,0 +1,44 @@
+"""A Python body's sums belong to the text of its program, however that is started."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.support.mpirun import PYTHON, ROOT, Command, needs_open_mpi, run
+
+pytestmark = needs_open_mpi
+
+WAYS: dict[str, Command] = {
+    "script": ["client.py"], "mpi4py": ["-m", "mpi4py", "client.py"], "module": ["-m", "client"],
+    "profiler": ["-m", "cProfile", "-o", "profile", "client.py"], "import": ["main.py"],
+    "command": ["-c", "import client"], "package": ["-m", "solver.client"],
+    "installed": ["bin/main.py"]}
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_an_edit_is_seen(way: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    for folder in "solver", "bin":
+        Path(folder).mkdir()
+    client = Path("solver/client.py" if way in ("package", "installed") else "client.py")
+    shutil.copy(ROOT / "tests/bindings/lines_client.py", client)
+    Path("main.py").write_text("import client")
+    Path("bin/main.py").write_text("import sys; sys.path.append('.'); import solver.client")
+    command: Command = [PYTHON, "-B", *WAYS[way], "out", "sum", "input"]
+
+    def start(*words: str) -> list[str]:
+        return run([*command, *words]).stdout.split()[:3]
+
+    assert start("leave", "for_now") == ["0", "10", "55"]
+    Path("unused.py").write_text("It is never imported.")
+    assert start() == ["10", "20", "210"]
+    client.write_text(client.read_text().replace("total += step", "total += 2 * step"))
+    assert "has been edited" in run(command, 64).stderr
+
+
+def test_a_program_with_no_file_needs_a_fingerprint(tmp_path: Path) -> None:
+    client = ROOT / "tests/bindings/lines_client.py"
+    command: Command = ["sh", "-c", f'"$0" - "$1" sum input < {client}', PYTHON, tmp_path / "out"]
+    run(command)
+    assert "has no file" in run(command, 64).stderr

@@ -98,6 +98,9 @@ void Solver::protect(sbx::Run& run) {
                                   .norm = sbx::Norm::energy,
                                   .weights = i < velocity_.size() ? half_density_ : compliance_});
   }
+  run.input("half_density", half_density_);
+  run.input("lambda", lambda_);
+  run.input("mu", mu_);
 }
 
 void Solver::step() {

@@ -17,6 +17,7 @@ class Solver {
   /// Neither depends on the ranks' boxes.
   Solver(std::int64_t side, const sbx::Box& box, bool water, Calculus& calculus);
 
+  /// The state, and the medium as its inputs.
   void protect(sbx::Run& run);
   void step();
   /// This rank's share. The scheme conserves the sum.

@@ -7,6 +7,10 @@
 namespace sbx::run {
 namespace {
 
+constexpr const char* kLacksInputs =
+    "the program works between the steps, and could change what they read. To be lossy within the "
+    "tolerance, call input for each array that the step reads, or no_inputs if there is none";
+
 std::string why_no_room(const budget::Ledger& ledger, double round_off_gain) {
   constexpr double kNotableGain = 16;
   const auto steps = ledger.terms().steps;
@@ -27,7 +31,7 @@ std::string why_no_room(const budget::Ledger& ledger, double round_off_gain) {
 
 }  // namespace
 
-Mode::Mode(Driver driver, bool may_lose, const Totals& totals,
+Mode::Mode(Driver driver, bool may_lose, bool lacks_inputs, const Totals& totals,
            const std::optional<Findings>& findings, std::int64_t steps_done,
            const std::string& second_pass_cause) {
   const budget::Ledger& ledger = totals.ledger;
@@ -49,6 +53,13 @@ Mode::Mode(Driver driver, bool may_lose, const Totals& totals,
           "Run::step");
   } else if (driver == Driver::undecided) {
     exact(Kind::undecided, "sbx has had no solver to check");
+  } else if (lacks_inputs && ledger.spent() == 0) {
+    exact(Kind::undeclared, kLacksInputs);
+  } else if (lacks_inputs) {
+    exact(Kind::undeclared_after_loss,
+          fmt::format("{}. Until then each step is also tested, which is slow, since the stored "
+                      "ones were lossy",
+                      kLacksInputs));
   } else if (!findings) {
     exact(Kind::put_off,
           "compression would not save the time that its checks take, on this link and in the steps "

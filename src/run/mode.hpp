@@ -28,17 +28,20 @@ class Mode {
     put_off,
     start_up,
     round_off,
+    undeclared_after_loss,  ///< The earlier steps still need their prices and their verdict.
     // Exact until the run ends:
     asked_for,
     clients_loop,
     failed_check,
     second_pass,
+    undeclared,
   };
 
-  /// `may_lose` is what the options say. `second_pass_cause` is why the last pass was given up, if
-  /// one was.
-  Mode(Driver driver, bool may_lose, const Totals& totals, const std::optional<Findings>& findings,
-       std::int64_t steps_done, const std::string& second_pass_cause);
+  /// `may_lose` is what the options say. It `lacks_inputs` if it has a body and has declared none.
+  /// `second_pass_cause` is why the last pass was given up, if one was.
+  Mode(Driver driver, bool may_lose, bool lacks_inputs, const Totals& totals,
+       const std::optional<Findings>& findings, std::int64_t steps_done,
+       const std::string& second_pass_cause);
 
   [[nodiscard]] Kind kind() const { return kind_; }
   [[nodiscard]] bool lossy() const { return kind_ == Kind::lossy; }

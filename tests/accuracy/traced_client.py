@@ -84,6 +84,7 @@ def main(scenario: Scenario) -> None:
     with sbx.exit_on_error(), sbx.Run(comm, checkpoint_folder=scenario.folder, **options) as run:
         wave = Wave(run, scenario)
         if scenario.loop == "held":
+            run.no_inputs()
             run.begin(wave.step, wave.energy, wave.traces(scenario), last_step=scenario.steps)
             while run.step() or not run.audit():
                 if run.steps_done() % 20 == 0:

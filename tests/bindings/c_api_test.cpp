@@ -109,6 +109,7 @@ TEST_F(CApi, TheChecksMakeAComplexRoundTripLossyButClose) {
   solver.context = &trip;
   solver.last_step = 20;
   std::int64_t done = -1;
+  sbx_check(sbx_no_inputs(run_));
   sbx_check(sbx_begin(run_, &solver, &done));
   for (int taken = 1; taken != 0; done += taken) sbx_check(sbx_step(run_, &taken));
   EXPECT_EQ(done, 20);

@@ -296,6 +296,7 @@ contains
     call expect(status == SBX_BAD_INPUT .and. index(sbx_error_message(), "c_loc") > 0, "follow")
     call run%protect_field("a", a, grid, rows, follow=a_now)
     call run%protect_field("b", b, grid, rows, SBX_NORM_ENERGY, weights=1 + 0 * a, follow=b_now)
+    call run%no_inputs()
     call run%solve(swap, squares, [rank + 1], read_a, before_steps=note_first, &
       after_step=note_last, last_step=last, report_energy=report_squares)
     statistics = run%statistics()
@@ -321,6 +322,7 @@ contains
     call run%create(MPI_COMM_WORLD, sbx_options(steps=5, progress=.false., validated=.true.))
     call run%protect_field("a", a, grid, rows)
     call run%protect_field("b", b, grid, rows)
+    call run%no_inputs()
     call run%begin(advance=push, sources=ramp, source_count=2, energy=squares)
     do while (run%step())
       n = run%steps_done()

@@ -161,6 +161,7 @@ def check_solve(folder: str) -> None:
         solver, seen = Turning(), list[int]()
         with sbx.Run(comm, steps=24, checkpoint_folder=folder, progress=False) as run:
             solver.protect(run)
+            run.no_inputs()
             run.solve(solver.step, solver.energy, solver.traces(), last_step=last,
                       before_steps=seen.append, after_step=seen.append,
                       report=lambda: (solver.energy(), 0.0))
@@ -178,6 +179,7 @@ def check_held_loop(folder: str) -> None:
     """Two runs take turns. Nothing but the runs refers to their functions."""
     def begin(run: sbx.Run, u: NDArray[Any], last_step: int) -> int:
         run.protect_field("u", u, GRID, slab(0))
+        run.no_inputs()
         return run.begin(sources=lambda n: (n, 0.5), advance=lambda s: np.add(u, s[0] * s[1], u),
                          energy=lambda: float(np.sum(u**2)), last_step=last_step)
 

@@ -204,6 +204,7 @@ def arrays_left_behind() -> None:
         with stored_run(checkpoint_every_steps=5) as run:
             run.protect_field("u", lambda: solver.u, GRID, ROWS)
             run.protect_field("previous", lambda: solver.previous, GRID, ROWS)
+            run.no_inputs()
             run.solve(advance=solver.advance, energy=solver.energy, last_step=last_step,
                       after_step=lambda n: snapshots.append((solver.u, solver.u.copy())))
         assert len(snapshots) == 20 and all(np.array_equal(*pair) for pair in snapshots)

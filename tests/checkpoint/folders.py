@@ -21,7 +21,9 @@ PRELUDE = """if True:
     u, v = np.zeros((2, 12 // comm.size, 4, 4))
     where = (12, 4, 4), ((len(u) * comm.rank, 0, 0), u.shape)
     def open_run(folder, steps=100, **options):
-        return sbx.Run(comm, steps=steps, checkpoint_folder=folder, progress=False, **options)
+        run = sbx.Run(comm, steps=steps, checkpoint_folder=folder, progress=False, **options)
+        run.no_inputs()
+        return run
     def count(w):
         return dict(sources=lambda n: [1.0], advance=lambda s: np.add(w, s[0], out=w),
                     energy=lambda: float(np.sum(w * w)))

@@ -26,6 +26,7 @@ PROGRAM = """if True:
                       checkpoint_every_steps=job["stops_at"])
         run.protect_field("u", u, grid, box)
         frames = sbx.Series(run, "frames", u.dtype, grid, box, norm="absolute", bound=job["bound"])
+        run.no_inputs()
         run.begin(advance=lambda a: np.add(u, a[0], out=u), sources=lambda n: [job["rate"]],
                   energy=lambda: float(np.sum(u * u)), last_step=job["steps"],
                   before_steps=began.append)

@@ -22,9 +22,11 @@ PRELUDE = """if True:
     where = (comm.size, 8, 8), ((comm.rank, 0, 0), u.shape)
 
     def open_run(name="", **options):
-        return sbx.Run(comm, **{"steps": 20, "checkpoint_every_steps": 10, "progress": False,
-                                "checkpoint_folder": out / name, **options},
-                       checkpoint_fingerprint="count" + name)
+        run = sbx.Run(comm, **{"steps": 20, "checkpoint_every_steps": 10, "progress": False,
+                               "checkpoint_folder": out / name, **options},
+                      checkpoint_fingerprint="count" + name)
+        run.no_inputs()
+        return run
 """
 
 

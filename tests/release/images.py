@@ -38,5 +38,6 @@ with sbx.exit_on_error(), sbx.Run(MPI.COMM_WORLD, steps=200, checkpoint_folder=s
     for norm, image in images.items():
         run.protect_field(norm, image, GRID, BOX, norm=norm,  # type: ignore[arg-type]
                           bound=bounds[norm])
+    run.no_inputs()
     run.solve(advance=advance, energy=lambda: float(np.sum(u * u)), after_step=after_step,
               before_steps=print)

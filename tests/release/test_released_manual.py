@@ -42,11 +42,13 @@ UPGRADES = {
     run.solve(step, energy)
 """,
     "held": """
+    run.no_inputs()
     run.begin(step, energy)
     while run.step():
         pass
 """,
     "audit": """
+    run.no_inputs()
     run.begin(step, energy)
     run.limit_error(1e-3)
     for bearable in (1e-4, 1.0):

@@ -36,6 +36,7 @@ struct Pendulums {
     for (const auto& [name, values] : {std::pair{"u", &u}, {"v", &v}, {"force", &force}}) {
       run.protect(Field<double>{.name = name, .values = *values, .grid = kGrid, .box = slab(0)});
     }
+    run.no_inputs();
     solver.advance = [this](auto /*no sources*/) {
       out.exchange(u, away);
       back.exchange(away, force);

@@ -42,6 +42,7 @@ struct Rotor {
                                 .bound = 1e-3,
                                 .weights = weights});
     }
+    run.no_inputs();
     solver.step = [this](std::int64_t) { turn(); };
     solver.energy = [this] {
       return std::inner_product(a.begin(), a.end(), a.begin(), 0.0) +

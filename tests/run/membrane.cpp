@@ -219,6 +219,7 @@ void Membrane<T>::run_to(std::int64_t last) {
     solver.energy = [this] { return energy() * (world_rank() == 0 ? 1 : 0); };
   if (traits_.report_unit != 1)
     solver.report = [this] { return Energy{traits_.report_unit * energy()}; };
+  run.input("c2", c2_);
   if (traits_.loop == Loop::solve) return run.solve(solver);
   run.begin(solver);
   do {

@@ -61,6 +61,7 @@ class Oscillators {
     if (physics.reports_losses) {
       solver.report = [this] { return Energy{energy(), -std::exchange(losses_, 0)}; };
     }
+    run.no_inputs();
     if (before_begin) before_begin(run, solver);
     run.begin(solver);
   }

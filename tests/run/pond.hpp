@@ -52,6 +52,7 @@ class Pond {
     const std::span<const T> weights(&weight_, norm == Norm::energy ? 1 : 0);
     protect("u", u, norm, 0, weights);
     protect("v", v, norm, 0, weights);
+    run.no_inputs();
     solver.advance = [this](auto /*no sources*/) { swing(); };
     solver.energy = [this] { return energy_of(u, v); };
   }

@@ -159,6 +159,7 @@ TEST(Items, ThatTheSolverLeavesBehindHoldWhatTheyHeld) {
     sbx::Run run(MPI_COMM_WORLD, options_in(folder, 40, 5));
     run.protect(field("u", held(u)));
     run.protect(field("previous", held(previous)));
+    run.no_inputs();
     run.solve(
         {.advance = [&, &u = u, &previous = previous](
                         auto /*no sources*/) { previous = std::exchange(u, next(*u, *previous)); },
@@ -445,6 +446,7 @@ double rounding_of_w(Loop loop, std::int64_t steps,
     sbx::Run run(MPI_COMM_WORLD, options_in(folder, steps, 2));
     run.protect(field("u", u));
     run.protect(field("w", w, Norm::absolute, 1e-2));
+    run.no_inputs();
     if (loop == Loop::held) run.begin({.step = step, .energy = energy});
     if (loop != Loop::held) run.restore();
     if (loop == Loop::calibrated)
@@ -500,6 +502,7 @@ TEST(OwnBound, NeverRoundsAMapThatTheStepFillsWhereItIsZero) {
     sbx::Run run(MPI_COMM_WORLD, options_in(folder, 60, 2));
     run.protect(field("u", wave));
     run.protect(field("first", first, Norm::absolute, 1e-2));
+    run.no_inputs();
     ASSERT_EQ(run.begin({.advance = [&](auto /*no sources*/) { step(wave, first); },
                          .energy = [&] { return squares(wave); }}),
               2 * start);
@@ -525,6 +528,7 @@ TEST(OwnBound, HoldsOverAllRestarts) {
     sbx::Run run(MPI_COMM_WORLD, options_in(folder, 60, 2));
     run.protect(field("u", wave));
     run.protect(field("image", image, Norm::absolute, kBound));
+    run.no_inputs();
     ASSERT_EQ(run.begin({.advance = [&](auto /*no sources*/) { step(wave, image); },
                          .energy = [&] { return squares(wave); }}),
               2 * start);
@@ -551,6 +555,7 @@ double error_energy_of_a_restart(double background, const Options& options) {
     u = noise(0, background);
     sbx::Run run(MPI_COMM_WORLD, options);
     run.protect(field("u", u, Norm::energy));
+    run.no_inputs();
     EXPECT_EQ(run.begin({.advance = [&](auto /*no sources*/) { shift(u); },
                          .energy = [&] { return energy_of(u); }}),
               20 * start);
@@ -601,6 +606,7 @@ TEST(Restart, DoesNotDependOnTheClientsArithmetic) {
       {
         sbx::Run run(MPI_COMM_WORLD, options_in(folder, 40, 20));
         run.protect(field("u", u, Norm::energy));
+        run.no_inputs();
         run.begin({.advance = [&](auto /*no sources*/) { shift(u); },
                    .energy =
                        [&] {

@@ -38,6 +38,7 @@ template <class T>
 std::optional<Statistics> Shot<T>::start(Ending ending) {
   Run run(MPI_COMM_WORLD, options_);
   Scheme<T> scheme(script_.medium, &run);
+  run.no_inputs();
   const auto last = ending.kind == Ending::Kind::finish ? ending.at : script_.steps;
   const auto stride = std::max<std::int64_t>(script_.steps / kStatesKept, 1);
   std::int64_t calls = 0;

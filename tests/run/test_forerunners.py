@@ -18,6 +18,7 @@ PROGRAM = """if True:
         run = sbx.Run(comm, steps=10, progress=False, checkpoint_folder=f"{out}/{folder}")
         run.protect_field("u", u, *where)
         made = prepare(run)
+        run.no_inputs()
         run.solve(sources=lambda n: [source], advance=lambda a: np.add(u, a[0], out=u),
                   energy=lambda: float(np.sum(u * u)), after_step=lambda n: after_step(made, n, u))
         given_up.append(run.statistics().steps_given_up)

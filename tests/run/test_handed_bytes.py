@@ -31,6 +31,7 @@ PROGRAM = """if True:
                               lambda saved: np.copyto(stack, np.frombuffer(saved)))
             if habit == "logs":
                 run.protect_bytes("log", lambda: b"".join(log), log.append, is_note=True)
+            run.no_inputs()
             run.begin(sources=lambda n: [shot], advance=lambda a: np.add(u, a[0], out=u),
                       energy=lambda: float(np.sum(u * u)),
                       before_steps=clear if habit == "clears" else None)
@@ -128,6 +129,7 @@ def test_no_second_pass_drops_the_shots_that_a_start_has_skipped(tmp_path: Path)
                     if (shots, shot, n) == (["a", "b"], "b", 60) and compress == "always":
                         os.kill(os.getpid(), signal.SIGUSR1)
 
+                run.no_inputs()
                 run.solve(advance=lambda _: there.exchange(u.copy(), u), after_step=after_step,
                           energy=lambda: float(np.sum(u * u)))"""
     mpirun([PYTHON, "-c", program, tmp_path, "always", "a", "b"], [1, 1], 75)
@@ -156,6 +158,7 @@ def images(out: Path, shots: str, *habits: str, code: int = 0) -> str:
                                   lambda saved: np.copyto(image, np.frombuffer(saved[-400:])))
                 solver = lambda n: np.add(u, shot, out=u), lambda: float(np.sum(u * u))
                 if "own" not in habits:
+                    run.no_inputs()
                     run.solve(*solver, before_steps=lambda n: None,
                               after_step=lambda n: np.add(image, shot * pattern, out=image))
                     continue

@@ -153,6 +153,7 @@ GATHERED = """if True:
                                       checkpoint_fingerprint="shot") as run:
         run.protect_field("u", u, (comm.size, 1, 4), ((comm.rank, 0, 0), u.shape))
         run.protect_bytes("sum", save, lambda saved: total.__setitem__(0, json.loads(saved)[1]))
+        run.no_inputs()
         run.solve(sources=lambda n: [1.0], advance=advance, energy=lambda: float(np.sum(u * u)),
                   after_step=after_step, last_step=int(last_step))
     counts = set(comm.allgather(saves[0]))

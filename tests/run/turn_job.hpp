@@ -26,6 +26,7 @@ struct Counter {
     MPI_Comm_size(comm, &size);
     run.protect(Field<double>{
         .name = "u", .values = u, .grid = {size, 1, 2}, .box = {{rank, 0, 0}, {1, 1, 2}}});
+    run.no_inputs();
     const auto save = [this] {
       const auto bytes = std::as_bytes(std::span(&image, 1));
       return std::vector(bytes.begin(), bytes.end());

@@ -35,6 +35,9 @@ class Waves:
         self.apply = self.plan(method)
         self.run.protect_wave_pair("wave", self.u, self.previous, self.model, GRID, self.box,
                                    (1, 1, 1), 1)
+        self.run.input("model", self.model)
+        self.run.input("sponge", self.sponge)
+        self.run.input("spots", self.spots)
         mine = [i for i, x in enumerate(RECEIVERS_X) if first <= x < end]
         at = [RECEIVERS_X[i] - first for i in mine]
         self.traces = sbx.Traces(mine, lambda: np.asarray(

@@ -45,6 +45,7 @@ def start(kind: type[Solver], twists: dict[str, float], states: dict[int, State]
     with sbx.Run(comm, steps=steps, tolerance=twists.get("tolerance", 1e-3), progress=False,
                  **options) as run:
         solver = kind(run, twists)
+        run.no_inputs()  # Some twists break this word, and the checks must see that.
 
         def after_step(done: int) -> None:
             solver.between(done)

@@ -132,6 +132,7 @@ static void step_alone(void) {
 static void take_steps(const char* loop) {
   sbx_solver solver = {.energy = energy, .advance = advance, .sources = sources, .source_count = 1};
   if (!strcmp(loop, "numbered")) solver = (sbx_solver){.step = step, .energy = energy};
+  sbx_check(sbx_no_inputs(run));
   if (strcmp(loop, "held") != 0 && strcmp(loop, "own") != 0) {
     solver.after_step = append;
     sbx_check(sbx_solve(run, &solver));

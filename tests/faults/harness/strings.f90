@@ -76,6 +76,7 @@ program strings
   call run%protect_field("u", u, [n, n, n], rows, SBX_NORM_ENERGY, weights=[0.5d0])
   call run%protect_field("v", v, [n, n, n], rows, SBX_NORM_ENERGY, weights=[0.5d0])
 
+  call run%no_inputs()
   call run%begin(sources=sources, source_count=1, advance=advance, energy=energy)
   call MPI_File_open(MPI_COMM_SELF, trim(out) // "/states.f64", MPI_MODE_CREATE + MPI_MODE_WRONLY, &
     MPI_INFO_NULL, file)

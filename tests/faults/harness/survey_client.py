@@ -53,6 +53,7 @@ class Shot:
         for name, field in zip("uv", self.fields):
             run.protect_field(name, field, GRID, self.rows, norm="energy",
                               weights=np.full_like(field, 0.5))
+        run.no_inputs()
         self.series = [sbx.Series(run, name, "f8", GRID, self.rows)
                        for name in ("us", "vs") if PLAN.frames]
         count = shots.RECEIVERS * (comm.rank == 0)

@@ -34,6 +34,7 @@ class Strings:
         self.back = self.run.plan_reverse(self.out)
         self.run.protect_field("u", self.u, (N, N, N), rows)
         self.run.protect_field("v", self.v, (N, N, N), rows)
+        self.run.no_inputs()
 
     def force(self) -> "np.typing.NDArray[np.float64]":
         lines, force = np.zeros(columns.extent), np.zeros(rows.extent)

@@ -1,6 +1,9 @@
 #include "base/bytes.hpp"
 
 #include <gtest/gtest.h>
+#include <xxhash.h>
+
+#include <random>
 
 #include "base/checksum.hpp"
 #include "sbx/error.hpp"
@@ -43,6 +46,17 @@ TEST(Bytes, AnOverlongVarintIsRefused) {
 }
 
 TEST(Checksum, IsXxh3) { EXPECT_EQ(checksum({}), 0x2d06800538d394c2U); }
+
+TEST(Checksum, HasTheLibrarysBitsForAnyLengthPlaceAndSeed) {
+  std::mt19937_64 random(1);
+  std::vector<std::byte> bytes(70'000);
+  for (std::byte& byte : bytes) byte = static_cast<std::byte>(random());
+  for (std::size_t size = 0; size < 66'000; size += size < 2200 ? 1 : 997) {
+    const auto part = std::span(bytes).subspan(random() % 64, size);
+    for (const std::uint64_t seed : {std::uint64_t{0}, random()})
+      ASSERT_EQ(checksum(part, seed), XXH3_64bits_withSeed(part.data(), size, seed)) << size;
+  }
+}
 
 }  // namespace
 }  // namespace sbx::base

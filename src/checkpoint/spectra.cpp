@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <complex>
-#include <functional>
 #include <numbers>
 
 namespace sbx::checkpoint {
@@ -38,14 +37,6 @@ double slant(Complex value) {
 }
 
 }  // namespace
-
-bool lies_in(const Reals& part, const Reals& values) {
-  const auto bytes = [](auto reals) { return std::as_bytes(reals); };
-  const auto own = std::visit(bytes, part);
-  const auto all = std::visit(bytes, values);
-  return !own.empty() && !std::less()(own.data(), all.data()) &&
-         std::less()(own.data(), all.data() + all.size());
-}
 
 bool is_derived_from(const Reals& derived, const Reals& values) {
   constexpr int kFewest = 12;
@@ -82,41 +73,10 @@ bool is_derived_from(const Reals& derived, const Reals& values) {
   });
 }
 
-bool is_multiple_of(const Reals& derived, const Reals& values) {
-  const auto size = [](auto reals) { return reals.size(); };
-  if (std::visit(size, derived) != std::visit(size, values)) return false;
-  return std::visit(
-      [](auto to, auto from) {
-        Complex factor = 0;
-        for (std::size_t i = 0; i < to.size() / 2; ++i) {
-          const Complex value = pair_at(from, i);
-          const Complex product = pair_at(to, i);
-          if ((value == 0.0) != (product == 0.0)) return false;
-          if (factor == 0.0 && value != 0.0) factor = product / value;
-          if (!(std::abs(product - factor * value) <= kRoundOff * std::abs(product))) return false;
-        }
-        return true;
-      },
-      derived, values);
-}
-
 // The real and the imaginary parts may be arrays of their own.
 bool has_size_of(const SpectrumLayout& layout, const Box& box) {
   const auto values = volume(box.extent);
   return layout.size == 0 ? values == 0 : values > 0 && values % layout.size == 0;
-}
-
-bool lies_on_nodes(const SpectrumLayout& layout, const Item& item, const Box& box) {
-  if (volume(box.extent) == 0) return volume(layout.box.extent) == 0;
-  for (std::size_t axis = 0; axis < 3; ++axis) {
-    const auto parts = item.grid[axis] / layout.grid[axis];
-    if (item.grid[axis] != parts * layout.grid[axis] ||
-        box.origin[axis] != parts * layout.box.origin[axis] ||
-        box.extent[axis] != parts * layout.box.extent[axis]) {
-      return false;
-    }
-  }
-  return true;
 }
 
 void Spectra::note_planned(std::uint64_t digest) {
@@ -134,7 +94,7 @@ std::size_t Spectra::place_of(std::uint64_t digest) const {
 
 // A checkpoint does not list the FFTs that were planned after it, and those of 0.3 list none.
 bool Spectra::is_intact(std::uint64_t digest) const {
-  return std::ranges::count(restored_, digest) > 0 ||
+  return std::ranges::count(restored_, digest) > 0 || adopted_.contains(digest) ||
          (place_of(digest) >= restored_.size() && !from_other_ranks_);
 }
 

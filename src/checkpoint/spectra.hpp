@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <span>
 #include <variant>
 #include <vector>
@@ -15,14 +16,10 @@ namespace sbx::checkpoint {
 struct SpectrumLayout {
   std::uint64_t digest = 0;  ///< Of every rank's wavenumbers.
   std::int64_t size = 0;     ///< Of this rank's spectrum, in complex values.
-  Index3 grid{};             ///< These two are of the field that it transforms.
-  Box box{};
 };
 
 /// Whether an array over `box` could be some of these spectra, as far as this rank can tell.
 bool has_size_of(const SpectrumLayout& layout, const Box& box);
-/// Whether it has one or more values for each of this rank's nodes of the transformed field.
-bool lies_on_nodes(const SpectrumLayout& layout, const Item& item, const Box& box);
 
 using Reals = std::variant<std::span<const float>, std::span<const double>>;
 
@@ -33,19 +30,17 @@ struct Transform {
   bool is_forward = false;
 };
 
-/// Whether `part` begins in the memory of `values`.
-bool lies_in(const Reals& part, const Reals& values);
 /// Whether `derived` is a part of `values` times a factor for each pair, in a way that cannot be
 /// chance: the factors are all of one size, or all real or imaginary, while the values vary.
 bool is_derived_from(const Reals& derived, const Reals& values);
-/// Whether the factor is the same for all, and not 0. The values need not vary.
-bool is_multiple_of(const Reals& derived, const Reals& values);
 
 /// The digests of this start's layouts, and of those that the restored state had.
 class Spectra {
  public:
   void note_planned(std::uint64_t digest);
   void note_restored(std::vector<std::uint64_t> digests, bool from_other_ranks);
+  /// The state is known to hold no spectrum of the layout that this one has replaced.
+  void adopt(std::uint64_t digest) { adopted_.insert(digest); }
 
   /// Whether a spectrum in the state would lie as this layout expects it.
   [[nodiscard]] bool is_intact(std::uint64_t digest) const;
@@ -57,6 +52,7 @@ class Spectra {
 
   std::vector<std::uint64_t> planned_;
   std::vector<std::uint64_t> restored_;
+  std::set<std::uint64_t> adopted_;
   bool from_other_ranks_ = false;
 };
 

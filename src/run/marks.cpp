@@ -26,6 +26,7 @@ void Run::Impl::set_note(const std::string& name) {
 
 void Run::Impl::set_in_space(const std::string& name) {
   require_markable("sbx_set_in_space", "a field", name, own_bounds_.contains(name), restored_);
+  checkpointer_.layouts().declare(name);
 }
 
 }  // namespace sbx

@@ -43,7 +43,7 @@ class Pond {
 
   /// It is at rest, and has no source.
   explicit Pond(const Options& options, std::int64_t side = 48, MPI_Comm comm = MPI_COMM_WORLD,
-                Norm norm = Norm::lossless)
+                Norm norm = Norm::lossless, bool says_no_inputs = true)
       : run(comm, options),
         sheet(side, &run, comm),
         u(sheet.size()),
@@ -52,7 +52,7 @@ class Pond {
     const std::span<const T> weights(&weight_, norm == Norm::energy ? 1 : 0);
     protect("u", u, norm, 0, weights);
     protect("v", v, norm, 0, weights);
-    run.no_inputs();
+    if (says_no_inputs) run.no_inputs();
     solver.advance = [this](auto /*no sources*/) { swing(); };
     solver.energy = [this] { return energy_of(u, v); };
   }

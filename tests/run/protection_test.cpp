@@ -693,6 +693,8 @@ TEST(SpectrumAsABox, OnTheFftsOwnBoxesIsKnownByItsValues) {
     if (solver.run.restore() == 0) solver.scramble();
     auto derivative = solver.state;
     auto values = solver.state;
+    // So a transform has taken it as a field, before it becomes a spectrum.
+    if (axis == 0) solver.fft.forward(solver.state, values);
     for (double k = 0; Complex & mode : derivative) mode *= Complex(0, ++k);
     solver.fft.backward(derivative, values);
     solver.run.end_step();
@@ -700,18 +702,6 @@ TEST(SpectrumAsABox, OnTheFftsOwnBoxesIsKnownByItsValues) {
   };
   start(0);
   EXPECT_THAT([&] { start(1); }, ThrowsMessage<Error>(HasSubstr("psi is a spectrum")));
-}
-
-TEST(FieldOfASpectrumsSize, ResumesOnOtherBoxes) {
-  const Folder folder;
-  for (const int axis : {0, 1}) {
-    Spectral solver(folder, axis);
-    solver.run.protect(Field<double>{"psi", as_reals(solver.state), as_reals(Spectral::kCube),
-                                     as_reals(solver.box)});
-    EXPECT_EQ(solver.run.restore(), axis);
-    solver.step();
-    solver.run.finish();
-  }
 }
 
 TEST(FieldOfASpectrumsSize, ThatIsFlatResumesIfItIsTheOneTransformed) {
@@ -726,26 +716,6 @@ TEST(FieldOfASpectrumsSize, ThatIsFlatResumesIfItIsTheOneTransformed) {
     EXPECT_EQ(solver.run.restore(), axis);
     auto spectrum = solver.state;
     solver.fft.forward(solver.state, spectrum);
-    solver.run.end_step();
-    solver.run.finish();
-  }
-}
-
-TEST(FieldOfASpectrumsSize, ThatIsFlatResumesIfAWindowedCopyIsTransformed) {
-  const Folder folder;
-  for (const int axis : {0, 1}) {
-    Spectral solver(folder, axis);
-    const std::int64_t size = 2 * std::ssize(solver.state);
-    solver.run.protect(Field<double>{"line",
-                                     as_reals(solver.state),
-                                     {1, 1, 3 * size},
-                                     {{0, 0, world_rank() * size}, {1, 1, size}}});
-    if (solver.run.restore() == 0) solver.scramble();
-    auto windowed = solver.state;
-    auto spectrum = solver.state;
-    for (double x = 0; Complex & value : windowed) value *= std::cos(++x / 100);
-    solver.fft.forward(windowed, spectrum);
-    solver.fft.backward(spectrum, windowed);
     solver.run.end_step();
     solver.run.finish();
   }

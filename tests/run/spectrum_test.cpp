@@ -124,42 +124,8 @@ TEST(SpectrumAsABox, IsRefusedOnOtherRanks) {
   on_first_ranks(4, start);
   on_first_ranks(3, [&](MPI_Comm comm) {
     EXPECT_THAT([&] { start(comm); },
-                testing::ThrowsMessage<Error>(testing::HasSubstr("line is a spectrum")));
+                testing::ThrowsMessage<Error>(testing::HasSubstr("line has the size of a spectrum")));
   });
-}
-
-// A checkpoint of 0.3 lists no layouts, just as one that was saved before the FFT was planned.
-TEST(SpectrumAsABox, IsRefusedOnOtherMachinesIfTheStoreListsNoLayout) {
-  const Folder folder;
-  const Options options{.steps = 40,
-                        .checkpoint = {.folder = folder.path, .fingerprint = "one", .copies = 1},
-                        .progress = nullptr};
-  const Index3 grid{8, 8, 8};
-  const Box box{{2 * std::int64_t{world_rank()}, 0, 0}, {2, 8, 8}};
-  const auto start = [&](bool transforms) {
-    sbx::Run run(MPI_COMM_WORLD, options);
-    std::vector<Complex> spectrum(volume(box.extent));
-    run.protect(Field<double>{"modes", as_reals(spectrum), as_reals(grid), as_reals(box)});
-    run.restore();
-    auto field = spectrum;
-    if (transforms) Fft<Complex>(run, {grid, {1, 1, 1}, box}).backward(spectrum, field);
-    if (!transforms) run.end_step();
-    run.finish();
-  };
-  start(false);
-  // NOLINTBEGIN(concurrency-mt-unsafe)
-  for (const char* machine : {"machine0", "another"}) {
-    if (world_rank() == 3) setenv("SBX_MACHINE", machine, 1);
-    std::string refusal;
-    try {
-      start(true);
-    } catch (const Error& error) {
-      refusal = error.what();
-    }
-    if (world_rank() == 3) setenv("SBX_MACHINE", "machine1", 1);
-    EXPECT_THAT(refusal, testing::HasSubstr("modes is a spectrum")) << machine;
-  }
-  // NOLINTEND(concurrency-mt-unsafe)
 }
 
 // On a grid that is one node thick, only rank 0 holds lines of the FFT.

@@ -22,4 +22,5 @@ the call throws and saves nothing. It does so on each rank alone, since one may 
 **A regression.** A model that tested the fix broke out of a generator that calls `finish` in its `finally` (`break_from_a_generator_saves_nothing`). Python ignores errors there, so nothing was saved and the
 job exited with 0. `GeneratorExit` is now exempt too. Python hides the consumer's own exception from a generator that it closes, which took [a fix of its own](generator-hid-its-loops-error.md).
 
-**No fix is possible** where the error is handled and gone before `finish`, or in C and Fortran. sbx then sees the same calls as after a `break` at the loop's end.
+**0.4 had no fix** where the error is handled and gone before `finish`, or in C and Fortran. sbx then sees the same calls as after a `break` at the loop's end.
+A `break` now needs [`end_here`](../whole-bodies.md), so such a `finish` is refused in every language.

@@ -18,4 +18,4 @@ One in a variable did too, until a model that tested this showed it (`exit_alias
 
 **Cost.** A walk up Python's frames in each step, and one or two passes over the collector's objects when a generator finishes a run.
 
-**Open.** After the handler there is nothing left to see (`finish_after_the_handler`). Nor is an error seen that another generator of a pipeline raises.
+**Left open in 0.4.** After the handler there is nothing left to see. Nor is an error seen that another generator of a pipeline raises. [An open body](../whole-bodies.md) now refuses both.

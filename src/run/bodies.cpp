@@ -20,7 +20,7 @@ auto Run::Impl::group() -> std::vector<Impl*> {
 }
 
 void Run::Impl::seal(Place place) {
-  if (stores_ && restored_) seal_.take(place);
+  if (stores_ && restored_ && !seal_.is_set()) seal_.take(place);
 }
 
 void Run::Impl::seal_restored() {
@@ -41,9 +41,23 @@ std::string Run::Impl::why_touched() {
          "that in the step, where sbx can check it, or after finish";
 }
 
+// To store a result again does no harm, unless it was made from the one that it replaces.
+std::string Run::Impl::why_update_repeats() {
+  if (!seal_.is_of_restore()) return "";
+  const auto& names = checkpointer_.kept()->updated_first();
+  const auto name = std::ranges::find_if(names, checkpoint::is_clients);
+  if (name == names.end()) return "";
+  return fmt::format(
+      "{} was read and then replaced between the restore and the first call of step, and the "
+      "checkpoint may have that update already. Call step first and do that work after it, or do "
+      "it only if no step is done",
+      *name);
+}
+
 std::string Run::Impl::why_group_has_changed(bool is_ending) {
   for (Impl* run : group()) {
     if (auto why = run->seal_.why_broken(is_ending); !why.empty()) return why;
+    if (auto why = is_ending ? "" : run->why_update_repeats(); !why.empty()) return why;
   }
   return "";
 }
@@ -86,12 +100,17 @@ void Run::Impl::require_no_end() const {
 }
 
 void Run::Impl::note_clients_step() {
-  const bool has_partners = group().size() > 1;
+  const auto runs = group();
   body_.begin_step();
-  has_partners ? body_.open() : body_.close();
+  runs.size() > 1 ? body_.open() : body_.close();
   lift_seals();
   note_cut(Cut::end_step);
-  if (!has_partners && steps_done() == last_step_) seal(Place::last_end_step);
+  // Only a driven run gives a cut that has the work after an `end_step`.
+  const auto is_over = [](const Impl* run) {
+    return run->driver_ != run::Driver::sbx && run->steps_done() == run->last_step_;
+  };
+  if (!std::ranges::all_of(runs, is_over)) return;
+  for (Impl* run : runs) run->seal(Place::last_end_step);
 }
 
 void Run::Impl::close_bodies() {
@@ -103,7 +122,7 @@ void Run::Impl::close_bodies() {
   comm_.refuse_together(why);
   for (Impl* run : runs) {
     run->body_.close();
-    if (run->has_body_ && !run->seal_.is_set()) run->seal(Place::end_of_loop);
+    if (run->has_body_) run->seal(Place::end_of_loop);
   }
   note_cut(Cut::step);
 }

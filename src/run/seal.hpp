@@ -20,7 +20,7 @@ class Seal {
   enum class Place : std::uint8_t {
     restore,
     end_of_loop,
-    last_end_step,  ///< Of a lone loop on `end_step`.
+    last_end_step,  ///< Of a group that has only such loops.
   };
 
   /// Both must outlive it.
@@ -32,6 +32,7 @@ class Seal {
   void take_arrays(std::uint64_t arrays);
   void lift() { place_.reset(); }
   [[nodiscard]] bool is_set() const { return place_.has_value(); }
+  [[nodiscard]] bool is_of_restore() const { return place_ == Place::restore; }
   /// A refusal that names an item which has changed, or nothing. Its advice depends on whether the
   /// program `is_ending` its loop.
   [[nodiscard]] std::string why_broken(bool is_ending) const;

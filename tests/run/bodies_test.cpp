@@ -124,6 +124,31 @@ TEST_F(Bodies, ATermBeforeTheFirstStepOfAResumeIsRefusedOnAllRanks) {
   expect_resume_at(kSaved);
 }
 
+TEST_F(Bodies, NorMayAResumeUpdateAKeptArrayBeforeItsFirstStep) {
+  const auto start = [&](std::int64_t last, bool adds_first) {
+    Tally tally(folder, {.has_image = false});
+    std::array<double, 2> sum{};
+    Field<double> kept = tally.field;
+    kept.name = "sum";
+    kept.values = sum;
+    const auto add_term = [&] {
+      tally.run.recall(kept);
+      sum[0] += tally.u[0];
+      tally.run.keep(kept);
+    };
+    if (tally.begin() == 0) tally.run.keep(kept);
+    while (tally.run.steps_done() < last) {
+      if (adds_first) add_term();
+      tally.run.step();
+      if (!adds_first) add_term();
+    }
+    return sum[0];
+  };
+  start(kSaved + 2, false);
+  EXPECT_THAT([&] { start(kSteps, true); }, is_refused("sum was read and then replaced"));
+  EXPECT_EQ(start(kSteps, false), kImage);
+}
+
 TEST_F(Bodies, BeforeStepsMayChangeAFreshStartButNoResume) {
   for (const bool resumes : {false, true}) {
     Tally tally(folder);
@@ -512,6 +537,17 @@ TEST_F(Bodies, OwnLoopsInTurnResumeUnsealedAndNeedAnEnd) {
   start(kSaved + 2, false);
   EXPECT_THAT([&] { start(kSteps, false); }, is_refused("Call end_here"));
   EXPECT_EQ(start(kSteps, true), kImage);
+}
+
+TEST_F(Bodies, ATermAfterTheLastEndStepOfATurnIsRefused) {
+  Pair pair(folder);
+  pair.a.run.restore();
+  for (auto step = pair.b.run.restore(); step < kSteps; ++step) {
+    pair.b.own_loop(step + 1);
+    pair.a.own_loop(step + 1);
+    pair.b.add_term();
+  }
+  EXPECT_THAT([&] { pair.a.run.end_here(); }, is_refused("move it before end_step"));
 }
 
 }  // namespace

@@ -192,6 +192,7 @@ def check_held_loop(folder: str) -> None:
             while one.step() and other.step():
                 n = one.steps_done()
                 assert np.all(a == n * (n - 1) / 4) and np.all(b == a + 1)
+            one.end_here()
             for run in (one, other):
                 assert run.audit() and run.steps_done() == last
                 run.finish()

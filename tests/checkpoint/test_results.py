@@ -380,6 +380,9 @@ def test_a_finish_in_a_finally_saves_no_half_step(tmp_path: Path) -> None:
                     sys.exit()
                 if (words[0], run.steps_done()) == ("close", 18):
                     raise GeneratorExit
+                if (words[0], run.steps_done()) == ("leave", 18):
+                    run.end_here("for_now")
+                    sys.exit()
         except GeneratorExit:
             run.finish()
             sys.exit()
@@ -387,9 +390,36 @@ def test_a_finish_in_a_finally_saves_no_half_step(tmp_path: Path) -> None:
             run.finish()
         assert image == 210"""
     assert "an exception has left the loop" in start(program, tmp_path, "raise", code=70).stderr
-    start(program, tmp_path, "exit")
-    start(program, tmp_path, "close")
+    for way in "exit", "close":
+        assert "Call end_here" in start(program, tmp_path, way, code=64).stderr
+    start(program, tmp_path, "leave")
     start(program, tmp_path, "end")
+
+
+def test_a_generator_that_is_dropped_saves_no_half_body(tmp_path: Path) -> None:
+    program = """
+    image, refusals = np.zeros(1), []
+    sys.unraisablehook = lambda unraisable: refusals.append(str(unraisable.exc_value))
+
+    def steps(run):
+        try:
+            while run.step():
+                yield run.steps_done()
+        finally:
+            run.finish()
+
+    for last in 15, None:
+        u[:] = image[:] = 0
+        with open_run() as run:
+            run.protect_field("u", u, *where)
+            run.protect_bytes("image", image.tobytes, lambda b: np.copyto(image, np.frombuffer(b)))
+            run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
+            for n in steps(run):
+                if n == last:
+                    break
+                image += u[0, 0, 0]
+    assert image == 210 and len(refusals) == 1 and "Call end_here" in refusals[0], refusals"""
+    start(program, tmp_path)
 
 
 def test_a_generator_saves_its_last_step_unless_an_error_has_left_the_loop(tmp_path: Path) -> None:

@@ -133,6 +133,7 @@ struct Count {
 
 void fail_a_pass(Oscillators& run) {
   run.advance_to(kSteps);
+  run.run.end_here();
   ASSERT_FALSE(run.run.audit(0));
 }
 

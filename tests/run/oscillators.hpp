@@ -74,6 +74,7 @@ class Oscillators {
   void solve() {
     do {
       advance_to(physics_.last_step);
+      run.end_here(Ending::for_now);
     } while (!run.audit());
     run.finish();
   }

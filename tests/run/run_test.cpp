@@ -215,6 +215,7 @@ TEST_F(Checkpoints, ChangeNoBit) {
   Oscillators saving(options);
   plain.advance_to(steps);
   saving.advance_to(steps);
+  saving.run.end_here();
   saving.run.finish();
   EXPECT_EQ(saving.error_against(plain), 0);
 }

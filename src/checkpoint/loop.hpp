@@ -43,7 +43,6 @@ class Loop {
     /// By sbx, which hears of a step before it is taken, and not by the client, who tells it after.
     bool is_driven = false;
     bool has_one_step_left = false;
-    bool has_bytes = false;
     bool has_ended_here = false;  ///< By `Run::end_here`, in this start or for good.
   };
   struct Snapshot {
@@ -55,8 +54,6 @@ class Loop {
   [[nodiscard]] virtual Position position() const = 0;
   /// Of this rank's `Bytes`, which the client may change between steps.
   [[nodiscard]] virtual std::uint64_t digest_of_bytes() const = 0;
-  /// The same, with the results that it has stored. Nothing if the run has neither.
-  [[nodiscard]] virtual std::optional<std::uint64_t> digest_of_output() = 0;
   /// Of this rank's arrays.
   [[nodiscard]] virtual std::uint64_t digest_of_arrays() = 0;
   /// Whether this rank's arrays are as the last step left them.

@@ -52,6 +52,7 @@ Saver::~Saver() {
     if (share_ && !share_->is_saved) share_->is_saved = false;
   }
   kept_.drop_commit();
+  if (started_ && !reported_ && saves()) tell_outer_runs();
   leave(saved_step_ >= turn_.step());
   if (!started_ || reported_ || std::uncaught_exceptions() > 0 || comm::finalized()) return;
   try {
@@ -149,7 +150,7 @@ Turn::Beginning Saver::beginning() {
 bool Saver::is_own_due(std::int64_t step) const {
   const bool by_count = options_.every_steps > 0 && step % options_.every_steps == 0;
   if (stopping_ && step > agreed_step_) return owes_save_;
-  return started_ && (by_count || step == agreed_step_ || owes_save_ || step == nest_.next_step);
+  return started_ && (by_count || step == agreed_step_ || owes_save_);
 }
 
 // A partner's save will take this run along, which must then know its energy.
@@ -186,7 +187,7 @@ void Saver::save(const Loop::Snapshot& snapshot, Urgency urgency) {
 }
 
 bool Saver::make_room(const std::vector<Saver*>& savers, Urgency urgency) {
-  const bool must = urgency != Urgency::due || stopping_ || needs_last_cut();
+  const bool must = urgency != Urgency::due || stopping_ || needs_last_cut() || is_save_awaited();
   // A commit that was held until now has had no time yet, so it is not behind.
   const bool is_behind = !must && std::ranges::any_of(savers, &Saver::commits_);
   for (Saver* saver : savers) {
@@ -245,7 +246,11 @@ void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Sha
     if (shares) complete_cut(*shares);
     note_wait(began_s);
   };
-  kept_.commit_when_complete(enqueue_commit, snapshot.between_steps);
+  const bool was_asked = std::exchange(nest_.is_asked, false);
+  if (was_asked) nest_.asked_step = moment.step;
+  // An inner run on fewer ranks could not release the commit.
+  const bool is_complete = was_asked && !kept_.may_add_results() && turn_.group().size() == 1;
+  kept_.commit_when_complete(enqueue_commit, is_complete ? BetweenSteps() : snapshot.between_steps);
 }
 
 void Saver::save_now(const Moment& moment, const std::function<void()>& lighten) {
@@ -282,6 +287,7 @@ void Saver::end_step(std::int64_t step) {
   kept_.set_step(step);
   changed_ = true;
   if (!first_step_s_) first_step_s_ = now_s();
+  turn_.note_cut_passed();
   await_outer_step();
   if (stopping_ && kept_.holds_commit()) return;
   if (stopping_ && !owes_save_) stop();

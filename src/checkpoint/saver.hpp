@@ -88,6 +88,10 @@ class Saver {
   void save_now(const Moment& moment, const std::function<void()>& lighten);
   bool save_new_pass(const Moment& moment);
   void look_for_inner_runs();
+  void save_next();
+  void after_loop();
+  void before_inner_run(bool covers_group);
+  std::string why_cut_is_unsaved();
   bool has_saved();
   void end_step(std::int64_t step);
 
@@ -114,7 +118,7 @@ class Saver {
   const Tally& tally() const { return tally_; }
 
  private:
-  enum class Urgency : std::uint8_t { due, now, last };
+  enum class Urgency : std::uint8_t { due, now, at_seal, last };
 
   /// A younger run's checkpoint in a cut, which the eldest waits for.
   struct Share {
@@ -128,7 +132,7 @@ class Saver {
   /// A younger run's last save, which was put aside and counts from the eldest's next.
   struct End {
     std::uint64_t eldest = 0;
-    /// When the run ended, if the others had all their output by then.
+    /// When the run ended, if the others have its ranks and had taken that turn's steps.
     std::optional<std::int64_t> clock{};
     bool is_committed = false;  ///< The eldest has begun that commit.
     bool counts = false;
@@ -141,9 +145,8 @@ class Saver {
     bool looks = true;              ///< After each step, and not only in a save.
     bool come_before_step = false;  ///< One finished before the first step had ended.
     bool awaits_save = false;
-    /// The whole steps before the last inner run, and before the next if that keeps the beat.
-    std::optional<std::int64_t> last_step;
-    std::int64_t next_step = -1;
+    bool is_asked = false;         ///< By `save_next`, until that save.
+    std::int64_t asked_step = -1;  ///< Of the last such save.
   };
 
   static Task<> drain(Coordinator& coordinator) { co_await coordinator.drain(); }
@@ -197,8 +200,6 @@ class Saver {
   bool is_owed_by_partner() const;
   bool needs_last_cut() const { return started_ && saves() && turn_.needs_last_cut(); }
   void save_cut(const Loop::Snapshot& own, Urgency urgency);
-  /// Whether the client has yet to end the step of one of these partners, or to add its output.
-  bool is_mid_turn(std::span<Saver* const> others, bool in_doubt);
   void mark_aside();
   std::uint64_t new_mark() { return resumed_.incarnation.id + ++marks_; }
   void hold_for(const Turn& eldest, bool is_saved);
@@ -220,8 +221,12 @@ class Saver {
 
   // These are in saver_nests.cpp.
 
-  /// This run has finished.
+  /// This run has finished, or is closed.
   void tell_outer_runs();
+  /// Whether the next save is one that inner runs count on. The same on all ranks.
+  bool is_save_awaited() const;
+  /// Saves a sealed group where it stands, unless that is saved, and waits. Collective.
+  void save_at_seal();
   void share_nest();
   void await_outer_step();
   /// For a stop. Returns why their last saves are not safe, or nothing.

@@ -18,15 +18,9 @@ Task<> keep_way_back(Coordinator& coordinator) {
 }  // namespace
 
 Turn::Role Saver::agree_on_role(Urgency urgency) {
-  const auto own = static_cast<int>(turn_.role(urgency != Urgency::due));
+  const auto own = static_cast<int>(
+      urgency == Urgency::at_seal ? turn_.role_at_seal() : turn_.role(urgency != Urgency::due));
   const auto role = static_cast<Turn::Role>(session_.comm().all_reduce(own, MPI_MAX));
-  // A younger run that ends with all the others may yet do so before their last output.
-  if (role == Turn::Role::cut && urgency != Urgency::due && turn_.group().front() != &turn_ &&
-      turn_.loop().position().is_last) {
-    const auto savers = covered_savers();
-    if (is_mid_turn(std::span(savers).subspan(1), urgency == Urgency::last))
-      return Turn::Role::aside;
-  }
   const bool takes_it_for_the_top =
       role == Turn::Role::cut && urgency == Urgency::due && turn_.is_driven();
   if (!takes_it_for_the_top) return role;
@@ -83,11 +77,9 @@ void Saver::save_cut(const Loop::Snapshot& own, Urgency urgency) {
   const bool has_last_cut = eldest.has_saved();
   if (!make_room(savers, urgency)) return fall_behind(own.moment.step);
 
-  // A verdict that is saved in the middle of a turn cannot be resumed, so a doubt is not enough.
   const bool is_ending =
       urgency == Urgency::last || (urgency == Urgency::now && turn_.loop().position().is_last);
-  const bool ends_mid_turn = is_ending && this == &eldest &&
-                             is_mid_turn(std::span(savers).subspan(1), urgency == Urgency::last);
+  const bool ends_mid_turn = is_ending && this == &eldest && !everywhere(!turn_.is_mid_turn());
   // The cut before must be whole in the archive too.
   if (ends_mid_turn) session_.await(keep_way_back);
   // These may take test steps, and stop in them, so they come before anything has changed.
@@ -112,24 +104,9 @@ void Saver::save_cut(const Loop::Snapshot& own, Urgency urgency) {
                          std::make_shared<Share>(Share{savers[i]->turn_.run(), savers[i]}));
   }
   eldest.offer(snapshots[0], true, std::move(shares));
-  // Nothing has watched the output of a run's early end, so its turn's term may be still to come.
-  if (urgency == Urgency::last && this == &eldest && !turn_.loop().position().is_last) {
-    for (Saver* saver : std::span(savers).subspan(1))
-      saver->owes_save_ = saver->turn_.loop().position().has_bytes;
-  }
   if (urgency == Urgency::due || this == &eldest) return;
   eldest.session_.await(drain);
   if (urgency == Urgency::last && eldest.has_saved()) release_holds();
-}
-
-// A term of an image may leave some ranks' bytes as they were.
-bool Saver::is_mid_turn(std::span<Saver* const> others, bool in_doubt) {
-  bool is_owed = turn_.has_partner_in_a_step();
-  for (const Saver* other : others) {
-    const bool is_unexpected = other->everywhere(!other->turn_.expects_output(in_doubt));
-    is_owed |= !is_unexpected && other->everywhere(!other->turn_.has_got_output());
-  }
-  return !everywhere(!is_owed);
 }
 
 void Saver::mark_aside() {
@@ -234,30 +211,17 @@ void Saver::await_eldest() {
   const auto has_these_ranks = [this](const Turn* run) {
     return run->covers(turn_) && turn_.covers(*run);
   };
-  if (!everywhere(std::ranges::all_of(runs, has_these_ranks))) return;
-  // A step's term of an image may leave some ranks' bytes as they were.
-  for (const Turn* run : runs) {
-    if (run == &turn_) continue;
-    const bool has_none = everywhere(!run->loop().digest_of_output());
-    if (!has_none && everywhere(!run->has_got_output())) return;
-  }
-  end_->clock = turn_.clock();
+  if (everywhere(std::ranges::all_of(runs, has_these_ranks) && !turn_.is_mid_turn()))
+    end_->clock = turn_.clock();
 }
 
 void Saver::make_end_count() {
   Saver* eldest = turn_.saver_of(end_->eldest);
   if (everywhere(!end_->counts && eldest != nullptr && !eldest->reported_ &&
                  turn_.covers(eldest->turn_) && eldest->turn_.covers(turn_))) {
-    const auto is_between_steps = [](const Turn* run) {
-      return run->loop().position().step >= run->step() && run->loop().is_untouched();
-    };
     try {
-      if (everywhere(end_->clock == turn_.clock() &&
-                     std::ranges::all_of(eldest->turn_.group(), is_between_steps))) {
-        eldest->save({eldest->turn_.loop().snapshot().moment, {}}, Urgency::now);
-        // The client may yet add to this step.
-        eldest->owes_save_ = true;
-      }
+      if (everywhere(end_->clock == turn_.clock() && eldest->turn_.is_sealed()))
+        eldest->save_at_seal();
       eldest->session_.await();
       end_->counts = end_->is_committed && eldest->has_saved();
     } catch (const Error& error) {

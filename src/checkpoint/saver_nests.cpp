@@ -1,6 +1,6 @@
 // The part of `Saver` for a run whose loop solves other runs. Those hear the stops, and cannot save
-// it in the middle of its step. So it saves each such step at its end, and waits for that. It
-// also saves the step before the one in which it expects the next.
+// it in the middle of its step, so they may begin only once its last cut is saved. It saves each
+// such step at its end, and those that the program asks for, and waits for that.
 #include <fmt/format.h>
 
 #include "checkpoint/saver.hpp"
@@ -29,20 +29,78 @@ void Saver::share_nest() {
   nest_.awaits_save |= any[0] > 0;
   nest_.looks = nest_.has_had_inner |= any[0] > 0;
   nest_.come_before_step = any[1] > 0;
-  if (any[0] == 0) return;
-  nest_.next_step = 2 * step_ - nest_.last_step.value_or(resumed_.step - 1);
-  nest_.last_step = step_;
+}
+
+// A partner may be the one that saves, or whose archive makes the cut count.
+void Saver::save_next() {
+  if (!started_ || !saves()) return;
+  // From now on, inner runs on fewer ranks may come in every body.
+  nest_.looks = nest_.has_had_inner = true;
+  // A loop on `end_step` may go on past its last step.
+  if (everywhere(turn_.is_sealed() && turn_.why_seal_is_broken().empty())) return save_at_seal();
+  for (Saver* saver : covered_savers()) {
+    if (saver->turn_.covers(turn_)) saver->nest_.is_asked = saver->nest_.awaits_save = true;
+  }
+  owes_save_ = true;
+}
+
+void Saver::after_loop() {
+  if (nest_.is_asked && everywhere(turn_.is_sealed())) save_at_seal();
+}
+
+bool Saver::is_save_awaited() const {
+  const auto awaits = [](const Saver* saver) { return saver->nest_.awaits_save; };
+  return awaits(this) || std::ranges::any_of(turn_.wider_partners(), awaits);
+}
+
+void Saver::save_at_seal() {
+  const auto is_saved = [](const Turn* run) {
+    const Saver* saver = run->saver();
+    return saver == nullptr || (saver->saved_step_ >= run->step() && !saver->owes_save_);
+  };
+  if (everywhere(std::ranges::all_of(turn_.group(), is_saved))) return;
+  session_.comm().refuse_together(turn_.why_seal_is_broken());
+  const double began_s = now_s();
+  save({turn_.loop().snapshot().moment, {}}, Urgency::at_seal);
+  session_.await(drain);
+  note_wait(began_s);
+}
+
+void Saver::before_inner_run(bool covers_group) {
+  // By the word of `save_next`, that step has all its results.
+  if (nest_.asked_step == saved_step_ && kept_.holds_commit()) {
+    kept_.release_commit();
+    session_.await(drain);
+  }
+  if (everywhere(covers_group && turn_.is_sealed())) save_at_seal();
+}
+
+std::string Saver::why_cut_is_unsaved() {
+  if (saved_step_ >= turn_.step_at_last_cut()) return "";
+  std::string_view way =
+      "Call save_next on that run in the body before the one that begins this run";
+  if (!turn_.is_driven()) {
+    way =
+        "Begin this run before the end_step of the step that it belongs to, and call save_next on "
+        "that run just before the end_step of the step before";
+  }
+  if (turn_.is_sealed()) way = "This run lacks some of its ranks, so call save_next on it first";
+  return fmt::format(
+      "this run begins while the run{} is open and has steps that are not saved, which a stop "
+      "would "
+      "lose. {}. If that loop is over, call end_here or finish on it first",
+      options_.folder.empty() ? " before it" : " in " + options_.folder.string(), way);
 }
 
 void Saver::await_outer_step() {
-  if (!nest_.awaits_save || owes_save_) return;
+  if (!nest_.awaits_save || owes_save_ || nest_.is_asked) return;
   nest_.awaits_save = false;
   session_.await(drain);
 }
 
 std::string Saver::settle_outer_runs() {
   std::string failure;
-  for (const Turn* outer : turn_.outer_runs()) {
+  for (const Turn* outer : turn_.enclosing_runs()) {
     if (!turn_.covers(*outer)) continue;
     Saver& saver = *outer->saver();
     // This run then belongs to the outer one's next step, so the last has all its results.

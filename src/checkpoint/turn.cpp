@@ -13,7 +13,7 @@ constexpr std::uint64_t kTorn = 1;
 
 }  // namespace
 
-Turn::Turn() {
+Turn::Turn(std::vector<int> ranks) : ranks_(std::move(ranks)) {
   thread_local const auto thread = std::make_shared<Thread>();
   thread_ = thread;
 }
@@ -51,19 +51,14 @@ bool Turn::needs_last_cut() {
   const auto is_last = [](const Turn* run) { return run->loop_->position().is_last; };
   const auto is_unsaved = [&](const Turn* run) { return is_last(run) && !run->has_met_a_save_; };
   if (std::ranges::any_of(runs, is_unsaved) && !std::ranges::all_of(runs, is_last)) return true;
-  const auto needs_way_back = [&](const Turn* run) { return run->needs_way_back(*runs.front()); };
-  return std::ranges::any_of(runs, needs_way_back) && runs == group() && has_cuts(runs);
-}
-
-// A run that is finished in its last turn may have to go back to the cut before.
-bool Turn::needs_way_back(const Turn& eldest) const {
-  if (this == &eldest) return false;
-  const auto at = loop_->position();
-  const auto eldest_at = eldest.loop_->position();
-  if (eldest_at.has_one_step_left)
-    return (at.has_bytes || !at.is_driven) && eldest.cut_.link_to(run_).mark == 0;
-  // A stop may come in the next run's `begin`, where the eldest cannot be saved.
-  return at.has_one_step_left && at.is_driven && !eldest_at.is_last && at.step > step_at_cut_;
+  // An eldest that is finished in the middle of its last turn may have to go back to the cut
+  // before.
+  const Turn& eldest = *runs.front();
+  const auto has_no_cut = [&](const Turn* run) {
+    return run != &eldest && eldest.cut_.link_to(run->run_).mark == 0;
+  };
+  return eldest.loop_->position().has_one_step_left && std::ranges::any_of(runs, has_no_cut) &&
+         runs == group() && has_cuts(runs);
 }
 
 void Turn::note_save() {
@@ -73,31 +68,35 @@ void Turn::note_save() {
   }
 }
 
-void Turn::note_stepped() {
-  is_in_call_ = false;
-  const auto runs = group();
-  const bool looks = runs.size() > 1 && std::ranges::any_of(runs, [](const Turn* run) {
-                       const auto at = run->loop_->position();
-                       return at.has_one_step_left || (at.is_last && !run->has_met_a_save_);
-                     });
-  for (Turn* run : runs) {
-    run->output_ = {looks ? run->loop_->digest_of_output() : std::nullopt, run_,
-                    looks ? run->output_.comes_after : 0, run != this && run->output_.has_come};
+void Turn::note_cut_passed() {
+  const Role own = role(false);
+  if (!is_live_ || own == Role::wait) return;
+  // No save could have been asked for in a body before the first `end_step`.
+  if (!is_driven() && !std::exchange(has_ended_a_turn_, true)) return;
+  for (Turn* run : own == Role::apart ? std::vector{this} : group())
+    run->step_at_last_cut_ = run->loop_->position().step;
+}
+
+bool Turn::is_sealed() {
+  return is_live_ && loop_->is_sealed() &&
+         std::ranges::none_of(group(), [](auto* run) { return run->loop_->has_open_body(); });
+}
+
+std::string Turn::why_seal_is_broken() {
+  for (const Turn* run : group()) {
+    if (auto why = run->loop_->why_seal_is_broken(); !why.empty()) return why;
   }
+  return "";
 }
 
-bool Turn::has_got_output() const {
-  return output_.digest && output_.digest != loop_->digest_of_output();
-}
-
-bool Turn::expects_output(bool in_doubt) const {
-  // Not every turn need add to an image.
-  const bool may_come = in_doubt && output_.comes_after == 0 && loop_->position().has_bytes;
-  return !has_ended_ && output_.digest && (may_come || output_.comes_after == output_.stepped);
+std::int64_t Turn::step_at_last_cut() {
+  const auto at = loop_->position();
+  return is_sealed() && !at.is_first ? at.step : step_at_last_cut_;
 }
 
 void Turn::note_going_back() {
   digest_at_last_cut_.reset();
+  step_at_last_cut_ = 0;
   has_met_a_save_ = false;
   for (Link& link : cut_.links) {
     const Turn* other = find(link.run);
@@ -205,11 +204,16 @@ auto Turn::first_steps_of_partners() -> FirstStep {
   return all;
 }
 
-bool Turn::has_partner_in_a_step() {
-  return std::ranges::any_of(group(), [this](Turn* run) {
+// Without a cut to go back to, a partner that has yet to step is taken at the word of `end_here`.
+bool Turn::is_mid_turn() {
+  const auto runs = group();
+  const Turn& first = *order_of(runs).front();
+  return std::ranges::any_of(runs, [&](Turn* run) {
     const auto at = run->loop_->position();
-    return run != this && !at.is_driven && !at.is_last && run->last_call_ > 0 &&
-           !run->is_resting() && !run->loop_->is_untouched();
+    if (run == this || at.is_last || run->is_resting()) return false;
+    const bool has_way_back = this != runs.front() || cut_.link_to(run->run_).mark != 0;
+    return (has_way_back && run->last_call_ < first.last_step_call_) ||
+           (!at.is_driven && run->last_call_ > 0 && !run->loop_->is_untouched());
   });
 }
 
@@ -266,10 +270,6 @@ void Turn::note_call() {
   longest_wait_ = std::max(longest_wait_, std::exchange(wait_, 0));
   bool follows_another = false;
   for (Turn* other : group()) {
-    if (other->has_got_output()) {
-      other->output_.comes_after = other->output_.stepped;
-      other->output_.has_come = true;
-    }
     if (other == this) continue;
     ++other->wait_;
     if (other->last_call_ <= previous) continue;
@@ -301,6 +301,8 @@ bool Turn::is_interrupted() {
 void Turn::note_step(std::int64_t step) {
   if (!is_live_) return;
   if (const auto runs = group(); runs.size() > 1) require_one_cut(runs);
+  require_no_lone_finished_run();
+  last_step_call_ = last_call_;
   goal_ = step;
   has_ended_ = false;
 }
@@ -337,6 +339,13 @@ Turn::Role Turn::role(bool is_forced) {
   return covers(eldest) ? Role::cut : Role::aside;
 }
 
+Turn::Role Turn::role_at_seal() {
+  const auto runs = group();
+  if (runs.size() == 1) return Role::alone;
+  if (!has_cuts(runs)) return Role::apart;
+  return covers(*runs.front()) ? Role::cut : Role::aside;
+}
+
 std::vector<Saver*> Turn::wider_partners() const {
   std::vector<Saver*> savers;
   for (const Turn* other : thread_->runs) {
@@ -351,7 +360,7 @@ std::vector<Saver*> Turn::wider_partners() const {
 bool Turn::leaves_stop_to_another(bool partners_only) const {
   return std::ranges::any_of(thread_->runs, [&](const Turn* other) {
     return (partners_only ? is_partner(*other) : other->is_live_) && other->saver_ != nullptr &&
-           !other->is_resting() && other->covers(*this) && !covers(*other);
+           !other->is_resting() && other->covers(*this) && !(has_begun_ && covers(*other));
   });
 }
 
@@ -379,13 +388,19 @@ std::vector<Loop*> Turn::other_open_runs() const {
   return loops;
 }
 
-std::vector<Turn*> Turn::outer_runs() const {
+std::vector<Turn*> Turn::enclosing_runs() const {
   std::vector<Turn*> outer;
   for (Turn* other : thread_->runs) {
-    if (other->is_live_ && other->saver_ != nullptr && !other->has_ended_ && !is_partner(*other) &&
-        std::max(other->began_, other->last_call_) < began_)
+    if (other->is_live_ && other->saver_ != nullptr && !is_partner(*other) &&
+        (began_ == 0 || std::max(other->began_, other->last_call_) < began_))
       outer.push_back(other);
   }
+  return outer;
+}
+
+std::vector<Turn*> Turn::outer_runs() const {
+  auto outer = enclosing_runs();
+  std::erase_if(outer, [](const Turn* run) { return run->has_ended_; });
   return outer;
 }
 
@@ -445,7 +460,6 @@ void Turn::mark_cut(std::uint64_t mark, bool is_forced, bool is_last) {
   for (Turn* run : runs) {
     if (!is_forced) run->note_cut();
     run->was_cut_mid_turn_ = false;
-    run->step_at_cut_ = run->goal_;
     run->cut_.next = is_forced ? 0 : next->run_;
     run->cut_.longest_wait = !is_forced && order.size() == runs.size() ? longest_wait : 0;
     if (run == &eldest) continue;

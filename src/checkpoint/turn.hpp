@@ -31,8 +31,7 @@ class Turn {
 
   struct Beginning {
     Loop* loop = nullptr;
-    Saver* saver = nullptr;    ///< Null if it saves no checkpoints.
-    std::vector<int> ranks{};  ///< In the world, sorted.
+    Saver* saver = nullptr;  ///< Null if it saves no checkpoints.
     std::uint64_t run = 0;
     std::int64_t step = 0;
     Cut cut{};
@@ -48,7 +47,8 @@ class Turn {
     bool went_on = false;
   };
 
-  Turn();
+  /// The run's `ranks` are those of the world, sorted.
+  explicit Turn(std::vector<int> ranks);
   Turn(const Turn&) = delete;
   Turn& operator=(const Turn&) = delete;
   ~Turn();
@@ -78,7 +78,7 @@ class Turn {
   /// That call takes or has taken a step, the one that leads to `step`.
   void note_step(std::int64_t step);
   /// That call returns to the client.
-  void note_stepped();
+  void note_stepped() { is_in_call_ = false; }
   /// That call has found the pass at its end.
   void note_end() {
     has_ended_ = true;
@@ -110,7 +110,9 @@ class Turn {
   [[nodiscard]] std::vector<Loop*> alternating();
   /// The runs that have begun and not ended, if they are no partners and this run can call them.
   [[nodiscard]] std::vector<Loop*> other_open_runs() const;
-  /// The open runs that save, and have not been called since this one began.
+  /// The open runs that save, and have not been called since this one began, if it has.
+  [[nodiscard]] std::vector<Turn*> enclosing_runs() const;
+  /// Those of them whose loops have not ended.
   [[nodiscard]] std::vector<Turn*> outer_runs() const;
   /// Whether it has been stepped in this start.
   [[nodiscard]] bool has_stepped() const { return last_call_ > 0; }
@@ -126,16 +128,14 @@ class Turn {
   /// may also be due before a run's last step.
   [[nodiscard]] bool needs_last_cut();
   void note_save();
-  /// Whether the run's `Bytes` or results have changed since the group's last step, which shows
-  /// that the client has added that turn's output.
-  [[nodiscard]] bool has_got_output() const;
-  /// Whether they changed at this point of the turn before, or if `in_doubt`, are `Bytes` that it
-  /// left alone.
-  [[nodiscard]] bool expects_output(bool in_doubt) const;
-  /// Whether they changed between two calls of the turn before, and whether they have since this
-  /// run's last step.
-  [[nodiscard]] bool had_output() const { return !has_ended_ && output_.comes_after != 0; }
-  [[nodiscard]] bool has_output_of_step() const { return has_got_output() || output_.has_come; }
+  /// The present call has had its chance to save.
+  void note_cut_passed();
+  /// This run's step at the group's last cut, or 0 if that cut needs no save.
+  [[nodiscard]] std::int64_t step_at_last_cut();
+  /// Whether the group stands at a cut, where its memory may not change.
+  [[nodiscard]] bool is_sealed();
+  /// A refusal if it has on this rank, or nothing.
+  [[nodiscard]] std::string why_seal_is_broken();
   /// Whether any run of the thread has begun and not ended.
   [[nodiscard]] bool is_any_live() const {
     return std::ranges::any_of(thread_->runs, &Turn::is_live_);
@@ -147,13 +147,16 @@ class Turn {
   /// Whether the steps since the group's last cut have shown that it was not at the top of the
   /// loop.
   [[nodiscard]] bool was_cut_mid_turn() const { return was_cut_mid_turn_; }
-  /// Whether a loop on `end_step` of the group has changed this rank's arrays since that call.
-  [[nodiscard]] bool has_partner_in_a_step();
+  /// Whether a partner has yet to take or to end its step of this turn. It only chooses when to
+  /// save.
+  [[nodiscard]] bool is_mid_turn();
   [[nodiscard]] FirstStep first_steps_of_partners();
   /// They were all taken before this run's `step`, which therefore is not the top of the loop.
   void note_call_within_a_step() { comes_within_a_step_ = true; }
   /// `is_forced` if the save cannot wait.
   [[nodiscard]] Role role(bool is_forced);
+  /// The same for a sealed group, which can be saved where it stands.
+  [[nodiscard]] Role role_at_seal();
   /// The partners that have all this run's ranks and are not at their end.
   [[nodiscard]] std::vector<Saver*> wider_partners() const;
   /// Whether a stop would leave ranks of another run behind. That one hears of it too.
@@ -188,14 +191,6 @@ class Turn {
     std::int64_t failure = 0;  ///< When a run last failed, unless one has begun since.
   };
 
-  /// Of the run's `Bytes` and results. It is watched only in the last two turns of some run.
-  struct Output {
-    std::optional<std::uint64_t> digest;  ///< As the group's last step left them.
-    std::uint64_t stepped = 0;            ///< The run that took that step.
-    std::uint64_t comes_after = 0;        ///< The run after whose step they last changed.
-    bool has_come = false;                ///< Since this run's last step.
-  };
-
   std::vector<Turn*> connected(const std::function<bool(const Turn&, const Turn&)>& are_tied);
   [[nodiscard]] bool is_partner(const Turn& other) const;
   [[nodiscard]] bool alternates_with(const Turn& other) const;
@@ -214,12 +209,14 @@ class Turn {
   [[nodiscard]] const Turn* find(std::uint64_t run) const;
   void require_one_cut(const std::vector<Turn*>& group) const;
   void require_own_partner(const Turn& other) const;
-  /// Whether it was at its last step when it resumed.
+  void require_no_lone_finished_run() const;
+  /// Whether they were saved together, or each with the same third run.
+  [[nodiscard]] bool was_saved_with(const Turn& other) const;
+  /// Whether it was at its last step, or had ended for good, when it resumed.
   [[nodiscard]] bool resumed_finished() const;
   /// Whether this run has finished in turn with another that had the folder which `other` has now.
   [[nodiscard]] bool had_partner_in_place_of(const Turn& other) const;
   void note_folder_of(const Turn& partner);
-  [[nodiscard]] bool needs_way_back(const Turn& eldest) const;
   void watch_first_steps();
   void note_cut();
   [[nodiscard]] bool stands_as_cut() const;
@@ -241,10 +238,10 @@ class Turn {
   std::vector<const Turn*> alternates_;
   /// Of its `Bytes`, if a cut has its last step.
   std::optional<std::uint64_t> digest_at_last_cut_;
-  Output output_;
+  std::vector<std::uint64_t> met_;  ///< Has its partners that this start has opened beside it.
   FirstStep first_step_;
   std::int64_t resumed_step_ = 0;
-  std::int64_t step_at_cut_ = 0;
+  std::int64_t step_at_last_cut_ = 0;
   std::int64_t goal_ = 0;  ///< The step that the last call leads to.
 
   // At the last call, since a whole loop may run in a handler.
@@ -255,6 +252,7 @@ class Turn {
   std::int64_t began_ = 0;
   std::int64_t first_call_ = 0;
   std::int64_t last_call_ = 0;
+  std::int64_t last_step_call_ = 0;  ///< The last that took or ended a step.
 
   // In calls. A streak is of this run's with no partner's between, and a wait is the reverse.
   std::int64_t streak_ = 0;
@@ -265,10 +263,12 @@ class Turn {
 
   bool began_at_first_step_ = false;  ///< As of its first call.
   bool is_old_ = false;
+  bool has_begun_ = false;
   bool is_live_ = false;
   bool is_in_call_ = false;  ///< Of `step` or `end_step`.
   bool comes_within_a_step_ = false;
   bool has_ended_ = false;
+  bool has_ended_a_turn_ = false;  ///< By `end_step`, in this start.
   bool has_met_a_save_ = false;  ///< The group has saved since this run's last step.
   bool has_lost_partner_ = false;
   bool has_cut_ = false;      ///< Its last `end_step` was taken for the end of a turn.

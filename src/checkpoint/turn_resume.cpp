@@ -28,11 +28,11 @@ std::uint64_t digest_of_way(const std::filesystem::path& from, const std::filesy
 void Turn::begin(Beginning beginning) {
   loop_ = beginning.loop;
   saver_ = beginning.saver;
-  ranks_ = std::move(beginning.ranks);
+  has_begun_ = true;
   run_ = beginning.run;
   folder_ = std::move(beginning.folder);
   cut_ = resumed_cut_ = std::move(beginning.cut);
-  goal_ = resumed_step_ = step_at_cut_ = beginning.step;
+  goal_ = resumed_step_ = beginning.step;
   longest_wait_ = cut_.longest_wait;
   if (loop_ == nullptr) return;
   is_live_ = true;
@@ -46,6 +46,10 @@ void Turn::begin(Beginning beginning) {
     if (!is_partner(*other) || cut_.longest_wait == 0 || ahead <= cut_.longest_wait) continue;
     refuse(fmt::format(
         "one has taken {} more steps before this one began. Go by steps_done, or start", ahead));
+  }
+  for (Turn* other : thread_->runs) {
+    met_.push_back(other->run_);
+    if (other->cut_.link_to(run_).has_alternated) other->met_.push_back(run_);
   }
   thread_->runs.push_back(this);
 }
@@ -70,7 +74,37 @@ void Turn::require_one_pass() {
   }
 }
 
-bool Turn::resumed_finished() const { return goal_ == resumed_step_ && loop_->position().is_last; }
+bool Turn::resumed_finished() const {
+  const auto at = loop_->position();
+  return goal_ == resumed_step_ && (at.is_last || at.has_ended_here);
+}
+
+bool Turn::was_saved_with(const Turn& other) const {
+  return std::ranges::any_of(resumed_cut_.links, [&](const Link& link) {
+    return link.run == other.run_ ||
+           std::ranges::count(other.resumed_cut_.links, link.run, &Link::run) > 0;
+  });
+}
+
+// A loop that goes by `steps_done` never calls the finished run, so only this step shows the loop.
+void Turn::require_no_lone_finished_run() const {
+  for (const Turn* other : thread_->runs) {
+    const auto is_missing = [other](const Link& link) {
+      return link.has_alternated && std::ranges::count(other->met_, link.run) == 0;
+    };
+    if (other == this || !other->is_live_ || !other->resumed_finished() ||
+        std::ranges::none_of(other->resumed_cut_.links, is_missing) || other->was_saved_with(*this))
+      continue;
+    throw Error(
+        Exit::bad_input,
+        fmt::format(
+            "the run{} is at its end, and is open without a run that it took turns with. So "
+            "no other run may step, since the loop could add to its results again. If this "
+            "run stands in for that partner with another store, give all of them new "
+            "folders. If not, call finish on the ended run first",
+            other->folder_.empty() ? "" : " in " + other->folder_.parent_path().string()));
+  }
+}
 
 bool Turn::had_partner_in_place_of(const Turn& other) const {
   return resumed_finished() && std::ranges::count(cut_.links, other.run_, &Link::run) == 0 &&

@@ -143,6 +143,7 @@ void Run::Impl::end_here(Ending ending) {
   if (body_.is_in_step()) return;
   close_bodies();
   checkpointer_.turn().note_end();
+  checkpointer_.after_loop();
 }
 
 bool Run::Impl::has_results() {

@@ -176,18 +176,6 @@ auto Run::Impl::partners() -> std::vector<Impl*> {
   return runs;
 }
 
-bool Run::Impl::partner_awaits_output() {
-  bool awaits = false;
-  for (Impl* partner : partners()) {
-    if (!partner->stores_ || partner->steps_done() < partner->last_step_) continue;
-    const checkpoint::Turn& turn = partner->checkpointer_.turn();
-    // A term of an image may leave some ranks' bytes as they were.
-    const bool had = partner->comm_.all_reduce(turn.had_output() ? 1 : 0, MPI_MAX) > 0;
-    awaits |= had && partner->comm_.all_reduce(turn.has_output_of_step() ? 1 : 0, MPI_MAX) == 0;
-  }
-  return comm_.all_reduce(awaits ? 1 : 0, MPI_MAX) > 0;
-}
-
 bool Run::Impl::has_wider_partner() {
   const bool has = driver_ == run::Driver::sbx && checkpointer_.turn().has_wider_partner();
   return comm_.all_reduce(has ? 1 : 0, MPI_MAX) > 0;
@@ -230,16 +218,6 @@ void Run::Impl::start_over(const Objection& objection) {
 void Run::Impl::follow_back() {
   go_back(std::exchange(objection_, {}).value_or(Objection{kPartnerObjects, 1}));
   checkpointer_.turn().note_second_pass(false);
-}
-
-// Their results may be this run's input, so a restart must hand back their very bits.
-void Run::Impl::save_audited_runs() {
-  for (Loop* loop : checkpointer_.turn().other_open_runs()) {
-    Impl& other = *static_cast<Impl*>(loop);
-    if (!other.is_result_ || std::exchange(other.result_is_saved_, true)) continue;
-    other.watched([&] { other.checkpointer_.save_now(other.moment_of(other.accounts_.exact())); });
-    if (!other.checkpointer_.has_saved()) run::Whereabouts::note_unsaved_result();
-  }
 }
 
 bool Run::Impl::follows_new_noise() {

@@ -15,14 +15,13 @@ constexpr std::int64_t kSteps = 100;
 /// A run that has resumed with no links. Step 0 stands for no checkpoint.
 struct Resumed : Loop {
   Resumed(std::uint64_t run, std::int64_t step, bool is_old) : steps_done(step) {
-    turn.begin({.loop = this, .ranks = {0}, .run = run << 32, .step = step});
+    turn.begin({.loop = this, .run = run << 32, .step = step});
     if (is_old && step > 0) turn.note_old_checkpoint();
   }
   [[nodiscard]] Position position() const override {
     return {steps_done, steps_done == 0, steps_done == kSteps, true};
   }
   [[nodiscard]] std::uint64_t digest_of_bytes() const override { return 0; }
-  std::optional<std::uint64_t> digest_of_output() override { return {}; }
   bool is_untouched() override { return true; }
   std::uint64_t digest_of_arrays() override { return 0; }
   Snapshot snapshot() override { return {}; }
@@ -33,7 +32,7 @@ struct Resumed : Loop {
   }
 
   std::int64_t steps_done;
-  Turn turn;
+  Turn turn{{0}};
 };
 
 auto one_turn(std::int64_t first_step, std::int64_t second_step, bool are_old) {

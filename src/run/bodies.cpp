@@ -139,11 +139,22 @@ void Run::Impl::end_here(Ending ending) {
   const bool is_news = ending == Ending::for_good && !body_.has_ended_for_good(last_step_);
   if (is_news && steps_done() != last_step_) checkpointer_.note_change();
   body_.end(ending, last_step_);
+  if (ending == Ending::for_good && steps_done() < last_step_) {
+    for (Impl* run : group()) run->body_.note_partners_end();
+  }
   // From `after_step`. The body goes on until the next call of `step`, which returns false.
   if (body_.is_in_step()) return;
   close_bodies();
   checkpointer_.turn().note_end();
   checkpointer_.after_loop();
+}
+
+// This may be the run whose `step` the loop asks, and the next start would add a term again.
+void Run::Impl::end_with_partner() {
+  const bool ends = body_.ends_with_partner() && steps_done() < last_step_;
+  if (comm_.all_reduce(ends ? 1 : 0, MPI_MAX) == 0) return;
+  body_.end(Ending::for_good, last_step_);
+  checkpointer_.note_change();
 }
 
 bool Run::Impl::has_results() {

@@ -45,6 +45,7 @@ class Body {
   void begin_step() {
     phase_ = Phase::in_step;
     end_.reset();
+    partner_has_ended_ = false;
   }
   void open() { phase_ = Phase::open; }
   void close() { phase_ = Phase::closed; }
@@ -55,6 +56,10 @@ class Body {
   void end(Ending ending, std::int64_t last_step) {
     if (!has_ended_for_good(last_step)) end_ = EarlyEnd{ending == Ending::for_good, last_step};
   }
+  /// A partner has ended for good, short of its last step.
+  void note_partners_end() { partner_has_ended_ = true; }
+  /// Whether that has ended this run's loop too, if it is finished now.
+  [[nodiscard]] bool ends_with_partner() const { return partner_has_ended_ && !end_; }
   [[nodiscard]] bool has_ended(std::int64_t last_step) const {
     return end_ && last_step <= end_->last_step;
   }
@@ -69,6 +74,7 @@ class Body {
   Cut cut_ = Cut::unknown;
   std::uint64_t open_arrays_ = 0;
   std::optional<EarlyEnd> end_;
+  bool partner_has_ended_ = false;
 };
 
 }  // namespace sbx::run

@@ -36,6 +36,7 @@ double three_for_one(Job& job) {
   while (job.step(a)) {
     for (int i = 0; i < 3 && job.step(b); ++i) a.image += a.u[0] * b.u[0];
   }
+  a.run.end_here();
   job.drain({&b, &a});
   return a.image;
 }
@@ -46,13 +47,17 @@ double three_runs(Job& job) {
   Counter& c = job.make("c", 6).begin();
   while (a.run.steps_done() < kSteps - 20 && job.step(a) && step_both(job, b, c))
     c.image += a.u[0] * b.u[0] * c.u[0];
+  a.run.end_here();
   a.drain();
   return correlate(job, b, c);
 }
 
 double begun_later(Job& job) {
   Counter& a = job.make("a", 4).begin();
-  while (a.run.steps_done() < 10) job.step(a);
+  while (a.run.steps_done() < 10) {
+    job.step(a);
+    if (a.run.steps_done() == 9) a.run.save_next();
+  }
   return correlate(job, a, job.make("b", 3, kSteps - 10).begin());
 }
 
@@ -63,6 +68,7 @@ double begun_in_the_loop(Job& job) {
     return *(b = b != nullptr ? b : &job.make("b", 3).begin());
   };
   while (job.step(a)) {
+    if (a.run.steps_done() == 11) a.run.save_next();
     if (a.run.steps_done() >= 12 && job.step(partner())) b->image += a.u[0] * b->u[0];
   }
   job.drain({&a, &partner()});
@@ -90,6 +96,7 @@ double own_loops(Job& job) {
     b.run.end_step();
     job.pass();
   }
+  a.run.end_here();
   a.run.finish();
   job.pass();
   b.run.finish();
@@ -108,6 +115,7 @@ double one_after_another(Job& job) {
 double nested(Job& job) {
   Counter& outer = job.make("a", 3).begin();
   while (job.step(outer)) {
+    if (outer.run.steps_done() == 19) outer.run.save_next();
     if (outer.run.steps_done() != 20) continue;
     Counter& inner = job.make("b", 5).begin();
     while (job.step(inner)) inner.image += inner.u[0];
@@ -226,6 +234,7 @@ double own_loops_begun_later(Job& job) {
   auto step = a.run.restore();
   for (; step < 10; ++step) {
     a.add(1);
+    if (step == 9) a.run.save_next();
     a.run.end_step();
     job.pass();
   }
@@ -238,6 +247,7 @@ double own_loops_begun_later(Job& job) {
     a.image += a.u[0] * b.u[0];
     b.run.end_step();
   }
+  a.run.end_here();
   a.run.finish();
   job.pass();
   b.run.finish();
@@ -287,6 +297,7 @@ TEST(InTurn, ASecondPassThatOneBeganAloneTakesTheOtherBack) {
     a.advance_to(10);
     while (a.run.step() && b.run.step())
       b.image += static_cast<double>(a.run.steps_done()) * b.u[0];
+    a.run.end_here();
     a.run.finish();
     b.drain();
     EXPECT_EQ(b.first, 0);
@@ -367,8 +378,10 @@ TEST(InTurn, AFinishedRunIsTakenAgainWithItsPartner) {
                   {.last_step = kSteps});
     const auto first = a.run.steps_done();
     while (job.step(a) && b.run.step()) a.image += a.u[0] * static_cast<double>(b.run.steps_done());
+    a.run.end_here();
     job.drain({&a});
     b.advance_to(kSteps);
+    b.run.end_here();
     b.run.finish();
     return std::pair(first, a.image);
   };

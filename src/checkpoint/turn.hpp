@@ -209,6 +209,7 @@ class Turn {
   [[nodiscard]] const Turn* find(std::uint64_t run) const;
   void require_one_cut(const std::vector<Turn*>& group) const;
   void require_own_partner(const Turn& other) const;
+  void note_meeting(const Turn& other);
   void require_no_lone_finished_run() const;
   /// Whether they were saved together, or each with the same third run.
   [[nodiscard]] bool was_saved_with(const Turn& other) const;
@@ -238,7 +239,8 @@ class Turn {
   std::vector<const Turn*> alternates_;
   /// Of its `Bytes`, if a cut has its last step.
   std::optional<std::uint64_t> digest_at_last_cut_;
-  std::vector<std::uint64_t> met_;  ///< Has its partners that this start has opened beside it.
+  /// Those that it was saved with, and that this start has not opened beside it.
+  std::vector<std::uint64_t> absent_partners_;
   FirstStep first_step_;
   std::int64_t resumed_step_ = 0;
   std::int64_t step_at_last_cut_ = 0;

@@ -47,9 +47,12 @@ void Turn::begin(Beginning beginning) {
     refuse(fmt::format(
         "one has taken {} more steps before this one began. Go by steps_done, or start", ahead));
   }
+  for (const Link& link : cut_.links) {
+    if (link.has_alternated) absent_partners_.push_back(link.run);
+  }
   for (Turn* other : thread_->runs) {
-    met_.push_back(other->run_);
-    if (other->cut_.link_to(run_).has_alternated) other->met_.push_back(run_);
+    note_meeting(*other);
+    other->note_meeting(*this);
   }
   thread_->runs.push_back(this);
 }
@@ -86,14 +89,18 @@ bool Turn::was_saved_with(const Turn& other) const {
   });
 }
 
+void Turn::note_meeting(const Turn& other) {
+  if (!resumed_cut_.link_to(other.run_).has_alternated) return;
+  // Beside a partner on some of the ranks there may be others, which this rank never sees.
+  if (!other.covers(*this)) return absent_partners_.clear();
+  std::erase(absent_partners_, other.run_);
+}
+
 // A loop that goes by `steps_done` never calls the finished run, so only this step shows the loop.
 void Turn::require_no_lone_finished_run() const {
   for (const Turn* other : thread_->runs) {
-    const auto is_missing = [other](const Link& link) {
-      return link.has_alternated && std::ranges::count(other->met_, link.run) == 0;
-    };
-    if (other == this || !other->is_live_ || !other->resumed_finished() ||
-        std::ranges::none_of(other->resumed_cut_.links, is_missing) || other->was_saved_with(*this))
+    if (other == this || !other->is_live_ || other->absent_partners_.empty() ||
+        !other->resumed_finished() || other->was_saved_with(*this))
       continue;
     throw Error(
         Exit::bad_input,

@@ -129,9 +129,9 @@ void Run::Impl::close_bodies() {
 
 void Run::Impl::end_here(Ending ending) {
   run::refuse_in_test_step("end_here");
-  if (ended_ || (protects_ && !restored_)) {
-    throw Error(Exit::bad_input, "end_here must come after begin or restore, and before finish");
-  }
+  if (ended_) return;  // As a second `finish` does.
+  if (protects_ && !restored_)
+    throw Error(Exit::bad_input, "end_here must come after begin or restore");
   require_no_exception();
   const int own = static_cast<int>(ending);
   if (comm_.all_reduce(own, MPI_MIN) != comm_.all_reduce(own, MPI_MAX))

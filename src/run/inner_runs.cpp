@@ -20,7 +20,7 @@ void Run::Impl::save_audited_runs() {
     Impl& other = *static_cast<Impl*>(loop);
     if (!other.is_result_ || std::exchange(other.result_is_saved_, true)) continue;
     other.watched([&] {
-      other.comm_.refuse_together(other.why_group_has_changed());
+      other.comm_.refuse_together(other.checkpointer_.turn().why_seal_is_broken());
       other.checkpointer_.save_now(other.moment_of(other.accounts_.exact()));
     });
     if (!other.checkpointer_.has_saved()) run::Whereabouts::note_unsaved_result();

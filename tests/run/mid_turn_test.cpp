@@ -14,37 +14,55 @@ TEST(TurnEnds, AnEldestThatIsFinishedLosesNoTermThatTheTurnBeforeLacked) {
     Counter& b = job.make("b", 1000, kLong).begin();
     while (b.run.step()) {
       if (a.run.steps_done() < kShort) a.run.step();
-      if (a.run.steps_done() == kShort) a.run.finish();
-      job.pass();
       if (b.run.steps_done() % 2 == 0) b.image += a.u[0] * b.u[0];
+      if (a.run.steps_done() == kShort) a.end();
+      job.pass();
     }
     b.run.finish();
     return b.image;
   };
-  expect_the_same_after_drops(program, {kShort + 1});
+  expect_the_same_after_drops(program, {kShort, kShort + 1});
+}
+
+TEST(TurnEnds, AnEldestThatEndsEarlyHasItsLastTermSaved) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 1000, kLong).begin();
+    Counter& b = job.make("b", 1000, kLong).begin();
+    for (; b.run.step(); job.pass()) {
+      if (a.run.steps_done() < kShort) a.run.step();
+      b.image += a.u[0] * b.u[0];
+      if (a.run.steps_done() == kShort) a.end();
+    }
+    b.run.finish();
+    return b.image;
+  };
+  expect_the_same_after_drops(program, {kShort, kShort + 1, kShort + 3});
+}
+
+// Its partner is one step behind there, so the cut waits for that one's next call.
+TEST(TurnEnds, AnEldestThatEndsBeforeItsPartnersStepGoesBackWithIt) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 1000, kShort).begin();
+    Counter& b = job.make("b", 1000, kLong).begin();
+    while (b.run.steps_done() < kLong) {
+      if (a.run.steps_done() < kShort) a.run.step();
+      if (a.run.steps_done() == kShort) a.end();
+      job.pass();
+      b.run.step();
+      b.image += a.u[0] * b.u[0];
+    }
+    b.end();
+    return b.image;
+  };
+  expect_the_same_after_drops(program, {kShort + 2});
   const Folder folder;
   drop(program, folder, kShort);
   EXPECT_THROW(resumed(program, folder)(), Error);  // It takes both back.
   EXPECT_EQ(resumed(program, folder)(), resumed(program, Folder())());
 }
 
-TEST(TurnEnds, AnEldestThatEndsEarlyHasItsLastTermSavedWithTheNextStep) {
-  const Program program = [](Job& job) {
-    Counter& a = job.make("a", 1000, kLong).begin();
-    Counter& b = job.make("b", 1000, kLong).begin();
-    for (; b.run.step(); job.pass()) {
-      if (a.run.steps_done() < kShort) a.run.step();
-      if (a.run.steps_done() == kShort) a.run.finish();
-      b.image += a.u[0] * b.u[0];
-    }
-    b.run.finish();
-    return b.image;
-  };
-  expect_the_same_after_drops(program, {kShort + 3});
-}
-
 // It is lossy, so its verdict saves too.
-TEST(TurnEnds, AnEldestThatStepsFirstIsNotCutInItsFinish) {
+TEST(TurnEnds, AnEldestThatStepsFirstIsCutInItsFinish) {
   const auto start = [](const Folder& folder, std::int64_t last, bool finishes) {
     Job job{folder.path};
     Oscillators a(
@@ -57,9 +75,12 @@ TEST(TurnEnds, AnEldestThatStepsFirstIsNotCutInItsFinish) {
     while (b.run.steps_done() < kLong) {
       if (a.run.steps_done() < kShort) a.run.step();
       b.run.step();
-      if (b.run.steps_done() == kShort) finishes ? a.run.finish() : void(a.run.audit());
-      if (b.run.steps_done() == last) break;
       b.image += 1;
+      if (b.run.steps_done() == kShort) {
+        a.run.end_here();
+        finishes ? a.run.finish() : void(a.run.audit());
+      }
+      if (b.run.steps_done() == last) break;
     }
     return b.image;
   };
@@ -67,18 +88,13 @@ TEST(TurnEnds, AnEldestThatStepsFirstIsNotCutInItsFinish) {
     for (const std::int64_t last : {kShort, kShort + 3}) {
       const Folder folder;
       start(folder, last, finishes);
-      try {
-        EXPECT_EQ(start(folder, -1, true), kLong);
-      } catch (const Error& error) {
-        EXPECT_EQ(error.exit(), Exit::halted);  // It takes both back.
-        EXPECT_EQ(start(folder, -1, true), kLong);
-      }
+      EXPECT_EQ(start(folder, -1, true), kLong);
     }
   }
 }
 
 // The eldest does not report its losses, so its verdict takes test steps, and would save it.
-TEST(TurnEnds, AFinishBeforeTheLastTermLeavesThePartnersVerdictForLater) {
+TEST(TurnEnds, AFinishThatGivesThePartnersVerdictLosesNoTerm) {
   for (const int runs : {2, 3}) {
     const Folder folder;
     for (const bool is_dropped : {true, false}) {
@@ -92,11 +108,12 @@ TEST(TurnEnds, AFinishBeforeTheLastTermLeavesThePartnersVerdictForLater) {
       });
       Counter& b = job.make("b", 1000, kShort).begin();
       Counter* c = runs == 3 ? &job.make("c", 1000, kShort).begin() : nullptr;
-      for (; a.run.steps_done() < kShort; log.emplace_back()) {
+      while (a.run.steps_done() < kShort) {
         a.run.step();
         b.run.step();
-        if (b.run.steps_done() == kShort) b.run.finish();
         if (c != nullptr) c->run.step();
+        log.emplace_back();
+        if (b.run.steps_done() == kShort) b.end();
       }
       if (is_dropped) continue;
       a.run.finish();
@@ -112,9 +129,9 @@ TEST(TurnEnds, AYoungerRunThatEndsWithTheEldestLosesNoTerm) {
     while (a.run.steps_done() < kShort) {
       a.run.step();
       b.run.step();
-      if (b.run.steps_done() == kShort) b.run.finish();
-      job.pass();
       if (a.run.steps_done() % 2 == 0) a.image += a.u[0] * b.u[0];
+      if (b.run.steps_done() == kShort) b.end();
+      job.pass();
     }
     a.run.finish();
     return a.image;
@@ -134,7 +151,7 @@ TEST(TurnEnds, AStepWithinAPartnersStepIsNotTheTopOfTheLoop) {
       a.image += a.u[0] * b.u[0];
       a.run.end_step();
     }
-    for (Counter* counter : {&a, &b}) counter->run.finish();
+    for (Counter* counter : {&a, &b}) counter->end();
     return a.image;
   };
   expect_the_same_after_drops(program, {9, 18});
@@ -157,7 +174,7 @@ TEST(TurnEnds, WorkOnArraysAfterEndStepLeavesTheCutAtTheTop) {
       b.run.end_step();
       b.u[1] += a.u[0] * b.u[0];
     }
-    for (Counter* counter : {&a, &b}) counter->run.finish();
+    for (Counter* counter : {&a, &b}) counter->end();
     return b.u[1];
   };
   expect_the_same_after_drops(program, {9, 18});
@@ -184,27 +201,34 @@ TEST(TurnEnds, AStepThatWasSavedInPartIsNotTakenAgain) {
     EXPECT_EQ(exit_of(resumed(program, folder)), Exit::bad_input);
 }
 
-// The halo is filled after each restore, and another array gets a term after each `end_step`.
-TEST(TurnEnds, WorkOnAnotherArrayAfterTheRestoreIsNoSuchStep) {
-  const Program program = [](Job& job) {
-    double sum = 0;
-    Counter& a = job.make("a", 5, kShort).begin();
-    Counter& b = job.make("b", 5, kShort);
-    b.run.protect(Field<double>{.name = "sum",
-                                .values = std::span(&sum, 1),
-                                .grid = {3, 1, 1},
-                                .box = {{world_rank(), 0, 0}, {1, 1, 1}}});
-    const auto first = b.run.restore();
-    b.u[1] = b.u[0];
-    for (auto n = first; n < kShort; ++n, job.pass()) {
-      a.run.step();
-      b.u[1] = b.u[0]++;
-      b.run.end_step();
-      sum += a.u[0] * b.u[1];
-    }
-    return sum;
-  };
-  expect_the_same_after_drops(program, {18});
+/// The halo is filled once in each start, and another array gets a term after each `end_step`.
+template <bool kAfterFirstStep>
+double fills_a_halo(Job& job) {
+  double sum = 0;
+  Counter& a = job.make("a", 5, kShort).begin();
+  Counter& b = job.make("b", 5, kShort);
+  b.run.protect(Field<double>{.name = "sum",
+                              .values = std::span(&sum, 1),
+                              .grid = {3, 1, 1},
+                              .box = {{world_rank(), 0, 0}, {1, 1, 1}}});
+  const auto first = b.run.restore();
+  if (!kAfterFirstStep) b.u[1] = b.u[0];
+  for (auto n = first; n < kShort; ++n, job.pass()) {
+    a.run.step();
+    if (kAfterFirstStep && n == first) b.u[1] = b.u[0];
+    b.u[1] = b.u[0]++;
+    b.run.end_step();
+    sum += a.u[0] * b.u[1];
+  }
+  return sum;
+}
+
+TEST(TurnEnds, WorkOnAnotherArrayAfterTheRestoreMustFollowTheFirstStep) {
+  expect_the_same_after_drops(fills_a_halo<true>, {18});
+  const Folder folder;
+  drop(fills_a_halo<false>, folder, 18);
+  EXPECT_EQ(exit_of(resumed(fills_a_halo<false>, folder)), Exit::bad_input);
+  EXPECT_EQ(resumed(fills_a_halo<true>, folder)(), resumed(fills_a_halo<false>, Folder())());
 }
 
 TEST(TurnEnds, AnEldestThatEndsWithinAPartnersStepDoesNotSaveThat) {
@@ -216,7 +240,7 @@ TEST(TurnEnds, AnEldestThatEndsWithinAPartnersStepDoesNotSaveThat) {
       b.add(1);
       b.image = b.u[0];
       if (n <= kShort) a.run.end_step();
-      if (n == kShort) a.run.finish();
+      if (n == kShort) a.end();
       b.run.end_step();
     }
     b.run.finish();
@@ -239,9 +263,9 @@ TEST(TurnEnds, RunsThatWereSavedApartAreRefusedThoughOneHasNoStepLeft) {
       }
       b.run.step();
       b.image += a.u[0] * b.u[0];
-      if (b.run.steps_done() == 7) a.run.finish();
+      if (b.run.steps_done() == 7) a.end();
     }
-    for (Counter* counter : {&a, &b}) counter->run.finish();
+    for (Counter* counter : {&a, &b}) counter->end();
     return b.image;
   };
   expect_the_same_after_drops(program, {13, kShort});
@@ -260,8 +284,8 @@ TEST(TurnEnds, ADrivenRunThatEndedApartFitsNoEarlierCheckpointOfItsPartner) {
     for (; a.run.steps_done() < kShort; job.pass()) {
       a.run.end_step();
       if (b.run.steps_done() < 7) b.run.step();
-      if (a.run.steps_done() == 7) b.run.finish();
       a.image += b.u[0];
+      if (a.run.steps_done() == 7) b.end();
     }
     a.run.finish();
     return a.image;
@@ -308,39 +332,6 @@ TEST(TurnEnds, ARunThatWasSavedApartInItsLastTurnIsRefusedThoughItOnceHadACut) {
   }
   Job job{folder.path};
   EXPECT_EQ(exit_of([&] { job.make("a", 5, 10).run.restore(); }), Exit::bad_input);
-}
-
-TEST(TurnEnds, AFailureBetweenTwoWindowsCostsOneTurn) {
-  const Program program = [](Job& job) {
-    Counter& a = job.make("a", 1000, kLong).begin();
-    Counter& b = job.make("b", 1000, kShort).begin();
-    while (b.run.steps_done() < kShort && a.run.step()) b.run.step();
-    b.run.finish();
-    job.pass();
-    return static_cast<double>(a.first);
-  };
-  const Folder folder;
-  drop(program, folder, 1);
-  EXPECT_EQ(resumed(program, folder)(), kShort - 1);
-}
-
-TEST(InnerRuns, ThatKeepABeatFindTheStepBeforeThemSaved) {
-  const Program program = [](Job& job) {
-    Counter& outer = job.make("outer", 1000, kLong).begin();
-    while (outer.run.step()) {
-      if (outer.run.steps_done() % 7 != 0) continue;
-      Job inner{job.folder};
-      Counter& shot = inner.make(std::to_string(outer.run.steps_done()).c_str(), 1000, 2).begin();
-      job.pass();
-      shot.drain();
-    }
-    return static_cast<double>(outer.first);
-  };
-  for (const std::int64_t shot : {2, 3}) {
-    const Folder folder;
-    drop(program, folder, shot);
-    EXPECT_EQ(resumed(program, folder)(), 7 * shot - 1);
-  }
 }
 
 // The initial state stands for a copy of the outer run's, which has new noise in each start.

@@ -84,14 +84,14 @@ TEST(EldestsArchive, GetsNoSaveAloneAfterItsPartnerFailed) {
 TEST(EldestsArchive, FitsThatOfAWindowThatEndedAfterItsLastSave) {
   constexpr std::int64_t kWindow = 25;
   const Folder folder;
-  for (const std::int64_t first : {std::int64_t{0}, kWindow - 1}) {
+  for (const std::int64_t first : {std::int64_t{0}, 2 * kEvery}) {
     {
       Job job{.folder = folder.path, .has_archives = true};
       Counter& a = job.make("a", kEvery).begin();
       Counter& b = job.make("b", kEvery, kWindow).begin();
       EXPECT_EQ(b.first, first);
       while (b.run.steps_done() < kWindow) step_both(job, a, b);
-      b.run.finish();
+      b.end();
     }
     on_first_rank([&] {
       for (const char* name : {"a", "b"}) fs::remove_all(folder.path / name);
@@ -105,13 +105,13 @@ TEST(EldestsArchive, KeepsTheCutBeforeAnEndInTheMiddleOfATurn) {
     job.has_archives = true;
     Counter& a = job.make("a", kEvery, kLast).begin();
     Counter& b = job.make("b", kEvery, kLast + 2).begin();
-    while (b.run.step()) {
+    for (; b.run.steps_done() < kLast + 2; b.image += 1) {
       if (a.run.steps_done() < kLast) a.run.step();
-      if (a.run.steps_done() == kLast) a.run.finish();
+      if (a.run.steps_done() == kLast) a.end();
       job.pass();
-      b.image += 1;
+      b.run.step();
     }
-    b.run.finish();
+    b.end();
     return b.image;
   };
   for (const bool is_wiped : {false, true}) {

@@ -34,4 +34,14 @@ inline Exit exit_of(const std::function<void()>& call) {
   return {};
 }
 
+inline std::string refusal_of(const std::function<void()>& call) {
+  try {
+    call();
+  } catch (const Error& error) {
+    if (error.exit() != Exit::bad_input) throw;
+    return error.what();
+  }
+  return "no refusal";
+}
+
 }  // namespace sbx::test

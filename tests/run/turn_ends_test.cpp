@@ -11,7 +11,7 @@
 namespace sbx::test {
 namespace {
 
-/// The shorter is finished after the longer's step, and before that turn's output.
+/// The shorter finds its end after the longer's step, and is finished after that turn's output.
 template <bool kShorterIsEldest>
 double finished_mid_turn(Job& job) {
   Counter& shorter = job.make("a", 1000, kShort);
@@ -19,8 +19,9 @@ double finished_mid_turn(Job& job) {
   (kShorterIsEldest ? shorter : longer).begin();
   (kShorterIsEldest ? longer : shorter).begin();
   for (bool is_open = true; longer.run.step(); job.pass()) {
-    if (is_open && !(is_open = shorter.run.step())) shorter.run.finish();
+    const bool ends = is_open && !(is_open = shorter.run.step());
     longer.image += shorter.u[0] * longer.u[0];
+    if (ends) shorter.end();
   }
   longer.run.finish();
   return longer.image;
@@ -37,18 +38,14 @@ TEST(TurnEnds, AnEldestThatIsFinishedAtItsLastStepLosesNoTerm) {
     Counter& b = job.make("b", 1000, kLong).begin();
     while (b.run.step()) {
       if (a.run.steps_done() < kShort) a.run.step();
-      if (a.run.steps_done() == kShort) a.run.finish();
-      job.pass();
       b.image += a.u[0] * b.u[0];
+      if (a.run.steps_done() == kShort) a.end();
+      job.pass();
     }
     b.run.finish();
     return b.image;
   };
-  expect_the_same_after_drops(program, {kShort + 1});
-  const Folder folder;
-  drop(program, folder, kShort);
-  EXPECT_THROW(resumed(program, folder)(), Error);  // It takes both back.
-  EXPECT_EQ(resumed(program, folder)(), resumed(program, Folder())());
+  expect_the_same_after_drops(program, {kShort, kShort + 1});
 }
 
 // Only the second run's last call has a save due.
@@ -71,7 +68,7 @@ TEST(TurnEnds, AYoungerRunsFinishCountsFromTheEldestsNextStep) {
     Counter& a = job.make("a", 1000, kLong).begin();
     Counter& b = job.make("b", 1000, kShort).begin();
     while (b.run.steps_done() < kShort && a.run.step()) b.run.step();
-    b.run.finish();
+    b.end();
     while (job.step(a)) {
     }
     return static_cast<double>(b.first);
@@ -166,7 +163,7 @@ TEST(TurnEnds, AWholeLoopMayRunInAHandler) {
   } catch (const Crash&) {
     Counter& a = job.make("a", 5).begin();
     a.run.step();
-    EXPECT_NO_THROW(a.run.finish());
+    EXPECT_NO_THROW(a.end());
   }
 }
 
@@ -181,7 +178,7 @@ TEST(TurnEnds, APartnersLastSaveMayNotFail) {
     b.add(n < 3 ? 1 : NAN);  // No checkpoint holds that.
     b.run.end_step();
   }
-  EXPECT_EQ(exit_of([&] { b.run.finish(); }), Exit::halted);
+  EXPECT_EQ(exit_of([&] { b.end(); }), Exit::halted);
 }
 
 TEST(TurnEnds, AnOuterStepIsNotSavedAfterAnInnerRunFailed) {
@@ -199,6 +196,7 @@ TEST(TurnEnds, AnAuditedRunFinishesAfterAnotherFailed) {
   Job job{folder.path};
   Counter& audited = job.make("a", 5, 1).begin();
   audited.run.step();
+  audited.run.end_here();
   ASSERT_TRUE(audited.run.audit());
   Oscillators other(lossy_in(folder.path / "b"), {.last_step = kLong});
   fail_in_the_next_step(other);
@@ -216,6 +214,7 @@ TEST(TurnEnds, FinishedPartnersAllGoBackForAnExactRun) {
       while (c.run.steps_done() < kLong) {
         for (sbx::Run* run : {&a.run, &b.run, &c.run}) run->step();
       }
+      c.run.end_here();
     } while (!c.run.audit());
     for (sbx::Run* run : {&a.run, &b.run, &c.run}) run->finish();
     return a.run.statistics().steps_given_up + b.run.statistics().steps_given_up;
@@ -232,8 +231,9 @@ TEST(TurnEnds, ASecondPassWaitsForAPartnerThatHasFinished) {
     Oscillators b(lossy_in(folder.path / "b"), {.last_step = kLong});
     EXPECT_EQ(a.run.steps_done(), 0);
     while (a.run.step()) b.run.step();
-    a.run.finish();
+    a.end();
     b.advance_to(kLong);
+    b.run.end_here();
     EXPECT_TRUE(b.run.audit(0));
   };
   EXPECT_EQ(exit_of(start), Exit::run_again);
@@ -275,6 +275,7 @@ TEST(TurnEnds, ALoopOnEndStepFollowsASecondPassAtItsRestore) {
       b.run.end_step();
     }
     if (last < kLong) return;
+    a.run.end_here();
     for (sbx::Run* run : {&a.run, &b.run}) run->finish();
     EXPECT_EQ(b.image, kLong * (kLong + 1) * (2 * kLong + 1) / 6);
   };
@@ -295,6 +296,7 @@ TEST(TurnEnds, FinishedPartnersAreAllSavedForANewStart) {
         });
     do {
       for (; a.run.step(); log.emplace_back()) b.run.step();
+      a.run.end_here();
     } while (!a.run.audit());
     for (sbx::Run* run : {&a.run, &b.run}) run->finish();
     EXPECT_EQ(std::ssize(log), kLong);
@@ -322,7 +324,7 @@ TEST(TurnEnds, EachWindowsRunFollowsALongRunIntoItsSecondPass) {
       while (b.run.step() && a.run.step()) {
         b.image += static_cast<double>(a.run.steps_done() + a.run.statistics().steps_given_up);
       }
-      b.run.finish();
+      b.end();
       images[window] = b.image;
     }
     if (windows == std::ssize(images)) {
@@ -345,6 +347,7 @@ TEST(TurnEnds, AFinishedRunIsRefusedBesideANewPartner) {
         Counter& b = job.make("b", 5, 3).begin();
         while (a.run.step() && (b.run.step() || goes_on)) {
         }
+        a.run.end_here();
         for (Counter* counter : {&a, &b}) counter->run.finish();
       };
       start();
@@ -365,12 +368,13 @@ TEST(TurnEnds, AFinishedRunThatTheLoopNeverCallsIsRefusedBesideANewPartner) {
         a.run.step();
         if (b.run.steps_done() < 3) b.run.step();
       }
+      a.run.end_here();
       for (Counter* counter : {&a, &b}) counter->run.finish();
     });
   };
   for (int again = 0; again < 2; ++again) EXPECT_EQ(start("a", true), Exit{});
   EXPECT_EQ(start("another", false), Exit::bad_input);
-  EXPECT_EQ(start("unrelated", true), Exit{});
+  EXPECT_EQ(start("unrelated", true), Exit::bad_input);
   remove_on_all(folder.path / "a");
   for (int again = 0; again < 2; ++again) EXPECT_EQ(start("a", true), Exit::bad_input);
 }
@@ -467,6 +471,7 @@ TEST(TurnEnds, NoRunStepsIfAPartnersBytesNeedANewStart) {
     run.protect(Bytes{"log", [&] { return log; }, [](auto) {}});
   });
   while (a.run.step() && b.run.step()) log.emplace_back();
+  b.run.end_here();
   ASSERT_FALSE(b.run.audit(0));
   EXPECT_EQ(exit_of([&] { a.run.step(); }), Exit::run_again);
   EXPECT_EQ(a.run.steps_done(), 0);
@@ -481,6 +486,7 @@ std::int64_t read_from(Oscillators& forward, const std::filesystem::path& folder
                             .box = {{world_rank(), 0, 0}, {1, 1, 1}}};
   forward.advance_to(kLong);
   forward.run.keep(frame);
+  forward.run.end_here();
   Job job{folder};
   Counter& backward = job.make("backward", 5, kShort).begin();
   while (backward.run.step()) forward.run.recall(frame);

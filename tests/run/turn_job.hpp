@@ -46,6 +46,10 @@ struct Counter {
     }
     run.finish();
   }
+  void end() {
+    run.end_here();
+    run.finish();
+  }
 
   std::array<double, 2> u{};
   double image = 0;

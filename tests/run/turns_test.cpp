@@ -27,7 +27,11 @@ double younger_leads(Job& job) {
 
 double other_lengths(Job& job) {
   Counter& a = job.make("a", 3, kSteps - 15).begin();
-  return correlate(job, a, job.make("b", 4).begin());
+  Counter& b = job.make("b", 4).begin();
+  while (step_both(job, a, b)) b.image += a.u[0] * b.u[0];
+  a.run.end_here();
+  job.drain({&a, &b});
+  return b.image;
 }
 
 double three_for_one(Job& job) {
@@ -36,7 +40,6 @@ double three_for_one(Job& job) {
   while (job.step(a)) {
     for (int i = 0; i < 3 && job.step(b); ++i) a.image += a.u[0] * b.u[0];
   }
-  a.run.end_here();
   job.drain({&b, &a});
   return a.image;
 }

@@ -1,6 +1,6 @@
 # A restore undid an edit to parameters in `Bytes`
 
-Script: `model_in_bytes_not_compared`. A model that tested 0.4 found it. **It is open:** its fix was undone.
+Script: `model_in_bytes_not_compared`. A model that tested 0.4 found it. Its first fix was undone, and [notes](../exact-bytes.md) have since mended it.
 
 **How it showed.** The damping was protected as `Bytes`, as in a C struct. It was doubled, and the run gave the old answer with exit code 0.
 

@@ -358,8 +358,8 @@ TEST(Bytes, ThatCoverABoxResumeOnlyOnIt) {
 TEST(Bytes, OfTheWholeGridsSizeAreAShareIfEveryRankHasFilledThem) {
   const auto is_refused = [](bool fills_all, bool fits_any_box) {
     const Folder folder;
-    Values image(volume(kGrid), 1e-9);
     for (const int start : {0, 1, 2}) {
+      Values image(volume(kGrid), 1e-9);
       const Values term = noise(start);
       Values u(term.size(), 1);
       Field<double> moved = field("u", u);
@@ -368,18 +368,21 @@ TEST(Bytes, OfTheWholeGridsSizeAreAShareIfEveryRankHasFilledThem) {
         const auto bytes = std::as_bytes(std::span(image));
         return std::vector(bytes.begin(), bytes.end());
       };
-      for (std::int64_t x = 0; x < 3; ++x) {
-        if (fills_all || x == moved.box.origin[0])
-          std::ranges::copy(term, image.begin() + x * std::ssize(u));
-      }
+      const auto load = [&](std::span<const std::byte> saved) {
+        std::ranges::copy(saved, std::as_writable_bytes(std::span(image)).begin());
+      };
       sbx::Run run(MPI_COMM_WORLD, options_in(folder, 3, 1));
       run.protect(moved);
-      run.protect(Bytes{"image", save, [](auto) {}, fits_any_box});
+      run.protect(Bytes{"image", save, load, fits_any_box});
       try {
         EXPECT_EQ(run.restore(), start);
       } catch (const Error& error) {
         EXPECT_THAT(error.what(), HasSubstr("had another box"));
         return true;
+      }
+      for (std::int64_t x = 0; x < 3; ++x) {
+        if (fills_all || x == moved.box.origin[0])
+          std::ranges::copy(term, image.begin() + x * std::ssize(u));
       }
       run.end_step();
       run.finish();

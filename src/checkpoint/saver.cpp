@@ -454,6 +454,7 @@ Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
     resumed_.cut = newest->summary.cut;
     resumed_.partner_folders = resumed_.cut.partner_folders;
     resumed_.id = newest->id();
+    resumed_.is_inherited = newest->state().id.incarnation.run() != newest->id().incarnation.run();
     resumed_.cut_before = coordinator.cut_before();
     resumed_.spectra = newest->summary.spectra;
     resumed_.other_ranks = std::ssize(newest->state().pieces) != session_.comm().size();

@@ -36,6 +36,7 @@ struct Resumption {
   bool other_ranks = false;
   bool other_machines = false;
   bool has_passed_over = false;
+  bool is_inherited = false;
   Incarnation incarnation;
   std::uint64_t name_in_cuts = 0;
   std::vector<std::uint64_t> partner_folders;  ///< The part of `cut` that is not in its fields.
@@ -47,7 +48,7 @@ struct Resumption {
     return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.discarded,
                     s.ratio, s.lacked_frames, s.other_ranks, s.other_machines, s.partner_folders,
                     s.has_passed_over, s.incarnation, s.name_in_cuts, s.cut, s.id, s.cut_before,
-                    s.spectra);
+                    s.spectra, s.is_inherited);
   }
 };
 

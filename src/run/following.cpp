@@ -2,6 +2,10 @@
 // See journal/which-store-is-whose.md.
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <atomic>
+
+#include "checkpoint/host/environment.hpp"
 #include "checkpoint/kept.hpp"
 #include "pulse/pulse.hpp"
 #include "run/impl.hpp"
@@ -28,8 +32,8 @@ std::string Run::Impl::why_unsuited(const run::Totals& totals, std::int64_t step
 
 // A later run may rightly differ from its store, if an earlier one has been taken again.
 void Run::Impl::spare_running_job() {
-  thread_local bool has_run = false;
-  const bool is_first = comm_.all_reduce(std::exchange(has_run, true) ? 0 : 1, MPI_MIN) == 1;
+  static std::atomic<bool> has_run = false;
+  const bool is_first = comm_.all_reduce(has_run.exchange(true) ? 0 : 1, MPI_MIN) == 1;
   if (!is_first || driver_ != run::Driver::sbx) return;
   checkpointer_.visit_running_job([this](const checkpoint::Visited& visited) {
     const checkpoint::Moment& moment = visited.restored.moment;
@@ -49,6 +53,14 @@ void Run::Impl::spare_running_job() {
   });
 }
 
+// The comparison of solvers covers all of a run that has no body and no `Bytes`.
+bool Run::Impl::needs_mark() const {
+  const bool has_more = has_body_ || !std::ranges::all_of(bytes_, &Bytes::is_note);
+  const bool is_unnamed = checkpoint::fingerprint_of(options_.checkpoint).empty();
+  return comm_.all_reduce(has_more && is_unnamed ? 1 : 0, MPI_MAX) > 0 &&
+         !checks_.was_opened_before_restart();
+}
+
 void Run::Impl::follow_another_folder() {
   const auto is_too_lossy = [this](const checkpoint::Stage& stage, auto ledger) {
     run::Totals totals = accounts_.totals();
@@ -64,7 +76,14 @@ void Run::Impl::follow_another_folder() {
     const auto record = ledger.empty() ? std::nullopt : run::read_record(ledger, totals);
     return record && record->place && run::has_this_command(*record->place);
   };
+  const auto is_not_of_this_job = [this](const checkpoint::Stage& /*stage*/, auto ledger) {
+    run::Totals totals = accounts_.totals();
+    const auto record = ledger.empty() ? std::nullopt : run::read_record(ledger, totals);
+    return !record || pulse::job().empty() || record->identity.job != pulse::job() ||
+           record->identity.start >= pulse::start();
+  };
   checkpoint::Asking asking{request_.text(), is_too_lossy, is_of_this_command};
+  if (needs_mark()) asking.needs_mark = is_not_of_this_job;
   if (driver_ == run::Driver::sbx) asking.most_steps = last_step_;
   asking.results = request_.results();
   checkpointer_.ask_for(asking);
@@ -122,6 +141,26 @@ void Run::Impl::follow_another_folder() {
   if (!note.empty()) warn(note);
 }
 
+void Run::Impl::check_recalls(bool was_finished) {
+  was_finished_ = was_finished;
+  has_old_recalls_ = steps_done() > 0 && !accounts_.totals().leeway.recalls.empty();
+  if (!has_old_recalls_) return;
+  if (checks_.is_own_restart()) return inputs_.follow_replaced_arrays();
+  // Whether a finished run is given more steps shows only once it takes one.
+  if (was_finished && steps_done() < last_step_) return;
+  require_present_recalls(false);
+  // A partner's further steps are saved together with this run's.
+  const auto& links = checkpointer_.turn().cut().links;
+  const bool has_partner = std::ranges::any_of(links, &checkpoint::Link::has_alternated);
+  if (comm_.all_reduce(has_partner ? 1 : 0, MPI_MAX) > 0) inputs_.follow_replaced_arrays();
+}
+
+void Run::Impl::require_present_recalls(bool has_stepped) {
+  if (!has_old_recalls_) return;
+  if (has_stepped && was_finished_) return inputs_.follow_replaced_arrays();
+  comm_.refuse_together(inputs_.why_overtaken());
+}
+
 void Run::Impl::leave_original(const std::string& series) {
   if (!has_branched_ || ended_ || step_ != first_step_) return;
   watched([&] {
@@ -131,6 +170,11 @@ void Run::Impl::leave_original(const std::string& series) {
     // A loop that counts from what `begin` returned must not end early unnoticed.
     is_taken_back_ = true;
   });
+}
+
+void Run::Impl::note_missing_results(const std::string& what) {
+  if (!may_lack_results_ || step_ != first_step_ || steps_done() == 0) return;
+  why_stale_ = "the other folder's run did not keep " + what;
 }
 
 }  // namespace sbx

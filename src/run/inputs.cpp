@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <mutex>
 #include <set>
@@ -17,6 +18,9 @@ namespace fs = std::filesystem;
 
 /// Each takes a kilobyte of the manifest.
 constexpr std::size_t kMostEarlyReads = 8;
+
+/// The step of an array that a reader has seen replaced within one start. No later one passes it.
+constexpr std::int64_t kEveryVersion = std::numeric_limits<std::int64_t>::max();
 
 struct Problem {
   Outline outline;
@@ -81,6 +85,18 @@ bool is_same_problem(const Outline& a, const Outline& b) {
 bool is_replaced(const Input& input, const Pass& now) {
   if (now.run == input.pass.run) return now.steps_given_up != input.pass.steps_given_up;
   return !input.is_scratch && !input.is_read_here;
+}
+
+/// The step that an array counts for now, which the run in `reader` has read. 0 if it is not known.
+std::int64_t present_step(const Recall& recall, const fs::path& reader) {
+  const auto run = process().array_steps.find(normal(reader / recall.folder));
+  if (run == process().array_steps.end()) return 0;
+  const auto now = run->second->find(recall.array);
+  return now == run->second->end() ? 0 : now->second;
+}
+
+bool is_overtaken(const Recall& recall, const fs::path& reader) {
+  return present_step(recall, reader) > recall.step;
 }
 
 }  // namespace
@@ -149,6 +165,7 @@ void Inputs::note_read(const std::string& array, std::int64_t step) const {
   const std::scoped_lock lock(process().mutex);
   bool has_reader = false;
   for (const Inputs* reader : process().runs) {
+    if (reader->thread_ != std::this_thread::get_id()) continue;
     int likeness = MPI_UNEQUAL;
     MPI_Comm_compare(comm_->get(), reader->comm_->get(), &likeness);
     const std::string name = folder_.lexically_relative(reader->folder_);
@@ -161,12 +178,10 @@ void Inputs::note_read(const std::string& array, std::int64_t step) const {
     auto& earlier = reader->leeway_->earlier_inputs;
     if ((!reader->pass_ || turn_ < reader->turn_) && std::ranges::count(earlier, name) == 0)
       earlier.push_back(name);
-    if (auto& recalls = reader->leeway_->recalls; !array.empty()) {
-      std::erase_if(recalls,
-                    [&](const Recall& old) { return old.folder == name && old.array == array; });
-      recalls.push_back({name, array, step});
-    }
     const auto input = std::ranges::find(inputs, name, &Input::folder);
+    if (!array.empty())
+      reader->note_recall({name, array, step, true},
+                          input != inputs.end() && input->pass == *pass_);
     if (input == inputs.end()) {
       inputs.push_back({name, *pass_, false, true});
     } else if (!is_replaced(*input, *pass_)) {
@@ -177,6 +192,21 @@ void Inputs::note_read(const std::string& array, std::int64_t step) const {
   if (has_reader || std::ranges::count(early, folder_) > 0) return;
   if (early.size() == kMostEarlyReads) early.erase(early.begin());
   early.push_back(folder_);
+}
+
+void Inputs::note_recall(Recall recall, bool is_same_pass) const {
+  auto& recalls = leeway_->recalls;
+  const auto old = std::ranges::find_if(recalls, [&](const Recall& one) {
+    return one.folder == recall.folder && one.array == recall.array;
+  });
+  if (old == recalls.end()) return recalls.push_back(std::move(recall));
+  if (is_same_pass && is_overtaken(*old, folder_)) {
+    // It stays in the record, so that a save before the refusal does not clear the next start.
+    if (!old->is_read_here && !follows_) return;
+    if (old->is_read_here) recall.step = kEveryVersion;
+  }
+  if (old->step == kEveryVersion) recall.step = kEveryVersion;
+  *old = std::move(recall);
 }
 
 void Inputs::note_problem(const std::optional<Outline>& outline,
@@ -339,19 +369,24 @@ std::string Inputs::why_displaced() const {
 }
 
 std::string Inputs::why_overtaken() const {
-  if (may_have_changed()) return "";
+  if (follows_ || may_have_changed()) return "";
   const std::scoped_lock lock(process().mutex);
   for (const Recall& recall : leeway_->recalls) {
-    const auto run = process().array_steps.find(normal(folder_ / recall.folder));
-    if (run == process().array_steps.end()) continue;
-    const auto now = run->second->find(recall.array);
-    if (now == run->second->end() || now->second <= recall.step) continue;
+    if (recall.is_read_here || !is_overtaken(recall, folder_)) continue;
     return fmt::format(
         "the store's steps have read {} of {}, which that run has since replaced in further steps. "
-        "Give this run a new folder",
-        recall.array, run->first.string());
+        "Give this run a new folder. If it is meant to read one version after another, keep each "
+        "under a name of its own",
+        recall.array, normal(folder_ / recall.folder).string());
   }
   return "";
+}
+
+void Inputs::follow_replaced_arrays() {
+  const std::scoped_lock lock(process().mutex);
+  follows_ = true;
+  for (Recall& recall : leeway_->recalls)
+    recall.step = std::max(recall.step, present_step(recall, folder_));
 }
 
 bool Inputs::are_foreign(const Leeway& leeway) const {

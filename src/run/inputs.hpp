@@ -3,6 +3,7 @@
 // comes from steps that were given up.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <map>
@@ -10,6 +11,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "comm/communicator.hpp"
@@ -26,6 +28,8 @@ class Inputs {
   Inputs& operator=(const Inputs&) = delete;
   ~Inputs();
 
+  /// The program is calling this run. What other threads read meanwhile is not its input.
+  void note_call() { thread_ = std::this_thread::get_id(); }
   /// This run has been restored, or has gone back to step 0.
   void note_pass(const Pass& pass);
   /// It is at its end, and has frames or kept arrays that a later run may read. It had given up
@@ -36,7 +40,7 @@ class Inputs {
   void assume_open_runs();
   /// It stores nothing more that could depend on what is read.
   void note_finish();
-  /// One of its results is being read. Every unfinished run on the same ranks may use that.
+  /// One of its results is being read. Every unfinished run on the same ranks and thread may use that.
   /// `array` is empty unless it is a kept one, and `step` is this run's.
   void note_read(const std::string& array, std::int64_t step) const;
   /// The step that each of its kept arrays counts for, now and later.
@@ -67,11 +71,16 @@ class Inputs {
   /// A refusal if a kept array that they have read has been replaced in later steps of its run.
   /// Collective.
   [[nodiscard]] std::string why_overtaken() const;
+  /// That is no fault in this start, whose steps go with the arrays as they are now. Call it on all
+  /// ranks.
+  void follow_replaced_arrays();
   /// Whether they were read from a folder that this process has not used, nor taken its pass from,
   /// though it has run others. Such steps of another folder's run may have had other inputs.
   [[nodiscard]] bool are_foreign(const Leeway& leeway) const;
 
  private:
+  /// This run has read a kept array, from the pass that it had read before or from another.
+  void note_recall(Recall recall, bool is_same_pass) const;
   [[nodiscard]] bool is_foreign(const Input& input) const;
   /// The folder of a run that has another problem than this one had, in its place. It may be empty.
   [[nodiscard]] std::filesystem::path successor_of(const Forerunner& old) const;
@@ -82,6 +91,8 @@ class Inputs {
   std::optional<Pass> pass_;
   std::vector<Forerunner> forerunners_;  ///< In this start.
   std::int64_t turn_ = 0;                ///< Orders the process's restores.
+  std::atomic<std::thread::id> thread_ = std::this_thread::get_id();
+  bool follows_ = false;  ///< See `follow_replaced_arrays`.
 };
 
 }  // namespace sbx::run

@@ -51,15 +51,13 @@ void Run::Impl::check_inputs(bool had_reached_budget) {
     inputs_.adopt_forerunners();
   if (steps_done() > 0 && !checks_.is_own_restart()) {
     comm_.refuse_together(inputs_.why_displaced());
-    // One with steps left may be a partner that follows its source from window to window.
-    comm_.refuse_together(steps_done() == last_step_ ? inputs_.why_overtaken() : "");
     // No program must start over in each of its starts.
-    stale_read_ = comm_.first_of(inputs_.why_early_read_is_stale());
-    if (!stale_read_.empty() &&
+    why_stale_ = comm_.first_of(inputs_.why_early_read_is_stale());
+    if (!why_stale_.empty() &&
         (driver_ != run::Driver::sbx || accounts_.totals().steps_given_up > 0)) {
       throw Error(Exit::bad_input,
                   fmt::format("the store holds step {}, but {}. Give this run a new folder",
-                              steps_done(), stale_read_));
+                              steps_done(), why_stale_));
     }
   }
   if (stores_) inputs_.note_arrays(checkpointer_.kept()->array_steps());
@@ -142,6 +140,7 @@ auto Run::Impl::object(double bearable) -> std::optional<Objection> {
   if (stores_ && checkpointer_.kept()->has_results())
     inputs_.note_results(checks_.first_result().value_or(accounts_.totals().steps_given_up));
   if (!is_result_) guarded_.require_unchanged(steps_done());
+  require_present_recalls(false);
   checks_.require_identity();
   checks_.look_at_stretches(ledger(), true);
   offer_checkpoint();

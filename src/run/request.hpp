@@ -51,6 +51,7 @@ struct Recall {
   std::string folder;
   std::string array;
   std::int64_t step = 0;
+  bool is_read_here = false;  ///< In this start.
   static auto fields(auto& s) { return std::tie(s.folder, s.array, s.step); }
 };
 

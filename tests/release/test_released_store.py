@@ -66,6 +66,18 @@ def test_a_new_folder_gets_snapshots_that_a_finished_run_of_0_3_lacks(tmp_path: 
     assert summary(film)["snapshot_steps"] == [40, 80]
 
 
+@pytest.mark.parametrize("bound", [{}, {"snapshot_bound": 0.01}], ids=["files", "series"])
+def test_a_new_folder_gets_snapshots_that_an_unfinished_run_of_0_3_lacks(
+        tmp_path: Path, bound: dict[str, float]) -> None:
+    shutil.unpack_archive(HERE / "stores-0.3.tar.xz", tmp_path)
+    stores = [tmp_path / "a", tmp_path / "b"]
+    film = solve(RUN, tmp_path / "film", [1, 1], stores, snapshot_every_steps=40, **bound)
+    assert (summary(film)["first_step"], summary(film)["steps_given_up"]) == (0, 80)
+    assert summary(film)["snapshot_steps"] == ([160] if bound else [40, 80, 120, 160])
+    late = solve(RUN, tmp_path / "late", [1, 1], stores, steps=120, snapshot_every_steps=100)
+    assert (summary(late)["first_step"], summary(late)["snapshot_steps"]) == (80, [100, 120])
+
+
 @needs_open_mpi
 def test_a_result_of_0_3_short_of_its_budget_outlasts_a_new_pass(
         tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -42,6 +42,8 @@ struct Asking {
   Test is_of_this_command{};  ///< The same program and arguments saved it.
   /// A checkpoint with more steps is refused.
   std::int64_t most_steps = std::numeric_limits<std::int64_t>::max();
+  /// Whether only a mark can show a checkpoint to be this run's. See journal/marks-and-names.md.
+  Test needs_mark{};
   std::string results{};  ///< The end of `request` that says what the steps are to keep.
 
   /// Whether the start that saved it asked for something else. Those before 0.4 did not say.

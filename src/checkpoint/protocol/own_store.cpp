@@ -1,5 +1,7 @@
 #include "checkpoint/protocol/own_store.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 
@@ -85,13 +87,45 @@ Task<bool> is_archive_inside(const Cluster& cluster) {
 
 enum class Heir : std::uint8_t { to_store, to_branch, to_nothing };
 
+/// A start's claim on the folder is durable before its first commit, and the mark follows that.
+bool is_marked_by(const StoresFound& seen, std::uint64_t run) {
+  return std::ranges::any_of(seen.outs, [=](const Inventory& out) {
+    return (out.mark && out.mark->saved.incarnation.run() == run) ||
+           (out.owner != Incarnation{} && out.owner.run() == run);
+  });
+}
+
 /// Whether the folder shows no sign of the run, nor of any save.
 bool is_new_to(const StoresFound& seen, std::uint64_t run) {
-  // A start in a branch claims the folder too, long before the branch is the folder's.
-  const auto knows_it = [=](const Inventory& out) {
-    return out.mark || (out.owner != Incarnation{} && out.owner.run() == run);
-  };
-  return !seen.outs.empty() && std::ranges::none_of(seen.outs, knows_it);
+  return !seen.outs.empty() && !marked_run(seen) && !is_marked_by(seen, run);
+}
+
+/// Throws unless the start may resume the first of these `checkpoints` that can be read.
+Task<> require_mark(const Cluster& cluster, const StoresFound& seen,
+                    std::vector<SetId> checkpoints) {
+  const Settings& settings = cluster.settings();
+  if (!settings.asking.needs_mark) co_return;
+  Lookup files(cluster, seen);
+  for (const SetId& id : checkpoints) {
+    if (files.sources_of_manifest(id).empty()) continue;
+    const std::uint64_t run = id.incarnation.run();
+    const bool is_held = !seen.checkpoints_of(run).empty();
+    // No name leads to stores that lie in the folder, or to those of a run that has none.
+    if (is_marked_by(seen, run) || (is_held && !(settings.shares_stores && settings.has_out)))
+      co_return;
+    const std::optional<Manifest> manifest = co_await files.fetch(id);
+    if (!manifest) continue;
+    const Stage stage = settings.stage_of(*manifest);
+    if (!settings.asking.needs_mark(stage, manifest->summary.ledger)) co_return;
+    throw Error(
+        Exit::bad_input,
+        fmt::format("{} step {} of a run that has left no mark in this output folder, so it may be "
+                    "another program's. To resume it, give a fingerprint, in the checkpoint "
+                    "options or in SBX_FINGERPRINT. To start over, give the folder a new name{}",
+                    is_held ? "under the folder's name, the stores hold" : "the archive holds",
+                    stage.step - stage.given_up,
+                    settings.has_archive ? ", and use a new archive" : ""));
+  }
 }
 
 /// An archive with a checkpoint refuses a new folder too.
@@ -389,6 +423,7 @@ Task<StoresFound> enter_own_stores(Cluster& cluster) {
 
   const Heir heir = co_await as_namesake(cluster, seen, *run);
   if (heir == Heir::to_nothing) co_return co_await found_new_run(cluster, seen.outs.front().owner);
+  co_await require_mark(cluster, seen, seen.checkpoints_of(*run));
   bool is_shared = heir == Heir::to_branch;
   const auto lacks_it = [&](const auto& store) { return store && !store->holds_run(*run); };
   if (std::ranges::any_of(seen.machines, lacks_it)) {
@@ -480,6 +515,11 @@ Task<StoresFound> find_own_stores(Cluster& cluster) {
   }
   auto following = follow_archive(cluster, std::move(seen), archived);
   co_return co_await following;
+}
+
+// Other stores are entered only by a mark, a fingerprint, or a name that has passed this test.
+Task<> require_marked_run(const Cluster& cluster, const StoresFound& seen) {
+  if (!cluster.follows()) co_await require_mark(cluster, seen, seen.candidates());
 }
 
 Task<> borrow_from_originals(const Cluster& cluster, StoresFound& found) {

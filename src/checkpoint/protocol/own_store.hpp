@@ -24,6 +24,10 @@ Task<bool> branch_off(Cluster& cluster, const StoresFound& seen, std::vector<Set
 /// off if another folder may have a claim on them.
 Task<StoresFound> find_own_stores(Cluster& cluster);
 
+/// Refuses a start that would resume a run which only the folder's name or the archive leads to,
+/// unless it does not need a mark.
+Task<> require_marked_run(const Cluster& cluster, const StoresFound& seen);
+
 /// A machine that was absent when a branch was made has its copies only in the original's store.
 /// This gives them to the stores that were claimed.
 Task<> borrow_from_originals(const Cluster& cluster, StoresFound& found);

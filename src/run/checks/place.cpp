@@ -136,13 +136,26 @@ bool Whereabouts::is_of_this_start(const CheckRecord& stored) const {
   return comm_->all_reduce(same ? 1 : 0, MPI_MAX) > 0;
 }
 
+bool Whereabouts::was_opened_before_restart() const {
+  const std::uint64_t key = key_in(pulse::job());
+  std::ifstream file(roll_file(), std::ios::binary);
+  bool was = false;
+  for (Entry entry; file.read(reinterpret_cast<char*>(&entry), sizeof entry);)
+    was |= entry.key == key && entry.start < pulse::start();
+  return comm_->all_reduce(was ? 1 : 0, MPI_MAX) > 0;
+}
+
+std::uint64_t Whereabouts::key_in(const std::string& job) const {
+  return digest_of(job + '\n' + folder_ + '\n' + fingerprint_);
+}
+
 Credentials Whereabouts::arrive(const CheckRecord* stored) {
   const auto on_any_rank = [&](bool holds) {
     return comm_->all_reduce(holds ? 1 : 0, MPI_MAX) > 0;
   };
   job_ = comm_->broadcast(pulse::job(), 0);
   start_ = comm_->all_reduce(pulse::start(), MPI_MAX);
-  key_ = digest_of(job_ + '\n' + folder_ + '\n' + fingerprint_);
+  key_ = key_in(job_);
   const auto machines = comm::machine_of_each_rank(*comm_);
   keeps_roll_ =
       std::ranges::find(machines, machines[comm_->rank()]) - machines.begin() == comm_->rank();

@@ -37,6 +37,8 @@ class Whereabouts {
   [[nodiscard]] bool is_first_of_its_name() const;
   /// Whether another program of the launcher's present start wrote the record. Collective.
   [[nodiscard]] bool is_of_this_start(const CheckRecord& stored) const;
+  /// Whether an earlier start of the launcher's job has restored this run. Collective.
+  [[nodiscard]] bool was_opened_before_restart() const;
   /// Whether no rank has another run. Collective.
   [[nodiscard]] bool is_alone() const;
   /// Takes the next place in the folder. `stored` is null if the store has no record. Collective.
@@ -73,6 +75,7 @@ class Whereabouts {
   /// Stands for `Place::replaced_before` if an earlier run's result was not saved.
   static constexpr std::int64_t kUnsavedInput = std::int64_t{1} << 62;
 
+  [[nodiscard]] std::uint64_t key_in(const std::string& job) const;
   void enter_in_roll(bool finished) const;
 
   const comm::Communicator* comm_;

@@ -1,0 +1,147 @@
+"""Only a mark or a fingerprint gives a folder the store of a run that has a body or `Bytes`."""
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.checkpoint.folders import PRELUDE, files, start
+from tests.support.mpirun import BUILD, PYTHON, needs_open_mpi, run
+
+pytestmark = needs_open_mpi
+# Takes the folder, the loop, the step at which it is stopped (or -1), and options. It prints the
+# step that it begins at, and then the sum of `u` over the 40 steps.
+SUM = """
+    options = dict(word.split("=") for word in ["compress=lossless", *words[3:]])
+    if options.pop("stores", "") == "inside":
+        del os.environ["SBX_STORE"]
+    def say(text):
+        comm.rank or print(text, flush=True)
+    def add(n):
+        np.add(v, u, out=v)
+    def sources(n):
+        if n == int(words[2]) and began:
+            os.kill(os.getpid(), signal.SIGUSR1)
+        return [1.0]
+    began = []
+    solver = count(u) | dict(sources=sources,
+                             before_steps=lambda n: (began.append(n), say(f"began at {n};")))
+    with sbx.exit_on_error(), open_run(words[0].strip("-"), steps=40, checkpoint_every_steps=10,
+                                       **options) as run:
+        run.protect_field("u", u, *where)
+        if words[1] in ("sum", "bytes", "note"):
+            run.protect_bytes("sum", v.tobytes, is_note=words[1] == "note",
+                              load=lambda saved: np.copyto(v.ravel(), np.frombuffer(saved)))
+        if words[1] == "held":
+            run.begin(**solver)
+            while run.step():
+                pass
+            run.finish()
+        else:
+            run.solve(**solver, after_step=add if words[1] in ("sum", "body") else None)
+    say(f"sum {v.max():g};")"""
+ARCHIVE = "checkpoint_archive=archive"
+FINGERPRINT = "checkpoint_fingerprint=shot"
+
+
+def stop(root: Path, loop: str, *options: str, folder: str = "out") -> None:
+    start(SUM, root, folder, loop, 12, *options, code=75)
+
+
+def resumes(root: Path, folder: str, loop: str, *options: str) -> bool:
+    said = start(SUM, root, folder, loop, -1, *options).stdout
+    assert loop != "sum" or "sum 820;" in said
+    return "began at 0;" not in said
+
+
+def refusal(root: Path, folder: str, loop: str, *options: str) -> str:
+    before = [files(root / place) for place in ("stores", "archive")]
+    said = start(SUM, root, folder, loop, -1, *options, code=64).stderr
+    assert "give a fingerprint" in said and "a new name" in said
+    assert [files(root / place) for place in ("stores", "archive")] == before
+    return said
+
+
+@pytest.mark.parametrize("loop", ["sum", "body", "bytes", "held"])
+def test_an_emptied_folder_resumes_only_with_a_fingerprint(tmp_path: Path, loop: str) -> None:
+    stop(tmp_path, loop)
+    shutil.rmtree(tmp_path / "out")
+    for _ in range(2):
+        assert "under the folder's name" in refusal(tmp_path, "out", loop)
+    assert not resumes(tmp_path, "new", loop)
+    assert resumes(tmp_path, "out", loop, FINGERPRINT)
+
+
+@pytest.mark.parametrize("loop", ["plain", "note"])
+def test_a_run_that_is_compared_whole_needs_no_mark(tmp_path: Path, loop: str) -> None:
+    stop(tmp_path, loop)
+    shutil.rmtree(tmp_path / "out")
+    assert resumes(tmp_path, "out", loop)
+
+
+def test_no_branch_is_made_for_a_folder_that_is_refused(tmp_path: Path) -> None:
+    stop(tmp_path, "sum")
+    (tmp_path / "out").rename(tmp_path / "moved")
+    refusal(tmp_path, "out", "sum", "compress=off")
+    assert not list(tmp_path.glob("stores/*/runs/*"))
+    assert resumes(tmp_path, "moved", "sum")
+
+
+@pytest.mark.parametrize("folder, options", [("out", []), ("out", ["stores=inside"]), ("-", [])])
+def test_an_archive_alone_is_resumed_only_with_a_fingerprint(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, folder: str, options: list[str]) -> None:
+    stop(tmp_path, "sum", ARCHIVE, *options, folder=folder)
+    for place in "out", "stores":
+        shutil.rmtree(tmp_path / place, ignore_errors=True)
+    assert "the archive holds" in refusal(tmp_path, folder, "sum", ARCHIVE, *options)
+    monkeypatch.setenv("SBX_FINGERPRINT", "shot")
+    assert resumes(tmp_path, folder, "sum", ARCHIVE, *options)
+
+
+def test_a_new_folder_gets_no_result_from_another_s_archive(tmp_path: Path) -> None:
+    assert not resumes(tmp_path, "first", "sum", ARCHIVE)
+    assert "a new archive" in refusal(tmp_path, "second", "sum", ARCHIVE)
+    assert not resumes(tmp_path, "third", "sum", ARCHIVE + "3")
+    assert resumes(tmp_path, "second", "sum", ARCHIVE, FINGERPRINT)
+
+
+def test_a_marked_folder_resumes_from_its_archive(tmp_path: Path) -> None:
+    stop(tmp_path, "sum", ARCHIVE)
+    shutil.rmtree(tmp_path / "stores")
+    assert resumes(tmp_path, "out", "sum", ARCHIVE)
+
+
+def test_a_claim_stands_for_a_mark_that_a_kill_has_prevented(tmp_path: Path) -> None:
+    stop(tmp_path, "sum")
+    (mark,) = tmp_path.glob("out/.sbx/checkpoints/*/mark")
+    mark.unlink()
+    assert resumes(tmp_path, "out", "sum")
+
+
+def test_stores_inside_the_folder_need_no_mark(tmp_path: Path) -> None:
+    stop(tmp_path, "sum", "stores=inside")
+    shutil.rmtree(tmp_path / "out/.sbx")
+    assert resumes(tmp_path, "out", "sum", "stores=inside")
+
+
+@pytest.mark.parametrize("job_has_saved", [True, False])
+def test_the_launcher_s_restart_needs_no_mark(tmp_path: Path, job_has_saved: bool) -> None:
+    """The job loses the folder. After a save it has also lost its list of runs."""
+    program = SUM.replace("out=v)", f"""out=v)
+        if "SBX_JOB_ROLL" not in os.environ or Path("lost").exists():
+            return
+        if {job_has_saved} and n == 1:
+            run.save_next()
+        if n == began[0] + {3 if job_has_saved else 1}:
+            if {job_has_saved}:
+                Path(os.environ["SBX_JOB_ROLL"]).unlink(missing_ok=True)
+            comm.Barrier()
+            comm.rank or Path("out").rename("lost")
+            comm.Barrier()
+            comm.Abort(70)""")
+    if not job_has_saved:
+        start(program, tmp_path, "out", "sum", 12, code=75)
+    said = run([BUILD / "bin/sbx", "run", "--machines", "2", "--ranks", "2", "--store",
+                tmp_path / "nodes", "--", PYTHON, "-c", PRELUDE + program, tmp_path, "out", "sum",
+                "-1"]).stdout
+    assert (tmp_path / "lost").exists() and "sum 820;" in said
+    assert said.count("began at 0;") == (1 if job_has_saved else 0)

@@ -181,6 +181,10 @@ class Saver {
   void agree_to_stop(const Wishes& agreed);
   [[noreturn]] void stop();
   Error stop_error();
+  /// The error that ends a stop, which is `failure` if there is one. Collective.
+  Error conclude_stop(std::string failure);
+  /// Whether the job will test every machine's store before it gives 75.
+  [[nodiscard]] bool stores_get_tested();
   /// The first run of a process on these disks does it, until it is asked to stop.
   void tend_other_runs();
   void watch_archive();

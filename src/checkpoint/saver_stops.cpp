@@ -1,6 +1,7 @@
 // The part of `Saver` that hears a stop, and says whether the machines' disks may go.
 #include <fmt/format.h>
 
+#include "checkpoint/host/teams.hpp"
 #include "checkpoint/saver.hpp"
 
 namespace sbx::checkpoint {
@@ -21,7 +22,8 @@ bool Saver::wants_stop() {
 void Saver::agree_to_stop(const Wishes& agreed) {
   stopping_ |= agreed.stop || agreed.restart;
   leaving_machines_ |= agreed.stop;
-  if (agreed.stop && stop_request_) stop_request_->note_agreed();
+  if (agreed.stop && stop_request_)
+    stop_request_->note_agreed(options_.wall_time_limit_s, started_at_s_);
 }
 
 void Saver::stop() {
@@ -40,19 +42,39 @@ void Saver::stop() {
   for (Saver* saver : savers) {
     if (failure.empty())
       failure = saver->session_.from_root<std::string>([=] { return saver->stop_failure_; });
-    if (failure.empty()) continue;
-    if (leaving_machines_) pulse::stop_failed();
-    throw Error(Exit::halted, failure);
   }
-  if (const auto why = leaving_machines_ ? why_disks_are_needed() : ""; !why.empty()) {
-    pulse::stop_failed();
-    throw Error(Exit::halted, why);
-  }
-  const Error error = stop_error();
+  if (failure.empty() && leaving_machines_) failure = why_disks_are_needed();
+  const bool is_saved = failure.empty();
+  const Error error = conclude_stop(std::move(failure));
+  if (!is_saved) throw Error(error);
   for (Saver* saver : savers) {
     if (saver != this) saver->turn_.loop().halt(error);
   }
   throw Error(error);
+}
+
+bool Saver::stores_get_tested() {
+  const bool has_meeting = teams::word() || pulse::is_under_node();
+  return !is_whole_job() && everywhere(has_meeting && !options_.archive.empty());
+}
+
+Error Saver::conclude_stop(std::string failure) {
+  if (leaving_machines_ && !is_whole_job()) {
+    const auto archives = [](const Saver* saver) { return !saver->options_.archive.empty(); };
+    const bool has_archive = !everywhere(std::ranges::none_of(covered_savers(), archives));
+    if (failure.empty() && has_archive && !everywhere(teams::word() || pulse::is_under_node())) {
+      failure = fmt::format(
+          "the run in {} has stopped and is archived, but it cannot tell whether the runs on the "
+          "job's other ranks are. Keep the machines' stores. For such a stop to give 75, call "
+          "join_job on all ranks after MPI_Init",
+          options_.folder.string());
+    }
+    teams::note_stop({session_.comm().rank() == 0, has_archive, !failure.empty()});
+    pulse::team_has_stopped(has_archive);
+  }
+  if (failure.empty()) return stop_error();
+  if (leaving_machines_) pulse::stop_failed();
+  return {Exit::halted, failure};
 }
 
 Error Saver::stop_error() {
@@ -89,7 +111,7 @@ void Saver::heed_stop() {
   });
   if (!is_safe || !why_disks_are_needed().empty()) return;
   agree_to_stop({.stop = true});
-  throw Error(stop_error());
+  throw Error(conclude_stop(""));
 }
 
 void Saver::stop_waiting() {

@@ -1,20 +1,44 @@
 // The part of `Saver` that is about other output folders' runs.
+#include <mutex>
+
+#include "checkpoint/host/teams.hpp"
 #include "checkpoint/saver.hpp"
 
 namespace sbx::checkpoint {
 namespace {
 
-/// The archives that lack their runs' newest checkpoints. It outlasts those runs.
-thread_local std::set<Path> archives_behind;
-thread_local std::set<std::uint64_t> runs_opened;
+/// What the process's runs, on any thread, leave for the later ones.
+struct EarlierRuns {
+  std::mutex mutex;
+  std::set<Path> archives_behind;  ///< They lack their runs' newest checkpoints.
+  std::set<std::uint64_t> opened;
+  /// The stores, each with a set of machines, whose other runs have been looked after.
+  std::set<std::pair<Path, std::vector<std::string>>> tended;
+};
+
+/// Never destroyed, since a client's static Run may outlive it.
+EarlierRuns& earlier_runs() {
+  static EarlierRuns& all = *new EarlierRuns;
+  return all;
+}
+
+template <class Use>
+auto with_earlier_runs(const Use& use) {
+  const std::scoped_lock lock(earlier_runs().mutex);
+  return use(earlier_runs());
+}
 
 }  // namespace
 
 void Saver::watch_archive() {
+  teams::note_store();
   Coordinator* coordinator = session_.coordinator();
   if (coordinator == nullptr) return;
   coordinator->on_drain([archive = roots_[Place::archive]](bool is_archived) {
-    is_archived ? void(archives_behind.erase(archive)) : void(archives_behind.insert(archive));
+    with_earlier_runs([&](EarlierRuns& runs) {
+      is_archived ? void(runs.archives_behind.erase(archive))
+                  : void(runs.archives_behind.insert(archive));
+    });
   });
 }
 
@@ -25,13 +49,20 @@ bool Saver::is_whole_job() {
 }
 
 std::string Saver::why_disks_are_needed() {
-  // A run on the job's other ranks may be archiving just now, and answers for itself.
-  session_.await([opened = runs_opened, only_at_rest = !is_whole_job()](Coordinator& coordinator) {
-    return coordinator.steward().find_unarchived(opened, only_at_rest);
+  std::string archive;
+  // A slower team may yet open and archive such a run.
+  if (!stores_get_tested()) {
+    // A run on the job's other ranks may be archiving just now, and answers for itself.
+    session_.await([opened = with_earlier_runs([](EarlierRuns& runs) { return runs.opened; }),
+                    only_at_rest = !is_whole_job()](Coordinator& coordinator) {
+      return coordinator.steward().find_unarchived(opened, only_at_rest);
+    });
+    if (Coordinator* coordinator = session_.coordinator())
+      archive = coordinator->steward().archive_behind();
+  }
+  with_earlier_runs([&](EarlierRuns& runs) {
+    if (!runs.archives_behind.empty()) archive = *runs.archives_behind.begin();
   });
-  Coordinator* coordinator = session_.coordinator();
-  std::string archive = coordinator != nullptr ? coordinator->steward().archive_behind() : "";
-  if (!archives_behind.empty()) archive = *archives_behind.begin();
   return session_.comm().first_of(
       archive.empty()
           ? ""
@@ -113,15 +144,16 @@ bool Saver::follow_visited(bool branches) {
 }
 
 void Saver::tend_other_runs() {
-  runs_opened.insert(resumed_.incarnation.run());
-  thread_local std::set<std::pair<Path, std::vector<std::string>>> tended;
+  with_earlier_runs([this](EarlierRuns& runs) { runs.opened.insert(resumed_.incarnation.run()); });
   const auto is_first = [this] {
     const Cluster& cluster = session_.coordinator()->cluster();
     std::vector<std::string> disks;
     for (int m = 0; m < std::ssize(cluster.names()); ++m) {
       if (!cluster.placement().is_excluded(m)) disks.push_back(cluster.names()[m]);
     }
-    return tended.emplace(roots_[Place::machine], std::move(disks)).second;
+    return with_earlier_runs([&](EarlierRuns& runs) {
+      return runs.tended.emplace(roots_[Place::machine], std::move(disks)).second;
+    });
   };
   if (!session_.from_root<bool>(is_first)) return;
   const auto has_more = [this] { return session_.coordinator()->steward().has_untended(); };

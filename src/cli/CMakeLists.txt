@@ -16,4 +16,4 @@ endfunction()
 
 sbx_commands(SOURCES checkpoint_report.cpp events.cpp export.cpp ls.cpp verify.cpp
   LINK sbx_reader)
-sbx_commands(SOURCES launch_commands.cpp status.cpp unarchived.cpp LINK sbx_launch)
+sbx_commands(SOURCES launch_commands.cpp status.cpp LINK sbx_launch sbx_checkpoint_store)

@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "base/environment.hpp"
+#include "checkpoint/store/unarchived.hpp"
 #include "cli/command.hpp"
-#include "cli/unarchived.hpp"
 #include "launch/local_job.hpp"
 #include "launch/net/address.hpp"
 #include "launch/node.hpp"
@@ -69,16 +69,27 @@ void check_ranks(int ranks, int machines) {
 std::string read_secret(const std::string& path) {
   std::string secret = launch::read_file(path);
   secret.erase(secret.find_last_not_of(" \t\r\n") + 1);
-  if (secret.size() >= kLeastSecretBytes) return secret;
+  if (secret.size() < kLeastSecretBytes) {
+    throw Error(Exit::bad_input,
+                fmt::format("the secret in {0} is under {1} bytes; make one with: (umask 077; head "
+                            "-c 32 /dev/urandom | base64 > {0})",
+                            path, kLeastSecretBytes));
+  }
+  using std::filesystem::perms;
+  std::error_code ignored;
+  const perms mode = std::filesystem::status(path, ignored).permissions();
+  const perms shared =
+      perms::group_read | perms::group_write | perms::others_read | perms::others_write;
+  if ((mode & shared) == perms::none) return secret;
   throw Error(Exit::bad_input,
-              fmt::format("the secret in {0} is under {1} bytes; make one with: head -c 32 "
-                          "/dev/urandom | base64 > {0}",
-                          path, kLeastSecretBytes));
+              fmt::format("other users can read or write the secret in {0}, and so sign the nodes' "
+                          "messages; mend that on every machine with: chmod 600 {0}",
+                          path));
 }
 
 /// This job may never open the run that an earlier one has left, so no stop waits for it.
 launch::AtStake left_in(const std::filesystem::path& store) {
-  return may_hold_unarchived(store) ? launch::AtStake::steps : launch::AtStake::nothing;
+  return checkpoint::may_hold_unarchived(store) ? launch::AtStake::steps : launch::AtStake::nothing;
 }
 
 Action define_node(CLI::App& app) {
@@ -112,7 +123,9 @@ Action define_node(CLI::App& app) {
     options.program = program_to_run();
     options.secret = read_secret(given->secret_file);
     options.at_stake = left_in(options.store);
-    options.holds_unarchived = [store = options.store] { return holds_unarchived(store); };
+    options.find_unarchived = [store = options.store] {
+      return checkpoint::find_unarchived(store);
+    };
     return launch::run_node(options);
   };
 }
@@ -145,10 +158,13 @@ Action define_run(CLI::App& app) {
 
 Action define_supervise(CLI::App& app) {
   const auto limits = std::make_shared<launch::RetryLimits>();
+  const auto lacks_libsbx = std::make_shared<bool>();
+  app.add_flag("--without-libsbx", *lacks_libsbx,
+               "The ranks do not use libsbx, so believe a 0 with no sign of one");
   add_limits(app, *limits);
-  return [limits] {
+  return [limits, lacks_libsbx] {
     return launch::supervise(program_to_run(), *limits,
-                             left_in(base::environment_text("SBX_STORE")));
+                             left_in(base::environment_text("SBX_STORE")), !*lacks_libsbx);
   };
 }
 

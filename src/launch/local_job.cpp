@@ -57,6 +57,7 @@ class Nodes {
     for (const ReservedPort& port : ports_) list << port.member << '\n';
     list.close();
     std::ofstream(secret) << random_text();
+    fs::permissions(secret, fs::perms::owner_read | fs::perms::owner_write);
 
     for (int member = 0; member < job.members; ++member) {
       const std::string machine = fmt::format("machine{}", member);

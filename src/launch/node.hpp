@@ -19,8 +19,8 @@ struct NodeOptions {
   /// Other nodes write to the same terminal. Only one tells of a restart, and none of the end.
   bool quiet = false;
   AtStake at_stake = AtStake::nothing;  ///< By what earlier jobs have left in the store.
-  /// Whether the store now has a checkpoint that its archive lacks. It may take seconds.
-  std::function<bool()> holds_unarchived;
+  /// Names a checkpoint in the store that its archive lacks, or nothing. It may take seconds.
+  std::function<std::string()> find_unarchived;
 };
 
 /// Takes part in the job until it ends, and returns the exit code.

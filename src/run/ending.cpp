@@ -1,42 +1,73 @@
 // How a rank ends its job, and what it shows of a run's end. See
-// journal/bugs/stop_side_by_side_under_mpirun.md.
+// journal/a-stop-waits-for-every-team.md.
+#include "run/ending.hpp"
+
+#include <fmt/format.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <chrono>
-#include <csignal>
 #include <cstdio>
+#include <mutex>
+#include <optional>
 #include <thread>
 
 #include "base/process.hpp"
+#include "base/stopwatch.hpp"
 #include "checkpoint/host/stop_request.hpp"
+#include "checkpoint/host/teams.hpp"
 #include "pulse/pulse.hpp"
 #include "run/impl.hpp"
 
 namespace sbx {
 namespace {
 
+namespace teams = checkpoint::teams;
 using checkpoint::StopRequest;
 
-constexpr double kEndless_s = 1e9;
+/// Runs on a thread of its own, since the client's is inside MPI.
+[[noreturn]] void end_wait_when_due(const teams::Stop& stop) {
+  // A supervisor says so itself, and takes the further signal.
+  const bool is_unsupervised = pulse::job().empty();
+  const double patience_s = pulse::stop_patience_s();
+  const base::Stopwatch waited;
+  std::optional<int> signals;
+  while (StopRequest::spare_s() > 0 && (!signals || signals == StopRequest::signals())) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    if (signals || !is_unsupervised || waited.seconds() < patience_s) continue;
+    signals = StopRequest::signals();
+    if (stop.is_first_rank) fmt::print(stderr, "sbx: {}\n", pulse::kStillWaitingWords);
+  }
+  const bool needs_disks = stop.has_archive || stop.has_failed;
+  if (stop.is_first_rank) {
+    fmt::print(stderr, "sbx: the job ends before all its teams have stopped{}\n",
+               needs_disks ? ", so their runs may not be archived. Keep the machines' stores" : "");
+  }
+  const Exit exit = needs_disks ? Exit::halted : Exit::run_again;
+  if (needs_disks) pulse::stop_failed();
+  note_exit(exit);
+  _exit(static_cast<int>(exit));
+}
 
-/// MPI_Finalize waits for every rank, and takes no part in the program's own messages. Some ranks
-/// may never come, since they wait for this one.
-[[noreturn]] void stop_with_the_others() {
-  constexpr int kCode = static_cast<int>(Exit::run_again);
-  // The launcher may yet pass the stop on to all.
-  for (const int number : {SIGTERM, SIGUSR1}) std::signal(number, [](int) {});
-  const double wait_s = pulse::awaits_other_runs() ? kEndless_s : StopRequest::kPeersWait_s;
-  const std::chrono::duration<double> wait(std::min(wait_s, StopRequest::spare_s()));
-  std::thread([wait] {
-    std::this_thread::sleep_for(wait);
-    _exit(kCode);
-  }).detach();
-  MPI_Finalize();
-  _exit(kCode);
+/// Whether other teams may still be stopping, and would be killed by an abort.
+bool must_await_teams(Exit exit) {
+  // A node holds the abort until all have stopped.
+  if (pulse::is_under_node()) return false;
+  const auto stop = teams::stop();
+  if (exit == Exit::run_again) return stop || StopRequest::stands_for_team();
+  // With no meeting and no archive, the launcher could return the other teams' 75.
+  return exit == Exit::halted && stop && stop->has_failed && (teams::word() || stop->has_archive);
 }
 
 }  // namespace
+
+void run::limit_wait_for_teams() {
+  static std::once_flag once;
+  std::call_once(once, [] {
+    StopRequest::count_signals();
+    pulse::awaits_other_runs();
+    std::thread(end_wait_when_due, teams::stop().value_or(teams::Stop{})).detach();
+  });
+}
 
 /// By this a launcher tells the next shot from the last one under a new name.
 void Run::Impl::show_result() {
@@ -53,11 +84,13 @@ void note_exit(Exit exit) {
 void end_job(Exit exit) {
   std::fflush(nullptr);
   note_exit(exit);
-  // A node holds the abort until all have stopped. Other launchers kill every rank at once.
-  if (exit == Exit::run_again && StopRequest::may_have_peers() && !pulse::is_under_node()) {
-    stop_with_the_others();
+  if (must_await_teams(exit)) {
+    run::limit_wait_for_teams();
+    // It waits for every rank, and takes no part in the program's own messages.
+    MPI_Finalize();
+  } else {
+    MPI_Abort(MPI_COMM_WORLD, static_cast<int>(exit));
   }
-  MPI_Abort(MPI_COMM_WORLD, static_cast<int>(exit));
   _exit(static_cast<int>(exit));
 }
 

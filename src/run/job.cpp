@@ -1,7 +1,153 @@
+// `join_job`, and the meeting of its ranks as MPI ends. See journal/a-stop-waits-for-every-team.md.
 #include "sbx/job.hpp"
 
-namespace sbx {
+#include <fmt/format.h>
+#include <unistd.h>
 
-void join_job(MPI_Comm /*all*/, Teams /*teams*/) {}
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <chrono>
+#include <cstdio>
+#include <cstdlib>
+#include <thread>
+
+#include "base/checksum.hpp"
+#include "checkpoint/host/stop_request.hpp"
+#include "checkpoint/host/teams.hpp"
+#include "checkpoint/store/unarchived.hpp"
+#include "comm/machines.hpp"
+#include "comm/request.hpp"
+#include "pulse/pulse.hpp"
+#include "run/ending.hpp"
+#include "sbx/run.hpp"
+
+namespace sbx {
+namespace {
+
+namespace teams = checkpoint::teams;
+
+std::atomic<bool> has_met = false;
+pid_t joined_process = 0;
+
+/// Others may take hours to come, so it naps. It runs no hook: a run that is still open has ended.
+template <class Start>
+void complete(const Start& start) {
+  MPI_Request request = MPI_REQUEST_NULL;
+  start(&request);
+  for (int done = 0; MPI_Test(&request, &done, MPI_STATUS_IGNORE) == MPI_SUCCESS && done == 0;)
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+}
+
+void take_highest(MPI_Comm all, std::span<int> values) {
+  complete([&](MPI_Request* request) {
+    MPI_Iallreduce(MPI_IN_PLACE, values.data(), static_cast<int>(values.size()), MPI_INT, MPI_MAX,
+                   all, request);
+  });
+}
+
+/// Of the ranks with the same machine and stores, the first reads them.
+std::string find_unarchived_here(MPI_Comm all, int rank, int size) {
+  const auto stores = teams::stores();
+  std::string place = comm::machine_name();
+  for (const auto& store : stores) place += '\n' + store.string();
+  std::vector<std::uint64_t> places(size);
+  places[rank] = base::checksum(std::as_bytes(std::span(place)));
+  complete([&](MPI_Request* request) {
+    MPI_Iallgather(MPI_IN_PLACE, 1, MPI_UINT64_T, places.data(), 1, MPI_UINT64_T, all, request);
+  });
+  if (std::ranges::find(places, places[rank]) - places.begin() != rank) return "";
+  for (const auto& store : stores) {
+    if (std::string found = checkpoint::find_unarchived(store); !found.empty()) return found;
+  }
+  return "";
+}
+
+/// Every rank has left its runs by now, so the stores no longer change.
+void meet(MPI_Comm all) {
+  const auto stop = teams::stop();
+  if (stop) run::limit_wait_for_teams();
+  std::array any{stop && stop->has_archive ? 1 : 0, stop && stop->has_failed ? 1 : 0};
+  take_highest(all, any);
+  const bool needs_test = any[0] > 0;
+  bool has_failed = any[1] > 0;
+  if (needs_test && !has_failed) {
+    int rank = 0;
+    int size = 0;
+    MPI_Comm_rank(all, &rank);
+    MPI_Comm_size(all, &size);
+    const std::string found = find_unarchived_here(all, rank, size);
+    int first_from_end = found.empty() ? 0 : size - rank;
+    take_highest(all, {&first_from_end, 1});
+    has_failed = first_from_end > 0;
+    if (first_from_end == size - rank) {
+      fmt::print(stderr,
+                 "sbx: asked to stop, but on {}, {}. Keep the machines' stores, and give the "
+                 "command again with that run\n",
+                 comm::machine_name(), found);
+    }
+  }
+  has_met = true;
+  if (!has_failed) {
+    if (needs_test && stop) pulse::archives_are_whole();
+    return;
+  }
+  // The program would go on to exit with 75, or with 0.
+  std::fflush(nullptr);
+  if (stop) pulse::stop_failed();
+  note_exit(Exit::halted);
+  take_highest(all, any);
+  MPI_Abort(MPI_COMM_WORLD, static_cast<int>(Exit::halted));
+  _exit(static_cast<int>(Exit::halted));
+}
+
+void refuse_exit_without_meeting() {
+  const auto stop = teams::stop();
+  if (getpid() != joined_process || has_met || !stop || !stop->has_archive) return;
+  std::fputs(
+      "sbx: asked to stop, but the program ends without end_job or MPI_Finalize, so the other "
+      "teams' archives are not checked. Keep the machines' stores\n",
+      stderr);
+  std::fflush(nullptr);
+  note_exit(Exit::halted);
+  _exit(static_cast<int>(Exit::halted));
+}
+
+}  // namespace
+
+void join_job(MPI_Comm all, Teams teams) {
+  int is_initialized = 0;
+  MPI_Initialized(&is_initialized);
+  if (is_initialized == 0 || comm::finalized() || all == MPI_COMM_NULL) {
+    throw Error(Exit::bad_input, "call join_job after MPI_Init, with all the job's ranks");
+  }
+  // A signal may come while the slowest rank is still on its way here.
+  checkpoint::StopRequest::listen_for_teams();
+  const int word = static_cast<int>(teams);
+  std::array highest{word, -word};
+  MPI_Comm own = MPI_COMM_NULL;
+  comm::check(MPI_Comm_dup(all, &own), "MPI_Comm_dup");
+  take_highest(own, highest);
+  const bool is_agreed = highest[0] == -highest[1];
+  // `sbx node` makes the test itself.
+  if (is_agreed && !teams::word() && !pulse::is_under_node()) {
+    MPI_Comm_set_errhandler(own, MPI_ERRORS_ARE_FATAL);
+    comm::before_finalize([own]() mutable {
+      meet(own);
+      MPI_Comm_free(&own);
+    });
+    joined_process = getpid();
+    std::atexit(refuse_exit_without_meeting);
+  } else {
+    MPI_Comm_free(&own);
+  }
+  if (!is_agreed) {
+    throw Error(Exit::bad_input, "join_job must say the same of the teams on every rank");
+  }
+  teams::note_joined(teams);
+  int ranks = 0;
+  MPI_Comm_size(MPI_COMM_WORLD, &ranks);
+  pulse::is_one_of(ranks);
+}
 
 }  // namespace sbx

@@ -241,6 +241,7 @@ def test_a_stop_needs_the_earlier_runs_archived(tmp_path: Path) -> None:
 
 def test_a_stop_of_a_team_needs_its_skipped_run_archived(tmp_path: Path) -> None:
     program = """
+    sbx.join_job(comm, "independent")
     if comm.rank == 1:
         sys.exit()
     comm, where, is_first = MPI.COMM_SELF, (u.shape, ((0, 0, 0), u.shape)), not Path("1").exists()

@@ -17,6 +17,7 @@ PROGRAM = """if True:
     from mpi4py import MPI
     world, root, job = MPI.COMM_WORLD, Path(sys.argv[1]), json.loads(sys.argv[2])
     group, machine = divmod(world.rank, job["machines"])
+    sbx.join_job(world, "independent")
     comm = world.Split(group)
     os.environ.update(SBX_MACHINE=f"m{machine}", SBX_HOLDER_WAIT_S="0.1",
                       SBX_STORE=str(root / "stores" / job["stores"][machine]))

@@ -2,6 +2,10 @@ add_executable(fake_solver fake_solver.cpp)
 set_target_properties(fake_solver PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 target_link_libraries(fake_solver PRIVATE sbx_pulse MPI::MPI_CXX fmt::fmt)
 
+add_executable(team_client team_client.cpp)
+set_target_properties(team_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+target_link_libraries(team_client PRIVATE sbx::sbx)
+
 add_library(sim_cluster OBJECT sim/cluster.cpp)
 target_link_libraries(sim_cluster PUBLIC sbx_membership)
 add_library(sim_schedules OBJECT sim/schedules.cpp)
@@ -77,6 +81,7 @@ sbx_fuzzer(control_fuzz SOURCES ../fuzz/control_fuzz.cpp LINK sbx_launch)
 sbx_fuzzer(vote_file_fuzz SOURCES ../fuzz/vote_file_fuzz.cpp LINK sbx_launch)
 sbx_pytest(test_launch_run.py test_launch_nodes.py test_launch_supervise.py test_launch_codes.py
   test_launch_host.py test_launch_stops.py)
+sbx_pytest(test_launch_teams.py test_launch_team_launchers.py)
 if(SBX_PYTHON)
   sbx_pytest(test_launch_runs.py)
 endif()

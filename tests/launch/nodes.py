@@ -92,6 +92,7 @@ class Nodes:
         self.addresses = [port.getsockname() for port in self._ports]
         self.options: list[object] = ["--ranks", count]
         self.program: list[object] = [SOLVER, folder, *FOREVER]
+        (folder / "secret").touch(mode=0o600)
         (folder / "secret").write_text("only for this test\n")
 
     def start(self, *nodes: int, secret: str = "secret") -> None:

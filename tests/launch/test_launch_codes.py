@@ -102,7 +102,7 @@ def has_node(store: Path) -> bool:
 
 
 def test_a_parent_may_leave_sigchld_ignored(tmp_path: Path) -> None:
-    for command in run_true(tmp_path), [str(SBX), "supervise", "--", "true"]:
+    for command in run_true(tmp_path), [str(SBX), "supervise", "--without-libsbx", "--", "true"]:
         subprocess.run(command, check=True, timeout=PATIENCE_S,
                        preexec_fn=lambda: signal.signal(signal.SIGCHLD, signal.SIG_IGN))
 

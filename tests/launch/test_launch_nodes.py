@@ -180,6 +180,7 @@ def test_noise_and_idle_connections_on_the_port_do_no_harm(make: Make) -> None:
 def test_a_node_of_another_job_is_not_admitted(make: Make, other: str, complaint: str) -> None:
     nodes = make(2)
     nodes.start(0)
+    (nodes.folder / "second").touch(mode=0o600)
     (nodes.folder / "second").write_text("another secret")
     nodes.options = ["--ranks", 3 if other == "ranks" else 2]
     nodes.start(1, secret="second" if other == "secret" else "secret")
@@ -193,6 +194,7 @@ def test_a_node_of_another_job_is_not_admitted(make: Make, other: str, complaint
     ("--spares", "1", "leaves no member"), ("--ranks", "0", "--ranks"),
     ("--timeout", "nan", "--timeout"), ("--store", "/dev/null/store", "cannot use the store")])
 def test_a_bad_option_is_refused(tmp_path: Path, option: str, value: str, complaint: str) -> None:
+    (tmp_path / "secret").touch(mode=0o600)
     (tmp_path / "secret").write_text("only for this test")
     options = {"--members": "127.0.0.1:1", "--self": "127.0.0.1:1", "--ranks": 1,
                "--store": tmp_path / "store", "--secret-file": tmp_path / "secret", option: value}

@@ -18,6 +18,7 @@ PROGRAM = """if True:
     from pathlib import Path
     from mpi4py import MPI
     world, u = MPI.COMM_WORLD, np.zeros((1, 8, 8))
+    sbx.join_job(world, "independent")
     rank = world.rank
     has_finished = rank == 1 and sys.argv[1] == "finished"
     os.environ["SBX_STORE"] = f"store{rank}"
@@ -139,6 +140,7 @@ TEAMS = """if True:
     import os, signal, sys, time, numpy as np, sbx
     from pathlib import Path
     from mpi4py import MPI
+    sbx.join_job(MPI.COMM_WORLD, "independent")
     rank, u, is_first = MPI.COMM_WORLD.rank, np.zeros((1, 8, 8)), sys.argv[1] == "first"
     while rank == 1 and not is_first and not (sys.argv[1] == "late" and Path("left").exists()):
         time.sleep(0.01)

@@ -102,4 +102,5 @@ def test_nor_is_it_under_a_supervisor() -> None:
     """Open MPI 4's mpirun loses its notices now and then, so a script gives version 5's."""
     notice = "[a:00000] *** MPI_ERRORS_ARE_FATAL (processes in this communicator will now abort,"
     script = f'[ "$SBX_JOB_START" = 2 ] || {{ echo "{notice}" >&2; exit 75; }}'
-    assert subprocess.call([SBX, "supervise", "--", "sh", "-c", script], timeout=PATIENCE_S) == 0
+    assert subprocess.call([SBX, "supervise", "--without-libsbx", "--", "sh", "-c", script],
+                           timeout=PATIENCE_S) == 0

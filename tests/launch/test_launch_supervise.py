@@ -97,7 +97,8 @@ def test_a_rank_on_another_host_can_say_that_it_works(tmp_path: Path) -> None:
 
 
 def test_a_program_without_a_pulse_is_not_taken_for_stalled() -> None:
-    assert sbx("supervise", "--stall-timeout", 0.1, "--", "sleep", 1).returncode == 0
+    result = sbx("supervise", "--without-libsbx", "--stall-timeout", 0.1, "--", "sleep", 1)
+    assert result.returncode == 0
 
 
 @pytest.mark.parametrize(("number", "code"), [(signal.SIGTERM, 75), (signal.SIGKILL, -9)])

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "pond.hpp"
+#include "sbx/job.hpp"
 
 namespace sbx::test {
 
@@ -39,6 +40,7 @@ struct Site {
 class Team {
  public:
   explicit Team(int ranks) {
+    sbx::join_job(MPI_COMM_WORLD, sbx::Teams::independent);
     MPI_Comm_split(MPI_COMM_WORLD, world_rank() < ranks ? 0 : MPI_UNDEFINED, 0, &comm);
   }
   Team(const Team&) = delete;

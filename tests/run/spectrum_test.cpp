@@ -8,6 +8,7 @@
 
 #include "membrane.hpp"
 #include "sbx/fft.hpp"
+#include "sbx/job.hpp"
 
 namespace sbx::test {
 namespace {
@@ -73,6 +74,7 @@ struct Spectral {
 /// The others wait.
 void on_first_ranks(int ranks, const std::function<void(MPI_Comm)>& work) {
   MPI_Comm comm = MPI_COMM_NULL;
+  sbx::join_job(MPI_COMM_WORLD, sbx::Teams::independent);
   MPI_Comm_split(MPI_COMM_WORLD, world_rank() < ranks ? 0 : 1, 0, &comm);
   if (world_rank() < ranks) work(comm);
   MPI_Comm_free(&comm);

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "membrane.hpp"
+#include "sbx/job.hpp"
 
 namespace sbx::test {
 
@@ -108,6 +109,7 @@ struct Job {
 inline MPI_Comm part_of_world() {
   static MPI_Comm part = [] {
     MPI_Comm made = MPI_COMM_NULL;
+    sbx::join_job(MPI_COMM_WORLD, sbx::Teams::independent);
     MPI_Comm_split(MPI_COMM_WORLD, world_rank() / 2, -world_rank(), &made);
     return made;
   }();

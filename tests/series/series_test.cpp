@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "run/access.hpp"
+#include "sbx/job.hpp"
 #include "sbx/sbx.hpp"
 
 namespace sbx {
@@ -105,6 +106,7 @@ class SeriesTest : public testing::Test {
   void without_the_last_machine(const std::function<void(MPI_Comm)>& job) const {
     on_root([&] { fs::remove_all(folder_ / "store-machine3"); });
     MPI_Comm three = MPI_COMM_NULL;
+    sbx::join_job(MPI_COMM_WORLD, sbx::Teams::independent);
     MPI_Comm_split(MPI_COMM_WORLD, rank_ < 3 ? 0 : MPI_UNDEFINED, 0, &three);
     if (rank_ < 3) job(three);
     if (rank_ < 3) MPI_Comm_free(&three);

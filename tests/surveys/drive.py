@@ -7,6 +7,7 @@ A seed fixes the job, its launcher, its faults and what the user changes. Failed
 
 import argparse
 import collections
+import contextlib
 import functools
 import os
 import random
@@ -26,7 +27,7 @@ LAUNCHERS = ("mpirun", "supervise", "run")
 MOST_COMMANDS, PATIENCE_S = 10, 100
 ENVIRONMENT = {"OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
                "OMPI_MCA_mpi_yield_when_idle": "1", "OMPI_MCA_odls_base_sigkill_timeout": "0",
-               "OPENBLAS_NUM_THREADS": "1"}
+               "OPENBLAS_NUM_THREADS": "1", "SBX_STOP_PATIENCE_S": "30"}
 
 
 class Failure(Exception):
@@ -80,13 +81,22 @@ class Trial:
                 env={**os.environ, **ENVIRONMENT, "SURVEY_FAULTS": str(faults),
                      "PYTHONPATH": str(self.build / "python")})
             try:
-                self.codes.append(process.wait(PATIENCE_S))
+                self.codes.append(self.wait(process, start))
             except subprocess.TimeoutExpired:
                 os.killpg(process.pid, signal.SIGKILL)
                 process.wait()
                 raise Failure("hang", "") from None
             log.seek(start)
             return self.codes[-1], log.read()
+
+    def wait(self, process: "subprocess.Popen[bytes]", start: int) -> int:
+        """A team that has finished may wait for one that has stopped. A further signal ends it."""
+        for _ in range(PATIENCE_S):
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                return process.wait(1)
+            if self.launcher == "mpirun" and b"stop still waits" in self.log.read_bytes()[start:]:
+                process.send_signal(signal.SIGUSR1)
+        return process.wait(0)
 
     def complete(self, wall_limits: int = 0, may_refuse: bool = False) -> bool:
         """Gives the command until the job ends, and judges it. False if it was rightly refused."""

@@ -129,6 +129,7 @@ def survey(job: Job, out: Path) -> None:
 
 def split(job: Job, out: Path) -> None:
     """Two groups of ranks take shots side by side."""
+    sbx.join_job(WORLD, "independent")
     comm = WORLD.Split(WORLD.rank % 2)
     assert isinstance(comm, MPI.Intracomm)
     for shot in range(WORLD.rank % 2, 4, 2):

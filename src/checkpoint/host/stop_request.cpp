@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 #include <chrono>
+#include <cmath>
 #include <csignal>
 #include <ctime>
 #include <mutex>
@@ -13,6 +14,7 @@
 #include <utility>
 
 #include "base/process.hpp"
+#include "checkpoint/host/teams.hpp"
 #include "pulse/pulse.hpp"
 
 namespace sbx::checkpoint {
@@ -32,7 +34,11 @@ struct Caught {
 // What the handler reads.
 std::atomic<bool> requested = false;
 std::atomic<int> runs = 0;
-std::atomic<int> grace_s = kGrace_s;
+std::atomic<int> signals_heard = 0;
+std::atomic<bool> has_teams = false;
+/// With teams, a signal between runs ends the process only so long after the first.
+std::atomic<double> patience_s = 0;
+std::atomic<double> first_signal_s = 0;
 std::atomic<pid_t> owner = 0;
 std::array<Caught, 2> caught{{{SIGTERM}, {SIGUSR1}}};
 
@@ -45,8 +51,8 @@ Clock::time_point start_of_process() {
 std::mutex mutex;
 Clock::time_point started = start_of_process();
 double longest_save_s = 0;
-bool stopped_in_part = false;
-Clock::time_point must_end = Clock::time_point::max();
+bool is_team = false;
+double spare_from_start_s = HUGE_VAL;  ///< The wait for other teams ends so long after `started`.
 
 std::set<std::filesystem::path>& stopped_folders() {
   static std::set<std::filesystem::path> folders;
@@ -60,13 +66,19 @@ void set_grace(const Caught& signal, std::time_t seconds) {
 
 // A forked child inherits the handler, but no run.
 void on_signal(int number, siginfo_t* info, void* /*context*/) {
-  if (getpid() != owner || (runs == 0 && info->si_code == SI_TIMER)) {
+  const double now_s = std::chrono::duration<double>(Clock::now().time_since_epoch()).count();
+  const bool is_overdue = has_teams ? first_signal_s > 0 && now_s - first_signal_s > patience_s
+                                    : info->si_code == SI_TIMER;
+  if (getpid() != owner || (runs == 0 && is_overdue)) {
     std::signal(number, SIG_DFL);
     std::raise(number);
     return;
   }
   requested = true;
-  if (runs == 0) set_grace(*std::ranges::find(caught, number, &Caught::number), grace_s);
+  ++signals_heard;
+  if (first_signal_s == 0) first_signal_s = now_s;
+  if (runs == 0 && !has_teams)
+    set_grace(*std::ranges::find(caught, number, &Caught::number), kGrace_s);
 }
 
 void catch_signals() {
@@ -97,17 +109,36 @@ void release_signals() {
   }
 }
 
+/// `sbx node` lets the other ranks stop after the death of one. A supervisor passes signals on by
+/// itself, so only it can tell which is a further one.
+void note_teams() {
+  if (has_teams || pulse::is_under_node()) return;
+  patience_s = pulse::job().empty() ? pulse::stop_patience_s() : HUGE_VAL;
+  has_teams = true;
+}
+
+double age_s(std::optional<double> started_at_s) {
+  using Seconds = std::chrono::duration<double>;
+  const double own_s = Seconds(Clock::now() - started).count();
+  const double now_s = Seconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  return started_at_s ? std::max(own_s, now_s - *started_at_s) : own_s;
+}
+
+double margin_s(double limit_s) { return std::min(limit_s / 10, 300.0); }
+
 }  // namespace
 
 StopRequest::StopRequest(std::filesystem::path folder, bool is_whole_job)
-    : folder_(std::move(folder)), is_whole_job_(is_whole_job) {
-  // mpirun signals all ranks, and the death of one would end the runs that are still stopping.
-  if (!is_whole_job && pulse::job().empty()) grace_s = 2 * kPeersWait_s;
+    : folder_(std::move(folder)) {
   const std::scoped_lock lock(mutex);
+  is_team = !is_whole_job;
+  if (is_team) note_teams();
   if (stopped_folders().contains(folder_)) {
     stopped_folders().clear();
-    requested = stopped_in_part = false;
-    must_end = Clock::time_point::max();
+    teams::forget_stop();
+    requested = false;
+    first_signal_s = 0;
+    spare_from_start_s = HUGE_VAL;
     started = Clock::now();
   }
   if (runs++ == 0) catch_signals();
@@ -122,21 +153,9 @@ bool StopRequest::stands() { return requested; }
 
 bool StopRequest::time_is_up(double limit_s, std::optional<double> started_at_s,
                              double agreeing_s) {
-  using Seconds = std::chrono::duration<double>;
   const std::scoped_lock lock(mutex);
-  double age_s = Seconds(Clock::now() - started).count();
-  if (started_at_s) {
-    const double now_s = Seconds(std::chrono::system_clock::now().time_since_epoch()).count();
-    age_s = std::max(age_s, now_s - *started_at_s);
-  }
   // Time to wait for one save and make another, and some to spare.
-  const double margin_s = std::min(limit_s / 10, 300.0);
-  const bool is_up = age_s + agreeing_s + 2 * longest_save_s + margin_s >= limit_s;
-  if (is_up) {
-    const Seconds left(limit_s - margin_s / 2 - age_s);
-    must_end = Clock::now() + std::chrono::duration_cast<Clock::duration>(left);
-  }
-  return is_up;
+  return age_s(started_at_s) + agreeing_s + 2 * longest_save_s + margin_s(limit_s) >= limit_s;
 }
 
 void StopRequest::note_save(double seconds) {
@@ -144,21 +163,40 @@ void StopRequest::note_save(double seconds) {
   longest_save_s = std::max(longest_save_s, seconds);
 }
 
-void StopRequest::note_agreed() const {
+void StopRequest::note_agreed(double limit_s, std::optional<double> started_at_s) const {
   const std::scoped_lock lock(mutex);
   requested = true;
-  stopped_in_part |= !is_whole_job_;
   stopped_folders().insert(folder_);
+  if (limit_s <= 0) return;
+  const double left_s = limit_s - margin_s(limit_s) / 2 - age_s(started_at_s);
+  spare_from_start_s = std::min(spare_from_start_s, age_s({}) + left_s);
 }
 
-bool StopRequest::may_have_peers() {
+void StopRequest::listen_for_teams() {
   const std::scoped_lock lock(mutex);
-  return stopped_in_part;
+  note_teams();
+  if (runs > 0) return;
+  catch_signals();
+  release_signals();
 }
+
+bool StopRequest::stands_for_team() {
+  const std::scoped_lock lock(mutex);
+  return requested && is_team;
+}
+
+void StopRequest::count_signals() {
+  const std::scoped_lock lock(mutex);
+  // As a run that never ends, which also keeps the program from getting its own handlers back.
+  ++runs;
+  catch_signals();
+}
+
+int StopRequest::signals() { return signals_heard; }
 
 double StopRequest::spare_s() {
   const std::scoped_lock lock(mutex);
-  return std::chrono::duration<double>(must_end - Clock::now()).count();
+  return spare_from_start_s - age_s({});
 }
 
 }  // namespace sbx::checkpoint

@@ -9,11 +9,9 @@ namespace sbx::checkpoint {
 
 /// One run's view of the process's request. While any lives, SIGTERM and SIGUSR1 make the request.
 /// Between two they do so too, but end the process as usual unless a run soon comes to act on it.
+/// A process with teams outlives them, since a launcher kills all ranks at the death of one.
 class StopRequest {
  public:
-  /// What runs on the job's other ranks get to stop, if no launcher can see whether they get on.
-  static constexpr int kPeersWait_s = 60;
-
   /// If the run in `folder` has stopped in this process, the program has chosen to go on. That is
   /// the same command given again, so the request is met and the clock starts anew.
   StopRequest(std::filesystem::path folder, bool is_whole_job);
@@ -31,15 +29,21 @@ class StopRequest {
   static void note_save(double seconds);
 
   /// The ranks have agreed to stop. It holds for the other runs of those that had no signal too.
-  void note_agreed() const;
-  /// Whether a run on only some of the job's ranks has, so that others may still be stopping.
-  [[nodiscard]] static bool may_have_peers();
-  /// How long the process can wait for them, and still end within a limit that it has been given.
+  /// The arguments are as in `time_is_up`, with 0 for no limit.
+  void note_agreed(double limit_s, std::optional<double> started_at_s) const;
+
+  /// Takes the signals from now on, though no run lives.
+  static void listen_for_teams();
+  /// Whether the request stands, and the newest run has only some of the job's ranks.
+  [[nodiscard]] static bool stands_for_team();
+  /// From now on no signal ends the process. They are only counted.
+  static void count_signals();
+  [[nodiscard]] static int signals();
+  /// How long the process can wait for other teams, and still end within a wall-time limit.
   [[nodiscard]] static double spare_s();
 
  private:
   std::filesystem::path folder_;
-  bool is_whole_job_;
 };
 
 }  // namespace sbx::checkpoint

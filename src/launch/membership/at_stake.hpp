@@ -35,11 +35,6 @@ enum class AtStake : std::uint8_t {
   return reached.saved_step > 0 ? AtStake::checkpoint : AtStake::steps;
 }
 
-/// Whether the local ranks may still be on their way to a Run that an earlier start has left.
-[[nodiscard]] inline bool has_yet_to_resume(AtStake at_stake, const PulseSample& sample) {
-  return at_stake != AtStake::nothing && !sample.has_stepped && !sample.stopped;
-}
-
 /// Whether a stop must wait for the Run at stake. Any that a start opens before it has finished. A
 /// stop in its checks archives what it has resumed.
 [[nodiscard]] inline bool awaits_run(AtStake at_stake, const PulseSample& sample) {

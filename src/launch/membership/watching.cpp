@@ -123,10 +123,16 @@ void Membership::check_ranks() {
     stall_timer_.progress(now_);
   }
   stall_timer_.reached(now_, activity.position.step);
-  if (pulses_.watched() && stall_timer_.stalled(now_)) {
+  if (pulses_.watched() && stall_timer_.stalled(now_) && !awaits_teams()) {
     report({.trouble = Trouble::stall, .cause = no_progress(stall_timer_.idle(now_), pulses_)});
   }
   follow_stop();
+}
+
+/// Each member then watches its own ranks, since the teams' steps may differ in length.
+bool Membership::awaits_teams() const {
+  const Activity& activity = known_.activity;
+  return activity.saved && activity.cleared != known_.view.active;
 }
 
 void Membership::follow_stop() {
@@ -135,47 +141,65 @@ void Membership::follow_stop() {
   if (!stop_requested_) stop_requested();
   changed(!std::exchange(activity.stopping, true));
   const bool has_own_75 = own_stop_ && own_stop_->trouble == Trouble::stopped;
-  if (has_own_75 || (pulses_.stopped && !pulses_.migrating))
+  const bool has_failed = pulses_.team_has_stopped && pulses_.stop_failed;
+  if (has_own_75 || has_failed || (pulses_.stopped && !pulses_.migrating))
     changed(!std::exchange(activity.saved, true));
-  if (pulses_.unstopped.empty() && !activity.stopped.contains(self_)) join_stop(has_own_75);
+  if (has_failed) changed(!std::exchange(activity.lacks_result, true));
+  if (pulses_.unstopped.empty() && !activity.stopped.contains(self_)) {
+    activity.stopped.insert(self_);
+    activity.lacks_result |= pulses_.archive_is_behind;
+    changed();
+  }
+  if (activity.saved && pulses_.unstopped.empty() && !activity.cleared.contains(self_))
+    clear_store();
+  if (!known_.running()) return;
   // They may be waiting, in a call of their own, for those that have left.
   if (activity.saved && !pulses_.unstopped.empty() && own_pace_.stalled(now_) &&
-      stall_timer_.idle(now_) > settings_.limits.stall / 3) {
+      stall_timer_.idle(now_) > settings_.limits.stall) {
+    if (activity.lacks_result) return report(failed_stop(""));
     return report(
         {.trouble = Trouble::interference,
          .cause = "the ranks on " + settings_.members[self_] + " did not follow the stop"});
   }
-  if (!own_stop_ || activity.stopped != known_.view.active) return;
+  if (!own_stop_ || activity.stopped != known_.view.active || awaits_teams()) return;
   // A Run on some of the ranks does not know of the others' results.
-  if (activity.lacks_result || (activity.saved && activity.lacks_run))
-    return report(failed_stop(""));
+  if (activity.lacks_result) return report(has_failed ? *own_stop_ : failed_stop(""));
   if (has_own_75 || !activity.saved) return report(*own_stop_);
   report({.trouble = Trouble::stopped,
           .cause = "the ranks have saved and stopped; give the command again",
           .exit_code = static_cast<std::uint8_t>(Exit::run_again)});
 }
 
+/// A Run on all the ranks answers for every store, and one with no archive needs the disks anyway.
+bool Membership::owes_test(const PulseSample& sample) const {
+  const Activity& activity = known_.activity;
+  const bool has_own_stop = sample.stopped || (own_stop_ && own_stop_->trouble == Trouble::stopped);
+  return stopping() && !activity.lacks_result && !activity.cleared.contains(self_) &&
+         sample.unstopped.empty() && (has_own_stop ? sample.awaits_test : activity.saved);
+}
+
+bool Membership::wants_store_read(const PulseSample& sample) const {
+  return owes_test(sample) && known_.activity.stopped == known_.view.active;
+}
+
 /// A team may be slow to open a run that its archive lacks, and the others' 75 says nothing of
 /// that.
-void Membership::join_stop(bool has_own_75) {
-  Activity& activity = known_.activity;
-  if (!has_own_75 && has_yet_to_resume(at_stake_, pulses_)) {
-    // The signal is held back until such a run is open, so the wait counts from the first save.
-    const bool is_held = at_stake_ == AtStake::checkpoint && !activity.saved;
-    if (is_held || !awaits_own_run_) awaits_own_run_ = now_;
-    if (at_stake_ != AtStake::checkpoint && activity.position.runs == 0) {
-      // The signal may have come before the news that another team has begun.
-      if (now_ - *awaits_own_run_ < settings_.timeout) return;
-    } else if (!pulses_.holds_unarchived) {
-      return;
-    } else if (*pulses_.holds_unarchived) {
-      if (!own_stop_ && now_ - *awaits_own_run_ < settings_.limits.stall / 3) return;
-      activity.lacks_run = true;
-    }
+void Membership::clear_store() {
+  if (!owes_test(pulses_) || pulses_.unarchived == "") {
+    known_.activity.cleared.insert(self_);
+    return changed();
   }
-  activity.stopped.insert(self_);
-  activity.lacks_result |= pulses_.archive_is_behind;
-  changed();
+  if (!pulses_.unarchived) return;
+  if (!awaits_own_run_) awaits_own_run_ = now_;
+  const Seating seating(settings_, known_.view.active);
+  const bool all_have_ended =
+      pulses_.ended_ranks >= std::ranges::count(seating.seat_of_rank(), seating.seat_of(self_));
+  if (all_have_ended || now_ - *awaits_own_run_ > settings_.limits.stall) {
+    const std::string found =
+        fmt::format("on {}, {}", settings_.members[self_], *pulses_.unarchived);
+    effects_.say(found);
+    report(failed_stop(found));
+  }
 }
 
 void Membership::stand_by() {

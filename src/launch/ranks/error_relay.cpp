@@ -38,33 +38,44 @@ void ErrorRelay::relay(const std::stop_token& stop) {
     if (poll(&source, 1, last ? 0 : kTick_ms) <= 0) continue;
     const ssize_t size = read(source.fd, buffer.data(), buffer.size());
     if (size <= 0) return;
-    std::string output(buffer.data(), size);
-    scan(output);
-    const std::string noise = line_start_ + pulse::kWorkingWords + '\n';
-    for (std::size_t at = 0; (at = output.find(noise, at)) != std::string::npos;)
-      output.erase(at, noise.size());
+    const std::string output = scan({buffer.data(), static_cast<std::size_t>(size)});
     write_all(STDERR_FILENO, std::as_bytes(std::span(output)));
   }
 }
 
-void ErrorRelay::scan(std::string_view output) {
+// A line that came in two reads is passed on, since its first part has been.
+std::string ErrorRelay::scan(std::string_view output) {
+  std::string shown;
   for (const char letter : output) {
+    shown += letter;
     if (letter != '\n') {
       if (line_.size() < kLongestLine) line_ += letter;
       continue;
     }
     const std::string line = std::exchange(line_, {});
-    stop_failed_ |= line.find(line_start_ + pulse::kStopFailedWords) != std::string::npos;
-    mpi_has_failed_ |= tells_of_mpi_error(line);
-    // The launcher may have put the rank's number in front.
-    const std::size_t at = line.find(line_start_);
-    if (at == std::string::npos) continue;
-    if (line.ends_with(pulse::kWorkingWords)) heard_work_ = true;
-    int code = 0;
-    const char* name =
-        std::from_chars(line.data() + at + line_start_.size(), line.data() + line.size(), code).ptr;
-    codes_[name] = code;
+    if (take(line) && shown.size() > line.size()) shown.resize(shown.size() - line.size() - 1);
   }
+  return shown;
+}
+
+bool ErrorRelay::take(const std::string& line) {
+  mpi_has_failed_ |= tells_of_mpi_error(line);
+  // The launcher may have put the rank's number in front.
+  const std::size_t at = line.find(line_start_);
+  if (at == std::string::npos) return false;
+  has_sign_ = true;
+  const std::string_view words = std::string_view(line).substr(at + line_start_.size());
+  stop_failed_ |= words.starts_with(pulse::kStopFailedWords);
+  if (words.starts_with(pulse::kWorkingWords)) heard_work_ = true;
+  if (words.starts_with(pulse::kTeamOpensWords)) ++open_teams_;
+  if (words.starts_with(pulse::kTeamClosesWords)) --open_teams_;
+  if (words.starts_with(pulse::kAwaitsTestWords)) awaits_test_ = true;
+  if (words.starts_with(pulse::kPassedTestWords)) has_passed_test_ = true;
+  int code = 0;
+  const auto [name, error] = std::from_chars(words.data(), words.data() + words.size(), code);
+  if (error != std::errc{}) return true;
+  codes_[name] = code;
+  return false;
 }
 
 }  // namespace sbx::launch

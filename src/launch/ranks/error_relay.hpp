@@ -26,16 +26,29 @@ class ErrorRelay {
   [[nodiscard]] bool stop_failed() const { return stop_failed_; }
   /// After that too: see `tells_of_mpi_error`.
   [[nodiscard]] bool mpi_has_failed() const { return mpi_has_failed_; }
+  /// Whether a rank on another host has said anything.
+  [[nodiscard]] bool has_sign() const { return has_sign_; }
+  /// Whether a Run whose first rank is on another host is open, on some of the job's ranks.
+  [[nodiscard]] bool has_open_team() const { return open_teams_ > 0; }
+  /// See `pulse::team_has_stopped`.
+  [[nodiscard]] bool awaits_test() const { return awaits_test_ && !has_passed_test_; }
   /// Whether a rank has said since the last call that it is working.
   bool heard_work() { return heard_work_.exchange(false); }
 
  private:
   void relay(const std::stop_token& stop);
-  void scan(std::string_view output);
+  /// Returns what is for the user.
+  std::string scan(std::string_view output);
+  /// Returns whether the line is for the supervisor alone.
+  bool take(const std::string& line);
 
   bool stop_failed_ = false;
   bool mpi_has_failed_ = false;
   std::atomic<bool> heard_work_ = false;
+  std::atomic<bool> has_sign_ = false;
+  std::atomic<int> open_teams_ = 0;
+  std::atomic<bool> awaits_test_ = false;
+  std::atomic<bool> has_passed_test_ = false;
   Pipe pipe_;
   std::string line_start_;
   std::string line_;

@@ -109,6 +109,7 @@ class Nodes(Job):
         assert self.rig
         secret = self.site.root / "secret"
         if not secret.exists():
+            secret.touch(mode=0o600)
             secret.write_text(secrets.token_hex(32))
         members = {machine: f"{Rig.address(machine)}:{PORT}" for machine in self.machines}
         for machine in self.machines if machines is None else machines:

@@ -152,6 +152,7 @@ def in_order(comm: MPI.Intracomm = WORLD, numbers: range = range(PLAN.shots)) ->
 
 
 def side_by_side() -> None:
+    sbx.join_job(WORLD, "independent")
     group = WORLD.rank % 2
     in_order(MPI.Intracomm(WORLD.Split(group)), range(group, PLAN.shots, 2))
 

@@ -10,6 +10,7 @@ from nodes import Job, client, log, verdict, work
 
 PROGRAM = client('''
 home, side = out.parent, comm.rank // 2
+sbx.join_job(comm, "independent")
 team = comm.Split(side)
 todo = comm.bcast([shot for shot in range(4) if not (home / f"result{shot}").exists()])
 mine = todo[side::2] if sys.argv[2] == "dealt" else [shot for shot in todo if shot % 2 == side]

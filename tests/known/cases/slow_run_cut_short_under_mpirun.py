@@ -5,6 +5,7 @@ from nodes import verdict, work
 from starts import start
 
 PROGRAM = """
+sbx.join_job(comm, "independent")
 def after_step(n):
     if n == 20: comm.Barrier(); stop(); time.sleep(comm.rank * (3 if control else 63))
     time.sleep(0.01)

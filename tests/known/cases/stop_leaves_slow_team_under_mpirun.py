@@ -6,6 +6,7 @@ from nodes import SBX, verdict, work
 from starts import command, sh, start
 
 PROGRAM = """
+sbx.join_job(comm, "independent")
 is_first = words[0] == "first"
 if comm.rank == 1 and not is_first and not control: time.sleep(8)
 def after_step(n):

@@ -72,10 +72,12 @@ TEST(Endings, AStopIsNotCutShortByTheIdleMajoritysLeaving) {
   EXPECT_TRUE(cluster.alive(1) && cluster.known(1).running());
 }
 
-TEST(Endings, AStopDoesNotWaitLongForRanksThatAreStuck) {
+TEST(Endings, AStopWaitsForRanksUntilTheyHaveStalled) {
   Running cluster(4, 0, {.still_saves = 3});
   cluster.fail_rank(0, Trouble::stopped);
-  cluster.expect_exits(75, 25s);
+  cluster.run_for(55s);
+  EXPECT_TRUE(cluster.alive(3) && cluster.known(3).running());
+  cluster.expect_exits(75, 10s);
 }
 
 TEST(Endings, AProgramsOwn75IsNotHeld) {

@@ -4,7 +4,7 @@
 #include <future>
 #include <thread>
 
-namespace sbx::launch {
+namespace sbx::base {
 
 /// For work on a disk that may hang. Nothing waits for its thread, which takes no signal.
 template <class Work>
@@ -25,4 +25,4 @@ auto in_background(Work work) {
   return result;
 }
 
-}  // namespace sbx::launch
+}  // namespace sbx::base

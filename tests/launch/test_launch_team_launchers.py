@@ -1,0 +1,98 @@
+"""sbx's own launchers with teams, with a launcher that starts nothing, and with an open secret."""
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.launch.nodes import PATIENCE_S, SBX, sbx, wait_for
+from tests.launch.teams import (CLIENT, PLAIN, STILL_WAITS, has_checkpoint, leave_unarchived,
+                                on_nodes, started, supervised)
+from tests.support.mpirun import BUILD, CACHE, MPI_ENVIRONMENT, needs_open_mpi
+
+pytestmark = needs_open_mpi
+# A rank that can make no pulse page is as one on another host.
+ELSEWHERE = ["sh", "-c", '[ "$OMPI_COMM_WORLD_RANK" = 0 ] || mkdir "$SBX_PULSE/$$"; exec "$@"', "sh"]
+
+
+@pytest.mark.parametrize("launcher", [supervised(), on_nodes(1), on_nodes(2)])
+def test_a_late_team_archives_its_run_before_75(tmp_path: Path, launcher: list[str]) -> None:
+    leave_unarchived(tmp_path, launcher)
+    with started(tmp_path, launcher, "joins archives late") as job:
+        wait_for((tmp_path / "left").exists)
+        job.go()
+        assert job.end() == 75
+    assert has_checkpoint(tmp_path / "shared1")
+
+
+@pytest.mark.parametrize("launcher", [supervised(), on_nodes(1, "--stall-timeout", "3")])
+def test_a_skipped_run_that_is_not_archived_is_named(tmp_path: Path, launcher: list[str]) -> None:
+    leave_unarchived(tmp_path, launcher)
+    with started(tmp_path, launcher, "joins archives skips") as job:
+        assert job.end() == 70 and f"the run in {tmp_path}/shot1 is not archived" in job.log()
+
+
+@pytest.mark.parametrize(("launcher", "code"), [(supervised(), 70), (on_nodes(2), 75)])
+def test_only_a_node_needs_no_join_job(tmp_path: Path, launcher: list[str], code: int) -> None:
+    (tmp_path / "go").touch()
+    with started(tmp_path, launcher, "archives slow") as job:
+        assert job.end() == code and ("call join_job" in job.log()) == (code == 70)
+    assert has_checkpoint(tmp_path / "shared1")
+
+
+def test_a_node_lets_a_team_save_after_anothers_stop_has_failed(tmp_path: Path) -> None:
+    with started(tmp_path, on_nodes(2), "joins archives fails") as job:
+        wait_for((tmp_path / "left").exists)
+        job.go()
+        assert job.end() == 70
+    assert has_checkpoint(tmp_path / "shared1")
+
+
+def test_a_supervisor_waits_for_a_run_on_another_host(tmp_path: Path) -> None:
+    with started(tmp_path, [*supervised(), *ELSEWHERE], "joins archives slow") as job:
+        job.await_words(STILL_WAITS)
+        job.go()
+        assert job.end() == 75 and "none yet" not in job.log()
+    assert has_checkpoint(tmp_path / "shared1")
+
+
+@pytest.mark.parametrize(("words", "code"), [("joins", 75), ("joins archives", 70)])
+def test_a_supervisor_ends_ranks_that_wait_for_the_stopped(tmp_path: Path, words: str,
+                                                           code: int) -> None:
+    with started(tmp_path, supervised("--stall-timeout", "3"), "waits " + words) as job:
+        assert job.end() == code
+
+
+def test_a_further_signal_ends_a_supervisors_wait(tmp_path: Path) -> None:
+    with started(tmp_path, supervised("--stall-timeout", "600"), "joins archives slow") as job:
+        job.await_words(STILL_WAITS)
+        job.process.terminate()
+        assert job.end() == 70
+
+
+def test_a_start_with_no_sign_of_a_rank_has_failed() -> None:
+    result = sbx("supervise", "--max-failures", 1, "--", "true")
+    assert result.returncode == 70 and "--without-libsbx" in result.stderr
+    assert sbx("supervise", "--without-libsbx", "--", "true").returncode == 0
+
+
+@pytest.mark.parametrize("elsewhere", ["", 'rmdir "$SBX_PULSE"; '])
+@pytest.mark.parametrize("language", ["C++", "Python"])
+def test_a_program_that_opens_no_run_gives_a_sign(elsewhere: str, language: str) -> None:
+    if language == "Python" and CACHE["SBX_PYTHON"] != "ON":
+        pytest.skip("the Python package is not built")
+    program = [*PLAIN, CLIENT, "idles"] if language == "C++" else [sys.executable, "-c", "import sbx"]
+    result = sbx("supervise", "--max-failures", 1, "--", "sh", "-c", elsewhere + '"$@"', "sh",
+                 *program, env=MPI_ENVIRONMENT | {"PYTHONPATH": str(BUILD / "python")})
+    assert result.returncode == 0 and "none yet" not in result.stderr
+
+
+@pytest.mark.parametrize("mode", [0o644, 0o640, 0o602])
+def test_a_secret_that_others_can_use_is_refused(tmp_path: Path, mode: int) -> None:
+    (tmp_path / "secret").write_text("only for this test")
+    (tmp_path / "secret").chmod(mode)
+    result = subprocess.run(
+        [SBX, *"node --members 127.0.0.1:1 --self 127.0.0.1:1 --ranks 1 --store store".split(),
+         "--secret-file", "secret", "--", "true"],
+        cwd=tmp_path, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert result.returncode == 64 and "chmod 600 secret" in result.stderr

@@ -1,0 +1,65 @@
+"""A stop waits for every team, under the plain launcher of whichever MPI the build uses."""
+import signal
+from pathlib import Path
+
+import pytest
+
+from tests.launch.teams import PLAIN, STILL_WAITS, has_checkpoint, leave_unarchived, started
+
+
+@pytest.mark.parametrize(("words", "code"), [
+    ("", 75), ("joins", 75), ("joins archives", 75), ("joins archives finalizes", 75),
+    ("archives", 70)])
+def test_a_slow_run_still_saves(tmp_path: Path, words: str, code: int) -> None:
+    with started(tmp_path, PLAIN, "slow " + words) as job:
+        job.await_words(STILL_WAITS)
+        job.go()
+        assert job.end() == code
+        assert ("call join_job" in job.log()) == (code == 70)
+    assert has_checkpoint(tmp_path / ("shared1" if "archives" in words else "store1"))
+
+
+def test_it_saves_though_the_first_run_could_not_be_archived(tmp_path: Path) -> None:
+    with started(tmp_path, PLAIN, "joins archives fails") as job:
+        job.await_words(STILL_WAITS)
+        job.go()
+        assert job.end() == 70
+    assert has_checkpoint(tmp_path / "shared1")
+
+
+def test_a_late_team_hears_the_stop_and_archives_its_run(tmp_path: Path) -> None:
+    leave_unarchived(tmp_path, PLAIN)
+    with started(tmp_path, PLAIN, "joins archives late") as job:
+        job.await_words(STILL_WAITS)
+        job.go()
+        assert job.end() == 75
+    assert has_checkpoint(tmp_path / "shared1")
+
+
+@pytest.mark.parametrize("ending", ["", "finalizes"])
+def test_a_skipped_run_that_is_not_archived_is_named(tmp_path: Path, ending: str) -> None:
+    leave_unarchived(tmp_path, PLAIN)
+    with started(tmp_path, PLAIN, "joins archives skips " + ending) as job:
+        assert job.end() == 70
+        assert f"on m1, step 5 of the run in {tmp_path}/shot1 is not archived" in job.log()
+
+
+def test_a_program_that_skips_the_meeting_keeps_the_disks(tmp_path: Path) -> None:
+    with started(tmp_path, PLAIN, "joins archives skips exits") as job:
+        assert job.end() != 75 and "without end_job or MPI_Finalize" in job.log()
+
+
+@pytest.mark.parametrize("words", ["joins", "joins archives"])
+def test_a_further_signal_ends_the_wait(tmp_path: Path, words: str) -> None:
+    with started(tmp_path, PLAIN, "waits " + words) as job:
+        job.await_words(STILL_WAITS)
+        job.process.send_signal(signal.SIGUSR1)
+        code = job.end()
+        assert "ends before all its teams have stopped" in job.log()
+        assert code != 0 and (code != 75 or "archives" not in words)
+    assert has_checkpoint(tmp_path / "store0")
+
+
+def test_so_does_the_wall_time_limit(tmp_path: Path) -> None:
+    with started(tmp_path, PLAIN, "joins archives waits limit") as job:
+        assert job.end() not in (0, 75) and "Keep the machines' stores" in job.log()

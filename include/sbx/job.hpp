@@ -15,6 +15,8 @@ enum class Teams : std::uint8_t {
 };
 
 /// Call it once, after MPI_Init, on all the job's ranks, if runs go side by side. Collective.
+/// From then on SIGTERM and SIGUSR1 stop a rank's next run. After a stop the ranks meet in
+/// MPI_Finalize, which ends the job with 70 if a machine has a checkpoint that its archive lacks.
 SBX_EXPORT void join_job(MPI_Comm all, Teams teams = Teams::unknown);
 
 }  // namespace sbx

@@ -1,10 +1,10 @@
 #include "common/session.hpp"
 
-#include "run/access.hpp"
-#include "run/initial_arrays.hpp"
-#include "run/marks.hpp"
+#include "run/for_bindings.hpp"
 
 namespace sbx::bindings {
+
+void set_program(std::optional<std::uint64_t> digest) { run::set_program(digest); }
 
 Session::Session(MPI_Comm parent, const Options& given)
     : comm(parent), options(given), run(parent, given) {}

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/checksum.hpp"
+#include "run/for_bindings.hpp"
 
 namespace sbx::run {
 namespace {

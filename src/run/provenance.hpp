@@ -3,19 +3,13 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "comm/communicator.hpp"
 #include "run/record.hpp"
-#include "sbx/export.h"
 
 namespace sbx::run {
-
-/// For an interpreter, whose executable is not the program: the digest of its main script. With
-/// none, the program counts as another in each process.
-SBX_EXPORT void set_program(std::optional<std::uint64_t> digest);
 
 /// Of a run that has `Bytes` other than notes. `boxes` and `inputs` are this rank's. Collective.
 Provenance take_provenance(const comm::Communicator& comm, bool has_body, std::uint64_t boxes,

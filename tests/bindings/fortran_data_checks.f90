@@ -66,12 +66,13 @@ contains
     type(c_ptr) :: address
     integer :: start, bytes
     do start = 1, 2
-      records = sbx_box([start, 0, 0], [0, 0, start])
+      records = sbx_box([0, 0, 0], [0, 0, 0])
       address = c_loc(records)
       bytes = size(records) * storage_size(records) / 8
       call create("one")
       call run%protect_memory("records", address, bytes)
       call run%restore(done)
+      if (start == 1) records = sbx_box([1, 0, 0], [0, 0, 1])
       call step_and_end()
     end do
     if (any(records%last(3) /= 1)) error stop "the records did not come back"

@@ -1,0 +1,27 @@
+// What the other languages need of a run beyond the public interface.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "sbx/run.hpp"
+
+namespace sbx::run {
+
+/// A bit for each initial array that the program keeps, and its loop on `end_step` has left as it
+/// was. `restore` sets it from the checkpoint.
+std::uint64_t& spared_initial_arrays(Run& run);
+
+/// C's structs keep their layouts, so there an item gets these members after it has been protected.
+/// Both throw `Exit::bad_input` after the restore, and if no such item has that name.
+void set_note(Run& run, const std::string& name);
+void set_in_space(Run& run, const std::string& name);
+
+bool has_store(Run& run);
+
+/// For an interpreter, whose executable is not the program: the digest of its sources. With none,
+/// the program counts as another in each process.
+void set_program(std::optional<std::uint64_t> digest);
+
+}  // namespace sbx::run

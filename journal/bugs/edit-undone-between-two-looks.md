@@ -1,4 +1,4 @@
-# Open: an edit that is undone between two looks is not seen
+# An edit that is undone between two looks was not seen
 
 Scripts: `medium_changed_and_put_back`, `source_moved_and_back`. A model that tested 0.3 found them. Both break the client's word that nothing which the
 step reads is edited between steps.
@@ -23,3 +23,5 @@ Looks at random gaps catch an edit by luck alone. The argument stands.
 
 A third model tried the other place to look: the memory that `after_step` writes. Write protection of the process's pages would show each edit, but not whether the step reads that page. An image or a log is written
 in the same way, so every such solver would be taken for edited. Telling them apart again takes a test step after each `after_step`. It was not built.
+
+**Since 0.5** a loop with a body is exact until it has declared its inputs, which closes the first script. [declared-inputs.md](../declared-inputs.md) has that, and why the second stays.

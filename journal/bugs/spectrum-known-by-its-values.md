@@ -21,3 +21,5 @@ A store of 0.3 lists no layouts, and only its number of ranks was compared. Now 
 **No fix is possible for those two.** A model ran `summed_spectrum_is_shuffled` beside a twin that adds a pattern in space, chosen to be the shuffled spectrum. The two make the same calls of sbx's FFT and run,
 and their exported states were equal. On other ranks the twin must get its values by their boxes, and the first must not. The same twin exists for a flattened field and a flattened spectrum (`flat_image_taken_for_spectrum`), where sbx takes the safe side.
 A layout of spectra that does not depend on the ranks would mend both, but `indices` is documented and a rank's part is no box.
+
+**Since 0.5** the program says which it is, and that closes both: see [known-layouts.md](../known-layouts.md).

@@ -1,6 +1,6 @@
 """after_step moves the source's place for steps 40 to 80, and then back. The run ends at step 100.
 That place is edited, and the run is extended. It must be refused, or give the edited problem's
-answer. Today it resumes. The control is not edited.
+answer. Today it resumes, unless the place is declared as an input. The control is not edited.
 """
 import sys
 from launch import launch

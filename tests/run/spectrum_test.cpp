@@ -125,8 +125,8 @@ TEST(SpectrumAsABox, IsRefusedOnOtherRanks) {
   on_first_ranks(4, start);
   on_first_ranks(4, start);
   on_first_ranks(3, [&](MPI_Comm comm) {
-    EXPECT_THAT([&] { start(comm); },
-                testing::ThrowsMessage<Error>(testing::HasSubstr("line has the size of a spectrum")));
+    EXPECT_THAT([&] { start(comm); }, testing::ThrowsMessage<Error>(
+                                          testing::HasSubstr("line has the size of a spectrum")));
   });
 }
 

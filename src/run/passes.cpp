@@ -100,6 +100,7 @@ auto Run::Impl::doom(const run::Totals& totals) const -> std::optional<Objection
   const auto& findings = checks_.findings();
   if (findings && findings->unbounded && totals.ledger.spent() > 0)
     return Objection{findings->why_exact};
+  if (auto why = why_damaged(); !why.empty()) return Objection{std::move(why), 1};
   if (auto why = why_unmet(totals); !why.empty()) return Objection{std::move(why), 1};
   if (auto why = checks_.why_outdated(); !why.empty()) return Objection{std::move(why), 1};
   if (ceiling_binds_ && driver_ == run::Driver::sbx && totals.ledger.spent() > ceiling_)
@@ -142,6 +143,7 @@ auto Run::Impl::object(double bearable) -> std::optional<Objection> {
   if (!is_result_) guarded_.require_unchanged(steps_done());
   require_present_recalls(false);
   checks_.require_identity();
+  heed_watch_before_cut();
   checks_.look_at_stretches(ledger(), true);
   offer_checkpoint();
   const auto totals = accounts_.exact();

@@ -1,6 +1,7 @@
 // The part of `Run::Impl` that asks how much of the error the traces bear.
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "run/impl.hpp"
 
@@ -22,7 +23,13 @@ double Run::Impl::exposure_borne_by_traces(const run::Totals& totals) {
   const budget::Ledger& ledger = totals.ledger;
   if (recorder_ == nullptr || ledger.exposure() == 0) return HUGE_VAL;
   const auto& findings = checks_.findings();
-  const double by_the_checks = recorder_->bearable_exposure(standing(totals));
+  const auto& sizes = checks_.record().identity.sizes;
+  run::Gains gains;
+  if (driver_ == run::Driver::sbx && findings) {
+    checks_.with_lenient_trial(
+        [&](run::Trial& trial) { gains = run::measure_gains(trial, sizes); });
+  }
+  const double by_the_checks = recorder_->bearable_exposure(standing(totals), gains.units);
   if (driver_ != run::Driver::sbx || !findings || !(findings->report_unit > 0) ||
       !recorder_->noise())
     return by_the_checks;
@@ -37,7 +44,8 @@ double Run::Impl::exposure_borne_by_traces(const run::Totals& totals) {
       .on_restarts = ledger.spent_on_restarts(),
       .tolerance = options_.tolerance,
       .may_aim_again = totals.steps_given_up == 0,
-      .squares = recorder_->squares()};
+      .squares = recorder_->squares(),
+      .gains = std::move(gains)};
   const auto save = [&] {
     checkpointer_.save_now(moment_of(totals), [this] { auditor_.save_no_test_state(); });
   };

@@ -77,6 +77,16 @@ TEST(TraceNoise, TheFaintestTraceThatCountsSetsTheLimit) {
   EXPECT_LT(bearable_exposure(steady_noise(), std::vector{1e6, 1e6, 0.0}, noisy, 1e-3), 1e-4);
 }
 
+TEST(TraceNoise, ATraceIsFaintOnlyIfItIsSoInItsOwnUnitToo) {
+  // A hydrophone, a geophone in small units, one that reads nothing, and a loud amplifier.
+  const auto faintest =
+      faintest_traces(std::vector{1e6, 1e-8, 0.0, 1e4}, std::vector{1.0, 1e-6, 0.0, 1e3});
+  EXPECT_DOUBLE_EQ(faintest[0], 1);
+  EXPECT_DOUBLE_EQ(faintest[1], 1e-12);
+  EXPECT_DOUBLE_EQ(faintest[2], 1);
+  EXPECT_DOUBLE_EQ(faintest[3], 1) << "it is over the floor as it stands";
+}
+
 TEST(TraceNoise, TracesThatMayBeAllNoiseBearNone) {
   const Noisiness run{.steps = 100, .exposure = 5, .error_energy = 0.1};
   EXPECT_EQ(bearable_exposure(steady_noise(), std::vector{5.0, 5.0, 5.0}, run, 0.1), 0);

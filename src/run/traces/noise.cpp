@@ -95,28 +95,41 @@ TraceNoise TraceNoise::read(std::span<const std::byte> bytes) {
   return noise;
 }
 
+std::vector<double> faintest_traces(std::span<const double> signal, std::span<const double> units) {
+  if (signal.empty()) return {};
+  std::vector<double> faintest(signal.size(), square(kFaintest) * std::ranges::max(signal));
+  double loudest = 0;
+  for (std::size_t i = 0; i < units.size(); ++i) {
+    if (units[i] > 0) loudest = std::max(loudest, std::sqrt(signal[i]) / units[i]);
+  }
+  for (std::size_t i = 0; i < units.size(); ++i) {
+    if (units[i] > 0) faintest[i] = std::fmin(faintest[i], square(kFaintest * loudest * units[i]));
+  }
+  return faintest;
+}
+
 double bearable_share(std::span<const double> squares, std::span<const double> errors,
-                      double together, double tolerance) {
+                      double together, double tolerance, std::span<const double> units) {
   if (!std::isfinite(together)) return 0;
   // What was recorded includes the noise, which may be all of it.
   std::vector<double> signal(squares.size());
   std::ranges::transform(squares, errors, signal.begin(), [](double all, double error) {
     return square(std::max(std::sqrt(all) - std::sqrt(error), 0.0));
   });
-  const double faintest = signal.empty() ? 0 : square(kFaintest) * std::ranges::max(signal);
+  const auto faintest = faintest_traces(signal, units);
   const double all = std::reduce(signal.begin(), signal.end());
   double least = together > 0 ? square(kAllTraces * tolerance) * all / together : HUGE_VAL;
   for (std::size_t i = 0; i < signal.size(); ++i) {
-    if (errors[i] == 0 || square(std::sqrt(squares[i]) + std::sqrt(errors[i])) < faintest / 2)
+    if (errors[i] == 0 || square(std::sqrt(squares[i]) + std::sqrt(errors[i])) < faintest[i] / 2)
       continue;
-    least =
-        std::min(least, square(kEachTrace * tolerance) * std::max(signal[i], faintest) / errors[i]);
+    least = std::min(least,
+                     square(kEachTrace * tolerance) * std::max(signal[i], faintest[i]) / errors[i]);
   }
   return least;
 }
 
 double bearable_exposure(const TraceNoise& noise, std::span<const double> squares,
-                         const Noisiness& run, double tolerance) {
+                         const Noisiness& run, double tolerance, std::span<const double> units) {
   SBX_ASSERT(squares.size() == noise.level.size());
   const auto steps = static_cast<double>(std::max<std::int64_t>(run.steps, 1));
   const double aged = std::pow(std::max(steps / 2 / noise.age_steps, 1.0), noise.growth);
@@ -151,14 +164,14 @@ double bearable_exposure(const TraceNoise& noise, std::span<const double> square
   const auto allow = [&](double error, double for_each_unit) {
     if (for_each_unit > 0) least = std::min(least, error > 0 ? error / for_each_unit : 0);
   };
-  const double faintest = signal.empty() ? 0 : square(kFaintest) * std::ranges::max(signal);
+  const auto faintest = faintest_traces(signal, units);
   double all_errors = 0;
   double all_for_each_unit = 0;
   for (std::size_t i = 0; i < signal.size(); ++i) {
     // A trace that is surely fainter than that has no limit of its own.
     const double heard = by_exposure(i, gain_of_one) * run.exposure + by_round_off(i);
-    if (!(square(std::sqrt(squares[i]) + std::sqrt(heard)) < faintest / 2)) {
-      allow(square(kEachTrace * tolerance) * std::max(signal[i], faintest) - by_round_off(i),
+    if (!(square(std::sqrt(squares[i]) + std::sqrt(heard)) < faintest[i] / 2)) {
+      allow(square(kEachTrace * tolerance) * std::max(signal[i], faintest[i]) - by_round_off(i),
             by_exposure(i, gain_of_one));
     }
     all_errors += square(kAllTraces * tolerance) * signal[i] - by_round_off(i);

@@ -28,6 +28,7 @@ struct LossyRun {
   double round_off = 0;   ///< The error energy that all steps' rounding adds, if it does not grow.
   double step_noise = 0;  ///< The error energy that a step's exchanges may add.
   bool restored_lossily = false;
+  bool has_unbalanced_steps = false;  ///< So a balance of other steps shows nothing.
   Precedent* precedent = nullptr;
   std::int64_t steps_of_audit = 0;  ///< The launcher counts the verdict's on from those.
 };

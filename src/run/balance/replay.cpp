@@ -1,0 +1,61 @@
+#include "run/balance/replay.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace sbx::run {
+namespace {
+
+/// The present state is not the one that those steps had, so its imbalance may be less by chance.
+constexpr double kOtherState = 16;
+/// A net input that leaves out more of the sources' work than this does not cover them.
+constexpr double kMostUnreported = 1e-3;
+
+struct Replayed {
+  double energy = 0;     ///< The highest.
+  double imbalance = 0;  ///< The largest, from the first reading to any later one.
+};
+
+// A report needs a step before it, and may show a source a step late. So one more step comes first.
+Replayed replay(Trial& trial, const Jump& jump, bool is_from_rest) {
+  const bool reports = trial.subject().solver->report != nullptr;
+  const std::int64_t first = std::max<std::int64_t>(jump.first_step - (reports ? 1 : 0), 0);
+  double expected = is_from_rest || reports ? 0 : trial.energy();
+  Replayed found;
+  for (std::int64_t n = first; n < jump.last_step; ++n) {
+    trial.step(n);
+    if (!reports && n + 1 < jump.last_step) continue;
+    const Energy now = reports ? trial.report() : Energy{trial.energy()};
+    const bool is_first = reports && !is_from_rest && n == first;
+    expected = is_first ? now.energy : expected + now.net_input.value_or(0);
+    const double imbalance = std::abs(now.energy - expected);
+    if (!std::isfinite(imbalance)) return {HUGE_VAL, HUGE_VAL};
+    found = {std::max(found.energy, std::abs(now.energy)), std::max(found.imbalance, imbalance)};
+  }
+  return found;
+}
+
+}  // namespace
+
+bool is_solvers_own(Trial& trial, const Jump& jump) {
+  const double excess = std::abs(jump.imbalance) - jump.limit;
+  trial.load_rest();
+  if (trial.subject().solver->report) {
+    // The first report may have the input of real steps.
+    trial.step(jump.first_step);
+    trial.report();
+    trial.load_rest();
+  }
+  const Replayed sources = replay(trial, jump, true);
+  if (!std::isfinite(sources.imbalance)) return true;
+  // The step is linear, so sources of energy e have changed the field's E by at most this.
+  const double work =
+      2 * std::sqrt(jump.energy_before) * std::sqrt(sources.energy) + sources.energy;
+  if (sources.imbalance > kMostUnreported * sources.energy && excess <= 2 * work) return true;
+
+  trial.load_real_state();
+  const double again = replay(trial, jump, false).imbalance;
+  return std::isfinite(again) && excess <= kOtherState * again;
+}
+
+}  // namespace sbx::run

@@ -1,0 +1,232 @@
+// The part of a run that goes back when its state has been damaged, as by a flipped bit. See
+// journal/watching-the-energy.md.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/square.hpp"
+#include "run/balance/replay.hpp"
+#include "run/impl.hpp"
+
+namespace sbx {
+namespace {
+
+using run::Setback;
+
+/// The booked errors may have taken the rest of the budget.
+constexpr double kUnbookedShare = 1 - budget::kStepShare;
+/// A solver that often jumps by itself pays with so many test steps, and one for so many real ones.
+constexpr std::int64_t kFreeReplays = 512;
+constexpr std::int64_t kStepsForAReplay = 32;
+/// For each cause that no launcher counts, or that may be a mistake in the program.
+constexpr int kMostSetbacks = 3;
+
+std::int64_t count_of(std::span<const Setback> setbacks, Setback::Cause cause) {
+  return std::ranges::count(setbacks, cause, &Setback::cause);
+}
+
+std::string describe(const Setback& setback) {
+  if (setback.cause != Setback::kEnergy)
+    return fmt::format("the state changed while step {} was being saved", setback.last_step);
+  return fmt::format(
+      "the energy jumped between steps {} and {}, as if a value in memory had been damaged",
+      setback.first_step, setback.last_step);
+}
+
+}  // namespace
+
+bool Run::Impl::has_unbalanced_steps() const {
+  return count_of(checks_.record().program.setbacks, Setback::kUnbalanced) > 0;
+}
+
+// A replay must find what the real steps did. It would not for a filter that has just acted, nor
+// for a model that a body may edit.
+bool Run::Impl::is_energy_watched() const {
+  if (driver_ != run::Driver::sbx || watch_.damage || has_unbalanced_steps() ||
+      (has_body_ && !guarded_.is_declared())) {
+    return false;
+  }
+  if (const auto& findings = checks_.findings()) {
+    return findings->why_exact.empty() && (findings->conserves || findings->has_net_input) &&
+           findings->period == 1 && (findings->linear_in_sources || !options_.validated);
+  }
+  const run::Identity& identity = checks_.record().identity;
+  return solver_.report && stores_ && identity.by_amplitudes && identity.source_step &&
+         identity.why_unidentified.empty();
+}
+
+// Test steps lose the net input since the last reading.
+bool Run::Impl::watch_wants_energy(std::int64_t step) const {
+  return is_energy_watched() &&
+         (step == last_step_ || (solver_.report && checks_.expects_tests(step)));
+}
+
+void Run::Impl::take_up_setbacks() {
+  if (!stores_) return;
+  auto& known = checks_.record().program.setbacks;
+  for (const Setback& note : watch_.notes.read()) {
+    if (std::ranges::count(known, note) > 0) continue;
+    const bool is_saved = note.cause != Setback::kChangedState && note.first_step < steps_done() &&
+                          steps_done() <= note.last_step;
+    if (is_saved) {
+      watch_.damage = note;
+    } else {
+      known.push_back(note);
+    }
+  }
+}
+
+void Run::Impl::begin_watch() {
+  watch_.readings.clear();
+  watch_.test = {};
+  watch_.replayed_steps = 0;
+  if (steps_done() > 0 || !watch_.damage) return;
+  checks_.record().program.setbacks.push_back(*std::exchange(watch_.damage, {}));
+}
+
+std::string Run::Impl::why_damaged() const { return watch_.damage ? describe(*watch_.damage) : ""; }
+
+// A solver may have added the test steps' input to that of the real ones.
+void Run::Impl::drop_input_of_tests() {
+  const auto before = std::exchange(watch_.test_steps, checks_.test_steps());
+  if (before == watch_.test_steps || !solver_.report || !is_energy_watched()) return;
+  watch_.readings.drop_input();
+  if (watch_.readings.has_begun()) checks_.drop_report();
+}
+
+// A program may take an energy that is not finite for its own overflow, and end the job. So this
+// rank does not wait for the sum.
+void Run::Impl::require_finite(const std::optional<Energy>& share) {
+  if (!share || std::isfinite(share->energy) || !is_energy_watched() || !watch_.test.is_ready())
+    return;
+  const Setback setback{Setback::kEnergy, watch_.test.step(), steps_done() + 1, HUGE_VAL};
+  if (pulse::job().empty() || !saves() ||
+      run::is_repeat(checks_.record().program.setbacks, setback) || !watch_.notes.add(setback)) {
+    return;
+  }
+  throw Error(Exit::halted, describe(setback) + ". The job goes back to its last checkpoint");
+}
+
+void Run::Impl::note_step_for_watch(const std::optional<Energy>& share,
+                                    const run::Spending& spending) {
+  if (!is_energy_watched()) return watch_.readings.skip_step();
+  // What was left unspent is no sign that the noise was far from the field.
+  const double allowed = spending.departs ? step_allowance_ / comm_.size() : 0;
+  const double noise = std::max(spending.charge, allowed);
+  watch_.readings.note_step(noise,
+                            std::max(ledger().rounding(), base::square(ledger().precision())));
+  if (share) watch_.readings.read(steps_done(), *share);
+}
+
+void Run::Impl::heed_watch(bool waits) {
+  const auto& findings = checks_.findings();
+  const double tolerance = options_.tolerance > 0 ? options_.tolerance : Options().tolerance;
+  while (const auto reading =
+             waits ? watch_.readings.take_now() : watch_.readings.take(steps_done())) {
+    if (!is_energy_watched() || !(reading->net_input || (findings && findings->conserves))) {
+      watch_.test = {};
+      continue;
+    }
+    const double share = std::max(kUnbookedShare * tolerance * tolerance, ledger().precision());
+    const auto nodes = static_cast<double>(volume(state_[0].grid));
+    const double modes = findings ? std::fmin(nodes, 2 / base::square(findings->spread)) : nodes;
+    const auto jump = watch_.test.hold(*reading, {share * ledger().peak_energy(), modes});
+    if (jump) answer(*jump);
+  }
+}
+
+// A report needs a step that has been told of it, but the energy can be asked for at any time.
+void Run::Impl::heed_watch_before_cut() {
+  if (is_energy_watched() && !solver_.report && watch_.readings.has_unread_steps())
+    watch_.readings.read(steps_done(), {checks_.own_energy()});
+  heed_watch(true);
+}
+
+void Run::Impl::answer(const run::Jump& jump) {
+  bool is_own = true;
+  if (watch_.replayed_steps <= kFreeReplays + steps_done() / kStepsForAReplay &&
+      !doom(accounts_.totals())) {
+    checks_.with_lenient_trial([&](run::Trial& trial) {
+      const bool seems_own = run::is_solvers_own(trial, jump);
+      is_own = comm_.all_reduce(seems_own || trial.read_erased_frame() ? 1 : 0, MPI_MAX) > 0;
+      watch_.replayed_steps += trial.steps_taken();
+    });
+  }
+  if (is_own || (ledger().spent() > 0 && checks_.step_has_changed())) {
+    watch_.test.excuse(jump);
+    return;
+  }
+
+  const Setback setback{Setback::kEnergy, jump.first_step, jump.last_step,
+                        std::isfinite(jump.imbalance) ? jump.imbalance : HUGE_VAL};
+  auto& known = checks_.record().program.setbacks;
+  const bool is_repeat = run::is_repeat(known, setback);
+  checkpointer_.log(
+      checkpoint::Event("energy_jumped", step_)
+          .with("first_step", jump.first_step)
+          .with("last_step", jump.last_step)
+          .with("over_the_limit", std::fmin(std::abs(jump.imbalance) / jump.limit, 1e300))
+          .with("again", std::int64_t{is_repeat ? 1 : 0}));
+  if (is_repeat) {
+    known.push_back({Setback::kUnbalanced, jump.first_step, jump.last_step});
+    return warn(fmt::format(
+        "the energy has jumped between steps {} and {} again, so the solver does that itself, and "
+        "sbx watches it no more",
+        jump.first_step, jump.last_step));
+  }
+
+  // A source on a clock of the solver's own looks the same, and is refused unless a launcher would
+  // show by a restart that it is none.
+  if (comm_.all_reduce(pulse::job().empty() ? 1 : 0, MPI_MAX) > 0) {
+    const run::Totals totals = accounts_.exact();
+    try {
+      checks_.note_energy(totals.energy_step, totals.ledger.energy(), totals.ledger.spent());
+    } catch (const Error& error) {
+      if (error.exit() != Exit::bad_input) throw;
+      throw Error(Exit::bad_input, fmt::format("{}. If so, the same command goes back. If not, {}",
+                                               describe(setback), error.what()));
+    }
+  }
+  if (saves() && comm_.all_reduce(watch_.notes.add(setback) ? 1 : 0, MPI_MAX) > 0) {
+    throw Error(Exit::halted, describe(setback) +
+                                  ". Nothing more is saved. A restart, or the same command, goes "
+                                  "back to the last checkpoint");
+  }
+  if (count_of(known, Setback::kEnergy) >= kMostSetbacks) {
+    throw Error(Exit::halted,
+                describe(setback) + ", as in each of the passes before. Check the machines");
+  }
+  watch_.damage = setback;
+}
+
+void Run::Impl::go_back_for_change() {
+  const Setback setback{Setback::kChangedState, steps_done() - 1, steps_done()};
+  const auto& known = checks_.record().program.setbacks;
+  if (pulse::job().empty() || !saves() || run::is_repeat(known, setback) ||
+      count_of(known, Setback::kChangedState) >= kMostSetbacks || !watch_.notes.add(setback)) {
+    return;
+  }
+  pulse::unfit(fmt::format("had a protected array change by itself after step {}", steps_done()));
+  throw Error(Exit::halted,
+              fmt::format("a protected array of rank {}, on {}, has changed after step {}, as if "
+                          "its memory were damaged. The job goes back to its last checkpoint",
+                          comm_.rank(), comm::machine_name(), steps_done()));
+}
+
+// The last reading came before it, and a restart takes the checkpoint's energy as it finds it.
+void Run::Impl::require_intact_save(std::uint64_t digest) {
+  if (state_.digest() == digest) return;
+  const Setback setback{Setback::kChangedInSave, steps_done() - 1, steps_done()};
+  if (run::is_repeat(checks_.record().program.setbacks, setback)) {
+    throw Error(Exit::bad_input,
+                describe(setback) + ", twice. Saving Bytes must not change a protected array");
+  }
+  watch_.notes.add(setback);
+  pulse::unfit(fmt::format("had a protected array change by itself after step {}", steps_done()));
+  throw Error(Exit::halted,
+              fmt::format("{}, on {}. A restart, or the same command, goes back to before that",
+                          describe(setback), comm::machine_name()));
+}
+
+}  // namespace sbx

@@ -1,0 +1,273 @@
+// A bit of the state flips in a real step. The survey prints what becomes of each flip, and
+// SBX_SEARCH="FIRST COUNT" tries other seeds.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <bit>
+#include <filesystem>
+#include <iostream>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "dice.hpp"
+#include "pond.hpp"
+
+namespace sbx::test {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+constexpr std::int64_t kSteps = 700;
+/// Where no source fires at all, a large rise is refused unless sbx's launcher can go back.
+constexpr double kHum = 1e-12;
+constexpr int kSign = 31;
+constexpr int kTopOfExponent = 30;
+
+struct Flip {
+  std::int64_t steps_done = -1;  ///< It comes as the next step begins.
+  int bit = kSign;
+  int rank = 1;
+  bool is_in_speed = false;
+  std::optional<std::size_t> place{};  ///< Default: that of the highest value.
+};
+
+enum class Water : std::uint8_t { closed, damped };
+
+/// Long waves in float, and a source that fires late. Damping comes with a net input.
+class Lake : public Pond<float> {
+ public:
+  Lake(const Options& options, Water water, std::optional<std::int64_t> late_shot = {})
+      : Pond(options, 96, MPI_COMM_WORLD, Norm::energy), pulse_(bump(40, 9) - bump(40, 13)) {
+    u = swell();
+    solver.sources = [=](std::int64_t n) { return std::vector{n == late_shot ? 1.0 : kHum}; };
+    solver.advance = [this, water](auto amplitudes) {
+      // Test steps on the real state have a number of their own, which no flip here has.
+      if (last_real_ && (u == *last_real_).min()) strike();
+      const Values force = laplacian(u);
+      const Values before = v;
+      if (water == Water::damped) v *= 0.999F;
+      v += static_cast<float>(amplitudes[0]) * pulse_;
+      for (std::size_t i = 0; i < v.size(); ++i) {
+        const double now = v[i];
+        net_input_ += (now - before[i]) * ((now + before[i]) / c2[i] + force[i]);
+      }
+      v += c2 * force;
+      u += v;
+    };
+    solver.after_step = [this](std::int64_t done) {
+      if (done == flip.steps_done) last_real_ = u;
+    };
+    solver.before_steps = [this](std::int64_t done) { first_step = done; };
+    if (water == Water::closed) return;
+    solver.report = [this] { return Energy{energy_of(u, v), std::exchange(net_input_, 0)}; };
+  }
+
+  Flip flip;
+  std::int64_t first_step = 0;
+
+ private:
+  void strike() {
+    last_real_.reset();
+    flip.steps_done = -1;
+    if (world_rank() != flip.rank) return;
+    const auto values = span_of(flip.is_in_speed ? v : u);
+    float& value =
+        flip.place ? values[*flip.place % values.size()] : *std::ranges::max_element(values);
+    value = std::bit_cast<float>(std::bit_cast<std::uint32_t>(value) ^ (1U << flip.bit));
+  }
+
+  Values pulse_;
+  std::optional<Values> last_real_;
+  double net_input_ = 0;
+};
+
+/// Over the tolerance, and against the energy at the start, which is the highest.
+double error_of(Lake& lake, Lake& exact) {
+  const double error = total(exact.energy_of(lake.u - exact.u, lake.v - exact.v));
+  return std::sqrt(std::abs(error) / total(exact.energy_of(exact.swell(), 0.0F * exact.v))) / 1e-3;
+}
+
+/// The exit code and the message.
+std::string failure_of(Lake& lake) {
+  try {
+    lake.solve();
+  } catch (const Error& error) {
+    return std::to_string(static_cast<int>(error.exit())) + ": " + error.what();
+  }
+  return "";
+}
+
+auto goes_back() { return AllOf(testing::StartsWith("70: "), HasSubstr("the energy jumped")); }
+
+class Flips : public testing::TestWithParam<Water> {
+ public:
+  Flips() { exact.solve(); }
+
+  Lake exact{exact_for(kSteps), GetParam()};
+  Folder folder;
+  Options saving = saving_at(200, lossy_for(kSteps, &folder));
+};
+
+// Right after a save, in the last step before one, and in the last of all.
+TEST_P(Flips, NoCheckpointAndNoResultHasThem) {
+  for (const Flip flip : {Flip{301}, Flip{399, kTopOfExponent}, Flip{400, 23}, Flip{kSteps - 1}}) {
+    const Folder own;
+    saving.checkpoint.folder = own.path;
+    {
+      Lake struck(saving, GetParam());
+      struck.flip = flip;
+      EXPECT_THAT(failure_of(struck), goes_back()) << flip.steps_done;
+    }
+    Lake again(saving, GetParam());
+    const Statistics statistics = again.solve();
+    EXPECT_LE(again.first_step, flip.steps_done);
+    EXPECT_EQ(statistics.steps_given_up, 0);
+    EXPECT_GT(statistics.lossy_uses, 0);
+    EXPECT_EQ(statistics.verdict.tier, Verdict::Tier::balanced);
+    EXPECT_LT(error_of(again, exact), 1) << flip.steps_done;
+    EXPECT_FALSE(std::filesystem::exists(own.path / ".sbx-setbacks"));
+  }
+}
+
+TEST_P(Flips, WithNoStoreTheRunStartsOver) {
+  Lake lake(lossy_for(kSteps), GetParam());
+  lake.flip = {301, 22};
+  const Statistics statistics = lake.solve();
+  EXPECT_GT(statistics.steps_given_up, 301);
+  EXPECT_LT(statistics.steps_given_up, kSteps);
+  EXPECT_GT(statistics.lossy_uses, 0);
+  EXPECT_LT(error_of(lake, exact), 1);
+}
+
+TEST_P(Flips, AJumpThatComesAgainIsTheSolversAndNoBalanceJudgesIt) {
+  {
+    Lake first(saving, GetParam());
+    first.flip = {301, 22};
+    EXPECT_THAT(failure_of(first), goes_back());
+  }
+  Lake second(saving, GetParam());
+  second.flip = {301, 22};
+  EXPECT_EQ(second.solve().verdict.tier, Verdict::Tier::twin);
+}
+
+TEST_P(Flips, AnotherInTheSameStepsIsNoRepeat) {
+  for (const int bit : {22, kSign}) {
+    Lake struck(saving, GetParam());
+    struck.flip = {301, bit};
+    EXPECT_THAT(failure_of(struck), goes_back());
+  }
+  Lake again(saving, GetParam());
+  EXPECT_EQ(again.solve().verdict.tier, Verdict::Tier::balanced);
+  EXPECT_LT(error_of(again, exact), 1);
+}
+
+TEST_P(Flips, ASuddenSourceIsNoFlip) {
+  Lake lake(saving, GetParam(), 450);
+  const Statistics statistics = lake.solve();
+  EXPECT_EQ(statistics.steps_given_up, 0);
+  EXPECT_EQ(statistics.verdict.tier, Verdict::Tier::balanced);
+}
+
+TEST_P(Flips, ThoseThatAreMissedDoLittleHarm) {
+  for (const unsigned seed : seeds(10)) {
+    Dice dice(seed);
+    Lake lake(lossy_for(kSteps), GetParam());
+    const Flip flip{70 + dice.below(kSteps - 70), static_cast<int>(14 + dice.below(18)),
+                    static_cast<int>(dice.below(2)), dice.chance(0.5),
+                    static_cast<std::size_t>(dice.below(1 << 20))};
+    lake.flip = flip;
+    const bool is_caught = lake.solve().steps_given_up > 0;
+    const double error = error_of(lake, exact);
+    if (world_rank() == 0) {
+      std::cout << "seed " << seed << ": bit " << flip.bit << " of "
+                << (flip.is_in_speed ? 'v' : 'u') << " after step " << flip.steps_done
+                << (is_caught ? " caught" : " missed") << ", error " << error << "\n";
+    }
+    EXPECT_LT(error, is_caught ? 1 : 10) << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(In, Flips, testing::Values(Water::closed, Water::damped));
+
+TEST(AFlip, IsSeenInAnExactRunWithANetInput) {
+  const Folder folder;
+  const Options options = saving_at(200, exact_for(kSteps, &folder));
+  {
+    Lake struck(options, Water::damped);
+    struck.flip = {301, 18};
+    EXPECT_THAT(failure_of(struck), goes_back());
+  }
+  Lake again(options, Water::damped);
+  again.solve();
+  Lake exact(exact_for(kSteps), Water::damped);
+  exact.solve();
+  EXPECT_EQ(error_of(again, exact), 0);
+}
+
+// A partner's save may come with no reading. Here another folder's note stands for that.
+TEST(AFlip, ThatTheLastCheckpointMayHaveStartsTheRunOver) {
+  const Folder noted;
+  const Folder folder;
+  {
+    Lake struck(saving_at(200, lossy_for(kSteps, &noted)), Water::damped);
+    struck.flip = {290};
+    EXPECT_THAT(failure_of(struck), goes_back());
+  }
+  {
+    Lake first(lossy_for(kSteps, &folder), Water::damped);
+    first.solver.last_step = 291;
+    first.solve();
+  }
+  if (world_rank() == 0) std::filesystem::copy(noted.path / ".sbx-setbacks", folder.path);
+  Lake again(lossy_for(kSteps, &folder), Water::damped);
+  EXPECT_EQ(again.solve().steps_given_up, 291);
+}
+
+// A source on a clock of the solver's own would look the same.
+TEST(AFlip, ThatRaisesTheEnergyInSilenceIsRefusedAndTheSameCommandGoesBack) {
+  const Folder folder;
+  const Options options = saving_at(200, lossy_for(kSteps, &folder));
+  const auto silence = [](std::int64_t) { return std::vector{0.0}; };
+  {
+    Lake struck(options, Water::closed);
+    struck.solver.sources = silence;
+    struck.flip = {301};
+    EXPECT_THAT(failure_of(struck), AllOf(testing::StartsWith("64: "), HasSubstr("same command")));
+  }
+  Lake again(options, Water::closed);
+  again.solver.sources = silence;
+  again.solve();
+  Lake exact(exact_for(kSteps), Water::closed);
+  exact.solve();
+  EXPECT_LT(error_of(again, exact), 1);
+}
+
+// The flip comes from the program's `save`, which sbx calls as it takes the checkpoint.
+TEST(AFlip, DuringASaveIsNotResumed) {
+  const Folder folder;
+  const Options options = saving_at(200, lossy_for(kSteps, &folder));
+  const auto protect_note = [](Lake& lake, bool strikes) {
+    const auto save = [&lake, strikes] {
+      if (strikes && lake.run.steps_done() == 400) lake.u[100] += 1;
+      return std::vector<std::byte>(1);
+    };
+    lake.run.protect(Bytes{.name = "log", .save = save, .load = [](auto) {}, .is_note = true});
+  };
+  {
+    Lake struck(options, Water::closed);
+    protect_note(struck, true);
+    EXPECT_THAT(failure_of(struck), testing::StartsWith("70: "));
+  }
+  Lake again(options, Water::closed);
+  protect_note(again, false);
+  again.solve();
+  Lake exact(exact_for(kSteps), Water::closed);
+  exact.solve();
+  EXPECT_LT(error_of(again, exact), 1);
+}
+
+}  // namespace
+}  // namespace sbx::test

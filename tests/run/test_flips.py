@@ -1,0 +1,81 @@
+"""Under sbx's launcher, a job goes back once when a protected array changes by itself."""
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tests.launch.nodes import PATIENCE_S, SBX
+from tests.support.mpirun import BUILD, PYTHON, mpirun, needs_open_mpi
+
+pytestmark = needs_open_mpi
+PROGRAM = """if True:
+    import sys, numpy as np, sbx
+    from pathlib import Path
+    from mpi4py import MPI
+    comm, (out, habit) = MPI.COMM_WORLD, sys.argv[1:]
+    u, mark, is_next = np.ones((1, 8, 8)), Path(out).with_name("flipped"), [False]
+
+    def flip(bit):
+        if comm.rank == 1 and (habit == "always" or not mark.exists()):
+            mark.touch()
+            u.view("u8")[0, 3, 3] ^= np.uint64(1 << bit)
+
+    def advance(amplitudes):
+        if is_next[0]:
+            is_next[0] = False
+            flip(62)
+        np.negative(u, out=u)
+
+    def after_step(n):
+        if n == 170 and habit == "in a step":
+            is_next[0] = True
+        elif n == 170:
+            flip(50)
+        if not np.isfinite(energy[0]):
+            raise SystemExit(64)
+
+    def report():
+        energy[0] = float(np.sum(u * u))
+        return energy[0], 0.0
+
+    energy = [0.0]
+    with sbx.exit_on_error(), sbx.Run(comm, steps=300, progress=False, compress="lossless",
+                                      checkpoint_folder=out, checkpoint_every_steps=50) as run:
+        run.protect_field("u", u, (comm.size, 8, 8), ((comm.rank, 0, 0), u.shape))
+        run.no_inputs()
+        run.solve(advance=advance, energy=lambda: float(np.sum(u * u)), report=report,
+                  after_step=after_step)
+        assert (u == 1).all()
+        if comm.rank == 0:
+            print("restarts", run.statistics().restarts)"""
+
+
+def launch(folder: Path, habit: str) -> "subprocess.CompletedProcess[str]":
+    command = [SBX, "run", "--machines", 2, "--ranks", 2, "--store", folder / "stores", "--",
+               PYTHON, "-c", PROGRAM, folder / "out", habit]
+    return subprocess.run(list(map(str, command)), capture_output=True, text=True,
+                          timeout=PATIENCE_S,
+                          env=os.environ | {"PYTHONPATH": str(BUILD / "python")})
+
+
+@pytest.mark.parametrize(("habit", "words"), [("once", "a protected array of rank 1, on "),
+                                              ("in a step", "the energy jumped")])
+def test_the_job_goes_back_and_is_right(tmp_path: Path, habit: str, words: str) -> None:
+    job = launch(tmp_path, habit)
+    assert job.returncode == 0, job.stderr
+    assert "restarts 1" in job.stdout
+    assert words in job.stderr
+
+
+def test_a_change_that_comes_again_is_refused(tmp_path: Path) -> None:
+    job = launch(tmp_path, "always")
+    assert job.returncode == 64, job.stderr
+    assert job.stderr.count("a protected array of rank 1, on ") >= 1
+    assert "between two steps" in job.stderr
+
+
+def test_under_another_launcher_the_first_is_refused(tmp_path: Path) -> None:
+    command = [PYTHON, "-c", PROGRAM, tmp_path / "out", "once"]
+    assert "between two steps" in mpirun(command, [1, 1], code=64).stderr
+    assert "restarts 1" in mpirun(command, [1, 1]).stdout

@@ -1,0 +1,75 @@
+// A trace keeps its own limit in whatever units it is read.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <vector>
+
+#include "pond.hpp"
+
+namespace sbx::test {
+namespace {
+
+constexpr std::int64_t kSide = 96;
+constexpr std::int64_t kSteps = 90;
+constexpr std::int64_t kReceivers = 16;
+
+/// The first receiver is at the source. The wave has only begun to reach the last, which read `v`
+/// or `u` in `unit`.
+class Spread : public Pond<double> {
+ public:
+  Spread(const Options& options, double unit, bool reads_speed)
+      : Pond(options, kSide), pulse_(bump(20, 12) - bump(20, 8)) {
+    solver.sources = [](std::int64_t n) { return std::vector{ricker(n, 25, 6)}; };
+    solver.advance = [this](auto amplitudes) {
+      v += amplitudes[0] * pulse_;
+      swing();
+    };
+    if (world_rank() != 0) return;
+    for (std::int64_t i = 0; i < kReceivers; ++i) solver.traces.receivers.push_back(i);
+    solver.traces.sample = [=, this](std::span<double> row) {
+      row[0] = u[20 * kSide + 12];
+      for (std::size_t i = 1; i < row.size(); ++i)
+        row[i] = unit * (reads_speed ? v : u)[20 * kSide + 36 + i];
+    };
+  }
+
+ private:
+  Values pulse_;
+};
+
+/// Of the traces that would be over 1e-3 of the first in its units. It is 0 but on rank 0.
+double worst_error(Spread& lossy, Spread& exact, double unit) {
+  const auto ours = lossy.run.traces().samples;
+  const auto theirs = exact.run.traces().samples;
+  std::array<double, kReceivers> errors{};
+  std::array<double, kReceivers> squares{};
+  for (std::size_t i = 0; i < ours.size(); ++i) {
+    errors.at(i % kReceivers) += std::pow(ours[i] - theirs[i], 2);
+    squares.at(i % kReceivers) += std::pow(theirs[i], 2);
+  }
+  double worst = 0;
+  for (std::size_t i = 1; i < kReceivers; ++i) {
+    if (squares.at(i) > 1e-6 * unit * unit * squares[0])
+      worst = std::max(worst, std::sqrt(errors.at(i) / squares.at(i)));
+  }
+  return worst;
+}
+
+TEST(TraceUnits, DoNotMakeATraceFaint) {
+  for (const bool reads_speed : {false, true}) {
+    for (const double unit : {1.0, 1 / 1.5e6, 1e-30}) {
+      Spread exact(exact_for(kSteps), unit, reads_speed);
+      exact.solve();
+      Spread lossy(lossy_for(kSteps), unit, reads_speed);
+      const Statistics statistics = lossy.solve();
+      EXPECT_GT(statistics.lossy_uses, 0) << statistics.why_exact;
+      EXPECT_EQ(statistics.steps_given_up, kSteps) << unit;
+      EXPECT_LT(worst_error(lossy, exact, unit), 1e-2) << unit;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace sbx::test

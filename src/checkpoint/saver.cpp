@@ -257,8 +257,7 @@ void Saver::save_now(const Moment& moment, const std::function<void()>& lighten)
   if (!started_ || !saves()) return;
   const double began_s = now_s();
   save({moment, {}}, Urgency::now);
-  // Test steps go on beside the archive, as real ones do. A stop and the end wait for it.
-  tests_are_saved_ ? session_.await() : session_.await(drain);
+  session_.await(drain);
   note_wait(began_s);
   if (lighten && !has_saved()) {
     lighten();

@@ -458,7 +458,7 @@ def test_a_generator_saves_its_last_step_unless_an_error_has_left_the_loop(tmp_p
 
 @pytest.mark.parametrize("term", ["before", "after"])
 def test_a_kill_loses_nothing_of_a_younger_run_that_has_finished(tmp_path: Path, term: str) -> None:
-    """Before the turn's term is added, the elder cannot be saved, so both go back."""
+    """A finish before the turn's term is refused, and the mended program goes on."""
     program = """
     v, image = np.zeros_like(u), np.zeros(1)
     with sbx.exit_on_error():
@@ -471,10 +471,12 @@ def test_a_kill_loses_nothing_of_a_younger_run_that_has_finished(tmp_path: Path,
         assert first == int(words[1])
 
         def end_younger():
+            if words[0] == "before":
+                b.end_here()
             b.finish()
             b.keep("total", sum(frames.read(n) for n in range(1, 16)), *where)
             frames.erase()
-            if first == 0:
+            if first < 15:
                 comm.Abort(9)
 
         while b.steps_done() < 15 and a.step() & b.step():
@@ -488,8 +490,10 @@ def test_a_kill_loses_nothing_of_a_younger_run_that_has_finished(tmp_path: Path,
         b.recall("total", v, *where)
         assert image == 120 and np.allclose(v, 120, rtol=1e-2)
         del a, b, run, frames"""
-    start(program, tmp_path, term, "0", code=9)
-    start(program, tmp_path, term, "15" if term == "before" else "14")
+    if term == "after":
+        assert "Call end_here" in start(program, tmp_path, term, "0", code=64).stderr
+    start(program, tmp_path, "before", "10" if term == "after" else "0", code=9)
+    start(program, tmp_path, "before", "15")
 
 
 def test_a_run_is_taken_again_if_its_input_s_last_save_had_failed(tmp_path: Path) -> None:

@@ -48,7 +48,7 @@ def test_results_short_of_their_budget_outlast_steps_that_will_not_count(tmp_pat
     assert not list(tmp_path.rglob("*-step20.manifest"))
 
 
-def test_a_rounded_field_may_be_worked_out_again_before_the_first_turn(tmp_path: Path) -> None:
+def test_a_rounded_field_is_worked_out_again_only_after_the_first_step(tmp_path: Path) -> None:
     program = """
     v, speed = np.zeros((2, *u.shape))
     pattern = np.sin(np.arange(64.0) / 9).reshape(v.shape)
@@ -62,11 +62,15 @@ def test_a_rounded_field_may_be_worked_out_again_before_the_first_turn(tmp_path:
         b.calibrate(lambda n: np.add(v, pattern, out=v), lambda: float(np.sum(v * v)),
                     last_step=100)
         assert first == 0 or (speed != np.abs(v)).any()
-        np.abs(v, out=speed)
+        if words[1] == "before":
+            np.abs(v, out=speed)
         while a.steps_done() < first + 15 and a.step():
+            if a.steps_done() == first + 1:
+                np.abs(v, out=speed)
             v += pattern
             b.end_step(float(np.sum(v * v)))
             np.abs(v, out=speed)
         assert first == int(words[0])"""
-    for first in "0", "10":
-        start(program, tmp_path, first)
+    start(program, tmp_path, "0", "before")
+    assert "speed has changed" in start(program, tmp_path, "10", "before", code=64).stderr
+    start(program, tmp_path, "10", "after")

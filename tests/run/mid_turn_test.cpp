@@ -340,6 +340,8 @@ TEST(InnerRuns, ThatBeginOtherwiseInARestartedLossyRunAreTakenAgainAFewTimes) {
     const Folder folder;
     const auto start = [&](double initial) {
       Oscillators outer(lossy_in(folder.path / "outer", compress), {.last_step = kLong});
+      outer.advance_to(kShort - 2);
+      outer.run.save_next();
       outer.advance_to(kShort - 1);
       Job job{folder.path};
       Counter& inner = job.make("inner", 5, kShort);
@@ -359,6 +361,8 @@ TEST(InnerRuns, ThatBeginOtherwiseInASecondPassAreTakenAgain) {
   const Folder folder;
   Oscillators outer(lossy_in(folder.path / "outer"), {.last_step = kLong});
   for (const double initial : {1, 2}) {
+    outer.advance_to(kShort - 1);
+    outer.run.save_next();
     outer.advance_to(kShort);
     Job job{folder.path};
     Counter& inner = job.make("inner", 5, 7);

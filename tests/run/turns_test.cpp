@@ -74,6 +74,7 @@ double begun_in_the_loop(Job& job) {
     if (a.run.steps_done() == 11) a.run.save_next();
     if (a.run.steps_done() >= 12 && job.step(partner())) b->image += a.u[0] * b->u[0];
   }
+  a.run.end_here();
   job.drain({&a, &partner()});
   return b->image;
 }

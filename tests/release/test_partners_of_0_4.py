@@ -1,0 +1,28 @@
+"""Runs in uneven turns resume where release 0.4 stopped them, and end with the right image.
+
+v04/partners.py made them on two machines of one rank each, with stops at steps 20, 50 and 80.
+"""
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.support.mpirun import BUILD, PYTHON, mpirun, needs_open_mpi, run
+
+HERE = Path(__file__).parent / "v04"
+IMAGES = {"rates": sum(n * m for n in range(1, 121) for m in range(3 * n - 2, 3 * n + 1)),
+          "windows": sum(n * ((n - 1) % 40 + 1) for n in range(1, 121))}
+pytestmark = needs_open_mpi
+
+
+# Between two windows, 0.4 left a finish of the short run that the long one had not saved.
+@pytest.mark.parametrize("store, kind, began", [("rates", "rates", [23, 69]),
+                                                ("in_window", "windows", [59, 19, 0]),
+                                                ("between_windows", "windows", [79, 39, 0])])
+def test_they_resume(tmp_path: Path, store: str, kind: str, began: list[int]) -> None:
+    shutil.unpack_archive(HERE / "partners.tar.xz", tmp_path)
+    command = [PYTHON, str(HERE / "partners.py"), str(tmp_path / store), kind]
+    run([BUILD / "bin/sbx", "verify", tmp_path / store / "long"])
+    assert list(map(int, mpirun(command, (1, 1)).stdout.split())) == [*began, IMAGES[kind]]
+    again = list(map(int, mpirun(command, (1, 1)).stdout.split()))
+    assert (again[0], again[-1]) == (120, IMAGES[kind])

@@ -20,6 +20,7 @@ In `medium_changed_and_put_back`, `after_step` pumps the speed for 100 steps and
 | It is started before a step and finished after it | An input often changes on one rank, as a source's place does. A local throw leaves the others to a timeout and another exit code. A blocking reduction would add a round trip to each step. So one step is taken on the changed input, and is neither output nor saved |
 | It is repeated, blocking, before each save | A body that sets a factor once, at step 40, would be saved at step 40. The next start would not set it, and nothing would refuse that. A partner or a stop may also save a run outside its own `step` |
 | It ends once an audit of the last step has passed | The verdict is then given, and a survey may set up its next shot |
+| Under sbx's launcher, the first change goes back | A flipped bit in the medium would otherwise end a sound job as bad input. A restart reads the medium again |
 | The checksums are taken before the restore | Test steps and `before_steps` come later, so their edits count as changes |
 
 ## A hole in the first design

@@ -37,7 +37,7 @@ void Run::Impl::seal_restored() {
 
 std::string Run::Impl::why_touched() {
   if (driver_ != run::Driver::sbx || is_untouched()) return "";
-  go_back_for_change();
+  go_back_for_change("a protected array");
   return "a protected array was changed between two steps, as by after_step, or after the last. Do "
          "that in the step, where sbx can check it, or after finish";
 }

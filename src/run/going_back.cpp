@@ -200,18 +200,18 @@ void Run::Impl::answer(const run::Jump& jump) {
   watch_.damage = setback;
 }
 
-void Run::Impl::go_back_for_change() {
+void Run::Impl::go_back_for_change(const std::string& what) {
   const Setback setback{Setback::kChangedState, steps_done() - 1, steps_done()};
   const auto& known = checks_.record().program.setbacks;
   if (pulse::job().empty() || !saves() || run::is_repeat(known, setback) ||
       count_of(known, Setback::kChangedState) >= kMostSetbacks || !watch_.notes.add(setback)) {
     return;
   }
-  pulse::unfit(fmt::format("had a protected array change by itself after step {}", steps_done()));
+  pulse::unfit(fmt::format("had {} change by itself after step {}", what, steps_done()));
   throw Error(Exit::halted,
-              fmt::format("a protected array of rank {}, on {}, has changed after step {}, as if "
+              fmt::format("{} of rank {}, on {}, has changed after step {}, as if "
                           "its memory were damaged. The job goes back to its last checkpoint",
-                          comm_.rank(), comm::machine_name(), steps_done()));
+                          what, comm_.rank(), comm::machine_name(), steps_done()));
 }
 
 // The last reading came before it, and a restart takes the checkpoint's energy as it finds it.

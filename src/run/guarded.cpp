@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <iterator>
 #include <utility>
 
@@ -65,11 +66,12 @@ void Guarded::require_unchanged(std::int64_t steps_done) {
 
 void Guarded::start_comparison(std::int64_t steps_done) {
   if (inputs_.empty() || !is_sealed_) return;
-  Comparison& comparison = comparison_.emplace(Comparison{steps_done});
-  for (auto& [name, input] : inputs_) {
-    if (present_digest(input.bytes) != input.digest) break;
-    ++comparison.first_changed;
-  }
+  const auto changed = std::ranges::find_if(inputs_, [](auto& named) {
+    return present_digest(named.second.bytes) != named.second.digest;
+  });
+  if (changed != inputs_.end()) on_change_(changed->first);
+  Comparison& comparison =
+      comparison_.emplace(Comparison{steps_done, std::distance(inputs_.begin(), changed)});
   comparison.request = comm_->start_all_reduce(std::span(&comparison.first_changed, 1), MPI_MIN);
 }
 

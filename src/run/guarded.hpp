@@ -4,9 +4,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "comm/communicator.hpp"
@@ -19,7 +21,12 @@ namespace sbx::run {
 /// nothing.
 class Guarded {
  public:
-  explicit Guarded(const comm::Communicator& comm) : comm_(&comm) {}
+  /// A rank calls it with an input's name as it sees the change. It may throw another error than
+  /// the refusal.
+  using OnChange = std::function<void(const std::string&)>;
+
+  Guarded(const comm::Communicator& comm, OnChange on_change)
+      : comm_(&comm), on_change_(std::move(on_change)) {}
 
   /// Both throw `Exit::bad_input` after `seal`, and the first also for a name that is taken.
   void add(std::string name, Array<const std::byte> bytes);
@@ -34,7 +41,7 @@ class Guarded {
   /// Throws `Exit::bad_input` on all ranks if an input has changed on any.
   void require_unchanged(std::int64_t steps_done);
   /// The same in two halves, so that a step hides the wait for the other ranks. Only the second
-  /// throws, and it does nothing without the first.
+  /// refuses, and it does nothing without the first.
   void start_comparison(std::int64_t steps_done);
   void finish_comparison();
 
@@ -52,6 +59,7 @@ class Guarded {
   void require_unsealed(const char* call) const;
 
   const comm::Communicator* comm_;
+  OnChange on_change_;
   std::map<std::string, Input> inputs_;
   std::optional<Comparison> comparison_;
   bool has_none_ = false;

@@ -1,4 +1,4 @@
-"""Under sbx's launcher, a job goes back once when a protected array changes by itself."""
+"""Under sbx's launcher, a job goes back once when a protected array or an input changes by itself."""
 import os
 import subprocess
 from pathlib import Path
@@ -13,13 +13,14 @@ PROGRAM = """if True:
     import sys, numpy as np, sbx
     from pathlib import Path
     from mpi4py import MPI
-    comm, (out, habit) = MPI.COMM_WORLD, sys.argv[1:]
+    comm, (out, habit, *declares) = MPI.COMM_WORLD, sys.argv[1:]
+    model = np.ones((1, 8, 8))
     u, mark, is_next = np.ones((1, 8, 8)), Path(out).with_name("flipped"), [False]
 
     def flip(bit):
         if comm.rank == 1 and (habit == "always" or not mark.exists()):
             mark.touch()
-            u.view("u8")[0, 3, 3] ^= np.uint64(1 << bit)
+            (model if declares else u).view("u8")[0, 3, 3] ^= np.uint64(1 << bit)
 
     def advance(amplitudes):
         if is_next[0]:
@@ -43,7 +44,7 @@ PROGRAM = """if True:
     with sbx.exit_on_error(), sbx.Run(comm, steps=300, progress=False, compress="lossless",
                                       checkpoint_folder=out, checkpoint_every_steps=50) as run:
         run.protect_field("u", u, (comm.size, 8, 8), ((comm.rank, 0, 0), u.shape))
-        run.no_inputs()
+        run.input("model", model) if declares else run.no_inputs()
         run.solve(advance=advance, energy=lambda: float(np.sum(u * u)), report=report,
                   after_step=after_step)
         assert (u == 1).all()
@@ -51,9 +52,9 @@ PROGRAM = """if True:
             print("restarts", run.statistics().restarts)"""
 
 
-def launch(folder: Path, habit: str) -> "subprocess.CompletedProcess[str]":
+def launch(folder: Path, habit: str, *words: str) -> "subprocess.CompletedProcess[str]":
     command = [SBX, "run", "--machines", 2, "--ranks", 2, "--store", folder / "stores", "--",
-               PYTHON, "-c", PROGRAM, folder / "out", habit]
+               PYTHON, "-c", PROGRAM, folder / "out", habit, *words]
     return subprocess.run(list(map(str, command)), capture_output=True, text=True,
                           timeout=PATIENCE_S,
                           env=os.environ | {"PYTHONPATH": str(BUILD / "python")})
@@ -79,3 +80,12 @@ def test_under_another_launcher_the_first_is_refused(tmp_path: Path) -> None:
     command = [PYTHON, "-c", PROGRAM, tmp_path / "out", "once"]
     assert "between two steps" in mpirun(command, [1, 1], code=64).stderr
     assert "restarts 1" in mpirun(command, [1, 1]).stdout
+
+
+@pytest.mark.parametrize(("habit", "code", "words"), [("once", 0, "restarts 1"),
+                                                      ("always", 64, "changed after step 170")])
+def test_so_it_is_with_an_input(tmp_path: Path, habit: str, code: int, words: str) -> None:
+    job = launch(tmp_path, habit, "input")
+    assert job.returncode == code, job.stderr
+    assert "the input model of rank 1, on " in job.stderr
+    assert words in job.stdout + job.stderr

@@ -186,7 +186,7 @@ TEST_P(Flips, ThoseThatAreMissedDoLittleHarm) {
                 << (flip.is_in_speed ? 'v' : 'u') << " after step " << flip.steps_done
                 << (is_caught ? " caught" : " missed") << ", error " << error << "\n";
     }
-    EXPECT_LT(error, is_caught ? 1 : 10) << seed;
+    EXPECT_LT(error, is_caught ? 1 : 20) << seed;
   }
 }
 

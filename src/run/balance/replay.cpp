@@ -1,6 +1,7 @@
 #include "run/balance/replay.hpp"
 
 #include <algorithm>
+#include <cfloat>
 #include <cmath>
 
 namespace sbx::run {
@@ -10,6 +11,18 @@ namespace {
 constexpr double kOtherState = 16;
 /// A net input that leaves out more of the sources' work than this does not cover them.
 constexpr double kMostUnreported = 1e-3;
+
+/// A sum of squares keeps all its digits only if the largest is so far over the least normal
+/// number.
+constexpr double kClearOfUnderflow = 0x1p20;
+
+// No balance holds there. A wavelet rises out of that range so fast that a replay would miss it.
+bool is_near_underflow(Trial& trial, const Jump& jump) {
+  const double least = trial.subject().precision > DBL_EPSILON ? FLT_MIN : DBL_MIN;
+  const auto is_tiny = [=](double value) { return value < std::sqrt(kClearOfUnderflow * least); };
+  return std::abs(jump.imbalance) < kClearOfUnderflow * DBL_MIN ||
+         (std::isfinite(jump.imbalance) && std::ranges::all_of(trial.state().largest(), is_tiny));
+}
 
 struct Replayed {
   double energy = 0;     ///< The highest.
@@ -38,6 +51,7 @@ Replayed replay(Trial& trial, const Jump& jump, bool is_from_rest) {
 }  // namespace
 
 bool is_solvers_own(Trial& trial, const Jump& jump) {
+  if (is_near_underflow(trial, jump)) return true;
   const double excess = std::abs(jump.imbalance) - jump.limit;
   trial.load_rest();
   if (trial.subject().solver->report) {

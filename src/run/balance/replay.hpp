@@ -7,7 +7,8 @@
 
 namespace sbx::run {
 
-/// Takes the jump's steps exactly, from rest and from the present state. Collective.
+/// The arrays must hold the real state. Takes the jump's steps exactly, from rest and from the
+/// present state. Collective.
 bool is_solvers_own(Trial& trial, const Jump& jump);
 
 }  // namespace sbx::run

@@ -1,0 +1,32 @@
+# Units of traces
+
+## The problem
+
+A trace under 1e-3 of the largest had no limit of its own. With a hydrophone in pascals beside geophones in m/s, every geophone was under that floor, by its units alone.
+The audit passed at once, and the worst geophone that was over the floor in pascals was off by twice its limit. The manual told the user to scale the traces, which nothing checked.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| No floor: every trace has a limit | A receiver that the wave never reaches would make every run exact |
+| The user declares each receiver's unit | One more line that can be wrong, and that nothing tests |
+| Divide by the level that the checks heard at each receiver, which is stored already | Not built. It comes from 16 samples, so one in eight reads under half of the truth, and it is far higher near the faces where noise enters. Traces in one unit would get floors by chance |
+| Divide by the rms of what it reads of white states | Not built. A receiver that takes a mean over `n` nodes reads `1 / sqrt(n)` of one, so its trace would look loud, and lift every other's floor |
+| **Divide by the most that it reads of eight patterns of signs in each array, one of them constant** | Chosen |
+
+The audit took those patterns already, to bound what a receiver may yet hear. A single node's weight comes out exactly, and so does the sum of an interpolation's weights.
+Each array counts by the size that gives it the same energy as the others, so a pressure and a velocity are compared through the impedance. It takes no step, and nothing new is stored.
+
+A trace's floor is the lower of the two. So no trace loses a limit that it had, and receivers that all read one array with one weight get the same floor as before.
+
+## Result
+
+The shot with a hydrophone and 14 geophones, on 64^3 nodes and a slow link, now takes a second pass. Its worst geophone is off by 1.6e-3, where the limit is 1e-2, and it sends 14 times fewer bytes.
+`trace_units_test` has units of 1, 1 / 1.5e6 and 1e-30, for receivers of either array. The last two get the same second pass.
+
+## What it does not do
+
+- The patterns are as rough as the grid allows. A receiver of a derivative reads more of them than of a smooth field, so its trace looks fainter by the field's `k h` for each order.
+- The limit on all traces together is still in their own numbers.
+- A result that an earlier release has audited is not audited again.

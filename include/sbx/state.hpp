@@ -114,10 +114,12 @@ struct Field {
   bool in_space = false;
 };
 
-/// The client's own bytes, stored losslessly. They may differ in size from save to save.
+/// The client's own bytes, stored losslessly. They may differ in size from save to save. Unless
+/// they are a note, what they hold before the restore is part of the problem: see docs/bytes.md.
 struct Bytes {
   std::string name;
-  /// This rank's bytes, possibly none.
+  /// This rank's bytes, possibly none. Unless they are a note, it must work once they are
+  /// protected, and give the same until the program changes them.
   std::function<std::vector<std::byte>()> save;
   /// Called once for each saving rank that had any. Those of rank r go to rank r mod the rank
   /// count. A second pass calls it with what `save` gave before the restore. If that does not take

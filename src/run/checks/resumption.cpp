@@ -99,7 +99,7 @@ std::string Checks::after_restore(std::optional<CheckRecord> stored, std::int64_
            "since " +
            cause + ". Give each shot a fingerprint of its own in its options";
   }
-  if (stored) require_same_bytes(*stored, steps_done, credentials, credentials.fingerprint);
+  if (stored) require_same_bytes(*stored, steps_done, credentials, whereabouts_.has_fingerprint());
   take_up(std::move(stored), unset);
   return "";
 }

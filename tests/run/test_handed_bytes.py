@@ -137,6 +137,32 @@ def test_no_second_pass_drops_the_shots_that_a_start_has_skipped(tmp_path: Path)
     assert "other bytes in stack" in refusal
 
 
+def test_nor_does_one_begin_from_the_run_s_own_sums(tmp_path: Path) -> None:
+    program = """if True:
+        import sys, numpy as np, sbx
+        from mpi4py import MPI
+        comm, (out, habit) = MPI.COMM_WORLD, sys.argv[1:]
+        count = np.zeros(1)
+        for compress in "always", "off":
+            u = np.random.default_rng(comm.rank).normal(size=(1, 8, 8))
+            count *= habit != "clears"
+            with sbx.exit_on_error(), sbx.Run(comm, steps=300, compress=compress, progress=False,
+                                              checkpoint_folder=out) as run:
+                there = run.plan_alltoallv(u.dtype, comm, [32, 32], [0, 32], [32, 32], [0, 32])
+                run.protect_field("u", u, (2, 8, 8), ((comm.rank, 0, 0), u.shape))
+                run.protect_bytes("count", count.tobytes,
+                                  lambda saved: np.copyto(count, np.frombuffer(saved)))
+                run.no_inputs()
+                run.solve(advance=lambda _: there.exchange(u.copy(), u),
+                          after_step=lambda n: np.add(count, 1, out=count),
+                          energy=lambda: float(np.sum(u * u)))
+                given_up = run.statistics().steps_given_up
+        assert (count[0], given_up) == (300, 300)"""
+    refusal = mpirun([PYTHON, "-c", program, tmp_path / "a", "keeps"], [1, 1], 64).stderr
+    assert "opened again with its own results in count" in refusal
+    mpirun([PYTHON, "-c", program, tmp_path / "b", "clears"], [1, 1])
+
+
 def images(out: Path, shots: str, *habits: str, code: int = 0) -> str:
     program = """if True:
         import pickle, sys, numpy as np, sbx

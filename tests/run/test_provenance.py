@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
+from tests.support.mpirun import BUILD, PYTHON, mpirun, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
 PROGRAM = """
@@ -13,7 +13,8 @@ comm, (out, steps, weight, *habits) = MPI.COMM_WORLD, sys.argv[1:]
 rows = 6 // comm.size
 u, image = np.zeros((2, rows, 1, 4))[0], np.zeros(1)
 weights = np.full(u.shape, float(weight))
-with sbx.exit_on_error(), sbx.Run(comm, steps=40, progress=False, checkpoint_folder=out) as run:
+with sbx.exit_on_error(), sbx.Run(comm, steps=40, progress=False, checkpoint_folder=out,
+                                  checkpoint_fingerprint="shot" * ("named" in habits)) as run:
     run.protect_field("u", u, (6, 1, 4), ((comm.rank * rows, 0, 0), u.shape))
     run.protect_bytes("image", image.tobytes, lambda saved: np.copyto(image, np.frombuffer(saved)),
                       is_note="note" in habits)
@@ -64,3 +65,35 @@ def test_neither_is_compared_without_a_body_or_without_sums(habit: str, tmp_path
 def test_a_body_that_is_added_lacks_the_earlier_terms(tmp_path: Path) -> None:
     start(tmp_path, 10, habit="bare")
     assert "edited or rebuilt" in start(tmp_path, 20, code=64)
+
+
+def launch(folder: Path, text: str, *words: str | Path) -> str:
+    script = folder / "migrate.py"
+    script.write_text(text)
+    return run([BUILD / "bin/sbx", "run", "--machines", "2", "--ranks", "2", "--store",
+                folder / "stores", "--", PYTHON, script, *words]).stdout
+
+
+@pytest.mark.parametrize("condition, weight, image", [("-1", "1", "-210"), ("1", "2", "420")])
+def test_a_new_folder_does_not_go_on_from_other_sums(condition: str, weight: str, image: str,
+                                                     tmp_path: Path) -> None:
+    launch(tmp_path, PROGRAM.replace("CONDITION", "1"), tmp_path / "a", "10", "1", "named")
+    edited = PROGRAM.replace("CONDITION", condition)
+    assert image in launch(tmp_path, edited, tmp_path / "b", "20", weight, "named").split()
+
+
+def test_the_launchers_restart_compares_neither(tmp_path: Path) -> None:
+    # The first start fails after step 10, and leaves the next another text and another input.
+    program = "is_again = False\n" + PROGRAM.replace("CONDITION", "1") + """
+if not is_again:
+    text = open(__file__).read()
+    comm.Barrier()
+    if comm.rank == 0:
+        with open(__file__, "w") as script:
+            script.write(text.replace("False", "True", 1))
+    comm.Barrier()
+    comm.Abort(70)
+"""
+    program = program.replace("float(weight)", "1.0 + is_again")
+    program = program.replace("int(steps)", "20 if is_again else 10")
+    assert "365" in launch(tmp_path, program, tmp_path / "out", "0", "0").split()

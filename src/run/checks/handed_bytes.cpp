@@ -129,6 +129,7 @@ HandedBytes::HandedBytes(const comm::Communicator& comm, std::span<const Bytes> 
                           item.first.name));
     const std::uint64_t digest = own_digest(bytes, comm);
     item.first.digest = comm.all_reduce(digest, MPI_BXOR);
+    item.digest_in_0_4 = comm.all_reduce(base::checksum(bytes, comm.rank()), MPI_BXOR);
     item.first.ranks = comm.size();
     find_common_bytes(item.first, bytes);
     find_origin(item, digest);
@@ -203,7 +204,7 @@ std::string HandedBytes::why_other(const CheckRecord& stored, const Credentials&
   const bool has_finished = stored.place && stored.place->finished;
   for (const Item& item : items_) {
     const Handed* then = find(stored.handed, item.first.name);
-    if (then == nullptr || then->is_reset || then->digest == item.first.digest ||
+    if (then == nullptr || then->is_reset || item.is_same_as(*then) ||
         item.own_result_of == then->digest) {
       continue;
     }
@@ -250,9 +251,10 @@ std::vector<Handed> HandedBytes::renewed(std::span<const Handed> stored) const {
   for (std::size_t i = 0; i < all.size(); ++i) {
     const Handed* then = find(stored, all[i].name);
     if (then == nullptr) continue;
-    const bool is_own_result =
-        items_[i].own_result_of == then->digest && then->digest != all[i].digest;
-    if (then->is_reset || is_own_result || is_only_in_store(*then, all[i])) all[i] = *then;
+    const Item& item = items_[i];
+    const bool began_otherwise = !item.is_same_as(*then) && (item.own_result_of == then->digest ||
+                                                             is_only_in_store(*then, item.first));
+    if (then->is_reset || began_otherwise) all[i] = *then;
   }
   return all;
 }
@@ -260,7 +262,7 @@ std::vector<Handed> HandedBytes::renewed(std::span<const Handed> stored) const {
 std::string HandedBytes::why_no_way_back(std::span<const Handed> stored) const {
   for (const Item& item : items_) {
     const Handed* then = find(stored, item.first.name);
-    if (then == nullptr || then->is_reset || then->digest == item.first.digest) continue;
+    if (then == nullptr || then->is_reset || item.is_same_as(*then)) continue;
     if (is_only_in_store(*then, item.first)) {
       return fmt::format(
           "They began with what an earlier run had left in {}, and this start has skipped that "

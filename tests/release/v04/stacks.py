@@ -1,6 +1,6 @@
 """Shots hand a stack on as `Bytes`, beside a log that begins with the time.
 
-Usage: stacks.py FOLDER solves|loops stops|ends SHOT...
+Usage: stacks.py FOLDER solves|loops|clears|rounds stops|ends SHOT...
 """
 import os
 import signal
@@ -17,6 +17,7 @@ comm, (folder, habit, ending, *shots) = MPI.COMM_WORLD, sys.argv[1:]
 STEPS = 1000
 rows = 6 // comm.size
 stack, stops = np.zeros(1), [signal.SIGUSR1] * (ending == "stops")
+header = b"2 ranks\n" * (habit == "clears")  # As from C's sbx_protect_memory.
 note: dict[str, Any] = {"is_note": True} if hasattr(sbx.Run, "no_inputs") else {}
 
 for shot in map(int, shots):
@@ -36,10 +37,11 @@ for shot in map(int, shots):
     with sbx.exit_on_error(), sbx.Run(comm, steps=STEPS, progress=False, compress="off",
                                       checkpoint_folder=f"{folder}/{shot}") as run:
         run.protect_field("u", u, (6, 1, 4), ((comm.rank * rows, 0, 0), u.shape))
-        run.protect_bytes("stack", stack.tobytes,
-                          lambda saved: np.maximum(stack, np.frombuffer(saved), out=stack))
+        stack *= habit != "clears"
+        run.protect_bytes("stack", lambda: header + stack.tobytes(),
+                          lambda saved: np.maximum(stack, np.frombuffer(saved[-8:]), out=stack))
         run.protect_bytes("log", lambda: b"".join(log), log.append, **note)
-        if habit == "solves":
+        if habit != "loops":
             run.solve(step, energy, after_step=add)
             continue
         done = run.restore()

@@ -3,12 +3,13 @@
 #include <gtest/gtest.h>
 
 #include <array>
-#include <cstring>
 #include <functional>
+#include <optional>
 
 #include "membrane.hpp"
 #include "oscillators.hpp"
 #include "sbx/series.hpp"
+#include "tally.hpp"
 
 namespace sbx::test {
 namespace {
@@ -18,79 +19,12 @@ using testing::HasSubstr;
 using testing::Property;
 using testing::Throws;
 
-constexpr std::int64_t kSteps = 30;
-constexpr std::int64_t kSaved = 20;  ///< The only step with a checkpoint, short of the end.
-constexpr double kImage = 465;       ///< The sum of 1 to `kSteps`.
+constexpr double kImage = 465;  ///< The sum of 1 to `kSteps`.
 
 auto is_refused(const char* hint) {
   return Throws<Error>(
       AllOf(Property(&Error::exit, Exit::bad_input), Property(&Error::what, HasSubstr(hint))));
 }
-
-Bytes bytes_of(const char* name, double& value) {
-  const auto save = [&value] {
-    const auto bytes = std::as_bytes(std::span(&value, 1));
-    return std::vector(bytes.begin(), bytes.end());
-  };
-  return {name, save, [&value](auto bytes) { std::memcpy(&value, bytes.data(), sizeof value); }};
-}
-
-struct Shape {
-  const char* name = "run";  ///< Null for no store.
-  std::int64_t steps = kSteps;
-  bool has_image = true;
-  MPI_Comm comm = MPI_COMM_WORLD;
-};
-
-/// Its state counts its steps, and its image is the sum of the states.
-struct Tally {
-  explicit Tally(const Folder& folder, const Shape& shape = {})
-      : run(shape.comm, options_of(folder, shape)) {
-    int rank = 0;
-    int size = 0;
-    MPI_Comm_rank(shape.comm, &rank);
-    MPI_Comm_size(shape.comm, &size);
-    field = {.name = "u", .values = u, .grid = {size, 1, 2}, .box = {{rank, 0, 0}, {1, 1, 2}}};
-    run.protect(field);
-    if (shape.has_image) run.protect(bytes_of("image", image));
-    run.no_inputs();
-  }
-  static Options options_of(const Folder& folder, const Shape& shape) {
-    Options options{.steps = shape.steps, .compress = Compress::lossless, .progress = nullptr};
-    if (shape.name == nullptr) return options;
-    options.checkpoint = {.folder = folder.path / shape.name,
-                          .fingerprint = shape.name,
-                          .every_steps = kSaved,
-                          .copies = 1};
-    return options;
-  }
-
-  std::int64_t begin() { return run.begin(solver); }
-  void advance(double source = 1) { u = {u[0] + source, u[1] + source}; }
-  void add_term() { image += u[0]; }
-  /// Leaves the body of that step open.
-  void step_to(std::int64_t last) {
-    while (run.steps_done() < last && run.step()) add_term();
-  }
-  void loop() {
-    while (run.step()) add_term();
-  }
-  void own_loop(std::int64_t last) {
-    while (run.steps_done() < last) {
-      advance();
-      add_term();
-      run.end_step();
-    }
-  }
-
-  std::array<double, 2> u{};
-  double image = 0;
-  Field<double> field{};
-  Solver solver{.sources = [](std::int64_t) { return std::vector{1.0}; },
-                .advance = [this](std::span<const double> sources) { advance(sources[0]); },
-                .energy = [this] { return 2 * u[0] * u[0]; }};
-  Run run;
-};
 
 class Bodies : public testing::Test {
  public:
@@ -548,6 +482,31 @@ TEST_F(Bodies, ATermAfterTheLastEndStepOfATurnIsRefused) {
     pair.b.add_term();
   }
   EXPECT_THAT([&] { pair.a.run.end_here(); }, is_refused("move it before end_step"));
+}
+
+TEST_F(Bodies, APartnerOnFewerRanksEndsOnlyThose) {
+  MPI_Comm part = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, world_rank() < 2 ? 0 : MPI_UNDEFINED, 0, &part);
+  for (const bool ends_all : {false, true}) {
+    const Folder own;
+    Tally wide(own, {.name = "wide"});
+    std::optional<Tally> narrow;
+    wide.begin();
+    if (part != MPI_COMM_NULL) narrow.emplace(own, Shape{.name = "narrow", .comm = part}).begin();
+    for (std::int64_t step = 1; step <= 10; ++step) {
+      wide.step_to(step);
+      if (narrow) narrow->step_to(step);
+    }
+    if (ends_all) {
+      wide.run.end_here();
+      if (narrow) narrow->run.finish();
+      wide.run.finish();
+    } else {
+      if (narrow) narrow->run.end_here();
+      EXPECT_THAT([&] { wide.run.finish(); }, is_refused("Call end_here"));
+    }
+  }
+  if (part != MPI_COMM_NULL) MPI_Comm_free(&part);
 }
 
 }  // namespace

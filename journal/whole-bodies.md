@@ -43,7 +43,16 @@ In each, a sound program makes the same calls as the faulty one. So either the p
 ## Cost
 
 `solve` with no `after_step` runs nothing of the program between two steps, so it takes no checksum there, where 0.4 took two in each step. A loop with a body takes those two as before.
-Each seal adds one pass over the arrays and one call of each `save`, and so does each comparison. A run has about five in all.
+Each seal adds one pass over the arrays and one call of each `save`, and so does each comparison. A resumed held loop takes two seals and three comparisons.
+
+The median CPU time of a step that does nothing, with 16 MiB of state on one rank, from Python. Each is one run on a busy machine.
+
+| | 0.4 | Now |
+| --- | --- | --- |
+| No `after_step` | 2.55 ms | 0.007 ms |
+| An empty `after_step` | 2.16 ms | 0.73 ms |
+
+The second row gains only from the faster checksum, which is a change of its own. So leaving the checksums out gains 0.72 ms by itself.
 
 ## What no test sees
 

@@ -20,7 +20,7 @@ struct StoredPlaces {
   /// For each array that goes round a ring: where it is after `n` steps, at `n` modulo the ring's
   /// size, in bytes from where it began. Empty for any other.
   std::vector<std::vector<std::uint64_t>> rings;
-  std::uint64_t spared_initial_arrays = 0;  ///< See run/initial_arrays.hpp.
+  std::uint64_t spared_initial_arrays = 0;  ///< See run/for_bindings.hpp.
 
   static auto fields(auto& s) { return std::tie(s.rings, s.spared_initial_arrays); }
 };

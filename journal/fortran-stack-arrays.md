@@ -25,6 +25,8 @@ Five declarations in the project's own tests needed it, and no example did.
 - A run with no store is exempt, since it loses nothing. An input is not: a copy would hide every change of the real one, with a store or without.
 - Scalars are exempt. A scalar component or element is passed by its address. An address from `c_loc` is not exempt, since it may be a dummy array's.
 - The search for an unchanged state is deleted, with its checksums at steps 1, 2, 4 and so on. The looks for freed memory stay: they refuse only on proof, and find the copies on the heap.
+- Clients no longer get `-fno-inline-arg-packing`, which moved the copy of a small section to the heap. The stack is now the safer place. A program that allocates as much again before its next call
+  was accepted with that flag at `-O2`, and is refused without it. At `-O0` gfortran 12 uses the heap anyway, and that program is accepted.
 
 **Still not seen.** A copy on the heap whose memory the program allocates again before sbx's next call.
 

@@ -13,7 +13,7 @@ Over 64 kB they are on the heap. Smaller ones of a section are on the stack only
 
 **Cost.** A client's other copies of sections take a call of the run-time library. It was not measured.
 
-**Open.** A small copy of a component, or for a `contiguous` dummy, stays on the stack (`fortran_component_is_a_copy`). Its address and contents are those of a local array, so sbx cannot tell.
+**Open** until [arrays on the stack were refused](../fortran-stack-arrays.md). A small copy of a component, or for a `contiguous` dummy, stays on the stack (`fortran_component_is_a_copy`). Its address and contents are those of a local array, so sbx cannot tell.
 A loop whose steps change nothing is still refused if one of its arrays is on the stack.
 
 ## A second attempt at the component

@@ -273,6 +273,32 @@ TEST_F(CApi, AdvanceIsGivenEachStepsAmplitudes) {
   EXPECT_EQ(*swapping.b, 10 + rank_ - 5);
 }
 
+TEST_F(CApi, OnlyAProtectedItemOfItsKindIsMarked) {
+  Swapping swapping(rank_, ranks_);
+  const char* field = swapping.fields[0].name;
+  int clock = 0;
+  EXPECT_EQ(sbx_set_note(run_, "clock"), SBX_BAD_INPUT);
+  EXPECT_THAT(sbx_error_message(), HasSubstr("call sbx_set_note after"));
+  sbx_check(sbx_protect_memory(run_, "clock", &clock, sizeof clock));
+  sbx_check(sbx_protect_field(run_, swapping.fields.data()));
+  EXPECT_EQ(sbx_set_note(run_, field), SBX_BAD_INPUT);
+  EXPECT_EQ(sbx_set_in_space(run_, "clock"), SBX_BAD_INPUT);
+  EXPECT_EQ(sbx_set_note(run_, "clock"), SBX_OK);
+  EXPECT_EQ(sbx_set_in_space(run_, field), SBX_OK);
+  std::int64_t done = 0;
+  sbx_check(sbx_restore(run_, &done));
+  EXPECT_EQ(sbx_set_in_space(run_, field), SBX_BAD_INPUT);
+}
+
+TEST_F(CApi, MistakesInTheLinesOfABodyAreNamed) {
+  const float c = 1;
+  EXPECT_EQ(sbx_input(run_, "c", nullptr, 4), SBX_BAD_INPUT);
+  EXPECT_EQ(sbx_input(run_, "c", &c, SIZE_MAX), SBX_BAD_INPUT);
+  EXPECT_EQ(sbx_follow_input(run_, "c", nullptr, 4), SBX_BAD_INPUT);
+  EXPECT_EQ(sbx_input(run_, "empty", nullptr, 0), SBX_OK);
+  EXPECT_EQ(sbx_no_inputs(nullptr), SBX_BAD_INPUT);
+}
+
 TEST_F(CApi, MistakesInASolverAreNamed) {
   Swapping swapping(rank_, ranks_);
   auto field = swapping.fields[0];

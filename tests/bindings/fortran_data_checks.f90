@@ -27,6 +27,10 @@ program fortran_data_checks
     call component_is_a_copy()
   case ("stack_without_a_store")
     call stack_without_a_store()
+  case ("inputs")
+    call inputs()
+  case ("input_on_the_stack")
+    call input_on_the_stack()
   case ("memory_on_other_boxes")
     call memory_on_other_boxes()
   case ("still_state")
@@ -164,6 +168,48 @@ contains
     call protect_fixed_cube(u)
     call run%restore(done)
     call step_and_end()
+  end subroutine
+
+  ! Each start changes the last byte of another form of input.
+  subroutine inputs()
+    type(sbx_box), save, target :: record
+    logical, save, target :: mask(2, 2, 2, 2) = .false.
+    integer(c_int64_t), save, target :: places(4) = 0
+    real, pointer :: none(:) => null()
+    complex(8), target :: scalar
+    type(c_ptr) :: address
+    integer :: edit
+    scalar = 0
+    address = c_loc(record)
+    do edit = 0, 4
+      call run%create(MPI_COMM_WORLD, sbx_options(steps=9, progress=.false.))
+      call run%input("strided", places(::2), status=status)
+      if (status /= SBX_BAD_INPUT) error stop "a section was taken for an input"
+      call run%input("none", none)
+      call run%input("record", address, storage_size(record) / 8)
+      call run%input("mask", mask)
+      call run%input("places", places)
+      call run%input("scalar", scalar)
+      call run%restore(done)
+      if (edit == 1) record%last(3) = 2**30
+      if (edit == 2) mask(2, 2, 2, 2) = .true.
+      if (edit == 3) places(4) = 2_c_int64_t**62
+      if (edit == 4) scalar = (0, 2)
+      call run%end_step(status=status)
+      if (status /= merge(SBX_OK, SBX_BAD_INPUT, edit == 0)) error stop "an input was misjudged"
+      call run%destroy()
+    end do
+  end subroutine
+
+  subroutine input_on_the_stack()
+    real, target :: c(12, 12, 12)
+    c = 1
+    call run%create(MPI_COMM_WORLD, sbx_options(steps=9))
+    call run%input("c", c)
+    call run%restore(done, status)
+    if (status /= SBX_BAD_INPUT) error stop "an input on the stack was taken"
+    if (index(sbx_error_message(), "save or allocatable") == 0) error stop "no line was named"
+    call run%destroy()
   end subroutine
 
   subroutine still_state()

@@ -9,7 +9,7 @@ static char** words;
 static MPI_Comm comm;
 static sbx_run* run;
 static sbx_plan *out, *back;
-static double u[CELLS], lines[CELLS], media[2][CELLS], image[2 * CELLS], total;
+static double u[CELLS], lines[CELLS], media[2][CELLS], total;
 static double* c = media[0];
 static int rank, cells, clock_of_start;
 
@@ -57,27 +57,24 @@ static void take_inner_run(const char* folder) {
   sbx_run_destroy(inner);
 }
 
-static void protect_image(sbx_box rows) {
+static void transform_a_copy(sbx_box rows) {
   static double copy[2 * CELLS];
   static double spectrum[2 * CELLS];
   sbx_fft* fft = NULL;
   sbx_check(sbx_plan_fft(run, SBX_COMPLEX128, &(sbx_domain){{N, N, N}, {1, 1, 1}, rows}, &fft));
   sbx_check(sbx_fft_forward(fft, copy, spectrum));
-  const sbx_field field = {
-      .name = "image", .type = SBX_COMPLEX128, .values = image, .grid = {N, N, N}, .box = rows};
-  sbx_check(sbx_protect_field(run, &field));
-  if (has("in_space")) sbx_check(sbx_set_in_space(run, "image"));
 }
 
 static void declare(sbx_box rows) {
   const sbx_field field = {
       .name = "u", .type = SBX_FLOAT64, .values = u, .grid = {N, N, N}, .box = rows};
   sbx_check(sbx_protect_field(run, &field));
+  if (has("in_space")) sbx_check(sbx_set_in_space(run, "u"));
   if (has("sum")) sbx_check(sbx_protect_memory(run, "total", &total, sizeof total));
   if (has("clock"))
     sbx_check(sbx_protect_memory(run, "clock", &clock_of_start, sizeof clock_of_start));
   if (has("note")) sbx_check(sbx_set_note(run, "clock"));
-  if (has("image")) protect_image(rows);
+  if (has("fft")) transform_a_copy(rows);
   if (has("input")) sbx_check(sbx_input(run, "c", c, cells * sizeof *c));
   if (has("follow")) sbx_check(sbx_follow_input(run, "c", &c, cells * sizeof *c));
   if (has("no_inputs")) sbx_check(sbx_no_inputs(run));

@@ -36,7 +36,6 @@ program lines_client
   type(sbx_box) :: rows
   type(sbx_statistics) :: totals
   real(8), allocatable :: moved(:, :, :)
-  complex(8), allocatable, target :: image(:, :, :)
   real(8), target :: total
   integer(c_int64_t), target :: clock
   integer :: threads, in_job, rank, ranks, first, last, start, step
@@ -63,10 +62,10 @@ program lines_client
   call open_run(run, folder)
   out = run%plan_transpose(SBX_FLOAT64, rows, sbx_box([1, first, 1], [n, last, n]))
   back = run%plan_reverse(out)
-  call run%protect_field("u", u, [n, n, n], rows)
+  call run%protect_field("u", u, [n, n, n], rows, in_space=has("in_space"))
   if (has("sum")) call run%protect_memory("total", total)
   if (has("clock")) call run%protect_memory("clock", clock, is_note=has("note"))
-  if (has("image")) call protect_image()
+  if (has("fft")) call transform_a_copy()
   if (has("input")) call run%input("c", c)
   if (has("follow")) call run%input("c", c, follow=place_of_c)
   if (has("no_inputs")) call run%no_inputs()
@@ -122,12 +121,11 @@ contains
     call inner%destroy()
   end subroutine
 
-  subroutine protect_image()
+  subroutine transform_a_copy()
     type(sbx_fft) :: fft
     complex(8), allocatable :: copy(:, :, :), spectrum(:)
-    allocate(image(n, n, first:last), copy(n, n, first:last), spectrum(size(u)), source=(0d0, 0d0))
+    allocate(copy(n, n, first:last), spectrum(size(u)), source=(0d0, 0d0))
     fft = sbx_plan_fft(run, SBX_COMPLEX128, [n, n, n], [1d0, 1d0, 1d0], rows)
     call fft%forward(copy, spectrum)
-    call run%protect_field("image", image, [n, n, n], rows, in_space=has("in_space"))
   end subroutine
 end program

@@ -22,7 +22,6 @@ if "teams" in words:
 first, count = N * comm.rank // comm.size, N // comm.size
 rows, columns = sbx.Box((first, 0, 0), (count, N, N)), sbx.Box((0, first, 0), (N, count, N))
 u, lines, c = np.ones(rows.extent), np.zeros(columns.extent), np.full(rows.extent, 0.9)
-image = np.zeros(rows.extent, complex)
 total, clock = np.array([float("other_start" in words)]), np.array([os.getpid()])
 
 
@@ -51,15 +50,14 @@ def take_inner_run() -> None:
 with sbx.exit_on_error(), open_run(folder) as run:
     out = run.plan_transpose(float, rows, columns)
     back = run.plan_reverse(out)
-    run.protect_field("u", u, GRID, rows)
+    run.protect_field("u", u, GRID, rows, in_space="in_space" in words)
     if "sum" in words:
         protect_memory("total", total)
     if "clock" in words:
         protect_memory("clock", clock, "note" in words)
-    if "image" in words:
+    if "fft" in words:
         fft = run.plan_fft(complex, GRID, (1, 1, 1), rows)
-        fft.forward(image.copy(), np.zeros(fft.spectrum_shape, complex))
-        run.protect_field("image", image, GRID, rows, in_space="in_space" in words)
+        fft.forward(u.astype(complex), np.zeros(fft.spectrum_shape, complex))
     if "input" in words:
         run.input("c", c)
     if "follow" in words:

@@ -2,13 +2,14 @@
 
 import ctypes
 import functools
+import pickle
 import resource
 import sys
 import weakref
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 import pytest
@@ -271,6 +272,24 @@ def dropped_ffts() -> None:
             laplacian.apply(u, out)
             sizes.append(resident())
         assert np.allclose(out, 0) and sizes[-1] - sizes[9] < 20 * u.nbytes
+
+
+def pickles() -> None:
+    """Objects that were loaded may be pickled to other bytes than those that were saved."""
+    for start in 0, 1:
+        u, state = noise(), {"random": np.random.default_rng(1), "draws": []}
+        with stored_run() as run:
+            run.protect_field("u", u, GRID, ROWS)
+            run.protect_bytes("state", lambda: pickle.dumps(state),
+                              lambda saved: state.update(pickle.loads(saved)))
+            run.no_inputs()
+            assert run.begin(advance=lambda _: None, energy=lambda: np.sum(u * u)) == 20 * start
+            random, draws = cast(tuple[Any, Any], state.values())
+            while run.steps_done() < 20 * (start + 1) and run.step():
+                draws.append({"draws": random.random()})
+            run.end_here("for_now")
+            run.finish()
+    assert [draw["draws"] for draw in draws] == list(np.random.default_rng(1).random(40))
 
 
 def solvers_of_closed_runs() -> None:

@@ -15,7 +15,7 @@ FORTRAN = BUILD / "test-bin/fortran_data_checks"
     "views_of_a_subclass", "views_of_foreign_memory",
     "arrays_left_behind", "dropped_ffts", "solvers_of_closed_runs",
     "outputs_on_a_thread", "dropped_plans", "initial_arrays_of_shots",
-    "stages_after_a_kept_initial_array"])
+    "stages_after_a_kept_initial_array", "pickles"])
 def test_python(check: str, tmp_path: Path) -> None:
     program = ROOT / "tests/bindings/python_data_checks.py"
     assert "passed" in mpirun([PYTHON, "-m", "mpi4py", program, check, tmp_path], (1, 1)).stdout
@@ -33,7 +33,7 @@ def test_python_inputs(check: str) -> None:
 @pytest.mark.parametrize("check", [
     "size_in_a_default_integer", "long_fingerprints", "dummies_that_are_copies", "empty_sections",
     "state_that_returns", "copy_on_the_stack", "component_is_a_copy", "stack_without_a_store",
-    "still_state"])
+    "still_state", "inputs", "input_on_the_stack"])
 def test_fortran(check: str, tmp_path: Path) -> None:
     assert "passed" in mpirun([FORTRAN, check, tmp_path], (1,)).stdout
 

@@ -95,9 +95,9 @@ def test_an_input_that_one_rank_changes_is_refused(client: Client, words: str) -
 
 
 def test_a_field_of_a_spectrums_size_needs_in_space(client: Client) -> None:
-    assert "in_space" in client.launch("input image leave for_now", 0, (2,))[1]
-    assert "in_space" in client.refusal("input image", (1,))
-    assert client.solve("input image in_space", (1,))[:2] == (10, 20)
+    assert "in_space" in client.launch("input fft leave for_now", 0, (2,))[1]
+    assert "in_space" in client.refusal("input fft", (1,))
+    assert client.solve("input fft in_space", (1,))[:2] == (10, 20)
 
 
 def test_an_edited_program_needs_a_fingerprint(client: Client,

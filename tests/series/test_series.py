@@ -111,6 +111,6 @@ def test_the_migration_has_the_uncompressed_image(tmp_path: Path) -> None:
     example.write_text(text.replace("1800, 4,", "700, 4,").replace("(70, 135, 200, 265, 330)",
                                                                    "(135,)"))
     mpirun([PYTHON, example, tmp_path / "exact", "0"], [2])
-    mpirun([PYTHON, example, tmp_path / "lossy"], [1, 1])
+    assert "exact" not in mpirun([PYTHON, example, tmp_path / "lossy"], [1, 1]).stderr
     exact, lossy = (np.load(tmp_path / name / "image.npy") for name in ("exact", "lossy"))
     assert 0 < np.linalg.norm(lossy - exact) < 1e-3 * np.linalg.norm(exact)

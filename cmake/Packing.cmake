@@ -12,6 +12,7 @@ set(sbx_long_tests
   accuracy.test_solvers=60
   accuracy.test_traces=55
   bench.test_elastic=60
+  bindings.test_lines=65
   checkpoint.test_finished_runs=90
   checkpoint.test_other_runs=60
   checkpoint.test_results=75

@@ -12,6 +12,7 @@
 namespace {
 
 TEST(CWeights, MayBeFreedOnceTheFieldIsProtected) {
+  sbx_check(sbx_join_job(MPI_COMM_WORLD, SBX_TEAMS_INDEPENDENT));
   constexpr std::int64_t kValues = 512;
   constexpr std::size_t kBytes = kValues * sizeof(double);
   const auto folder =

@@ -82,6 +82,7 @@ static void declare(sbx_box rows) {
 
 static void take_steps(const char* folder) {
   int taken = 0;
+  total += has("early");
   for (sbx_check(sbx_step(run, &taken)); taken; sbx_check(sbx_step(run, &taken))) {
     const int64_t step = sbx_steps_done(run);
     total += (double)step;

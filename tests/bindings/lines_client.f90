@@ -71,6 +71,7 @@ program lines_client
   if (has("no_inputs")) call run%no_inputs()
   call run%begin(advance=advance, energy=energy)
   start = run%steps_done()
+  if (has("early")) total = total + 1
   do while (run%step())
     step = run%steps_done()
     total = total + step

@@ -65,6 +65,7 @@ with sbx.exit_on_error(), open_run(folder) as run:
     if "no_inputs" in words:
         run.no_inputs()
     start = run.begin(advance=advance, energy=lambda: float(np.sum(u * u)))
+    total += "early" in words
     while run.step():
         step = run.steps_done()
         total += step

@@ -54,6 +54,11 @@ def test_the_next_start_goes_on_after_an_end_for_now(client: Client) -> None:
     assert client.solve("sum input")[:3] == (10, 20, 210)
 
 
+def test_work_before_the_first_step_does_not_count_twice(client: Client) -> None:
+    client.solve("sum input early leave for_now")
+    assert "Call step first" in client.refusal("sum input early")
+
+
 def test_a_sum_is_scaled_only_after_finish(client: Client) -> None:
     assert "after finish" in client.refusal("sum input scale")
 
@@ -109,6 +114,17 @@ def test_an_edited_program_needs_a_fingerprint(client: Client,
     assert "fingerprint" in client.refusal("sum input")
     monkeypatch.setenv("SBX_FINGERPRINT", "the same sum")
     assert client.solve("sum input")[:3] == (10, 20, 210)
+
+
+def test_an_emptied_folder_needs_a_fingerprint(client: Client,
+                                               monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SBX_STORE", str(client.folder / "store"))
+    client.refusal("sum input save_next leave", (2,))  # It stays unfinished, with step 6 saved.
+    for folder in client.folder.glob("out*"):
+        shutil.rmtree(folder)
+    assert "fingerprint" in client.refusal("sum input", (2,))
+    monkeypatch.setenv("SBX_FINGERPRINT", "the same sum")
+    assert client.solve("sum input", (2,))[:3] == (6, 20, 210)
 
 
 def test_teams_must_join_the_job(client: Client) -> None:

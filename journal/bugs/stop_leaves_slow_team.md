@@ -18,5 +18,7 @@ Going by what is `AtStake` alone would be simpler. But all nodes share that, so 
 
 **What is left.** `sbx supervise` and plain `mpirun` (`stop_leaves_slow_team_under_mpirun`), and teams that share every machine. No fix was tried for those: their stores do not say which runs the job would open, so a run that was given up would fail every stop.
 
+Both were [mended later](../a-stop-waits-for-every-team.md), at that cost.
+
 **What failed.** At first a node that knew of no `Run` in the job did not wait. The test then failed under load, when the signal came before the news of the other team. Such a node now waits one `--timeout`,
 so a stop before any `Run` takes 5 s longer if the stores may hold more than the archive.

@@ -24,4 +24,4 @@ Such ranks now outlive the signal by 120 s.
 **Cost.** If other ranks wait for the stopped ones in a call of their own, the job ends up to 60 s later.
 
 **What is left.** A program that calls `MPI_Abort` itself still kills the others. Where no supervisor sees it, a run that needs over 60 s
-more than the first to stop is cut short: nothing there tells it from one that waits for ever.
+more than the first to stop is cut short: nothing there tells it from one that waits for ever. That wait [has since gone](../a-stop-waits-for-every-team.md).

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <chrono>
 #include <cstdio>
 #include <mutex>
@@ -23,6 +24,8 @@ namespace {
 
 namespace teams = checkpoint::teams;
 using checkpoint::StopRequest;
+
+std::atomic<int> code_after_wait = 0;
 
 /// Runs on a thread of its own, since the client's is inside MPI.
 [[noreturn]] void end_wait_when_due(const teams::Stop& stop) {
@@ -45,6 +48,8 @@ using checkpoint::StopRequest;
   const Exit exit = needs_disks ? Exit::halted : Exit::run_again;
   if (needs_disks) pulse::stop_failed();
   note_exit(exit);
+  code_after_wait = static_cast<int>(exit);
+  std::this_thread::sleep_for(std::chrono::seconds(1));
   _exit(static_cast<int>(exit));
 }
 
@@ -69,6 +74,26 @@ void run::limit_wait_for_teams() {
   });
 }
 
+void run::abort_if_wait_is_over() {
+  if (const int code = code_after_wait; code != 0) abort_job(static_cast<Exit>(code));
+}
+
+void run::abort_job(Exit exit) {
+  std::fflush(nullptr);
+  note_exit(exit);
+  MPI_Abort(MPI_COMM_WORLD, static_cast<int>(exit));
+  _exit(static_cast<int>(exit));
+}
+
+void run::note_end_for_pass(const comm::Communicator& comm, const CheckpointOptions& options) {
+  int job_size = 0;
+  MPI_Comm_size(MPI_COMM_WORLD, &job_size);
+  if (comm.size() == job_size || options.archive.empty()) return;
+  if (!teams::word() && !pulse::is_under_node()) return;
+  teams::note_stop({.is_first_rank = comm.rank() == 0, .has_archive = true});
+  pulse::team_has_stopped(true);
+}
+
 /// By this a launcher tells the next shot from the last one under a new name.
 void Run::Impl::show_result() {
   const bool is_driven = driver_ == run::Driver::sbx;
@@ -82,15 +107,12 @@ void note_exit(Exit exit) {
 }
 
 void end_job(Exit exit) {
+  if (!must_await_teams(exit)) run::abort_job(exit);
   std::fflush(nullptr);
   note_exit(exit);
-  if (must_await_teams(exit)) {
-    run::limit_wait_for_teams();
-    // It waits for every rank, and takes no part in the program's own messages.
-    MPI_Finalize();
-  } else {
-    MPI_Abort(MPI_COMM_WORLD, static_cast<int>(exit));
-  }
+  run::limit_wait_for_teams();
+  // It waits for every rank, and takes no part in the program's own messages.
+  MPI_Finalize();
   _exit(static_cast<int>(exit));
 }
 

@@ -1,9 +1,21 @@
 #pragma once
 
+#include "comm/communicator.hpp"
+#include "sbx/error.hpp"
+#include "sbx/options.hpp"
+
 namespace sbx::run {
 
 /// For a rank whose team has stopped, before it waits for the job's other ranks. Only a wall-time
 /// limit or a further signal ends that wait, and with it the process.
 void limit_wait_for_teams();
+/// Aborts the job if that wait is over. Call it often, from the thread that may call MPI.
+void abort_if_wait_is_over();
+/// MPICH's mpirun may lose any other exit code once it has passed a signal on.
+[[noreturn]] void abort_job(Exit exit);
+
+/// The run is about to end the job with 75, for a second pass. If it is a team's and has an
+/// archive, that needs the other teams' runs closed and archived, as a stop does.
+void note_end_for_pass(const comm::Communicator& comm, const CheckpointOptions& options);
 
 }  // namespace sbx::run

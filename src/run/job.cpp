@@ -27,6 +27,13 @@ namespace {
 
 namespace teams = checkpoint::teams;
 
+/// See `abort_job`.
+#ifdef MPICH_VERSION
+constexpr bool kLauncherLosesCodes = true;
+#else
+constexpr bool kLauncherLosesCodes = false;
+#endif
+
 std::atomic<bool> has_met = false;
 pid_t joined_process = 0;
 
@@ -35,8 +42,10 @@ template <class Start>
 void complete(const Start& start) {
   MPI_Request request = MPI_REQUEST_NULL;
   start(&request);
-  for (int done = 0; MPI_Test(&request, &done, MPI_STATUS_IGNORE) == MPI_SUCCESS && done == 0;)
+  for (int done = 0; MPI_Test(&request, &done, MPI_STATUS_IGNORE) == MPI_SUCCESS && done == 0;) {
+    run::abort_if_wait_is_over();
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
 }
 
 void take_highest(MPI_Comm all, std::span<int> values) {
@@ -67,7 +76,7 @@ std::string find_unarchived_here(MPI_Comm all, int rank, int size) {
 void meet(MPI_Comm all) {
   const auto stop = teams::stop();
   if (stop) run::limit_wait_for_teams();
-  std::array any{stop && stop->has_archive ? 1 : 0, stop && stop->has_failed ? 1 : 0};
+  std::array any{stop && stop->has_archive ? 1 : 0, stop && stop->has_failed ? 1 : 0, stop ? 1 : 0};
   take_highest(all, any);
   const bool needs_test = any[0] > 0;
   bool has_failed = any[1] > 0;
@@ -88,17 +97,16 @@ void meet(MPI_Comm all) {
     }
   }
   has_met = true;
-  if (!has_failed) {
-    if (needs_test && stop) pulse::archives_are_whole();
-    return;
-  }
-  // The program would go on to exit with 75, or with 0.
+  if (stop && has_failed) pulse::stop_failed();
+  if (stop && !has_failed) pulse::archives_are_whole();
+  const bool needs_abort = has_failed || (any[2] > 0 && kLauncherLosesCodes);
+  if (!needs_abort) return;
+  // After a failure the program would go on to exit with 75. All say their last word first.
+  const Exit exit = has_failed ? Exit::halted : Exit::run_again;
   std::fflush(nullptr);
-  if (stop) pulse::stop_failed();
-  note_exit(Exit::halted);
+  note_exit(exit);
   take_highest(all, any);
-  MPI_Abort(MPI_COMM_WORLD, static_cast<int>(Exit::halted));
-  _exit(static_cast<int>(Exit::halted));
+  run::abort_job(exit);
 }
 
 void refuse_exit_without_meeting() {
@@ -108,9 +116,7 @@ void refuse_exit_without_meeting() {
       "sbx: asked to stop, but the program ends without end_job or MPI_Finalize, so the other "
       "teams' archives are not checked. Keep the machines' stores\n",
       stderr);
-  std::fflush(nullptr);
-  note_exit(Exit::halted);
-  _exit(static_cast<int>(Exit::halted));
+  run::abort_job(Exit::halted);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "checkpoint/kept.hpp"
+#include "run/ending.hpp"
 #include "run/impl.hpp"
 
 namespace sbx {
@@ -314,8 +315,10 @@ void Run::Impl::leave_to_next_start(const std::string& cause) {
   }
   is_saved &= save(*this);
   const std::string why = "the steps must be taken again, since " + cause;
-  if (comm_.all_reduce(is_saved ? 1 : 0, MPI_MIN) == 1)
+  if (comm_.all_reduce(is_saved ? 1 : 0, MPI_MIN) == 1) {
+    run::note_end_for_pass(comm_, options_.checkpoint);
     throw Error(Exit::run_again, why + ". The same command does that");
+  }
   throw Error(Exit::promise_lost, why +
                                       ". Without checkpoints the next start cannot know that: turn "
                                       "them on, or set compress to lossless");

@@ -7,6 +7,7 @@
 //   late    It is asked to stop before its run, which it opens once there is that file
 //   skips   It opens no run
 //   waits   It waits for rank 0, in a call of its own
+//   steps   Neither rank asks for a stop, and they make the file `stepping`
 //   idles   Neither rank opens a run
 //
 // The others are `joins`, `archives`, `limit` for a wall-time limit, and `finalizes` or `exits` in
@@ -73,6 +74,7 @@ void solve(const Words& words, int rank) {
     usleep(2'000);
     if (rank == 1 ? spoils : words.contains("fails")) spoil("shared" + team);
     if (spoils || ++steps != 5) return;
+    if (words.contains("steps")) return void(std::ofstream("stepping"));
     if (has_slow_team) MPI_Barrier(MPI_COMM_WORLD);
     std::raise(SIGUSR1);
     if (has_slow_team && rank == 1) await_go();

@@ -1,9 +1,11 @@
 """A stop waits for every team, under the plain launcher of whichever MPI the build uses."""
+import shutil
 import signal
 from pathlib import Path
 
 import pytest
 
+from tests.launch.nodes import wait_for
 from tests.launch.teams import PLAIN, STILL_WAITS, has_checkpoint, leave_unarchived, started
 
 
@@ -44,22 +46,37 @@ def test_a_skipped_run_that_is_not_archived_is_named(tmp_path: Path, ending: str
         assert f"on m1, step 5 of the run in {tmp_path}/shot1 is not archived" in job.log()
 
 
+@pytest.mark.parametrize(("lost", "code"), [("*.piece", 70), ("nothing", 75)])
+def test_an_outdated_roster_needs_a_whole_checkpoint_in_the_archive(tmp_path: Path, lost: str,
+                                                                    code: int) -> None:
+    leave_unarchived(tmp_path, PLAIN)
+    shutil.copytree(tmp_path / "store1", tmp_path / "shared1/archive",
+                    ignore=shutil.ignore_patterns(lost))
+    with started(tmp_path, PLAIN, "joins archives skips") as job:
+        assert job.end() == code
+
+
 def test_a_program_that_skips_the_meeting_keeps_the_disks(tmp_path: Path) -> None:
     with started(tmp_path, PLAIN, "joins archives skips exits") as job:
-        assert job.end() != 75 and "without end_job or MPI_Finalize" in job.log()
+        assert job.end() == 70 and "without end_job or MPI_Finalize" in job.log()
 
 
-@pytest.mark.parametrize("words", ["joins", "joins archives"])
-def test_a_further_signal_ends_the_wait(tmp_path: Path, words: str) -> None:
+def test_the_code_outlasts_a_signal_that_the_launcher_passed_on(tmp_path: Path) -> None:
+    with started(tmp_path, PLAIN, "joins archives steps") as job:
+        wait_for((tmp_path / "stepping").exists)
+        job.process.send_signal(signal.SIGUSR1)
+        assert job.end() == 75
+
+
+@pytest.mark.parametrize(("words", "code"), [("joins", 75), ("joins archives", 70)])
+def test_a_further_signal_ends_the_wait(tmp_path: Path, words: str, code: int) -> None:
     with started(tmp_path, PLAIN, "waits " + words) as job:
         job.await_words(STILL_WAITS)
         job.process.send_signal(signal.SIGUSR1)
-        code = job.end()
-        assert "ends before all its teams have stopped" in job.log()
-        assert code != 0 and (code != 75 or "archives" not in words)
+        assert job.end() == code and "ends before all its teams have stopped" in job.log()
     assert has_checkpoint(tmp_path / "store0")
 
 
 def test_so_does_the_wall_time_limit(tmp_path: Path) -> None:
     with started(tmp_path, PLAIN, "joins archives waits limit") as job:
-        assert job.end() not in (0, 75) and "Keep the machines' stores" in job.log()
+        assert job.end() == 70 and "Keep the machines' stores" in job.log()

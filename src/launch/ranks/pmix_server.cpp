@@ -87,8 +87,8 @@ pmix_status_t on_finalized(const pmix_proc_t* proc, void* /*object*/, pmix_op_cb
 pmix_status_t on_abort(const pmix_proc_t* proc, void* /*object*/, int status, const char* /*text*/,
                        pmix_proc_t* /*procs*/, size_t /*count*/, pmix_op_cbfunc_t done,
                        void* tracker) {
-  server().handlers.abort(static_cast<int>(proc->rank), status);
-  if (done != nullptr) done(PMIX_SUCCESS, tracker);
+  const bool may_exit = server().handlers.abort(static_cast<int>(proc->rank), status);
+  if (may_exit && done != nullptr) done(PMIX_SUCCESS, tracker);
   return PMIX_SUCCESS;
 }
 

@@ -16,7 +16,8 @@ namespace pmix {
 struct Handlers {
   /// The local ranks have entered a fence. Answer with `complete_fence`.
   std::function<void(Blob)> fence;
-  std::function<void(int rank, int exit_code)> abort;
+  /// Returns whether the rank may exit. If not, it stays in MPI_Abort until it is killed.
+  std::function<bool(int rank, int exit_code)> abort;
   std::function<void(std::string_view text)> log;
 };
 

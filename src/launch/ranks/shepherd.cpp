@@ -73,13 +73,10 @@ class Shepherd {
 
   void obey(Assignment assignment) {
     assignment_ = std::move(assignment);
-    pmix::start(*assignment_, {.fence = [this](Blob part) { tell(std::move(part)); },
-                               .abort =
-                                   [this](int rank, int exit_code) {
-                                     const std::scoped_lock lock(mutex_);
-                                     aborts_.emplace(rank, exit_code);
-                                   },
-                               .log = [this](std::string_view text) { pass_on(text); }});
+    pmix::start(*assignment_,
+                {.fence = [this](Blob part) { tell(std::move(part)); },
+                 .abort = [this](int rank, int exit_code) { return note_abort(rank, exit_code); },
+                 .log = [this](std::string_view text) { pass_on(text); }});
     // A restart could not replay any input, so there is none.
     const Descriptor nothing(check(open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
     for (const int number : assignment_->local_ranks()) {
@@ -94,6 +91,18 @@ class Shepherd {
       ranks_.push_back({number, pid, std::move(errors.read_end)});
       ++running_;
     }
+  }
+
+  /// Under Open MPI 5 a rank's exit kills those that it has a socket to, which may have yet to
+  /// save.
+  bool note_abort(int rank, int exit_code) {
+    const bool is_of_stop = exit_code == static_cast<int>(Exit::run_again) ||
+                            exit_code == static_cast<int>(Exit::halted);
+    const bool stays =
+        is_of_stop && PulseReader(pulse_folder(assignment_->folder)).sample().team_has_stopped;
+    const std::scoped_lock lock(mutex_);
+    aborts_.emplace(rank, exit_code);
+    return !stays;
   }
 
   static void obey(Blob fence_result) { pmix::complete_fence(std::move(fence_result)); }

@@ -1,0 +1,63 @@
+"""75 needs the archives of runs that the one which gives it cannot see."""
+from pathlib import Path
+
+from tests.checkpoint.folders import COUNTER, start
+from tests.support.mpirun import needs_open_mpi
+
+pytestmark = needs_open_mpi
+ON_THREADS = """
+    from concurrent.futures import ThreadPoolExecutor
+    def first():
+        with open_run("first", 10, checkpoint_archive="archive") as run:
+            run.protect_field("u", u, *where)
+            run.solve(**count(u))
+    def second():
+        with open_run("second", 10 ** 6, validated=True) as run:
+            run.protect_field("u", v, *where)
+            run.solve(**count(v), after_step=lambda n: os.kill(os.getpid(), signal.SIGUSR1))
+    del os.environ["SBX_STORE"]  # Only the process then knows of the first run.
+    with sbx.exit_on_error():
+        for shot in first, second:
+            with ThreadPoolExecutor(1) as worker:
+                worker.submit(shot).result()"""
+# Rank 0's run is left with a rounded checkpoint, which the next start may not use. Rank 1 finishes
+# a run at the first start, while a file may stand in its archive's way, and then skips it.
+SECOND_PASS = """
+    sbx.join_job(comm, "independent")
+    rank, is_first = comm.rank, words[0] != "again"
+    u = np.zeros((32, 32, 32))
+    comm, where = MPI.COMM_SELF, (u.shape, ((0, 0, 0), u.shape))
+    shape = np.random.default_rng(0).normal(size=u.shape)
+    if rank == 1 and not is_first:
+        sys.exit()
+    with sbx.exit_on_error(), open_run(
+            f"shot{rank}", 20, checkpoint_copies=1, checkpoint_archive=f"shared{rank}/archive",
+            checkpoint_every_steps=10, compress="always" if is_first else "off") as run:
+        run.protect_field("u", u, *where, norm="energy", weights=np.ones(1))
+        run.no_inputs()
+        run.begin(**count(u) | dict(advance=lambda a: np.add(u, a[0] * shape, out=u)))
+        while rank == 1 and words[0] == "spoils" and not Path("shared1").is_file():
+            if Path("shared1").exists():
+                os.rename("shared1", f"gone{len(os.listdir())}")
+            Path("shared1").touch()
+        while run.step() and (rank, is_first, run.steps_done()) != (0, True, 15):
+            pass
+        if rank == 1 or not is_first:
+            run.finish()"""
+
+
+def test_a_stop_needs_the_run_of_another_thread_archived(tmp_path: Path) -> None:
+    start(COUNTER.replace("    options =", '    del os.environ["SBX_STORE"]\n    options ='),
+          tmp_path, "first", 5, -1)
+    (tmp_path / "archive").touch()
+    assert "is not archived in" in start(ON_THREADS, tmp_path, code=70).stderr
+    (tmp_path / "archive").unlink()
+    start(ON_THREADS, tmp_path, code=75)
+
+
+def test_a_teams_second_pass_needs_the_other_teams_archived(tmp_path: Path) -> None:
+    for first, code in ("spoils", 70), ("works", 75):
+        (tmp_path / first).mkdir()
+        start(SECOND_PASS, tmp_path / first, first)
+        said = start(SECOND_PASS, tmp_path / first, "again", code=code).stderr
+        assert "must be taken again" in said and ("shot1 is not archived" in said) == (code == 70)

@@ -27,7 +27,9 @@ void Saver::share_nest() {
   std::array any{std::exchange(nest_.has_new_inner, false) ? 1 : 0, nest_.come_before_step ? 1 : 0};
   session_.comm().start_all_reduce(std::span<int>(any), MPI_MAX).wait();
   nest_.awaits_save |= any[0] > 0;
-  nest_.looks = nest_.has_had_inner |= any[0] > 0;
+  nest_.has_had_inner |= any[0] > 0;
+  // A first inner run may follow the first `end_step`.
+  nest_.looks = nest_.has_had_inner || (!turn_.is_driven() && step_ == resumed_.step);
   nest_.come_before_step = any[1] > 0;
 }
 

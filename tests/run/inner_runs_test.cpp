@@ -158,17 +158,20 @@ TEST(InnerRuns, OfALoopOnEndStepNeedSaveNext) {
   expect_to_keep(on_end_step<true, true>, 1, kShot - 1);
 }
 
+template <bool kHasAllRanks>
+double after_every_end_step(Job& job) {
+  Counter& outer = job.make("outer", kNever, 4);
+  for (auto n = outer.run.restore() + 1; n <= 4; ++n) {
+    outer.add(1);
+    outer.run.end_step();
+    solve_inner(job, n, kHasAllRanks ? MPI_COMM_WORLD : part_of_world());
+  }
+  return outer.u[0];
+}
+
 TEST(InnerRuns, AfterEveryEndStepNeedNothing) {
-  const Program program = [](Job& job) {
-    Counter& outer = job.make("outer", kNever, 4);
-    for (auto n = outer.run.restore() + 1; n <= 4; ++n) {
-      outer.add(1);
-      outer.run.end_step();
-      solve_inner(job, n);
-    }
-    return outer.u[0];
-  };
-  expect_the_same_after_drops(program, {1, 3});
+  expect_the_same_after_drops(after_every_end_step<true>, {1, 3});
+  expect_the_same_after_drops(after_every_end_step<false>, {3});
 }
 
 TEST(InnerRuns, AfterTheLoopFindItsEndSaved) {

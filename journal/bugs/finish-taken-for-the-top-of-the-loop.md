@@ -31,3 +31,5 @@ The model that mended those found this one in a sweep of loops. The younger run 
 **Cause.** Once all had their last step, the turn was taken to be over. **Fix.** If a term may still come, by the same signs as for the eldest, the younger run's end is put aside until the eldest saves.
 
 **Test.** `TurnEnds.AYoungerRunThatEndsWithTheEldestLosesNoTerm`. **Cost.** A kill between the two calls of `finish` takes both back to the cut before.
+
+From 0.5 on, see [how runs in turn end](../ends-of-runs-in-turn.md).

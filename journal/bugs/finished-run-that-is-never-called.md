@@ -13,3 +13,5 @@ And a new run that is finished with no step at all is refused beside a finished 
 **Test.** `TurnEnds.AFinishedRunThatTheLoopNeverCallsIsRefusedBesideANewPartner`. **Cost.** Manifests of format 6, with 8 bytes for each partner.
 
 **Open.** A partner in a new folder that is stepped alone makes the same calls as that later stage (`partner_in_a_new_folder`).
+
+From 0.5 on, see [how runs in turn end](../ends-of-runs-in-turn.md).

@@ -30,3 +30,5 @@ With an inner run after every 100th step, a stop in the second took the outer ru
 **Test.** `InnerRuns.ThatKeepABeatFindTheStepBeforeThemSaved`. **Cost.** One more save for each inner run, unless they come in every step.
 
 **Open.** Nothing announces the first inner run of a start, or one off the beat (`stop_in_first_inner_run`). Only a copy of the state in every step would cover those.
+
+From 0.5 on, [an exact test](../inner-runs.md) replaces the saves that were made by foresight, and their tests.

@@ -17,3 +17,5 @@ After a kill the image was 1,140 for 1,540, with exit code 0. A kill within that
 
 **Open.** A `finish` short of the last step comes unannounced, so the output is not watched. The partners now save again after their next step (`AnEldestThatEndsEarlyHasItsLastTermSavedWithTheNextStep`), and a failure before that still loses the term (`eldest_ends_early_mid_turn`).
 Putting the shares off there too would stop all progress of a program that takes some steps in each start and finishes only the eldest.
+
+From 0.5 on, see [how runs in turn end](../ends-of-runs-in-turn.md).

@@ -15,3 +15,5 @@ A model that tested 0.4 under load found it. Script: `stop_in_last_turn_loses_te
 **Open.** A term that this start did not see in the turn before is not foreseen (`verdict_before_an_unforeseen_term`). An attempt left the verdict for later beside any `Bytes`, and the script then passed.
 But a sound program whose lossy run protects constant settings then got its other run's image from `finish` with that verdict still pending. So it was undone.
 `audit` still judges all partners, so call it after the turn's work.
+
+From 0.5 on, see [how runs in turn end](../ends-of-runs-in-turn.md).

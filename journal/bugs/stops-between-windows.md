@@ -25,3 +25,5 @@ It resumed at step 0 for 100, after exit code 75.
 So the job resumes at step 99, and repeats one turn and the `finish`. The tester's script asks for 100, and still fails by that one turn.
 
 **Test.** `TurnEnds.AFailureBetweenTwoWindowsCostsOneTurn`. **Cost.** One more save of both runs for each window. A short run on fewer ranks does not get it.
+
+From 0.5 on, [an exact test](../inner-runs.md) replaces the saves that were made by foresight, and their tests.

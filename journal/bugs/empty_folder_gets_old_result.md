@@ -16,7 +16,7 @@ A model that tested the operator's tools found these.
 checkpoint and was refused (`reused_name_with_archive_cannot_resume`, found by a model that tested the fix). On wiped disks it took the old result after all (`disowned_archive_replaces_result`).
 That part was undone. `test_an_emptied_folder_with_its_old_archive_can_resume` shows the regression.
 
-**What is left.** An unfinished run is still resumed (`empty_folder_resumes_unfinished_run`). Starting over would keep a job from ever ending if its folder is wiped between allocations,
+**What was left,** until [such starts were refused](../marks-and-names.md). An unfinished run is still resumed (`empty_folder_resumes_unfinished_run`). Starting over would keep a job from ever ending if its folder is wiped between allocations,
 and nothing tells the two apart. So is a run in turn, since its partner may be unfinished. And any folder that is given the old archive takes its result.
 
 **A regression that stays.** A model that tested the fix found `scratch_forward_folder_repeats_shots`: a survey that removes its forward folders repeats those runs, and so their finished readers.

@@ -16,7 +16,7 @@ opened before their reader count, and a reader's own results never stand in for 
 A reader with no step left is refused if that array now counts for a later step. One with steps left is let by: it makes the same calls as a partner that follows its source from window to window.
 The test is `test_a_finished_reader_is_refused_once_more_steps_have_replaced_its_array`, and the cost one broadcast at each restore.
 
-That reader's case is open (`unfinished_reader_of_an_extended_run`). The partner that is stopped between its source's second window and its own first read of it leaves the same stores, and then makes the same calls.
+That reader's case (`unfinished_reader_of_an_extended_run`) [was mended later](../marks-and-names.md#kept-arrays-that-were-replaced). The partner that is stopped between its source's second window and its own first read of it leaves the same stores, and then makes the same calls.
 It needs its steps kept, and the backward run needs them dropped.
 
 An old folder that was removed as well, and frames that were read before their reader was made, [were mended later](input-known-by-its-problem.md).

@@ -24,10 +24,18 @@ asked for 160 steps and a snapshot every 40, got those of steps 120 and 160, and
 A run that has spent its budget of steps always has a snapshot of its last, if it took any. So one with no kept array and no series is now
 not followed either. The same test shows that, with `finished-0.3.tar.xz`.
 
-It stays open for a run of 0.3 that is short of its budget, or has snapshots of other steps: `new_folder_after_0_3_lacks_snapshots`. These options were weighed, and none was built:
+It stayed open for a run of 0.3 that is short of its budget, or has snapshots of other steps: `new_folder_after_0_3_lacks_snapshots`. These options were weighed, and none was built:
 
 | Option | Why not |
 | --- | --- |
 | Follow no store of 0.3 if snapshots are asked for | Every job with snapshots and a new folder for each start would begin again at the upgrade |
 | Follow none that has kept nothing | So would a job that keeps only its last step, however far it is |
 | Compare the steps of the kept arrays | The library has only a text for what is wanted. `sbx-wave` knows the steps, but only after the restore, and no call lets a client start over |
+
+**Mended, by the last option.** `Run::note_missing_results` is that call. `sbx-wave` looks in `before_steps` for each snapshot that it asks for, and `begin` then starts over in the branch.
+
+It acts if this start has branched off in a visit, or if the restored state is of a release before 0.4 and another run saved it. My first version went by the branch of this start alone.
+But the folder gets its mark as its first save begins, so a kill in that save would have left a branch that goes on without the snapshots. The second test also covers an emptied folder, and an archive.
+Its cost is that a copy of a folder of 0.3 takes its steps again for new snapshots, where its original would have them only from then on.
+
+Test: `test_a_new_folder_gets_snapshots_that_an_unfinished_run_of_0_3_lacks`. It also shows that the old steps still serve a folder whose first snapshot is yet to come.

@@ -1,0 +1,66 @@
+# Only a mark or a fingerprint gives a folder a store
+
+## The problem
+
+With no fingerprint, a folder could get a run by its name alone, or from whatever archive it was given. The comparison of solvers does not see a body, so an edit to one went unnoticed.
+
+| Script | What the user did | Result |
+| --- | --- | --- |
+| `empty_folder_resumes_unfinished_run` | Removed a stopped run's folder, edited the imaging condition, and ran again | An image of both conditions, with exit code 0 |
+| `new_folder_gets_image_from_archive` | Made that edit, and gave a new folder with the old archive | The old image |
+
+A job whose scratch folder is wiped between allocations leaves the same stores, and needs the opposite. A digest of the program does not part them, since the condition may be an argument, as it is in both scripts.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Resume, as 0.4 did | The wrong answers above |
+| Start over | The job with the wiped folder would never end, and nothing would say so. Beside an old archive it [was tried, and undone](bugs/empty_folder_gets_old_result.md) |
+| **Refuse, and name both ways on** | Chosen. It costs such a job one fingerprint |
+
+The test is on rank 0, in the first look, so it comes before any claim or branch. A refusal after the claim would not hold, since the next start would find that claim.
+
+## What counts as a mark
+
+The file `mark` follows the commit, so a kill can come between the two. Three ways close that gap:
+
+| Option | Verdict |
+| --- | --- |
+| Write `mark` before the first commit | A mark says that something was saved. A start that finds one with no checkpoint refuses to begin from step 0 |
+| A new file before the first commit | It adds a format and a sync, and a folder of 0.4 that was killed in the gap lacks it |
+| **The start's claim on `.sbx`** | Chosen. Its name has the run's id, it is synced before the roster, and a start that cannot make it ends. Every folder of 0.4 has it |
+
+A start that is let in, and then refused by the comparison, leaves its claim. The folder then counts as marked. That start had a fingerprint, or needed none.
+
+Stores inside the folder need no mark, since no name leads to them: `cp out/* new/` leaves `.sbx` behind. A run with no folder has nowhere for a mark, so its machines' stores stand in, and its archive alone does not.
+
+## The launcher's restart
+
+With no shared file system the mark goes with rank 0's machine, and that must not end a job. The checkpoint names the job that saved it, and at first I meant to go by that alone.
+But a job may resume another's checkpoint and lose that machine before its own first save. So the job's roll of runs counts too. It gets its entry only after the restore, so a restart cannot pass a start that would have been refused.
+`test_the_launcher_s_restart_needs_no_mark` takes away each of the two in turn.
+
+## The guess that stays
+
+A finished run with no fingerprint is not followed by an empty folder of its name, if the mark is known to be gone. That looked needless now, since the start would be refused. But it only ever starts from step 0 in a new store,
+and without it no program could clear one folder and use it for the next shot.
+
+## Kept arrays that were replaced
+
+0.4 refused a reader whose input array had been replaced only if it had no step left, since [a partner that follows its source from window to window](bugs/input-moved-to-a-new-folder.md) has steps left too.
+So `unfinished_reader_of_an_extended_run` summed two versions into one image. Now every reader is refused, but for one that had finished and goes on.
+
+Writing the tests showed that a test at the restore is not enough:
+
+| Case | What a test at the restore alone does | Now |
+| --- | --- | --- |
+| The source is opened after the reader | Sees nothing, and the next `recall` overwrites the evidence | The test is made again at the first step and at the audit. The old read stays in the record, so a save in between clears nothing |
+| A finished reader is short of its last step, but takes none | Takes it for one with more steps | It is let off only by a step |
+| The partner is stopped in its second window, before it reads again | Refuses a sound run | Its first new step adopts the arrays as they then are |
+| One long reader extends its source in its own loop, under one name | Never meets it | Once it has read two versions in one start, the record says so, and no later version counts against it |
+
+One sound program is now refused: that long reader, if it is stopped in its first window and does not read that again. It makes the same calls as a reader whose source was extended by hand. Its way on is a name for each window, which the message gives.
+Runs in turn are tested only at the restore, since their further steps are saved at one cut.
+
+The record's format is the same. The cost is two small sums over the ranks at each of the three tests, in a resumed run that has recalled an array. It was not timed.

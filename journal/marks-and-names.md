@@ -35,6 +35,9 @@ A start that is let in, and then refused by the comparison, leaves its claim. Th
 
 Stores inside the folder need no mark, since no name leads to them: `cp out/* new/` leaves `.sbx` behind. A run with no folder has nowhere for a mark, so its machines' stores stand in, and its archive alone does not.
 
+If each machine has its own disk for the folder, only rank 0's has the mark, and a restart by hand without that machine now needs a fingerprint. A mark on every machine would spare it that.
+But a user who clears the folder that has the results would then get the old run back, by the marks that are left elsewhere.
+
 ## The launcher's restart
 
 With no shared file system the mark goes with rank 0's machine, and that must not end a job. The checkpoint names the job that saved it, and at first I meant to go by that alone.

@@ -233,7 +233,8 @@ def test_a_copy_leaves_its_original_s_archive_alone(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("compress, stores", [("off", 2), ("lossless", 1)])
 def test_only_its_next_job_takes_an_unfinished_run_that_was_set_aside(
-        tmp_path: Path, compress: str, stores: int) -> None:
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, compress: str, stores: int) -> None:
+    monkeypatch.setenv("SBX_FINGERPRINT", "counter")
     start(COUNTER, tmp_path, "out", 50, 11, "compress=lossless")
     (tmp_path / "out").rename(tmp_path / "old")
     assert "of step 10" in start(COUNTER, tmp_path, "out", 50, -1, f"compress={compress}").stderr
@@ -293,7 +294,8 @@ def test_an_extension_counts_when_the_machine_with_the_old_mark_is_back(tmp_path
     """Each machine has the output folder on its own disk, and is stood for by a working folder."""
     program = """
     host = words[0][comm.rank]
-    os.environ.update(SBX_MACHINE=host, SBX_STORE=os.path.abspath(f"stores/{host}"))
+    os.environ.update(SBX_MACHINE=host, SBX_STORE=os.path.abspath(f"stores/{host}"),
+                      SBX_FINGERPRINT="counter")
     os.makedirs(f"disks/{host}", exist_ok=True)
     os.chdir(f"disks/{host}")
     with sbx.exit_on_error(), open_run("out", int(words[2]), compress="lossless") as run:
@@ -374,7 +376,9 @@ def test_with_no_fingerprint_an_empty_folder_gets_no_earlier_result(tmp_path: Pa
         assert said in start(COUNTER, tmp_path, "out", 20, last, *options).stderr
 
 
-def test_an_emptied_folder_with_its_old_archive_can_resume(tmp_path: Path) -> None:
+def test_an_emptied_folder_with_its_old_archive_can_resume(tmp_path: Path,
+                                                           monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SBX_FINGERPRINT", "counter")
     start(COUNTER, tmp_path, "out", 20, -1, "checkpoint_archive=archive")
     shutil.rmtree(tmp_path / "out")
     program = COUNTER.replace("run.steps_done() != int(words[2])",

@@ -116,6 +116,42 @@ TEST(Sweep, ThatWasResumedMeetsAClockInCallsThatNoStartHasTested) {
   EXPECT_EQ(resumed, solve(Folder(), 0, 0));
 }
 
+TEST(Sweep, ThatWasResumedIsStillOwedAfterTheLaunchersNextRestart) {
+  setenv("SBX_JOB", "a clock", 1);
+  const auto solve = [starts = 0](const Folder& folder, std::int64_t fatal_call,
+                                  std::int64_t fatal_step, double pulse) mutable {
+    setenv("SBX_JOB_START", std::to_string(++starts).c_str(), 1);
+    Hum hum(folder, "clock", fatal_call);
+    hum.loudness = 0;
+    hum.protect("c2", hum.c2);
+    std::int64_t clock = 0;
+    hum.solver.step = [&, swing = hum.solver.step](std::int64_t n) {
+      swing(n);
+      hum.v *= 0.99;
+      if (++clock == 950) hum.v[5] += pulse;
+    };
+    hum.solver.after_step = [&](std::int64_t n) {
+      if (n == fatal_step) throw std::runtime_error("a crash");
+      if (n == fatal_step - 2) hum.run.save_next();
+    };
+    hum.solve();
+  };
+  for (auto start = solve; const double pulse : {0.0, 1e-3}) {
+    const Folder folder;
+    for (const std::int64_t fatal_call : {900, 0}) {
+      EXPECT_THAT([&] { start(folder, fatal_call, 10, pulse); },
+                  testing::ThrowsMessage<std::runtime_error>(ContainsRegex("a crash")));
+    }
+    if (pulse == 0) {
+      EXPECT_NO_THROW(start(folder, 0, 0, pulse));
+    } else {
+      EXPECT_THAT([&] { start(folder, 0, 0, pulse); },
+                  testing::ThrowsMessage<Error>(ContainsRegex("two results")));
+    }
+  }
+  for (const char* name : {"SBX_JOB", "SBX_JOB_START"}) unsetenv(name);
+}
+
 TEST(Sweep, LetsAnOutputDependOnTheStepsNumberButNotOnAClock) {
   for (const bool has_clock : {false, true}) {
     Pond<double> pond(lossy_for(200), 12);

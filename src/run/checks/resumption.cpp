@@ -376,10 +376,8 @@ std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_los
                                  .stored = identity.has_tiles ? &stored.identity : nullptr,
                                  .log = open_sweep_log(steps_done)},
                                 identity);
-  if (sweep_log_) {
-    sweep_log_->note_end();
-    tested_calls_ = sweep_log_->tested_calls();
-  }
+  if (sweep_log_) sweep_log_->note_end();
+  record_.program.tested_calls = sweep_log_ ? sweep_log_->tested_calls() : std::nullopt;
   for (const auto& item : steps_.value().exact_items) subject_.checkpointer->make_exact(item);
   const auto outputs = steps_.value().outputs;
   if (!will_lose && !signature.why_unidentified.empty()) steps_.reset();

@@ -1,5 +1,6 @@
 """What a Python program can do to an input behind sbx's back. It takes a check's name."""
 
+import collections
 import functools
 import sys
 import threading
@@ -109,6 +110,8 @@ def rebound_names() -> None:
           lambda: setattr(model, "unread", None))
     expect_a_change(speed, lambda: setattr(model, "c", 2 * speed), lambda: model.factor)
     expect_a_change(speed, lambda: setattr(solver, "model", model), lambda: solver.model.c)
+    ordered = collections.OrderedDict(c=speed)
+    expect_a_change(speed, lambda: ordered.update(c=2 * speed), lambda: ordered["c"])
     expect_a_change(speed, lambda: globals().update(speed=2 * speed), lambda: speed)
 
 

@@ -3,6 +3,8 @@ while the program keeps the old array. See journal/python-inputs.md."""
 
 import collections
 import functools
+import itertools
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from types import CellType, CodeType, FunctionType, MemberDescriptorType, MethodType, ModuleType
 from typing import Any
@@ -14,7 +16,7 @@ Link = Callable[[Any], object]
 Path = tuple[Link, ...]
 
 MOST_OBJECTS, MOST_ITEMS = 5000, 100
-LIBRARIES = {"builtins", "mpi4py", "numpy", "sbx", "scipy"}
+LIBRARIES = {"builtins", "h5py", "matplotlib", "mpi4py", "numpy", "sbx", "scipy"}
 
 
 def words_in(code: CodeType) -> set[str]:
@@ -22,10 +24,23 @@ def words_in(code: CodeType) -> set[str]:
     return set(code.co_names).union(*inner)
 
 
-def is_a_librarys(value: object) -> bool:
-    module = vars(value).get("__name__") if type(value) is ModuleType else (
-        value if type(value) in (FunctionType, type) else type(value)).__module__
-    return str(module).partition(".")[0] in LIBRARIES
+def is_a_librarys(value: Any) -> bool:
+    """Python's own classes, such as `SimpleNamespace`, may hold the program's arrays."""
+    if type(value) not in (ModuleType, FunctionType):
+        kind = value if type(value) is type else type(value)
+        return str(kind.__module__).partition(".")[0] in LIBRARIES
+    module = vars(value).get("__name__") if type(value) is ModuleType else value.__module__
+    package = str(module).partition(".")[0]
+    return package in LIBRARIES or package in sys.stdlib_module_names
+
+
+def items_of(container: Any) -> Iterator[Link]:
+    """It runs no method of a subclass."""
+    base: Any = next(base for base in (list, tuple, dict) if isinstance(container, base))
+    keys = base.keys(container) if base is dict else range(base.__len__(container))
+    get = dict.get if base is dict else base.__getitem__
+    for key in list(itertools.islice(keys, MOST_ITEMS)):
+        yield functools.partial(lambda key, items: get(items, key), key)
 
 
 def attribute(name: str) -> Link:
@@ -52,10 +67,8 @@ def links_of(value: Any, words: set[str]) -> Iterator[Link]:
         yield lambda method: method.__func__
     elif kind is property:
         yield lambda getter: getter.fget
-    elif kind in (list, tuple, dict):
-        keys = list(value if kind is dict else range(len(value)))
-        yield from (functools.partial(lambda key, items: items[key], key)
-                    for key in keys[:MOST_ITEMS])
+    elif issubclass(kind, (list, tuple, dict)):
+        yield from items_of(value)
     elif is_a_librarys(value):
         return
     elif kind is FunctionType:

@@ -283,7 +283,8 @@ def pickles() -> None:
             run.protect_bytes("state", lambda: pickle.dumps(state),
                               lambda saved: state.update(pickle.loads(saved)))
             run.no_inputs()
-            assert run.begin(advance=lambda _: None, energy=lambda: np.sum(u * u)) == 20 * start
+            done = run.begin(advance=lambda _: None, energy=lambda: float(np.sum(u * u)))
+            assert done == 20 * start
             random, draws = cast(tuple[Any, Any], state.values())
             while run.steps_done() < 20 * (start + 1) and run.step():
                 draws.append({"draws": random.random()})

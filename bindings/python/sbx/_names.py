@@ -38,9 +38,12 @@ def items_of(container: Any) -> Iterator[Link]:
     """It runs no method of a subclass."""
     base: Any = next(base for base in (list, tuple, dict) if isinstance(container, base))
     keys = base.keys(container) if base is dict else range(base.__len__(container))
-    get = dict.get if base is dict else base.__getitem__
+
+    def get(key: object, items: object) -> object:
+        return base.get(items, key) if base is dict else base.__getitem__(items, key)
+
     for key in list(itertools.islice(keys, MOST_ITEMS)):
-        yield functools.partial(lambda key, items: get(items, key), key)
+        yield functools.partial(get, key)
 
 
 def attribute(name: str) -> Link:

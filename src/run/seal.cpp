@@ -25,7 +25,8 @@ std::string refusal(Seal::Place place, bool is_ending, const std::string& name) 
     return fmt::format(
         "{} has changed since the loop ended, so a later start would change the saved result "
         "again. Move that work after finish. If it belongs to the last step, move it before "
-        "end_here, or before the call of step that returns false, and start over with new folders if a run has been audited, finished or begun since",
+        "end_here, or before the call of step that returns false, and start over with new folders "
+        "if a run has been audited, finished or begun since",
         name);
   }
   return fmt::format(

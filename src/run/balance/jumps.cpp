@@ -20,6 +20,8 @@ constexpr double kOwnRise = 8;
 /// also has that step's noise in it.
 constexpr double kAlongTheField = 8;
 constexpr double kForeseenDeviations = 6;
+/// Readings come sooner while a field changes fast, and earlier ones then say least of the next.
+constexpr double kUsualSteps = 32;
 constexpr double kLeastSamples = 4;
 
 /// In units of the rms of so many normal samples, the next passes this once in ten million times.
@@ -48,7 +50,8 @@ double JumpTest::most_heard(const Interval& now, double least_steps) const {
 // far more of it, which the earlier intervals show. They alone would not foresee a wave that comes
 // to where the noise enters.
 double JumpTest::most_by_noise(const Interval& now, double modes) const {
-  const double foreseen = kForeseenDeviations * 2 * std::sqrt(now.steps / modes);
+  const double foreseen =
+      kForeseenDeviations * 2 * std::sqrt(std::max(now.steps, kUsualSteps) / modes);
   const double heard = std::min(most_heard(now, 0), most_heard(now, now.steps / 4));
   return std::min(foreseen + heard, kAlongTheField * std::sqrt(now.steps)) * std::sqrt(now.energy) *
          std::sqrt(now.step_noise);

@@ -71,6 +71,11 @@ void Run::Impl::take_up_setbacks() {
                           steps_done() <= note.last_step;
     if (is_saved) {
       watch_.damage = note;
+    } else if (note.cause == Setback::kEnergy && note.first_step == steps_done() &&
+               steps_done() > 0) {
+      if (watch_.suspect) known.push_back(*watch_.suspect);
+      watch_.suspect = note;
+      watch_.saved_energy = ledger().energy();
     } else {
       known.push_back(note);
     }
@@ -81,8 +86,20 @@ void Run::Impl::begin_watch() {
   watch_.readings.clear();
   watch_.test = {};
   watch_.replayed_steps = 0;
-  if (steps_done() > 0 || !watch_.damage) return;
-  checks_.record().program.setbacks.push_back(*std::exchange(watch_.damage, {}));
+  if (steps_done() > 0) return;
+  for (auto* pending : {&watch_.damage, &watch_.suspect}) {
+    if (*pending) checks_.record().program.setbacks.push_back(*std::exchange(*pending, {}));
+  }
+}
+
+void Run::Impl::settle_suspect(const run::EnergyReading& first) {
+  const Setback suspect = std::exchange(watch_.suspect, {}).value();
+  const double change = first.energy - watch_.saved_energy - first.net_input.value_or(0);
+  if (std::abs(change) <= std::min(std::abs(suspect.imbalance) / 2, watch_.saved_energy)) {
+    checks_.record().program.setbacks.push_back(suspect);
+  } else {
+    watch_.damage = suspect;
+  }
 }
 
 std::string Run::Impl::why_damaged() const { return watch_.damage ? describe(*watch_.damage) : ""; }
@@ -92,7 +109,7 @@ void Run::Impl::drop_input_of_tests() {
   const auto before = std::exchange(watch_.test_steps, checks_.test_steps());
   if (before == watch_.test_steps || !solver_.report || !is_energy_watched()) return;
   watch_.readings.drop_input();
-  if (watch_.readings.has_begun()) checks_.drop_report();
+  if (watch_.readings.has_begun() || watch_.suspect) checks_.drop_report();
 }
 
 // A program may take an energy that is not finite for its own overflow, and end the job. So this
@@ -128,6 +145,7 @@ void Run::Impl::heed_watch(bool waits) {
       watch_.test = {};
       continue;
     }
+    if (watch_.suspect) settle_suspect(*reading);
     const double share = std::max(kUnbookedShare * tolerance * tolerance, ledger().precision());
     const auto nodes = static_cast<double>(volume(state_[0].grid));
     const double modes = findings ? std::fmin(nodes, 2 / base::square(findings->spread)) : nodes;

@@ -19,6 +19,10 @@ struct EnergyWatch {
   SetbackNotes notes;
   /// Damage that no checkpoint is free of, so that only a second pass goes back far enough.
   std::optional<Setback> damage;
+  /// A jump that came right after the restored checkpoint, until the first reading has shown that
+  /// this is free of it. A step may work out its report before the damage is done.
+  std::optional<Setback> suspect;
+  double saved_energy = 0;
   std::int64_t test_steps = 0;      ///< Those before the last real step.
   std::int64_t replayed_steps = 0;  ///< In this pass and start.
 };

@@ -127,9 +127,9 @@ def test_no_second_pass_drops_the_shots_that_a_start_has_skipped(tmp_path: Path)
                 def after_step(n):
                     stack[0] += 1
                     if (shots, shot, n) == (["a", "b"], "b", 60) and compress == "always":
+                        assert run.statistics().lossy_uses > 0
                         os.kill(os.getpid(), signal.SIGUSR1)
 
-                run.no_inputs()
                 run.solve(advance=lambda _: there.exchange(u.copy(), u), after_step=after_step,
                           energy=lambda: float(np.sum(u * u)))"""
     mpirun([PYTHON, "-c", program, tmp_path, "always", "a", "b"], [1, 1], 75)

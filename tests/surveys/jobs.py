@@ -83,6 +83,7 @@ class Waves:
     def write(self, **more: Array) -> Array:
         """Writes the results beside the run's folder, all or nothing. Returns the traces."""
         reach("between")
+        assert "no_inputs" not in self.run.statistics().why_exact
         traces: Array = self.comm.bcast(self.run.traces())
         state = np.concatenate(self.comm.allgather(np.stack([self.u, self.previous])), 1)
         if self.comm.rank == 0:

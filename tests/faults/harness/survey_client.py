@@ -109,6 +109,7 @@ class Shot:
 
     def hand_back(self) -> tuple[Array, Array]:
         """Records all that the finished run gives. Returns its last state and its traces."""
+        assert "no_inputs" not in self.run.statistics().why_exact
         mark(f"{self.name}-finished")
         steps = self.series[0].steps if self.series else []
         frames = np.reshape([series.read(step) for step in steps for series in self.series],

@@ -67,6 +67,7 @@ with sbx.exit_on_error(), ExitStack() as runs:
             os.kill(os.getpid(), signal.SIGUSR1)
     for each in (source, receiver):
         each.run.finish()
+        assert each.run.statistics().why_exact == ""
 parts = comm.gather(image)
 if parts:
     np.save(folder / "image.npy", np.concatenate(parts))

@@ -63,7 +63,8 @@ std::string find_unarchived_here(MPI_Comm all, int rank, int size) {
   std::vector<std::uint64_t> places(size);
   places[rank] = base::checksum(std::as_bytes(std::span(place)));
   complete([&](MPI_Request* request) {
-    MPI_Iallgather(MPI_IN_PLACE, 1, MPI_UINT64_T, places.data(), 1, MPI_UINT64_T, all, request);
+    MPI_Datatype type = comm::datatype<std::uint64_t>();
+    MPI_Iallgather(MPI_IN_PLACE, 1, type, places.data(), 1, type, all, request);
   });
   if (std::ranges::find(places, places[rank]) - places.begin() != rank) return "";
   for (const auto& store : stores) {

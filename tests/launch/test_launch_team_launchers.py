@@ -12,7 +12,8 @@ from tests.support.mpirun import BUILD, CACHE, MPI_ENVIRONMENT, needs_open_mpi
 
 pytestmark = needs_open_mpi
 # A rank that can make no pulse page is as one on another host.
-ELSEWHERE = ["sh", "-c", '[ "$OMPI_COMM_WORLD_RANK" = 0 ] || mkdir "$SBX_PULSE/$$"; exec "$@"', "sh"]
+ELSEWHERE = ["sh", "-c", '[ "$OMPI_COMM_WORLD_RANK" = 0 ] || mkdir "$SBX_PULSE/$$"; exec "$@"',
+             "sh"]
 
 
 @pytest.mark.parametrize("launcher", [supervised(), on_nodes(1), on_nodes(2)])
@@ -81,9 +82,10 @@ def test_a_start_with_no_sign_of_a_rank_has_failed() -> None:
 def test_a_program_that_opens_no_run_gives_a_sign(elsewhere: str, language: str) -> None:
     if language == "Python" and CACHE["SBX_PYTHON"] != "ON":
         pytest.skip("the Python package is not built")
-    program = [*PLAIN, CLIENT, "idles"] if language == "C++" else [sys.executable, "-c", "import sbx"]
+    program = {"C++": [*PLAIN, CLIENT, "idles"], "Python": [sys.executable, "-c", "import sbx"]}
     result = sbx("supervise", "--max-failures", 1, "--", "sh", "-c", elsewhere + '"$@"', "sh",
-                 *program, env=MPI_ENVIRONMENT | {"PYTHONPATH": str(BUILD / "python")})
+                 *program[language],
+                 env=MPI_ENVIRONMENT | {"PYTHONPATH": str(BUILD / "python")})
     assert result.returncode == 0 and "none yet" not in result.stderr
 
 

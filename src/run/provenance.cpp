@@ -88,3 +88,7 @@ std::string why_other_program(const Provenance& then, const Provenance& now) {
 }
 
 }  // namespace sbx::run
+
+void sbx::name_program(const std::string& version) {
+  run::set_program(base::checksum(std::as_bytes(std::span(version))));
+}

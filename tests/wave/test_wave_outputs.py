@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 import segyio
 
-from tests.support.mpirun import needs_open_mpi
+from tests.support.mpirun import BUILD, needs_open_mpi
 from tests.wave.solver import (energies, exact_outputs, refusal, small_shot, solve, start, summary,
                                wait, write_run)
 
@@ -113,6 +113,20 @@ def test_a_resume_that_saves_nothing_still_writes_the_earlier_snapshots(tmp_path
     solve(run, tmp_path / "first", [1, 1], stores, steps=100)
     out = solve(run, tmp_path / "second", [1, 1], stores, checkpoint_every_steps=0)
     assert_same_results(out, solve(run, tmp_path / "truth", [1, 1]))
+
+
+def test_another_build_goes_on_in_the_old_folder_and_in_a_new_one(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    run = write_run(tmp_path, small_shot(**SAVING))
+    stores = stores_in(tmp_path, "ab")
+    solve(run, tmp_path / "first", [1, 1], stores, steps=70)
+    rebuilt = tmp_path / "sbx-wave"
+    shutil.copy(BUILD / "bin/sbx-wave", rebuilt)
+    with open(rebuilt, "ab") as file:
+        file.write(b"another build")
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    for folder in "second", "first":
+        assert summary(solve(run, tmp_path / folder, [1, 1], stores))["first_step"] == 70
 
 
 def test_a_new_folder_gets_snapshots_that_the_stores_run_did_not_keep(tmp_path: Path) -> None:

@@ -1,0 +1,77 @@
+# Watching the energy
+
+## The problem
+
+One bit of `u` was flipped in a running `sbx-wave`. The job ended with 0, the verdict `balanced`, and an error of 129 times the tolerance, though its own `energy.csv` showed a jump.
+The verdict asks whether the *step* balances, and a flip is no part of the step. A flip that came between two steps was seen by the checksum, but the job ended with 64 and blamed `after_step`.
+
+A flip `d` in a field `u` moves the energy by `E(d) + 2 <u, d>`. The promise is lost at `E(d) = tolerance^2` times the peak. The run's own noise `e` moves it by `2 <u, e>`, which is what
+[the first guard](guard.md) had to live with too.
+
+## The limit
+
+The figures are for `sbx-wave` on 48 x 32 x 32 nodes, in float32 at a tolerance of 1e-3, and as shares of the energy. An error at the tolerance has 1e-6.
+
+| The noise may do | Limit over 32 steps | Result |
+| --- | --- | --- |
+| All that it could: `2 sqrt(E e)` | 2.4e-4, worked out for 1,500 steps | Not built. It lets errors of 15 tolerances through, and gets no better on a larger grid |
+| Six deviations for noise in `m` modes, `2 sqrt(E e / m)` each, with `m` from the checks | 1.2e-5 by FFT | Sound runs reached 36 deviations. A report that the step works out has that step's noise in it, most of all by `edges` |
+| Seven or more times the rms of the earlier readings | 1.2e-5 by FFT | The first sound run by `transposes` went back, at 1.65 times the limit, in step 152. The scatter is not steady while the source fires |
+| **The sum of those two, and never more than four times the first** | 2.4e-5 by FFT | Chosen. In 17,000 readings of the hard cases of `tests/accuracy`, the highest was 0.85 of its limit |
+
+Stretches of under 32 steps get the second term of 32. Before that, a sound run came to 0.84 while its source fired, and the flips that were caught are the same.
+
+## Who made the jump
+
+The plan was to test before the first lossy step whether the solver balances, and to leave the rest to a repeat. That is unsound in two ways. A closed box with no `net_input` passes that test, and jumps with each source.
+And a `net_input` may be right on a probe and leave the sources' work out. Either run would go back, and under `mpirun` that ends the job.
+
+| Option | Verdict |
+| --- | --- |
+| Watch only where no source fires | A Ricker wavelet is not 0 for some nine periods, and a `step(n)` is not swept again after a restart |
+| Bound each step's source from its amplitudes | The same for a `step(n)`, and it needs each source's unit |
+| **On a jump, take its steps again on test states** | Chosen. It costs nothing until there is a jump |
+
+From rest, the steps give the sources' energy `f`, and so bound their work by `2 sqrt(E f) + f`. From the present state they show losses and growth that are not reported. The test before the first step is needless then, and is not made:
+the checks already say whether the energy is conserved or has a net input. It also lets sbx watch an exact run with a store, which has had no checks on noise.
+
+In 700 seeds of the three searches, 271 jumps were replayed, and no run went back. That was before the first two of the changes below, which only excuse more.
+
+## Wrong guesses
+
+- **Eight excused jumps would mean a solver that never balances,** and ended the watch. A wavelet's onset multiplies the energy by up to 1e10 from one reading to the next, and used them all up in the first 20 steps.
+  Now no reading is judged while the solver itself doubles the energy, and the replays have a budget of steps that grows with the run.
+- **A replay would excuse underflow.** A source that starts nine periods early made a sound run go back at an energy of 1e-70. Two steps later the field had left that range. States whose squares may underflow are now excused.
+- **Test steps leave the net input alone.** A solver may add theirs to its sum, at 2^24 times the field. So sbx takes a report after test steps and drops it, and reads the energy just before those that it can foresee.
+
+## Going back
+
+Nothing more may be saved, so the record cannot tell the next start. A note in the output folder does, and under sbx's launchers one on each machine. The next save has it.
+
+- A repeat must be within a factor of two of the first jump, or the fourth in those steps. With the steps alone, a second flip there would have ended the watch and become the result.
+- A reading before each save is not enough. A flip may come while the checkpoint is coded, so the checksum is compared again after that. It may come after a step has worked out its report, so a restart holds its first reading to the saved energy.
+  And a partner's save may come with no reading. In each case that the checkpoint may have the damage, the run takes a second pass.
+- A run with no checkpoints takes a second pass too, at most three times. A flip to 1e38 has entered its ledger by then, which makes that pass far more exact than it need be.
+- A sudden source on a hidden clock looks like a flip, and a restart would lose it. The old refusal therefore comes first under other launchers. Under sbx's own it does not, since every large flip in a silent box would end the job.
+- A change between two steps goes back at most three times in a run. A body that edits the state by a counter of its own would otherwise be undone at each restart, and never refused.
+
+## What is caught
+
+`sbx-wave` on two ranks, for 1,500 steps with a save every 200. A hook in a scratch build flipped one of bits 14 to 31, of a random value of either level, as a random step began. Each row has the same 60 seeds.
+
+| Nodes | Box | `laplacian` | Caught | Missed, within the tolerance | Missed, outside it | The worst, in tolerances |
+| --- | --- | --- | --- | --- | --- | --- |
+| 48 x 32 x 32 | Closed | `fft` | 29 | 12 | 19 | 10.9 |
+| | | `transposes` | 24 | 16 | 20 | 10.9 |
+| | | `edges` | 29 | 16 | 15 | 10.9 |
+| | Sponge | `fft` | 37 | 23 | 0 | 0.23 |
+| 96 x 64 x 64 | Closed | `fft` | 18 | 23 | 19 | 5.7 |
+
+The error is that of the last state against the peak, which a sponge has had time to absorb. The manual has the figures of `flips_test`.
+By FFT on the small grid, the readings scatter by 1.4e-6, which is more than an error at the tolerance has. So no limit on the energy could catch all that matter there.
+The worst, 10.9, is the same flip on each route, and has five times the limit in `E(d)`, which its other term must have cancelled.
+
+## Not tried
+
+A leapfrog step leaves both levels alone until its exchanges have ended, which on a slow link is most of the time. Comparing the checksum once more at that point would catch every bit in that time.
+It costs one more pass over the state in each step, and sbx would have to learn which arrays a solver leaves alone. The watch was to cost the step nothing.

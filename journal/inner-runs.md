@@ -18,8 +18,9 @@ The prediction is gone, and with it one save for each inner run that was foresee
 
 ## What the rule needed beside it
 
-- **A save that an inner run counts on is never skipped.** In 0.4 it was, if the one before was under way. That would now be a refusal by chance.
-  A save that is merely due can still be skipped, so the manual tells users not to count on `every_steps`.
+- **No refusal depends on the disks' speed.** A save for an inner run is never skipped, as it was in 0.4 if the one before was under way. One that is due by
+  `every_steps` still is, and I first refused the inner run then. So a program that saved in every step was refused by chance. Now the save under way counts, and a stop
+  loses at most the steps that were taken during it.
 - **A sealed run is saved where it stands.** That covers a forward run whose loop has ended, and the long run between two windows. 0.4 cut the windows
   one turn before their end, since that was the last turn known to be whole, and resumed at step 99 for 100. It now resumes at 100, and that cut is gone.
   The seal is compared first, or a scaled image would be saved.

@@ -195,7 +195,9 @@ bool Saver::make_room(const std::vector<Saver*>& savers, Urgency urgency) {
     saver->kept_.release_commit();
     if (must) saver->session_.await();
   }
-  return session_.comm().all_reduce(is_behind ? 1 : 0, MPI_MAX) == 0;
+  if (everywhere(!is_behind)) return true;
+  for (Saver* saver : savers) saver->nest_.skipped_step = saver->turn_.step();
+  return false;
 }
 
 void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Shares> shares) {

@@ -146,8 +146,9 @@ class Saver {
     bool looks = true;              ///< After each step, and not only in a save.
     bool come_before_step = false;  ///< One finished before the first step had ended.
     bool awaits_save = false;
-    bool is_asked = false;         ///< By `save_next`, until that save.
-    std::int64_t asked_step = -1;  ///< Of the last such save.
+    bool is_asked = false;          ///< By `save_next`, until that save.
+    std::int64_t asked_step = -1;   ///< Of the last such save.
+    std::int64_t skipped_step = 0;  ///< The last that was due while a save was under way.
   };
 
   static Task<> drain(Coordinator& coordinator) { co_await coordinator.drain(); }

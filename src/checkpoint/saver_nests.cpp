@@ -1,6 +1,7 @@
 // The part of `Saver` for a run whose loop solves other runs. Those hear the stops, and cannot save
 // it in the middle of its step, so they may begin only once its last cut is saved. It saves each
 // such step at its end, and those that the program asks for, and waits for that.
+// See journal/inner-runs.md.
 #include <fmt/format.h>
 
 #include "checkpoint/saver.hpp"
@@ -77,8 +78,9 @@ void Saver::before_inner_run(bool covers_group) {
   if (everywhere(covers_group && turn_.is_sealed())) save_at_seal();
 }
 
+// A program that asks for a save is not refused for the speed of its disks.
 std::string Saver::why_cut_is_unsaved() {
-  if (saved_step_ >= turn_.step_at_last_cut()) return "";
+  if (std::max(saved_step_, nest_.skipped_step) >= turn_.step_at_last_cut()) return "";
   std::string_view way =
       "Call save_next on that run in the body before the one that begins this run";
   if (!turn_.is_driven()) {
@@ -89,8 +91,7 @@ std::string Saver::why_cut_is_unsaved() {
   if (turn_.is_sealed()) way = "This run lacks some of its ranks, so call save_next on it first";
   return fmt::format(
       "this run begins while the run{} is open and has steps that are not saved, which a stop "
-      "would "
-      "lose. {}. If that loop is over, call end_here or finish on it first",
+      "would lose. {}. If that loop is over, call end_here or finish on it first",
       options_.folder.empty() ? " before it" : " in " + options_.folder.string(), way);
 }
 

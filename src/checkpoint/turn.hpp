@@ -1,5 +1,6 @@
 // Which of a thread's runs are stepped in turn, and where in the client's loop they can be saved as
-// one. It only watches the order of this rank's calls. See journal/one-cut-for-runs-in-turn.md.
+// one. It only watches the order of this rank's calls. See journal/one-cut-for-runs-in-turn.md
+// and journal/ends-of-runs-in-turn.md.
 #pragma once
 
 #include <exception>
@@ -271,7 +272,7 @@ class Turn {
   bool comes_within_a_step_ = false;
   bool has_ended_ = false;
   bool has_ended_a_turn_ = false;  ///< By `end_step`, in this start.
-  bool has_met_a_save_ = false;  ///< The group has saved since this run's last step.
+  bool has_met_a_save_ = false;    ///< The group has saved since this run's last step.
   bool has_lost_partner_ = false;
   bool has_cut_ = false;      ///< Its last `end_step` was taken for the end of a turn.
   bool is_followed_ = false;  ///< Another has been stepped after it in the same turn.

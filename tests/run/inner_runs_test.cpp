@@ -93,11 +93,14 @@ TEST(InnerRuns, NeedNothingIfEitherSavesNoCheckpoints) {
 }
 
 TEST(InnerRuns, NeedNothingAfterASaveThatWasDue) {
-  const Folder folder;
-  Job job{folder.path};
-  Counter& outer = job.make("outer", kShot - 1).begin();
-  while (outer.run.steps_done() < kShot) outer.run.step();
-  EXPECT_NO_THROW(solve_inner(job, kShot));
+  // With one in each step, it is skipped if the one before is under way.
+  for (const std::int64_t every_steps : {kShot - 1, std::int64_t{1}}) {
+    const Folder folder;
+    Job job{folder.path};
+    Counter& outer = job.make("outer", every_steps).begin();
+    while (outer.run.steps_done() < kShot) outer.run.step();
+    EXPECT_NO_THROW(solve_inner(job, kShot));
+  }
 }
 
 TEST(InnerRuns, OnFewerRanksNeedSaveNextOnlyOnce) {

@@ -40,8 +40,8 @@ class Inputs {
   void assume_open_runs();
   /// It stores nothing more that could depend on what is read.
   void note_finish();
-  /// One of its results is being read. Every unfinished run on the same ranks and thread may use that.
-  /// `array` is empty unless it is a kept one, and `step` is this run's.
+  /// One of its results is being read. Every unfinished run on the same ranks and thread may use
+  /// that. `array` is empty unless it is a kept one, and `step` is this run's.
   void note_read(const std::string& array, std::int64_t step) const;
   /// The step that each of its kept arrays counts for, now and later.
   void note_arrays(std::shared_ptr<const std::map<std::string, std::int64_t>> steps) const;

@@ -91,3 +91,18 @@ def test_one_that_has_not_needs_a_name_for_each(tmp_path: Path) -> None:
         start(WINDOWS, tmp_path / name, name, 90, 2, code=75)
     assert "a name of its own" in start(WINDOWS, tmp_path / "last", "last", 90, -1, code=64).stderr
     assert "image 1800;" in start(WINDOWS, tmp_path / "last{}", "last{}", 90, -1).stdout
+
+
+def test_what_another_thread_reads_is_no_input(tmp_path: Path) -> None:
+    program = RUNS + """
+    from concurrent.futures import ThreadPoolExecutor
+    def read():
+        with source(int(words[0])) as recall:
+            recall()
+    with sbx.exit_on_error(), open_reader() as reader, ThreadPoolExecutor() as pool:
+        reader.begin(**count(v), last_step=int(words[1]))
+        pool.submit(read).result()
+        got[...] = 1
+        loop(reader)"""
+    for steps in 10, 20:
+        assert "image 30;" in start(program, tmp_path, steps, 30, -1).stdout

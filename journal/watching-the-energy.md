@@ -35,7 +35,7 @@ And a `net_input` may be right on a probe and leave the sources' work out. Eithe
 From rest, the steps give the sources' energy `f`, and so bound their work by `2 sqrt(E f) + f`. From the present state they show losses and growth that are not reported. The test before the first step is needless then, and is not made:
 the checks already say whether the energy is conserved or has a net input. It also lets sbx watch an exact run with a store, which has had no checks on noise.
 
-In 700 seeds of the three searches, 271 jumps were replayed, and no run went back. That was before the first two of the changes below, which only excuse more.
+In 700 seeds of the three searches, 271 jumps were replayed, and no run went back. That was before the first two and the last of the changes below, which only excuse more.
 
 ## Wrong guesses
 
@@ -43,6 +43,8 @@ In 700 seeds of the three searches, 271 jumps were replayed, and no run went bac
   Now no reading is judged while the solver itself doubles the energy, and the replays have a budget of steps that grows with the run.
 - **A replay would excuse underflow.** A source that starts nine periods early made a sound run go back at an energy of 1e-70. Two steps later the field had left that range. States whose squares may underflow are now excused.
 - **Test steps leave the net input alone.** A solver may add theirs to its sum, at 2^24 times the field. So sbx takes a report after test steps and drops it, and reads the energy just before those that it can foresee.
+- **A jump that an exact replay does not show is damage.** Under the preload library, a source's pattern got noise that was priced for the field, and the energy rose 50 times. The run went back, met the same again, and only then
+  started over exactly. So the looks at real steps now come before a run goes back.
 
 ## Going back
 

@@ -161,6 +161,16 @@ void Run::Impl::heed_watch_before_cut() {
   heed_watch(true);
 }
 
+// Noise that the prices had missed, or an edit of the step, ends the pass in its own way. A look at
+// a state that is far too large would find only its round-off.
+bool Run::Impl::has_other_cause(const run::Jump& jump) {
+  constexpr double kMostRise = 1e4;
+  if (ledger().spent() == 0) return false;
+  if (std::abs(jump.imbalance) < kMostRise * jump.energy_before)
+    checks_.look_at_stretches(ledger(), true);
+  return doom(accounts_.totals()) || checks_.step_has_changed();
+}
+
 void Run::Impl::answer(const run::Jump& jump) {
   bool is_own = true;
   if (watch_.replayed_steps <= kFreeReplays + steps_done() / kStepsForAReplay &&
@@ -171,7 +181,7 @@ void Run::Impl::answer(const run::Jump& jump) {
       watch_.replayed_steps += trial.steps_taken();
     });
   }
-  if (is_own || (ledger().spent() > 0 && checks_.step_has_changed())) {
+  if (is_own || has_other_cause(jump)) {
     watch_.test.excuse(jump);
     return;
   }

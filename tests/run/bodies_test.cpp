@@ -5,6 +5,7 @@
 #include <array>
 #include <functional>
 #include <optional>
+#include <utility>
 
 #include "membrane.hpp"
 #include "oscillators.hpp"
@@ -26,8 +27,14 @@ auto is_refused(const char* hint) {
       AllOf(Property(&Error::exit, Exit::bad_input), Property(&Error::what, HasSubstr(hint))));
 }
 
+// After a start that saved nothing, sbx saves early, by the clock. So a test that expects a certain
+// step has at most one such start before it in a folder.
 class Bodies : public testing::Test {
  public:
+  void use_new_folder() {
+    Folder other;
+    std::swap(folder.path, other.path);
+  }
   /// A start that is dropped soon after its checkpoint.
   void leave_checkpoint() const {
     Tally first(folder);
@@ -128,11 +135,14 @@ TEST_F(Bodies, TheLastBodyMayNotChangeTheStateHoweverTheLoopEnds) {
       [](auto& run) { std::ignore = run.audit(); }, [](auto& run) { run.finish(); }};
   for (const char* name : {"run", static_cast<const char*>(nullptr)}) {
     for (const auto& ending : endings) {
-      Tally tally(folder, {.name = name, .steps = 10, .has_image = false});
-      EXPECT_EQ(tally.begin(), 0);
-      tally.step_to(10);
-      if (world_rank() == 1) tally.advance();
-      EXPECT_THAT([&] { ending(tally.run); }, is_refused("changed between two steps"));
+      use_new_folder();
+      for (int start = 0; start < 2; ++start) {
+        Tally tally(folder, {.name = name, .steps = 10, .has_image = false});
+        EXPECT_EQ(tally.begin(), 0);
+        tally.step_to(10);
+        if (world_rank() == 1) tally.advance();
+        EXPECT_THAT([&] { ending(tally.run); }, is_refused("changed between two steps"));
+      }
     }
   }
 }
@@ -151,17 +161,20 @@ TEST_F(Bodies, NorMayTheLastAfterStep) {
 }
 
 TEST_F(Bodies, AnImageIsScaledAfterFinishAndNotBefore) {
-  leave_checkpoint();
   for (const bool audits : {false, true}) {
-    Tally tally(folder);
-    tally.begin();
-    tally.loop();
-    EXPECT_TRUE(!audits || tally.run.audit());
-    if (world_rank() == 0) tally.image /= kSteps;
-    EXPECT_THAT([&] { tally.run.finish(); }, is_refused("Move that work after finish"));
+    use_new_folder();
+    leave_checkpoint();
+    {
+      Tally tally(folder);
+      tally.begin();
+      tally.loop();
+      EXPECT_TRUE(!audits || tally.run.audit());
+      if (world_rank() == 0) tally.image /= kSteps;
+      EXPECT_THAT([&] { tally.run.finish(); }, is_refused("Move that work after finish"));
+    }
+    expect_resume_at(kSaved);
+    expect_resume_at(kSteps);
   }
-  expect_resume_at(kSaved);
-  expect_resume_at(kSteps);
 }
 
 TEST_F(Bodies, ARunWithNoStoreIsNotSealed) {
@@ -175,20 +188,23 @@ TEST_F(Bodies, ARunWithNoStoreIsNotSealed) {
 }
 
 TEST_F(Bodies, AnOpenBodyRefusesAuditAndFinishAndLosesNothing) {
-  leave_checkpoint();
   for (const bool audits : {false, true}) {
-    Tally tally(folder);
-    tally.begin();
-    tally.step_to(24);
-    // Its term is lost to an error, which the program has handled.
-    EXPECT_TRUE(tally.run.step());
-    if (audits) {
-      EXPECT_THAT([&] { return tally.run.audit(); }, is_refused("Call end_here"));
+    use_new_folder();
+    leave_checkpoint();
+    {
+      Tally tally(folder);
+      tally.begin();
+      tally.step_to(24);
+      // Its term is lost to an error, which the program has handled.
+      EXPECT_TRUE(tally.run.step());
+      if (audits) {
+        EXPECT_THAT([&] { return tally.run.audit(); }, is_refused("Call end_here"));
+      }
+      EXPECT_THAT([&] { tally.run.finish(); }, is_refused("Call end_here"));
+      EXPECT_THAT([&] { tally.run.end_here(); }, is_refused("the run has ended"));
     }
-    EXPECT_THAT([&] { tally.run.finish(); }, is_refused("Call end_here"));
-    EXPECT_THAT([&] { tally.run.end_here(); }, is_refused("the run has ended"));
+    expect_resume_at(kSaved);
   }
-  expect_resume_at(kSaved);
 }
 
 TEST_F(Bodies, AnOpenBodyMattersOnlyIfItCanLeaveResults) {

@@ -238,7 +238,7 @@ TEST(AFlip, BetweenAReportAndItsSaveStartsTheRunOver) {
     };
     // The save must have ended before the jump is seen.
     struck.solver.after_step = [&](std::int64_t done) {
-      if (done == 399) struck.run.save_next();
+      if (done == 400) struck.run.save_next();
     };
     EXPECT_THAT(failure_of(struck), goes_back());
   }
@@ -282,6 +282,10 @@ TEST(AFlip, DuringASaveIsNotResumed) {
   {
     Lake struck(options, Water::closed);
     protect_note(struck, true);
+    // A save that is only due is skipped if the one before is still under way.
+    struck.solver.after_step = [&](std::int64_t done) {
+      if (done == 400) struck.run.save_next();
+    };
     EXPECT_THAT(failure_of(struck), testing::StartsWith("70: "));
   }
   Lake again(options, Water::closed);

@@ -242,5 +242,35 @@ TEST(Windows, FindTheLongRunSavedAsEachBegins) {
   EXPECT_EQ(job.runs.back().first, kWindow);
 }
 
+/// Its moments are between the windows.
+template <bool kAsks>
+double work_between_windows(Job& job) {
+  Counter& a = job.make("long", kNever, 3 * kShort).begin();
+  for (auto window = a.run.steps_done() / kShort; window < 3; ++window) {
+    Job inner{job.folder};
+    Counter& b = inner.make(std::to_string(window).c_str(), kNever, kShort).begin();
+    while (b.run.steps_done() < kShort && a.run.step() && b.run.step()) a.image += a.u[0] * b.u[0];
+    b.end();
+    if (kAsks) a.run.save_next();
+    job.pass();
+  }
+  a.run.finish();
+  return a.image;
+}
+
+TEST(Windows, AFailureBetweenTwoCostsTheLastUnlessTheLongRunAsksForASave) {
+  const double right = resumed(work_between_windows<false>, Folder())();
+  for (const bool asks : {false, true}) {
+    const Program program = asks ? work_between_windows<true> : work_between_windows<false>;
+    for (const std::int64_t windows : {1, 2}) {
+      const Folder folder;
+      crash(program, folder, windows);
+      Job job{folder.path};
+      EXPECT_EQ(program(job), right);
+      EXPECT_GE(job.runs.back().first, (asks ? windows : windows - 1) * kShort);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace sbx::test

@@ -217,6 +217,13 @@ def test_a_shots_own_image_is_not_taken_for_such_a_stack(habits: str, tmp_path: 
     assert images(tmp_path, "4 3 6 5" if "resets" in habits else "3 4 6 5", *habits.split()) == "50"
 
 
+def test_a_shot_in_front_of_a_loop_on_end_step_needs_the_image_cleared_before_the_restore(
+        tmp_path: Path) -> None:
+    images(tmp_path, "4 5 6", "own", "resets")
+    assert "other bytes in image" in images(tmp_path, "3 4 6 5", "own", "resets", code=64)
+    assert images(tmp_path, "3 4 6 5", "own", "fresh") == "50"
+
+
 def test_a_loop_on_end_step_is_opened_alone_if_no_shot_changes_its_bytes(tmp_path: Path) -> None:
     images(tmp_path, "4 5", "own", "constant")
     assert images(tmp_path, "5", "own", "constant") == "1"

@@ -311,22 +311,26 @@ TEST(Witness, LetsTheRoundOffOfASourceInAirBy) {
 
 // A `load` may add, or cut a file back, so no comparison may call it.
 TEST(Witness, LoadsBytesOnlyOnceThoughTheyBeganOtherwise) {
-  const Folder folder;
-  int loads = 0;
-  for (const std::int64_t steps : {50, 60}) {
-    Pond<double> pond(exact_for(steps, &folder), 12);
-    pond.u = pond.swell();
-    std::vector log{static_cast<std::byte>(steps)};
-    const auto load = [&](std::span<const std::byte> saved) {
-      ++loads;
-      log.assign(saved.begin(), saved.end());
-    };
-    pond.run.protect(
-        Bytes{.name = "log", .save = [&] { return log; }, .load = load, .is_note = true});
-    pond.solver.advance = [&](auto /*no sources*/) { pond.swing(); };
-    pond.solve();
+  for (const bool is_note : {false, true}) {
+    const Folder folder;
+    int loads = 0;
+    for (const std::int64_t steps : {50, 60}) {
+      Pond<double> pond(exact_for(steps, &folder), 12);
+      pond.u = pond.swell();
+      // Only a note may differ between two starts. Other bytes differ from those that were saved.
+      std::vector log{static_cast<std::byte>(is_note ? steps : 1)};
+      const auto load = [&](std::span<const std::byte> saved) {
+        ++loads;
+        log.assign(saved.begin(), saved.end());
+      };
+      pond.run.protect(
+          Bytes{.name = "log", .save = [&] { return log; }, .load = load, .is_note = is_note});
+      pond.solver.advance = [&](auto /*no sources*/) { pond.swing(); };
+      pond.solver.after_step = [&](std::int64_t /*done*/) { log.emplace_back(); };
+      pond.solve();
+    }
+    EXPECT_EQ(loads, 1) << is_note;
   }
-  EXPECT_EQ(loads, 1);
 }
 
 TEST(Witness, LetsAShortRunBeExtendedWhoseSourcesNearlyCancel) {

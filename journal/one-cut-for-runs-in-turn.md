@@ -34,7 +34,7 @@ sbx sees only the order of the calls. The top is the `step` of the run that was 
 - For the same reason, a younger run that finishes early does not save the eldest. Its last checkpoint counts from the eldest's next save.
 - A run that is at its end, or left out for 64 calls and twice as long as ever, is not waited for.
 - `a` alone, then `b` begins, then `b a b a` has two readings: `b` was made inside a loop that `a` leads, or leads a new loop. They
-  need different cuts. sbx takes the first. The cut records who is next, so the second is refused on resume.
+  need different cuts. sbx takes the first. The cut records who is next, so the second is refused on resume. If `a` is sealed at `b`'s first call, [it is the second](where-a-resume-comes-back.md).
 
 ## Ranks
 

@@ -169,7 +169,7 @@ std::vector<Turn*> Turn::connected(const std::function<bool(const Turn&, const T
 std::vector<Turn*> Turn::order_of(std::vector<Turn*> group) const {
   std::erase_if(group, [this](const Turn* run) { return run != this && run->is_resting(); });
   std::ranges::stable_sort(group, {}, [](const Turn* run) {
-    return run->first_call_ > 0 ? run->first_call_ : std::numeric_limits<std::int64_t>::max();
+    return run->place_ > 0 ? run->place_ : std::numeric_limits<std::int64_t>::max();
   });
   // A run that is left out of some turns may have had its first call late.
   std::stable_partition(group.begin() + 1, group.end(),
@@ -256,12 +256,31 @@ void Turn::note_place(const std::vector<Turn*>& group, std::int64_t previous_cal
   group.front()->was_cut_mid_turn_ |= was_cut;
 }
 
+// A seal is the end of a turn, so the first call after it is the top of the next.
+void Turn::take_place() {
+  std::vector<Turn*> sealed;
+  for (Turn* run : thread_->runs) {
+    if (run->place_ > 0 && !run->has_ended_ && run->is_sealed() && !is_partner(*run))
+      sealed.push_back(run);
+  }
+  place_ = first_call_;
+  std::ranges::sort(sealed, {}, &Turn::place_);
+  for (Turn* run : sealed) run->place_ = ++thread_->clock;
+}
+
+bool Turn::has_stepped_since_caller() {
+  return !has_ended_ && std::ranges::any_of(group(), [this](const Turn* run) {
+    return run->is_in_call_ && run->last_step_call_ < last_step_call_;
+  });
+}
+
 void Turn::note_call() {
   if (!is_live_) return;
   is_in_call_ = true;
   const std::int64_t previous = std::exchange(last_call_, ++thread_->clock);
   if (first_call_ == 0) {
     first_call_ = last_call_;
+    take_place();
     watch_first_steps();
     began_at_first_step_ = loop_->position().is_first;
   }
@@ -300,7 +319,10 @@ bool Turn::is_interrupted() {
 
 void Turn::note_step(std::int64_t step) {
   if (!is_live_) return;
-  if (const auto runs = group(); runs.size() > 1) require_one_cut(runs);
+  if (const auto runs = group(); runs.size() > 1) {
+    require_leader_first();
+    require_one_cut(runs);
+  }
   require_no_lone_finished_run();
   last_step_call_ = last_call_;
   goal_ = step;
@@ -455,12 +477,12 @@ void Turn::mark_cut(std::uint64_t mark, bool is_forced, bool is_last) {
   for (const Turn* run : runs) {
     const bool has_just_ended =
         run->has_ended_ && run->loop_->position().is_last && !run->has_met_a_save_;
-    if (has_just_ended && run->first_call_ < next->first_call_) next = run;
+    if (has_just_ended && run->place_ < next->place_) next = run;
   }
   for (Turn* run : runs) {
     if (!is_forced) run->note_cut();
     run->was_cut_mid_turn_ = false;
-    run->cut_.next = is_forced ? 0 : next->run_;
+    run->cut_.next = is_forced || !is_in_call_ ? 0 : next->run_;
     run->cut_.longest_wait = !is_forced && order.size() == runs.size() ? longest_wait : 0;
     if (run == &eldest) continue;
     const bool is_open = !is_last || (run != this && &eldest != this);

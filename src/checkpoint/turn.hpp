@@ -74,6 +74,11 @@ class Turn {
   void require_whole_last_turn() const;
   /// Its checkpoint is from before there were cuts, so it tells of no partner that it had.
   void note_old_checkpoint() { is_old_ = true; }
+  /// The loops of these partners ended at the cut that it has resumed at, so it may go on with
+  /// others.
+  void note_ended_partners(std::vector<std::uint64_t> runs) { ended_partners_ = std::move(runs); }
+  /// Those of them that are not open.
+  [[nodiscard]] std::vector<std::uint64_t> skipped_partners() const;
   /// The client has called for a step, or has ended one.
   void note_call();
   /// That call takes or has taken a step, the one that leads to `step`.
@@ -117,6 +122,15 @@ class Turn {
   [[nodiscard]] std::vector<Turn*> outer_runs() const;
   /// Whether it has been stepped in this start.
   [[nodiscard]] bool has_stepped() const { return last_call_ > 0; }
+  /// Whether it is in a call of `step` or `end_step`, and no earlier one has found its end.
+  [[nodiscard]] bool is_stepping() const { return is_in_call_ && !has_ended_; }
+  /// Whether it has not found its end, and has taken a step since the last of a partner that is now
+  /// in a call.
+  [[nodiscard]] bool has_stepped_since_caller();
+  /// Throws `Exit::bad_input` if the cut that it has resumed at is in a call that is yet to come.
+  void require_leader_first();
+  /// When it began, by `clock`.
+  [[nodiscard]] std::int64_t began() const { return began_; }
   /// Those that must go back to step 0, since runs that took turns have resumed in different
   /// passes.
   [[nodiscard]] std::vector<Loop*> left_behind();
@@ -222,6 +236,7 @@ class Turn {
   void watch_first_steps();
   void note_cut();
   [[nodiscard]] bool stands_as_cut() const;
+  void take_place();
   void note_streak();
   void note_place(const std::vector<Turn*>& group, std::int64_t previous_call);
   void join_passes();
@@ -242,6 +257,7 @@ class Turn {
   std::optional<std::uint64_t> digest_at_last_cut_;
   /// Those that it was saved with, and that this start has not opened beside it.
   std::vector<std::uint64_t> absent_partners_;
+  std::vector<std::uint64_t> ended_partners_;
   FirstStep first_step_;
   std::int64_t resumed_step_ = 0;
   std::int64_t step_at_last_cut_ = 0;
@@ -254,6 +270,7 @@ class Turn {
   // By the thread's clock, and 0 for never.
   std::int64_t began_ = 0;
   std::int64_t first_call_ = 0;
+  std::int64_t place_ = 0;  ///< Orders a turn: the first call, or when a new run took the lead.
   std::int64_t last_call_ = 0;
   std::int64_t last_step_call_ = 0;  ///< The last that took or ended a step.
 

@@ -136,6 +136,14 @@ void Turn::require_own_partner(const Turn& other) const {
   }
 }
 
+std::vector<std::uint64_t> Turn::skipped_partners() const {
+  auto runs = ended_partners_;
+  std::erase_if(runs, [this](std::uint64_t run) {
+    return find(run) != nullptr || !cut_.link_to(run).is_open;
+  });
+  return runs;
+}
+
 void Turn::require_whole_last_turn() const {
   if (!cut_.is_torn) return;
   refuse("they could not be saved at one cut, and one was stopped in its last turn. Start");
@@ -151,16 +159,21 @@ void Turn::require_no_finished_partner() const {
   }
 }
 
+void Turn::require_leader_first() {
+  const std::uint64_t leader = group().front()->resumed_cut_.next;
+  const Turn* next = leader == 0 ? nullptr : find(leader);
+  if (next != nullptr && next->last_call_ == 0 && !next->loop_->position().is_last) {
+    refuse(
+        "another was to be stepped first. They may have been saved in the middle of a turn, which "
+        "no edit of the loop makes up for. In each turn, step them in the order of their first "
+        "steps, and then start");
+  }
+}
+
 void Turn::require_one_cut(const std::vector<Turn*>& group) const {
   const bool is_new_pass = std::ranges::all_of(group, [](const Turn* run) {
     return run->first_call_ > 0 ? run->began_at_first_step_ : run->loop_->position().is_first;
   });
-  const Turn* next =
-      group.front()->resumed_cut_.next == 0 ? nullptr : find(group.front()->resumed_cut_.next);
-  if (next != nullptr && next->last_call_ == 0 && !next->loop_->position().is_last) {
-    refuse(
-        "another was to be stepped first. Step first the one that began its steps first, or start");
-  }
   const auto is_stranger = [](const Turn* run) { return run->resumed_cut_.links.empty(); };
   for (const Turn* run : group) {
     if (run->resumed_cut_.is_torn && !is_new_pass) {
@@ -170,11 +183,14 @@ void Turn::require_one_cut(const std::vector<Turn*>& group) const {
           "last in a turn be. Then start");
     }
     const auto is_missing = [&](const Link& link) {
-      return link.is_open && find(link.run) == nullptr && run->cut_.link_to(link.run).is_open;
+      return link.is_open && find(link.run) == nullptr && run->cut_.link_to(link.run).is_open &&
+             std::ranges::count(run->ended_partners_, link.run) == 0;
     };
     if (std::ranges::any_of(run->resumed_cut_.links, is_missing) &&
         std::ranges::any_of(group, is_stranger)) {
-      refuse(kLostStore);
+      refuse(
+          "one was saved with a run that was not finished, and is left out or has another store "
+          "now. Open and finish that run first, or bring its store back, or start");
     }
     // As in the stores of sbx 0.3, which saved each alone.
     const bool began_together = first_call_ > run->began_ && run->first_call_ > began_;

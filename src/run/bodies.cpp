@@ -35,6 +35,33 @@ void Run::Impl::seal_restored() {
   if (is_lone && steps_done() == last_step_) seal(Place::last_end_step);
 }
 
+void Run::Impl::resume_body(const run::CheckRecord& stored, bool was_finished) {
+  body_.resume(stored);
+  checkpointer_.turn().note_ended_partners(stored.program.ended_partners);
+  if (!was_finished || steps_done() == 0 || steps_done() >= last_step_) return;
+  if (body_.has_ended_for_good(last_step_)) body_.note_finished_early();
+  const std::int64_t budget = stored.identity.budget_steps;
+  if (stored.program.is_missing && has_body_ && last_step_ <= budget)
+    body_.note_untold_end(steps_done());
+}
+
+// A resume at such a cut goes on with the next window. A lossy run must be opened for its verdict.
+std::vector<std::uint64_t> Run::Impl::ended_partners() {
+  checkpoint::Turn& own = checkpointer_.turn();
+  auto ended = own.skipped_partners();
+  for (Impl* run : group()) {
+    const checkpoint::Turn& turn = run->checkpointer_.turn();
+    const bool has_ended =
+        run->steps_done() == run->last_step_ || run->body_.has_ended_for_good(run->last_step_);
+    const bool counts = run->judge_.verdict(run->step_).tier != Verdict::Tier::pending ||
+                        (!run->mode().lossy() && run->ledger().spent() == 0);
+    if (turn.began() > own.began() && has_ended && counts &&
+        (own.is_sealed() || turn.is_stepping()))
+      ended.push_back(turn.run());
+  }
+  return ended;
+}
+
 std::string Run::Impl::why_touched() {
   if (driver_ != run::Driver::sbx || is_untouched()) return "";
   go_back_for_change("a protected array");
@@ -63,6 +90,38 @@ std::string Run::Impl::why_group_has_changed(bool is_ending) {
   return "";
 }
 
+// The start that finished the run has stored all that comes before `end_here`.
+std::string Run::Impl::why_end_is_ignored() {
+  const auto results = body_.results_at_end();
+  if (!results || (*results == checkpointer_.kept()->new_results() && why_seal_is_broken().empty()))
+    return "";
+  return fmt::format(
+      "end_here has ended this run at step {}, so step has returned false, and its results have "
+      "changed since. Leave the loop when step returns false. Move work that follows the loop "
+      "after finish",
+      steps_done());
+}
+
+void Run::Impl::warn_of_untold_end() {
+  if (!body_.untold_end() || !has_results()) return;
+  warn(fmt::format(
+      "an older sbx finished this run at step {}, and its store does not say whether the loop had "
+      "ended for good. It goes on. If it had, test whether the loop is over before each step",
+      *body_.untold_end()));
+}
+
+void Run::Impl::require_told_end(Ending ending) {
+  const auto step = body_.untold_end();
+  if (!step || ending != Ending::for_good || steps_done() == *step || steps_done() == last_step_ ||
+      comm_.all_reduce(has_results() ? 1 : 0, MPI_MAX) == 0)
+    return;
+  throw Error(Exit::bad_input,
+              fmt::format("an older sbx finished this run at step {}, and if its loop had ended "
+                          "there, the steps since have spoiled its results. Test whether the loop "
+                          "is over before each step, and give end_here for_now in the next start",
+                          *step));
+}
+
 void Run::Impl::lift_seals() {
   for (Impl* run : group()) run->seal_.lift();
 }
@@ -75,11 +134,15 @@ void Run::Impl::note_cut(Cut cut) {
 void Run::Impl::enter_step() {
   const bool is_first_call = !checkpointer_.turn().has_stepped();
   checkpointer_.turn().note_call();
-  std::string why = why_group_has_changed(is_at_end());
+  if (is_first_call && body_.follows_leader()) checkpointer_.turn().require_leader_first();
+  std::string why = why_end_is_ignored();
+  if (why.empty()) why = why_group_has_changed(is_at_end());
   const bool saves_now = checkpoint_due(step_);
   if (why.empty() && (body_.is_open() || !is_at_end() || saves_now)) why = why_touched();
   if (is_first_call || saves_now || is_at_end()) comm_.refuse_together(why);
   if (!why.empty()) throw Error(Exit::bad_input, why);
+  // A loop that counts its steps makes no call after its last body.
+  if (is_at_end() || steps_done() + 1 == last_step_) require_bytes_left_out_unchanged();
   body_.close();
   note_cut(Cut::step);
 }
@@ -87,6 +150,8 @@ void Run::Impl::enter_step() {
 // With no body, nothing of the program runs before `finish`.
 void Run::Impl::leave_loop() {
   checkpointer_.turn().note_end();
+  bytes_left_out_.clear();
+  if (stores_) body_.note_results_at_end(checkpointer_.kept()->new_results());
   const auto runs = group();
   if (!has_body_ || std::ranges::any_of(runs, &Impl::has_open_body)) return;
   for (Impl* run : runs) run->seal(Place::end_of_loop);
@@ -121,7 +186,10 @@ void Run::Impl::close_bodies() {
     if (why.empty() && (run->body_.is_open() || run->stores_)) why = run->why_touched();
   }
   comm_.refuse_together(why);
+  bytes_left_out_.clear();
   for (Impl* run : runs) {
+    if (run->is_at_end() && checkpointer_.turn().covers(run->checkpointer_.turn()))
+      run->bytes_left_out_.clear();
     run->body_.close();
     if (run->has_body_) run->seal(Place::end_of_loop);
   }
@@ -137,6 +205,8 @@ void Run::Impl::end_here(Ending ending) {
   const int own = static_cast<int>(ending);
   if (comm_.all_reduce(own, MPI_MIN) != comm_.all_reduce(own, MPI_MAX))
     throw Error(Exit::bad_input, "give end_here the same ending on every rank");
+  comm_.refuse_together(why_end_is_ignored());
+  require_told_end(ending);
   const bool is_news = ending == Ending::for_good && !body_.has_ended_for_good(last_step_);
   if (is_news && steps_done() != last_step_) checkpointer_.note_change();
   body_.end(ending, last_step_);
@@ -145,6 +215,7 @@ void Run::Impl::end_here(Ending ending) {
   }
   // From `after_step`. The body goes on until the next call of `step`, which returns false.
   if (body_.is_in_step()) return;
+  require_bytes_left_out_unchanged();
   close_bodies();
   checkpointer_.turn().note_end();
   checkpointer_.after_loop();
@@ -171,13 +242,15 @@ void Run::Impl::require_whole_bodies(const char* call) {
                        MPI_MAX) > 0) {
     throw Error(
         Exit::bad_input,
-        fmt::format("{0} was called while the work that follows {1} may be half done, and "
-                    "a later start would not make up for it. Call end_here once that work "
-                    "is whole, before {0}, or go on until step returns false. After an "
-                    "error, call neither",
-                    call,
-                    runs.size() > 1 ? "a step of this run, or of one that takes turns with it,"
-                                    : "the last step"));
+        fmt::format(
+            "{0} was called while the work that follows {1} may be half done, and "
+            "a later start would not make up for it. Call end_here once that work "
+            "is whole, before {0}, or go on until step returns false. After an "
+            "error, call neither{2}",
+            call,
+            runs.size() > 1 ? "a step of this run, or of one that takes turns with it,"
+                            : "the last step",
+            solver_.after_step ? ". With solve, call end_here in the last after_step" : ""));
   }
   close_bodies();
 }
@@ -185,6 +258,7 @@ void Run::Impl::require_whole_bodies(const char* call) {
 void Run::Impl::forget_bodies() {
   lift_seals();
   body_ = {};
+  bytes_left_out_.clear();
 }
 
 }  // namespace sbx

@@ -26,6 +26,7 @@ class Body {
     if (!program.is_missing) cut_ = program.cut_is_step ? Cut::step : Cut::end_step;
     if (program.early_end && program.early_end->is_for_good) end_ = program.early_end;
     open_arrays_ = stored.open_arrays;
+    follows_leader_ = program.has_stepped_since_leader;
   }
   void sign(CheckRecord& record) const {
     record.program.cut_is_step = cut_ == Cut::step;
@@ -40,6 +41,9 @@ class Body {
   [[nodiscard]] Cut cut() const { return cut_; }
   /// See `Seal::take_arrays`.
   [[nodiscard]] std::uint64_t open_arrays() const { return open_arrays_; }
+
+  /// Whether even a `step` that returns false must wait for the call that it has resumed at.
+  [[nodiscard]] bool follows_leader() const { return follows_leader_; }
 
   /// The run takes a step, so no earlier end holds.
   void begin_step() {
@@ -67,6 +71,19 @@ class Body {
     return end_ && end_->is_for_good && has_ended(last_step);
   }
 
+  /// An earlier start has ended the run for good short of its last step, and has finished it.
+  void note_finished_early() { was_finished_early_ = true; }
+  /// `step` returns false, and the run has so many results.
+  void note_results_at_end(std::int64_t count) {
+    if (was_finished_early_) results_at_end_ = count;
+  }
+  /// That count, if it must not rise before `end_here`.
+  [[nodiscard]] std::optional<std::int64_t> results_at_end() const { return results_at_end_; }
+
+  /// A record before version 10 was finished at this step, short of the last.
+  void note_untold_end(std::int64_t step) { untold_end_ = step; }
+  [[nodiscard]] std::optional<std::int64_t> untold_end() const { return untold_end_; }
+
  private:
   enum class Phase : std::uint8_t { closed, in_step, open };
 
@@ -74,7 +91,11 @@ class Body {
   Cut cut_ = Cut::unknown;
   std::uint64_t open_arrays_ = 0;
   std::optional<EarlyEnd> end_;
+  std::optional<std::int64_t> results_at_end_;
+  std::optional<std::int64_t> untold_end_;
   bool partner_has_ended_ = false;
+  bool follows_leader_ = false;
+  bool was_finished_early_ = false;
 };
 
 }  // namespace sbx::run

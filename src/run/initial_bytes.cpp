@@ -1,5 +1,6 @@
 #include "run/initial_bytes.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/checksum.hpp"
@@ -15,6 +16,10 @@ InitialBytes::InitialBytes(std::span<const Bytes> items, checkpoint::Checkpointe
   for (const Bytes& item : items) {
     const auto bytes = item.save();
     entries_.push_back({&item, checkpointer.park(bytes), base::checksum(bytes)});
+  }
+  for (Entry& entry : entries_) {
+    const auto is_before = [&](const Bytes& item) { return item.name < entry.item->name; };
+    entry.bit = std::uint64_t{1} << std::ranges::count_if(items, is_before) % 64;
   }
 }
 
@@ -42,6 +47,19 @@ std::string InitialBytes::left_over() {
     if (digest != entry.digest && digest != entry.digest_at_first_step) name = entry.item->name;
   }
   return name;
+}
+
+std::uint64_t InitialBytes::prepared() const {
+  std::uint64_t bits = 0;
+  for (const Entry& entry : entries_)
+    bits |= digest_of(*entry.item) != entry.digest ? entry.bit : 0;
+  return bits;
+}
+
+std::string InitialBytes::name_in(std::uint64_t bits) const {
+  const auto found =
+      std::ranges::find_if(entries_, [=](const Entry& entry) { return (entry.bit & bits) != 0; });
+  return found == entries_.end() ? "" : found->item->name;
 }
 
 }  // namespace sbx::run

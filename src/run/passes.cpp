@@ -266,6 +266,7 @@ void Run::Impl::go_back(const Objection& objection) {
   ends_pass_first_ = false;
   // The bytes come first, since they may say which buffer is which.
   if (initial_bytes_) initial_bytes_->put_back();
+  owes_preparation_ = has_begun_;
   checks_.start_over();
   for (const auto& observer : observers_) observer->begin(0);
   begin_pass();
@@ -324,8 +325,29 @@ void Run::Impl::leave_to_next_start(const std::string& cause) {
                                       "them on, or set compress to lossless");
 }
 
+std::uint64_t Run::Impl::prepared_bytes() {
+  return comm_.all_reduce(initial_bytes_.value().prepared(), MPI_BOR);
+}
+
+// What a program does to its bytes between `begin` and the first step, only a new start repeats.
+std::string Run::Impl::unprepared_bytes() {
+  const std::uint64_t now = prepared_bytes();
+  // What comes after a partner's first step belongs to the loop.
+  const std::uint64_t before_loop =
+      group().size() > 1 ? prepared_by_others_step_.value_or(now) : now;
+  const std::uint64_t then =
+      std::exchange(checks_.record().program.prepared_bytes, now & before_loop);
+  return std::exchange(owes_preparation_, false) ? initial_bytes_.value().name_in(then & ~now) : "";
+}
+
 void Run::Impl::require_initial_bytes() {
   if (initial_bytes_ && accounts_.totals().steps_given_up == 0) initial_bytes_->note_first_step();
+  for (Loop* loop : checkpointer_.turn().other_open_runs()) {
+    Impl& other = *static_cast<Impl*>(loop);
+    if (has_begun_ && other.initial_bytes_ && other.steps_done() == 0 &&
+        !other.prepared_by_others_step_)
+      other.prepared_by_others_step_ = other.prepared_bytes();
+  }
   // Once this run has taken a step, a partner could no longer leave all at step 0.
   auto runs = partners();
   runs.push_back(this);
@@ -333,6 +355,7 @@ void Run::Impl::require_initial_bytes() {
   for (Impl* run : runs) {
     if (!run->initial_bytes_ || run->steps_done() > 0) continue;
     if (auto own = run->initial_bytes_->left_over(); !own.empty()) name = std::move(own);
+    if (auto own = run->unprepared_bytes(); !own.empty()) name = std::move(own);
   }
   name = comm_.first_of(name);
   if (name.empty()) return;

@@ -225,6 +225,49 @@ TEST_F(Bodies, AnOpenBodyMattersOnlyIfItCanLeaveResults) {
   EXPECT_THAT([&] { finish("series", open_series); }, is_refused("Call end_here"));
 }
 
+TEST_F(Bodies, ALoopThatCountsItsStepsMustHeedAnEndForGood) {
+  const auto start = [&](bool heeds_step) {
+    Tally tally(folder, {.has_image = false});
+    Series<double> frames(tally.run,
+                          {.name = "frames", .grid = tally.field.grid, .box = tally.field.box});
+    for (auto n = tally.begin() + 1; n <= kSteps; ++n) {
+      if (!tally.run.step() && heeds_step) break;
+      frames.append(n, tally.u);
+      if (tally.u[0] >= 4) break;
+    }
+    frames.append(kSteps, tally.u);
+    tally.run.end_here();
+    tally.run.finish();
+  };
+  start(false);
+  EXPECT_THAT([&] { start(false); }, is_refused("Leave the loop when step returns false"));
+  EXPECT_NO_THROW(start(true));
+}
+
+TEST_F(Bodies, ASecondPassLeavesWorkThatFollowsBeginToTheNextStart) {
+  const auto start = [&](Compress compress) {
+    double image = 7;
+    Oscillators shot(
+        {.steps = kSteps,
+         .compress = compress,
+         .checkpoint = {.folder = folder.path, .fingerprint = "shot", .every_steps = 5},
+         .progress = nullptr},
+        {.gain = 0.9995, .last_step = kSteps},
+        [&](sbx::Run& run, Solver&) { run.protect(bytes_of("image", image)); });
+    if (shot.run.steps_done() == 0) image = 0;
+    do {
+      while (shot.run.step()) ++image;
+    } while (!shot.run.audit());
+    EXPECT_EQ(shot.run.statistics().budget_used > 0, compress == Compress::always);
+    shot.run.finish();
+    return image;
+  };
+  EXPECT_EQ(start(Compress::always), kSteps);
+  EXPECT_THAT([&] { start(Compress::lossless); },
+              Throws<Error>(Property(&Error::exit, Exit::run_again)));
+  EXPECT_EQ(start(Compress::lossless), kSteps);
+}
+
 TEST_F(Bodies, AnEndForGoodHoldsUntilTheLastStepIsRaised) {
   const auto start = [&](std::int64_t steps, double threshold) {
     Tally tally(folder, {.steps = steps});

@@ -55,7 +55,7 @@ std::string why_incomparable(const std::optional<CheckRecord>& stored, bool init
 }  // namespace
 
 std::string Checks::after_restore(std::optional<CheckRecord> stored, std::int64_t steps_done,
-                                  bool follows_new_noise) {
+                                  Outer outer) {
   if (!stores_) return "";
   initial_.value().move_to_disk(surely_initial_);
   const Credentials credentials = whereabouts_.arrive(stored ? &*stored : nullptr);
@@ -73,9 +73,13 @@ std::string Checks::after_restore(std::optional<CheckRecord> stored, std::int64_
   const bool has_other_bytes =
       stored &&
       !why_other_bytes(*stored, steps_done, {.fingerprint = credentials.fingerprint}).empty();
+  if (outer.has_given_up_pass) {
+    doubt_ = "it began in the loop of a run whose steps have been taken again";
+    whereabouts_.place().outdated = true;
+  }
   // Lossy steps do not repeat, so a copy of that run's state is not the one that the store began
   // with.
-  if (follows_new_noise && !whereabouts_.is_outdated() && stored && stored->place &&
+  if (outer.has_new_noise && !whereabouts_.is_outdated() && stored && stored->place &&
       (has_other_bytes || (!unset && stored->identity.initial &&
                            !alike(*stored->identity.initial, initial.value(), kFloatShare))) &&
       ++whereabouts_.place().retakes <= kMostRetakes) {

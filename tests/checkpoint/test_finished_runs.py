@@ -320,6 +320,15 @@ def test_a_copy_does_not_extend_an_original_that_was_renamed(tmp_path: Path) -> 
     assert len(list(tmp_path.glob("stores/0/**/roster"))) == 2
 
 
+def test_a_copy_with_no_fingerprint_is_not_the_next_job_of_a_renamed_original(
+        tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "out", 40, 13)
+    shutil.copytree(tmp_path / "out", tmp_path / "copy")
+    (tmp_path / "out").rename(tmp_path / "old")
+    for folder in "copy", "old":
+        assert "of step 10" in start(COUNTER, tmp_path, folder, 40, -1).stderr
+
+
 @pytest.mark.parametrize("problem, steps", [("other", 40), ("shot", 15)])
 def test_the_name_of_a_moved_folder_is_free_for_any_run(tmp_path: Path, problem: str,
                                                         steps: int) -> None:
@@ -416,6 +425,18 @@ def test_a_copy_on_wiped_disks_needs_a_copy_of_the_archive(tmp_path: Path) -> No
     shutil.copytree(tmp_path / "archive", tmp_path / "own")
     assert "of step 20" in start(COUNTER, tmp_path, "copy", 30, -1, "checkpoint_archive=own").stderr
     assert np.max(exported(tmp_path, "own", stores="own")) == 30
+
+
+def test_a_copy_on_wiped_disks_leaves_its_original_its_own_steps(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "out", 20, -1, "checkpoint_archive=archive")
+    shutil.rmtree(tmp_path / "stores")
+    shutil.copytree(tmp_path / "out", tmp_path / "copy")
+    shutil.copytree(tmp_path / "archive", tmp_path / "own")
+    for folder, archive, steps, step in [("copy", "own", 50, 20), ("out", "archive", 30, 20),
+                                         ("copy", "own", 60, 50)]:
+        said = start(COUNTER, tmp_path, folder, steps, -1, f"checkpoint_archive={archive}").stderr
+        assert f"of step {step}" in said
+        assert np.max(exported(tmp_path, archive, stores=archive)) == steps
 
 
 @pytest.mark.parametrize("steps", [15, 40], ids=["afresh", "branch"])

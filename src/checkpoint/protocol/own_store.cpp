@@ -220,13 +220,14 @@ Task<bool> is_copy(const Cluster& cluster, std::uint64_t run, std::string folder
 }
 
 /// A folder that seems moved may be a copy whose original was. One that an earlier release left
-/// cannot tell.
+/// cannot tell. Only a fingerprint makes a copy the next job of that run.
 Task<bool> may_spoil_moved_original(const Cluster& cluster, const StoresFound& seen,
                                     std::uint64_t run) {
   const std::optional<Manifest> newest = co_await newest_of(cluster, seen, run);
   const Location out = co_await locate(cluster, Place::out);
   if (!newest || out.is_original.value_or(false)) co_return false;
   if (!out.is_original.has_value()) co_return cluster.settings().is_too_lossy(*newest);
+  if (cluster.settings().shares_fingerprint) co_return true;
   const bool is_next = co_await is_next_job(cluster, seen, *newest);
   co_return !is_next || cluster.settings().is_too_lossy(*newest);
 }
@@ -467,15 +468,17 @@ Task<StoresFound> enter_own_stores(Cluster& cluster) {
 }
 
 /// A folder that finds a run only in the archive treats it as it would in a visit: the next job
-/// takes whatever stores the run has here, and any other gets a branch.
+/// takes whatever stores the run has here, and any other gets a branch. So does a copy with no
+/// fingerprint, or its original's mark would lead to what the copy saves.
 Task<StoresFound> follow_archive(Cluster& cluster, StoresFound seen, SetId archived) {
   const Settings& settings = cluster.settings();
   const auto is_used = [](const auto& store) { return store && !store->manifests.empty(); };
-  if (!settings.shares_stores || settings.shares_fingerprint || cluster.follows() ||
+  const std::uint64_t run = archived.incarnation.run();
+  const bool is_led_there = !settings.shares_fingerprint || marked_run(seen) == run;
+  if (!settings.shares_stores || !is_led_there || cluster.follows() ||
       std::ranges::any_of(seen.machines, is_used)) {
     co_return seen;
   }
-  const std::uint64_t run = archived.incarnation.run();
   Lookup files(cluster, seen);
   const std::optional<Manifest> manifest = co_await files.fetch(archived);
   if (!manifest || marked_run(seen).value_or(run) != run) co_return seen;

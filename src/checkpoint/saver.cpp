@@ -76,6 +76,7 @@ Parked Saver::park(std::span<const std::byte> bytes) {
 
 Restored Saver::restore() {
   session_.comm().refuse_together(note_use(roots_));
+  if (saves()) under_way_.emplace(options_.folder, !options_.archive.empty());
   items_.relocate();
   session_.expect(items_);
   try {
@@ -354,6 +355,7 @@ void Saver::finish(const Moment& moment) {
   for (const auto& end : others_ends_) end->counts |= is_saved && end->is_committed;
   if (saves()) tell_outer_runs();
   leave(is_saved);
+  under_way_.reset();
   started_ = false;
   reported_ = true;
 }
@@ -366,6 +368,9 @@ void Saver::log(const Event& event) {
 void Saver::halted(const Error& error, bool on_all_ranks) {
   kept_.halt();
   leave(saved_step_ >= turn_.step());
+  if (under_way_ && StopRequest::stands() && error.exit() != Exit::run_again)
+    under_way_->fail(error.what());
+  under_way_.reset();
   const bool may_be_alone = !on_all_ranks && error.exit() == Exit::halted;
   if (std::exchange(reported_, true) || !(session_.participant().is_keeper() || may_be_alone))
     return;

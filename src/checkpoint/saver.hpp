@@ -6,6 +6,7 @@
 
 #include "checkpoint/checkpointer.hpp"
 #include "checkpoint/host/agreement.hpp"
+#include "checkpoint/host/run_under_way.hpp"
 #include "checkpoint/host/stop_request.hpp"
 #include "checkpoint/kept.hpp"
 #include "checkpoint/protocol/interval.hpp"
@@ -182,6 +183,8 @@ class Saver {
   void agree_to_stop(const Wishes& agreed);
   [[noreturn]] void stop();
   Error stop_error();
+  /// Takes this thread's `failure` of a stop, if any, and returns the process's. Collective.
+  std::string stop_with_other_threads(const std::string& failure);
   /// The error that ends a stop, which is `failure` if there is one. Collective.
   Error conclude_stop(std::string failure);
   /// Whether the job will test every machine's store before it gives 75.
@@ -263,6 +266,7 @@ class Saver {
   Agreement agreement_;
   Agreement test_agreement_;
   std::optional<StopRequest> stop_request_;
+  std::optional<RunUnderWay> under_way_;
   Interval interval_{0};
   std::optional<double> first_step_s_;
   Tally tally_;

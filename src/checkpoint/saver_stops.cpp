@@ -43,6 +43,7 @@ void Saver::stop() {
     if (failure.empty())
       failure = saver->session_.from_root<std::string>([=] { return saver->stop_failure_; });
   }
+  if (leaving_machines_) failure = stop_with_other_threads(failure);
   if (failure.empty() && leaving_machines_) failure = why_disks_are_needed();
   const bool is_saved = failure.empty();
   const Error error = conclude_stop(std::move(failure));
@@ -51,6 +52,18 @@ void Saver::stop() {
     if (saver != this) saver->turn_.loop().halt(error);
   }
   throw Error(error);
+}
+
+std::string Saver::stop_with_other_threads(const std::string& failure) {
+  RunUnderWay::Trouble trouble;
+  if (under_way_) {
+    if (!failure.empty()) under_way_->fail(failure);
+    trouble = under_way_->await_other_threads();
+  }
+  const std::string late = session_.comm().first_of(trouble.needs_disks ? "" : trouble.what);
+  if (!late.empty() && session_.coordinator() != nullptr) session_.host().say(late);
+  const std::string others = session_.comm().first_of(trouble.needs_disks ? trouble.what : "");
+  return failure.empty() ? others : failure;
 }
 
 bool Saver::stores_get_tested() {
@@ -102,6 +115,8 @@ void Saver::heed_signal() {
 void Saver::heed_stop() {
   if (kept_.phase() != Kept::Phase::finished) return;
   if (session_.comm().all_reduce(wants_stop() ? 1 : 0, MPI_MAX) == 0) return;
+  // A run that is under way hears the stop itself.
+  if (!everywhere(!RunUnderWay::is_any_elsewhere())) return;
   // 75 gives up the disks. If that would lose the end, the work has its best chance now.
   const bool is_safe = session_.from_root<bool>([this] {
     Coordinator& coordinator = *session_.coordinator();

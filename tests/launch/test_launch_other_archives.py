@@ -1,7 +1,9 @@
 """75 needs the archives of runs that the one which gives it cannot see."""
 from pathlib import Path
 
-from tests.checkpoint.folders import COUNTER, start
+import pytest
+
+from tests.checkpoint.folders import COUNTER, exported, start
 from tests.support.mpirun import needs_open_mpi
 
 pytestmark = needs_open_mpi
@@ -20,6 +22,36 @@ ON_THREADS = """
         for shot in first, second:
             with ThreadPoolExecutor(1) as worker:
                 worker.submit(shot).result()"""
+# The slow run stays in the body of step 5 until the quick one has archived its stop. If it is
+# "stuck", it stays for good. If it "spoils", its archive then fails.
+SIDE_BY_SIDE = """
+    import json, threading, time
+    def has_archived():
+        return any(json.loads(line)["event"] == "checkpoint_archived"
+                   for events in Path("stores").glob("**/events.jsonl")
+                   for line in events.read_text().split("\\n")[:-1])
+    def stay(n):
+        if n != 5:
+            return
+        if words[0] == "spoils" and comm.rank == 0:
+            os.rename("slow-archive", "gone")
+            Path("slow-archive").touch()
+        os.kill(os.getpid(), signal.SIGUSR1)
+        while words[0] == "stuck" or not has_archived():
+            time.sleep(0.01)
+    def shot(name, own, w, body):
+        with sbx.exit_on_error(), sbx.Run(own, steps=10 ** 7, checkpoint_folder=name,
+                                          checkpoint_archive=f"{name}-archive", progress=False,
+                                          compress="lossless", validated=True) as run:
+            run.protect_field("u", w, *where)
+            run.no_inputs()
+            run.solve(**count(w), after_step=body)
+    os.environ["SBX_STOP_PATIENCE_S"] = "0.2" if words[0] == "stuck" else "60"
+    has_stepped = threading.Event()
+    slow = comm.Dup()
+    threading.Thread(target=shot, args=("quick", comm, u, lambda n: has_stepped.set())).start()
+    has_stepped.wait()
+    shot("slow", slow, v, stay)"""
 # Rank 0's run is left with a rounded checkpoint, which the next start may not use. Rank 1 finishes
 # a run at the first start, while a file may stand in its archive's way, and then skips it.
 SECOND_PASS = """
@@ -53,6 +85,15 @@ def test_a_stop_needs_the_run_of_another_thread_archived(tmp_path: Path) -> None
     assert "is not archived in" in start(ON_THREADS, tmp_path, code=70).stderr
     (tmp_path / "archive").unlink()
     start(ON_THREADS, tmp_path, code=75)
+
+
+@pytest.mark.parametrize("slow, code", [("stops", 75), ("spoils", 70), ("stuck", 70)])
+def test_a_stop_waits_for_the_run_of_another_thread(tmp_path: Path, slow: str, code: int) -> None:
+    said = start(SIDE_BY_SIDE, tmp_path, slow, code=code).stderr
+    if code == 75:
+        assert exported(tmp_path, "slow-archive", stores="slow-archive").min() >= 5
+    else:
+        assert ("has not stopped" if slow == "stuck" else "could not be archived") in said
 
 
 def test_a_teams_second_pass_needs_the_other_teams_archived(tmp_path: Path) -> None:

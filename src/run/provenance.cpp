@@ -73,7 +73,9 @@ std::string why_other_inputs(const Provenance& then, const Provenance& now) {
     if (old == then.inputs.end() || old->digest == input.digest) continue;
     return fmt::format(
         "the store holds another problem: what its run has summed between the steps was made with "
-        "other values in the input {}. Give this run a new folder",
+        "other values in the input {}. Give this run a new folder. But if that input holds a "
+        "pointer "
+        "or unset padding, which differ in each start, declare its values apart under new names",
         input.name);
   }
   return "";
@@ -81,10 +83,11 @@ std::string why_other_inputs(const Provenance& then, const Provenance& now) {
 
 std::string why_other_program(const Provenance& then, const Provenance& now) {
   if (then.program == 0 || now.program == 0 || then.program == now.program) return "";
-  return "the program has been edited or rebuilt since the store was written, or has no file, and "
-         "sbx cannot test what it sums between the steps. If that is the same, give the problem a "
-         "checkpoint fingerprint, in the options or in SBX_FINGERPRINT, and the store adopts it. "
-         "If not, give this run a new folder";
+  return "the program has been edited or rebuilt since the store was written, or has no file, or "
+         "has imported other Python modules of its own than it did then. sbx cannot test what it "
+         "sums between the steps. If that is the same, give the problem a checkpoint fingerprint, "
+         "in the options or in SBX_FINGERPRINT, and the store adopts it. If not, give this run a "
+         "new folder";
 }
 
 }  // namespace sbx::run

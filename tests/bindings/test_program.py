@@ -37,6 +37,20 @@ def test_an_edit_is_seen(way: str, tmp_path: Path, monkeypatch: pytest.MonkeyPat
     assert "has been edited" in run(command, 64).stderr
 
 
+@pytest.mark.parametrize("folder", ["bin/lib", "lib", "bin/lib/site-packages"])
+def test_an_edit_is_seen_in_any_module_that_is_not_installed(
+        folder: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    for made in folder, "bin":
+        Path(made).mkdir(parents=True, exist_ok=True)
+    client = (ROOT / "tests/bindings/lines_client.py").read_text()
+    Path("bin/main.py").write_text(
+        f"import sys; sys.path.append('{folder}'); import imaging\n{client}")
+    for text, code in ("", 0), ("factor = 2", 0 if folder.endswith("packages") else 64):
+        Path(folder, "imaging.py").write_text(text)
+        run([PYTHON, "-B", "bin/main.py", "out", "sum", "input"], code)
+
+
 def test_a_program_with_no_file_needs_a_fingerprint(tmp_path: Path) -> None:
     client = ROOT / "tests/bindings/lines_client.py"
     command: Command = ["sh", "-c", f'"$0" - "$1" sum input < {client}', PYTHON, tmp_path / "out"]

@@ -5,6 +5,7 @@ See journal/python-program.md."""
 import hashlib
 import os
 import sys
+import sysconfig
 import threading
 from pathlib import Path
 from types import FrameType, ModuleType
@@ -14,6 +15,8 @@ Globals = dict[str, Any]
 
 # A file may be edited while the job runs, so each is read as early as can be, and once.
 hashes: dict[str, bytes | None] = {}
+STANDARD_LIBRARY = {os.path.dirname(os.__file__), sysconfig.get_path("stdlib"),
+                    sysconfig.get_path("platstdlib")}
 
 
 def main_globals() -> Globals:
@@ -57,8 +60,15 @@ def package_of(module: Globals) -> str:
     return str(module.get("__name__")).partition(".")[0]
 
 
+def is_installed(file: str) -> bool:
+    """Whether a module is Python's own, or lies where an installer puts packages."""
+    path = Path(os.path.abspath(file))
+    return (not {"site-packages", "dist-packages"}.isdisjoint(path.parts)
+            or any(map(path.is_relative_to, STANDARD_LIBRARY)))
+
+
 def read(caller: Globals | None = None) -> list[bytes | None]:
-    """Of the main script, and what has been imported from its folder or the caller's package."""
+    """Of the main script, and each imported module that is not another's installed package."""
     main = main_globals()
     files = [main["__file__"], os.path.realpath(main["__file__"])] if has_file(main) else ["-c"]
     roots = {root_of(file, main.get("__package__")) for file in files}
@@ -67,7 +77,8 @@ def read(caller: Globals | None = None) -> list[bytes | None]:
         if package_of(module) in ("__main__", "sbx") or not has_file(module):
             return False
         is_callers = caller is not None and package_of(module) == package_of(caller)
-        return is_callers or root_of(module["__file__"], module.get("__package__")) in roots
+        return (is_callers or root_of(module["__file__"], module.get("__package__")) in roots
+                or (not is_installed(module["__file__"]) and hash_of(module) is not None))
 
     modules = [vars(module) for _, module in sorted(sys.modules.copy().items())
                if type(module) is ModuleType]

@@ -26,6 +26,11 @@ std::int64_t count_of(std::span<const Setback> setbacks, Setback::Cause cause) {
   return std::ranges::count(setbacks, cause, &Setback::cause);
 }
 
+Setback setback_of(const run::Jump& jump) {
+  return {Setback::kEnergy, jump.first_step, jump.last_step,
+          std::isfinite(jump.imbalance) ? jump.imbalance : HUGE_VAL};
+}
+
 std::string describe(const Setback& setback) {
   if (setback.cause != Setback::kEnergy)
     return fmt::format("the state changed while step {} was being saved", setback.last_step);
@@ -59,7 +64,7 @@ bool Run::Impl::is_energy_watched() const {
 // Test steps lose the net input since the last reading.
 bool Run::Impl::watch_wants_energy(std::int64_t step) const {
   return is_energy_watched() &&
-         (step == last_step_ || (solver_.report && checks_.expects_tests(step)));
+         (step == last_step_ || watch_.doubt || (solver_.report && checks_.expects_tests(step)));
 }
 
 void Run::Impl::take_up_setbacks() {
@@ -85,6 +90,7 @@ void Run::Impl::take_up_setbacks() {
 void Run::Impl::begin_watch() {
   watch_.readings.clear();
   watch_.test = {};
+  watch_.doubt.reset();
   watch_.replayed_steps = 0;
   if (steps_done() > 0) return;
   for (auto* pending : {&watch_.damage, &watch_.suspect}) {
@@ -139,8 +145,13 @@ void Run::Impl::note_step_for_watch(const std::optional<Energy>& share,
 void Run::Impl::heed_watch(bool waits) {
   const auto& findings = checks_.findings();
   const double tolerance = options_.tolerance > 0 ? options_.tolerance : Options().tolerance;
-  while (const auto reading =
-             waits ? watch_.readings.take_now() : watch_.readings.take(steps_done())) {
+  while (const auto reading = waits || watch_.doubt ? watch_.readings.take_now()
+                                                    : watch_.readings.take(steps_done())) {
+    if (auto& doubt = watch_.doubt) {
+      doubt->foreseen.lowest += reading->net_input.value_or(0);
+      doubt->foreseen.highest += reading->net_input.value_or(0);
+      doubt->has_gap |= reading->has_gap;
+    }
     if (!is_energy_watched() || !(reading->net_input || (findings && findings->conserves))) {
       watch_.test = {};
       continue;
@@ -150,7 +161,44 @@ void Run::Impl::heed_watch(bool waits) {
     const auto nodes = static_cast<double>(volume(state_[0].grid));
     const double modes = findings ? std::fmin(nodes, 2 / base::square(findings->spread)) : nodes;
     const auto jump = watch_.test.hold(*reading, {share * ledger().peak_energy(), modes});
-    if (jump) answer(*jump);
+    if (jump) take_up(*jump);
+    // A restart may pass the steps of a jump in its first readings.
+    if (const auto& change = watch_.test.unjudged()) ends_watch(*change, false);
+  }
+  if (watch_.doubt && (waits || !watch_.readings.has_unread_steps())) settle_doubt();
+}
+
+bool Run::Impl::may_replay() const {
+  return watch_.replayed_steps <= kFreeReplays + steps_done() / kStepsForAReplay;
+}
+
+// A report that a lossy step works out hears that step's noise, and the more loudly the shorter the
+// step. That error is not in the state, so an exact reading tells it from damage.
+void Run::Impl::take_up(const run::Jump& jump) {
+  if (watch_.doubt) return watch_.doubt->jumps.push_back(jump);
+  const bool may_be_misread =
+      solver_.report && ledger().spent() > 0 && std::abs(jump.imbalance) < jump.energy_before;
+  if (!may_be_misread) return answer(jump);
+  watch_.doubt = {{jump}, jump.foreseen};
+}
+
+void Run::Impl::settle_doubt() {
+  const run::Doubt doubt = std::exchange(watch_.doubt, {}).value();
+  bool is_misread = false;
+  if (!doubt.has_gap && !watch_.readings.has_unread_steps() && may_replay() &&
+      !doom(accounts_.totals())) {
+    checks_.with_lenient_trial([&](run::Trial& trial) {
+      const double energy = run::exact_reading(trial, steps_done());
+      const double limit = doubt.jumps.front().limit;
+      const bool fits =
+          doubt.foreseen.lowest - limit <= energy && energy <= doubt.foreseen.highest + limit;
+      is_misread = comm_.all_reduce(fits ? 1 : 0, MPI_MAX) > 0;
+      watch_.replayed_steps += trial.steps_taken();
+    });
+  }
+  for (const run::Jump& jump : doubt.jumps) {
+    if (is_misread) watch_.test.note_misreading(jump);
+    if (!is_misread && is_energy_watched()) answer(jump);
   }
 }
 
@@ -171,12 +219,30 @@ bool Run::Impl::has_other_cause(const run::Jump& jump) {
   return doom(accounts_.totals()) || checks_.step_has_changed();
 }
 
+bool Run::Impl::ends_watch(const run::Jump& jump, bool is_judged) {
+  auto& known = checks_.record().program.setbacks;
+  const bool is_repeat = run::is_repeat(known, setback_of(jump));
+  if (!is_repeat && !is_judged) return false;
+  checkpointer_.log(
+      checkpoint::Event("energy_jumped", step_)
+          .with("first_step", jump.first_step)
+          .with("last_step", jump.last_step)
+          .with("over_the_limit", std::fmin(std::abs(jump.imbalance) / jump.limit, 1e300))
+          .with("again", std::int64_t{is_repeat ? 1 : 0}));
+  if (!is_repeat) return false;
+  known.push_back({Setback::kUnbalanced, jump.first_step, jump.last_step});
+  warn(fmt::format(
+      "the energy has jumped between steps {} and {} again, so the solver does that itself, and "
+      "sbx watches it no more",
+      jump.first_step, jump.last_step));
+  return true;
+}
+
 void Run::Impl::answer(const run::Jump& jump) {
   bool is_own = true;
-  if (watch_.replayed_steps <= kFreeReplays + steps_done() / kStepsForAReplay &&
-      !doom(accounts_.totals())) {
+  if (may_replay() && !doom(accounts_.totals())) {
     checks_.with_lenient_trial([&](run::Trial& trial) {
-      const bool seems_own = run::is_solvers_own(trial, jump);
+      const bool seems_own = run::is_solvers_own(trial, jump, checks_.record().identity.sizes);
       is_own = comm_.all_reduce(seems_own || trial.read_erased_frame() ? 1 : 0, MPI_MAX) > 0;
       watch_.replayed_steps += trial.steps_taken();
     });
@@ -186,23 +252,8 @@ void Run::Impl::answer(const run::Jump& jump) {
     return;
   }
 
-  const Setback setback{Setback::kEnergy, jump.first_step, jump.last_step,
-                        std::isfinite(jump.imbalance) ? jump.imbalance : HUGE_VAL};
-  auto& known = checks_.record().program.setbacks;
-  const bool is_repeat = run::is_repeat(known, setback);
-  checkpointer_.log(
-      checkpoint::Event("energy_jumped", step_)
-          .with("first_step", jump.first_step)
-          .with("last_step", jump.last_step)
-          .with("over_the_limit", std::fmin(std::abs(jump.imbalance) / jump.limit, 1e300))
-          .with("again", std::int64_t{is_repeat ? 1 : 0}));
-  if (is_repeat) {
-    known.push_back({Setback::kUnbalanced, jump.first_step, jump.last_step});
-    return warn(fmt::format(
-        "the energy has jumped between steps {} and {} again, so the solver does that itself, and "
-        "sbx watches it no more",
-        jump.first_step, jump.last_step));
-  }
+  if (ends_watch(jump, true)) return;
+  const Setback setback = setback_of(jump);
 
   // A source on a clock of the solver's own looks the same, and is refused unless a launcher would
   // show by a restart that it is none.
@@ -221,7 +272,7 @@ void Run::Impl::answer(const run::Jump& jump) {
                                   ". Nothing more is saved. A restart, or the same command, goes "
                                   "back to the last checkpoint");
   }
-  if (count_of(known, Setback::kEnergy) >= kMostSetbacks) {
+  if (count_of(checks_.record().program.setbacks, Setback::kEnergy) >= kMostSetbacks) {
     throw Error(Exit::halted,
                 describe(setback) + ", as in each of the passes before. Check the machines");
   }

@@ -13,6 +13,7 @@ using base::square;
 
 constexpr std::size_t kNoisyIntervals = 32;
 constexpr std::size_t kOwnRates = 4;
+constexpr std::size_t kForeseeingReadings = 4;
 /// A solver's own imbalance, such as the work of a source that it does not report, may rise so much
 /// from one reading to the next.
 constexpr double kOwnRise = 8;
@@ -64,8 +65,15 @@ void JumpTest::note_own_rate(double rate) {
 
 std::optional<Jump> JumpTest::hold(const EnergyReading& reading, const JumpTerms& terms) {
   const auto before = std::exchange(last_, reading);
-  if (!before || reading.has_gap || !std::isfinite(before->energy)) return {};
+  unjudged_.reset();
+  if (!before || reading.has_gap || !std::isfinite(before->energy)) {
+    foreseen_.clear();
+    return {};
+  }
   const double input = reading.net_input.value_or(0);
+  foreseen_.push_back(before->energy);
+  if (foreseen_.size() > kForeseeingReadings) foreseen_.pop_front();
+  for (double& energy : foreseen_) energy += input;
   const double imbalance = reading.energy - before->energy - input;
   const auto steps = static_cast<double>(reading.step - before->step);
   const double step_noise = reading.noise / steps;
@@ -75,15 +83,23 @@ std::optional<Jump> JumpTest::hold(const EnergyReading& reading, const JumpTerms
                      std::max(step_noise, std::exchange(last_step_noise_, step_noise)),
                      std::abs(imbalance)};
 
+  Jump change{.first_step = before->step,
+              .last_step = reading.step,
+              .energy_before = std::abs(before->energy),
+              .imbalance = imbalance,
+              .foreseen = {std::ranges::min(foreseen_), std::ranges::max(foreseen_)},
+              .beat = std::sqrt(now.energy) * std::sqrt(now.step_noise)};
+
   // A wavelet's first steps may each multiply the energy by any factor.
   if (is_ready() && !(is_building_up_ && std::isfinite(imbalance))) {
     // A report may have the input of its own step alone, which serves the verdict.
     const double unreported = input_adds_up_ ? 0 : 2 * (steps - 1) * flow;
-    const double limit = terms.floor + reading.noise + most_by_noise(now, terms.modes) +
-                         unreported + reading.resolution * now.energy +
-                         kOwnRise * std::ranges::max(own_rates_) * steps;
-    if (!(now.imbalance <= limit))
-      return Jump{before->step, reading.step, std::abs(before->energy), imbalance, limit};
+    change.limit = terms.floor + reading.noise + most_by_noise(now, terms.modes) +
+                   2 * loudest_ * change.beat + unreported + reading.resolution * now.energy +
+                   kOwnRise * std::ranges::max(own_rates_) * steps;
+    if (!(now.imbalance <= change.limit)) return change;
+  } else {
+    unjudged_ = change;
   }
 
   input_adds_up_ |= steps > 1 && now.imbalance < flow / 100;
@@ -99,6 +115,11 @@ std::optional<Jump> JumpTest::hold(const EnergyReading& reading, const JumpTerms
 void JumpTest::excuse(const Jump& jump) {
   is_building_up_ = jump.imbalance > jump.energy_before;
   note_own_rate(std::abs(jump.imbalance) / static_cast<double>(jump.last_step - jump.first_step));
+}
+
+void JumpTest::note_misreading(const Jump& jump) {
+  if (jump.beat > 0) loudest_ = std::max(loudest_, std::abs(jump.imbalance) / jump.beat);
+  excuse(jump);
 }
 
 }  // namespace sbx::run

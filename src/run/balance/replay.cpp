@@ -48,9 +48,28 @@ Replayed replay(Trial& trial, const Jump& jump, bool is_from_rest) {
   return found;
 }
 
+// The wave that was lost may be gone by now, but a random state has a part in every mode.
+double imbalance_of_random_state(Trial& trial, const Jump& jump, std::span<const double> sizes) {
+  if (sizes.empty() || !trial.subject().solver->energy) return 0;
+  trial.load_rest();
+  trial.add_probe(sizes, 1);
+  const double amplitude = std::sqrt(jump.energy_before) / std::sqrt(trial.energy());
+  if (!std::isfinite(amplitude)) return 0;
+  trial.load_rest();
+  trial.add_probe(sizes, amplitude);
+  return replay(trial, jump, false).imbalance;
+}
+
 }  // namespace
 
-bool is_solvers_own(Trial& trial, const Jump& jump) {
+double exact_reading(Trial& trial, std::int64_t steps_done) {
+  trial.load_real_state();
+  trial.step(std::min(steps_done, trial.subject().last_step - 1));
+  const Energy after = trial.report();
+  return after.energy - after.net_input.value_or(0);
+}
+
+bool is_solvers_own(Trial& trial, const Jump& jump, std::span<const double> sizes) {
   if (is_near_underflow(trial, jump)) return true;
   const double excess = std::abs(jump.imbalance) - jump.limit;
   trial.load_rest();
@@ -68,8 +87,11 @@ bool is_solvers_own(Trial& trial, const Jump& jump) {
   if (sources.imbalance > kMostUnreported * sources.energy && excess <= 2 * work) return true;
 
   trial.load_real_state();
-  const double again = replay(trial, jump, false).imbalance;
-  return std::isfinite(again) && excess <= kOtherState * again;
+  const auto explains = [=](double again) {
+    return std::isfinite(again) && excess <= kOtherState * again;
+  };
+  return explains(replay(trial, jump, false).imbalance) ||
+         explains(imbalance_of_random_state(trial, jump, sizes));
 }
 
 }  // namespace sbx::run

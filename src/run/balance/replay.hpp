@@ -2,13 +2,20 @@
 // source that is not reported, a loss or a growing mode shows again when the steps are repeated.
 #pragma once
 
+#include <cstdint>
+#include <span>
+
 #include "run/balance/jumps.hpp"
 #include "run/checks/trial.hpp"
 
 namespace sbx::run {
 
-/// The arrays must hold the real state. Takes the jump's steps exactly, from rest and from the
-/// present state. Collective.
-bool is_solvers_own(Trial& trial, const Jump& jump);
+/// The arrays must hold the real state. Takes the jump's steps exactly, from rest, from the
+/// present state, and from a random one with arrays of these `sizes`. Collective.
+bool is_solvers_own(Trial& trial, const Jump& jump, std::span<const double> sizes);
+
+/// The energy of the real state, by the report of an exact step. The real step before must have
+/// been reported. Collective.
+double exact_reading(Trial& trial, std::int64_t steps_done);
 
 }  // namespace sbx::run

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "run/balance/jumps.hpp"
 #include "run/balance/readings.hpp"
@@ -10,12 +11,21 @@
 
 namespace sbx::run {
 
+/// Jumps that may be only the noise that a lossy step's report has in it.
+struct Doubt {
+  std::vector<Jump> jumps;
+  Foreseen foreseen;  ///< By the readings before the first, for the step of the last reading.
+  bool has_gap = false;
+};
+
 struct EnergyWatch {
   EnergyWatch(const comm::Communicator& comm, const CheckpointOptions& options)
       : readings(comm), notes(comm, options) {}
 
   EnergyReadings readings;
   JumpTest test;
+  /// It lasts until a reading of the present step, which the next one at the latest gives.
+  std::optional<Doubt> doubt;
   SetbackNotes notes;
   /// Damage that no checkpoint is free of, so that only a second pass goes back far enough.
   std::optional<Setback> damage;

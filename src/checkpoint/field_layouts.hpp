@@ -53,6 +53,8 @@ class FieldLayouts {
   void after_step();
   /// The same holds before a save. Gives `warn` a line for each field that is newly in doubt.
   [[nodiscard]] KnownLayouts before_save(const std::function<void(const std::string&)>& warn);
+  /// Refuses a field that may have come back to other wavenumbers, if there is one. Not collective.
+  void refuse_doubtful() const;
 
  private:
   struct Layout : SpectrumLayout {
@@ -78,7 +80,6 @@ class FieldLayouts {
   /// Also settles `use_` and `doubtful_`.
   std::vector<Standing> survey();
   void refuse_restored_spectrum(Layout& layout, const Transform& transform);
-  void refuse_doubtful() const;
 
   const comm::Communicator* comm_;
   Items* items_;

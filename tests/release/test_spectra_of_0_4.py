@@ -45,3 +45,10 @@ def test_a_store_that_lists_no_layout_resumes_only_on_its_machines(
     command: Command = [PYTHON, HERE / "spectra.py", stores / "unplanned", "unplanned", "10"]
     assert "psi is a spectrum" in mpirun(command, machines, 64).stderr
     mpirun(command, (2, 1))
+
+
+def test_a_spectrum_on_other_ranks_is_not_called_another_problem(tmp_path: Path) -> None:
+    shutil.unpack_archive(HERE / "first_spectrum.tar.xz", tmp_path)
+    command: Command = [PYTHON, HERE / "first_spectrum.py", tmp_path / "first", "10"]
+    assert "psi has the size of a spectrum" in mpirun(command, (3,), 64).stderr
+    assert "of step 5" in mpirun(command, (2,)).stderr

@@ -55,7 +55,7 @@ Error nothing_to_read(const Cluster& cluster, const SetId& best, const std::stri
   return {disk_failure.empty() ? Exit::bad_input : Exit::halted,
           fmt::format("step {} was saved, but no checkpoint can be read, and nothing has been "
                       "deleted. Bring back the machines or the archive that hold it, or use {} to "
-                      "start over. {}",
+                      "start over. A run reads only the stores of its own ranks' machines. {}",
                       best.step, new_places(cluster), disk_failure)};
 }
 

@@ -193,7 +193,8 @@ void Store::lend(const std::set<SetId>& sets, const Store& other) const {
 void Store::check_fence() const {
   if (const auto holder = owner(); self_ && holder > self_) {
     throw Error(Exit::fenced,
-                fmt::format("another job (incarnation {}) has taken over {}; this one stops",
+                fmt::format("another job (incarnation {}) has taken over {}; this one stops. Runs "
+                            "that go side by side each need their own folder and archive",
                             holder.value().number, root_.string()));
   }
 }

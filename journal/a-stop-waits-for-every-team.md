@@ -76,3 +76,15 @@ The first `Run` would be too late for that, since a finished survey may skip eve
 ## Where it was run
 
 `test_launch_teams.py` passes with Open MPI 4.1, with MPICH 4.0.2, and with Open MPI 5.0.5, whose library was loaded by the program built for 4.1. It was not run under Slurm.
+
+## Runs on several threads
+
+Two shots ran on two threads, each on all ranks. The quicker one's stop ended the job with 75, and after the wipe the slower one began from step 0. Such runs are no teams, so nothing waited.
+
+| Where to wait | Outcome |
+| --- | --- |
+| In `end_job` | Not built. A rank with no second thread would abort at once, and a program that joins its threads could return the first one's 75 and hide the other's 70 |
+| **In the stop, after the run's own archive and before its verdict** | Chosen. That call is collective, so all ranks learn of a thread that only some have, and it serves every language |
+
+The wait has a limit, unlike that for teams. A thread that holds an open run and waits for a worker can never stop, and 0.4 ended such a job at once. Past the limit the code is 70 if the late run has an archive.
+A finished run does not wait. It leaves the stop to the run that is under way, since a thread that reads frames ahead is one that others wait for.

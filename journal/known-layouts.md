@@ -37,3 +37,5 @@ They list no fields. Nothing here was timed: each option costs a few small reduc
 
 A program may still overwrite a transformed field with a spectrum after the restore. That is refused on other ranks only if an early `backward` shows the values.
 A part of a spectrum, such as its low modes, has another size and is not seen.
+
+A store of 0.4 whose run *began* with a spectrum never reached its first step on other ranks. Its initial state differed, and it was called another problem, to be removed. If the comparison fails while a field is in doubt, the refusal now names that field.

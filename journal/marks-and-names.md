@@ -67,3 +67,16 @@ One sound program is now refused: that long reader, if it is stopped in its firs
 Runs in turn are tested only at the restore, since their further steps are saved at one cut.
 
 The record's format is the same. The cost is two small sums over the ranks at each of the three tests, in a resumed run that has recalled an array. It was not timed.
+
+## Copies with no fingerprint
+
+A mark names a run, so two folders must never save under one run's id. A copy with no fingerprint did so in two ways, of which the code is 0.4's: when it found the run only in its copied archive, and when its original had been renamed,
+which made it pass for the next job. The original's mark then led to the copy's last step. It took no step, ended with 0, and had 3 of its 10 snapshots. A folder whose inode note shows it to be a copy now gets a branch in both.
+
+The cost is that a folder which is moved to another file system leaves its old store behind, as hard links.
+
+Two things stay as they were, and the manual now says them.
+
+- A copy goes on from its original's newest checkpoint, so it lacks files that the original's bodies have written since the copying. An exact test exists: the folder's claim is older than the checkpoint's start.
+  It would refuse every copy whose bodies write nothing there, and a folder on a machine that has been away.
+- On kept disks a copied archive counts as the original's, and each stop gives 70. Only the run's id ties an archive to a run with no fingerprint. The message now asks for a new or empty one.

@@ -11,7 +11,8 @@ A store keeps a digest of the program whose body made its sums. For a compiled p
 | The file of `sys.modules["__main__"]` | Under `python -m cProfile` that is the profiler. It also misses the common layout of a short script beside `solver.py` |
 | The bytecode of `after_step` | Not built. A held loop's body is no function, and constants come from anywhere |
 | Every imported module | Not built. Each upgrade of a library would ask for a fingerprint, which teaches users to give one always. An executable's digest leaves out its shared libraries too |
-| The innermost `__main__` on the main thread's stack, and the modules from its folder or from the package that makes the run | Chosen. `tests/bindings/test_program.py` sees an edit under eight ways to start a program |
+| The innermost `__main__` on the main thread's stack, and the modules from its folder or from the package that makes the run | Built first. `tests/bindings/test_program.py` sees an edit under eight ways to start a program. It missed `lib/imaging.py`, found through `sys.path`, and mixed old and new sums |
+| **Those, and every other module that is neither Python's own nor in a `site-packages` or `dist-packages`** | Chosen. It does not depend on how a module was found. A module that only the first start imports counts as an edit, and the refusal says that it may |
 
 Each file is read once, at `import sbx` if it is loaded by then, since a file may be edited while its job runs. The list of modules is fixed at the first `Run`.
 What a program imports later can depend on where it has resumed, and would refuse a sound resume.

@@ -46,6 +46,25 @@ In 700 seeds of the three searches, 271 jumps were replayed, and no run went bac
 - **A jump that an exact replay does not show is damage.** Under the preload library, a source's pattern got noise that was priced for the field, and the energy rose 50 times. The run went back, met the same again, and only then
   started over exactly. So the looks at real steps now come before a run goes back.
 
+## False alarms that other run files found
+
+A tester's random run files for `sbx-wave` had about 3% of sound runs end with 70. All had a step far under its limit. A leapfrog step works out its energy from `<u, L u>`, with that step's noise in `L u`,
+and `u` is then far larger than its change in a step. So the cap of eight times `sqrt(E e)` is no bound on a *reading*: one was off by 23 times that. Nor is the error steady. In another run it went from 1,411 to 40,882 between two readings.
+
+| Option | Verdict |
+| --- | --- |
+| Raise the cap, or work out the worst case for a report | Not built. Every run would miss more flips, and the earlier readings would still not foresee such a rise |
+| Take the steps with a reading exactly | Not built. It costs bytes in every run |
+| **On a jump, read the present state by an exact test step** | Chosen. A misreading is not in the state, and damage is. It needs the net input up to the present, so it may wait one step for a reading |
+
+The exact energy is held to the last four readings, since the one before the jump may be the one that was off. All five of the tester's run files now end with 0.
+
+Three more were found in the same way.
+
+- A thin absorber that `net_input` left out swallowed a pulse between two readings, so the replay from the present state had nothing to lose. The steps are now also taken from a random state of the same energy.
+- That run failed once for each of its six pulses, since each restart passed the jump in its first five readings and saw no repeat. Those readings are now compared with the known jumps, though they are not judged.
+- A flip in a *test* state at a save marked the step as edited, and no later resume was let in. A difference now counts only if it shows twice.
+
 ## Going back
 
 Nothing more may be saved, so the record cannot tell the next start. A note in the output folder does, and under sbx's launchers one on each machine. The next save has it.

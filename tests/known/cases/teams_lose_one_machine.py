@@ -6,7 +6,7 @@ but no checkpoint can be read ... Bring back the machines". If the machine is go
 The same refusal meets a survey that deals its unfinished shots out anew, or resumes on more machines: no page says that a shot must stay on its team's machines.
 failures.md: "A machine dies ... Restarts from the last checkpoint, on a spare or the survivors". checkpoints.md: losing one machine costs "Nothing that was saved".
 """
-import os, shutil, subprocess, sys, tempfile
+import os, subprocess, sys, tempfile
 from pathlib import Path
 if "INSIDE" not in os.environ:
     os.execvpe("unshare", ["unshare", "-n", sys.executable, *sys.argv], os.environ | {"INSIDE": "1"})

@@ -64,13 +64,6 @@ The cache of prices stays a thread's: it only saves time, and its entries are ch
 
 **Tests.** In `tests/run`: `test_step_bytes.py`, `test_first_bytes.py`, `test_handed_bytes.py`, `test_provenance.py` and `test_runs_on_threads.py`. `tests/release/test_stacks_of_0_4.py` has stores that 0.4 wrote.
 
-## The bytes of a second pass
-
-A second pass loads what the bytes held before the restore. A held loop that cleared its image by a line after `begin` did not run that line again, and summed its second pass on top of the shot before.
-The record knew that the image had been cleared, and now also whether the bytes were changed in any way before the first step. If they were, and are still as loaded at a later pass's first step, that pass is left to the next start.
-
-Putting back the bytes of the first step would need no restart. But a resumed start never had them, and a `before_steps(0)` that adds a term would add it twice.
-
 ## Left as the client's word
 
 - **A `load` that replaces, with bytes on every rank, loses shares on fewer ranks.** The manual's own example did that, and now keeps the stack on rank 0. No test is exact: a rank's number, or a seed, is rightly replaced.

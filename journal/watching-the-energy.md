@@ -92,6 +92,9 @@ The error is that of the last state against the peak, which a sponge has had tim
 By FFT on the small grid, the readings scatter by 1.4e-6, which is more than an error at the tolerance has. So no limit on the energy could catch all that matter there.
 The worst, 10.9, is the same flip on each route, and has five times the limit in `E(d)`, which its other term must have cancelled.
 
+A weak source that `net_input` leaves out raises the limit by eight times its work, for as long as it fires. With one that had 2% of the energy, a tester's flip left a result 558 tolerances off, and was missed.
+That is not mended, since such work is not known in advance. The manual says so, and asks for `net_input`.
+
 ## Not tried
 
 A leapfrog step leaves both levels alone until its exchanges have ended, which on a slow link is most of the time. Comparing the checksum once more at that point would catch every bit in that time.

@@ -38,3 +38,8 @@ The new schedule drains machines, kills others and cuts links for good, but spar
 ## What is left
 
 A node in a job of over 20 members watches only some links. A cut to a spare may be found only once that spare has ranks.
+
+## Two drained machines for one seat
+
+Of three machines, one was drained but well again, and another's disk filled. Both were then drained, the copies needed one, and the lower number won each time. That was the full one, so the job gave up within seconds.
+Among drained machines of equal standing, the one that the last failure named now comes last, so they get their tries in turn.

@@ -24,11 +24,12 @@ enum class Standing {
 struct Candidate {
   MemberId member = 0;
   Standing standing = Standing::seated;
-  Vintage vintage = kNoPieces;  ///< It counts before any standing but the first two.
+  Vintage vintage = kNoPieces;   ///< It counts before any standing but the first two.
+  bool has_just_failed = false;  ///< Of drained ones, the last failure has named it.
 
   /// The best sorts first.
   [[nodiscard]] auto claim() const {
-    return std::tuple(std::min(standing, Standing::seated), -vintage, standing);
+    return std::tuple(std::min(standing, Standing::seated), -vintage, standing, has_just_failed);
   }
 };
 

@@ -324,6 +324,16 @@ TEST(Seats, ADrainedMachineIsTakenOnlyForTheCopies) {
   }
 }
 
+TEST(Seats, OfTwoDrainedMachinesTheOneThatHasJustFailedStaysOut) {
+  Running cluster(3);
+  drain(cluster, 2);
+  cluster.sick[0] = Ailment::says_so;
+  cluster.fail_rank(0, Trouble::crash);
+  ASSERT_TRUE(cluster.run_until_step(20s));
+  EXPECT_THAT(cluster.seats(), testing::UnorderedElementsAre(1, 2));
+  cluster.finish();
+}
+
 TEST(Seats, ACutPairIsNeverSeated) {
   Running cluster(4, 1, {.all_to_all = true});
   drain(cluster, 2);

@@ -41,5 +41,6 @@ A node in a job of over 20 members watches only some links. A cut to a spare may
 
 ## Two drained machines for one seat
 
-Of three machines, one was drained but well again, and another's disk filled. Both were then drained, the copies needed one, and the lower number won each time. That was the full one, so the job gave up within seconds.
-Among drained machines of equal standing, the one that the last failure named now comes last, so they get their tries in turn.
+Of three machines, one was drained but well again, and another's disk filled. Both were then drained, the copies needed one, and the one that had run more lately won each time. That was the full one, so the job gave up within seconds.
+Among drained machines, the one that the last failure named now comes last, so they get their tries in turn. My first try made that only a tie-break, and changed nothing:
+the sound machine had been out while the job made progress, and so was no longer proven. The last try without the spares keeps its order.

@@ -40,7 +40,7 @@ SIDE_BY_SIDE = """
         while words[0] == "stuck" or not has_archived():
             time.sleep(0.01)
     def shot(name, own, w, body):
-        with sbx.exit_on_error(), sbx.Run(own, steps=10 ** 7, checkpoint_folder=name,
+        with sbx.exit_on_error(), sbx.Run(own, steps=20000, checkpoint_folder=name,
                                           checkpoint_archive=f"{name}-archive", progress=False,
                                           compress="lossless", validated=True) as run:
             run.protect_field("u", w, *where)
@@ -49,7 +49,10 @@ SIDE_BY_SIDE = """
     os.environ["SBX_STOP_PATIENCE_S"] = "0.2" if words[0] == "stuck" else "60"
     has_stepped = threading.Event()
     slow = comm.Dup()
-    threading.Thread(target=shot, args=("quick", comm, u, lambda n: has_stepped.set())).start()
+    def pause(n):
+        has_stepped.set()
+        time.sleep(0.01)
+    threading.Thread(target=shot, args=("quick", comm, u, pause)).start()
     has_stepped.wait()
     shot("slow", slow, v, stay)"""
 # Rank 0's run is left with a rounded checkpoint, which the next start may not use. Rank 1 finishes

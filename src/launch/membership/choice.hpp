@@ -29,7 +29,7 @@ struct Candidate {
 
   /// The best sorts first.
   [[nodiscard]] auto claim() const {
-    return std::tuple(std::min(standing, Standing::seated), -vintage, standing, has_just_failed);
+    return std::tuple(std::min(standing, Standing::seated), -vintage, has_just_failed, standing);
   }
 };
 

@@ -118,7 +118,7 @@ std::vector<Candidate> standings(const Settings& settings, const Knowledge& know
       const bool rested = known.activity.standby.contains(member) && !named.contains(member);
       if (rested && (proven || !view.proven_only)) return {member, Standing::reprieved};
       return {member, proven ? Standing::drained : Standing::unproven, kNoPieces,
-              named.contains(member)};
+              named.contains(member) && !view.proven_only};
     }
     if (known.view.active.contains(member)) {
       return {member, Standing::seated, by_data ? known_age : std::numeric_limits<Vintage>::max()};

@@ -1,10 +1,7 @@
-"""cluster.md's own example of teams (`world.Split(world.rank % 4)`), 8 ranks on 4 machines under `sbx run`, no archive. One machine dies.
+"""Four teams of `world.rank % 4` run on four machines under `sbx run`, with no archive. One machine dies.
 
-Right: the job goes on with the survivors, and every shot ends rightly. One copy of every piece is on a machine that has ranks.
-Happens: the ranks are spread anew, so a team lands on machines that hold none of its shot's pieces. The job ends with 64, "step N was saved,
-but no checkpoint can be read ... Bring back the machines". If the machine is gone for good, no message or page gives a way on but to start over.
-The same refusal meets a survey that deals its unfinished shots out anew, or resumes on more machines: no page says that a shot must stay on its team's machines.
-failures.md: "A machine dies ... Restarts from the last checkpoint, on a spare or the survivors". checkpoints.md: losing one machine costs "Nothing that was saved".
+A copy of every piece is on a machine that has ranks, so the job must finish. But the ranks are spread anew, a team
+lands on machines that hold none of its shot's pieces, and the job ends with 64.
 """
 import os, subprocess, sys, tempfile
 from pathlib import Path
@@ -12,13 +9,9 @@ if "INSIDE" not in os.environ:
     os.execvpe("unshare", ["unshare", "-n", sys.executable, *sys.argv], os.environ | {"INSIDE": "1"})
 os.system("ip link set lo up")
 PREFIX = Path(os.environ["SBX_PREFIX"])
-scratch = tempfile.TemporaryDirectory(); os.chdir(scratch.name)
+scratch = tempfile.TemporaryDirectory()
+os.chdir(scratch.name)
 os.environ.update(PYTHONPATH=str(next(PREFIX.glob("lib/python3*/*-packages"))), OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
-MPIRUN = "mpirun -q --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1 --mca btl tcp,self --mca btl_tcp_if_include lo -n".split()
-def start(*words, ranks=2, before=(), limit=60):
-    done = subprocess.run(["timeout", "-k", "3", str(limit), *map(str, before), *MPIRUN, str(ranks), sys.executable, "client.py", *map(str, words)], capture_output=True, text=True)
-    print(*words, "->", done.returncode, done.stdout.strip(), "|", " / ".join(list(dict.fromkeys(done.stderr.splitlines()))[-2:]), flush=True)
-    return done.returncode, done.stdout.strip()
 Path("client.py").write_text('''
 import os, time, numpy as np, sbx
 from mpi4py import MPI
@@ -33,5 +26,5 @@ with sbx.exit_on_error(), sbx.Run(c, steps=200, compress="lossless", checkpoint_
 assert (u == 200).all()
 ''')
 done = subprocess.run(["timeout", "150", PREFIX / "bin/sbx", *"run --machines 4 --ranks 8 --store stores --".split(), sys.executable, "client.py"], capture_output=True, text=True)
-print(*[l for l in dict.fromkeys(done.stderr.splitlines()) if l.startswith("sbx")][-8:], f"exit {done.returncode}", sep="\n")
+print(*[line for line in dict.fromkeys(done.stderr.splitlines()) if line.startswith("sbx")][-8:], f"exit {done.returncode}", sep="\n")
 sys.exit(done.returncode != 0 or not Path("killed").exists())

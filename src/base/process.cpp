@@ -11,6 +11,9 @@
 #include <fstream>
 #include <span>
 #include <sstream>
+#include <system_error>
+#include <thread>
+#include <utility>
 
 namespace sbx::base {
 
@@ -62,6 +65,20 @@ void let_errors_out() {
     if (ioctl(STDERR_FILENO, FIONREAD, &unread) != 0 || unread == 0) return;
     usleep(1000);
   }
+}
+
+void start_detached(std::function<void()> work) {
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  try {
+    std::thread(std::move(work)).detach();
+  } catch (const std::system_error&) {
+    pthread_sigmask(SIG_SETMASK, &before, nullptr);
+    throw;
+  }
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
 }  // namespace sbx::base

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 
 namespace sbx::base {
 
@@ -27,5 +28,8 @@ double age_of_process_s();
 /// If stderr is a pipe, waits up to a second for its reader. MPICH drops what is unread at an
 /// abort.
 void let_errors_out();
+
+/// Runs `work` on a thread that nothing waits for, and that takes no signal.
+void start_detached(std::function<void()> work);
 
 }  // namespace sbx::base

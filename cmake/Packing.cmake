@@ -14,6 +14,7 @@ set(sbx_long_tests
   bench.test_elastic=60
   bindings.test_lines=65
   checkpoint.test_finished_runs=90
+  checkpoint.test_marks=40
   checkpoint.test_other_runs=60
   checkpoint.test_results=75
   checkpoint.test_stores=50
@@ -28,8 +29,11 @@ set(sbx_long_tests
   launch.test_launch_runs=80
   launch.test_launch_supervise=80
   long_checks_test_3=45
+  mid_turn_test_3=35
   planted_old_roll_call=45
   pricing_test_3=55
+  run.test_handed_bytes=45
+  turn_ends_test_3=40
   turns_test_3=130
   wave.test_model_files=45
   wave.test_model_signs=80
@@ -47,6 +51,11 @@ function(sbx_add_test name)
     if(NOT ARG_RUNNER STREQUAL whole)
       math(EXPR parts "(${seconds} + ${sbx_part_s} - 1) / ${sbx_part_s}")
     endif()
+  endif()
+  set(cost ${seconds})
+  # A test on many ranks would else wait until the end for that many free cores.
+  if(ARG_CORES GREATER 4)
+    math(EXPR cost "1000 * ${ARG_CORES}")
   endif()
   set(directory ${CMAKE_CURRENT_BINARY_DIR})
   if(ARG_RUNNER STREQUAL pytest)
@@ -68,7 +77,7 @@ function(sbx_add_test name)
     endif()
     add_test(NAME ${test} WORKING_DIRECTORY ${directory} COMMAND ${command})
     set_tests_properties(${test} PROPERTIES
-      COST ${seconds} ENVIRONMENT "${environment}" LABELS "${ARG_LABEL}")
+      COST ${cost} ENVIRONMENT "${environment}" LABELS "${ARG_LABEL}")
     if(ARG_CORES)
       set_tests_properties(${test} PROPERTIES PROCESSORS ${ARG_CORES})
     endif()

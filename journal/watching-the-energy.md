@@ -59,6 +59,9 @@ and `u` is then far larger than its change in a step. So the cap of eight times 
 
 The exact energy is held to the last four readings, since the one before the jump may be the one that was off. All five of the tester's run files now end with 0.
 
+It costs a little. Of the 400 seeded flips of `flips_test`, 178 are caught where 183 were, and 100 are missed outside the tolerance where 97 were. That is with the three changes below, which were not measured apart.
+The table for `sbx-wave` further down is from before these changes.
+
 Three more were found in the same way.
 
 - A thin absorber that `net_input` left out swallowed a pulse between two readings, so the replay from the present state had nothing to lose. The steps are now also taken from a random state of the same energy.
@@ -94,6 +97,9 @@ The worst, 10.9, is the same flip on each route, and has five times the limit in
 
 A weak source that `net_input` leaves out raises the limit by eight times its work, for as long as it fires. With one that had 2% of the energy, a tester's flip left a result 558 tolerances off, and was missed.
 That is not mended, since such work is not known in advance. The manual says so, and asks for `net_input`.
+
+A save that only `save_next` asks for comes after its step, too late for a report, and its test steps lose the net input. A test that lost three quarters of its energy in step 203, after such a save of step 200, went unseen.
+That is not mended either, and the manual lists it.
 
 ## Not tried
 

@@ -51,7 +51,9 @@ LOSS = """
             is_next[0] = False
             u[...], v[...] = u / 2, v / 2
     def after_step(n):
-        is_next[0] = n % 300 == 250
+        is_next[0] = n == 202
+        if n == 200:
+            run.save_next()
     with sbx.exit_on_error(), open_run(900, compress="off", checkpoint_every_steps=200) as run:
         run.no_inputs()
         run.solve(advance=advance, energy=energy, report=lambda: (energy(), 0.0),
@@ -80,7 +82,8 @@ def test_a_loss_is_the_solvers_own_though_its_wave_has_gone(tmp_path: Path) -> N
 
 def test_a_repeat_in_the_first_readings_ends_the_watch(tmp_path: Path) -> None:
     assert "the energy jumped" in start(LOSS, tmp_path, code=70).stderr
-    assert "watches it no more" in start(LOSS, tmp_path).stderr
+    said = start(LOSS, tmp_path).stderr
+    assert "of step 200" in said and "watches it no more" in said
 
 
 def test_a_flip_in_a_test_state_is_no_edit(tmp_path: Path) -> None:

@@ -6,6 +6,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 ## Decisions and measurements
 
 - [A result stays](a-result-stays.md)
+- [A stop waits for every team, and 75 needs every store tested](a-stop-waits-for-every-team.md)
 - [What the code assumes of MPI, PMIx, FFTW, HDF5, SEG-Y and disks](assumptions-review.md)
 - [Choosing the level](auto.md)
 - [The benchmark's rig](benchmark-rig.md)
@@ -16,6 +17,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [Changed tests, checked a third time](changed-tests-checked-a-third-time.md)
 - [Changed tests, checked again](changed-tests-checked-again.md)
 - [The changed tests, checked](changed-tests-checked.md)
+- [The tests that 0.5's rules changed](changed-tests-under-the-contract.md)
 - [Proving a checkpoint's error without a global transform](checkpoint-bound.md)
 - [The checkpoint codec's transform](checkpoint-codec.md)
 - [The checks on a solver](checks-on-a-solver.md)
@@ -24,6 +26,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [The cost of the checks](cost-of-the-checks.md)
 - [Counting failures across shots and spares](counting-failures.md)
 - [Dealing the hubs' work by speed](dealing-by-speed.md)
+- [A loop with a body is lossy only once it has declared its inputs](declared-inputs.md)
 - [A deeper history, in `float`](deeper-history.md)
 - [The solver's derivative](derivative-kernel.md)
 - [Derivatives on the star, and edge modes in bands](derivatives-on-the-star.md)
@@ -31,7 +34,9 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [A review of the changes since 0.2](design-review-3.md)
 - [The shape of the code](design-review.md)
 - [Edge modes](edge-modes.md)
+- [How runs in turn end](ends-of-runs-in-turn.md)
 - [The error budget](error-budget.md)
+- [`Bytes` are exact, or they are notes](exact-bytes.md)
 - [The exchange codec](exchange-codec.md)
 - [Fading fields](fading-fields.md)
 - [Faster derivatives by transposes](faster-transposes.md)
@@ -41,10 +46,14 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [The 3D FFT keeps its blocks in cosines](fft-in-cosines.md)
 - [The 3D FFT](fft.md)
 - [Jobs of many runs, written from the manual](five-surveys.md)
+- [Fortran may not protect an array on the stack](fortran-stack-arrays.md)
 - [Going back takes everything back](going-back.md)
 - [The guard](guard.md)
 - [Hardening: sanitizers, limits, leaks and wrong defaults](hardening.md)
 - [What a resumed store is held to](identity-of-a-store.md)
+- [A run inside another](inner-runs.md)
+- [The interval after a save that the steps wait for](interval-after-a-slow-save.md)
+- [A field moves to other ranks only if its layout is known](known-layouts.md)
 - [The layers for C, Fortran and Python](language-layers.md)
 - [Late ranks and late messages](late-ranks.md)
 - [The launcher: a PMIx server in a keeper process](launcher.md)
@@ -58,7 +67,9 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [Quicker transforms of one dimension](line-transforms.md)
 - [Long runs on the star](long-runs-on-the-star.md)
 - [Looking after other runs](looking-after-other-runs.md)
+- [Only a mark or a fingerprint gives a folder a store](marks-and-names.md)
 - [Membership: Paxos over gossip, not over a tree](membership.md)
+- [Memory that a checkpoint leaves out](memory-outside-the-group.md)
 - [Choosing the mesh](mesh-choice.md)
 - [Messages between machines](messages-between-machines.md)
 - [Reading a model as its file describes it](model-files.md)
@@ -80,6 +91,8 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [One post for all frames](post.md)
 - [The preload library](preload.md)
 - [The promises, checked under faults](promise-check.md)
+- [Inputs in Python](python-inputs.md)
+- [What a Python program is](python-program.md)
 - [Cosines and the transform along z, by a real first pass](real-passes.md)
 - [The old records, settled](records-settled.md)
 - [The figures of the first release](release-1-figures.md)
@@ -111,6 +124,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [A start that sticks, and a start that is only slow](stuck-starts.md)
 - [Calling every step](sweep.md)
 - [An FFT library's transposes under a run](takeover.md)
+- [Teams say that they are independent](teams-say-they-are-independent.md)
 - [Thirteen solvers written from the manual](ten-solvers.md)
 - [Test steps, stops and the results of a step](test-steps-and-results.md)
 - [Tests that count on time](tests-that-count-on-time.md)
@@ -121,13 +135,17 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [Traces in the library](traces-in-the-library.md)
 - [How blocks travel over MPI](transport.md)
 - [Uneven fields and unequal machines](uneven-work.md)
+- [Units of traces](units-of-traces.md)
 - [Uses, and one interface to a codec](uses-and-codecs.md)
 - [A verdict under failures](verdict-under-failures.md)
 - [A verdict from the real state](verdict.md)
+- [Watching the energy](watching-the-energy.md)
 - [What grows with the job](what-grows.md)
 - [What the fixes cost a whole run](what-the-fixes-cost.md)
+- [Where a resume comes back](where-a-resume-comes-back.md)
 - [Which store is whose](which-store-is-whose.md)
 - [Which machines get ranks](who-gets-ranks.md)
+- [A run resumes at the call that saved it, and ends only after a whole body](whole-bodies.md)
 - [Work that the kernel does for a rank](work-in-the-kernel.md)
 
 ## Bugs
@@ -156,7 +174,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [The bindings crashed, hung or refused sound arrays](bugs/bindings-crashed-or-refused.md)
 - [The bindings cut or dropped data in silence](bugs/bindings-dropped-data.md)
 - [A blocking call between `start` and `finish` hangs (open)](bugs/blocks_between_start_and_finish.md)
-- [Open: a rounded image gets a term twice](bugs/bounded_image_gets_term_twice.md)
+- [A rounded image got a term twice](bugs/bounded_image_gets_term_twice.md)
 - [A field that 0.3 had rounded passed for any bound](bugs/bounds-in-stores-of-0-3.md)
 - [A branch's checkpoint of the same step locked a folder out](bugs/branch_of_the_same_step_intrudes.md)
 - [Branches that missed something](bugs/branches-that-missed-something.md)
@@ -178,7 +196,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [The error passed `tolerance * sqrt(n / steps)` when shaping began](bugs/early-error-over-the-root.md)
 - [Ranks found different edge modes for one FFT operator](bugs/edge-modes-differ-by-rank.md)
 - [Edge modes served outside the steps](bugs/edge-modes-outside-a-step.md)
-- [Open: an edit that is undone between two looks is not seen](bugs/edit-undone-between-two-looks.md)
+- [An edit that is undone between two looks was not seen](bugs/edit-undone-between-two-looks.md)
 - [A resume accepted an edited problem](bugs/edits-before-a-resume.md)
 - [Edits that showed only in arrays with no energy were resumed](bugs/edits-in-arrays-with-no-energy.md)
 - [An edit to an output in a few steps was resumed](bugs/edits-to-an-output-in-a-few-steps.md)
@@ -402,7 +420,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [Each start began the sweep anew, and the list of sources heard no stop](bugs/sweep-began-anew.md)
 - [A symbol that makes real fields complex was accepted](bugs/symbol-not-conjugate.md)
 - [A team's stop gave up the disks that alone held a skipped shot](bugs/teams_stop_hides_skipped_shot.md)
-- [A term that is added before each step counts twice at a resume (open)](bugs/term-before-the-step-counts-twice.md)
+- [A term that is added before each step counts twice at a resume](bugs/term-before-the-step-counts-twice.md)
 - [The frames' extra copies filled the disks](bugs/third_copies_fill_the_disks.md)
 - [Open: three runs in turn are torn before the last had joined](bugs/three_in_turn_refused.md)
 - [Three sick machines in turn ended a job with six sound ones](bugs/three_sick_in_turn.md)

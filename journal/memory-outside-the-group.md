@@ -8,8 +8,8 @@ found five ways to that. Each gave a wrong answer with exit code 0.
 | Sums into the `Bytes` of a partner that has begun, but takes its first step later | Refused at the first save |
 | An inner run's body reads the outer field, and the outer run takes a second pass | The inner run is taken again |
 | Resets a reused image after `begin`, and takes a second pass, which loaded the last shot's image | `run_again`, and the next start is right |
-| Scales an image after its run's `finish`, inside a partner's loop | **Not seen** (`scaled_after_early_finish`) |
-| Protects an image of all windows in the short runs | **Not seen** (`windows_image_in_short_runs`) |
+| Scales an image after its run's `finish`, inside a partner's loop | Refused at the next step or save, while that run is open |
+| Protects an image of all windows in the short runs | Refused as the second window begins |
 
 ## The `Bytes` of other open runs
 
@@ -34,9 +34,22 @@ A second pass loads what `Bytes` held before the restore, and the lines between 
 has left one of them unchanged, it is left to the next start. Loading the contents of the first step would be simpler, but a resumed start does not have them, and a term that `before_steps(0)` adds would count twice.
 For runs in turn the mark is taken at the first step of any, or a term between two first steps would count as such a line.
 
-## Why two stay
+## The `Bytes` of finished partners
 
-After `finish`, the memory behind `Bytes` may have been freed or given to the next run, so sbx cannot call `save`. And a short run that begins with zeros makes the same calls whether its image is of one window or of all.
-The manual used to suggest both programs, and now says what to write instead.
+These two were first left to the manual, since sound programs make the same calls. But such a program can move a line, and a wrong image has no remedy. So both are now refused.
 
-The tests are in `tests/run/open_runs_test.cpp` and `bodies_test.cpp`.
+A run that is finished while a partner goes on leaves checksums of its `Bytes`. The group compares them at its next step, before the save of a step, and at its loop's end.
+The finished run owns that list, so its `save` is never called once it is closed. Its arrays are left out, since to free a finished run's fields is what a program short of memory does.
+A save at a seal does not compare them: between two windows an image may have been cleared for a run that has not begun yet.
+The price: a pair's loop, a `finish`, a scaling and then a second loop of the other run alone was sound, and is refused.
+
+A short run that begins with zeros makes the same calls whether its image is of one window or of all, but the second window does not. So the long run keeps the checksum of each item that a finished partner
+has changed, unless it is blank or the long run protects it too. A run that begins with such bytes is refused, before the save that its `begin` would bring on. A constant that each short run protects has not changed, and passes.
+The price: a loop that opens every window at each start was sound, and must move its sum to the long run.
+
+| Not seen | Why |
+| --- | --- |
+| A sum that the program changes between two windows | Its checksum is new, as that of a window's own parameters is |
+| A job that is stopped between its only two windows, or is given again and again after the refusal | The skipped window leaves no trace. To record it, the first window would have to know that a second takes its image |
+
+The tests are in `tests/run/open_runs_test.cpp`, `former_partners_test.cpp` and `bodies_test.cpp`.

@@ -10,6 +10,7 @@ A cut stands for one call, and a resumed program starts at the top of its loop. 
 | A loop that counts its steps and ignores `step`, given again after an early end | Saved frames of steps that were never taken | Refused |
 | A threshold loop that 0.4 finished, given again | One more term | Warned, and refused at `end_here` |
 | A late partner that is stepped first | The refusal's advice led to a wrong image | Still refused at the resume, with the advice to start over (`late_partner_stepped_first`) |
+| A pair with unequal last steps, finished and then given more | Paired the wrong steps | Refused in `begin` |
 | A short run that starts from the long run's field | Refused at the resume | The same, with a way to write it (`window_starts_from_long_run`) |
 
 ## The end of a window
@@ -30,6 +31,16 @@ That call is now tested too, if the run had stepped since the leader did. Withou
 
 With no seal, `a a b a b a` still has two readings, and no first start can tell them apart. Swapping the two lines, as the refusal advised, resumed half a turn out. A cut in `audit` or `finish` now names no leader, since it stands for no `step`.
 
+I looked again for a test in the first start. Where the image changes does not tell the readings apart: `a.step(); image += u; b.step()` is sound, and changes it at the same place as `b.step(); a.step(); image += u`.
+Only the last call of the loop differs, and by then no resume is at stake.
+
+## A partner that goes on alone
+
+In `while (a.step() & b.step())` with unequal last steps, the longer run takes one step of a turn that the other misses. With more steps for both, every later term paired the wrong steps.
+A run is now *passed* if its `step` returns false after a partner that leads it has taken that turn's step, or if a partner steps later. The partner's record has that, with the step: the passed run may be finished by then,
+and so the mark is saved with the very step that makes it true. A start in which that run stands there and has steps left is refused, once both have begun.
+Runs that only follow each other have not taken turns, and are not marked. The price: runs that share a loop but no result cannot be given more steps either, if they ended apart. A store of 0.4 has no such mark.
+
 ## An end that the program does not heed
 
 `begin` could return the last step for a run that has ended, but programs divide by that number. The start that finished the run has stored all that comes before `end_here`. So a later one that adds a new frame
@@ -42,4 +53,4 @@ So it goes on with a warning, and only `end_here` for good is refused. A checkpo
 
 Its resume has another initial state, just as after an edit, and a second pass would need the first one. To store it would cost every run a checkpoint at step 0. A copy in the long run's `Bytes` does the same for those that need it.
 
-The tests are in `tests/run/open_runs_test.cpp`, `bodies_test.cpp` and `tests/release/test_threshold_of_0_4.py`.
+The tests are in `tests/run/open_runs_test.cpp`, `former_partners_test.cpp`, `bodies_test.cpp` and `tests/release/test_threshold_of_0_4.py`.

@@ -401,6 +401,18 @@ bool Turn::has_wider_partner() {
   });
 }
 
+std::vector<Turn*> Turn::live_runs() const {
+  auto runs = thread_->runs;
+  std::erase_if(runs, [this](const Turn* run) { return run == this || !run->is_live_; });
+  return runs;
+}
+
+std::vector<Turn*> Turn::going_partners() const {
+  auto runs = live_runs();
+  std::erase_if(runs, [this](const Turn* run) { return run->has_ended_ || !is_partner(*run); });
+  return runs;
+}
+
 std::vector<Loop*> Turn::other_open_runs() const {
   std::vector<Loop*> loops;
   for (const Turn* other : thread_->runs) {

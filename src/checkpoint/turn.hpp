@@ -114,6 +114,16 @@ class Turn {
   /// The runs that have taken turns with this one or with each other, in any start, if they have
   /// not ended and this run can call them.
   [[nodiscard]] std::vector<Loop*> alternating();
+  /// Its own partners, if they have not found their ends.
+  [[nodiscard]] std::vector<Turn*> going_partners() const;
+  /// The other runs that have begun and not ended.
+  [[nodiscard]] std::vector<Turn*> live_runs() const;
+  /// By the word of either.
+  [[nodiscard]] bool took_turns_with(const Turn& other) const;
+  /// Whether it comes before the other in a turn, and has stepped since that one did.
+  [[nodiscard]] bool is_turn_ahead_of(const Turn& other) const {
+    return place_ < other.place_ && last_step_call_ > other.last_step_call_;
+  }
   /// The runs that have begun and not ended, if they are no partners and this run can call them.
   [[nodiscard]] std::vector<Loop*> other_open_runs() const;
   /// The open runs that save, and have not been called since this one began, if it has.
@@ -209,8 +219,6 @@ class Turn {
   std::vector<Turn*> connected(const std::function<bool(const Turn&, const Turn&)>& are_tied);
   [[nodiscard]] bool is_partner(const Turn& other) const;
   [[nodiscard]] bool alternates_with(const Turn& other) const;
-  /// By the word of either.
-  [[nodiscard]] bool took_turns_with(const Turn& other) const;
   /// Whether the other has gone back to step 0 without this run.
   [[nodiscard]] bool is_behind(const Turn& other) const;
   /// Whether a call of the other can take this run back, unseen by the client's loop.

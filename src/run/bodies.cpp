@@ -37,6 +37,7 @@ void Run::Impl::seal_restored() {
 
 void Run::Impl::resume_body(const run::CheckRecord& stored, bool was_finished) {
   body_.resume(stored);
+  former_partners_.resume(stored.program.passed_partners);
   checkpointer_.turn().note_ended_partners(stored.program.ended_partners);
   if (!was_finished || steps_done() == 0 || steps_done() >= last_step_) return;
   if (body_.has_ended_for_good(last_step_)) body_.note_finished_early();
@@ -143,6 +144,8 @@ void Run::Impl::enter_step() {
   if (!why.empty()) throw Error(Exit::bad_input, why);
   // A loop that counts its steps makes no call after its last body.
   if (is_at_end() || steps_done() + 1 == last_step_) require_bytes_left_out_unchanged();
+  if (former_partners_.take_news() || is_at_end()) require_finished_bytes_unchanged();
+  if (is_at_end()) tell_partners_of_end();
   body_.close();
   note_cut(Cut::step);
 }
@@ -151,6 +154,7 @@ void Run::Impl::enter_step() {
 void Run::Impl::leave_loop() {
   checkpointer_.turn().note_end();
   bytes_left_out_.clear();
+  former_partners_.forget_bytes();
   if (stores_) body_.note_results_at_end(checkpointer_.kept()->new_results());
   const auto runs = group();
   if (!has_body_ || std::ranges::any_of(runs, &Impl::has_open_body)) return;
@@ -168,6 +172,7 @@ void Run::Impl::require_no_end() const {
 void Run::Impl::note_clients_step() {
   const auto runs = group();
   body_.begin_step();
+  former_partners_.note_step();
   runs.size() > 1 ? body_.open() : body_.close();
   lift_seals();
   note_cut(Cut::end_step);
@@ -216,6 +221,10 @@ void Run::Impl::end_here(Ending ending) {
   // From `after_step`. The body goes on until the next call of `step`, which returns false.
   if (body_.is_in_step()) return;
   require_bytes_left_out_unchanged();
+  // With no step since, the loop may have been left before that partner was finished.
+  if (!former_partners_.has_stepped_since_finish()) former_partners_.forget_bytes();
+  require_finished_bytes_unchanged();
+  former_partners_.forget_bytes();
   close_bodies();
   checkpointer_.turn().note_end();
   checkpointer_.after_loop();
@@ -258,6 +267,7 @@ void Run::Impl::require_whole_bodies(const char* call) {
 void Run::Impl::forget_bodies() {
   lift_seals();
   body_ = {};
+  former_partners_ = {};
   bytes_left_out_.clear();
 }
 

@@ -120,11 +120,7 @@ void Run::Impl::require_bytes_left_out_unchanged() {
   if (comm_.all_reduce(covers_group ? (changes.empty() ? 0 : 1) : 2, MPI_MAX) != 1) return;
 
   std::set<std::uint64_t> own;
-  for (Impl* run : runs) {
-    for (const Bytes& item : run->bytes_) own.insert(base::checksum(item.save()));
-    for (std::size_t array = 0; array < run->state_.size(); ++array)
-      own.insert(base::checksum(run->state_.memory(array)));
-  }
+  for (Impl* run : runs) run->add_checksums(own);
   const auto lost =
       std::ranges::find_if(changes, [&](const Change& one) { return !own.contains(one.checksum); });
   comm_.refuse_together(

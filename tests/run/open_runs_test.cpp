@@ -13,14 +13,6 @@ using testing::HasSubstr;
 constexpr std::int64_t kNever = 1000;
 constexpr std::int64_t kWindow = 4;
 
-Bytes bytes_of(const char* name, double& value) {
-  const auto save = [&value] {
-    const auto bytes = std::as_bytes(std::span(&value, 1));
-    return std::vector(bytes.begin(), bytes.end());
-  };
-  return {name, save, [&value](auto bytes) { std::memcpy(&value, bytes.data(), sizeof value); }};
-}
-
 template <bool kSumsInLateRun>
 double with_late_partner(Job& job) {
   Counter& early = job.make("early", 3, kShort).begin();

@@ -8,6 +8,14 @@ namespace sbx::test {
 constexpr std::int64_t kShort = 20;
 constexpr std::int64_t kLong = 30;
 
+inline Bytes bytes_of(const char* name, double& value) {
+  const auto save = [&value] {
+    const auto bytes = std::as_bytes(std::span(&value, 1));
+    return std::vector(bytes.begin(), bytes.end());
+  };
+  return {name, save, [&value](auto bytes) { std::memcpy(&value, bytes.data(), sizeof value); }};
+}
+
 inline void expect_the_same_after_drops(Program program,
                                         std::initializer_list<std::int64_t> moments) {
   const double right = resumed(program, Folder())();

@@ -1,0 +1,110 @@
+// A run that goes on without a partner loses nothing of the turns that they took together.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "turn_ends.hpp"
+
+namespace sbx::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::int64_t kNever = 1000;
+constexpr std::int64_t kWindow = 3;
+constexpr std::int64_t kLast = 8;
+
+enum class Owner : std::uint8_t { first_to_end, both };
+
+/// It scales the image in the body of step `kScaledAt`, or after the loop if there is none.
+template <std::int64_t kScaledAt, std::int64_t kEverySteps, Owner kOwner = Owner::first_to_end>
+double with_early_finish(Job& job) {
+  Counter& source = job.make("source", kEverySteps, kWindow).begin();
+  Counter& receiver = job.make("receiver", kEverySteps, kLast);
+  if (kOwner == Owner::both) receiver.run.protect(bytes_of("scaled", source.image));
+  for (receiver.begin(); receiver.run.step(); job.pass()) {
+    const auto n = receiver.run.steps_done();
+    if (n <= kWindow && source.run.step()) source.image += source.u[0] * receiver.u[0];
+    if (n == kWindow) source.end();
+    if (n == kScaledAt && world_rank() == 1) source.image /= 2;
+  }
+  if (kScaledAt == kNever && world_rank() == 1) source.image /= 2;
+  receiver.end();
+  return source.image;
+}
+
+TEST(AFinishedPartner, KeepsItsBytesUntilTheLoopIsOver) {
+  const auto expect_refusal_by = [](Program program, std::int64_t bodies) {
+    const Folder folder;
+    Job job{folder.path, bodies + 1};
+    EXPECT_THAT(refusal_of([&] { program(job); }), HasSubstr("Move that work after the loop"));
+  };
+  expect_refusal_by(with_early_finish<kWindow, kNever>, kWindow);
+  expect_refusal_by(with_early_finish<5, 2>, 6);
+  expect_refusal_by(with_early_finish<kLast, kNever>, kLast);
+  const double right = world_rank() == 1 ? 7 : 14;
+  EXPECT_EQ((resumed(with_early_finish<kNever, 2>, Folder())()), right);
+  EXPECT_EQ((resumed(with_early_finish<5, 2, Owner::both>, Folder())()), right);
+  expect_the_same_after_drops(with_early_finish<kNever, 2>, {7});
+}
+
+enum class Image : std::uint8_t { of_short_runs, of_long_run, of_each_window };
+
+/// The short runs stay open, and all protect one constant.
+template <Image kImage>
+double in_windows(Job& job) {
+  double constant = 5;
+  double image = 0;
+  Job inner{job.folder};
+  Counter& a = job.make("long", 2, 3 * kWindow).begin();
+  for (auto window = a.run.steps_done() / kWindow; window < 3; ++window) {
+    Counter& b = inner.make(std::to_string(window).c_str(), 2, kWindow);
+    b.run.protect(bytes_of("constant", constant));
+    b.run.protect(bytes_of("sum", image));
+    if (kImage == Image::of_each_window) image = 0;
+    for (b.begin(); b.run.steps_done() < kWindow; job.pass()) {
+      EXPECT_TRUE(a.run.step() && b.run.step());
+      (kImage == Image::of_long_run ? a.image : image) += a.u[0] * b.u[0];
+      if (kImage == Image::of_each_window && b.run.steps_done() == kWindow) a.image += image;
+    }
+    b.end();
+  }
+  a.run.finish();
+  return a.image;
+}
+
+TEST(Windows, HandNoSumFromOneShortRunToTheNext) {
+  EXPECT_THAT(refusal_of(resumed(in_windows<Image::of_short_runs>, Folder())),
+              HasSubstr("Protect sum in the run in"));
+  for (const Program program :
+       {in_windows<Image::of_long_run>, in_windows<Image::of_each_window>}) {
+    const Folder folder;
+    drop(program, folder, 2 * kWindow + 2);
+    EXPECT_EQ(resumed(program, folder)(), 96);
+  }
+}
+
+double correlate(const Folder& folder, std::int64_t first_steps, std::int64_t second_steps) {
+  Job job{folder.path};
+  Counter& a = job.make("a", kNever, first_steps).begin();
+  Counter& b = job.make("b", kNever, second_steps).begin();
+  while (step_both(job, a, b)) a.image += a.u[0] * b.u[0];
+  for (Counter* counter : {&a, &b}) counter->run.end_here();
+  for (Counter* counter : {&a, &b}) counter->run.finish();
+  return a.image;
+}
+
+TEST(APair, IsGivenMoreStepsOnlyIfBothEndedInOneTurn) {
+  for (const auto steps : {std::array{3, 5}, std::array{5, 3}}) {
+    const Folder folder;
+    EXPECT_EQ(correlate(folder, steps[0], steps[1]), 14);
+    EXPECT_THAT(refusal_of([&] { correlate(folder, steps[0] + 3, steps[1] + 3); }),
+                HasSubstr("start all of them over with new folders"));
+    EXPECT_EQ(correlate(folder, steps[0], steps[1]), 14);
+  }
+  const Folder folder;
+  EXPECT_EQ(correlate(folder, 3, 3), 14);
+  EXPECT_EQ(correlate(folder, 6, 6), 91);
+}
+
+}  // namespace
+}  // namespace sbx::test

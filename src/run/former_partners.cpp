@@ -28,7 +28,7 @@ auto run::FormerPartners::agree_on_passed(const comm::Communicator& comm)
 // The partner's record has it, since this run may be finished before that one steps again.
 void Run::Impl::tell_partners_of_end() {
   const checkpoint::Turn& own = checkpointer_.turn();
-  if (!stores_ || !own.is_stepping()) return;
+  if (!stores_) return;
   for (const checkpoint::Turn* turn : own.going_partners()) {
     if (!own.took_turns_with(*turn)) continue;
     static_cast<Impl&>(turn->loop())
@@ -47,7 +47,8 @@ void Run::Impl::require_same_turns() {
       why = fmt::format(
           "the run in {} cannot take more steps. Its step returned false at step {} while the run "
           "in {} went on, so the later steps would not meet in the turns that a new start gives "
-          "them. Leave its last step as it was, or start all of them over with new folders",
+          "them. Leave its last step as it was, or end all of them in one turn and start all of "
+          "them over with new folders",
           ended.options_.checkpoint.folder.string(), steps,
           ahead.options_.checkpoint.folder.string());
     }

@@ -2,6 +2,7 @@
 // See journal/memory-outside-the-group.md and journal/where-a-resume-comes-back.md.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -39,7 +40,9 @@ class FormerPartners {
   void resume(std::vector<EndedPartner> passed) { passed_ = std::move(passed); }
   /// This run passes it with its next step, unless it `is_passed` in this turn already.
   void note_end(EndedPartner partner, bool is_passed) {
-    (is_passed ? newly_passed_ : ended_).push_back(partner);
+    const auto has_it = [&](const auto& list) { return std::ranges::count(list, partner) > 0; };
+    auto& list = is_passed ? newly_passed_ : ended_;
+    if (!has_it(newly_passed_) && !has_it(list)) list.push_back(partner);
   }
   void note_step() {
     newly_passed_.insert(newly_passed_.end(), ended_.begin(), ended_.end());

@@ -106,5 +106,46 @@ TEST(APair, IsGivenMoreStepsOnlyIfBothEndedInOneTurn) {
   EXPECT_EQ(correlate(folder, 6, 6), 91);
 }
 
+TEST(APair, GoesOnFromAnEndForNowOnlyIfBothEndedInOneTurn) {
+  const auto start = [](const Folder& folder, bool ends_both) {
+    Job job{folder.path};
+    Counter& a = job.make("a", kNever, 6).begin();
+    Counter& b = job.make("b", kNever, 6).begin();
+    while (step_both(job, a, b)) {
+      a.image += a.u[0] * b.u[0];
+      if (a.run.steps_done() != 3) continue;
+      a.run.end_here(Ending::for_now);
+      if (ends_both) b.run.end_here(Ending::for_now);
+    }
+    for (Counter* counter : {&a, &b}) counter->run.end_here(Ending::for_now);
+    for (Counter* counter : {&a, &b}) counter->run.finish();
+    return a.image;
+  };
+  const Folder apart;
+  EXPECT_EQ(start(apart, false), 14);
+  EXPECT_THAT(refusal_of([&] { start(apart, false); }), HasSubstr("end all of them in one turn"));
+  const Folder together;
+  EXPECT_EQ(start(together, true), 14);
+  EXPECT_EQ(start(together, true), 91);
+}
+
+TEST(AFinishedPartner, OnSomeRanksIsRefusedOnAll) {
+  MPI_Comm part = part_of_world();
+  const Folder folder;
+  Job job{folder.path};
+  Counter& wide = job.make("wide", 2, kLast).begin();
+  Counter* narrow = world_rank() == 2 ? &job.make("narrow", 2, kWindow, part).begin() : nullptr;
+  const auto loop = [&] {
+    while (wide.run.step()) {
+      if (narrow == nullptr || wide.run.steps_done() > kWindow) continue;
+      narrow->run.step();
+      if (wide.run.steps_done() < kWindow) continue;
+      narrow->end();
+      narrow->image = 1;
+    }
+  };
+  EXPECT_THAT(refusal_of(loop), HasSubstr("Move that work after the loop"));
+}
+
 }  // namespace
 }  // namespace sbx::test

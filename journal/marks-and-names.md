@@ -75,6 +75,16 @@ which made it pass for the next job. The original's mark then led to the copy's 
 
 The cost is that a folder which is moved to another file system leaves its old store behind, as hard links.
 
+A third way was `mv a a1; cp -a a1 a`. The name led straight to the store, and the inode note was read only where it did not. It is now read there too. So a folder with no fingerprint that is put back from a backup also gets a branch.
+One with a fingerprint in its options still takes the store.
+
+The branches broke something else: a finished run that was moved twice lost its archive, and ended with 64. The first guess was that a branch which takes no step never reaches the archive. It does.
+But a branch was tied to its original's archive by the ids of its pieces, and the second branch's pieces had only the first run's id, while the archive's manifest had the second's. A start now remembers which run it has branched from.
+That is not stored. By the code, a start that is killed between such a branch's mark and its first copy to the archive leaves the archive looking like another's; this was not tried.
+
+One refusal is new, and stays (`staged_folder_refused_by_own_archive`). A folder is copied to scratch space for each job, and one job's is not copied back. The next copy has the old mark, and the archive has the lost job's branch.
+That is just what an original sees once its copy has used its archive, and to resume would skip the files that the bodies wrote in the other folder. A fingerprint gets past it.
+
 Two things stay as they were, and the manual now says them.
 
 - A copy goes on from its original's newest checkpoint, so it lacks files that the original's bodies have written since the copying. An exact test exists: the folder's claim is older than the checkpoint's start.

@@ -19,4 +19,7 @@ What a program imports later can depend on where it has resumed, and would refus
 
 A program with no text, from standard input or a notebook, counts as edited in each start.
 
+A module that f2py builds in a temporary folder at each start holds that folder's name, so the resume is refused as rebuilt (`kernel_built_at_each_start`). To leave out compiled modules, or those in temporary folders,
+would let an edited kernel mix its sums with the old one's. The refusal stays, and a fingerprint gets past it.
+
 **Not seen.** An edit of another installed package, or of a module that is first imported after the first run was made.

@@ -329,6 +329,29 @@ def test_a_copy_with_no_fingerprint_is_not_the_next_job_of_a_renamed_original(
         assert "of step 10" in start(COUNTER, tmp_path, folder, 40, -1).stderr
 
 
+def test_a_copy_under_its_original_s_old_name_gets_a_branch(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "out", 40, 13)
+    (tmp_path / "out").rename(tmp_path / "old")
+    shutil.copytree(tmp_path / "old", tmp_path / "out")
+    for folder, steps, step in ("out", 50, 10), ("old", 40, 10), ("out", 60, 50):
+        assert f"of step {step}" in start(COUNTER, tmp_path, folder, steps, -1).stderr
+    assert len(list(tmp_path.glob("stores/0/**/roster"))) == 2
+
+
+@pytest.mark.parametrize("disks", ["kept", "wiped"])
+def test_a_branch_of_a_branch_that_took_no_step_keeps_the_archive(tmp_path: Path,
+                                                                  disks: str) -> None:
+    start(COUNTER, tmp_path, "a", 20, -1, "checkpoint_archive=archive")
+    for old, new, steps in ("a", "b", 20), ("b", "c", 20), ("c", "d", 30):
+        shutil.copytree(tmp_path / old, tmp_path / new)
+        shutil.rmtree(tmp_path / old)
+        if disks == "wiped":
+            shutil.rmtree(tmp_path / "stores")
+        said = start(COUNTER, tmp_path, new, steps, -1, "checkpoint_archive=archive").stderr
+        assert "of step 20" in said
+    assert np.max(exported(tmp_path, "archive", stores="archive")) == 30
+
+
 @pytest.mark.parametrize("problem, steps", [("other", 40), ("shot", 15)])
 def test_the_name_of_a_moved_folder_is_free_for_any_run(tmp_path: Path, problem: str,
                                                         steps: int) -> None:

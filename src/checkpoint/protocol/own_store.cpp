@@ -369,6 +369,7 @@ Task<bool> has_result(const Cluster& cluster, const StoresFound& seen, const Man
 Task<bool> branch_off(Cluster& cluster, const StoresFound& seen, std::vector<SetId> checkpoints) {
   if (checkpoints.empty()) co_return false;
   std::ranges::sort(checkpoints);
+  const std::uint64_t origin = checkpoints.back().incarnation.run();
   request::Branch branch;
   branch.founder = {checkpoints.back().incarnation.number + 1, cluster.world().random()};
   Lookup files(cluster, seen);
@@ -408,6 +409,7 @@ Task<bool> branch_off(Cluster& cluster, const StoresFound& seen, std::vector<Set
   const Entry entry{branch.founder.run(), true};
   co_await enter(cluster, entry);
   cluster.set_follows(true);
+  cluster.settings().branched_from = origin;
   co_return true;
 }
 
@@ -453,6 +455,11 @@ Task<StoresFound> enter_own_stores(Cluster& cluster) {
       co_await enter(cluster, entry);
       seen = co_await inspect_stores(cluster);
     }
+  }
+  // A copy may have taken its original's name, which then leads straight to that one's store.
+  if (!is_shared && cluster.settings().shares_fingerprint && marked_run(seen) == run) {
+    const Location out = co_await locate(cluster, Place::out);
+    is_shared = !out.is_original.value_or(true);
   }
   if (!is_shared) co_return seen;
   for (int tries = 0; tries < kMostCatchUps; ++tries) {

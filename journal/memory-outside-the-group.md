@@ -52,4 +52,15 @@ The price: a loop that opens every window at each start was sound, and must move
 | A sum that the program changes between two windows | Its checksum is new, as that of a window's own parameters is |
 | A job that is stopped between its only two windows, or is given again and again after the refusal | The skipped window leaves no trace. To record it, the first window would have to know that a second takes its image |
 
+A clock that the program sets for each short run equals what the one before left, and is refused too. Its calls and bytes are those of a sum, so it must move to the long run (`window_clock_taken_for_a_sum`).
+
+A resume skips the `finish` of a source that ended early, so that run stays open outside the next shot's group. If the shots reuse one image, its change was refused once the next source had finished and left the group.
+What a finished partner saved now counts as the group's, since a resume loads it and the group keeps it sealed.
+
+## An image that two partners protect
+
+The first partner's restore fills it, so the second seemed to begin with other bytes, and every resume was refused. Its store is now accepted if the partner's item of that name holds those very bytes,
+and held before its own restore what the store began with. A change between the two `begin` calls is still refused. The second run has never seen the image of step 0, so it refuses a second pass.
+To load the partner's copy would mend that, and was not tried.
+
 The tests are in `tests/run/open_runs_test.cpp`, `former_partners_test.cpp` and `bodies_test.cpp`.

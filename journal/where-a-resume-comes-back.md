@@ -21,6 +21,10 @@ the group was sealed, or the cut is the `step` that first returned false. A loss
 I first meant to close the link. But a partner that has ended early and is left open would then resume outside the group, and the image that it protects would no longer be saved.
 To list every partner that is at its last step would accept a replaced one long after its end.
 
+A short run's `audit` takes its long run back to step 0, and only a new start then opens the earlier windows again. It left the pass to that start only if it had seen a partner finish, and a resume that skips a window has not.
+So the window met the long run's first steps, those turns were saved, and the image was 123% off with exit code 0. The links now tell it: one to a run that took turns, has ended and is open on no rank counts as a finished partner.
+I first asked each rank alone, and so took a reopened partner on other ranks for a skipped one. A run that goes back with no open partner still does so at once.
+
 ## Who leads a turn
 
 The order of first calls made the long run the leader of every window but the first, and so put the cuts in the middle of turns. A seal is the program's word that a turn is whole, and sbx saves there.

@@ -401,6 +401,21 @@ bool Turn::has_wider_partner() {
   });
 }
 
+std::vector<std::uint64_t> Turn::unopened_partners() {
+  const auto runs = connected(&Turn::took_turns_with);
+  if (runs.size() == 1) return {};
+  std::vector<std::uint64_t> unopened;
+  for (const Turn* run : runs) {
+    for (const Link& link : run->cut_.links) {
+      const Turn* other = find(link.run);
+      if (link.has_alternated && (other == nullptr || !other->is_live_) &&
+          (!link.is_open || std::ranges::count(run->ended_partners_, link.run) > 0))
+        unopened.push_back(link.run);
+    }
+  }
+  return unopened;
+}
+
 std::vector<Turn*> Turn::live_runs() const {
   auto runs = thread_->runs;
   std::erase_if(runs, [this](const Turn* run) { return run == this || !run->is_live_; });

@@ -148,6 +148,9 @@ class Turn {
   [[nodiscard]] bool has_wider_partner();
   /// Whether a run that took turns with this one has ended, so that only a new start takes it back.
   [[nodiscard]] bool has_lost_partner() const { return has_lost_partner_; }
+  /// The runs that have ended in turn with this one or a partner, and are not open on this rank. It
+  /// is empty if no other run would go back with this one.
+  [[nodiscard]] std::vector<std::uint64_t> unopened_partners();
   /// Whether a run of the group has taken its last step before the others, and no cut has that
   /// step. It may be finished in the middle of a turn, where the others cannot be saved. So a cut
   /// may also be due before a run's last step.

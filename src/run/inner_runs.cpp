@@ -120,7 +120,15 @@ void Run::Impl::require_bytes_left_out_unchanged() {
   if (comm_.all_reduce(covers_group ? (changes.empty() ? 0 : 1) : 2, MPI_MAX) != 1) return;
 
   std::set<std::uint64_t> own;
-  for (Impl* run : runs) run->add_checksums(own);
+  for (Impl* run : runs) {
+    run->add_checksums(own);
+    // A resume loads these too.
+    for (const auto& each : run->former_partners_.finished()) {
+      const auto finished = each.lock();
+      if (!finished) continue;
+      for (const auto& item : finished->items) own.insert(item.checksum);
+    }
+  }
   const auto lost =
       std::ranges::find_if(changes, [&](const Change& one) { return !own.contains(one.checksum); });
   comm_.refuse_together(

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 #include <utility>
 
 #include "checkpoint/kept.hpp"
@@ -13,6 +14,23 @@ namespace sbx {
 namespace {
 
 constexpr const char* kPartnerObjects = "a run that is stepped in turn with it does";
+
+/// Whether an ended partner is open on no rank, as a window that a resume has skipped. Collective.
+bool has_skipped_partner(const comm::Communicator& comm, checkpoint::Turn& turn) {
+  const auto unopened = turn.unopened_partners();
+  const auto open = turn.live_runs();
+  const auto most = comm.all_reduce<std::int64_t>(std::ssize(unopened), MPI_MAX);
+  std::set<std::uint64_t> asked{0};
+  for (std::int64_t i = 0; i < most; ++i) {
+    const std::uint64_t own = i < std::ssize(unopened) ? unopened[i] : 0;
+    for (const std::uint64_t run : comm.all_gather(own)) {
+      if (!asked.insert(run).second) continue;
+      const bool is_open = std::ranges::count(open, run, &checkpoint::Turn::run) > 0;
+      if (comm.all_reduce(is_open ? 1 : 0, MPI_MAX) == 0) return true;
+    }
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -130,7 +148,9 @@ bool Run::Impl::audit(double bearable) {
     objection_ = objection;
     return false;
   }
-  const bool is_alone = driver_ == run::Driver::sbx && checkpointer_.turn().has_lost_partner();
+  checkpoint::Turn& turn = checkpointer_.turn();
+  const bool is_alone =
+      driver_ == run::Driver::sbx && (has_skipped_partner(comm_, turn) || turn.has_lost_partner());
   if (is_narrow || comm_.all_reduce(is_alone ? 1 : 0, MPI_MAX) > 0) give_up_pass(*objection);
   start_over(*objection);
   return false;

@@ -47,6 +47,52 @@ TEST(AFinishedPartner, KeepsItsBytesUntilTheLoopIsOver) {
   expect_the_same_after_drops(with_early_finish<kNever, 2>, {7});
 }
 
+TEST(AFinishedPartner, SharesItsImageWithAnEarlierShotThatAResumeLeavesOpen) {
+  const Program program = [](Job& job) {
+    static double image = 0;
+    double stack = 0;
+    for (const std::string shot : {"1", "2"}) {
+      Counter& source = job.make(("source" + shot).c_str(), 2, kWindow);
+      Counter& receiver = job.make(("receiver" + shot).c_str(), 2, kLast);
+      image = 0;
+      source.run.protect(bytes_of("reused", image));
+      source.begin();
+      for (receiver.begin(); receiver.run.step(); job.pass()) {
+        const auto n = receiver.run.steps_done();
+        if (n <= kWindow && source.run.step()) image += source.u[0] * receiver.u[0];
+        if (n == kWindow) source.end();
+      }
+      receiver.end();
+      stack += image;
+    }
+    return stack;
+  };
+  expect_the_same_after_drops(program, {7, kLast + 7});
+}
+
+TEST(APair, MayBothProtectTheImage) {
+  static double first_image = 0;
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 2, kLast);
+    Counter& b = job.make("b", 2, kLast);
+    a.run.protect(bytes_of("shared", a.image));
+    b.run.protect(bytes_of("shared", a.image));
+    a.begin();
+    a.image += first_image;
+    b.begin();
+    while (step_both(job, a, b)) a.image += a.u[0] * b.u[0];
+    job.drain({&a, &b});
+    return a.image;
+  };
+  const Folder folder;
+  drop(program, folder, 11);
+  first_image = 1;
+  EXPECT_THAT(refusal_of(resumed(program, folder)), HasSubstr("other bytes in shared"));
+  first_image = 0;
+  EXPECT_EQ(resumed(program, folder)(), 204);
+  EXPECT_EQ(resumed(program, folder)(), 204);
+}
+
 enum class Image : std::uint8_t { of_short_runs, of_long_run, of_each_window };
 
 /// The short runs stay open, and all protect one constant.

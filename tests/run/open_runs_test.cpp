@@ -139,6 +139,31 @@ TEST(Windows, GoOnFromACutAtTheEndOfOneThatWasNotFinished) {
   expect_the_same_after_drops(in_windows<true>, {1, 2});
 }
 
+TEST(Windows, LeaveASecondPassToTheNextStartIfAResumeHasSkippedOne) {
+  const Folder folder;
+  const auto start = [&](Compress compress, std::int64_t moments) {
+    Job job{folder.path, moments};
+    Counter& a = job.make("long", 5, 2 * kLong).begin();
+    for (auto window = a.run.steps_done() / kLong; window < 2; ++window) {
+      Oscillators b(lossy_in(folder.path / std::to_string(window), compress),
+                    {.gain = 0.9995, .last_step = kLong});
+      do {
+        for (; b.run.steps_done() < kLong; job.pass()) {
+          EXPECT_TRUE(a.run.step() && b.run.step());
+          a.image += a.u[0] * static_cast<double>(window + 1);
+        }
+        b.run.end_here();
+      } while (!b.run.audit());
+      b.run.finish();
+    }
+    a.run.finish();
+    return a.image;
+  };
+  EXPECT_THROW(start(Compress::always, 2 * kLong - 2), Crash);
+  EXPECT_EQ(exit_of([&] { start(Compress::lossless, -1); }), Exit::run_again);
+  EXPECT_EQ(start(Compress::lossless, -1), 465 + 2 * 1365);
+}
+
 TEST(Windows, MayBeLedByTheirShortRuns) {
   const Program program = [](Job& job) {
     Counter& a = job.make("long", kNever, 2 * kWindow).begin();

@@ -199,6 +199,21 @@ std::vector<Handed> HandedBytes::at_first_step() {
   return all;
 }
 
+// What the partner's item held before its restore is what a new start would give this run.
+void HandedBytes::share_with(const HandedBytes& partner) {
+  for (Item& item : items_) {
+    for (const Item& other : partner.items_) {
+      if (other.first.name != item.first.name || other.first.digest == item.first.digest ||
+          item.own_result_of)
+        continue;
+      const auto now = comm_->all_reduce(own_digest(other.bytes->save(), *comm_), MPI_BXOR);
+      if (now != item.first.digest) continue;
+      item.own_result_of = other.first.digest;
+      item.is_shared = true;
+    }
+  }
+}
+
 std::string HandedBytes::why_other(const CheckRecord& stored, const Credentials& credentials,
                                    bool is_driven) const {
   const bool has_finished = stored.place && stored.place->finished;
@@ -267,6 +282,12 @@ std::string HandedBytes::why_no_way_back(std::span<const Handed> stored) const {
       return fmt::format(
           "They began with what an earlier run had left in {}, and this start has skipped that "
           "run. Open it first, or load what it left",
+          then->name);
+    }
+    if (item.is_shared) {
+      return fmt::format(
+          "A partner protects {0} too, and its restore had filled that before this run began. "
+          "Protect {0} in one run only, and start all of them over with new folders",
           then->name);
     }
     if (item.own_result_of == then->digest) {

@@ -31,6 +31,8 @@ class HandedBytes {
   [[nodiscard]] std::vector<Handed> first() const;
   /// The same, with a note of those that the program has cleared since the restore.
   [[nodiscard]] std::vector<Handed> at_first_step();
+  /// After the restore. Finds the items that the restore of a partner on the same ranks had filled.
+  void share_with(const HandedBytes& partner);
   /// The refusal of a store whose run may have begun with other bytes, or nothing.
   [[nodiscard]] std::string why_other(const CheckRecord& stored, const Credentials& credentials,
                                       bool is_driven) const;
@@ -49,6 +51,7 @@ class HandedBytes {
     bool follows_a_reset = false;  ///< The run of `Handed::origin` had `Handed::is_reset`.
     /// They are what this store's run left earlier in the process. It had begun with this digest.
     std::optional<std::uint64_t> own_result_of{};
+    bool is_shared = false;           ///< That result was loaded by a partner's restore.
     std::uint64_t digest_in_0_4 = 0;  ///< To which `protect_memory` was never blank.
 
     [[nodiscard]] bool is_same_as(const Handed& then) const {

@@ -1,6 +1,6 @@
 # Open leads
 
-Models that tested or mended 0.4 read these in the code, or saw them once. No script shows them yet, so they are not among the README's known issues.
+Models that tested or mended 0.4 and 0.5 read these in the code, or saw them once. No script shows them yet, so they are not among the README's known issues.
 
 **May lose data**
 - If a disk fails during a long shot, finished shots may stay unrepaired until the next `Run`.
@@ -9,11 +9,16 @@ Models that tested or mended 0.4 read these in the code, or saw them once. No sc
 - [The leads on the launcher](leads-on-the-launcher.md) has those that were followed up there.
 
 **May answer wrongly**
+- With a `report`, the energy is not watched around a save that only `save_next` asked for.
+- A Python input whose name is bound anew is missed if the program keeps the old array and the solver's functions do not reach that name.
 - Very large `Bytes` that a step changes only now and then may go unseen until the trial closes, and leave the run lossy.
 - Loops on `end_step` in turn, of which one takes two steps for the other's one, can be saved in their first turn at steps 2 and 0. A loop that reads its position from only one of them then gets a wrong image.
 - The audit of the traces has one draw of a drift, which can be far too low, though a search of 4,000 runs found none. [The leads on accuracy](leads-on-accuracy.md) has this, and those that were followed up.
 
 **May end or hang a sound job**
+- With runs on a pool of threads, one stop in some 80 hung after its save. It did not come again in 32 tries, and may have been the test's own race.
+- A kill between a branch's mark and its first archiving may make the archive look like another run's.
+- Windows with a lossy short run, stopped between that run's last step and its verdict, are refused until it is opened and finished.
 - One stop gave 70 with checkpoints off and an archive. A stop may also give 70 though a slow team has opened and archived its run meanwhile.
 - Under failing stores and changing hosts, one start was refused with "1 of 3 machines are here". In another load the nodes ended with unlike codes after they had lost their majority, but that harness had disk errors of its own.
 - Two stores of 0.3 by `edges` were refused as reading something unprotected. A skipped forward run that was the only reader of a kept model gives 64.

@@ -11,3 +11,38 @@
 | The linters ran alone | They run beside the sanitizers' build |
 
 Each stage now prints its seconds. Running whole stages side by side was not tried: their tests have deadlines.
+
+## A gate, and a release check
+
+CI then took 57 minutes, which left room for one or two tries in a day's work. Most of that went to the same C++ tests again: under the sanitizers, MPICH and Open MPI 5, each with a build of its own.
+So `.ci/run` now keeps one build, the linters, one install and the tests. `scripts/release-check` has the rest, and also the Slurm, aarch64 and fault scripts, which CI never ran.
+
+Each test of 0.4 was first timed alone on a 32-core AMD EPYC, 14 at once:
+
+| | Seconds |
+| --- | --- |
+| The build | 94, from 2,600 on the cores |
+| The 158 tests, added up | 3,553 |
+| Their time on the cores | 4,633 |
+| The cores that CTest set aside, times the seconds | 13,235 |
+| The longest: `accuracy.test_promise`, the checkpoint simulation, `faults.test_faults`, the membership schedules | 316, 202, 198, 178 |
+
+So a test kept 1.3 cores busy and held 3.7, and no packing could end before 316 s.
+
+| Change | What it gains by itself |
+| --- | --- |
+| A test that starts ranks holds two cores, or as many as its ranks, where it held four or more | 16 Python tests run at once where 8 did |
+| A test of over 60 s runs in parts: every nth case, by GoogleTest's shards or `tests/conftest.py`, and the schedules by ranges of seeds | The longest part is one case of 138 s |
+| Tests on more than four ranks start first | CTest had kept them to the end, where the last eight ran nearly one by one |
+| clang-tidy takes the largest files first | Not measured |
+
+No test's limits, deadlines, seeds or cases changed.
+
+| Option | Why not |
+| --- | --- |
+| A CTest test for each case | Each would pay for Python's imports or MPI's start, and for its module's fixtures again |
+| pytest-xdist | A second scheduler, which CTest's count of cores knows nothing of |
+| One core for each test | 1.3 are busy on average, and some tests have deadlines |
+| A compiler cache | It is empty on a new machine, so the gate must fit without it |
+
+The first run of the aarch64 script showed that it no longer compiled: Debian had updated libc, but not the cross compiler's copy of its headers.

@@ -24,6 +24,7 @@ A file tells of its own time, so its figures may be older than the manual's.
 - [The group stages in 16 bits](codec-in-16-bits.md)
 - [The commit protocol](commit-protocol.md)
 - [The cost of the checks](cost-of-the-checks.md)
+- [What the declared inputs and the watch on the energy cost a step](cost-of-the-contract.md)
 - [Counting failures across shots and spares](counting-failures.md)
 - [Dealing the hubs' work by speed](dealing-by-speed.md)
 - [A loop with a body is lossy only once it has declared its inputs](declared-inputs.md)

@@ -28,3 +28,9 @@ Running more parts at once gained little, since waiting ranks spin.
 - **The earlier testers' scripts:** 320 of 338 passed under load, before the repairs and with no controls. Six are known issues, two need MPICH, and two are wrong scripts. Eight ran out of time or missed their moment.
 - **The promise check,** by a model that wrote none of the code, at 0b6a4df9: 33 scenarios with 1,163 saves and 230 restores lost nothing and gave no wrong answer. It flagged two, a documented refusal and a 75 for a second pass that the checker did not expect.
   Its scenario on 64 nodes was stopped just after its last save, with 28 saves and 4 restores clean. At e1b2e440 three scenarios on 64 nodes had passed.
+
+## With the rules of 0.5
+
+`scripts/faults --seed 7 --jobs 7` ran at commit ff6a7ea6 for half an hour, on a host with a load of 60 to 110, and was then ended to make room.
+By then 392 of the 797 scenarios had passed by `transposes`. Five more were under way, and got the signal that was meant for the campaign: their nodes ended with 130.
+Those five passed at ff9037ce. The other 400 did not run, and nor did the other two routes.

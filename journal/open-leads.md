@@ -17,7 +17,7 @@ Models that tested or mended 0.4 and 0.5 read these in the code, or saw them onc
 
 **May end or hang a sound job**
 - With runs on a pool of threads, one stop in some 80 hung after its save. It did not come again in 32 tries, and may have been the test's own race.
-- A kill between a branch's mark and its first archiving may make the archive look like another run's.
+- Some resumes of a restored folder under the launcher repeated one step's body. Nobody has looked into why.
 - Windows with a lossy short run, stopped between that run's last step and its verdict, are refused until it is opened and finished.
 - One stop gave 70 with checkpoints off and an archive. A stop may also give 70 though a slow team has opened and archived its run meanwhile.
 - Under failing stores and changing hosts, one start was refused with "1 of 3 machines are here". In another load the nodes ended with unlike codes after they had lost their majority, but that harness had disk errors of its own.

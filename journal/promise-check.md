@@ -277,3 +277,12 @@ sent (d3ddc52). Only chance had met that moment, so `archive_takes_a_manifest_la
 - The whole campaign by `fft` or `edges`. They have only the samples of `clients`, and the rows above.
 
 [fault-tests.md](../docs/fault-tests.md#not-covered) lists the older gaps. The trials that 0.3 made outside the campaign were not repeated.
+
+## With the rules of 0.5
+
+Models that wrote none of the rules ran a recorded load against the promises twice. Its client got two lines of `input`, and stayed lossy.
+
+| Commit | Seeds | Faults | Saves | Flagged |
+| --- | --- | --- | --- | --- |
+| b15abaef | 70 | 641 | 5,360 | Two. In one, restarts chose a full disk over a sound machine that was drained, as in 0.4; that is mended. The other was the harness's error |
+| ff9037ce, after the last fix | 42 | 432 | 2,932 | None |

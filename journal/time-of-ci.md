@@ -46,3 +46,18 @@ No test's limits, deadlines, seeds or cases changed.
 | A compiler cache | It is empty on a new machine, so the gate must fit without it |
 
 The first run of the aarch64 script showed that it no longer compiled: Debian had updated libc, but not the cross compiler's copy of its headers.
+
+### Three runs in a row
+
+The 216 tests and parts of commit ff9037ce ran three times in a row from one clean clone, and none failed.
+
+| Run | Seconds | Beside it |
+| --- | --- | --- |
+| 1 | 370 | Other tests, at a load of 35 to 60 |
+| 2 | 251 | A few scripts |
+| 3 | 257 | A few scripts |
+
+The first was part of a whole `.ci/run`, which took 14 minutes 46 s on that busy host, with a warm compiler cache. The linters were 460 s of it.
+
+The release check ran in pieces, side by side, at a load of 60 to 110, so its times say little: from 64 s for Slurm to 930 s for conda, and 49 minutes for the sanitizers.
+Two of the sanitizers' tests ran into their limit of 1,200 s there, and passed in 177 and 396 s once the load had fallen.

@@ -28,6 +28,6 @@ Five declarations in the project's own tests needed it, and no example did.
 - Clients no longer get `-fno-inline-arg-packing`, which moved the copy of a small section to the heap. The stack is now the safer place. A program that allocates as much again before its next call
   was accepted with that flag at `-O2`, and is refused without it. At `-O0` gfortran 12 uses the heap anyway, and that program is accepted.
 
-**Still not seen.** A copy on the heap whose memory the program allocates again before sbx's next call.
+**Not seen** until [sbx watched `free`](fortran-heap-copies.md): a copy on the heap whose memory the program allocates again before sbx's next call.
 
 **Tests.** `component_is_a_copy`, `copy_on_the_stack`, `still_state` and `stack_without_a_store` in `tests/bindings/fortran_data_checks.f90`.

@@ -84,7 +84,10 @@ std::uint64_t digest_of(Span memory) { return base::checksum(memory); }
 
 std::string Addresses::why_dead(const Held& held) {
   const Span memory = held.memory;
-  if (!is_unmapped(memory) && !is_freed(memory) && !is_past_the_stack(memory)) return {};
+  if (!held.watch.is_freed() && !is_unmapped(memory) && !is_freed(memory) &&
+      !is_past_the_stack(memory)) {
+    return {};
+  }
   return fmt::format("an array that was given as '{}' no longer exists. {}", held.name, kAdvice);
 }
 
@@ -101,6 +104,11 @@ void Addresses::require_new_ones_alive() {
     --held->looks_left;
     if (const auto why = why_dead(*held); !why.empty()) throw Error(Exit::bad_input, why);
   }
+}
+
+void Addresses::require_none_freed() const {
+  for (const Held& held : held_)
+    if (held.watch.is_freed()) throw Error(Exit::bad_input, why_dead(held));
 }
 
 std::string Addresses::why_unfit() {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/frees.hpp"
 #include "sbx/export.h"
 
 namespace sbx::bindings {
@@ -17,15 +18,17 @@ SBX_EXPORT std::uint64_t digest_of(std::span<const std::byte> memory);
 class Addresses {
  public:
   void add(std::string name, std::span<const std::byte> memory) {
-    if (!memory.empty()) held_.push_back({std::move(name), memory});
+    if (!memory.empty()) held_.push_back({std::move(name), memory, FreeWatch(memory.data())});
   }
   /// A copy on the stack is never freed, and so cannot be told from a local array. `why_unfit`
   /// refuses both. Call it on the thread that gave the array.
   SBX_EXPORT void forbid_stack(const std::string& name, std::span<const std::byte> memory);
-  /// Throws `Exit::bad_input` only on proof: the memory is not mapped, or lies past the end of the
-  /// stack, or the allocator hands it out. Memory that the program has taken again is not noticed.
+  /// Throws `Exit::bad_input` only on proof: the memory was freed, or is not mapped, or lies past
+  /// the end of the stack, or the allocator hands it out.
   /// Each look takes about a millisecond, so an array gets one only at the next few calls.
   SBX_EXPORT void require_new_ones_alive();
+  /// The first of those proofs alone, which is cheap enough for every step.
+  SBX_EXPORT void require_none_freed() const;
   /// Takes a last look at all of them. A refusal, or nothing.
   [[nodiscard]] SBX_EXPORT std::string why_unfit();
 
@@ -33,6 +36,7 @@ class Addresses {
   struct Held {
     std::string name;
     std::span<const std::byte> memory;
+    FreeWatch watch;
     int looks_left = 3;
   };
 

@@ -21,6 +21,11 @@ program fortran_data_checks
     call dummies_that_are_copies(12)
     call dummies_that_are_copies(200)
     call copy_of_a_fixed_size()
+  case ("copy_that_is_allocated_again")
+    call copy_that_is_allocated_again(12)
+    call copy_that_is_allocated_again(220)
+  case ("copy_that_outlasts_the_restore")
+    call copy_that_outlasts_the_restore(30)
   case ("copy_on_the_stack")
     call copy_on_the_stack()
   case ("component_is_a_copy")
@@ -121,6 +126,37 @@ contains
       call run%destroy()
       deallocate(u)
     end do
+  end subroutine
+
+  subroutine copy_that_is_allocated_again(n)
+    integer, intent(in) :: n
+    real, allocatable, target :: u(:, :, :)
+    real, allocatable, volatile :: work(:, :, :)
+    allocate(u(0:n + 1, n, n), source=0.0)
+    call create("one")
+    call protect_cube(u(1:n, :, :), n)
+    allocate(work(n, n, n), source=0.0)
+    call run%restore(done, status)
+    if (status /= SBX_BAD_INPUT) error stop "another array took a copy's place"
+    call run%destroy()
+  end subroutine
+
+  subroutine protect_and_restore(values, n)
+    integer, intent(in) :: n
+    real, target :: values(n, n, n, 2)
+    call protect_cube(values(:, :, :, 2), n)
+    call run%restore(done)
+  end subroutine
+
+  subroutine copy_that_outlasts_the_restore(n)
+    integer, intent(in) :: n
+    real, allocatable, target :: u(:, :, :, :)
+    allocate(u(0:n + 1, n, n, 2), source=0.0)
+    call create("one")
+    call protect_and_restore(u(1:n, :, :, :), n)
+    call run%end_step(status=status)
+    if (status /= SBX_BAD_INPUT) error stop "a step ended on a part of a freed copy"
+    call run%destroy()
   end subroutine
 
   subroutine protect_fixed_cube(values)

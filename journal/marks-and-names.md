@@ -88,5 +88,5 @@ That is just what an original sees once its copy has used its archive, and to re
 Two things stay as they were, and the manual now says them.
 
 - A copy goes on from its original's newest checkpoint, so it lacks files that the original's bodies have written since the copying. An exact test exists: the folder's claim is older than the checkpoint's start.
-  It would refuse every copy whose bodies write nothing there, and a folder on a machine that has been away.
+  It would refuse every copy whose bodies write nothing there, and a folder on a machine that has been away. [It was made later.](bugs/old-copy-skips-steps.md)
 - On kept disks a copied archive counts as the original's, and each stop gives 70. Only the run's id ties an archive to a run with no fingerprint. The message now asks for a new or empty one.

@@ -84,6 +84,7 @@ void Run::Impl::follow_another_folder() {
   };
   checkpoint::Asking asking{request_.text(), is_too_lossy, is_of_this_command};
   if (needs_mark()) asking.needs_mark = is_not_of_this_job;
+  if (has_body_) asking.needs_files = is_not_of_this_job;
   if (driver_ == run::Driver::sbx) asking.most_steps = last_step_;
   asking.results = request_.results();
   checkpointer_.ask_for(asking);

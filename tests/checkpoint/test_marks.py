@@ -145,3 +145,35 @@ def test_the_launcher_s_restart_needs_no_mark(tmp_path: Path, job_has_saved: boo
                 "-1"]).stdout
     assert (tmp_path / "lost").exists() and "sum 820;" in said
     assert said.count("began at 0;") == (1 if job_has_saved else 0)
+
+
+@pytest.mark.parametrize("how", ["copy", "during the run", "put back", "archive"])
+def test_a_folder_that_its_run_has_left_behind_skips_no_steps_unasked(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, how: str) -> None:
+    program = """
+    import shutil
+    def write(n):
+        comm.rank or Path(words[0], f"frame{n}").touch()
+        if (n, comm.rank, words[2]) == (11, 0, "during the run"):
+            shutil.copytree("out", "copy", dirs_exist_ok=True)
+    if words[2] == "archive":
+        del os.environ["SBX_STORE"]
+    with sbx.exit_on_error(), open_run(words[0], checkpoint_archive="archive") as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u), after_step=write, last_step=int(words[1]))"""
+    out, copy = tmp_path / "out", tmp_path / "copy"
+    start(program, tmp_path, out, 10, how)
+    if how != "during the run":
+        shutil.copytree(out, copy)
+    start(program, tmp_path, out, 20, how)
+    if how == "put back":  # With its old inode, so that it passes for the original.
+        shutil.rmtree(out / ".sbx/checkpoints")
+        copy = shutil.copytree(copy, out, dirs_exist_ok=True)
+    before = files(tmp_path)
+    assert "gone on to step 20" in start(program, tmp_path, copy, 30, how, code=64).stderr
+    assert files(tmp_path) == before
+    if how == "copy":
+        start(program, tmp_path, shutil.copytree(out, tmp_path / "new"), 30, how)
+        assert len(list(tmp_path.glob("new/frame*"))) == 30
+    monkeypatch.setenv("SBX_ACCEPT_GAP", "1")
+    assert "of step 20" in start(program, tmp_path, copy, 30, how).stderr

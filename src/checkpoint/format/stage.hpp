@@ -44,6 +44,9 @@ struct Asking {
   std::int64_t most_steps = std::numeric_limits<std::int64_t>::max();
   /// Whether only a mark can show a checkpoint to be this run's. See journal/marks-and-names.md.
   Test needs_mark{};
+  /// Whether the folder must have been there for a checkpoint's steps, which may have written
+  /// files.
+  Test needs_files{};
   std::string results{};  ///< The end of `request` that says what the steps are to keep.
 
   /// Whether the start that saved it asked for something else. Those before 0.4 did not say.

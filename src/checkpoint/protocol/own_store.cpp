@@ -128,6 +128,64 @@ Task<> require_mark(const Cluster& cluster, const StoresFound& seen,
   }
 }
 
+/// Whether the start that `saved` has not claimed this folder, which an earlier one has.
+Task<bool> has_missed_start(const Cluster& cluster, const StoresFound& seen,
+                            const Manifest& saved) {
+  const Incarnation start = saved.id().incarnation;
+  const auto last_start = [&](const Inventory& out) {
+    if (out.owner.run() == start.run()) return out.owner;
+    return out.mark ? out.mark->saved.incarnation : Incarnation{};
+  };
+  const auto is_older = [&](const Inventory& out) {
+    return last_start(out).run() == start.run() && last_start(out) < start;
+  };
+  if (saved.machines.empty() || std::ranges::none_of(seen.outs, is_older)) co_return false;
+  // If each machine has its own folder, only the one that led that start can tell, and only if it
+  // has not come back with an old disk.
+  const auto leader = static_cast<std::size_t>(
+      std::ranges::find(cluster.names(), saved.machines.front()) - cluster.names().begin());
+  if (leader < seen.outs.size() && seen.outs.size() == seen.machines.size()) {
+    const auto& store = seen.machines[leader];
+    if (store && store->owner >= start) co_return is_older(seen.outs[leader]);
+  }
+  if (!is_older(seen.outs.front())) co_return false;
+  co_return co_await shares_out(cluster);
+}
+
+/// Throws if the folder is of that run, but the last steps before `newest` were taken in another.
+/// See journal/bugs/old-copy-skips-steps.md.
+Task<> require_no_gap(const Cluster& cluster, const StoresFound& seen, SetId newest) {
+  const Settings& settings = cluster.settings();
+  const std::uint64_t run = newest.incarnation.run();
+  const auto is_as_far = [&](const Inventory& out) {
+    return out.mark && out.mark->saved.step >= newest.step;
+  };
+  if (!settings.asking.needs_files || settings.accepts_gap || !is_marked_by(seen, run) ||
+      std::ranges::any_of(seen.outs, is_as_far)) {
+    co_return;
+  }
+  // Stores that lie in the folder were copied with its files.
+  if (!settings.shares_stores && std::ranges::count(seen.checkpoints_of(run), newest) > 0)
+    co_return;
+  Lookup files(cluster, seen);
+  const std::optional<Manifest> manifest = co_await files.fetch(newest);
+  if (!manifest) co_return;
+  const Stage stage = settings.stage_of(*manifest);
+  if (!settings.asking.needs_files(stage, manifest->summary.ledger)) co_return;
+  // A kill can leave a mark behind its checkpoint. But a copy may have been made during that start.
+  const Location out = co_await locate(cluster, Place::out);
+  if (out.is_original.value_or(true)) {
+    if (const bool has = co_await has_missed_start(cluster, seen, *manifest); !has) co_return;
+  }
+  throw Error(
+      Exit::bad_input,
+      fmt::format("the run has gone on to step {} without this output folder, which so lacks "
+                  "any files that those steps wrote. Use the folder that took them{}, or a "
+                  "new copy of it. To go on here without those files, set SBX_ACCEPT_GAP=1",
+                  stage.step - stage.given_up,
+                  stage.folder.empty() ? "" : " (it was " + stage.folder + ")"));
+}
+
 /// An archive with a checkpoint refuses a new folder too.
 bool has_archived(const StoresFound& seen) {
   return seen.archive && !seen.archive->manifests.empty();
@@ -464,6 +522,7 @@ Task<StoresFound> enter_own_stores(Cluster& cluster) {
   if (!is_shared) co_return seen;
   for (int tries = 0; tries < kMostCatchUps; ++tries) {
     const std::vector<SetId> checkpoints = seen.checkpoints_of(*run);
+    if (!checkpoints.empty()) co_await require_no_gap(cluster, seen, checkpoints.front());
     auto branching = branch_off(cluster, seen, checkpoints);
     const bool has_branched = co_await branching;
     seen = co_await inspect_stores(cluster);
@@ -506,6 +565,7 @@ Task<StoresFound> follow_archive(Cluster& cluster, StoresFound seen, SetId archi
     cluster.set_follows(!held.empty());
     co_return seen;
   }
+  co_await require_no_gap(cluster, seen, archived);
   auto branching = branch_off(cluster, seen, std::vector(1, archived));
   if (const bool has_branched = co_await branching; !has_branched)
     co_await enter(cluster, std::nullopt);
@@ -529,7 +589,9 @@ Task<StoresFound> find_own_stores(Cluster& cluster) {
 
 // Other stores are entered only by a mark, a fingerprint, or a name that has passed this test.
 Task<> require_marked_run(const Cluster& cluster, const StoresFound& seen) {
-  if (!cluster.follows()) co_await require_mark(cluster, seen, seen.candidates());
+  const std::vector<SetId> candidates = seen.candidates();
+  if (!cluster.follows()) co_await require_mark(cluster, seen, candidates);
+  if (!candidates.empty()) co_await require_no_gap(cluster, seen, candidates.front());
 }
 
 Task<> borrow_from_originals(const Cluster& cluster, StoresFound& found) {

@@ -25,7 +25,7 @@ Task<bool> branch_off(Cluster& cluster, const StoresFound& seen, std::vector<Set
 Task<StoresFound> find_own_stores(Cluster& cluster);
 
 /// Refuses a start that would resume a run which only the folder's name or the archive leads to,
-/// unless it does not need a mark.
+/// unless it does not need a mark. It also refuses a folder that its run has left behind.
 Task<> require_marked_run(const Cluster& cluster, const StoresFound& seen);
 
 /// A machine that was absent when a branch was made has its copies only in the original's store.

@@ -54,8 +54,9 @@ void Array::require_box(std::string_view role, Type expected, const Box& box) co
   require(role, expected, volume(box.extent));
   if (size == kUnknownSize) return;
   if (size != volume(box.extent)) {
-    throw Error(Exit::bad_input, fmt::format("{} has {} elements, but its box has {}", role, size,
-                                             volume(box.extent)));
+    throw Error(Exit::bad_input,
+                fmt::format("{} has {} elements, but its box has {}, with any halo that was given",
+                            role, size, volume(box.extent)));
   }
   const auto extents = shape.extents();
   if (size > 0 && !merges(extents, box.extent) && !merges(box.extent, extents)) {

@@ -8,22 +8,23 @@ namespace {
 template <class T>
 Field<T> typed(const AnyField& field) {
   const Type type = field.values.type;
-  return {
-      .name = field.name,
-      .values = followed(field.values.reals<T>(volume(field.box.extent)), field.locate, field.name),
-      .grid = in_reals(field.grid, type),
-      .box = in_reals(field.box, type),
-      .norm = field.norm,
-      .bound = field.bound,
-      .preserve_sum = field.preserve_sum,
-      .weights = field.weights.reals<T>(field.weights.size),
-      .is_complex = is_complex(type),
-      .in_space = field.in_space};
+  const auto size = volume(with_ghosts(field.box, field.halo, field.values).extent);
+  return {.name = field.name,
+          .values = followed(field.values.reals<T>(size), field.locate, field.name),
+          .grid = in_reals(field.grid, type),
+          .box = in_reals(field.box, type),
+          .norm = field.norm,
+          .bound = field.bound,
+          .preserve_sum = field.preserve_sum,
+          .weights = field.weights.reals<T>(field.weights.size),
+          .is_complex = is_complex(type),
+          .in_space = field.in_space,
+          .halo = {in_reals(field.halo.before, type), in_reals(field.halo.after, type)}};
 }
 
 template <class T>
 WavePair<T> typed(const AnyWavePair& pair) {
-  const auto size = volume(pair.box.extent);
+  const auto size = volume(with_ghosts(pair.box, pair.halo, pair.u).extent);
   return {.name = pair.name,
           .u = followed(pair.u.reals<T>(size), pair.locate_u, pair.name),
           .u_previous = followed(pair.u_previous.reals<T>(size), pair.locate_u_previous, pair.name),
@@ -31,7 +32,8 @@ WavePair<T> typed(const AnyWavePair& pair) {
           .box = pair.box,
           .spacing_m = pair.spacing_m,
           .dt_s = pair.dt_s,
-          .c2_dt2 = pair.c2_dt2.reals<T>(size)};
+          .c2_dt2 = pair.c2_dt2.reals<T>(volume(pair.box.extent)),
+          .halo = pair.halo};
 }
 
 template <class Item, class Use>
@@ -47,7 +49,8 @@ template <class Use>
 void with_checked(const AnyField& field, const Use& use) {
   const Type type = field.values.type;
   require_floating_point(type);
-  field.values.require_box(fmt::format("the field '{}'", field.name), type, field.box);
+  field.values.require_box(fmt::format("the field '{}'", field.name), type,
+                           with_ghosts(field.box, field.halo, field.values));
   if (const Box reals = in_reals(field.box, type);
       field.weights.size > 0 && field.weights.size == volume(reals.extent)) {
     field.weights.require_box("the array of weights", real_part(type), reals);
@@ -67,6 +70,14 @@ void with_checked(const AnyField& field, const Use& use) {
 
 }  // namespace
 
+Box with_ghosts(const Box& box, const Halo& halo, const Array& array) {
+  if (std::min(std::ranges::min(halo.before), std::ranges::min(halo.after)) < 0)
+    throw Error(Exit::bad_input, "a halo's widths must be 0 or more");
+  const bool is_absent =
+      volume(box.extent) == 0 && (array.size == 0 || array.size == Array::kUnknownSize);
+  return is_absent ? box : Box{box.origin, halo.around(box.extent)};
+}
+
 void protect(Run& run, const AnyField& field) {
   with_checked(field, [&](const auto& reals) { run.protect(reals); });
 }
@@ -82,9 +93,11 @@ void recall(Run& run, const AnyField& field) {
 void protect(Run& run, const AnyWavePair& pair) {
   require_floating_point(pair.u.type);
   const Type type = real_part(pair.u.type);
-  pair.u.require_box("u", type, pair.box);
-  pair.u_previous.require_box("u_previous", type, pair.box);
-  pair.c2_dt2.require_box("c2_dt2", type, pair.box);
+  const Box whole = with_ghosts(pair.box, pair.halo, pair.u);
+  pair.u.require_box("u", type, whole);
+  pair.u_previous.require_box("u_previous", type, whole);
+  pair.c2_dt2.require_box(pair.halo == Halo{} ? "c2_dt2" : "c2_dt2, which takes no halo,", type,
+                          pair.box);
   with_typed(type, pair, [&](const auto& reals) { run.protect(reals); });
 }
 

@@ -39,6 +39,7 @@ struct AnyField {
   Array weights{};
   Locate locate{};
   bool in_space = false;
+  Halo halo{};
 };
 
 struct AnyWavePair {
@@ -52,7 +53,11 @@ struct AnyWavePair {
   double dt_s = 0;
   Locate locate_u{};
   Locate locate_u_previous{};
+  Halo halo{};
 };
+
+/// What `array` must fill. On a rank with an empty box it may be empty, or have only ghost cells.
+SBX_EXPORT Box with_ghosts(const Box& box, const Halo& halo, const Array& array);
 
 SBX_EXPORT void protect(Run& run, const AnyField& field);
 SBX_EXPORT void protect(Run& run, const AnyWavePair& pair);

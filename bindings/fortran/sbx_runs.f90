@@ -60,6 +60,9 @@ module sbx_runs
     procedure :: restore, keep, recall
     procedure :: solve, begin, steps_done, record, traces
     procedure :: step => take_step
+    procedure :: output_steps, plan_tasks, task, get_amplitudes
+    procedure :: give_energy, give_sources, give_samples
+    procedure :: next => next_task
     procedure :: calibrate, progress, still_working, limit_error, audit, wants_energy, end_step
     procedure :: finish, statistics, why_exact, verdict_advice, destroy
   end type
@@ -383,26 +386,28 @@ contains
     steps_done = int(done)
   end subroutine
 
-  subroutine keep(run, name, values, grid, box, status)
+  subroutine keep(run, name, values, grid, box, status, halo, halo_after)
     class(sbx_run), intent(in) :: run
     character(*), intent(in) :: name
     type(*), intent(in) :: values(..)
     integer, intent(in) :: grid(3)
     type(sbx_box), intent(in) :: box
     integer, intent(out), optional :: status
-    call report(c_fortran_keep(run%handle, c_text(name), values, reversed(grid), to_c(box)), &
-      status)
+    integer, intent(in), optional :: halo(3), halo_after(3)
+    call report(c_fortran_keep(run%handle, c_text(name), values, reversed(grid), to_c(box), &
+      halo_of(halo, halo_after)), status)
   end subroutine
 
-  subroutine recall(run, name, values, grid, box, status)
+  subroutine recall(run, name, values, grid, box, status, halo, halo_after)
     class(sbx_run), intent(in) :: run
     character(*), intent(in) :: name
     type(*), intent(inout) :: values(..)
     integer, intent(in) :: grid(3)
     type(sbx_box), intent(in) :: box
     integer, intent(out), optional :: status
-    call report(c_fortran_recall(run%handle, c_text(name), values, reversed(grid), to_c(box)), &
-      status)
+    integer, intent(in), optional :: halo(3), halo_after(3)
+    call report(c_fortran_recall(run%handle, c_text(name), values, reversed(grid), to_c(box), &
+      halo_of(halo, halo_after)), status)
   end subroutine
 
   ! Give `energy`, and either `step`, or `advance` with its `sources` and their `source_count`.
@@ -447,6 +452,86 @@ contains
     call report(c_step(run%handle, taken), status)
     take_step = taken /= 0
   end function
+
+  ! `after_step`, or the output task, comes only after the multiples of `every` and the steps `at`.
+  subroutine output_steps(run, every, at, status)
+    class(sbx_run), intent(in) :: run
+    integer, intent(in), optional :: every, at(:)
+    integer, intent(out), optional :: status
+    integer(c_int64_t), allocatable :: steps(:)
+    allocate(steps(0))
+    if (present(at)) steps = at
+    call report(c_output_steps(run%handle, int(given_or(every, 0), c_int64_t), steps, &
+      size(steps, kind=c_int64_t)), status)
+  end subroutine
+
+  ! Optional, before the first `next`.
+  subroutine plan_tasks(run, source_count, receivers, last_step, energy, report_energy, start, &
+      status)
+    class(sbx_run), intent(in) :: run
+    integer, intent(in), optional :: source_count, receivers(:), last_step
+    logical, intent(in), optional :: energy, report_energy, start
+    integer, intent(out), optional :: status
+    integer(c_int64_t), allocatable, target :: own(:)
+    type(c_task_options) :: c
+    c = c_default_task_options()
+    if (present(energy)) c%energy = merge(1, 0, energy)
+    if (or_false(report_energy)) c%report = 1
+    if (or_false(start)) c%start = 1
+    c%source_count = given_or(source_count, -1)
+    c%last_step = given_or(last_step, 0)
+    allocate(own(0))
+    if (present(receivers)) own = receivers - 1
+    c%receiver_count = size(own)
+    if (size(own) > 0) c%receivers = c_loc(own)
+    call report(c_plan_tasks(run%handle, c), status)
+  end subroutine
+
+  ! Whether there is another task: `do while (run%next(n))`. A failure ends the loop too.
+  logical function next_task(run, number, status)
+    class(sbx_run), intent(in) :: run
+    integer, intent(out), optional :: number, status
+    integer(c_int) :: found
+    integer(c_int64_t) :: own
+    own = -1
+    call report(c_next(run%handle, found, own), status)
+    if (present(number)) number = int(own)
+    next_task = found /= SBX_NO_TASK
+  end function
+
+  integer function task(run)
+    class(sbx_run), intent(in) :: run
+    task = c_get_task(run%handle)
+  end function
+
+  subroutine get_amplitudes(run, amplitudes, status)
+    class(sbx_run), intent(in) :: run
+    real(c_double), intent(out) :: amplitudes(:)
+    integer, intent(out), optional :: status
+    call report(c_get_amplitudes(run%handle, amplitudes, size(amplitudes, kind=c_int64_t)), status)
+  end subroutine
+
+  subroutine give_energy(run, energy, net_input, status)
+    class(sbx_run), intent(in) :: run
+    real(c_double), intent(in) :: energy
+    real(c_double), intent(in), optional :: net_input
+    integer, intent(out), optional :: status
+    call report(c_give_energy(run%handle, energy, net_input), status)
+  end subroutine
+
+  subroutine give_sources(run, amplitudes, status)
+    class(sbx_run), intent(in) :: run
+    real(c_double), intent(in) :: amplitudes(:)
+    integer, intent(out), optional :: status
+    call report(c_give_sources(run%handle, amplitudes, size(amplitudes, kind=c_int64_t)), status)
+  end subroutine
+
+  subroutine give_samples(run, samples, status)
+    class(sbx_run), intent(in) :: run
+    real(c_double), intent(in) :: samples(:)
+    integer, intent(out), optional :: status
+    call report(c_give_samples(run%handle, samples, size(samples, kind=c_int64_t)), status)
+  end subroutine
 
   integer function steps_done(run)
     class(sbx_run), intent(in) :: run

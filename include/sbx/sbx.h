@@ -211,6 +211,17 @@ typedef struct sbx_wave_pair {
 
 sbx_status sbx_protect_wave_pair(sbx_run* run, const sbx_wave_pair* pair);
 
+/* The ghost cells, or any other padding, before and after a box along each axis. sbx does not save
+ * or compare them, so a step must fill those that change before it reads them. */
+typedef struct sbx_halo {
+  int64_t before[3];
+  int64_t after[3];
+} sbx_halo;
+
+/* For arrays that begin at their first ghost cell. `weights` and `c2_dt2` have no halo. */
+sbx_status sbx_protect_field_with_halo(sbx_run* run, const sbx_field* field, sbx_halo halo);
+sbx_status sbx_protect_wave_pair_with_halo(sbx_run* run, const sbx_wave_pair* pair, sbx_halo halo);
+
 /* Memory of this rank's own, such as a random generator, stored losslessly. It belongs to no grid,
  * so a restart on another number of ranks is refused. So is one on other boxes, if it looks like
  * each rank's share of an image: see docs/library.md. */
@@ -231,6 +242,10 @@ sbx_status sbx_keep(sbx_run* run, const sbx_field* field);
 
 /* Fills `values` from what was kept under the field's name, on any number of ranks. */
 sbx_status sbx_recall(sbx_run* run, const sbx_field* field);
+
+/* The same two for an array with ghost cells, which they leave alone. */
+sbx_status sbx_keep_with_halo(sbx_run* run, const sbx_field* field, sbx_halo halo);
+sbx_status sbx_recall_with_halo(sbx_run* run, const sbx_field* field, sbx_halo halo);
 
 /* ---- Solving ----
  * All ranks are called back together. A function that fails returns the status of the sbx call that
@@ -284,6 +299,11 @@ sbx_status sbx_follow_input(sbx_run* run, const char* name, const void* follow, 
 
 /* Your word that the step reads no memory that a body could change. */
 sbx_status sbx_no_inputs(sbx_run* run);
+
+/* `after_step`, or the output task, comes only once the steps done are a multiple of `every`,
+ * unless that is 0, or one of the `count` in `at`. Call it before `sbx_solve`, `sbx_begin` or
+ * `sbx_next`. */
+sbx_status sbx_output_steps(sbx_run* run, int64_t every, const int64_t at[], int64_t count);
 
 /* Takes the solver to its last step: restores, checks the solver, steps, saves, judges the run and
  * finishes. The protected arrays must hold the state at step 0, also in a run that resumes. */
@@ -341,6 +361,60 @@ typedef struct sbx_trace_table {
 /* Brings some receivers' traces to one rank. A negative count means all from the first on. */
 sbx_status sbx_get_traces(sbx_run* run, int64_t first_receiver, int64_t receivers, int to_rank,
                           sbx_trace_table* table);
+
+/* ---- The loop of tasks ----
+ * `sbx_solve` for a program that keeps its own loop. Only `sbx_next` is collective.
+ *
+ *     while (sbx_check(sbx_next(run, &task, &n)), task != SBX_NO_TASK) {
+ *       if (task == SBX_STEP) take_step(n);
+ *       if (task == SBX_ENERGY) sbx_check(sbx_give_energy(run, my_share(), NULL));
+ *       if (task == SBX_OUTPUT) write_output(n);
+ *     } */
+
+/* Each stands for a member of `sbx_solver`. All but output and start also come on test states. */
+typedef enum sbx_task {
+  SBX_NO_TASK,
+  SBX_STEP,    /* Take the protected arrays one step on. */
+  SBX_ENERGY,  /* Call `sbx_give_energy`. */
+  SBX_OUTPUT,  /* `after_step`. */
+  SBX_SOURCES, /* Call `sbx_give_sources`. */
+  SBX_SAMPLE,  /* Call `sbx_give_samples`. */
+  SBX_REPORT,  /* Call `sbx_give_energy` with what the last step has worked out. */
+  SBX_START    /* `before_steps`. */
+} sbx_task;
+
+/* Which tasks a loop gets besides step and output. Start from `sbx_default_task_options()`. */
+typedef struct sbx_task_options {
+  int energy; /* Default: 1. Without it the loop is exact, as one on `sbx_end_step` is. */
+  int report;
+  int start;
+  /* Unless it is negative, as by default, a step gets so many amplitudes in place of its number. */
+  int64_t source_count;
+  const int64_t* receivers; /* As in `sbx_traces`. */
+  int64_t receiver_count;
+  int64_t last_step; /* 0: the options' `steps`. */
+} sbx_task_options;
+
+sbx_task_options sbx_default_task_options(void);
+
+/* Optional, before the first `sbx_next`. */
+sbx_status sbx_plan_tasks(sbx_run* run, const sbx_task_options* options);
+
+/* Says that the last task is done, and gives the next. The first call restores the run. It gives
+ * SBX_NO_TASK once that has finished, or has failed. `number`, which may be NULL, gets the
+ * `steps_done` of the task's callback, or -1 if that has none. */
+sbx_status sbx_next(sbx_run* run, sbx_task* task, int64_t* number);
+
+/* The task under way. */
+sbx_task sbx_get_task(const sbx_run* run);
+
+/* In a step. `count` is the `source_count`. */
+sbx_status sbx_get_amplitudes(sbx_run* run, double amplitudes[], int64_t count);
+
+/* This rank's shares. `net_input` is NULL, except perhaps in a report. */
+sbx_status sbx_give_energy(sbx_run* run, double energy, const double* net_input);
+sbx_status sbx_give_sources(sbx_run* run, const double amplitudes[], int64_t count);
+sbx_status sbx_give_samples(sbx_run* run, const double samples[], int64_t count);
 
 /* ---- Steps that you take yourself ----
  * They are exact. Record, restore, calibrate, end each step, and finish. */

@@ -19,6 +19,12 @@ struct Energy {
   std::optional<double> net_input{};
 };
 
+/// Some counts of steps done: the multiples of `every`, unless that is 0, and those in `at`.
+struct OutputSteps {
+  std::int64_t every = 0;
+  std::vector<std::int64_t> at{};
+};
+
 /// Give either `advance`, with its `sources`, or `step`. All ranks are called together. sbx also
 /// calls the step and the energy on test states, so they must depend on nothing but the protected
 /// arrays and their argument, and record nothing.
@@ -38,7 +44,7 @@ struct Solver {
   Traces traces{};
 
   /// For output. It is called after each real step, before that step's checkpoint, and must leave
-  /// the protected arrays alone.
+  /// the protected arrays alone. `Run::output_steps` leaves steps out.
   std::function<void(std::int64_t steps_done)> after_step{};
   /// Called once the protected items hold the state after `steps_done` steps, before any is taken
   /// from there. It is called again, with 0, if the steps so far are given up for a second pass.

@@ -62,6 +62,25 @@ Array<T> follow(T*& pointer, std::size_t size) {
   return Array<T>(std::function([&pointer, size] { return std::span<T>(pointer, size); }));
 }
 
+/// The ghost cells around a box, or any other padding, along each axis. sbx does not save or
+/// compare them, so a step must fill those that change before it reads them.
+struct Halo {
+  constexpr Halo() = default;
+  /// As many on both sides.
+  constexpr Halo(std::int64_t x, std::int64_t y, std::int64_t z) : before{x, y, z}, after(before) {}
+  constexpr Halo(const Index3& low, const Index3& high) : before(low), after(high) {}
+
+  /// The shape of an array that holds a box of this extent.
+  [[nodiscard]] constexpr Index3 around(Index3 extent) const {
+    for (std::size_t axis = 0; axis < 3; ++axis) extent[axis] += before[axis] + after[axis];
+    return extent;
+  }
+  friend bool operator==(const Halo&, const Halo&) = default;
+
+  Index3 before{};
+  Index3 after{};
+};
+
 /// Two time levels of a leapfrog wave solver, each dense over `box`. With `v = (u - u_previous) /
 /// dt`, `m = (u + u_previous) / 2` and `A = -laplacian` on the periodic grid, their energy is
 /// `cell_volume / 2 * sum(v^2 / c^2 + m A m - dt^2 / 4 * v A v)`.
@@ -75,6 +94,7 @@ struct WavePair {
   std::array<double, 3> spacing_m{};
   double dt_s = 0;
   std::span<const T> c2_dt2;  ///< `(c * dt)^2` at each node of `box`.
+  Halo halo{};                ///< Of both levels. `c2_dt2` has none.
 };
 
 enum class Norm {
@@ -112,6 +132,8 @@ struct Field {
   std::optional<Indices> indices{};
   /// Your word that it is dense over `box`, though it has the size of an `Fft`'s spectrum.
   bool in_space = false;
+  Halo halo{};  ///< Of `values`, which then has the shape `halo.around(box.extent)`. `weights` has
+                ///< none.
 };
 
 /// The client's own bytes, stored losslessly. They may differ in size from save to save. Unless

@@ -72,6 +72,8 @@ void for_each_offset(const auto& selection, const auto& work) {
 template <class T>
 BoxedField<T>::BoxedField(const comm::Communicator& comm, const Field<T>& scattered)
     : comm_(&comm), field_(scattered), box_(box_of(field_.grid, comm.rank(), comm.size())) {
+  if (field_.halo != Halo{})
+    throw Error(Exit::bad_input, field_.name + ": a field with indices can have no halo");
   release();
 }
 

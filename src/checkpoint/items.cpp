@@ -6,8 +6,10 @@
 #include <array>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 #include "base/checksum.hpp"
+#include "checkpoint/halo.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -29,6 +31,46 @@ void require_fit(const Array& array, const Spans&... spans) {
   }
 }
 
+template <class Array, class... Spans>
+void require_fit_with_halo(const Array& array, const Spans&... spans) {
+  const Halo& halo = array.halo;
+  if (halo == Halo{}) return require_fit(array, spans...);
+  require_fit(array);
+  const std::int64_t size = volume(halo.around(array.box.extent));
+  if (std::min(std::ranges::min(halo.before), std::ranges::min(halo.after)) < 0 ||
+      (volume(array.box.extent) > 0 && ((std::ssize(spans) != size) || ...))) {
+    throw Error(Exit::bad_input,
+                fmt::format("{}: the halo's widths must be 0 or more, and the array must have {} "
+                            "values for the box and its ghost cells",
+                            array.name, size));
+  }
+}
+
+/// Calls `work` with the item as it would be with no ghost cells.
+template <class T, class Work>
+auto without_halo(Field<T> field, CopyBack back, const Work& work) {
+  const Interior<T> inner(field.values, field.box.extent, std::exchange(field.halo, {}), back);
+  field.values = inner.values();
+  return work(std::as_const(field));
+}
+
+template <class T, class Work>
+auto without_halo(WavePair<T> pair, CopyBack back, const Work& work) {
+  const Halo halo = std::exchange(pair.halo, {});
+  const Interior<T> u(pair.u, pair.box.extent, halo, back);
+  const Interior<T> u_previous(pair.u_previous, pair.box.extent, halo, back);
+  pair.u = u.values();
+  pair.u_previous = u_previous.values();
+  return work(std::as_const(pair));
+}
+
+auto without_halo(const Bytes& bytes, CopyBack /*back*/, const auto& work) { return work(bytes); }
+
+template <class Work>
+auto visit_dense(const Work& work, const Items::Any& item, CopyBack back = CopyBack::no) {
+  return std::visit([&](const auto& any) { return without_halo(any, back, work); }, item);
+}
+
 /// An empty box may lie anywhere.
 Box tidy(const Box& box) { return volume(box.extent) == 0 ? Box{} : box; }
 
@@ -36,19 +78,21 @@ std::pair<Item, Box> describe(const Bytes& bytes) { return {{bytes.name}, {}}; }
 
 template <class T>
 std::pair<Item, Box> describe(const WavePair<T>& pair) {
-  require_fit(pair, pair.u, pair.u_previous, pair.c2_dt2);
+  require_fit_with_halo(pair, pair.u, pair.u_previous);
+  require_fit(pair, pair.c2_dt2);
   return {{pair.name, ItemKind::wave_pair, sizeof(T), pair.grid}, tidy(pair.box)};
 }
 
 template <class T>
 std::pair<Item, Box> describe(const Field<T>& field) {
-  require_fit(field, field.values);
-  const auto weights = field.weights.size();
-  if (field.norm == Norm::energy && weights != 1 && weights != field.values.size()) {
+  require_fit_with_halo(field, field.values);
+  const auto weights = std::ssize(field.weights);
+  const auto nodes = volume(field.box.extent);
+  if (field.norm == Norm::energy && weights != 1 && weights != nodes) {
     throw Error(Exit::bad_input,
                 fmt::format("{}: the energy norm needs one weight for all values, or one for each "
                             "of the {}, but has {}",
-                            field.name, field.values.size(), weights));
+                            field.name, nodes, weights));
   }
   if (field.is_complex && !holds_pairs(field.grid, field.box)) {
     throw Error(Exit::bad_input, fmt::format("{}: {}", field.name, kNotInPairs));
@@ -60,9 +104,10 @@ std::pair<Item, Box> describe(const Field<T>& field) {
 /// that.
 template <class T>
 std::shared_ptr<void> weigh_both_parts(Field<T>& field) {
-  if (!field.is_complex || 2 * field.weights.size() != field.values.size()) return nullptr;
+  if (!field.is_complex || 2 * std::ssize(field.weights) != volume(field.box.extent))
+    return nullptr;
   const auto weights = std::make_shared<std::vector<T>>();
-  weights->reserve(field.values.size());
+  weights->reserve(2 * field.weights.size());
   for (const T weight : field.weights) weights->insert(weights->end(), 2, weight);
   field.weights = *weights;
   return weights;
@@ -260,7 +305,7 @@ std::vector<double> Items::floors() const {
     }
   };
   std::vector<double> floors;
-  for (const Any& item : items_) floors.push_back(std::visit(floor_of, item));
+  for (const Any& item : items_) floors.push_back(visit_dense(floor_of, item));
   return floors;
 }
 
@@ -333,7 +378,7 @@ Coded Items::encode(std::span<const double> floors, std::optional<double> error_
         coded.sections.push_back(std::move(field.bytes));
       }
     };
-    std::visit(add, items_[i]);
+    visit_dense(add, items_[i]);
   }
   return coded;
 }
@@ -349,7 +394,7 @@ double Items::round_trip(std::span<const double> floors, double error_energy) co
         error += field.error;
       }
     };
-    std::visit(pass, items_[i]);
+    visit_dense(pass, items_[i], CopyBack::yes);
   }
   return error;
 }
@@ -360,7 +405,7 @@ void Items::load(const std::vector<Item>& stored, const Sections& sections, bool
   }
   for (std::size_t i = 0; i < stored.size(); ++i) {
     if (sections[i].empty()) continue;
-    std::visit(
+    visit_dense(
         [&](const auto& any) {
           if constexpr (kIsBytes<decltype(any)>) {
             if (!heir) return;
@@ -378,7 +423,7 @@ void Items::load(const std::vector<Item>& stored, const Sections& sections, bool
                 codec::share_of(stream.error, intersect(stream.box, any.box), stream.box.extent);
           }
         },
-        items_[wants_.find(stored[i]).value()]);
+        items_[wants_.find(stored[i]).value()], CopyBack::yes);
   }
 }
 
@@ -390,14 +435,16 @@ double Items::least_bound(const comm::Communicator& comm, const std::string& nam
   auto norm = Norm::lossless;
   const auto measure = [&](const auto& any) {
     if constexpr (requires { any.norm; }) {
-      if (any.name != name || any.norm == Norm::energy) return;
+      if (any.norm == Norm::energy) return;
       norm = any.norm;
       for (const auto& [origin, error] : (*loaded_errors_)[name]) squares[0] += error;
       squares[1] = codec::survey(any).floor;
       for (const double value : any.values) largest = std::max(largest, std::abs(value));
     }
   };
-  for (const Any& item : items_) std::visit(measure, item);
+  for (std::size_t i = 0; i < items_.size(); ++i) {
+    if (wants_.items[i].name == name) visit_dense(measure, items_[i]);
+  }
   comm.start_all_reduce(std::span<double>(squares), MPI_SUM).wait();
   largest = comm.all_reduce(largest, MPI_MAX);
   const double error = std::sqrt(squares[0]);
@@ -419,7 +466,7 @@ double Items::least_bound(const comm::Communicator& comm, const std::string& nam
 std::vector<double> Items::energy_sums() const {
   std::vector<double> sums;
   for (const Any& item : items_) {
-    const auto own = std::visit([](const auto& any) { return kinetic_sums(any); }, item);
+    const auto own = visit_dense([](const auto& any) { return kinetic_sums(any); }, item);
     sums.insert(sums.end(), own.begin(), own.end());
   }
   return sums;

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "run/record.hpp"
 #include "sbx/run.hpp"
@@ -59,6 +60,12 @@ class Body {
   /// An end for good is not undone by one for now.
   void end(Ending ending, std::int64_t last_step) {
     if (!has_ended_for_good(last_step)) end_ = EarlyEnd{ending == Ending::for_good, last_step};
+  }
+  /// Undoes an `end` within the step, and returns it.
+  std::optional<Ending> take_end() {
+    const auto end = std::exchange(end_, {});
+    if (!end) return {};
+    return end->is_for_good ? Ending::for_good : Ending::for_now;
   }
   /// A partner has ended for good, short of its last step.
   void note_partners_end() { partner_has_ended_ = true; }

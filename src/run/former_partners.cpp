@@ -64,7 +64,7 @@ void Run::Impl::require_same_turns() {
 void Run::Impl::add_checksums(std::set<std::uint64_t>& checksums) {
   for (const Bytes& item : bytes_) checksums.insert(base::checksum(item.save()));
   for (std::size_t array = 0; array < state_.size(); ++array)
-    checksums.insert(base::checksum(state_.memory(array)));
+    checksums.insert(state_.digest(array));
 }
 
 // Arrays are left out, since a program may free a finished run's fields.

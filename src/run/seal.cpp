@@ -68,7 +68,7 @@ void Seal::add(bool is_array, std::size_t index) {
 }
 
 std::uint64_t Seal::checksum_of(bool is_array, std::size_t index) const {
-  return is_array ? base::checksum(state_->memory(index)) : base::checksum((*bytes_)[index].save());
+  return is_array ? state_->digest(index) : base::checksum((*bytes_)[index].save());
 }
 
 }  // namespace sbx::run

@@ -305,5 +305,29 @@ def solvers_of_closed_runs() -> None:
     assert watched() is None
 
 
+def ghost_cells() -> None:
+    widths = ((1, 2), (0, 0), (3, 1))
+    halo: dict[str, Any] = {"halo": (1, 0, 3), "halo_after": (2, 0, 1)}
+    outputs: list[int] = []
+    for last_step, ghost in (10, 7), (21, 9):
+        state = [np.pad(noise() + 1j, widths, constant_values=ghost)]
+
+        def advance(_: object) -> None:
+            state[0] = np.pad(1j * state[0][1:-2, :, 3:-1], widths, constant_values=ghost)
+
+        with stored_run() as run:
+            with pytest.raises(sbx.Error, match="with any halo"):
+                run.protect_field("u", lambda: state[0], GRID, ROWS, halo=(1, 0, 1))
+            run.protect_field("u", lambda: state[0], GRID, ROWS, **halo)
+            run.output_steps(every=10, at=np.array([21, 3]))
+            run.solve(advance=advance, after_step=outputs.append, last_step=last_step,
+                      energy=lambda: float(np.sum(abs(state[0][1:-2, :, 3:-1]) ** 2)))
+            run.keep("last", state[0], GRID, ROWS, **halo)
+            dense = np.zeros(ROWS.extent, complex)
+            run.recall("last", dense, GRID, ROWS)
+        assert np.array_equal(dense, 1j ** last_step * (noise() + 1j))
+    assert outputs == [3, 10, 20, 21]
+
+
 globals()[sys.argv[1]]()
 print("passed")

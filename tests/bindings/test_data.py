@@ -15,7 +15,7 @@ FORTRAN = BUILD / "test-bin/fortran_data_checks"
     "views_of_a_subclass", "views_of_foreign_memory",
     "arrays_left_behind", "dropped_ffts", "solvers_of_closed_runs",
     "outputs_on_a_thread", "dropped_plans", "initial_arrays_of_shots",
-    "stages_after_a_kept_initial_array", "pickles"])
+    "stages_after_a_kept_initial_array", "pickles", "ghost_cells"])
 def test_python(check: str, tmp_path: Path) -> None:
     program = ROOT / "tests/bindings/python_data_checks.py"
     assert "passed" in mpirun([PYTHON, "-m", "mpi4py", program, check, tmp_path], (1, 1)).stdout

@@ -1,0 +1,232 @@
+// Arrays with ghost cells are saved and checked without them.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "pond.hpp"
+
+namespace sbx::test {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Property;
+using testing::Throws;
+
+constexpr std::int64_t kSteps = 80;
+constexpr Index3 kGrid{12, 6, 10};
+constexpr double kSpeed2 = 0.25;
+constexpr double kWeight = 0.5 / kSpeed2;
+
+auto is_refused(const std::string& cause) {
+  return Throws<Error>(
+      AllOf(Property(&Error::exit, Exit::bad_input), Property(&Error::what, HasSubstr(cause))));
+}
+
+/// A leapfrog stencil on slabs along x, which is periodic. The other ghosts stay 0, as fixed walls.
+struct Room {
+  Room(const Options& options, std::array<std::int64_t, 4> cuts, const Halo& ghosts,
+       bool is_pair = true)
+      : box{{cuts.at(world_rank()), 0, 0},
+            {cuts.at(world_rank() + 1) - cuts.at(world_rank()), kGrid[1], kGrid[2]}},
+        halo(ghosts),
+        strides(dense_strides(halo.around(box.extent))),
+        u(volume(halo.around(box.extent))),
+        c2(volume(box.extent), kSpeed2),
+        run(MPI_COMM_WORLD, options) {
+    for_each([&](std::int64_t i, const Index3& node) { u[i] = mode(node, 0); });
+    previous = u;
+    for_each([&](std::int64_t i, const Index3& node) { previous[i] = mode(node, -1); });
+    if (is_pair) {
+      run.protect(WavePair<double>{
+          "wave", follow(u), follow(previous), kGrid, box, {1, 1, 1}, 1, c2, halo});
+    } else {
+      for (auto* level : {&u, &previous}) {
+        run.protect(Field<double>{.name = level == &u ? "u" : "previous",
+                                  .values = follow(*level),
+                                  .grid = kGrid,
+                                  .box = box,
+                                  .norm = Norm::energy,
+                                  .weights = {&kWeight, 1},
+                                  .halo = halo});
+      }
+    }
+    run.no_inputs();
+  }
+
+  /// The scheme's own standing wave.
+  static double mode(const Index3& node, std::int64_t step) {
+    constexpr double kPi = std::numbers::pi;
+    constexpr std::array kWave{2 * kPi / kGrid[0], kPi / (kGrid[1] + 1), kPi / (kGrid[2] + 1)};
+    double shape = 1;
+    double cosine = 1;
+    for (std::size_t axis = 0; axis < 3; ++axis) {
+      shape *= std::sin(kWave.at(axis) * static_cast<double>(node[axis] + 1));
+      cosine += kSpeed2 * (std::cos(kWave.at(axis)) - 1);
+    }
+    return shape * std::cos(std::acos(cosine) * static_cast<double>(step));
+  }
+
+  void for_each(const std::function<void(std::int64_t, const Index3&)>& work) const {
+    for (std::int64_t i = 0; i < volume(box.extent); ++i) {
+      const Index3 own{i / kGrid[2] / kGrid[1], i / kGrid[2] % kGrid[1], i % kGrid[2]};
+      std::int64_t place = 0;
+      for (std::size_t axis = 0; axis < 3; ++axis)
+        place += (own[axis] + halo.before[axis]) * strides[axis];
+      work(place, {box.origin[0] + own[0], own[1], own[2]});
+    }
+  }
+
+  void fill_ghosts() {
+    const auto plane = [&](std::int64_t x) { return &u[(halo.before[0] + x) * strides[0]]; };
+    const auto pass = [&](std::int64_t from, std::int64_t to, int shift) {
+      const int size = static_cast<int>(strides[0]);
+      MPI_Sendrecv(plane(from), size, MPI_DOUBLE, (world_rank() + shift) % 3, 0, plane(to), size,
+                   MPI_DOUBLE, (world_rank() + 3 - shift) % 3, 0, MPI_COMM_WORLD,
+                   MPI_STATUS_IGNORE);
+    };
+    pass(box.extent[0] - 1, -1, 1);
+    pass(0, box.extent[0], 2);
+  }
+
+  [[nodiscard]] double laplacian(std::int64_t i) const {
+    double sum = -6 * u[i];
+    for (const std::int64_t stride : strides) sum += u[i - stride] + u[i + stride];
+    return sum;
+  }
+
+  void swing() {
+    for_each([&](auto i, auto) { previous[i] = 2 * u[i] - previous[i] + kSpeed2 * laplacian(i); });
+    std::swap(u, previous);
+  }
+
+  double energy() {
+    fill_ghosts();
+    double sum = 0;
+    for_each([&](auto i, auto) {
+      sum += std::pow(u[i] - previous[i], 2) / kSpeed2 - previous[i] * laplacian(i);
+    });
+    return sum / 2;
+  }
+
+  [[nodiscard]] double error_at(std::int64_t step) const {
+    double most = 0;
+    for_each([&](auto i, auto node) { most = std::max(std::abs(u[i] - mode(node, step)), most); });
+    return most;
+  }
+
+  Box box;
+  Halo halo;
+  Index3 strides;
+  std::vector<double> u, previous, c2;
+  Run run;
+  std::int64_t begun_at = -1;
+  Solver solver{.advance = [this](auto) { fill_ghosts(), swing(); },
+                .energy = [this] { return energy(); },
+                .before_steps = [this](std::int64_t done) { begun_at = done; }};
+};
+
+constexpr std::array<std::int64_t, 4> kEven{0, 4, 8, 12};
+
+TEST(Halo, ARoundedCheckpointResumesWithOtherBoxesAndGhosts) {
+  const Folder folder;
+  const Options options = saving_at(50, lossy_for(kSteps, &folder));
+  {
+    Room room(options, kEven, {1, 1, 1}, false);
+    room.run.solve(room.solver);
+    EXPECT_TRUE(room.run.statistics().lossy_checkpoints) << room.run.statistics().why_exact;
+    EXPECT_LT(room.error_at(kSteps), 1e-12);
+  }
+  folder.lose_the_result();
+  Room room(options, {0, 2, 9, 12}, {{1, 2, 3}, {2, 1, 4}}, false);
+  room.run.solve(room.solver);
+  EXPECT_EQ(room.begun_at, 50);
+  EXPECT_THAT(room.error_at(kSteps), AllOf(testing::Gt(1e-9), testing::Lt(1e-3)));
+}
+
+TEST(Halo, ABodyMayFillGhostsButNotChangeTheBox) {
+  Room room(lossy_for(kSteps), kEven, {1, 1, 1});
+  room.solver.after_step = [&](std::int64_t done) {
+    room.fill_ghosts();
+    std::int64_t last = 0;
+    room.for_each([&](auto i, auto) { last = i; });
+    if (done == kSteps) room.u[last] += 1e-9;
+  };
+  EXPECT_THAT([&] { room.run.solve(room.solver); }, is_refused("a protected array was changed"));
+  EXPECT_EQ(room.run.steps_done(), kSteps);
+}
+
+TEST(Halo, AStepThatReadsStaleGhostsIsRefused) {
+  const Folder folder;
+  Room room(saving_at(50, exact_for(kSteps, &folder)), kEven, {1, 1, 1});
+  room.fill_ghosts();
+  room.solver.advance = [&](auto) { room.swing(), room.fill_ghosts(); };
+  EXPECT_THAT([&] { room.run.solve(room.solver); }, is_refused("ghost cells"));
+}
+
+TEST(Halo, StaleGhostsAreRefusedInTasksWithNoEnergy) {
+  for (const bool fills_first : {true, false}) {
+    const Folder folder;
+    const auto loop_to = [&](std::int64_t last) {
+      Options options = saving_at(50, exact_for(kSteps, &folder));
+      options.checkpoint.fingerprint = "room";
+      Room room(options, kEven, {1, 1, 1});
+      room.fill_ghosts();
+      for (Tasks tasks(room.run, {.energy = false, .last_step = last}); tasks.next();) {
+        if (tasks.task() != Task::step) continue;
+        if (fills_first) room.fill_ghosts();
+        room.swing();
+        room.fill_ghosts();
+      }
+      EXPECT_LT(room.error_at(last), 1e-12);
+    };
+    const auto resume = [&] { loop_to(30), loop_to(kSteps); };
+    if (fills_first) {
+      resume();
+    } else {
+      EXPECT_THAT(resume, is_refused("ghost cells"));
+    }
+  }
+}
+
+TEST(Halo, ALoopOnEndStepMustBeCalibrated) {
+  const Folder folder;
+  Room room(saving_at(50, exact_for(kSteps, &folder)), kEven, {1, 1, 1});
+  room.run.restore();
+  EXPECT_THAT([&] { room.run.end_step(); }, is_refused("Call calibrate"));
+}
+
+TEST(Halo, TestStepsLeaveNothingInTheGhosts) {
+  const Folder folder;
+  std::vector<std::vector<double>> results;
+  for (const Options& options : {exact_for(kSteps), saving_at(20, lossy_for(kSteps, &folder))}) {
+    Room room(options, kEven, {1, 1, 1});
+    room.solver.advance = [&](auto) { room.fill_ghosts(), room.swing(), room.fill_ghosts(); };
+    room.run.solve(room.solver);
+    results.push_back(room.u);
+  }
+  EXPECT_EQ(results[0], results[1]);
+}
+
+TEST(Halo, AKeptArrayComesBackWithOtherGhosts) {
+  const Folder folder;
+  Room room(saving_at(50, exact_for(kSteps, &folder)), kEven, {1, 1, 1});
+  room.run.solve(room.solver);
+  Field<double> field{.name = "last", .values = room.u, .grid = kGrid, .box = room.box};
+  field.halo = {1, 1, 2};
+  EXPECT_THAT([&] { room.run.keep(field); }, is_refused("the box and its ghost cells"));
+  field.halo = room.halo;
+  room.run.keep(field);
+  std::vector<double> padded(room.box.extent[0] * kGrid[1] * (kGrid[2] + 1), 7);
+  std::vector<double> expected;
+  room.for_each([&](auto i, auto node) {
+    expected.push_back(room.u[i]);
+    if (node[2] == kGrid[2] - 1) expected.push_back(7);
+  });
+  field.values = padded;
+  field.halo = {{0, 0, 0}, {0, 0, 1}};
+  room.run.recall(field);
+  EXPECT_EQ(padded, expected);
+}
+
+}  // namespace
+}  // namespace sbx::test

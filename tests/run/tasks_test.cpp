@@ -1,0 +1,218 @@
+// The loop of tasks is `solve` turned inside out.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cfenv>
+#include <csignal>
+#include <thread>
+
+#include "pond.hpp"
+
+namespace sbx::test {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Property;
+using testing::Throws;
+
+constexpr std::int64_t kSteps = 120;
+
+auto is_refused(const std::string& cause) {
+  return Throws<Error>(
+      AllOf(Property(&Error::exit, Exit::bad_input), Property(&Error::what, HasSubstr(cause))));
+}
+
+struct Waves : Pond<double> {
+  explicit Waves(const Options& options) : Pond(options) {
+    u = swell();
+    if (world_rank() == 0) wanted.receivers = {0};
+    solver.sources = [](std::int64_t n) { return std::vector{ricker(n, 30, 8)}; };
+    solver.advance = [this](auto amplitudes) {
+      v += amplitudes[0] * bump(9, 9);
+      swing();
+    };
+    solver.traces = {wanted.receivers, [this](auto samples) { std::ranges::fill(samples, u[0]); }};
+    solver.after_step = [this](std::int64_t done) { outputs.push_back(done); };
+  }
+
+  void answer(Tasks& tasks) {
+    std::vector<double> samples(wanted.receivers.size(), u[0]);
+    switch (tasks.task()) {
+      case Task::step:
+        return solver.advance(wanted.source_count ? tasks.amplitudes()
+                                                  : solver.sources(tasks.number()));
+      case Task::sources:
+        return tasks.give_sources(solver.sources(tasks.number()));
+      case Task::sample:
+        return tasks.give_samples(samples);
+      case Task::output:
+        return solver.after_step(tasks.number());
+      case Task::start:
+        begun_at = tasks.number();
+        return;
+      default:
+        return tasks.give_energy(solver.energy());
+    }
+  }
+
+  Statistics loop(const std::function<bool(Tasks&)>& leaves = {}) {
+    Tasks tasks(run, wanted);
+    while (tasks.next() && !(leaves && leaves(tasks))) answer(tasks);
+    return run.statistics();
+  }
+
+  [[nodiscard]] bool has_bits_of(const Waves& other) const {
+    return std::ranges::equal(u, other.u) && std::ranges::equal(v, other.v);
+  }
+
+  TaskOptions wanted{.start = true, .source_count = 1};
+  std::vector<std::int64_t> outputs;
+  std::int64_t begun_at = -1;
+};
+
+auto at_output(std::int64_t step) {
+  return [step](Tasks& tasks) { return tasks.task() == Task::output && tasks.number() == step; };
+}
+
+TEST(Tasks, GiveTheBitsAndBytesOfSolve) {
+  Waves solved(lossy_for(kSteps));
+  const Statistics expected = solved.solve();
+  Waves looped(lossy_for(kSteps));
+  const Statistics found = looped.loop();
+  EXPECT_GT(found.lossy_uses, 0);
+  EXPECT_EQ(found.bytes_sent, expected.bytes_sent);
+  EXPECT_TRUE(looped.has_bits_of(solved));
+  EXPECT_EQ(looped.outputs, solved.outputs);
+  EXPECT_EQ(looped.run.traces().samples, solved.run.traces().samples);
+}
+
+TEST(Tasks, NumberedStepsWithAReportStayWithinTheTolerance) {
+  Waves exact(exact_for(kSteps));
+  exact.solve();
+  Waves waves(lossy_for(kSteps));
+  waves.wanted = {.report = true};
+  waves.run.output_steps({.every = 50, .at = {120, 7}});
+  EXPECT_GT(waves.loop().lossy_uses, 0);
+  EXPECT_LT(waves.error_against(exact), 1e-3);
+  EXPECT_THAT(waves.outputs, ElementsAre(7, 50, 100, 120));
+}
+
+class WithOrWithoutEnergy : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Tasks, WithOrWithoutEnergy, testing::Bool());
+
+Options with_fingerprint(Options options) {
+  options.checkpoint.fingerprint = "waves";
+  return options;
+}
+
+TEST_P(WithOrWithoutEnergy, ALoopThatIsLeftResumes) {
+  const Folder folder;
+  const Options options = with_fingerprint(saving_at(10, exact_for(kSteps, &folder)));
+  {
+    Waves first(options);
+    first.wanted.energy = GetParam();
+    first.solver.after_step = [&](std::int64_t done) {
+      if (done == 85) first.run.save_next();
+    };
+    first.loop(at_output(95));
+    EXPECT_THROW(first.run.finish(), Error);
+  }
+  Waves second(options);
+  second.wanted.energy = GetParam();
+  second.loop();
+  EXPECT_GE(second.begun_at, 85);
+  EXPECT_EQ(second.outputs.at(0), second.begun_at + 1);
+  Waves unbroken(exact_for(kSteps));
+  unbroken.solve();
+  EXPECT_TRUE(second.has_bits_of(unbroken));
+  EXPECT_EQ(second.run.traces().samples, unbroken.run.traces().samples);
+}
+
+TEST_P(WithOrWithoutEnergy, EndHereEndsItForNowOrForGood) {
+  const Folder folder;
+  const auto start = [&] {
+    Waves waves(with_fingerprint(saving_at(10, lossy_for(kSteps, &folder))));
+    waves.wanted.energy = GetParam();
+    waves.solver.after_step = [&](std::int64_t done) {
+      if (done == 35) waves.run.end_here(Ending::for_now);
+      if (done == 60) waves.run.end_here();
+    };
+    EXPECT_NE(waves.loop().verdict.tier, Verdict::Tier::pending);
+    return waves.run.steps_done();
+  };
+  EXPECT_EQ(start(), 35);
+  EXPECT_EQ(start(), 60);
+  EXPECT_EQ(start(), 60);
+}
+
+TEST_P(WithOrWithoutEnergy, FinishInATaskIsRefused) {
+  Waves waves(lossy_for(kSteps));
+  waves.wanted.energy = GetParam();
+  Tasks tasks(waves.run, waves.wanted);
+  while (tasks.next() && !at_output(5)(tasks)) waves.answer(tasks);
+  EXPECT_THAT([&] { waves.run.finish(); }, is_refused("until next returns false"));
+  for (int again = 0; again < 2; ++again)
+    EXPECT_THAT([&] { return tasks.next(); }, is_refused("the run has ended"));
+}
+
+TEST(Tasks, ALoopThatIsLeftInATestGetsItsStateBack) {
+  Waves waves(lossy_for(kSteps));
+  int steps = 0;
+  waves.loop([&](Tasks& tasks) { return tasks.task() == Task::step && ++steps == 3; });
+  EXPECT_TRUE(std::ranges::equal(waves.u, waves.swell()));
+}
+
+TEST(Tasks, RefuseMissingAndMisplacedAnswers) {
+  Waves waves(lossy_for(kSteps));
+  Tasks tasks(waves.run, waves.wanted);
+  while (tasks.next() && tasks.task() != Task::energy) {
+    EXPECT_THAT([&] { tasks.give_energy(1); }, is_refused("belongs in the task 'energy'"));
+    waves.answer(tasks);
+  }
+  std::thread([&] { EXPECT_THAT([&] { return tasks.next(); }, is_refused("two threads")); }).join();
+  EXPECT_THAT([&] { tasks.give_energy(1, 0); }, is_refused("belongs in the task 'report'"));
+  EXPECT_THAT([&] { return tasks.next(); }, is_refused("Call give_energy"));
+}
+
+TEST(Tasks, KeepTheProgramsRoundingAndSignalMask) {
+  Waves waves(lossy_for(kSteps));
+  sigset_t mask;
+  waves.solver.after_step = [&](std::int64_t done) {
+    EXPECT_EQ(std::fegetround(), FE_UPWARD);
+    if (done != 9) return;
+    sigemptyset(&mask);
+    sigaddset(&mask, SIGWINCH);
+    pthread_sigmask(SIG_BLOCK, &mask, nullptr);
+  };
+  std::fesetround(FE_UPWARD);
+  waves.loop();
+  EXPECT_EQ(std::fegetround(), FE_UPWARD);
+  std::fesetround(FE_TONEAREST);
+  sigset_t before;
+  pthread_sigmask(SIG_UNBLOCK, &mask, &before);
+  EXPECT_EQ(sigismember(&before, SIGWINCH), 1);
+}
+
+TEST(Tasks, AnImageMayChangeInEverySecondStep) {
+  const Folder folder;
+  const auto image_of = [](const Options& options, std::int64_t leaves_at) {
+    Waves waves(options);
+    waves.wanted.source_count.reset();
+    Waves::Values image(waves.u.size());
+    waves.protect("image", image);
+    waves.loop([&](Tasks& tasks) {
+      if (tasks.task() == Task::step && tasks.number() % 2 == 0) image += waves.u;
+      if (at_output(leaves_at - 5)(tasks)) waves.run.save_next();
+      return at_output(leaves_at)(tasks);
+    });
+    return image;
+  };
+  image_of(saving_at(15, exact_for(kSteps, &folder)), 100);
+  EXPECT_TRUE(std::ranges::equal(image_of(saving_at(15, exact_for(kSteps, &folder)), 0),
+                                 image_of(exact_for(kSteps), 0)));
+}
+
+}  // namespace
+}  // namespace sbx::test

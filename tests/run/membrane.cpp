@@ -6,6 +6,7 @@
 #include <random>
 #include <stdexcept>
 #include <string>
+#include <utility>
 
 namespace sbx::test {
 namespace {
@@ -78,6 +79,8 @@ Membrane<T>::Membrane(const Options& options, const Traits& traits)
     const bool stays = j >= columns_.origin[1] && j < columns_.origin[1] + columns_.extent[1];
     c2_[i] = static_cast<T>(
         0.2 * (stays ? std::min(1 / traits.contrast, 1.0) : std::min(traits.contrast, 1.0)));
+    if (world_rank() + 1 == world_size() && std::cmp_equal(i, node_at(traits.cell.place)))
+      c2_[i] *= static_cast<T>(traits.cell.stiffness);
     weights_[i] = static_cast<T>(traits.weight_unit * traits.velocity_weight_unit / 2 / c2_[i]);
   }
   protect();
@@ -116,7 +119,8 @@ void Membrane<T>::take_laplacian(const std::vector<T>& values) {
   std::vector<T> curvature(lines_.size());
   add_curvature(lines_, curvature, columns_.extent, 0);
   back_.exchange(curvature, laplacian_);
-  for (const std::size_t axis : {1, 2}) add_curvature(values, laplacian_, rows_.extent, axis);
+  for (const std::size_t axis : {1, 2})
+    add_curvature(values, laplacian_, rows_.extent, traits_.other_last_digits ? 3 - axis : axis);
 }
 
 // Smoothing v along x takes energy away only in a uniform medium, where the kinetic part is apart.
@@ -153,6 +157,12 @@ void Membrane<T>::advance(std::int64_t n, double source) {
   const auto h = static_cast<T>(time_step_);
   take_laplacian(u_);
   if (world_rank() == 0) v_[traits_.source_node] += static_cast<T>(source);
+  if (const OddCell& cell = traits_.cell;
+      (cell.gain != 0 || cell.push != 0) && world_rank() + 1 == world_size()) {
+    const auto i = node_at(cell.place);
+    v_[i] *= static_cast<T>(1 + cell.gain);
+    if (std::abs(u_[i]) > 10 * cell.push) v_[i] -= static_cast<T>(std::copysign(cell.push, u_[i]));
+  }
   if (traits_.gain != 0) {
     std::vector<T> sharp(v_.size());
     add_curvature<T>(v_, sharp, rows_.extent, 2, -0.25);
@@ -219,6 +229,10 @@ void Membrane<T>::run_to(std::int64_t last) {
     solver.energy = [this] { return energy() * (world_rank() == 0 ? 1 : 0); };
   if (traits_.report_unit != 1)
     solver.report = [this] { return Energy{traits_.report_unit * energy()}; };
+  if (const auto place = traits_.receiver_place) {
+    solver.traces.receivers = {world_rank()};
+    solver.traces.sample = [this, i = node_at(*place)](auto samples) { samples[0] = v_[i]; };
+  }
   run.input("c2", c2_);
   if (traits_.loop == Loop::solve) return run.solve(solver);
   run.begin(solver);
@@ -286,7 +300,7 @@ Folder::Folder() {
   path = std::filesystem::temp_directory_path() / ("sbx-run-" + std::to_string(name));
 }
 
-void Folder::lose_the_result() const {
+void lose_the_result(const std::filesystem::path& path) {
   namespace fs = std::filesystem;
   MPI_Barrier(MPI_COMM_WORLD);
   if (world_rank() == 0) {

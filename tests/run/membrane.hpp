@@ -23,6 +23,14 @@ enum class Loop : std::uint8_t { solve, held, calibrated, calibrated_to_the_end,
 enum class Form : std::uint8_t { numbered, amplitudes, time_as_amplitude };
 enum class Reports : std::uint8_t { shares, totals, only_rank_0, share_of_rank_0 };
 
+/// One cell of the model, on the last rank.
+struct OddCell {
+  double place = 0;      ///< As a share of that rank's nodes.
+  double stiffness = 1;  ///< Over that of the plain model.
+  double gain = 0;       ///< Of its velocity in each step.
+  double push = 0;       ///< Against its `u`, once that is over ten times as large.
+};
+
 struct Traits {
   Index3 grid{24, 18, 12};
   std::int64_t steps = 300;
@@ -34,6 +42,10 @@ struct Traits {
   double damping = 0;
   /// Of c2 in the blocks that leave their rank, over the rest.
   double contrast = 1;
+  OddCell cell{};
+  bool other_last_digits = false;  ///< The step rounds otherwise, as after a rebuild.
+  /// Each rank has a receiver at this share of its nodes.
+  std::optional<double> receiver_place{};
 
   double cubic = 0;
   double thermostat = 0;  ///< A push on each node whose `u` is under ten times that.
@@ -89,6 +101,9 @@ class Membrane {
     double peak_energy = 0;
   };
 
+  [[nodiscard]] std::size_t node_at(double place) const {
+    return static_cast<std::size_t>(place * static_cast<double>(u_.size()));
+  }
   void protect();
   [[nodiscard]] double wavelet(std::int64_t n) const;
   void step(std::int64_t n);
@@ -115,6 +130,10 @@ class Membrane {
   std::map<std::int64_t, Moment> moments_;
 };
 
+/// A result is saved losslessly. Without it, the next start gets the rounded checkpoint of an
+/// earlier step. Collective.
+void lose_the_result(const std::filesystem::path& path);
+
 /// An empty folder for checkpoints, the same on all ranks, which is removed with it.
 class Folder {
  public:
@@ -123,9 +142,7 @@ class Folder {
   Folder& operator=(const Folder&) = delete;
   ~Folder();
 
-  /// A result is saved losslessly. Without it, the next start gets the rounded checkpoint of an
-  /// earlier step. Collective.
-  void lose_the_result() const;
+  void lose_the_result() const { test::lose_the_result(path); }
 
   std::filesystem::path path;
 };

@@ -17,7 +17,7 @@ double value_bytes(const Settings& settings) {
 /// The size of a rank's arrays, in fields: two time levels, the speeds, the Laplacian, and what it
 /// takes to work that out.
 double fields(const Settings& settings, const sbx::Decomposition& decomposition, bool lossy) {
-  if (settings.laplacian == LaplacianKind::fft) return 6;
+  if (settings.layout.method == sbx::Method::fft) return 6;
   // For each line of a block: what comes back from a transpose, or goes both ways by edge modes.
   constexpr double kReturnedModes = 18;
   constexpr double kExchangedModes = 64;

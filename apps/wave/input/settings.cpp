@@ -178,9 +178,10 @@ Settings parse_settings(std::string_view text, const fs::path& path,
   if (const auto e = run.find("fading_db")) settings.options.fading_db = e->number();
   if (const auto e = run.find("laplacian")) {
     using enum LaplacianKind;
-    settings.laplacian =
-        e->choice<LaplacianKind>({{"fft", fft}, {"transposes", transposes}, {"edges", edges}});
-    if (settings.laplacian == fft) settings.layout.method = sbx::Method::fft;
+    settings.laplacian = e->choice<LaplacianKind>(
+        {{"fft", fft}, {"transposes", transposes}, {"edges", edges}, {"fft_edges", fft_edges}});
+    if (settings.laplacian == fft || settings.laplacian == fft_edges)
+      settings.layout.method = sbx::Method::fft;
     if (settings.laplacian == edges) settings.layout.method = sbx::Method::edges;
   }
   if (const auto e = run.find("layout")) {

@@ -14,7 +14,7 @@
 namespace wave {
 
 /// How the Laplacian is worked out.
-enum class LaplacianKind { fft, transposes, edges };
+enum class LaplacianKind { fft, transposes, edges, fft_edges };
 
 /// A run file, checked. docs/wave.md describes the keys.
 struct Settings {

@@ -15,7 +15,7 @@ using nlohmann::json;
 
 json describe(const Settings& settings) {
   constexpr std::array kCompress{"auto", "always", "lossless", "off"};
-  constexpr std::array kLaplacian{"fft", "transposes", "edges"};
+  constexpr std::array kLaplacian{"fft", "transposes", "edges", "fft_edges"};
   const auto& problem = settings.problem;
   const auto position_m = [&](const Index3& node) {
     return Vector3{node[0] * problem.spacing_m[0], node[1] * problem.spacing_m[1],

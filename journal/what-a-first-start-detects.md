@@ -6,7 +6,7 @@ shot or a later one. The tests are in `tests/run`.
 | Check | The client's mistake | sbx then | Test |
 | --- | --- | --- | --- |
 | Replay (`StepChecks::begin`, `require_same_source`) | An array that is not protected, buffers swapped unannounced, a private clock | Refuses | `Checks.RefuseStateThatARestartWouldLose`, `RefuseAClockWithNoStoreToo` |
-| Weights of the arrays (`weigh_arrays`) | An energy that is not 0 at rest, or negative; a solver that has moved on to other arrays | Is exact; refuses | `Search.NoClientFinishesOutsideItsTolerance` has swapped arrays. No test in this folder has the first |
+| Weights of the arrays (`weigh_arrays`) | An energy that is not 0 at rest, or negative; a solver that has moved on to other arrays | Is exact; refuses | `Checks.FindAnEnergyThatIsNotZeroAtRest`, which this list showed to be missing; `Search` has swapped arrays |
 | Curvature near the start | A weak nonlinear term | Is exact | `Checks.FindEvenAWeakNonlinearity` |
 | The ladder (`climb_ladder`) | A term that shows only at some sizes | Is exact | `Checks.FindABoundedTermThatIsNotLinear`; in one cell, `Survey` |
 | Its residual | Round-off that a background makes large | Charges it | `Checks.MeasureRoundOffOnABackground` |
@@ -22,7 +22,7 @@ shot or a later one. The tests are in `tests/run`.
 | The prices and their proof | Exchanges in any units or order; noise that a source multiplies | Charges it, or gives none | `Checks.PriceNoiseInTheBlocksThatGetIt`, `Pricing.*`, `Prices.GiveNoNoiseToWhatASourceMultiplies` |
 | A test save | Weights in the wrong units | Converts them | `Checks.MeasureAWeightThatIsWrongForOneFieldOnly` |
 | Following an error (`growth.cpp`) | An unstable step; round-off in a mode with no energy | Is exact | `Checks.FindErrorsThatGrow`, `Pricing.FollowsRoundOffIntoAModeWithNoEnergy`, `FindsRoundOffThatGrowsAtOneNode` |
-| The listener | Samples that are not linear in the protected arrays | Is exact | None that I found in this folder |
+| The listener | Samples that are not linear in the protected arrays | Is exact | `test_samples_that_are_not_linear_make_the_run_exact`, in `tests/accuracy` |
 
 ## The search of surveys
 

@@ -208,7 +208,7 @@ template <class T>
 void Membrane<T>::run_to(std::int64_t last) {
   if (traits_.loop != Loop::solve && traits_.loop != Loop::held) return own_loop(last);
   Solver solver{.step = [this](std::int64_t n) { step(n); },
-                .energy = [this] { return energy(); },
+                .energy = [this] { return energy() + traits_.energy_at_rest; },
                 .after_step = [this](std::int64_t done) { note_state(done); },
                 .before_steps = [this](std::int64_t done) { steps_begun_at = done; },
                 .last_step = last};

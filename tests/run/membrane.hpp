@@ -63,6 +63,7 @@ struct Traits {
   Loop loop = Loop::solve;
   Form form = Form::numbered;
   Reports reports = Reports::shares;
+  double energy_at_rest = 0;
   double report_unit = 1;
   double weight_unit = 1;
   double velocity_weight_unit = 1;

@@ -341,6 +341,20 @@ sbx_status sbx_end_here(sbx_run* run, sbx_ending ending);
  * its own. */
 sbx_status sbx_save_next(sbx_run* run);
 
+/* Runs that are stepped in one loop. They are saved as one, and resume at `sbx_turns_next`. The one
+ * that begins first must have the ranks of all. Each rank gives the runs that it has, before or
+ * after they begin. `second` may be NULL. Only `sbx_turns_next` is collective. */
+typedef struct sbx_turns sbx_turns;
+sbx_status sbx_turns_create(sbx_run* first, sbx_run* second, sbx_turns** turns);
+sbx_status sbx_turns_add(sbx_turns* turns, sbx_run* run);
+
+/* The top of the loop. Any steps may follow it, in any order. It gives 0 if no member has a step
+ * left in this pass, and else 1. */
+sbx_status sbx_turns_next(sbx_turns* turns, int* goes_on);
+
+/* The members may be finished later. The last one may then step alone. NULL is allowed. */
+void sbx_turns_destroy(sbx_turns* turns);
+
 /* Gives the verdict on the steps so far, and audits the traces. `bearable` is HUGE_VAL, or for
  * another result that every step adds to, the most that the error's energy may be, summed over the
  * steps. If it gives 0, the steps are given up. After `sbx_begin` the state is then back at step 0,

@@ -42,8 +42,7 @@ class Loop {
     bool is_last = false;
     /// By sbx, which hears of a step before it is taken, and not by the client, who tells it after.
     bool is_driven = false;
-    bool has_one_step_left = false;
-    bool has_ended_here = false;  ///< By `Run::end_here`, in this start or for good.
+    bool is_under_way = false;  ///< It has taken steps, and has more to take or a verdict to get.
   };
   struct Snapshot {
     Moment moment;
@@ -52,12 +51,6 @@ class Loop {
 
   virtual ~Loop() = default;
   [[nodiscard]] virtual Position position() const = 0;
-  /// Of this rank's `Bytes`, which the client may change between steps.
-  [[nodiscard]] virtual std::uint64_t digest_of_bytes() const = 0;
-  /// Of this rank's arrays.
-  [[nodiscard]] virtual std::uint64_t digest_of_arrays() = 0;
-  /// Whether this rank's arrays are as the last step left them.
-  [[nodiscard]] virtual bool is_untouched() = 0;
   /// Whether the work that follows its last step may be half done.
   [[nodiscard]] virtual bool has_open_body() const { return false; }
   /// Whether it holds checksums of this rank's arrays and `Bytes`, which must not change.
@@ -67,6 +60,8 @@ class Loop {
   /// Readies the run for a save between two steps, or refuses a state that has changed since the
   /// step. Collective.
   virtual Snapshot snapshot() = 0;
+  /// For a leader: refuses a group that cannot be saved as one. Collective.
+  virtual void require_whole_group() {}
   /// Ends the run with an error that all its ranks have met.
   virtual void halt(const Error& error) = 0;
 };

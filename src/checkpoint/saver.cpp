@@ -47,16 +47,12 @@ Saver::Saver(MPI_Comm comm, const Options& options, const Environment& environme
 }
 
 Saver::~Saver() {
-  if (kept_.holds_commit()) {
-    saved_step_ = committed_step_;
-    if (share_ && !share_->is_saved) share_->is_saved = false;
-  }
+  if (kept_.holds_commit()) saved_step_ = committed_step_;
   kept_.drop_commit();
   if (started_ && !reported_ && saves()) tell_outer_runs();
-  leave(saved_step_ >= turn_.step());
+  turn_.leave(false);
   if (!started_ || reported_ || std::uncaught_exceptions() > 0 || comm::finalized()) return;
   try {
-    confirm_share();
     end_agreements();
     session_.await(drain);
     if (kept_.result_changes() > saved_changes_ && session_.coordinator() != nullptr) {
@@ -139,74 +135,54 @@ void Saver::settle_energy_doubt() {
 }
 
 Turn::Beginning Saver::beginning() {
-  resumed_.cut.partner_folders = resumed_.partner_folders;
-  std::error_code ignored;
   return {.saver = saves() ? this : nullptr,
           .run = resumed_.name_in_cuts,
           .step = resumed_.step,
-          .cut = resumed_.cut,
-          .folder = (std::filesystem::absolute(options_.folder, ignored) / "").lexically_normal()};
+          .cut = resumed_.cut};
 }
 
-bool Saver::is_own_due(std::int64_t step) const {
+bool Saver::due(std::int64_t step) const {
+  if (turn_.is_member()) return turn_.declared()->expects_cut;
   const bool by_count = options_.every_steps > 0 && step % options_.every_steps == 0;
   if (stopping_ && step > agreed_step_) return owes_save_;
   return started_ && (by_count || step == agreed_step_ || owes_save_);
 }
 
-// A partner's save will take this run along, which must then know its energy.
-bool Saver::due(std::int64_t step) const {
-  const auto is_next = [](const Saver* other) { return other->is_own_due(other->step_ + 1); };
-  return is_own_due(step) || needs_last_cut() ||
-         (started_ && saves() && std::ranges::any_of(turn_.wider_partners(), is_next));
-}
-
 void Saver::save(const Loop::Snapshot& snapshot) {
   const std::int64_t step = snapshot.moment.step;
-  if (step <= saved_step_ || !(is_own_due(step) || is_owed_by_partner() || needs_last_cut()))
-    return;
+  if (step <= saved_step_ || !due(step)) return;
   const double began_s = now_s();
   save(snapshot, Urgency::due);
   note_wait(began_s);
 }
 
 void Saver::save(const Loop::Snapshot& snapshot, Urgency urgency) {
-  const Turn::Role role = agree_on_role(urgency);
-  is_aside_ = role == Turn::Role::aside;
-  if (role == Turn::Role::cut) return save_cut(snapshot, urgency);
-  if (role == Turn::Role::wait) {
-    owes_save_ = is_own_due(snapshot.moment.step) || is_owed_by_partner();
-    return;
+  if (Saver* leader = turn_.leader().saver(); turn_.is_in_cuts() && leader != nullptr) {
+    const bool cuts = urgency == Urgency::last ? leader == this : turn_.covers(leader->turn_);
+    return cuts ? leader->save_group(this, snapshot.moment) : save_share(snapshot.moment);
   }
   owes_save_ = false;
-  if (!make_room({this}, urgency)) return fall_behind(snapshot.moment.step);
-  const bool is_end =
-      urgency == Urgency::last || (turn_.is_driven() && turn_.loop().position().is_last);
-  if (role == Turn::Role::apart && is_end) turn_.mark_end_apart(new_mark());
-  role == Turn::Role::aside ? mark_aside() : turn_.mark_alone();
-  offer(snapshot, role != Turn::Role::aside);
+  if (!make_room(urgency)) return fall_behind(snapshot.moment.step);
+  offer(snapshot, Commit::counts);
 }
 
-bool Saver::make_room(const std::vector<Saver*>& savers, Urgency urgency) {
-  const bool must = urgency != Urgency::due || stopping_ || needs_last_cut() || is_save_awaited();
+bool Saver::make_room(Urgency urgency) {
+  const bool must = urgency != Urgency::due || stopping_ || nest_.awaits_save;
   // A commit that was held until now has had no time yet, so it is not behind.
-  const bool is_behind = !must && std::ranges::any_of(savers, &Saver::commits_);
-  for (Saver* saver : savers) {
-    saver->confirm_share();
-    saver->kept_.release_commit();
-    if (must) saver->session_.await();
-  }
+  const bool is_behind = !must && commits_ > 0;
+  kept_.release_commit();
+  if (must) session_.await();
   if (everywhere(!is_behind)) return true;
-  for (Saver* saver : savers) saver->nest_.skipped_step = saver->turn_.step();
+  nest_.skipped_step = turn_.step();
   return false;
 }
 
-void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Shares> shares) {
+void Saver::offer(const Loop::Snapshot& snapshot, Commit kind) {
   const Moment& moment = snapshot.moment;
   settle_energy_doubt();
   spread_news();
   share_nest();
-  turn_.note_save();
+  turn_.set_saved(true);
   kept_.set_step(moment.step);
   kept_.settle(items_.raw_bytes());
 
@@ -228,31 +204,30 @@ void Saver::offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Sha
   });
   saved_step_ = moment.step;
   owes_save_ = false;
-  const auto enqueue_commit = [=, this, cut = turn_.cut(), shares = std::move(shares),
-                               ends = others_ends_] {
+  const auto enqueue_commit = [=, this, cut = turn_.cut(), ends = members_ends_] {
     const double began_s = now_s();
-    const bool has_shares = !shares || are_saved(*shares);
     if (session_.coordinator() != nullptr) ++commits_;
-    if (!has_shares && id) {
+    if (kind == Commit::none && id) {
       session_.enqueue([=, this](Coordinator& coordinator) { return give_up(coordinator, *id); });
       return;
     }
-    if (!are_archived(shares.value_or(Shares())) && id && session_.coordinator() != nullptr) {
+    const auto is_archived = [](const auto& share) { return share.second; };
+    if (!everywhere(std::ranges::all_of(archived_shares_, is_archived)) && id &&
+        session_.coordinator() != nullptr) {
       session_.coordinator()->archiver().withhold(*id);
     }
     saved_changes_ = kept_.result_changes();
     committed_step_ = moment.step;
     for (const auto& end : ends) end->is_committed = true;
     session_.enqueue([=, this, series = kept_.indexes()](Coordinator& coordinator) {
-      return commit(coordinator, id, counts, moment, cut, series);
+      return commit(coordinator, id, kind == Commit::counts, moment, cut, series);
     });
-    if (shares) complete_cut(*shares);
     note_wait(began_s);
   };
   const bool was_asked = std::exchange(nest_.is_asked, false);
   if (was_asked) nest_.asked_step = moment.step;
   // An inner run on fewer ranks could not release the commit.
-  const bool is_complete = was_asked && !kept_.may_add_results() && turn_.group().size() == 1;
+  const bool is_complete = was_asked && !kept_.may_add_results();
   kept_.commit_when_complete(enqueue_commit, is_complete ? BetweenSteps() : snapshot.between_steps);
 }
 
@@ -290,14 +265,14 @@ void Saver::end_step(std::int64_t step) {
   changed_ = true;
   if (!first_step_s_) first_step_s_ = now_s();
   turn_.note_cut_passed();
-  await_outer_step();
-  if (stopping_ && kept_.holds_commit()) return;
+  if (!turn_.is_member()) await_outer_step();
+  if (stopping_ && (kept_.holds_commit() || turn_.is_member())) return;
   if (stopping_ && !owes_save_) stop();
   session_.end_step(!kept_.holds_commit());
   if (stopping_) return;
   if (const auto agreed = agreement_.step()) {
     if (agreed->halt) session_.throw_failure();
-    agree_to_stop(*agreed);
+    if (!turn_.is_member()) agree_to_stop(*agreed);
     if (agreed->save || stopping_) agreed_step_ = step + 1;
     if (agreed->saved_count > 0) tally_ = {agreed->saved_count, agreed->ratio};
   }
@@ -316,7 +291,7 @@ void Saver::end_test_step() {
     if (tests_are_saved_) {
       agree_to_stop(*agreed);
       tests_due_ |= agreed->save || stopping_;
-    } else if (agreed->stop && saved_step_ >= step_) {
+    } else if (agreed->stop && (saved_step_ >= step_ || turn_.is_member())) {
       agree_to_stop(*agreed);
       stop();
     }
@@ -325,7 +300,12 @@ void Saver::end_test_step() {
 }
 
 bool Saver::ready_for_tests() {
-  if (!started_ || !saves() || saved_step_ >= step_) return true;
+  if (!started_ || !saves()) return true;
+  if (turn_.is_member()) {
+    owes_save_ |= !turn_.declared()->top_is_saved;
+    return turn_.declared()->top_is_saved;
+  }
+  if (saved_step_ >= step_) return true;
   agreed_step_ = step_ + 1;
   return false;
 }
@@ -333,10 +313,12 @@ bool Saver::ready_for_tests() {
 void Saver::finish(const Moment& moment) {
   if (!started_) return;
   settle_energy_doubt();
-  confirm_share();
   kept_.release_commit();
   end_agreements();
-  changed_ |= session_.comm().all_reduce(turn_.has_news() ? 1 : 0, MPI_MAX) > 0;
+  const bool is_leader = &turn_.leader() == &turn_;
+  const auto is_current = [](Turn* run) { return run->is_saved() && run->is_share_named(); };
+  changed_ |= !everywhere(!turn_.has_news() && turn_.is_saved() &&
+                          (!is_leader || std::ranges::all_of(turn_.group(), is_current)));
   // Only a manifest makes results readable, so they get one even with checkpoints off.
   if ((saves() && (changed_ || kept_.changed())) || kept_.result_changes() > 0)
     save({moment, {}}, Urgency::last);
@@ -344,17 +326,16 @@ void Saver::finish(const Moment& moment) {
   session_.await([this](Coordinator& coordinator) { return conclude(coordinator); });
   tally_ = session_.from_root<Tally>([this] { return tally_of(*session_.coordinator()); });
   const bool is_saved = has_saved();
-  if (is_saved && is_aside_) await_eldest();
+  if (is_saved && is_leader) release_members();
+  if (is_saved && !turn_.is_share_named()) await_leader();
   const bool has_archived = is_archived();
   gauge_.finished(has_archived || !is_saved);
   kept_.after_amend([this] { gauge_.finished(is_archived()); });
-  if (Saver* eldest = turn_.group().front()->saver();
-      eldest != nullptr && eldest != this &&
-      turn_.cut().link_to(eldest->turn_.run()).has_alternated)
-    eldest->archived_partners_[turn_.run()] = has_archived;
-  for (const auto& end : others_ends_) end->counts |= is_saved && end->is_committed;
+  if (Saver* leader = turn_.leader().saver(); leader != nullptr && !is_leader)
+    leader->archived_shares_[turn_.run()] = has_archived;
+  for (const auto& end : members_ends_) end->counts |= is_saved && end->is_committed;
   if (saves()) tell_outer_runs();
-  leave(is_saved);
+  turn_.leave(true);
   under_way_.reset();
   started_ = false;
   reported_ = true;
@@ -367,7 +348,7 @@ void Saver::log(const Event& event) {
 
 void Saver::halted(const Error& error, bool on_all_ranks) {
   kept_.halt();
-  leave(saved_step_ >= turn_.step());
+  turn_.leave(false);
   if (under_way_ && StopRequest::stands() && error.exit() != Exit::run_again)
     under_way_->fail(error.what());
   under_way_.reset();
@@ -392,11 +373,7 @@ double Saver::interval_s() const {
 
 // A save that outlasts the interval would otherwise be followed by the next after a single step.
 bool Saver::is_due_by_clock() {
-  const double now = now_s();
-  return now >= last_begun_s_ + interval_s() &&
-         std::ranges::all_of(turn_.group(), [now](const Turn* run) {
-           return run->saver() == nullptr || now >= run->saver()->earliest_due_s_;
-         });
+  return now_s() >= std::max(last_begun_s_ + interval_s(), earliest_due_s_);
 }
 
 std::int64_t Saver::spread_steps() const {
@@ -407,18 +384,19 @@ std::int64_t Saver::spread_steps() const {
 
 Wishes Saver::wishes(bool between_real_steps) {
   Wishes own;
-  const bool may_stop = saves() && !turn_.leaves_stop_to_another(between_real_steps);
+  // A group's saves and stops are voted on at the top of its turns.
+  const bool is_lone_step = between_real_steps && !turn_.is_member();
+  const bool may_stop = saves() && (between_real_steps ? is_lone_step : may_stop_tests());
   for (Saver* saver : covered_savers()) {
     own.restart |= may_stop && saver->restart_requested_;
     own.stop |= may_stop && saver->wants_stop();
-    own.save |= saves() && between_real_steps && saver != this && saver->owes_save_;
   }
-  own.save |= between_real_steps && nest_.has_new_inner;
+  own.save = is_lone_step && nest_.has_new_inner;
   own.halt = session_.failure().has_value();
   const Coordinator* coordinator = session_.coordinator();
   if (coordinator == nullptr) return own;
 
-  const bool is_due = between_real_steps ? is_own_due(step_ + 1) : tests_due_;
+  const bool is_due = between_real_steps ? !is_lone_step || due(step_ + 1) : tests_due_;
   if (!is_due && is_due_by_clock()) {
     if (commits_ > 0) fall_behind(step_);
     own.save |= commits_ == 0;
@@ -458,7 +436,6 @@ Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
     resumed_.step = newest->id().step;
     resumed_.summary = newest->summary;
     resumed_.cut = newest->summary.cut;
-    resumed_.partner_folders = resumed_.cut.partner_folders;
     resumed_.id = newest->id();
     resumed_.is_inherited = newest->state().id.incarnation.run() != newest->id().incarnation.run();
     resumed_.cut_before = coordinator.cut_before();

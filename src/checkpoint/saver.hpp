@@ -40,16 +40,15 @@ struct Resumption {
   bool is_inherited = false;
   Incarnation incarnation;
   std::uint64_t name_in_cuts = 0;
-  std::vector<std::uint64_t> partner_folders;  ///< The part of `cut` that is not in its fields.
   Cut cut;
   SetId id;
   std::optional<Cut> cut_before;  ///< That of its parent.
   std::vector<std::uint64_t> spectra;
   static auto fields(auto& s) {
     return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.discarded,
-                    s.ratio, s.lacked_frames, s.other_ranks, s.other_machines, s.partner_folders,
-                    s.has_passed_over, s.incarnation, s.name_in_cuts, s.cut, s.id, s.cut_before,
-                    s.spectra, s.is_inherited);
+                    s.ratio, s.lacked_frames, s.other_ranks, s.other_machines, s.has_passed_over,
+                    s.incarnation, s.name_in_cuts, s.cut, s.id, s.cut_before, s.spectra,
+                    s.is_inherited);
   }
 };
 
@@ -92,7 +91,15 @@ class Saver {
   void look_for_inner_runs();
   void save_next();
   void after_loop();
-  void before_inner_run(bool covers_group);
+  void add_wishes(Vote& vote);
+  bool plan_cut(const Vote& vote);
+  void cut() { save_group(); }
+  void stop_if_agreed() {
+    if (stopping_) stop();
+  }
+  void dissolve_group();
+  void save_share(const Moment& moment);
+  void before_inner_run();
   std::string why_cut_is_unsaved();
   bool has_saved();
   void end_step(std::int64_t step);
@@ -120,23 +127,17 @@ class Saver {
   const Tally& tally() const { return tally_; }
 
  private:
-  enum class Urgency : std::uint8_t { due, now, at_seal, last };
-
-  /// A younger run's checkpoint in a cut, which the eldest waits for.
-  struct Share {
-    std::uint64_t run = 0;
-    Saver* saver = nullptr;  ///< Null once its run has ended.
-    std::optional<bool> is_saved{};
-    bool is_archived = true;  ///< Also if its run has no archive.
+  enum class Urgency : std::uint8_t { due, now, last };
+  enum class Commit : std::uint8_t {
+    counts,
+    share,  ///< It counts once the leader has named it.
+    none,   ///< A leader's, if a member could not be saved.
   };
-  using Shares = std::vector<std::shared_ptr<Share>>;
 
-  /// A younger run's last save, which was put aside and counts from the eldest's next.
+  /// A member's last save, which counts from its leader's next.
   struct End {
-    std::uint64_t eldest = 0;
-    /// When the run ended, if the others have its ranks and had taken that turn's steps.
-    std::optional<std::int64_t> clock{};
-    bool is_committed = false;  ///< The eldest has begun that commit.
+    std::uint64_t leader = 0;
+    bool is_committed = false;  ///< The leader has begun that commit.
     bool counts = false;
   };
 
@@ -154,15 +155,13 @@ class Saver {
 
   static Task<> drain(Coordinator& coordinator) { co_await coordinator.drain(); }
 
-  bool is_own_due(std::int64_t step) const;
   void save(const Loop::Snapshot& snapshot, Urgency urgency);
-  /// Lets their earlier saves go on, or end if this one cannot be skipped. Returns false to skip
-  /// it.
-  bool make_room(const std::vector<Saver*>& savers, Urgency urgency);
+  /// Lets the earlier save go on, or end if this one cannot be skipped. Returns false to skip it.
+  bool make_room(Urgency urgency);
   /// Collective.
   void settle_energy_doubt();
-  /// Codes the state. The eldest of a cut has the others' `shares`, and commits once they have.
-  void offer(const Loop::Snapshot& snapshot, bool counts, std::optional<Shares> shares = {});
+  /// Codes the state.
+  void offer(const Loop::Snapshot& snapshot, Commit kind);
   void end_agreements();
   bool everywhere(bool holds) const {
     return session_.comm().all_reduce(holds ? 1 : 0, MPI_MIN) == 1;
@@ -179,6 +178,8 @@ class Saver {
   std::int64_t spread_steps() const;
   Wishes wishes(bool between_real_steps);
   bool wants_stop();
+  /// Whether test steps may be stopped, and leave no ranks or steps of another run behind.
+  bool may_stop_tests();
   void fall_behind(std::int64_t step);
   void agree_to_stop(const Wishes& agreed);
   [[noreturn]] void stop();
@@ -197,43 +198,34 @@ class Saver {
   std::string why_disks_are_needed();
   [[nodiscard]] bool is_whole_job();
 
-  // These are in saver_cuts.cpp.
+  // These are in saver_groups.cpp.
 
-  Turn::Role agree_on_role(Urgency urgency);
   /// This one, and those of its group that it can call.
   std::vector<Saver*> covered_savers();
   std::vector<Neighbour> elders();
   /// After a failed start: has later ones pass over the elder's checkpoint, if the cut before would
   /// do.
   void veto_lost_cut();
-  bool is_owed_by_partner() const;
-  bool needs_last_cut() const { return started_ && saves() && turn_.needs_last_cut(); }
-  void save_cut(const Loop::Snapshot& own, Urgency urgency);
-  void mark_aside();
-  std::uint64_t new_mark() { return resumed_.incarnation.id + ++marks_; }
-  void hold_for(const Turn& eldest, bool is_saved);
-  void release_holds();
-  void confirm_share();
-  bool are_saved(const Shares& shares);
-  /// Whether the younger runs' archives have their last saves, of which `shares` are the newest.
-  bool are_archived(const Shares& shares);
+  /// For the leader. A `caller` among the members has its moment ready.
+  void save_group(const Saver* caller = nullptr, const Moment& callers = {});
+  void mark_share(bool leader_has_saved);
+  /// Waits for the member's commit and its archive, and returns whether it is saved.
+  bool await_share();
   bool is_archived();
-  /// Tells the others which cuts their archives must keep for this one's.
-  void share_archived_cuts(std::span<Saver* const> others);
-  void complete_cut(const Shares& shares);
+  /// Tells the members which cuts their archives must keep for the leader's.
+  void share_archived_cuts(std::span<Saver* const> members);
   void spread_news();
-  /// After a last save that was put aside, and while the run is still in its group.
-  void await_eldest();
-  /// Before a result is kept or erased after such a save: has the eldest save now, if that is safe.
+  /// After a member's last save, and while it is still in its group.
+  void await_leader();
+  /// Before a result is kept or erased after that: has the leader save now, if it stands at a cut.
   void make_end_count();
-  void leave(bool is_saved);
+  /// The leader's last cut counts, so the members need no earlier one.
+  void release_members();
 
   // These are in saver_nests.cpp.
 
   /// This run has finished, or is closed.
   void tell_outer_runs();
-  /// Whether the next save is one that inner runs count on. The same on all ranks.
-  bool is_save_awaited() const;
   /// Saves a sealed group where it stands, unless that is saved, and waits. Collective.
   void save_at_seal();
   void share_nest();
@@ -276,14 +268,14 @@ class Saver {
   std::int64_t agreed_step_ = -1;
   std::int64_t saved_changes_ = 0;  ///< `Kept::result_changes` as of that save.
   Resumption resumed_;
-  std::shared_ptr<Share> share_;
-  std::map<std::uint64_t, bool> archived_partners_;
+  std::map<std::uint64_t, bool> archived_shares_;
   std::shared_ptr<End> end_;
-  std::vector<std::shared_ptr<End>> others_ends_;
+  std::vector<std::shared_ptr<End>> members_ends_;
   std::uint64_t marks_ = 0;
-  bool owes_save_ = false;  ///< One fell due in the middle of a turn.
+  std::optional<double> turn_began_s_;
+  double turn_s_ = 0;
+  bool owes_save_ = false;  ///< At the next cut.
   Nest nest_;
-  bool is_aside_ = false;  ///< The last save counts only once the eldest has saved too.
   bool said_torn_ = false;
   bool started_ = false;
   std::string energy_doubt_;  ///< Why what was restored is refused, unless its medium changes.

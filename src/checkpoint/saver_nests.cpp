@@ -18,7 +18,7 @@ void Saver::tell_outer_runs() {
 }
 
 void Saver::look_for_inner_runs() {
-  if (!started_ || !saves() || !nest_.looks) return;
+  if (!started_ || !saves() || !nest_.looks || turn_.is_member()) return;
   share_nest();
   owes_save_ |= nest_.awaits_save;
 }
@@ -34,48 +34,43 @@ void Saver::share_nest() {
   nest_.come_before_step = any[1] > 0;
 }
 
-// A partner may be the one that saves, or whose archive makes the cut count.
 void Saver::save_next() {
   if (!started_ || !saves()) return;
   // From now on, inner runs on fewer ranks may come in every body.
   nest_.looks = nest_.has_had_inner = true;
   // A loop on `end_step` may go on past its last step.
-  if (everywhere(turn_.is_sealed() && turn_.why_seal_is_broken().empty())) return save_at_seal();
-  for (Saver* saver : covered_savers()) {
-    if (saver->turn_.covers(turn_)) saver->nest_.is_asked = saver->nest_.awaits_save = true;
-  }
-  owes_save_ = true;
+  if (everywhere(turn_.covers(turn_.leader()) && turn_.is_sealed() &&
+                 turn_.why_seal_is_broken().empty()))
+    return save_at_seal();
+  nest_.is_asked = nest_.awaits_save = owes_save_ = true;
 }
 
 void Saver::after_loop() {
   if (nest_.is_asked && everywhere(turn_.is_sealed())) save_at_seal();
 }
 
-bool Saver::is_save_awaited() const {
-  const auto awaits = [](const Saver* saver) { return saver->nest_.awaits_save; };
-  return awaits(this) || std::ranges::any_of(turn_.wider_partners(), awaits);
-}
-
 void Saver::save_at_seal() {
   const auto is_saved = [](const Turn* run) {
-    const Saver* saver = run->saver();
-    return saver == nullptr || (saver->saved_step_ >= run->step() && !saver->owes_save_);
+    return run->saver() == nullptr || (run->is_saved() && !run->saver()->owes_save_);
   };
-  if (everywhere(std::ranges::all_of(turn_.group(), is_saved))) return;
+  const bool owes_cut = turn_.is_member() && turn_.declared()->owes_cut;
+  if (!turn_.covers(turn_.leader()) ||
+      everywhere(!owes_cut && std::ranges::all_of(turn_.group(), is_saved)))
+    return;
   session_.comm().refuse_together(turn_.why_seal_is_broken());
   const double began_s = now_s();
-  save({turn_.loop().snapshot().moment, {}}, Urgency::at_seal);
+  save({turn_.loop().snapshot().moment, {}}, Urgency::now);
   session_.await(drain);
   note_wait(began_s);
 }
 
-void Saver::before_inner_run(bool covers_group) {
+void Saver::before_inner_run() {
   // By the word of `save_next`, that step has all its results.
   if (nest_.asked_step == saved_step_ && kept_.holds_commit()) {
     kept_.release_commit();
     session_.await(drain);
   }
-  if (everywhere(covers_group && turn_.is_sealed())) save_at_seal();
+  if (everywhere(turn_.is_sealed())) save_at_seal();
 }
 
 // A program that asks for a save is not refused for the speed of its disks.

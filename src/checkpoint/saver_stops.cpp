@@ -15,8 +15,19 @@ bool Saver::wants_stop() {
   const double limit_s = options_.wall_time_limit_s;
   // A loop on `end_step` takes one more step, for which its commit waits.
   const double agreeing_s =
-      3 * agreement_.round_s() + (turn_.is_driven() ? 0 : agreement_.step_s());
+      3 * std::max(agreement_.round_s(), turn_s_) + (turn_.is_driven() ? 0 : agreement_.step_s());
   return limit_s > 0 && StopRequest::time_is_up(limit_s, started_at_s_, agreeing_s);
+}
+
+bool Saver::may_stop_tests() {
+  if (turn_.is_member() &&
+      !(turn_.covers(turn_.leader()) && (tests_are_saved_ || turn_.declared()->top_is_saved)))
+    return false;
+  // That one hears of it too.
+  return std::ranges::none_of(turn_.live_runs(), [this](const Turn* other) {
+    return other->saver() != nullptr && !other->has_ended() && other->covers(turn_) &&
+           !(turn_.run() != 0 && turn_.covers(*other));
+  });
 }
 
 void Saver::agree_to_stop(const Wishes& agreed) {
@@ -107,7 +118,7 @@ Error Saver::stop_error() {
 
 void Saver::heed_signal() {
   if (kept_.phase() != Kept::Phase::finished || !saves()) return;
-  std::array any{StopRequest::stands() ? 1 : 0, turn_.is_any_live() ? 1 : 0};
+  std::array any{StopRequest::stands() ? 1 : 0, turn_.live_runs().empty() ? 0 : 1};
   session_.comm().start_all_reduce(std::span<int>(any), MPI_MAX).wait();
   if (any == std::array{1, 0}) heed_stop();
 }

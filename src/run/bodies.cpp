@@ -12,21 +12,15 @@ namespace sbx {
 using Cut = run::Body::Cut;
 using Place = run::Seal::Place;
 
-auto Run::Impl::group() -> std::vector<Impl*> {
-  std::vector<Impl*> runs;
-  for (const checkpoint::Turn* turn : checkpointer_.turn().group())
-    runs.push_back(turn == &checkpointer_.turn() ? this : static_cast<Impl*>(&turn->loop()));
-  return runs;
-}
-
 void Run::Impl::seal(Place place) {
   if (stores_ && restored_ && !seal_.is_set()) seal_.take(place);
 }
 
 void Run::Impl::seal_restored() {
-  if (steps_done() == 0) return;
   const bool is_driven = driver_ == run::Driver::sbx;
   const bool is_lone = checkpointer_.turn().cut().links.empty();
+  // A member may be saved before its first step.
+  if (steps_done() == 0 && (is_lone || step_ > 0)) return;
   // An older record does not tell its cut, but a lone loop on `step` has only one kind.
   if (body_.cut() == Cut::unknown && is_driven && is_lone) body_.note_cut(Cut::step);
   if (body_.cut() == Cut::step) return seal(Place::restore);
@@ -37,30 +31,15 @@ void Run::Impl::seal_restored() {
 
 void Run::Impl::resume_body(const run::CheckRecord& stored, bool was_finished) {
   body_.resume(stored);
-  former_partners_.resume(stored.program.passed_partners);
-  checkpointer_.turn().note_ended_partners(stored.program.ended_partners);
+  former_.passed.resume(stored.program.passed_partners);
+  former_.handed_on.resume(stored.program.handed_on);
+  for (const std::uint64_t run : stored.program.ended_partners)
+    checkpointer_.turn().close_link(run);
   if (!was_finished || steps_done() == 0 || steps_done() >= last_step_) return;
   if (body_.has_ended_for_good(last_step_)) body_.note_finished_early();
   const std::int64_t budget = stored.identity.budget_steps;
   if (stored.program.is_missing && has_body_ && last_step_ <= budget)
     body_.note_untold_end(steps_done());
-}
-
-// A resume at such a cut goes on with the next window. A lossy run must be opened for its verdict.
-std::vector<std::uint64_t> Run::Impl::ended_partners() {
-  checkpoint::Turn& own = checkpointer_.turn();
-  auto ended = own.skipped_partners();
-  for (Impl* run : group()) {
-    const checkpoint::Turn& turn = run->checkpointer_.turn();
-    const bool has_ended =
-        run->steps_done() == run->last_step_ || run->body_.has_ended_for_good(run->last_step_);
-    const bool counts = run->judge_.verdict(run->step_).tier != Verdict::Tier::pending ||
-                        (!run->mode().lossy() && run->ledger().spent() == 0);
-    if (turn.began() > own.began() && has_ended && counts &&
-        (own.is_sealed() || turn.is_stepping()))
-      ended.push_back(turn.run());
-  }
-  return ended;
 }
 
 std::string Run::Impl::why_touched() {
@@ -134,27 +113,29 @@ void Run::Impl::note_cut(Cut cut) {
 // A vote in every step would slow it. Without one, the other ranks hear that this one has left.
 void Run::Impl::enter_step() {
   const bool is_first_call = !checkpointer_.turn().has_stepped();
-  checkpointer_.turn().note_call();
-  if (is_first_call && body_.follows_leader()) checkpointer_.turn().require_leader_first();
+  note_call();
+  if (!is_at_end()) require_turn();
+  // `next` has compared a group, whose turn may since have changed it.
+  const bool is_cut = !checkpointer_.turn().is_member();
   std::string why = why_end_is_ignored();
-  if (why.empty()) why = why_group_has_changed(is_at_end());
-  const bool saves_now = checkpoint_due(step_);
+  if (why.empty() && is_cut) why = why_group_has_changed(is_at_end());
+  const bool saves_now = is_cut && checkpoint_due(step_);
   if (why.empty() && (body_.is_open() || !is_at_end() || saves_now)) why = why_touched();
   if (is_first_call || saves_now || is_at_end()) comm_.refuse_together(why);
   if (!why.empty()) throw Error(Exit::bad_input, why);
   // A loop that counts its steps makes no call after its last body.
-  if (is_at_end() || steps_done() + 1 == last_step_) require_bytes_left_out_unchanged();
-  if (former_partners_.take_news() || is_at_end()) require_finished_bytes_unchanged();
-  if (is_at_end()) tell_partners_of_end();
+  if (is_cut && (is_at_end() || steps_done() + 1 == last_step_)) require_left_out_unchanged();
+  if (is_at_end()) tell_leader_of_end();
   body_.close();
   note_cut(Cut::step);
 }
 
 // With no body, nothing of the program runs before `finish`.
 void Run::Impl::leave_loop() {
-  checkpointer_.turn().note_end();
-  bytes_left_out_.clear();
-  former_partners_.forget_bytes();
+  checkpoint::Turn& turn = checkpointer_.turn();
+  turn.note_end();
+  if (!turn.is_member() || turn.declared()->phase != checkpoint::Group::Phase::in_turn)
+    left_out_.clear();
   if (stores_) body_.note_results_at_end(checkpointer_.kept()->new_results());
   const auto runs = group();
   if (!has_body_ || std::ranges::any_of(runs, &Impl::has_open_body)) return;
@@ -170,18 +151,12 @@ void Run::Impl::require_no_end() const {
 }
 
 void Run::Impl::note_clients_step() {
-  const auto runs = group();
   body_.begin_step();
-  former_partners_.note_step();
-  runs.size() > 1 ? body_.open() : body_.close();
+  pass_ended_members();
+  checkpointer_.turn().is_member() ? body_.open() : body_.close();
   lift_seals();
   note_cut(Cut::end_step);
-  // Only a driven run gives a cut that has the work after an `end_step`.
-  const auto is_over = [](const Impl* run) {
-    return run->driver_ != run::Driver::sbx && run->steps_done() == run->last_step_;
-  };
-  if (!std::ranges::all_of(runs, is_over)) return;
-  for (Impl* run : runs) run->seal(Place::last_end_step);
+  if (!body_.is_open() && steps_done() == last_step_) seal(Place::last_end_step);
 }
 
 void Run::Impl::close_bodies() {
@@ -191,10 +166,11 @@ void Run::Impl::close_bodies() {
     if (why.empty() && (run->body_.is_open() || run->stores_)) why = run->why_touched();
   }
   comm_.refuse_together(why);
-  bytes_left_out_.clear();
+  checkpoint::Turn& turn = checkpointer_.turn();
+  turn.close_turn();
+  if (&leader() == this || (leader().is_at_end() && turn.covers(turn.leader())))
+    std::erase_if(leader().left_out_, [](const auto& run) { return run.second.is_in_loop; });
   for (Impl* run : runs) {
-    if (run->is_at_end() && checkpointer_.turn().covers(run->checkpointer_.turn()))
-      run->bytes_left_out_.clear();
     run->body_.close();
     if (run->has_body_) run->seal(Place::end_of_loop);
   }
@@ -220,13 +196,10 @@ void Run::Impl::end_here(Ending ending) {
   }
   // From `after_step`. The body goes on until the next call of `step`, which returns false.
   if (body_.is_in_step()) return;
-  require_bytes_left_out_unchanged();
-  // With no step since, the loop may have been left before that partner was finished.
-  if (!former_partners_.has_stepped_since_finish()) former_partners_.forget_bytes();
-  require_finished_bytes_unchanged();
-  former_partners_.forget_bytes();
+  checkpoint::Turn& turn = checkpointer_.turn();
+  if (turn.covers(turn.leader())) leader().require_left_out_unchanged();
   close_bodies();
-  checkpointer_.turn().note_end();
+  turn.note_end();
   checkpointer_.after_loop();
 }
 
@@ -264,11 +237,25 @@ void Run::Impl::require_whole_bodies(const char* call) {
   close_bodies();
 }
 
+// Its end is the group's last cut.
+void Run::Impl::require_members_at_end() {
+  const auto goes_on = [this](const Impl* run) { return run != this && !run->is_at_end(); };
+  if (&leader() != this || !checkpointer_.turn().is_member()) return;
+  comm_.refuse_together(
+      std::ranges::none_of(group(), goes_on)
+          ? ""
+          : fmt::format(
+                "{} began first, and so saves the runs that take turns with it, of which one "
+                "has steps left. Finish it after the others. If their loop is over too, "
+                "end_here on each will do",
+                name()));
+}
+
 void Run::Impl::forget_bodies() {
   lift_seals();
   body_ = {};
-  former_partners_ = {};
-  bytes_left_out_.clear();
+  former_ = {};
+  left_out_.clear();
 }
 
 }  // namespace sbx

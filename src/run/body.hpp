@@ -27,7 +27,6 @@ class Body {
     if (!program.is_missing) cut_ = program.cut_is_step ? Cut::step : Cut::end_step;
     if (program.early_end && program.early_end->is_for_good) end_ = program.early_end;
     open_arrays_ = stored.open_arrays;
-    follows_leader_ = program.has_stepped_since_leader;
   }
   void sign(CheckRecord& record) const {
     record.program.cut_is_step = cut_ == Cut::step;
@@ -42,9 +41,6 @@ class Body {
   [[nodiscard]] Cut cut() const { return cut_; }
   /// See `Seal::take_arrays`.
   [[nodiscard]] std::uint64_t open_arrays() const { return open_arrays_; }
-
-  /// Whether even a `step` that returns false must wait for the call that it has resumed at.
-  [[nodiscard]] bool follows_leader() const { return follows_leader_; }
 
   /// The run takes a step, so no earlier end holds.
   void begin_step() {
@@ -101,7 +97,6 @@ class Body {
   std::optional<std::int64_t> results_at_end_;
   std::optional<std::int64_t> untold_end_;
   bool partner_has_ended_ = false;
-  bool follows_leader_ = false;
   bool was_finished_early_ = false;
 };
 

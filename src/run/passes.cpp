@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 #include <utility>
 
 #include "checkpoint/kept.hpp"
@@ -17,19 +16,11 @@ constexpr const char* kPartnerObjects = "a run that is stepped in turn with it d
 
 /// Whether an ended partner is open on no rank, as a window that a resume has skipped. Collective.
 bool has_skipped_partner(const comm::Communicator& comm, checkpoint::Turn& turn) {
-  const auto unopened = turn.unopened_partners();
-  const auto open = turn.live_runs();
-  const auto most = comm.all_reduce<std::int64_t>(std::ssize(unopened), MPI_MAX);
-  std::set<std::uint64_t> asked{0};
-  for (std::int64_t i = 0; i < most; ++i) {
-    const std::uint64_t own = i < std::ssize(unopened) ? unopened[i] : 0;
-    for (const std::uint64_t run : comm.all_gather(own)) {
-      if (!asked.insert(run).second) continue;
-      const bool is_open = std::ranges::count(open, run, &checkpoint::Turn::run) > 0;
-      if (comm.all_reduce(is_open ? 1 : 0, MPI_MAX) == 0) return true;
-    }
-  }
-  return false;
+  std::vector<std::uint64_t> live;
+  for (const checkpoint::Turn* run : turn.live_runs()) live.push_back(run->run());
+  live = checkpoint::gather_lists(comm, live);
+  return std::ranges::any_of(checkpoint::gather_lists(comm, turn.unopened_partners()),
+                             [&](std::uint64_t run) { return std::ranges::count(live, run) == 0; });
 }
 
 }  // namespace
@@ -97,10 +88,7 @@ void Run::Impl::warn_of_futile_pass(bool was_finished) {
 }
 
 bool Run::Impl::is_pass_futile() {
-  const checkpoint::Turn& own = checkpointer_.turn();
-  const bool is = std::ranges::any_of(checkpointer_.turn().group(), [&](const auto* turn) {
-    return (turn == &own ? *this : static_cast<Impl&>(turn->loop())).ends_pass_first_;
-  });
+  const bool is = std::ranges::any_of(group(), &Impl::ends_pass_first_);
   return comm_.all_reduce(is ? 1 : 0, MPI_MAX) > 0;
 }
 
@@ -158,7 +146,6 @@ bool Run::Impl::audit(double bearable) {
 
 auto Run::Impl::object(double bearable) -> std::optional<Objection> {
   require_restore();
-  checkpointer_.turn().require_no_finished_partner();
   if (stores_ && checkpointer_.kept()->has_results())
     inputs_.note_results(checks_.first_result().value_or(accounts_.totals().steps_given_up));
   if (!is_result_) guarded_.require_unchanged(steps_done());
@@ -229,6 +216,7 @@ auto Run::Impl::object_with_partners(double bearable) -> std::optional<Objection
 }
 
 void Run::Impl::start_over(const Objection& objection) {
+  require_no_undeclared_partner();
   for (Impl* partner : partners()) {
     partner->follow_back();
     partner->is_taken_back_ = true;
@@ -362,10 +350,10 @@ std::string Run::Impl::unprepared_bytes() {
 
 void Run::Impl::require_initial_bytes() {
   if (initial_bytes_ && accounts_.totals().steps_given_up == 0) initial_bytes_->note_first_step();
-  for (Loop* loop : checkpointer_.turn().other_open_runs()) {
-    Impl& other = *static_cast<Impl*>(loop);
-    if (has_begun_ && other.initial_bytes_ && other.steps_done() == 0 &&
-        !other.prepared_by_others_step_)
+  for (const checkpoint::Turn* turn : checkpointer_.turn().live_runs()) {
+    Impl& other = of(*turn);
+    if (has_begun_ && checkpointer_.turn().covers(*turn) && other.initial_bytes_ &&
+        other.steps_done() == 0 && !other.prepared_by_others_step_)
       other.prepared_by_others_step_ = other.prepared_bytes();
   }
   // Once this run has taken a step, a partner could no longer leave all at step 0.

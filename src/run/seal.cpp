@@ -16,8 +16,9 @@ std::string refusal(Seal::Place place, bool is_ending, const std::string& name) 
   }
   if (place == Seal::Place::restore) {
     return fmt::format(
-        "{} has changed between the restore and the first call of step, and the checkpoint may "
-        "have that change already. Call step first and do that work after it, or do it only if no "
+        "{} has changed between the restore and the first call of step or next, and the "
+        "checkpoint may have that change already. Call step first and do that work after it, or do "
+        "it only if no "
         "step is done. If that changes what the stored steps mean, start over with new folders",
         name);
   }

@@ -20,7 +20,7 @@ class Seal {
   enum class Place : std::uint8_t {
     restore,
     end_of_loop,
-    last_end_step,  ///< Of a group that has only such loops.
+    last_end_step,  ///< Of a lone run.
   };
 
   /// Both must outlive it.

@@ -257,7 +257,7 @@ void Run::Impl::loop_without_energy(const Solver& solver) {
       if (has_untested_halo_) calibrate({.step = take_step, .energy = squares});
     });
     if (solver.before_steps) solver.before_steps(steps_done());
-    while (!is_at_end()) {
+    for (bool is_first = true; next_turn_of_solve(is_first) && !is_at_end(); is_first = false) {
       body_.begin_step();
       take_step(steps_done());
       if (has_output_after(steps_done() + 1)) solver.after_step(steps_done() + 1);

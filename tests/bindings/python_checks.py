@@ -189,7 +189,8 @@ def check_held_loop(folder: str) -> None:
               sbx.Run(comm, steps=9, checkpoint_folder=f"{folder}/b", progress=False) as other):
             assert begin(one, a, last) == begin(other, b, last) == first
             gc.collect()
-            while one.step() and other.step():
+            turns = sbx.Turns(one, other)
+            while turns.next() and one.step() and other.step():
                 n = one.steps_done()
                 assert np.all(a == n * (n - 1) / 4) and np.all(b == a + 1)
             one.end_here()

@@ -46,7 +46,8 @@ IN_TURN = """
         for run, w in (a, u), (b, v):
             run.protect_field("u", w, *where)
             assert run.begin(**count(w), last_step=int(words[2])) == int(words[1])
-        while a.step() & b.step():
+        turns = sbx.Turns(a, b)
+        while turns.next() and a.step() & b.step():
             pass
         b.finish()
         a.finish()"""

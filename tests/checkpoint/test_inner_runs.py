@@ -32,7 +32,8 @@ WINDOWS = """
                 v[...] = 0
                 short.protect_field("v", v, *where)
                 short.begin(**count(v))
-                while short.steps_done() < 100:
+                turns = sbx.Turns(long, short)
+                while turns.next() and short.steps_done() < 100:
                     long.step(), short.step()
                 short.end_here()
                 short.finish()

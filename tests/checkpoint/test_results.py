@@ -350,7 +350,8 @@ def test_runs_in_turn_outlive_two_machines_and_fall_back_together(tmp_path: Path
             run.protect_field("w", w, *where)
             first = run.begin(lambda n, w=w: np.add(w, 1, out=w), lambda w=w: float(np.sum(w * w)))
         assert first == int(words[0])
-        while a.step() & b.step() and (first > 0 or a.steps_done() < 25):
+        turns = sbx.Turns(a, b)
+        while turns.next() and a.step() & b.step() and (first > 0 or a.steps_done() < 25):
             pass
         assert (u == v).all()
         del a, b, run"""
@@ -479,7 +480,8 @@ def test_a_kill_loses_nothing_of_a_younger_run_that_has_finished(tmp_path: Path,
             if first < 15:
                 comm.Abort(9)
 
-        while b.steps_done() < 15 and a.step() & b.step():
+        turns = sbx.Turns(a, b)
+        while turns.next() and b.steps_done() < 15 and a.step() & b.step():
             frames.append(b.steps_done(), v)
             if (words[0], b.steps_done()) == ("after", 15):
                 end_younger()
@@ -725,8 +727,9 @@ def test_runs_in_turn_that_go_back_keep_what_this_start_kept_first(tmp_path: Pat
                 run.protect_field("u", field, *where)
                 run.begin(*counting(field))
             elder.keep("initial", initial, *where)
+            turns = sbx.Turns(elder, younger)
             for _ in range(2):
-                while all([elder.step(), younger.step()]):
+                while turns.next() and all([elder.step(), younger.step()]):
                     pass
                 if all([elder.audit(), younger.audit()]):
                     break

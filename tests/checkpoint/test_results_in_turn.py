@@ -23,7 +23,8 @@ PROGRAM = """
         b.protect_field("v", v, *where)
         b.begin(advance=lambda s: np.add(v, s[0], out=v), sources=lambda n: [1.0],
                 energy=lambda: float(np.sum(v * v)), last_step=int(words[1]))
-        while a.step() & b.step():
+        turns = sbx.Turns(a, b)
+        while turns.next() and a.step() & b.step():
             if a.steps_done() == int(words[2]):
                 os.kill(os.getpid(), signal.SIGUSR1)
         a.finish()
@@ -64,7 +65,8 @@ def test_a_rounded_field_is_worked_out_again_only_after_the_first_step(tmp_path:
         assert first == 0 or (speed != np.abs(v)).any()
         if words[1] == "before":
             np.abs(v, out=speed)
-        while a.steps_done() < first + 15 and a.step():
+        turns = sbx.Turns(a, b)
+        while a.steps_done() < first + 15 and turns.next() and a.step():
             if a.steps_done() == first + 1:
                 np.abs(v, out=speed)
             v += pattern

@@ -434,6 +434,7 @@ struct Pair {
 
   Tally a;
   Tally b;
+  Turns turns{a.run, b.run};
 };
 
 TEST_F(Bodies, APartnersOpenBodyRefusesFinish) {
@@ -441,7 +442,9 @@ TEST_F(Bodies, APartnersOpenBodyRefusesFinish) {
     Pair pair(folder);
     pair.a.begin();
     pair.b.begin();
-    while (pair.a.run.step() && pair.b.run.step()) pair.b.add_term();
+    while (pair.a.run.steps_done() < kSteps && pair.turns.next() && pair.a.run.step() &&
+           pair.b.run.step())
+      pair.b.add_term();
     if (ends_here) pair.a.run.end_here();
     pair.finish();
     return pair.b.image;
@@ -458,6 +461,7 @@ TEST_F(Bodies, PartnersAtUnequalRatesResume) {
     EXPECT_EQ(pair.b.begin(), 3 * first);
     EXPECT_EQ(first > 0, last == kSteps);
     while (pair.a.run.steps_done() < last) {
+      pair.turns.next();
       pair.a.run.step();
       for (int i = 0; i < 3; ++i) pair.b.run.step();
       pair.b.image += pair.a.u[0];
@@ -474,10 +478,11 @@ TEST_F(Bodies, APartnersChangedStateIsNotSaved) {
     Pair pair(folder);
     EXPECT_EQ(pair.a.begin(), 0);
     EXPECT_EQ(pair.b.begin(), 0);
-    for (int turn = 0; turn < kSaved; ++turn) EXPECT_TRUE(pair.a.run.step() && pair.b.run.step());
+    for (int turn = 0; turn < kSaved; ++turn)
+      EXPECT_TRUE(pair.turns.next() && pair.a.run.step() && pair.b.run.step());
     if (!changes) break;
     if (world_rank() == 1) pair.b.advance();
-    EXPECT_THAT([&] { pair.a.run.step(); }, is_refused("changed between two steps"));
+    EXPECT_THAT([&] { pair.turns.next(); }, is_refused("changed between two steps"));
   }
 }
 
@@ -499,6 +504,7 @@ TEST_F(Bodies, TheSealOfAResumeCoversAPartnersRoundedImage) {
     const auto add_term = [&] { image = {image[0] + pair.a.u[0], image[1] + pair.a.u[0] / 7}; };
     while (pair.a.run.steps_done() < last) {
       if (adds_first) add_term();
+      pair.turns.next();
       pair.a.run.step();
       if (!adds_first) add_term();
       pair.b.advance();
@@ -514,11 +520,12 @@ TEST_F(Bodies, TheSealOfAResumeCoversAPartnersRoundedImage) {
   EXPECT_NEAR(start(kSteps, false), kImage, 1e-3 * kImage);
 }
 
-TEST_F(Bodies, OwnLoopsInTurnResumeUnsealedAndNeedAnEnd) {
+TEST_F(Bodies, OwnLoopsInTurnResumeAndNeedAnEnd) {
   const auto start = [&](std::int64_t last, bool ends_here) {
     Pair pair(folder);
     pair.a.run.restore();
     for (auto step = pair.b.run.restore(); step < last; ++step) {
+      pair.turns.next();
       pair.a.own_loop(step + 1);
       pair.b.own_loop(step + 1);
     }
@@ -532,15 +539,18 @@ TEST_F(Bodies, OwnLoopsInTurnResumeUnsealedAndNeedAnEnd) {
   EXPECT_EQ(start(kSteps, true), kImage);
 }
 
-TEST_F(Bodies, ATermAfterTheLastEndStepOfATurnIsRefused) {
-  Pair pair(folder);
-  pair.a.run.restore();
-  for (auto step = pair.b.run.restore(); step < kSteps; ++step) {
-    pair.b.own_loop(step + 1);
-    pair.a.own_loop(step + 1);
-    pair.b.add_term();
+TEST_F(Bodies, ATermAfterTheLastEndStepBelongsToItsTurn) {
+  for (const std::int64_t last : {kSaved + 2, kSteps}) {
+    Pair pair(folder);
+    pair.a.run.restore();
+    EXPECT_EQ(pair.b.run.restore(), last == kSteps ? kSaved : 0);
+    for (auto step = pair.b.run.steps_done(); step < last && pair.turns.next(); ++step) {
+      pair.b.own_loop(step + 1);
+      pair.a.own_loop(step + 1);
+      pair.b.add_term();
+    }
+    EXPECT_EQ(pair.b.image, last * (last + 1));
   }
-  EXPECT_THAT([&] { pair.a.run.end_here(); }, is_refused("move it before end_step"));
 }
 
 TEST_F(Bodies, APartnerOnFewerRanksEndsOnlyThose) {
@@ -552,7 +562,10 @@ TEST_F(Bodies, APartnerOnFewerRanksEndsOnlyThose) {
     std::optional<Tally> narrow;
     wide.begin();
     if (part != MPI_COMM_NULL) narrow.emplace(own, Shape{.name = "narrow", .comm = part}).begin();
+    Turns turns(wide.run);
+    if (narrow) turns.add(narrow->run);
     for (std::int64_t step = 1; step <= 10; ++step) {
+      turns.next();
       wide.step_to(step);
       if (narrow) narrow->step_to(step);
     }

@@ -18,10 +18,11 @@ enum class Owner : std::uint8_t { first_to_end, both };
 /// It scales the image in the body of step `kScaledAt`, or after the loop if there is none.
 template <std::int64_t kScaledAt, std::int64_t kEverySteps, Owner kOwner = Owner::first_to_end>
 double with_early_finish(Job& job) {
-  Counter& source = job.make("source", kEverySteps, kWindow).begin();
+  Counter& source = job.make("source", kEverySteps, kWindow);
   Counter& receiver = job.make("receiver", kEverySteps, kLast);
   if (kOwner == Owner::both) receiver.run.protect(bytes_of("scaled", source.image));
-  for (receiver.begin(); receiver.run.step(); job.pass()) {
+  receiver.begin();
+  for (source.begin(); job.next(source, receiver) && receiver.run.step(); job.pass()) {
     const auto n = receiver.run.steps_done();
     if (n <= kWindow && source.run.step()) source.image += source.u[0] * receiver.u[0];
     if (n == kWindow) source.end();
@@ -56,8 +57,8 @@ TEST(AFinishedPartner, SharesItsImageWithAnEarlierShotThatAResumeLeavesOpen) {
       Counter& receiver = job.make(("receiver" + shot).c_str(), 2, kLast);
       image = 0;
       source.run.protect(bytes_of("reused", image));
-      source.begin();
-      for (receiver.begin(); receiver.run.step(); job.pass()) {
+      receiver.begin();
+      for (source.begin(); job.next(source, receiver) && receiver.run.step(); job.pass()) {
         const auto n = receiver.run.steps_done();
         if (n <= kWindow && source.run.step()) image += source.u[0] * receiver.u[0];
         if (n == kWindow) source.end();
@@ -80,7 +81,7 @@ TEST(APair, MayBothProtectTheImage) {
     a.begin();
     a.image += first_image;
     b.begin();
-    while (step_both(job, a, b)) a.image += a.u[0] * b.u[0];
+    while (job.next(a, b) && step_both(job, a, b)) a.image += a.u[0] * b.u[0];
     job.drain({&a, &b});
     return a.image;
   };
@@ -93,7 +94,7 @@ TEST(APair, MayBothProtectTheImage) {
   EXPECT_EQ(resumed(program, folder)(), 204);
 }
 
-enum class Image : std::uint8_t { of_short_runs, of_long_run, of_each_window };
+enum class Image : std::uint8_t { of_long_run, of_each_window };
 
 /// The short runs stay open, and all protect one constant.
 template <Image kImage>
@@ -108,7 +109,7 @@ double in_windows(Job& job) {
     b.run.protect(bytes_of("sum", image));
     if (kImage == Image::of_each_window) image = 0;
     for (b.begin(); b.run.steps_done() < kWindow; job.pass()) {
-      EXPECT_TRUE(a.run.step() && b.run.step());
+      EXPECT_TRUE(job.next(a, b) && a.run.step() && b.run.step());
       (kImage == Image::of_long_run ? a.image : image) += a.u[0] * b.u[0];
       if (kImage == Image::of_each_window && b.run.steps_done() == kWindow) a.image += image;
     }
@@ -118,9 +119,7 @@ double in_windows(Job& job) {
   return a.image;
 }
 
-TEST(Windows, HandNoSumFromOneShortRunToTheNext) {
-  EXPECT_THAT(refusal_of(resumed(in_windows<Image::of_short_runs>, Folder())),
-              HasSubstr("Protect sum in the run in"));
+TEST(Windows, SumIntoTheLongRunOrEachIntoItsOwn) {
   for (const Program program :
        {in_windows<Image::of_long_run>, in_windows<Image::of_each_window>}) {
     const Folder folder;
@@ -133,7 +132,7 @@ double correlate(const Folder& folder, std::int64_t first_steps, std::int64_t se
   Job job{folder.path};
   Counter& a = job.make("a", kNever, first_steps).begin();
   Counter& b = job.make("b", kNever, second_steps).begin();
-  while (step_both(job, a, b)) a.image += a.u[0] * b.u[0];
+  while (job.next(a, b) && step_both(job, a, b)) a.image += a.u[0] * b.u[0];
   for (Counter* counter : {&a, &b}) counter->run.end_here();
   for (Counter* counter : {&a, &b}) counter->run.finish();
   return a.image;
@@ -157,7 +156,7 @@ TEST(APair, GoesOnFromAnEndForNowOnlyIfBothEndedInOneTurn) {
     Job job{folder.path};
     Counter& a = job.make("a", kNever, 6).begin();
     Counter& b = job.make("b", kNever, 6).begin();
-    while (step_both(job, a, b)) {
+    while (job.next(a, b) && step_both(job, a, b)) {
       a.image += a.u[0] * b.u[0];
       if (a.run.steps_done() != 3) continue;
       a.run.end_here(Ending::for_now);
@@ -182,7 +181,8 @@ TEST(AFinishedPartner, OnSomeRanksIsRefusedOnAll) {
   Counter& wide = job.make("wide", 2, kLast).begin();
   Counter* narrow = world_rank() == 2 ? &job.make("narrow", 2, kWindow, part).begin() : nullptr;
   const auto loop = [&] {
-    while (wide.run.step()) {
+    if (narrow != nullptr) job.turns.add(narrow->run);
+    while (job.next(wide) && wide.run.step()) {
       if (narrow == nullptr || wide.run.steps_done() > kWindow) continue;
       narrow->run.step();
       if (wide.run.steps_done() < kWindow) continue;

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "sbx/job.hpp"
-#include "sbx/run.hpp"
+#include "sbx/turns.hpp"
 
 namespace sbx {
 namespace {
@@ -126,7 +126,8 @@ TEST_F(Independence, NorDoesThePartnerOfARunOnAllRanks) {
   Counter team(MPI_COMM_SELF, own_);
   all.run.begin(all.solver);
   team.run.begin(team.solver);
-  for (bool goes_on = true; goes_on;) {
+  Turns turns(all.run, team.run);
+  for (bool goes_on = true; goes_on && turns.next();) {
     goes_on = all.run.step();
     goes_on &= team.run.step();
   }

@@ -122,7 +122,7 @@ template <int kAsker>
 double beside_two_in_turn(Job& job) {
   Counter& a = job.make("a", kNever, kShort).begin();
   Counter& b = job.make("b", kNever, kShort).begin();
-  while (a.run.step()) {
+  while (job.next(a, b) && a.run.step()) {
     b.run.step();
     b.image += a.u[0] * b.u[0];
     if (kAsker > 0 && a.run.steps_done() == kShot - 1) (kAsker == 1 ? a : b).run.save_next();
@@ -227,7 +227,7 @@ TEST(Windows, FindTheLongRunSavedAsEachBegins) {
       Job inner{job.folder};
       Counter& b = inner.make(std::to_string(window).c_str(), kNever, kWindow).begin();
       job.pass();
-      while (b.run.steps_done() < kWindow && a.run.step() && b.run.step())
+      while (b.run.steps_done() < kWindow && job.next(a, b) && a.run.step() && b.run.step())
         a.image += a.u[0] * b.u[0];
       b.end();
     }
@@ -249,7 +249,8 @@ double work_between_windows(Job& job) {
   for (auto window = a.run.steps_done() / kShort; window < 3; ++window) {
     Job inner{job.folder};
     Counter& b = inner.make(std::to_string(window).c_str(), kNever, kShort).begin();
-    while (b.run.steps_done() < kShort && a.run.step() && b.run.step()) a.image += a.u[0] * b.u[0];
+    while (b.run.steps_done() < kShort && job.next(a, b) && a.run.step() && b.run.step())
+      a.image += a.u[0] * b.u[0];
     b.end();
     if (kAsks) a.run.save_next();
     job.pass();

@@ -8,16 +8,17 @@ namespace sbx::test {
 namespace {
 
 // Nor is a save due before that step.
-TEST(TurnEnds, AnEldestThatIsFinishedLosesNoTermThatTheTurnBeforeLacked) {
+TEST(TurnEnds, AnEldestThatEndsLosesNoTermThatTheTurnBeforeLacked) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 1000, kShort).begin();
     Counter& b = job.make("b", 1000, kLong).begin();
-    while (b.run.step()) {
+    while (job.next(a, b) && b.run.step()) {
       if (a.run.steps_done() < kShort) a.run.step();
       if (b.run.steps_done() % 2 == 0) b.image += a.u[0] * b.u[0];
-      if (a.run.steps_done() == kShort) a.end();
+      if (a.run.steps_done() == kShort) a.run.end_here();
       job.pass();
     }
+    a.run.finish();
     b.run.finish();
     return b.image;
   };
@@ -28,42 +29,21 @@ TEST(TurnEnds, AnEldestThatEndsEarlyHasItsLastTermSaved) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 1000, kLong).begin();
     Counter& b = job.make("b", 1000, kLong).begin();
-    for (; b.run.step(); job.pass()) {
+    for (; job.next(a, b) && b.run.step(); job.pass()) {
       if (a.run.steps_done() < kShort) a.run.step();
       b.image += a.u[0] * b.u[0];
-      if (a.run.steps_done() == kShort) a.end();
+      if (a.run.steps_done() == kShort) a.run.end_here();
     }
+    a.run.finish();
     b.run.finish();
     return b.image;
   };
   expect_the_same_after_drops(program, {kShort, kShort + 1, kShort + 3});
 }
 
-// Its partner is one step behind there, so the cut waits for that one's next call.
-TEST(TurnEnds, AnEldestThatEndsBeforeItsPartnersStepGoesBackWithIt) {
-  const Program program = [](Job& job) {
-    Counter& a = job.make("a", 1000, kShort).begin();
-    Counter& b = job.make("b", 1000, kLong).begin();
-    while (b.run.steps_done() < kLong) {
-      if (a.run.steps_done() < kShort) a.run.step();
-      if (a.run.steps_done() == kShort) a.end();
-      job.pass();
-      b.run.step();
-      b.image += a.u[0] * b.u[0];
-    }
-    b.end();
-    return b.image;
-  };
-  expect_the_same_after_drops(program, {kShort + 2});
-  const Folder folder;
-  drop(program, folder, kShort);
-  EXPECT_THROW(resumed(program, folder)(), Error);  // It takes both back.
-  EXPECT_EQ(resumed(program, folder)(), resumed(program, Folder())());
-}
-
 // It is lossy, so its verdict saves too.
-TEST(TurnEnds, AnEldestThatStepsFirstIsCutInItsFinish) {
-  const auto start = [](const Folder& folder, std::int64_t last, bool finishes) {
+TEST(TurnEnds, AnEldestThatStepsFirstIsCutInItsAudit) {
+  const auto start = [](const Folder& folder, std::int64_t last) {
     Job job{folder.path};
     Oscillators a(
         {.steps = kShort,
@@ -73,23 +53,22 @@ TEST(TurnEnds, AnEldestThatStepsFirstIsCutInItsFinish) {
         {.last_step = kShort});
     Counter& b = job.make("b", 1000, kLong).begin();
     while (b.run.steps_done() < kLong) {
+      job.next(a, b);
       if (a.run.steps_done() < kShort) a.run.step();
       b.run.step();
       b.image += 1;
       if (b.run.steps_done() == kShort) {
         a.run.end_here();
-        finishes ? a.run.finish() : void(a.run.audit());
+        EXPECT_TRUE(a.run.audit());
       }
       if (b.run.steps_done() == last) break;
     }
     return b.image;
   };
-  for (const bool finishes : {true, false}) {
-    for (const std::int64_t last : {kShort, kShort + 3}) {
-      const Folder folder;
-      start(folder, last, finishes);
-      EXPECT_EQ(start(folder, -1, true), kLong);
-    }
+  for (const std::int64_t last : {kShort, kShort + 3}) {
+    const Folder folder;
+    start(folder, last);
+    EXPECT_EQ(start(folder, -1), kLong);
   }
 }
 
@@ -108,7 +87,9 @@ TEST(TurnEnds, AFinishThatGivesThePartnersVerdictLosesNoTerm) {
       });
       Counter& b = job.make("b", 1000, kShort).begin();
       Counter* c = runs == 3 ? &job.make("c", 1000, kShort).begin() : nullptr;
+      if (c != nullptr) job.turns.add(c->run);
       while (a.run.steps_done() < kShort) {
+        job.next(a, b);
         a.run.step();
         b.run.step();
         if (c != nullptr) c->run.step();
@@ -127,6 +108,7 @@ TEST(TurnEnds, AYoungerRunThatEndsWithTheEldestLosesNoTerm) {
     Counter& a = job.make("a", 7, kShort).begin();
     Counter& b = job.make("b", 7, kShort).begin();
     while (a.run.steps_done() < kShort) {
+      job.next(a, b);
       a.run.step();
       b.run.step();
       if (a.run.steps_done() % 2 == 0) a.image += a.u[0] * b.u[0];
@@ -146,6 +128,7 @@ TEST(TurnEnds, AStepWithinAPartnersStepIsNotTheTopOfTheLoop) {
     const auto first = a.run.restore();
     b.begin();
     for (auto n = first; n < kShort; ++n, job.pass()) {
+      job.next(a, b);
       if (world_rank() == 1) a.add(1);
       b.run.step();
       a.image += a.u[0] * b.u[0];
@@ -169,6 +152,7 @@ TEST(TurnEnds, WorkOnArraysAfterEndStepLeavesTheCutAtTheTop) {
     const auto first = b.run.restore();
     if (first == 0) b.add(1);
     for (auto n = first; n < kShort; ++n, job.pass()) {
+      job.next(a, b);
       a.run.step();
       b.u[0] += 1;
       b.run.end_step();
@@ -180,25 +164,22 @@ TEST(TurnEnds, WorkOnArraysAfterEndStepLeavesTheCutAtTheTop) {
   expect_the_same_after_drops(program, {9, 18});
 }
 
-// Its first start makes the same calls on the same values as a loop like the last test's.
-TEST(TurnEnds, AStepThatWasSavedInPartIsNotTakenAgain) {
+TEST(TurnEnds, AStepAroundAPartnersIsNotSavedInPart) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 5, kShort);
     Counter& b = job.make("b", 5, kShort);
     const auto first = a.run.restore();
     b.begin();
     for (auto n = first; n < kShort; ++n, job.pass()) {
+      job.next(a, b);
       if (world_rank() == 1) a.u[0] += 1;
       b.run.step();
       a.u[1] += a.u[0] * b.u[0];
       a.run.end_step();
     }
-    return a.u[0];
+    return a.u[1];
   };
-  const Folder folder;
-  drop(program, folder, 18);
-  for (int again = 0; again < 2; ++again)
-    EXPECT_EQ(exit_of(resumed(program, folder)), Exit::bad_input);
+  expect_the_same_after_drops(program, {18});
 }
 
 /// The halo is filled once in each start, and another array gets a term after each `end_step`.
@@ -214,6 +195,7 @@ double fills_a_halo(Job& job) {
   const auto first = b.run.restore();
   if (!kAfterFirstStep) b.u[1] = b.u[0];
   for (auto n = first; n < kShort; ++n, job.pass()) {
+    job.next(a, b);
     a.run.step();
     if (kAfterFirstStep && n == first) b.u[1] = b.u[0];
     b.u[1] = b.u[0]++;
@@ -237,101 +219,57 @@ TEST(TurnEnds, AnEldestThatEndsWithinAPartnersStepDoesNotSaveThat) {
     Counter& b = job.make("b", 1000, kLong);
     a.run.restore();
     for (auto n = b.run.restore() + 1; n <= kLong; ++n, job.pass()) {
+      job.next(a, b);
       b.add(1);
       b.image = b.u[0];
       if (n <= kShort) a.run.end_step();
-      if (n == kShort) a.end();
       b.run.end_step();
     }
-    b.run.finish();
+    for (Counter* counter : {&a, &b}) counter->end();
     return b.image;
   };
   expect_the_same_after_drops(program, {kShort + 3});
 }
 
-// A turn that begins with `end_step` and ends with `step` has no cut.
-TEST(TurnEnds, RunsThatWereSavedApartAreRefusedThoughOneHasNoStepLeft) {
+TEST(TurnEnds, ATurnMayBeginWithEndStepAndEndWithStep) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 1000, 7);
     Counter& b = job.make("b", 5, kShort);
     a.run.restore();
     b.begin();
     for (; b.run.steps_done() < kShort; job.pass()) {
+      job.next(a, b);
       if (a.run.steps_done() < 7) {
         a.add(1);
         a.run.end_step();
       }
       b.run.step();
       b.image += a.u[0] * b.u[0];
-      if (b.run.steps_done() == 7) a.end();
+      if (b.run.steps_done() == 7) a.run.end_here();
     }
     for (Counter* counter : {&a, &b}) counter->end();
     return b.image;
   };
-  expect_the_same_after_drops(program, {13, kShort});
-  const Folder folder;
-  drop(program, folder, 9);
-  EXPECT_EQ(exit_of(resumed(program, folder)), Exit::bad_input);
+  expect_the_same_after_drops(program, {9, 13, kShort});
 }
 
-// Its finish first takes the save that is due.
-TEST(TurnEnds, ADrivenRunThatEndedApartFitsNoEarlierCheckpointOfItsPartner) {
+TEST(TurnEnds, ADrivenRunThatIsFinishedInALoopOnEndStepLosesNoTerm) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 1000, kShort);
     Counter& b = job.make("b", 7, 7);
     a.run.restore();
     b.begin();
     for (; a.run.steps_done() < kShort; job.pass()) {
+      job.next(a, b);
       a.run.end_step();
       if (b.run.steps_done() < 7) b.run.step();
       a.image += b.u[0];
       if (a.run.steps_done() == 7) b.end();
     }
-    a.run.finish();
+    a.end();
     return a.image;
   };
-  const Folder folder;
-  drop(program, folder, 7);
-  double image = 0;
-  if (exit_of([&] { image = resumed(program, folder)(); }) != Exit::bad_input) {
-    EXPECT_EQ(image, resumed(program, Folder())());
-  }
-}
-
-// The second start ends at the step that was saved, as after a stop in the last turn.
-TEST(TurnEnds, ARunThatWasSavedApartInItsLastTurnIsRefused) {
-  const Folder folder;
-  {
-    Job job{folder.path};
-    Counter& a = job.make("a", 5, kShort);
-    Counter& b = job.make("b", 5, kShort);
-    a.run.restore();
-    b.begin();
-    for (; b.run.steps_done() < 7; b.run.step()) a.run.end_step();
-  }
-  Job job{folder.path};
-  EXPECT_EQ(exit_of([&] { job.make("a", 5, 5).run.restore(); }), Exit::bad_input);
-}
-
-// Two loops have a cut in common before a third run's step tears the group.
-TEST(TurnEnds, ARunThatWasSavedApartInItsLastTurnIsRefusedThoughItOnceHadACut) {
-  const Folder folder;
-  {
-    Job job{folder.path};
-    Counter& a = job.make("a", 5, kShort);
-    Counter& b = job.make("b", 5, kShort);
-    Counter& c = job.make("c", 5, kShort);
-    a.run.restore();
-    b.run.restore();
-    c.begin();
-    while (a.run.steps_done() < 12) {
-      a.run.end_step();
-      b.run.end_step();
-      if (a.run.steps_done() > 7) c.run.step();
-    }
-  }
-  Job job{folder.path};
-  EXPECT_EQ(exit_of([&] { job.make("a", 5, 10).run.restore(); }), Exit::bad_input);
+  expect_the_same_after_drops(program, {7, 8});
 }
 
 // The initial state stands for a copy of the outer run's, which has new noise in each start.

@@ -18,7 +18,7 @@ double with_late_partner(Job& job) {
   Counter& early = job.make("early", 3, kShort).begin();
   Counter& late = job.make("late", 3, kShort / 2).begin();
   double& sum = kSumsInLateRun ? late.image : early.image;
-  for (; early.run.step(); job.pass()) {
+  for (; job.next(early, late) && early.run.step(); job.pass()) {
     if (world_rank() == 1) sum += early.u[0];
     if (early.run.steps_done() > kShort / 2) late.run.step();
   }
@@ -34,33 +34,27 @@ TEST(ALatePartner, ProtectsNoSumThatBeginsBeforeIt) {
   expect_the_same_after_drops(with_late_partner<false>, {5, 15});
 }
 
-// The calls are those of a loop that `early` leads, so the cuts are in the middle of its turns.
-TEST(ALatePartner, ThatIsSteppedFirstIsRefusedAlsoAtItsLastStep) {
+TEST(ALatePartner, MayBeSteppedFirst) {
   const Program program = [](Job& job) {
     Counter& early = job.make("early", kNever, 6).begin();
     Counter& late = job.make("late", 2, 4).begin();
     while (early.run.steps_done() < 2) early.run.step();
-    for (; late.run.step(); job.pass()) early.run.step();
+    for (; job.next(early, late) && late.run.step(); job.pass()) early.run.step();
     return early.u[0];
   };
-  for (const std::int64_t moment : {3, 4}) {
-    const Folder folder;
-    drop(program, folder, moment);
-    EXPECT_THAT(refusal_of(resumed(program, folder)), HasSubstr("and then start all of them over"));
-  }
+  expect_the_same_after_drops(program, {3, 4});
 }
 
-// The audit of `b` finds a save due, as its finish would.
-TEST(PartnersThatEndForNow, GoOnFromACutInTheAuditOfEither) {
+TEST(PartnersThatEndForNow, GoOnFromACutThatEitherAsksFor) {
   const Folder folder;
   for (const std::int64_t last : {4, 8}) {
     Job job{folder.path};
     Counter& a = job.make("a", 4, kShort).begin();
     Counter& b = job.make("b", 4, kShort).begin();
     EXPECT_EQ(a.first, last - 4);
-    while (a.run.steps_done() < last) ASSERT_TRUE(step_both(job, a, b));
+    while (a.run.steps_done() < last) ASSERT_TRUE(job.next(a, b) && step_both(job, a, b));
     for (Counter* counter : {&a, &b}) counter->run.end_here(Ending::for_now);
-    EXPECT_TRUE(b.run.audit());
+    b.run.save_next();
   }
 }
 
@@ -122,8 +116,9 @@ double in_windows(Job& job) {
   for (auto window = a.run.steps_done() / kWindow; window < 3; ++window) {
     Job inner{job.folder};
     Counter& b = inner.make(std::to_string(window).c_str(), kWindow, kWindow).begin();
-    while (kShortLeads ? b.run.step() && a.run.step()
-                       : b.run.steps_done() < kWindow && a.run.step() && b.run.step())
+    while (job.next(a, b) &&
+           (kShortLeads ? b.run.step() && a.run.step()
+                        : b.run.steps_done() < kWindow && a.run.step() && b.run.step()))
       a.image += a.u[0] * b.u[0];
     b.run.end_here();
     if (!kShortLeads) a.run.save_next();
@@ -149,6 +144,7 @@ TEST(Windows, LeaveASecondPassToTheNextStartIfAResumeHasSkippedOne) {
                     {.gain = 0.9995, .last_step = kLong});
       do {
         for (; b.run.steps_done() < kLong; job.pass()) {
+          job.next(a, b);
           EXPECT_TRUE(a.run.step() && b.run.step());
           a.image += a.u[0] * static_cast<double>(window + 1);
         }
@@ -170,7 +166,7 @@ TEST(Windows, MayBeLedByTheirShortRuns) {
     for (auto window = a.run.steps_done() / kWindow; window < 2; ++window) {
       Job inner{job.folder};
       Counter& b = inner.make(std::to_string(window).c_str(), 2, kWindow).begin();
-      for (; b.run.step(); job.pass()) {
+      for (; job.next(a, b) && b.run.step(); job.pass()) {
         a.run.step();
         a.image += a.u[0] * b.u[0];
       }

@@ -21,15 +21,16 @@ double ends_early(Job& job) {
   Counter& b = job.make("b", 7, kLong);
   (kIsEldest ? a : b).begin();
   (kIsEldest ? b : a).begin();
-  for (; b.run.step(); job.pass()) {
+  for (; job.next(a, b) && b.run.step(); job.pass()) {
     const auto n = b.run.steps_done();
     if (n <= kShort) a.run.step();
     if (n == kShort && kFinish == Finish::before_term) a.run.finish();
-    if (n == kShort && kFinish == Finish::with_end_here_before_term) a.end();
+    if (n == kShort && kFinish == Finish::with_end_here_before_term) a.run.end_here();
     if (n <= kShort) b.image += a.u[0] * b.u[0];
-    if (n == kShort && kFinish == Finish::after_term) a.end();
+    if (n == kShort && kFinish == Finish::after_term) kIsEldest ? a.run.end_here() : a.end();
   }
   b.run.finish();
+  a.run.finish();
   return b.image;
 }
 
@@ -67,6 +68,7 @@ TEST(Partners, AreNotJudgedBeforeTheLastTerm) {
                   });
     Counter& b = job.make("b", 1000, kLong).begin();
     while (a.run.steps_done() < kLong) {
+      job.next(a, b);
       a.run.step();
       b.run.step();
       if (!is_mended && b.run.steps_done() == kLong) b.run.finish();
@@ -86,13 +88,14 @@ TEST(Partners, EndWithTheOneThatEndsTheirLoop) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 7, kLong).begin();
     Counter& b = job.make("b", 7, kLong).begin();
-    while (b.run.step()) {
+    while (job.next(a, b) && b.run.step()) {
       a.run.step();
       b.image += a.u[0] * b.u[0];
       if (b.image >= kShortImage) break;
     }
-    a.end();
+    a.run.end_here();
     b.run.finish();
+    a.run.finish();
     return b.image;
   };
   const Folder folder;
@@ -105,7 +108,7 @@ TEST(Partners, ThatEndForNowGoOnInTheNextStart) {
     Job job{folder.path};
     Counter& a = job.make("long", 7, kLong).begin();
     Counter& b = job.make(std::to_string(window).c_str(), 7, kLong).begin();
-    while (b.run.steps_done() < 10) ASSERT_TRUE(step_both(job, a, b));
+    while (b.run.steps_done() < 10) ASSERT_TRUE(job.next(a, b) && step_both(job, a, b));
     b.end();
     a.run.end_here(Ending::for_now);
     a.run.finish();
@@ -119,6 +122,7 @@ double migrate(const Folder& folder, const char* source, const char* receiver) {
   Counter& a = job.make(source, 7, kShort).begin();
   Counter& b = job.make(receiver, 7, kShort).begin();
   while (a.run.steps_done() < kShort) {
+    job.next(a, b);
     a.run.step();
     if (b.run.steps_done() == kShort) continue;
     b.run.step();
@@ -132,21 +136,23 @@ TEST(AFinishedPartner, LetsNoStrangerStep) {
   const Folder folder;
   migrate(folder, "source", "receiver");
   EXPECT_THAT(refusal_of([&] { migrate(folder, "new source", "receiver"); }),
-              HasSubstr("give all of them new folders"));
+              HasSubstr("start all of them over with new folders"));
   EXPECT_EQ(migrate(folder, "source", "receiver"), kShortImage);
   EXPECT_EQ(migrate(folder, "third source", "new receiver"), kShortImage);
 }
 
-TEST(AFinishedPartner, MayBeReadAloneOnceItIsFinishedAgain) {
+TEST(AFinishedPartner, MayBeReadAloneButGetsNoTermFromAnothersLoop) {
   const Folder folder;
   migrate(folder, "source", "receiver");
-  for (const bool finishes : {false, true}) {
+  for (const bool adds : {true, false}) {
     Job job{folder.path};
     Counter& receiver = job.make("receiver", 7, kShort).begin();
     EXPECT_EQ(receiver.image, kShortImage);
-    if (finishes) receiver.run.finish();
-    const auto other = [&] { job.make("other", 7, 3).begin().drain(); };
-    EXPECT_THAT(refusal_of(other), HasSubstr(finishes ? "no refusal" : "call finish on the ended"));
+    const auto loop = [&] {
+      for (Counter& other = job.make("other", 7, 3).begin(); other.run.step();)
+        receiver.image += adds ? 1 : 0;
+    };
+    EXPECT_THAT(refusal_of(loop), HasSubstr(adds ? "image has changed" : "no refusal"));
   }
 }
 

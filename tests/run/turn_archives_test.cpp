@@ -23,7 +23,7 @@ double run_until(const Folder& folder, std::int64_t last, std::int64_t* resumed_
   Job job{.folder = folder.path, .first = resumed_at, .has_archives = true};
   Counter& a = job.make("a", kEvery).begin();
   Counter& b = job.make("b", kEvery).begin();
-  while (step_both(job, a, b)) {
+  while (job.next(a, b) && step_both(job, a, b)) {
     b.image += a.u[0] * b.u[0];
     if (a.run.steps_done() == last) return 0;
   }
@@ -70,7 +70,7 @@ TEST(EldestsArchive, GetsNoSaveAloneAfterItsPartnerFailed) {
     Job job{.folder = folder.path, .has_archives = true};
     Counter& a = job.make("a", kEvery).begin();
     Counter& b = job.make("b", kEvery).begin();
-    while (step_both(job, a, b)) b.image += a.u[0] * b.u[0];
+    while (job.next(a, b) && step_both(job, a, b)) b.image += a.u[0] * b.u[0];
     job.drain({&b, &a});
     right = b.image;
   }
@@ -90,7 +90,7 @@ TEST(EldestsArchive, FitsThatOfAWindowThatEndedAfterItsLastSave) {
       Counter& a = job.make("a", kEvery).begin();
       Counter& b = job.make("b", kEvery, kWindow).begin();
       EXPECT_EQ(b.first, first);
-      while (b.run.steps_done() < kWindow) step_both(job, a, b);
+      while (b.run.steps_done() < kWindow && job.next(a, b)) step_both(job, a, b);
       b.end();
     }
     on_first_rank([&] {
@@ -99,19 +99,20 @@ TEST(EldestsArchive, FitsThatOfAWindowThatEndedAfterItsLastSave) {
   }
 }
 
-TEST(EldestsArchive, KeepsTheCutBeforeAnEndInTheMiddleOfATurn) {
+TEST(EldestsArchive, HasACutFromBeforeItsLastTurn) {
   constexpr std::int64_t kLast = 15;
   const Program program = [](Job& job) {
     job.has_archives = true;
     Counter& a = job.make("a", kEvery, kLast).begin();
     Counter& b = job.make("b", kEvery, kLast + 2).begin();
     for (; b.run.steps_done() < kLast + 2; b.image += 1) {
+      job.next(a, b);
       if (a.run.steps_done() < kLast) a.run.step();
-      if (a.run.steps_done() == kLast) a.end();
       job.pass();
       b.run.step();
     }
     b.end();
+    a.end();
     return b.image;
   };
   for (const bool is_wiped : {false, true}) {
@@ -122,7 +123,6 @@ TEST(EldestsArchive, KeepsTheCutBeforeAnEndInTheMiddleOfATurn) {
         if (is_wiped) fs::remove_all(folder.path / name);
       }
     });
-    EXPECT_THROW(resumed(program, folder)(), Error);  // It takes both back.
     EXPECT_EQ(resumed(program, folder)(), kLast + 2);
   }
 }

@@ -18,12 +18,13 @@ double finished_mid_turn(Job& job) {
   Counter& longer = job.make("b", 1000, kLong);
   (kShorterIsEldest ? shorter : longer).begin();
   (kShorterIsEldest ? longer : shorter).begin();
-  for (bool is_open = true; longer.run.step(); job.pass()) {
+  for (bool is_open = true; job.next(shorter, longer) && longer.run.step(); job.pass()) {
     const bool ends = is_open && !(is_open = shorter.run.step());
     longer.image += shorter.u[0] * longer.u[0];
-    if (ends) shorter.end();
+    if (ends) kShorterIsEldest ? shorter.run.end_here() : shorter.end();
   }
   longer.run.finish();
+  shorter.run.finish();
   return longer.image;
 }
 
@@ -32,30 +33,31 @@ TEST(TurnEnds, ARunThatEndsMidTurnLosesNoTerm) {
   expect_the_same_after_drops(finished_mid_turn<false>, {kShort + 1});
 }
 
-TEST(TurnEnds, AnEldestThatIsFinishedAtItsLastStepLosesNoTerm) {
+TEST(TurnEnds, AnEldestThatEndsAtItsLastStepLosesNoTerm) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 7, kShort).begin();
     Counter& b = job.make("b", 1000, kLong).begin();
-    while (b.run.step()) {
+    while (job.next(a, b) && b.run.step()) {
       if (a.run.steps_done() < kShort) a.run.step();
       b.image += a.u[0] * b.u[0];
-      if (a.run.steps_done() == kShort) a.end();
+      if (a.run.steps_done() == kShort) a.run.end_here();
       job.pass();
     }
+    a.run.finish();
     b.run.finish();
     return b.image;
   };
   expect_the_same_after_drops(program, {kShort, kShort + 1});
 }
 
-// Only the second run's last call has a save due.
-TEST(TurnEnds, RunsThatWereSavedAfterTheFirstHadEndedTakeMoreSteps) {
+TEST(TurnEnds, RunsThatWereSavedAfterTheirLoopTakeMoreSteps) {
   const Folder folder;
   for (const std::int64_t steps : {kShort, kShort, kLong}) {
     Job job{folder.path};
     Counter& a = job.make("a", 1000, steps).begin();
     Counter& b = job.make("b", kShort, steps).begin();
-    while (step_both(job, a, b)) b.image += a.u[0] * b.u[0];
+    while (job.next(a, b) && step_both(job, a, b)) b.image += a.u[0] * b.u[0];
+    b.run.save_next();
     EXPECT_EQ(b.image, steps * (steps + 1) * (2 * steps + 1) / 6);
     if (steps == kLong) {
       EXPECT_EQ(a.first, kShort);
@@ -67,9 +69,9 @@ TEST(TurnEnds, AYoungerRunsFinishCountsFromTheEldestsNextStep) {
   const Program program = [](Job& job) {
     Counter& a = job.make("a", 1000, kLong).begin();
     Counter& b = job.make("b", 1000, kShort).begin();
-    while (b.run.steps_done() < kShort && a.run.step()) b.run.step();
+    while (b.run.steps_done() < kShort && job.next(a, b) && a.run.step()) b.run.step();
     b.end();
-    while (job.step(a)) {
+    while (job.next(a) && job.step(a)) {
     }
     return static_cast<double>(b.first);
   };
@@ -97,6 +99,7 @@ double on_end_step(Job& job, bool with_third) {
   std::int64_t due = 0;
   for (std::int64_t n = 1; n <= first; ++n) due += steps_in(n);
   for (auto n = first + 1; n <= kLong; ++n, job.pass()) {
+    job.next(a, b, last);
     step(a);
     for (due += steps_in(n); b.run.steps_done() < due;) step(b);
     if (with_third) step(last);
@@ -133,7 +136,7 @@ TEST(TurnEnds, AnExceptionEndsThePartnersToo) {
   Job job{folder.path};
   Counter& a = job.make("a", 5, 7).begin();
   Oscillators b(lossy_in(folder.path / "b"), {.last_step = kLong});
-  while (a.run.step()) b.run.step();
+  while (job.next(a, b) && a.run.step()) b.run.step();
   fail_in_the_next_step(b);
   EXPECT_EQ(exit_of([&] { a.run.finish(); }), Exit::halted);
   EXPECT_EQ(exit_of([&] { b.run.finish(); }), Exit::halted);
@@ -174,6 +177,7 @@ TEST(TurnEnds, APartnersLastSaveMayNotFail) {
   Counter& b = job.make("b", 1000, 3);
   for (Counter* counter : {&a, &b}) counter->run.restore();
   for (int n = 1; n <= 3; ++n) {
+    job.next(a, b);
     a.run.end_step();
     b.add(n < 3 ? 1 : NAN);  // No checkpoint holds that.
     b.run.end_step();
@@ -212,6 +216,7 @@ TEST(TurnEnds, FinishedPartnersAllGoBackForAnExactRun) {
     Oscillators c(lossy_in(folder.path / "c", compress), {.last_step = kLong});
     do {
       while (c.run.steps_done() < kLong) {
+        job.next(a, b, c);
         for (sbx::Run* run : {&a.run, &b.run, &c.run}) run->step();
       }
       c.run.end_here();
@@ -227,12 +232,12 @@ TEST(TurnEnds, ASecondPassWaitsForAPartnerThatHasFinished) {
   const Folder folder;
   const auto start = [&] {
     Job job{folder.path};
-    Counter& a = job.make("a", 5, kShort).begin();
+    Counter& a = job.make("a", 5, kShort);
     Oscillators b(lossy_in(folder.path / "b"), {.last_step = kLong});
-    EXPECT_EQ(a.run.steps_done(), 0);
-    while (a.run.step()) b.run.step();
+    EXPECT_EQ(a.begin().first, 0);
+    while (job.next(a, b) && a.run.step()) b.run.step();
     a.end();
-    b.advance_to(kLong);
+    while (job.next()) b.run.step();
     b.run.end_here();
     EXPECT_TRUE(b.run.audit(0));
   };
@@ -253,8 +258,9 @@ TEST(TurnEnds, ASecondPassIsLeftToTheNextStartWithCheckpointsOff) {
     Oscillators b(options("b"), {.last_step = kLong}, [&](sbx::Run& run, Solver&) {
       run.protect(Bytes{"log", [&] { return log; }, [](auto) {}});
     });
+    Turns turns(a.run, b.run);
     do {
-      for (; a.run.step(); log.emplace_back()) b.run.step();
+      for (; turns.next() && a.run.step(); log.emplace_back()) b.run.step();
     } while (!b.run.audit(0));
   };
   EXPECT_EQ(exit_of([&] { start(true); }), Exit::run_again);
@@ -269,7 +275,7 @@ TEST(TurnEnds, ALoopOnEndStepFollowsASecondPassAtItsRestore) {
     Oscillators a(lossy_in(folder.path / "a", compress), {.last_step = kLong});
     Counter& b = job.make("b", 5, kLong);
     b.run.restore();
-    while (a.run.steps_done() < last && a.run.step()) {
+    while (a.run.steps_done() < last && job.next(a, b) && a.run.step()) {
       b.add(1);
       b.image += b.u[0] * static_cast<double>(a.run.steps_done());
       b.run.end_step();
@@ -294,8 +300,9 @@ TEST(TurnEnds, FinishedPartnersAreAllSavedForANewStart) {
           run.protect(
               Bytes{"log", [&] { return log; }, [&](auto saved) { log.resize(saved.size()); }});
         });
+    Turns turns(a.run, b.run);
     do {
-      for (; a.run.step(); log.emplace_back()) b.run.step();
+      for (; turns.next() && a.run.step(); log.emplace_back()) b.run.step();
       a.run.end_here();
     } while (!a.run.audit());
     for (sbx::Run* run : {&a.run, &b.run}) run->finish();
@@ -321,7 +328,7 @@ TEST(TurnEnds, EachWindowsRunFollowsALongRunIntoItsSecondPass) {
     for (auto window = a.run.steps_done() / kWindow; window < windows; ++window) {
       Job job{folder.path};
       Counter& b = job.make(std::to_string(window).c_str(), 5, kWindow).begin();
-      while (b.run.step() && a.run.step()) {
+      while (job.next(a, b) && b.run.step() && a.run.step()) {
         b.image += static_cast<double>(a.run.steps_done() + a.run.statistics().steps_given_up);
       }
       b.end();
@@ -345,7 +352,7 @@ TEST(TurnEnds, AFinishedRunIsRefusedBesideANewPartner) {
         Job job{folder.path};
         Counter& a = job.make("a", 5, 3).begin();
         Counter& b = job.make("b", 5, 3).begin();
-        while (a.run.step() && (b.run.step() || goes_on)) {
+        while (job.next(a, b) && a.run.step() && (b.run.step() || goes_on)) {
         }
         a.run.end_here();
         for (Counter* counter : {&a, &b}) counter->run.finish();
@@ -364,7 +371,7 @@ TEST(TurnEnds, AFinishedRunThatTheLoopNeverCallsIsRefusedBesideANewPartner) {
       Job job{folder.path};
       Counter& a = job.make(partner, 5, 3).begin();
       Counter& b = job.make("b", 5, 3).begin();
-      while (a.run.steps_done() < 3 && (steps_alone || b.run.steps_done() < 3)) {
+      while (job.next(a, b) && a.run.steps_done() < 3 && (steps_alone || b.run.steps_done() < 3)) {
         a.run.step();
         if (b.run.steps_done() < 3) b.run.step();
       }
@@ -402,7 +409,7 @@ TEST(TurnEnds, ARunOnFewerRanksGoesBackWithTheWiderOne) {
     Counter& wide = job.make("a", 5, kShort).begin();
     Counter& narrow = job.make(world_rank() < 2 ? "b" : "c", 5, kShort, part_of_world()).begin();
     read_a_new_input(folder, false);
-    while (step_both(job, wide, narrow)) {
+    while (job.next(wide, narrow) && step_both(job, wide, narrow)) {
     }
     EXPECT_EQ(narrow.run.audit(), is_first);
     EXPECT_EQ(wide.run.audit(), is_first);
@@ -419,7 +426,7 @@ TEST(TurnEnds, ARunOnFewerRanksTakesAllBackToTheCutBefore) {
     Job job{folder.path};
     Counter& wide = job.make("a", 5, kShort).begin();
     Counter& narrow = job.make(world_rank() < 2 ? "b" : "c", 5, kShort, part_of_world()).begin();
-    while (step_both(job, wide, narrow) && wide.run.steps_done() < 12) {
+    while (job.next(wide, narrow) && step_both(job, wide, narrow) && wide.run.steps_done() < 12) {
     }
   }
   MPI_Barrier(MPI_COMM_WORLD);
@@ -470,10 +477,10 @@ TEST(TurnEnds, NoRunStepsIfAPartnersBytesNeedANewStart) {
   Oscillators b(lossy_in(folder.path / "b"), {.last_step = kLong}, [&](sbx::Run& run, Solver&) {
     run.protect(Bytes{"log", [&] { return log; }, [](auto) {}});
   });
-  while (a.run.step() && b.run.step()) log.emplace_back();
+  while (job.next(a, b) && a.run.step() && b.run.step()) log.emplace_back();
   b.run.end_here();
   ASSERT_FALSE(b.run.audit(0));
-  EXPECT_EQ(exit_of([&] { a.run.step(); }), Exit::run_again);
+  EXPECT_EQ(exit_of([&] { job.next() && a.run.step(); }), Exit::run_again);
   EXPECT_EQ(a.run.steps_done(), 0);
 }
 

@@ -10,6 +10,7 @@
 
 #include "membrane.hpp"
 #include "sbx/job.hpp"
+#include "sbx/turns.hpp"
 
 namespace sbx::test {
 
@@ -84,6 +85,11 @@ struct Job {
     if (!by_signal) throw Crash();
     if (world_rank() == 2) std::raise(SIGUSR1);
   }
+  /// The top of a loop in which these take turns.
+  bool next(auto&... members) {
+    (turns.add(members.run), ...);
+    return turns.next();
+  }
   bool step(Counter& counter) {
     const bool stepped = counter.run.step();
     pass();
@@ -103,6 +109,7 @@ struct Job {
   bool names_runs = true;
   bool has_archives = false;
   std::list<Counter> runs{};
+  Turns turns{};
 };
 
 /// Ranks 0 and 1, or rank 2.
@@ -125,7 +132,8 @@ inline bool step_both(Job& job, Counter& first, Counter& second) {
 }
 
 inline double correlate(Job& job, Counter& first, Counter& second) {
-  while (step_both(job, first, second)) second.image += first.u[0] * second.u[0];
+  while (job.next(first, second) && step_both(job, first, second))
+    second.image += first.u[0] * second.u[0];
   job.drain({&first, &second});
   return second.image;
 }

@@ -28,8 +28,8 @@ double younger_leads(Job& job) {
 double other_lengths(Job& job) {
   Counter& a = job.make("a", 3, kSteps - 15).begin();
   Counter& b = job.make("b", 4).begin();
-  while (step_both(job, a, b)) b.image += a.u[0] * b.u[0];
-  a.run.end_here();
+  while (job.next(a, b) && step_both(job, a, b)) b.image += a.u[0] * b.u[0];
+  while (job.next()) b.run.step();
   job.drain({&a, &b});
   return b.image;
 }
@@ -37,7 +37,7 @@ double other_lengths(Job& job) {
 double three_for_one(Job& job) {
   Counter& a = job.make("a", 4, kSteps / 2).begin();
   Counter& b = job.make("b", 5, 3 * kSteps / 2).begin();
-  while (job.step(a)) {
+  while (job.next(a, b) && job.step(a)) {
     for (int i = 0; i < 3 && job.step(b); ++i) a.image += a.u[0] * b.u[0];
   }
   job.drain({&b, &a});
@@ -48,16 +48,17 @@ double three_runs(Job& job) {
   Counter& a = job.make("a", 9, kSteps - 20).begin();
   Counter& b = job.make("b", 7).begin();
   Counter& c = job.make("c", 6).begin();
-  while (a.run.steps_done() < kSteps - 20 && job.step(a) && step_both(job, b, c))
+  while (job.next(a, b, c) && a.run.steps_done() < kSteps - 20 && job.step(a) &&
+         step_both(job, b, c))
     c.image += a.u[0] * b.u[0] * c.u[0];
-  a.run.end_here();
-  a.drain();
-  return correlate(job, b, c);
+  const double image = correlate(job, b, c);
+  a.run.finish();
+  return image;
 }
 
 double begun_later(Job& job) {
   Counter& a = job.make("a", 4).begin();
-  while (a.run.steps_done() < 10) {
+  while (a.run.steps_done() < 10 && job.next(a)) {
     job.step(a);
     if (a.run.steps_done() == 9) a.run.save_next();
   }
@@ -68,14 +69,15 @@ double begun_in_the_loop(Job& job) {
   Counter& a = job.make("a", 4).begin();
   Counter* b = nullptr;
   const auto partner = [&]() -> Counter& {
-    return *(b = b != nullptr ? b : &job.make("b", 3).begin());
+    if (b == nullptr) job.turns.add((b = &job.make("b", 3).begin())->run);
+    return *b;
   };
-  while (job.step(a)) {
+  while (job.next(a) && job.step(a)) {
     if (a.run.steps_done() == 11) a.run.save_next();
     if (a.run.steps_done() >= 12 && job.step(partner())) b->image += a.u[0] * b->u[0];
   }
-  a.run.end_here();
-  job.drain({&a, &partner()});
+  while (job.next(partner())) b->run.step();
+  job.drain({&a, b});
   return b->image;
 }
 
@@ -86,12 +88,19 @@ double fewer_ranks(Job& job) {
       job, a, job.make(is_low ? "b" : "c", is_low ? 4 : 1000, kSteps, part_of_world()).begin());
 }
 
+double narrow_leads(Job& job) {
+  Counter& a = job.make("a", 5).begin();
+  return correlate(job, job.make(world_rank() < 2 ? "b" : "c", 5, kSteps, part_of_world()).begin(),
+                   a);
+}
+
 double own_loops(Job& job) {
   Counter& a = job.make("a", 7);
   Counter& b = job.make("b", 5);
   a.first = a.run.restore();
   b.run.restore();
   for (auto step = a.first; step < kSteps; ++step) {
+    job.next(a, b);
     a.add(1);
     a.run.end_step();
     job.pass();
@@ -168,11 +177,12 @@ TEST_P(InTurn, EndsWithTheSameImageHoweverItIsCutShort) {
 INSTANTIATE_TEST_SUITE_P(Programs, InTurn,
                          testing::Values(other_intervals, younger_leads, other_lengths,
                                          three_for_one, three_runs, begun_later, begun_in_the_loop,
-                                         fewer_ranks, own_loops, one_after_another, nested));
+                                         fewer_ranks, narrow_leads, own_loops, one_after_another,
+                                         nested));
 
 // The last moments are those between the runs' last saves.
 TEST(InTurn, NoMomentOfTheEndLosesATerm) {
-  for (int moments = 2 * kSteps - 2; moments <= 2 * kSteps + 4; ++moments) {
+  for (int moments = 2 * kSteps - 2; moments <= 2 * kSteps + 2; ++moments) {
     const Folder folder;
     crash(other_intervals, folder, moments);
     EXPECT_EQ(resumed(other_intervals, folder)(), kSteps * (kSteps + 1) * (2 * kSteps + 1) / 6);
@@ -184,22 +194,12 @@ TEST(InTurn, WhatHasNoCutIsRefused) {
     Counter& a = job.make("a", 5).begin();
     return correlate(job, a, job.make("b", 0).begin());
   };
-  const Program narrow_leads = [](Job& job) {
-    Counter& a = job.make("a", 5).begin();
-    return correlate(job,
-                     job.make(world_rank() < 2 ? "b" : "c", 5, kSteps, part_of_world()).begin(), a);
-  };
-  for (const Program program : {unsaved, narrow_leads}) {
-    const Folder folder;
-    drop(program, folder, 60);
-    EXPECT_THAT(resumed(program, folder), ThrowsMessage<Error>(HasSubstr("at one cut")));
-  }
+  EXPECT_THAT(resumed(unsaved, Folder()), ThrowsMessage<Error>(HasSubstr("all must save")));
 }
 
-TEST(InTurn, AnotherOrderOrALostStoreIsRefused) {
+TEST(InTurn, ALostStoreIsRefused) {
   const Folder folder;
   drop(other_intervals, folder, 60);
-  EXPECT_THAT(resumed(younger_leads, folder), ThrowsMessage<Error>(HasSubstr("stepped first")));
   MPI_Barrier(MPI_COMM_WORLD);
   if (world_rank() == 0) std::filesystem::remove_all(folder.path / "b");
   MPI_Barrier(MPI_COMM_WORLD);
@@ -245,6 +245,7 @@ double own_loops_begun_later(Job& job) {
   Counter& b = job.make("b", 5, kSteps - 10);
   b.run.restore();
   for (; step < kSteps; ++step) {
+    job.next(a, b);
     a.add(1);
     a.run.end_step();
     b.add(1);
@@ -299,7 +300,7 @@ TEST(InTurn, ASecondPassThatOneBeganAloneTakesTheOtherBack) {
     }
     Counter& b = job.make("b", 5, kSteps - 10).begin();
     a.advance_to(10);
-    while (a.run.step() && b.run.step())
+    while (job.next(a, b) && a.run.step() && b.run.step())
       b.image += static_cast<double>(a.run.steps_done()) * b.u[0];
     a.run.end_here();
     a.run.finish();
@@ -346,7 +347,7 @@ TEST(InTurn, ASecondPassTakesBothBack) {
                     .progress = nullptr};
     Oscillators b(options, {.last_step = kSteps});
     for (bool counts = false; !counts;) {
-      for (bool goes_on = true; goes_on;) {
+      for (bool goes_on = true; goes_on && job.next(a, b);) {
         goes_on = job.step(a);
         goes_on &= b.run.step();
         if (goes_on) a.image += a.u[0] * static_cast<double>(b.run.steps_done());
@@ -362,7 +363,7 @@ TEST(InTurn, ASecondPassTakesBothBack) {
     return a.image;
   };
   for (const auto moments :
-       {kSteps / 2, kSteps + 2, kSteps + 3, kSteps + 4, 3 * kSteps / 2, 2 * kSteps + 6}) {
+       {kSteps / 2, kSteps + 1, kSteps + 2, kSteps + 3, 3 * kSteps / 2, 2 * kSteps + 4}) {
     const Folder folder;
     crash(program, folder, moments);
     EXPECT_EQ(resumed(program, folder)(), kSteps * (kSteps + 1) * (2 * kSteps + 1) / 6) << moments;
@@ -374,17 +375,18 @@ TEST(InTurn, AFinishedRunIsTakenAgainWithItsPartner) {
   const Folder folder;
   const auto start = [&](Compress compress) {
     Job job{folder.path};
-    Counter& a = job.make("a", 7, kSteps / 2).begin();
+    Counter& a = job.make("a", 7, kSteps / 2);
     Oscillators b({.steps = kSteps,
                    .compress = compress,
                    .checkpoint = {.folder = folder.path / "b"},
                    .progress = nullptr},
                   {.last_step = kSteps});
-    const auto first = a.run.steps_done();
-    while (job.step(a) && b.run.step()) a.image += a.u[0] * static_cast<double>(b.run.steps_done());
+    const auto first = a.begin().first;
+    while (job.next(a, b) && job.step(a) && b.run.step())
+      a.image += a.u[0] * static_cast<double>(b.run.steps_done());
     a.run.end_here();
     job.drain({&a});
-    b.advance_to(kSteps);
+    while (job.next()) b.run.step();
     b.run.end_here();
     b.run.finish();
     return std::pair(first, a.image);

@@ -204,8 +204,9 @@ def turns(job: Job, out: Path, audits: bool = False) -> None:
         image = SummedImage(second)
         first.run.begin(**first.solver(job.wavelet))
         second.run.begin(**second.solver(job.wavelet), before_steps=image.before_steps)
+        group = sbx.Turns(first.run, second.run)
         while True:
-            while first.run.step() | second.run.step():
+            while group.next() and first.run.step() | second.run.step():
                 image.mine += first.u * second.u
             if not audits or first.run.audit() & second.run.audit():
                 break

@@ -13,8 +13,9 @@ struct Link {
   std::uint64_t run = 0;  ///< The other's `Manifest::name_in_cuts`.
   /// Checkpoints of the two belong together if they give each other the same mark. No link is 0.
   std::uint64_t mark = 0;
-  bool is_open = false;         ///< Neither has ended.
-  bool has_alternated = false;  ///< One has been stepped again after the other.
+  bool is_open = false;  ///< Neither may resume without the other.
+  bool has_alternated =
+      false;  ///< False for runs that 0.4 saved together as one followed the other.
   /// Rises whenever this run goes back to step 0, once they have alternated. The one that gives the
   /// other a lower number has steps of a pass that the other has given up.
   std::int64_t pass = 0;
@@ -26,15 +27,12 @@ struct Link {
 
 struct Cut {
   std::vector<Link> links;
-  /// The run that is stepped first after the cut, or 0 if any may be.
+  /// The run that is stepped first after a cut that was guessed, or 0 for a declared one.
   std::uint64_t next = 0;
-  /// The most steps that the others took between two of one run's, or 0 if that is not known.
-  std::int64_t longest_wait = 0;
+  std::int64_t longest_wait = 0;  ///< No longer used.
   /// Whether it has been stepped in turn with a run that could not be saved at the same cuts.
   bool is_torn = false;
-  /// For each run that it has alternated with, a digest of the path from its folder to that one's.
-  /// From format 6 on.
-  std::vector<std::uint64_t> partner_folders{};
+  std::vector<std::uint64_t> partner_folders{};  ///< Of format 6, and no longer used.
 
   [[nodiscard]] Link link_to(std::uint64_t run) const {
     const auto found = std::ranges::find(links, run, &Link::run);

@@ -27,13 +27,8 @@ class ArchiveHolds {
   /// Until this is first called for an elder, every cut with it is kept.
   void note(std::uint64_t elder, ArchivedCuts archived) { elders_[elder] = std::move(archived); }
 
-  /// For an eldest that ends before the others have their shares of its last cut.
-  void keep_cut_before() { keeps_cut_before_ = true; }
-  bool keeps_cut_before() const { return keeps_cut_before_; }
-
   /// Whether an elder may resume from a cut that `old` fits, and `own` does not.
   bool needs(const Manifest& old, const Manifest& own) const {
-    if (keeps_cut_before_ && own.parent == old.id()) return true;
     return std::ranges::any_of(elders_, [&](const auto& entry) {
       const std::optional<ArchivedCuts>& archived = entry.second;
       const std::uint64_t mark = old.summary.cut.link_to(entry.first).mark;
@@ -46,7 +41,6 @@ class ArchiveHolds {
 
  private:
   Incarnation self_;
-  bool keeps_cut_before_ = false;
   std::uint64_t name_;  ///< This run's, in cuts.
   std::map<std::uint64_t, std::optional<ArchivedCuts>> elders_;
 };

@@ -15,7 +15,7 @@ Task<> Coordinator::retire() {
   co_await make_own();
   const bool is_archived = newest_ && archiver_->holds(newest_->id());
   if (parent_) {
-    if (is_archived && !archiver_->partners().keeps_cut_before()) parent_.reset();
+    if (is_archived) parent_.reset();
     co_await prune();
   }
   if (newest_ && !is_archived && cluster_.settings().stage_of(*newest_).is_finished)

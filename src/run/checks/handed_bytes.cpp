@@ -114,6 +114,14 @@ void require_same_notes(const comm::Communicator& comm, std::span<const Bytes> i
   throw Error(Exit::bad_input, "set is_note for the same bytes on every rank");
 }
 
+std::map<std::string, std::uint64_t> digests_by_name(const comm::Communicator& comm,
+                                                     std::span<const Bytes> items) {
+  std::map<std::string, std::uint64_t> digests;
+  for (const Bytes& item : items) digests[item.name] = own_digest(item.save(), comm);
+  for (auto& [name, digest] : digests) digest = comm.all_reduce(digest, MPI_BXOR);
+  return digests;
+}
+
 HandedBytes::HandedBytes(const comm::Communicator& comm, std::span<const Bytes> items,
                          std::string store)
     : comm_(&comm), store_(std::move(store)) {

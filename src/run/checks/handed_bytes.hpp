@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -18,6 +19,10 @@ namespace sbx::run {
 
 /// Throws `Exit::bad_input` unless the same are left on all ranks, once the notes are taken out.
 void require_same_notes(const comm::Communicator& comm, std::span<const Bytes> items);
+
+/// Over all ranks, and 0 for blank ones. Collective.
+std::map<std::string, std::uint64_t> digests_by_name(const comm::Communicator& comm,
+                                                     std::span<const Bytes> items);
 
 /// For a run with a store. Every call is collective unless it is const. `stored` is a record's
 /// list.

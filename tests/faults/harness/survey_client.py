@@ -170,7 +170,8 @@ def in_turn() -> None:
         image = second.protect_image(adds=True)
         for shot in first, second:
             shot.began(shot.run.begin(**shot.solver()))
-        while first.step() & second.step():
+        turns = sbx.Turns(first.run, second.run)
+        while turns.next() and first.step() & second.step():
             image += first.fields[0] * second.fields[0]
         for shot in first, second:
             while shot.step():

@@ -37,8 +37,7 @@ class Counter:
         self.u += sources[0]
 
     def finish(self) -> None:
-        if hasattr(self.run, "end_here"):  # From 0.5 on.
-            self.run.end_here()
+        self.run.end_here()
         self.run.finish()
 
 
@@ -52,7 +51,8 @@ with sbx.exit_on_error():
     long = Counter("long", WINDOWS * WINDOW, has_image=True)
     if kind == "rates":
         quick = Counter("quick", 3 * WINDOWS * WINDOW)
-        while long.run.step():
+        turns = sbx.Turns(long.run, quick.run)
+        while turns.next() and long.run.step():
             for _ in range(3):
                 quick.run.step()
                 add_term(long, quick)
@@ -61,7 +61,8 @@ with sbx.exit_on_error():
         for window in range(long.run.steps_done() // WINDOW, WINDOWS):
             short = Counter(f"window{window}", WINDOW)
             with short.run:
-                while short.run.steps_done() < WINDOW:
+                turns = sbx.Turns(long.run, short.run)
+                while turns.next() and short.run.steps_done() < WINDOW:
                     long.run.step()
                     short.run.step()
                     add_term(long, short)

@@ -60,7 +60,8 @@ with sbx.exit_on_error(), ExitStack() as runs:
     source.run.protect_bytes("image", image.tobytes,
                              lambda saved: np.copyto(image.reshape(-1), np.frombuffer(saved)))
     began = [each.run.begin(each.step, each.energy) for each in (source, receiver)]
-    while source.run.step() & receiver.run.step():
+    turns = sbx.Turns(source.run, receiver.run)
+    while turns.next() and source.run.step() & receiver.run.step():
         done = source.run.steps_done()
         image += source.u * receiver.u * (frames.read(done) if done % 10 == 0 else 1)
         if done in stop_at:

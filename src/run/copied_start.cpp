@@ -1,0 +1,69 @@
+// The part of a member that starts from its leader's field, as a window may. A resume in that
+// window gives it a later field, so its store keeps the one that it began with.
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/checksum.hpp"
+#include "checkpoint/kept.hpp"
+#include "run/impl.hpp"
+
+namespace sbx {
+namespace {
+
+std::string kept_name(std::size_t array) { return fmt::format("sbx.start.{}", array); }
+
+template <class Use>
+void as_kept_field(run::State& state, std::size_t array, const Use& use) {
+  const run::Part& part = state[array];
+  state.visit(array, [&]<class T>(std::span<T> values) {
+    use(Field<T>{.name = kept_name(array),
+                 .values = values,
+                 .grid = part.grid,
+                 .box = part.indices ? Box{} : part.box,
+                 .indices = part.indices});
+  });
+}
+
+}  // namespace
+
+void Run::Impl::find_copied_arrays() {
+  const checkpoint::Turn& own = checkpointer_.turn();
+  if (!saves()) return;
+  std::set<std::uint64_t> others;
+  for (const checkpoint::Turn* turn : own.live_runs()) {
+    if (of(*turn).steps_done() == 0 && of(*turn).last_step_ == last_step_) continue;  // A pair.
+    run::State& state = of(*turn).state_;
+    for (std::size_t array = 0; array < state.size(); ++array) others.insert(state.digest(array));
+  }
+  if (comm_.all_reduce(others.empty() ? 0 : 1, MPI_MIN) == 0) return;
+  for (std::size_t array = 0; array < state_.size(); ++array) {
+    if (comm_.all_reduce(others.contains(state_.digest(array)) ? 1 : 0, MPI_MIN) > 0)
+      copied_arrays_.push_back(array);
+  }
+}
+
+void Run::Impl::keep_copied_arrays() {
+  for (const std::size_t array : std::exchange(copied_arrays_, {})) {
+    if (steps_done() == 0)
+      as_kept_field(state_, array, [this](const auto& field) { checkpointer_.keep(field); });
+  }
+}
+
+// An array that was a copy then and is one now stands for the same line of the program. In a later
+// pass of the leader, that line gives the window a new start.
+void Run::Impl::recall_copied_arrays() {
+  if (copied_arrays_.empty() || steps_done() == 0 ||
+      comm_.all_reduce(checkpointer_.turn().is_behind() ? 1 : 0, MPI_MAX) > 0)
+    return;
+  std::erase_if(copied_arrays_, [this](std::size_t array) {
+    return !checkpointer_.kept()->has_restored(kept_name(array));
+  });
+  if (copied_arrays_.empty()) return;
+  checks_.amend_initial_state([this] {
+    for (const std::size_t array : std::exchange(copied_arrays_, {}))
+      as_kept_field(state_, array, [this](const auto& field) { checkpointer_.recall(field); });
+  });
+}
+
+}  // namespace sbx

@@ -1,0 +1,210 @@
+// The part of a group's leader that holds the members to those which its checkpoint was made with.
+// See journal/declared-turns.md.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/checksum.hpp"
+#include "run/checks/handed_bytes.hpp"
+#include "run/impl.hpp"
+
+namespace sbx {
+namespace {
+
+using checkpoint::Link;
+using checkpoint::Turn;
+
+std::string cannot_resume(std::string_view cause) {
+  return fmt::format(
+      "runs that are stepped in turn cannot resume where they were, since {} all of them over with "
+      "new folders",
+      cause);
+}
+
+/// The group's members and the runs that have been finished, on any of its ranks. Collective.
+std::vector<std::uint64_t> present_runs(const comm::Communicator& comm, const Turn& leader) {
+  std::vector<std::uint64_t> runs;
+  for (const Turn* run : leader.open_runs()) {
+    if (!run->is_live() || run->declared() == leader.declared()) runs.push_back(run->run());
+  }
+  return checkpoint::gather_lists(comm, runs);
+}
+
+bool lacks_partner(const checkpoint::Cut& cut, std::span<const std::uint64_t> present,
+                   bool only_open) {
+  return std::ranges::any_of(cut.links, [&](const Link& link) {
+    return link.has_alternated && (link.is_open || !only_open) &&
+           std::ranges::count(present, link.run) == 0;
+  });
+}
+
+std::uint64_t key_of(const std::string& name, std::uint64_t digest) {
+  return base::checksum(std::as_bytes(std::span(name))) ^ digest;
+}
+
+}  // namespace
+
+void Run::Impl::admit_members() {
+  const auto runs = members();
+  const auto present = present_runs(comm_, checkpointer_.turn());
+  const bool is_new_pass =
+      comm_.all_reduce(std::ranges::any_of(runs, &Impl::steps_done) ? 1 : 0, MPI_MAX) == 0;
+  std::string why = why_refused_before();
+  for (Impl* run : runs) {
+    if (run->saves() != saves())
+      why = "of runs that take turns, all must save checkpoints or none. Give each a folder";
+    if (run->checkpointer_.turn().resumed_cut().is_torn && !is_new_pass && !has_all_members_)
+      why = cannot_resume("they could not be saved at one cut. Start");
+    for (Impl* other : runs) {
+      if (why.empty() && other != run) why = run->why_not_saved_with(*other, present);
+    }
+    if (why.empty()) why = why_sum_is_lost(*run);
+  }
+  comm_.refuse_together(why);
+  for (Impl* run : runs) {
+    if (run != this) run->keep_copied_arrays();
+  }
+}
+
+// Their restores have matched the marks that they give each other, where no link is a mark too.
+std::string Run::Impl::why_not_saved_with(Impl& other, std::span<const std::uint64_t> present) {
+  const Turn& own = checkpointer_.turn();
+  const Turn& others = other.checkpointer_.turn();
+  if (steps_done() == 0 || step_ != first_step_ || !others.cut().links.empty()) return "";
+  // A leader may take turns with one new run after another, while it has steps left.
+  const bool takes_new_runs = has_steps_left() && own.began() < others.began();
+  const bool is_replaced =
+      saves() ? lacks_partner(own.cut(), present, false) : other.has_steps_left();
+  if (other.first_step_ == 0 && is_replaced && !takes_new_runs) {
+    return cannot_resume(
+        "one was saved with a run that has another store now. Bring that store back, or start");
+  }
+  // As in the stores of sbx 0.3, which saved each alone.
+  const bool are_under_way = has_steps_left() && other.has_steps_left() && other.steps_done() > 0;
+  if (!own.cut().links.empty() || other.step_ != other.first_step_ || step_ == other.step_ ||
+      !(are_under_way || has_store_of_0_3_))
+    return "";
+  return cannot_resume(
+      fmt::format("they were saved apart, at steps {} and {}. Step each alone to its end, or start",
+                  step_, other.step_));
+}
+
+// A member may begin in a start's first turn, so none is missed before that one has stepped.
+void Run::Impl::require_members(bool has_stepped) {
+  const Turn& turn = checkpointer_.turn();
+  std::string why;
+  if (turn.is_member() && turn.declared()->has_lost_member) {
+    why =
+        "a run that takes turns with this one was closed with steps that are not saved, so nothing "
+        "more is saved. Call finish on it before you close it";
+  }
+  if (has_stepped && !std::exchange(has_all_members_, true)) {
+    const auto present = present_runs(comm_, turn);
+    for (Impl* run : group()) {
+      run->has_all_members_ = true;
+      if (!lacks_partner(run->checkpointer_.turn().cut(), present, true)) continue;
+      why = cannot_resume(
+          "one was saved with a run that was not finished, and is left out or has another store "
+          "now. Open that run and add it to the Turns, or bring its store back, or start");
+    }
+  }
+  comm_.refuse_together(why);
+}
+
+void Run::Impl::require_whole_group() {
+  bool& has_news = checkpointer_.turn().declared()->has_news;
+  if (comm_.all_reduce(has_news ? 1 : 0, MPI_MAX) > 0) admit_members();
+  require_members(true);
+}
+
+void Run::Impl::require_order_of_old_cut() {
+  const std::uint64_t first = checkpointer_.turn().leader().cut().next;
+  if (first == 0) return;
+  for (Impl* run : group()) {
+    if (run == this || run->checkpointer_.turn().run() != first || !run->has_steps_left()) continue;
+    throw Error(Exit::bad_input,
+                cannot_resume("an older sbx saved them where another was to be stepped first. That "
+                              "may have been the middle of a turn, which no edit of the loop makes "
+                              "up for. Start"));
+  }
+}
+
+void Run::Impl::tell_leader_of_end() {
+  if (!checkpointer_.turn().is_member()) return;
+  auto& ended = leader().former_.ended;
+  const run::EndedPartner own{checkpointer_.turn().run(), steps_done()};
+  if (std::ranges::count(ended, own) == 0) ended.push_back(own);
+  const auto has_stepped = [this](Impl* run) {
+    return run != this && run->checkpointer_.turn().has_stepped_in_turn();
+  };
+  if (checkpointer_.turn().declared()->phase == checkpoint::Group::Phase::in_turn &&
+      std::ranges::any_of(group(), has_stepped))
+    pass_ended_members();
+}
+
+void Run::Impl::pass_ended_members() {
+  run::FormerMembers& former = leader().former_;
+  for (const auto& member : std::exchange(former.ended, {})) former.passed.add(member);
+}
+
+// In an older store, any member's record may have it.
+void Run::Impl::require_same_turns() {
+  if (!stores_ || !checkpointer_.turn().is_live()) return;
+  std::string why;
+  const auto compare = [&](Impl& ended, const Impl& witness) {
+    if (ended.is_at_end() ||
+        !witness.former_.passed.has({ended.checkpointer_.turn().run(), ended.steps_done()}))
+      return;
+    why = fmt::format(
+        "{} cannot take more steps. It ended at step {} while a run that takes turns with it went "
+        "on, so the later steps would not meet in the turns that a new start gives them. Leave its "
+        "last step as it was, or end all of them in one turn and start all of them over with new "
+        "folders",
+        ended.name(), ended.steps_done());
+  };
+  for (const Turn* turn : checkpointer_.turn().open_runs()) {
+    if (!turn->is_live()) continue;
+    compare(*this, of(*turn));
+    compare(of(*turn), *this);
+  }
+  comm_.refuse_together(why);
+}
+
+// It comes before the save that a new window brings on, from which a resume skips the one before.
+void Run::Impl::note_handed_bytes() {
+  if (!stores_) return;
+  first_digests_ = run::digests_by_name(comm_, bytes_);
+  for (Turn* turn : checkpointer_.turn().live_runs()) {
+    run::FormerMembers& former = of(*turn).former_;
+    for (const auto& [name, digest] : first_digests_) {
+      const auto first = former.first_bytes.find(name);
+      if (first == former.first_bytes.end() || digest == 0 || digest == first->second) continue;
+      if (!former.handed_on.add(key_of(name, 0))) continue;
+      former.handed_on.add(key_of(name, first->second));
+      if (turn->is_member()) turn->declared()->owes_cut = true;
+    }
+  }
+}
+
+void Run::Impl::note_changed_bytes() {
+  for (const auto& [name, digest] : run::digests_by_name(comm_, bytes_)) {
+    const std::uint64_t first = first_digests_.at(name);
+    if (digest != first) leader().former_.first_bytes.try_emplace(name, first);
+  }
+}
+
+// Once the member has a checkpoint, its own record tells what it began with.
+std::string Run::Impl::why_sum_is_lost(Impl& member) {
+  if (step_ != first_step_ || member.step_ > 0) return "";
+  for (const auto& [item, digest] : member.first_digests_) {
+    if (!former_.handed_on.has(key_of(item, digest))) continue;
+    return fmt::format(
+        "the runs that took turns with {1} handed {0} on, but {2} begins as the first of them did, "
+        "since this start has skipped them. Open the finished ones too at each start. Or protect "
+        "{0} in {1} instead, and start all of them over with new folders",
+        item, name(), member.name());
+  }
+  return "";
+}
+
+}  // namespace sbx

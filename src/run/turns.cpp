@@ -1,0 +1,243 @@
+// The part of a run that takes turns with others. A group is saved only at the top of a turn, or
+// where its memory is sealed, so a resume comes back to a call of `next` with the memory that the
+// call had. See journal/declared-turns.md.
+#include "sbx/turns.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "checkpoint/host/teams.hpp"
+#include "run/impl.hpp"
+
+namespace sbx {
+namespace {
+
+using Phase = checkpoint::Group::Phase;
+
+constexpr const char* kDeclare =
+    "Declare them before the loop, with Turns turns(first, second), and call turns.next() at the "
+    "top of each turn";
+
+}  // namespace
+
+Turns::Turns() : group_(std::make_shared<checkpoint::Group>()) { ++group_->handles; }
+Turns::~Turns() { --group_->handles; }
+void Turns::add(Run& run) { run.impl_->checkpointer().turn().declare(group_); }
+
+bool Turns::next() {
+  if (group_->runs.empty()) {
+    if (group_->is_finished) return false;
+    throw Error(Exit::bad_input,
+                "next must come after begin or restore, and before the runs have ended");
+  }
+  Run::Impl& leader = Run::Impl::of(*group_->runs.front());
+  return leader.driving([&] { return leader.next_turn(); });
+}
+
+auto Run::Impl::members() -> std::vector<Impl*> {
+  std::vector<Impl*> runs;
+  for (const checkpoint::Turn* turn : checkpointer_.turn().members()) runs.push_back(&of(*turn));
+  return runs;
+}
+
+auto Run::Impl::group() -> std::vector<Impl*> {
+  std::vector<Impl*> runs;
+  for (const checkpoint::Turn* turn : checkpointer_.turn().group())
+    runs.push_back(turn == &checkpointer_.turn() ? this : &of(*turn));
+  return runs;
+}
+
+bool Run::Impl::next_turn() {
+  run::refuse_in_test_step("next");
+  checkpoint::Turn& turn = checkpointer_.turn();
+  const auto runs = members();
+  for (Impl* run : runs) {
+    if (!turn.covers(run->checkpointer_.turn())) {
+      throw Error(Exit::bad_input,
+                  "of runs that take turns, the one that begins first must have the ranks of all");
+    }
+    if (run->body_.is_in_step())
+      throw Error(Exit::bad_input, "next was called in a step or in after_step");
+  }
+  require_no_exception();
+  note_call();
+
+  const checkpoint::Vote vote = vote_on_turn();
+  if (vote.is_refused) refuse_lost_work(comm_.first_of(why_group_has_changed(!vote.goes_on)));
+  if (vote.has_news) admit_members();
+  if (vote.has_news || (vote.has_unsaved_steps && !has_all_members_))
+    require_members(vote.has_unsaved_steps);
+  for (Impl* run : runs) run->body_.close();
+  note_cut(run::Body::Cut::step);
+
+  for (auto& [began, memory] : left_out_) memory.is_in_loop = true;
+  const bool cuts = checkpointer_.plan_cut(vote);
+  if (cuts || vote.has_news || !vote.goes_on) require_left_out_unchanged();
+  if (cuts) {
+    cut_group();
+  } else if (vote.has_just_ended && vote.goes_on) {
+    save_ended_members();
+  }
+
+  turn.open_turn(vote.goes_on ? Phase::in_turn : Phase::at_end);
+  if (vote.goes_on) note_left_out();
+  for (Impl* run : runs) {
+    if (!vote.goes_on) run->leave_loop();
+    if (vote.goes_on && run->driver_ == run::Driver::sbx && run->is_at_end())
+      run->tell_leader_of_end();
+  }
+  return vote.goes_on;
+}
+
+checkpoint::Vote Run::Impl::vote_on_turn() {
+  checkpoint::Vote own;
+  own.has_news = std::exchange(checkpointer_.turn().declared()->has_news, false);
+  own.is_refused = !why_group_has_changed(false).empty();
+  for (Impl* run : members()) {
+    own.goes_on |= run->has_steps_left();
+    own.has_just_ended |= run->has_just_ended();
+    own.is_doomed |= run->driver_ == run::Driver::sbx && !run->ends_pass_first_ &&
+                     run->doom(run->accounts_.totals());
+  }
+  checkpoint::Vote all = checkpointer_.vote(own);
+  all.goes_on &= !all.is_doomed;
+  return all;
+}
+
+// A loop on `end_step` may pass its last step, or have none.
+bool Run::Impl::has_steps_left() const {
+  return steps_done() != last_step_ && !body_.has_ended(last_step_);
+}
+
+bool Run::Impl::has_just_ended() {
+  return !has_steps_left() && checkpointer_.turn().has_stepped_in_turn();
+}
+
+void Run::Impl::cut_group() {
+  const auto runs = group();
+  std::string why;
+  for (Impl* run : runs) why = why.empty() ? run->why_touched() : why;
+  comm_.refuse_together(why);
+  for (Impl* run : runs) {
+    if (run->driver_ != run::Driver::sbx) continue;
+    run->conclude_step();
+    if (!run->has_body_) run->digest_ = run->state_.digest();
+  }
+  checkpointer_.cut();
+  for (Impl* run : runs) {
+    if (run->driver_ == run::Driver::sbx) run->require_intact_save(run->digest_);
+  }
+  checkpointer_.stop_if_agreed();
+}
+
+// The program may now close such a run with no `finish`.
+void Run::Impl::save_ended_members() {
+  for (Impl* run : group()) {
+    if (run == this || !run->saves() || !run->has_just_ended()) continue;
+    if (run->driver_ == run::Driver::sbx) run->conclude_step();
+    run->checkpointer_.save_share(run->snapshot().moment);
+  }
+}
+
+bool Run::Impl::next_turn_of_solve(bool is_first) {
+  checkpoint::Turn& turn = checkpointer_.turn();
+  if (!turn.is_member()) return true;
+  driving([&] {
+    if (!turn.covers(turn.leader()) || (is_first && turn.declared()->phase == Phase::in_turn)) {
+      throw Error(Exit::bad_input,
+                  "solve or a loop of tasks takes the turns of its group itself, so it needs the "
+                  "ranks of all, and cannot "
+                  "come in a turn. Hold this run's loop, with begin and step");
+    }
+  });
+  return leader().driving([this] { return leader().next_turn(); });
+}
+
+void Run::Impl::note_call() {
+  checkpoint::Turn& turn = checkpointer_.turn();
+  if (checkpoint::Turn* partner = turn.undeclared_partner()) {
+    Impl& other = of(*partner);
+    has_undeclared_partner_ = other.has_undeclared_partner_ = true;
+    // Each has been saved as a lone run, if a save was due.
+    const bool is_late = step_ - first_step_ > 1 || other.step_ - other.first_step_ > 1;
+    if (saves() || other.saves()) {
+      throw Error(
+          Exit::bad_input,
+          fmt::format("{} is stepped in the middle of the loop of {}, so they must be saved as "
+                      "one. {}. If that loop is over, call end_here or finish on it first{}",
+                      name(), other.name(), kDeclare,
+                      is_late ? ". If one was saved between two of its steps in a turn, also give "
+                                "both new folders"
+                              : ""));
+    }
+  }
+  if (!turn.has_stepped() && has_steps_left()) require_saved_outer_runs();
+  turn.note_call();
+}
+
+void Run::Impl::require_no_undeclared_partner() {
+  comm_.refuse_together(
+      has_undeclared_partner_
+          ? fmt::format("the steps must be taken again, and so must those of a run that was "
+                        "stepped in turn with this one. {}",
+                        kDeclare)
+          : "");
+}
+
+void Run::Impl::require_turn() {
+  checkpoint::Turn& turn = checkpointer_.turn();
+  if (turn.is_member() && turn.declared()->handles == 0) leave_group();
+  if (!turn.is_member()) {
+    const auto needs_it = [](const auto& link) { return link.is_open && link.has_alternated; };
+    if (std::ranges::none_of(turn.cut().links, needs_it)) return;
+    throw Error(Exit::bad_input, fmt::format("{} was saved with a run that it takes turns with. {}",
+                                             name(), kDeclare));
+  }
+  require_order_of_old_cut();
+  if (turn.declared()->phase != Phase::outside) return;
+  leader().refuse_lost_work(fmt::format(
+      "{} is stepped outside a turn. Call turns.next() first. A turn ends with end_here, audit or "
+      "finish of any member, so call those after all of its steps. To step the last member alone, "
+      "close the Turns",
+      name()));
+}
+
+void Run::Impl::leave_group() {
+  checkpoint::Turn& turn = checkpointer_.turn();
+  const auto runs = group();
+  const bool is_free = runs.size() == 1 || (turn.covers(turn.leader()) &&
+                                            std::ranges::none_of(runs, &Impl::steps_done));
+  comm_.refuse_together(
+      is_free ? ""
+              : fmt::format("{} is stepped with no Turns, and a run that it took turns with is not "
+                            "finished. Finish that one first, or keep the Turns and call next",
+                            name()));
+  leader().require_whole_group();
+  leader().checkpointer_.dissolve_group();
+}
+
+// sbx cannot see whether the program couples runs that share no rank, so it needs its word. See
+// journal/teams-say-they-are-independent.md.
+void Run::Impl::require_independence() {
+  if (!has_body_ || !stores_ || !restored_ || checkpoint::teams::word() == Teams::independent)
+    return;
+  int job_size = 0;
+  MPI_Comm_size(MPI_COMM_WORLD, &job_size);
+  if (checkpointer_.turn().leader().rank_count() == job_size) return;
+  throw Error(
+      Exit::bad_input,
+      fmt::format(
+          "this run has {} of the job's {} ranks, and would resume at another step than the runs "
+          "on the others. If they are not coupled, say so: call join_job with independent teams, "
+          "on all ranks and before any run. If they are, put them in one Turns with a run on all "
+          "the ranks, which begins first",
+          comm_.size(), job_size));
+}
+
+std::string Run::Impl::name() const {
+  const auto& folder = options_.checkpoint.folder;
+  return folder.empty() ? "a run with no folder" : "the run in " + folder.string();
+}
+
+}  // namespace sbx

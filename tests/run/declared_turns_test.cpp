@@ -1,0 +1,267 @@
+// Runs take turns in any order once they are declared, and are refused until then.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "oscillators.hpp"
+#include "turn_ends.hpp"
+
+namespace sbx::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::int64_t kLast = 12;
+constexpr std::int64_t kWindow = 6;
+constexpr double kSquares = kLast * (kLast + 1) * (2 * kLast + 1) / 6.0;
+
+/// The start after each drop goes on from a checkpoint, and the one after that finds all finished.
+void expect_to_resume(Program program, std::initializer_list<std::int64_t> moments, double right) {
+  for (const std::int64_t moment : moments) {
+    const Folder folder;
+    drop(program, folder, moment);
+    for (int start = 0; start < 2; ++start) {
+      Job job{folder.path};
+      EXPECT_EQ(program(job), right) << "at moment " << moment;
+      EXPECT_GT(job.runs.back().first, 0);
+    }
+  }
+}
+
+template <bool kDeclares>
+double pair(Job& job) {
+  Counter& a = job.make("a", 1, kLast).begin();
+  Counter& b = job.make("b", 1, 3 * kLast).begin();
+  for (; (!kDeclares || job.next(a, b)) && a.run.step(); job.pass()) {
+    for (int i = 0; i < 3; ++i) b.run.step();
+    b.image += a.u[0] * b.u[0];
+  }
+  for (Counter* counter : {&a, &b}) counter->end();
+  return b.image;
+}
+
+TEST(UndeclaredTurns, AreRefusedAtTheFirstAndLoseNothing) {
+  const Folder folder;
+  for (int start = 0; start < 2; ++start) {
+    {
+      Job job{folder.path, 1};
+      EXPECT_THAT(refusal_of([&] { pair<false>(job); }), HasSubstr("call turns.next()"));
+    }
+    drop(pair<true>, folder, 4);
+  }
+  Job job{folder.path};
+  EXPECT_EQ(pair<true>(job), 3 * kSquares);
+  EXPECT_EQ(job.runs.back().first, 6);
+}
+
+TEST(UndeclaredTurns, WithNoStoreAreRefusedOnlyASecondPass) {
+  Job job;
+  Counter& a = job.make("a", 0, kLong).begin();
+  Oscillators b({.steps = kLong, .compress = Compress::always, .progress = nullptr},
+                {.last_step = kLong});
+  while (a.run.step() && b.run.step()) continue;
+  EXPECT_THAT(refusal_of([&] { std::ignore = b.run.audit(0); }), HasSubstr("call turns.next()"));
+}
+
+TEST(Turns, RefuseCallsOutOfPlace) {
+  using Slip = void (*)(Job&, Counter&, Counter&);
+  const auto expect = [](const char* hint, Slip slip) {
+    const Folder folder;
+    Job job{folder.path};
+    Counter& a = job.make("a", 3, kLast).begin();
+    Counter& b = job.make("b", 3, kLast).begin();
+    EXPECT_THAT(refusal_of([&] { slip(job, a, b); }), HasSubstr(hint));
+  };
+  expect("after begin", [](Job& job, Counter&, Counter&) { job.next(); });
+  expect("outside a turn", [](Job&, Counter& a, Counter& b) {
+    const Turns turns(a.run, b.run);
+    a.run.step();
+  });
+  expect("with no Turns", [](Job&, Counter& a, Counter& b) {
+    if (Turns turns(a.run, b.run); turns.next()) a.run.step();
+    a.run.step();
+  });
+  expect("Finish it after the others", [](Job& job, Counter& a, Counter& b) {
+    job.next(a, b);
+    a.end();
+  });
+  expect("Call finish on it before you close it", [](Job& job, Counter& a, Counter& b) {
+    job.next(a, b);
+    b.run.step();
+    job.runs.pop_front();
+    job.next();
+  });
+}
+
+TEST(Turns, GoOnWithoutAMemberThatIsClosedAtItsEnd) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("long", 4, kLong).begin();
+    {
+      Job inner{job.folder};
+      Counter& b = inner.make("short", 4, 5).begin();
+      while (inner.next(a, b) && b.run.steps_done() < 5 && a.run.step() && b.run.step())
+        a.image += a.u[0] * b.u[0];
+    }
+    while (job.step(a)) continue;
+    a.run.finish();
+    return a.image;
+  };
+  expect_to_resume(program, {1, 20}, 55);
+}
+
+void take_own_step(Counter& counter) {
+  counter.add(1);
+  counter.run.end_step();
+}
+
+template <bool kHasThird>
+double begins_with_end_step(Job& job) {
+  Counter& a = job.make("a", 4, kLast);
+  a.first = a.run.restore();
+  Counter& b = job.make("b", 4, kLast).begin();
+  Counter& last = kHasThird ? job.make("c", 4, kLast) : b;
+  if (kHasThird) last.run.restore();
+  for (; job.next(a, b, last); job.pass()) {
+    take_own_step(a);
+    b.run.step();
+    if (kHasThird) take_own_step(last);
+    a.image += b.u[0] * last.u[0];
+  }
+  for (Counter* counter : {&a, &b, &last}) counter->run.finish();
+  return a.image;
+}
+
+TEST(Turns, MayBeginWithEndStep) {
+  expect_to_resume(begins_with_end_step<false>, {5, kLast}, kSquares);
+  expect_to_resume(begins_with_end_step<true>, {5, kLast}, kSquares);
+}
+
+TEST(Turns, MayBeginWithAMemberThatJoinsLate) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 2, kLast + 3).begin();
+    Counter& b = job.make("b", 2, kLast).begin();
+    for (; job.next(a, b); job.pass()) {
+      if (a.run.steps_done() >= 3) b.run.step();
+      a.run.step();
+      a.image += (a.u[0] - 3) * b.u[0];
+    }
+    for (Counter* counter : {&a, &b}) counter->run.finish();
+    return a.image;
+  };
+  expect_to_resume(program, {3, 4, 9}, kSquares);
+}
+
+TEST(Turns, MayBeLedByARunThatTakesNoSteps) {
+  const Folder folder;
+  for (const std::int64_t last : {kLast - 1, kLast}) {
+    Job job{folder.path};
+    Counter& all = job.make("all", 4, 0);
+    all.run.restore();
+    Counter& team =
+        job.make(world_rank() < 2 ? "b" : "c", world_rank() < 2 ? 1000 : 4, kLast, part_of_world())
+            .begin();
+    EXPECT_EQ(team.first, last == kLast ? 8 : 0);
+    while (job.next(all, team) && team.run.steps_done() < last) team.run.step();
+    if (last < kLast) continue;
+    for (Counter* counter : {&team, &all}) counter->run.finish();
+  }
+}
+
+TEST(Turns, AreTakenBySolve) {
+  const Program program = [](Job& job) {
+    Counter& a = job.make("a", 4, kLast).begin();
+    Counter& b = job.make("b", 4, kLast);
+    const Turns turns(a.run, b.run);
+    const auto turn = [&](std::int64_t) {
+      job.step(a);
+      b.image += a.u[0] * b.u[0];
+    };
+    b.run.solve({.sources = [](std::int64_t) { return std::vector{1.0}; },
+                 .advance = [&](std::span<const double> sources) { b.add(sources[0]); },
+                 .energy = [&] { return 2 * b.u[0] * b.u[0]; },
+                 .after_step = turn});
+    a.run.finish();
+    return b.image;
+  };
+  expect_to_resume(program, {5, kLast}, kSquares);
+}
+
+template <bool kHasEnergy>
+double in_a_loop_of_tasks(Job& job) {
+  Counter& a = job.make("a", 4, kLast).begin();
+  Counter& b = job.make("b", 4, kLast);
+  const Turns turns(a.run, b.run);
+  for (Tasks tasks(b.run, {.energy = kHasEnergy}); tasks.next();) {
+    if (tasks.task() == Task::step) b.add(1);
+    if (tasks.task() == Task::energy) tasks.give_energy(2 * b.u[0] * b.u[0]);
+    if (tasks.task() != Task::output) continue;
+    a.run.step();
+    b.image += a.u[0] * b.u[0];
+    job.pass();
+  }
+  a.run.finish();
+  return b.image;
+}
+
+TEST(Turns, AreTakenByALoopOfTasks) {
+  expect_to_resume(in_a_loop_of_tasks<true>, {5}, kSquares);
+  expect_to_resume(in_a_loop_of_tasks<false>, {5}, kSquares);
+}
+
+template <bool kStartsFromLongRun>
+double in_windows(Job& job) {
+  double clock = 0;
+  Counter& a = job.make("long", 2, kLast).begin();
+  for (auto window = a.first / kWindow; window < kLast / kWindow; ++window) {
+    Job inner{job.folder};
+    Counter& b = inner.make(std::to_string(window).c_str(), 2, kWindow);
+    clock = static_cast<double>(window * kWindow);
+    b.run.protect(bytes_of("clock", clock));
+    if (kStartsFromLongRun) b.u = a.u;
+    for (b.begin(); inner.next(a, b) && b.run.step(); job.pass()) {
+      a.run.step();
+      ++clock;
+      a.image += a.u[0] * (kStartsFromLongRun ? b.u[0] : clock);
+    }
+    b.end();
+  }
+  a.run.finish();
+  return a.image;
+}
+
+TEST(Windows, MayProtectAClock) {
+  expect_to_resume(in_windows<false>, {kWindow + 1, kWindow + 3}, kSquares);
+}
+
+TEST(Windows, MayStartFromTheLongRunsField) {
+  expect_to_resume(in_windows<true>, {3, kWindow + 1, kWindow + 3}, kSquares);
+  const Folder folder;
+  drop(in_windows<true>, folder, kWindow + 3);
+  EXPECT_THAT(refusal_of(resumed(in_windows<false>, folder)), HasSubstr("another problem"));
+}
+
+TEST(Windows, ResumeInASecondPassThoughTheLossyShortRunStepsFirst) {
+  const Folder folder;
+  const auto start = [&](Compress compress, std::int64_t moments) {
+    Job job{folder.path, moments};
+    Counter& a = job.make("long", 5, 2 * kLong).begin();
+    for (auto window = a.first / kLong; window < 2; ++window) {
+      Oscillators b(lossy_in(folder.path / std::to_string(window), compress),
+                    {.gain = 0.9995, .last_step = kLong});
+      for (; job.next(a, b) && b.run.step(); job.pass()) {
+        a.run.step();
+        a.image += a.u[0];
+      }
+      b.run.end_here();
+      b.run.finish();
+    }
+    a.run.finish();
+    return std::pair(a.first, a.image);
+  };
+  EXPECT_THROW(start(Compress::always, 2 * kLong - 2), Crash);
+  EXPECT_EQ(exit_of([&] { start(Compress::off, -1); }), Exit::run_again);
+  EXPECT_THROW(start(Compress::off, kLong + 11), Crash);
+  EXPECT_EQ(start(Compress::off, -1), std::pair(kLong + 10, 1830.0));
+}
+
+}  // namespace
+}  // namespace sbx::test

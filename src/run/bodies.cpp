@@ -33,6 +33,7 @@ void Run::Impl::resume_body(const run::CheckRecord& stored, bool was_finished) {
   body_.resume(stored);
   former_.passed.resume(stored.program.passed_partners);
   former_.handed_on.resume(stored.program.handed_on);
+  former_.misses_handed_bytes = !stored.program.handed_on.empty();
   for (const std::uint64_t run : stored.program.ended_partners)
     checkpointer_.turn().close_link(run);
   if (!was_finished || steps_done() == 0 || steps_done() >= last_step_) return;

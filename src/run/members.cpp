@@ -177,6 +177,7 @@ void Run::Impl::note_handed_bytes() {
   for (Turn* turn : checkpointer_.turn().live_runs()) {
     run::FormerMembers& former = of(*turn).former_;
     for (const auto& [name, digest] : first_digests_) {
+      if (former.handed_on.has(key_of(name, 0))) former.misses_handed_bytes = false;
       const auto first = former.first_bytes.find(name);
       if (first == former.first_bytes.end() || digest == 0 || digest == first->second) continue;
       if (!former.handed_on.add(key_of(name, 0))) continue;
@@ -191,6 +192,17 @@ void Run::Impl::note_changed_bytes() {
     const std::uint64_t first = first_digests_.at(name);
     if (digest != first) leader().former_.first_bytes.try_emplace(name, first);
   }
+}
+
+void Run::Impl::require_handed_bytes() {
+  if (!stores_) return;
+  if (comm_.all_reduce(former_.misses_handed_bytes ? 1 : 0, MPI_MIN) == 0) return;
+  throw Error(
+      Exit::bad_input,
+      fmt::format(
+          "the runs that took turns with {} may have handed a sum on in their Bytes, and this "
+          "start has skipped them all. Open the last one at each start, also once it has finished",
+          name()));
 }
 
 // Once the member has a checkpoint, its own record tells what it began with.

@@ -49,6 +49,7 @@ struct FormerMembers {
   /// member of this start began with.
   std::map<std::string, std::uint64_t> first_bytes{};
   SharedList<std::uint64_t> handed_on{};  ///< See `ProgramRecord`.
+  bool misses_handed_bytes = false;       ///< The restored list has some, and no run of this start.
 };
 
 /// Checksums of an open run's memory, which a resume of another run's loop would not bring back.

@@ -172,7 +172,8 @@ void Run::Impl::note_call() {
                               : ""));
     }
   }
-  if (!turn.has_stepped() && has_steps_left()) require_saved_outer_runs();
+  if (!turn.has_stepped() && turn.is_live() && has_steps_left()) require_saved_outer_runs();
+  if (!turn.has_stepped() && turn.is_live()) require_handed_bytes();
   turn.note_call();
 }
 

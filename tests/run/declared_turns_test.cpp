@@ -211,7 +211,7 @@ template <bool kStartsFromLongRun>
 double in_windows(Job& job) {
   double clock = 0;
   Counter& a = job.make("long", 2, kLast).begin();
-  for (auto window = a.first / kWindow; window < kLast / kWindow; ++window) {
+  for (auto window = (a.first - 1) / kWindow; window < kLast / kWindow; ++window) {
     Job inner{job.folder};
     Counter& b = inner.make(std::to_string(window).c_str(), 2, kWindow);
     clock = static_cast<double>(window * kWindow);

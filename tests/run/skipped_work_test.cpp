@@ -116,6 +116,8 @@ void expect_no_lost_window(double right) {
       EXPECT_THAT(refusal_of(resumed(hands_on_a_sum<kFactor>, folder)), HasSubstr("finished"))
           << moment;
     EXPECT_EQ(resumed(hands_on_a_sum<kFactor, false>, folder)(), right) << moment;
+    EXPECT_THAT(refusal_of(resumed(hands_on_a_sum<kFactor>, folder)),
+                HasSubstr("skipped them all"));
   }
 }
 

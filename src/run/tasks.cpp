@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/fiber.hpp"
+#include "checkpoint/test_steps.hpp"
 #include "run/impl.hpp"
 
 namespace sbx {
@@ -52,6 +53,8 @@ class Tasks::Impl {
   };
 
   void require_task(const char* call, Task wanted) const;
+  void watch_for_leaving();
+  void complain_of_leaving() const;
 
   // These run on the second stack.
   void drive();
@@ -65,21 +68,45 @@ class Tasks::Impl {
   std::optional<double> net_input_;
   std::optional<std::thread::id> thread_;
   std::exception_ptr failure_;
+  int attribute_ = MPI_KEYVAL_INVALID;
+  bool is_test_ = false;
   bool has_ended_ = false;
   base::Fiber fiber_{[this] { drive(); }};
 };
 
-Tasks::Impl::~Impl() {
-  if (task() == Task::none) return;
-  if (std::uncaught_exceptions() == 0 && run_->impl_->comm().rank() == 0) {
+// A program that has gone on from a test state may have written it out as its result.
+void Tasks::Impl::complain_of_leaving() const {
+  if (task() == Task::none || std::uncaught_exceptions() > 0) return;
+  if (is_test_ || run_->impl_->comm().rank() == 0) {
     fmt::print(stderr,
                "sbx: the loop was left in the task '{}', so the run has not finished, and {}. To "
                "end it early, call end_here in an output task, and go on until next returns "
                "false\n",
                name_of(task()),
-               task() == Task::output ? "its accuracy is unchecked"
-                                      : "its arrays may have held a test state since");
+               is_test_ ? "its arrays have held a test state since" : "its accuracy is unchecked");
   }
+  if (is_test_) end_job(Exit::bad_input);
+}
+
+// A program may never destroy its run. MPI deletes the attributes of `MPI_COMM_SELF` as it ends.
+void Tasks::Impl::watch_for_leaving() {
+  const auto complain = [](MPI_Comm, int, void* self, void*) {
+    static_cast<Impl*>(self)->complain_of_leaving();
+    return MPI_SUCCESS;
+  };
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, complain, &attribute_, nullptr);
+  MPI_Comm_set_attr(MPI_COMM_SELF, attribute_, this);
+}
+
+Tasks::Impl::~Impl() {
+  const bool is_paused = task() != Task::none;
+  if (thread_ && !comm::finalized()) {
+    complain_of_leaving();
+    asked_ = {};
+    MPI_Comm_delete_attr(MPI_COMM_SELF, attribute_);
+    MPI_Comm_free_keyval(&attribute_);
+  }
+  if (!is_paused) return;
   has_ended_ = true;
   try {
     fiber_.resume();
@@ -90,7 +117,10 @@ Tasks::Impl::~Impl() {
 bool Tasks::Impl::next() {
   if (failure_) std::rethrow_exception(failure_);
   if (has_ended_) return false;
-  if (!thread_) thread_ = std::this_thread::get_id();
+  if (!thread_) {
+    thread_ = std::this_thread::get_id();
+    watch_for_leaving();
+  }
   if (thread_ != std::this_thread::get_id()) {
     throw Error(Exit::bad_input,
                 "next was called on two threads. In a parallel region, call it from the master");
@@ -180,6 +210,7 @@ void Tasks::Impl::ask(const Asked& asked) {
   if (has_ended_) throw LoopWasLeft{};
   run_->impl_->hand_out_task([&] {
     asked_ = asked;
+    is_test_ = checkpoint::TestSteps::under_way() != nullptr;
     fiber_.pause();
   });
   const bool is_answered = std::exchange(asked_, {}).is_answered;

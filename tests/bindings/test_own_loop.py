@@ -13,6 +13,8 @@ from tests.support.mpirun import BUILD, CACHE, ROOT, mpirun, needs_open_mpi, run
 pytestmark = needs_open_mpi
 SOURCE = (ROOT / "examples/own_loop.f90").read_text()
 ADDED_LINE = re.compile(r"^.*! sbx\n", re.M)
+WITH_SBX = [f"-I{BUILD}/fortran", f"-L{BUILD}/lib", f"-Wl,-rpath,{BUILD}/lib,--no-as-needed",
+            "-lsbx_preload", "-lsbx_fortran", "-lsbx"]
 
 
 @pytest.fixture(autouse=True)
@@ -50,6 +52,14 @@ def test_the_port_is_short_and_compresses(tmp_path: Path) -> None:
     expect_the_original_answer(result.stdout, tmp_path)
 
 
+@pytest.mark.parametrize("ending", ["call run%destroy()", ""])
+def test_a_loop_that_is_left_in_a_test_step_fails_the_job(ending: str, tmp_path: Path) -> None:
+    source = SOURCE.replace("call run%destroy()", ending).replace(
+        "case (SBX_STEP)", "case (SBX_STEP); if (step < steps) exit")
+    result = mpirun([compiled(source, tmp_path / "left", *WITH_SBX)], (1, 1), code=64)
+    assert "have held a test state" in result.stderr
+
+
 def test_it_survives_a_killed_machine(tmp_path: Path) -> None:
     hold = tmp_path / "hold"
     hold.touch()
@@ -60,10 +70,7 @@ def test_it_survives_a_killed_machine(tmp_path: Path) -> None:
         end do"""
     with contextlib.closing(Nodes(tmp_path, 3)) as nodes:
         nodes.options = ["--ranks", 2, "--spares", 1]
-        nodes.program = [compiled(SOURCE.replace("flush (6)", waits), tmp_path / "held",
-                                  f"-I{BUILD}/fortran", f"-L{BUILD}/lib",
-                                  f"-Wl,-rpath,{BUILD}/lib,--no-as-needed",
-                                  "-lsbx_preload", "-lsbx_fortran", "-lsbx")]
+        nodes.program = [compiled(SOURCE.replace("flush (6)", waits), tmp_path / "held", *WITH_SBX)]
         nodes.start()
 
         def having(text: str) -> list[int]:

@@ -157,10 +157,13 @@ TEST_P(WithOrWithoutEnergy, FinishInATaskIsRefused) {
     EXPECT_THAT([&] { return tasks.next(); }, is_refused("the run has ended"));
 }
 
-TEST(Tasks, ALoopThatIsLeftInATestGetsItsStateBack) {
+TEST(Tasks, AnExceptionInATestGivesTheStateBack) {
   Waves waves(lossy_for(kSteps));
   int steps = 0;
-  waves.loop([&](Tasks& tasks) { return tasks.task() == Task::step && ++steps == 3; });
+  const auto fails = [&](Tasks& tasks) {
+    return tasks.task() == Task::step && ++steps == 3 ? throw std::range_error("") : false;
+  };
+  EXPECT_THROW(waves.loop(fails), std::range_error);
   EXPECT_TRUE(std::ranges::equal(waves.u, waves.swell()));
 }
 
@@ -193,6 +196,24 @@ TEST(Tasks, KeepTheProgramsRoundingAndSignalMask) {
   sigset_t before;
   pthread_sigmask(SIG_UNBLOCK, &mask, &before);
   EXPECT_EQ(sigismember(&before, SIGWINCH), 1);
+}
+
+TEST(Tasks, ANonlinearLoopThatEndedEarlyMayChangeALaterSource) {
+  const Folder folder;
+  const auto result_of = [](const Options& options, double loudness, std::int64_t end) {
+    Waves waves(options);
+    waves.wanted.source_count.reset();
+    waves.solver.sources = [=](std::int64_t n) { return std::vector{n >= 30 ? loudness : 0}; };
+    waves.solver.advance = [&](auto push) { waves.u += push[0] - 0.1 * std::tanh(waves.u); };
+    waves.solver.after_step = [&](std::int64_t done) {
+      if (done == end) waves.run.end_here(Ending::for_now);
+    };
+    waves.loop();
+    return waves.u;
+  };
+  const Options options = with_fingerprint(exact_for(kSteps, &folder));
+  result_of(options, 1, 20);
+  EXPECT_TRUE(std::ranges::equal(result_of(options, 2, 0), result_of(exact_for(kSteps), 2, 0)));
 }
 
 TEST(Tasks, AnImageMayChangeInEverySecondStep) {

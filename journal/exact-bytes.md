@@ -67,4 +67,5 @@ The cache of prices stays a thread's: it only saves time, and its entries are ch
 ## Left as the client's word
 
 - **A `load` that replaces, with bytes on every rank, loses shares on fewer ranks.** The manual's own example did that, and now keeps the stack on rank 0. No test is exact: a rank's number, or a seed, is rightly replaced.
+  That was a wrong guess: see [loads that lose a share](loads-that-lose-a-share.md).
 - **An input that holds a pointer** has another digest in each start, and cannot be told from an edited model. The refusal now names that cause.

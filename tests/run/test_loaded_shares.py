@@ -1,0 +1,48 @@
+"""A `load` that drops a rank's share, or counts one twice, is refused, and nothing is lost."""
+from pathlib import Path
+
+from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
+
+pytestmark = needs_open_mpi
+PROGRAM = """if True:
+    import sys, numpy as np, sbx
+    from mpi4py import MPI
+    comm, (out, first, how) = MPI.COMM_WORLD, sys.argv[1:]
+    u, stack = np.zeros((6 // comm.size, 1, 4)), np.full(1, float(first))
+    combine = dict(replace=lambda own, saved: saved, add=np.add, largest=np.maximum)[how]
+    with sbx.exit_on_error(), sbx.Run(comm, steps=10, progress=False, checkpoint_folder=out,
+                                      checkpoint_fingerprint="stack") as run:
+        run.protect_field("u", u, (6, 1, 4), ((comm.rank * len(u), 0, 0), u.shape))
+        run.protect_bytes("stack", stack.tobytes,
+                          lambda saved: np.copyto(stack, combine(stack, np.frombuffer(saved))))
+        run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
+        while run.step():
+            stack += 1 + comm.rank
+        run.finish()
+    total = comm.allreduce(stack[0], MPI.MAX if how == "largest" else MPI.SUM)
+    if comm.rank == 0:
+        print(int(total))"""
+
+
+def start(out: Path, first: int, how: str, ranks: int, code: int = 0) -> str:
+    result = mpirun([PYTHON, "-c", PROGRAM, str(out), str(first), how], [ranks], code)
+    return result.stderr if code else result.stdout.strip()
+
+
+def test_one_that_replaces_is_refused_on_fewer_ranks(tmp_path: Path) -> None:
+    assert start(tmp_path, 0, "replace", 2) == "30"
+    assert "keeps only the last" in start(tmp_path, 0, "replace", 1, code=64)
+    assert start(tmp_path, 0, "replace", 2) == "30"
+    assert start(tmp_path, 0, "add", 1) == "30"
+
+
+def test_one_that_adds_is_refused_unless_it_begins_with_zeros(tmp_path: Path) -> None:
+    assert start(tmp_path, 100, "add", 2) == "230"
+    for ranks in 2, 1:
+        assert "adds to what it held" in start(tmp_path, 100, "add", ranks, code=64)
+    assert start(tmp_path, 100, "replace", 2) == "230"
+
+
+def test_one_that_keeps_the_largest_may_end_with_the_last_share(tmp_path: Path) -> None:
+    for ranks in 2, 1:
+        assert start(tmp_path, 100, "largest", ranks) == "120"

@@ -11,7 +11,7 @@ PROGRAM = """if True:
     u, stack = np.zeros((6 // comm.size, 1, 4)), np.full(1, float(first))
     combine = dict(replace=lambda own, saved: saved, add=np.add, largest=np.maximum)[how]
     with sbx.exit_on_error(), sbx.Run(comm, steps=10, progress=False, checkpoint_folder=out,
-                                      checkpoint_fingerprint="stack") as run:
+                                      checkpoint_fingerprint="stack", checkpoint_copies=1) as run:
         run.protect_field("u", u, (6, 1, 4), ((comm.rank * len(u), 0, 0), u.shape))
         run.protect_bytes("stack", stack.tobytes,
                           lambda saved: np.copyto(stack, combine(stack, np.frombuffer(saved))))

@@ -80,7 +80,7 @@ One with a fingerprint in its options still takes the store.
 
 The branches broke something else: a finished run that was moved twice lost its archive, and ended with 64. The first guess was that a branch which takes no step never reaches the archive. It does.
 But a branch was tied to its original's archive by the ids of its pieces, and the second branch's pieces had only the first run's id, while the archive's manifest had the second's. A start now remembers which run it has branched from.
-That is not stored. By the code, a start that is killed between such a branch's mark and its first copy to the archive leaves the archive looking like another's; this was not tried.
+A start that was killed between such a branch's mark and its first copy still left the archive looking like another's. That start has put its roster there before any save, so an archive with the run's roster is now its own.
 
 One refusal is new, and stays (`staged_folder_refused_by_own_archive`). A folder is copied to scratch space for each job, and one job's is not copied back. The next copy has the old mark, and the archive has the lost job's branch.
 That is just what an original sees once its copy has used its archive, and to resume would skip the files that the bodies wrote in the other folder. A fingerprint gets past it.

@@ -492,3 +492,16 @@ def test_a_move_to_another_file_system_frees_the_name(tmp_path: Path) -> None:
     assert "of step 20" in start(COUNTER, tmp_path, "far", 30, -1).stderr
     assert "fresh start" in start(COUNTER, tmp_path, "out", 20, -1).stderr
     assert [np.max(exported(tmp_path, folder)) for folder in ("far", "out")] == [30, 20]
+
+
+def test_a_branch_that_ends_before_its_first_copy_keeps_the_archive(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    for old, new, steps in ("first", "a", 10), ("a", "b", 20):
+        start(COUNTER, tmp_path, old, steps, -1, "checkpoint_archive=archive")
+        shutil.copytree(tmp_path / old, tmp_path / new)
+        shutil.rmtree(tmp_path / old)
+    with monkeypatch.context() as patch:
+        fill_disks(tmp_path, patch, [tmp_path / "b"], within="/archive/drafts/")
+        start(COUNTER, tmp_path, "b", 60, 51, "checkpoint_archive=archive")
+    start(COUNTER, tmp_path, "b", 60, -1, "checkpoint_archive=archive")
+    assert np.max(exported(tmp_path, "archive", stores="archive")) == 60

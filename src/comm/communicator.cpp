@@ -1,5 +1,7 @@
 #include "comm/communicator.hpp"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -46,6 +48,16 @@ Request start_reduction(std::shared_ptr<Lease> lease, MPI_Comm comm, std::span<s
   return {handle, std::move(collective)};
 }
 
+/// Open MPI keeps a socket for each peer, and leaves the soft limit alone, which is often 1,024.
+void allow_sockets(int peers) {
+  constexpr rlim_t kOtherFiles = 1024;
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur =
+      std::clamp(kOtherFiles + 2 * static_cast<rlim_t>(peers), limit.rlim_cur, limit.rlim_max);
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
 }  // namespace
 
 Request start_sum(MPI_Comm comm, std::span<int> values) {
@@ -59,6 +71,7 @@ Communicator::Communicator(MPI_Comm parent) : lease_(make_lease()) {
   check(MPI_Comm_set_errhandler(get(), MPI_ERRORS_RETURN), "MPI_Comm_set_errhandler");
   check(MPI_Comm_rank(get(), &rank_), "MPI_Comm_rank");
   check(MPI_Comm_size(get(), &size_), "MPI_Comm_size");
+  allow_sockets(size_);
   reap_collectives();
   try {
     lease_->id = free_retired(*this);

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "comm/communicator.hpp"
+#include "comm/gather.hpp"
 #include "comm/machines.hpp"
 #include "comm/wait.hpp"
 #include "sbx/error.hpp"
@@ -18,6 +19,26 @@ TEST(Communicator, CollectivesAgree) {
   std::vector<std::byte> mine(comm.rank(), static_cast<std::byte>(comm.rank()));
   comm.broadcast(mine, 2);
   EXPECT_EQ(mine, std::vector(2, std::byte{2}));
+}
+
+TEST(Communicator, AGatherBringsPartsOfAnyLengthToAnyRoot) {
+  const Communicator comm(MPI_COMM_WORLD);
+  const auto part_of = [](int rank) {
+    constexpr std::array kSizes{5, 0, (9 << 20) + 1, 4 << 20};
+    std::vector<std::byte> part(kSizes.at(rank));
+    for (int i = 0; std::byte & byte : part) byte = static_cast<std::byte>(rank + i++ % 251);
+    return part;
+  };
+  for (int root = 0; root < comm.size(); ++root) {
+    std::vector<std::vector<std::byte>> taken;
+    std::vector<std::vector<std::byte>> expected;
+    gather(comm, part_of(comm.rank()), root, 0,
+           [&](auto part) { taken.emplace_back(part.begin(), part.end()); });
+    for (int i = 0; comm.rank() == root && i < comm.size(); ++i) {
+      if (const int rank = (root + i) % comm.size(); rank != 1) expected.push_back(part_of(rank));
+    }
+    EXPECT_TRUE(taken == expected);
+  }
 }
 
 TEST(Communicator, AnMpiErrorIsThrown) {

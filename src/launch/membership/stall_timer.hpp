@@ -55,6 +55,7 @@ class StallTimer {
     stepped_ = now;
   }
 
+  [[nodiscard]] Time step_time() const { return step_time_; }
   [[nodiscard]] Time idle(Time now) const { return now - moved_; }
   [[nodiscard]] bool stalled(Time now) const {
     return idle(now) > std::max(least_, 10 * step_time_);

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <csignal>
 #include <limits>
 #include <utility>
 
@@ -32,6 +34,28 @@ bool are_few(const MemberSet& members, const View& view) {
 bool is_programs_fault(Trouble trouble) {
   return trouble == Trouble::bystander || trouble == Trouble::crash || trouble == Trouble::stall ||
          trouble == Trouble::unfit;
+}
+
+/// Python's last line names the error. These come from the program's text, wherever it runs.
+bool is_mistake_in_source(const Report& report) {
+  constexpr std::array kErrors{"AttributeError: ", "IndentationError: ", "NameError: ",
+                               "SyntaxError: ",    "TypeError: ",        "UnboundLocalError: "};
+  return report.trouble == Trouble::crash && std::ranges::any_of(kErrors, [&](const char* error) {
+           return report.quote.find(error) != std::string::npos;
+         });
+}
+
+bool is_damage_between_machines(const Report& report) {
+  return report.trouble == Trouble::crash && report.where != kNobody && report.sender != kNobody &&
+         report.sender != report.where;
+}
+
+/// Kills from outside that go from machine to machine say little of any. They cost few strikes, so
+/// the job can wait until half of those are gone.
+bool is_stray_kill(const Settings& settings, const Report& report, const View& last) {
+  return report.trouble == Trouble::interference && report.exit_code == 128 + SIGKILL &&
+         !report.is_out_of_memory && last.suspects.size() > 1 &&
+         2 * last.strikes < settings.limits.failures * kStrikesPerFailure;
 }
 
 /// A crash that points at a machine may be that machine's, so it costs the job less. But the same
@@ -146,11 +170,15 @@ MemberSet accused(const Settings& settings, const Knowledge& known, const Report
     if (!known.roll_call.present.contains(member) || cut_out.contains(member)) named.insert(member);
   }
   if (report.where != kNobody && report.trouble != Trouble::missing_holders &&
-      are_few(known.activity.failing, known.view)) {
+      !is_mistake_in_source(report) && are_few(known.activity.failing, known.view)) {
     named.insert(report.where);
-    if (is_programs_fault(report.trouble)) named.merge(known.activity.failing);
+    if (is_programs_fault(report.trouble) && !is_damage_between_machines(report))
+      named.merge(known.activity.failing);
   }
   if (!are_few(named, known.view)) named = {};
+  if (is_damage_between_machines(report)) {
+    for (const MemberId end : {report.where, report.sender}) named.insert(end);
+  }
   // One stuck link does not say which end has the firewall. The next one will.
   if (const auto& cuts = known.roll_call.cuts;
       report.trouble == Trouble::stall && cuts.size() == 1) {
@@ -169,8 +197,15 @@ void drain(const Settings& settings, const Knowledge& known, const Report& repor
   next.suspects.merge(named);
   next.drained = known.view.drained;
   next.drained_for = known.view.drained_for;
+  if (is_stray_kill(settings, report, known.view)) return;
   for (const MemberId member : named.list()) {
-    const bool slow = member == report.where && report.trouble == Trouble::slow;
+    // Of two ends that are both suspect, only one goes. The next damage shows if it was the other.
+    if (is_damage_between_machines(report) && member == report.where &&
+        known.view.suspects.contains(report.sender)) {
+      continue;
+    }
+    const bool slow = report.trouble == Trouble::slow &&
+                      (member == report.where || known.activity.unfit.contains(member));
     // The rank has failed twice on its last machine, so the next gets no second try. Then the job's
     // failures last for more sick machines.
     const bool is_next = member == report.where && next.rank_failures > 2;

@@ -1,6 +1,8 @@
 // How a member notices trouble, and keeps its neighbours informed.
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "launch/membership/membership.hpp"
 #include "launch/membership/seating.hpp"
 #include "launch/membership/verdict.hpp"
@@ -10,9 +12,20 @@ namespace sbx::launch {
 namespace {
 
 constexpr int kVisitsPerHeartbeat = 32;
+/// Enough for a member that has a record of its own. At worst a round is won twice.
+constexpr int kSampledWitnesses = 32;
 constexpr int kProbesPerSample = 3;
 /// Each costs a restart, so a holder whose link comes and goes must not end the job.
 constexpr int kMostAsks = 8;
+/// However busy its ranks seem, a stop ends once they have neither stepped nor saved for this long.
+constexpr Time kStopDeadline = std::chrono::hours(1);
+
+/// A step round the ring that comes to every member, and spreads any few over all racks.
+int stride_for(int members) {
+  int stride = members * 5 / 13;
+  while (std::gcd(stride, members) != 1) ++stride;
+  return stride;
+}
 
 }  // namespace
 
@@ -40,8 +53,8 @@ void Membership::observe(const PulseSample& sample) {
     activity.missed_at = activity.position;
   }
   // A step may just be long, so there the probes begin later.
-  const Time calm =
-      std::max(2 * settings_.timeout, sample.in_run ? settings_.limits.stall / 3 : Time{0});
+  const Time long_step = std::max(settings_.limits.stall / 3, 2 * stall_timer_.step_time());
+  const Time calm = std::max(2 * settings_.timeout, sample.in_run ? long_step : Time{0});
   if (sample.watched() && stall_timer_.idle(now_) > calm) probe_next_members();
   // Some rank is always waiting. Its peer only matters once nothing moves.
   if (sample.awaited.empty() || stall_timer_.idle(now_) < 2 * settings_.heartbeat()) return;
@@ -140,6 +153,11 @@ void Membership::follow_stop() {
   if (!activity.stopping && !stop_requested_) return;
   if (!stop_requested_) stop_requested();
   changed(!std::exchange(activity.stopping, true));
+  if (std::exchange(seen_.position, activity.position) != activity.position) stop_moved_ = now_;
+  if (now_ - std::max(stop_moved_, stop_requested_.value_or(now_)) >
+      std::max(kStopDeadline, 60 * settings_.limits.stall)) {
+    return report(failed_stop("the stop has passed its deadline"));
+  }
   const bool has_own_75 = own_stop_ && own_stop_->trouble == Trouble::stopped;
   const bool has_failed = pulses_.team_has_stopped && pulses_.stop_failed;
   if (has_own_75 || has_failed || (pulses_.stopped && !pulses_.migrating))
@@ -247,7 +265,8 @@ void Membership::hear_witness(MemberId from, const Gossip& gossip) {
   witnesses_.insert(from);
   // A bare majority can start only if each trusts its own disk. At worst a round is then won twice.
   const bool trusts_disk = born_with_history_ && now_ > settings_.patience / 2;
-  if (2 * witnesses_.size() + (trusts_disk ? 1 : 0) > settings_.size() - 1)
+  if (2 * witnesses_.size() + (trusts_disk ? 1 : 0) > settings_.size() - 1 ||
+      (born_with_history_ && witnesses_.size() >= kSampledWitnesses))
     votes_after_ = known_.roll_call.round;
 }
 
@@ -257,8 +276,13 @@ void Membership::visit_witnesses() {
   if (votes_after_ || !history || now_ < settings_.timeout / 2 || !watch_.in_touch(now_)) return;
   Gossip question = message();
   question.wants_reply = true;
-  for (int visit = 0; visit < std::min(kVisitsPerHeartbeat, settings_.size()); ++visit) {
-    last_visited_ = (last_visited_ + 1) % settings_.size();
+  const bool samples = born_with_history_ && settings_.size() > 2 * kSampledWitnesses;
+  const int stride = samples ? stride_for(settings_.size()) : 1;
+  // Those that have been asked may only be slow, or not have started yet.
+  const int visits = samples ? (kSampledWitnesses - witnesses_.size() + 3) / 4 + 1
+                             : std::min(kVisitsPerHeartbeat, settings_.size());
+  for (int visit = 0; visit < visits; ++visit) {
+    last_visited_ = (last_visited_ + stride) % settings_.size();
     if (last_visited_ != self_ && !witnesses_.contains(last_visited_)) {
       effects_.send(last_visited_, question);
     }

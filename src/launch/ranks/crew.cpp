@@ -31,6 +31,9 @@ Environment open_mpi_environment(const Interface& interface, const std::string& 
       // The default is poll(), which visits every peer's socket on each turn of every wait.
       {"OMPI_MCA_opal_event_include", "epoll"},
   });
+  // The node answers no request for one rank's address, so the fence must bring them all.
+  environment["OMPI_MCA_pmix_base_async_modex"] = "0";
+  environment["OMPI_MCA_pmix_base_collect_data"] = "1";
   return environment;
 }
 

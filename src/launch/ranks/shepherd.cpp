@@ -8,6 +8,7 @@
 
 #include <array>
 #include <atomic>
+#include <fstream>
 #include <mutex>
 #include <thread>
 
@@ -21,6 +22,16 @@
 
 namespace sbx::launch {
 namespace {
+
+/// How many processes the kernel has killed for lack of memory, in any cgroup.
+std::int64_t oom_kills() {
+  std::ifstream counters("/proc/vmstat");
+  std::string name;
+  for (std::int64_t count = 0; counters >> name >> count;) {
+    if (name == "oom_kill") return count;
+  }
+  return 0;
+}
 
 constexpr Time kTick{100};
 constexpr Time kLookPeriod{1000};
@@ -216,7 +227,8 @@ class Shepherd {
                 .quote = quote,
                 .cause = fmt::format("rank {} on {} {}", rank.number, assignment_->machine, what),
                 .exit_code = static_cast<std::uint8_t>(exit_code),
-                .rank = rank.number});
+                .rank = rank.number,
+                .is_out_of_memory = oom_kills() > oom_kills_before_});
   }
 
   /// A batch system signals every process. It is for the node to act on that.
@@ -235,6 +247,7 @@ class Shepherd {
   std::mutex mutex_;  ///< The PMIx thread uses these too.
   Sealer sealer_;
   std::map<int, int> aborts_;
+  std::int64_t oom_kills_before_ = oom_kills();
   std::atomic<bool> mpi_has_failed_ = false;
 };
 

@@ -114,6 +114,22 @@ TEST_P(AtScale, StartsAndRecoversWithFewContacts) {
   EXPECT_LT(cluster.most_contacts(), 160);
 }
 
+TEST_P(AtScale, AJobStartsAndResumesThoughAFewMachinesAreDown) {
+  const int members = GetParam();
+  Cluster cluster(members, members / 100, 1);
+  for (const char* what : {"first start", "resume"}) {
+    const Time start = cluster.now();
+    for (MemberId member = 0; member < members; ++member) {
+      if (member % 333 != 7) cluster.boot(member);
+    }
+    ASSERT_TRUE(cluster.run_until_step(30s)) << what;
+    fmt::print("{} nodes, {} with a few down: {:.1f} s, at most {} contacts\n", members, what,
+               seconds(cluster.now() - start), cluster.most_contacts());
+    EXPECT_EQ(cluster.last_view().active.size(), members - members / 100);
+    EXPECT_LT(cluster.most_contacts(), 100);
+  }
+}
+
 class SlowLinks : public AtScale {};
 
 TEST_P(SlowLinks, CostNoHealthyMachine) {
@@ -139,7 +155,7 @@ INSTANTIATE_TEST_SUITE_P(Nodes, AtScale, testing::Values(1000));
 INSTANTIATE_TEST_SUITE_P(Nodes, SlowLinks, testing::Values(130));
 // These take minutes: run them with --gtest_also_run_disabled_tests.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Nodes, SlowLinks, testing::Values(1000));
-INSTANTIATE_TEST_SUITE_P(DISABLED_Nodes, AtScale, testing::Values(10'000));
+INSTANTIATE_TEST_SUITE_P(DISABLED_Nodes, AtScale, testing::Values(4000, 10'000));
 
 }  // namespace
 }  // namespace sbx::launch::sim

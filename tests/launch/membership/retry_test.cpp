@@ -62,6 +62,64 @@ TEST(Retries, FailuresWithSavesBetweenThemNeverEndTheJob) {
   EXPECT_EQ(cluster.views().size(), 61);
 }
 
+TEST(Retries, AMistakeInThePythonSourceDrainsNoMachine) {
+  Running cluster(5, 2);
+  cluster.program.step = 1000s;
+  for (int failure = 0; failure < 6; ++failure) {
+    cluster.show(0, {},
+                 {.trouble = Trouble::crash,
+                  .quote = "NameError: name 'x' is not defined",
+                  .exit_code = 1,
+                  .rank = 0});
+    cluster.run_for(2s);
+    EXPECT_EQ(cluster.last_view().drained.size(), 0);
+  }
+  cluster.expect_exits(1, 5s);
+}
+
+TEST(Retries, KillsDrainAMachineOnlyIfTheyKeepToItOrItLacksMemory) {
+  for (const auto& [machines, kills, lacks_memory, drained] :
+       {std::tuple(3, 12, false, 0), {1, 2, false, 1}, {2, 4, true, 2}}) {
+    Running cluster(5, 2);
+    cluster.program.step = 1000s;
+    for (int kill = 0; kill < kills; ++kill) {
+      cluster.show(
+          kill % machines, {},
+          {.trouble = Trouble::interference, .exit_code = 137, .is_out_of_memory = lacks_memory});
+      cluster.run_for(2s);
+    }
+    EXPECT_EQ(cluster.last_view().drained.size(), drained);
+  }
+}
+
+TEST(Retries, DamagedMessagesDrainTheEndThatTheyShare) {
+  for (const bool sends : {true, false}) {
+    Running cluster(5, 2);
+    for (const MemberId other : {0, 2}) {
+      const Seating seating(cluster.settings, cluster.last_view().active);
+      cluster.show(sends ? other : 1,
+                   {.damaged_from = seating.first_rank(seating.seat_of(sends ? 1 : other))},
+                   {.trouble = Trouble::crash, .exit_code = 70});
+      cluster.run_for(2s);
+    }
+    EXPECT_THAT(cluster.last_view().drained.list(), testing::ElementsAre(1));
+  }
+}
+
+TEST(Retries, AStopEndsRanksThatOnlySeemBusy) {
+  Running cluster(3);
+  cluster.program.step = 100'000s;
+  cluster.program.still_saves = 1;
+  cluster.run_for(1s);
+  cluster.request_stop(0);
+  for (int look = 0; look < 125 && !cluster.ending(1); ++look) {
+    cluster.show(1, {.in_run = true, .moved = true, .unstopped = {1}});
+    cluster.run_for(30s);
+  }
+  EXPECT_GT(cluster.now(), 3600s);
+  cluster.expect_exits(70, 1s);
+}
+
 TEST(Retries, AFatalCodeIsNeverRetried) {
   Running cluster(4, 1);
   cluster.program.failure = Trouble::fatal;

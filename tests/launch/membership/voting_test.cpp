@@ -15,15 +15,38 @@ TEST(Voting, OneNodeIsItsOwnMajority) {
   cluster.finish();
 }
 
-TEST(Voting, AFirstStartNeedsEveryMember) {
+TEST(Voting, AFirstStartNeedsEveryMemberThatNoSpareCanReplace) {
+  for (const auto& [members, spares, up] : {std::tuple(5, 0, 4), {5, 1, 3}, {3, 1, 2}}) {
+    Cluster cluster(members, spares, 1);
+    for (MemberId member = 0; member < up; ++member) cluster.boot(member);
+    EXPECT_FALSE(cluster.run_until_step(100s));
+    ASSERT_TRUE(cluster.run_until_all_left(30s));
+    EXPECT_THAT(cluster.ending(0)->cause, HasSubstr("needs every member"));
+    EXPECT_THAT(cluster.ending(0)->cause, HasSubstr("did not answer (m" + std::to_string(up)));
+    cluster.boot_all();
+    EXPECT_TRUE(cluster.run_until_step(1s));
+  }
+}
+
+TEST(Voting, ASpareReplacesAMemberThatIsDownAtTheFirstStart) {
   Cluster cluster(5, 1, 1);
-  for (MemberId member = 0; member < 4; ++member) cluster.boot(member);
+  for (MemberId member = 1; member < 5; ++member) cluster.boot(member);
+  EXPECT_FALSE(cluster.run_until_step(19s));
+  ASSERT_TRUE(cluster.run_until_step(10s));
+  cluster.boot(0);
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.views().size(), 1);
+  cluster.crash(2);
+  ASSERT_TRUE(cluster.run_until_step(7s));
+  EXPECT_EQ(cluster.last_view().active.size(), 4);
+}
+
+TEST(Voting, OneDiskThatRemembersAJobKeepsWipedOnesFromStartingAfresh) {
+  Running cluster(5, 1);
+  for (MemberId member = 0; member < 5; ++member) cluster.crash(member);
+  for (MemberId member = 1; member < 5; ++member)
+    cluster.boot(member, member == 4 ? Disk::kept : Disk::empty);
   EXPECT_FALSE(cluster.run_until_step(100s));
-  ASSERT_TRUE(cluster.run_until_all_left(30s));
-  EXPECT_THAT(cluster.ending(0)->cause,
-              HasSubstr("needs every member: 1 of 5 did not answer (m4)"));
-  cluster.boot_all();
-  EXPECT_TRUE(cluster.run_until_step(1s));
 }
 
 TEST(Voting, AFirstStartGetsPastACutLink) {

@@ -96,6 +96,39 @@ TEST(HealthPolicy, ALinkThatSomeBenchmarksMissIsFoundAllTheSame) {
   }
 }
 
+TEST(HealthPolicy, AMachineThatTurnsTwiceAsSlowIsReplacedOnlyByASpare) {
+  for (const pulse::Offer& offer : {kSpare, kNoSpare}) {
+    Simulation run{.slowness = between(100, 1e9, 2), .offer = offer};
+    run.share = 0.9;
+    run.run();
+    EXPECT_EQ(run.dropped, offer == kSpare);
+  }
+}
+
+TEST(HealthPolicy, SeveralSlowMachinesLeaveAtOnceWhileSparesLast) {
+  std::vector<Speeds> speeds(kMachines, {4, 1, 1e8});
+  for (const int slow : {1, 2, 6}) speeds[slow].processor /= 2 + slow;
+  Policy policy;
+  std::optional<Straggler> worst;
+  while (!worst) worst = policy.judge(speeds);
+  EXPECT_EQ(policy.leaving_with(*worst, 0), std::set{6});
+  EXPECT_EQ(policy.leaving_with(*worst, 5), (std::set{1, 2, 6}));
+}
+
+TEST(HealthPolicy, OddReadingsAmongThousandsBringOneRetestEach) {
+  std::mt19937 random(Simulation().seed);
+  Policy policy;
+  int benchmarks = 0;
+  for (std::int64_t left = 6000; left > 0; --left) {
+    if (!policy.advance(1, 1, left)) continue;
+    ++benchmarks;
+    std::vector<Speeds> speeds(4000);
+    for (Speeds& own : speeds) own = {4, random() % 1000 == 0 ? 0.3 : 1, 1e8};
+    EXPECT_FALSE(policy.judge(speeds));
+  }
+  EXPECT_LE(benchmarks, 21);
+}
+
 TEST(HealthPolicy, AHealthyRunIsMeasuredOnce) {
   Simulation run;
   run.run();

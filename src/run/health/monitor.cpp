@@ -80,8 +80,11 @@ void Monitor::look_for_straggler(std::int64_t step, std::int64_t steps_left) {
     checkpointer_.log(
         checkpoint::Event("machine_slow", step).with("machine", name).with("reason", reason));
   }
-  if (!policy_.pays_to_drop(*straggler, prospect(steps_left))) return;
-  if (benchmark().own_machine() == straggler->machine) pulse::unfit(describe(*straggler));
+  const Prospect rest = prospect(steps_left);
+  if (!policy_.pays_to_drop(*straggler, rest)) return;
+  const int own = benchmark().own_machine();
+  if (policy_.leaving_with(*straggler, rest.offer.idle).contains(own))
+    pulse::unfit(own == straggler->machine ? describe(*straggler) : "is slower than the others");
   migrate(step, reason);
 }
 

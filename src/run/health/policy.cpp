@@ -25,6 +25,8 @@ constexpr double kRevisit_s = 60;
 /// Healthy processors differ by up to 2. A link's figure is noisier.
 constexpr double kSlowProcessor = 2.3;
 constexpr double kSlowLink = 3;
+/// A smaller difference counts only if the steps have slowed by as much, to within `kSlowed`.
+constexpr double kLeastSlowProcessor = 1.5;
 /// Without a spare, some core may have to take a second rank.
 constexpr double kCrowding = 2;
 
@@ -38,7 +40,10 @@ double median(std::span<const Speeds> machines, Field field) {
   return *middle;
 }
 
-std::vector<Straggler> stragglers_among(std::span<const Speeds> machines) {
+/// `slowdown` is the steps'. `usual` is each machine's slowness when they last had none.
+std::vector<Straggler> stragglers_among(std::span<const Speeds> machines, double slowdown,
+                                        std::vector<double>& usual) {
+  usual.resize(machines.size(), HUGE_VAL);
   const double ranks = median(machines, &Speeds::ranks);
   const double processor = median(machines, &Speeds::processor);
   const double link = median(machines, &Speeds::link_bytes_per_s);
@@ -47,7 +52,12 @@ std::vector<Straggler> stragglers_among(std::span<const Speeds> machines) {
     const Speeds& own = machines[m];
     // A machine that was given more ranks than the others may have to share its cores among them.
     const double slowness = processor / own.processor / std::max(own.ranks / ranks, 1.0);
-    if (slowness >= kSlowProcessor) found.push_back({m, Straggler::Part::processor, slowness});
+    if (slowdown <= kSlowed) usual[m] = std::max(slowness, 1.0);
+    const double change = slowness / usual[m];
+    const bool explains_steps = change >= kLeastSlowProcessor && slowdown > kSlowed &&
+                                std::max(change / slowdown, slowdown / change) <= kSlowed;
+    if (slowness >= kSlowProcessor || explains_steps)
+      found.push_back({m, Straggler::Part::processor, slowness});
     if (link > kSlowLink * own.link_bytes_per_s) {
       found.push_back({m, Straggler::Part::link, link / own.link_bytes_per_s});
     }
@@ -77,6 +87,10 @@ bool Policy::advance(std::int64_t steps, double seconds, std::int64_t steps_left
   const bool ends_before_a_verdict =
       recent_s_ * static_cast<double>(steps_left) < kFirstBenchmark_s;
   if (ends_before_a_verdict && counts_.empty()) return false;
+  // A long run can afford to learn its machines' usual speeds at once.
+  const bool is_long = recent_s_ * static_cast<double>(steps_left) > 2 * kRoutine_s;
+  if (usual_.empty() && is_long && now_s_ >= kWindow_s && !std::exchange(has_looked_early_, true))
+    return true;
   return now_s_ >= benchmark_at_s_ || lost_s_ >= kLoss_s;
 }
 
@@ -86,8 +100,13 @@ std::optional<Straggler> Policy::judge(std::span<const Speeds> machines) {
   for (const auto& [key, count] : counts_) {
     if (count > 1) counts[key] = count - 1;
   }
-  for (const Straggler& straggler : stragglers_among(machines)) {
+  const double slowdown = healthy_s_ > 0 ? recent_s_ / healthy_s_ : 1;
+  // Among thousands of machines some reading is always odd, and would bring one retest after
+  // another.
+  const bool is_retest = !counts_.empty() && slowdown <= kSlowed;
+  for (const Straggler& straggler : stragglers_among(machines, slowdown, usual_)) {
     const std::pair key(straggler.machine, straggler.part);
+    if (is_retest && !counts_.contains(key)) continue;
     counts[key] = std::min(counts_[key] + 1, kConfirmations);
     if (counts[key] == kConfirmations && (!worst || is_worse(straggler, *worst))) worst = straggler;
   }
@@ -104,6 +123,14 @@ std::optional<Straggler> Policy::judge(std::span<const Speeds> machines) {
     seen_healthy_ = true;
   }
   return worst;
+}
+
+std::set<int> Policy::leaving_with(const Straggler& worst, int spares) const {
+  std::set leaving{worst.machine};
+  for (const auto& [key, count] : counts_) {
+    if (count == kConfirmations && std::ssize(leaving) < spares) leaving.insert(key.first);
+  }
+  return leaving;
 }
 
 bool Policy::pays_to_drop(const Straggler& straggler, const Prospect& prospect) const {

@@ -6,8 +6,10 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "pulse/page.hpp"
 
@@ -43,6 +45,9 @@ class Policy {
   /// Takes the benchmark's result. Returns the worst machine that has been slow for long enough.
   std::optional<Straggler> judge(std::span<const Speeds> machines);
 
+  /// The machines to leave out at one restart: the worst, and other slow ones while spares last.
+  [[nodiscard]] std::set<int> leaving_with(const Straggler& worst, int spares) const;
+
   [[nodiscard]] bool pays_to_drop(const Straggler& straggler, const Prospect& prospect) const;
   [[nodiscard]] bool pays_to_grow(const Prospect& prospect) const;
 
@@ -62,9 +67,11 @@ class Policy {
   double expected_s_ = HUGE_VAL;  ///< The shortest such time since the last benchmark.
   double healthy_s_ = HUGE_VAL;   ///< The same, since the last that found no slow machine.
   bool seen_healthy_ = false;
+  bool has_looked_early_ = false;
   bool looks_again_ = false;
   double lost_s_ = 0;  ///< To steps that were longer than expected.
   Counts counts_;
+  std::vector<double> usual_;  ///< Each machine's slowness while the steps were healthy.
 };
 
 }  // namespace sbx::run::health

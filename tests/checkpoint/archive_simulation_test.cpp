@@ -279,5 +279,25 @@ TEST(Archive, AFailedDrainDeletesNoCheckpoint) {
   EXPECT_EQ(verdict(archive.schedule, [&] { archive.restore_alone(saved); }), "");
 }
 
+TEST(SlowArchive, IsNotWrittenBeforeALaunchersRestartHasRestored) {
+  Archive archive(1);
+  EXPECT_EQ(verdict(archive.schedule,
+                    [&] {
+                      archive.plan.settings.vote = 1;
+                      archive.schedule.run();
+                      const Incarnation first = archive.inventory().owner;
+                      archive.volume.delay_s = 0.5;
+                      archive.plan.settings.vote = 2;
+                      Job& job = archive.schedule.launch();
+                      archive.site.run_until([&] { return job.over() || job.newest(); });
+                      EXPECT_EQ(archive.inventory().owner, first);
+                      archive.schedule.await(job);
+                      archive.volume.delay_s = 0;
+                      archive.plan.settings.vote = 3;
+                      archive.restore_alone(newest_of(job));
+                    }),
+            "");
+}
+
 }  // namespace
 }  // namespace sbx::checkpoint::simulation

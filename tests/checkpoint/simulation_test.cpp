@@ -350,7 +350,8 @@ TEST_P(AtScale, NoRankTalksToManyAndOnlyRecordsGrowWithTheSquare) {
 
 INSTANTIATE_TEST_SUITE_P(Simulation, AtScale, testing::Values(std::pair(1000, 4096)));
 // It takes several GB, since every machine holds the manifest.
-INSTANTIATE_TEST_SUITE_P(DISABLED_Simulation, AtScale, testing::Values(std::pair(10'000, 10'000)));
+INSTANTIATE_TEST_SUITE_P(DISABLED_Simulation, AtScale,
+                         testing::Values(std::pair(4000, 16'384), std::pair(10'000, 10'000)));
 
 }  // namespace
 }  // namespace sbx::checkpoint::simulation

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.checkpoint.folders import files, sbx, start
+from tests.checkpoint.folders import files, preload, sbx, start
 from tests.support.mpirun import needs_open_mpi
 
 pytestmark = needs_open_mpi
@@ -89,3 +89,32 @@ def test_stores_that_were_only_claimed_displace_no_checkpoint(tmp_path: Path) ->
         (tmp_path / f"out/store-{host}/checkpoints/i000002{owner.name[7:]}").mkdir(parents=True)
     go_on(tmp_path, "cd", 10)
     go_on(tmp_path, "ab", 20)
+
+
+@pytest.mark.parametrize("delay_s, code", [(0.4, 0), (1000, 70)], ids=["slow", "hung"])
+def test_stores_that_answer_late_are_not_taken_for_empty(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, delay_s: float, code: int) -> None:
+    go_on(tmp_path, "ab", 0)
+    # The first ten listings of stores take turns, and together outlast the patience.
+    preload(tmp_path, monkeypatch, """
+        #define _GNU_SOURCE
+        #include <dirent.h>
+        #include <dlfcn.h>
+        #include <pthread.h>
+        #include <stdio.h>
+        #include <string.h>
+        #include <unistd.h>
+        static pthread_mutex_t turn = PTHREAD_MUTEX_INITIALIZER;
+        static int calls;
+        int closedir(DIR *folder) {
+          char link[32], name[4096] = {0};
+          sprintf(link, "/proc/self/fd/%d", dirfd(folder));
+          if (readlink(link, name, sizeof name - 1) > 0 && strstr(name, "/out/store-")) {
+            pthread_mutex_lock(&turn);
+            if (calls++ < 10) usleep(DELAY * 1e6);
+            pthread_mutex_unlock(&turn);
+          }
+          return ((typeof(&closedir))dlsym(RTLD_NEXT, "closedir"))(folder);
+        }""".replace("DELAY", str(delay_s)))
+    monkeypatch.setenv("SBX_DISK_PATIENCE_S", "3")
+    start(PROGRAM, tmp_path, "xy", 10, 20, code=code)

@@ -1,6 +1,7 @@
 #include "checkpoint/store/dealing.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <set>
 #include <tuple>
@@ -18,6 +19,7 @@ struct Claimed {
   std::vector<SetId> manifests;
   std::vector<PieceId> pieces;
   bool is_left = false;  ///< Its machine is not in the job.
+  std::string log{};     ///< Its first lines, which a backup shares.
 
   /// A start that was refused, or killed early, may have claimed stores that hold nothing.
   std::pair<bool, Incarnation> worth() const { return {!manifests.empty(), owner}; }
@@ -34,14 +36,25 @@ std::optional<Claimed> examine(FileSystem& files, const Path& root) {
 std::vector<Claimed> stores_of_run(FileSystem& files, const Path& folder,
                                    const std::vector<std::string>& names,
                                    const std::set<std::string>& own) {
-  std::vector<Claimed> stores;
-  for (const std::string& name : names) {
-    try {
-      if (const auto store = examine(files, folder / name))
-        stores.emplace_back(*store).is_left = !own.contains(name);
-    } catch (const std::exception&) {
-      continue;  // It would serve no machine.
+  // On a shared file system each call waits for a round trip.
+  constexpr std::size_t kReaders = 32;
+  std::vector<std::optional<Claimed>> found(names.size());
+  std::atomic<std::size_t> next = 0;
+  const std::function<void()> read = [&] {
+    for (std::size_t i = next++; i < names.size(); i = next++) {
+      try {
+        auto store = examine(files, folder / names[i]);
+        if (store) store->log = head_of_log(folder / names[i]);
+        found[i] = std::move(store);
+      } catch (const std::exception&) {
+        continue;  // It would serve no machine.
+      }
     }
+  };
+  files.side_by_side(std::vector(std::min(kReaders, names.size()), read));
+  std::vector<Claimed> stores;
+  for (const auto& store : found) {
+    if (store) stores.emplace_back(*store).is_left = !own.contains(store->name);
   }
   std::ranges::sort(stores, [](const Claimed& a, const Claimed& b) {
     return std::tuple(b.worth(), a.is_left, a.name.size(), a.name) <
@@ -132,8 +145,7 @@ std::vector<std::string> deal_stores(FileSystem& files, const Path& folder,
   std::set<std::string> logs;
   std::vector<Claimed> stores;
   for (Claimed& store : stores_of_run(files, folder, names, present)) {
-    const std::string log = head_of_log(folder / store.name);
-    const bool is_backup = !log.empty() && !logs.insert(log).second;
+    const bool is_backup = !store.log.empty() && !logs.insert(store.log).second;
     if (!store.is_left || !is_backup) stores.push_back(std::move(store));
   }
   std::set<std::string> kept;

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # A run that outlasts failures and the wall-time limit: sbatch job.sbatch RUN.toml OUT [OPTION]...
 # OUT is on a shared file system. Submitting the same line again resumes the run.
+# Slurm requeues it if a node is lost. With --no-kill it would keep too few nodes for srun.
 #SBATCH --nodes=4
 #SBATCH --ntasks-per-node=16
 #SBATCH --time=12:00:00
-#SBATCH --no-kill
 #SBATCH --requeue
 #SBATCH --open-mode=append
 #SBATCH --signal=B:USR1@300

@@ -236,10 +236,19 @@ void FieldWriter::write_parts(std::int64_t step, const std::string& origin,
     setup_.folder->write(state_name(step), list.dump() + '\n', origin);
   };
   team_.agree(write_list, meanwhile);
-  std::error_code gone;
-  for (const auto& path : earlier_parts_) {
-    if (path.filename().string().starts_with(prefix)) fs::remove_all(path, gone);
-  }
+  const auto remove_earlier_parts = [&] {
+    std::error_code gone;
+    for (const auto& path : earlier_parts_) {
+      if (path.filename().string().starts_with(prefix)) fs::remove_all(path, gone);
+    }
+  };
+  // The root goes first, so that on a shared disk the others find nothing to list.
+  team_.agree(
+      [&] {
+        if (team_.is_root()) remove_earlier_parts();
+      },
+      meanwhile);
+  remove_earlier_parts();
 }
 
 void FieldWriter::set_aside_other_states(std::span<const std::int64_t> steps) const {

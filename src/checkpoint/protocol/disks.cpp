@@ -73,6 +73,7 @@ double Disks::look(Queue& queue, double patience_s) const {
   if (std::exchange(queue.seen_finished, finished) != finished || finished == queue.submitted) {
     queue.stalled_s = 0;
   }
+  if (queue.has_moved.exchange(false)) queue.stalled_s = 0;
   queue.longest_s = std::max(queue.longest_s, queue.stalled_s);
   return queue.stalled_s;
 }

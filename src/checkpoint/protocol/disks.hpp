@@ -54,6 +54,13 @@ class Disks {
   bool is_idle(Place place) const {
     return queue_of(place)->finished == queue_of(place)->submitted;
   }
+  /// A job asks its lease before each deletion, which then shows that the disk is not hung.
+  Lease showing_progress(Place place, Lease lease) const {
+    return [queue = queue_of(place), lease = std::move(lease)] {
+      queue->has_moved = true;
+      return lease();
+    };
+  }
   /// The longest stall since the last call.
   double take_longest_stall_s(Place place) { return std::exchange(queue_of(place)->longest_s, 0); }
 
@@ -89,6 +96,7 @@ class Disks {
     Tenancy tenancy{Path()};  ///< Only the jobs touch it.
     std::int64_t submitted = 0;
     std::atomic<std::int64_t> finished = 0;
+    std::atomic<bool> has_moved = false;  ///< Within a long job.
     std::int64_t seen_finished = 0;
     double looked_s = 0;
     double stalled_s = 0;

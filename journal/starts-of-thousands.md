@@ -1,0 +1,53 @@
+# Starts and restarts of thousands of machines
+
+Reading the code and simulating it had shown several things that grow with the job. Times here are simulated, with the real protocols and one seed. Nothing was run on a cluster.
+
+## A first start with a few members down
+
+A first start needed every member. If one machine in a thousand is down, 63% of starts on 1,000 fail, and 98% on 4,000.
+
+The rule kept empty disks from outvoting an absent member that holds a begun job. That holds with less. A job that has begun has its vote on a majority's disks.
+If `k` members are absent, at least `majority - k` of those present voted. One that remembers spreads its view, and then the old rule applies: an empty disk votes only after half of the others have answered.
+
+So after four timeouts, a member counts as caught up if at most `k = min(spares, majority - 2)` are absent, and nobody present has a view, a proposal or a piece.
+To be wrong, every present disk that knew the job must have been wiped, which is at least two, and the rest be away. The output folder's mark then still refuses a start from step 0.
+That is weaker than before in one case: a new member list whose only old member is down, with no mark and no archive.
+
+| Option | Verdict |
+| --- | --- |
+| Any majority | One wiped disk and one that never voted could begin again beside a job on three members |
+| A second kind of quorum | Every rule of voting would need it |
+| **Count as caught up, and let the usual retry open a round** | Chosen. It is one condition |
+
+## Witnesses
+
+A node that starts again asked members until over half had answered, 32 in each heartbeat. An earlier simulation reached 999 and 3,999 contacts, in 11 and 35 s.
+A node with a record of its own now needs 32 answers. Its neighbours give some 20, and it asks a few more in each heartbeat, by a stride that spreads over the racks.
+At worst an old disk votes twice in a round, which [is harmless](membership.md#forgotten-votes). An empty disk still needs the majority, since the argument above rests on that. So a resume with many new disks still makes many contacts.
+
+| `scripts/test-scale`, and its small version in CI | 1,000 nodes | 4,000 nodes |
+| --- | --- | --- |
+| First start | 0.5 s, 27 contacts | 0.6 s, 31 |
+| First start, 0.3% down | 20.9 s, 27 | FIRST |
+| Resume, 0.3% down | 11.0 s, 58 | RESUME |
+| The first machine is lost | 5.6 s, 30 | 6.0 s, 34 |
+| An eighth is cut off | 5.4 s, 54 | 5.8 s, 59 |
+
+The resume at 1,000 is no quicker. SAVES
+
+## Smaller changes
+
+| What grew | Now | Evidence |
+| --- | --- | --- |
+| Rank 0 took traces from every rank directly | They stream up a binomial tree, in messages of 4 MiB and with a checksum. The list of machines goes the same way | A test on four ranks. Sockets were not counted again |
+| Ranks that were out of descriptors outlasted SIGTERM | libsbx raises the soft limit, and a stop ends after an hour with no step or save | A simulation of the deadline. The hang itself was not repeated |
+| Rank 0 read all stores in turn, and after 30 s took them for empty | 32 threads read them. The 30 s count from the disk's last call, and then give 70 | A test with a slow and a hung disk. Sharing them among ranks lost, since only rank 0 is known to see the folder |
+| Pruning the archive had 30 s for all ranks' files | Each deletion counts as progress | Only the existing simulations |
+| A restart waited for the archive's syncs, for its claim and its roster | With a launcher's vote, and nothing newer in the archive, the first copy claims it | A simulation shows that the restore comes before the claim |
+
+The late claim has a cost. Until the first copy, a job on other machines that resumes from the archive meets no newer claim there. That was already so whenever a claim failed.
+
+## Not done
+
+A restart still reads the model again. A cache of each rank's box would pass over the comparison of the machines' copies of the file, and the job's scratch folder is no place for gigabytes.
+Every machine still gets the whole manifest at each save.

@@ -28,12 +28,15 @@ At worst an old disk votes twice in a round, which [is harmless](membership.md#f
 | `scripts/test-scale`, and its small version in CI | 1,000 nodes | 4,000 nodes |
 | --- | --- | --- |
 | First start | 0.5 s, 27 contacts | 0.6 s, 31 |
-| First start, 0.3% down | 20.9 s, 27 | FIRST |
-| Resume, 0.3% down | 11.0 s, 58 | RESUME |
+| First start, 0.3% down | 20.9 s, 27 | 26.2 s, 31 |
+| Resume, 0.3% down | 11.0 s, 58 | 11.1 s, 55 |
 | The first machine is lost | 5.6 s, 30 | 6.0 s, 34 |
 | An eighth is cut off | 5.4 s, 54 | 5.8 s, 59 |
 
-The resume at 1,000 is no quicker. SAVES
+The resume at 1,000 is no quicker.
+
+With 16,384 ranks on 4,000 machines, a save and a restore that replaces one machine both finish, and no rank has over 44 peers. The pieces are tiny there.
+The manifest has 0.39 MB, so the two jobs send 1.7 and 1.8 GB in all. That simulation takes 8.4 GB of memory, and the script 8 minutes on a busy host.
 
 ## Smaller changes
 

@@ -20,7 +20,7 @@ void gather(const Communicator& comm, std::span<const std::byte> mine, int root,
   const int size = comm.size();
   const int self = (comm.rank() - root + size) % size;
   std::vector<Part> parts = comm.all_gather(Part{mine.size(), base::checksum(mine)});
-  std::ranges::rotate(parts, parts.begin() + root);
+  std::rotate(parts.begin(), parts.begin() + root, parts.end());
 
   std::vector<std::byte> held(mine.begin(), mine.end());
   auto next = parts.begin();

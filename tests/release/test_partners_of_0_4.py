@@ -1,6 +1,7 @@
-"""Runs in uneven turns resume where release 0.4 stopped them, and end with the right image.
+"""Runs in uneven turns resume where an sbx with no Turns stopped them, and end with the right image.
 
-v04/partners.py made them on two machines of one rank each, with stops at steps 20, 50 and 80.
+v04/partners.py, without that class, made them on two machines of one rank each, with stops at
+steps 20, 50 and 80. partners.tar.xz is from 0.4, and partners10.tar.xz has ledgers 10.
 """
 import shutil
 from pathlib import Path
@@ -16,11 +17,15 @@ pytestmark = needs_open_mpi
 
 
 # Between two windows, 0.4 left a finish of the short run that the long one had not saved.
-@pytest.mark.parametrize("store, kind, began", [("rates", "rates", [23, 69]),
-                                                ("in_window", "windows", [59, 19, 0]),
-                                                ("between_windows", "windows", [79, 39, 0])])
-def test_they_resume(tmp_path: Path, store: str, kind: str, began: list[int]) -> None:
-    shutil.unpack_archive(HERE / "partners.tar.xz", tmp_path)
+@pytest.mark.parametrize("archive, store, kind, began", [
+    ("partners", "rates", "rates", [23, 69]),
+    ("partners", "in_window", "windows", [59, 19, 0]),
+    ("partners", "between_windows", "windows", [79, 39, 0]),
+    ("partners10", "rates", "rates", [23, 69]),
+    ("partners10", "in_window", "windows", [60, 20, 0]),
+    ("partners10", "between_windows", "windows", [80, 0])])
+def test_they_resume(tmp_path: Path, archive: str, store: str, kind: str, began: list[int]) -> None:
+    shutil.unpack_archive(HERE / f"{archive}.tar.xz", tmp_path)
     command = [PYTHON, str(HERE / "partners.py"), str(tmp_path / store), kind]
     run([BUILD / "bin/sbx", "verify", tmp_path / store / "long"])
     assert list(map(int, mpirun(command, (1, 1)).stdout.split())) == [*began, IMAGES[kind]]

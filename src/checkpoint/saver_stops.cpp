@@ -1,6 +1,7 @@
 // The part of `Saver` that hears a stop, and says whether the machines' disks may go.
 #include <fmt/format.h>
 
+#include "checkpoint/host/stop_relay.hpp"
 #include "checkpoint/host/teams.hpp"
 #include "checkpoint/saver.hpp"
 
@@ -8,7 +9,7 @@ namespace sbx::checkpoint {
 
 bool Saver::wants_stop() {
   if (!saves()) return false;
-  if (StopRequest::stands()) return true;
+  if (StopRequest::stands() || stop_relay::is_told()) return true;
   const Coordinator* coordinator = session_.coordinator();
   if (coordinator == nullptr) return false;
   StopRequest::note_save(coordinator->longest_save_s());
@@ -33,6 +34,7 @@ bool Saver::may_stop_tests() {
 void Saver::agree_to_stop(const Wishes& agreed) {
   stopping_ |= agreed.stop || agreed.restart;
   leaving_machines_ |= agreed.stop;
+  if (agreed.stop && session_.comm().rank() == 0 && !is_whole_job()) stop_relay::tell();
   if (agreed.stop && stop_request_)
     stop_request_->note_agreed(options_.wall_time_limit_s, started_at_s_);
 }

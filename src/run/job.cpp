@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/checksum.hpp"
+#include "checkpoint/host/stop_relay.hpp"
 #include "checkpoint/host/stop_request.hpp"
 #include "checkpoint/host/teams.hpp"
 #include "checkpoint/store/unarchived.hpp"
@@ -136,11 +137,13 @@ void join_job(MPI_Comm all, Teams teams) {
   comm::check(MPI_Comm_dup(all, &own), "MPI_Comm_dup");
   take_highest(own, highest);
   const bool is_agreed = highest[0] == -highest[1];
-  // `sbx node` makes the test itself.
+  // `sbx node` passes a stop on, and makes the test, itself.
   if (is_agreed && !teams::word() && !pulse::is_under_node()) {
     MPI_Comm_set_errhandler(own, MPI_ERRORS_ARE_FATAL);
+    checkpoint::stop_relay::open(own);
     comm::before_finalize([own]() mutable {
       meet(own);
+      checkpoint::stop_relay::close();
       MPI_Comm_free(&own);
     });
     joined_process = getpid();

@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "base/process.hpp"
+#include "checkpoint/host/stop_relay.hpp"
 #include "checkpoint/host/teams.hpp"
 #include "pulse/pulse.hpp"
 
@@ -136,6 +137,7 @@ StopRequest::StopRequest(std::filesystem::path folder, bool is_whole_job)
   if (stopped_folders().contains(folder_)) {
     stopped_folders().clear();
     teams::forget_stop();
+    stop_relay::forget();
     requested = false;
     first_signal_s = 0;
     spare_from_start_s = HUGE_VAL;

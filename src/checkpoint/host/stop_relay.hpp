@@ -1,0 +1,20 @@
+// Passes one team's stop on to the other ranks of a job that has called `join_job`. Any thread may
+// call these, and they do nothing before `open`. See journal/a-stop-waits-for-every-team.md.
+#pragma once
+
+#include <mpi.h>
+
+namespace sbx::checkpoint::stop_relay {
+
+/// Nothing else may send messages on `all`.
+void open(MPI_Comm all);
+/// Tells every rank, unless this one has told or been told of the same stop.
+void tell();
+/// Whether that is so.
+[[nodiscard]] bool is_told();
+/// The program goes on after a stop, so late word of that one does not count.
+void forget();
+/// Takes the messages that are left. Collective, and it blocks.
+void close();
+
+}  // namespace sbx::checkpoint::stop_relay

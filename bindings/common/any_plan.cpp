@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "exchange/layout/chunks.hpp"
+#include "run/for_bindings.hpp"
 
 namespace sbx::bindings {
 namespace {
@@ -40,7 +41,8 @@ std::variant<Plan<float>, Plan<double>> make_plan(Run& run, Type type, const Lay
 }  // namespace
 
 AnyPlan::AnyPlan(Run& run, Type type, Layout layout, double sensitivity)
-    : type_(type),
+    : errors_(run::plan_errors(run)),
+      type_(type),
       layout_(std::move(layout)),
       sensitivity_(sensitivity),
       from_size_(exchange::array_size(layout_.send, layout_.from_extent)),
@@ -57,6 +59,7 @@ void AnyPlan::check(const Array& from, const Array& to) const {
 }
 
 void AnyPlan::exchange(const Array& from, const Array& to) {
+  const auto listening = listen();
   check(from, to);
   std::visit(
       [&]<class T>(Plan<T>& plan) {
@@ -66,6 +69,7 @@ void AnyPlan::exchange(const Array& from, const Array& to) {
 }
 
 void AnyPlan::start(const Array& from, const Array& to) {
+  const auto listening = listen();
   check(from, to);
   std::visit(
       [&]<class T>(Plan<T>& plan) { plan.start(from.reals<T>(from_size_), to.reals<T>(to_size_)); },

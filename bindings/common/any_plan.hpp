@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "base/error_listener.hpp"
 #include "common/array.hpp"
 #include "sbx/export.h"
 #include "sbx/run.hpp"
@@ -17,6 +18,8 @@ class SBX_EXPORT AnyPlan {
   [[nodiscard]] Type type() const { return type_; }
   [[nodiscard]] const Layout& layout() const { return layout_; }
   [[nodiscard]] double sensitivity() const { return sensitivity_; }
+  /// Hold it in each call, from before the arrays are looked at. An exception then ends the run.
+  [[nodiscard]] auto listen() const { return errors_.listen(); }
 
   void exchange(const Array& from, const Array& to);
   void start(const Array& from, const Array& to);
@@ -27,6 +30,7 @@ class SBX_EXPORT AnyPlan {
  private:
   void check(const Array& from, const Array& to) const;
 
+  base::ErrorListener errors_;
   Type type_;
   Layout layout_;
   double sensitivity_;

@@ -61,6 +61,7 @@ void pair(PyRun& run, const PyPlan& out, const PyPlan& back, int axis, std::vect
 PyObject* exchange(PyObject* self, PyObject* const* arrays, Py_ssize_t count) try {
   if (count != 2) throw Error(Exit::bad_input, "exchange takes a source and a target array");
   auto& plan = py::handle(self).cast<const PyPlan&>().get();
+  const auto listening = plan.listen();
   const auto source = described(arrays[0], Access::read);
   const auto target = described(arrays[1], Access::write);
   {
@@ -83,6 +84,7 @@ PyMethodDef exchange_method{
     "exchange(source, target)\n\nReturns once target is complete. The two must not overlap."};
 
 void start(const PyPlan& plan, py::handle from, py::handle to) {
+  const auto listening = plan.get().listen();
   const auto source = described(from, Access::read);
   const auto target = described(to, Access::write);
   without_gil([&] { plan.get().start(source, target); });

@@ -430,6 +430,8 @@ Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
   }
   resumed_.incarnation = coordinator.incarnation();
   resumed_.name_in_cuts = coordinator.name_in_cuts();
+  resumed_.is_new_branch = coordinator.cluster().settings().has_new_folder &&
+                           coordinator.cluster().settings().branched_from;
   resumed_.restarts = coordinator.restarts();
   resumed_.has_passed_over = coordinator.has_passed_over();
   if (const auto& newest = coordinator.newest()) {

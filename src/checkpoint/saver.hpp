@@ -38,6 +38,7 @@ struct Resumption {
   bool other_machines = false;
   bool has_passed_over = false;
   bool is_inherited = false;
+  bool is_new_branch = false;
   Incarnation incarnation;
   std::uint64_t name_in_cuts = 0;
   Cut cut;
@@ -48,7 +49,7 @@ struct Resumption {
     return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.discarded,
                     s.ratio, s.lacked_frames, s.other_ranks, s.other_machines, s.has_passed_over,
                     s.incarnation, s.name_in_cuts, s.cut, s.id, s.cut_before, s.spectra,
-                    s.is_inherited);
+                    s.is_inherited, s.is_new_branch);
   }
 };
 

@@ -121,6 +121,10 @@ std::optional<Visited> Saver::visited() {
 std::string Saver::why_unfit(const Manifest& visited) const {
   if (!has_same_items(items_.wants(), visited.state())) return "it has other arrays";
   if (!visited.summary.cut.is_empty()) return "it was stepped in turn with another run";
+  // That run could neither be compared with its store, nor take its steps again.
+  if (std::ranges::any_of(visited.sets,
+                          [](const PieceSet& set) { return set.items[0].name == kErasedInput; }))
+    return "it has erased frames that another run's step reads";
   for (const SeriesIndex& index : visited.series) {
     if (!kept_.accepts(index))
       return "its series " + index.item.name + " has another grid, type or norm, or a looser bound";

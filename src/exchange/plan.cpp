@@ -26,12 +26,14 @@ void Plan<T>::exchange(std::span<const T> from, std::span<T> to) {
 template <class T>
 void Plan<T>::start(std::span<const T> from, std::span<T> to) {
   const base::DefaultArithmetic arithmetic;
+  const auto listening = pipeline_->errors().listen();
   pipeline_->start(std::as_bytes(from), std::as_writable_bytes(to));
 }
 
 template <class T>
 void Plan<T>::finish() {
   const base::DefaultArithmetic arithmetic;
+  const auto listening = pipeline_->errors().listen();
   pipeline_->finish();
 }
 

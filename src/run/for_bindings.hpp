@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "base/error_listener.hpp"
 #include "sbx/run.hpp"
 
 namespace sbx::run {
@@ -17,6 +18,9 @@ std::uint64_t& spared_initial_arrays(Run& run);
 /// Both throw `Exit::bad_input` after the restore, and if no such item has that name.
 void set_note(Run& run, const std::string& name);
 void set_in_space(Run& run, const std::string& name);
+
+/// An exception that it hears of ends the run, since the other ranks may be waiting in that call.
+base::ErrorListener plan_errors(Run& run);
 
 bool has_store(Run& run);
 

@@ -163,7 +163,8 @@ contains
     out = run%plan_subarrays(SBX_FLOAT64, MPI_COMM_WORLD, shape(from), send(2:), shape(to), &
       receive, 0d0, status)
     call expect(status == SBX_BAD_INPUT, "short list")
-    call run%finish()
+    call run%finish(status)
+    call expect(status == SBX_HALTED, "the end of a run whose plan has failed")
     call run%destroy()
   end subroutine
 
@@ -217,7 +218,6 @@ contains
       [1d0, 1d0, 1d0], 1d0, status(6))
     call run%protect_memory("u", cells%speed, status(7))
     call expect(all(status == SBX_BAD_INPUT), "components")
-    call run%finish()
     call run%destroy()
   end subroutine
 

@@ -79,7 +79,8 @@ def check_refusals() -> None:
             run.plan_reverse(plan).start(target, source.T.copy())
         with pytest.raises(sbx.Error, match="must be float32"):
             run.plan_transpose(np.int32, slab(0), slab(2))
-        run.finish()
+        with pytest.raises(sbx.Error, match="one of its plans has failed"):
+            run.finish()
     with pytest.raises(sbx.Error, match="closed"):
         plan.exchange(source, target)
 

@@ -485,7 +485,7 @@ Task<StoresFound> enter_own_stores(Cluster& cluster) {
   const Heir heir = co_await as_namesake(cluster, seen, *run);
   if (heir == Heir::to_nothing) co_return co_await found_new_run(cluster, seen.outs.front().owner);
   co_await require_mark(cluster, seen, seen.checkpoints_of(*run));
-  bool is_shared = heir == Heir::to_branch;
+  bool is_shared = cluster.settings().has_new_folder = heir == Heir::to_branch;
   const auto lacks_it = [&](const auto& store) { return store && !store->holds_run(*run); };
   if (std::ranges::any_of(seen.machines, lacks_it)) {
     const StoresFound named = seen;
@@ -566,6 +566,7 @@ Task<StoresFound> follow_archive(Cluster& cluster, StoresFound seen, SetId archi
     co_return seen;
   }
   co_await require_no_gap(cluster, seen, archived);
+  cluster.settings().has_new_folder = is_new_to(seen, run);
   auto branching = branch_off(cluster, seen, std::vector(1, archived));
   if (const bool has_branched = co_await branching; !has_branched)
     co_await enter(cluster, std::nullopt);

@@ -1,0 +1,41 @@
+"""A new folder that cannot use the store which it is led to starts from step 0."""
+from pathlib import Path
+
+from tests.checkpoint.folders import start
+from tests.support.mpirun import needs_open_mpi
+
+pytestmark = needs_open_mpi
+
+
+def test_tighter_frames_in_a_reused_name(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run("out", 10, checkpoint_fingerprint="count") as run:
+        run.protect_field("u", u, *where)
+        run.begin(**count(u))
+        frames = sbx.Series(run, "frames", u.dtype, *where, bound=float(words[0]))
+        assert run.steps_done() == 0
+        while run.step():
+            frames.append(run.steps_done(), u)
+        run.finish()"""
+    start(program, tmp_path, "0.01")
+    assert "do not meet" in start(program, tmp_path, "0", code=64).stderr
+    (tmp_path / "out").rename(tmp_path / "rough")
+    start(program, tmp_path, "0")
+
+
+def test_a_migration_whose_step_read_frames_that_are_erased(tmp_path: Path) -> None:
+    program = """
+    def open_leg(name):
+        return open_run(words[0] + "/" + name, 10, checkpoint_fingerprint=name)
+
+    with sbx.exit_on_error(), open_leg("forward") as forward, open_leg("backward") as backward:
+        forward.protect_field("u", u, *where)
+        frames, steps = sbx.Series(forward, "frames", u.dtype, *where), []
+        forward.solve(**count(u), after_step=lambda n: (frames.append(n, u), steps.append(n)))
+        backward.protect_field("v", v, *where)
+        backward.solve(lambda n: np.add(v, frames.read(10 - n), out=v),
+                       lambda: float(np.sum(v * v)))
+        assert (v == 55).all() and len(steps) == int(words[1])
+        frames.erase()"""
+    for folder, steps in ("job1", "10"), ("job1", "0"), ("job2", "10"), ("job2", "0"):
+        start(program, tmp_path, folder, steps)

@@ -12,10 +12,13 @@ HWY_BEFORE_NAMESPACE();
 namespace sbx::spectral::HWY_NAMESPACE {
 
 template <class R>
-void gather_inputs(const star::Neighbourhood around, const Twins<R> modes, const Point<R>* moments,
+void gather_inputs(const star::Neighbourhood& block, const Twins<R>& line, const Point<R>* moments,
                    std::span<const std::int64_t> places, Point<R>* inputs) {
   constexpr auto kSides = star::Neighbourhood::kSides;
   const Tag<R> tag;
+  // Copies, which no store can alias.
+  const auto around = block;
+  const auto modes = line;
   const Twins<R> out = twins(inputs);
   const auto at = [](const Twins<R>& lines, std::int64_t i, std::int64_t lane) {
     return lines.from(i).first + lane / kBundleLines<R> * lines.twin + lane % kBundleLines<R>;

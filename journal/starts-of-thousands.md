@@ -1,6 +1,6 @@
 # Starts and restarts of thousands of machines
 
-Reading the code and simulating it had shown several things that grow with the job. Times here are simulated, with the real protocols and one seed. Nothing was run on a cluster.
+Reading the code and simulating it had shown several things that grow with the job. The launcher's times here are simulated, with the real protocols and one seed. Nothing was run on a cluster.
 
 ## A first start with a few members down
 
@@ -46,11 +46,11 @@ The manifest has 0.39 MB, so the two jobs send 1.7 and 1.8 GB in all. That simul
 | Ranks that were out of descriptors outlasted SIGTERM | libsbx raises the soft limit, and a stop ends after an hour with no step or save | A simulation of the deadline. The hang itself was not repeated |
 | Rank 0 read all stores in turn, and after 30 s took them for empty | 32 threads read them. The 30 s count from the disk's last call, and then give 70 | A test with a slow and a hung disk. Sharing them among ranks lost, since only rank 0 is known to see the folder |
 | Pruning the archive had 30 s for all ranks' files | Each deletion counts as progress | Only the existing simulations |
-| A restart waited for the archive's syncs, for its claim and its roster | With a launcher's vote, and nothing newer in the archive, the first copy claims it | A simulation shows that the restore comes before the claim |
+| A restart waited for the archive's syncs, for its claim and its roster | With a launcher's vote, and nothing newer in the archive, the first copy claims it | `sbx-wave` on five namespaces, with syncs of 25 s: from a lost machine to the next step took 63.3 s before, and 7.0 s after. Each ran once on a busy host, and was ended there, with no answer to check |
 
 The late claim has a cost. Until the first copy, a job on other machines that resumes from the archive meets no newer claim there. That was already so whenever a claim failed.
 
 ## Not done
 
 A restart still reads the model again. A cache of each rank's box would pass over the comparison of the machines' copies of the file, and the job's scratch folder is no place for gigabytes.
-Every machine still gets the whole manifest at each save.
+Every machine still gets the whole manifest at each save. Each save also still waits for the archive's mark.

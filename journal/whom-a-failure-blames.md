@@ -16,13 +16,15 @@ The second row is the cost: nothing tells the ends of one pair apart. MPI's own 
 
 ## A typing error
 
-A Python client's `NameError` on rank 0 drained three machines in turn. Six errors that come from a program's text now point at no machine. `ImportError` and `OSError` are not among them, since spares often lack a library or a mount.
+A Python client's `NameError` on rank 0 drained three machines in turn. Six errors that come from a program's text now point at no machine. `ImportError` and `OSError` are not among them, since spares often lack a library or a mount. Such a job now ends after five starts, with none drained.
 A C++ bug still looks like a row of bad spares. The exact test is to move the rank while its machine stays, which needs a seating that is not derived from the set of machines.
 
 ## Kills
 
 With no progress the suspects pile up, so kills that went round the machines drained most of them. A SIGKILL now drains none while several are suspect, until half of the job's strikes are gone.
 The kernel's count `oom_kill` lifts that. My first rule asked for four kills with no progress. It would have kept a machine whose ranks die again and again between saves, which a fault scenario rightly forbids.
+
+Twelve kills of `sbx-wave`'s ranks, 3 s apart and round four machines, drained none. Its error was 8.7e-4, at a tolerance of 1e-3.
 
 ## Twice as slow
 

@@ -21,9 +21,9 @@ std::string cannot_resume(std::string_view cause) {
       cause);
 }
 
-/// The group's members and the runs that have been finished, on any of its ranks. Collective.
-std::vector<std::uint64_t> present_runs(const comm::Communicator& comm, const Turn& leader) {
-  std::vector<std::uint64_t> runs;
+/// The group's members, the finished runs and the given `runs`, on any of its ranks. Collective.
+std::vector<std::uint64_t> present_runs(const comm::Communicator& comm, const Turn& leader,
+                                        std::vector<std::uint64_t> runs = {}) {
   for (const Turn* run : leader.open_runs()) {
     if (!run->is_live() || run->declared() == leader.declared()) runs.push_back(run->run());
   }
@@ -99,7 +99,12 @@ void Run::Impl::require_members(bool has_stepped) {
         "more is saved. Call finish on it before you close it";
   }
   if (has_stepped && !std::exchange(has_all_members_, true)) {
-    const auto present = present_runs(comm_, turn);
+    // Only its own ranks know of one that has been closed since.
+    std::vector<std::uint64_t> closed;
+    for (const Link& link : turn.resumed_cut().links) {
+      if (link.is_open && !turn.cut().link_to(link.run).is_open) closed.push_back(link.run);
+    }
+    const auto present = present_runs(comm_, turn, std::move(closed));
     for (Impl* run : group()) {
       run->has_all_members_ = true;
       if (!lacks_partner(run->checkpointer_.turn().cut(), present, true)) continue;

@@ -108,6 +108,24 @@ TEST(Turns, GoOnWithoutAMemberThatIsClosedAtItsEnd) {
   expect_to_resume(program, {1, 20}, 55);
 }
 
+TEST(Turns, DoNotMissAMemberOnSomeRanksThatIsClosedInAStartsFirstTurn) {
+  const Program program = [](Job& job) {
+    MPI_Comm part = part_of_world();
+    Counter& a = job.make("a", 4, kLast).begin();
+    Counter* b = world_rank() == 2 ? &job.make("b", 4, 5, part).begin() : nullptr;
+    if (b != nullptr) job.turns.add(b->run);
+    while (job.next(a) && job.step(a)) {
+      a.image += a.u[0] * a.u[0];
+      if (b == nullptr || !b->run.step() || b->run.steps_done() < 5) continue;
+      std::exchange(b, nullptr)->end();
+      job.runs.pop_front();
+    }
+    a.run.finish();
+    return a.image;
+  };
+  expect_to_resume(program, {5}, kSquares);
+}
+
 void take_own_step(Counter& counter) {
   counter.add(1);
   counter.run.end_step();

@@ -105,3 +105,20 @@ That is not mended either, and the manual lists it.
 
 A leapfrog step leaves both levels alone until its exchanges have ended, which on a slow link is most of the time. Comparing the checksum once more at that point would catch every bit in that time.
 It costs one more pass over the state in each step, and sbx would have to learn which arrays a solver leaves alone. The watch was to cost the step nothing.
+
+## A source's work excused a flip three times over
+
+The flip that ended 558 tolerances off had raised an energy of 1.58 by 0.63. The weak source had moved it by at most 0.12 between two readings, and by Cauchy and Schwarz could have moved it by 0.35 in those steps.
+So the energy did show that flip. Three margins hid it, and each was enough.
+
+| Margin | Now |
+| --- | --- |
+| The limit had eight times the solver's own last imbalances | Twice, past 5% of the energy. More needs a replay |
+| The replay from rest allowed twice the bound on the source's work | The bound itself, unless a report may have counted losses of it |
+| The replay from the present state allowed 16 times its imbalance, which was that same work again | 16 times what is over the bound |
+
+Without the first two, the flip was still missed, and so it was without the last two. Without all three it is caught, and the run ends within its tolerance.
+
+**What no reading of the energy can see.** A flip that moves the energy by less than the bound gives the readings of a sound run whose field is in another phase at the source.
+Telling them apart needs the source's real work, which is the energy after a step less that after the same step with no source: a second step for each real one, or `net_input`.
+The known script now raises the value by a quarter, which is such a flip, and ends 140 tolerances off.

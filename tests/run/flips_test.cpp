@@ -192,6 +192,23 @@ TEST_P(Flips, ThoseThatAreMissedDoLittleHarm) {
 
 INSTANTIATE_TEST_SUITE_P(In, Flips, testing::Values(Water::closed, Water::damped));
 
+// The source's work has no report, and must not excuse more than it could do.
+TEST(AFlip, IsSeenBesideASteadySource) {
+  const auto hum = [](std::int64_t n) {
+    return std::vector{0.003 * std::sin(static_cast<double>(n) / 8)};
+  };
+  Lake exact(exact_for(kSteps), Water::closed);
+  exact.solver.sources = hum;
+  exact.solve();
+  for (const bool is_struck : {false, true}) {
+    Lake lake(lossy_for(kSteps), Water::closed);
+    lake.solver.sources = hum;
+    if (is_struck) lake.flip = {301, kSign};
+    EXPECT_EQ(lake.solve().steps_given_up > 0, is_struck);
+    EXPECT_LT(error_of(lake, exact), 1.5);  // The source raises the peak.
+  }
+}
+
 TEST(AFlip, IsSeenInAnExactRunWithANetInput) {
   const Folder folder;
   const Options options = saving_at(200, exact_for(kSteps, &folder));

@@ -66,7 +66,8 @@ INSTANTIATE_TEST_SUITE_P(, Schemes, testing::ValuesIn(kRows),
 
 TEST(Verdict, IsNotFooledByALoudSourceAfterErrorsHaveGrown) {
   // The first shows that the error is past the tolerance if nothing judges the run.
-  for (const auto& [gain, validated] : {std::pair{0.055, true}, {0.055, false}, {0.05, false}}) {
+  for (const auto& [gain, validated] :
+       {std::pair{0.06, true}, {0.06, false}, {0.055, false}, {0.05, false}}) {
     const Script script{.medium = {.family = leapfrog, .sponge = 0.1, .gain = gain},
                         .steps = kSteps,
                         .encore = 880,

@@ -82,13 +82,17 @@ bool is_solvers_own(Trial& trial, const Jump& jump, std::span<const double> size
   const Replayed sources = replay(trial, jump, true);
   if (!std::isfinite(sources.imbalance)) return true;
   // The step is linear, so sources of energy e have changed the field's E by at most this.
-  const double work =
+  const double most =
       2 * std::sqrt(jump.energy_before) * std::sqrt(sources.energy) + sources.energy;
-  if (sources.imbalance > kMostUnreported * sources.energy && excess <= 2 * work) return true;
+  // Losses that a report counts may have taken some of the sources' energy.
+  const double margin = trial.subject().solver->report ? 2 : 1;
+  const double work = sources.imbalance > kMostUnreported * sources.energy ? margin * most : 0;
+  if (work > 0 && excess <= work) return true;
 
+  // The sources fire in a replay too, and their work must not excuse the jump a second time.
   trial.load_real_state();
   const auto explains = [=](double again) {
-    return std::isfinite(again) && excess <= kOtherState * again;
+    return std::isfinite(again) && excess - work <= kOtherState * (again - work);
   };
   return explains(replay(trial, jump, false).imbalance) ||
          explains(imbalance_of_random_state(trial, jump, sizes));

@@ -1,7 +1,8 @@
-"""A lossy closed box has no `net_input`, and a weak steady source that moves its energy by 2%. One value of `u` is doubled, once.
+"""A lossy closed box has no `net_input`, and a weak steady source that moves its energy by 2%. One value of `u` rises by a quarter, once.
+That moves the energy less than the source could have.
 
 Right: the flip is caught, as it is with no source (--control), or the result is within 20 tolerances.
-Happens: exit code 0, with the verdict `balanced`, and hundreds of tolerances off.
+Happens: exit code 0, with the verdict `balanced`, and over a hundred tolerances off.
 """
 import glob, os, subprocess, sys
 if "OMPI_COMM_WORLD_RANK" not in os.environ:
@@ -46,7 +47,7 @@ def solve(compress, flips):
 
 
 with sbx.exit_on_error():
-    (U, V, _t), (u, v, tier) = solve("off", []), solve("always", [2])
+    (U, V, _t), (u, v, tier) = solve("off", []), solve("always", [1.25])
 first = blob(12, 12, 3)[r * h:][:h]
 off, last, start = (comm.allreduce(e) for e in (energy(u - U, v - V), energy(U, V), energy(first, 0 * first)))
 if r == 0:

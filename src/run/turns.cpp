@@ -122,7 +122,7 @@ void Run::Impl::cut_group() {
   for (Impl* run : runs) {
     if (run->driver_ != run::Driver::sbx) continue;
     run->conclude_step();
-    if (!run->has_body_) run->digest_ = run->state_.digest();
+    if (!run->follows_body_) run->digest_ = run->state_.digest();
   }
   checkpointer_.cut();
   for (Impl* run : runs) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -229,6 +230,41 @@ TEST(LossyStore, WithNoDeclarationIsTakenAgainIfTheBodyEditsTheMedium) {
   again.solve();
   EXPECT_EQ(again.begun_at, 0);
   EXPECT_EQ(error_of(again, 72), 0);
+}
+
+TEST(OutputSteps, EachBodyIsStillHeldToTheStateAndTheInputs) {
+  for (const std::int64_t step : {std::int64_t{7}, std::int64_t{40}, kSteps}) {
+    for (const bool edits_input : {false, true}) {
+      Waves waves(lossy_for(kSteps));
+      waves.declare();
+      waves.run.output_steps({.every = 40, .at = {7}});
+      waves.solver.after_step = [&](std::int64_t done) {
+        if (done == step) (edits_input ? waves.c2 : waves.u)[3] += 1e-9;
+      };
+      EXPECT_THAT([&] { waves.solve(); },
+                  is_refused(edits_input ? "the input c2" : "a protected array"));
+      EXPECT_EQ(waves.run.steps_done(), step);
+    }
+  }
+}
+
+TEST(OutputSteps, NoChecksumIsTakenBetweenOtherSteps) {
+  Waves waves(exact_for(kSteps));
+  std::set<std::int64_t> read_after;
+  waves.run.input("c2", Array<const std::byte>(std::function([&] {
+                    read_after.insert(waves.run.steps_done());
+                    return std::as_bytes(span_of(waves.c2));
+                  })));
+  waves.run.output_steps({.every = 40});
+  waves.solver.after_step = [](std::int64_t /*done*/) {};
+  waves.solve();
+  EXPECT_THAT(read_after, testing::ElementsAre(0, 40, 80, kSteps));
+}
+
+TEST(OutputSteps, AreTheSameOnEveryRank) {
+  Waves waves(lossy_for(kSteps));
+  waves.run.output_steps({.at = {1 + world_rank()}});
+  EXPECT_THAT([&] { waves.solve(); }, is_refused("the same steps on every rank"));
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ The star sees only *seats*: the blocks of a `Mesh`, each with one rank that spea
 | `Mesh` | The ranks' boxes | The union of a machine's boxes, where that is a block of a mesh. Otherwise a seat has one worker, as today |
 | The arrays of `Star::apply` | The caller's | One MPI shared window. The star already takes plain pointers, and owns no field |
 | The passes along z | All lines of the block | A worker's own lines, into every band. `fft::Home` already gives each band an offset and strides |
-| `Owner` | Every band, in `Wiring::order` | The worker's share of the bands. Bands have no state in common, so that list is all that changes |
+| `Owner` | Every band, in `Wiring::band_order` | The worker's share of the bands. Bands have no state in common, so that list is all that changes |
 | `Hub` | The units that `Deal` gives the seat | Those of the worker's own bands, so a band's pieces go between workers of one number |
 | `Deal::rank` | By seat | By seat and band. It is the one place where a piece gets its peer |
 | The mean | The owner of the first band holds it | The worker that has that band |

@@ -26,6 +26,8 @@ struct Mesh {
 
   /// Whether every line of ranks along `axis` is within one machine.
   [[nodiscard]] bool stays_local(int axis, std::span<const int> machine_of_rank) const;
+  /// The share of a rank's line along `axis` that lies on other machines, in the mean over ranks.
+  [[nodiscard]] double remote_share(int axis, std::span<const int> machine_of_rank) const;
   [[nodiscard]] Mesh transposed() const;
 
   std::array<std::vector<Range>, 2> cuts;

@@ -113,7 +113,7 @@ So the energy did show that flip. Three margins hid it, and each was enough.
 
 | Margin | Now |
 | --- | --- |
-| The limit had eight times the solver's own last imbalances | Twice, past 5% of the energy. More needs a replay |
+| The limit had eight times the solver's own last imbalances | Twice past 5% of the energy, once three of the last four readings had one. More needs a replay |
 | The replay from rest allowed twice the bound on the source's work | The bound itself, unless a report may have counted losses of it |
 | The replay from the present state allowed 16 times its imbalance, which was that same work again | 16 times what is over the bound |
 

@@ -108,6 +108,16 @@ TEST(JumpTest, ASourceThatWasExcusedMayGoOnAndIsThenForgotten) {
   EXPECT_TRUE(walk.read(1e-5));
 }
 
+TEST(JumpTest, ASourceThatHasLastedExcusesOnlyTwiceItsWork) {
+  Walk walk(8);
+  walk.settle();
+  const auto onset = walk.read(0.04);
+  ASSERT_TRUE(onset);
+  walk.test.excuse(*onset);
+  for (const double work : {0.0, -0.04, 0.02}) EXPECT_FALSE(walk.read(work));
+  EXPECT_TRUE(walk.read(0.2));
+}
+
 TEST(JumpTest, AFieldThatIsBuildingUpIsExcusedOnce) {
   Walk walk(7);
   walk.settle();

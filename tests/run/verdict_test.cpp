@@ -71,12 +71,19 @@ TEST(Verdict, TakesAFewStepsIfTheEnergyBalances) {
 }
 
 TEST(Verdict, RunsAFadingStateOn) {
-  const Verdict verdict = verdict_on({.gain = 0.994});
+  const Verdict verdict = verdict_on({.gain = 0.99});
   EXPECT_EQ(verdict.tier, Tier::coda);
-  // The amplitude has fallen to 1e-3 after 1,148 steps. Then comes the kick.
-  EXPECT_GT(verdict.extra_steps, 1148);
-  EXPECT_LT(verdict.extra_steps, 2 * kSteps);
+  // The amplitude has fallen to an eighth of 1e-3 after 894 steps. Then comes the kick.
+  EXPECT_GT(verdict.extra_steps, 894);
+  EXPECT_LT(verdict.extra_steps, kSteps * 5 / 4);
   EXPECT_THAT(verdict.advice, HasSubstr("net_input"));
+}
+
+TEST(Verdict, TakesATwinInPlaceOfALongCoda) {
+  const Verdict verdict = verdict_on({.gain = 0.994});
+  EXPECT_EQ(verdict.tier, Tier::twin);
+  // The amplitude would fall to half of 1e-3 only after 1,263 steps.
+  EXPECT_LT(verdict.extra_steps, 1263);
 }
 
 TEST(Verdict, FollowsATwinIfTheEnergyShowsNothing) {

@@ -17,7 +17,7 @@ constexpr std::size_t kForeseeingReadings = 4;
 /// A solver's own imbalance, such as the work of a source that it does not report, may rise so much
 /// from one reading to the next.
 constexpr double kOwnRise = 8;
-/// But past this share of the energy it may only double, unless a replay explains more.
+/// But one that has lasted may only double past this share of the energy, without a replay.
 constexpr double kLargeImbalance = 0.05;
 /// An error of energy e moves the field's E by at most 2 sqrt(E e). A report that a step works out
 /// also has that step's noise in it.
@@ -97,9 +97,11 @@ std::optional<Jump> JumpTest::hold(const EnergyReading& reading, const JumpTerms
     // A report may have the input of its own step alone, which serves the verdict.
     const double unreported = input_adds_up_ ? 0 : 2 * (steps - 1) * flow;
     const double own = std::ranges::max(own_rates_) * steps;
+    const double lasting = std::max(2 * own, kLargeImbalance * now.energy);
+    const bool has_lasted = std::ranges::count(own_rates_, 0.0) <= 1;
     change.limit = terms.floor + reading.noise + most_by_noise(now, terms.modes) +
                    2 * loudest_ * change.beat + unreported + reading.resolution * now.energy +
-                   std::min(kOwnRise * own, std::max(2 * own, kLargeImbalance * now.energy));
+                   std::min(kOwnRise * own, has_lasted ? lasting : HUGE_VAL);
     if (!(now.imbalance <= change.limit)) return change;
   } else {
     unjudged_ = change;

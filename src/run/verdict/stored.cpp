@@ -7,7 +7,7 @@ namespace {
 
 using Serial = base::Serial<base::Integers::fixed>;
 
-constexpr std::uint8_t kFormatVersion = 1;
+constexpr std::uint8_t kFormatVersion = 2;
 
 }  // namespace
 
@@ -17,14 +17,17 @@ std::vector<std::byte> StoredVerdict::write() const {
   base::ByteWriter out(bytes);
   out.put(kFormatVersion);
   Serial::write(out, *this);
+  out.put(static_cast<std::uint8_t>(progress.is_after_twin));
   return bytes;
 }
 
 StoredVerdict StoredVerdict::read(std::span<const std::byte> bytes) {
   base::ByteReader in(bytes, "verdict");
-  if (in.get<std::uint8_t>() != kFormatVersion) in.fail("a newer sbx wrote it");
+  const auto version = in.get<std::uint8_t>();
+  if (version < 1 || version > kFormatVersion) in.fail("a newer sbx wrote it");
   StoredVerdict stored;
   Serial::read(in, stored);
+  stored.progress.is_after_twin = version > 1 && in.get<std::uint8_t>() != 0;
   in.expect_end();
   const TierProgress& progress = stored.progress;
   if (stored.tier > Verdict::Tier::twin || progress.trying > Verdict::Tier::twin ||

@@ -25,6 +25,7 @@ struct TierProgress {
   double second_after = 0;
   double lowest = 1;  ///< Of those energies, or of the coda's over the level that counts as calm.
   std::int64_t calm_steps = 0;
+  bool is_after_twin = false;  ///< That has failed, so the coda may be long. It is stored last.
 
   /// After `faded` or a coda. `during` is then the kick's first energy, and `first_after` its
   /// highest rebound.

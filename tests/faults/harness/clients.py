@@ -82,7 +82,7 @@ class Strings(Client):
     program = [str(BUILD / "test-bin/fault_strings_c")]
     loop, transposes, fingerprint = "solve", "plans", ""
     # Of all strings and of one, by the verdict that they lead to.
-    DAMPINGS = {"balanced": (0, 0), "coda": (0.01, 0.01), "twin": (1e-4, 1e-4),
+    DAMPINGS = {"balanced": (0, 0), "coda": (0.02, 0.02), "twin": (1e-4, 1e-4),
                 "failed": (0.01, -0.008)}
 
     def __init__(self, folder: Path, tier: str = "balanced") -> None:

@@ -93,7 +93,7 @@ Restored Saver::restore() {
   kept_.set_step(step_);
   std::vector<SeriesIndex> series;
   for (const auto& index : found.series) series.emplace_back(index).norm = Norm{index.norm_code};
-  kept_.begin(std::move(series), found.discarded);
+  kept_.begin(std::move(series), found.discarded, found.is_new_branch);
   // If they are back, the archive must get them.
   if (found.lacked_frames) kept_.note_series_change();
   tend_other_runs();

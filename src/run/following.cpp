@@ -16,6 +16,10 @@ namespace {
 /// A survey with one fingerprint must not compare each shot with all before it.
 constexpr int kMostFinishedRunsCompared = 4;
 
+std::string why_frames_differ(const std::string& series) {
+  return "the other folder's frames of " + series + " are not what is asked for";
+}
+
 }  // namespace
 
 std::string Run::Impl::why_unsuited(const run::Totals& totals, std::int64_t steps) const {
@@ -162,12 +166,22 @@ void Run::Impl::require_present_recalls(bool has_stepped) {
   comm_.refuse_together(inputs_.why_overtaken());
 }
 
+void Run::Impl::heed_dropped_series() {
+  const std::string& series = checkpointer_.kept()->dropped_series();
+  if (series.empty() || steps_done() == 0) return;
+  if (driver_ != run::Driver::sbx) {
+    throw Error(Exit::bad_input, why_frames_differ(series) +
+                                     ". Give this folder a new name, and a new archive or none");
+  }
+  why_stale_ = why_frames_differ(series);
+}
+
 void Run::Impl::leave_original(const std::string& series) {
   if (!has_branched_ || ended_ || step_ != first_step_) return;
   watched([&] {
     checkpointer_.kept()->forget_series(series);
     if (steps_done() == 0) return;
-    start_over({"the other folder's frames of " + series + " are not what is asked for", 1});
+    start_over({why_frames_differ(series), 1});
     // A loop that counts from what `begin` returned must not end early unnoticed.
     is_taken_back_ = true;
   });

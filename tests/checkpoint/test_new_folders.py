@@ -1,26 +1,32 @@
 """A new folder that cannot use the store which it is led to starts from step 0."""
 from pathlib import Path
 
+import pytest
+
 from tests.checkpoint.folders import start
 from tests.support.mpirun import needs_open_mpi
 
 pytestmark = needs_open_mpi
 
 
-def test_tighter_frames_in_a_reused_name(tmp_path: Path) -> None:
+@pytest.mark.parametrize("opened", ["before", "after"])
+def test_tighter_frames_in_a_reused_name(tmp_path: Path, opened: str) -> None:
     program = """
     with sbx.exit_on_error(), open_run("out", 10, checkpoint_fingerprint="count") as run:
         run.protect_field("u", u, *where)
-        run.begin(**count(u))
+        if words[1] == "after":
+            run.begin(**count(u))
         frames = sbx.Series(run, "frames", u.dtype, *where, bound=float(words[0]))
+        if words[1] == "before":
+            run.begin(**count(u))
         assert run.steps_done() == 0
         while run.step():
             frames.append(run.steps_done(), u)
         run.finish()"""
-    start(program, tmp_path, "0.01")
-    assert "do not meet" in start(program, tmp_path, "0", code=64).stderr
+    start(program, tmp_path, "0.01", opened)
+    assert "do not meet" in start(program, tmp_path, "0", opened, code=64).stderr
     (tmp_path / "out").rename(tmp_path / "rough")
-    start(program, tmp_path, "0")
+    start(program, tmp_path, "0", opened)
 
 
 def test_a_migration_whose_step_read_frames_that_are_erased(tmp_path: Path) -> None:

@@ -1,4 +1,4 @@
-"""Runs in uneven turns resume where an sbx with no Turns stopped them, and end with the right image.
+"""Runs in uneven turns resume where an sbx with no Turns stopped them, with the right image.
 
 v04/partners.py, without that class, made them on two machines of one rank each, with stops at
 steps 20, 50 and 80. partners.tar.xz is from 0.4, and partners10.tar.xz has ledgers 10.

@@ -257,6 +257,26 @@ TEST(Windows, MayStartFromTheLongRunsField) {
   EXPECT_THAT(refusal_of(resumed(in_windows<false>, folder)), HasSubstr("another problem"));
 }
 
+TEST(Windows, ThatLackTheirVerdictMayNotBeSkipped) {
+  const Folder folder;
+  const auto start = [&](bool opens_window, std::int64_t moments) {
+    Job job{folder.path, moments};
+    Counter& a = job.make("long", 5, kLong).begin();
+    if (opens_window) {
+      Oscillators b(lossy_in(folder.path / "short"), {.last_step = kLong});
+      while (job.next(a, b) && b.run.step()) a.run.step();
+      a.run.save_next();
+      job.pass();
+      b.run.finish();
+    }
+    a.run.finish();
+  };
+  EXPECT_THROW(start(true, 1), Crash);
+  EXPECT_THAT(refusal_of([&] { start(false, -1); }), HasSubstr("Open that run"));
+  start(true, -1);
+  start(false, -1);
+}
+
 TEST(Windows, ResumeInASecondPassThoughTheLossyShortRunStepsFirst) {
   const Folder folder;
   const auto start = [&](Compress compress, std::int64_t moments) {

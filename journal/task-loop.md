@@ -48,3 +48,14 @@ The figures are whole runs with their checks, over the steps, as medians of nine
 | | Fortran | 16.8 (14.7 to 20.1) | 18.1 (15.1 to 19.0) |
 
 So a task costs 1.6 us. On the large grid the medians differ by less than the runs scatter.
+
+## A port
+
+`examples/own_loop.f90` adds 25 lines or fewer to a solver on FFTW-MPI. Its test strips them, and compares the two programs.
+These are whole jobs under `sbx node`, on 48^3 for 1,000 steps in float64, with three machines of one rank at 25 MB/s, in turn on the same busy host.
+
+| Program | Seconds | Fewer bytes | Worst error of its probe, over the peak |
+| --- | --- | --- | --- |
+| The original | 48.6, 48.5, 48.6 | | |
+| With callbacks under `solve` | 11.1, 11.4, 10.9 | 16.5 times | 7.4e-5 |
+| With tasks | 11.0, 11.4, 11.5 | 16.5 times | 7.4e-5 |

@@ -26,6 +26,10 @@ program fortran_data_checks
     call copy_that_is_allocated_again(220)
   case ("copy_that_outlasts_the_restore")
     call copy_that_outlasts_the_restore(30)
+  case ("stack_in_a_loop_of_tasks")
+    call stack_in_a_loop_of_tasks()
+  case ("ghost_cells")
+    call ghost_cells()
   case ("copy_on_the_stack")
     call copy_on_the_stack()
   case ("component_is_a_copy")
@@ -194,6 +198,59 @@ contains
     if (status == SBX_OK) call run%restore(done, status)
     if (status /= SBX_BAD_INPUT) error stop "a component's copy was protected"
     if (index(sbx_error_message(), "declare its dummy") == 0) error stop "no way on was named"
+    call run%destroy()
+  end subroutine
+
+  subroutine stack_in_a_loop_of_tasks()
+    real, target :: u(12, 12, 12)
+    u = 0
+    call create("one")
+    call protect_fixed_cube(u)
+    if (run%next(done, status)) error stop "an array on the stack got a task"
+    if (index(sbx_error_message(), "on the stack") == 0) error stop "the stack was not named"
+    call run%destroy()
+  end subroutine
+
+  ! The first start ends at step 5, and the last rank has no cell. On other ranks it goes on.
+  subroutine ghost_cells()
+    real(8), allocatable, target :: u(:, :, :)
+    real(8), allocatable :: samples(:, :)
+    integer :: rank, ranks, first, last, z, n, begun_at
+    call MPI_Comm_rank(MPI_COMM_WORLD, rank)
+    call MPI_Comm_size(MPI_COMM_WORLD, ranks)
+    first = min(6 * rank / (ranks - 1), 6) + 1
+    last = min(6 * (rank + 1) / (ranks - 1), 6)
+    allocate(u(-1:6, 5, first - 1:last + 1), source=7d0)
+    do z = first, last
+      u(1:3, :, z) = z
+    end do
+    call create("one")
+    call run%protect_field("u", u, [3, 5, 6], sbx_box([1, 1, first], [3, 5, last]), &
+      halo=[2, 0, 1], halo_after=[3, 0, 1])
+    call run%no_inputs()
+    call run%plan_tasks(source_count=0, receivers=pack([1], rank == 0), start=.true.)
+    begun_at = -1
+    do while (run%next(n))
+      select case (run%task())
+      case (SBX_STEP)
+        u(1:3, :, first:last) = -u(1:3, :, first:last)
+      case (SBX_ENERGY)
+        call run%give_energy(sum(u(1:3, :, first:last)**2))
+      case (SBX_SAMPLE)
+        if (rank == 0) call run%give_samples([u(3, 5, 2)])
+      case (SBX_START)
+        begun_at = n
+      case (SBX_OUTPUT)
+        if (n == 5) call run%end_here(SBX_FOR_NOW)
+      end select
+    end do
+    if (begun_at /= merge(0, 5, ranks == 3) .or. n /= merge(5, 9, ranks == 3)) error stop "steps"
+    call run%traces(samples)
+    if (any(nint(samples(1, :)) /= [(2 * (-1)**z, z = 1, size(samples))])) error stop "traces"
+    do z = first, last
+      u(1:3, :, z) = u(1:3, :, z) + z + 7
+    end do
+    if (any(abs(u - 7) > 0)) error stop "a cell or a ghost is wrong"
     call run%destroy()
   end subroutine
 

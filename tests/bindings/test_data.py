@@ -34,7 +34,7 @@ def test_python_inputs(check: str) -> None:
     "size_in_a_default_integer", "long_fingerprints", "dummies_that_are_copies", "empty_sections",
     "state_that_returns", "copy_on_the_stack", "component_is_a_copy", "stack_without_a_store",
     "still_state", "inputs", "input_on_the_stack", "copy_that_is_allocated_again",
-    "copy_that_outlasts_the_restore"])
+    "copy_that_outlasts_the_restore", "stack_in_a_loop_of_tasks"])
 def test_fortran(check: str, tmp_path: Path) -> None:
     assert "passed" in mpirun([FORTRAN, check, tmp_path], (1,)).stdout
 
@@ -42,6 +42,11 @@ def test_fortran(check: str, tmp_path: Path) -> None:
 def test_a_copy_is_seen_under_an_allocator_that_is_loaded_first(tmp_path: Path) -> None:
     check = ["env", "LD_PRELOAD=libc.so.6", str(FORTRAN), "copy_that_is_allocated_again"]
     assert "passed" in mpirun([*check, tmp_path], (1,)).stdout
+
+
+def test_ghost_cells_resume_on_fewer_ranks(tmp_path: Path) -> None:
+    for ranks in 3, 2:
+        assert "passed" in mpirun([FORTRAN, "ghost_cells", tmp_path], (ranks,)).stdout
 
 
 def test_fortran_destroys_a_failed_run_without_the_other_ranks(tmp_path: Path) -> None:

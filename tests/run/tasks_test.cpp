@@ -216,6 +216,21 @@ TEST(Tasks, ANonlinearLoopThatEndedEarlyMayChangeALaterSource) {
   EXPECT_TRUE(std::ranges::equal(result_of(options, 2, 0), result_of(exact_for(kSteps), 2, 0)));
 }
 
+TEST(Tasks, ASecondPassBeginsWithAStart) {
+  Waves exact(exact_for(kSteps));
+  exact.solve();
+  Waves waves(lossy_for(kSteps));
+  int starts = 0;
+  const Statistics statistics = waves.loop([&](Tasks& tasks) {
+    starts += tasks.task() == Task::start ? 1 : 0;
+    if (at_output(60)(tasks)) waves.run.limit_error(1e-40);
+    return false;
+  });
+  EXPECT_GT(statistics.steps_given_up, 0);
+  EXPECT_EQ(starts, 2);
+  EXPECT_LT(waves.error_against(exact), 1e-12);
+}
+
 TEST(Tasks, AnImageMayChangeInEverySecondStep) {
   const Folder folder;
   const auto image_of = [](const Options& options, std::int64_t leaves_at) {

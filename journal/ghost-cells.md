@@ -1,0 +1,43 @@
+# Ghost cells
+
+## The problem
+
+A protected array had to be dense over its box. An array with ghost cells was refused, both whole and as a view. The checks read the state as dense spans in some 25 places, and so do the codecs.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Save the ghosts too | Not built. Boxes would overlap, and other ranks have other ghosts |
+| Strides in every check and codec | Not built. It touches all of them, and the dense path too |
+| A lasting dense mirror | Not built. It doubles the state, and must be brought up to date around each call of the client |
+| Pack the rows in place, and unpack them afterwards | Not built. It takes no memory, but one check takes a step while it holds an array |
+| A dense copy of one item, for as long as it is worked on | Chosen. Real steps copy nothing, and neither does a dense array |
+
+Checksums go row by row, so a body may fill ghosts.
+
+## Stale ghosts
+
+Many codes exchange ghosts at the end of a step, and read them in the next. After a restore those are wrong. Others never write theirs, as at a fixed wall.
+Filling ghosts with NaN would expose the first kind and break the second. So sbx leaves them alone, and stale ones are then hidden state, which the replay of a step already refuses.
+
+- That needs a test step. So a loop on `end_step` with a halo and a store must call `calibrate`, and a loop of tasks with no energy does so itself.
+- Test steps leave their values in the ghosts, which a program may read after its run. A trial therefore puts the real ghosts back as it closes. It must not do so between its steps, or the replay would see nothing.
+
+## Cost
+
+`bench.languages.tasks` has a step of one pass over memory, which is the worst case. It takes 301 steps on 128^3 a rank, so most of its time is in the checks.
+These are medians in ms a step, on a busy host, with the dense run from the same minutes.
+
+| Version | Dense | With ghosts | Ratio |
+| --- | --- | --- | --- |
+| Every access copies (1361912e), in C++, C and Fortran | 17.8, 16.6, 18.1 | 26.1, 25.0, 28.6 | 1.46, 1.51, 1.58 |
+| The same again, in C++ | 24.0 | 32.9 | 1.37 |
+| Zeroing, scaling, noise and maxima work in place, in C++ | 16.0 | 20.1 | 1.26 |
+
+With 20,001 steps on 8^3, ghosts added 0 to 5%.
+
+## Left out
+
+`sbx::Fft` and `Derivatives` take dense arrays. Their first and last passes index rows by one stride, and their updates get offsets into a dense box.
+A copy inside sbx would cost what the program's own does. With ghosts only along the slowest axis, the interior is dense as it lies.

@@ -16,6 +16,9 @@ A protected array had to be dense over its box. An array with ghost cells was re
 
 Checksums go row by row, so a body may fill ghosts.
 
+**A wrong guess.** The first version assumed that no check keeps such a span. The traces' listener did, so a run with ghosts and receivers wrote to freed memory. It now borrows each array in turn.
+`ALossyRunHasTheBitsOfADenseOne` holds all checks to that: with NaN in its ghosts, a run must send the bytes and record the traces of a dense one.
+
 ## Stale ghosts
 
 Many codes exchange ghosts at the end of a step, and read them in the next. After a restore those are wrong. Others never write theirs, as at a fixed wall.

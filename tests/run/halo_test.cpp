@@ -143,6 +143,62 @@ TEST(Halo, ARoundedCheckpointResumesWithOtherBoxesAndGhosts) {
   EXPECT_THAT(room.error_at(kSteps), AllOf(testing::Gt(1e-9), testing::Lt(1e-3)));
 }
 
+// Every check must reach the solver's own memory. Its ghosts are NaN, so that any use of them
+// shows.
+TEST(Halo, ALossyRunHasTheBitsOfADenseOne) {
+  const auto result_of = [](std::int64_t ghosts, bool is_numbered) {
+    const Folder folder;
+    sbx::Run run(MPI_COMM_WORLD, saving_at(1000, lossy_for(300, &folder)));
+    Sheet<double> sheet(48, &run, MPI_COMM_WORLD);
+    const Halo halo(0, 0, ghosts);
+    const std::size_t length = sheet.box().extent[2];
+    const std::gslice inner(ghosts, {sheet.size() / length, length}, {length + 2 * ghosts, 1});
+    std::valarray<double> u(NAN, volume(halo.around(sheet.box().extent)));
+    u[inner] = 0;
+    std::valarray<double> v = u;
+    for (auto* array : {&u, &v}) {
+      run.protect(Field<double>{.name = array == &u ? "u" : "v",
+                                .values = span_of(*array),
+                                .grid = sheet.grid(),
+                                .box = sheet.box(),
+                                .norm = Norm::energy,
+                                .weights = {&kWeight, 1},
+                                .halo = halo});
+    }
+    const auto force = [&]() -> std::valarray<double> {
+      const Stencil second{-1, {1, -2, 1}};
+      return 0.2 *
+             (sheet.apply(second, Axis::x, u[inner]) + sheet.apply(second, Axis::z, u[inner]));
+    };
+    const auto bump =
+        sheet.fill([](double x, double z) { return std::exp(-std::hypot(x - 9, z - 9)); });
+    const auto advance = [&](double amplitude) {
+      const std::valarray<double> speed =
+          0.999 * std::valarray<double>(v[inner]) + force() + amplitude * bump;
+      v[inner] = speed;
+      u += v;
+    };
+    Solver solver{
+        .energy =
+            [&] {
+              const std::valarray<double> speed = v[inner];
+              return (speed * speed - (std::valarray<double>(u[inner]) - speed) * force()).sum();
+            },
+        .traces = {{world_rank()}, [&](auto samples) { samples[0] = u[ghosts]; }}};
+    if (is_numbered) {
+      solver.step = [&](std::int64_t n) { advance(ricker(n, 30, 8)); };
+    } else {
+      solver.sources = [](std::int64_t n) { return std::vector{ricker(n, 30, 8)}; };
+      solver.advance = [&](auto amplitudes) { advance(amplitudes[0]); };
+    }
+    run.solve(solver);
+    EXPECT_GT(run.statistics().lossy_uses, 0);
+    return std::pair(run.statistics().bytes_sent, run.traces().samples);
+  };
+  for (const bool is_numbered : {false, true})
+    EXPECT_EQ(result_of(2, is_numbered), result_of(0, is_numbered));
+}
+
 TEST(Halo, ABodyMayFillGhostsButNotChangeTheBox) {
   Room room(lossy_for(kSteps), kEven, {1, 1, 1});
   room.solver.after_step = [&](std::int64_t done) {

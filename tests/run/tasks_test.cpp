@@ -216,19 +216,45 @@ TEST(Tasks, ANonlinearLoopThatEndedEarlyMayChangeALaterSource) {
   EXPECT_TRUE(std::ranges::equal(result_of(options, 2, 0), result_of(exact_for(kSteps), 2, 0)));
 }
 
+// One real step is damaged, and there is no checkpoint to go back to.
 TEST(Tasks, ASecondPassBeginsWithAStart) {
-  Waves exact(exact_for(kSteps));
+  Waves exact(exact_for(700));
+  Waves waves(lossy_for(700));
+  exact.solver.sources = waves.solver.sources = [](std::int64_t) { return std::vector{1e-12}; };
   exact.solve();
-  Waves waves(lossy_for(kSteps));
   int starts = 0;
-  const Statistics statistics = waves.loop([&](Tasks& tasks) {
+  bool strikes = false;
+  waves.loop([&](Tasks& tasks) {
     starts += tasks.task() == Task::start ? 1 : 0;
-    if (at_output(60)(tasks)) waves.run.limit_error(1e-40);
+    strikes |= starts == 1 && at_output(301)(tasks);
+    if (tasks.task() == Task::step && std::exchange(strikes, false)) waves.u[5] += 1;
     return false;
   });
-  EXPECT_GT(statistics.steps_given_up, 0);
   EXPECT_EQ(starts, 2);
-  EXPECT_LT(waves.error_against(exact), 1e-12);
+  EXPECT_LT(waves.error_against(exact), 1e-3);
+}
+
+TEST_P(WithOrWithoutEnergy, APartnerStepsInTheOutputTask) {
+  const std::array<Folder, 2> folders;
+  Waves unbroken(exact_for(kSteps));
+  unbroken.solve();
+  for (const std::int64_t leaves_at : {95, 0}) {
+    Waves partner(saving_at(1000, exact_for(kSteps, folders.data())));
+    Waves waves(with_fingerprint(saving_at(1000, exact_for(kSteps, &folders[1]))));
+    waves.wanted.energy = GetParam();
+    const Turns turns(partner.run, waves.run);
+    partner.run.begin(partner.solver);
+    waves.solver.after_step = [&](std::int64_t done) {
+      partner.run.step();
+      EXPECT_EQ(partner.run.steps_done(), done);
+      if (done == 85) waves.run.save_next();
+    };
+    waves.loop(at_output(leaves_at));
+    if (leaves_at > 0) continue;
+    partner.run.finish();
+    EXPECT_EQ(waves.begun_at, 85);
+    EXPECT_TRUE(waves.has_bits_of(unbroken) && partner.has_bits_of(unbroken));
+  }
 }
 
 TEST(Tasks, AnImageMayChangeInEverySecondStep) {

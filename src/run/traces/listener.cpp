@@ -28,10 +28,10 @@ using base::square;
 template <class Work>
 void for_each_array(const ErrorProbe& probe, const Work& work) {
   std::size_t place = 0;
-  for (const auto& part : probe.parts()) {
+  probe.for_each_part([&](const ErrorProbe::Part& part) {
     std::visit([&](auto values) { work(values, part, place); }, part.values);
     ++place;
-  }
+  });
 }
 
 /// Calls `work(value, factor)` on each value, where the factor changes by `sign` from node to node.
@@ -236,10 +236,12 @@ std::optional<std::vector<bool>> Listener::arrays_read(const ErrorProbe& probe) 
     return std::abs(twice + 2 * once) <= 1e-4 * std::abs(once);
   });
   Numbers found;
-  for_each_array(probe, [&](auto values, const auto& /*part*/, auto /*place*/) {
-    std::ranges::fill(values, 0);
+  for (std::size_t array = 0; array < heard_.back().squares.size(); ++array) {
+    for_each_array(probe, [&](auto values, const auto& /*part*/, auto place) {
+      if (place == array) std::ranges::fill(values, 0);
+    });
     found.push_back(std::exchange(before, sample()) == before ? 0 : 1);
-  });
+  }
   found.push_back(follows && sum_of_squares(before, 1) == 0 ? 0 : 1);
   found = summed(found);
   if (found.back() > 0) return {};

@@ -25,8 +25,8 @@ struct ErrorProbe {
     Index3 grid{};
     Box box{};
   };
-  /// Where the protected arrays are now.
-  std::function<std::vector<Part>()> parts;
+  /// Lends each protected array to a function, as `State::visit` does.
+  std::function<void(const std::function<void(const Part&)>&)> for_each_part;
   std::int64_t last_step = 0;
   /// Takes them through that step, or a typical one. They are so loud that no source counts. A
   /// `rough` step takes far fewer bytes, and its exchanges may be off by a percent.

@@ -45,7 +45,7 @@ std::vector<Projection> as_projections(std::span<const double> sums) {
 
 Signature sample_signature(Trial& trial, const Identity& stored,
                            std::span<const double> stored_sums, std::int64_t steps_done,
-                           const StateCopy* initial) {
+                           const StateCopy* initial, bool is_known) {
   const auto taken = stored_sums.empty() ? 0 : std::min(steps_done, stored.projected_steps);
   const auto sources = stored_sums.first(taken);
   const auto answers = stored_sums.subspan(stored_sums.size() / 2, taken);
@@ -57,10 +57,13 @@ Signature sample_signature(Trial& trial, const Identity& stored,
   // Only this finds which arrays have energy.
   if (!odd_steps.empty()) checks.begin();
   identity = stored;
-  checks.resume();
-  Signature signature{.stored_steps_answer = checks.typical_answer()};
+  findings.outputs.resize(trial.state().size());
+  if (!is_known || !odd_steps.empty()) checks.resume();
+  Signature signature{.amplitudes_suffice = stored.by_amplitudes};
+  if (!is_known) signature.stored_steps_answer = checks.typical_answer();
 
-  const LocalSteps local(trial, identity, findings);
+  LocalSteps local(trial, identity, findings);
+  if (is_known) local.limit_local_exchanges(local.most_exchanges() + stored.local.exchanges);
   if (stored.by_amplitudes) signature.of_amplitudes = Amplitudes(trial).mark(local, stored.scales);
   if (taken == 0) return signature;
 

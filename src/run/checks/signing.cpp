@@ -1,0 +1,108 @@
+// The part of `Checks` that takes a solver's local signature, and holds a later start to it.
+#include <algorithm>
+#include <cmath>
+
+#include "base/bytes.hpp"
+#include "base/checksum.hpp"
+#include "comm/machines.hpp"
+#include "run/checks/checks.hpp"
+#include "run/checks/deposits.hpp"
+#include "run/checks/local_signature.hpp"
+#include "run/provenance.hpp"
+
+namespace sbx::run {
+
+std::uint64_t Checks::signed_settings() const {
+  const comm::Communicator& comm = *subject_.comm;
+  std::vector<std::byte> bytes;
+  base::ByteWriter out(bytes);
+  out.put(take_provenance(comm, true, 0, {}).program);
+  out.put(comm.all_reduce(subject_.state->layout(), MPI_BXOR));
+  out.put(compress_);
+  out.put(tolerance_);
+  out.put(std::max(subject_.last_step, subject_.budget_steps));
+  out.put((validated_ ? 1 : 0) + (subject_.solver->advance ? 2 : 0));
+  return base::checksum(bytes);
+}
+
+bool Checks::has_stored_signature(std::int64_t steps_done) {
+  const Identity& identity = record_.identity;
+  const LocalSignature& stored = identity.local;
+  const auto& recipe = identity.recipe;
+  if (stored.step == 0 || stored.problem == 0 || steps_done == 0 || !initial_ ||
+      whereabouts_.is_outdated() || !identity.why_unidentified.empty() || !identity.has_tiles ||
+      !recipe || !recipe->is_kept || recipe->step >= subject_.last_step || stored.settings != signed_settings()) {
+    return false;
+  }
+  bool is_same = false;
+  with_trial_aside([&](Trial& trial) {
+    LocalSigner signer(trial, identity, stored.exchanges);
+    is_same = signer.step() == stored.step && signer.problem() == stored.problem &&
+              trial.changed_bytes().empty();
+  });
+  first_exchanges_ = stored.exchanges;
+  return is_same;
+}
+
+bool Checks::has_stored_linearity(const Signature& signature, std::int64_t steps_done) {
+  const Identity& identity = record_.identity;
+  const LocalSignature& stored = identity.local;
+  if (stored.linearity == 0) return false;
+  bool is_same = false;
+  with_trial_aside([&](Trial& trial) {
+    is_same =
+        LocalSigner(trial, identity, stored.exchanges).linearity() == stored.linearity &&
+        (identity.deposits.steps.empty() || compare_deposits(trial, identity, steps_done).empty());
+  });
+  if (!is_same) return false;
+  // The watch for a source on a private clock needs these.
+  for (const Projection& source : signature.of_amplitudes.value().sources)
+    silence_.steps.push_back(source.squares == 0 && source.sum == 0);
+  return true;
+}
+
+bool Checks::has_stored_energy() {
+  constexpr double kShare = 0.01;
+  const auto& readings = record_.identity.readings;
+  if (!readings) return false;
+  double energy = 0;
+  with_trial_aside([&](Trial& trial) {
+    trial.load_rest();
+    trial.add_probe(record_.identity.sizes, 1);
+    energy = trial.rough_energy();
+  });
+  return std::abs(energy - readings->energy) <= kShare * std::abs(readings->energy);
+}
+
+void Checks::sign() {
+  Identity& identity = record_.identity;
+  const comm::Communicator& comm = *subject_.comm;
+  const exchange::Exchanger& exchanger = *subject_.exchanger;
+  identity.local = {};
+  // On one machine, a real step is no dearer than a local one.
+  const auto machines = comm::machine_of_each_rank(comm);
+  if (!witness_ || !identity.recipe || !identity.recipe->linear || identity.step_was_edited ||
+      std::ranges::min(machines) == std::ranges::max(machines)) {
+    return;
+  }
+  with_trial_aside([&](Trial& trial) {
+    trial.source(identity.typical_step);
+    const auto own = std::ssize(exchanger.uses());
+    // The preload library takes a step's calls only once it has seen them in real steps.
+    const auto is_scripted = [&](exchange::Use use) { return exchanger.scripted(use.plan); };
+    const bool scripted = std::ranges::any_of(exchanger.uses(), is_scripted);
+    LocalSignature local{comm.all_reduce(scripted ? 0 : own, MPI_MIN), signed_settings()};
+    if (local.exchanges == 0) return;
+    LocalSigner signer(trial, identity, local.exchanges);
+    local.step = signer.step();
+    // A first call that exchanges more, as to transpose its model, must never be a local one.
+    const bool starts_alike = comm.all_reduce(first_exchanges_ == own ? 1 : 0, MPI_MIN) == 1;
+    if (local.step != 0 && initial_ && starts_alike) local.problem = signer.problem();
+    // With no silence, the step has a source that is none of its amplitudes.
+    if (local.problem != 0 && identity.by_amplitudes && !silence_.steps.empty())
+      local.linearity = signer.linearity();
+    identity.local = local;
+  });
+}
+
+}  // namespace sbx::run

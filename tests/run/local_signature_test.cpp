@@ -1,0 +1,171 @@
+// Saves and resumes compare the solver by local steps, and miss no edit that a real step shows.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <optional>
+#include <stdexcept>
+#include <string>
+
+#include "pond.hpp"
+
+namespace sbx::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::int64_t kSteps = 400;
+constexpr std::int64_t kSide = 48;
+
+/// Waves with a weak pull from their own potential, which solves Poisson's equation along x.
+class Plasma : public Pond<float> {
+ public:
+  /// The potential crosses the network in this `unit`.
+  explicit Plasma(const Options& options, float unit = 1)
+      : Pond(options, kSide), pull(1e-4F, u.size()), keep(1.0F, u.size()), unit_(unit) {
+    for (std::int64_t x = 0; x < kSide; ++x) {
+      const double share = static_cast<double>(x) / kSide;
+      green_.taps.push_back(unit * kSide * (1.0 / 12 - share * (1 - share) / 2));
+    }
+    u = swell();
+    solver.sources = [this](std::int64_t n) { return std::vector{ricker(n, onset, 8)}; };
+    solver.advance = [this](auto amplitudes) { advance(amplitudes[0]); };
+    solver.before_steps = [this](std::int64_t done) {
+      first_step = done;
+      real_calls_at_start = real_calls;
+    };
+  }
+
+  void give_as_step() {
+    solver.sources = nullptr;
+    solver.advance = nullptr;
+    solver.step = [this](std::int64_t n) { advance(ricker(n, onset, 8)); };
+  }
+
+  /// Ends the run for now, or by an exception. Returns the message of any error.
+  std::string run_to(std::int64_t last, const std::function<void(std::int64_t)>& body = {}) {
+    solver.after_step = [=, this](std::int64_t done) {
+      if (body) body(done);
+      if (done == last && last < kSteps) run.end_here(Ending::for_now);
+    };
+    try {
+      solve();
+    } catch (const Error& error) {
+      return error.what();
+    }
+    return "";
+  }
+
+  Values pull;
+  Values keep;
+  double onset = 40;
+  /// An edit that no local step can show: it acts only where the exchanges were real.
+  float hidden_factor = 1;
+  /// The first call passes the pull through an exchange, and keeps the result.
+  bool is_lazy = false;
+  std::int64_t first_step = -1;
+  std::int64_t real_calls = 0;  ///< Whose exchanges carried values other than 0.
+  std::int64_t real_calls_at_start = 0;
+
+ private:
+  void advance(double source) {
+    if (std::exchange(is_lazy, false)) pull = sheet.apply({0, {1}}, Axis::x, pull);
+    // Only a real exchange brings the next rank's values.
+    const auto rank = static_cast<float>(world_rank());
+    const Values next = sheet.apply({kSide / 3, {1}}, Axis::x, Values(rank + 1, u.size()));
+    const bool is_real = std::abs(next - (std::fmod(rank + 1, 3.0F) + 1)).max() < 0.3F;
+    if (is_real && std::abs(u).max() > 0) ++real_calls;
+    v -= (is_real ? hidden_factor : 1) / unit_ * pull * sheet.apply(green_, Axis::x, u);
+    v *= keep;
+    swing();
+    v += static_cast<float>(source) * bump(20, 20);
+  }
+
+  float unit_;
+  Stencil green_;
+};
+
+class LocalSignature : public testing::Test {
+ public:
+  Folder folder;
+  Options options = saving_at(50, exact_for(kSteps, &folder));
+};
+
+TEST_F(LocalSignature, NoSaveTakesARealTestStep) {
+  Plasma plasma(options);
+  EXPECT_EQ(plasma.run_to(220), "");
+  EXPECT_EQ(plasma.real_calls - plasma.real_calls_at_start, 220);
+}
+
+TEST_F(LocalSignature, AResumeTakesNoRealTestStepAndGivesTheSameBits) {
+  EXPECT_EQ(Plasma(options).run_to(100), "");
+  Plasma resumed(options);
+  EXPECT_EQ(resumed.run_to(kSteps), "");
+  EXPECT_EQ(resumed.first_step, 100);
+  EXPECT_EQ(resumed.real_calls_at_start, 0);
+  Plasma whole(exact_for(kSteps));
+  whole.solve();
+  EXPECT_TRUE((resumed.u == whole.u).min());
+}
+
+TEST_F(LocalSignature, OneEditedCellIsRefusedBeforeAnyStepWhateverThePotentialsUnit) {
+  for (const float unit : {1e-9F, 1e9F}) {
+    for (const auto model : {&Plasma::pull, &Plasma::keep}) {
+      for (const bool is_step : {false, true}) {
+        const Folder own;
+        for (const bool is_edited : {false, true}) {
+          Plasma plasma(exact_for(kSteps, &own), unit);
+          if (is_step) plasma.give_as_step();
+          if (is_edited && world_rank() == 2) (plasma.*model)[77] -= 0.01F;
+          const std::string failure = plasma.run_to(100);
+          EXPECT_EQ(failure.find("another problem") != std::string::npos, is_edited) << failure;
+          EXPECT_EQ(plasma.first_step, is_edited ? -1 : 0);
+        }
+      }
+    }
+  }
+}
+
+TEST_F(LocalSignature, OtherSourcesAndAnotherStartAreRefused) {
+  EXPECT_EQ(Plasma(options).run_to(100), "");
+  for (const bool moves_onset : {false, true}) {
+    Plasma plasma(options);
+    if (moves_onset) plasma.onset += 1;
+    if (!moves_onset) plasma.u[5] += 0.1F;
+    EXPECT_THAT(plasma.run_to(kSteps), HasSubstr("another problem"));
+    EXPECT_EQ(plasma.first_step, -1);
+  }
+}
+
+TEST_F(LocalSignature, AnEditThatLocalStepsMissIsRefusedBeforeTheResultCounts) {
+  for (const std::int64_t last : {std::int64_t{120}, kSteps}) {
+    const Folder own;
+    EXPECT_EQ(Plasma(exact_for(kSteps, &own)).run_to(100), "");
+    Plasma edited(exact_for(kSteps, &own));
+    edited.hidden_factor = 2;
+    EXPECT_THAT(edited.run_to(last), HasSubstr("another problem"));
+  }
+}
+
+TEST_F(LocalSignature, AnEditThatOnlyASaveMeetsIsSeen) {
+  {
+    Plasma plasma(options, 1e9F);
+    const auto edit = [&](std::int64_t done) {
+      plasma.keep[77] = done > 40 && done < 60 ? 0.99F : 1;
+    };
+    EXPECT_EQ(plasma.run_to(100, edit), "");
+  }
+  EXPECT_THAT(Plasma(options, 1e9F).run_to(200), HasSubstr("cannot tell"));
+}
+
+TEST_F(LocalSignature, AFirstCallThatKeepsWhatItReceivesIsReal) {
+  for (const std::int64_t last : {100, 200}) {
+    Plasma plasma(options);
+    plasma.is_lazy = true;
+    EXPECT_EQ(plasma.run_to(last), "");
+    EXPECT_EQ(plasma.first_step, last - 100);
+    EXPECT_EQ(plasma.pull.min(), 1e-4F);
+  }
+}
+
+}  // namespace
+}  // namespace sbx::test

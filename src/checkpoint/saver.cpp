@@ -89,7 +89,10 @@ Restored Saver::restore() {
   gauge_.saved(found.step);
   tally_.ratio = found.ratio;
   last_begun_s_ = now_s();
-  if (saves()) interval_ = Interval(options_.every_s, found.failed.count, found.failed.fruitless);
+  if (saves()) {
+    interval_ =
+        Interval(options_.every_s, found.failed.count, found.failed.fruitless, found.failed.steps);
+  }
   kept_.set_step(step_);
   std::vector<SeriesIndex> series;
   for (const auto& index : found.series) series.emplace_back(index).norm = Norm{index.norm_code};
@@ -153,6 +156,7 @@ void Saver::save(const Loop::Snapshot& snapshot) {
   if (step <= saved_step_ || !due(step)) return;
   const double began_s = now_s();
   save(snapshot, Urgency::due);
+  interval_.note_pause(now_s() - began_s);
   note_wait(began_s);
 }
 
@@ -368,7 +372,8 @@ void Saver::end_agreements() {
 double Saver::interval_s() const {
   const Coordinator* coordinator = session_.coordinator();
   return interval_.after_s(last_begun_s_ - first_step_s_.value_or(last_begun_s_),
-                           coordinator != nullptr ? coordinator->longest_save_s() : 0);
+                           coordinator != nullptr ? coordinator->longest_save_s() : 0,
+                           {step_, agreement_.timed_steps(), agreement_.timed_s()});
 }
 
 // A save that outlasts the interval would otherwise be followed by the next after a single step.

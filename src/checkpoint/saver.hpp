@@ -49,7 +49,7 @@ struct Resumption {
     return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.discarded,
                     s.ratio, s.lacked_frames, s.other_ranks, s.other_machines, s.has_passed_over,
                     s.incarnation, s.name_in_cuts, s.cut, s.id, s.cut_before, s.spectra,
-                    s.is_inherited, s.is_new_branch);
+                    s.is_inherited, s.failed.steps, s.is_new_branch);
   }
 };
 

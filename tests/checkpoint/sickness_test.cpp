@@ -161,6 +161,50 @@ TEST(Interval, ARunEndsHoweverOftenItFails) {
   }
 }
 
+TEST(Interval, FollowsYoungsRuleAlsoAfterAGoodEnd) {
+  for (const std::int64_t failures_since_good_end : {0, 2}) {
+    Interval interval(600, failures_since_good_end, 0, {1000, 2000});
+    interval.note_pause(5);
+    EXPECT_NEAR(interval.after_s(0, 0, {2000, 10, 10}), std::sqrt(2 * 5 * 1000), 1e-9);
+    EXPECT_EQ(interval.after_s(0, 0, {200'000, 10, 10}), 600);
+  }
+  EXPECT_EQ(Interval(600, 1, 0, {1000}).after_s(0, 0, {1000, 10, 10}), 600);
+}
+
+/// Of a run with steps of 1 s, saves of 5 s and restarts of 30 s, over its steps' own.
+double time_under_failures(double every_s, double mean_life_s, bool adapts) {
+  constexpr std::int64_t kSteps = 2'000'000;
+  constexpr double kSave_s = 5;
+  Random random(1);
+  double spent_s = 0;
+  FailedStarts failed;
+  std::int64_t saved = 0;
+  while (saved < kSteps) {
+    Interval interval(every_s, failed.count, failed.fruitless, failed.steps);
+    const double end_s = std::exponential_distribution(1 / mean_life_s)(random);
+    const std::int64_t before = saved;
+    for (double age_s = 0;; interval.note_pause(kSave_s)) {
+      const double next_s = std::ceil(interval.after_s(age_s, 0, {saved, 1, 1}));
+      age_s += next_s + kSave_s;
+      if (age_s > end_s) break;
+      saved += static_cast<std::int64_t>(next_s);
+    }
+    spent_s += end_s + 30;
+    if (!adapts) continue;
+    ++failed.count;
+    failed.fruitless = saved == before ? failed.fruitless + 1 : 0;
+    note_failure(failed.steps, saved);
+  }
+  return spent_s / static_cast<double>(saved);
+}
+
+TEST(Interval, LosesLittleMoreThanOneThatKnowsTheRateOfFailures) {
+  for (const double life_s : {300.0, 3600.0, 14400.0}) {
+    const double known = time_under_failures(std::sqrt(2 * 5 * life_s), life_s, false);
+    EXPECT_LT(time_under_failures(600, life_s, true) - 1, 1.25 * (known - 1)) << life_s;
+  }
+}
+
 TEST(Interval, IsTheUsersInCalmTimes) {
   EXPECT_EQ(Interval(600).after_s(0, 0), 600);
   EXPECT_EQ(Interval(600, 1, 0).after_s(0, 0), 600);

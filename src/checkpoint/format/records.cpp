@@ -81,6 +81,7 @@ std::uint32_t version_of(const Manifest& manifest) {
 }
 
 std::uint32_t version_of(const Roster& roster) {
+  if (!roster.failed.steps.empty()) return 4;
   if (!roster.archive.empty()) return 3;
   return roster.failed.count == 0 ? 1 : 2;
 }
@@ -93,6 +94,7 @@ void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
   if constexpr (std::derived_from<Record, Roster>) {
     if (version >= 2) visit(record.failed);
     if (version >= 3) visit(record.archive);
+    if (version >= 4) visit(record.failed.steps);
   } else if constexpr (std::derived_from<Record, Manifest>) {
     if (version >= 2) visit(record.series);
     if (version < 3) return;

@@ -202,6 +202,9 @@ struct Start {
 struct FailedStarts {
   std::int64_t count = 0;
   std::int64_t fruitless = 0;  ///< The latest of them, which saved nothing.
+  /// The steps that the run went back to after its latest failures, which outlast a good end.
+  /// They end a roster of format 4.
+  std::vector<std::int64_t> steps{};
 
   static auto fields(auto& s) { return std::tie(s.count, s.fruitless); }
 };
@@ -210,7 +213,7 @@ struct FailedStarts {
 struct Roster {
   static constexpr std::string_view kMagic = "SBXROSTR";
   static constexpr std::string_view kWhat = "roster";
-  static constexpr std::uint32_t kLatest = 3;
+  static constexpr std::uint32_t kLatest = 4;
 
   Start start;
   /// The next start needs a majority of each group. The first is this incarnation's machines. Those

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 namespace sbx::checkpoint {
 namespace {
@@ -11,19 +12,44 @@ constexpr double kNever = std::numeric_limits<double>::infinity();
 /// Divided by the failures, and halved for each of the latest that saved nothing.
 constexpr double kFirst_s = 2;
 constexpr std::int64_t kMostHalvings = 8;
+constexpr std::size_t kKeptFailures = 8;
+/// A save's checks and its bytes on the link cost about so many steps, however short its pause.
+constexpr double kLeastSaveSteps = 4;
 
 }  // namespace
 
+void note_failure(std::vector<std::int64_t>& steps, std::int64_t step) {
+  steps.push_back(step);
+  if (steps.size() > kKeptFailures) steps.erase(steps.begin());
+}
+
 // One failure is bad luck, unless it came before any save.
-Interval::Interval(double every_s, std::int64_t failures, std::int64_t fruitless)
+Interval::Interval(double every_s, std::int64_t failures, std::int64_t fruitless,
+                   std::vector<std::int64_t> failure_steps)
     : longest_s_(every_s > 0 ? every_s : kNever),
       first_s_(failures > 1 || fruitless > 0
                    ? std::ldexp(kFirst_s / static_cast<double>(failures),
                                 -static_cast<int>(std::min(fruitless, kMostHalvings)))
-                   : kNever) {}
+                   : kNever),
+      was_fruitless_(fruitless > 0),
+      failure_steps_(std::move(failure_steps)) {}
 
-double Interval::after_s(double age_s, double longest_save_s) const {
-  return std::min(longest_s_, std::max({first_s_, age_s / 2, 2 * longest_save_s}));
+double Interval::after_s(double age_s, double longest_save_s, const StepRate& rate) const {
+  double wanted_s = std::max(first_s_, age_s / 2);
+  if (failure_steps_.size() > 1 && rate.timed_steps > 0 && longest_s_ < kNever)
+    wanted_s = std::min(by_youngs_rule_s(rate), was_fruitless_ ? wanted_s : kNever);
+  return std::min(longest_s_, std::max(wanted_s, 2 * longest_save_s));
+}
+
+// Time is counted in steps, so a job's wait in a queue is not taken for calm.
+double Interval::by_youngs_rule_s(const StepRate& rate) const {
+  const bool has_all = failure_steps_.size() < kKeptFailures;
+  const double first = has_all ? 0 : static_cast<double>(failure_steps_.front());
+  const auto failures = static_cast<double>(failure_steps_.size() - (has_all ? 0 : 1));
+  const double step_s = rate.timed_s / static_cast<double>(rate.timed_steps);
+  const double between_s = step_s * std::max(static_cast<double>(rate.step) - first, 0.0) / failures;
+  const double cost_s = std::max(pause_s_, kLeastSaveSteps * step_s);
+  return std::max(std::sqrt(2 * cost_s * between_s), kFirst_s / failures);
 }
 
 }  // namespace sbx::checkpoint

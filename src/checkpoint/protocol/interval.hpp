@@ -1,24 +1,43 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 namespace sbx::checkpoint {
 
-/// The time from one save to the next. Once failures have been seen, a start saves early, and then
-/// each time it has grown half as old again. So a failure costs at most a third of a start's work,
-/// whatever the rate of failures, and calm returns the interval to the user's.
+/// Adds the step that a failure has sent the run back to, and forgets the oldest.
+void note_failure(std::vector<std::int64_t>& steps, std::int64_t step);
+
+/// Where a run stands, and how long some of this start's steps took.
+struct StepRate {
+  std::int64_t step = 0;
+  std::int64_t timed_steps = 0;
+  double timed_s = 0;
+};
+
+/// The time from one save to the next: Young's `sqrt(2 C M)`, for a save's cost `C` and the mean
+/// time `M` between the run's failures, and never more than the user's. While failures have come
+/// but give no rate, a start saves early, and then each time it has grown half as old again. See
+/// journal/youngs-rule.md.
 class Interval {
  public:
-  /// `every_s` of 0 means not by the clock. `fruitless` counts the latest starts that saved
-  /// nothing.
-  explicit Interval(double every_s, std::int64_t failures = 0, std::int64_t fruitless = 0);
+  /// `every_s` of 0 means not by the clock. The others are those of `FailedStarts`.
+  explicit Interval(double every_s, std::int64_t failures = 0, std::int64_t fruitless = 0,
+                    std::vector<std::int64_t> failure_steps = {});
 
+  /// A save has held the steps up for so long.
+  void note_pause(double pause_s) { pause_s_ = pause_s; }
   /// After a save that began `age_s` after the first step. It may be infinite.
-  double after_s(double age_s, double longest_save_s) const;
+  double after_s(double age_s, double longest_save_s, const StepRate& rate = {}) const;
 
  private:
+  double by_youngs_rule_s(const StepRate& rate) const;
+
   double longest_s_;
   double first_s_;
+  bool was_fruitless_;
+  std::vector<std::int64_t> failure_steps_;
+  double pause_s_ = 0;
 };
 
 }  // namespace sbx::checkpoint

@@ -47,7 +47,8 @@ double Interval::by_youngs_rule_s(const StepRate& rate) const {
   const double first = has_all ? 0 : static_cast<double>(failure_steps_.front());
   const auto failures = static_cast<double>(failure_steps_.size() - (has_all ? 0 : 1));
   const double step_s = rate.timed_s / static_cast<double>(rate.timed_steps);
-  const double between_s = step_s * std::max(static_cast<double>(rate.step) - first, 0.0) / failures;
+  const double between_s =
+      step_s * std::max(static_cast<double>(rate.step) - first, 0.0) / failures;
   const double cost_s = std::max(pause_s_, kLeastSaveSteps * step_s);
   return std::max(std::sqrt(2 * cost_s * between_s), kFirst_s / failures);
 }

@@ -10,7 +10,8 @@ namespace sbx::run {
 
 /// As much of the solver's signature as `compare` needs. A `step(n)` is called at a bounded number
 /// of the steps that were taken, and the others get their `stored_sums`. `initial` is null if the
-/// initial state is not known. The typical step's answer is left out if that `is_known`. Collective.
+/// initial state is not known. The typical step's answer is left out if that `is_known`.
+/// Collective.
 Signature sample_signature(Trial& trial, const Identity& stored,
                            std::span<const double> stored_sums, std::int64_t steps_done,
                            const StateCopy* initial, bool is_known);

@@ -31,7 +31,8 @@ bool Checks::has_stored_signature(std::int64_t steps_done) {
   const auto& recipe = identity.recipe;
   if (stored.step == 0 || stored.problem == 0 || steps_done == 0 || !initial_ ||
       whereabouts_.is_outdated() || !identity.why_unidentified.empty() || !identity.has_tiles ||
-      !recipe || !recipe->is_kept || recipe->step >= subject_.last_step || stored.settings != signed_settings()) {
+      !recipe || !recipe->is_kept || recipe->step >= subject_.last_step ||
+      stored.settings != signed_settings()) {
     return false;
   }
   bool is_same = false;

@@ -51,7 +51,7 @@ double Auditor::bearable_share(std::int64_t step, Checks& checks, const NoisyPas
     constexpr double kMostForRoundOff = 0.4;
     if (!hearing.is_of_round_off) hearing = {.is_of_round_off = true, .layout = now};
     NoisyPass quiet = pass;
-    quiet.costs = {};
+    quiet.costs_of_travel = std::exchange(quiet.costs, {});
     quiet.on_steps = quiet.on_restarts = 0;
     quiet.tolerance *= std::sqrt(kMostForRoundOff);
     Schedule rounding = stored_.schedule;

@@ -96,6 +96,11 @@ class Rig:
                         f"add table ip loss; delete table ip loss; table ip loss {{ {chain} }}"],
                        check=True)
 
+    def bytes_sent(self) -> int:
+        """On all links, so far."""
+        return sum(int(Path(f"/proc/{host}/net/dev").read_text().split("eth0:")[1].split()[8])
+                   for host in self._hosts)
+
     def processes(self, machine: int) -> list[int]:
         return _processes_beside(self._hosts[machine])
 

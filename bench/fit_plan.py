@@ -103,7 +103,8 @@ def main() -> None:
         print(f"kBy{way.title()}: codec_ns {speeds[way]:.3g}; add {np.mean(more):+.2f} to its bits")
     if coded:
         steps = [run.checks_s / run.forecast(speeds, "raw")["step_s"] for run in coded]
-        print(f"kRawStepsOfChecks {np.median(steps):.0f}, of {min(steps):.0f} to {max(steps):.0f}")
+        print(f"kRawStepsOfChecks and the looks together {np.median(steps):.0f},",
+              f"of {min(steps):.0f} to {max(steps):.0f}")
 
 
 if __name__ == "__main__":

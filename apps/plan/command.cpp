@@ -109,6 +109,7 @@ Action define(CLI::App& app) {
   amount("--ffts", work.ffts, 0.1, "Its 3D FFTs a step, both ways. A Laplacian is 2");
   amount("--frames", work.frames, 0, "Its frames in all series, of one array each");
   amount("--frame-bits", work.frame_bits, 1, "Bits a value in a frame");
+  app.add_flag("--twin", work.needs_twin, "Its energy does not balance, as with a PML");
   count("--machines", cluster.machines, "Without the spares");
   count("--ranks", cluster.ranks, "In all");
   app.add_option("--cores", cluster.cores, "Of a machine; by default one for each rank")

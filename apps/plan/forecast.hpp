@@ -15,6 +15,7 @@ struct Work {
   int arrays = 2;           ///< That a checkpoint holds.
   int other_arrays = 2;     ///< Coefficients and work arrays, apart from sbx's own.
   double ffts = 2;          ///< A step, forward and backward. A Laplacian of any kind is two.
+  bool needs_twin = false;  ///< Its energy does not balance, so its verdict takes many steps.
   std::int64_t frames = 0;  ///< Of one array each, in all series.
   double frame_bits = 2;    ///< A value.
 };

@@ -41,6 +41,11 @@ def test_a_starved_link_sets_the_step(tmp_path: Path, layout: str) -> None:
     assert forecast["sbx"]["memory_bytes"] == pytest.approx(1.5 * forecast["raw"]["memory_bytes"])
 
 
+def test_a_twin_takes_a_quarter_more_steps_than_the_run(tmp_path: Path) -> None:
+    plain, twin = (plan(tmp_path, "--link", "1", *more)["sbx"] for more in ([], ["--twin"]))
+    assert twin["total_s"] - plain["total_s"] == pytest.approx(62_500 * plain["step_s"])
+
+
 def test_a_fast_link_is_left_alone(tmp_path: Path) -> None:
     forecast = plan(tmp_path, "--link", "100000", "--set", "checkpoint_every_s=0")
     assert forecast["sbx"]["bits"] == 32

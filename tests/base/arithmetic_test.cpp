@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#if defined(__x86_64__)
+#include <xmmintrin.h>
+#endif
+
 namespace sbx::base {
 namespace {
 
@@ -17,6 +21,36 @@ TEST(DefaultArithmetic, HoldsInACallFromTheClientsCallback) {
   }
   EXPECT_EQ(std::fegetround(), FE_TOWARDZERO);
 }
+
+TEST(DefaultArithmetic, LeavesNoFlagsOfItsOwn) {
+  std::fesetenv(FE_DFL_ENV);
+  std::feraiseexcept(FE_DIVBYZERO);
+  {
+    const DefaultArithmetic ours;
+    std::feraiseexcept(FE_ALL_EXCEPT);
+  }
+  EXPECT_EQ(std::fetestexcept(FE_ALL_EXCEPT), FE_DIVBYZERO);
+}
+
+#if defined(__x86_64__)
+TEST(DefaultArithmetic, SwitchesModesThatOnlyTheVectorUnitHas) {
+  std::fesetenv(FE_DFL_ENV);
+  const auto standard = _mm_getcsr();
+  const auto clients = (standard | _MM_FLUSH_ZERO_ON | _MM_ROUND_UP) & ~_MM_MASK_INVALID;
+  _mm_setcsr(clients);
+  {
+    DefaultArithmetic ours;
+    EXPECT_EQ(_mm_getcsr(), standard);
+    {
+      const DefaultArithmetic::Pause pause(ours);
+      EXPECT_EQ(_mm_getcsr(), clients);
+    }
+    EXPECT_EQ(_mm_getcsr(), standard);
+  }
+  EXPECT_EQ(_mm_getcsr(), clients);
+  _mm_setcsr(standard);
+}
+#endif
 
 }  // namespace
 }  // namespace sbx::base

@@ -21,7 +21,6 @@ Plane<double> line_at(Values& values, std::int64_t first) {
 Values coupled(Line<double>& line, std::size_t convolution, std::span<const Range> blocks,
                Values values) {
   Values modes(line.modes());
-  std::vector<Point<double>> from_far(line.moments());
   Values result(line.modes());
   Values added(values.size());
   for (std::size_t i = 0; const auto& [start, size] : blocks) {
@@ -30,11 +29,9 @@ Values coupled(Line<double>& line, std::size_t convolution, std::span<const Rang
                              1);
   }
   line.load(line_at(modes, 0).twins(1, 0, 1));
-  line.couple_far(convolution, from_far.data());
+  line.couple(convolution, line_at(result, 0).twins(1, 0, 1));
   for (std::size_t i = 0; const auto& [start, size] : blocks) {
-    line.load_block(i++, line_at(modes, 0).twins(1, 0, 1));
-    line.couple(convolution, from_far.data(), line_at(result, 0).twins(1, 0, 1));
-    line.basis(size).expand(line_at(result, 0).twins(1, 0, 1),
+    line.basis(size).expand(line_at(result, line.parts()[i++].start).twins(1, 0, 1),
                             line_at(added, start).twins(1, 0, 1));
     Cosines<double>(size).backward(line_at(added, start).sheet(1, 1));
   }

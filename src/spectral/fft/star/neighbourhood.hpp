@@ -29,11 +29,9 @@ struct Neighbourhood {
   bool folded = false;
 };
 
-/// Lists the inputs of two lines that come from their modes.
+/// Lists the inputs of two lines. `places` says where the block's moments lie in `moments`.
 template <class R>
-void gather(const Neighbourhood& around, const Twins<R>& modes, Point<R>* inputs);
-/// The same for the moments at `places`.
-template <class R>
-void gather(std::span<const std::int64_t> places, const Point<R>* moments, Point<R>* inputs);
+void gather(const Neighbourhood& around, const Twins<R>& modes, const Point<R>* moments,
+            std::span<const std::int64_t> places, Point<R>* inputs);
 
 }  // namespace sbx::spectral::star

@@ -2,10 +2,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <optional>
-#include <stdexcept>
+#include <cstdlib>
 #include <string>
+#include <tuple>
 
+#include "dice.hpp"
 #include "pond.hpp"
 
 namespace sbx::test {
@@ -58,6 +59,8 @@ class Plasma : public Pond<float> {
   Values pull;
   Values keep;
   double onset = 40;
+  double source_x = 20;
+  float yield = HUGE_VALF;  ///< No speed passes it.
   /// An edit that no local step can show: it acts only where the exchanges were real.
   float hidden_factor = 1;
   /// The first call passes the pull through an exchange, and keeps the result.
@@ -76,8 +79,9 @@ class Plasma : public Pond<float> {
     if (is_real && std::abs(u).max() > 0) ++real_calls;
     v -= (is_real ? hidden_factor : 1) / unit_ * pull * sheet.apply(green_, Axis::x, u);
     v *= keep;
+    for (float& speed : v) speed = std::min(speed, yield);
     swing();
-    v += static_cast<float>(source) * bump(20, 20);
+    v += static_cast<float>(source) * bump(source_x, 20);
   }
 
   float unit_;
@@ -165,6 +169,71 @@ TEST_F(LocalSignature, AFirstCallThatKeepsWhatItReceivesIsReal) {
     EXPECT_EQ(plasma.first_step, last - 100);
     EXPECT_EQ(plasma.pull.min(), 1e-4F);
   }
+}
+
+// Another last digit of the tolerance voids the signature, and so brings the full comparison.
+TEST_F(LocalSignature, RandomEditsEndAsUnderTheFullComparison) {
+  for (const unsigned seed : seeds(8)) {
+    const auto outcome = [seed](bool is_signed) {
+      Dice dice(seed);
+      const auto power = [&](int least, int most) {
+        return std::pow(10.0F, static_cast<float>(least + dice.below(most - least + 1)));
+      };
+      const Folder own;
+      Options given = exact_for(kSteps, &own);
+      const float unit = power(-9, 9);
+      const bool is_step = dice.chance(0.2);
+      {
+        Plasma first(given, unit);
+        if (is_step) first.give_as_step();
+        EXPECT_EQ(first.run_to(45), "");
+      }
+      if (!is_signed) given.tolerance = std::nextafter(given.tolerance, 1);
+      Plasma plasma(given, unit);
+      if (is_step) plasma.give_as_step();
+      const auto cell = static_cast<std::size_t>(dice.below(kSide * kSide / 3));
+      const float change = power(-7, 0);
+      const float factor = world_rank() == dice.below(3) ? 1 + change : 1;
+      const auto kind = dice.below(8);
+      if (kind < 4)
+        (*std::array{&plasma.pull, &plasma.keep, &plasma.c2, &plasma.u}.at(kind))[cell] *= factor;
+      if (kind == 4) plasma.onset += change;
+      if (kind == 5) plasma.source_x += change;
+      if (kind == 6) plasma.yield = power(-3, 15);
+      const bool resumes = plasma.run_to(46).empty();
+      return std::tuple(resumes, plasma.first_step);
+    };
+    EXPECT_EQ(outcome(true), outcome(false)) << seed;
+  }
+}
+
+TEST_F(LocalSignature, TheSameBoxesOnFewerMachinesKeepTheirPrices) {
+  Pond<float> exact(exact_for(kSteps), 96);
+  exact.u = exact.swell();
+  exact.solve();
+  const std::string own = std::getenv("SBX_MACHINE");
+  for (const bool has_moved : {false, true}) {
+    // Rank 2 joins rank 1, whose machine's name ends in that number.
+    std::string name = own;
+    if (has_moved && world_rank() == 2) name.back() = '1';
+    setenv("SBX_MACHINE", name.c_str(), 1);
+    Pond<float> pond(lossy_for(kSteps, &folder), 96);
+    pond.u = pond.swell();
+    int calls = 0;
+    pond.solver.advance = [&](auto /*no sources*/) {
+      ++calls;
+      pond.swing();
+    };
+    pond.solver.before_steps = [&](std::int64_t /*done*/) {
+      EXPECT_EQ(calls < 40, has_moved) << calls;
+    };
+    pond.solver.after_step = [&](std::int64_t done) {
+      if (done == 100) pond.run.end_here(Ending::for_now);
+    };
+    EXPECT_GT(pond.solve().lossy_uses, 0);
+    EXPECT_TRUE(!has_moved || pond.error_against(exact) < 1e-3);
+  }
+  setenv("SBX_MACHINE", own.c_str(), 1);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 # Dealing the hubs' work by speed
 
-> This work was taken out before any release: see [speed-work-taken-out.md](speed-work-taken-out.md). Its code is in commit 48d620f.
+> This [was removed](each-block-once.md) before any release. Its code is in commit 2e9b2913.
 
 ## The problem
 

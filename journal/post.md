@@ -1,6 +1,6 @@
 # One post for all frames
 
-> This work was taken out before any release: see [speed-work-taken-out.md](speed-work-taken-out.md). Its code is in commit 48d620f.
+> This work was [taken out](speed-work-taken-out.md) for 0.4, and has come back. Since then [each block crosses once](each-block-once.md).
 
 **The problem.** The star makes and uses one band at a time, in whatever order suits the rank. The two old carriers could not do that.
 `Wire` told a chunk by its place in the sender's order, and decoded it into the client's array as it came. `Relay` was a second scheduler with no pacing.

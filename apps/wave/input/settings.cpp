@@ -1,6 +1,9 @@
 #include "input/settings.hpp"
 
+#include <algorithm>
+#include <cfloat>
 #include <cmath>
+#include <numbers>
 #include <sstream>
 
 #include "file.hpp"
@@ -197,6 +200,17 @@ Settings parse_settings(std::string_view text, const fs::path& path,
     *rest = printed.str();
   }
   return settings;
+}
+
+// A run is lossless if round-off would take 60% of its budget. Against the energy, rounding `u`
+// costs the more the less `u` changes in a step.
+bool Settings::may_lose() const {
+  double units = options.round_off;
+  for (const auto& source : problem.sources)
+    units = std::max(units, 1 / (2 * std::numbers::pi * source.peak_hz * problem.dt_s));
+  const double a_step =
+      units * (problem.precision == Precision::float32 ? FLT_EPSILON : DBL_EPSILON) / 2;
+  return lossy() && a_step * std::sqrt(options.steps / 0.6) < options.tolerance;
 }
 
 }  // namespace wave

@@ -35,6 +35,9 @@ struct Settings {
     return options.compress == sbx::Compress::automatic ||
            options.compress == sbx::Compress::always;
   }
+  /// Whether it is `lossy`, and its tolerance leaves room beside the round-off.
+  [[nodiscard]] bool may_lose() const;
+  [[nodiscard]] bool exchanges_may_lose() const { return may_lose() && options.block_bound != 0.0; }
 };
 
 /// The text of a run file of up to 64 MiB.

@@ -88,3 +88,8 @@ Two shots ran on two threads, each on all ranks. The quicker one's stop ended th
 
 The wait has a limit, unlike that for teams. A thread that holds an open run and waits for a worker can never stop, and 0.4 ended such a job at once. Past the limit the code is 70 if the late run has an archive.
 A finished run does not wait. It leaves the stop to the run that is under way, since a thread that reads frames ahead is one that others wait for.
+
+## Passing a stop on
+
+A team that got no signal stepped on, and the stopped ones waited for it. The first rank of a run that agrees to stop now sends an empty message to every rank of `join_job`'s communicator, and a run looks for one whenever it looks for a signal.
+A reduction would need the ranks that are outside any run. The tag counts the stops that the process has gone on from, so late word of an old one stops nothing. A team that has finished, and waits in the program's own MPI call, still does not hear it.

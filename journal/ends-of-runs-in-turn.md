@@ -1,5 +1,7 @@
 # How runs in turn end
 
+Runs in turn are now [declared](declared-turns.md), which replaces what this page says of finding partners and their cuts.
+
 When one of two partners is finished, the turn's term may be in the image or still to come. 0.4 guessed: it watched checksums of each member's `Bytes` and
 results in the last two turns, and expected a term where the turn before had one. Three programs still gave a wrong image with exit code 0.
 

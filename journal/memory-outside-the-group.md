@@ -1,5 +1,7 @@
 # Memory that a checkpoint leaves out
 
+Runs in turn are now [declared](declared-turns.md), which replaces what this page says of finding partners and their cuts.
+
 A checkpoint holds one group's memory, and a resume skips the bodies before it. So whatever else those bodies changed is lost. A tester who wrote programs from the manual
 found five ways to that. Each gave a wrong answer with exit code 0.
 

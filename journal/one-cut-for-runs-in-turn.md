@@ -1,5 +1,7 @@
 # One cut for runs that are stepped in turn
 
+Runs in turn are now [declared](declared-turns.md), which replaces what this page says of finding partners and their cuts.
+
 A migration steps two `Run`s in turn and adds their product to an image. In 0.3 each saved by its own clock. After three kills
 they had resumed at steps 165 and 116, 344 and 295, 524 and 475, and the image was off by 13% with exit code 0. The same program
 now resumes at 159, 336 and 452 in both, and its image is exact.

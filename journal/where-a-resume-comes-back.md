@@ -1,5 +1,7 @@
 # Where a resume comes back
 
+Runs in turn are now [declared](declared-turns.md), which replaces what this page says of finding partners and their cuts.
+
 A cut stands for one call, and a resumed program starts at the top of its loop. A tester who wrote programs from the manual found these, where the two differed.
 
 | Program | Before | Now |

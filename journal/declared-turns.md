@@ -1,0 +1,74 @@
+# Runs in turn are declared, and are saved at the top of their loop
+
+## The problem
+
+sbx used to find partners, the top of their loop and a turn's last output from the order of the calls ([one cut](one-cut-for-runs-in-turn.md), [their ends](ends-of-runs-in-turn.md)).
+Seven scripts showed sound jobs that it refused. It also gave wrong answers. Each program below was given twice, on two ranks:
+
+| In the loop, the program | Right | Before | Now |
+| --- | --- | --- | --- |
+| Finishes a run, and halves its `Bytes` | 15 | 64, 64 | 64, 64 |
+| The same, with `save_next` between | 15 | 64, then **30** | 64, 64 |
+| Finishes a run, and halves its array | 2 | 2, then **4** | 64, 64 |
+| Hands a sum through windows that only the short runs protect | 36 | 64, then **26** | 36, then 64 |
+| Doubles that sum between two windows, and is killed there | 46 | **26** | 64 |
+| Finishes and closes a run, and halves its image | 15 | 15, then **30** | The same: see [the last section](#what-no-test-can-see) |
+
+The second and fourth have one cause. A save came before the comparison that refuses what follows it, so the same command resumed past the refusal.
+
+## The design
+
+`Turns::next` is the top of the loop. A group is saved there, or where it is sealed, and a seal holds until the next `next`. So every checkpoint has the memory of a call of `next`.
+A resume is sealed until its first `next`, and so reaches that call with that memory. The order and the kind of the steps do not come into it.
+
+The store's protocol is as before. Each member commits under a new mark, and the leader then commits a manifest with those marks. A member may also save alone, in its `finish`.
+That counts only once the leader names it, at a cut, and a cut first compares the finished member's memory. So a refusal repeats, with nothing stored about it.
+
+| Choice | Why | What lost |
+| --- | --- | --- |
+| The run that begins first leads | Its manifest is already the decision, and old stores resume as they are | A store of the group's own. It needs a folder, an archive and a third commit, and an import of old stores. A leader with no steps gives the same |
+| The leader is not finished while another has steps left | Its `finish` counts at once, before what follows it can be compared | Handing the lead on, with a veto of the last cut. That was the cause above, and cost a start that ends with 70 |
+| A blocking vote in each `next` | Members on some ranks must agree on whether the loop goes on | The background agreement of a lone run, which is a round late |
+| A due save waits for a turn that has measured the energy | Rounding needs it | Saving at once, losslessly |
+| No due save in the `next` after a member's last step | A resume from there skips what follows that window's loop | Listing ended partners in the record |
+| Undeclared runs are refused as the second steps | Nothing has been saved then, unless a save fell between the first run's steps of one turn | Refusing when the first steps again, after the second may have saved mid-turn |
+
+Only the chosen designs were built. A turn of two runs of four values, in Python on two ranks of a busy host, took 24.5, 22.5 and 23.9 us before, and 23.9, 23.3 and 20.5 us with `next`.
+The image was checked in each run. Across machines the vote costs one reduction's latency a turn, which has not been measured.
+
+## Saves between two turns
+
+`save_next`, a `keep` after `finish` and the start of another run save a sealed group at once. What follows can still be refused, and the same command would skip it.
+A veto of that cut would need a cut before it, and frames that may be erased. So that refusal leaves `.sbx-refused` in the leader's folder.
+
+## Sums and clocks of windows
+
+A clock that each window sets from its number has the calls and bytes of a sum that is handed on. No first start can tell them apart, but a resume can: the clock comes out as before, and the sum blank.
+
+| The resume | Is judged by |
+| --- | --- |
+| In a window | That run's own first bytes |
+| Between two | The leader's `handed_on`: digests of what the first window began with, for each name that a later one began otherwise with |
+| After the last | Refused, unless it opens a window |
+
+I first left out the last row. A finished job that was given again then opened no window, and ended with a sum of 0 for 36. The price is that a program with a clock must open its last window again.
+
+A window that starts from the long run's field gets a later field at a resume. Skipping the comparison of first states would let an edit go unseen. So only an array that is a bit-for-bit copy of an open run's,
+in the first start and in the resume, is replaced by the one that the store has kept.
+
+## Wrong guesses
+
+- A member that resumed finished was saved at each cut. The leader's end then sealed it, and refused a program that scales its image after the loop. It now stays out of the cuts.
+- Only a member's own ranks see it closed. If that was in a start's first turn, the others missed it. A search found this: 140 random programs of 2 to 4 members on parts of 3 ranks,
+  with steps of both kinds in random order, early ends and an inner run. Each was given seven times, with about 280 kills, 280 stops and 140 wiped stores in all. No image was wrong. All those runs were lossless.
+- I expected the code to shrink by 1,100 lines. The change removed 1,918 lines from `src`, and added 1,902. The guesses went, but the tests of a resumed group, the second passes and the cures for windows take as much.
+
+## What no test can see
+
+Take a program P that halves an image in the turn that closes its run, and a program Q that does not. After the close sbx has no address of that memory, so both make the same calls with the same bytes, and leave the same stores.
+Q is sound, and must resume past that turn. So P does too. The same holds for any sum that no run protects.
+
+If P is killed between a save that it has asked for and its next call, it has done nothing yet that Q has not. That covers a change just after `save_next`, and a sum that the first window is about to hand on.
+Such a P is refused in any start that passes that place, or that resumes in a later window.
+
+The tests are `tests/run/declared_turns_test.cpp` and `skipped_work_test.cpp`.

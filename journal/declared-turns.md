@@ -61,6 +61,8 @@ in the first start and in the resume, is replaced by the one that the store has 
 - A member that resumed finished was saved at each cut. The leader's end then sealed it, and refused a program that scales its image after the loop. It now stays out of the cuts.
 - Only a member's own ranks see it closed. If that was in a start's first turn, the others missed it. A search found this: 140 random programs of 2 to 4 members on parts of 3 ranks,
   with steps of both kinds in random order, early ends and an inner run. Each was given seven times, with about 280 kills, 280 stops and 140 wiped stores in all. No image was wrong. All those runs were lossless.
+- A tester found three sound programs refused. An audit heard only members at their last step, and one that was taken back had to reach it, so a group that ends early got no second pass.
+  And `end_here` on some ranks sealed only those, so the leader's `save_next` saved nothing. It now seals the rest.
 - I expected the code to shrink by 1,100 lines. The change removed 1,918 lines from `src`, and added 1,902. The guesses went, but the tests of a resumed group, the second passes and the cures for windows take as much.
 
 ## What no test can see

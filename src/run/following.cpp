@@ -183,7 +183,7 @@ void Run::Impl::leave_original(const std::string& series) {
     if (steps_done() == 0) return;
     start_over({why_frames_differ(series), 1});
     // A loop that counts from what `begin` returned must not end early unnoticed.
-    is_taken_back_ = true;
+    is_taken_back_ = has_left_original_ = true;
   });
 }
 

@@ -13,6 +13,15 @@ void Run::Impl::save_next() {
   if (ended_) throw Error(Exit::bad_input, "save_next must come before finish");
   require_restore();
   require_no_exception();
+  // A member on some of the ranks has ended the turn only on those.
+  if (checkpoint::Turn& turn = checkpointer_.turn();
+      turn.is_member() && turn.covers(turn.leader())) {
+    const int sealed = comm_.all_reduce(turn.is_sealed() ? 1 : 0, MPI_SUM);
+    if (sealed > 0 && sealed < comm_.size()) {
+      leader().require_left_out_unchanged();
+      close_bodies();
+    }
+  }
   checkpointer_.save_next();
 }
 

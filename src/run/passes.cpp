@@ -203,7 +203,7 @@ auto Run::Impl::object_with_partners(double bearable) -> std::optional<Objection
   auto own = object(bearable);
   bool partner_objects = false;
   for (Impl* partner : partners()) {
-    if (partner->steps_done() < partner->last_step_) continue;
+    if (!partner->is_at_end()) continue;
     try {
       if (!partner->objection_) partner->objection_ = partner->object(HUGE_VAL);
     } catch (...) {

@@ -83,6 +83,7 @@ bool Run::Impl::next_turn() {
   turn.open_turn(vote.goes_on ? Phase::in_turn : Phase::at_end);
   if (vote.goes_on) note_left_out();
   for (Impl* run : runs) {
+    run->is_taken_back_ = run->has_left_original_;
     if (!vote.goes_on) run->leave_loop();
     if (vote.goes_on && run->driver_ == run::Driver::sbx && run->is_at_end())
       run->tell_leader_of_end();

@@ -257,6 +257,41 @@ TEST(Windows, MayStartFromTheLongRunsField) {
   EXPECT_THAT(refusal_of(resumed(in_windows<false>, folder)), HasSubstr("another problem"));
 }
 
+TEST(Windows, OnSomeRanksAreSavedByTheLongRunsSaveNext) {
+  const Program program = [](Job& job) {
+    MPI_Comm part = part_of_world();
+    Counter& a = job.make("long", 1000, kLast).begin();
+    for (auto window = a.first / kWindow; window < kLast / kWindow; ++window, job.pass()) {
+      Job inner{job.folder};
+      if (world_rank() < 2)
+        job.turns.add(inner.make(std::to_string(window).c_str(), 1000, kWindow, part).begin().run);
+      while (a.run.steps_done() < (window + 1) * kWindow && job.next(a) && a.run.step()) {
+        for (Counter& b : inner.runs) b.run.step();
+        a.image += a.u[0] * a.u[0];
+      }
+      for (Counter& b : inner.runs) b.end();
+      a.run.save_next();
+    }
+    a.run.finish();
+    return a.image;
+  };
+  expect_to_resume(program, {1}, kSquares);
+}
+
+TEST(Turns, ThatEndEarlyMayTakeASecondPass) {
+  const Folder folder;
+  Job job{folder.path};
+  Counter& a = job.make("a", 5, kLong).begin();
+  Oscillators b(lossy_in(folder.path / "b"), {.last_step = kLong});
+  for (const bool counts : {false, true}) {
+    while (a.run.steps_done() < kLong - 1 && job.next(a, b))
+      EXPECT_TRUE(a.run.step() && b.run.step());
+    for (sbx::Run* run : {&a.run, &b.run}) run->end_here();
+    for (sbx::Run* run : {&b.run, &a.run}) EXPECT_EQ(run->audit(0), counts);
+  }
+  for (sbx::Run* run : {&a.run, &b.run}) EXPECT_NO_THROW(run->finish());
+}
+
 TEST(Windows, ThatLackTheirVerdictMayNotBeSkipped) {
   const Folder folder;
   const auto start = [&](bool opens_window, std::int64_t moments) {

@@ -419,6 +419,21 @@ TEST(TurnEnds, ARunOnFewerRanksGoesBackWithTheWiderOne) {
   }
 }
 
+TEST(TurnEnds, ARunOnFewerRanksThatEndsEarlyIsHeardInTheWiderOnesAudit) {
+  const Folder folder;
+  for (const bool is_first : {true, false}) {
+    Job job{folder.path};
+    Counter& wide = job.make("a", 5, kShort).begin();
+    Counter& narrow = job.make(world_rank() < 2 ? "b" : "c", 5, kShort, part_of_world()).begin();
+    read_a_new_input(folder, false);
+    while (wide.run.steps_done() < 7 && job.next(wide, narrow)) step_both(job, wide, narrow);
+    for (Counter* counter : {&wide, &narrow}) counter->run.end_here();
+    EXPECT_EQ(wide.run.audit(), is_first);
+    if (is_first) job.drain({&wide, &narrow});
+    remove_on_all(folder.path / "inputs");
+  }
+}
+
 // Rank 2's run shares no rank with the wide run's coordinator.
 TEST(TurnEnds, ARunOnFewerRanksTakesAllBackToTheCutBefore) {
   const Folder folder;

@@ -64,6 +64,7 @@ bool Checks::has_stored_linearity(const Signature& signature, std::int64_t steps
 
 bool Checks::has_stored_energy() {
   constexpr double kShare = 0.01;
+  constexpr double kOrderOfSums = 1e-9;
   const auto& readings = record_.identity.readings;
   if (!readings) return false;
   double energy = 0;
@@ -72,7 +73,9 @@ bool Checks::has_stored_energy() {
     trial.add_probe(record_.identity.sizes, 1);
     energy = trial.rough_energy();
   });
-  return std::abs(energy - readings->energy) <= kShare * std::abs(readings->energy);
+  const double change = std::abs(energy / readings->energy - 1);
+  has_equal_energy_ = change <= kOrderOfSums;
+  return change <= kShare;
 }
 
 void Checks::sign() {

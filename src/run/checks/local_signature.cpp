@@ -25,7 +25,20 @@ std::uint64_t digest_of(const auto& values) {
   return base::checksum(std::as_bytes(std::span(values)));
 }
 
+std::uint64_t digest_of_own_boxes(State& state) {
+  std::uint64_t digest = 0;
+  for (std::size_t array = 0; array < state.size(); ++array) {
+    const Part& part = state[array];
+    digest = scramble(digest + digest_of(std::array{part.grid, part.box.origin, part.box.extent}));
+  }
+  return digest;
+}
+
 }  // namespace
+
+std::uint64_t digest_of_boxes(const Subject& subject) {
+  return subject.comm->all_reduce(digest_of_own_boxes(*subject.state), MPI_SUM);
+}
 
 LocalSigner::LocalSigner(Trial& trial, const Identity& identity, std::int64_t exchanges)
     : trial_(&trial),
@@ -76,6 +89,13 @@ std::uint64_t LocalSigner::linearity() {
   return total();
 }
 
+double LocalSigner::energy() {
+  double sum = 0;
+  steps_.load_probe(1);
+  trial_->exchanger().locally(steps_.most_exchanges(), 1, [&] { sum = trial_->energy(); });
+  return std::isfinite(sum) ? sum : 0;
+}
+
 void LocalSigner::take(double amplitude, Reply reply, double sources) {
   const auto step = [&] {
     if (!identity_->by_amplitudes) return trial_->step(recipe_->step);
@@ -103,7 +123,7 @@ void LocalSigner::add(std::uint64_t bits) { digest_ = scramble(digest_ + 1) ^ bi
 
 std::uint64_t LocalSigner::total() {
   const comm::Communicator& comm = *trial_->subject().comm;
-  add(comm.rank());
+  add(digest_of_own_boxes(trial_->state()));
   std::array<std::uint64_t, 2> sums{scramble(digest_), is_void_ ? 1U : 0U};
   comm.start_all_reduce(std::span<std::uint64_t>(sums), MPI_SUM).wait();
   digest_ = 0;

@@ -9,6 +9,10 @@
 
 namespace sbx::run {
 
+/// Of the ranks' boxes, whichever rank has which. They trade boxes when a machine is lost.
+/// Collective.
+std::uint64_t digest_of_boxes(const Subject& subject);
+
 /// Every call is collective. A digest is 0 if it says nothing, as when an answer was not finite.
 class LocalSigner {
  public:
@@ -21,6 +25,7 @@ class LocalSigner {
   std::uint64_t step();
   std::uint64_t problem();
   std::uint64_t linearity();
+  double energy();
 
  private:
   /// What an exchange delivers.

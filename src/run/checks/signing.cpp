@@ -17,7 +17,7 @@ std::uint64_t Checks::signed_settings() const {
   std::vector<std::byte> bytes;
   base::ByteWriter out(bytes);
   out.put(take_provenance(comm, true, 0, {}).program);
-  out.put(comm.all_reduce(subject_.state->layout(), MPI_BXOR));
+  out.put(digest_of_boxes(subject_));
   out.put(compress_);
   out.put(tolerance_);
   out.put(std::max(subject_.last_step, subject_.budget_steps));
@@ -72,10 +72,11 @@ bool Checks::has_stored_energy() {
     trial.load_rest();
     trial.add_probe(record_.identity.sizes, 1);
     energy = trial.rough_energy();
+    const LocalSignature& stored = record_.identity.local;
+    const double local = LocalSigner(trial, record_.identity, stored.exchanges).energy();
+    has_equal_energy_ = std::abs(local - stored.energy) < kOrderOfSums * std::abs(stored.energy);
   });
-  const double change = std::abs(energy / readings->energy - 1);
-  has_equal_energy_ = change <= kOrderOfSums;
-  return change <= kShare;
+  return std::abs(energy - readings->energy) <= kShare * std::abs(readings->energy);
 }
 
 void Checks::sign() {
@@ -102,6 +103,7 @@ void Checks::sign() {
     // A first call that exchanges more, as to transpose its model, must never be a local one.
     const bool starts_alike = comm.all_reduce(first_exchanges_ == own ? 1 : 0, MPI_MIN) == 1;
     if (local.step != 0 && initial_ && starts_alike) local.problem = signer.problem();
+    if (local.problem != 0) local.energy = signer.energy();
     // With no silence, the step has a source that is none of its amplitudes.
     if (local.problem != 0 && identity.by_amplitudes && !silence_.steps.empty())
       local.linearity = signer.linearity();

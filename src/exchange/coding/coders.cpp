@@ -40,6 +40,11 @@ class TypedCoders final : public Coders {
     codec_->add_noise(piece.site, piece.step, rms, view_of<T>(array, piece.block));
   }
 
+  codec::Loudness* loudness(std::size_t use) override {
+    auto* by_use = dynamic_cast<codec::LoudnessByUse*>(codec_.get());
+    return by_use != nullptr ? &by_use->loudness(use) : nullptr;
+  }
+
   void withdraw(const Piece& piece) override { encoders_.erase({piece.site.use, piece.slot}); }
 
   void forget() override {

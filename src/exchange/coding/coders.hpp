@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "codec/coder.hpp"
+#include "codec/loudness.hpp"
 #include "sbx/plan.hpp"
 
 namespace sbx::exchange {
@@ -41,6 +42,9 @@ class Coders {
                                        std::vector<std::byte>& payload) = 0;
   virtual void decode(const Piece& piece, std::span<const std::byte> payload, std::byte* array) = 0;
   virtual void add_noise(const Piece& piece, std::span<const double> rms, std::byte* array) = 0;
+
+  /// Null if the codec does not go by it.
+  virtual codec::Loudness* loudness(std::size_t use) = 0;
 
   /// The piece's last payload is not sent. Its decoder will see a gap, and start again too.
   virtual void withdraw(const Piece& piece) = 0;

@@ -1,0 +1,50 @@
+// The rms of the whole field that a plan's pieces are cut from, for a codec that goes by it.
+#pragma once
+
+#include <array>
+#include <cmath>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <utility>
+
+namespace sbx::codec {
+
+/// Of one use. In a measured step the encoders add up their pieces, and the exchanger then sums
+/// that over all ranks. It is kept against the noise, which follows the field until the next.
+class Loudness {
+ public:
+  using Squares = std::array<double, 2>;  ///< Of the values, and of the noise that they may get.
+
+  [[nodiscard]] static bool is_measured_in(std::uint64_t step) { return step % kPeriod == 0; }
+
+  void add(const Squares& piece) { own_ = {own_[0] + piece[0], own_[1] + piece[1]}; }
+  Squares take() { return std::exchange(own_, {}); }
+  void set(std::uint64_t step, const Squares& total) {
+    const double ratio = std::sqrt(total[0] / total[1]);
+    over_noise_ = std::isfinite(ratio) ? ratio : 0;
+    measured_ = step;
+  }
+  /// 0 if it is not known, or is out of date.
+  [[nodiscard]] double over_noise(std::uint64_t step) const {
+    return step > measured_ && step <= measured_ + kPeriod ? over_noise_ : 0;
+  }
+
+ private:
+  static constexpr std::uint64_t kPeriod = 32;
+
+  Squares own_{};
+  std::uint64_t measured_ = 0;
+  double over_noise_ = 0;
+};
+
+/// A `Codec` that is also this gets its sums taken.
+class LoudnessByUse {
+ public:
+  Loudness& loudness(std::size_t use) { return by_use_[use]; }
+
+ private:
+  std::map<std::size_t, Loudness> by_use_;
+};
+
+}  // namespace sbx::codec

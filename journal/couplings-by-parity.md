@@ -59,8 +59,9 @@ sbx-wave ran 50,000 float32 steps on 152 x 12 x 16, in speeds of 2,985 to 3,015 
 | Before | 5 | 0.787 | 0.066 |
 | With 1 to 7 | 5 | 0.787 | 0.066 |
 | With all, and each block sent once | 5 | 0.788 | 0.066 |
+| The same | 12 | 0.792 | 0.067 |
 
-Twelve slabs use the moments of groups. That run ran out of time on the busy host. At step 40,000 its error was 7.46e-4, against 7.35e-4 on five slabs and a limit of 8.94e-4. No long run had a k-space symbol, so change 8 had none.
+Twelve slabs use the moments of groups. A first try at them ran out of its 300 s on the busy host, after step 40,000. No long run had a k-space symbol, so change 8 had none.
 
 ## Result
 

@@ -15,6 +15,21 @@ stays there if it is given an earlier share again, and one that replaces does no
 
 A `save` may be collective, and the pieces arrive at different times. So a rank's first share is loaded as it comes, and the others after the restore.
 
-**The cost** is one more call of `save` at each start, and four more at a resume. No step calls it.
+## A tester got past that in three ways
 
-**Its limits.** The test for adding looks only at memory that keeps its size, since a list that begins as `[]` is rightly extended. The test for dropping needs `save` to give the last share's very bytes.
+| Program | Now |
+| --- | --- |
+| One `load` adds an image and replaces an illumination | Refused on fewer ranks |
+| A counter that is the same on all ranks, resumed on more | **Still wrong,** as the manual says: a new rank keeps what it had |
+| A count that happens to be equal on equal boxes, with a `load` that replaces, on fewer ranks | **Still wrong** |
+
+The better probe is what `save` gave before the restore. It is valid input, and adds nothing, or the test for adding would have refused the start. So loading it changes just the bytes that the `load` replaces.
+It comes before each further share, which sets those bytes again. If one of them then differs from the earlier share's, that was lost. This took the place of the second load for dropping.
+Bytes whose size varies get no probe, and are refused only if the memory ends as the later share's very bytes.
+
+I built a refusal for the second, and took it out. Seven tests failed, whose sound programs hold one stack on all ranks and use only rank 0's.
+
+The third makes the same calls, with the same bytes, as a sound program whose ranks each hold a copy of one counter. They differ only in whether the program sums over the ranks after `finish`.
+So no test can tell them apart. A declaration of *copy* or *share* could, at the price of a line in every program that changes its number of ranks.
+
+**The cost** is one more call of `save` at each start, two to four more at a resume, and three for each further share. No step calls it.

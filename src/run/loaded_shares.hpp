@@ -20,12 +20,13 @@ class LoadedShares {
 
   /// Notes a saved rank's bytes. True if `finish` will load them, as it does all but the first.
   bool defers(const std::string& name, std::span<const std::byte> share);
-  /// Collective. Throws `Exit::bad_input` if a `load` has dropped a share, or added one to itself.
-  void finish(const comm::Communicator& comm) const;
+  /// Collective. Throws `Exit::bad_input` if a `load` has added a share to itself. Returns this
+  /// rank's refusal if one has dropped a share, since that of another problem should come first.
+  [[nodiscard]] std::string finish(const comm::Communicator& comm) const;
 
  private:
   struct Entry {
-    std::size_t first_size = 0;  ///< Before the restore, or 0 if it held only zeros.
+    std::vector<std::byte> first{};  ///< Before the restore.
     std::vector<std::vector<std::byte>> shares{};
   };
 

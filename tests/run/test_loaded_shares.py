@@ -8,8 +8,9 @@ PROGRAM = """if True:
     import sys, numpy as np, sbx
     from mpi4py import MPI
     comm, (out, first, how) = MPI.COMM_WORLD, sys.argv[1:]
-    u, stack = np.zeros((6 // comm.size, 1, 4)), np.full(1, float(first))
-    combine = dict(replace=lambda own, saved: saved, add=np.add, largest=np.maximum)[how]
+    u, stack = np.zeros((6 // comm.size, 1, 4)), np.full(2, float(first))
+    combine = dict(replace=lambda own, saved: saved, add=np.add, largest=np.maximum,
+                   mix=lambda own, saved: [own[0] + saved[0], saved[1]])[how]
     with sbx.exit_on_error(), sbx.Run(comm, steps=10, progress=False, checkpoint_folder=out,
                                       checkpoint_fingerprint="stack", checkpoint_copies=1) as run:
         run.protect_field("u", u, (6, 1, 4), ((comm.rank * len(u), 0, 0), u.shape))
@@ -46,3 +47,8 @@ def test_one_that_adds_is_refused_unless_it_begins_with_zeros(tmp_path: Path) ->
 def test_one_that_keeps_the_largest_may_end_with_the_last_share(tmp_path: Path) -> None:
     for ranks in 2, 1:
         assert start(tmp_path, 100, "largest", ranks) == "120"
+
+
+def test_one_that_replaces_a_part_is_refused_on_fewer_ranks(tmp_path: Path) -> None:
+    assert start(tmp_path, 0, "mix", 3) == "60"
+    assert "keeps only the last" in start(tmp_path, 0, "mix", 2, code=64)

@@ -98,8 +98,12 @@ void Saver::await_outer_step() {
 
 std::string Saver::settle_outer_runs() {
   std::string failure;
-  for (const Turn* outer : turn_.enclosing_runs()) {
-    if (!turn_.covers(*outer)) continue;
+  // Resumed partners count too, until their group is declared.
+  const auto members = covered_savers();
+  for (const Turn* outer : turn_.live_runs()) {
+    if (outer->saver() == nullptr || !turn_.covers(*outer) ||
+        std::ranges::count(members, outer->saver()) > 0)
+      continue;
     Saver& saver = *outer->saver();
     // This run then belongs to the outer one's next step, so the last has all its results.
     if (saver.nest_.come_before_step && !saver.kept_.may_add_results())

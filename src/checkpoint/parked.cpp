@@ -31,6 +31,7 @@ struct ParkedCopy {
   std::string file;  ///< Empty if there is none.
   std::vector<Segment> segments;
   bool is_spare = false;
+  std::int64_t borrowed_bytes = 0;
 };
 
 namespace {
@@ -79,6 +80,12 @@ std::optional<Error> read_back(Disks& disks, const ParkedCopy& copy, std::size_t
     return error;
   }
   return std::nullopt;
+}
+
+void require_read(const std::optional<Error>& error) {
+  if (!error) return;
+  pulse::unfit("has a failed disk, on which a state waited");
+  throw Error(*error);
 }
 
 /// The job is queued at once, and needs no task to wait for it.
@@ -172,8 +179,15 @@ Parked::Parked(Parking* parking, std::span<const std::byte> bytes)
   for (std::int64_t i = 0; i < std::ssize(segments); ++i) {
     const auto part = segment_of(bytes, i);
     if (all_zero(part)) continue;
-    disk_works = disk_works && !parking->is_closed_ && parking->stash(copy_, part);
-    if (!disk_works) {
+    const bool fits =
+        disk_works && parking->borrowed_bytes_ + std::ssize(part) <= parking->lent_bytes_;
+    if (fits) {
+      parking->borrowed_bytes_ += std::ssize(part);
+      copy_->borrowed_bytes += std::ssize(part);
+    } else {
+      disk_works = disk_works && !parking->is_closed_ && parking->stash(copy_, part);
+    }
+    if (fits || !disk_works) {
       segments[i].bytes.assign(part.begin(), part.end());
       continue;
     }
@@ -183,32 +197,43 @@ Parked::Parked(Parking* parking, std::span<const std::byte> bytes)
 }
 
 Parked::~Parked() {
+  if (copy_ && copy_->borrowed_bytes > 0) parking_->borrowed_bytes_ -= copy_->borrowed_bytes;
   if (copy_ && !copy_->file.empty()) std::ignore = discard(parking_->participant_->disks(), *copy_);
+}
+
+std::optional<Error> Parked::load_segment(std::size_t number, std::span<std::byte> part) const {
+  const ParkedCopy::Segment& segment = copy_->segments[number];
+  if (segment.offset) {
+    Buffer stored;
+    if (auto error = read_back(parking_->participant_->disks(), *copy_, number, stored))
+      return error;
+    std::ranges::copy(stored, part.begin());
+  } else if (segment.bytes.empty()) {
+    std::ranges::fill(part, std::byte{});
+  } else {
+    SBX_ASSERT(segment.bytes.size() == part.size());
+    std::ranges::copy(segment.bytes, part.begin());
+  }
+  return std::nullopt;
 }
 
 std::optional<Error> Parked::load(std::span<std::byte> bytes) const {
   SBX_ASSERT(bytes.size() == size_);
   for (std::int64_t i = 0; i < std::ssize(copy_->segments); ++i) {
-    const auto part = segment_of(bytes, i);
-    const ParkedCopy::Segment& segment = copy_->segments[i];
-    if (segment.offset) {
-      Buffer stored;
-      if (auto error = read_back(parking_->participant_->disks(), *copy_, i, stored)) return error;
-      std::ranges::copy(stored, part.begin());
-    } else if (segment.bytes.empty()) {
-      std::ranges::fill(part, std::byte{});
-    } else {
-      SBX_ASSERT(segment.bytes.size() == part.size());
-      std::ranges::copy(segment.bytes, part.begin());
-    }
+    if (auto error = load_segment(i, segment_of(bytes, i))) return error;
   }
   return std::nullopt;
 }
 
-void Parked::read(std::span<std::byte> bytes) const {
-  if (const auto error = load(bytes)) {
-    pulse::unfit("has a failed disk, on which a state waited");
-    throw Error(*error);
+void Parked::read(std::span<std::byte> bytes) const { require_read(load(bytes)); }
+
+void Parked::read_parts(
+    const std::function<void(std::span<const std::byte>, std::size_t)>& work) const {
+  Buffer part;
+  for (std::size_t i = 0, offset = 0; offset < size_; ++i, offset += kSegmentBytes) {
+    part.resize(std::min<std::size_t>(kSegmentBytes, size_ - offset));
+    require_read(load_segment(i, part));
+    work(part, offset);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <list>
 #include <memory>
 #include <optional>
@@ -26,6 +27,9 @@ class Parking {
   /// Waits briefly until the files are deleted.
   ~Parking();
 
+  /// Later copies stay in memory as long as they take no more than this together.
+  void lend_memory(std::int64_t bytes) { lent_bytes_ = bytes; }
+
  private:
   friend class Parked;
   friend class Spares;
@@ -38,6 +42,8 @@ class Parking {
   Participant* participant_;
   int rank_;
   std::int64_t count_ = 0;
+  std::int64_t lent_bytes_ = 0;
+  std::int64_t borrowed_bytes_ = 0;
   std::list<std::weak_ptr<ParkedCopy>> copies_;
   bool is_closed_ = false;
 };
@@ -56,13 +62,16 @@ class Parked {
   [[nodiscard]] std::size_t size() const { return size_; }
   /// Throws `Exit::halted`, and tells the launcher, if the disk does not give the bytes back.
   void read(std::span<std::byte> bytes) const;
-  /// The same, but it only returns whether the disk did.
+  /// The same, a part at a time. `work` is also given the part's offset.
+  void read_parts(const std::function<void(std::span<const std::byte>, std::size_t)>& work) const;
+  /// As `read`, but it only returns whether the disk did.
   [[nodiscard]] bool try_read(std::span<std::byte> bytes) const { return !load(bytes); }
 
  private:
   friend class Spares;
 
   std::optional<Error> load(std::span<std::byte> bytes) const;
+  std::optional<Error> load_segment(std::size_t number, std::span<std::byte> part) const;
 
   Parking* parking_;
   std::size_t size_;

@@ -117,6 +117,7 @@ class Saver {
   Kept& kept() { return kept_; }
 
   void note_change() { changed_ = true; }
+  void lend_memory(std::int64_t bytes) { parking_.lend_memory(bytes); }
   void request_restart() { restart_requested_ = saves(); }
   Pace pace() const { return {agreement_.timed_steps(), agreement_.timed_s()}; }
 

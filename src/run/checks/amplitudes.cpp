@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <optional>
 #include <set>
 #include <string>
@@ -66,7 +67,7 @@ bool Amplitudes::forces_anyway() const {
   return !trial_->state().at_rest();
 }
 
-bool Amplitudes::only_add(const LocalSteps& steps) const {
+bool Amplitudes::only_add(const LocalSteps& steps, double probe_energy) const {
   if (empty()) return true;
   // Neither they nor their sum is a simple fraction, which a periodic function could match.
   constexpr double kOfHighs = 0.618034;
@@ -85,8 +86,9 @@ bool Amplitudes::only_add(const LocalSteps& steps) const {
   const auto adds = [&](const std::vector<double>& amplitudes) {
     const std::vector<Term> terms{{1, loud, amplitudes}, {-1, loud, none}, {-1, 0, amplitudes}};
     const double share = round_off_share(trial_->subject().precision) / 4;
-    return digest(steps, loud, amplitudes) == unforced || cancel(steps, terms, share, true) ||
-           cancel(steps, terms, share);
+    return digest(steps, loud, amplitudes) == unforced ||
+           cancel_at_each_node(steps, terms, share, probe_energy) ||
+           cancel(steps, terms, share, true) || cancel(steps, terms, share);
   };
   return adds(highs_) && adds(lows_);
 }
@@ -116,6 +118,41 @@ bool Amplitudes::each_acts(const LocalSteps& steps) const {
     if (digest(steps, steps.faint(), alone) == unforced) return false;
   }
   return true;
+}
+
+// The energy of round-off sends as much as a step. So each value is held to the limit, apart from
+// an offset, whose energy sends next to nothing.
+bool Amplitudes::cancel_at_each_node(const LocalSteps& steps, const std::vector<Term>& terms,
+                                     double share, double probe_energy) const {
+  State& state = trial_->state();
+  std::vector<double> most;
+  for (const Term& term : terms) {
+    const auto sum = most.empty() ? std::nullopt : std::optional(trial_->copy_state());
+    steps.load_probe(term.probe);
+    if (!sum) most = state.largest();
+    steps.locally(term.probe, [&] { trial_->advance(term.amplitudes); });
+    if (!sum) std::ranges::transform(most, state.largest(), most.begin(), std::ranges::min);
+    state.scale(term.factor);
+    if (sum) sum->add_to_state(1);
+  }
+  std::vector<double> offsets(state.size());
+  state.for_each([&](auto values, std::size_t array) {
+    offsets[array] = std::accumulate(values.begin(), values.end(), 0.0) /
+                     static_cast<double>(volume(state[array].grid));
+  });
+  trial_->subject().comm->start_all_reduce(std::span(offsets), MPI_SUM).wait();
+  const auto shift = [&](double sign) {
+    state.for_each([&]<class T>(std::span<T> values, std::size_t array) {
+      for (T& value : values) value = static_cast<T>(value + sign * offsets[array]);
+    });
+  };
+  shift(-1);
+  // No value of the probe is under half of its largest.
+  const auto is_small = [=](double left, double size) { return left <= share * size / 2; };
+  if (!std::ranges::equal(state.largest(), most, is_small)) return false;
+  state.set_zero();
+  shift(1);
+  return trial_->energy(terms.front().probe) <= share * share * probe_energy / 16;
 }
 
 // By the energy, so that a solver may reset a mode that has none, such as a mean. An array that the

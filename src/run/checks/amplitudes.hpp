@@ -28,7 +28,7 @@ class Amplitudes {
   /// For each step, of its amplitudes.
   [[nodiscard]] const std::vector<Projection>& projections() const { return projections_; }
   /// Whether the step is jointly linear in the state and in amplitudes as large as the real ones.
-  [[nodiscard]] bool only_add(const LocalSteps& steps) const;
+  [[nodiscard]] bool only_add(const LocalSteps& steps, double probe_energy) const;
   /// Whether the step moves a state at rest though all amplitudes are 0.
   [[nodiscard]] bool forces_anyway() const;
   /// For each source, 0 if it never fires, or else `128 + k`, where `4^k` is just over its peak.
@@ -55,6 +55,9 @@ class Amplitudes {
   /// Whether the results of these steps add up to under `share` of the first.
   [[nodiscard]] bool cancel(const LocalSteps& steps, const std::vector<Term>& terms, double share,
                             bool locally = false) const;
+  /// The same of each value by itself, in local steps.
+  [[nodiscard]] bool cancel_at_each_node(const LocalSteps& steps, const std::vector<Term>& terms,
+                                         double share, double probe_energy) const;
 
   Trial* trial_;
   std::vector<double> highs_;  ///< Each source's highest, and 0 at least.

@@ -56,7 +56,8 @@ std::uint64_t digest_of_build() {
 
 std::uint64_t Certificates::whole_key(const std::string& name, std::uint64_t key) const {
   static const std::uint64_t kBuild = digest_of_build();
-  return comm_->all_reduce(key_of(name, key, kBuild, comm_->rank(), comm_->size()), MPI_BXOR);
+  return comm_->all_reduce(key_of(name, key, kBuild, settings_, comm_->rank(), comm_->size()),
+                           MPI_BXOR);
 }
 
 // Machines may hold different issues of one certificate, so all take that of the first that has

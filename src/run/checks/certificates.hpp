@@ -20,8 +20,10 @@ namespace sbx::run {
 /// depends on, and may differ by rank. `find` and `issue` are collective.
 class Certificates {
  public:
-  Certificates(const comm::Communicator& comm, const CheckpointOptions& options)
-      : comm_(&comm), cache_(options.folder) {}
+  Certificates(const comm::Communicator& comm, const Options& options)
+      : comm_(&comm),
+        cache_(options.checkpoint.folder),
+        settings_(key_of(options.block_bound, options.memory_bytes)) {}
 
   [[nodiscard]] static std::uint64_t key_of(const auto&... values) {
     std::vector<std::byte> bytes;
@@ -53,6 +55,7 @@ class Certificates {
 
   const comm::Communicator* comm_;
   CertificateCache cache_;
+  std::uint64_t settings_;  ///< Those that change the noise of test steps.
 };
 
 }  // namespace sbx::run

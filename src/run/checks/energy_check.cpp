@@ -5,6 +5,11 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <tuple>
+#include <vector>
+
+#include "run/checks/certificates.hpp"
+#include "run/checks/local_steps.hpp"
 
 namespace sbx::run {
 namespace {
@@ -56,28 +61,7 @@ double reported(const Energy& report, const Findings& findings) {
   return report.energy / findings.amplitude / findings.amplitude;
 }
 
-}  // namespace
-
-double energy_change(Trial& trial, std::int64_t n, double amplitude) {
-  const double before = trial.energy(amplitude);
-  trial.step(n);
-  return std::abs(trial.energy(amplitude) / before - 1);
-}
-
-bool conserves_probe(Trial& trial, const Identity& identity) {
-  const double amplitude = 0x1p30 * identity.amplitude;
-  trial.load_rest();
-  trial.add_probe(identity.sizes, amplitude);
-  return energy_change(trial, identity.typical_step, amplitude) <= level_of(trial);
-}
-
-double measure_report_unit(Trial& trial, const Identity& identity, Findings& findings) {
-  if (!trial.subject().solver->report) return 1;
-  const Energies energies = around_a_step(trial, identity, findings, true);
-  return energies.report ? safe_unit(reported(*energies.report, findings) / energies.after) : 1;
-}
-
-bool check_energy(Trial& trial, const Identity& identity, Findings& findings) {
+bool is_quadratic_form(Trial& trial, const Identity& identity, Findings& findings) {
   // Only a test to round-off shows that the energy is the scheme's own, unless it has a net input.
   Energies energies =
       around_a_step(trial, identity, findings, trial.subject().solver->report != nullptr);
@@ -116,6 +100,87 @@ bool check_energy(Trial& trial, const Identity& identity, Findings& findings) {
   findings.why_exact =
       fmt::format("report gave {:.3g} for a state whose energy is {:.3g}", report, energies.after);
   return false;
+}
+
+/// What that adds to the findings.
+struct CertifiedEnergy {
+  static constexpr const char* kName = "energy";
+  static constexpr Scope kScope = Scope::run;
+
+  bool energy_is_dear = false;
+  bool has_net_input = false;
+  bool conserves = false;
+  double report_unit = 0;
+  static auto fields(auto& s) {
+    return std::tie(s.energy_is_dear, s.has_net_input, s.conserves, s.report_unit);
+  }
+};
+
+}  // namespace
+
+double energy_change(Trial& trial, std::int64_t n, double amplitude) {
+  const double before = trial.energy(amplitude);
+  trial.step(n);
+  return std::abs(trial.energy(amplitude) / before - 1);
+}
+
+bool conserves_probe(Trial& trial, const Identity& identity) {
+  const double amplitude = 0x1p30 * identity.amplitude;
+  trial.load_rest();
+  trial.add_probe(identity.sizes, amplitude);
+  return energy_change(trial, identity.typical_step, amplitude) <= level_of(trial);
+}
+
+double measure_report_unit(Trial& trial, const Identity& identity, Findings& findings) {
+  if (!trial.subject().solver->report) return 1;
+  const Energies energies = around_a_step(trial, identity, findings, true);
+  return energies.report ? safe_unit(reported(*energies.report, findings) / energies.after) : 1;
+}
+
+void check_energy(Trial& trial, const Identity& identity, Findings& findings,
+                  std::optional<std::uint64_t> key) {
+  Certificates& certificates = *trial.subject().certificates;
+  if (const auto found = key ? certificates.find<CertifiedEnergy>(*key) : std::nullopt) {
+    CertifiedEnergy::fields(findings) = CertifiedEnergy::fields(*found);
+  } else if (is_quadratic_form(trial, identity, findings) && key) {
+    CertifiedEnergy made;
+    CertifiedEnergy::fields(made) = CertifiedEnergy::fields(findings);
+    certificates.issue(*key, made);
+  }
+}
+
+std::optional<std::uint64_t> digest_of_energy(Trial& trial, const Identity& identity,
+                                              const Findings& findings) {
+  const LocalSteps local(trial, identity, findings);
+  const double amplitude = findings.amplitude;
+  std::vector<double> shares;
+  const auto add_energy = [&](double size) {
+    local.locally(size, [&] { trial.energy(amplitude / size); });
+    shares.push_back(trial.last_share());
+  };
+  local.load_probe(amplitude);
+  add_energy(kLouder);
+  if (findings.linear_in_sources) trial.silence(identity.typical_step);
+  local.locally(amplitude, [&] { trial.step(identity.typical_step); });
+  trial.silence({});
+  bool has_net_input = false;
+  if (trial.subject().solver->report) {
+    local.locally(amplitude, [&] { has_net_input = trial.report().net_input.has_value(); });
+    shares.push_back(trial.last_share() / amplitude / amplitude);
+  }
+  add_energy(1);
+
+  const comm::Communicator& comm = *trial.subject().comm;
+  if (!std::isfinite(comm.all_reduce(std::reduce(shares.begin(), shares.end()), MPI_SUM)))
+    return {};
+  auto digest = Certificates::key_of(comm.rank(), has_net_input);
+  for (const double share : shares) {
+    // Its last digits are left out, since a sum may be taken in any order.
+    int exponent = 0;
+    const auto digits = static_cast<float>(std::frexp(share, &exponent));
+    digest = Certificates::key_of(digest, digits, exponent);
+  }
+  return comm.all_reduce(digest, MPI_BXOR);
 }
 
 }  // namespace sbx::run

@@ -40,6 +40,7 @@ struct Signature {
   /// To a probe, in the typical step and in the store's.
   std::optional<Tiles> answer{};
   std::optional<Tiles> stored_steps_answer{};
+  std::optional<Sketch> samples{};  ///< See `StepChecks::samples`.
   /// What each step makes of a state at rest, and of a probe.
   std::optional<StepProjections> of_sweep{};
   /// Each step's amplitudes, and where the ones that fire first in it act.

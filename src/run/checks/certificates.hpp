@@ -32,6 +32,9 @@ class Certificates {
     return base::checksum(bytes);
   }
 
+  /// With every rank's key and build. Collective.
+  [[nodiscard]] std::uint64_t whole_key(const std::string& name, std::uint64_t key) const;
+
   /// All ranks get one, or none does.
   template <class Certificate>
   [[nodiscard]] std::optional<Certificate> find(std::uint64_t key) {
@@ -48,8 +51,6 @@ class Certificates {
  private:
   using Serial = base::Serial<base::Integers::fixed>;
 
-  /// With every rank's key and build.
-  [[nodiscard]] std::uint64_t whole_key(const std::string& name, std::uint64_t key) const;
   std::optional<std::vector<std::byte>> read(Scope scope, std::uint64_t key);
   void write(Scope scope, std::uint64_t key, std::vector<std::byte> bytes);
 

@@ -1,4 +1,4 @@
-"""A later shot in a new process reuses what the first found, unless anything speaks against that."""
+"""A later shot in a new process reuses what the first found, unless that is in doubt."""
 import shutil
 from pathlib import Path
 from typing import NamedTuple

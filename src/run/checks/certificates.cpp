@@ -23,8 +23,8 @@ std::uint64_t digest_of(const dl_phdr_info& object) {
   const std::span segments(object.dlpi_phdr, object.dlpi_phnum);
   for (const auto& segment : segments) {
     const auto bytes = bytes_of(object, segment);
-    if (segment.p_type == PT_NOTE &&
-        !std::ranges::search(bytes, std::as_bytes(std::span(kBuildId))).empty())
+    const std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    if (segment.p_type == PT_NOTE && text.find(kBuildId) != std::string_view::npos)
       return base::checksum(bytes);
   }
   std::uint64_t digest = 0;

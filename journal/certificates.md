@@ -1,0 +1,51 @@
+# A solver and its model are judged once
+
+Written by a model. The code is `certificates`, `certificate_cache` and `ladder` in `src/run/checks`.
+
+## The problem
+
+Each shot in a new process repeated every check. I read rank 0's link counter after each test step of `sbx-wave`: 192^3 cells by FFTs, 8 ranks on
+8 machines of the rig, 25 MB/s a rank, 600 steps. The unit is a raw step's bytes. The ranks shared three cores of a busy host, so only the counts mean much.
+
+| Check | Before | A first shot | Other sources | Other receivers too |
+| --- | --- | --- | --- | --- |
+| The arrays' weights | 0.27 | 0.27 | 0.27 | 0.27 |
+| The ladder | 3.6 | 3.6 | 0.9 | 0.9 |
+| Amplitudes only add | 1.06 | about 0 | about 0 | about 0 |
+| The readings | 1.17 | 0.27 | 0.27 | 0.27 |
+| The witness's bits | 0.91 | 0.91 | 0.91 | 0.91 |
+| Its marks | 14.6 | 9.1 | 0 | 0 |
+| The energy | 0.78 | 0.78 | 0 | 0 |
+| The prices, their proof and their reading | 5.2 | 5.2 | under 0.05 | under 0.05 |
+| A test save, following an error, and the listener | 3.3 | 2.0 | 0 | 2.0 |
+| **All ranks' counters, in runs of their own** | **30.8** | **22.8** | **2.6** | **4.5** |
+| Calls of the step | 133 | 147 | 60 | 109 |
+
+The last two rows also have the local signature's steps and changes to the star, which landed meanwhile. The targets were 15 for a first shot and 3 with other receivers. Both are missed.
+
+## The design
+
+Four results are kept: the marks, the ladder's upper rungs, the test of the energy, and the prices with the twin and the kick. With only the marks and the prices, a shot with other
+sources sent 8.9. The precedents that a process kept are gone: with no folder, the same certificates lie in memory.
+
+- **The key has a real step's bits.** Those already settle a resume. Local copies would save 0.9, but scrambled data could drown an edit.
+- **The receivers have four probes of their own,** with no step, so the marks serve any receivers. That needs samples which read only the probed arrays. Zeroing those after a step shows it. Other receivers are marked as before, and are part of the key.
+- **The ladder keeps its lowest real step.** Its answer must match the certified one. Local steps must give the certified bits on the certified rungs, and be linear on this shot's own, with its sources on.
+- **A certificate should change no bit.** The noise of the prices depended on how many test steps had come before. It now has a draw of its own. `test_certificates.py` compares a later shot with the same shot alone.
+  Two dependences remain: the ladder's round-off is the first shot's, and if that shot's receivers turned shaping off, it stays off.
+- **The disk is never needed.** Each access has a thread and 3 s. Files that others could have written are ignored, which also keeps tests in `/tmp` apart.
+
+## Wrong guesses
+
+| Guess | What happened |
+| --- | --- |
+| Equal real bits are enough for the prices | `run_test` has a step with three round trips and the bits of one. It got prices for two of its six uses, and sent 1.6 times fewer bytes than raw. The key now also has a digest of what a local step sends |
+| The ladder can be keyed by its rungs | They follow the source's size, and so the medium around it. One of two moved shots missed. Rungs within a factor of 4 now serve |
+| Changing the draw of the prices is harmless | It showed [a twin that passed by luck](bugs/twin-missed-one-node.md) |
+
+## What is left
+
+Other receivers must hear an error for 32 steps, which is 0.75. Four rough energies around that are 1.0, and two more of white probes are 0.5. A rough step or energy sends 0.26, where
+a lossy step on the star sends 0.023. Rough exchanges by the star would bring this shot to about 3.
+
+A rank's marks lie on its own machine. If any rank moves to another, all take the marks again; the other three certificates still serve.

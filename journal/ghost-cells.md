@@ -12,7 +12,7 @@ A protected array had to be dense over its box. An array with ghost cells was re
 | Strides in every check and codec | Not built. It touches all of them, and the dense path too |
 | A lasting dense mirror | Not built. It doubles the state, and must be brought up to date around each call of the client |
 | Pack the rows in place, and unpack them afterwards | Not built. It takes no memory, but one check takes a step while it holds an array |
-| A dense copy of one item, for as long as it is worked on | Chosen. Real steps copy nothing, and neither does a dense array |
+| A dense copy of one item, for as long as it is worked on | Chosen. Real steps copy no interior, and a dense array is never copied |
 
 Checksums go row by row, so a body may fill ghosts.
 
@@ -22,10 +22,18 @@ Checksums go row by row, so a body may fill ghosts.
 ## Stale ghosts
 
 Many codes exchange ghosts at the end of a step, and read them in the next. After a restore those are wrong. Others never write theirs, as at a fixed wall.
-Filling ghosts with NaN would expose the first kind and break the second. So sbx leaves them alone, and stale ones are then hidden state, which the replay of a step already refuses.
+Filling all ghosts with NaN would expose the first kind and break the second. So the first version left them alone. Stale ones are then hidden state, which the replay of a step refuses.
 
 - That needs a test step. So a loop on `end_step` with a halo and a store must call `calibrate`, and a loop of tasks with no energy does so itself.
 - Test steps leave their values in the ghosts, which a program may read after its run. A trial therefore puts the real ghosts back as it closes. It must not do so between its steps, or the replay would see nothing.
+
+**That was not enough.** A model that tested the manual got three wrong answers with exit code 0: a body that fills ghosts for the step, a wide halo that is exchanged in every second step, and an image that reads old ghosts in some steps.
+A replay sees none, since the replayed step does not change the ghosts that it reads.
+
+Now, before each real step, a ghost that differs from its value at the start's first step becomes a NaN with a payload of sbx's. Walls stay. The payload is looked for in the first four steps, the last, at each save, and when the energy is NaN.
+So a stale read shows in an unbroken run, and a NaN of the program's own is not taken for one. It costs a pass over the ghosts in each step, which the figures below predate.
+
+Still unseen are a read that drops the NaN, and a lone stale read in the very step after a save, if the job is killed before the next save.
 
 ## Cost
 

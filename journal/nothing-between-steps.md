@@ -19,7 +19,7 @@ The bundled solvers used their body to time each step, and to add up its net inp
 
 ## Gain
 
-`sbx-wave` on the basin, with `compress = "always"`, no saves and no cap on the links, against f8567f40. In every pair, the traces, energy.csv and the bytes sent were identical. The host was busy.
+`sbx-wave` on the basin, with `compress = "always"`, no saves and, unless stated, no cap on the links, against f8567f40. In every pair, energy.csv and the bytes sent were identical. The host was busy.
 
 | 128 x 96 x 96 on two ranks, steps 501 to 1,000, one pair | Before | After |
 | --- | --- | --- |
@@ -31,6 +31,8 @@ The bundled solvers used their body to time each step, and to add up its net inp
 The 0.45 ms that went are 1.10 times of that step. The rest of the difference is the host's.
 
 On 384 x 192 x 128 and eight ranks, three alternations could not resolve the gain. The late steps' means were 11.8, 14.4 and 15.0 ms before, and 13.6, 14.4 and 12.5 after.
+
+On 256 x 128 x 128 and eight machines of the rig at 25 MB/s, they were 17.7, 16.6 and 16.7 ms before, and 16.7, 16.0 and 17.0 after: 1.06, 1.04 and 0.98 times.
 
 On 48 x 32 x 40, what is left is 11 us of a step of 320, with the stage log's own line. No function of it has over 0.3% of the run, so nothing more was removed.
 

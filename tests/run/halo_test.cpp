@@ -219,6 +219,24 @@ TEST(Halo, AStepThatReadsStaleGhostsIsRefused) {
   EXPECT_THAT([&] { room.run.solve(room.solver); }, is_refused("ghost cells"));
 }
 
+// No replay shows these. The second reads them only in a few steps in the middle of the run.
+TEST(Halo, AStepThatReadsTheGhostsOfTheBodyIsRefused) {
+  for (const std::int64_t first : {1, 30}) {
+    const Folder folder;
+    Room room(saving_at(50, exact_for(kSteps, &folder)), kEven, {1, 1, 1});
+    bool is_filled = false;
+    room.solver.after_step = [&](std::int64_t done) {
+      room.fill_ghosts();
+      is_filled = done >= first && done < first + 3;
+    };
+    room.solver.advance = [&](auto) {
+      if (!std::exchange(is_filled, false)) room.fill_ghosts();
+      room.swing();
+    };
+    EXPECT_THAT([&] { room.run.solve(room.solver); }, is_refused("filled before the step"));
+  }
+}
+
 TEST(Halo, StaleGhostsAreRefusedInTasksWithNoEnergy) {
   for (const bool fills_first : {true, false}) {
     const Folder folder;

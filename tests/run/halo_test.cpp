@@ -237,6 +237,18 @@ TEST(Halo, AStepThatReadsTheGhostsOfTheBodyIsRefused) {
   }
 }
 
+TEST(Halo, AWallsZeroMayChangeItsSign) {
+  const Folder folder;
+  Room room(saving_at(50, exact_for(kSteps, &folder)), kEven, {1, 1, 1});
+  room.solver.advance = [&](auto) {
+    room.fill_ghosts();
+    room.swing();
+    std::ranges::replace(room.u, 0.0, -0.0);
+  };
+  room.run.solve(room.solver);
+  EXPECT_LT(room.error_at(kSteps), 1e-12);
+}
+
 TEST(Halo, StaleGhostsAreRefusedInTasksWithNoEnergy) {
   for (const bool fills_first : {true, false}) {
     const Folder folder;

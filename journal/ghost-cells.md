@@ -31,7 +31,8 @@ Filling all ghosts with NaN would expose the first kind and break the second. So
 A replay sees none, since the replayed step does not change the ghosts that it reads.
 
 Now, before each real step, a ghost that differs from its value at the start's first step becomes a NaN with a payload of sbx's. Walls stay. The payload is looked for in the first four steps, the last, at each save, and when the energy is NaN.
-So a stale read shows in an unbroken run, and a NaN of the program's own is not taken for one. It costs a pass over the ghosts in each step, which the figures below predate.
+So a stale read shows in an unbroken run, and a NaN of the program's own is not taken for one. It costs a pass over the ghosts in each step.
+Comparing their bits lost: the benchmark turns a wall's 0 into -0, which then became NaN. They are compared as numbers.
 
 Still unseen are a read that drops the NaN, and a lone stale read in the very step after a save, if the job is killed before the next save.
 
@@ -45,8 +46,9 @@ These are medians in ms a step, on a busy host, with the dense run from the same
 | Every access copies (1361912e), in C++, C and Fortran | 17.8, 16.6, 18.1 | 26.1, 25.0, 28.6 | 1.46, 1.51, 1.58 |
 | The same again, in C++ | 24.0 | 32.9 | 1.37 |
 | Zeroing, scaling, noise and maxima work in place, in C++ | 16.0 | 20.1 | 1.26 |
+| With the pass over the ghosts, on a quieter host | 7.1 | 9.0 | 1.26 |
 
-With 20,001 steps on 8^3, ghosts added 0 to 5%.
+With 20,001 steps on 8^3, ghosts added 0 to 5% before that pass, and 12% with it. With 4,001 steps on 48^3 they add 17 us to a step of 44, or 0.15 ns a cell. Those ghosts lie at both ends of every row, and the step is in the cache.
 
 ## Left out
 

@@ -1,0 +1,29 @@
+# How often to save
+
+## The problem
+
+The interval was the user's, but for early saves after failed starts ([sick-disks.md](sick-disks.md)). Those knew no rate. With a failure every four hours, each start still made a dozen
+needless saves. With one each hour, the interval went back to ten minutes, where three are best. And any good end forgot the failures, also the restart that takes a machine back.
+One run that lost a second machine soon after that gained 23 steps in 290 s.
+
+## The options
+
+Young's interval is `sqrt(2 C M)`, for a save's cost `C` and a mean time `M` between failures. The table has the time lost, over the steps' own. It is from a **simulation** of the real `Interval`
+(`time_under_failures` in `sickness_test.cpp`): 2,000,000 steps of 1 s, saves of 5 s, restarts of 30 s, exponential lives, one seed, and a user's interval of 600 s. No real job was timed, and the run with the returning machine was not repeated.
+
+| A failure every | 60 s | 5 min | 1 h | 4 h | 24 h |
+| --- | --- | --- | --- | --- | --- |
+| Always 600 s | Not run | 255% | 10.8% | 3.3% | 1.3% |
+| Early saves alone, as before | 193% | 55% | 11.0% | 3.9% | 1.6% |
+| **Young's rule, from the last eight failures** | 144% | 34% | 6.7% | 3.2% | 1.3% |
+| The same, told the true rate | 133% | 33% | 6.4% | 3.2% | 1.3% |
+
+## What was chosen
+
+- The roster keeps the *steps* of the failures, and not their times. A wait in the queue then counts as no calm, and the machines' clocks need not agree. Lost steps are not counted, so `M` is a little low.
+- One failure changes nothing, since it says little of a rate.
+- `C` is the last save's pause, and at least four steps, which stand for its checks and its bytes on the link.
+- The early saves stay for a start that saved nothing. An average over eight failures would follow a sudden burst too slowly.
+- A run that saves only by steps gets no rule by the clock, apart from those early saves.
+
+Each run has its own roster, so a survey's next shot begins with no history.

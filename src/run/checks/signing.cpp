@@ -2,8 +2,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/bytes.hpp"
-#include "base/checksum.hpp"
 #include "comm/machines.hpp"
 #include "run/checks/checks.hpp"
 #include "run/checks/deposits.hpp"
@@ -13,16 +11,11 @@
 namespace sbx::run {
 
 std::uint64_t Checks::signed_settings() const {
-  const comm::Communicator& comm = *subject_.comm;
-  std::vector<std::byte> bytes;
-  base::ByteWriter out(bytes);
-  out.put(take_provenance(comm, true, 0, {}).program);
-  out.put(digest_of_boxes(subject_));
-  out.put(compress_);
-  out.put(tolerance_);
-  out.put(std::max(subject_.last_step, subject_.budget_steps));
-  out.put((validated_ ? 1 : 0) + (subject_.solver->advance ? 2 : 0));
-  return base::checksum(bytes);
+  const auto key = Certificates::key_of(
+      take_provenance(*subject_.comm, true, 0, {}).program, digest_of_boxes(subject_),
+      static_cast<std::int64_t>(compress_), tolerance_, validated_,
+      std::max(subject_.last_step, subject_.budget_steps), subject_.solver->advance != nullptr);
+  return certificates_.whole_key("signature", key);
 }
 
 bool Checks::has_stored_signature(std::int64_t steps_done) {

@@ -1,7 +1,5 @@
 # A deeper history, in `float`
 
-> This work was taken out before any release: see [speed-work-taken-out.md](speed-work-taken-out.md). Its code is in commit 48d620f.
-
 It replaces the filter of [codec-in-16-bits.md](codec-in-16-bits.md). The recordings are those of [learned-readings.md](learned-readings.md).
 
 ## The problem

@@ -1,6 +1,6 @@
 # The strip codec
 
-> This work was taken out before any release: see [speed-work-taken-out.md](speed-work-taken-out.md). Its code is in commit 48d620f.
+> Corrections along two axes have since gone, and the bulk follows the field's rms: see [bits-of-the-star.md](bits-of-the-star.md).
 
 It codes the pieces of the lossy FFT step, which are cosines or edge modes already. The code is in `src/codec/strip`.
 

@@ -47,6 +47,11 @@ LocalSigner::LocalSigner(Trial& trial, const Identity& identity, std::int64_t ex
       exchanges_(exchanges),
       steps_(trial, identity, findings_) {}
 
+bool LocalSigner::exchanges_only_the_state() {
+  if (!take(0, Reply::echo)) is_void_ = true;
+  return total() != 0;
+}
+
 // A rank maps its state and what it receives to its next state and what it sends. Each of the two
 // inputs is taken with the other at 0, so that neither can round the other's part away.
 std::uint64_t LocalSigner::step() {
@@ -96,7 +101,7 @@ double LocalSigner::energy() {
   return std::isfinite(sum) ? sum : 0;
 }
 
-void LocalSigner::take(double amplitude, Reply reply, double sources) {
+bool LocalSigner::take(double amplitude, Reply reply, double sources) {
   const auto step = [&] {
     if (!identity_->by_amplitudes) return trial_->step(recipe_->step);
     std::vector<double> amplitudes(trial_->sources(0).size(), sources);
@@ -117,6 +122,7 @@ void LocalSigner::take(double amplitude, Reply reply, double sources) {
     is_void_ |= !all_finite(values);
     add(digest_of(values));
   });
+  return echo.silent;
 }
 
 void LocalSigner::add(std::uint64_t bits) { digest_ = scramble(digest_ + 1) ^ bits; }

@@ -21,6 +21,10 @@ class LocalSigner {
   LocalSigner(const LocalSigner&) = delete;
   LocalSigner& operator=(const LocalSigner&) = delete;
 
+  /// Whether a state at rest sends only zeros. Ask it first: a step that also exchanges its medium
+  /// or indices may not bear the zeros and the noise that `step` delivers.
+  bool exchanges_only_the_state();
+
   /// See `LocalSignature`.
   std::uint64_t step();
   std::uint64_t problem();
@@ -32,8 +36,8 @@ class LocalSigner {
   enum class Reply : std::uint8_t { echo, zeros, noise };
 
   /// From a probe of this `amplitude`, or from rest if noise of that size is the reply. The sources
-  /// of an `advance` get `sources` times their units.
-  void take(double amplitude, Reply reply, double sources = 0);
+  /// of an `advance` get `sources` times their units. Returns whether this rank sent only zeros.
+  bool take(double amplitude, Reply reply, double sources = 0);
   void add(std::uint64_t bits);
   /// Of all that was added since the last call.
   std::uint64_t total();

@@ -31,8 +31,8 @@ bool Checks::has_stored_signature(std::int64_t steps_done) {
   bool is_same = false;
   with_trial_aside([&](Trial& trial) {
     LocalSigner signer(trial, identity, stored.exchanges);
-    is_same = signer.step() == stored.step && signer.problem() == stored.problem &&
-              trial.changed_bytes().empty();
+    is_same = signer.exchanges_only_the_state() && signer.step() == stored.step &&
+              signer.problem() == stored.problem && trial.changed_bytes().empty();
   });
   first_exchanges_ = stored.exchanges;
   return is_same;
@@ -92,6 +92,7 @@ void Checks::sign() {
     LocalSignature local{comm.all_reduce(scripted ? 0 : own, MPI_MIN), signed_settings()};
     if (local.exchanges == 0) return;
     LocalSigner signer(trial, identity, local.exchanges);
+    if (!signer.exchanges_only_the_state()) return;
     local.step = signer.step();
     // A first call that exchanges more, as to transpose its model, must never be a local one.
     const bool starts_alike = comm.all_reduce(first_exchanges_ == own ? 1 : 0, MPI_MIN) == 1;

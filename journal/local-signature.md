@@ -31,7 +31,8 @@ Only one that all three miss, and that is undone before the end, could pass. We 
 | A user's resume of a `step(n)` | It skips only the experiment and the readings. The sweep and its real steps stay |
 
 There is no signature on one machine, for a step that is not linear, or under the preload library. A solver may transpose its model in its first call and keep the result, which a local first call would ruin.
-So a start uses the signature only if the first call had as many exchanges as the others.
+We first allowed that call to be local if the first start's had had no more exchanges than the others. That gave a wrong answer, 97% off, where an earlier shot had filled the solver's cache.
+Now every start begins with two real steps from rest, one of them with all sources, and a real call of the energy.
 
 We wrongly took zeros and noise to be as harmless as an echo. A tester's solver transposes its rocks' numbers and looks them up in a table, and it crashed at its first start.
 So there is a signature only if a state at rest sends nothing but zeros, which shows that every exchange is linear in the state.

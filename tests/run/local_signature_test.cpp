@@ -63,7 +63,7 @@ class Plasma : public Pond<float> {
   float yield = HUGE_VALF;  ///< No speed passes it.
   /// An edit that no local step can show: it acts only where the exchanges were real.
   float hidden_factor = 1;
-  /// The first call passes the pull through an exchange, and keeps the result.
+  /// The first call scales the pull for good, by a factor that only a real exchange makes 1.
   bool is_lazy = false;
   std::int64_t first_step = -1;
   std::int64_t real_calls = 0;  ///< Whose exchanges carried values other than 0.
@@ -71,7 +71,10 @@ class Plasma : public Pond<float> {
 
  private:
   void advance(double source) {
-    if (std::exchange(is_lazy, false)) pull = sheet.apply({0, {1}}, Axis::x, pull);
+    if (std::exchange(is_lazy, false)) {
+      const Values own(static_cast<float>(world_rank()), u.size());
+      pull *= 1.0F + sheet.apply({kSide / 3, {1}}, Axis::x, own) - std::fmod(own[0] + 1, 3.0F);
+    }
     // Only a real exchange brings the next rank's values.
     const auto rank = static_cast<float>(world_rank());
     const float marker = std::abs(u).max() > 0 ? rank + 1 : 0;
@@ -165,10 +168,13 @@ TEST_F(LocalSignature, AnEditThatOnlyASaveMeetsIsSeen) {
 TEST_F(LocalSignature, AFirstCallThatKeepsWhatItReceivesIsReal) {
   for (const std::int64_t last : {100, 200}) {
     Plasma plasma(options);
-    plasma.is_lazy = true;
+    // In the first start, an earlier shot has filled the cache.
+    plasma.is_lazy = last > 100;
+    plasma.pull *= plasma.bump(10, 30);
+    const Plasma::Values pull = plasma.pull;
     EXPECT_EQ(plasma.run_to(last), "");
     EXPECT_EQ(plasma.first_step, last - 100);
-    EXPECT_EQ(plasma.pull.min(), 1e-4F);
+    EXPECT_TRUE((plasma.pull == pull).min());
   }
 }
 

@@ -30,11 +30,21 @@ bool Checks::has_stored_signature(std::int64_t steps_done) {
   }
   bool is_same = false;
   with_trial_aside([&](Trial& trial) {
+    // A solver may keep what its first calls receive, such as its transposed model or a source's
+    // pattern. So those are real, and from rest, which sends little.
+    trial.source(recipe->step);
+    if (identity.by_amplitudes) {
+      trial.load_rest();
+      trial.advance(std::vector<double>(trial.sources(0).size(), 1));
+    } else {
+      trial.source(std::min(identity.source_step.value_or(0), subject_.last_step - 1));
+    }
+    trial.load_rest();
+    trial.energy();
     LocalSigner signer(trial, identity, stored.exchanges);
     is_same = signer.exchanges_only_the_state() && signer.step() == stored.step &&
               signer.problem() == stored.problem && trial.changed_bytes().empty();
   });
-  first_exchanges_ = stored.exchanges;
   return is_same;
 }
 
@@ -94,9 +104,7 @@ void Checks::sign() {
     LocalSigner signer(trial, identity, local.exchanges);
     if (!signer.exchanges_only_the_state()) return;
     local.step = signer.step();
-    // A first call that exchanges more, as to transpose its model, must never be a local one.
-    const bool starts_alike = comm.all_reduce(first_exchanges_ == own ? 1 : 0, MPI_MIN) == 1;
-    if (local.step != 0 && initial_ && starts_alike) local.problem = signer.problem();
+    if (local.step != 0 && initial_) local.problem = signer.problem();
     if (local.problem != 0) local.energy = signer.energy();
     // With no silence, the step has a source that is none of its amplitudes.
     if (local.problem != 0 && identity.by_amplitudes && !silence_.steps.empty())

@@ -39,3 +39,9 @@ No step was timed under a cap. The two changes below came after the table.
 ## Left
 
 The first 15 steps send three times a late one's bytes. Their noise is a share of the energy so far, which is next to nothing, and promise 5 holds at every step.
+
+## A test that compared two different steps
+
+With these changes, `ends_as_the_source_fires` failed: the estimate at step 110 was 0.595 of the worst error, and had to be 0.6. But that error is of step 90, after which the energy outgrows it.
+Runs that end at each tenth step up to 90, and at 110, all have an estimate 1 to 4% over their true error. Before the changes the ratio was 0.616, so the test had passed by luck.
+It now holds the estimates at steps 90 and 110 to their own errors, within 0.8 to 1.25.

@@ -1,4 +1,5 @@
 """Promise 5 under attack, with the real solver at default settings."""
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -32,6 +33,12 @@ def test_the_promise_holds_and_the_guard_stays_quiet(tmp_path: Path, name: str) 
     if name in CLOSED:
         assert report["bytes_sent"] < report["bytes_raw"] / 2
         assert 0.7 < report["error_estimate"] / errors.state < 1.5
+    elif name == "ends_as_the_source_fires":
+        # The energy outgrows the error after step 90, so each estimate is held to its own step.
+        assert 0.8 < report["error_estimate"] / final_error(tmp_path, 110) < 1.25
+        (shorter := tmp_path / "shorter").mkdir()
+        early = replace(case, keys=case.keys | {"steps": 90, "budget_steps": 110})
+        assert 0.8 < early.measure(shorter)[1]["error_estimate"] / errors.state < 1.25
     elif name in OTHERS:
         assert report["error_estimate"] >= 0.6 * errors.state
     else:

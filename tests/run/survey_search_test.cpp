@@ -96,7 +96,8 @@ void judge(const Shot& shot, const fs::path& folder, const fs::path& folder_apar
   expect_right(run.emplace(in(folder_apart), traits));
   const std::string found_alone = run->run.statistics().why_exact;
   expect_right(run.emplace(in(folder), traits));
-  EXPECT_EQ(run->run.statistics().why_exact.empty(), found_alone.empty()) << found_alone;
+  const std::string found = run->run.statistics().why_exact;
+  EXPECT_EQ(found.empty(), found_alone.empty()) << found << found_alone;
   if (shot.saves_every == 0 || !found_alone.empty()) return;
 
   run.reset();

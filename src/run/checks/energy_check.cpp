@@ -165,7 +165,8 @@ std::optional<std::uint64_t> digest_of_energy(Trial& trial, const Identity& iden
   trial.silence({});
   bool has_net_input = false;
   if (trial.subject().solver->report) {
-    local.locally(amplitude, [&] { has_net_input = trial.report().net_input.has_value(); });
+    // Its exchanges are real, since its first call may keep what they deliver.
+    has_net_input = trial.report().net_input.has_value();
     shares.push_back(trial.last_share() / amplitude / amplitude);
   }
   add_energy(1);

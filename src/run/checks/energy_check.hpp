@@ -13,7 +13,7 @@ namespace sbx::run {
 /// the `key` stands in for that.
 void check_energy(Trial& trial, const Identity& identity, Findings& findings,
                   std::optional<std::uint64_t> key);
-/// Of the same energies and report with local exchanges, on all ranks. None if any is not finite.
+/// Of the same energies and report around a local step, on all ranks. None if any is not finite.
 std::optional<std::uint64_t> digest_of_energy(Trial& trial, const Identity& identity,
                                               const Findings& findings);
 

@@ -10,7 +10,7 @@ Written by a model. [certificates.md](certificates.md) has the rig and the whole
 | The readings are the samples of the ladder's lowest step, scaled | 1.17 to 0.27 |
 | Copies wait in the histories' room | 36.5 states written to 0.06. A rank peaks at 77 MB in the start in place of 70, under the 87 of the first look |
 
-Together, 30.8 fell to 22.8. The target was 15. On three shared cores the start took 27 s before, and 21 to 29 s in five runs after, so I claim no gain in CPU time.
+Together, 30.8 fell to 22.8. The target was 15. On three shared cores the start took 27 s before, and 21 to 29 s in five runs after, so I claim no gain in CPU time for the whole. The marks alone took 13.0 s before and 5.9 s after, in one run each.
 
 ## One twin
 

@@ -32,7 +32,7 @@ sources sent 8.9. The precedents that a process kept are gone: with no folder, t
 - **The receivers have four probes of their own,** with no step, so the marks serve any receivers. That needs samples which read only the probed arrays. Zeroing those after a step shows it. Other receivers are marked as before, and are part of the key.
 - **The ladder keeps its lowest real step.** Its answer must match the certified one. Local steps must give the certified bits on the certified rungs, and be linear on this shot's own, with its sources on.
 - **A certificate should change no bit.** The noise of the prices depended on how many test steps had come before. It now has a draw of its own. `test_certificates.py` compares a later shot with the same shot alone.
-  Two dependences remain: the ladder's round-off is the first shot's, and if that shot's receivers turned shaping off, it stays off.
+  Three dependences remain. The ladder's round-off is the first shot's. If that shot's receivers turned shaping off, it stays off. Other receivers hear another draw of the error, so a second pass may get another tolerance.
 - **The disk is never needed.** Each access has a thread and 3 s. Files that others could have written are ignored, which also keeps tests in `/tmp` apart.
 
 ## Wrong guesses
@@ -42,6 +42,11 @@ sources sent 8.9. The precedents that a process kept are gone: with no folder, t
 | Equal real bits are enough for the prices | `run_test` has a step with three round trips and the bits of one. It got prices for two of its six uses, and sent 1.6 times fewer bytes than raw. The key now also has a digest of what a local step sends |
 | The ladder can be keyed by its rungs | They follow the source's size, and so the medium around it. One of two moved shots missed. Rungs within a factor of 4 now serve |
 | Changing the draw of the prices is harmless | It showed [a twin that passed by luck](bugs/twin-missed-one-node.md) |
+
+## The search
+
+Seeds 0 to 7, 100 to 139, 200 to 239 and 300 to 359 of [the surveys](what-a-first-start-detects.md#the-search-of-surveys) passed, and 400 to 430: 179 surveys of four shots. **Seed 431 fails,** on the safe side.
+Its last shot keeps its limits and takes a second pass either way: at 1.1e-5 alone, and at 7.5e-6 with certificates, where round-off makes it exact. The search asks that both be exact or neither.
 
 ## What is left
 

@@ -91,11 +91,14 @@ def test_stores_that_were_only_claimed_displace_no_checkpoint(tmp_path: Path) ->
     go_on(tmp_path, "ab", 20)
 
 
-@pytest.mark.parametrize("delay_s, code", [(0.4, 0), (1000, 70)], ids=["slow", "hung"])
+@pytest.mark.parametrize("delay_s, patience_s, code", [(3.2, 24, 0), (1000, 3, 70)],
+                         ids=["slow", "hung"])
 def test_stores_that_answer_late_are_not_taken_for_empty(
-        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, delay_s: float, code: int) -> None:
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, delay_s: float, patience_s: int,
+        code: int) -> None:
     go_on(tmp_path, "ab", 0)
     # The first ten listings of stores take turns, and together outlast the patience.
+    # Each is so far below it that a stall of a busy disk does not make up the rest.
     preload(tmp_path, monkeypatch, """
         #define _GNU_SOURCE
         #include <dirent.h>
@@ -116,5 +119,5 @@ def test_stores_that_answer_late_are_not_taken_for_empty(
           }
           return ((typeof(&closedir))dlsym(RTLD_NEXT, "closedir"))(folder);
         }""".replace("DELAY", str(delay_s)))
-    monkeypatch.setenv("SBX_DISK_PATIENCE_S", "3")
+    monkeypatch.setenv("SBX_DISK_PATIENCE_S", str(patience_s))
     start(PROGRAM, tmp_path, "xy", 10, 20, code=code)

@@ -41,6 +41,15 @@ The image was checked in each run. Across machines the vote costs one reduction'
 `save_next`, a `keep` after `finish` and the start of another run save a sealed group at once. What follows can still be refused, and the same command would skip it.
 A veto of that cut would need a cut before it, and frames that may be erased. So that refusal leaves `.sbx-refused` in the leader's folder.
 
+## Saves before the refusal of undeclared runs
+
+A run that takes three steps a turn was saved at step 2, before its partner stepped and both were refused. With `Turns` added, it resumed there and gave a wrong image.
+That refusal now leaves `.sbx-refused` too, if the start has begun to save a step of either run. `next` looks for it in each member's folder, since the saved run need not lead.
+Nothing is deleted. A run that steps alone until its partner joins makes the same calls, and its saves are sound, so its user removes the file and goes on.
+
+A start that is killed or stopped between that save and the refusal leaves no file, nor does the next unless it saves too. Its store is like a sound one of 0.4 whose partner joins late, which must resume.
+So there the refusal only warns. And a new folder with the old fingerprint follows the old store without seeing the file (1245 for 1155), so the refusal asks for new fingerprints too.
+
 ## Sums and clocks of windows
 
 A clock that each window sets from its number has the calls and bytes of a sum that is handed on. No first start can tell them apart, but a resume can: the clock comes out as before, and the sum blank.

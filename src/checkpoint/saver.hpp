@@ -126,6 +126,7 @@ class Saver {
   /// One line for each machine, unless the error is of a kind that one rank may meet alone.
   void halted(const Error& error, bool on_all_ranks);
   const Resumption& resumed() const { return resumed_; }
+  bool has_offered_steps() const { return saved_step_ > resumed_.step; }
   const Tally& tally() const { return tally_; }
 
  private:

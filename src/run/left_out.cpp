@@ -114,14 +114,23 @@ void Run::Impl::refuse_lost_work(const std::string& why) {
   const auto& folder = options_.checkpoint.folder;
   if (!turn.is_member() || !turn.is_saved() || !has_all_members_ || !saves() || folder.empty())
     throw Error(Exit::bad_input, why);
-  const std::string text = fmt::format(
-      "{}. The group was saved just before, so a resume skips that work. Once you have mended the "
-      "program, give all its runs new folders, or remove {} on each machine if it needs none of it",
-      why, (folder / kRefusalFile).string());
+  throw Error(Exit::bad_input,
+              record_refusal(why + ". The group was saved just before, so a resume skips that work",
+                             "if it needs none of it"));
+}
+
+std::string Run::Impl::record_refusal(const std::string& why, const char* if_harmless) const {
+  const auto& folder = options_.checkpoint.folder;
+  std::string text = why +
+                     ". Once you have mended the program, give all its runs new folders, and "
+                     "change any fingerprints";
+  if (folder.empty()) return text;
+  text += fmt::format(", or remove {} on each machine {}", (folder / kRefusalFile).string(),
+                      if_harmless);
   std::error_code ignored;
   std::filesystem::create_directories(folder, ignored);
   std::ofstream(folder / kRefusalFile, std::ios::app) << text << '\n';
-  throw Error(Exit::bad_input, text);
+  return text;
 }
 
 std::string Run::Impl::why_refused_before() const {

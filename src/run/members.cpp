@@ -49,8 +49,9 @@ void Run::Impl::admit_members() {
   const auto present = present_runs(comm_, checkpointer_.turn());
   const bool is_new_pass =
       comm_.all_reduce(std::ranges::any_of(runs, &Impl::steps_done) ? 1 : 0, MPI_MAX) == 0;
-  std::string why = why_refused_before();
+  std::string why;
   for (Impl* run : runs) {
+    if (why.empty()) why = run->why_refused_before();
     if (run->saves() != saves())
       why = "of runs that take turns, all must save checkpoints or none. Give each a folder";
     if (run->checkpointer_.turn().resumed_cut().is_torn && !is_new_pass && !has_all_members_)

@@ -160,17 +160,20 @@ void Run::Impl::note_call() {
   if (checkpoint::Turn* partner = turn.undeclared_partner()) {
     Impl& other = of(*partner);
     has_undeclared_partner_ = other.has_undeclared_partner_ = true;
-    // Each has been saved as a lone run, if a save was due.
-    const bool is_late = step_ - first_step_ > 1 || other.step_ - other.first_step_ > 1;
     if (saves() || other.saves()) {
-      throw Error(
-          Exit::bad_input,
-          fmt::format("{} is stepped in the middle of the loop of {}, so they must be saved as "
-                      "one. {}. If that loop is over, call end_here or finish on it first{}",
-                      name(), other.name(), kDeclare,
-                      is_late ? ". If one was saved between two of its steps in a turn, also give "
-                                "both new folders"
-                              : ""));
+      std::string why = fmt::format(
+          "{} is stepped in the middle of the loop of {}, so they must be saved as one. {}. If "
+          "that loop is over, call end_here or finish on it first",
+          name(), other.name(), kDeclare);
+      // A lone run is saved at any step, which a `Turns` would take for the top of a turn.
+      for (const Impl* run : {&other, this}) {
+        if (!run->checkpointer_.has_offered_steps()) continue;
+        why += fmt::format(". By now {} has been saved alone, maybe within a turn", run->name());
+        throw Error(Exit::bad_input, run->record_refusal(why, "if that was between two turns"));
+      }
+      if (first_step_ > 0 || other.first_step_ > 0)
+        why += ". If an earlier start saved one within a turn, also give both new folders";
+      throw Error(Exit::bad_input, why);
     }
   }
   if (!turn.has_stepped() && turn.is_live() && has_steps_left()) require_saved_outer_runs();

@@ -53,6 +53,38 @@ TEST(UndeclaredTurns, AreRefusedAtTheFirstAndLoseNothing) {
   EXPECT_EQ(job.runs.back().first, 6);
 }
 
+TEST(UndeclaredTurns, ThatWereSavedWithinATurnStayRefusedOnceDeclared) {
+  for (const bool quick_leads : {true, false}) {
+    for (const bool saves : {true, false}) {
+      const Folder folder;
+      const auto start = [&](bool declares) {
+        Job job{folder.path};
+        Counter& quick = job.make("quick", 6, 3 * kLast);
+        Counter& slow = job.make("slow", 6, kLast);
+        (quick_leads ? quick : slow).begin();
+        (quick_leads ? slow : quick).begin();
+        while (!declares || job.next(quick, slow)) {
+          for (int i = 0; i < 3; ++i) {
+            quick.run.step();
+            if (saves && quick.run.steps_done() == 2) quick.run.save_next();
+          }
+          slow.run.step();
+          quick.image += quick.u[0] * slow.u[0];
+        }
+        job.drain({&quick, &slow});
+        return quick.image;
+      };
+      EXPECT_THAT(refusal_of([&] { start(false); }), HasSubstr("call turns.next()"));
+      MPI_Barrier(MPI_COMM_WORLD);
+      if (saves) {
+        EXPECT_THAT(refusal_of([&] { start(true); }), HasSubstr("quick/.sbx-refused"));
+      } else {
+        EXPECT_EQ(start(true), 3 * kSquares);
+      }
+    }
+  }
+}
+
 TEST(UndeclaredTurns, WithNoStoreAreRefusedOnlyASecondPass) {
   Job job;
   Counter& a = job.make("a", 0, kLong).begin();

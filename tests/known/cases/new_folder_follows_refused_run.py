@@ -1,12 +1,11 @@
-"""One run takes three steps in each turn, and another takes one. The program has no Turns, so it is
-refused as the second steps. By then the first has been saved at its step 2, within the turn. The
-program is mended with Turns, and keeps its folders. It must be refused, or give the right image.
-With `control` no save is due in the first turn.
+"""A run is saved within its first turn, and is then refused for having no Turns. The mended program
+has new folders, but the old fingerprints, so it follows that checkpoint and sees no `.sbx-refused`.
+It must be refused, or give the right image. With `control` the fingerprints are new too.
 """
 from starts import *
 
 PROGRAM = """
-make = lambda name, steps: open_run(name, steps, checkpoint_every_steps=6 if control else 2)
+make = lambda name, steps: open_run(name + words[0], steps, checkpoint_fingerprint=name + words[0] * control)
 with sbx.exit_on_error(), make("quick", 30) as a, make("slow", 10) as b:
     a.protect_field("u", u, *where); a.no_inputs(); protect_bytes(a, "image", image); a.begin(**counter(u))
     b.protect_field("v", v, *where); b.no_inputs(); b.begin(**counter(v))
@@ -14,7 +13,7 @@ with sbx.exit_on_error(), make("quick", 30) as a, make("slow", 10) as b:
     while goes_on():
         for _ in range(3):
             a.step()
-            if a.steps_done() == 2 and not control: a.save_next()  # So that no race decides.
+            if a.steps_done() == 2: a.save_next()
         b.step(); image += u * v
     a.finish(); b.finish()
 tell(image.mean())

@@ -42,7 +42,8 @@ def test_a_starved_link_sets_the_step(tmp_path: Path, layout: str) -> None:
 
 
 def test_a_twin_takes_a_quarter_more_steps_than_the_run(tmp_path: Path) -> None:
-    plain, twin = (plan(tmp_path, "--link", "1", *more)["sbx"] for more in ([], ["--twin"]))
+    plain = plan(tmp_path, "--link", "1")["sbx"]
+    twin = plan(tmp_path, "--link", "1", "--twin")["sbx"]
     assert twin["total_s"] - plain["total_s"] == pytest.approx(62_500 * plain["step_s"])
 
 

@@ -91,7 +91,7 @@ def test_stores_that_were_only_claimed_displace_no_checkpoint(tmp_path: Path) ->
     go_on(tmp_path, "ab", 20)
 
 
-@pytest.mark.parametrize("delay_s, patience_s, code", [(3.2, 24, 0), (1000, 3, 70)],
+@pytest.mark.parametrize("delay_s, patience_s, code", [(1.6, 12, 0), (1000, 3, 70)],
                          ids=["slow", "hung"])
 def test_stores_that_answer_late_are_not_taken_for_empty(
         tmp_path: Path, monkeypatch: pytest.MonkeyPatch, delay_s: float, patience_s: int,

@@ -1,6 +1,6 @@
 # Reading a plain block from its values
 
-> This work was taken out before any release: see [speed-work-taken-out.md](speed-work-taken-out.md). Its code is in commit 48d620f.
+> This is of commit 48d620f. Its engine was [taken out](speed-work-taken-out.md) for 0.4, and came back in commit 2e9b2913.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Cosines and the transform along z, by a real first pass
 
-> This work was taken out before any release: see [speed-work-taken-out.md](speed-work-taken-out.md). Its code is in commit 48d620f.
+> This is of commit 48d620f. Its engine was [taken out](speed-work-taken-out.md) for 0.4, and came back in commit 2e9b2913.
 
 A lossy step takes cosines along two axes and a real FFT along z, and then all three back. Memory allows 0.31 ns a cell for each
 pair of cosines, and for z. 0.3 took 0.69 for the cosines. It sent two real lines through one complex FFT, and then swept them

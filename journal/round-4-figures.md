@@ -1,6 +1,6 @@
 # The figures for 0.4
 
-> This work was taken out before any release: see [speed-work-taken-out.md](speed-work-taken-out.md). Its code is in commit 48d620f.
+> This is of commit 48d620f. Its engine was [taken out](speed-work-taken-out.md) for 0.4, and came back in commit 2e9b2913.
 
 The aim was a step twice as quick as 0.3's (0c1fb4c) on separate machines. **Every target that we measured is missed.** The main job's late steps are 1.3 to 1.6 times as quick,
 short whole runs are about level, and `sbx-acoustic`'s is slower. Every run that ended and was checked kept its error limits.

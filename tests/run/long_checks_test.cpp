@@ -152,6 +152,48 @@ TEST(Sweep, ThatWasResumedIsStillOwedAfterTheLaunchersNextRestart) {
   for (const char* name : {"SBX_JOB", "SBX_JOB_START"}) unsetenv(name);
 }
 
+TEST(Sweep, RefusesAStepThatKeepsWhatItReceivesUntilThatExchangeComesFirst) {
+  const auto solve = [](const Folder& folder, std::int64_t onset, bool is_lazy) {
+    Hum hum(folder, "pattern", 0);
+    std::valarray<double> kept;
+    const auto fill = [&] { kept = hum.laplacian(hum.bump(4, 6)); };
+    if (!is_lazy) fill();
+    hum.solver.step = [&](std::int64_t n) {
+      hum.swing();
+      if (n < onset || n >= onset + 10) return;
+      if (kept.size() == 0) fill();
+      hum.v += kept;
+    };
+    hum.solve();
+  };
+  for (const std::int64_t onset : {0, 60}) {
+    const Folder folder;
+    EXPECT_THAT([&] { solve(folder, onset, true); },
+                testing::ThrowsMessage<Error>(ContainsRegex("exchange before solve or begin")));
+    EXPECT_NO_THROW(solve(folder, onset, false));
+  }
+}
+
+TEST(Advance, FirstFiresEachSourceWithRealExchanges) {
+  const Folder folder;
+  Pond<double> pond(exact_for(100, &folder), 12);
+  const auto pattern = [&] { return pond.laplacian(pond.bump(4, 6)); };
+  const auto right = pattern();
+  std::valarray<double> kept;
+  pond.solver.sources = [](std::int64_t n) {
+    return std::vector{n == 20 ? 5.0 : 0.0, n == 60 ? 1.0 : 0.0};
+  };
+  pond.solver.advance = [&](auto amplitudes) {
+    pond.swing();
+    pond.v += amplitudes[0] * right;
+    if (amplitudes[1] == 0) return;
+    if (kept.size() == 0) kept = pattern();
+    pond.v += amplitudes[1] * kept;
+  };
+  pond.solve();
+  EXPECT_TRUE((kept == right).min());
+}
+
 TEST(Sweep, LetsAnOutputDependOnTheStepsNumberButNotOnAClock) {
   for (const bool has_clock : {false, true}) {
     Pond<double> pond(lossy_for(200), 12);

@@ -76,8 +76,9 @@ bool Amplitudes::only_add(const LocalSteps& steps, double probe_energy) const {
   std::vector<double> mixed(highs_.size());
   std::ranges::transform(highs_, lows_, mixed.begin(),
                          [](double high, double low) { return kOfHighs * high + kOfLows * low; });
-  if (!each_acts(steps) ||
-      !cancel(steps, {{1, 0, mixed}, {-kOfHighs, 0, highs_}, {-kOfLows, 0, lows_}}, kFloatShare)) {
+  // The real steps come first, since a source may keep what it receives when it first fires.
+  if (!cancel(steps, {{1, 0, mixed}, {-kOfHighs, 0, highs_}, {-kOfLows, 0, lows_}}, kFloatShare) ||
+      !each_acts(steps)) {
     return false;
   }
 

@@ -51,6 +51,9 @@ class LocalSteps {
   [[nodiscard]] Projection projection(std::size_t array, double amplitude) const;
   /// From now on, the next two calls leave out the steps whose results are in it. It may be null.
   void follow(SweepLog* log) { log_ = log; }
+  void remove_log() const {
+    if (log_ != nullptr) log_->remove();
+  }
   /// Collective. The totals of `step(i)`, for each `i` under `count`.
   [[nodiscard]] std::vector<Swept> take_each(std::size_t count, const SweepStep& step) const;
   /// Collective. What `step(i)` truly makes of a state at rest, for each `i` under `count`.

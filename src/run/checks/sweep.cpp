@@ -1,5 +1,7 @@
 #include "run/checks/sweep.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -13,6 +15,14 @@ namespace {
 
 constexpr std::size_t kMostOrders = 8;
 constexpr std::size_t kKindsBetweenReplays = 16;
+
+[[noreturn]] void refuse_kept_exchange(std::int64_t n) {
+  throw Error(Exit::bad_input,
+              fmt::format("step {} made other exchanges when it was called again. If it keeps what "
+                          "an exchange delivered, such as a source's pattern, it has kept test "
+                          "values. Make that exchange before solve or begin",
+                          n));
+}
 
 }  // namespace
 
@@ -33,8 +43,10 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
   const auto agree = [](const Projection& again, const Projection& first) {
     return !differ(again.sum, first.sum, kReplayShare * std::sqrt(first.squares));
   };
+  const auto order_of = [&](std::int64_t n) { return comm.all_reduce(take(n).order, MPI_MAX); };
+  std::vector<std::uint64_t> first_orders;
   const auto first_step = [&] {
-    take(0);
+    first_orders.push_back(order_of(0));
     return total(steps.projection());
   };
 
@@ -44,7 +56,9 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
     before = first_step();
     return agree(first_step(), before);
   };
-  if (!copies_repeat()) {
+  const bool bears_copies = copies_repeat();
+  if (first_orders[0] != first_orders[1]) refuse_kept_exchange(0);
+  if (!bears_copies) {
     take_real_step();
     if (copies_repeat()) refuse_hidden_state();
     steps.limit_local_exchanges(0);
@@ -60,6 +74,17 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
     return *last;
   });
   std::ranges::transform(swept, std::back_inserter(projections_), &Swept::projection);
+
+  // A step that keeps what it received leaves that exchange out from then on. It is repeated twice,
+  // since the sweep's call may have been an earlier start's.
+  std::set repeated_orders{first_orders.back()};
+  for (std::int64_t n = 0; n < count; ++n) {
+    if (!repeated_orders.insert(swept[n].order).second) continue;
+    take(n);
+    if (order_of(n) == swept[n].order) continue;
+    steps.remove_log();  // Or else the mended program would be held to it.
+    refuse_kept_exchange(n);
+  }
 
   std::map<std::uint64_t, std::size_t> known;
   std::set<std::uint64_t> known_orders;

@@ -15,7 +15,8 @@ namespace sbx::run {
 class Sweep {
  public:
   /// Takes each step once, from what `load` leaves, which is of this `amplitude`. Throws if the
-  /// solver has a clock of its own, whose steps do not repeat. `take_real_step` takes any.
+  /// solver has a clock of its own, whose steps do not repeat, or keeps what an exchange delivered.
+  /// `take_real_step` takes any.
   Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
         const LocalSteps::Step& take_real_step);
 

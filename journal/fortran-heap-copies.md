@@ -25,8 +25,11 @@ Both new checks were run at `-O0` and `-O3`. A preloaded C library stood in for 
 | Linked with | The C library's allocator | One that is loaded first |
 | --- | --- | --- |
 | pkg-config's or CMake's flags | Refused | Refused |
-| Only `-lsbx_fortran -lsbx` | Refused | Missed, as before |
+| Only `-lsbx_fortran -lsbx` | Refused | At first missed. Now every such program is refused, and told the flag |
 
-The manual gives no way to link but the first. The older looks at the allocator stay for that last corner.
+For that last corner, sbx tests whether it would see the `free`. It frees a watched block through the process's own `free`. If that passes it by, it walks the stack:
+whoever made a copy is among the callers of `protect`. Each Fortran object there that calls `free` must import `__wrap_free`, or the restore refuses the run before any step.
+Asking that of every object on the stack would refuse Python, which loads a Fortran library with `dlopen` and makes no such copies. So an object counts as Fortran
+if it needs libgfortran or libsbx_fortran, or names a module's symbol. The older looks at the allocator stay for any other.
 
 **Cost.** Each `free` of a Fortran program asks for the block's size, and compares it with each protected array and input. It was not measured. C, C++ and Python programs do not load this library.

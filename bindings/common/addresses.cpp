@@ -92,8 +92,8 @@ std::string Addresses::why_dead(const Held& held) {
 }
 
 void Addresses::forbid_stack(const std::string& name, Span memory) {
-  if (!on_the_stack_.empty() || memory.empty() || !is_on_the_stack(memory)) return;
-  on_the_stack_ = fmt::format(
+  if (!refusal_.empty() || memory.empty() || !is_on_the_stack(memory)) return;
+  refusal_ = fmt::format(
       "an array of '{}' lies on the stack, where sbx cannot tell it from a compiler's copy. "
       "Declare it with save or allocatable. {}",
       name, kAdvice);
@@ -112,7 +112,7 @@ void Addresses::require_none_freed() const {
 }
 
 std::string Addresses::why_unfit() {
-  std::string why = on_the_stack_;
+  std::string why = refusal_;
   for (Held& held : held_) {
     held.looks_left = 0;
     if (why.empty()) why = why_dead(held);

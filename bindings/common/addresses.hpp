@@ -20,6 +20,10 @@ class Addresses {
   void add(std::string name, std::span<const std::byte> memory) {
     if (!memory.empty()) held_.push_back({std::move(name), memory, FreeWatch(memory.data())});
   }
+  /// For `why_unfit` to give.
+  void refuse(std::string why) {
+    if (refusal_.empty()) refusal_ = std::move(why);
+  }
   /// A copy on the stack is never freed, and so cannot be told from a local array. `why_unfit`
   /// refuses both. Call it on the thread that gave the array.
   SBX_EXPORT void forbid_stack(const std::string& name, std::span<const std::byte> memory);
@@ -43,7 +47,7 @@ class Addresses {
   static std::string why_dead(const Held& held);
 
   std::vector<Held> held_;
-  std::string on_the_stack_;  ///< The first refusal of `forbid_stack`.
+  std::string refusal_;  ///< The first one.
 };
 
 }  // namespace sbx::bindings

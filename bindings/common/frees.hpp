@@ -16,7 +16,7 @@ class FreeWatch {
   struct Slot;
 
   SBX_EXPORT explicit FreeWatch(const void* address);
-  [[nodiscard]] bool is_freed() const;
+  [[nodiscard]] SBX_EXPORT bool is_freed() const;
 
  private:
   std::unique_ptr<Slot, void (*)(Slot*)> slot_;

@@ -44,6 +44,24 @@ def test_a_copy_is_seen_under_an_allocator_that_is_loaded_first(tmp_path: Path) 
     assert "passed" in mpirun([*check, tmp_path], (1,)).stdout
 
 
+def test_a_program_whose_frees_pass_sbx_by_is_refused(tmp_path: Path) -> None:
+    source, program = tmp_path / "client.f90", tmp_path / "client"
+    source.write_text("""
+        use mpi; use sbx
+        type(sbx_run) :: run; real, allocatable, target :: u(:); integer :: done, code
+        call MPI_Init(code); allocate(u(9), source=0.0)
+        call run%create(MPI_COMM_WORLD, sbx_options(steps=9))
+        call run%protect_memory("u", u); call run%restore(done); call run%destroy()
+        deallocate(u); call MPI_Finalize(code)
+        end""")
+    library = next(BUILD.rglob("libsbx_fortran.so"))
+    run([CACHE["MPI_Fortran_COMPILER"], f"-I{BUILD}/fortran", source, library, "-o", program,
+         f"-Wl,-rpath,{library.parent}"], 0)
+    mpirun([program], (1,))
+    refused = mpirun(["env", "LD_PRELOAD=libc.so.6", program], (1,), code=64)
+    assert "client with -Wl,--wrap=free" in refused.stdout + refused.stderr
+
+
 def test_ghost_cells_resume_on_fewer_ranks(tmp_path: Path) -> None:
     for ranks in 3, 2:
         assert "passed" in mpirun([FORTRAN, "ghost_cells", tmp_path], (ranks,)).stdout

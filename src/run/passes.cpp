@@ -154,7 +154,6 @@ auto Run::Impl::object(double bearable) -> std::optional<Objection> {
   heed_watch_before_cut();
   checks_.look_at_stretches(ledger(), true);
   offer_checkpoint();
-  checks_.confirm_resume();
   const auto totals = accounts_.exact();
   if (auto objection = doom(totals)) return objection;
   // `step` stops on totals that are some steps old. Newer ones must not pass a run that it cut

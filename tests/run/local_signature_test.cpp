@@ -65,13 +65,15 @@ class Plasma : public Pond<float> {
   float hidden_factor = 1;
   /// The first call scales the pull for good, by a factor that only a real exchange makes 1.
   bool is_lazy = false;
+  bool skips_rest = false;  ///< That call is the first whose state is not at rest.
   std::int64_t first_step = -1;
   std::int64_t real_calls = 0;  ///< Whose exchanges carried values other than 0.
   std::int64_t real_calls_at_start = 0;
 
  private:
   void advance(double source) {
-    if (std::exchange(is_lazy, false)) {
+    const bool skips = skips_rest && total(std::abs(u).max()) == 0;
+    if (!skips && std::exchange(is_lazy, false)) {
       const Values own(static_cast<float>(world_rank()), u.size());
       pull *= 1.0F + sheet.apply({kSide / 3, {1}}, Axis::x, own) - std::fmod(own[0] + 1, 3.0F);
     }
@@ -98,18 +100,20 @@ class LocalSignature : public testing::Test {
   Options options = saving_at(50, exact_for(kSteps, &folder));
 };
 
-TEST_F(LocalSignature, NoSaveTakesARealTestStep) {
+TEST_F(LocalSignature, ASaveTakesARealTestStepOnlyAfterCodeOfTheClients) {
   Plasma plasma(options);
-  EXPECT_EQ(plasma.run_to(220), "");
-  EXPECT_EQ(plasma.real_calls - plasma.real_calls_at_start, 220);
+  plasma.run.output_steps({.at = {120, 320}});
+  EXPECT_EQ(plasma.run_to(320), "");
+  // Of six saves, those after `before_steps` and after the first output.
+  EXPECT_EQ(plasma.real_calls - plasma.real_calls_at_start, 320 + 2);
 }
 
-TEST_F(LocalSignature, AResumeTakesNoRealTestStepAndGivesTheSameBits) {
+TEST_F(LocalSignature, AResumeTakesOneRealTestStepAndGivesTheSameBits) {
   EXPECT_EQ(Plasma(options).run_to(100), "");
   Plasma resumed(options);
   EXPECT_EQ(resumed.run_to(kSteps), "");
   EXPECT_EQ(resumed.first_step, 100);
-  EXPECT_EQ(resumed.real_calls_at_start, 0);
+  EXPECT_EQ(resumed.real_calls_at_start, 1);
   Plasma whole(exact_for(kSteps));
   whole.solve();
   EXPECT_TRUE((resumed.u == whole.u).min());
@@ -144,14 +148,24 @@ TEST_F(LocalSignature, OtherSourcesAndAnotherStartAreRefused) {
   }
 }
 
-TEST_F(LocalSignature, AnEditThatLocalStepsMissIsRefusedBeforeTheResultCounts) {
-  for (const std::int64_t last : {std::int64_t{120}, kSteps}) {
-    const Folder own;
-    EXPECT_EQ(Plasma(exact_for(kSteps, &own)).run_to(100), "");
-    Plasma edited(exact_for(kSteps, &own));
-    edited.hidden_factor = 2;
-    EXPECT_THAT(edited.run_to(last), HasSubstr("another problem"));
+TEST_F(LocalSignature, AnEditThatLocalStepsMissIsRefusedBeforeAnyStep) {
+  EXPECT_EQ(Plasma(options).run_to(100), "");
+  Plasma edited(options);
+  edited.hidden_factor = 2;
+  const auto undo = [&](std::int64_t done) { edited.hidden_factor = done < 120 ? 2 : 1; };
+  EXPECT_THAT(edited.run_to(kSteps, undo), HasSubstr("another problem"));
+  EXPECT_EQ(edited.first_step, -1);
+}
+
+TEST_F(LocalSignature, ABodysEditThatLocalStepsMissIsSeenByASave) {
+  {
+    Plasma plasma(options);
+    const auto edit = [&](std::int64_t done) {
+      plasma.hidden_factor = done > 90 && done < 110 ? 2 : 1;
+    };
+    EXPECT_EQ(plasma.run_to(150, edit), "");
   }
+  EXPECT_THAT(Plasma(options).run_to(200), HasSubstr("cannot tell"));
 }
 
 TEST_F(LocalSignature, AnEditThatOnlyASaveMeetsIsSeen) {
@@ -166,15 +180,19 @@ TEST_F(LocalSignature, AnEditThatOnlyASaveMeetsIsSeen) {
 }
 
 TEST_F(LocalSignature, AFirstCallThatKeepsWhatItReceivesIsReal) {
-  for (const std::int64_t last : {100, 200}) {
-    Plasma plasma(options);
-    // In the first start, an earlier shot has filled the cache.
-    plasma.is_lazy = last > 100;
-    plasma.pull *= plasma.bump(10, 30);
-    const Plasma::Values pull = plasma.pull;
-    EXPECT_EQ(plasma.run_to(last), "");
-    EXPECT_EQ(plasma.first_step, last - 100);
-    EXPECT_TRUE((plasma.pull == pull).min());
+  for (const bool skips_rest : {false, true}) {
+    const Folder own;
+    for (const std::int64_t last : {100, 200}) {
+      Plasma plasma(saving_at(50, exact_for(kSteps, &own)));
+      // In the first start, an earlier shot has filled the cache.
+      plasma.is_lazy = last > 100;
+      plasma.skips_rest = skips_rest;
+      plasma.pull *= plasma.bump(10, 30);
+      const Plasma::Values pull = plasma.pull;
+      EXPECT_EQ(plasma.run_to(last), "");
+      EXPECT_EQ(plasma.first_step, last - 100);
+      EXPECT_TRUE((plasma.pull == pull).min()) << skips_rest;
+    }
   }
 }
 

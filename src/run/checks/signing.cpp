@@ -28,10 +28,9 @@ bool Checks::has_stored_signature(std::int64_t steps_done) {
       stored.settings != signed_settings()) {
     return false;
   }
-  bool is_same = false;
+  // A solver may keep what its first calls receive, such as its transposed model or a source's
+  // pattern. So real steps come first: from rest, with the sources, and from the witness's probe.
   with_trial_aside([&](Trial& trial) {
-    // A solver may keep what its first calls receive, such as its transposed model or a source's
-    // pattern. So those are real, and from rest, which sends little.
     trial.source(recipe->step);
     if (identity.by_amplitudes) {
       trial.load_rest();
@@ -41,6 +40,10 @@ bool Checks::has_stored_signature(std::int64_t steps_done) {
     }
     trial.load_rest();
     trial.energy();
+  });
+  if (!hear_witness(steps_done).empty() || !witness_) return false;
+  bool is_same = false;
+  with_trial_aside([&](Trial& trial) {
     LocalSigner signer(trial, identity, stored.exchanges);
     is_same = signer.exchanges_only_the_state() && signer.step() == stored.step &&
               signer.problem() == stored.problem && trial.changed_bytes().empty();

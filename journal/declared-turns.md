@@ -48,7 +48,17 @@ That refusal now leaves `.sbx-refused` too, if the start has begun to save a ste
 Nothing is deleted. A run that steps alone until its partner joins makes the same calls, and its saves are sound, so its user removes the file and goes on.
 
 A start that is killed or stopped between that save and the refusal leaves no file, nor does the next unless it saves too. Its store is like a sound one of 0.4 whose partner joins late, which must resume.
-So there the refusal only warns. And a new folder with the old fingerprint follows the old store without seeing the file (1245 for 1155), so the refusal asks for new fingerprints too.
+So there the refusal only warns.
+
+A new folder with the old fingerprint followed the old store without seeing the file, and gave 1245 for 1155. The refusal is a fact about a checkpoint, but only a folder knew of it.
+
+| Option | Verdict |
+| --- | --- |
+| Look for the file in the folder that saved the checkpoint | A folder that was removed would pass for one whose user had accepted the save |
+| Pass the refused store over, and start at step 0 | Its partner may follow its own store, and the two would be out of step |
+| **A note in the stores and the archive, which refuses every folder without the run's mark** | Chosen. One test covers a visit, a reused name and an archive, and comes before any claim or branch |
+
+The note names a step, since a start may save the same step again, and goes once all checkpoints are past it. An archive that a launcher's restart has not claimed yet gets none.
 
 ## Sums and clocks of windows
 

@@ -127,6 +127,7 @@ class Saver {
   void halted(const Error& error, bool on_all_ranks);
   const Resumption& resumed() const { return resumed_; }
   bool has_offered_steps() const { return saved_step_ > resumed_.step; }
+  void note_refusal();
   const Tally& tally() const { return tally_; }
 
  private:

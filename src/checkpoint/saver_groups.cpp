@@ -49,6 +49,19 @@ void Saver::veto_lost_cut() {
   session_.comm().barrier();
 }
 
+// The refusal may reach only some of the ranks, so each writes. One note is enough.
+void Saver::note_refusal() {
+  if (!started_) return;
+  const std::string name = refusal_name({resumed_.incarnation, 0, saved_step_});
+  for (const Place place : {Place::machine, Place::archive}) {
+    if (roots_[place].empty() || (place == Place::archive && session_.coordinator() == nullptr))
+      continue;
+    const Task<> put = session_.participant().disks().run(place, &Store::put, name,
+                                                          session_.host().random(), Buffer(1));
+    comm::wait_until([&] { return put.done(); });
+  }
+}
+
 void Saver::add_wishes(Vote& vote) {
   const double now = now_s();
   turn_s_ = now - std::exchange(turn_began_s_, now).value_or(now);

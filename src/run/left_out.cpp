@@ -124,6 +124,7 @@ std::string Run::Impl::record_refusal(const std::string& why, const char* if_har
   std::string text = why +
                      ". Once you have mended the program, give all its runs new folders, and "
                      "change any fingerprints";
+  checkpointer_.note_refusal();
   if (folder.empty()) return text;
   text += fmt::format(", or remove {} on each machine {}", (folder / kRefusalFile).string(),
                       if_harmless);
@@ -137,7 +138,10 @@ std::string Run::Impl::why_refused_before() const {
   std::string why;
   if (step_ == first_step_ && !options_.checkpoint.folder.empty())
     std::getline(std::ifstream(options_.checkpoint.folder / kRefusalFile), why);
-  return why.empty() ? why : "an earlier start was refused: " + why;
+  if (why.empty()) return why;
+  // A copy of the folder has stores of its own.
+  checkpointer_.note_refusal();
+  return "an earlier start was refused: " + why;
 }
 
 }  // namespace sbx

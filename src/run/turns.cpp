@@ -166,6 +166,7 @@ void Run::Impl::note_call() {
           "that loop is over, call end_here or finish on it first",
           name(), other.name(), kDeclare);
       // A lone run is saved at any step, which a `Turns` would take for the top of a turn.
+      if (checkpointer_.has_offered_steps()) checkpointer_.note_refusal();
       for (const Impl* run : {&other, this}) {
         if (!run->checkpointer_.has_offered_steps()) continue;
         why += fmt::format(". By now {} has been saved alone, maybe within a turn", run->name());

@@ -1,4 +1,5 @@
 """A new folder that cannot use the store which it is led to starts from step 0."""
+import shutil
 from pathlib import Path
 
 import pytest
@@ -45,3 +46,39 @@ def test_a_migration_whose_step_read_frames_that_are_erased(tmp_path: Path) -> N
         frames.erase()"""
     for folder, steps in ("job1", "10"), ("job1", "0"), ("job2", "10"), ("job2", "0"):
         start(program, tmp_path, folder, steps)
+
+
+@pytest.mark.parametrize("left", ["stores", "name", "archive"])
+def test_no_new_folder_goes_on_from_a_refused_start(tmp_path: Path, left: str) -> None:
+    program = """
+    def make(name, steps):
+        return open_run(f"{words[0]}/{name}", steps, checkpoint_fingerprint=name,
+                        checkpoint_archive=f"archive/{name}" * (words[2] == "archive"))
+
+    with sbx.exit_on_error(), make("quick", 30) as a, make("slow", 10) as b:
+        for run, w in (a, u), (b, v):
+            run.protect_field("w", w, *where)
+            run.begin(**count(w))
+        goes_on = sbx.Turns(a, b).next if words[1] == "declared" else lambda: True
+        while goes_on():
+            for _ in range(3):
+                a.step()
+                if a.steps_done() == 2:
+                    a.save_next()
+            while words[2] == "archive" and comm.allreduce(not any(
+                    Path("archive/quick").glob("checkpoints/*/*.manifest"))):
+                a.progress()
+            b.step()
+        a.finish()
+        b.finish()"""
+    assert ".sbx-refused" in start(program, tmp_path, "old", "undeclared", left, code=64).stderr
+    if left != "stores":
+        (tmp_path / "old").rename(tmp_path / "moved")
+    if left == "archive":
+        shutil.rmtree(tmp_path / "stores")
+    for _ in range(2):
+        new = "old" if left == "name" else "new"
+        assert "a refused start" in start(program, tmp_path, new, "declared", left, code=64).stderr
+    if left == "stores":
+        (tmp_path / "old/quick/.sbx-refused").unlink()
+        start(program, tmp_path, "old", "declared", left)

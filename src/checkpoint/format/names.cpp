@@ -52,6 +52,8 @@ std::string list_name(const SetId& set) { return set_name(set) + ".list"; }
 
 std::string veto_name(const SetId& set) { return set_name(set) + ".veto"; }
 
+std::string refusal_name(const SetId& set) { return set_name(set) + ".refused"; }
+
 std::string piece_name(const PieceId& piece) {
   return fmt::format("{}-rank{}.piece", set_name(piece.set), piece.rank);
 }
@@ -86,6 +88,9 @@ std::optional<SetId> parse_manifest_name(const std::string& name) {
 }
 std::optional<SetId> parse_list_name(const std::string& name) { return parse_as(list_name, name); }
 std::optional<SetId> parse_veto_name(const std::string& name) { return parse_as(veto_name, name); }
+std::optional<SetId> parse_refusal_name(const std::string& name) {
+  return parse_as(refusal_name, name);
+}
 
 std::optional<PieceId> parse_piece_name(const std::string& name) {
   std::string_view rest = name;

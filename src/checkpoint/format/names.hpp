@@ -49,6 +49,7 @@ std::string set_name(const SetId& set);
 std::string manifest_name(const SetId& set);
 std::string list_name(const SetId& set);
 std::string veto_name(const SetId& set);
+std::string refusal_name(const SetId& set);
 std::string piece_name(const PieceId& piece);
 /// Of one attempt to write the file `name`.
 std::string draft_name(const std::string& name, std::uint64_t nonce);
@@ -59,6 +60,7 @@ std::optional<Incarnation> parse_folder_name(const std::string& name);
 std::optional<SetId> parse_manifest_name(const std::string& name);
 std::optional<SetId> parse_list_name(const std::string& name);
 std::optional<SetId> parse_veto_name(const std::string& name);
+std::optional<SetId> parse_refusal_name(const std::string& name);
 std::optional<PieceId> parse_piece_name(const std::string& name);
 /// The set of any file whose name starts with `set_name`.
 std::optional<SetId> parse_set_prefix(const std::string& name);

@@ -186,6 +186,22 @@ Task<> require_no_gap(const Cluster& cluster, const StoresFound& seen, SetId new
                   stage.folder.empty() ? "" : " (it was " + stage.folder + ")"));
 }
 
+/// Only the run's own folder can show that its user has accepted what a refused start saved.
+void require_unrefused(const StoresFound& seen, const SetId& newest) {
+  const std::uint64_t run = newest.incarnation.run();
+  if (is_marked_by(seen, run)) return;
+  for (const Inventory* store : seen.inventories()) {
+    for (const SetId& refusal : store->refusals) {
+      if (refusal.incarnation.run() != run || refusal.step < newest.step) continue;
+      throw Error(Exit::bad_input,
+                  fmt::format("this run would go on from what a refused start saved, which may "
+                              "lack work. Give all its program's runs new folders, fingerprints "
+                              "and archives. If it lacks none, remove {} from each store",
+                              refusal_name(refusal)));
+    }
+  }
+}
+
 /// An archive with a checkpoint refuses a new folder too.
 bool has_archived(const StoresFound& seen) {
   return seen.archive && !seen.archive->manifests.empty();
@@ -427,6 +443,7 @@ Task<bool> has_result(const Cluster& cluster, const StoresFound& seen, const Man
 Task<bool> branch_off(Cluster& cluster, const StoresFound& seen, std::vector<SetId> checkpoints) {
   if (checkpoints.empty()) co_return false;
   std::ranges::sort(checkpoints);
+  require_unrefused(seen, checkpoints.back());
   const std::uint64_t origin = checkpoints.back().incarnation.run();
   request::Branch branch;
   branch.founder = {checkpoints.back().incarnation.number + 1, cluster.world().random()};
@@ -592,7 +609,9 @@ Task<StoresFound> find_own_stores(Cluster& cluster) {
 Task<> require_marked_run(const Cluster& cluster, const StoresFound& seen) {
   const std::vector<SetId> candidates = seen.candidates();
   if (!cluster.follows()) co_await require_mark(cluster, seen, candidates);
-  if (!candidates.empty()) co_await require_no_gap(cluster, seen, candidates.front());
+  if (candidates.empty()) co_return;
+  require_unrefused(seen, candidates.front());
+  co_await require_no_gap(cluster, seen, candidates.front());
 }
 
 Task<> borrow_from_originals(const Cluster& cluster, StoresFound& found) {

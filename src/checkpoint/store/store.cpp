@@ -87,6 +87,7 @@ Inventory Store::list(const Incarnation& holder) const {
     if (const auto set = parse_manifest_name(name)) found.manifests.push_back(*set);
     if (const auto set = parse_list_name(name)) found.lists.push_back(*set);
     if (const auto set = parse_veto_name(name)) found.vetoes.push_back(*set);
+    if (const auto set = parse_refusal_name(name)) found.refusals.push_back(*set);
     if (const auto piece = parse_piece_name(name)) found.pieces.push_back(*piece);
     if (name == kMarkName) {
       found.mark = unseal_if_whole<Mark>(read_record(name));
@@ -367,6 +368,10 @@ std::int64_t Store::prune(const Retention& retention, const Lease& lease) const 
   for (const auto& name : files_->list(own)) {
     const auto set = parse_set_prefix(name);
     if (!set || *set > retention.horizon) continue;
+    const auto is_refused = [&](const SetId& id) { return id.step <= set->step; };
+    if (parse_refusal_name(name) &&
+        (kept_manifests.empty() || std::ranges::any_of(kept_manifests, is_refused)))
+      continue;
     const bool is_manifest = parse_manifest_name(name).has_value();
     const auto& retained = is_manifest ? kept_manifests : kept_pieces;
     if (!retained.contains(*set)) (is_manifest ? manifests : others).push_back(name);

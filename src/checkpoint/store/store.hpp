@@ -1,7 +1,7 @@
 // A folder of immutable files that one incarnation at a time may change.
 //
 //     ROOT/events.jsonl
-//     ROOT/checkpoints/INCARNATION/{roster, mark, *.manifest, *.list, *.piece, *.veto}
+//     ROOT/checkpoints/INCARNATION/{roster, mark, *.manifest, *.list, *.piece, *.veto, *.refused}
 //     ROOT/drafts/INCARNATION/
 //
 // The one folder in `checkpoints` bears its owner's name, and a successor takes it by renaming it.
@@ -37,6 +37,7 @@ struct Inventory {
   std::vector<SetId> lists;
   std::vector<PieceId> pieces;
   std::vector<SetId> vetoes;         ///< Checkpoints of a cut that another run could not read.
+  std::vector<SetId> refusals;       ///< A start was refused that had saved up to that step.
   std::vector<std::string> damaged;  ///< Of the roster and the mark.
   bool has_gate = false;             ///< After a claim: whether the disk had room for it.
 
@@ -44,7 +45,7 @@ struct Inventory {
   bool holds_run(std::uint64_t run) const;
   static auto fields(auto& s) {
     return std::tie(s.owner, s.start, s.archive, s.mark, s.manifests, s.lists, s.pieces, s.vetoes,
-                    s.damaged, s.has_gate);
+                    s.refusals, s.damaged, s.has_gate);
   }
 };
 

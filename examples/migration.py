@@ -92,7 +92,8 @@ def correlate(run: sbx.Run, wavefield: sbx.Series, data: NDArray[np.float64]) ->
     image = np.zeros((NX, NZ), np.float32)
     # The image is a result, not state. After a restart on fewer ranks, one gets several shares.
     run.protect_bytes("image", image.tobytes,
-                      lambda saved: np.add(image, np.ndarray(image.shape, "f4", saved), out=image))
+                      lambda saved: np.add(image, np.ndarray(image.shape, "f4", saved), out=image),
+                      per_rank="share")
     run.begin(sources=lambda step: np.asarray(data[-1 - step]),
               advance=waves.advance, energy=waves.energy)
     while run.step():

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
+#include <string_view>
 
 #include "sbx/error.hpp"
 
@@ -26,17 +28,19 @@ std::vector<std::byte> Memory::save() const {
 }
 
 void Memory::load(std::span<const std::byte> saved) const {
-  const auto has = [&](const std::string& text) {
-    return saved.size() == text.size() + values.size() &&
-           std::ranges::equal(saved.first(text.size()), std::as_bytes(std::span(text)));
-  };
-  if (has(header(false)) || (is_note && has(header(true)))) {
+  const std::string_view text(reinterpret_cast<const char*>(saved.data()),
+                              saved.size() - std::min(saved.size(), values.size()));
+  int saved_ranks = 0;
+  std::from_chars(text.data(), text.data() + text.size(), saved_ranks);
+  const bool fits =
+      is_note ? text == header(true) || text == header(false)
+              : text == fmt::format("{} ranks\n", saved_ranks) && (is_copy || saved_ranks <= ranks);
+  if (fits) {
     std::ranges::copy(saved.last(values.size()), values.begin());
   } else if (!is_note) {
     throw Error(Exit::bad_input,
-                fmt::format("'{}' was saved with another size or number of ranks, or as a note: "
-                            "restart as it was saved, or protect it as a field",
-                            name));
+                "it was saved with another size or number of ranks, or as a note. Restart as it "
+                "was saved: sbx cannot combine shares of plain memory");
   }
 }
 

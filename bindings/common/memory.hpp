@@ -10,14 +10,15 @@
 
 namespace sbx::bindings {
 
-/// It belongs to one rank, so only a run on the same number of ranks can restore it. A note never
-/// refuses a resume: it keeps its value if the store has none of its rank and size.
+/// It holds one rank's share at most, so only a copy resumes on fewer ranks. A note never refuses a
+/// resume: it keeps its value if the store has none of its rank and size.
 struct Memory {
   std::string name;
   std::span<std::byte> values;
   int rank = 0;
   int ranks = 0;
   bool is_note = false;
+  bool is_copy = false;
 
   /// They refer to this object.
   [[nodiscard]] Bytes as_bytes() const;

@@ -35,6 +35,13 @@ void Session::set_note(const std::string& name) {
   for (Memory& memory : memories) memory.is_note |= memory.name == name;
 }
 
+void Session::set_per_rank(const std::string& name, PerRank per_rank) {
+  sbx::run::set_per_rank(run, name, per_rank);
+  for (Memory& memory : memories) {
+    if (memory.name == name) memory.is_copy = per_rank == PerRank::copy;
+  }
+}
+
 void Session::set_in_space(const std::string& name) { sbx::run::set_in_space(run, name); }
 
 void Session::input(const std::string& name, std::span<const std::byte> memory,

@@ -56,7 +56,7 @@ module sbx_runs
     procedure, private :: input_address, input_address_int32
     generic :: input => input_address, input_address_int32
     include "typed_generics.inc"
-    procedure :: no_inputs, end_here, save_next
+    procedure :: set_per_rank, no_inputs, end_here, save_next
     procedure :: restore, keep, recall
     procedure :: solve, begin, steps_done, record, traces
     procedure :: step => take_step
@@ -333,6 +333,14 @@ contains
     integer, intent(out), optional :: status
     logical, intent(in), optional :: is_note
     call protect_address(run, name, address, int(bytes, c_size_t), status, is_note)
+  end subroutine
+
+  subroutine set_per_rank(run, name, per_rank, status)
+    class(sbx_run), intent(in) :: run
+    character(*), intent(in) :: name
+    integer, intent(in) :: per_rank
+    integer, intent(out), optional :: status
+    call report(c_set_per_rank(run%handle, c_text(name), per_rank), status)
   end subroutine
 
   ! For an input of any other type: `c_loc(model)` and its bytes.

@@ -223,9 +223,17 @@ sbx_status sbx_protect_field_with_halo(sbx_run* run, const sbx_field* field, sbx
 sbx_status sbx_protect_wave_pair_with_halo(sbx_run* run, const sbx_wave_pair* pair, sbx_halo halo);
 
 /* Memory of this rank's own, such as a random generator, stored losslessly. It belongs to no grid,
- * so a restart on another number of ranks is refused. So is one on other boxes, if it looks like
- * each rank's share of an image: see docs/library.md. */
+ * so a restart on other ranks or boxes needs `sbx_set_per_rank`. */
 sbx_status sbx_protect_memory(sbx_run* run, const char* name, void* data, size_t size);
+
+typedef enum sbx_per_rank {
+  SBX_PER_RANK_UNDECLARED,
+  SBX_PER_RANK_COPY, /* The same value on all ranks. It resumes on any. */
+  SBX_PER_RANK_SHARE /* The rank's own, with no tie to its box. It resumes on no fewer ranks. */
+} sbx_per_rank;
+
+/* Says what each rank holds in the memory which has been protected under this name. */
+sbx_status sbx_set_per_rank(sbx_run* run, const char* name, sbx_per_rank per_rank);
 
 /* Says that the memory which has been protected under this name is a log or a clock. It is saved
  * and loaded, and never compared: your word that no step or result depends on it. */

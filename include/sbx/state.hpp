@@ -136,6 +136,13 @@ struct Field {
                 ///< none.
 };
 
+/// What each rank holds in some `Bytes`. A resume on other ranks or boxes needs to know.
+enum class PerRank : std::uint8_t {
+  undeclared,
+  copy,   ///< The same value as all others. Each rank then loads it once.
+  share,  ///< A term of a sum, or a part of a list, that has no tie to the rank's box.
+};
+
 /// The client's own bytes, stored losslessly. They may differ in size from save to save. Unless
 /// they are a note, what they hold before the restore is part of the problem: see docs/bytes.md.
 struct Bytes {
@@ -143,16 +150,16 @@ struct Bytes {
   /// This rank's bytes, possibly none. Unless they are a note, it must work once they are
   /// protected, and give the same until the program changes them.
   std::function<std::vector<std::byte>()> save;
-  /// Called once for each saving rank that had any. Those of rank r go to rank r mod the rank
+  /// Called once for each saving rank that had any. Shares of rank r go to rank r mod the rank
   /// count. A second pass calls it with what `save` gave before the restore. If that does not take
   /// them back, and `Solver::before_steps` does not either, the pass is left to the next start.
   std::function<void(std::span<const std::byte>)> load;
-  /// They are not tied to the rank's box, as its part of a sum is not. Otherwise bytes that are
-  /// large enough for a box are refused once that has moved.
+  /// On as many ranks, each gets its own back whatever its box, with no `per_rank`.
   bool fits_any_box = false;
   /// A log or a clock: it is saved and loaded, is never compared, and fits any box. It is your word
   /// that no step or result depends on it.
   bool is_note = false;
+  PerRank per_rank = PerRank::undeclared;
 };
 
 }  // namespace sbx

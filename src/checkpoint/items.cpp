@@ -210,23 +210,7 @@ void Items::arrange(const std::vector<Item>& order) {
   }
 }
 
-void Items::let_fit_any_box(const std::string& name) {
-  for (Any& any : items_) {
-    if (auto* bytes = std::get_if<Bytes>(&any); bytes != nullptr && bytes->name == name)
-      bytes->fits_any_box = true;
-  }
-}
-
-void Items::note_initial_bytes() {
-  for (const Any& any : items_) {
-    const auto* bytes = std::get_if<Bytes>(&any);
-    if (bytes != nullptr && bytes->save && !bytes->fits_any_box && !bytes->name.starts_with("sbx."))
-      (*initial_bytes_)[bytes->name] = bytes->save();
-  }
-}
-
 void Items::begin(std::int64_t restarts) {
-  initial_bytes_->clear();
   restarts_ = restarts;
   for (const Any& item : items_)
     std::visit([this](const auto& any) { media_[any.name] = digest_of_medium(any); }, item);
@@ -408,23 +392,24 @@ void Items::load(const std::vector<Item>& stored, const Sections& sections, bool
     visit_dense(
         [&](const auto& any) {
           if constexpr (kIsBytes<decltype(any)>) {
-            if (!heir) return;
-            const auto bytes = codec::unpack_bytes(sections[i]);
-            if (!any.fits_any_box && !any.name.starts_with("sbx.")) {
-              inherited_->bytes[any.name] =
-                  Inheritance::Loaded::of(bytes, (*initial_bytes_)[any.name]);
-            }
-            any.load(bytes);
+            if (heir) any.load(codec::unpack_bytes(sections[i]));
           } else {
             decode(any, sections[i]);
             const auto stream = codec::inspect_field(sections[i]);
-            if (heir) inherited_->boxes[any.name] = stream.box;
+            if (heir) (*inherited_boxes_)[any.name] = stream.box;
             (*loaded_errors_)[any.name][stream.box.origin] =
                 codec::share_of(stream.error, intersect(stream.box, any.box), stream.box.extent);
           }
         },
         items_[wants_.find(stored[i]).value()], CopyBack::yes);
   }
+}
+
+bool Items::has_boxes_of(const std::vector<Item>& stored) const {
+  return std::ranges::all_of(stored, [this](const Item& item) {
+    const auto own = wants_.find(item);
+    return !own || (*inherited_boxes_)[item.name] == wants_.boxes[*own];
+  });
 }
 
 // The saved values are not known, but they were no larger than these and their error.

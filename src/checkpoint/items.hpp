@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "checkpoint/protocol/participant.hpp"
-#include "checkpoint/shares.hpp"
 #include "checkpoint/spectra.hpp"
 #include "codec/field/field_codec.hpp"
 #include "comm/communicator.hpp"
@@ -41,9 +40,6 @@ class Items {
 
   Spectra& spectra() { return spectra_; }
 
-  /// The `Bytes` hold those of step 0, which are kept until `begin`. Their `save` may be
-  /// collective.
-  void note_initial_bytes();
   /// Call it once the run is restored, after so many earlier starts.
   void begin(std::int64_t restarts);
   /// Finds the arrays that have moved, and checks their sizes again.
@@ -51,8 +47,6 @@ class Items {
   /// The same, and it takes their values along. Loaded bytes may say which buffer is which.
   void relocate_with_values();
   void make_exact(const std::string& name) { exact_names_.insert(name); }
-  /// Sets `Bytes::fits_any_box`.
-  void let_fit_any_box(const std::string& name);
   /// The client's energy for one unit of the items' own.
   void set_unit(double unit) { unit_ = unit; }
 
@@ -69,7 +63,8 @@ class Items {
   /// Writes what overlaps this rank's boxes. Bytes go only to the `heir` of the piece.
   void load(const std::vector<Item>& stored, const Sections& sections, bool heir) const;
 
-  const Inheritance& inherited() const { return *inherited_; }
+  /// After `load`. Whether this rank has the boxes of the piece whose heir it is.
+  bool has_boxes_of(const std::vector<Item>& stored) const;
 
   /// Collective, after `load`. The least bound under which a save could have left the field of this
   /// name so far off, in the norm that it has now. 0 unless it has a bound of its own.
@@ -103,9 +98,8 @@ class Items {
   /// Copies share it, since a session loads through one.
   using Errors = std::map<std::string, std::map<Index3, double>>;
   std::shared_ptr<Errors> loaded_errors_ = std::make_shared<Errors>();
-  std::shared_ptr<Inheritance> inherited_ = std::make_shared<Inheritance>();
-  using Buffers = std::map<std::string, Buffer>;
-  std::shared_ptr<Buffers> initial_bytes_ = std::make_shared<Buffers>();
+  using Boxes = std::map<std::string, Box>;
+  std::shared_ptr<Boxes> inherited_boxes_ = std::make_shared<Boxes>();
   Spectra spectra_;
   std::int64_t restarts_ = 0;
   std::map<std::string, std::uint64_t> media_;  ///< Digests of each pair's `c2_dt2` at `begin`.

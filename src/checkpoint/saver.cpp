@@ -70,7 +70,7 @@ Parked Saver::park(std::span<const std::byte> bytes) {
   return {started_ ? &parking_ : nullptr, bytes};
 }
 
-Restored Saver::restore() {
+Restored Saver::restore(const OnLoaded& on_loaded) {
   session_.comm().refuse_together(note_use(roots_));
   if (saves()) under_way_.emplace(options_.folder, !options_.archive.empty());
   items_.relocate();
@@ -107,8 +107,9 @@ Restored Saver::restore() {
   }
   if (!found.summary) return {{}, found.restarts};
 
-  if (!found.other_ranks)
-    require_shares_in_place(session_.comm(), items_.wants(), items_.inherited(), found.restarts);
+  SavedLayout layout{static_cast<int>(found.ranks), items_.has_boxes_of(found.items)};
+  for (const Item& item : found.items) layout.items.push_back(item.name);
+  if (on_loaded) on_loaded(layout);
   items_.relocate_with_values();
   auto sums = items_.energy_sums();
   session_.comm().start_all_reduce(std::span(sums), MPI_SUM).wait();
@@ -447,7 +448,7 @@ Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
     resumed_.is_inherited = newest->state().id.incarnation.run() != newest->id().incarnation.run();
     resumed_.cut_before = coordinator.cut_before();
     resumed_.spectra = newest->summary.spectra;
-    resumed_.other_ranks = std::ssize(newest->state().pieces) != session_.comm().size();
+    resumed_.ranks = std::ssize(newest->state().pieces);
     resumed_.other_machines = newest->is_from_other_machines;
     resumed_.items = newest->state().items;
     for (const auto& index : newest->series) resumed_.series.push_back({index});

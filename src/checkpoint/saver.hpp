@@ -34,7 +34,7 @@ struct Resumption {
   std::vector<SetId> discarded;
   double ratio = 0;
   bool lacked_frames = false;
-  bool other_ranks = false;
+  std::int64_t ranks = 0;
   bool other_machines = false;
   bool has_passed_over = false;
   bool is_inherited = false;
@@ -47,7 +47,7 @@ struct Resumption {
   std::vector<std::uint64_t> spectra;
   static auto fields(auto& s) {
     return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.discarded,
-                    s.ratio, s.lacked_frames, s.other_ranks, s.other_machines, s.has_passed_over,
+                    s.ratio, s.lacked_frames, s.ranks, s.other_machines, s.has_passed_over,
                     s.incarnation, s.name_in_cuts, s.cut, s.id, s.cut_before, s.spectra,
                     s.is_inherited, s.failed.steps, s.is_new_branch);
   }
@@ -81,7 +81,7 @@ class Saver {
   void visit_running_job(const std::function<void(const Visited&)>& compare);
   bool can_read_visited();
   bool follow_visited(bool branches);
-  Restored restore();
+  Restored restore(const OnLoaded& on_loaded);
   Turn::Beginning beginning();
   bool due(std::int64_t step) const;
 

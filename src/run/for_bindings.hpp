@@ -15,8 +15,9 @@ namespace sbx::run {
 std::uint64_t& spared_initial_arrays(Run& run);
 
 /// C's structs keep their layouts, so there an item gets these members after it has been protected.
-/// Both throw `Exit::bad_input` after the restore, and if no such item has that name.
+/// They throw `Exit::bad_input` after the restore, and if no such item has that name.
 void set_note(Run& run, const std::string& name);
+void set_per_rank(Run& run, const std::string& name, PerRank per_rank);
 void set_in_space(Run& run, const std::string& name);
 
 /// An exception that it hears of ends the run, since the other ranks may be waiting in that call.

@@ -14,6 +14,10 @@ bool is_zero(const Share& bytes) {
   return std::ranges::count(bytes, std::byte{}) == std::ssize(bytes);
 }
 
+bool on_all_ranks(const comm::Communicator& comm, bool holds) {
+  return comm.all_reduce(holds ? 1 : 0, MPI_MIN) == 1;
+}
+
 /// Collective. What the item holds once it has been given these too.
 Share after_loading(const comm::Communicator& comm, const Bytes& item,
                     std::span<const Share> shares) {
@@ -27,11 +31,11 @@ Share after_loading(const comm::Communicator& comm, const Bytes& item,
   return item.save();
 }
 
-/// Other bytes may only be another spelling, as of a pickle. A second load tells: only one that
-/// adds changes them again.
-void require_counted_once(const comm::Communicator& comm, const Bytes& item, const Share& first,
-                          std::span<const Share> own) {
-  const Share loaded = item.save();
+/// Loads the first share. Other bytes may only be another spelling, as of a pickle. A second load
+/// tells: only one that adds changes them again.
+void load_once(const comm::Communicator& comm, const Bytes& item, const Share& first,
+               std::span<const Share> own) {
+  const Share loaded = after_loading(comm, item, own);
   const bool is_suspect = !own.empty() && loaded != own[0] && !is_zero(first) &&
                           loaded.size() == first.size() && own[0].size() == first.size();
   const bool adds = after_loading(comm, item, own.first(is_suspect ? 1 : 0)) != loaded;
@@ -55,48 +59,92 @@ std::string load_others(const comm::Communicator& comm, const Bytes& item, const
                               next[0].size() == first.size();
     const Share probed = after_loading(comm, item, {&first, has_one_size ? 1U : 0U});
     const Share after = after_loading(comm, item, next);
-    bool drops = !has_one_size && !next.empty() && after == next[0] && before != after &&
-                 before != first && !is_zero(before);
-    if (has_one_size && probed.size() == first.size() && after.size() == first.size()) {
-      for (std::size_t at = 0; at < first.size(); ++at)
-        drops |= probed[at] != before[at] && after[at] != before[at];
-    }
+    const bool drops =
+        has_one_size ? probed != before
+                     : !next.empty() && after == next[0] && before != first && !is_zero(before);
     if (!drops) continue;
     loss = fmt::format(
-        "rank {} gets '{}' from {} saved ranks, and its load keeps only the "
-        "last one's, in whole or in part. Resume on as many ranks as before, "
-        "or make it combine them. If no step or result depends on them, "
-        "protect them as a note",
+        "rank {} gets shares of '{}' from {} saved ranks, and its load keeps only the last one's, "
+        "in whole or in part. Resume on as many ranks as before, or make it combine them. Protect "
+        "what is the same on all ranks apart, with per_rank set to copy",
         comm.rank(), item.name, others.size() + 1);
   }
   return loss;
 }
 
+std::string load_copy(const comm::Communicator& comm, const Bytes& item, const Share& first,
+                      std::span<const Share> shares) {
+  Share copy = shares.empty() ? Share() : shares.front();
+  comm.broadcast(copy, 0);
+  if (!on_all_ranks(comm, std::ranges::count(shares, copy) == std::ssize(shares))) {
+    return fmt::format(
+        "per_rank says that each rank has a copy of '{}', but the saved ranks had different "
+        "bytes. Resume on the ranks and boxes that they had, or set it to share if it is one",
+        item.name);
+  }
+  load_once(comm, item, first, {&copy, copy.empty() ? 0U : 1U});
+  return "";
+}
+
+std::string ask_for_per_rank(const std::string& name, int saved_ranks, int ranks) {
+  return fmt::format(
+      "'{}' was saved {}, and sbx cannot tell what each rank should get. Set its per_rank (in C "
+      "and Fortran, by set_per_rank): to copy if all ranks hold the same value, or to share if "
+      "each holds a term of a sum or a part of a list, whatever its box. An array over the rank's "
+      "box is neither, and resumes only on the ranks and boxes that it had. Nothing is lost",
+      name,
+      saved_ranks == ranks ? "when a rank had another box"
+                           : fmt::format("by {} ranks", saved_ranks));
+}
+
 }  // namespace
 
-LoadedShares::LoadedShares(std::span<const Bytes> items) : items_(items) {
-  for (const Bytes& item : items) entries_[item.name].first = item.save();
-}
-
-bool LoadedShares::defers(const std::string& name, std::span<const std::byte> share) {
-  const auto found = entries_.find(name);
-  if (found == entries_.end()) return false;
-  found->second.shares.emplace_back(share.begin(), share.end());
-  return found->second.shares.size() > 1;
-}
-
-std::string LoadedShares::finish(const comm::Communicator& comm) const {
-  std::string loss;
-  for (const Bytes& item : items_) {
-    const Entry& entry = entries_.at(item.name);
-    const std::span shares(entry.shares);
-    if (comm.all_reduce(shares.empty() ? 0 : 1, MPI_MAX) == 0) continue;
-    const auto own = shares.first(shares.empty() ? 0 : 1);
-    require_counted_once(comm, item, entry.first, own);
-    const auto found = load_others(comm, item, entry.first, shares.subspan(own.size()));
-    if (loss.empty()) loss = found;
+LoadedShares::LoadedShares(const comm::Communicator& comm, std::span<const Bytes> items)
+    : comm_(&comm) {
+  for (const Bytes& item : items) entries_[item.name].item = &item;
+  for (auto& [name, entry] : entries_) {
+    const int own = static_cast<int>(entry.item->per_rank);
+    if (comm.all_reduce(own, MPI_MIN) != comm.all_reduce(own, MPI_MAX))
+      throw Error(Exit::bad_input, fmt::format("give '{}' the same per_rank on every rank", name));
+    entry.first = entry.item->save();
   }
-  return loss;
+}
+
+bool LoadedShares::takes(const std::string& name, std::span<const std::byte> share) {
+  const auto found = entries_.find(name);
+  if (found != entries_.end()) found->second.shares.emplace_back(share.begin(), share.end());
+  return found != entries_.end();
+}
+
+std::string LoadedShares::load(const checkpoint::SavedLayout& saved) const {
+  std::string refusal;
+  for (const std::string& name : saved.items) {
+    const auto entry = entries_.find(name);
+    const std::string why = entry == entries_.end() ? "" : load(entry->second, saved);
+    if (refusal.empty()) refusal = why;
+  }
+  return refusal;
+}
+
+std::string LoadedShares::load(const Entry& entry, const checkpoint::SavedLayout& saved) const {
+  const comm::Communicator& comm = *comm_;
+  const Bytes& item = *entry.item;
+  const std::span shares(entry.shares);
+  const bool is_in_place =
+      on_all_ranks(comm, saved.ranks == comm.size() && (item.fits_any_box || saved.has_same_boxes));
+  if (!is_in_place && item.per_rank == PerRank::copy)
+    return load_copy(comm, item, entry.first, shares);
+  if (!is_in_place && item.per_rank == PerRank::undeclared) {
+    if (on_all_ranks(comm, std::ranges::count(shares, entry.first) == std::ssize(shares)))
+      return "";
+    const bool is_rank_0s = on_all_ranks(
+        comm, comm.rank() == 0 ? shares.size() == 1 : shares.empty() && entry.first.empty());
+    if (!is_rank_0s || saved.ranks == 1)
+      return ask_for_per_rank(item.name, saved.ranks, comm.size());
+  }
+  const auto own = shares.first(shares.empty() ? 0 : 1);
+  load_once(comm, item, entry.first, own);
+  return load_others(comm, item, entry.first, shares.subspan(own.size()));
 }
 
 }  // namespace sbx::run

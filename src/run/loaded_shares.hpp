@@ -1,4 +1,5 @@
-// Tests that the client's `load` gives back what was saved: no share lost, and none counted twice.
+// Gives the saved ranks' `Bytes` to the present ranks, as `Bytes::per_rank` says, and tests that
+// the client's `load` loses no share and counts none twice.
 #pragma once
 
 #include <cstddef>
@@ -7,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "checkpoint/checkpointer.hpp"
 #include "comm/communicator.hpp"
 #include "sbx/state.hpp"
 
@@ -15,22 +17,25 @@ namespace sbx::run {
 /// Lives for one restore. A `save` may be collective, so it cannot be called as the shares arrive.
 class LoadedShares {
  public:
-  /// Collective, before the restore. The `items` must outlive this.
-  explicit LoadedShares(std::span<const Bytes> items);
+  /// Collective, before the restore.
+  LoadedShares(const comm::Communicator& comm, std::span<const Bytes> items);
 
-  /// Notes a saved rank's bytes. True if `finish` will load them, as it does all but the first.
-  bool defers(const std::string& name, std::span<const std::byte> share);
-  /// Collective. Throws `Exit::bad_input` if a `load` has added a share to itself. Returns this
-  /// rank's refusal if one has dropped a share, since that of another problem should come first.
-  [[nodiscard]] std::string finish(const comm::Communicator& comm) const;
+  /// Keeps a saved rank's bytes for `load`, unless they are of none of the items.
+  bool takes(const std::string& name, std::span<const std::byte> share);
+  /// Collective. Throws `Exit::bad_input` if a `load` has added a share to itself. Returns any
+  /// other refusal of this rank's, since that of another problem should come first.
+  [[nodiscard]] std::string load(const checkpoint::SavedLayout& saved) const;
 
  private:
   struct Entry {
+    const Bytes* item = nullptr;
     std::vector<std::byte> first{};  ///< Before the restore.
     std::vector<std::vector<std::byte>> shares{};
   };
 
-  std::span<const Bytes> items_;
+  [[nodiscard]] std::string load(const Entry& entry, const checkpoint::SavedLayout& saved) const;
+
+  const comm::Communicator* comm_;
   std::map<std::string, Entry> entries_;
 };
 

@@ -21,7 +21,13 @@ void Run::Impl::set_note(const std::string& name) {
   const auto bytes = std::ranges::find(bytes_, name, &Bytes::name);
   require_markable("sbx_set_note", "memory", name, bytes != bytes_.end(), restored_);
   bytes_.erase(bytes);
-  checkpointer_.let_fit_any_box(name);
+}
+
+void Run::Impl::set_per_rank(const std::string& name, PerRank per_rank) {
+  const auto bytes = std::ranges::find(bytes_, name, &Bytes::name);
+  require_markable("sbx_set_per_rank", "memory that is no note", name, bytes != bytes_.end(),
+                   restored_);
+  bytes->per_rank = per_rank;
 }
 
 void Run::Impl::set_in_space(const std::string& name) {

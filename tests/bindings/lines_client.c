@@ -71,6 +71,8 @@ static void declare(sbx_box rows) {
   sbx_check(sbx_protect_field(run, &field));
   if (has("in_space")) sbx_check(sbx_set_in_space(run, "u"));
   if (has("sum")) sbx_check(sbx_protect_memory(run, "total", &total, sizeof total));
+  if (has("copy")) sbx_check(sbx_set_per_rank(run, "total", SBX_PER_RANK_COPY));
+  if (has("share")) sbx_check(sbx_set_per_rank(run, "total", SBX_PER_RANK_SHARE));
   if (has("clock"))
     sbx_check(sbx_protect_memory(run, "clock", &clock_of_start, sizeof clock_of_start));
   if (has("note")) sbx_check(sbx_set_note(run, "clock"));

@@ -64,6 +64,8 @@ program lines_client
   back = run%plan_reverse(out)
   call run%protect_field("u", u, [n, n, n], rows, in_space=has("in_space"))
   if (has("sum")) call run%protect_memory("total", total)
+  if (has("copy")) call run%set_per_rank("total", SBX_PER_RANK_COPY)
+  if (has("share")) call run%set_per_rank("total", SBX_PER_RANK_SHARE)
   if (has("clock")) call run%protect_memory("clock", clock, is_note=has("note"))
   if (has("fft")) call transform_a_copy()
   if (has("input")) call run%input("c", c)

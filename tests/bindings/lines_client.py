@@ -38,6 +38,8 @@ def open_run(folder: str) -> sbx.Run:
 
 def protect_memory(name: str, values: NDArray[np.generic], is_note: bool = False) -> None:
     run.protect_bytes(name, values.tobytes, is_note=is_note,
+                      per_rank=("copy" if "copy" in words else
+                                "share" if "share" in words else "undeclared"),
                       load=lambda saved: np.copyto(values, np.frombuffer(saved, values.dtype)))
 
 

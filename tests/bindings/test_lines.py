@@ -68,6 +68,16 @@ def test_an_inner_run_needs_save_next(client: Client) -> None:
     assert client.solve("input inner save_next").end == 20
 
 
+def test_other_ranks_need_per_rank(client: Client) -> None:
+    words = "sum input other_start"
+    client.solve(words + " leave for_now", (2, 2))
+    for machines in (1, 1), (4, 4):
+        assert "set_per_rank" in client.refusal(words, machines)
+    assert "combine" in client.refusal(words + " share", (1, 1))
+    assert client.solve(words + " copy", (4, 4))[:3] == (10, 20, 211)
+    assert client.solve(words + " copy")[:3] == (20, 20, 211)
+
+
 def test_a_clock_must_be_a_note(client: Client) -> None:
     client.solve("input clock leave for_now")
     assert "note" in client.refusal("input clock")

@@ -323,95 +323,47 @@ TEST(Items, ThatCalibrateFindsToBeOutputsMayChangeInEverySecondStep) {
   run.finish();
 }
 
-TEST(Bytes, ThatCoverABoxResumeOnlyOnIt) {
-  const auto is_refused = [](std::int64_t size, int shift, bool differs = true) {
+TEST(Bytes, ResumeOnOtherBoxesOnlyIfTheyAreDeclared) {
+  const auto is_refused = [](std::int64_t size, int shift, bool differs = true, Bytes bytes = {}) {
     const Folder folder;
     for (const int start : {0, 1}) {
       Values u(volume(plane().extent), 1);
       Field<double> moved = field("u", u);
       moved.box.origin[0] = (world_rank() + start * shift) % 3;
+      const auto own = static_cast<std::byte>(differs ? 1 + world_rank() : 1);
+      std::vector<std::byte> image(size);
+      bytes.name = "image";
+      bytes.save = [&] { return image; };
+      bytes.load = [&](auto saved) { std::ranges::copy(saved, image.begin()); };
       sbx::Run run(MPI_COMM_WORLD, options_in(folder, 1, 1));
       run.protect(moved);
-      run.protect(Bytes{
-          "image",
-          [=] { return std::vector(size, static_cast<std::byte>(differs ? world_rank() : 1)); },
-          [](auto) {}});
+      run.protect(bytes);
       try {
-        if (run.restore() == 0) run.end_step();
+        if (run.restore() == 0) {
+          image.back() = own;
+          run.end_step();
+        }
       } catch (const Error& error) {
         EXPECT_THAT(error.what(), HasSubstr("had another box"));
         return true;
       }
       run.finish();
+      EXPECT_EQ(image.back(), own);
     }
     return false;
   };
   constexpr std::int64_t kSide = 32;
-  EXPECT_TRUE(is_refused(8 * kSide * kSide, 1));
-  EXPECT_TRUE(is_refused(4 * (kSide + 1) * (kSide + 4), 1)) << "with ghost cells";
-  EXPECT_FALSE(is_refused(8 * kSide * kSide, 0));
-  EXPECT_FALSE(is_refused(8 * volume(kGrid), 1)) << "the whole grid";
-  EXPECT_FALSE(is_refused(8 * kSide * kSide, 1, false)) << "the same on all ranks";
-  EXPECT_FALSE(is_refused(2500, 1));
-}
-
-TEST(Bytes, OfTheWholeGridsSizeAreAShareIfEveryRankHasFilledThem) {
-  const auto is_refused = [](bool fills_all, bool fits_any_box) {
-    const Folder folder;
-    for (const int start : {0, 1, 2}) {
-      Values image(volume(kGrid), 1e-9);
-      const Values term = noise(start);
-      Values u(term.size(), 1);
-      Field<double> moved = field("u", u);
-      moved.box.origin[0] = (world_rank() + start) % 3;
-      const auto save = [&] {
-        const auto bytes = std::as_bytes(std::span(image));
-        return std::vector(bytes.begin(), bytes.end());
-      };
-      const auto load = [&](std::span<const std::byte> saved) {
-        std::ranges::copy(saved, std::as_writable_bytes(std::span(image)).begin());
-      };
-      sbx::Run run(MPI_COMM_WORLD, options_in(folder, 3, 1));
-      run.protect(moved);
-      run.protect(Bytes{"image", save, load, fits_any_box});
-      try {
-        EXPECT_EQ(run.restore(), start);
-      } catch (const Error& error) {
-        EXPECT_THAT(error.what(), HasSubstr("had another box"));
-        return true;
-      }
-      for (std::int64_t x = 0; x < 3; ++x) {
-        if (fills_all || x == moved.box.origin[0])
-          std::ranges::copy(term, image.begin() + x * std::ssize(u));
-      }
-      run.end_step();
-      run.finish();
-    }
-    return false;
-  };
-  EXPECT_TRUE(is_refused(true, false));
-  EXPECT_FALSE(is_refused(false, false));
-  EXPECT_FALSE(is_refused(true, true));
-}
-
-TEST(Bytes, OverTheWholeGridMayBeginAsAModel) {
-  const Folder folder;
-  for (const int start : {0, 1}) {
-    Values image(volume(kGrid));
-    std::iota(image.begin(), image.end(), world_rank());
-    Values u(volume(plane().extent), 1);
-    Field<double> moved = field("u", u);
-    moved.box.origin[0] = (world_rank() + start) % 3;
-    const auto memory = std::as_writable_bytes(std::span(image));
-    sbx::Run run(MPI_COMM_WORLD, options_in(folder, 2, 1));
-    run.protect(moved);
-    run.protect(Bytes{"image", [&] { return std::vector(memory.begin(), memory.end()); },
-                      [&](auto saved) { std::ranges::copy(saved, memory.begin()); }});
-    run.solve({.step = [](std::int64_t) {},
-               .energy = [&] { return squares(u); },
-               .last_step = start + 1});
-    EXPECT_EQ(run.statistics().restarts, start);
+  constexpr std::int64_t kBox = 8 * kSide * kSide;
+  for (const std::int64_t size : {kBox, 4 * (kSide + 1) * (kSide + 4), 8 * volume(kGrid), kSide})
+    EXPECT_TRUE(is_refused(size, 1)) << size;
+  EXPECT_TRUE(is_refused(kBox, 1, false)) << "equal shares";
+  EXPECT_FALSE(is_refused(kBox, 0));
+  Bytes declared;
+  for (const PerRank per_rank : {PerRank::copy, PerRank::share}) {
+    declared.per_rank = per_rank;
+    EXPECT_FALSE(is_refused(kBox, 1, per_rank == PerRank::share, declared));
   }
+  EXPECT_FALSE(is_refused(kBox, 1, true, {{}, {}, {}, true})) << "fits_any_box";
 }
 
 TEST(WavePair, ResumesInAMediumThatChangesWithTheStep) {

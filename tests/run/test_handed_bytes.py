@@ -28,7 +28,7 @@ PROGRAM = """if True:
                 checkpoint_fingerprint=f"shot {shot}" * (habit in ("names", "doubles"))) as run:
             run.protect_field("u", u, (6, 1, 4), ((comm.rank * rows, 0, 0), u.shape))
             run.protect_bytes("stack", stack.tobytes,
-                              lambda saved: np.copyto(stack, np.frombuffer(saved)))
+                              lambda saved: np.copyto(stack, np.frombuffer(saved)), per_rank="copy")
             if habit == "logs":
                 run.protect_bytes("log", lambda: b"".join(log), log.append, is_note=True)
             run.no_inputs()

@@ -7,26 +7,28 @@ pytestmark = needs_open_mpi
 PROGRAM = """if True:
     import sys, numpy as np, sbx
     from mpi4py import MPI
-    comm, (out, first, how) = MPI.COMM_WORLD, sys.argv[1:]
+    comm, (out, first, how, per_rank) = MPI.COMM_WORLD, sys.argv[1:]
     u, stack = np.zeros((6 // comm.size, 1, 4)), np.full(2, float(first))
     combine = dict(replace=lambda own, saved: saved, add=np.add, largest=np.maximum,
-                   mix=lambda own, saved: [own[0] + saved[0], saved[1]])[how]
+                   mix=lambda own, saved: [own[0] + saved[0], saved[1]])[how.split()[0]]
     with sbx.exit_on_error(), sbx.Run(comm, steps=10, progress=False, checkpoint_folder=out,
                                       checkpoint_fingerprint="stack", checkpoint_copies=1) as run:
         run.protect_field("u", u, (6, 1, 4), ((comm.rank * len(u), 0, 0), u.shape))
         run.protect_bytes("stack", stack.tobytes,
-                          lambda saved: np.copyto(stack, combine(stack, np.frombuffer(saved))))
+                          lambda saved: np.copyto(stack, combine(stack, np.frombuffer(saved))),
+                          per_rank=per_rank)
         run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
         while run.step():
-            stack += 1 + comm.rank
+            stack += 1 if "equal" in how else 1 + comm.rank
         run.finish()
     total = comm.allreduce(stack[0], MPI.MAX if how == "largest" else MPI.SUM)
     if comm.rank == 0:
         print(int(total))"""
 
 
-def start(out: Path, first: int, how: str, ranks: int, code: int = 0) -> str:
-    result = mpirun([PYTHON, "-c", PROGRAM, str(out), str(first), how], [ranks], code)
+def start(out: Path, first: int, how: str, ranks: int, code: int = 0,
+          per_rank: str = "share") -> str:
+    result = mpirun([PYTHON, "-c", PROGRAM, str(out), str(first), how, per_rank], [ranks], code)
     return result.stderr if code else result.stdout.strip()
 
 
@@ -52,3 +54,23 @@ def test_one_that_keeps_the_largest_may_end_with_the_last_share(tmp_path: Path) 
 def test_one_that_replaces_a_part_is_refused_on_fewer_ranks(tmp_path: Path) -> None:
     assert start(tmp_path, 0, "mix", 3) == "60"
     assert "keeps only the last" in start(tmp_path, 0, "mix", 2, code=64)
+
+
+def test_equal_bytes_are_not_taken_for_copies(tmp_path: Path) -> None:
+    assert start(tmp_path, 0, "replace equal", 2, per_rank="undeclared") == "20"
+    for ranks in 1, 3:
+        assert "Set its per_rank" in start(tmp_path, 0, "replace equal", ranks, 64, "undeclared")
+    assert "keeps only the last" in start(tmp_path, 0, "replace equal", 1, code=64)
+    for ranks in 1, 3:
+        assert start(tmp_path, 0, "add equal", ranks) == "20"
+
+
+def test_every_rank_loads_a_copy_once(tmp_path: Path) -> None:
+    for ranks in 2, 3, 1:
+        assert start(tmp_path, 0, "add equal", ranks, per_rank="copy") == str(10 * ranks)
+
+
+def test_copies_must_be_equal(tmp_path: Path) -> None:
+    assert start(tmp_path, 0, "add", 2) == "30"
+    for ranks in 1, 3:
+        assert "had different bytes" in start(tmp_path, 0, "add", ranks, 64, "copy")

@@ -17,7 +17,7 @@ with sbx.exit_on_error(), sbx.Run(comm, steps=40, progress=False, checkpoint_fol
                                   checkpoint_fingerprint="shot" * ("named" in habits)) as run:
     run.protect_field("u", u, (6, 1, 4), ((comm.rank * rows, 0, 0), u.shape))
     run.protect_bytes("image", image.tobytes, lambda saved: np.copyto(image, np.frombuffer(saved)),
-                      is_note="note" in habits)
+                      is_note="note" in habits, per_rank="copy")
     run.input("weights", weights)
 
     def add(steps_done):

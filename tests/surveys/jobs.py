@@ -101,8 +101,8 @@ class SummedImage:
         self.values = values = np.zeros(GRID)
         self.mine = values[waves.rows]
         waves.run.protect_bytes(
-            "image", values.tobytes,
-            lambda saved: np.add(values, np.frombuffer(saved).reshape(GRID), out=values))
+            "image", values.tobytes, per_rank="share",
+            load=lambda saved: np.add(values, np.frombuffer(saved).reshape(GRID), out=values))
 
     def before_steps(self, steps_done: int) -> None:
         if steps_done == 0:

@@ -19,7 +19,7 @@ sbx::Bytes Energies::checkpointed() {
     latest_ += saved.at("latest").get<double>();
   };
   const auto save = [this] { return to_cbor({{"rows", rows_}, {"latest", latest_}}); };
-  return {.name = "energies", .save = save, .load = add, .fits_any_box = true};
+  return {.name = "energies", .save = save, .load = add, .per_rank = sbx::PerRank::share};
 }
 
 void Energies::record(std::int64_t steps_done, double share) {

@@ -52,12 +52,18 @@ std::optional<Left> last_left(const std::string& name, const Test& test) {
   return found != all.rend() ? std::optional(*found) : std::nullopt;
 }
 
-/// Zeros or nothing. `protect_memory` of C and Fortran puts the number of ranks in front.
-bool is_blank(std::span<const std::byte> bytes, int ranks) {
+/// `protect_memory` of C and Fortran puts the number of ranks in front.
+std::span<const std::byte> without_header(std::span<const std::byte> bytes, int ranks) {
   const std::string text = fmt::format("{} ranks\n", ranks);
   const auto header = std::as_bytes(std::span(text));
-  if (bytes.size() >= header.size() && std::ranges::equal(bytes.first(header.size()), header))
-    bytes = bytes.subspan(header.size());
+  const bool has_it =
+      bytes.size() >= header.size() && std::ranges::equal(bytes.first(header.size()), header);
+  return has_it ? bytes.subspan(header.size()) : bytes;
+}
+
+/// Zeros or nothing.
+bool is_blank(std::span<const std::byte> bytes, int ranks) {
+  bytes = without_header(bytes, ranks);
   return std::ranges::count(bytes, std::byte{}) == std::ssize(bytes);
 }
 
@@ -139,7 +145,7 @@ HandedBytes::HandedBytes(const comm::Communicator& comm, std::span<const Bytes> 
     item.first.digest = comm.all_reduce(digest, MPI_BXOR);
     item.digest_in_0_4 = comm.all_reduce(base::checksum(bytes, comm.rank()), MPI_BXOR);
     item.first.ranks = comm.size();
-    find_common_bytes(item.first, bytes);
+    find_common_bytes(item.first, without_header(bytes, comm.size()));
     find_origin(item, digest);
   }
 }

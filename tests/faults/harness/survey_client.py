@@ -101,7 +101,7 @@ class Shot:
         """With `adds` it loads as examples/migration.py does, which serves any rank count."""
         self.image = image = np.zeros(GRID)
         self.run.protect_bytes("image", image.tobytes, lambda saved: np.add(
-            image * adds, np.frombuffer(saved).reshape(GRID), out=image))
+            image * adds, np.frombuffer(saved).reshape(GRID), out=image), per_rank="share")
         return image[self.mine]
 
     def whole(self, slab: Array) -> Array:

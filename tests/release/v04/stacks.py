@@ -18,6 +18,7 @@ STEPS = 1000
 rows = 6 // comm.size
 stack, stops = np.zeros(1), [signal.SIGUSR1] * (ending == "stops")
 header = b"2 ranks\n" * (habit == "clears")  # As from C's sbx_protect_memory.
+copy: dict[str, Any] = {"per_rank": "copy"} if hasattr(sbx.Run, "no_inputs") else {}
 note: dict[str, Any] = {"is_note": True} if hasattr(sbx.Run, "no_inputs") else {}
 
 for shot in map(int, shots):
@@ -39,7 +40,8 @@ for shot in map(int, shots):
         run.protect_field("u", u, (6, 1, 4), ((comm.rank * rows, 0, 0), u.shape))
         stack *= habit != "clears"
         run.protect_bytes("stack", lambda: header + stack.tobytes(),
-                          lambda saved: np.maximum(stack, np.frombuffer(saved[-8:]), out=stack))
+                          lambda saved: np.maximum(stack, np.frombuffer(saved[-8:]), out=stack),
+                          **copy)
         run.protect_bytes("log", lambda: b"".join(log), log.append, **note)
         if habit != "loops":
             run.solve(step, energy, after_step=add)

@@ -1,0 +1,32 @@
+# Bytes are copies or shares by declaration
+
+## The problem
+
+Two scripts ended with exit code 0 and a wrong mean.
+
+- Four ranks counted their own samples, and equal boxes gave equal counts. The `load` replaced. On two ranks, sbx took the equal shares for copies of one value, and half the samples were lost.
+- Two ranks counted the terms of an image. On three ranks, the new one got nothing and kept the count of step 0.
+
+The stores of the two programs look alike: the same bytes on every rank, and a `load` that replaces. One needs a sum and the other a broadcast. So no test of the bytes or of the `load` can tell them apart.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Refuse equal bytes on other ranks | Right, but a counter could never resume there. An earlier attempt broke seven sound tests |
+| Broadcast equal bytes to new ranks | Mends the second script, and makes the first wrong on more ranks too |
+| Ask only if the saved bytes are equal | A record with a share and a counter differs between the ranks, and new ranks would still lack the counter |
+| Refuse undeclared bytes at the first start | It is the earliest, but stops every program with `Bytes`, also those that never change their ranks |
+| **Ask whenever the ranks or the boxes have changed** | Chosen. The line is not stored, so old stores resume once it is added |
+
+Two cases need no line, since both answers do the same: bytes that are still as before the restore, and bytes that only rank 0 of several has.
+Each declaration is tested as far as it can be. Copies must have been equal. A share's `load` must not replace, which the probe now also finds for equal shares.
+
+## What went
+
+The same line says that the bytes have no tie to a box. So the guess by size went (`checkpoint/shares`, 146 lines): whether the bytes could cover a box or a face, or the whole grid, and how much of them was filled.
+It had [misled both ways](bugs/sizes-of-bytes-misled.md), and it let small or equal shares of a box through. Undeclared bytes are now refused on other boxes whatever their size.
+
+## The cost
+
+A sound program with a counter or a sum, which resumed after a lost machine before, now ends with 64 until it has the line. A `load` that replaces only a part of bytes whose size varies is still not seen.

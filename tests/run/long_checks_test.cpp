@@ -174,6 +174,23 @@ TEST(Sweep, RefusesAStepThatKeepsWhatItReceivesUntilThatExchangeComesFirst) {
   }
 }
 
+TEST(Sweep, RefusesAStepThatKeepsWhatAnEarlierStepExchangesAtEachCall) {
+  for (const bool is_same_data : {false, true}) {
+    const Folder folder;
+    Hum hum(folder, "pattern", 0);
+    std::valarray<double> kept;
+    hum.solver.step = [&](std::int64_t n) {
+      hum.swing();
+      if (n == 20) hum.v += hum.laplacian(hum.bump(is_same_data ? 4 : 7, 6));
+      if (n != 60) return;
+      if (kept.size() == 0) kept = hum.laplacian(hum.bump(4, 6));
+      hum.v += kept;
+    };
+    EXPECT_THAT([&] { hum.solve(); },
+                testing::ThrowsMessage<Error>(ContainsRegex("step 60 made other exchanges")));
+  }
+}
+
 TEST(Advance, FirstFiresEachSourceWithRealExchanges) {
   const Folder folder;
   Pond<double> pond(exact_for(100, &folder), 12);

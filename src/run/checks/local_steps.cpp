@@ -44,8 +44,7 @@ exchange::Echo LocalSteps::locally(double amplitude, const Step& step) const {
   return {};
 }
 
-exchange::Echo LocalSteps::take(double amplitude, const Step& step) const {
-  exchange::Echo echo = locally(amplitude, step);
+exchange::Echo LocalSteps::with_state(exchange::Echo echo) const {
   echo.digest += trial_->subject().comm->rank();
   State& state = trial_->state();
   for (std::size_t array = 0; array < state.size(); ++array) {

@@ -42,7 +42,10 @@ class LocalSteps {
   void load_probe(double amplitude) const;
   exchange::Echo locally(double amplitude, const Step& step) const;
   /// Its digest covers this rank's arrays too, bit for bit.
-  exchange::Echo take(double amplitude, const Step& step) const;
+  [[nodiscard]] exchange::Echo with_state(exchange::Echo echo) const;
+  exchange::Echo take(double amplitude, const Step& step) const {
+    return with_state(locally(amplitude, step));
+  }
   /// This rank's part in a projection of the state, whose total is the same on any number of ranks.
   [[nodiscard]] Projection projection() const;
   /// The same without the outputs, so that steps with one digest have one such projection.

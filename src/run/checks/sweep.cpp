@@ -7,7 +7,9 @@
 #include <cmath>
 #include <map>
 #include <set>
+#include <utility>
 
+#include "run/checks/certificates.hpp"
 #include "run/checks/identity.hpp"
 
 namespace sbx::run {
@@ -16,13 +18,68 @@ namespace {
 constexpr std::size_t kMostOrders = 8;
 constexpr std::size_t kKindsBetweenReplays = 16;
 
-[[noreturn]] void refuse_kept_exchange(std::int64_t n) {
-  throw Error(Exit::bad_input,
-              fmt::format("step {} made other exchanges when it was called again. If it keeps what "
-                          "an exchange delivered, such as a source's pattern, it has kept test "
-                          "values. Make that exchange before solve or begin",
-                          n));
+/// The calls that may have made an exchange only to keep its result. Such a call sends what no
+/// earlier one has, or else makes more exchanges than a later one.
+std::vector<std::int64_t> steps_to_repeat(std::span<const Swept> swept) {
+  std::vector<std::uint64_t> fewest_from(swept.size() + 1, UINT64_MAX);
+  for (auto n = std::ssize(swept) - 1; n >= 0; --n)
+    fewest_from[n] = std::min(fewest_from[n + 1], swept[n].exchanges);
+  std::set sent{swept[0].sent};
+  std::vector<std::int64_t> steps;
+  for (std::int64_t n = 1; n < std::ssize(swept); ++n) {
+    if (sent.insert(swept[n].sent).second || swept[n].exchanges > fewest_from[n])
+      steps.push_back(n);
+  }
+  return steps;
 }
+
+/// Holds each step to the exchanges of its first call in this process.
+class RepeatedCalls {
+ public:
+  using Call = std::function<exchange::Echo(std::int64_t)>;
+
+  RepeatedCalls(const LocalSteps& steps, Call call)
+      : steps_(&steps), call_(std::move(call)), orders_(steps.trial().subject().last_step) {}
+
+  exchange::Echo operator()(std::int64_t n) {
+    const exchange::Echo echo = call_(n);
+    if (steps_->most_exchanges() == 0) return echo;
+    if (std::exchange(orders_[n], echo.order).value_or(echo.order) != echo.order)
+      changed_ = std::min(changed_, n);
+    return echo;
+  }
+
+  /// A step that keeps what it received leaves that exchange out from then on. Some of `swept` may
+  /// be an earlier start's.
+  void repeat(std::span<const Swept> swept) {
+    const auto steps = steps_to_repeat(swept);
+    const auto again = steps_->take_each(steps.size(), [&](std::size_t i) {
+      if (!orders_[steps[i]]) (*this)(steps[i]);
+      return Swept{.order = (*this)(steps[i]).order};
+    });
+    for (std::size_t i = 0; i < steps.size(); ++i) {
+      if (again[i].order != swept[steps[i]].order) changed_ = std::min(changed_, steps[i]);
+    }
+    require_same_exchanges();
+  }
+
+  void require_same_exchanges() const {
+    const auto n = steps_->trial().subject().comm->all_reduce(changed_, MPI_MIN);
+    if (n == INT64_MAX) return;
+    steps_->remove_log();  // Or else the mended program would be held to it.
+    throw Error(Exit::bad_input,
+                fmt::format("step {} made other exchanges when it was called again. If it keeps "
+                            "what an exchange delivered, such as a source's pattern, it has kept "
+                            "test values. Make that exchange before solve or begin",
+                            n));
+  }
+
+ private:
+  const LocalSteps* steps_;
+  Call call_;
+  std::vector<std::optional<std::uint64_t>> orders_;
+  std::int64_t changed_ = INT64_MAX;
+};
 
 }  // namespace
 
@@ -32,10 +89,13 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
   Trial& trial = steps.trial();
   const comm::Communicator& comm = *trial.subject().comm;
   const std::int64_t count = trial.subject().last_step;
-  const auto take = [&](std::int64_t n) {
+  std::uint64_t sent = 0;
+  RepeatedCalls take(steps, [&](std::int64_t n) {
     load();
-    return steps.take(amplitude, [&] { trial.step(n); });
-  };
+    const exchange::Echo echo = steps.locally(amplitude, [&] { trial.step(n); });
+    sent = Certificates::key_of(echo.digest, comm.rank());
+    return steps.with_state(echo);
+  });
   const auto total = [&](Projection projection) {
     sum_over_ranks(comm, std::span(&projection, 1));
     return projection;
@@ -43,10 +103,8 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
   const auto agree = [](const Projection& again, const Projection& first) {
     return !differ(again.sum, first.sum, kReplayShare * std::sqrt(first.squares));
   };
-  const auto order_of = [&](std::int64_t n) { return comm.all_reduce(take(n).order, MPI_MAX); };
-  std::vector<std::uint64_t> first_orders;
   const auto first_step = [&] {
-    first_orders.push_back(order_of(0));
+    take(0);
     return total(steps.projection());
   };
 
@@ -57,7 +115,7 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
     return agree(first_step(), before);
   };
   const bool bears_copies = copies_repeat();
-  if (first_orders[0] != first_orders[1]) refuse_kept_exchange(0);
+  take.require_same_exchanges();
   if (!bears_copies) {
     take_real_step();
     if (copies_repeat()) refuse_hidden_state();
@@ -70,21 +128,11 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
     const exchange::Echo echo = take(static_cast<std::int64_t>(n));
     const bool is_like_last = last && last->digest == echo.digest;
     last = {echo.digest, echo.order,
-            is_like_last ? last->projection : steps.projection_of_digested()};
+            is_like_last ? last->projection : steps.projection_of_digested(), sent, echo.exchanges};
     return *last;
   });
   std::ranges::transform(swept, std::back_inserter(projections_), &Swept::projection);
-
-  // A step that keeps what it received leaves that exchange out from then on. It is repeated twice,
-  // since the sweep's call may have been an earlier start's.
-  std::set repeated_orders{first_orders.back()};
-  for (std::int64_t n = 0; n < count; ++n) {
-    if (!repeated_orders.insert(swept[n].order).second) continue;
-    take(n);
-    if (order_of(n) == swept[n].order) continue;
-    steps.remove_log();  // Or else the mended program would be held to it.
-    refuse_kept_exchange(n);
-  }
+  take.repeat(swept);
 
   std::map<std::uint64_t, std::size_t> known;
   std::set<std::uint64_t> known_orders;

@@ -39,16 +39,17 @@ std::vector<Swept> sweep_range(const comm::Communicator& comm, std::size_t first
   std::vector<Projection> projections;
   for (std::size_t i = first; i < end; ++i) {
     const Swept own = step(i);
-    digests.push_back(own.digest);
-    orders.push_back(own.order);
+    digests.insert(digests.end(), {own.digest, own.sent});
+    orders.insert(orders.end(), {own.order, own.exchanges});
     projections.push_back(own.projection);
   }
   comm.start_all_reduce(std::span(digests), MPI_BXOR).wait();
   comm.start_all_reduce(std::span(orders), MPI_MAX).wait();
   sum_over_ranks(comm, projections);
-  std::vector<Swept> totals(digests.size());
+  std::vector<Swept> totals(projections.size());
   for (std::size_t i = 0; i < totals.size(); ++i)
-    totals[i] = {digests[i], orders[i], projections[i]};
+    totals[i] = {digests[2 * i], orders[2 * i], projections[i], digests[2 * i + 1],
+                 orders[2 * i + 1]};
   return totals;
 }
 

@@ -22,7 +22,9 @@ struct Swept {
   std::uint64_t digest = 0;
   std::uint64_t order = 0;
   Projection projection{};
-  std::int64_t calls = 0;  ///< Of the step, when a start noted this.
+  std::uint64_t sent = 0;       ///< A digest of that alone.
+  std::uint64_t exchanges = 0;  ///< How many it made.
+  std::int64_t calls = 0;       ///< Of the step, when a start noted this.
 };
 using SweepStep = std::function<Swept(std::size_t)>;
 

@@ -122,3 +122,5 @@ Without the first two, the flip was still missed, and so it was without the last
 **What no reading of the energy can see.** A flip that moves the energy by less than the bound gives the readings of a sound run whose field is in another phase at the source.
 Telling them apart needs the source's real work, which is the energy after a step less that after the same step with no source: a second step for each real one, or `net_input`.
 The known script now raises the value by a quarter, which is such a flip, and ends 140 tolerances off.
+
+That was a proof about the energy alone, and its claim of a second step for each real one was wrong. [One step of the states' sum](sum-of-steps.md) sees the flip.

@@ -91,6 +91,8 @@ void Run::Impl::begin_watch() {
   watch_.readings.clear();
   watch_.test = {};
   watch_.doubt.reset();
+  watch_.sum.reset();
+  watch_.sources_known_until = 0;
   watch_.replayed_steps = 0;
   if (steps_done() > 0) return;
   for (auto* pending : {&watch_.damage, &watch_.suspect}) {
@@ -162,8 +164,9 @@ void Run::Impl::heed_watch(bool waits) {
     const double modes = findings ? std::fmin(nodes, 2 / base::square(findings->spread)) : nodes;
     const auto jump = watch_.test.hold(*reading, {share * ledger().peak_energy(), modes});
     if (jump) take_up(*jump);
-    // A restart may pass the steps of a jump in its first readings.
-    if (const auto& change = watch_.test.unjudged()) ends_watch(*change, false);
+    // A restart may pass the steps of a jump in its first readings, which only a sum would judge.
+    if (const auto& change = watch_.test.unjudged(); change && !watch_.sum)
+      ends_watch(*change, false);
   }
   if (watch_.doubt && (waits || !watch_.readings.has_unread_steps())) settle_doubt();
 }
@@ -207,6 +210,54 @@ void Run::Impl::heed_watch_before_cut() {
   if (is_energy_watched() && !solver_.report && watch_.readings.has_unread_steps())
     watch_.readings.read(steps_done(), {checks_.own_energy()});
   heed_watch(true);
+  check_step_sum();
+}
+
+// A source's work that no report has would hide a flip from the readings. The ranks agree, since an
+// amplitude may underflow on one CPU alone.
+void Run::Impl::begin_or_end_step_sum() {
+  constexpr std::int64_t kStepsAhead = 128;
+  const auto& findings = checks_.findings();
+  if (!is_energy_watched() || !findings || findings->has_net_input || !findings->linear_in_sources)
+    return watch_.sum.reset();
+  if (steps_done() < watch_.sources_known_until) return;
+  // A test step would leave a gap in the readings.
+  if (watch_.sum && solver_.report && watch_.readings.has_unread_steps()) return;
+  watch_.sources_known_until = std::min(steps_done() + kStepsAhead, last_step_);
+  bool fires = false;
+  for (auto n = steps_done(); n < watch_.sources_known_until && !fires; ++n)
+    fires = std::ranges::any_of(solver_.sources(n), [](double value) { return value != 0; });
+  if (comm_.all_reduce(fires ? 1 : 0, MPI_MAX) == 0) {
+    check_step_sum();
+  } else if (!watch_.sum) {
+    watch_.sum.emplace(checks_.subject(), steps_done());
+  }
+}
+
+void Run::Impl::add_to_step_sum() {
+  if (watch_.sum)
+    watch_.sum->add(solver_.sources(steps_done()), step_allowance_, checks_.findings().value());
+}
+
+void Run::Impl::check_step_sum() {
+  /// A solver may round its amplitudes to `float`.
+  constexpr double kFinestTolerance = 1e-5;
+  const auto sum = std::exchange(watch_.sum, {});
+  if (!sum) return;
+  watch_.sources_known_until = 0;
+  const run::Totals totals = accounts_.exact();
+  if (!is_energy_watched() || doom(totals)) return;
+  const double peak = std::max(totals.ledger.peak_energy(), totals.ledger.energy());
+  run::Jump jump;
+  bool is_damaged = false;
+  checks_.with_lenient_trial([&](run::Trial& trial) {
+    jump = sum->check(trial, checks_.record().identity, checks_.findings().value(),
+                      base::square(std::max(options_.tolerance, kFinestTolerance)) * peak);
+    is_damaged = !(jump.imbalance <= jump.limit) && !trial.read_erased_frame();
+  });
+  jump.energy_before = peak;
+  if (comm_.all_reduce(is_damaged ? 1 : 0, MPI_MIN) > 0 && !has_other_cause(jump))
+    go_back_for(jump);
 }
 
 // Noise that the prices had missed, or an edit of the step, ends the pass in its own way. A look at
@@ -249,9 +300,12 @@ void Run::Impl::answer(const run::Jump& jump) {
   }
   if (is_own || has_other_cause(jump)) {
     watch_.test.excuse(jump);
-    return;
+  } else {
+    go_back_for(jump);
   }
+}
 
+void Run::Impl::go_back_for(const run::Jump& jump) {
   if (ends_watch(jump, true)) return;
   const Setback setback = setback_of(jump);
 

@@ -209,6 +209,30 @@ TEST(AFlip, IsSeenBesideASteadySource) {
   }
 }
 
+// These move the energy by less than the source may.
+TEST(AFlip, IsSeenInTheSumOfTheStepsWhileASourceFires) {
+  const auto hum = [](std::int64_t n) {
+    return std::vector{0.003 * std::sin(static_cast<double>(n) / 8)};
+  };
+  Lake exact(exact_for(kSteps), Water::closed);
+  exact.solver.sources = hum;
+  exact.solve();
+  for (const Flip flip : {Flip{301, 20}, Flip{399, 20}, Flip{400, 20}, Flip{kSteps - 1, 20}}) {
+    const Folder folder;
+    for (const bool is_struck : {true, false}) {
+      Lake lake(saving_at(200, lossy_for(kSteps, &folder)), Water::closed);
+      lake.solver.sources = hum;
+      if (is_struck) {
+        lake.flip = flip;
+        EXPECT_THAT(failure_of(lake), goes_back()) << flip.steps_done;
+      } else {
+        EXPECT_GT(lake.solve().lossy_uses, 0);
+        EXPECT_LT(error_of(lake, exact), 1.5);
+      }
+    }
+  }
+}
+
 TEST(AFlip, IsSeenInAnExactRunWithANetInput) {
   const Folder folder;
   const Options options = saving_at(200, exact_for(kSteps, &folder));

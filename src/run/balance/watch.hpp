@@ -8,6 +8,7 @@
 #include "run/balance/jumps.hpp"
 #include "run/balance/readings.hpp"
 #include "run/balance/setbacks.hpp"
+#include "run/balance/step_sum.hpp"
 
 namespace sbx::run {
 
@@ -26,6 +27,9 @@ struct EnergyWatch {
   JumpTest test;
   /// It lasts until a reading of the present step, which the next one at the latest gives.
   std::optional<Doubt> doubt;
+  /// Of the steps since the last cut, while sources fire whose work no report has.
+  std::optional<StepSum> sum;
+  std::int64_t sources_known_until = 0;  ///< Up to that step, `sum` is begun or left as it is.
   SetbackNotes notes;
   /// Damage that no checkpoint is free of, so that only a second pass goes back far enough.
   std::optional<Setback> damage;

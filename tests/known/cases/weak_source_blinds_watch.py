@@ -1,7 +1,7 @@
-"""A lossy closed box has no `net_input`, and a weak steady source that moves its energy by 2%. One value of `u` rises by a quarter, once.
+"""A lossy closed box is given as `step(n)`. It has no `net_input`, and a weak steady source that moves its energy by 2%. One value of `u` rises by a quarter, once.
 That moves the energy less than the source could have.
 
-Right: the flip is caught, as it is with no source (--control), or the result is within 20 tolerances.
+Right: the flip is caught, as it is for an `advance` or with no source (--control), or the result is within 20 tolerances.
 Happens: exit code 0, with the verdict `balanced`, and over a hundred tolerances off.
 """
 import glob, os, subprocess, sys
@@ -42,7 +42,7 @@ def solve(compress, flips):
         there = run.plan_transpose(u.dtype, rows, columns)
         back = run.plan_reverse(there)
         run.protect_field("u", u, (N, N, 1), rows), run.protect_field("v", v, (N, N, 1), rows)
-        run.solve(sources=lambda n: [strength * np.sin(n / 2)], advance=advance, energy=lambda: energy(u, v))
+        run.solve(step=lambda n: advance([strength * np.sin(n / 2)]), energy=lambda: energy(u, v))
         return u, v, run.statistics().verdict.tier
 
 

@@ -5,7 +5,8 @@
 // one file, so its order is the order of cause and effect, whatever the clocks do.
 // A rule is "NUMBER ERRNO DELAY STEP MACHINE PATTERN". It applies to the calls whose "OPERATION
 // PATH DETAIL" matches, once the process has written something of STEP. Errno 0 holds the call for
-// DELAY seconds, or with 0 for as long as the rule stands.
+// DELAY seconds, or with 0 for as long as the rule stands. A rule for "exchange" keeps the steps
+// from outrunning the saves.
 #include <fcntl.h>
 #include <fnmatch.h>
 #include <sys/stat.h>
@@ -28,8 +29,11 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr useconds_t kHoldPoll_us = 2000;
+constexpr long kFreeExchanges = 80;
 
 std::atomic<long> highest_step = 0;
+/// Since the last save, if this process logs saves.
+std::atomic<long> unsaved_exchanges = -1;
 
 std::string variable(const char* name) {
   const char* value = std::getenv(name);
@@ -110,7 +114,6 @@ class Call {
     return result;
   }
 
- private:
   [[nodiscard]] std::optional<Rule> matching_rule() const {
     const std::string text = operation_ + ' ' + path_ + ' ' + detail_;
     std::ifstream rules(variable("SBX_FAULTS") + "/rules");
@@ -125,6 +128,7 @@ class Call {
     return std::nullopt;
   }
 
+ private:
   std::string operation_;
   std::string path_;
   std::string detail_;
@@ -137,6 +141,16 @@ void note_step(const std::string& text) {
     const long step = std::strtol(&text[at + marker.size()], nullptr, 10);
     highest_step = std::max(highest_step.load(), step);
   }
+}
+
+/// A save needs the stepping thread, so that cannot be held until the save ends. Each exchange
+/// waits a millisecond longer than the one before, and a save of a minute so costs some 400
+/// exchanges.
+void let_saves_catch_up() {
+  if (unsaved_exchanges < 0) return;
+  const long late = ++unsaved_exchanges - kFreeExchanges;
+  if (late > 0 && Call("exchange", "").matching_rule())
+    usleep(static_cast<useconds_t>(1000 * late));
 }
 
 /// Files are soon deleted, and the checker needs to know what each manifest listed, and to decode a
@@ -178,10 +192,13 @@ ssize_t pread(int descriptor, void* bytes, size_t count, off_t offset) {
 ssize_t write(int descriptor, const void* bytes, size_t count) {
   const std::string path = watched(descriptor);
   if (!path.ends_with("events.jsonl")) {
+    const std::string_view text(static_cast<const char*>(bytes), count);
+    if (text.starts_with(R"({"event":"finished")")) let_saves_catch_up();
     return Call("write", path).make(SYS_write, descriptor, bytes, count);
   }
   const std::string line(static_cast<const char*>(bytes), count - 1);
   note_step(line);
+  if (line.find("checkpoint_saved") != std::string::npos) unsaved_exchanges = 0;
   // The claim is recorded even if this disk then refuses it.
   const Call event("event", path, line);
   event.record();

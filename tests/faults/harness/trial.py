@@ -128,6 +128,11 @@ class Trial:
         name = ANY_MACHINE if machine is None else f"machine{machine}"
         return self.probe.set("trap", STAGES[stage], name, step)
 
+    def keep_steps_near_saves(self) -> None:
+        """A trap holds only a save, and later ones are skipped meanwhile. Kept arrays make the
+        steps wait for it. A run that keeps none needs this, or it may pass the next trap."""
+        self.probe.set("pace", "exchange *")
+
     def await_trap(self, number: int, what: str) -> int:
         """Returns the machine that is held."""
         def hit() -> bool:
@@ -166,6 +171,7 @@ class Trial:
             self.wait_until(ending.in_touch, "every node's return")
         if release:
             self.probe.drop("trap")
+            self.probe.drop("pace")
         self.wait_until(lambda: None not in ending.exit_codes().values(), "the job's end")
         found = ending.exit_codes()
         self.expect(set(found.values()) <= set(codes or [0]), f"the job ended with {found}")

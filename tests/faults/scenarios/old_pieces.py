@@ -21,6 +21,7 @@ def choose(trial: Trial, item: str) -> None:
     drawn = trial.site.root / "problem", trial.rng.randrange(1000), trial.problem.laplacian
     if item == "frames":
         trial.problem = Problem.series(*drawn)
+        trial.keep_steps_near_saves()
     if item == "traces":  # With few receivers they all stay in the state.
         trial.problem = Problem.solve(*drawn, receivers_m=[
             [40.0 * x, 40.0 * y, 100.0] for x in range(20) for y in range(16)])

@@ -53,7 +53,9 @@ void add_job(CLI::App& app, launch::NodeOptions& options) {
   app.add_option("--spares", settings.spares, "Members that stay idle until a machine fails")
       ->check(CLI::Range(0, kMaxRanks));
   app.add_option("--store", options.store, "The folder for checkpoints and votes")->required();
-  add_seconds(app, "--timeout", settings.timeout, "A node that is silent for this long is dead");
+  add_seconds(
+      app, "--timeout", settings.timeout,
+      "A node that is silent for this long is dead; longer by default with over 128 members");
   add_seconds(app, "--wait", settings.patience, "How long to wait for a majority of the members");
   add_limits(app, settings.limits);
 }
@@ -107,10 +109,11 @@ Action define_node(CLI::App& app) {
   app.add_flag("--quiet", given->options.quiet)->group("");
   add_job(app, given->options);
 
-  return [given] {
+  return [given, &app] {
     launch::NodeOptions& options = given->options;
     launch::Settings& settings = options.settings;
     settings.members = launch::parse_members(given->members);
+    if (app.count("--timeout") == 0) settings.timeout = launch::default_timeout(settings.size());
     options.self = std::ranges::find(settings.members, given->self) - settings.members.begin();
     if (options.self == settings.size()) {
       throw Error(Exit::bad_input, fmt::format("--self {} is not in --members", given->self));

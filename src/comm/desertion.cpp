@@ -1,5 +1,7 @@
 #include "comm/desertion.hpp"
 
+#include <algorithm>
+#include <cmath>
 #include <mutex>
 #include <tuple>
 #include <utility>
@@ -11,8 +13,11 @@ namespace sbx::comm {
 namespace {
 
 constexpr double kPollEveryS = 0.25;
-/// Most errors arise on all ranks, and each should have the time to come to its own.
+/// Most errors arise on all ranks, and each should have the time to come to its own. They can be
+/// some steps apart, and further in a job of over `kFewRanks`, whose messages pass more machines.
 constexpr double kPatienceS = 5;
+constexpr double kPatienceSteps = 4;
+constexpr double kFewRanks = 128;
 
 struct Listeners {
   std::mutex mutex;
@@ -55,6 +60,16 @@ void Desertion::leave() noexcept try {
   // A rank that cannot be reached is the launcher's affair.
 }
 
+void Desertion::note_step() {
+  if (since_step_) step_s_ = std::max(since_step_->seconds(), step_s_ * 7 / 8);
+  since_step_.emplace();
+}
+
+double Desertion::patience_s() const {
+  const double doublings = std::max(0.0, std::log2(comm_->size() / kFewRanks));
+  return std::max(kPatienceS * (1 + doublings), kPatienceSteps * step_s_);
+}
+
 bool Desertion::listen() {
   if (!is_listening_ || since_poll_.seconds() < kPollEveryS) return false;
   since_poll_ = {};
@@ -62,7 +77,7 @@ bool Desertion::listen() {
     since_news_.emplace();
     leave();
   }
-  if (!since_news_ || since_news_->seconds() < kPatienceS || !is_youngest(this)) return false;
+  if (!since_news_ || since_news_->seconds() < patience_s() || !is_youngest(this)) return false;
   stop_listening();
   throw Error(Exit::halted, "another rank has left the run after an error");
 }

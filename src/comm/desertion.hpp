@@ -22,8 +22,11 @@ class Desertion {
   void leave() noexcept;
   /// This rank needs the others no more.
   void stop_listening();
+  /// Its patience grows with the time between these calls.
+  void note_step();
 
  private:
+  [[nodiscard]] double patience_s() const;
   bool listen();
 
   const Communicator* comm_;
@@ -31,6 +34,8 @@ class Desertion {
   bool has_told_ = false;
   base::Stopwatch since_poll_;
   std::optional<base::Stopwatch> since_news_;
+  std::optional<base::Stopwatch> since_step_;
+  double step_s_ = 0;
   Hook hook_;
 };
 

@@ -348,6 +348,28 @@ TEST_P(AtScale, NoRankTalksToManyAndOnlyRecordsGrowWithTheSquare) {
   }
 }
 
+TEST(ColdPaths, CostNoSaveAndBlameNoDisk) {
+  constexpr int kMachines = 300;
+  Schedule schedule(1, kMachines, 1);
+  Site& site = schedule.site();
+  site.cold_path_s = 3;
+  site.machines[7].delay_s = 2;
+  schedule.plan.ranks = 4 * kMachines;
+  schedule.plan.saves = 1;
+  schedule.plan.hung_after_s = 30;
+  schedule.plan.settings.deadline_s = Settings().deadline_s;
+  for (const int last_machine : {kMachines - 1, kMachines}) {
+    schedule.plan.machines.back() = last_machine;
+    ++schedule.plan.settings.vote;
+    const Job& job = schedule.run();
+    ASSERT_TRUE(job.finished());
+    EXPECT_EQ(job.newest().value().id().incarnation, job.incarnation());
+    EXPECT_EQ(job.working_machines(), kMachines);
+  }
+  std::printf("two starts and two saves took %.0f s\n", site.now_s());
+  EXPECT_EQ(site.story.find("could not take"), std::string::npos);
+}
+
 INSTANTIATE_TEST_SUITE_P(Simulation, AtScale, testing::Values(std::pair(1000, 4096)));
 // It takes several GB, since every machine holds the manifest.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Simulation, AtScale,

@@ -16,6 +16,11 @@ constexpr double kSlowFactor = 10;
 /// Short, so that a launcher hears of a wait at once.
 constexpr double kPulseEvery_s = 0.1;
 
+/// The more disks, the longer the longest stall of a sound one.
+double least_patience_s(std::size_t machines) {
+  return kLeastPatience_s * std::clamp(static_cast<double>(machines) / 32, 1.0, 10.0);
+}
+
 std::string describe(const std::vector<Item>& items) {
   std::vector<std::string> texts;
   texts.reserve(items.size());
@@ -110,6 +115,7 @@ Cluster::Cluster(World& world, Participant& participant, Placement placement, Se
     keepers_.push_back(machine.ranks.front());
     names_.push_back(machine.name);
   }
+  brisk_patience_s_ = least_patience_s(names_.size());
 }
 
 void Cluster::note_holders(const std::vector<std::string>& names) {
@@ -238,7 +244,7 @@ Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer
   }
   const auto median = stalls_s.begin() + (std::ssize(stalls_s) - 1) / 2;
   std::ranges::nth_element(stalls_s, median);
-  brisk_patience_s_ = std::max(kLeastPatience_s, kSlowFactor * *median);
+  brisk_patience_s_ = std::max(least_patience_s(names_.size()), kSlowFactor * *median);
   co_return holders;
 }
 

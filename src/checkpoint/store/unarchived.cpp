@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <chrono>
 #include <fstream>
 #include <iterator>
@@ -15,7 +16,11 @@
 namespace sbx::checkpoint {
 namespace {
 
+/// For one call. An archive has files of every rank, and all machines may be listing it.
 constexpr std::chrono::seconds kPatience{10};
+
+/// Set whenever the disk has answered.
+using Sign = std::atomic<bool>;
 
 /// A run's furthest checkpoint on this machine.
 struct Held {
@@ -25,14 +30,16 @@ struct Held {
 };
 
 /// As far as the folder can be read.
-std::vector<Path> files_below(const Path& folder) {
+std::vector<Path> files_below(const Path& folder, Sign& has_moved) {
   std::vector<Path> found;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
        entry.increment(error)) {
+    has_moved = true;
     std::error_code ignored;
-    if (entry->symlink_status(ignored).type() == std::filesystem::file_type::directory) {
-      std::ranges::move(files_below(entry->path()), std::back_inserter(found));
+    // These two take the type from the listing, whereas a status costs a call for each file.
+    if (!entry->is_symlink(ignored) && entry->is_directory(ignored)) {
+      std::ranges::move(files_below(entry->path(), has_moved), std::back_inserter(found));
     } else {
       found.push_back(entry->path());
     }
@@ -61,15 +68,15 @@ std::string folder_of(const Path& roster) {
 }
 
 /// A roster names the archive for as long as that may lack a save.
-std::vector<Held> in_doubt(const Path& store) {
+std::vector<Held> in_doubt(const Path& store, Sign& has_moved) {
   std::vector<Held> all;
-  for (const Path& path : files_below(store)) {
+  for (const Path& path : files_below(store, has_moved)) {
     if (path.filename() != kRosterName) continue;
     // Other machines have copies of a damaged one.
     const auto roster = read_if_whole<Roster>(path);
     if (!roster || roster->archive.empty()) continue;
     std::set<SetId> saved;
-    for (const Path& file : files_below(path.parent_path())) {
+    for (const Path& file : files_below(path.parent_path(), has_moved)) {
       if (const auto id = parse_manifest_name(file.filename())) saved.insert(*id);
     }
     if (!saved.empty())
@@ -88,8 +95,8 @@ bool has_pieces(const Manifest& manifest, const std::set<std::string>& names) {
 }
 
 /// A start that was killed has left its roster as it was, and so has a machine that is now idle.
-bool is_archived(const Held& held) {
-  const std::vector<Path> files = files_below(held.archive / kCheckpointsFolder);
+bool is_archived(const Held& held, Sign& has_moved) {
+  const std::vector<Path> files = files_below(held.archive / kCheckpointsFolder, has_moved);
   std::set<std::string> names;
   for (const Path& file : files) names.insert(file.filename());
   return std::ranges::any_of(files, [&](const Path& file) {
@@ -104,25 +111,30 @@ bool is_archived(const Held& held) {
 }
 
 /// Nothing if the disk does not answer.
-template <class Work>
-auto in_time(Work work) -> std::optional<decltype(work())> {
-  auto result = base::in_background(std::move(work));
-  if (result.wait_for(kPatience) != std::future_status::ready) return std::nullopt;
+template <class Result, class Subject>
+std::optional<Result> in_time(Result (*look)(const Subject&, Sign&), const Subject& subject) {
+  const auto has_moved = std::make_shared<Sign>();
+  auto result = base::in_background([=] { return look(subject, *has_moved); });
+  constexpr std::chrono::seconds kTick{1};
+  for (auto left = kPatience; result.wait_for(kTick) != std::future_status::ready;) {
+    left = (has_moved->exchange(false) ? kPatience : left) - kTick;
+    if (left < kTick) return std::nullopt;
+  }
   return result.get();
 }
 
 }  // namespace
 
 bool may_hold_unarchived(const Path& store) {
-  const auto held = in_time([store] { return in_doubt(store); });
+  const auto held = in_time(in_doubt, store);
   return !held || !held->empty();
 }
 
 std::string find_unarchived(const Path& store) {
-  const auto all = in_time([store] { return in_doubt(store); });
+  const auto all = in_time(in_doubt, store);
   if (!all) return fmt::format("the store {} does not answer", store.string());
   for (const Held& held : *all) {
-    const auto holds = in_time([held] { return is_archived(held); });
+    const auto holds = in_time(is_archived, held);
     if (holds.value_or(false)) continue;
     return fmt::format("step {} of the run in {} is not archived in {}{}", held.id.step,
                        held.folder, held.archive.string(), holds ? "" : ", which does not answer");

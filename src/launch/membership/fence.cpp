@@ -45,6 +45,12 @@ std::vector<MemberId> Fence::awaited() const {
   return late;
 }
 
+std::vector<MemberId> Fence::links() const {
+  std::vector<MemberId> all = children_;
+  if (parent_) all.push_back(*parent_);
+  return all;
+}
+
 Fence::Output Fence::climb() {
   if (sent_up_ || parts_.size() <= children_.size()) return {};
   Blob all;

@@ -41,6 +41,8 @@ class Fence {
   [[nodiscard]] Output resend() const;
   /// The members that the open fence is waiting for.
   [[nodiscard]] std::vector<MemberId> awaited() const;
+  /// The parent and the children.
+  [[nodiscard]] std::vector<MemberId> links() const;
   /// The first fence is in MPI_Init, so no rank that uses MPI finishes while it is open.
   [[nodiscard]] bool is_first() const { return number_ == 0; }
 

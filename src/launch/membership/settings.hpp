@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cmath>
 #include <string>
 #include <vector>
 
@@ -18,13 +19,19 @@ struct RetryLimits {
   int failures = 5;    ///< This many failures without a new step end the job.
 };
 
+/// The more machines, the longer the longest silence of a sound one: 5 s up to 128, and 5 s more
+/// for each factor of eight. See journal/patience-at-scale.md.
+inline Time default_timeout(int members) {
+  return Time{std::lround(5000 * std::max(1.0, std::log2(members / 16.0) / 3))};
+}
+
 /// What every member must be told alike.
 struct Settings {
   std::vector<std::string> members;  ///< HOST:PORT
   int ranks = 1;
   int spares = 0;
-  Time timeout{5'000};     ///< A member that is silent for this long is dead.
-  Time patience{120'000};  ///< How long a member waits for a majority.
+  Time timeout = default_timeout(1);  ///< A member that is silent for this long is dead.
+  Time patience{120'000};             ///< How long a member waits for a majority.
   RetryLimits limits;
 
   [[nodiscard]] int size() const { return static_cast<int>(members.size()); }
@@ -43,6 +50,9 @@ struct Settings {
   [[nodiscard]] Time grace() const { return std::min(4 * timeout, patience / 2); }
   /// How long a drained member stays so the first time. It doubles with each further time.
   [[nodiscard]] Time probation() const { return 60 * timeout; }
+  /// How long a new link may take to work both ways. A large network may hold a machine's first
+  /// packet to a peer for seconds, and the answer too.
+  [[nodiscard]] Time first_contact() const { return std::clamp(size() / 64, 2, 4) * timeout; }
   [[nodiscard]] Time heartbeat() const { return timeout / 10; }
 };
 

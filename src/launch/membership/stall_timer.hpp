@@ -53,12 +53,26 @@ class StallTimer {
     if (step_ > 0) step_time_ = std::max((now - stepped_) / (step - step_), step_time_ * 7 / 8);
     step_ = step;
     stepped_ = now;
+    test_step_ = 0;
   }
 
-  [[nodiscard]] Time step_time() const { return step_time_; }
+  /// Test steps show how long an exact step takes, which may come at any time among quick ones.
+  void tested(Time now, std::int64_t test_step) {
+    if (test_step == std::exchange(shown_test_step_, test_step)) return;
+    if (test_step_ > 0 && test_step > test_step_) {
+      timed_tests_ += test_step - test_step_;
+      tests_took_ += now - tested_;
+    }
+    test_step_ = test_step;
+    tested_ = now;
+  }
+
+  [[nodiscard]] Time step_time() const {
+    return std::max(step_time_, tests_took_ / std::max<std::int64_t>(timed_tests_, 1));
+  }
   [[nodiscard]] Time idle(Time now) const { return now - moved_; }
   [[nodiscard]] bool stalled(Time now) const {
-    return idle(now) > std::max(least_, 10 * step_time_);
+    return idle(now) > std::max(least_, 10 * step_time());
   }
 
  private:
@@ -69,6 +83,11 @@ class StallTimer {
   Time stepped_{0};
   Time step_time_{0};
   std::int64_t step_ = 0;
+  Time tested_{0};
+  Time tests_took_{0};
+  std::int64_t timed_tests_ = 0;
+  std::int64_t shown_test_step_ = 0;
+  std::int64_t test_step_ = 0;  ///< The same, or 0 if a real step has come since.
 };
 
 }  // namespace sbx::launch

@@ -25,7 +25,12 @@ std::vector<MemberId> neighbours(MemberId self, int members) {
 }
 
 Watch::Watch(const Settings& settings, MemberId self, std::uint64_t life)
-    : self_(self), life_(life), timeout_(settings.timeout), heartbeat_(settings.heartbeat()) {
+    : self_(self),
+      life_(life),
+      timeout_(settings.timeout),
+      heartbeat_(settings.heartbeat()),
+      first_contact_(settings.first_contact()),
+      members_(settings.size()) {
   for (const MemberId member : neighbours(self, settings.size())) peers_[member].neighbour = true;
 }
 
@@ -94,14 +99,18 @@ bool Watch::refused(MemberId member, Time now) {
   return true;
 }
 
-std::set<MemberId> Watch::next_helpers(Time now) {
+std::set<MemberId> Watch::next_helpers(MemberId suspect, Time now) const {
   std::vector<MemberId> willing;
   for (const auto& [member, peer] : peers_) {
     if (peer.neighbour && !doubtful(peer, now)) willing.push_back(member);
   }
+  std::vector<MemberId> common;
+  std::ranges::set_intersection(willing, neighbours(suspect, members_), std::back_inserter(common));
   std::set<MemberId> helpers;
-  while (helpers.size() < std::min(kHelpers, willing.size())) {
-    helpers.insert(willing[helper_turn_++ % willing.size()]);
+  const auto turn = kHelpers * static_cast<std::size_t>(now / heartbeat_);
+  for (const auto& choice : {common, willing}) {
+    for (std::size_t i = 0; i < choice.size() && helpers.size() < kHelpers; ++i)
+      helpers.insert(choice[(turn + i) % choice.size()]);
   }
   return helpers;
 }

@@ -58,12 +58,18 @@ class Watch {
   [[nodiscard]] bool silent(const Peer& peer, Time now) const {
     return now - peer.heard > timeout_;
   }
-  /// Silent on the other routes too. A fresh link cannot tell.
+  /// Silent on the other routes too. A fresh link cannot tell, and only a neighbour has routes that
+  /// are in use.
   [[nodiscard]] bool dead(const Peer& peer, Time now) const {
-    return !peer.fresh && silent(peer, now) && now - peer.vouched > timeout_;
+    return peer.neighbour && !peer.fresh && silent(peer, now) && now - peer.vouched > timeout_;
   }
-  /// A few neighbours that are in touch, different ones each turn.
-  [[nodiscard]] std::set<MemberId> next_helpers(Time now);
+  /// How long the direct link may fail before it counts as cut.
+  [[nodiscard]] Time patience(const Peer& peer) const {
+    return peer.fresh ? first_contact_ : 2 * timeout_;
+  }
+  /// A few neighbours that are in touch, different ones each turn. Those that watch the suspect
+  /// themselves come first, since they need no new link.
+  [[nodiscard]] std::set<MemberId> next_helpers(MemberId suspect, Time now) const;
   /// Whether any peer has answered lately, or there are none.
   [[nodiscard]] bool in_touch(Time now) const;
   [[nodiscard]] bool met_all() const;
@@ -80,9 +86,10 @@ class Watch {
   std::uint64_t life_;
   Time timeout_;
   Time heartbeat_;
+  Time first_contact_;
+  int members_;
   std::map<MemberId, Peer> peers_;
   std::map<MemberId, Errand> errands_;  ///< By the member to probe.
-  std::size_t helper_turn_ = 0;
 };
 
 }  // namespace sbx::launch

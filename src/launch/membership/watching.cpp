@@ -15,6 +15,9 @@ constexpr int kVisitsPerHeartbeat = 32;
 /// Enough for a member that has a record of its own. At worst a round is won twice.
 constexpr int kSampledWitnesses = 32;
 constexpr int kProbesPerSample = 3;
+/// With more, a sweep would outlast the stall, and its new links would slow those that the ranks
+/// need.
+constexpr int kMostSweptMembers = 128;
 /// Each costs a restart, so a holder whose link comes and goes must not end the job.
 constexpr int kMostAsks = 8;
 /// However busy its ranks seem, a stop ends once they have neither stepped nor saved for this long.
@@ -52,18 +55,25 @@ void Membership::observe(const PulseSample& sample) {
     changed(!std::exchange(activity.missed_holders, true));
     activity.missed_at = activity.position;
   }
-  // A step may just be long, so there the probes begin later.
-  const Time long_step = std::max(settings_.limits.stall / 3, 2 * stall_timer_.step_time());
-  const Time calm = std::max(2 * settings_.timeout, sample.in_run ? long_step : Time{0});
-  if (sample.watched() && stall_timer_.idle(now_) > calm) probe_next_members();
+  if (seeks_cuts()) probe_links();
   // Some rank is always waiting. Its peer only matters once nothing moves.
   if (sample.awaited.empty() || stall_timer_.idle(now_) < 2 * settings_.heartbeat()) return;
   const Seating seating(settings_, known_.view.active);
   for (const int rank : sample.awaited) depend_on(seating.member_of_rank(rank));
 }
 
-/// Ranks in their own MPI calls cannot say whom they wait for, so every link is tried in turn.
-void Membership::probe_next_members() {
+bool Membership::seeks_cuts() const {
+  // A step may just be long, so there the probes begin later.
+  const Time long_step = std::max(settings_.limits.stall / 3, 2 * stall_timer_.step_time());
+  const Time calm = std::max(2 * settings_.timeout, pulses_.in_run ? long_step : Time{0});
+  return pulses_.watched() && stall_timer_.idle(now_) > calm;
+}
+
+/// Ranks in their own MPI calls cannot say whom they wait for. Their stuck connections show it, and
+/// in a small job every link is tried in turn.
+void Membership::probe_links() {
+  for (const MemberId member : pulses_.unreached) depend_on(member);
+  if (settings_.size() > kMostSweptMembers) return;
   for (int probe = 0; probe < kProbesPerSample; ++probe) {
     last_probed_ = (last_probed_ + 1) % settings_.size();
     if (known_.view.active.contains(last_probed_) && !known_.activity.done.contains(last_probed_)) {
@@ -98,7 +108,7 @@ void Membership::check_peers() {
       return report({.trouble = Trouble::lost, .cause = cause});
     }
     const Time stuck = std::min(now_ - peer.heard, stall_timer_.idle(now_));
-    if (ranks_up_ && stuck > 2 * settings_.timeout) {
+    if (ranks_up_ && stuck > watch_.patience(peer)) {
       watch_.give_up_on(member);
       return report({.trouble = Trouble::cut,
                      .cause = fmt::format("{} cannot reach {}", settings_.members[self_], name)});
@@ -136,6 +146,7 @@ void Membership::check_ranks() {
     stall_timer_.progress(now_);
   }
   stall_timer_.reached(now_, activity.position.step);
+  stall_timer_.tested(now_, pulses_.test_steps);
   if (pulses_.watched() && stall_timer_.stalled(now_) && !awaits_teams()) {
     report({.trouble = Trouble::stall, .cause = no_progress(stall_timer_.idle(now_), pulses_)});
   }
@@ -305,18 +316,17 @@ void Membership::gossip() {
   const bool heartbeat = now_ >= next_heartbeat_;
   if (!heartbeat && !news_) return;
   news_ = false;
-  std::vector<MemberId> suspects;
-  std::set<MemberId> helpers;
+  std::map<MemberId, std::vector<MemberId>> asks;
   if (heartbeat) {
     next_heartbeat_ = now_ + settings_.heartbeat();
     known_.activity.beat += ranks_up_ ? 1 : 0;
     visit_witnesses();
     for (const auto& [member, peer] : watch_.peers()) {
       if (known_.running() && known_.view.active.contains(member) && watch_.doubtful(peer, now_)) {
-        suspects.push_back(member);
+        for (const MemberId helper : watch_.next_helpers(member, now_))
+          asks[helper].push_back(member);
       }
     }
-    if (!suspects.empty()) helpers = watch_.next_helpers(now_);
   }
   Gossip gossip = message();
   for (const auto& [member, peer] : watch_.peers()) {
@@ -324,7 +334,7 @@ void Membership::gossip() {
     gossip.echo = peer.stamp;
     gossip.knew_you = peer.lives_at_finish.contains(peer.stamp.life);
     gossip.wants_reply = !peer.neighbour;
-    gossip.asks = helpers.contains(member) ? suspects : std::vector<MemberId>{};
+    gossip.asks = asks.contains(member) ? asks.at(member) : std::vector<MemberId>{};
     effects_.send(member, gossip);
   }
 }

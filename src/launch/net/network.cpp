@@ -21,6 +21,8 @@ using asio::ip::tcp;
 constexpr std::size_t kMaxBacklog = 32;
 /// Beyond this the oldest goes, so idle connections cannot lock a member out.
 constexpr std::size_t kMaxStrangers = 256;
+/// A new link waits behind these for the resolver.
+constexpr int kNamesAtOnce = 128;
 
 void set_option(tcp::socket& socket, int level, int name, int value) {
   setsockopt(socket.native_handle(), level, name, &value, sizeof value);
@@ -85,16 +87,33 @@ void Network::send(MemberId to, const Message& message) {
   if (is_new) connect(to, link);
 }
 
-std::vector<MemberId> Network::unreached() const {
+std::vector<MemberId> Network::unreached() {
   std::ifstream table("/proc/net/tcp");
   std::set<MemberId> members;
+  bool has_unknown_end = false;
   for (const RemoteEnd& end : stuck_connections(table)) {
-    for (const auto& [member, node] : endpoints_) {
+    bool is_known = false;
+    for (const auto& [member, node] : last_endpoints_) {
       const auto ip = node.address().to_v4();
+      is_known |= ip.to_uint() == end.ip;
       if (ip.to_uint() == end.ip && ip != ip_ && node.port() != end.port) members.insert(member);
     }
+    has_unknown_end |= !is_known;
   }
+  if (has_unknown_end) look_up_more_names();
   return {members.begin(), members.end()};
+}
+
+void Network::look_up_more_names() {
+  const MemberId end = std::min(next_to_look_up_ + kNamesAtOnce, settings_.size());
+  for (; next_to_look_up_ < end; ++next_to_look_up_) {
+    const Address address = parse_address(settings_.members[next_to_look_up_]);
+    resolver_.async_resolve(
+        tcp::v4(), address.host, std::to_string(address.port),
+        [this, member = next_to_look_up_](std::error_code error, const auto& results) {
+          if (!error) last_endpoints_[member] = *results.begin();
+        });
+  }
 }
 
 void Network::connect(MemberId to, const std::shared_ptr<Outbound>& link) {
@@ -112,7 +131,7 @@ void Network::connect(MemberId to, const std::shared_ptr<Outbound>& link) {
           warn_once("--self is a loopback address here, but other members are not; see /etc/hosts",
                     settings_.members[self_]);
         }
-        endpoints_[to] = endpoint;
+        endpoints_[to] = last_endpoints_[to] = endpoint;
         dial(to, resolved);
       });
 }
@@ -233,7 +252,8 @@ void Network::sweep() {
   // A sender closes its own idle links, so these belong to strangers and to the dead.
   std::erase_if(inbound_, [&](const auto& entry) {
     const Inbound& link = *entry.second;
-    const bool expired = now - link.used > settings_.timeout * (link.from ? 20 : 2);
+    const bool expired =
+        now - link.used > (link.from ? 20 * settings_.timeout : settings_.first_contact());
     if (expired) strangers_.erase(link.number);
     return expired;
   });

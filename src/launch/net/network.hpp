@@ -29,14 +29,16 @@ class Network {
   ~Network();
 
   void send(MemberId to, const Message& message);
-  /// The members on other hosts to which a connection other than the nodes' own is stuck.
-  [[nodiscard]] std::vector<MemberId> unreached() const;
+  /// The members on other hosts to which a connection other than the nodes' own is stuck. One whose
+  /// name has not been looked up yet is found by a later call.
+  [[nodiscard]] std::vector<MemberId> unreached();
 
  private:
   using Clock = std::chrono::steady_clock;
   struct Outbound;
   struct Inbound;
 
+  void look_up_more_names();
   void connect(MemberId to, const std::shared_ptr<Outbound>& link);
   void dial(MemberId to, const std::shared_ptr<Outbound>& link);
   void answer_challenge(MemberId to, Outbound& link, std::span<const std::byte> bytes);
@@ -60,6 +62,8 @@ class Network {
   asio::ip::tcp::resolver resolver_;
   asio::steady_timer sweeper_;
   std::map<MemberId, asio::ip::tcp::endpoint> endpoints_;
+  std::map<MemberId, asio::ip::tcp::endpoint> last_endpoints_;  ///< These outlast the links.
+  MemberId next_to_look_up_ = 0;
   std::map<MemberId, std::shared_ptr<Outbound>> outbound_;
   std::map<std::uint64_t, std::unique_ptr<Inbound>> inbound_;  ///< In order of arrival.
   std::set<std::uint64_t> strangers_;                          ///< Those not yet authenticated.

@@ -61,7 +61,7 @@ class Job::Rank final : public World {
     const auto shared = std::make_shared<Buffer>(std::move(message));
     do {
       const double delay_s = site_.uniform(0, site_.chance(site_.late_rate) ? 60 : 1e-3);
-      job_.later(now_s() + delay_s, to,
+      job_.later(now_s() + site_.hold_s(machine, to.machine) + delay_s, to,
                  [&to, shared, from = number_] { to.participant.deliver(from, *shared); });
     } while (site_.chance(site_.repeat_rate));
   }

@@ -80,6 +80,15 @@ class Site {
     run_until([&] { return now_s_ >= end_s; });
   }
 
+  /// How long a packet is held, since its machine has sent that peer none for half a minute.
+  double hold_s(int from, int to) {
+    if (cold_path_s == 0 || from == to) return 0;
+    auto& [opens_s, closes_s] = paths_[{from, to}];
+    if (now_s_ >= closes_s) opens_s = now_s_ + uniform(0, cold_path_s);
+    closes_s = std::max(opens_s, now_s_) + 30;
+    return std::max(opens_s - now_s_, 0.0);
+  }
+
   /// Adds to the story that is printed with a violation.
   void note(const std::string& text) { story += fmt::format("{:9.3f} {}\n", now_s_, text); }
 
@@ -92,11 +101,13 @@ class Site {
   double loss_rate = 0;
   double late_rate = 0;
   double repeat_rate = 0;
+  double cold_path_s = 0;  ///< The most of `hold_s`.
   /// Messages from the machines below this to the others are lost; 0 for none.
   int cut = 0;
 
  private:
   double now_s_ = 0;
+  std::map<std::pair<int, int>, std::pair<double, double>> paths_;
   std::multimap<double, std::function<void()>> agenda_;
 };
 

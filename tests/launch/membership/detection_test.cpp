@@ -151,9 +151,64 @@ TEST_P(SlowLinks, CostNoHealthyMachine) {
   EXPECT_EQ(cluster.last_view().active.size(), members - 1);
 }
 
+/// Saturated links and busy cores, at the default timeout. Over 256 machines, a path that has not
+/// been used for half a minute holds its packets too.
+class BusyNetwork : public AtScale {
+ protected:
+  BusyNetwork() {
+    cluster_.settings.timeout = default_timeout(members_);
+    cluster_.conditions = {.stragglers = 0.02,
+                           .straggle = 3s,
+                           .delay = 200ms,
+                           .sync = 500ms,
+                           .cold_path = members_ > 256 ? 8s : 0s};
+    cluster_.program.step = 1s;
+    for (MemberId member = 0; member < members_; ++member)
+      cluster_.after(cluster_.draw(10s), [this, member] { cluster_.boot(member); });
+  }
+
+  Time time_to_step(const char* what) {
+    const Time start = cluster_.now();
+    EXPECT_TRUE(cluster_.run_until_step(120s)) << what;
+    fmt::print("{} busy nodes, {}: {:.1f} s, {} starts so far ({})\n", members_, what,
+               seconds(cluster_.now() - start), cluster_.views().size(),
+               cluster_.last_view().cause);
+    return cluster_.now() - start;
+  }
+
+  const int members_ = GetParam();
+  Cluster cluster_{members_, 8, 1};
+};
+
+TEST_P(BusyNetwork, CostsNoSoundMachine) {
+  // The rest of the 20 or 45 s is for the ranks to load their checkpoint.
+  const Time limit = members_ > 256 ? 35s : 12s;
+  time_to_step("start");
+  cluster_.pause(5, cluster_.settings.timeout / 2);
+  cluster_.run_for(35s);
+  EXPECT_EQ(cluster_.views().size(), 1);
+  cluster_.crash(1);
+  EXPECT_LT(time_to_step("a machine lost"), limit);
+  const auto is_cut_off = [](MemberId member) { return member >= 40 && member < 60; };
+  cluster_.cut = [=](MemberId from, MemberId to) { return is_cut_off(from) != is_cut_off(to); };
+  EXPECT_LT(time_to_step("twenty cut off"), limit);
+  EXPECT_EQ(cluster_.views().size(), 3);
+  EXPECT_EQ(cluster_.last_view().active.size(), members_ - 21);
+}
+
+TEST(Detection, StuckConnectionsShowACutInAJobThatIsTooLargeToSweep) {
+  Running cluster(140, 0, {.names_peers = false, .shows_cuts = true});
+  cluster.cut = [](MemberId from, MemberId to) { return from == 65 && to == 5; };
+  ASSERT_TRUE(cluster.run_until_step(40s));
+  EXPECT_EQ(cluster.last_view().cause, "m5 cannot reach m65");
+  EXPECT_LT(cluster.most_contacts(), 40);
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, BusyNetwork, testing::Values(128, 260));
 INSTANTIATE_TEST_SUITE_P(Nodes, AtScale, testing::Values(1000));
 INSTANTIATE_TEST_SUITE_P(Nodes, SlowLinks, testing::Values(130));
 // These take minutes: run them with --gtest_also_run_disabled_tests.
+INSTANTIATE_TEST_SUITE_P(DISABLED_Nodes, BusyNetwork, testing::Values(1000));
 INSTANTIATE_TEST_SUITE_P(DISABLED_Nodes, SlowLinks, testing::Values(1000));
 INSTANTIATE_TEST_SUITE_P(DISABLED_Nodes, AtScale, testing::Values(4000, 10'000));
 

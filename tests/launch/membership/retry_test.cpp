@@ -143,6 +143,16 @@ TEST(Retries, AStallIsSixtySecondsOrTenSteps) {
   }
 }
 
+TEST(Retries, AStallIsTenTestStepsHoweverQuickTheRealOnesAre) {
+  StallTimer timer(0s, 60s, 0);
+  for (int step = 1; step <= 3; ++step) timer.tested(step * 30s, step);
+  for (int step = 1; step <= 1000; ++step) timer.reached(100s + step * 1s, step);
+  timer.tested(1100s, 4);
+  timer.progress(1100s);
+  EXPECT_FALSE(timer.stalled(1399s));
+  EXPECT_TRUE(timer.stalled(1401s));
+}
+
 TEST(Retries, AProgramWithoutAPulseIsNeverStalled) {
   Cluster cluster(3, 0, 1);
   cluster.program.pulses = false;

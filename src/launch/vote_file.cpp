@@ -29,7 +29,8 @@ constexpr std::uint64_t kFormat1 = 0x0165746f76786273;
 constexpr std::uint64_t kFormat2 = 0x0265746f76786273;
 constexpr std::uint64_t kFormat3 = 0x0365746f76786273;
 constexpr std::uint64_t kFormat4 = 0x0465746f76786273;
-constexpr std::uint64_t kFormat = 0x0565746f76786273;
+constexpr std::uint64_t kFormat5 = 0x0565746f76786273;
+constexpr std::uint64_t kFormat = 0x0665746f76786273;
 
 struct Half {
   std::uint64_t format = kFormat;
@@ -39,9 +40,9 @@ struct Half {
   static auto fields(auto& self) { return std::tie(self.format, self.checksum, self.votes); }
 };
 
-/// Format 4 lacks a position's last three fields, and the common command. Format 3 also lacks a
-/// verdict's steps, a view's start and an ending's job. From the ones before it only the round
-/// matters, since incarnations must go on growing.
+/// Format 5 lacks what follows a view's start. Format 4 also lacks a position's last three fields,
+/// and the common command. Format 3 also lacks a verdict's steps, a view's start and an ending's
+/// job. From the ones before it only the round matters, since incarnations must go on growing.
 Votes migrate(std::span<const std::byte> bytes, std::uint64_t format) {
   base::ByteReader in(bytes, "vote file");
   const auto read = [&in](auto&... field) { (wire::Serial::read(in, field), ...); };
@@ -49,14 +50,15 @@ Votes migrate(std::span<const std::byte> bytes, std::uint64_t format) {
     Position& best = view.best;
     read(view.round, view.active, view.unanimous, view.widened, best.runs, best.run, best.step,
          best.saved_step, best.complete);
-    if (format == kFormat4) read(best.verdict_step, best.saved_verdict_step);
+    if (format >= kFormat4) read(best.verdict_step, best.saved_verdict_step);
+    if (format >= kFormat5) read(best.saving_run, best.saving_step, best.result);
     read(view.strikes, view.cause, view.job, view.suspects, view.drained, view.drained_for,
          view.failed_rank, view.rank_failures, view.proven, view.proven_only);
-    if (format == kFormat4) read(view.started_at);
+    if (format >= kFormat4) read(view.started_at);
   };
   const auto read_ending = [&](Ending& ending) {
     read(ending.round, ending.exit_code, ending.cause, ending.quote, ending.view);
-    if (format == kFormat4) read(ending.job);
+    if (format >= kFormat4) read(ending.job);
   };
   Votes votes;
   Record& record = votes.record;
@@ -69,6 +71,7 @@ Votes migrate(std::span<const std::byte> bytes, std::uint64_t format) {
   read_view(record.view);
   read_ending(record.ending);
   read(record.finished);
+  if (format >= kFormat5) read(record.common_command);
   for (Ending* ending : {&record.proposal.ending, &record.ending}) {
     if (format == kFormat3 && ending->view == record.view.id()) ending->job = record.view.job;
   }
@@ -80,7 +83,7 @@ std::optional<Votes> parse_half(std::span<const std::byte> bytes) try {
   base::ByteReader in(bytes, "vote file");
   Half half;
   wire::Serial::read(in, half);
-  const std::array known{kFormat1, kFormat2, kFormat3, kFormat4, kFormat};
+  const std::array known{kFormat1, kFormat2, kFormat3, kFormat4, kFormat5, kFormat};
   if (std::ranges::count(known, half.format) == 0) return std::nullopt;
   if (half.checksum != base::checksum(half.votes)) return std::nullopt;
   auto votes = half.format == kFormat ? wire::decode<Votes>(half.votes, "vote file")

@@ -19,7 +19,7 @@ struct Probe final : launch::Effects {
   }
   void sync(const launch::Record& /*record*/) override { syncing = true; }
   void start_ranks(const launch::View& view) override {
-    fence.emplace(view.id(), launch::Seating(settings, view.active), 0);
+    fence.emplace(view.id(), launch::Seating(settings, view), 0);
     fence->enter({});
   }
   void stop_ranks(bool /*gently*/) override { fence.reset(); }

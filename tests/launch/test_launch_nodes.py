@@ -95,7 +95,9 @@ def test_a_spare_replaces_a_machine_that_failures_follow(make: Make, failure: st
     nodes.program += ["at=2", "machine=m1", f"do={failure}"]
     nodes.start()
     wait_for(lambda: step(nodes.folder) > 5)
-    assert machines(nodes.folder) == ["m0", "m3", "m2"] and len(incarnations(nodes.folder)) == 3
+    assert machines(nodes.folder) == ["m0", "m3", "m2"]
+    # A crash may be the rank's, so m1 first gets another.
+    assert len(incarnations(nodes.folder)) == (3 if failure == "unfit" else 4)
     wait_for(lambda: ": drained" in sbx("status", nodes.store(1)).stdout)
     why = "is short of memory" if failure == "unfit" else "was killed by SIGSEGV"
     status = sbx("status", nodes.store(1)).stdout

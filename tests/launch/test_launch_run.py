@@ -88,7 +88,7 @@ def test_ranks_without_mpi_may_end_at_different_times(tmp_path: Path) -> None:
 def test_a_failure_that_repeats_ends_the_job_with_its_cause(tmp_path: Path) -> None:
     result = solve(tmp_path, "steps=5 at=2 rank=2 do=3", "--max-failures", 3)
     assert result.returncode == 3 and len(incarnations(tmp_path)) == 3
-    # The third start is without machine1, and so shows that the failure follows the rank.
+    # The third start moves it off machine1, and so shows that the failure follows the rank.
     assert "past step 2: rank 2 on machine2 exited with code 3" in result.stderr
 
 

@@ -64,6 +64,21 @@ Seating::Seating(const Settings& settings, const MemberSet& active) {
   hand_out(seats(), seat_of_rank_);
 }
 
+// The nearest seat is likely to be of the same team. The first, which has the results, comes last.
+Seating::Seating(const Settings& settings, const View& view) : Seating(settings, view.active) {
+  MemberSet taken = view.moved;
+  for (const MemberId member : view.moved.list()) {
+    const int own = seat_of(member);
+    for (int turn = 1; own < seats() && turn < seats(); ++turn) {
+      const int other = own + turn < seats() ? own + turn : seats() - 1 - turn;
+      if (taken.contains(members_[other])) continue;
+      taken.insert(members_[other]);
+      std::swap(members_[own], members_[other]);
+      break;
+    }
+  }
+}
+
 int Seating::seat_of(MemberId member) const {
   return static_cast<int>(std::ranges::find(members_, member) - members_.begin());
 }

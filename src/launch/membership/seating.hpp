@@ -11,6 +11,8 @@ class Seating {
  public:
   /// A spare takes the seat of a machine that is gone, so the others keep their ranks and pieces.
   Seating(const Settings& settings, const MemberSet& active);
+  /// With the view's changes of seats.
+  Seating(const Settings& settings, const View& view);
 
   [[nodiscard]] int seats() const { return static_cast<int>(members_.size()); }
   [[nodiscard]] MemberId member(int seat) const { return members_.at(seat); }

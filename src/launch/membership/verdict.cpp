@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <csignal>
 #include <limits>
 #include <utility>
@@ -36,13 +35,19 @@ bool is_programs_fault(Trouble trouble) {
          trouble == Trouble::unfit;
 }
 
-/// Python's last line names the error. These come from the program's text, wherever it runs.
-bool is_mistake_in_source(const Report& report) {
-  constexpr std::array kErrors{"AttributeError: ", "IndentationError: ", "NameError: ",
-                               "SyntaxError: ",    "TypeError: ",        "UnboundLocalError: "};
-  return report.trouble == Trouble::crash && std::ranges::any_of(kErrors, [&](const char* error) {
-           return report.quote.find(error) != std::string::npos;
-         });
+/// A crash that sbx did not order, in whatever language.
+bool may_be_bug(const Report& report) {
+  return (report.trouble == Trouble::crash || report.trouble == Trouble::bystander) &&
+         report.exit_code != static_cast<int>(Exit::halted) && report.sender == kNobody;
+}
+
+/// Whether ranks have crashed on the machine that they were moved to, and none on their old one.
+/// See journal/whom-a-failure-blames.md.
+bool follows_ranks(const Settings& settings, const Knowledge& known, const Report& report) {
+  const View& view = known.view;
+  return may_be_bug(report) && report.rank >= 0 && !view.moved.contains(report.where) &&
+         view.moved.common(known.activity.failing) == 0 &&
+         view.moved.contains(Seating(settings, view.active).member_of_rank(report.rank));
 }
 
 bool is_damage_between_machines(const Report& report) {
@@ -60,8 +65,8 @@ bool is_stray_kill(const Settings& settings, const Report& report, const View& l
 
 /// A crash that points at a machine may be that machine's, so it costs the job less. But the same
 /// rank's crashes are counted too: those that follow it from machine to machine are the program's.
-void count_failure(const Knowledge& known, const Report& report, const MemberSet& named,
-                   View& next) {
+void count_failure(const Settings& settings, const Knowledge& known, const Report& report,
+                   const MemberSet& named, View& next) {
   const View& last = known.view;
   next.best = last.best;
   next.proven = last.active;
@@ -77,7 +82,13 @@ void count_failure(const Knowledge& known, const Report& report, const MemberSet
   if (gain == Gain::perhaps || !is_programs_fault(report.trouble)) {
     ++next.strikes;
   } else if (report.where == kNobody || !named.contains(report.where)) {
-    next.strikes += kStrikesPerFailure;
+    if (gain == Gain::none && follows_ranks(settings, known, report)) {
+      next.moved = last.moved;
+      // So the two crashes before were the program's too.
+      next.strikes = std::max(next.strikes, kStrikesPerFailure + kStrikesPerRepeatedBug);
+    }
+    const bool repeats = may_be_bug(report) && next.strikes >= kStrikesPerFailure;
+    next.strikes += repeats ? kStrikesPerRepeatedBug : kStrikesPerFailure;
   } else {
     next.strikes += 2;
     if (std::exchange(next.failed_rank, report.rank) != report.rank) next.rank_failures = 0;
@@ -170,7 +181,7 @@ MemberSet accused(const Settings& settings, const Knowledge& known, const Report
     if (!known.roll_call.present.contains(member) || cut_out.contains(member)) named.insert(member);
   }
   if (report.where != kNobody && report.trouble != Trouble::missing_holders &&
-      !is_mistake_in_source(report) && are_few(known.activity.failing, known.view)) {
+      !follows_ranks(settings, known, report) && are_few(known.activity.failing, known.view)) {
     named.insert(report.where);
     if (is_programs_fault(report.trouble) && !is_damage_between_machines(report))
       named.merge(known.activity.failing);
@@ -210,6 +221,11 @@ void drain(const Settings& settings, const Knowledge& known, const Report& repor
     // failures last for more sick machines.
     const bool is_next = member == report.where && next.rank_failures > 2;
     if (!slow && !is_next && !known.view.suspects.contains(member)) continue;
+    const bool has_crashed = member == report.where || known.activity.failing.contains(member);
+    if (has_crashed && may_be_bug(report) && !known.view.moved.contains(member)) {
+      next.moved.insert(member);
+      continue;
+    }
     next.drained.insert(member);
     next.drained_for = slow ? next.cause
                             : fmt::format("two failures in a row pointed at {}; the last time, {}",
@@ -277,7 +293,7 @@ MemberSet proven_by_pieces(const RollCall& roll_call, const MemberSet& active) {
 
 std::string finished(const Settings& settings, const View& view) {
   return fmt::format("the program has finished; its results are on {}, which ran rank 0",
-                     settings.members[Seating(settings, view.active).member(0)]);
+                     settings.members[Seating(settings, view).member(0)]);
 }
 
 Proposal end_with(const Knowledge& known, int exit_code, const std::string& cause,
@@ -328,7 +344,7 @@ std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known
     }
 
     if (!refused) named = accused(settings, known, report);
-    count_failure(known, report, named, next);
+    count_failure(settings, known, report, named, next);
     next.cause = report.cause.substr(0, kMaxText);
     // Until the ranks have made a step, they still need whatever they needed.
     next.widened = report.trouble == Trouble::missing_holders ||

@@ -11,6 +11,8 @@ namespace sbx::launch {
 /// What the program's own failure counts. One that came from outside, such as a lost machine,
 /// counts 1: it says little about the program, but must not repeat for ever either.
 inline constexpr int kStrikesPerFailure = 8;
+/// What its crash counts if that follows such a failure, with no progress between them.
+inline constexpr int kStrikesPerRepeatedBug = 2 * kStrikesPerFailure;
 
 /// What a leader proposes once the roll call is closed: to end the job, or who runs it next.
 /// Nothing while too few machines can run it. A new job's id is made from the leader's `life`.

@@ -58,7 +58,7 @@ void Membership::observe(const PulseSample& sample) {
   if (seeks_cuts()) probe_links();
   // Some rank is always waiting. Its peer only matters once nothing moves.
   if (sample.awaited.empty() || stall_timer_.idle(now_) < 2 * settings_.heartbeat()) return;
-  const Seating seating(settings_, known_.view.active);
+  const Seating seating(settings_, known_.view);
   for (const int rank : sample.awaited) depend_on(seating.member_of_rank(rank));
 }
 
@@ -220,7 +220,7 @@ void Membership::clear_store() {
   }
   if (!pulses_.unarchived) return;
   if (!awaits_own_run_) awaits_own_run_ = now_;
-  const Seating seating(settings_, known_.view.active);
+  const Seating seating(settings_, known_.view);
   const bool all_have_ended =
       pulses_.ended_ranks >= std::ranges::count(seating.seat_of_rank(), seating.seat_of(self_));
   if (all_have_ended || now_ - *awaits_own_run_ > settings_.limits.stall) {

@@ -62,19 +62,49 @@ TEST(Retries, FailuresWithSavesBetweenThemNeverEndTheJob) {
   EXPECT_EQ(cluster.views().size(), 61);
 }
 
-TEST(Retries, AMistakeInThePythonSourceDrainsNoMachine) {
+TEST(Retries, ABugInOneRankDrainsNoMachineAndGetsThreeStarts) {
+  for (const Trouble trouble : {Trouble::crash, Trouble::bystander}) {
+    for (const int rank : {0, 5, 11}) {
+      Running cluster(5, 2);
+      cluster.program.step = 1000s;
+      for (int failure = 0; failure < 3; ++failure) {
+        cluster.run_for(2s);
+        EXPECT_EQ(cluster.last_view().drained.size(), 0);
+        cluster.show(Seating(cluster.settings, cluster.last_view()).member_of_rank(rank), {},
+                     {.trouble = trouble, .exit_code = 1, .rank = rank});
+      }
+      cluster.expect_exits(1, 5s);
+      EXPECT_EQ(cluster.views().size(), 3);
+    }
+  }
+}
+
+TEST(Retries, ABugInEveryRankGetsThreeStarts) {
   Running cluster(5, 2);
   cluster.program.step = 1000s;
-  for (int failure = 0; failure < 6; ++failure) {
-    cluster.show(0, {},
-                 {.trouble = Trouble::crash,
-                  .quote = "NameError: name 'x' is not defined",
-                  .exit_code = 1,
-                  .rank = 0});
+  for (int failure = 0; failure < 3; ++failure) {
     cluster.run_for(2s);
-    EXPECT_EQ(cluster.last_view().drained.size(), 0);
+    for (const MemberId member : {0, 1, 2})
+      cluster.show(member, {}, {.trouble = Trouble::crash, .exit_code = 134, .rank = 4 * member});
   }
-  cluster.expect_exits(1, 5s);
+  cluster.expect_exits(134, 5s);
+  EXPECT_EQ(cluster.views().size(), 3);
+  EXPECT_EQ(cluster.last_view().drained.size(), 0);
+}
+
+TEST(Retries, CrashesThatStayWithMachinesDrainThemOneAfterAnother) {
+  Running cluster(7, 4);
+  cluster.program.step = 1000s;
+  cluster.run_for(2s);
+  for (const MemberId sick : {1, 3, 4, 5}) {
+    for (int failure = 0; failure < 3; ++failure) {
+      const Seating seating(cluster.settings, cluster.last_view());
+      const int rank = seating.first_rank(seating.seat_of(sick));
+      cluster.show(sick, {}, {.trouble = Trouble::crash, .exit_code = 139, .rank = rank});
+      cluster.run_for(2s);
+    }
+  }
+  EXPECT_THAT(cluster.seats(), testing::ElementsAre(0, 6, 2));
 }
 
 TEST(Retries, KillsDrainAMachineOnlyIfTheyKeepToItOrItLacksMemory) {
@@ -96,7 +126,7 @@ TEST(Retries, DamagedMessagesDrainTheEndThatTheyShare) {
   for (const bool sends : {true, false}) {
     Running cluster(5, 2);
     for (const MemberId other : {0, 2}) {
-      const Seating seating(cluster.settings, cluster.last_view().active);
+      const Seating seating(cluster.settings, cluster.last_view());
       cluster.show(sends ? other : 1,
                    {.damaged_from = seating.first_rank(seating.seat_of(sends ? 1 : other))},
                    {.trouble = Trouble::crash, .exit_code = 70});

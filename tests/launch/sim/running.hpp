@@ -19,7 +19,7 @@ struct Running : Cluster {
   }
 
   [[nodiscard]] std::vector<MemberId> seats() const {
-    const Seating seating(settings, last_view().active);
+    const Seating seating(settings, last_view());
     std::vector<MemberId> members(seating.seats());
     for (int seat = 0; seat < seating.seats(); ++seat) members[seat] = seating.member(seat);
     return members;

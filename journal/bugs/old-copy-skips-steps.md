@@ -4,15 +4,20 @@
 
 **Cause.** A mark led to a run, and a start took that run's newest checkpoint. Nothing asked whether the folder had been there for it.
 
-**Fix.** A run with a body is refused, before any claim or branch, if the checkpoint is past the folder's mark and one of these holds:
+**First fix, which was not enough.** The mark follows the commit, so a mark that is behind may only mean a kill in between. sbx therefore refused only on a second sign:
+another inode, or a start that had never claimed the folder. Two backups gave neither, and ended with 0 without the later steps' files: one made during the last start and put back in place, and one made without `.sbx`.
 
-| Test | What it finds |
+**Fix.** A run with a body writes `reached` in its folder *before* the manifest of each save. So a folder that was there for a checkpoint's steps is never behind it, wherever a kill comes.
+Any folder that is behind is refused, before any claim or branch, whether it has a mark or not. The launcher's own restarts are exempt. The tests of inodes and missed starts no longer decide that.
+
+Moving the mark itself before the commit does not work. A mark also says that a checkpoint *exists*, and a start that cannot find it refuses to begin afresh. A kill in the first save would then block the run for good.
+
+Two kinds of folder are behind and still go on, and each is told in the log:
+
+| Folder | Why |
 | --- | --- |
-| The inode note shows a copy | Also a copy that was made while the job ran, which has that start's claim |
-| The start that saved the checkpoint never claimed this folder | A backup that was put back and got its old inode, and an original whose store a copy has taken |
-
-A mark that is merely behind proves nothing, since a kill can come between a commit and its mark. Where each machine has its own folder, only the leader of that start is asked, and only if its store has that start's claim.
-The launcher's own restarts are exempt.
+| It has no mark, and no file at any depth | This is `run-$JOB_ID` with a fingerprint. It holds no part of the output that could pass for the whole. A backup of no files is the same, bit for bit |
+| Each machine has its own, and the last leader is away or has lost its disk | No other folder was ever marked. To refuse would end a survey at the loss of one machine |
 
 | Option | Verdict |
 | --- | --- |
@@ -21,6 +26,7 @@ The launcher's own restarts are exempt.
 | Let a fingerprint pass | It says that the problem is the same, and not that the files are needless |
 | **Refuse, and name the other folder and `SBX_ACCEPT_GAP=1`** | Chosen. Neither way on deletes anything |
 
-**Cost.** A copy whose bodies write no file is refused too, since sbx does not see what a body does. So is a folder that was moved to another file system after a kill between a commit and its mark.
+**Cost.** One more small synced write for each save, side by side with the pieces. A copy whose bodies write no file is refused too, since sbx does not see what a body does.
+So is a new folder that holds only a log. So is a folder whose disk refused both writes of the last save, or that an earlier release left by a kill between a commit and its mark.
 
-**Not covered.** A backup that was made during the last start, and is put back with its old inode, looks just like that kill.
+**Outside sbx's sight.** A copy that takes its files at one time and `.sbx` at a later one, as `cp` may while a job runs.

@@ -177,3 +177,46 @@ def test_a_folder_that_its_run_has_left_behind_skips_no_steps_unasked(
         assert len(list(tmp_path.glob("new/frame*"))) == 30
     monkeypatch.setenv("SBX_ACCEPT_GAP", "1")
     assert "of step 20" in start(program, tmp_path, copy, 30, how).stderr
+
+
+# Takes the folder and the last step. Steps 10 and 20 are saved, and step 11 makes a backup.
+FRAMES = """
+    import shutil
+    def write(n):
+        comm.rank or Path(words[0], f"frame{n}").touch()
+        if n == 10:
+            run.save_next()
+        if (n, comm.rank) == (11, 0):
+            shutil.copytree(words[0], "backup")
+    with sbx.exit_on_error(), open_run(words[0], checkpoint_fingerprint="shot") as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u), after_step=write, last_step=int(words[1]))"""
+
+
+@pytest.mark.parametrize("folder, has_mark", [("out", True), ("out", False), ("backup", False)])
+def test_a_backup_of_the_last_start_is_refused(tmp_path: Path, folder: str, has_mark: bool) -> None:
+    start(FRAMES, tmp_path, "out", 20)
+    if not has_mark:
+        shutil.rmtree(tmp_path / "backup/.sbx")
+    if folder == "out":  # It keeps its inode, so that it passes for the original.
+        shutil.rmtree(tmp_path / "out/.sbx/checkpoints")
+        shutil.copytree(tmp_path / "backup", tmp_path / "out", dirs_exist_ok=True)
+    before = files(tmp_path)
+    assert "gone on to step 20" in start(FRAMES, tmp_path, folder, 30, code=64).stderr
+    assert files(tmp_path) == before
+
+
+def test_a_kill_between_a_save_and_its_mark_is_no_gap(tmp_path: Path) -> None:
+    start(FRAMES, tmp_path, "out", 20)
+    old, new = sorted(tmp_path.glob("*/.sbx/checkpoints/*/mark"))
+    shutil.copy(old, new)
+    shutil.copytree(tmp_path / "out", tmp_path / "copy")
+    for folder in "copy", "out":
+        assert "of step 20" in start(FRAMES, tmp_path, folder, 30).stderr
+        assert len(list(tmp_path.glob(f"{folder}/frame*"))) == 30
+
+
+def test_a_folder_with_no_file_is_told_where_the_earlier_ones_are(tmp_path: Path) -> None:
+    start(FRAMES, tmp_path, "out", 20)
+    (tmp_path / "new/frames").mkdir(parents=True)
+    assert "up to step 20 are in the earlier folder" in start(FRAMES, tmp_path, "new", 30).stderr

@@ -43,6 +43,7 @@ struct PieceId {
 
 inline constexpr const char* kRosterName = "roster";
 inline constexpr const char* kMarkName = "mark";
+inline constexpr const char* kReachedName = "reached";
 
 std::string folder_name(const Incarnation& incarnation);
 std::string set_name(const SetId& set);

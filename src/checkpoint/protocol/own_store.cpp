@@ -128,62 +128,35 @@ Task<> require_mark(const Cluster& cluster, const StoresFound& seen,
   }
 }
 
-/// Whether the start that `saved` has not claimed this folder, which an earlier one has.
-Task<bool> has_missed_start(const Cluster& cluster, const StoresFound& seen,
-                            const Manifest& saved) {
-  const Incarnation start = saved.id().incarnation;
-  const auto last_start = [&](const Inventory& out) {
-    if (out.owner.run() == start.run()) return out.owner;
-    return out.mark ? out.mark->saved.incarnation : Incarnation{};
-  };
-  const auto is_older = [&](const Inventory& out) {
-    return last_start(out).run() == start.run() && last_start(out) < start;
-  };
-  if (saved.machines.empty() || std::ranges::none_of(seen.outs, is_older)) co_return false;
-  // If each machine has its own folder, only the one that led that start can tell, and only if it
-  // has not come back with an old disk.
+/// Whether the folder was there for the steps before that checkpoint. A later start's claim says so
+/// too, since it follows this test.
+bool has_reached(const Inventory& out, const SetId& saved) {
+  const Incarnation& start = saved.incarnation;
+  return (out.mark && out.mark->saved.step >= saved.step) ||
+         (out.reached && out.reached->incarnation == start && out.reached->step >= saved.step) ||
+         (out.owner.run() == start.run() && out.owner.number > start.number);
+}
+
+/// Whether each machine has a folder of its own, and the one that led the start which `saved` is
+/// away or has lost its disk. No other folder was ever marked by that start.
+Task<bool> has_lost_marked_folder(const Cluster& cluster, const StoresFound& seen,
+                                  const Manifest& saved) {
+  if (saved.machines.empty() || seen.machines.size() == 1) co_return false;
   const auto leader = static_cast<std::size_t>(
       std::ranges::find(cluster.names(), saved.machines.front()) - cluster.names().begin());
   if (leader < seen.outs.size() && seen.outs.size() == seen.machines.size()) {
     const auto& store = seen.machines[leader];
-    if (store && store->owner >= start) co_return is_older(seen.outs[leader]);
+    if (store && std::ranges::count(store->manifests, saved.id()) > 0) co_return false;
   }
-  if (!is_older(seen.outs.front())) co_return false;
-  co_return co_await shares_out(cluster);
+  const Location out = co_await locate(cluster, Place::out);
+  if (!out.is_original.value_or(true)) co_return false;
+  const bool is_shared = co_await shares_out(cluster);
+  co_return !is_shared;
 }
 
-/// Throws if the folder is of that run, but the last steps before `newest` were taken in another.
-/// See journal/bugs/old-copy-skips-steps.md.
-Task<> require_no_gap(const Cluster& cluster, const StoresFound& seen, SetId newest) {
-  const Settings& settings = cluster.settings();
-  const std::uint64_t run = newest.incarnation.run();
-  const auto is_as_far = [&](const Inventory& out) {
-    return out.mark && out.mark->saved.step >= newest.step;
-  };
-  if (!settings.asking.needs_files || settings.accepts_gap || !is_marked_by(seen, run) ||
-      std::ranges::any_of(seen.outs, is_as_far)) {
-    co_return;
-  }
-  // Stores that lie in the folder were copied with its files.
-  if (!settings.shares_stores && std::ranges::count(seen.checkpoints_of(run), newest) > 0)
-    co_return;
-  Lookup files(cluster, seen);
-  const std::optional<Manifest> manifest = co_await files.fetch(newest);
-  if (!manifest) co_return;
-  const Stage stage = settings.stage_of(*manifest);
-  if (!settings.asking.needs_files(stage, manifest->summary.ledger)) co_return;
-  // A kill can leave a mark behind its checkpoint. But a copy may have been made during that start.
-  const Location out = co_await locate(cluster, Place::out);
-  if (out.is_original.value_or(true)) {
-    if (const bool has = co_await has_missed_start(cluster, seen, *manifest); !has) co_return;
-  }
-  throw Error(
-      Exit::bad_input,
-      fmt::format("the run has gone on to step {} without this output folder, which so lacks "
-                  "any files that those steps wrote. Use the folder that took them{}, or a "
-                  "new copy of it. To go on here without those files, set SBX_ACCEPT_GAP=1",
-                  stage.step - stage.given_up,
-                  stage.folder.empty() ? "" : " (it was " + stage.folder + ")"));
+Task<bool> has_files(const Cluster& cluster) {
+  auto ask = cluster.calls().ask(0, request::AskForFiles{}, cluster.deadline_s());
+  co_return co_await ask;
 }
 
 /// Only the run's own folder can show that its user has accepted what a refused start saved.
@@ -605,13 +578,69 @@ Task<StoresFound> find_own_stores(Cluster& cluster) {
   co_return co_await following;
 }
 
+// If it fails the save goes on. At worst a later start is then refused, and loses nothing.
+Task<> note_reached(const Cluster& cluster, SetId save) {
+  const Settings& settings = cluster.settings();
+  if (!settings.asking.needs_files) co_return;
+  const Mark note{settings.fingerprint, save};
+  auto put = cluster.put_outside(Place::out, kReachedName, seal(note),
+                                 settings.accepts_gap ? Haste::brisk : Haste::patient);
+  co_await put;
+}
+
+Task<> require_no_gap(const Cluster& cluster, const StoresFound& seen, SetId newest) {
+  const Settings& settings = cluster.settings();
+  const std::uint64_t run = newest.incarnation.run();
+  const auto is_as_far = [&](const Inventory& out) { return has_reached(out, newest); };
+  if (!settings.asking.needs_files || settings.accepts_gap || seen.outs.empty() ||
+      std::ranges::any_of(seen.outs, is_as_far)) {
+    co_return;
+  }
+  // Stores that lie in the folder were copied with its files.
+  if (!settings.shares_stores && std::ranges::count(seen.checkpoints_of(run), newest) > 0)
+    co_return;
+  Lookup files(cluster, seen);
+  const std::optional<Manifest> manifest = co_await files.fetch(newest);
+  if (!manifest) co_return;
+  const Stage stage = settings.stage_of(*manifest);
+  const std::int64_t step = stage.step - stage.given_up;
+  if (step == 0 || !settings.asking.needs_files(stage, manifest->summary.ledger)) co_return;
+  if (const bool is_lost = co_await has_lost_marked_folder(cluster, seen, *manifest); is_lost) {
+    cluster.world().say(
+        fmt::format("this job lacks the output folder of {}, with any files that the program wrote "
+                    "there itself up to step {}",
+                    manifest->machines.front(), step));
+    co_return;
+  }
+  const std::string other = stage.folder.empty() ? "" : " (it was " + stage.folder + ")";
+  // A folder with no file is new, and no part of the run's output can pass for the whole.
+  if (is_new_to(seen, run)) {
+    if (const bool has = co_await has_files(cluster); !has) {
+      cluster.world().say(fmt::format(
+          "any files that the program wrote itself up to step {} are in the earlier folder{}", step,
+          other));
+      co_return;
+    }
+  }
+  throw Error(
+      Exit::bad_input,
+      fmt::format("the run has gone on to step {} without this output folder, which so lacks "
+                  "any files that those steps wrote. Use the folder that took them{}, or a "
+                  "new copy of all of it. To go on here without those files, set SBX_ACCEPT_GAP=1",
+                  step, other));
+}
+
 // Other stores are entered only by a mark, a fingerprint, or a name that has passed this test.
 Task<> require_marked_run(const Cluster& cluster, const StoresFound& seen) {
   const std::vector<SetId> candidates = seen.candidates();
   if (!cluster.follows()) co_await require_mark(cluster, seen, candidates);
   if (candidates.empty()) co_return;
   require_unrefused(seen, candidates.front());
-  co_await require_no_gap(cluster, seen, candidates.front());
+  // A branch was tested before it was made, and another job's checkpoint will not be restored.
+  const auto newest = std::ranges::find_if(
+      candidates, [&](const SetId& id) { return seen.displaced_by(id).empty(); });
+  if (newest != candidates.end() && !cluster.settings().branched_from)
+    co_await require_no_gap(cluster, seen, *newest);
 }
 
 Task<> borrow_from_originals(const Cluster& cluster, StoresFound& found) {

@@ -28,6 +28,14 @@ Task<StoresFound> find_own_stores(Cluster& cluster);
 /// unless it does not need a mark. It also refuses a folder that its run has left behind.
 Task<> require_marked_run(const Cluster& cluster, const StoresFound& seen);
 
+/// Notes in the output folder that its bodies have come as far as `save`. That save's manifest must
+/// wait for this, so that a folder which is behind a checkpoint was not there for its steps.
+Task<> note_reached(const Cluster& cluster, SetId save);
+
+/// Refuses a folder that may lack files of the steps before `newest`, as an old backup does.
+/// See journal/bugs/old-copy-skips-steps.md.
+Task<> require_no_gap(const Cluster& cluster, const StoresFound& seen, SetId newest);
+
 /// A machine that was absent when a branch was made has its copies only in the original's store.
 /// This gives them to the stores that were claimed.
 Task<> borrow_from_originals(const Cluster& cluster, StoresFound& found);

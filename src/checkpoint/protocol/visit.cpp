@@ -142,6 +142,7 @@ Task<> Visit::follow(bool branches) {
   manifest_.reset();
   const StoresFound stores = std::exchange(stores_, {});
   if (!branches) co_return cluster_->set_follows(true);
+  co_await require_no_gap(*cluster_, stores, checkpoints.front());
   auto branching = branch_off(*cluster_, stores, std::move(checkpoints));
   is_unreadable_ = !co_await branching;
 }

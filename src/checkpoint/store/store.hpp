@@ -33,6 +33,7 @@ struct Inventory {
   std::optional<Start> start;
   std::string archive;  ///< As the roster has it.
   std::optional<Mark> mark;
+  std::optional<SetId> reached;  ///< Of an output folder: the last save that was begun in it.
   std::vector<SetId> manifests;
   std::vector<SetId> lists;
   std::vector<PieceId> pieces;
@@ -44,8 +45,8 @@ struct Inventory {
   /// Whether it has a manifest of that `Incarnation::run`.
   bool holds_run(std::uint64_t run) const;
   static auto fields(auto& s) {
-    return std::tie(s.owner, s.start, s.archive, s.mark, s.manifests, s.lists, s.pieces, s.vetoes,
-                    s.refusals, s.damaged, s.has_gate);
+    return std::tie(s.owner, s.start, s.archive, s.mark, s.reached, s.manifests, s.lists, s.pieces,
+                    s.vetoes, s.refusals, s.damaged, s.has_gate);
   }
 };
 
@@ -170,6 +171,8 @@ class Store {
   /// not to be replaced. A move keeps the inode, and a copy does not.
   void note_inode(const Path& archive, std::uint64_t nonce, bool replaces) const;
   Location locate() const;
+  /// Whether the folder that the root lies in has a file, at any depth, that is in no store.
+  bool has_files_beside() const;
   /// Whether the log shows files deleted after a run's end, which is how 0.2 erased frames then.
   /// Nothing if it shows no end.
   std::optional<bool> erased_after_end() const;

@@ -48,7 +48,9 @@ That refusal now leaves `.sbx-refused` too, if the start has begun to save a ste
 Nothing is deleted. A run that steps alone until its partner joins makes the same calls, and its saves are sound, so its user removes the file and goes on.
 
 A start that is killed or stopped between that save and the refusal leaves no file, nor does the next unless it saves too. Its store is like a sound one of 0.4 whose partner joins late, which must resume.
-So there the refusal only warns.
+At first the refusal only warned there, and the mended program went on in the middle of a turn. Now it leaves the file for any run that has resumed from a checkpoint with no link to its partner.
+The owner of such a sound store removes one file. Every first call of a run looks for the file, and not only `next`: each undeclared start could save a few more steps, until one reached
+that run's last step within the first turn, and was not refused at all.
 
 A new folder with the old fingerprint followed the old store without seeing the file, and gave 1245 for 1155. The refusal is a fact about a checkpoint, but only a folder knew of it.
 
@@ -59,6 +61,13 @@ A new folder with the old fingerprint followed the old store without seeing the 
 | **A note in the stores and the archive, which refuses every folder without the run's mark** | Chosen. One test covers a visit, a reused name and an archive, and comes before any claim or branch |
 
 The note names a step, since a start may save the same step again, and goes once all checkpoints are past it. An archive that a launcher's restart has not claimed yet gets none.
+
+## Frames of a finished member
+
+An unrelated run may step beside a member that has resumed finished. If it stood in for the lost partner in an undeclared loop, a change to the member's `Bytes` was refused, but frames were not.
+They were made from the member's last field, and replaced the right ones. An inner run's loop that gives frames to its outer run is of the same kind: a resume skips those bodies.
+So the comparison of [memory outside the group](memory-outside-the-group.md) now also counts the frames and kept arrays that each unfinished run outside the cuts has been given.
+To refuse every step beside a finished member, as before, would refuse a loop that only reads or erases its frames.
 
 ## Sums and clocks of windows
 
@@ -91,5 +100,9 @@ Q is sound, and must resume past that turn. So P does too. The same holds for an
 
 If P is killed between a save that it has asked for and its next call, it has done nothing yet that Q has not. That covers a change just after `save_next`, and a sum that the first window is about to hand on.
 Such a P is refused in any start that passes that place, or that resumes in a later window.
+
+Take a P whose run takes three steps a turn with no `Turns`, and a Q whose run takes two steps alone and then declares one. Both are saved at step 2 and killed, with the same calls and bytes.
+P is now given its `Turns`, though it has never been refused. It then begins both runs, declares them and calls `next`, and so does Q, which must go on. Without a fingerprint the edit itself is refused. With one,
+the user has said that the program sums what it did (`turns_added_after_a_kill`). To ask Q to declare its `Turns` before its first step would not help the stores that it has already.
 
 The tests are `tests/run/declared_turns_test.cpp` and `skipped_work_test.cpp`.

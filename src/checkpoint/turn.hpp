@@ -85,6 +85,7 @@ class Turn {
   [[nodiscard]] bool is_in_cuts() {
     return is_member() && (!is_finished_before_ || &leader() == this);
   }
+  [[nodiscard]] bool is_in_cuts_of(const Turn& run) { return is_in_cuts() && &leader() == &run; }
   /// Itself, and the members that are in them.
   [[nodiscard]] std::vector<Turn*> group();
   [[nodiscard]] Turn& leader() { return is_member() ? *group_->runs.front() : *this; }

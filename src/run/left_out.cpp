@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/checksum.hpp"
+#include "checkpoint/kept.hpp"
 #include "run/impl.hpp"
 
 namespace sbx {
@@ -29,8 +30,7 @@ std::vector<run::LeftOut::Item> Run::Impl::checksums(bool with_arrays) {
 // A program may clear the `Bytes` of a member that has taken no step, as it resumes.
 bool Run::Impl::is_saved_with(Impl& other) {
   if (!checkpointer_.turn().is_member()) return &other == this;
-  return other.steps_done() > 0 && other.checkpointer_.turn().is_in_cuts() &&
-         &other.leader() == this;
+  return other.steps_done() > 0 && other.checkpointer_.turn().is_in_cuts_of(checkpointer_.turn());
 }
 
 // A resume repeats what comes before the first step, so only changes from then on can be lost.
@@ -41,7 +41,7 @@ void Run::Impl::note_left_out() {
     Impl& run = of(*turn);
     if (turn->is_live() && own.covers(*turn) && run.stores_ && !is_saved_with(run) &&
         !left_out_.contains(turn->began()))
-      left_out_[turn->began()] = {run.checksums(false)};
+      left_out_[turn->began()] = {run.checksums(false), run.checkpointer_.kept()->additions()};
   }
 }
 
@@ -60,6 +60,7 @@ void Run::Impl::require_left_out_unchanged() {
     std::uint64_t checksum = 0;
   };
   std::vector<Change> changes;
+  std::string why;
   std::set<std::uint64_t> loaded;  // What a resume brings back.
   for (const checkpoint::Turn* turn : checkpointer_.turn().open_runs()) {
     const auto found = left_out_.find(turn->began());
@@ -69,6 +70,14 @@ void Run::Impl::require_left_out_unchanged() {
       if (then.is_finished_member) loaded.insert(item.checksum);
     }
     if (!then.is_in_loop || !(turn->is_live() || then.is_finished_member)) continue;
+    if (turn->is_live() && !of(*turn).checkpointer_.turn().is_in_cuts_of(checkpointer_.turn()) &&
+        of(*turn).checkpointer_.kept()->additions() != then.additions) {
+      why = fmt::format(
+          "{} has been given frames or kept arrays in this run's loop, but is not saved with this "
+          "one, so a resume would lose or repeat them. Give them to this run instead. If this run "
+          "stands in for a partner of that one, give all of them new folders",
+          of(*turn).name());
+    }
     const auto now = of(*turn).checksums(then.is_finished_member);
     for (std::size_t i = 0; i < now.size(); ++i) {
       if (now[i].checksum != then.items[i].checksum && !then.items[i].is_taken_over)
@@ -76,7 +85,7 @@ void Run::Impl::require_left_out_unchanged() {
     }
   }
   // A `save` may be collective, so all ranks go on or none.
-  if (comm_.all_reduce(changes.empty() ? 0 : 1, MPI_MAX) == 0) return;
+  if (comm_.all_reduce(changes.empty() && why.empty() ? 0 : 1, MPI_MAX) == 0) return;
 
   std::set<std::uint64_t> of_members;
   for (Impl* member : group()) {
@@ -85,7 +94,6 @@ void Run::Impl::require_left_out_unchanged() {
       if (is_saved_with(*member)) loaded.insert(item.checksum);
     }
   }
-  std::string why;
   for (const auto& [run, item, checksum] : changes) {
     item->is_taken_over = run->ended_ && of_members.contains(checksum);
     if (run->ended_ && !item->is_taken_over) {

@@ -60,6 +60,7 @@ struct LeftOut {
     bool is_taken_over = false;  ///< On this rank, by a member that protects it now.
   };
   std::vector<Item> items{};
+  std::int64_t additions = 0;  ///< See `Kept::additions`. After `finish` each is saved at once.
   bool is_finished_member = false;
   /// False from a member's `finish` to the next turn, since a resume repeats what follows the loop.
   bool is_in_loop = true;

@@ -166,19 +166,25 @@ void Run::Impl::note_call() {
           "that loop is over, call end_here or finish on it first",
           name(), other.name(), kDeclare);
       // A lone run is saved at any step, which a `Turns` would take for the top of a turn.
-      if (checkpointer_.has_offered_steps()) checkpointer_.note_refusal();
-      for (const Impl* run : {&other, this}) {
-        if (!run->checkpointer_.has_offered_steps()) continue;
+      // An earlier start may have been cut short between such a save and this refusal.
+      const auto was_saved_alone = [&](Impl* run) {
+        const std::uint64_t with = (run == this ? *partner : turn).run();
+        return run->checkpointer_.has_offered_steps() ||
+               (run->first_step_ > 0 &&
+                !run->checkpointer_.turn().resumed_cut().link_to(with).has_alternated);
+      };
+      if (was_saved_alone(this)) checkpointer_.note_refusal();
+      for (Impl* run : {&other, this}) {
+        if (!was_saved_alone(run)) continue;
         why += fmt::format(". By now {} has been saved alone, maybe within a turn", run->name());
         throw Error(Exit::bad_input, run->record_refusal(why, "if that was between two turns"));
       }
-      if (first_step_ > 0 || other.first_step_ > 0)
-        why += ". If an earlier start saved one within a turn, also give both new folders";
       throw Error(Exit::bad_input, why);
     }
   }
   if (!turn.has_stepped() && turn.is_live() && has_steps_left()) require_saved_outer_runs();
   if (!turn.has_stepped() && turn.is_live()) require_handed_bytes();
+  if (!turn.has_stepped() && turn.is_live() && saves()) comm_.refuse_together(why_refused_before());
   turn.note_call();
 }
 

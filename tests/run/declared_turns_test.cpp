@@ -85,6 +85,39 @@ TEST(UndeclaredTurns, ThatWereSavedWithinATurnStayRefusedOnceDeclared) {
   }
 }
 
+/// Of two turns, the first is saved and may be cut short before `slow` has stepped.
+template <bool kDeclares>
+double saved_in_first_turn(Job& job) {
+  Counter& quick = job.make("quick", 6, 6).begin();
+  Counter& slow = job.make("slow", 6, 2).begin();
+  while (kDeclares ? job.next(quick, slow) : slow.run.steps_done() < 2) {
+    for (int i = 0; i < 3; ++i) {
+      job.step(quick);
+      if (i == 1) quick.run.save_next();
+    }
+    slow.run.step();
+    quick.image += quick.u[0] * slow.u[0];
+  }
+  job.drain({&quick, &slow});
+  return quick.image;
+}
+
+TEST(UndeclaredTurns, ThatWereCutShortBeforeTheirRefusalStayRefusedAfterIt) {
+  const Folder folder;
+  drop(saved_in_first_turn<false>, folder, 3);
+  const Program saves_nothing = [](Job& job) {
+    Counter& quick = job.make("quick", 6, 6).begin();
+    Counter& slow = job.make("slow", 6, 2).begin();
+    step_both(job, quick, slow);
+    return 0.0;
+  };
+  EXPECT_THAT(refusal_of(resumed(saves_nothing, folder)), HasSubstr("call turns.next()"));
+  MPI_Barrier(MPI_COMM_WORLD);
+  // Undeclared, each start would save two more steps, until one ends that run in its first turn.
+  for (const Program program : {saved_in_first_turn<true>, saved_in_first_turn<false>})
+    EXPECT_THAT(refusal_of(resumed(program, folder)), HasSubstr("an earlier start was refused"));
+}
+
 TEST(UndeclaredTurns, WithNoStoreAreRefusedOnlyASecondPass) {
   Job job;
   Counter& a = job.make("a", 0, kLong).begin();

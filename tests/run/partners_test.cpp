@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "oscillators.hpp"
+#include "sbx/series.hpp"
 #include "turn_ends.hpp"
 
 namespace sbx::test {
@@ -153,6 +154,27 @@ TEST(AFinishedPartner, MayBeReadAloneButGetsNoTermFromAnothersLoop) {
         receiver.image += adds ? 1 : 0;
     };
     EXPECT_THAT(refusal_of(loop), HasSubstr(adds ? "image has changed" : "no refusal"));
+  }
+}
+
+// Its field is that of its last step, so each frame would replace a right one.
+TEST(AFinishedPartner, GetsNoFrameOrKeptArrayFromAnothersLoop) {
+  for (const std::string_view use : {"append", "keep", "erase"}) {
+    const Folder folder;
+    migrate(folder, "source", "receiver");
+    Job job{folder.path};
+    Counter& receiver = job.make("receiver", 7, kShort).begin();
+    const Field<double> field{"last", receiver.u, {3, 1, 2}, {{world_rank(), 0, 0}, {1, 1, 2}}};
+    Series<double> frames(receiver.run, {.name = "frames", .grid = field.grid, .box = field.box});
+    frames.append(0, receiver.u);
+    const auto loop = [&] {
+      for (Counter& other = job.make("other", 7, 3).begin(); other.run.step();) {
+        if (use == "append") frames.append(other.run.steps_done(), receiver.u);
+        if (use == "keep") receiver.run.keep(field);
+        if (use == "erase") frames.erase();
+      }
+    };
+    EXPECT_THAT(refusal_of(loop), HasSubstr(use == "erase" ? "no refusal" : "frames or kept"));
   }
 }
 

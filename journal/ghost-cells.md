@@ -34,7 +34,24 @@ Now, before each real step, a ghost that differs from its value at the start's f
 So a stale read shows in an unbroken run, and a NaN of the program's own is not taken for one. It costs a pass over the ghosts in each step.
 Comparing their bits lost: the benchmark turns a wall's 0 into -0, which then became NaN. They are compared as numbers.
 
-Still unseen are a read that drops the NaN, and a lone stale read in the very step after a save, if the job is killed before the next save.
+## A read that drops the NaN
+
+`fmax(ghost, 0)` drops it. An image that was summed so in 30 steps came out as 0 in place of 30, with exit code 0 and no restart: sbx's own NaN made the wrong answer.
+
+| Option | Outcome |
+| --- | --- |
+| One fixed fill before every step | Not built. A resumed run then equals an unbroken one, but both differ from the program without sbx |
+| NaN and two infinities in turn | Not built. It misses a lone read, and a clamp |
+| Each step twice, with two fills | Not built. It doubles every run with a halo |
+| **Exact runs: leave ghosts alone, and save those that have changed** | Right by construction, unbroken or resumed on the same boxes. Exact steps lose their pass over the ghosts. By a count, a checkpoint grows by 8% at most for a width of 2 on 96 x 96 |
+| The same for lossy runs | Not built. Lossless ghosts would be as large as the rounded interior, and ghosts that a body fills would make the real step another than the tested one |
+| **Lossy runs: keep the NaN, and take one step with three fills** | A lossy step is linear and always the same, so one test covers all. It comes before a save or the end, if ghosts have changed in a new face, edge or corner |
+
+The energy may be asked for by the clock, and may fill ghosts. So an exact run puts them back after it.
+
+On other boxes the saved ghosts fit nowhere. Those within the grid become NaN, and so do those beyond a face at which any had changed. Four steps are then taken with three fills, and a difference
+is refused before anything is saved. The old boxes still resume. **One case is left:** on other boxes, a ghost that nothing has filled since the resume is first read over four steps later, and the read drops the NaN.
+No old rank had that cell, so nothing can restore it, and until that step the program is a sound one whose corners are never filled. Only taking all remaining steps twice would tell them apart.
 
 ## Cost
 

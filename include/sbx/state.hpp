@@ -62,8 +62,8 @@ Array<T> follow(T*& pointer, std::size_t size) {
   return Array<T>(std::function([&pointer, size] { return std::span<T>(pointer, size); }));
 }
 
-/// The ghost cells around a box, or any other padding, along each axis. sbx does not save or
-/// compare them, so a step must fill those that change before it reads them.
+/// The ghost cells around a box, or any other padding, along each axis. A step must fill
+/// those that change before it reads them: see docs/library.md.
 struct Halo {
   constexpr Halo() = default;
   /// As many on both sides.

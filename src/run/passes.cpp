@@ -252,6 +252,7 @@ void Run::Impl::give_up_steps(double share) {
   inputs_.adopt_forerunners();
   checkpointer_.turn().note_going_back();
   forget_bodies();
+  ghosts_.start_over();
   note_pass();
   is_result_ = result_is_saved_ = false;
 }

@@ -1,4 +1,4 @@
-// Arrays with ghost cells are saved and checked without them.
+// Ghost cells change no answer, whether or not the run is resumed.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -220,10 +220,10 @@ TEST(Halo, AStepThatReadsStaleGhostsIsRefused) {
 }
 
 // No replay shows these. The second reads them only in a few steps in the middle of the run.
-TEST(Halo, AStepThatReadsTheGhostsOfTheBodyIsRefused) {
+TEST(Halo, ALossyStepThatReadsTheGhostsOfTheBodyIsRefused) {
   for (const std::int64_t first : {1, 30}) {
     const Folder folder;
-    Room room(saving_at(50, exact_for(kSteps, &folder)), kEven, {1, 1, 1});
+    Room room(saving_at(50, lossy_for(kSteps, &folder)), kEven, {1, 1, 1}, false);
     bool is_filled = false;
     room.solver.after_step = [&](std::int64_t done) {
       room.fill_ghosts();
@@ -235,6 +235,56 @@ TEST(Halo, AStepThatReadsTheGhostsOfTheBodyIsRefused) {
     };
     EXPECT_THAT([&] { room.run.solve(room.solver); }, is_refused("filled before the step"));
   }
+}
+
+// The ghosts of `previous` are those that the step before has filled.
+void leak_old_ghosts(Room& room) {
+  for (std::int64_t i = 0; i < room.strides[0]; ++i)
+    room.previous[i + room.strides[0]] += 0.01 * std::fmax(room.previous[i], 0);
+}
+
+// The lone read comes right after the save.
+TEST(Halo, AnExactRunKeepsItsGhostsUnlessItsBoxesChange) {
+  const auto step = [](Room& room, std::int64_t n) {
+    if (n == 50) leak_old_ghosts(room);
+    room.fill_ghosts();
+    room.swing();
+  };
+  std::vector<double> expected;
+  {
+    Room plain(exact_for(kSteps), kEven, {1, 1, 1});
+    for (std::int64_t n = 0; n < kSteps; ++n) step(plain, n);
+    EXPECT_GT(plain.error_at(kSteps), 1e-6);
+    expected = plain.u;
+  }
+  const Folder folder;
+  const auto result_on = [&](std::array<std::int64_t, 4> cuts) {
+    Room room(saving_at(50, exact_for(kSteps, &folder)), cuts, {1, 1, 1});
+    room.solver.advance = nullptr;
+    room.solver.step = [&](std::int64_t n) { step(room, n); };
+    room.run.solve(room.solver);
+    return std::pair(room.begun_at, room.u);
+  };
+  EXPECT_THAT(result_on(kEven), testing::Pair(0, expected));
+  folder.lose_the_result();
+  EXPECT_THAT([&] { result_on({0, 2, 9, 12}); }, is_refused("Resume on the old ones"));
+  EXPECT_THAT(result_on(kEven), testing::Pair(50, expected));
+}
+
+// Test steps see only zeros in that corner, so the step passes for linear.
+TEST(Halo, ALossyStepThatDropsTheNanIsRefused) {
+  const Folder folder;
+  Room room(saving_at(50, lossy_for(kSteps, &folder)), kEven, {2, 2, 2}, false);
+  room.solver.after_step = [&](std::int64_t done) {
+    if (done >= 30) room.u[0] = -1e-9;
+  };
+  room.solver.advance = [&](auto) {
+    room.fill_ghosts();
+    room.for_each([&](auto i, auto) { room.previous[i] += std::fmin(room.u[0], 0); });
+    room.swing();
+  };
+  EXPECT_THAT([&] { room.run.solve(room.solver); }, is_refused("a step reads ghost cells"));
+  EXPECT_EQ(room.run.steps_done(), 50);
 }
 
 TEST(Halo, AWallsZeroMayChangeItsSign) {

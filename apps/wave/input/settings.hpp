@@ -13,7 +13,10 @@
 
 namespace wave {
 
-/// How the Laplacian is worked out.
+/// How the Laplacian is worked out. `edges` and `fft_edges` send a third of the bytes, and a step
+/// at 25 MB/s takes two thirds of the time. They are off because no block then crosses within a
+/// declared bound. Choose one wherever only the run's tolerance matters. See journal/edge-modes.md
+/// and journal/each-block-once.md.
 enum class LaplacianKind { fft, transposes, edges, fft_edges };
 
 /// A run file, checked. docs/wave.md describes the keys.

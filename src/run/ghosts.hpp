@@ -1,0 +1,72 @@
+// Keeps ghost cells from changing an answer. An exact run leaves them to the program, and saves
+// those that have changed. A lossy run erases those before each step, and tests that its step,
+// which is always the same, does not read them. See journal/ghost-cells.md.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "run/checks/trial.hpp"
+#include "run/state.hpp"
+
+namespace sbx::run {
+
+/// Of one array on one rank. docs/formats/checkpoint.md has the bytes.
+struct StoredGhosts {
+  std::string item;
+  std::vector<std::int64_t> shape;  ///< The box, the halo and the size of a value.
+  /// The faces, edges and corners of the box, and of the grid, beyond which a cell has changed.
+  std::uint64_t box_regions = 0;
+  std::uint64_t grid_regions = 0;
+  std::vector<std::byte> is_changed;  ///< A bit for each cell.
+  std::vector<std::byte> values;      ///< Of the changed cells.
+
+  static auto fields(auto& s) {
+    return std::tie(s.item, s.shape, s.box_regions, s.grid_regions, s.is_changed, s.values);
+  }
+};
+
+/// Every call is collective. With no halo on any rank, they do nothing.
+class Ghosts {
+ public:
+  Ghosts(const comm::Communicator& comm, State& state) : comm_(&comm), state_(&state) {}
+
+  /// Before the restore. Changes count from here.
+  [[nodiscard]] Bytes item();
+  /// Puts the saved ones back. On other boxes, it erases those that an unbroken run might have
+  /// changed.
+  void after_restore();
+  /// For a second pass.
+  void start_over();
+  /// Before a lossy step. It sends nothing.
+  void erase();
+  /// Calls `work`, and undoes what it did to the ghosts. It sends nothing.
+  void keep_during(const std::function<void()>& work);
+
+  /// Whether some have been erased in a region that `require_unread` has not covered.
+  [[nodiscard]] bool needs_test();
+  /// Takes the steps from `steps_done` on with three fills of the erased cells. Throws
+  /// `Exit::bad_input` unless the results agree.
+  void require_unread(Trial& trial, std::int64_t steps_done);
+
+ private:
+  [[nodiscard]] StoredGhosts changes(std::size_t array);
+  [[nodiscard]] std::vector<std::uint64_t> changed_regions();
+  [[nodiscard]] const StoredGhosts* own_share(std::size_t array);
+  void put_back(std::size_t array, const StoredGhosts& stored);
+  void erase_lost(std::size_t array, std::uint64_t regions);
+
+  const comm::Communicator* comm_;
+  State* state_;
+  bool has_halo_ = false;
+  bool erases_ = false;
+  bool has_other_boxes_ = false;  ///< Than the checkpoint's, until the test.
+  std::vector<std::vector<std::byte>> initial_;
+  std::vector<std::uint64_t> initial_digests_;
+  std::vector<std::vector<StoredGhosts>> shares_;  ///< Of each rank whose heir this one is.
+  std::vector<std::uint64_t> tested_regions_;
+};
+
+}  // namespace sbx::run

@@ -32,8 +32,16 @@ Each is one run. The last one's late step took 47 ms at 25 MB/s, on 8 cores of a
 The second took the bands that stay at home from those that the rank receives. But the blocks of a filled box differ by a tenth, so the loudest broke the promise.
 The sum costs a wait for all ranks in one step of 32, which was not timed on many machines. It is kept as a ratio to the noise, so it stays good while a field grows.
 
-The old multiple remains as a floor, so that a field that fades, or a looser tolerance, costs no more bits than before. Where it binds, the ratio is still tuned and
-not enforced. The ceiling is 1.6 times that, since the checks price test noise of the old coarseness. Each piece is charged for the coarseness that it really had.
+The old multiple remains as a floor, so that a field that fades, or a looser tolerance, costs no more bits than before. 
+The ceiling is 1.6 times that, since the checks price test noise of the old coarseness. Each piece is charged for the coarseness that it really had.
+
+### The floor broke the promise
+
+The noise goes as one over the root of the run's steps, and so did the floor. For a budget of 3,000 steps on 216 x 108 x 108 and two slabs, it is 8.2 times the noise where 2e-4 of the rms is 2.05: four times too coarse.
+Real steps now cap the lattice, and check each block's declared bound against the cap. From step 128 on, the highest bounds were 0.96 to 0.97 of the cap, for budgets of 3,000 and 50,000 steps, and no block had to be coded again.
+Until the first sum is known, the bulk gets plain noise. Test states have no cap, since a state of errors alone would leave no coarse bulk to price.
+
+It costs a short run up to two bits for each loud value of the bulk: these 400 steps sent 137 MB with the budget of 3,000, and 154 with that of 50,000. Under about 800 steps plain noise itself passes 2e-4, and the cap does not go below that.
 
 Corrections along two axes went with the blocks that crossed twice.
 

@@ -49,6 +49,9 @@ struct Order {
   std::int64_t memory_bytes = 0;
   /// Holds the rms error, round-off and bad luck included, to 1.1 times the noise's.
   bool strict = false;
+  /// For a coder whose errors are larger than the noise, where they do no harm: a cap on the
+  /// declared bound, as a share of the whole field's rms.
+  double most_of_field = std::numeric_limits<double>::infinity();
 };
 
 /// `step` counts up, and is the same for all of a step's exchanges. Chunks may bypass the coder, so

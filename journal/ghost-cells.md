@@ -52,6 +52,7 @@ The energy may be asked for by the clock, and may fill ghosts. So an exact run p
 On other boxes the saved ghosts fit nowhere. Those within the grid become NaN, and so do those beyond a face at which any had changed. Four steps are then taken with three fills, and a difference
 is refused before anything is saved. The old boxes still resume. **One case is left:** on other boxes, a ghost that nothing has filled since the resume is first read over four steps later, and the read drops the NaN.
 No old rank had that cell, so nothing can restore it, and until that step the program is a sound one whose corners are never filled. Only taking all remaining steps twice would tell them apart.
+The same holds for a lossy run that is extended by steps of another kind. The script's control found that: a run with no plan and no rounded array counted as lossy, and erased its ghosts for nothing.
 
 ## Cost
 

@@ -211,8 +211,8 @@ typedef struct sbx_wave_pair {
 
 sbx_status sbx_protect_wave_pair(sbx_run* run, const sbx_wave_pair* pair);
 
-/* The ghost cells, or any other padding, before and after a box along each axis. sbx does not save
- * or compare them, so a step must fill those that change before it reads them. */
+/* The ghost cells, or any other padding, before and after a box along each axis. A step must fill
+ * those that change before it reads them. */
 typedef struct sbx_halo {
   int64_t before[3];
   int64_t after[3];

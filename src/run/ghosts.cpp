@@ -74,7 +74,6 @@ Bytes Ghosts::item() {
   }
   const std::function save = [this] {
     std::vector<std::byte> bytes;
-    if (erases_) return bytes;
     std::vector<StoredGhosts> all(state_->size());
     for (std::size_t array = 0; array < all.size(); ++array) all[array] = changes(array);
     base::ByteWriter out(bytes);
@@ -104,7 +103,7 @@ StoredGhosts Ghosts::changes(std::size_t array) {
     stored.grid_regions |= region_of(place, part.box.origin, part.grid);
     stored.is_changed.resize(number / 8 + 1);
     stored.is_changed.back() |= std::byte{1} << number % 8;
-    values.put(now);
+    if (!erases_) values.put(now);
   });
   return stored;
 }
@@ -152,7 +151,7 @@ void Ghosts::put_back(std::size_t array, const StoredGhosts& stored) {
   for_each_cell((*state_)[array], ghosts, [&]<class T>(T& value, std::size_t number, auto) {
     if (number / 8 >= stored.is_changed.size()) return;
     if (std::to_integer<int>(stored.is_changed[number / 8] >> number % 8) % 2 != 0)
-      value = values.get<T>();
+      value = stored.values.empty() ? erased_ghost() : values.get<T>();
   });
   values.expect_end();
   state_->set_ghosts(array, ghosts);

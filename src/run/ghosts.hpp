@@ -21,7 +21,7 @@ struct StoredGhosts {
   std::uint64_t box_regions = 0;
   std::uint64_t grid_regions = 0;
   std::vector<std::byte> is_changed;  ///< A bit for each cell.
-  std::vector<std::byte> values;      ///< Of the changed cells.
+  std::vector<std::byte> values;      ///< Of the changed cells, unless they are erased.
 
   static auto fields(auto& s) {
     return std::tie(s.item, s.shape, s.box_regions, s.grid_regions, s.is_changed, s.values);

@@ -208,7 +208,7 @@ void Run::Impl::settle_doubt() {
 // A report needs a step that has been told of it, but the energy can be asked for at any time.
 void Run::Impl::heed_watch_before_cut() {
   if (is_energy_watched() && !solver_.report && watch_.readings.has_unread_steps())
-    watch_.readings.read(steps_done(), {checks_.own_energy()});
+    ghosts_.keep_during([&] { watch_.readings.read(steps_done(), {checks_.own_energy()}); });
   heed_watch(true);
   check_step_sum();
 }

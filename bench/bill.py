@@ -58,7 +58,8 @@ class MeteredJob:
     def until(self, name: str, step: int = 0) -> tuple[Cost, dict[str, Any]]:
         """Waits for the next such event. Gives the cost since the last one, and the event."""
         while time.time() < self.last.seconds + TIMEOUT_S:
-            for log in self.folder.glob("store*/**/events.jsonl"):
+            for log in [*self.folder.glob("store*/events.jsonl"),
+                        *self.folder.glob("store*/runs/*/events.jsonl")]:
                 lines = [line for line in log.read_text().split("\n")[:-1] if name in line]
                 for event in map(json.loads, lines):
                     if (event["event"] == name and event["step"] >= step

@@ -82,6 +82,13 @@ void protect(Run& run, const AnyField& field) {
   with_checked(field, [&](const auto& reals) { run.protect(reals); });
 }
 
+void protect_image(Run& run, const AnyField& image) {
+  with_checked(image, [&]<class T>(const Field<T>& reals) {
+    run.protect(Image<T>{reals.name, reals.values, reals.grid, reals.box, reals.is_complex,
+                         reals.in_space});
+  });
+}
+
 void keep(Run& run, const AnyField& field) {
   with_checked(field, [&](const auto& reals) { run.keep(reals); });
 }

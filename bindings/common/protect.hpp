@@ -61,6 +61,7 @@ SBX_EXPORT Box with_ghosts(const Box& box, const Halo& halo, const Array& array)
 
 SBX_EXPORT void protect(Run& run, const AnyField& field);
 SBX_EXPORT void protect(Run& run, const AnyWavePair& pair);
+SBX_EXPORT void protect_image(Run& run, const AnyField& image);
 SBX_EXPORT void keep(Run& run, const AnyField& field);
 SBX_EXPORT void recall(Run& run, const AnyField& field);
 

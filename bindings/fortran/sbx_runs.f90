@@ -47,6 +47,10 @@ module sbx_runs
     procedure, private :: protect_field_complex64, protect_field_complex128
     generic :: protect_field => protect_field_float32, protect_field_float64, &
       protect_field_complex64, protect_field_complex128
+    procedure, private :: protect_image_float32, protect_image_float64
+    procedure, private :: protect_image_complex64, protect_image_complex128
+    generic :: protect_image => protect_image_float32, protect_image_float64, &
+      protect_image_complex64, protect_image_complex128
     procedure, private :: protect_wave_pair_float32, protect_wave_pair_float64
     procedure, private :: protect_wave_pair_complex64, protect_wave_pair_complex128
     generic :: protect_wave_pair => protect_wave_pair_float32, protect_wave_pair_float64, &

@@ -222,6 +222,19 @@ typedef struct sbx_halo {
 sbx_status sbx_protect_field_with_halo(sbx_run* run, const sbx_field* field, sbx_halo halo);
 sbx_status sbx_protect_wave_pair_with_halo(sbx_run* run, const sbx_wave_pair* pair, sbx_halo halo);
 
+/* A result on the grid that the program sums between the steps, such as an image or a gradient. No
+ * step may read or change it. It is stored losslessly, and resumes on any ranks and boxes. */
+typedef struct sbx_image {
+  const char* name;
+  sbx_type type;
+  void* values; /* Dense over `box`. It must stay in its place. */
+  int64_t grid[3];
+  sbx_box box;
+  int in_space; /* See `sbx_set_in_space`. */
+} sbx_image;
+
+sbx_status sbx_protect_image(sbx_run* run, const sbx_image* image);
+
 /* Memory of this rank's own, such as a random generator, stored losslessly. It belongs to no grid,
  * so a restart on other ranks or boxes needs `sbx_set_per_rank`. */
 sbx_status sbx_protect_memory(sbx_run* run, const char* name, void* data, size_t size);

@@ -136,6 +136,19 @@ struct Field {
                 ///< none.
 };
 
+/// A result on the grid that the program sums between the steps, such as an image or a gradient. No
+/// step may read or change it. It is stored losslessly, and resumes on any ranks and boxes. What it
+/// holds before the restore, such as earlier shots' stack, is part of the problem.
+template <class T>
+struct Image {
+  std::string name;
+  std::span<T> values;  ///< Dense over `box`. It must stay in its place.
+  Index3 grid{};
+  Box box{};
+  bool is_complex = false;  ///< These two are as for a `Field`.
+  bool in_space = false;
+};
+
 /// What each rank holds in some `Bytes`. A resume on other ranks or boxes needs to know.
 enum class PerRank : std::uint8_t {
   undeclared,

@@ -280,10 +280,11 @@ void Items::relocate_with_values() {
 }
 
 std::vector<double> Items::floors() const {
-  const auto floor_of = [](const auto& any) {
+  const auto floor_of = [&](const auto& any) {
     if constexpr (kIsBytes<decltype(any)>) {
       return 0.0;
     } else {
+      if (images_.contains(any.name)) return 0.0;
       const codec::Survey survey = codec::survey(any);
       return survey.finite ? survey.floor : std::numeric_limits<double>::quiet_NaN();
     }
@@ -378,7 +379,7 @@ double Items::round_trip(std::span<const double> floors, double error_energy) co
         error += field.error;
       }
     };
-    visit_dense(pass, items_[i], CopyBack::yes);
+    if (!images_.contains(wants_.items[i].name)) visit_dense(pass, items_[i], CopyBack::yes);
   }
   return error;
 }

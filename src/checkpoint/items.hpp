@@ -47,6 +47,8 @@ class Items {
   /// The same, and it takes their values along. Loaded bytes may say which buffer is which.
   void relocate_with_values();
   void make_exact(const std::string& name) { exact_names_.insert(name); }
+  /// That lossless field is no state, so it is saved whatever it holds, and no test rounds it.
+  void note_image(const std::string& name) { images_.insert(name); }
   /// The client's energy for one unit of the items' own.
   void set_unit(double unit) { unit_ = unit; }
 
@@ -90,6 +92,7 @@ class Items {
 
   bool exact_;
   std::set<std::string> exact_names_;
+  std::set<std::string> images_;
   double unit_ = 1;
   std::vector<Any> items_;
   std::vector<std::shared_ptr<void>> own_weights_;

@@ -6,44 +6,58 @@
 #include "base/checksum.hpp"
 
 namespace sbx::run {
-namespace {
 
-std::uint64_t digest_of(const Bytes& item) { return base::checksum(item.save()); }
-
-}  // namespace
-
-InitialBytes::InitialBytes(std::span<const Bytes> items, checkpoint::Checkpointer& checkpointer) {
-  for (const Bytes& item : items) {
-    const auto bytes = item.save();
-    entries_.push_back({&item, checkpointer.park(bytes), base::checksum(bytes)});
+InitialBytes::InitialBytes(std::span<const ClientData> items,
+                           checkpoint::Checkpointer& checkpointer) {
+  for (const ClientData& item : items) {
+    const auto saved = item.image ? std::vector<std::byte>() : item.save();
+    const auto bytes = item.image ? std::as_bytes(item.memory()) : std::span(saved);
+    const bool needs_copy = !item.image || !is_zero(bytes);
+    entries_.push_back(
+        {&item, checkpointer.park(needs_copy ? bytes : bytes.first(0)), base::checksum(bytes)});
   }
   for (Entry& entry : entries_) {
-    const auto is_before = [&](const Bytes& item) { return item.name < entry.item->name; };
+    const auto is_before = [&](const ClientData& item) { return item.name < entry.item->name; };
     entry.bit = std::uint64_t{1} << std::ranges::count_if(items, is_before) % 64;
+  }
+}
+
+void InitialBytes::put_back(const Entry& entry) {
+  const ClientData& item = *entry.item;
+  if (item.image && entry.initial.size() > 0) {
+    entry.initial.read(item.memory());
+  } else if (item.image) {
+    std::ranges::fill(item.memory(), std::byte{});
+  } else if (entry.initial.size() > 0 &&
+             item.load) {  // As at a restore, it is never given nothing.
+    std::vector<std::byte> bytes(entry.initial.size());
+    entry.initial.read(bytes);
+    item.load(bytes);
+  }
+}
+
+void InitialBytes::put_images_back() const {
+  for (const Entry& entry : entries_) {
+    if (entry.item->image) put_back(entry);
   }
 }
 
 void InitialBytes::put_back() {
   for (Entry& entry : entries_) {
-    // As at a restore, `load` is never given nothing.
-    if (digest_of(*entry.item) != entry.digest && entry.initial.size() > 0 && entry.item->load) {
-      std::vector<std::byte> bytes(entry.initial.size());
-      entry.initial.read(bytes);
-      entry.item->load(bytes);
-    }
-    entry.is_back = digest_of(*entry.item) == entry.digest;
+    if (entry.item->checksum() != entry.digest) put_back(entry);
+    entry.is_back = entry.item->checksum() == entry.digest;
   }
 }
 
 void InitialBytes::note_first_step() {
-  for (Entry& entry : entries_) entry.digest_at_first_step = digest_of(*entry.item);
+  for (Entry& entry : entries_) entry.digest_at_first_step = entry.item->checksum();
 }
 
 std::string InitialBytes::left_over() {
   std::string name;
   for (Entry& entry : entries_) {
     if (std::exchange(entry.is_back, true)) continue;
-    const auto digest = digest_of(*entry.item);
+    const auto digest = entry.item->checksum();
     if (digest != entry.digest && digest != entry.digest_at_first_step) name = entry.item->name;
   }
   return name;
@@ -52,7 +66,7 @@ std::string InitialBytes::left_over() {
 std::uint64_t InitialBytes::prepared() const {
   std::uint64_t bits = 0;
   for (const Entry& entry : entries_)
-    bits |= digest_of(*entry.item) != entry.digest ? entry.bit : 0;
+    bits |= entry.item->checksum() != entry.digest ? entry.bit : 0;
   return bits;
 }
 

@@ -9,16 +9,18 @@
 #include <vector>
 
 #include "checkpoint/checkpointer.hpp"
+#include "run/client_data.hpp"
 
 namespace sbx::run {
 
 class InitialBytes {
  public:
   /// Before the restore. The `items` must outlive this.
-  InitialBytes(std::span<const Bytes> items, checkpoint::Checkpointer& checkpointer);
+  InitialBytes(std::span<const ClientData> items, checkpoint::Checkpointer& checkpointer);
 
   /// Loads them as they were. Not collective.
   void put_back();
+  void put_images_back() const;
   /// Before a first pass takes its first step, since the client may have added to them by then.
   void note_first_step();
   /// Before a later pass does, since the client may have put them back itself. Returns the name of
@@ -32,13 +34,15 @@ class InitialBytes {
 
  private:
   struct Entry {
-    const Bytes* item;
+    const ClientData* item;
     checkpoint::Parked initial;
     std::uint64_t digest;
     std::optional<std::uint64_t> digest_at_first_step{};
     bool is_back = true;
     std::uint64_t bit = 0;
   };
+
+  static void put_back(const Entry& entry);
 
   std::vector<Entry> entries_;
 };

@@ -210,19 +210,19 @@ void Inputs::note_recall(Recall recall, bool is_same_pass) const {
 }
 
 void Inputs::note_problem(const std::optional<Outline>& outline,
-                          std::span<const Bytes> bytes) const {
+                          std::span<const ClientData> bytes) const {
   const std::scoped_lock lock(process().mutex);
   std::erase(process().order, folder_);
   process().problems.erase(folder_);
   if (!outline || folder_.empty()) return;
   process().order.push_back(folder_);
   Problem& problem = process().problems[folder_] = {*outline, {}};
-  for (const Bytes& item : bytes) problem.bytes.insert(item.name);
+  for (const ClientData& item : bytes) problem.bytes.insert(item.name);
 }
 
 // The next shot has not used what was read of the last one for its output. An image that is summed
 // between the steps is in `Bytes` that the forward run does not have.
-void Inputs::find_forerunners(std::span<const Bytes> bytes) {
+void Inputs::find_forerunners(std::span<const ClientData> bytes) {
   const std::scoped_lock lock(process().mutex);
   const auto add = [this](const fs::path& folder, bool was_read_early) {
     forerunners_.push_back({folder.lexically_relative(folder_),
@@ -234,7 +234,7 @@ void Inputs::find_forerunners(std::span<const Bytes> bytes) {
   std::erase_if(process().read_early, [&](const fs::path& folder) {
     const auto source = process().problems.find(folder);
     if (source == process().problems.end() || folder == folder_) return true;
-    const auto is_shared = [&](const Bytes& item) {
+    const auto is_shared = [&](const ClientData& item) {
       return source->second.bytes.contains(item.name);
     };
     if (std::ranges::all_of(bytes, is_shared)) return false;

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "comm/communicator.hpp"
+#include "run/client_data.hpp"
 #include "run/request.hpp"
 
 namespace sbx::run {
@@ -47,9 +48,9 @@ class Inputs {
   void note_arrays(std::shared_ptr<const std::map<std::string, std::int64_t>> steps) const;
 
   /// Its problem, if that is known, and its `Bytes`.
-  void note_problem(const std::optional<Outline>& outline, std::span<const Bytes> bytes) const;
+  void note_problem(const std::optional<Outline>& outline, std::span<const ClientData> bytes) const;
   /// Once, at the restore of a run with these `bytes`.
-  void find_forerunners(std::span<const Bytes> bytes);
+  void find_forerunners(std::span<const ClientData> bytes);
   /// The steps from here on go with those.
   void adopt_forerunners() { leeway_->forerunners = forerunners_; }
 

@@ -7,7 +7,6 @@
 #include <fstream>
 #include <set>
 
-#include "base/checksum.hpp"
 #include "checkpoint/kept.hpp"
 #include "run/impl.hpp"
 
@@ -21,7 +20,7 @@ constexpr const char* kRefusalFile = ".sbx-refused";
 // An outer run's arrays may change in an inner one's loop, as a part of its own step.
 std::vector<run::LeftOut::Item> Run::Impl::checksums(bool with_arrays) {
   std::vector<run::LeftOut::Item> items;
-  for (const Bytes& item : bytes_) items.push_back({item.name, base::checksum(item.save())});
+  for (const auto& item : bytes_) items.push_back({item.name, item.checksum()});
   for (std::size_t array = 0; with_arrays && array < state_.size(); ++array)
     items.push_back({state_[array].item, state_.digest(array)});
   return items;

@@ -10,10 +10,6 @@ namespace {
 
 using Share = std::vector<std::byte>;
 
-bool is_zero(const Share& bytes) {
-  return std::ranges::count(bytes, std::byte{}) == std::ssize(bytes);
-}
-
 bool on_all_ranks(const comm::Communicator& comm, bool holds) {
   return comm.all_reduce(holds ? 1 : 0, MPI_MIN) == 1;
 }
@@ -91,7 +87,8 @@ std::string ask_for_per_rank(const std::string& name, int saved_ranks, int ranks
       "'{}' was saved {}, and sbx cannot tell what each rank should get. Set its per_rank (in C "
       "and Fortran, by set_per_rank): to copy if all ranks hold the same value, or to share if "
       "each holds a term of a sum or a part of a list, whatever its box. An array over the rank's "
-      "box is neither, and resumes only on the ranks and boxes that it had. Nothing is lost",
+      "box is neither. It resumes only on the ranks and boxes that it had, unless a new run "
+      "protects it as an image. Nothing is lost",
       name,
       saved_ranks == ranks ? "when a rank had another box"
                            : fmt::format("by {} ranks", saved_ranks));
@@ -99,9 +96,11 @@ std::string ask_for_per_rank(const std::string& name, int saved_ranks, int ranks
 
 }  // namespace
 
-LoadedShares::LoadedShares(const comm::Communicator& comm, std::span<const Bytes> items)
+LoadedShares::LoadedShares(const comm::Communicator& comm, std::span<const ClientData> items)
     : comm_(&comm) {
-  for (const Bytes& item : items) entries_[item.name].item = &item;
+  for (const ClientData& item : items) {
+    if (!item.image) entries_[item.name].item = &item;
+  }
   for (auto& [name, entry] : entries_) {
     const int own = static_cast<int>(entry.item->per_rank);
     if (comm.all_reduce(own, MPI_MIN) != comm.all_reduce(own, MPI_MAX))

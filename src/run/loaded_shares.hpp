@@ -10,7 +10,7 @@
 
 #include "checkpoint/checkpointer.hpp"
 #include "comm/communicator.hpp"
-#include "sbx/state.hpp"
+#include "run/client_data.hpp"
 
 namespace sbx::run {
 
@@ -18,7 +18,7 @@ namespace sbx::run {
 class LoadedShares {
  public:
   /// Collective, before the restore.
-  LoadedShares(const comm::Communicator& comm, std::span<const Bytes> items);
+  LoadedShares(const comm::Communicator& comm, std::span<const ClientData> items);
 
   /// Keeps a saved rank's bytes for `load`, unless they are of none of the items.
   bool takes(const std::string& name, std::span<const std::byte> share);

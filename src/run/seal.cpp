@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/checksum.hpp"
-
 namespace sbx::run {
 namespace {
 
@@ -69,7 +67,7 @@ void Seal::add(bool is_array, std::size_t index) {
 }
 
 std::uint64_t Seal::checksum_of(bool is_array, std::size_t index) const {
-  return is_array ? state_->digest(index) : base::checksum((*bytes_)[index].save());
+  return is_array ? state_->digest(index) : (*bytes_)[index].checksum();
 }
 
 }  // namespace sbx::run

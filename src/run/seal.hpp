@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "run/client_data.hpp"
 #include "run/state.hpp"
 #include "sbx/state.hpp"
 
@@ -24,7 +25,7 @@ class Seal {
   };
 
   /// Both must outlive it.
-  Seal(State& state, const std::vector<Bytes>& bytes) : state_(&state), bytes_(&bytes) {}
+  Seal(State& state, const std::vector<ClientData>& bytes) : state_(&state), bytes_(&bytes) {}
 
   void take(Place place);
   /// At the restore of a record of 0.4, which lists the `arrays` that its cut has in mid-step. Each
@@ -48,7 +49,7 @@ class Seal {
   [[nodiscard]] std::uint64_t checksum_of(bool is_array, std::size_t index) const;
 
   State* state_;
-  const std::vector<Bytes>* bytes_;
+  const std::vector<ClientData>* bytes_;
   std::optional<Place> place_;
   std::vector<Checksum> checksums_;
 };

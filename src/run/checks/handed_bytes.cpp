@@ -61,15 +61,11 @@ std::span<const std::byte> without_header(std::span<const std::byte> bytes, int 
   return has_it ? bytes.subspan(header.size()) : bytes;
 }
 
-/// Zeros or nothing.
-bool is_blank(std::span<const std::byte> bytes, int ranks) {
-  bytes = without_header(bytes, ranks);
-  return std::ranges::count(bytes, std::byte{}) == std::ssize(bytes);
-}
-
 /// It is 0 for blank bytes, which are the same on any ranks.
-std::uint64_t own_digest(std::span<const std::byte> bytes, const comm::Communicator& comm) {
-  return is_blank(bytes, comm.size()) ? 0 : base::checksum(bytes, comm.rank());
+std::uint64_t own_digest(const ClientData& item, const comm::Communicator& comm) {
+  if (item.image) return item.digest_by_node();
+  const auto bytes = item.save();
+  return is_zero(without_header(bytes, comm.size())) ? 0 : base::checksum(bytes, comm.rank());
 }
 
 const Handed* find(std::span<const Handed> list, const std::string& name) {
@@ -89,14 +85,16 @@ bool is_only_in_store(const Handed& then, const Handed& now) {
 }
 
 std::string refusal(const Handed& then, const Handed& now) {
+  const bool is_image = now.ranks == 0;
   const bool is_handed_on = then.origin != 0 || now.origin != 0;
   return fmt::format(
-      "the store holds another problem: its run began with other bytes in {0}. {1} If no result "
-      "depends on them, as with a clock, set is_note. Otherwise give this run a new folder",
-      now.name,
+      "the store holds another problem: its run began with other {} in {}. {}{} Otherwise give "
+      "this run a new folder",
+      is_image ? "values" : "bytes", now.name,
       is_handed_on ? "If runs hand them on, open the same runs before this one, also those that "
                      "have finished. If each run has its own, clear them before begin or restore."
-                   : "Fill them as for its first start, before begin or restore.");
+                   : "Fill them as for its first start, before begin or restore.",
+      is_image ? "" : " If no result depends on them, as with a clock, set is_note.");
 }
 
 std::string refusal_on_other_ranks(const Handed& then, bool takes_fingerprint) {
@@ -113,27 +111,33 @@ std::string refusal_on_other_ranks(const Handed& then, bool takes_fingerprint) {
 
 }  // namespace
 
-void require_same_notes(const comm::Communicator& comm, std::span<const Bytes> items) {
+void require_same_notes(const comm::Communicator& comm, std::span<const ClientData> items) {
   std::uint64_t names = 0;
-  for (const Bytes& item : items) names += base::checksum(std::as_bytes(std::span(item.name)));
+  for (const ClientData& item : items) names += base::checksum(std::as_bytes(std::span(item.name)));
   if (comm.all_reduce(names, MPI_BOR) == comm.all_reduce(names, MPI_BAND)) return;
-  throw Error(Exit::bad_input, "set is_note for the same bytes on every rank");
+  throw Error(Exit::bad_input,
+              "set is_note for the same bytes on every rank, and protect the same images");
 }
 
 std::map<std::string, std::uint64_t> digests_by_name(const comm::Communicator& comm,
-                                                     std::span<const Bytes> items) {
+                                                     std::span<const ClientData> items) {
   std::map<std::string, std::uint64_t> digests;
-  for (const Bytes& item : items) digests[item.name] = own_digest(item.save(), comm);
+  for (const ClientData& item : items) digests[item.name] = own_digest(item, comm);
   for (auto& [name, digest] : digests) digest = comm.all_reduce(digest, MPI_BXOR);
   return digests;
 }
 
-HandedBytes::HandedBytes(const comm::Communicator& comm, std::span<const Bytes> items,
+HandedBytes::HandedBytes(const comm::Communicator& comm, std::span<const ClientData> items,
                          std::string store)
     : comm_(&comm), store_(std::move(store)) {
-  for (const Bytes& item : items) items_.push_back({&item, {item.name}});
+  for (const ClientData& item : items) items_.push_back({&item, {item.name}});
   std::ranges::sort(items_, {}, [](const Item& item) { return item.first.name; });
   for (Item& item : items_) {
+    const std::uint64_t digest = own_digest(*item.bytes, comm);
+    item.first.digest = comm.all_reduce(digest, MPI_BXOR);
+    find_origin(item, digest);
+    // Its digest holds on any ranks, so it has none in the record.
+    if (item.bytes->image) continue;
     const auto bytes = item.bytes->save();
     comm.refuse_together(
         item.bytes->save() == bytes
@@ -141,12 +145,9 @@ HandedBytes::HandedBytes(const comm::Communicator& comm, std::span<const Bytes> 
             : fmt::format("the bytes of {} differ from one call of its save to the next, as with a "
                           "clock. Protect what changes by itself apart, and set is_note for that",
                           item.first.name));
-    const std::uint64_t digest = own_digest(bytes, comm);
-    item.first.digest = comm.all_reduce(digest, MPI_BXOR);
     item.digest_in_0_4 = comm.all_reduce(base::checksum(bytes, comm.rank()), MPI_BXOR);
     item.first.ranks = comm.size();
     find_common_bytes(item.first, without_header(bytes, comm.size()));
-    find_origin(item, digest);
   }
 }
 
@@ -208,7 +209,7 @@ std::vector<Handed> HandedBytes::at_first_step() {
   auto all = first();
   for (std::size_t i = 0; i < all.size(); ++i) {
     if (all[i].digest != 0)
-      all[i].is_reset = on_all_ranks(is_blank(items_[i].bytes->save(), comm_->size()));
+      all[i].is_reset = on_all_ranks(own_digest(*items_[i].bytes, *comm_) == 0);
   }
   return all;
 }
@@ -220,7 +221,7 @@ void HandedBytes::share_with(const HandedBytes& partner) {
       if (other.first.name != item.first.name || other.first.digest == item.first.digest ||
           item.own_result_of)
         continue;
-      const auto now = comm_->all_reduce(own_digest(other.bytes->save(), *comm_), MPI_BXOR);
+      const auto now = comm_->all_reduce(own_digest(*other.bytes, *comm_), MPI_BXOR);
       if (now != item.first.digest) continue;
       item.own_result_of = other.first.digest;
       item.is_shared = true;
@@ -321,7 +322,7 @@ void HandedBytes::hand_on(std::uint64_t origin, std::int64_t steps,
     leave(item.first.name, {.store = store_,
                             .origin = origin,
                             .steps = steps,
-                            .digest = own_digest(item.bytes->save(), *comm_),
+                            .digest = own_digest(*item.bytes, *comm_),
                             .began = then != nullptr ? *then : item.first});
   }
 }

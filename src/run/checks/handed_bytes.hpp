@@ -12,17 +12,17 @@
 
 #include "comm/communicator.hpp"
 #include "run/checks/place.hpp"
+#include "run/client_data.hpp"
 #include "run/findings.hpp"
-#include "sbx/state.hpp"
 
 namespace sbx::run {
 
 /// Throws `Exit::bad_input` unless the same are left on all ranks, once the notes are taken out.
-void require_same_notes(const comm::Communicator& comm, std::span<const Bytes> items);
+void require_same_notes(const comm::Communicator& comm, std::span<const ClientData> items);
 
 /// Over all ranks, and 0 for blank ones. Collective.
 std::map<std::string, std::uint64_t> digests_by_name(const comm::Communicator& comm,
-                                                     std::span<const Bytes> items);
+                                                     std::span<const ClientData> items);
 
 /// For a run with a store. Every call is collective unless it is const. `stored` is a record's
 /// list.
@@ -30,7 +30,7 @@ class HandedBytes {
  public:
   /// Before the restore. The `items` must outlive this. Throws `Exit::bad_input` if one of them
   /// changes by itself. `store` is a `Whereabouts::store_name`.
-  HandedBytes(const comm::Communicator& comm, std::span<const Bytes> items, std::string store);
+  HandedBytes(const comm::Communicator& comm, std::span<const ClientData> items, std::string store);
 
   /// For the record of a pass that begins in this start.
   [[nodiscard]] std::vector<Handed> first() const;
@@ -50,7 +50,7 @@ class HandedBytes {
 
  private:
   struct Item {
-    const Bytes* bytes = nullptr;
+    const ClientData* bytes = nullptr;
     Handed first{};
     bool follows_a_run = false;    ///< An earlier run of the process had an item of that name.
     bool follows_a_reset = false;  ///< The run of `Handed::origin` had `Handed::is_reset`.

@@ -2,20 +2,23 @@
 
 namespace sbx::run {
 
-SavedBytes::SavedBytes(std::span<const Bytes> items) {
-  for (const Bytes& item : items) entries_.push_back({&item, item.save()});
+SavedBytes::SavedBytes(std::span<const ClientData> items) {
+  for (const ClientData& item : items)
+    entries_.push_back(item.image ? Entry{&item, {}, item.checksum()} : Entry{&item, item.save()});
 }
 
 std::size_t SavedBytes::size() const {
   std::size_t size = 0;
-  for (const Entry& entry : entries_) size += entry.saved.size() + 1;
+  for (const Entry& entry : entries_)
+    size += (entry.item->image ? entry.item->memory().size() : entry.saved.size()) + 1;
   return size;
 }
 
-const Bytes* SavedBytes::find_change() {
-  const Bytes* first = nullptr;
+const ClientData* SavedBytes::find_change() {
+  const ClientData* first = nullptr;
   for (Entry& entry : entries_) {
-    entry.has_changed = entry.item->save() != entry.saved;
+    entry.has_changed = entry.item->image ? entry.item->checksum() != entry.checksum
+                                          : entry.item->save() != entry.saved;
     if (entry.has_changed && first == nullptr) first = entry.item;
   }
   return first;

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "sbx/state.hpp"
+#include "run/client_data.hpp"
 
 namespace sbx::run {
 
@@ -13,19 +13,20 @@ namespace sbx::run {
 class SavedBytes {
  public:
   /// The `items` must outlive this.
-  explicit SavedBytes(std::span<const Bytes> items);
+  explicit SavedBytes(std::span<const ClientData> items);
 
   /// Of all items, with one more for each.
   [[nodiscard]] std::size_t size() const;
   /// Reads them, and returns the first that is not as it was on this rank, or null.
-  const Bytes* find_change();
+  const ClientData* find_change();
   /// Loads those that the last `find_change` saw changed. A `load` may add, so no other is called.
   void load_changed() const;
 
  private:
   struct Entry {
-    const Bytes* item = nullptr;
+    const ClientData* item = nullptr;
     std::vector<std::byte> saved{};
+    std::uint64_t checksum = 0;  ///< An image has only this, since it is as large as the state.
     bool has_changed = false;
   };
 

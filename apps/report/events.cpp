@@ -93,7 +93,7 @@ json results_in(const std::vector<json>& events) {
   for (const json& event : events) {
     for (const char* key :
          {"ranks", "machines", "budget_steps", "tolerance", "error_estimate", "restarts",
-          "why_exact", "verdict", "verdict_steps", "verdict_s", "verdict_advice"}) {
+          "unbounded", "why_exact", "verdict", "verdict_steps", "verdict_s", "verdict_advice"}) {
       if (event.contains(key)) summary[key] = event[key];
     }
     const json& name = event["event"];

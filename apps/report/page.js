@@ -154,8 +154,12 @@ function drawEnergy(section) {
         { from: floor, to: 1.5 * peak, log: true, title: "energy" }).line(data.energy, BLUE);
 }
 
+function isUnbounded() {
+  return summary.unbounded || summary.verdict === "unbounded";
+}
+
 function drawBudget(section) {
-  if (!summary) return false;
+  if (!summary || isUnbounded()) return false;
   const points = [{ step: 0, budget_used: 0 }, ...data.series, { ...summary, step: summary.steps }]
     .map((row) => [row.step, 100 * row.budget_used]);
   chart(section, `It is spread over ${count(summary.budget_steps, "step")}.`, 200, stepAxis(),
@@ -230,7 +234,10 @@ function drawHeader() {
   ].filter(Boolean).join(", ");
   if (!summary) return;
   const asked = ["off", "lossless"].includes(summary.compress);
-  const warning = summary.guard_tripped ?
+  const unbounded = isUnbounded();
+  const warning = unbounded ?
+    "The whole run has no bound on its error, since it has taken steps with a block_tolerance." :
+    summary.guard_tripped ?
     "The verdict found that errors grow in this solver, so the steps were taken again exactly." :
     summary.why_exact && !asked ? `The run is exact: ${summary.why_exact}.` :
     summary.verdict_advice && `For a cheaper verdict: ${summary.verdict_advice}.`;
@@ -240,8 +247,9 @@ function drawHeader() {
     "median step": duration(summary.step_s_p50),
     ...(summary.step_s_p99 && { "p99 step": duration(summary.step_s_p99) }),
     "exchange ratio": summary.bytes_sent ? `${number(summary.bytes_raw / summary.bytes_sent)}×` : "none sent",
-    [`error estimate, of ${number(summary.tolerance)}`]: number(summary.error_estimate, 2),
-    ...(summary.verdict && {
+    ...(unbounded ? { "error of the whole run": "no bound" } :
+      { [`error estimate, of ${number(summary.tolerance)}`]: number(summary.error_estimate, 2) }),
+    ...(summary.verdict && !unbounded && {
       [`verdict, after ${count(summary.verdict_steps ?? 0, "extra step")}`]: summary.verdict }),
     "checkpoint ratio": summary.checkpoint_ratio ? `${number(summary.checkpoint_ratio)}×` : "none saved",
     "restarts": summary.restarts,
@@ -258,7 +266,7 @@ for (const [id, draw, otherwise] of [
   ["gather", drawGather, "No traces were recorded."],
   ["slice", drawSlice, "No slice was written."],
   ["energy", drawEnergy, "No energy was reported."],
-  ["budget", drawBudget],
+  ["budget", drawBudget, "The run has no budget."],
   ["ratio", drawRatio, "Nothing was sent between machines."],
   ["steps", drawSteps],
   ["ranks", drawRanks, "The last start took no steps."],

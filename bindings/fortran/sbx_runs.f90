@@ -87,6 +87,7 @@ module sbx_runs
     logical :: progress = .true.
     real(c_double), allocatable :: fading_db
     logical :: validated = .false.
+    real(c_double) :: block_tolerance = 0
   end type
 
 contains
@@ -144,7 +145,7 @@ contains
     allocate(run%kept)
     code = c_fortran_check_text(c_text("checkpoint_fingerprint"), fingerprint, &
       len(fingerprint) - 1, longest_fingerprint)
-    if (code == SBX_OK) code = c_fortran_create(comm, c, run%handle)
+    if (code == SBX_OK) code = c_fortran_create(comm, c, options%block_tolerance, run%handle)
     call report(code, status)
   end subroutine
 

@@ -60,6 +60,10 @@ struct Options {
   /// Your word that every step is the same and gives no error energy. It skips the sweep of the
   /// steps, and the verdict.
   bool validated = false;
+  /// If over 0, it takes the place of `tolerance`: each exchanged block's rms error is at most this
+  /// share of its own rms, and THE WHOLE RUN HAS NO BOUND. That is why it is off. Set it to
+  /// compress a nonlinear solver, which is otherwise exact. See journal/a-bound-on-each-block.md.
+  double block_tolerance = 0;
 };
 
 }  // namespace sbx

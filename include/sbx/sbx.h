@@ -99,6 +99,11 @@ sbx_options sbx_default_options(void);
 
 sbx_status sbx_run_create(MPI_Comm comm, const sbx_options* options, sbx_run** run);
 
+/* For a nonlinear solver, which is otherwise exact. In place of `tolerance`, each exchanged block's
+ * rms error is at most this share of its own rms, and THE WHOLE RUN HAS NO BOUND. */
+sbx_status sbx_run_create_with_block_tolerance(MPI_Comm comm, const sbx_options* options,
+                                               double block_tolerance, sbx_run** run);
+
 /* Frees the run and its plans. Call it before MPI_Finalize. NULL is allowed. Right after a
  * call has failed, it does not wait for other ranks or for a save under way. */
 void sbx_run_destroy(sbx_run* run);
@@ -503,7 +508,8 @@ typedef enum sbx_tier {
   SBX_TIER_FADED,    /* The whole state is fainter than the error may be. */
   SBX_TIER_BALANCED, /* Exact steps change the energy only by the reported losses. */
   SBX_TIER_CODA,     /* The state faded when it was run on with no sources. */
-  SBX_TIER_TWIN      /* A step's noise gained no energy in more steps than the run has. */
+  SBX_TIER_TWIN,     /* A step's noise gained no energy in more steps than the run has. */
+  SBX_TIER_UNBOUNDED /* Steps were taken under a block tolerance, so the run has no bound. */
 } sbx_tier;
 
 /* Totals over all ranks and all restarts, a few steps old until `sbx_finish`. */

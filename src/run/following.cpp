@@ -30,6 +30,8 @@ std::string Run::Impl::why_unsuited(const run::Totals& totals, std::int64_t step
   // Earlier releases did not say what they kept.
   if (!totals.leeway.request.empty() && !totals.leeway.request.ends_with(request_.results()))
     return "it did not keep " + options_.checkpoint.results;
+  if (totals.leeway.block_tolerance > 0 && !block_bounds_.is_set())
+    return "it was taken with a block_tolerance, and has no bound";
   if (totals.ledger.overdrawn()) return "its error is over the tolerance";
   return steps > last_step_ ? "it is past the last step" : "";
 }

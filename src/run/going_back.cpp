@@ -49,7 +49,7 @@ bool Run::Impl::has_unbalanced_steps() const {
 // for a model that a body may edit.
 bool Run::Impl::is_energy_watched() const {
   if (driver_ != run::Driver::sbx || watch_.damage || has_unbalanced_steps() ||
-      (has_body_ && !guarded_.is_declared())) {
+      block_bounds_.is_set() || (has_body_ && !guarded_.is_declared())) {
     return false;
   }
   if (const auto& findings = checks_.findings()) {

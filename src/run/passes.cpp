@@ -235,7 +235,7 @@ bool Run::Impl::follows_new_noise() {
     auto& outer = static_cast<Impl&>(turn->loop());
     if (!turn->has_stepped() && outer.position().is_last) return false;
     return outer.accounts_.totals().steps_given_up > 0 ||
-           (outer.restarts_ > 0 && outer.ledger().spent() > 0);
+           (outer.restarts_ > 0 && (outer.ledger().spent() > 0 || outer.is_unbounded()));
   };
   const bool follows = std::ranges::any_of(checkpointer_.turn().outer_runs(), has_new_noise);
   return comm_.all_reduce(follows ? 1 : 0, MPI_MAX) > 0;

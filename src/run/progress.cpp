@@ -100,8 +100,11 @@ void Progress::print(const Standing& standing) const {
   const auto left = steps_left < 0 ? ""
                                    : fmt::format("  {}:{:02}:{:02} left", left_s / 3600,
                                                  left_s / 60 % 60, left_s % 60);
-  write(fmt::format("step {}{}  {:.2f} ms a step  ratio {:.2f}  budget used {:.1f}%{}\n",
-                    standing.steps_done, end, 1e3 * step_s, ratio, 100 * totals.budget_used, left));
+  const auto budget = totals.verdict.tier == Verdict::Tier::unbounded
+                          ? "no bound on the run"
+                          : fmt::format("budget used {:.1f}%", 100 * totals.budget_used);
+  write(fmt::format("step {}{}  {:.2f} ms a step  ratio {:.2f}  {}{}\n", standing.steps_done, end,
+                    1e3 * step_s, ratio, budget, left));
 }
 
 void Progress::publish(const Standing& standing) {
@@ -112,6 +115,7 @@ void Progress::publish(const Standing& standing) {
       .with("budget_steps", budget_steps_)
       .with("tolerance", tolerance_)
       .with("error_estimate", totals.error_estimate)
+      .with("unbounded", std::int64_t{totals.verdict.tier == Verdict::Tier::unbounded ? 1 : 0})
       .with("restarts", totals.restarts);
   for (std::size_t column = 0; column < kColumns.size(); ++column) {
     std::vector<double> values;

@@ -52,6 +52,7 @@ std::string Request::text() const {
       "{} {} {:g} {:g} {:g} {:d}", asked.steps, static_cast<int>(asked.compress), asked.tolerance,
       asked.block_bound.value_or(-1), asked.checkpoint.tolerance, asked.validated);
   for (const FieldBound& field : bounds_) text += fmt::format(" {} {:g}", field.norm, field.bound);
+  if (block_tolerance_of(asked) > 0) text += fmt::format(" blocks {:g}", asked.block_tolerance);
   return text + results();
 }
 
@@ -72,10 +73,15 @@ Leeway Request::stamped(Leeway leeway) const {
 std::string Request::why_unmet(const Leeway& leeway, const budget::Ledger& ledger) const {
   const bool exact =
       options_->compress == Compress::off || options_->compress == Compress::lossless;
-  if (exact && (ledger.spent() > 0 || !leeway.rounded.empty()))
+  if (exact && (ledger.spent() > 0 || !leeway.rounded.empty() || leeway.block_tolerance > 0))
     return "the stored steps were lossy, and compress is now off or lossless";
   if (exceeds(leeway.block_bound, options_->block_bound.value_or(DBL_MAX)))
     return "the stored steps may have had errors over block_bound";
+  if (const double asked = block_tolerance_of(*options_);
+      asked > 0 && exceeds(leeway.block_tolerance, asked))
+    return "the stored steps had a higher block_tolerance";
+  if (block_tolerance_of(*options_) > 0 && ledger.spent() > 0)
+    return "the stored steps were lossy with no block_tolerance";
   if (exceeds(leeway.restart_error, options_->checkpoint.tolerance))
     return "a restart has added more error than the checkpoint tolerance now allows";
   for (const FieldBound& then : leeway.rounded) {

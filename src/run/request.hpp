@@ -21,6 +21,13 @@ namespace sbx::run {
 /// Ends the stored request of a run whose earlier steps kept other results.
 inline constexpr std::string_view kKeptInPart = " from some step on";
 
+/// `Options::block_tolerance`, or 0 if the other options let no block lose a bit.
+inline double block_tolerance_of(const Options& options) {
+  const bool is_exact = options.compress == Compress::off ||
+                        options.compress == Compress::lossless || options.block_bound == 0.0;
+  return is_exact ? 0 : options.block_tolerance;
+}
+
 /// How a checkpoint may round a protected field.
 struct FieldBound {
   std::string name;
@@ -71,6 +78,8 @@ struct Leeway {
   std::vector<Recall> recalls{};
   std::vector<std::string> earlier_inputs{};  ///< Those that were opened before this run.
   std::vector<Forerunner> forerunners{};      ///< It has these apart too, since version 8.
+  /// Since version 12. If it is over 0, the pass has no bound as a whole.
+  double block_tolerance = 0;
 
   /// Steps have lost bits under this cap, if any.
   void note_lossy_step(std::optional<double> cap);

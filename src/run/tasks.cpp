@@ -290,7 +290,8 @@ void Run::Impl::loop_without_energy(const Solver& solver) {
     if (solver.before_steps) solver.before_steps(steps_done());
     for (bool is_first = true; next_turn_of_solve(is_first) && !is_at_end(); is_first = false) {
       body_.begin_step();
-      take_step(steps_done());
+      const auto take_next = [&] { take_step(steps_done()); };
+      block_bounds_.is_set() ? block_bounds_.step(take_next) : take_next();
       if (has_output_after(steps_done() + 1)) solver.after_step(steps_done() + 1);
       const std::optional<Ending> ending = body_.take_end();
       driving([&] {

@@ -117,6 +117,7 @@ sbx::Options read_options(const Entry& run, const fs::path& folder) {
                                             {"off", Compress::off}});
   }
   if (const auto e = run.find("block_bound")) options.block_bound = e->at_least(0);
+  if (const auto e = run.find("block_tolerance")) options.block_tolerance = read_tolerance(*e);
   if (const auto e = run.find("time_budget_s")) options.time_budget_s = e->at_least_or_infinite(0);
   options.checkpoint = read_checkpoint_options(run, folder);
   return options;
@@ -149,7 +150,7 @@ Settings parse_settings(std::string_view text, const fs::path& path,
   const Entry run(table, "");
   // clang-format off
   run.allow({"grid", "spacing_m", "dt_s", "steps", "precision", "model", "model_grid",
-             "boundary", "sources",
+             "boundary", "sources", "block_tolerance",
              "receivers_m", "tolerance", "budget_steps", "compress", "block_bound", "time_budget_s",
              "memory_factor", "checkpoint_every_s", "checkpoint_every_steps",
              "checkpoint_tolerance", "checkpoint_copies", "archive", "wall_time_limit_s",
@@ -210,7 +211,8 @@ bool Settings::may_lose() const {
     units = std::max(units, 1 / (2 * std::numbers::pi * source.peak_hz * problem.dt_s));
   const double a_step =
       units * (problem.precision == Precision::float32 ? FLT_EPSILON : DBL_EPSILON) / 2;
-  return lossy() && a_step * std::sqrt(options.steps / 0.6) < options.tolerance;
+  return lossy() && options.block_tolerance == 0 &&
+         a_step * std::sqrt(options.steps / 0.6) < options.tolerance;
 }
 
 }  // namespace wave

@@ -19,7 +19,7 @@ The stores of the two programs look alike: the same bytes on every rank, and a `
 | Refuse undeclared bytes at the first start | It is the earliest, but stops every program with `Bytes`, also those that never change their ranks |
 | **Ask whenever the ranks or the boxes have changed** | Chosen. The line is not stored, so old stores resume once it is added |
 
-Two cases need no line, since both answers do the same: bytes that are still as before the restore, and bytes that only rank 0 of several has.
+Two cases need no line, since both answers do the same: bytes that are still what every rank had before the restore, and bytes that only rank 0 of several has.
 Each declaration is tested as far as it can be. Copies must have been equal. A share's `load` must not replace, which the probe now also finds for equal shares.
 
 ## What went

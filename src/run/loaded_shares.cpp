@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <exception>
 
+#include "base/checksum.hpp"
+
 namespace sbx::run {
 namespace {
 
@@ -134,8 +136,10 @@ std::string LoadedShares::load(const Entry& entry, const checkpoint::SavedLayout
   if (!is_in_place && item.per_rank == PerRank::copy)
     return load_copy(comm, item, entry.first, shares);
   if (!is_in_place && item.per_rank == PerRank::undeclared) {
-    if (on_all_ranks(comm, std::ranges::count(shares, entry.first) == std::ssize(shares)))
-      return "";
+    const std::uint64_t first = base::checksum(entry.first);
+    const bool began_alike = comm.all_reduce(first, MPI_BOR) == comm.all_reduce(first, MPI_BAND);
+    const auto unchanged = began_alike ? std::ranges::count(shares, entry.first) : 0;
+    if (on_all_ranks(comm, unchanged == std::ssize(shares))) return "";
     const bool is_rank_0s = on_all_ranks(
         comm, comm.rank() == 0 ? shares.size() == 1 : shares.empty() && entry.first.empty());
     if (!is_rank_0s || saved.ranks == 1)

@@ -339,6 +339,7 @@ contains
         z = 4 * mod(rank + start, 2)
         call create("one")
         call run%protect_memory("memory", memory)
+        if (values == 10) call run%set_per_rank("memory", SBX_PER_RANK_SHARE)
         call run%protect_field("u", u, [8, 8, 8], sbx_box([1, 1, z + 1], [8, 8, z + 4]))
         call run%restore(done, status)
         if (start == 1 .and. values == size(u)) exit

@@ -16,12 +16,13 @@ from scipy.ndimage import correlate1d, gaussian_filter, laplace
 
 import sbx
 from bench.checkpoint.peers import within_bound
-from examples import migration
 
 Frames = NDArray[np.float32]
 Shot = tuple[Frames, Frames]  # the source's and the receivers' wavefields, as [frame, x, y, z]
 
 IMAGE_ERROR = 1e-3
+SPACING_M, DT_S = 10.0, 1e-3
+TAPS = np.array([-1 / 560, 8 / 315, -1 / 5, 8 / 5, -205 / 72, 8 / 5, -1 / 5, 8 / 315, -1 / 560])
 
 
 class Outcome(NamedTuple):
@@ -33,16 +34,16 @@ class Outcome(NamedTuple):
 
 def shoot(speed: NDArray[np.float64], source: tuple[int, int], steps: int, every: int,
           peak_hz: float, surface: int) -> Shot:
-    """The example's method, in two or three dimensions."""
+    """A shot by finite differences, in two or three dimensions."""
     axes = [axis for axis in range(3) if speed.shape[axis] > 1]
-    scale = (migration.DT_S / migration.SPACING_M)**2
+    scale = (DT_S / SPACING_M)**2
     c2_dt2 = (np.stack([gaussian_filter(speed, 10), speed])**2 * scale).astype(np.float32)
     nodes = np.indices(speed.shape)
     edge = np.min([np.minimum(nodes[a], speed.shape[a] - 1 - nodes[a]) for a in axes], axis=0)
     damping = np.exp(-0.08 * np.clip(1 - edge / (surface - 2), 0, None)**2).astype(np.float32)
 
     def advance(u: Frames, previous: Frames) -> tuple[Frames, Frames]:
-        laplacian = sum(correlate1d(u, migration.TAPS, 1 + axis, mode="wrap") for axis in axes)
+        laplacian = sum(correlate1d(u, TAPS, 1 + axis, mode="wrap") for axis in axes)
         return damping * (2 * u - previous + c2_dt2[:len(u)] * laplacian), damping * u
 
     near = np.exp(-(np.hypot(nodes[0] - source[0], nodes[1] - source[1])[..., 0] / 60)**4)
@@ -50,7 +51,7 @@ def shoot(speed: NDArray[np.float64], source: tuple[int, int], steps: int, every
     u = previous = np.zeros_like(c2_dt2)
     for step in range(steps):
         u, previous = advance(u, previous)
-        q = (np.pi * (peak_hz * migration.DT_S * step - 1.2))**2
+        q = (np.pi * (peak_hz * DT_S * step - 1.2))**2
         u[:, source[0], source[1], surface] += (1 - 2 * q) * np.exp(-q)
         data.append(u[1, ..., surface] - u[0, ..., surface])
         forward += [u[0].copy()] if step % every == 0 else []
@@ -62,9 +63,12 @@ def shoot(speed: NDArray[np.float64], source: tuple[int, int], steps: int, every
     return np.array(forward), np.array(backward[::-1])
 
 
-def example() -> list[Shot]:
-    return [shoot(migration.speed[:, None], (x, 0), migration.STEPS, migration.EVERY,
-                  migration.PEAK_HZ, migration.SURFACE) for x in migration.SHOTS_X]
+def faulted_2d() -> list[Shot]:
+    """Faulted layers over a dome."""
+    x, z = np.ogrid[:400, :200]
+    depth = z + 25 * np.exp(-((x - 150) / 60)**2) * z / 200 - 12 * (x > 300 - 0.4 * z)
+    speed = 1800 + 200 * np.clip(depth // 22 - 2, 0, None) + 0.0
+    return [shoot(speed[:, None], (at, 0), 1800, 4, 15.0, 30) for at in (70, 135, 200, 265, 330)]
 
 
 def rough_3d() -> list[Shot]:
@@ -132,7 +136,7 @@ def at_the_image_error(shots: list[Shot], store: Callable[[Frames, float], Outco
 
 
 def main() -> None:
-    workloads = {"example": example, "rough_3d": rough_3d}
+    workloads = {"faulted_2d": faulted_2d, "rough_3d": rough_3d}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workload", choices=workloads)
     parser.add_argument("cache", type=Path, help="a folder for the wavefields, up to 2 GB")

@@ -9,7 +9,7 @@ static char** words;
 static MPI_Comm comm;
 static sbx_run* run;
 static sbx_plan *out, *back;
-static double u[CELLS], lines[CELLS], media[2][CELLS], total;
+static double u[CELLS], lines[CELLS], image[CELLS], media[2][CELLS], total;
 static double* c = media[0];
 static int rank, cells, clock_of_start;
 
@@ -43,7 +43,7 @@ static sbx_run* open_run(const char* folder) {
   options.checkpoint_copies = 1;
   options.progress = NULL;
   sbx_run* opened = NULL;
-  sbx_check(sbx_run_create(comm, &options, &opened));
+  sbx_check(sbx_run_create_with_block_tolerance(comm, &options, has("blocks") * 1e-3, &opened));
   return opened;
 }
 
@@ -70,6 +70,9 @@ static void declare(sbx_box rows) {
       .name = "u", .type = SBX_FLOAT64, .values = u, .grid = {N, N, N}, .box = rows};
   sbx_check(sbx_protect_field(run, &field));
   if (has("in_space")) sbx_check(sbx_set_in_space(run, "u"));
+  const sbx_image sums = {
+      .name = "image", .type = SBX_FLOAT64, .values = image, .grid = {N, N, N}, .box = rows};
+  if (has("image")) sbx_check(sbx_protect_image(run, &sums));
   if (has("sum")) sbx_check(sbx_protect_memory(run, "total", &total, sizeof total));
   if (has("copy")) sbx_check(sbx_set_per_rank(run, "total", SBX_PER_RANK_COPY));
   if (has("share")) sbx_check(sbx_set_per_rank(run, "total", SBX_PER_RANK_SHARE));
@@ -88,6 +91,7 @@ static void take_steps(const char* folder) {
   for (sbx_check(sbx_step(run, &taken)); taken; sbx_check(sbx_step(run, &taken))) {
     const int64_t step = sbx_steps_done(run);
     total += (double)step;
+    for (int i = 0; i < cells; ++i) image[i] += (double)(step * (rank * cells + i));
     if (step == 5 && has("edit")) c[cells - 1] += rank;
     if (step == 5 && has("move")) c = media[1];
     if (step == 6 && has("save_next")) sbx_check(sbx_save_next(run));
@@ -132,6 +136,7 @@ int main(int argc, char** argv) {
   sbx_check(sbx_begin(run, &(sbx_solver){.advance = advance, .energy = energy}, &start));
   take_steps(folder);
   sbx_check(sbx_finish(run));
+  if (has("image")) total = image[cells - 1];
   if (in_job == 0) {
     printf("%d %d %d %d\n", (int)start, (int)sbx_steps_done(run), (int)total,
            (int)sbx_get_statistics(run).lossy_uses);

@@ -3,7 +3,7 @@ module fading
   use, intrinsic :: iso_c_binding
   use sbx
   implicit none
-  real(8), allocatable, target, dimension(:, :, :) :: u, lines, c
+  real(8), allocatable, target, dimension(:, :, :) :: u, lines, c, image
   type(sbx_plan) :: out, back
 
 contains
@@ -38,7 +38,7 @@ program lines_client
   real(8), allocatable :: moved(:, :, :)
   real(8), target :: total
   integer(c_int64_t), target :: clock
-  integer :: threads, in_job, rank, ranks, first, last, start, step
+  integer :: threads, in_job, rank, ranks, first, last, start, step, node
 
   call MPI_Init_thread(MPI_THREAD_FUNNELED, threads)
   call MPI_Comm_rank(MPI_COMM_WORLD, in_job)
@@ -56,6 +56,7 @@ program lines_client
   rows = sbx_box([1, 1, first], [n, n, last])
   allocate(u(n, n, first:last), lines(n, first:last, n), source=1d0)
   allocate(c(n, n, first:last), source=0.9d0)
+  allocate(image(n, n, first:last), source=0d0)
   total = merge(1, 0, has("other_start"))
   call system_clock(clock)
 
@@ -63,6 +64,7 @@ program lines_client
   out = run%plan_transpose(SBX_FLOAT64, rows, sbx_box([1, first, 1], [n, last, n]))
   back = run%plan_reverse(out)
   call run%protect_field("u", u, [n, n, n], rows, in_space=has("in_space"))
+  if (has("image")) call run%protect_image("image", image, [n, n, n], rows)
   if (has("sum")) call run%protect_memory("total", total)
   if (has("copy")) call run%set_per_rank("total", SBX_PER_RANK_COPY)
   if (has("share")) call run%set_per_rank("total", SBX_PER_RANK_SHARE)
@@ -77,6 +79,8 @@ program lines_client
   do while (run%step())
     step = run%steps_done()
     total = total + step
+    image(:, :, :) = image + &
+      step * reshape([(rank * size(u) + node, node = 0, size(u) - 1)], shape(u))
     if (has("edit") .and. step == 5) c(n, n, last) = c(n, n, last) + rank
     if (has("move") .and. step == 5) then
       allocate(moved, source=c + rank)
@@ -90,6 +94,7 @@ program lines_client
   if (has("for_now")) call run%end_here(SBX_FOR_NOW)
   if (has("scale")) total = 2 * total
   call run%finish()
+  if (has("image")) total = image(n, n, last)
   totals = run%statistics()
   if (in_job == 0) print *, start, run%steps_done(), nint(total), totals%lossy_uses
   call run%destroy()
@@ -112,7 +117,8 @@ contains
     type(sbx_run), intent(out) :: opened
     character(*), intent(in) :: name
     call opened%create(comm, sbx_options(steps=steps, compress=SBX_COMPRESS_ALWAYS, &
-      checkpoint_folder=name, checkpoint_copies=1, progress=.false.))
+      checkpoint_folder=name, checkpoint_copies=1, progress=.false., &
+      block_tolerance=merge(1d-3, 0d0, has("blocks"))))
   end subroutine
 
   subroutine take_inner_run()

@@ -22,6 +22,7 @@ if "teams" in words:
 first, count = N * comm.rank // comm.size, N // comm.size
 rows, columns = sbx.Box((first, 0, 0), (count, N, N)), sbx.Box((0, first, 0), (N, count, N))
 u, lines, c = np.ones(rows.extent), np.zeros(columns.extent), np.full(rows.extent, 0.9)
+image = np.zeros(rows.extent)
 total, clock = np.array([float("other_start" in words)]), np.array([os.getpid()])
 
 
@@ -33,7 +34,7 @@ def advance(amplitudes: object) -> None:
 
 def open_run(folder: str) -> sbx.Run:
     return sbx.Run(comm, steps=STEPS, compress="always", checkpoint_folder=folder,
-                   checkpoint_copies=1, progress=False)
+                   checkpoint_copies=1, progress=False, block_tolerance=1e-3 * ("blocks" in words))
 
 
 def protect_memory(name: str, values: NDArray[np.generic], is_note: bool = False) -> None:
@@ -53,6 +54,8 @@ with sbx.exit_on_error(), open_run(folder) as run:
     out = run.plan_transpose(float, rows, columns)
     back = run.plan_reverse(out)
     run.protect_field("u", u, GRID, rows, in_space="in_space" in words)
+    if "image" in words:
+        run.protect_image("image", image, GRID, rows)
     if "sum" in words:
         protect_memory("total", total)
     if "clock" in words:
@@ -71,6 +74,7 @@ with sbx.exit_on_error(), open_run(folder) as run:
     while run.step():
         step = run.steps_done()
         total += step
+        image += step * (comm.rank * u.size + np.arange(u.size).reshape(u.shape))
         if step == 5 and "edit" in words:
             c[-1, -1, -1] += comm.rank
         if step == 5 and "move" in words:
@@ -88,5 +92,7 @@ with sbx.exit_on_error(), open_run(folder) as run:
     if "scale" in words:
         total *= 2
     run.finish()
+    if "image" in words:
+        total[0] = image[-1, -1, -1]
     if MPI.COMM_WORLD.rank == 0:
         print(start, run.steps_done(), int(total[0]), run.statistics().lossy_uses)

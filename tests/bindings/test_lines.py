@@ -78,6 +78,16 @@ def test_other_ranks_need_per_rank(client: Client) -> None:
     assert client.solve(words + " copy")[:3] == (20, 20, 211)
 
 
+def test_an_image_resumes_on_other_ranks(client: Client) -> None:
+    assert client.solve("image input leave for_now", (2, 2))[:3] == (0, 10, 55 * 127)
+    assert client.solve("image input")[:3] == (10, 20, 210 * 255)
+
+
+def test_a_block_tolerance_needs_no_inputs_and_leaves_no_bound(client: Client) -> None:
+    assert client.solve("blocks leave for_now").lossy_uses == 2
+    assert "NO BOUND" in client.launch("", 0, (1, 1))[1]
+
+
 def test_a_clock_must_be_a_note(client: Client) -> None:
     client.solve("input clock leave for_now")
     assert "note" in client.refusal("input clock")

@@ -55,6 +55,7 @@ def layers(blur: float) -> Array:
 SMOOTH, SHARP = layers(4), layers(0.5)  # The first migrates, and the second makes the data.
 DAMPING = np.asarray(sum(0.15 * np.clip(1 - np.minimum(at, N - 1 - at) / SURFACE, 0, None)**2
                          for at in (x, y, z)), np.float32)
+DAMPING = (1 + DAMPING) - 1  # As the step rounds it, or the reported losses would be biased.
 
 
 def dot(a: Array, b: Array) -> float:

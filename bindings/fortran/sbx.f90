@@ -14,6 +14,7 @@ module sbx
   use sbx_runs
   use sbx_spectral
   use sbx_stored
+  use sbx_streams
   implicit none
   private :: callbacks_of
 end module

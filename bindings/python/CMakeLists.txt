@@ -7,7 +7,7 @@ set(SBX_PYTHON_INSTALL_DIR lib/python${Python_VERSION_MAJOR}.${Python_VERSION_MI
 set(package ${PROJECT_BINARY_DIR}/python/sbx)
 pybind11_add_module(sbx_python NO_EXTRAS
   checkpoints.cpp copies.cpp held.cpp initial_arrays.cpp inputs.cpp plans.cpp run.cpp series.cpp
-  solve.cpp spectral.cpp turns.cpp)
+  solve.cpp spectral.cpp stream.cpp turns.cpp)
 set_target_properties(sbx_python PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package})
 target_link_libraries(sbx_python PRIVATE sbx_binding)
 pybind11_add_module(sbx_python_reader NO_EXTRAS reader.cpp)

@@ -75,6 +75,10 @@ Json describe(const Catalog& catalog, const Catalog::Checkpoint& checkpoint) {
     json["kept"].push_back(item.name);
   }
   for (const auto& index : manifest.series) {
+    if (index.is_stream()) {
+      json["streams"].push_back({{"name", index.item.name}, {"copies", index.copies}});
+      continue;
+    }
     json["series"].push_back(
         {{"name", index.item.name}, {"frames", index.frames().size()}, {"copies", index.copies}});
   }

@@ -55,6 +55,8 @@ void print_table(const Json& checkpoints) {
     fmt::print("series {}: {} frames\n", series["name"].get<std::string>(),
                series["frames"].dump());
   }
+  for (const Json& stream : checkpoints.front().value("streams", Json::array()))
+    fmt::print("stream {}\n", stream["name"].get<std::string>());
   if (checkpoints.front().value("has_traces", false)) fmt::print("it has traces\n");
 }
 

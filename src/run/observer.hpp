@@ -20,6 +20,16 @@ struct Standing {
   Statistics statistics{};
 };
 
+/// Where the program is in its loop, which says whether a restart repeats what it does now.
+struct LoopPlace {
+  std::int64_t steps_done = 0;
+  bool has_begun = false;
+  bool has_finished = false;
+  bool has_failed = false;  ///< Or been stopped.
+  bool is_in_step = false;  ///< What it does belongs to the next step's checkpoint.
+  bool is_in_body = false;  ///< It belongs to the last step's.
+};
+
 class Observer {
  public:
   Observer() = default;

@@ -79,6 +79,7 @@ Arrays::Arrays(const checkpoint::Catalog& catalog, const checkpoint::Manifest& m
     }
   }
   for (const checkpoint::SeriesIndex& index : manifest.series) {
+    if (index.is_stream()) continue;
     all_.push_back(array_of(index.item));
     for (const auto& part : index.parts) {
       if (const PieceSet* set = parts[part.set]) all_.back().stored_bytes += stored_bytes(*set);

@@ -97,7 +97,7 @@ struct SeriesIndex {
 
   Item item;
   int copies = 0;
-  double peak = 0;  ///< The largest squared norm so far.
+  double peak = 0;  ///< The largest squared norm so far. Of a stream, the steps that it has.
   std::vector<Part> parts;
   /// What the frames were coded under. Formats 1 and 2 do not say.
   Norm norm = Norm::lossless;
@@ -106,6 +106,8 @@ struct SeriesIndex {
   /// Whether the program gave `copies`. Otherwise they follow each start's setting. From format 4.
   bool has_own_copies = false;
 
+  /// Whether the parts hold a file of the program's, and no field.
+  bool is_stream() const { return item.value_bytes == 1; }
   /// By step.
   std::map<std::int64_t, Frame> frames() const;
   static auto fields(auto& s) { return std::tie(s.item, s.copies, s.peak, s.parts); }

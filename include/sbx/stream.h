@@ -1,0 +1,34 @@
+/* A file that follows the run's checkpoints, for C. sbx/stream.hpp describes each call. */
+#ifndef SBX_STREAM_H
+#define SBX_STREAM_H
+
+#include "sbx/sbx.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+#pragma GCC visibility push(default)
+
+typedef struct sbx_stream sbx_stream;
+
+/* In place of a step. */
+typedef enum sbx_stream_end { SBX_TRAILER = -1, SBX_HEADER } sbx_stream_end;
+
+sbx_status sbx_stream_create(sbx_run* run, const char* file, sbx_stream** stream);
+/* Frees the handle, before or after the run. Not collective. */
+void sbx_stream_destroy(sbx_stream* stream);
+
+sbx_status sbx_stream_append(sbx_stream* stream, int64_t step, const void* data, size_t bytes);
+sbx_status sbx_stream_append_parts(sbx_stream* stream, int64_t step, const void* part,
+                                   size_t bytes);
+/* `halo` may be null. */
+sbx_status sbx_stream_append_field(sbx_stream* stream, int64_t step, const void* values,
+                                   size_t value_bytes, const int64_t grid[3], sbx_box box,
+                                   const sbx_halo* halo);
+
+#pragma GCC visibility pop
+#ifdef __cplusplus
+}
+#endif
+
+#endif

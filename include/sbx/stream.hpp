@@ -1,0 +1,64 @@
+// A file of the program's own that follows the run's checkpoints. docs/streams.md has the rules.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <ranges>
+#include <span>
+#include <string_view>
+#include <type_traits>
+
+#include "sbx/export.h"
+#include "sbx/run.hpp"
+
+namespace sbx {
+
+namespace stream {
+class OpenStream;
+}
+
+/// After any failure, stop, second pass or repeat of the command, the file is the one that an
+/// unbroken run writes. Every call is collective. `step` counts the steps done, from 1.
+class SBX_EXPORT Stream {
+ public:
+  /// In place of a step. Every start gives its header before the run is restored, and its trailer
+  /// after the run has finished.
+  static constexpr std::int64_t kHeader = 0;
+  static constexpr std::int64_t kTrailer = -1;
+
+  /// A text, or a contiguous range of plain values. Their bytes are written as they are.
+  struct Data {
+    Data() = default;
+    Data(std::span<const std::byte> all, std::int64_t each) : bytes(all), value_bytes(each) {}
+    // NOLINTBEGIN(google-explicit-constructor)
+    Data(const char* text) : Data(std::string_view(text)) {}
+    template <std::ranges::contiguous_range Range>
+    requires std::is_trivially_copyable_v<std::ranges::range_value_t<Range>> Data(
+        const Range& values)
+        : Data(std::as_bytes(std::span(values)), sizeof(std::ranges::range_value_t<Range>)) {}
+    // NOLINTEND(google-explicit-constructor)
+
+    std::span<const std::byte> bytes;
+    std::int64_t value_bytes = 1;
+  };
+
+  /// Make it before `solve`, `begin` or `restore`. A relative `file` lies in the output folder.
+  Stream(Run& run, const std::filesystem::path& file);
+
+  /// Writes `data` once. Each rank gives the same, or nothing.
+  void append(std::int64_t step, const Data& data);
+  /// Writes what each rank gives, in the order of the ranks.
+  void append_parts(std::int64_t step, const Data& part);
+  /// Writes an array over `grid` in C order, however the ranks' boxes divide it.
+  void append_field(std::int64_t step, const Data& values, const Index3& grid, const Box& box,
+                    const Halo& halo = {});
+
+ private:
+  [[nodiscard]] stream::OpenStream& opened() const;
+
+  std::weak_ptr<stream::OpenStream> open_;
+};
+
+}  // namespace sbx

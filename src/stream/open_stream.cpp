@@ -1,0 +1,328 @@
+#include "stream/open_stream.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "checkpoint/host/mistakes.hpp"
+#include "comm/gather.hpp"
+#include "run/access.hpp"
+
+namespace sbx::stream {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kGatherTag = 7;
+/// A part costs a file for each copy of each rank's piece, so one that few ranks fill is larger.
+constexpr std::int64_t kMeanPieceBytes = 4 << 20;
+constexpr std::int64_t kMostPieceBytes = 32 << 20;
+/// Small frames go to the file together.
+constexpr std::int64_t kMostPendingBytes = 1 << 20;
+constexpr double kLongestPending_s = 1;
+
+/// The stores find pieces by their boxes, so a stream's grid has a node for each rank. The last
+/// rank has all the nodes that are left, so that any start can ask for all pieces.
+constexpr Box kAllRanks{{}, {1, 1, 1 << 24}};
+constexpr Box kFirstRank{{}, {1, 1, 1}};
+
+Box nodes_of(const comm::Communicator& comm) {
+  const bool is_last = comm.rank() == comm.size() - 1;
+  return {{0, 0, comm.rank()}, {1, 1, is_last ? kAllRanks.extent[2] - comm.rank() : 1}};
+}
+
+/// One rank's piece of a part.
+struct Piece {
+  static constexpr std::size_t kEndBytes = 16;
+
+  explicit Piece(std::span<const std::byte> bytes) {
+    base::ByteReader in(bytes, "piece of a stream");
+    records = in.get_bytes(bytes.size() - std::min(bytes.size(), kEndBytes));
+    end = in.get<std::int64_t>();
+    checksum = in.get<std::uint64_t>();
+    if (end >> 60 != 0) in.fail("its size is impossible");
+  }
+
+  std::span<const std::byte> records;
+  std::int64_t end = 0;        ///< The bytes of all steps so far.
+  std::uint64_t checksum = 0;  ///< Of those, in rank 0's piece.
+};
+
+/// Of what every rank must give alike.
+std::uint64_t digest_of_call(std::int64_t step, const Share& share, const std::string& name) {
+  const Index3 grid = share.region.value_or(Region{}).grid;
+  const std::array words{step, static_cast<std::int64_t>(share.kind), grid[0], grid[1], grid[2]};
+  return base::checksum(std::as_bytes(std::span(words)),
+                        base::checksum(std::as_bytes(std::span(name))));
+}
+
+}  // namespace
+
+OpenStream::OpenStream(Run& run, const fs::path& file)
+    : run_(&run),
+      comm_(&run::comm_of(run)),
+      kept_(run::checkpointer_of(run).kept()),
+      // A folder may be moved between two starts, and an absolute path with it.
+      item_{file.is_absolute() ? file.filename() : file.lexically_normal(),
+            checkpoint::ItemKind::series, 1, kAllRanks.extent} {
+  std::error_code ignored;
+  path_ = fs::absolute(run::options_of(run).checkpoint.folder / file, ignored);
+  if (auto real = fs::weakly_canonical(path_, ignored); !real.empty()) path_ = std::move(real);
+  std::string why;
+  if (!file.has_filename()) why = "it needs a file's name";
+  if (!checkpoint::is_clients(name())) why = "names that begin with sbx. are sbx's own";
+  if (comm_->broadcast(name(), 0) != name()) why = "give the same file on every rank";
+  if (run::loop_place_of(run).has_begun)
+    why = "make it before solve, begin, restore or the first task";
+  if (why.empty() && comm_->rank() == 0) why = OutputFile::why_unwritable(path_);
+  refuse_together(why);
+}
+
+void OpenStream::refuse_together(const std::string& why) const {
+  comm_->refuse_together(why.empty() ? why : fmt::format("the stream {}: {}", name(), why));
+}
+
+// Each frame must be one that either every start appends, or exactly those that take its step.
+std::string OpenStream::why_misplaced(std::int64_t step) const {
+  const run::LoopPlace now = run::loop_place_of(*run_);
+  if (now.has_failed) return "the run has ended without finishing, so nothing more is written";
+  if (step == Stream::kHeader) {
+    return now.has_begun
+               ? "append the header, which is step 0, before solve, begin, restore or the "
+                 "first task. The steps count from 1"
+               : "";
+  }
+  if (step == Stream::kTrailer)
+    return now.has_finished ? "" : "append the trailer after the run has finished";
+  if ((now.is_in_step && step == now.steps_done + 1) || (now.is_in_body && step == now.steps_done))
+    return step < end_.step ? fmt::format("step {} comes after step {}", step, end_.step) : "";
+  return fmt::format(
+      "a frame of step {} came with {} steps ended, where a restart could repeat it or miss it. "
+      "Count the steps from 1, and append a step's frames in its after_step, output task or body, "
+      "or just before its end_step. A header comes before the restore, and a trailer after finish",
+      step, now.steps_done);
+}
+
+auto OpenStream::agree(std::int64_t step, const Share& share) -> Terms {
+  std::string why = why_misplaced(step);
+  if (why.empty()) why = complaint_about(share);
+  const std::int64_t size = why.empty() ? size_of(share) : 0;
+  const bool is_once = share.kind == Share::Kind::once;
+  const std::uint64_t call = digest_of_call(step, share, name());
+  const std::uint64_t content =
+      is_once ? base::checksum(share.bytes) : share.region.value_or(Region{}).value_bytes;
+
+  // One round finds the highest of each. All ranks have the same x if max(x) is ~max(~x).
+  const auto word = [](auto value) { return static_cast<std::uint64_t>(value); };
+  const auto if_any = [&](auto value) { return size > 0 ? word(value) : 0; };
+  std::array words{word(!why.empty()),
+                   call,
+                   ~call,
+                   if_any(content),
+                   if_any(~content),
+                   if_any(comm_->size() - comm_->rank()),
+                   word(size),
+                   word(records_.size()),
+                   word(share.region && share.region != tested_region_),
+                   word(since_written_.seconds() > kLongestPending_s)};
+  comm_->start_all_reduce(std::span<std::uint64_t>(words), MPI_MAX).wait();
+  const auto [complains, calls, not_calls, contents, not_contents, ranks_from_first, largest, held,
+              has_new_box, is_stale] = words;
+
+  if (complains != 0) refuse_together(why);
+  if (calls != ~not_calls) refuse_together("make the same call, step and grid on every rank");
+  if (largest > 0 && contents != ~not_contents) {
+    refuse_together(is_once ? "the ranks gave different bytes to append. Give them on one rank "
+                              "only, or call append_parts to write each rank's"
+                            : "the values must have one size on every rank");
+  }
+  const auto total =
+      is_once ? static_cast<std::int64_t>(largest) : comm_->all_reduce(size, MPI_SUM);
+  if (const auto& region = share.region) {
+    const checkpoint::Item field{name(), checkpoint::ItemKind::field, 1, region->grid};
+    const Box box = size > 0 ? region->box : Box{};
+    if (has_new_box != 0) checkpoint::require_no_overlap(*comm_, {{field}, {box}});
+    tested_region_ = region;
+    if (total == 0 || word(total) != volume(region->grid) * contents)
+      refuse_together("the ranks' boxes must fill the grid");
+  }
+  return {.size = total,
+          .is_mine = !is_once || ranks_from_first == word(comm_->size() - comm_->rank()),
+          .is_part_full = held >= kMostPieceBytes ||
+                          end_.offset - stored_.offset >= kMeanPieceBytes * comm_->size(),
+          .is_file_stale = is_stale != 0};
+}
+
+void OpenStream::append(std::int64_t step, const Share& share) {
+  if (!run::in_test_step()) run::refusable(*run_, [&] { add(step, share); });
+}
+
+void OpenStream::add(std::int64_t step, const Share& share) {
+  const Terms terms = agree(step, share);
+  if (terms.size == 0) return;
+  if (step == Stream::kHeader) {
+    if (terms.is_mine) add_record(header_, header_bytes_, share);
+    header_bytes_ += terms.size;
+    return;
+  }
+  const bool is_stored = kept_ != nullptr && step != Stream::kTrailer;
+  if (is_stored) {
+    // A loop on `end_step` holds its last checkpoint open, which must not get this step's frames.
+    kept_->release_commit();
+    kept_->note_series_change();
+  }
+  open();
+  if (step > end_.step) {
+    if (terms.is_part_full) store_up_to(end_);
+    before_step_ = end_;
+  }
+  if (terms.is_mine) add_record(records_, end_.offset, share);
+  end_ = {std::max(step, end_.step), end_.offset + terms.size, records_.size()};
+  if (step == Stream::kTrailer) return sync();
+  if (terms.is_file_stale || end_.offset - written_.offset >= kMostPendingBytes) write_pending();
+}
+
+// Not at the restore, so that a start which is refused leaves the file as it is.
+void OpenStream::open() {
+  if (is_open_) return;
+  if (comm_->rank() == 0) file_ = std::make_unique<OutputFile>(path_, header_bytes_);
+  write(header_, 0);
+  if (kept_ != nullptr) restore_steps();
+  if (file_) file_->publish();
+  require_sound_file();
+  is_open_ = true;
+}
+
+void OpenStream::restore_steps() {
+  const auto& parts = kept_->index_of(item_).parts;
+  if (parts.empty()) return;
+  // The loader may outlive this call if it fails.
+  const auto last = std::make_shared<std::pair<std::int64_t, std::uint64_t>>();
+  load(parts.back().set, kFirstRank, [last](auto bytes) {
+    const Piece piece(bytes);
+    *last = {piece.end, piece.checksum};
+  });
+  stored_ = written_ = before_step_ = end_ = {0, comm_->all_reduce(last->first, MPI_MAX), 0};
+  const bool is_intact = file_ && file_->take_over(last->first, last->second);
+  if (comm_->all_reduce(is_intact ? 1 : 0, MPI_MAX) > 0) return;
+  for (const auto& part : parts) {
+    load(part.set, kAllRanks, [frames = assembler(header_bytes_)](auto bytes) mutable {
+      frames.add(Piece(bytes).records);
+    });
+  }
+}
+
+void OpenStream::load(const checkpoint::SetId& part, const Box& ranks,
+                      const std::function<void(std::span<const std::byte>)>& take) {
+  if (kept_->load_part(kept_->index_of(item_), part, file_ ? ranks : Box{}, take)) return;
+  throw Error(Exit::bad_input,
+              fmt::format("a part of the stream {} is on none of these machines. Bring back those "
+                          "that are away and give the same command again, or start over with new "
+                          "stores",
+                          name()));
+}
+
+Assembler OpenStream::assembler(std::int64_t base) const {
+  return Assembler(
+      [this, base](std::int64_t offset, auto bytes) { file_->write(base + offset, bytes); });
+}
+
+void OpenStream::write(std::span<const std::byte> records, std::int64_t base) {
+  Assembler frames = assembler(base);
+  // The gather would copy them.
+  if (file_) frames.add(std::exchange(records, {}));
+  comm::gather(*comm_, records, 0, kGatherTag, [&](auto of_rank) { frames.add(of_rank); });
+  require_sound_file();
+}
+
+void OpenStream::write_pending() {
+  if (written_.offset == end_.offset) return;
+  write(std::span(records_).subspan(written_.records), header_bytes_);
+  since_written_ = {};
+  if (kept_ == nullptr || kept_->phase() == checkpoint::Kept::Phase::finished) {
+    records_.clear();
+    end_.records = 0;
+    stored_ = end_;
+  }
+  written_ = end_;
+}
+
+void OpenStream::store_up_to(Place end) {
+  write_pending();
+  if (end.offset <= stored_.offset) return;
+  const std::uint64_t checksum = file_ ? file_->checksum(end.offset) : 0;
+  require_sound_file();
+  Buffer piece = std::exchange(records_, {});
+  records_.reserve(piece.size() + Piece::kEndBytes);
+  records_.assign(piece.begin() + static_cast<std::ptrdiff_t>(end.records), piece.end());
+  piece.resize(end.records);
+  base::ByteWriter out(piece);
+  out.put(end.offset);
+  out.put(checksum);
+  checkpoint::SeriesIndex& index = kept_->index_of(item_);
+  // Only its last step is listed, so that a manifest does not grow with the frames.
+  index.parts.push_back({kept_->offer_part(index, nodes_of(*comm_), std::move(piece)), {end.step}});
+  stored_ = before_step_ = {end.step, end.offset, 0};
+  written_.records = end_.records = records_.size();
+}
+
+// A save may come between a step's frames and its `end_step`, as when an inner run is stopped.
+void OpenStream::flush() {
+  const std::int64_t steps_done = run_->steps_done();
+  store_up_to(end_.step > steps_done ? before_step_ : end_);
+  double& covered = kept_->index_of(item_).peak;
+  covered = std::max(covered, static_cast<double>(steps_done));
+}
+
+bool OpenStream::accepts(const checkpoint::SeriesIndex& stored) const {
+  return stored.item == item_;
+}
+
+// Only a new pass erases, and then all steps.
+void OpenStream::erase(std::int64_t first_step, std::int64_t last_step) {
+  forget_steps();
+  kept_->erase(kept_->index_of(item_), first_step, last_step);
+}
+
+void OpenStream::forget_steps() {
+  records_.clear();
+  stored_ = written_ = before_step_ = end_ = {};
+  file_.reset();
+  is_open_ = false;
+}
+
+void OpenStream::begin(std::int64_t steps_done) {
+  forget_steps();
+  if (kept_ == nullptr) return;
+  const checkpoint::SeriesIndex& index = kept_->index_of(item_);
+  kept_->require_machines(index);
+  if (index.peak >= static_cast<double>(steps_done)) return;
+  throw Error(Exit::bad_input,
+              fmt::format("the store holds step {}, but it was saved without the stream {}. Leave "
+                          "that out, or start over with a new store",
+                          steps_done, name()));
+}
+
+void OpenStream::finish(const run::Standing& standing) {
+  if (end_.step > standing.steps_done) {
+    refuse_together(
+        fmt::format("it has a frame of step {}, which was never ended. Call end_step before finish",
+                    end_.step));
+  }
+  open();
+  sync();
+}
+
+void OpenStream::sync() {
+  write_pending();
+  if (file_) file_->sync();
+  require_sound_file();
+}
+
+void OpenStream::require_sound_file() const {
+  const std::string failure = comm_->first_of(file_ ? file_->failure() : "");
+  if (!failure.empty()) throw Error(Exit::halted, failure);
+}
+
+}  // namespace sbx::stream

@@ -1,0 +1,141 @@
+#include "stream/output_file.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <random>
+#include <system_error>
+#include <utility>
+#include <vector>
+
+#include "base/checksum.hpp"
+#include "base/folder.hpp"
+#include "pulse/pulse.hpp"
+
+namespace sbx::stream {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// The checksum chains over these, so this size is part of the format.
+constexpr std::int64_t kBlockBytes = 1 << 20;
+/// The launcher hears of progress after each call.
+constexpr std::int64_t kMostBytesOfCall = 16 << 20;
+
+}  // namespace
+
+OutputFile::OutputFile(fs::path path, std::int64_t header_bytes)
+    : path_(std::move(path)), header_bytes_(header_bytes) {
+  const std::string name = path_.filename();
+  const std::string prefix =
+      fmt::format(".sbx-stream-{:016x}-", base::checksum(std::as_bytes(std::span(name))));
+  std::error_code ignored;
+  for (fs::directory_iterator entry(path_.parent_path(), ignored), end; entry != end;
+       entry.increment(ignored)) {
+    if (entry->path().filename().string().starts_with(prefix)) fs::remove(*entry, ignored);
+  }
+  draft_ = path_.parent_path() / fmt::format("{}{:08x}", prefix, std::random_device()());
+  descriptor_ = ::open(draft_.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
+  check(descriptor_ >= 0, "create");
+}
+
+OutputFile::~OutputFile() {
+  if (descriptor_ < 0) return;
+  ::close(descriptor_);
+  if (!draft_.empty()) ::unlink(draft_.c_str());
+}
+
+std::string OutputFile::why_unwritable(const fs::path& path) {
+  std::error_code error;
+  if (const auto status = fs::status(path, error); exists(status) && !is_regular_file(status))
+    return path.string() + " is not a regular file";
+  fs::create_directories(path.parent_path(), error);
+  if (!error && ::access(path.parent_path().c_str(), W_OK) != 0)
+    error = {errno, std::generic_category()};
+  return error ? fmt::format("cannot write in {}: {}", path.parent_path().string(), error.message())
+               : "";
+}
+
+bool OutputFile::check(bool has_succeeded, const char* verb) {
+  const int code = errno;
+  if (!has_succeeded && failure_.empty()) {
+    failure_ = fmt::format("cannot {} {}: {}", verb, path_.string(),
+                           std::generic_category().message(code));
+  }
+  return failure_.empty();
+}
+
+// The copy is tested and not the old file, which an earlier start may still change.
+bool OutputFile::take_over(std::int64_t size, std::uint64_t expected) {
+  const int old = ::open(path_.c_str(), O_RDONLY | O_CLOEXEC);
+  if (old < 0) return false;
+  off_t from = header_bytes_;
+  off_t to = header_bytes_;
+  const std::int64_t end = header_bytes_ + size;
+  while (to<end&& ::copy_file_range(old, &from, descriptor_, &to,
+                                    std::min(end - to, kMostBytesOfCall), 0)> 0)
+    pulse::disk_working();
+  ::close(old);
+  if (to == end && checksum(size) == expected) return true;
+  summed_bytes_ = 0;
+  sum_ = 0;
+  return false;
+}
+
+void OutputFile::publish() {
+  if (failure_.empty() && check(::rename(draft_.c_str(), path_.c_str()) == 0, "replace"))
+    draft_.clear();
+}
+
+void OutputFile::write(std::int64_t offset, std::span<const std::byte> bytes) {
+  while (!bytes.empty() && failure_.empty()) {
+    const auto count = std::min(std::ssize(bytes), kMostBytesOfCall);
+    const auto put = ::pwrite(descriptor_, bytes.data(), count, offset);
+    if ((put < 0 && errno == EINTR) || !check(put > 0, "write")) continue;
+    bytes = bytes.subspan(put);
+    offset += put;
+    pulse::disk_working();
+  }
+}
+
+std::uint64_t OutputFile::checksum(std::int64_t size) {
+  std::vector<std::byte> block;
+  while (summed_bytes_ < size) {
+    block.resize(std::min(kBlockBytes, size - summed_bytes_));
+    for (std::int64_t done = 0; done < std::ssize(block);) {
+      errno = ENODATA;  // For a file that something else has cut short.
+      const auto got = ::pread(descriptor_, &block[done], block.size() - done,
+                               header_bytes_ + summed_bytes_ + done);
+      if (got < 0 && errno == EINTR) continue;
+      if (!check(got > 0, "read")) return 0;
+      done += got;
+    }
+    if (std::ssize(block) < kBlockBytes) return base::checksum(block, sum_);
+    sum_ = base::checksum(block, sum_);
+    summed_bytes_ += kBlockBytes;
+    pulse::disk_working();
+  }
+  return sum_;
+}
+
+void OutputFile::sync() {
+  struct stat own {};
+  struct stat named {};
+  if (!check(::fdatasync(descriptor_) == 0 && ::fstat(descriptor_, &own) == 0, "sync")) return;
+  if (::stat(path_.c_str(), &named) != 0 || named.st_ino != own.st_ino) {
+    failure_ = path_.string() +
+               " was moved, removed or replaced during the run. The same command writes it again";
+    return;
+  }
+  try {
+    if (!std::exchange(has_durable_name_, true)) base::sync_folder(path_.parent_path());
+  } catch (const std::system_error& error) {
+    failure_ = error.what();
+  }
+}
+
+}  // namespace sbx::stream

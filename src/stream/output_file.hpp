@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <span>
+#include <string>
+
+namespace sbx::stream {
+
+/// A stream's file, on rank 0. Each start and pass makes a new one and renames it over the old, so
+/// an earlier start that was only paused writes on into a file that has no name.
+///
+/// No call throws, since the other ranks are in collective calls meanwhile. Ask for `failure`.
+class OutputFile {
+ public:
+  /// The steps' bytes begin at `header_bytes`.
+  OutputFile(std::filesystem::path path, std::int64_t header_bytes);
+  OutputFile(const OutputFile&) = delete;
+  OutputFile& operator=(const OutputFile&) = delete;
+  ~OutputFile();
+
+  /// Why no such file could be made, if that is plain already. It makes the folder.
+  static std::string why_unwritable(const std::filesystem::path& path);
+
+  /// Copies the first bytes of the steps from the old file. Returns whether they have that
+  /// checksum.
+  bool take_over(std::int64_t size, std::uint64_t expected);
+  /// Replaces the old file.
+  void publish();
+  void write(std::int64_t offset, std::span<const std::byte> bytes);
+  /// Of the first bytes of the steps. It reads only what the last call has not, so `size` must not
+  /// fall.
+  std::uint64_t checksum(std::int64_t size);
+  /// Makes it durable, and fails if it has lost its name.
+  void sync();
+
+  /// The first, or nothing.
+  [[nodiscard]] const std::string& failure() const { return failure_; }
+
+ private:
+  /// Notes `errno` unless the call has succeeded. Returns whether all have so far.
+  bool check(bool has_succeeded, const char* verb);
+
+  std::filesystem::path path_;
+  std::filesystem::path draft_;  ///< Empty once it is published.
+  std::int64_t header_bytes_;
+  int descriptor_ = -1;
+  std::int64_t summed_bytes_ = 0;  ///< Whole blocks.
+  std::uint64_t sum_ = 0;
+  bool has_durable_name_ = false;
+  std::string failure_;
+};
+
+}  // namespace sbx::stream

@@ -1,0 +1,80 @@
+"""A stream refuses each frame that a restart could repeat, miss or misplace."""
+from pathlib import Path
+
+from tests.checkpoint.folders import start
+from tests.support.mpirun import needs_open_mpi
+
+pytestmark = needs_open_mpi
+MISTAKES = """
+    def refused(words, call, *arguments):
+        try:
+            call(*arguments)
+        except sbx.Error as error:
+            assert words in str(error), error
+        else:
+            assert False, words
+    with sbx.exit_on_error(), open_run("held", steps=1) as run:
+        run.protect_field("u", u, *where)
+        log = sbx.Stream(run, "log")
+        refused("already", sbx.Stream, run, "./log")
+        refused("same file", sbx.Stream, run, f"log{comm.rank}")
+        refused("not a regular file", sbx.Stream, run, Path.cwd())
+        refused("different bytes", log.append, 0, str(comm.rank))
+        refused("same call", [log.append, log.append_parts][comm.rank], 0, "x")
+        refused("fill the grid", log.append_field, 0, u, (13, 4, 4), where[1])
+        refused("lie in the grid", log.append_field, 0, u, (11, 4, 4), where[1])
+        refused("log", log.append_field, 0, u, where[0], ((0, 0, 0), u.shape))
+        refused("has 16 values", log.append_field, 0, u[0], *where)
+        refused("repeat it or miss it", log.append, 1, "x")
+        run.begin(**count(u))
+        refused("make it before", sbx.Stream, run, "late")
+        refused("the header", log.append, 0, "x")
+        refused("repeat it or miss it", log.append, 1, "x")
+        while run.step():
+            refused("repeat it or miss it", log.append, 2, "x")
+            log.append(1, "step")
+        refused("repeat it or miss it", log.append, 1, "x")
+        refused("the trailer", log.append, log.TRAILER, "x")
+        run.finish()
+        refused("repeat it or miss it", log.append, 1, "x")
+    with sbx.exit_on_error():
+        run = open_run("own")
+        log = sbx.Stream(run, "log")
+        run.restore()
+        run.end_step()
+        refused("before its end_step", log.append, 1, "x")
+        log.append(2, "x")
+        run.finish()"""
+# Takes the last step, whether it has the stream, and the source's amplitude.
+LOG = """
+    with sbx.exit_on_error(), open_run("out") as run:
+        run.protect_field("u", u, *where)
+        log = sbx.Stream(run, "log") if words[1] != "without" else None
+        def write(n):
+            if log:
+                log.append(n, str(n))
+            if words[1] == "removes":
+                Path("out/log").unlink(missing_ok=True)
+        run.solve(**count(u) | dict(sources=lambda n: [float(words[2])]), after_step=write,
+                  last_step=int(words[0]))
+        if log:
+            log.append(log.TRAILER, ".")"""
+
+
+def test_misplaced_frames_are_refused_and_leave_nothing(tmp_path: Path) -> None:
+    assert "never ended" in start(MISTAKES, tmp_path, code=64).stderr
+    assert (tmp_path / "held/log").read_text() == "step"
+
+
+def test_a_refused_start_leaves_the_file_alone(tmp_path: Path) -> None:
+    start(LOG, tmp_path, 3, "with", 1)
+    start(LOG, tmp_path, 4, "with", 2, code=64)
+    start(LOG, tmp_path, 4, "without", 1)
+    assert "without the stream log" in start(LOG, tmp_path, 5, "with", 1, code=64).stderr
+    assert (tmp_path / "out/log").read_text() == "123."
+
+
+def test_a_run_whose_file_is_removed_does_not_end_well(tmp_path: Path) -> None:
+    assert "removed or replaced" in start(LOG, tmp_path, 3, "removes", 1, code=70).stderr
+    start(LOG, tmp_path, 3, "with", 1)
+    assert (tmp_path / "out/log").read_text() == "123."

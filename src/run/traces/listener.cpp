@@ -116,6 +116,11 @@ std::optional<TraceNoise> Listener::study(const ErrorProbe& probe) {
   return std::isfinite(all) ? std::optional(noise) : std::nullopt;
 }
 
+TraceNoise Listener::hear_fresh_noise(const ErrorProbe& probe, TraceNoise noise) const {
+  noise.fresh = fresh_noise(probe, noise.level);
+  return noise;
+}
+
 Listener::Numbers Listener::sample() const {
   Numbers samples(traces_->receivers.size());
   traces_->sample(samples);

@@ -52,6 +52,8 @@ class Listener {
   /// After the last of those. It overwrites the arrays, and takes a few more steps.
   /// Returns nothing if the samples are not linear in the protected arrays.
   std::optional<TraceNoise> study(const ErrorProbe& probe);
+  /// Renews the part of `noise` that depends on where the blocks end. It takes a few steps.
+  [[nodiscard]] TraceNoise hear_fresh_noise(const ErrorProbe& probe, TraceNoise noise) const;
 
  private:
   using Numbers = std::vector<double>;

@@ -43,9 +43,9 @@ class Pond {
 
   /// It is at rest, and has no source.
   explicit Pond(const Options& options, std::int64_t side = 48, MPI_Comm comm = MPI_COMM_WORLD,
-                Norm norm = Norm::lossless, bool says_no_inputs = true)
+                Norm norm = Norm::lossless, bool says_no_inputs = true, std::int64_t shift = 0)
       : run(comm, options),
-        sheet(side, &run, comm),
+        sheet(side, &run, comm, shift),
         u(sheet.size()),
         v(sheet.size()),
         c2(static_cast<T>(0.2), sheet.size()) {

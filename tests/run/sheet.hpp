@@ -33,11 +33,12 @@ class Sheet {
  public:
   using Values = std::valarray<T>;
 
-  Sheet(std::int64_t side, Run* run, MPI_Comm comm = MPI_COMM_WORLD)
+  /// Each cut between two ranks is moved by `shift` nodes.
+  Sheet(std::int64_t side, Run* run, MPI_Comm comm = MPI_COMM_WORLD, std::int64_t shift = 0)
       : comm_(comm), side_(side), rows_{.extent = grid()}, columns_(rows_) {
     if (run == nullptr) return;
-    rows_ = slab(0);
-    columns_ = slab(1);
+    rows_ = slab(0, shift);
+    columns_ = slab(1, shift);
     out_.emplace(run->plan<T>(transpose(comm, rows_, columns_)));
     back_.emplace(run->plan<T>(transpose(comm, columns_, rows_)));
   }
@@ -66,14 +67,15 @@ class Sheet {
   }
 
  private:
-  [[nodiscard]] Box slab(std::size_t axis) const {
+  [[nodiscard]] Box slab(std::size_t axis, std::int64_t shift) const {
     int rank = 0;
     int ranks = 0;
     MPI_Comm_rank(comm_, &rank);
     MPI_Comm_size(comm_, &ranks);
     Box box{.extent = grid()};
-    box.origin.at(axis) = side_ * rank / ranks;
-    box.extent.at(axis) = side_ * (rank + 1) / ranks - box.origin.at(axis);
+    const auto cut = [&](int at) { return side_ * at / ranks + (at % ranks == 0 ? 0 : shift); };
+    box.origin.at(axis) = cut(rank);
+    box.extent.at(axis) = cut(rank + 1) - cut(rank);
     return box;
   }
 

@@ -116,7 +116,8 @@ bool NoiseChecks::carry_over(Recorder* recorder) {
     recorder->take_noise(
         recorder->listener().hear_fresh_noise(error_probe(), recorder->noise().value()));
   }
-  return prove_prices();
+  // The comparison with the store has shown that a rough energy is right on these blocks.
+  return prove_prices(kRoughShare);
 }
 
 }  // namespace sbx::run

@@ -66,6 +66,7 @@ std::uint64_t LocalSigner::problem() {
   const Subject& subject = trial_->subject();
   subject.initial->put_back();
   add(trial_->state().digest());
+  take(identity_->amplitude, Reply::echo);
   take(recipe_->rungs.front(), Reply::echo);
   add(digest_of(subject.solver->traces.receivers));
   add(digest_of(trial_->sample()));

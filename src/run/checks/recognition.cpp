@@ -61,6 +61,8 @@ Signature sample_signature(Trial& trial, const Identity& stored,
   if (!is_known || !odd_steps.empty()) checks.resume();
   Signature signature{.amplitudes_suffice = stored.by_amplitudes};
   if (!is_known) signature.stored_steps_answer = checks.typical_answer();
+  if (stored.recipe && stored.recipe->linear && std::ranges::count(stored.recipe->outputs, 1) == 0)
+    signature.samples = checks.samples();
 
   LocalSteps local(trial, identity, findings);
   if (is_known) local.limit_local_exchanges(local.most_exchanges() + stored.local.exchanges);

@@ -25,29 +25,23 @@ bool Checks::has_stored_signature(std::int64_t steps_done) {
   if (stored.step == 0 || stored.problem == 0 || steps_done == 0 || !initial_ ||
       whereabouts_.is_outdated() || !identity.why_unidentified.empty() || !identity.has_tiles ||
       !recipe || !recipe->is_kept || recipe->step >= subject_.last_step ||
+      identity.source_step.value_or(subject_.last_step) >= subject_.last_step ||
       stored.settings != signed_settings()) {
     return false;
   }
   // A solver may keep what its first calls receive, such as its transposed model or a source's
-  // pattern. So real steps come first: from rest, with the sources, and from the witness's probe.
-  with_trial_aside([&](Trial& trial) {
-    trial.source(recipe->step);
-    if (identity.by_amplitudes) {
-      trial.load_rest();
-      trial.advance(std::vector<double>(trial.sources(0).size(), 1));
-    } else {
-      trial.source(std::min(identity.source_step.value_or(0), subject_.last_step - 1));
-    }
-    trial.load_rest();
-    trial.energy();
-  });
+  // pattern. So real ones come first: from the witness's probe, with the sources, and of the
+  // energy.
   if (!hear_witness(steps_done).empty() || !witness_) return false;
   bool is_same = false;
   with_trial_aside([&](Trial& trial) {
-    LocalSigner signer(trial, identity, stored.exchanges);
-    is_same = signer.exchanges_only_the_state() && signer.step() == stored.step &&
-              signer.problem() == stored.problem && trial.changed_bytes().empty();
+    spot_check_.emplace(trial, identity, record_.findings.value_or(Findings{}));
+    trial.load_rest();
+    trial.energy();
+    is_same = LocalSigner(trial, identity, stored.exchanges).problem() == stored.problem &&
+              trial.changed_bytes().empty();
   });
+  if (steps_done >= subject_.last_step) spot_check_.reset();
   return is_same;
 }
 

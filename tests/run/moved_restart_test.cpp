@@ -1,0 +1,117 @@
+// A launcher's restart takes few test steps on any boxes, and still sees what has changed.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <string>
+
+#include "pond.hpp"
+
+namespace sbx::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr std::int64_t kSteps = 1200;
+constexpr std::int64_t kSide = 96;
+
+class Lake : public Pond<float> {
+ public:
+  Lake(const Options& options, std::int64_t shift)
+      : Pond(options, kSide, MPI_COMM_WORLD, Norm::lossless, true, shift) {
+    u = swell();
+    other_laplacian = [this](const Values& values) -> Values {
+      const Stencil second{-1, {1, -2, 1}};
+      return sheet.apply(second, Axis::x, unit * values) / unit +
+             sheet.apply(second, Axis::z, values);
+    };
+    solver.advance = [this](auto /*no sources*/) {
+      ++calls_;
+      swing();
+    };
+    solver.before_steps = [this](std::int64_t /*done*/) { test_steps = calls_; };
+    if (world_rank() == 0) solver.traces.receivers = {0};
+    solver.traces.sample = [this](std::span<double> samples) {
+      std::ranges::fill(samples, u[receiver]);
+    };
+  }
+
+  Statistics run_to(std::int64_t last) {
+    solver.after_step = [=, this](std::int64_t done) {
+      if (done == last && last < kSteps) run.end_here(Ending::for_now);
+    };
+    return solve();
+  }
+
+  float unit = 1;  ///< In which the field crosses the network. A power of two changes no bit.
+  std::size_t receiver = 200;
+  int test_steps = 0;
+
+ private:
+  int calls_ = 0;
+};
+
+// NOLINTBEGIN(concurrency-mt-unsafe): no run is open at these calls.
+class MovedRestart : public testing::Test {
+ public:
+  void SetUp() override {
+    setenv("SBX_JOB", testing::UnitTest::GetInstance()->current_test_info()->name(), 1);
+    EXPECT_GT(Lake(next_start(), 0).run_to(200).lossy_uses, 0);
+  }
+  void TearDown() override {
+    for (const char* name : {"SBX_JOB", "SBX_JOB_START"}) unsetenv(name);
+  }
+  Options next_start() {
+    static int starts = 0;
+    setenv("SBX_JOB_START", std::to_string(++starts).c_str(), 1);
+    Options options = lossy_for(kSteps, &folder_);
+    // Or else a run that has ended may be another shot's.
+    options.checkpoint.fingerprint = std::getenv("SBX_JOB");
+    return options;
+  }
+
+ private:
+  Folder folder_;
+};
+// NOLINTEND(concurrency-mt-unsafe)
+
+double error_of(Lake& lake, std::int64_t shift) {
+  Lake exact(exact_for(kSteps), shift);
+  exact.solve();
+  return lake.error_against(exact);
+}
+
+TEST_F(MovedRestart, TheSameBoxesTakeFourTestSteps) {
+  Lake lake(next_start(), 0);
+  lake.run_to(kSteps);
+  EXPECT_LE(lake.test_steps, 4);
+  EXPECT_LT(error_of(lake, 0), 1e-3);
+}
+
+// On the last cuts, the same noise does a million times the harm that it did on the first.
+TEST_F(MovedRestart, OtherCutsGetTheirOwnCostsInFewSteps) {
+  for (const std::int64_t shift : {11, -20}) {
+    Lake lake(next_start(), shift);
+    lake.unit = shift > 0 ? 8 : 0x1p-10F;
+    const Statistics statistics = lake.run_to(shift > 0 ? 400 : kSteps);
+    EXPECT_LT(lake.test_steps, 45);
+    EXPECT_GT(statistics.lossy_uses, 0);
+    EXPECT_EQ(statistics.steps_given_up, 0);
+    EXPECT_TRUE(shift > 0 || error_of(lake, shift) < 1e-3);
+  }
+}
+
+TEST_F(MovedRestart, AnEditedCellOrAMovedReceiverIsRefusedOnAnyCuts) {
+  for (const std::int64_t shift : {0, 7}) {
+    for (const bool moves_receiver : {false, true}) {
+      Lake lake(next_start(), shift);
+      if (moves_receiver) ++lake.receiver;
+      if (!moves_receiver && world_rank() == 1) lake.c2[77] *= 1.01F;
+      EXPECT_THAT([&] { lake.run_to(kSteps); }, ThrowsMessage<Error>(HasSubstr("another problem")));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace sbx::test

@@ -13,7 +13,7 @@ namespace {
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-constexpr std::int64_t kSteps = 1200;
+constexpr std::int64_t kSteps = 1000;  // The fewest that get shaped noise.
 constexpr std::int64_t kSide = 96;
 
 class Lake : public Pond<float> {

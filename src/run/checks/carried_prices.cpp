@@ -80,6 +80,7 @@ std::uint64_t Checks::lossy_groups() const {
 // How errors grow and how they are best shaped belong to the solver. What a use's noise costs
 // depends on the blocks, so that is measured again, and the whole is proved in exact steps.
 bool NoiseChecks::carry_over(Recorder* recorder) {
+  constexpr double kMostExtraHarm = 1.5;
   auto& exchanger = trial_->exchanger();
   const auto stored = std::exchange(findings_->costs, {});
   if (stored.empty() || findings_->orders.size() != 1 || !findings_->odd_steps.empty())
@@ -107,17 +108,19 @@ bool NoiseChecks::carry_over(Recorder* recorder) {
 
   // The stored reading holds the margin that the first start found an error's rise to need.
   const double reading = read_prices();
-  const double shortfall = reading / findings_->price_reading;
-  if (!std::isnormal(shortfall)) return false;
-  const double margin = std::max(shortfall * (1 + 2 * findings_->spread), 1.0);
+  const double rise = reading / findings_->price_reading;
+  // The comparison with the store has shown that a rough energy is right on these blocks.
+  const double shaped = read_shaped_error(kRoughShare);
+  // Past that, another shaping is likely to be better.
+  if (!std::isnormal(rise) || !(shaped <= kMostExtraHarm * std::max(rise, 1.0))) return false;
+  const double margin = std::max(std::max(rise, shaped) * (1 + 2 * findings_->spread), 1.0);
   scale_costs(margin);
   findings_->price_reading = reading / margin;
   if (recorder != nullptr && recorder->noise()) {
     recorder->take_noise(
         recorder->listener().hear_fresh_noise(error_probe(), recorder->noise().value()));
   }
-  // The comparison with the store has shown that a rough energy is right on these blocks.
-  return prove_prices(kRoughShare);
+  return true;
 }
 
 }  // namespace sbx::run

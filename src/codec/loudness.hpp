@@ -16,6 +16,10 @@ class Loudness {
  public:
   using Squares = std::array<double, 2>;  ///< Of the values, and of the noise that they may get.
 
+  static constexpr std::uint64_t kPeriod = 32;
+  /// A total holds until the next one has been summed.
+  static constexpr std::uint64_t kLifetime = kPeriod + 3;
+
   [[nodiscard]] static bool is_measured_in(std::uint64_t step) { return step % kPeriod == 0; }
 
   void add(const Squares& piece) { own_ = {own_[0] + piece[0], own_[1] + piece[1]}; }
@@ -27,12 +31,10 @@ class Loudness {
   }
   /// 0 if it is not known, or is out of date.
   [[nodiscard]] double over_noise(std::uint64_t step) const {
-    return step > measured_ && step <= measured_ + kPeriod ? over_noise_ : 0;
+    return step > measured_ && step <= measured_ + kLifetime ? over_noise_ : 0;
   }
 
  private:
-  static constexpr std::uint64_t kPeriod = 32;
-
   Squares own_{};
   std::uint64_t measured_ = 0;
   double over_noise_ = 0;

@@ -47,6 +47,8 @@ struct Envelope {
 /// In place, on a communicator of the client's, which must outlive the request.
 Request start_sum(MPI_Comm comm, std::span<int> values);
 
+struct JoinedSums;
+
 /// A private duplicate of a communicator. MPI's errors on it become `Error`, and every call that
 /// blocks does so in `wait_until`. One message holds less than 2 GiB. No message of one ever
 /// reaches another: see lease.hpp.
@@ -130,6 +132,8 @@ class Communicator {
   void refuse_together(const std::string& complaint) const;
 
  private:
+  friend class LateSum;
+
   [[nodiscard]] Envelope await(int peer, int tag) const;
   Request start_all_reduce(std::span<std::byte> values, MPI_Datatype type, MPI_Op op) const;
   void broadcast_in_place(std::span<std::byte> bytes, int root) const;
@@ -139,6 +143,7 @@ class Communicator {
   std::shared_ptr<Lease> lease_;
   int rank_ = 0;
   int size_ = 0;
+  mutable std::shared_ptr<JoinedSums> unstarted_;
 };
 
 }  // namespace sbx::comm

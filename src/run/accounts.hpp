@@ -5,12 +5,11 @@
 #include <array>
 #include <cstdint>
 #include <deque>
-#include <memory>
 #include <optional>
 
 #include "budget/cadence.hpp"
 #include "budget/ledger.hpp"
-#include "comm/communicator.hpp"
+#include "comm/late_sum.hpp"
 #include "run/record.hpp"
 #include "sbx/run.hpp"
 
@@ -59,25 +58,28 @@ class Accounts {
   enum Item : std::uint8_t { charge, departs, bytes_raw, bytes_sent, round_off, energy, reports };
   using Items = std::array<double, reports + 1>;
 
-  /// Some consecutive steps. `items` are this rank's until `request` has summed them.
+  /// Some consecutive steps, and this rank's `items` for them.
   struct Batch {
     std::int64_t steps = 0;
     Items items{};
     std::int64_t last_step = 0;
+  };
+  struct Sum {
+    Batch batch;
+    comm::LateSum sum;
     std::int64_t due_step = 0;
-    comm::Request request{};
   };
 
-  [[nodiscard]] std::unique_ptr<Batch> start_sum(bool with_energy) const;
+  [[nodiscard]] Sum start_sum(bool with_energy) const;
   /// Returns the energy, if the batch has it.
-  std::optional<double> book(Batch& batch, Totals& totals) const;
+  std::optional<double> book(Sum& summed, Totals& totals) const;
 
   const comm::Communicator* comm_;
   Totals totals_;
   budget::Cadence cadence_;
   Batch open_;
   std::optional<double> energy_;  ///< After the last step, if it was reported.
-  std::deque<std::unique_ptr<Batch>> in_flight_;
+  std::deque<Sum> in_flight_;
 };
 
 }  // namespace sbx::run

@@ -59,34 +59,37 @@ std::vector<InputDigest> Guarded::digests() const {
 }
 
 void Guarded::require_unchanged(std::int64_t steps_done) {
-  finish_comparison();
   start_comparison(steps_done);
   finish_comparison();
 }
 
 void Guarded::start_comparison(std::int64_t steps_done) {
   if (inputs_.empty() || !is_sealed_) return;
+  finish_comparison();
   const auto changed = std::ranges::find_if(inputs_, [](auto& named) {
     return present_digest(named.second.bytes) != named.second.digest;
   });
-  if (changed != inputs_.end()) on_change_(changed->first);
-  Comparison& comparison =
-      comparison_.emplace(Comparison{steps_done, std::distance(inputs_.begin(), changed)});
-  comparison.request = comm_->start_all_reduce(std::span(&comparison.first_changed, 1), MPI_MIN);
+  std::vector<double> changes(inputs_.size());
+  if (changed != inputs_.end()) {
+    on_change_(changed->first);
+    changes[std::distance(inputs_.begin(), changed)] = 1;
+  }
+  comparison_ = Comparison{steps_done, {*comm_, changes}};
 }
 
 void Guarded::finish_comparison() {
   if (!comparison_) return;
-  comparison_->request.wait();
-  const Comparison done = std::move(*comparison_);
-  comparison_.reset();
-  if (done.first_changed == std::ssize(inputs_)) return;
-  throw Error(Exit::bad_input,
-              fmt::format("the input {} had changed after step {}, and nothing more is saved. If "
-                          "it must change, work it out in step(n) from the step's number, and take "
-                          "out its call of input. If it is for the next run, move the change after "
-                          "finish",
-                          std::next(inputs_.begin(), done.first_changed)->first, done.steps_done));
+  Comparison done = std::exchange(comparison_, {}).value();
+  const auto changes = done.changes.totals();
+  const auto changed = std::ranges::find_if(changes, [](double ranks) { return ranks > 0; });
+  if (changed == changes.end()) return;
+  throw Error(
+      Exit::bad_input,
+      fmt::format("the input {} had changed after step {}, and nothing more is saved. If "
+                  "it must change, work it out in step(n) from the step's number, and take "
+                  "out its call of input. If it is for the next run, move the change after "
+                  "finish",
+                  std::next(inputs_.begin(), changed - changes.begin())->first, done.steps_done));
 }
 
 }  // namespace sbx::run

@@ -11,7 +11,7 @@
 #include <utility>
 #include <vector>
 
-#include "comm/communicator.hpp"
+#include "comm/late_sum.hpp"
 #include "run/record.hpp"
 #include "sbx/state.hpp"
 
@@ -40,10 +40,14 @@ class Guarded {
 
   /// Throws `Exit::bad_input` on all ranks if an input has changed on any.
   void require_unchanged(std::int64_t steps_done);
-  /// The same in two halves, so that a step hides the wait for the other ranks. Only the second
+  /// The same in two halves, so that steps hide the wait for the other ranks. Only the second
   /// refuses, and it does nothing without the first.
   void start_comparison(std::int64_t steps_done);
   void finish_comparison();
+  /// Whether the one under way has had its steps of slack.
+  [[nodiscard]] bool is_due(std::int64_t steps_done) const {
+    return comparison_ && steps_done >= comparison_->steps_done + comm::kStepsOfSlack;
+  }
 
  private:
   struct Input {
@@ -52,8 +56,7 @@ class Guarded {
   };
   struct Comparison {
     std::int64_t steps_done = 0;
-    std::int64_t first_changed = 0;  ///< Its place among the inputs, or their number.
-    comm::Request request{};
+    comm::LateSum changes;  ///< For each input, the ranks on which it has changed.
   };
 
   void require_unsealed(const char* call) const;

@@ -239,11 +239,16 @@ TEST(OutputSteps, EachBodyIsStillHeldToTheStateAndTheInputs) {
       waves.declare();
       waves.run.output_steps({.every = 40, .at = {7}});
       waves.solver.after_step = [&](std::int64_t done) {
+        EXPECT_LE(done, step) << "no later body may run";
         if (done == step) (edits_input ? waves.c2 : waves.u)[3] += 1e-9;
       };
       EXPECT_THAT([&] { waves.solve(); },
-                  is_refused(edits_input ? "the input c2" : "a protected array"));
-      EXPECT_EQ(waves.run.steps_done(), step);
+                  is_refused(edits_input ? "the input c2 had changed after step " +
+                                               std::to_string(step) + ","
+                                         : "a protected array"));
+      // The ranks agree on the inputs within the next three steps.
+      EXPECT_GE(waves.run.steps_done(), step);
+      EXPECT_LE(waves.run.steps_done(), edits_input ? step + 2 : step);
     }
   }
 }

@@ -8,6 +8,11 @@ namespace {
 
 /// Long enough for a reduction to end unnoticed, and short enough to stop promptly.
 constexpr double kRound_s = 0.1;
+/// The more ranks, the later the last one comes. So a round may last that much longer, to give it a
+/// few steps. See journal/no-step-waits-for-a-sum.md.
+constexpr double kRoundForEachRank_s = kRound_s / 8;
+constexpr double kLongestRound_s = 3;
+constexpr double kAmpleSteps = 4;
 
 }  // namespace
 
@@ -32,8 +37,9 @@ std::optional<Wishes> Agreement::step() {
   step_s_ = values_[5];
   timed_steps_ += steps_in_proposal_;
   timed_s_ += steps_in_proposal_ * step_s_;
-  steps_per_round_ =
-      static_cast<int>(std::clamp<double>(kRound_s / step_s_, 1, most_steps_per_round_));
+  const double longest_s = std::min(kRoundForEachRank_s * comm_->size(), kLongestRound_s);
+  const double steps = std::max(kRound_s / step_s_, std::min(longest_s / step_s_, kAmpleSteps));
+  steps_per_round_ = static_cast<int>(std::clamp<double>(steps, 1, most_steps_per_round_));
   values_.clear();
   return agreed;
 }

@@ -5,10 +5,10 @@
 #include <array>
 #include <cstdint>
 #include <deque>
-#include <memory>
 #include <optional>
+#include <utility>
 
-#include "comm/communicator.hpp"
+#include "comm/late_sum.hpp"
 #include "run/balance/jumps.hpp"
 #include "sbx/solver.hpp"
 
@@ -42,18 +42,17 @@ class EnergyReadings {
  private:
   enum Item : std::uint8_t { energy, net_input, noise, lacks_input, is_float };
 
-  struct Sum {
+  struct Steps {
     std::int64_t step = 0;
     std::int64_t steps = 0;
     double rounding = 0;
     bool has_gap = false;
-    std::array<double, is_float + 1> items{};  ///< This rank's, until `request` has summed them.
-    comm::Request request{};
+    std::array<double, is_float + 1> items{};  ///< This rank's.
   };
 
   const comm::Communicator* comm_;
-  Sum open_;
-  std::deque<std::unique_ptr<Sum>> in_flight_;
+  Steps open_;
+  std::deque<std::pair<Steps, comm::LateSum>> in_flight_;
   double last_energy_ = 0;
   bool has_begun_ = false;
 };

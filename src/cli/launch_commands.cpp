@@ -113,7 +113,12 @@ Action define_node(CLI::App& app) {
     launch::NodeOptions& options = given->options;
     launch::Settings& settings = options.settings;
     settings.members = launch::parse_members(given->members);
-    if (app.count("--timeout") == 0) settings.timeout = launch::default_timeout(settings.size());
+    const Time timeout = launch::default_timeout(settings.size());
+    for (const auto& [name, time] : {std::pair("--timeout", &settings.timeout),
+                                     {"--wait", &settings.patience},
+                                     {"--stall-timeout", &settings.limits.stall}}) {
+      if (app.count(name) == 0) *time = *time / launch::default_timeout(1) * timeout;
+    }
     options.self = std::ranges::find(settings.members, given->self) - settings.members.begin();
     if (options.self == settings.size()) {
       throw Error(Exit::bad_input, fmt::format("--self {} is not in --members", given->self));

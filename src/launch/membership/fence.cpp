@@ -3,13 +3,33 @@
 #include <algorithm>
 
 namespace sbx::launch {
+namespace {
+
+/// A binomial tree, whose links are those of the heartbeats and so are up already. A member whose
+/// parent is idle takes another neighbour below it, or else the first of `all` that are active.
+MemberId parent_of(MemberId member, const MemberSet& active, const std::vector<MemberId>& all) {
+  const MemberId usual = member & (member - 1);
+  // No neighbour is more than half of the ring away.
+  const MemberId near = 2 * (member - usual) > all.back() + 1 ? member / 2 : usual;
+  if (active.contains(near)) return near;
+  for (int distance = 1; distance <= member; distance *= 2) {
+    if (active.contains(member - distance)) return member - distance;
+  }
+  return all.front();
+}
+
+}  // namespace
 
 Fence::Fence(std::uint64_t view, const Seating& seating, MemberId self) : view_(view), self_(self) {
-  const int seat = seating.seat_of(self);
-  if (seat > 0) parent_ = seating.member((seat - 1) / kFanOut);
-  const int end = std::min(seating.seats(), (seat + 1) * kFanOut + 1);
-  for (int child = seat * kFanOut + 1; child < end; ++child) {
-    children_.push_back(seating.member(child));
+  MemberSet active;
+  for (int seat = 0; seat < seating.seats(); ++seat) active.insert(seating.member(seat));
+  const std::vector<MemberId> members = active.list();
+  // The largest subtree is sent the result first.
+  for (const MemberId member : std::vector(members.rbegin(), members.rend())) {
+    if (member == members.front()) continue;
+    const MemberId parent = parent_of(member, active, members);
+    if (member == self) parent_ = parent;
+    if (parent == self) children_.push_back(member);
   }
 }
 
@@ -43,12 +63,6 @@ std::vector<MemberId> Fence::awaited() const {
   std::vector<MemberId> late = children_;
   std::erase_if(late, [&](MemberId child) { return parts_.contains(child); });
   return late;
-}
-
-std::vector<MemberId> Fence::links() const {
-  std::vector<MemberId> all = children_;
-  if (parent_) all.push_back(*parent_);
-  return all;
 }
 
 Fence::Output Fence::climb() {

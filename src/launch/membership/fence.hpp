@@ -25,8 +25,6 @@ struct FencePart {
 /// I/O. A death ends the incarnation, so the tree needs no repair, only resending.
 class Fence {
  public:
-  static constexpr int kFanOut = 8;
-
   struct Output {
     std::vector<std::pair<MemberId, FencePart>> sends;
     std::optional<Blob> result;  ///< For the local ranks.
@@ -41,8 +39,6 @@ class Fence {
   [[nodiscard]] Output resend() const;
   /// The members that the open fence is waiting for.
   [[nodiscard]] std::vector<MemberId> awaited() const;
-  /// The parent and the children.
-  [[nodiscard]] std::vector<MemberId> links() const;
   /// The first fence is in MPI_Init, so no rank that uses MPI finishes while it is open.
   [[nodiscard]] bool is_first() const { return number_ == 0; }
 

@@ -182,7 +182,7 @@ class BusyNetwork : public AtScale {
 
 TEST_P(BusyNetwork, CostsNoSoundMachine) {
   // The rest of the 20 or 45 s is for the ranks to load their checkpoint.
-  const Time limit = members_ > 256 ? 35s : 12s;
+  const Time limit = members_ > 256 ? 20s : 12s;
   time_to_step("start");
   cluster_.pause(5, cluster_.settings.timeout / 2);
   cluster_.run_for(35s);
@@ -194,6 +194,15 @@ TEST_P(BusyNetwork, CostsNoSoundMachine) {
   EXPECT_LT(time_to_step("twenty cut off"), limit);
   EXPECT_EQ(cluster_.views().size(), 3);
   EXPECT_EQ(cluster_.last_view().active.size(), members_ - 21);
+}
+
+TEST(Detection, NodesThatComeLateToAFirstStartWithOneDownAskNoMajority) {
+  Cluster cluster(140, 2, 1);
+  for (MemberId member = 1; member < 140; ++member)
+    cluster.after(cluster.draw(30s), [&, member] { cluster.boot(member); });
+  ASSERT_TRUE(cluster.run_until_step(60s));
+  cluster.run_for(5s);
+  EXPECT_LT(cluster.most_contacts(), 30);
 }
 
 TEST(Detection, StuckConnectionsShowACutInAJobThatIsTooLargeToSweep) {

@@ -282,3 +282,11 @@ event that does not tell two apart. One took a rank that the probe holds for hun
 
 A paused machine once ran on with no restart. The campaign's shell had exited in that second, and the kernel sends SIGCONT to an orphaned
 process group that has a stopped member. That is the likely cause, so start a detached campaign with `setsid`.
+
+## A job that ended before the awaited save
+
+`disks_die_between_saves/frames/mpirun` failed once in that way. The test was wrong. A trap holds a save's disk call, the steps go on, and saves that fall due meanwhile are skipped, as the manual says.
+Kept arrays make the steps wait for a save, but a few small frames do not. In a run that passed, a step took under 2 ms and a save that mended copies 0.38 s, so the saves went from step 440 to 660 of 800.
+
+A save needs the stepping thread, so the probe cannot hold that until the save ends. It now slows the exchanges more and more, from the 80th after the last save. The faults, limits, seed and workload are the same.
+With each death's syncs held for 2 s, the checker saw 3 saves after a death before, and 13 after. That did not bring the failure itself back.

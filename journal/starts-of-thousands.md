@@ -50,7 +50,30 @@ The manifest has 0.39 MB, so the two jobs send 1.7 and 1.8 GB in all. That simul
 
 The late claim has a cost. Until the first copy, a job on other machines that resumes from the archive meets no newer claim there. That was already so whenever a claim failed.
 
+## Nodes that come late
+
+With one member down, the nodes that had waited their four timeouts outvoted those that started later. Those then had empty disks in a job with a history, and each asked a majority.
+The wait only gives the absent a chance, and the argument above does not rest on it. So a node now counts as caught up once any member has waited. With 140 nodes that start over 30 s, none has 30 contacts.
+
+## The manifest
+
+Every machine gets the manifest at each save, and it had some 160 bytes for each rank.
+
+| Option | Verdict |
+| --- | --- |
+| List each kept set once, in a file of its own | Not built. A manifest would no longer be whole by itself, so a restore, a branch, the archive and every reader would have to find and mend those lists. The state's own boxes would stay |
+| **Write the pieces in columns, as runs of equal differences, and each distinct column once** | Chosen, as format 7. Only the writer and the reader change. The floor is the 8 bytes of each piece's checksum |
+
+MANIFEST
+
+## The archive
+
+At most 256 ranks write to it at once, in waves that are spread over the machines. A wave waits for its slowest writer. Up to 16 threads prune it. Neither was timed, since no parallel file system was at hand.
+
+A file still takes three renames between folders, which Lustre 2.15 makes under one lock. They are the [fence](fencing.md): a rename within the store's folder would still work for a replaced owner, through NFS's cached handle.
+One folder for each set would need one such rename, but changes the layout for every reader. At a guess of 1 ms each, 4,096 ranks spend 12 s of a 10-minute interval on them, in the background.
+
 ## Not done
 
 A restart still reads the model again. A cache of each rank's box would pass over the comparison of the machines' copies of the file, and the job's scratch folder is no place for gigabytes.
-Every machine still gets the whole manifest at each save. Each save also still waits for the archive's mark.
+Each save still waits for the archive's mark.

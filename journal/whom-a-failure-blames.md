@@ -14,10 +14,21 @@ If the same pair fails twice, only the sender goes.
 
 The second row is the cost: nothing tells the ends of one pair apart. MPI's own reductions name no sender.
 
-## A typing error
+## A bug in the client
 
-A Python client's `NameError` on rank 0 drained three machines in turn. Six errors that come from a program's text now point at no machine. `ImportError` and `OSError` are not among them, since spares often lack a library or a mount. Such a job now ends after five starts, with none drained.
-A C++ bug still looks like a row of bad spares. The exact test is to move the rank while its machine stays, which needs a seating that is not derived from the set of machines.
+A Python client's `NameError` on rank 0 drained three machines in turn, in five starts. A bug looks like a row of bad spares until the rank moves while its machine stays.
+
+| Option | A bug | A sick machine | Verdict |
+| --- | --- | --- | --- |
+| Know six of Python's errors by name | Five starts; other languages still drain | Gone after two crashes | Built first, and removed |
+| Drain, and give up if the spare crashes too | Three starts, one machine drained | Two | Spares often share a fault |
+| Change seats after the first crash | Three starts, none drained | Two | One chance crash would move rank 0 away from its files, or a team from its only copy |
+| **Change seats after the second** | Three starts, none drained | Three | Chosen |
+
+The middle two were only reasoned out. A crash on most machines, or the same one again under `sbx supervise`, also gets three starts.
+
+Two machines in neighbouring seats that share a fault pass for a bug, if one alone crashes twice and then the other alone. The job then ends with that crash's message.
+Code 70 is sbx's own halt, and still drains after two. So does a stall, where a third try would cost minutes. So a client that hangs in one rank, or exits with 70 itself, still drains machines.
 
 ## Kills
 

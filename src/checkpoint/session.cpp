@@ -63,6 +63,12 @@ void Session::enqueue(Work work) {
 }
 
 void Session::await(Work work) {
+  hook_.require_own_thread();
+  // No sooner, since a run that never uses its store must leave no message in flight.
+  if (!std::exchange(has_joined_, true)) {
+    participant_.calls().join(std::make_shared<CallTree>(
+        from_root<CallTree>([this] { return call_tree(coordinator_->cluster().placement()); })));
+  }
   enqueue(std::move(work));
   await();
 }

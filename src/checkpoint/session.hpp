@@ -100,6 +100,7 @@ class Session {
       aways_s_{};  ///< In the last two steps, since one may have had a save to code.
   double linger_left_s_ = 0;
   bool awaiting_ = false;
+  bool has_joined_ = false;
   Task<> watch_machine_;
   Task<> watch_archive_;
   Task<> background_;

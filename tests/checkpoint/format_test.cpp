@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "base/checksum.hpp"
 #include "checkpoint/format/piece.hpp"
 #include "checkpoint/store/catalog.hpp"
@@ -25,6 +27,49 @@ TEST(BestFirst, GoesByStepAndThenByAge) {
   const std::vector order{saved(1, 1, 90), saved(1, 2, 70), saved(2, 5, 60),
                           saved(1, 2, 40), saved(1, 1, 40), saved(2, 5, 20)};
   EXPECT_EQ(best_first({order.begin(), order.end()}), order);
+}
+
+/// The golden state on a mesh of pencils, four to a machine, with three kept arrays.
+Manifest manifest_of_mesh(int side) {
+  Manifest manifest = golden_manifest();
+  const int machines = side * side / 4;
+  manifest.machines.resize(machines, "10.200.100.100:7000");
+  manifest.sets.resize(4, {{}, {manifest.state().items[0]}, {}});
+  std::mt19937_64 random(side);
+  for (PieceSet& set : manifest.sets) {
+    for (Item& item : set.items) item.grid = {2048, 2048, 2048};
+    set.pieces.clear();
+    for (int rank = 0; rank < side * side; ++rank) {
+      const std::int64_t width = 2048 / side;
+      const Box box{{rank / side * width, rank % side * width, 0}, {width, width, 2048}};
+      set.pieces.push_back({std::vector(set.items.size(), box),
+                            static_cast<std::int64_t>(random() % 1'000'000),
+                            random(),
+                            {rank / 4, (rank / 4 + machines / 2) % machines}});
+      if (rank % 1000 == 3) set.pieces.back().holders.push_back(1);
+    }
+  }
+  return manifest;
+}
+
+TEST(Columns, KeepAllOfALargeManifestInLittleMoreThanItsChecksums) {
+  const Manifest manifest = manifest_of_mesh(64);
+  EXPECT_EQ(to_bytes(unseal<Manifest>(seal(manifest))), to_bytes(manifest));
+  std::printf("%zu B in columns, %zu B in rows\n", seal(manifest).size(),
+              to_bytes(manifest).size());
+  EXPECT_LT(seal(manifest).size(), 14 * 4 * 4096);
+}
+
+TEST(Columns, WithAnyByteChangedAreReadOrRefused) {
+  const Buffer sound = seal(manifest_of_mesh(4));
+  for (std::size_t at = 12; at + 8 < sound.size(); ++at) {
+    for (const std::byte flip : {std::byte{1}, std::byte{0x7f}, std::byte{0x80}}) {
+      Buffer bytes(sound.begin(), sound.end() - 8);
+      bytes[at] ^= flip;
+      base::ByteWriter(bytes).put(base::checksum(bytes));
+      EXPECT_NO_THROW(unseal_if_whole<Manifest>(bytes));
+    }
+  }
 }
 
 TEST(Golden, RecordsKeepTheirMeaning) {

@@ -366,8 +366,25 @@ TEST(ColdPaths, CostNoSaveAndBlameNoDisk) {
     EXPECT_EQ(job.newest().value().id().incarnation, job.incarnation());
     EXPECT_EQ(job.working_machines(), kMachines);
   }
-  std::printf("two starts and two saves took %.0f s\n", site.now_s());
   EXPECT_EQ(site.story.find("could not take"), std::string::npos);
+}
+
+TEST(ColdPaths, HoldUpAStartOnlyOnce) {
+  Schedule schedule(1, 300, 0);
+  schedule.site().cold_path_s = 3;
+  schedule.plan.ranks = 1280;
+  schedule.plan.saves = 0;
+  ASSERT_TRUE(schedule.run().finished());
+  EXPECT_LT(schedule.site().now_s(), 4);
+}
+
+TEST(LargeArchive, IsWrittenInWavesAndKeepsOneCheckpoint) {
+  Schedule schedule(1, 75, 0);
+  schedule.plan.ranks = 300;
+  schedule.plan.saves = 1;
+  schedule.plan.settings.has_archive = true;
+  for (int start = 0; start < 2; ++start) EXPECT_TRUE(schedule.run().archived());
+  EXPECT_EQ(schedule.site().shared.pieces(), 300);
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, AtScale, testing::Values(std::pair(1000, 4096)));

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/checksum.hpp"
+#include "checkpoint/format/columns.hpp"
 #include "checkpoint/format/header.hpp"
 #include "sbx/error.hpp"
 
@@ -12,6 +13,10 @@ namespace {
 
 /// Keeps every sum and product over a manifest inside 64 bits.
 constexpr double kMostBytes = 0x1p60;
+
+/// From this format on, a manifest ends with its pieces in columns. So many ranks are worth it.
+constexpr std::uint32_t kColumnsFormat = 7;
+constexpr std::size_t kFewestPiecesInColumns = 16;
 
 enum class SeriesNorm : std::uint8_t { last = static_cast<int>(Norm::l2) };
 
@@ -71,6 +76,10 @@ std::uint32_t version_of(const Manifest& manifest) {
   const auto is_complex = [](const PieceSet& set) {
     return std::ranges::any_of(set.items, &Item::is_complex);
   };
+  // Format 2 alone has the parts of series among its sets.
+  if (!manifest.sets.empty() && manifest.state().pieces.size() >= kFewestPiecesInColumns &&
+      std::ranges::none_of(manifest.sets, &PieceSet::is_of_series))
+    return kColumnsFormat;
   if (!manifest.summary.cut.partner_folders.empty()) return 6;
   if (manifest.alias != 0) return 5;
   if (!manifest.summary.cut.is_empty() || !manifest.summary.spectra.empty()) return 4;
@@ -118,6 +127,20 @@ void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
   }
 }
 
+template <class Record>
+void write_fields(base::ByteWriter& out, const Record& record, std::uint32_t version) {
+  Serial::write(out, record);
+  visit_additions(record, version, [&](const auto& added) { Serial::write(out, added); });
+}
+
+void write_fields(base::ByteWriter& out, const Manifest& manifest, std::uint32_t version) {
+  if (version < kColumnsFormat) return write_fields<Manifest>(out, manifest, version);
+  Manifest head = manifest;
+  for (PieceSet& set : head.sets) set.pieces.clear();
+  write_fields<Manifest>(out, head, version);
+  write_columns(out, manifest.sets);
+}
+
 }  // namespace
 
 Item::Stored Item::stored() const {
@@ -140,8 +163,7 @@ Buffer seal(const Record& record) {
   base::ByteWriter out(bytes);
   const std::uint32_t version = version_of(record);
   write_header(out, Record::kMagic, version);
-  Serial::write(out, record);
-  visit_additions(record, version, [&](const auto& added) { Serial::write(out, added); });
+  write_fields(out, record, version);
   out.put(base::checksum(bytes));
   return bytes;
 }
@@ -159,6 +181,9 @@ Record unseal(std::span<const std::byte> bytes) {
   const auto version = read_header(in, Record::kMagic, Record::kLatest);
   Serial::read(in, record);
   visit_additions(record, version, [&](auto& added) { Serial::read(in, added); });
+  if constexpr (std::same_as<Record, Manifest>) {
+    if (version >= kColumnsFormat) read_columns(in, record.sets);
+  }
   in.expect_end();
   if (!consistent(record)) in.fail("its parts disagree");
   return record;

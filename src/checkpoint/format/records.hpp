@@ -141,7 +141,7 @@ struct Summary {
 struct Manifest {
   static constexpr std::string_view kMagic = "SBXMANIF";
   static constexpr std::string_view kWhat = "manifest";
-  static constexpr std::uint32_t kLatest = 6;
+  static constexpr std::uint32_t kLatest = 7;
 
   std::string fingerprint;
   std::optional<SetId> parent;

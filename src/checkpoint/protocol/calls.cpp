@@ -7,13 +7,32 @@
 namespace sbx::checkpoint {
 namespace {
 
-constexpr std::size_t kFanOut = 16;
+constexpr int kFanOut = 16;
 constexpr std::size_t kRemembered = 256;
 /// Each level of the tree gives up earlier than the one above, so one silent rank hides no other
 /// subtree's answers.
 constexpr double kTimeoutShare = 0.95;
 
+/// In base `kFanOut`, the last digit that is not 0 becomes 0.
+int parent_of(int machine) {
+  std::int64_t unit = kFanOut;
+  while (machine > 0 && machine % unit == 0) unit *= kFanOut;
+  return static_cast<int>(machine - machine % unit);
+}
+
 }  // namespace
+
+CallTree call_tree(const Placement& placement) {
+  CallTree parents(placement.rank_count());
+  if (placement.rank_count() <= kFanOut) return parents;
+  const auto& machines = placement.machines();
+  for (int m = 0; m < std::ssize(machines); ++m) {
+    const int first = machines[m].ranks.front();
+    for (const int rank : machines[m].ranks) parents[rank] = first;
+    parents[first] = machines[parent_of(m)].ranks.front();
+  }
+  return parents;
+}
 
 Calls::Calls(World& world, Scheduler& scheduler, int rank, Handler handler)
     : world_(&world), scheduler_(&scheduler), rank_(rank), handler_(std::move(handler)) {}
@@ -35,6 +54,23 @@ void Calls::deliver(int sender, std::span<const std::byte> message) {
   serving_.push_back(serve(sender, std::move(call)));
 }
 
+void Calls::join(std::shared_ptr<const CallTree> tree) {
+  tree_ = std::move(tree);
+  const CallTree& parents = *tree_;
+  if (std::ssize(parents) <= kFanOut) return;
+  for (int peer = 0; peer < std::ssize(parents); ++peer) {
+    if (peer != rank_ && (parents[peer] == rank_ || peer == parents[rank_]))
+      world_->send(peer, to_bytes(Message(Answers{})), Traffic::control);
+  }
+}
+
+int Calls::next_hop(int target) const {
+  for (int hop = target; tree_ && hop > rank_; hop = tree_->at(hop)) {
+    if (tree_->at(hop) == rank_) return hop;
+  }
+  return target;
+}
+
 Task<> Calls::serve(int sender, Call call) {
   Answers answers;
   answers.id = call.id;
@@ -45,34 +81,34 @@ Task<> Calls::serve(int sender, Call call) {
   world_->send(sender, to_bytes(Message(std::move(answers))), traffic);
 }
 
-/// Cuts the targets into runs. This rank is a run of its own; any other goes to its first rank.
+/// Gives each child the targets below it. A request to a single rank goes straight there.
 Task<std::vector<Calls::Answer>> Calls::spread(Call call, double deadline_s) {
-  const std::vector<Target> targets = std::exchange(call.targets, {});
-  const auto run_length = static_cast<std::ptrdiff_t>((targets.size() + kFanOut - 1) / kFanOut);
+  std::vector<Target> targets = std::exchange(call.targets, {});
+  // The largest subtrees come first, and this rank's own work last.
+  std::map<int, std::vector<std::size_t>, std::greater<>> by_hop;
+  for (std::size_t i = 0; i < targets.size(); ++i)
+    by_hop[targets.size() == 1 ? targets[i].rank : next_hop(targets[i].rank)].push_back(i);
   std::vector<Task<std::vector<Answer>>> branches;
-  const Target* own = nullptr;
-  std::size_t own_branch = 0;
-  for (auto first = targets.begin(); first != targets.end();) {
-    if (first->rank == rank_) {
-      own = &*first++;
-      own_branch = branches.size();
-      branches.emplace_back();
-      continue;
-    }
-    const auto limit = first + std::min(run_length, targets.end() - first);
-    const auto last = std::ranges::find(first, limit, rank_, &Target::rank);
+  std::vector<std::size_t> order;
+  for (const auto& [hop, places] : by_hop) {
     Call branch = call;
-    branch.targets.assign(std::exchange(first, last), last);
-    branches.push_back(forward(std::move(branch), deadline_s));
-  }
-  if (own != nullptr) {
-    branches[own_branch] = answer(own->request.empty() ? call.shared : own->request, deadline_s);
+    for (const std::size_t i : places) {
+      order.push_back(i);
+      if (hop != rank_) {
+        branch.targets.push_back(std::move(targets[i]));
+      } else {
+        const Buffer& own = targets[i].request;
+        branches.push_back(answer(own.empty() ? call.shared : own, deadline_s));
+      }
+    }
+    if (hop != rank_) branches.push_back(forward(hop, std::move(branch), deadline_s));
   }
 
-  std::vector<Answer> all;
+  std::vector<Answer> all(targets.size());
+  std::size_t next = 0;
   for (auto& branch : branches) {
     std::vector<Answer> some = co_await branch;
-    std::ranges::move(some, std::back_inserter(all));
+    for (Answer& one : some) all[order.at(next++)] = std::move(one);
   }
   co_return all;
 }
@@ -93,18 +129,18 @@ Task<std::vector<Calls::Answer>> Calls::answer(Buffer request, double deadline_s
   co_return own;
 }
 
-Task<std::vector<Calls::Answer>> Calls::forward(Call call, double deadline_s) {
+Task<std::vector<Calls::Answer>> Calls::forward(int hop, Call call, double deadline_s) {
   const std::int64_t id = call.id = ++last_id_;
   call.timeout_s = kTimeoutShare * (deadline_s - world_->now_s());
   std::vector<int> ranks;
   for (const Target& target : call.targets) ranks.push_back(target.rank);
 
   const Pending& pending = pending_[id];
-  world_->send(ranks.front(), to_bytes(Message(std::move(call))), Traffic::control);
+  world_->send(hop, to_bytes(Message(std::move(call))), Traffic::control);
   const bool arrived = co_await scheduler_->until(pending.arrived, deadline_s);
   std::vector<Answer> answers = std::move(pending_.extract(id).mapped().answers);
   if (!arrived) {
-    const Buffer silence = to_bytes(fmt::format("rank {} missed the deadline", ranks.front()));
+    const Buffer silence = to_bytes(fmt::format("rank {} missed the deadline", hop));
     for (const int rank : ranks) {
       answers.push_back({rank, static_cast<int>(Exit::halted), silence, true});
     }

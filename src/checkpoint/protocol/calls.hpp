@@ -1,12 +1,14 @@
-// Requests and their replies. A call to many ranks spreads over a tree that the call itself
-// defines, so a rank talks to a few others and is sent only what its subtree needs.
+// Requests and their replies. A call to many ranks spreads over one fixed tree, so a rank talks to
+// a few others and is sent only what its subtree needs.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <list>
 #include <map>
+#include <memory>
 
+#include "checkpoint/protocol/placement.hpp"
 #include "checkpoint/protocol/requests.hpp"
 #include "checkpoint/protocol/scheduler.hpp"
 #include "sbx/error.hpp"
@@ -30,6 +32,11 @@ struct Reply {
 template <class R>
 using Replies = std::vector<Reply<typename R::Reply>>;
 
+/// The parent of each rank, which is a lower one.
+using CallTree = std::vector<int>;
+/// It joins the machines' first ranks, and those their others, so a call enters each machine once.
+CallTree call_tree(const Placement& placement);
+
 class Calls {
  public:
   /// Answers an encoded `Request`, or throws `Error`.
@@ -38,6 +45,9 @@ class Calls {
   Calls(World& world, Scheduler& scheduler, int rank, Handler handler);
 
   void deliver(int sender, std::span<const std::byte> message);
+  /// Every rank calls it first. It brings up this rank's links of the tree, since a network that
+  /// holds first packets would otherwise do so at each level in turn, down and up.
+  void join(std::shared_ptr<const CallTree> tree);
 
   /// The same request to several ranks. Every one has a reply, in order, by the deadline.
   template <class R>
@@ -130,13 +140,16 @@ class Calls {
 
   Task<std::vector<Answer>> spread(Call call, double deadline_s);
   Task<std::vector<Answer>> answer(Buffer request, double deadline_s);
-  Task<std::vector<Answer>> forward(Call call, double deadline_s);
+  Task<std::vector<Answer>> forward(int hop, Call call, double deadline_s);
+  /// The child that leads to `target`, or else the target.
+  int next_hop(int target) const;
   Task<> serve(int sender, Call call);
 
   World* world_;
   Scheduler* scheduler_;
   int rank_;
   Handler handler_;
+  std::shared_ptr<const CallTree> tree_;
   std::int64_t last_id_ = 0;
   std::map<std::int64_t, Pending> pending_;
   std::deque<std::pair<int, std::int64_t>> recent_;  ///< Calls that must not be served twice.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <set>
 #include <sstream>
 #include <system_error>
@@ -16,6 +17,9 @@ namespace {
 
 constexpr std::string_view kDraft = ".draft";
 constexpr const char* kInodeName = "inode";
+/// An archive has files of every rank, and each call there waits for a round trip.
+constexpr std::size_t kDeletionsPerThread = 128;
+constexpr std::size_t kMostDeletingThreads = 16;
 
 std::span<const std::byte> bytes_of(const std::string& text) {
   return std::as_bytes(std::span(text));
@@ -392,13 +396,17 @@ std::int64_t Store::prune(const Retention& retention, const Lease& lease) const 
     if (!retained.contains(*set)) (is_manifest ? manifests : others).push_back(name);
   }
   for (const PieceId& piece : retention.surplus) others.push_back(piece_name(piece));
-  std::int64_t deleted = 0;
+  std::atomic<std::int64_t> deleted = 0;
   const auto delete_all = [&](const std::vector<std::string>& names) {
-    for (const auto& name : names) {
-      if (!lease()) return;
-      gate().delete_through(own / name);
-      ++deleted;
-    }
+    std::atomic<std::size_t> next = 0;
+    const std::function<void()> work = [&] {
+      for (std::size_t i = next++; i < names.size() && lease(); i = next++) {
+        gate().delete_through(own / names[i]);
+        ++deleted;
+      }
+    };
+    const std::size_t threads = std::min(names.size() / kDeletionsPerThread, kMostDeletingThreads);
+    threads < 2 ? work() : files_->side_by_side(std::vector(threads, work));
   };
   // Manifests go first, so that a crash leaves none that names a deleted piece.
   delete_all(manifests);

@@ -171,6 +171,8 @@ Job::Job(Site& site, JobPlan plan, Observer& observer)
                                                Placement(std::move(machines)), settings);
   note(fmt::format("starts on {}, with vote {}", fmt::join(plan_.machines, " "),
                    plan_.settings.vote));
+  const auto tree = std::make_shared<CallTree>(call_tree(coordinator_->cluster().placement()));
+  for (const auto& rank : ranks_) rank->participant.calls().join(tree);
   client_ = client();
   ranks_[0]->wake();
 }

@@ -1,5 +1,6 @@
 """Promise 1, from the files in the stores. The reader follows docs/formats/checkpoint.md."""
 import contextlib
+import itertools
 import struct
 from collections import defaultdict
 from collections.abc import Callable, Iterable
@@ -38,6 +39,7 @@ class _Record:
         if not sealed or data[:8] != magic or not 1 <= self._format <= latest:
             raise ValueError(f"not a whole {magic!r} of format 1 to {latest}")
         self._data, self._at = data, 12
+        self._items: dict[SetId, list[tuple[bytes, list[int]]]] = {}
 
     def _count(self) -> int:
         value = shift = 0
@@ -70,7 +72,7 @@ class _Record:
 
     def _set(self) -> tuple[SetId, list[Piece]]:
         name = self._set_id()
-        items = self._list(self._item)
+        items = self._items[name] = self._list(self._item)
         return name, [self._piece(f"{name}-rank{rank}.piece", items[0][0] if items else b"")
                       for rank in range(self._count())]
 
@@ -89,7 +91,7 @@ class PartList(_Record):
 
 class Manifest(_Record):
     def __init__(self, data: bytes) -> None:
-        super().__init__(data, b"SBXMANIF", 6)
+        super().__init__(data, b"SBXMANIF", 7)
         self._string()  # the fingerprint
         self.parent = self._set_id() if self._count() else None
         self._string()  # the ledger
@@ -111,6 +113,31 @@ class Manifest(_Record):
         self.missing = self._list(self._set_id)
         discarded = self._list(self._set_id)
         self.parts = [part for parts in series for part in parts if part not in discarded]
+        if self._format < 7:
+            return
+        self._list(self._string)  # the former machines
+        self._list(lambda: (self._take(18), self._count()))  # the links
+        self._fixed(), self._count(), self._take(1 + len(series))  # the cut's rest, own copies
+        self._list(self._fixed), self._fixed(), self._list(self._fixed)  # spectra, alias, folders
+        self._columns: list[list[int]] = []
+        self.pieces = [piece for name, _ in sets for piece in self._pieces_in_columns(name)]
+
+    def _pieces_in_columns(self, name: SetId) -> list[Piece]:
+        items, checksums = self._items[name], self._list(self._fixed)
+        *_, sizes = [self._column(len(checksums)) for _ in range(6 * len(items) + 1)]
+        self._list(lambda: self._column(len(checksums)))  # the holders
+        return [Piece(f"{name}-rank{rank}.piece", size, checksum, items[0][0] if items else b"")
+                for rank, (size, checksum) in enumerate(zip(sizes, checksums))]
+
+    def _column(self, count: int) -> list[int]:
+        if place := self._count():
+            return self._columns[place - 1]
+        rises: list[int] = []
+        while len(rises) < count:
+            length, code = self._count(), self._count()
+            rises += length * [(code >> 1) ^ -(code & 1)]
+        self._columns.append(list(itertools.accumulate(rises)))
+        return self._columns[-1]
 
     def _series(self) -> list[SetId]:
         self._item()

@@ -326,3 +326,15 @@ def spare_returns_at_the_end(trial: Trial, disk: str) -> None:
         trial.wipe(4)
     trial.start(4)
     trial.finish()
+
+
+@scenario()
+def kill_among_many_ranks(trial: Trial) -> None:
+    """With so many, calls pass through a tree, and manifests list their pieces in columns."""
+    trial.launch(Nodes, 4, 18, spares=1)
+    trial.reach("piece_write")
+    newest = trial.saved()[-1]
+    trial.kill(2)
+    trial.recovered()
+    trial.expect_restored(newest)
+    trial.finish(0)

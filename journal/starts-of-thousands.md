@@ -64,7 +64,7 @@ Every machine gets the manifest at each save, and it had some 160 bytes for each
 | List each kept set once, in a file of its own | Not built. A manifest would no longer be whole by itself, so a restore, a branch, the archive and every reader would have to find and mend those lists. The state's own boxes would stay |
 | **Write the pieces in columns, as runs of equal differences, and each distinct column once** | Chosen, as format 7. Only the writer and the reader change. The floor is the 8 bytes of each piece's checksum |
 
-MANIFEST
+A made-up manifest of 4,096 ranks, with a state and three kept arrays, went from 550 to 226 kB, of which 131 are checksums. It still grows with the ranks, and still goes to every machine.
 
 ## The archive
 

@@ -27,8 +27,17 @@ A Python client's `NameError` on rank 0 drained three machines in turn, in five 
 
 The middle two were only reasoned out. A crash on most machines, or the same one again under `sbx supervise`, also gets three starts.
 
+I had assumed that a bug in every rank shows on most machines at once. But the first crash ends the others, so it seemed to strike the quickest machine alone.
+So after any restart, a crash now leaves the other ranks half of `--timeout` to crash too. Those that only lose their peer do not count. That costs such a restart 2.5 s.
+
+| A Python error in all five ranks, with two spares, on a busy host | Starts | Machines drained |
+| --- | --- | --- |
+| After a barrier, with no wait | 3, 4, 4 | None |
+| After an import, with no wait | 12, 4, 10 | Three or more in the first |
+| With the wait, three runs of the first and five of the second | 3 in each | None |
+
 Two machines in neighbouring seats that share a fault pass for a bug, if one alone crashes twice and then the other alone. The job then ends with that crash's message.
-Code 70 is sbx's own halt, and still drains after two. So does a stall, where a third try would cost minutes. So a client that hangs in one rank, or exits with 70 itself, still drains machines.
+Code 70 is sbx's own halt, and still drains after two. So does a stall, where a third try would cost minutes. So a client that hangs in one rank, or exits with 70 itself, still drains machines. So may one whose ranks all fail over 2.5 s apart, or all abort without a word, as ranks do that lose a peer.
 
 ## Kills
 

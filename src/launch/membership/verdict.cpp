@@ -35,12 +35,6 @@ bool is_programs_fault(Trouble trouble) {
          trouble == Trouble::unfit;
 }
 
-/// A crash that sbx did not order, in whatever language.
-bool may_be_bug(const Report& report) {
-  return (report.trouble == Trouble::crash || report.trouble == Trouble::bystander) &&
-         report.exit_code != static_cast<int>(Exit::halted) && report.sender == kNobody;
-}
-
 /// Whether ranks have crashed on the machine that they were moved to, and none on their old one.
 /// See journal/whom-a-failure-blames.md.
 bool follows_ranks(const Settings& settings, const Knowledge& known, const Report& report) {
@@ -87,6 +81,9 @@ void count_failure(const Settings& settings, const Knowledge& known, const Repor
       // So the two crashes before were the program's too.
       next.strikes = std::max(next.strikes, kStrikesPerFailure + kStrikesPerRepeatedBug);
     }
+    // The crash before seemed to be a machine's.
+    if (may_be_bug(report) && next.rank_failures > 0)
+      next.strikes = std::max(next.strikes, kStrikesPerFailure);
     const bool repeats = may_be_bug(report) && next.strikes >= kStrikesPerFailure;
     next.strikes += repeats ? kStrikesPerRepeatedBug : kStrikesPerFailure;
   } else {
@@ -305,6 +302,11 @@ Proposal end_with(const Knowledge& known, int exit_code, const std::string& caus
 }
 
 }  // namespace
+
+bool may_be_bug(const Report& report) {
+  return (report.trouble == Trouble::crash || report.trouble == Trouble::bystander) &&
+         report.exit_code != static_cast<int>(Exit::halted) && report.sender == kNobody;
+}
 
 int machines_needed(const Settings& settings, const Knowledge& known) {
   return settings.machines_for(job_goes_on(settings, known) ? known.roll_call.copies : 0);

@@ -18,6 +18,8 @@ inline constexpr int kStrikesPerRepeatedBug = 2 * kStrikesPerFailure;
 /// Nothing while too few machines can run it. A new job's id is made from the leader's `life`.
 std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known,
                                 std::uint64_t life);
+/// A crash that sbx did not order, in whatever language.
+bool may_be_bug(const Report& report);
 /// The fewest that the next incarnation can run on.
 int machines_needed(const Settings& settings, const Knowledge& known);
 /// Whether an idle holder would get ranks from a restart for missing pieces, by this roll call. On

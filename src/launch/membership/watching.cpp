@@ -43,7 +43,7 @@ void Membership::observe(const PulseSample& sample) {
   Activity& activity = known_.activity;
   pulses_ = sample;
   copies_ = std::max(copies_, sample.copies);
-  if (sample.ending) activity.failing.insert(self_);
+  if (sample.ending && !awaits_crashes()) activity.failing.insert(self_);
   // If sleep is the program's habit, then it shows on the proven machines too.
   const bool excused = stall_timer_.excuses(now_, sample) && known_.view.proven.contains(self_);
   activity.progress += sample.moved || excused ? 1 : 0;
@@ -139,6 +139,12 @@ void Membership::check_ranks() {
   if (!known_.running()) return;
   const Activity& activity = known_.activity;
   if (activity.done == known_.view.active) return open_round();
+  if (!awaits_crashes()) {
+    sound_at_ = now_;
+  } else if (2 * activity.failing.size() > known_.view.active.size() ||
+             now_ - sound_at_ > settings_.timeout / 2) {
+    return open_round();
+  }
 
   if (!known_.view.drained.contains(self_)) drained_until_.reset();
   if (!ranks_up_) return stand_by();

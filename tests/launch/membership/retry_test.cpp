@@ -68,7 +68,7 @@ TEST(Retries, ABugInOneRankDrainsNoMachineAndGetsThreeStarts) {
       Running cluster(5, 2);
       cluster.program.step = 1000s;
       for (int failure = 0; failure < 3; ++failure) {
-        cluster.run_for(2s);
+        cluster.run_for(4s);
         EXPECT_EQ(cluster.last_view().drained.size(), 0);
         cluster.show(Seating(cluster.settings, cluster.last_view()).member_of_rank(rank), {},
                      {.trouble = trouble, .exit_code = 1, .rank = rank});
@@ -79,13 +79,16 @@ TEST(Retries, ABugInOneRankDrainsNoMachineAndGetsThreeStarts) {
   }
 }
 
-TEST(Retries, ABugInEveryRankGetsThreeStarts) {
+TEST(Retries, ABugInEveryRankGetsThreeStartsThoughOneMachineIsQuickest) {
   Running cluster(5, 2);
   cluster.program.step = 1000s;
   for (int failure = 0; failure < 3; ++failure) {
-    cluster.run_for(2s);
-    for (const MemberId member : {0, 1, 2})
+    cluster.run_for(4s);
+    const std::size_t starts = cluster.views().size();
+    for (MemberId member = 0; member < 2 && cluster.views().size() == starts; ++member) {
       cluster.show(member, {}, {.trouble = Trouble::crash, .exit_code = 134, .rank = 4 * member});
+      cluster.run_for(1s);
+    }
   }
   cluster.expect_exits(134, 5s);
   EXPECT_EQ(cluster.views().size(), 3);
@@ -95,13 +98,13 @@ TEST(Retries, ABugInEveryRankGetsThreeStarts) {
 TEST(Retries, CrashesThatStayWithMachinesDrainThemOneAfterAnother) {
   Running cluster(7, 4);
   cluster.program.step = 1000s;
-  cluster.run_for(2s);
+  cluster.run_for(4s);
   for (const MemberId sick : {1, 3, 4, 5}) {
     for (int failure = 0; failure < 3; ++failure) {
       const Seating seating(cluster.settings, cluster.last_view());
       const int rank = seating.first_rank(seating.seat_of(sick));
       cluster.show(sick, {}, {.trouble = Trouble::crash, .exit_code = 139, .rank = rank});
-      cluster.run_for(2s);
+      cluster.run_for(4s);
     }
   }
   EXPECT_THAT(cluster.seats(), testing::ElementsAre(0, 6, 2));

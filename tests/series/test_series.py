@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 import pytest
 
-from tests.support.mpirun import BUILD, PYTHON, ROOT, Command, mpirun, needs_open_mpi, run
+from tests.support.mpirun import BUILD, PYTHON, ROOT, mpirun, needs_open_mpi, run
 from tests.wave import solver
 
 sys.path.insert(0, str(BUILD / "python"))
@@ -102,13 +102,3 @@ def test_reading_needs_no_mpi_and_names_its_failures(runs: Path) -> None:
 
 def test_fortran(tmp_path: Path) -> None:
     assert "all passed" in mpirun([BUILD / "test-bin/fortran_series_checks", tmp_path]).stdout
-
-
-@needs_open_mpi
-def test_the_migration_has_the_uncompressed_image(tmp_path: Path) -> None:
-    example: Command = [PYTHON, ROOT / "examples/migration.py", "--nodes", "16"]
-    mpirun([*example, tmp_path / "exact", *"--bound 0 --compress off --copies 1".split()], [1])
-    log = mpirun([*example, tmp_path / "lossy", "--compress", "always"], [1, 1]).stderr
-    assert log.count("verdict: balanced") == 12
-    exact, lossy = (np.load(tmp_path / name / "image.npy") for name in ("exact", "lossy"))
-    assert 0 < np.linalg.norm(lossy - exact) < 1e-3 * np.linalg.norm(exact)

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <exception>
 
 #include "base/checksum.hpp"
+#include "pulse/pulse.hpp"
 
 namespace sbx::run {
 namespace {
@@ -96,6 +98,15 @@ std::string ask_for_per_rank(const std::string& name, int saved_ranks, int ranks
                            : fmt::format("by {} ranks", saved_ranks));
 }
 
+/// The launcher changes the ranks by itself, perhaps days later.
+void warn_under_launcher(const std::string& name) {
+  static std::atomic_flag has_warned;
+  if (pulse::job().empty() || has_warned.test_and_set()) return;
+  fmt::print(stderr,
+             "sbx: '{}' has no per_rank, so after a lost machine the job may stop and ask for it\n",
+             name);
+}
+
 }  // namespace
 
 LoadedShares::LoadedShares(const comm::Communicator& comm, std::span<const ClientData> items)
@@ -108,6 +119,7 @@ LoadedShares::LoadedShares(const comm::Communicator& comm, std::span<const Clien
     if (comm.all_reduce(own, MPI_MIN) != comm.all_reduce(own, MPI_MAX))
       throw Error(Exit::bad_input, fmt::format("give '{}' the same per_rank on every rank", name));
     entry.first = entry.item->save();
+    if (entry.item->per_rank == PerRank::undeclared && comm.rank() == 0) warn_under_launcher(name);
   }
 }
 

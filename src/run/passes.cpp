@@ -162,7 +162,7 @@ auto Run::Impl::object(double bearable) -> std::optional<Objection> {
     return objection;
   double by_traces = HUGE_VAL;
   // The traces of a run that was judged have passed, and a later start would measure them anew.
-  if (judge_.verdict(step_).tier == Verdict::Tier::pending) {
+  if (judge_.verdict(step_).tier == Verdict::Tier::pending && !is_unbounded()) {
     // Only a new process has the solver as it was, so no second pass can follow in this one.
     if (totals.ledger.spent() > 0 && checks_.step_has_changed()) give_up_pass(doom(totals).value());
     by_traces = exposure_borne_by_traces(totals);

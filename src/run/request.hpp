@@ -21,6 +21,10 @@ namespace sbx::run {
 /// Ends the stored request of a run whose earlier steps kept other results.
 inline constexpr std::string_view kKeptInPart = " from some step on";
 
+/// Every result of such a run says this, and then `Leeway::block_tolerance`.
+inline constexpr std::string_view kHasNoBound =
+    "THE WHOLE RUN HAS NO BOUND on its error, since it has taken steps with a block_tolerance of";
+
 /// `Options::block_tolerance`, or 0 if the other options let no block lose a bit.
 inline double block_tolerance_of(const Options& options) {
   const bool is_exact = options.compress == Compress::off ||

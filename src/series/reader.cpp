@@ -31,7 +31,9 @@ struct Reader::Impl {
 };
 
 Reader::Reader(const std::vector<std::filesystem::path>& stores, const ReaderOptions& options)
-    : impl_(std::make_unique<Impl>(stores, options)) {}
+    : impl_(std::make_unique<Impl>(stores, options)) {
+  series::say_if_unbounded(impl_->manifest);
+}
 Reader::Reader(Reader&&) noexcept = default;
 Reader& Reader::operator=(Reader&&) noexcept = default;
 Reader::~Reader() = default;

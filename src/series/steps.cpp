@@ -82,4 +82,11 @@ void say_passed_over(const Catalog::Checkpoint& checkpoint) {
   fmt::print(stderr, "sbx: PASSING OVER step {}, which cannot be read\n", step_of(checkpoint));
 }
 
+void say_if_unbounded(const checkpoint::Manifest& manifest) {
+  run::Totals totals{budget::Ledger({})};
+  if (!manifest.summary.ledger.empty()) run::read_record(manifest.summary.ledger, totals);
+  if (totals.leeway.block_tolerance == 0) return;
+  fmt::print(stderr, "sbx: {} {:g}\n", run::kHasNoBound, totals.leeway.block_tolerance);
+}
+
 }  // namespace sbx::series

@@ -27,5 +27,7 @@ std::vector<const checkpoint::Catalog::Checkpoint*> select_results(
 
 /// Tells the user, on standard error, that an older one is read instead.
 void say_passed_over(const checkpoint::Catalog::Checkpoint& checkpoint);
+/// The same, if its steps were taken with a `block_tolerance`.
+void say_if_unbounded(const checkpoint::Manifest& manifest);
 
 }  // namespace sbx::series

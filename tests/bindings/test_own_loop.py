@@ -60,6 +60,14 @@ def test_a_loop_that_is_left_in_a_test_step_fails_the_job(ending: str, tmp_path:
     assert "have held a test state" in result.stderr
 
 
+def test_a_block_tolerance_compresses_it_with_no_energy(tmp_path: Path) -> None:
+    source = SOURCE.replace("sbx_options(", "sbx_options(block_tolerance=1d-5, ").replace(
+        "plan_tasks(", "plan_tasks(energy=.false., ")
+    result = mpirun([compiled(source, tmp_path / "blocks", *WITH_SBX)], (1, 1))
+    assert float(re.findall(r"ratio (\S+)  no bound on the run", result.stderr)[-1]) > 3
+    expect_the_original_answer(result.stdout, tmp_path)
+
+
 def test_it_survives_a_killed_machine(tmp_path: Path) -> None:
     hold = tmp_path / "hold"
     hold.touch()

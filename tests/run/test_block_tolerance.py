@@ -23,6 +23,7 @@ def start(out: Path, way: str = "plans", machines: tuple[int, ...] = (1, 1), cod
 def says_no_bound(result: dict[str, Any], out: Path) -> set[bool]:
     run([BUILD / "bin/sbx", "report", out])
     return {result["log"].count("THE WHOLE RUN HAS NO BOUND") > 1,
+            "NO BOUND" in run([PYTHON, "-c", f"import sbx; sbx.open('{out}')"]).stderr,
             result["verdict"] == "unbounded", math.isinf(result["estimate"]),
             '"unbounded":1' in (out / "report.html").read_text()}
 

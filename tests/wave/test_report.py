@@ -20,7 +20,7 @@ def report(*arguments: object) -> subprocess.CompletedProcess[str]:
     return subprocess.run(["sbx", "report", *map(str, arguments)], capture_output=True, text=True)
 
 
-def shown(page: Path) -> dict[str, str]:
+def shown(page: Path, warning: str = "") -> dict[str, str]:
     """The markup of each section, once the page's script has run."""
     if not shutil.which("chromium"):
         pytest.skip("no chromium")
@@ -32,6 +32,7 @@ def shown(page: Path) -> dict[str, str]:
     browser = subprocess.run(["chromium", *flags, page.as_uri()], capture_output=True, text=True,
                              timeout=120, check=True)
     assert "Uncaught" not in browser.stderr
+    assert warning in browser.stdout.partition("</header>")[0]
     sections = dict(re.findall(r'<section id="(\w+)"(.*?)</section>', browser.stdout, re.DOTALL))
     assert not re.search("NaN|undefined|Infinity", re.sub('href="[^"]*"', "", str(sections)))
     return sections
@@ -58,6 +59,16 @@ def test_the_page_shows_the_whole_run(restarted: Path) -> None:
     last = 130 + summary(restarted)["steps_given_up"]
     assert sections["timeline"].count(": restored") == 1
     assert sections["timeline"].count(f"step {last}: checkpoint saved") == 1
+
+
+def test_a_run_with_a_block_tolerance_says_so_after_it_is_dropped(tmp_path: Path) -> None:
+    run = write_run(tmp_path, small_shot(compress="always", checkpoint_every_steps=40,
+                                         checkpoint_copies=2, budget_steps=130))
+    for settings in {"steps": 60, "block_tolerance": 1e-4}, {}:
+        out = solve(run, tmp_path / "out", [2, 1], **settings)
+        assert (summary(out)["verdict"], summary(out)["error_estimate"]) == ("unbounded", None)
+        assert report(out).returncode == 0
+        assert "no budget" in shown(out / "report.html", "The whole run has no bound")["budget"]
 
 
 @needs_open_mpi

@@ -34,6 +34,8 @@ def time_all() -> None:
     def image_python(folder: str, protects: bool, block_tolerance: float) -> None:
         u, lines, image = arrays[0], arrays[1].reshape(side, part, side), arrays[2]
         rows = (part * comm.rank, 0, 0), u.shape
+        out: sbx.Plan
+        back: sbx.Plan
 
         def advance(amplitudes: object) -> None:
             out.exchange(u, lines)

@@ -4,6 +4,7 @@ It is given a folder, the way, and options in JSON. It prints its results in JSO
 import json
 import os
 import sys
+from typing import Any
 
 import numpy as np
 from mpi4py import MPI
@@ -13,14 +14,15 @@ import sbx
 
 Array = NDArray[np.float64]
 comm, (folder, way, given) = MPI.COMM_WORLD, sys.argv[1:]
-options = {"steps": 40, "compress": "always", "checkpoint_fingerprint": way, **json.loads(given)}
+options: dict[str, Any] = {"steps": 40, "compress": "always", "checkpoint_fingerprint": way}
+options |= json.loads(given)
 stop_at = options.pop("stop_at", None)
 N = 24
 GRID, part = (N, N, N), N // comm.size
 rows = sbx.Box((part * comm.rank, 0, 0), (part, N, N))
 columns = sbx.Box((0, part * comm.rank, 0), (N, part, N))
 x, y, z = np.ix_(*[2 * np.pi * np.arange(N) / N] * 3)
-k = np.ix_(*[2 * np.pi * np.fft.fftfreq(N)] * 3)
+k = np.ix_(*[2 * np.pi * np.fft.fftfreq(N, 1)] * 3)
 # The blocks' sizes differ by orders of magnitude.
 whole = np.sin(3 * y + np.cos(2 * z + x)) * np.exp(4 * np.sin(x) - 4)
 mine = slice(rows.origin[0], rows.origin[0] + part)

@@ -3,6 +3,7 @@ exactly. Each word after the folder chooses a loop, a layout, an event or a mist
 
 import os
 import sys
+from typing import Any
 
 import numpy as np
 from mpi4py import MPI
@@ -19,13 +20,13 @@ extent[axis] = GRID[axis] * (comm.rank + 1) // comm.size - origin[axis]
 box = origin, extent
 weights = np.arange(48.0).reshape(GRID)[tuple(slice(a, a + n) for a, n in zip(*box))].copy()
 unit = 1j if "complex" in words else 1
-image = np.zeros(extent, np.complex64 if "complex" in words else np.float32)
+image: NDArray[Any] = np.zeros(extent, np.complex64 if "complex" in words else np.float32)
 shots = [1, 3] if "dropped_shot" in words else [1, 2, 3]
 calls = 0
 
 
 def take_shot(run: sbx.Run, shot: int) -> None:
-    u = image if "overlap" in words else np.zeros(extent)
+    u: NDArray[Any] = image if "overlap" in words else np.zeros(extent)
 
     def add_term(steps_done: int) -> None:
         if "no_image" not in words:

@@ -33,7 +33,7 @@ def expect_the_exact_image(folder: Path) -> None:
 
 
 def test_every_run_is_lossy_and_needs_no_twin(tmp_path: Path) -> None:
-    log = mpirun([PYTHON, EXAMPLE, tmp_path / "lossy", *SIZE, "--compress", "always"], [1, 1]).stderr
+    log = mpirun([PYTHON, EXAMPLE, tmp_path / "lossy", *SIZE, "--compress=always"], [1, 1]).stderr
     assert "exact" not in log and log.count("verdict: balanced") == 12
     expect_the_exact_image(tmp_path)
 

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 import pytest
 
-from tests.support.mpirun import BUILD, PYTHON, ROOT, mpirun, needs_open_mpi, run
+from tests.support.mpirun import BUILD, PYTHON, mpirun, needs_open_mpi, run
 from tests.wave import solver
 
 sys.path.insert(0, str(BUILD / "python"))

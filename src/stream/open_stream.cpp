@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdio>
+#include <exception>
 
 #include "checkpoint/host/mistakes.hpp"
 #include "comm/gather.hpp"
@@ -62,6 +64,7 @@ std::uint64_t digest_of_call(std::int64_t step, const Share& share, const std::s
 OpenStream::OpenStream(Run& run, const fs::path& file)
     : run_(&run),
       comm_(&run::comm_of(run)),
+      is_writer_(comm_->rank() == 0),
       kept_(run::checkpointer_of(run).kept()),
       // A folder may be moved between two starts, and an absolute path with it.
       item_{file.is_absolute() ? file.filename() : file.lexically_normal(),
@@ -75,8 +78,15 @@ OpenStream::OpenStream(Run& run, const fs::path& file)
   if (comm_->broadcast(name(), 0) != name()) why = "give the same file on every rank";
   if (run::loop_place_of(run).has_begun)
     why = "make it before solve, begin, restore or the first task";
-  if (why.empty() && comm_->rank() == 0) why = OutputFile::why_unwritable(path_);
+  if (why.empty() && is_writer_) why = OutputFile::why_unwritable(path_);
   refuse_together(why);
+}
+
+// It cannot write what is left, since this rank may be alone in dropping its run.
+OpenStream::~OpenStream() {
+  if (!is_under_way_ || !is_writer_ || std::uncaught_exceptions() > 0) return;
+  std::fprintf(stderr, "sbx: the run was dropped without finish, so %s may NOT be whole\n",
+               path_.c_str());
 }
 
 void OpenStream::refuse_together(const std::string& why) const {
@@ -180,13 +190,14 @@ void OpenStream::add(std::int64_t step, const Share& share) {
   if (terms.is_mine) add_record(records_, end_.offset, share);
   end_ = {std::max(step, end_.step), end_.offset + terms.size, records_.size()};
   if (step == Stream::kTrailer) return sync();
-  if (terms.is_file_stale || end_.offset - written_.offset >= kMostPendingBytes) write_pending();
+  if (is_at_last_step_ || terms.is_file_stale || end_.offset - written_.offset >= kMostPendingBytes)
+    write_pending();
 }
 
 // Not at the restore, so that a start which is refused leaves the file as it is.
 void OpenStream::open() {
   if (is_open_) return;
-  if (comm_->rank() == 0) file_ = std::make_unique<OutputFile>(path_, header_bytes_);
+  if (is_writer_) file_ = std::make_unique<OutputFile>(path_, header_bytes_);
   write(header_, 0);
   if (kept_ != nullptr) restore_steps();
   if (file_) file_->publish();
@@ -294,6 +305,8 @@ void OpenStream::forget_steps() {
 
 void OpenStream::begin(std::int64_t steps_done) {
   forget_steps();
+  is_under_way_ = true;
+  is_at_last_step_ = false;
   if (kept_ == nullptr) return;
   const checkpoint::SeriesIndex& index = kept_->index_of(item_);
   kept_->require_machines(index);
@@ -304,6 +317,14 @@ void OpenStream::begin(std::int64_t steps_done) {
                           steps_done, name()));
 }
 
+// A program may leave `finish` out.
+void OpenStream::after_step(const run::Standing& standing) {
+  is_at_last_step_ = standing.steps_done == standing.last_step;
+  if (!is_at_last_step_) return;
+  open();
+  write_pending();
+}
+
 void OpenStream::finish(const run::Standing& standing) {
   if (end_.step > standing.steps_done) {
     refuse_together(
@@ -312,6 +333,7 @@ void OpenStream::finish(const run::Standing& standing) {
   }
   open();
   sync();
+  is_under_way_ = false;
 }
 
 void OpenStream::sync() {

@@ -18,6 +18,9 @@ namespace sbx::stream {
 class OpenStream final : public checkpoint::SeriesWriter, public run::Observer {
  public:
   OpenStream(Run& run, const std::filesystem::path& file);
+  OpenStream(const OpenStream&) = delete;
+  OpenStream& operator=(const OpenStream&) = delete;
+  ~OpenStream() override;
 
   [[nodiscard]] const std::string& name() const { return item_.name; }
   void append(std::int64_t step, const Share& share);
@@ -29,6 +32,7 @@ class OpenStream final : public checkpoint::SeriesWriter, public run::Observer {
   void erase(std::int64_t first_step, std::int64_t last_step) override;
 
   void begin(std::int64_t steps_done) override;
+  void after_step(const run::Standing& standing) override;
   void finish(const run::Standing& standing) override;
 
  private:
@@ -65,6 +69,7 @@ class OpenStream final : public checkpoint::SeriesWriter, public run::Observer {
 
   Run* run_;
   const comm::Communicator* comm_;
+  bool is_writer_;
   checkpoint::Kept* kept_;  ///< Null if the run has no store.
   checkpoint::Item item_;
   std::filesystem::path path_;
@@ -78,6 +83,8 @@ class OpenStream final : public checkpoint::SeriesWriter, public run::Observer {
   Place before_step_;  ///< Where the frames of `end_.step` begin.
   Place end_;
 
+  bool is_under_way_ = false;
+  bool is_at_last_step_ = false;
   bool is_open_ = false;
   std::unique_ptr<OutputFile> file_;  ///< Rank 0's.
   base::Stopwatch since_written_;

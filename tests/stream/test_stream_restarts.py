@@ -1,5 +1,6 @@
 """Whatever breaks a run, its stream is the file of an unbroken one."""
 import json
+import shutil
 from pathlib import Path
 from typing import Any
 
@@ -27,7 +28,7 @@ PROGRAM = """if True:
     def write(n):
         if n % 4 == 3:
             return
-        movie.append(n, job.get("word", "step") * n if comm.rank == n % comm.size else None)
+        movie.append(n, "step" * n if comm.rank == n % comm.size else None)
         movie.append_field(n, u, *where)
         movie.append_parts(n, np.split(n * np.arange(6), comm.size)[comm.rank])
         if n == job.get("stops_at"):
@@ -44,6 +45,7 @@ PROGRAM = """if True:
     solver = dict(sources=lambda n: [1.0], advance=lambda s: np.add(u, s[0], out=u),
                   energy=lambda: float(np.sum(u * u)))
     options = {} if job.get("bare") else dict(checkpoint_folder=folder, checkpoint_every_steps=10,
+                                              checkpoint_archive=job.get("archive", ""),
                                               checkpoint_fingerprint="count")
     with sbx.exit_on_error(), sbx.Run(comm, steps=job["steps"], progress=False, compress="lossless",
                                       **options) as run:
@@ -130,6 +132,41 @@ def test_an_earlier_start_cannot_write_into_the_file(tmp_path: Path) -> None:
         go(tmp_path)
         of_paused_start.write(b"late")
     assert (tmp_path / "out/film/movie").read_bytes() == unbroken(60)
+
+
+def test_the_archive_alone_gives_the_file(tmp_path: Path) -> None:
+    go(tmp_path, 75, stops_at=12, archive="archive")
+    for place in "out", "stores":
+        shutil.rmtree(tmp_path / place)
+    assert go(tmp_path, machines=3, archive="archive", fails_at=1) == unbroken(60)
+
+
+def test_a_save_leaves_out_the_frames_of_a_step_that_has_not_ended(tmp_path: Path) -> None:
+    """A group is saved at the top of a turn, by which each run has announced its next step."""
+    program = """
+    with sbx.exit_on_error(), open_run("a", 9, checkpoint_fingerprint="a") as a, open_run(
+            "b", 9, checkpoint_fingerprint="b") as b:
+        a.protect_field("u", u, *where)
+        b.protect_field("v", v, *where)
+        log = sbx.Stream(b, "log")
+        a.restore()
+        n = b.restore() + 1
+        log.append(n, f"({n}")
+        turns = sbx.Turns(a, b)
+        while turns.next():
+            if n == int(words[0]):
+                raise sbx.Error("as asked", 70)
+            if n == 4:
+                a.save_next()
+            a.end_step()
+            b.end_step()
+            log.append(n, ")")
+            if (n := n + 1) <= 9:
+                log.append(n, f"({n}")"""
+    start(program, tmp_path, 7, code=70)
+    said = start(program, tmp_path, 0).stderr
+    assert "checkpoint of step 4" in said and "log may NOT be whole" in said  # It has no finish.
+    assert (tmp_path / "b/log").read_text() == "".join(f"({n})" for n in range(1, 10))
 
 
 def test_each_byte_is_stored_once(tmp_path: Path) -> None:

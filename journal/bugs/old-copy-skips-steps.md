@@ -26,7 +26,8 @@ Two kinds of folder are behind and still go on, and each is told in the log:
 | Let a fingerprint pass | It says that the problem is the same, and not that the files are needless |
 | **Refuse, and name the other folder and `SBX_ACCEPT_GAP=1`** | Chosen. Neither way on deletes anything |
 
-**Cost.** One more small synced write for each save, side by side with the pieces. A copy whose bodies write no file is refused too, since sbx does not see what a body does.
+**Cost.** One more small synced write for each save, side by side with the pieces. The save waits for it on a slow disk too, unless gaps are accepted, since a kill would otherwise get a sound folder refused. The steps do not wait.
+A copy whose bodies write no file is refused too, since sbx does not see what a body does.
 So is a new folder that holds only a log. So is a folder whose disk refused both writes of the last save, or that an earlier release left by a kill between a commit and its mark.
 
 **Outside sbx's sight.** A copy that takes its files at one time and `.sbx` at a later one, as `cp` may while a job runs.

@@ -1,7 +1,10 @@
 #include "comm/machines.hpp"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <unordered_map>
 
 #include "base/checksum.hpp"
@@ -9,6 +12,15 @@
 #include "comm/wait.hpp"
 
 namespace sbx::comm {
+namespace {
+
+cpu_set_t own_cores() {
+  cpu_set_t cores{};
+  if (sched_getaffinity(0, sizeof cores, &cores) != 0) std::memset(&cores, 0xff, sizeof cores);
+  return cores;
+}
+
+}  // namespace
 
 std::string machine_name() {
   if (auto given = base::environment_text("SBX_MACHINE"); !given.empty()) return given;
@@ -22,11 +34,26 @@ std::vector<int> machine_of_each_rank(const Communicator& comm) {
   const std::string name = machine_name();
   std::unordered_map<std::uint64_t, int> numbers;
   std::vector<int> machines;
-  for (const auto digest : comm.all_gather(base::checksum(std::as_bytes(std::span(name))))) {
-    machines.push_back(numbers.try_emplace(digest, numbers.size()).first->second);
-  }
-  share_cores_among(std::ranges::count(machines, machines[comm.rank()]));
+  const cpu_set_t cores = own_cores();
+  const auto digest = base::checksum(std::as_bytes(std::span(name)));
+  const std::array own{digest, base::checksum(std::as_bytes(std::span(&cores, 1)), digest)};
+  const auto all = comm.all_gather(own);
+  for (const auto& [machine, its_cores] : all)
+    machines.push_back(numbers.try_emplace(machine, numbers.size()).first->second);
+  share_each_core_among(std::ranges::count(all, own) / CPU_COUNT(&cores));
   return machines;
+}
+
+std::vector<int> cores_of_each_rank(const Communicator& comm, std::span<const int> machines) {
+  const auto all = comm.all_gather(own_cores());
+  std::vector<cpu_set_t> of_machine(std::ranges::max(machines) + 1);
+  for (int rank = 0; rank < comm.size(); ++rank) {
+    cpu_set_t& cores = of_machine[machines[rank]];
+    CPU_OR(&cores, &cores, &all[rank]);
+  }
+  std::vector<int> counts;
+  for (const int machine : machines) counts.push_back(CPU_COUNT(&of_machine[machine]));
+  return counts;
 }
 
 }  // namespace sbx::comm

@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <cstdint>
+#include <span>
 
 #include "comm/communicator.hpp"
 #include "exchange/layout/chunks.hpp"
@@ -25,7 +26,9 @@ struct MemoryRates {
   [[nodiscard]] double of(Route route) const { return route == Route::far ? far : near; }
 };
 
-/// Collective. Chunks within a machine get only what those between machines cannot use.
-MemoryRates share_memory(const comm::Communicator& comm, double allowance_bytes, Demand demand);
+/// Collective. Chunks within a machine get only what those between machines cannot use. Ranks
+/// with one number in `pools` put their allowances together.
+MemoryRates share_memory(const comm::Communicator& comm, double allowance_bytes, Demand demand,
+                         std::span<const int> pools = {});
 
 }  // namespace sbx::exchange

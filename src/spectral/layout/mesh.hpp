@@ -29,6 +29,10 @@ struct Mesh {
   /// The share of a rank's line along `axis` that lies on other machines, in the mean over ranks.
   [[nodiscard]] double remote_share(int axis, std::span<const int> machine_of_rank) const;
   [[nodiscard]] Mesh transposed() const;
+  /// At that place in `ranks`.
+  [[nodiscard]] std::array<Range, 2> block(std::size_t place) const {
+    return {cuts[kX][place / cuts[kY].size()], cuts[kY][place % cuts[kY].size()]};
+  }
 
   std::array<std::vector<Range>, 2> cuts;
   std::vector<int> ranks;  ///< In C order.

@@ -1,0 +1,88 @@
+#include "comm/barriers.hpp"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <chrono>
+#include <climits>
+#include <ctime>
+#include <thread>
+#include <tuple>
+
+#include "comm/wait.hpp"
+
+namespace sbx::comm {
+namespace {
+
+using std::chrono::nanoseconds;
+
+/// Waking an idle core takes about as long.
+constexpr nanoseconds kYieldFor = std::chrono::microseconds(100);
+/// A sleeper wakes for MPI's collectives and for saves, each time after twice as long.
+constexpr nanoseconds kFirstSleep = std::chrono::milliseconds(2);
+constexpr nanoseconds kLongestSleep = std::chrono::milliseconds(20);
+
+// `std::atomic::wait` does not reach across processes.
+void futex(std::uint32_t& word, int operation, std::uint32_t value, const timespec* timeout) {
+  syscall(SYS_futex, &word, operation, value, timeout, nullptr, 0);  // NOLINT(*-vararg)
+}
+
+bool is_before(std::uint32_t count, std::uint32_t other) {
+  return static_cast<std::int32_t>(count - other) < 0;
+}
+
+}  // namespace
+
+std::optional<Barriers> Barriers::make(const Communicator& comm, std::span<const int> mates,
+                                       std::size_t count, bool shares_cores) {
+  const auto bytes = static_cast<std::int64_t>(count * (mates.size() + 1) * sizeof(std::uint32_t));
+  auto window = Window::make(comm, mates, comm.rank() == mates.front() ? bytes : 0);
+  if (!window) return std::nullopt;
+  return Barriers(comm, mates, shares_cores, std::move(*window));
+}
+
+Barriers::Barriers(const Communicator& comm, std::span<const int> mates, bool shares_cores,
+                   Window window)
+    : comm_(&comm),
+      mates_(mates.begin(), mates.end()),
+      own_(std::ranges::find(mates, comm.rank()) - mates.begin()),
+      shares_cores_(shares_cores),
+      window_(std::move(window)) {}
+
+std::span<std::uint32_t> Barriers::counts(std::size_t barrier) const {
+  const std::size_t each = mates_.size() + 1;
+  return {reinterpret_cast<std::uint32_t*>(window_.all().data()) + barrier * each, each};
+}
+
+void Barriers::arrive(std::size_t barrier) noexcept {
+  const auto all = counts(barrier);
+  const auto due = static_cast<std::uint32_t>(++std::atomic_ref(all[own_]) * mates_.size());
+  if (++std::atomic_ref(all.back()) == due) futex(all.back(), FUTEX_WAKE, INT_MAX, nullptr);
+}
+
+void Barriers::wait(std::size_t barrier) const {
+  const auto all = counts(barrier);
+  const auto due = static_cast<std::uint32_t>(all[own_] * mates_.size());
+  std::uint32_t seen = 0;
+  const auto done = [&] { return !is_before(seen = std::atomic_ref(all.back()), due); };
+  const auto awaited = [&] {
+    for (std::size_t mate = 0; mate < mates_.size(); ++mate) {
+      if (is_before(std::atomic_ref(all[mate]), all[own_]))
+        return Peer{comm_->get(), mates_[mate]}.world_rank();
+    }
+    return -1;
+  };
+  wait_until(done, awaited, base::Stage::wait, [&](nanoseconds idle) {
+    if (!shares_cores_ && idle < kYieldFor) return std::this_thread::yield();
+    const timespec timeout{.tv_sec = 0,
+                           .tv_nsec = std::clamp(idle, kFirstSleep, kLongestSleep).count()};
+    futex(all.back(), FUTEX_WAIT, seen, &timeout);
+    if (!done())
+      std::ignore = comm_->probe(comm_->rank(), kPartingTag);  // MPI moves only in calls.
+  });
+}
+
+}  // namespace sbx::comm

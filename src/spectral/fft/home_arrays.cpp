@@ -1,0 +1,124 @@
+#include "spectral/fft/home_arrays.hpp"
+
+#include <algorithm>
+#include <memory>
+
+#include "comm/machines.hpp"
+#include "run/access.hpp"
+#include "spectral/fft/star/plane.hpp"
+
+namespace sbx::spectral::fft {
+namespace {
+
+// A strip has as many bytes in either precision.
+std::int64_t band_bytes(const std::array<Range, 2>& block) {
+  return star::Plane<float>::values(block[kX].size, block[kY].size) * std::int64_t{sizeof(float)};
+}
+
+Blocks joined_blocks(const comm::Communicator& comm, const Mesh& boxes, std::int64_t bands) {
+  const auto machines = comm::machine_of_each_rank(comm);
+  return Blocks::joined(boxes, machines, comm::cores_of_each_rank(comm, machines), bands);
+}
+
+}  // namespace
+
+HomeArrays::HomeArrays(Run& run, const Mesh& boxes, std::int64_t bands, std::int64_t own_bytes,
+                       Waits& waits)
+    : run_(&run),
+      waits_(&waits),
+      rank_(run::comm_of(run).rank()),
+      apart_(Blocks::apart(boxes)),
+      joined_(joined_blocks(run::comm_of(run), boxes, bands)),
+      block_(joined_.block_of(rank_)),
+      own_bytes_(own_bytes) {
+  if (!block_) return;
+  const auto box = boxes.block(apart_.block_of(rank_).value());
+  const auto block = joined_.mesh.block(*block_);
+  const auto share =
+      divide_up(band_bytes(block) / block[kX].size * box[kX].size * box[kY].size, block[kY].size);
+  star_bytes_ = bands * std::max(band_bytes(box), share);
+}
+
+std::vector<int> HomeArrays::mates() const {
+  return block_ ? joined_.ranks[*block_] : std::vector{rank_};
+}
+
+const Blocks& HomeArrays::share(std::size_t fields) {
+  own_bytes_ = std::max(own_bytes_, star_bytes_);
+  if (!joined_.joins_any()) return apart_;
+  const auto& comm = run::comm_of(*run_);
+  const bool shares_cores = block_ && joined_.workers[*block_] != joined_.ranks[*block_];
+  if (!barriers_) barriers_ = comm::Barriers::make(comm, mates(), kBarriers, shares_cores);
+  private_.clear();
+  while (barriers_ && windows_.size() < fields) {
+    auto window = comm::Window::make(comm, mates(), own_bytes_);
+    if (!window) break;
+    windows_.push_back(std::move(*window));
+    run_->still_working();
+  }
+  return windows_.size() < fields ? apart_ : joined_;
+}
+
+std::span<std::byte> HomeArrays::array(std::size_t field) {
+  if (state_ == State::in_use) return windows_.at(field).all();
+  take_own_parts();
+  if (field < windows_.size()) return windows_[field].own();
+  private_.resize(std::max(private_.size(), field + 1));
+  auto& values = private_[field];
+  if (std::ssize(values) < own_bytes_) {
+    values = codec::AlignedVector<std::byte>();
+    values.resize(own_bytes_);
+  }
+  return values;
+}
+
+// A rank's part holds lines of its mates' boxes too.
+void HomeArrays::take_own_parts() {
+  if (state_ == State::shared) wait(kDrained);
+  if (state_ == State::resting && !std::ranges::all_of(windows_, &comm::Window::commit_own))
+    throw Error(Exit::halted, "the shared memory in /dev/shm has run out during the run");
+  state_ = State::own;
+}
+
+void HomeArrays::use(const Blocks& blocks, const Phase& fill, const Phase& work,
+                     const Phase& drain) {
+  if (&blocks == &apart_ || !block_) {
+    for (const Phase* phase : {&fill, &work, &drain}) (*phase)();
+    return;
+  }
+  auto& barriers = barriers_.value();
+  if (state_ != State::shared) {
+    take_own_parts();
+    barriers.arrive(kEntered);
+    wait(kEntered);
+  }
+  // The client's update may throw.
+  const auto leave = [&](State* state) {
+    *state = State::shared;
+    barriers.arrive(kDrained);
+  };
+  const std::unique_ptr<State, decltype(leave)> scope(&state_, leave);
+  state_ = State::in_use;
+  fill();
+  barriers.arrive(kFilled);
+  if (std::ranges::binary_search(joined_.workers[*block_], rank_)) wait(kFilled);
+  work();
+  barriers.arrive(kWorked);
+  wait(kWorked);
+  drain();
+}
+
+void HomeArrays::rest() {
+  private_.clear();
+  if (state_ == State::resting) return;
+  take_own_parts();
+  for (const auto& window : windows_) window.release_own();
+  state_ = State::resting;
+}
+
+void HomeArrays::wait(Barrier barrier) {
+  waits_->timed(
+      [&] { run::exchanger_of(*run_).count_as_wait([&] { barriers_.value().wait(barrier); }); });
+}
+
+}  // namespace sbx::spectral::fft

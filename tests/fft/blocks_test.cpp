@@ -1,0 +1,145 @@
+// Lossy steps in which the ranks of a machine act as one block.
+#include <fmt/ranges.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "reference.hpp"
+#include "run/access.hpp"
+#include "settings.hpp"
+
+namespace sbx::test {
+namespace {
+
+constexpr Index3 kGrid{60, 44, 80};
+constexpr std::array kSpacing{2.0, 3.0, 1.5};
+const Options lossy{.steps = 1'000'000, .compress = Compress::always};
+
+/// Of the eight ranks.
+using Machines = std::array<int, 8>;
+constexpr Machines kPairsAlongX{0, 1, 0, 1, 2, 3, 2, 3};
+constexpr Machines kSquares{0, 0, 0, 0, 1, 1, 1, 1};
+constexpr Machines kUnequal{0, 0, 1, 1, 1, 1, 2, 2};
+constexpr Machines kNoMesh{0, 0, 0, 1, 1, 1, 2, 2};
+
+Variable on(const Machines& machines) {
+  return {"SBX_MACHINE", std::to_string(machines.at(world_rank()))};
+}
+
+/// An uneven mesh of 4 x 2.
+Box own_box() {
+  constexpr std::array kRows{0, 9, 24, 43, 60};
+  constexpr std::array kColumns{0, 27, 44};
+  const auto [x, y] = std::div(world_rank(), 2);
+  return {{kRows.at(x), kColumns.at(y), 0},
+          {kRows.at(x + 1) - kRows.at(x), kColumns.at(y + 1) - kColumns.at(y), kGrid[2]}};
+}
+
+/// An operator whose steps go by the star, with noise too faint to matter.
+class Stepper {
+ public:
+  Stepper(Run& run, Fft<double>& fft, const Box& box, const std::vector<FftTerm>& terms)
+      : exchanger_(run::exchanger_of(run)),
+        box_(box),
+        in_(random_inputs<double>(terms, kGrid)),
+        expected_(reference(terms, in_, kGrid, kSpacing)),
+        operator_(fft.plan(terms)) {
+    step();
+    for (const auto use : exchanger_.uses()) exchanger_.set_test_noise(use, std::array{1e-14});
+  }
+
+  void apply_and_compare() {
+    const auto out = apply<double>(operator_, in_, expected_.size(), kGrid, box_);
+    for (std::size_t i = 0; i < out.size(); ++i) {
+      // With no sum over the ranks, which would keep them in step.
+      const auto answer = part_of<double>(expected_[i], kGrid, box_);
+      EXPECT_TRUE(std::ranges::equal(out[i], answer,
+                                     [](double a, double b) { return std::abs(a - b) < 1e-8; }));
+    }
+  }
+  void step() {
+    exchanger_.step([this] { apply_and_compare(); });
+  }
+  double bytes_of_a_step() {
+    exchanger_.take_traffic();
+    step();
+    return sum(static_cast<double>(exchanger_.take_traffic().bytes_sent));
+  }
+
+ private:
+  exchange::Exchanger& exchanger_;
+  Box box_;
+  std::vector<Whole> in_;
+  std::vector<Whole> expected_;
+  Operator<double> operator_;
+};
+
+double bytes_of_a_laplacian(const Box& box) {
+  Run run(MPI_COMM_WORLD, lossy);
+  Fft<double> fft(run, {kGrid, kSpacing, box});
+  return Stepper(run, fft, box, symbols::laplacian()).bytes_of_a_step();
+}
+
+TEST(Blocks, ServeSeveralOperatorsAndExactUsesInTurn) {
+  for (const Machines& machines : {kPairsAlongX, kSquares, kUnequal, kNoMesh}) {
+    for (const int count : {1, 2}) {
+      SCOPED_TRACE(fmt::format("machines {} with {} cores", machines, count));
+      const auto machine = on(machines);
+      const Cores cores(count);
+      sbx::Run run(MPI_COMM_WORLD, lossy);
+      Fft<double> fft(run, {kGrid, kSpacing, own_box()});
+      Stepper laplacian(run, fft, own_box(), symbols::laplacian());
+      laplacian.step();
+      Stepper gradient(run, fft, own_box(), symbols::gradient(0.5, 0.8));
+      laplacian.step();
+      gradient.step();
+      laplacian.apply_and_compare();
+      gradient.step();
+      laplacian.step();
+    }
+  }
+}
+
+TEST(Blocks, SendWhatOneRankOnEachMachineWould) {
+  const auto machine = on(kSquares);
+  const Cores cores(1);
+  const std::array<Box, 2> halves{{{{}, {24, 44, 80}}, {{24, 0, 0}, {36, 44, 80}}}};
+  EXPECT_EQ(bytes_of_a_laplacian(own_box()),
+            bytes_of_a_laplacian(world_rank() % 4 == 0 ? halves.at(world_rank() / 4) : Box{}));
+}
+
+TEST(Blocks, StayApartIfOneMachineHasNoSharedMemory) {
+  const auto machine = on(kPairsAlongX);
+  const double joined = bytes_of_a_laplacian(own_box());
+  // It has no bytes free.
+  const Variable folder("OMPI_MCA_osc_sm_backing_directory", world_rank() == 5 ? "/proc" : "");
+  EXPECT_GT(bytes_of_a_laplacian(own_box()), 1.05 * joined);
+}
+
+/// The shared memory that this process has mapped, and the part that it holds, in kB.
+std::array<std::int64_t, 2> window_kilobytes() {
+  std::array<std::int64_t, 2> sizes{};
+  std::ifstream maps("/proc/self/smaps");
+  bool counts = false;
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find('-') < line.find(' ')) counts = line.find("osc_sm") != std::string::npos;
+    if (counts && line.starts_with("Size:")) sizes[0] += std::stoll(line.substr(5));
+    if (counts && line.starts_with("Rss:")) sizes[1] += std::stoll(line.substr(4));
+  }
+  return sizes;
+}
+
+TEST(Blocks, GiveTheirMemoryBackAndUseItsWindowsAgain) {
+  const auto machine = on(kSquares);
+  const auto after_a_run = [] {
+    bytes_of_a_laplacian(own_box());
+    MPI_Barrier(MPI_COMM_WORLD);
+    return window_kilobytes();
+  };
+  const auto first = after_a_run();
+  EXPECT_EQ(after_a_run(), first);
+  EXPECT_LT(first[1], 400);
+}
+
+}  // namespace
+}  // namespace sbx::test

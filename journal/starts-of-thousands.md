@@ -55,6 +55,10 @@ The late claim has a cost. Until the first copy, a job on other machines that re
 With one member down, the nodes that had waited their four timeouts outvoted those that started later. Those then had empty disks in a job with a history, and each asked a majority.
 The wait only gives the absent a chance, and the argument above does not rest on it. So a node now counts as caught up once any member has waited. With 140 nodes that start over 30 s, none has 30 contacts.
 
+A start with every member did the same on [cold paths](patience-at-scale.md). A node heard of the vote before all its neighbours' links were up, and one of 260 reached 185 contacts. It now gives those links their time first.
+That left over 50, which I wrongly put down to the faults. They were second opinions on peers that are no neighbours, which decide nothing. Without those, no node has 40 after the start.
+An empty disk that joins a job with a history still asks a majority. Gossip cannot stand in for that, since nothing shows that a relayed answer is newer than this life.
+
 ## The manifest
 
 Every machine gets the manifest at each save, and it had some 160 bytes for each rank.

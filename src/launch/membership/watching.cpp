@@ -291,6 +291,10 @@ void Membership::hear_witness(MemberId from, const Gossip& gossip) {
 void Membership::visit_witnesses() {
   const bool history = known_.view.round > 0;
   if (votes_after_ || !history || now_ < settings_.timeout / 2 || !watch_.in_touch(now_)) return;
+  // A start that all have answered catches it up too, once its neighbours' links are up.
+  if (known_.view.unanimous && called_for_view_ && known_.running() &&
+      now_ < settings_.first_contact())
+    return;
   Gossip question = message();
   question.wants_reply = true;
   const bool samples = born_with_history_ && settings_.size() > 2 * kSampledWitnesses;
@@ -328,7 +332,8 @@ void Membership::gossip() {
     known_.activity.beat += ranks_up_ ? 1 : 0;
     visit_witnesses();
     for (const auto& [member, peer] : watch_.peers()) {
-      if (known_.running() && known_.view.active.contains(member) && watch_.doubtful(peer, now_)) {
+      if (peer.neighbour && known_.running() && known_.view.active.contains(member) &&
+          watch_.doubtful(peer, now_)) {
         for (const MemberId helper : watch_.next_helpers(member, now_))
           asks[helper].push_back(member);
       }

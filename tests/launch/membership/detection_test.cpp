@@ -187,6 +187,7 @@ TEST_P(BusyNetwork, CostsNoSoundMachine) {
   cluster_.pause(5, cluster_.settings.timeout / 2);
   cluster_.run_for(35s);
   EXPECT_EQ(cluster_.views().size(), 1);
+  EXPECT_LT(cluster_.most_contacts(), 40);
   cluster_.crash(1);
   EXPECT_LT(time_to_step("a machine lost"), limit);
   const auto is_cut_off = [](MemberId member) { return member >= 40 && member < 60; };

@@ -278,6 +278,7 @@ void Run::Impl::go_back(const Objection& objection) {
   owes_preparation_ = has_begun_;
   checks_.start_over();
   for (const auto& observer : observers_) observer->begin(0);
+  if (checks_.owes_prices()) price();
   begin_pass();
 }
 

@@ -5,7 +5,6 @@
 #include <cmath>
 #include <numbers>
 #include <numeric>
-#include <random>
 #include <span>
 #include <utility>
 
@@ -53,16 +52,6 @@ double sum_of_squares(const auto& values, double scale) {
                                [=](double value) { return square(value * scale); });
 }
 
-/// The energy of white noise with these `rms` values in the arrays.
-double white_energy(const ErrorProbe& probe, std::span<const double> rms, int seed) {
-  std::minstd_rand random(seed + 1);
-  for_each_array(probe, [&]<class T>(std::span<T> values, const auto& /*part*/, auto place) {
-    const auto size = static_cast<T>(rms[place]);
-    for (T& value : values) value = random() > std::minstd_rand::max() / 2 ? size : -size;
-  });
-  return probe.energy();
-}
-
 /// A solver that takes the drift out of its mean does so every so many steps, so the mean is also
 /// taken through the steps on either side of two round numbers.
 std::optional<std::int64_t> round_step(int turn, std::int64_t last_step) {
@@ -101,7 +90,7 @@ std::optional<TraceNoise> Listener::study(const ErrorProbe& probe) {
     rms[place] = std::sqrt(rms[place] / static_cast<double>(volume(part.grid)));
     rms[place] /= heard_.back().scale;
   });
-  const double white = white_energy(probe, rms, comm_->rank());
+  const double white = probe.white_energy(rms);
   // A constant compresses exactly. The shortest wave does not, so it takes rough steps first. But
   // their error is a brake, so if it moves on at all, only exact ones can say for how long.
   noise.mean = drift(probe, rms, *read, white, Kick::mean);

@@ -31,8 +31,8 @@ struct ErrorProbe {
   /// Takes them through that step, or a typical one. They are so loud that no source counts. A
   /// `rough` step takes far fewer bytes, and its exchanges may be off by a percent.
   std::function<void(std::optional<std::int64_t> steps_done, bool rough)> step;
-  /// Their energy, over all ranks.
-  std::function<double()> energy;
+  /// The energy of white noise with this rms in each of them.
+  std::function<double(std::span<const double>)> white_energy;
   /// Leaves in them what one step's exchanges add, as loud as shaping makes that. Returns the error
   /// energy that the ledger would book for it.
   std::function<double()> kick;

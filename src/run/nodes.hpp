@@ -23,30 +23,45 @@ inline double weight_of(std::uint64_t bits) {
   return share + std::copysign(1.0, share);
 }
 
-/// Calls `work(value, bits, node)`, where `node` counts through the whole grid in C order.
-template <class T, class Work>
-void for_each_node(std::span<T> values, const Part& part, std::uint64_t seed, const Work& work) {
+/// `node` counts through the whole grid in C order.
+inline std::uint64_t bits_at(std::uint64_t seed, std::int64_t node) {
   constexpr std::uint64_t kGolden = 0x9e3779b97f4a7c15;
-  const auto visit = [&, start = scramble(seed)](T& value, std::int64_t node) {
-    work(value, scramble(start + static_cast<std::uint64_t>(node + 1) * kGolden), node);
-  };
+  return scramble(scramble(seed) + static_cast<std::uint64_t>(node + 1) * kGolden);
+}
+
+/// Calls `work(place, node, length)` for each stretch of a rank's `count` values that are
+/// consecutive nodes.
+template <class Work>
+void for_each_line(const Part& part, std::int64_t count, const Work& work) {
   if (part.indices) {
-    auto value = values.begin();
+    std::int64_t place = 0;
     for (const auto x : (*part.indices)[0]) {
       for (const auto y : (*part.indices)[1]) {
         for (const auto z : (*part.indices)[2])
-          visit(*value++, (x * part.grid[1] + y) * part.grid[2] + z);
+          work(place++, (x * part.grid[1] + y) * part.grid[2] + z, 1);
       }
     }
     return;
   }
   const auto& [origin, extent] = part.box;
   const std::int64_t length = extent[2];
-  for (std::int64_t row = 0; length > 0 && row * length < std::ssize(values); ++row) {
+  for (std::int64_t row = 0; length > 0 && row * length < count; ++row) {
     const auto line = (origin[0] + row / extent[1]) * part.grid[1] + origin[1] + row % extent[1];
-    auto node = line * part.grid[2] + origin[2];
-    for (T& value : values.subspan(row * length, length)) visit(value, node++);
+    work(row * length, line * part.grid[2] + origin[2], length);
   }
+}
+
+/// Calls `work(value, bits, node)`.
+template <class T, class Work>
+void for_each_node(std::span<T> values, const Part& part, std::uint64_t seed, const Work& work) {
+  with_wide_vectors([&part, values, seed, work] {
+    for_each_line(part, std::ssize(values), [&](auto place, std::int64_t node, auto length) {
+      for (T& value : values.subspan(place, length)) {
+        work(value, bits_at(seed, node), node);
+        ++node;
+      }
+    });
+  });
 }
 
 }  // namespace sbx::run

@@ -87,6 +87,16 @@ def test_a_doubtful_certificate_is_ignored(tmp_path: Path, alone: Shot, damage: 
     assert shoot(tmp_path / "later", 2) == alone
 
 
+def test_the_marks_serve_other_boxes(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    shoot(tmp_path / "first", 1)
+    marks = set(tmp_path.glob(".sbx-certificates/rank*/*"))
+    monkeypatch.setitem(globals(), "PROGRAM", PROGRAM.replace(
+        "((8 * comm.rank, 0, 0), (8, 16, 8))",
+        "((6 * comm.rank, 0, 0), (6 + 4 * comm.rank, 16, 8))"))
+    shoot(tmp_path / "later", 2)
+    assert marks and set(tmp_path.glob(".sbx-certificates/rank*/*")) == marks
+
+
 def test_machines_agree_though_one_has_lost_its_disk(tmp_path: Path, alone: Shot) -> None:
     shoot(tmp_path / "first", 1, stores=tmp_path)
     whole = shoot(tmp_path / "second", 2, stores=tmp_path)

@@ -42,6 +42,34 @@ TEST(Witness, ShowsOneSoftCell) {
   EXPECT_THAT(refusal_of<float>({.side = 96, .contrast = 600}, edit), HasSubstr("another model"));
 }
 
+TEST(Witness, ShowsASoftCellOfEachColour) {
+  for (std::size_t cell = 100; cell < 105; ++cell) {
+    const Folder folder;
+    for (const float factor : {1.0F, 1.001F}) {
+      Basin<float> basin(exact_for(kSteps, &folder), {.other_order = factor != 1});
+      if (world_rank() == 1) basin.c2[cell] *= 0.01F * factor;
+      EXPECT_EQ(failure_of([&] { basin.run_to(40); }).empty(), factor == 1) << cell;
+    }
+  }
+}
+
+TEST(AJudgedRun, IsPricedOnOtherRanksOnlyIfItGoesOn) {
+  const Folder folder;
+  Basin<double>(lossy_for(400, &folder), {}).run_to(200);
+  const Team team(2);
+  if (team.comm == MPI_COMM_NULL) return;
+  for (const std::int64_t last : {200, 400}) {
+    Basin<double> basin(lossy_for(400, &folder), {}, team.comm);
+    int calls = 0;
+    basin.solver.advance = [&, own = basin.solver.advance](auto amplitudes) {
+      ++calls;
+      own(amplitudes);
+    };
+    EXPECT_GT(basin.run_to(last).lossy_uses, 0);
+    EXPECT_EQ(calls <= 40, last == 200) << calls;
+  }
+}
+
 TEST(Witness, ShowsASlightChangeOfEveryCell) {
   const auto edit = [](Site& site) { site.damping *= 1.05; };
   EXPECT_THAT(refusal_of<float>({.damping = 4e-5}, edit), HasSubstr("another model"));

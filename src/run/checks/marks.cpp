@@ -1,5 +1,6 @@
 #include "run/checks/marks.hpp"
 
+#include <cmath>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -46,6 +47,14 @@ std::optional<std::int64_t> Marks::departure(const comm::Communicator& comm, con
   }
   first = comm.all_reduce(first, MPI_MIN);
   return first < portion_.total ? std::optional(first) : std::nullopt;
+}
+
+void Levels::put(Marks& marks, std::size_t tile, std::size_t first, double digits) const {
+  constexpr double kWeight = 1.5;
+  const double scale = kSigmas * kWeight * std::sqrt(squares) / kRoot;
+  const double chance = kSigmas * kWeight / 2 * std::sqrt(noise_squares);
+  marks.put(tile, first, {scattered, chance + digits / kRoot * scale, scale});
+  marks.put(tile, first + 1, {plain, noise + digits / kRoot * plain, plain / kRoot});
 }
 
 }  // namespace sbx::run

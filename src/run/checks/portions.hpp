@@ -82,23 +82,59 @@ class Tiling {
     return std::ranges::upper_bound(starts_, tile) - starts_.begin() - 1;
   }
 
-  /// Collective. Calls `add(sums, value, weight)` for each node of the arrays that are `wanted`.
-  template <std::size_t N, class Wanted, class Add>
-  std::vector<std::array<double, N>> sum(const Wanted& wanted, const Add& add) const {
+  /// Collective. Sums `terms(value, weight)` over each tile of the arrays that are `wanted`.
+  template <std::size_t N, class Wanted, class Terms>
+  std::vector<std::array<double, N>> sum(const Wanted& wanted, const Terms& terms) const {
+    return sum_by_array<N>(wanted, [&](std::size_t /*array*/) {
+      return [=](double value, double weight, auto /*place*/) { return terms(value, weight); };
+    });
+  }
+
+  /// The same for `terms_of(array)(value, weight, place)`.
+  template <std::size_t N, class Wanted, class TermsOf>
+  std::vector<std::array<double, N>> sum_by_array(const Wanted& wanted,
+                                                  const TermsOf& terms_of) const {
     std::vector<Contribution<N>> all;
     for (std::size_t array = 0; array < arrays(); ++array) {
       if (!wanted(array)) continue;
-      const auto visit = [&](double value, std::uint64_t bits, std::int64_t node) {
-        const std::int64_t tile = starts_[array] + node / kNodes;
-        if (all.empty() || all.back().thing != tile) all.push_back({tile});
-        add(all.back().sums, value, weight_of(bits));
-      };
-      state_->visit(array, [&](auto values) { for_each_node(values, (*state_)[array], 0, visit); });
+      state_->visit(array, [&, terms = terms_of(array)](auto values) {
+        const auto add_line = [&](std::int64_t place, std::int64_t node, std::int64_t length) {
+          for (const auto end = node + length; node < end; place += length, node += length) {
+            const std::int64_t tile = starts_[array] + node / kNodes;
+            if (all.empty() || all.back().thing != tile) all.push_back({tile});
+            length = std::min({end - node, kNodes - node % kNodes, kBatch});
+            add_batch(all.back().sums, values.data(), place, node, length, terms);
+          }
+        };
+        for_each_line((*state_)[array], std::ssize(values), add_line);
+      });
     }
     return add_up(*comm_, portion_, all);
   }
 
  private:
+  static constexpr std::int64_t kBatch = 128;
+
+  // Three loops, since only the second can be vectorised.
+  template <std::size_t N, class T, class Terms>
+  static void add_batch(std::array<double, N>& sums, const T* values, std::int64_t place,
+                        std::int64_t node, std::int64_t length, const Terms& terms) {
+    with_wide_vectors([=, &sums] {
+      std::array<double, kBatch> weights;
+      std::array<std::array<double, kBatch>, N> all;
+      for (std::int64_t i = 0; i < length; ++i) weights[i] = weight_of(bits_at(0, node + i));
+      for (std::int64_t i = 0; i < length; ++i) {
+        const std::array<double, N> own = terms(values[place + i], weights[i], place + i);
+        for (std::size_t k = 0; k < N; ++k) all[k][i] = own[k];
+      }
+      auto totals = sums;
+      for (std::int64_t i = 0; i < length; ++i) {
+        for (std::size_t k = 0; k < N; ++k) totals[k] += all[k][i];
+      }
+      sums = totals;
+    });
+  }
+
   const comm::Communicator* comm_;
   State* state_;
   std::vector<std::int64_t> starts_{0};

@@ -30,7 +30,7 @@ The floor for a lost machine is the timeout and one vote. Times run from the fau
 | 128 machines, before | 15 s | 8 s | 8 s |
 | 128 machines, now. The tree is deeper | 16 s | 9 s | 8 s |
 | 1,000 machines, as in the third row | 43 s | 28 s | 29 s |
-| 1,000 machines, now | 30 s | 14 s | 16 s |
+| 1,000 machines, now | 30 s | 14 to 16 s | 16 s |
 
 My first fence of that kind still took 26 s at 1,000. It joined member 512 to member 0, and no neighbour is over half of the ring away. One cold link cost as much as a thousand had.
 

@@ -69,6 +69,7 @@ Every machine gets the manifest at each save, and it had some 160 bytes for each
 | **Write the pieces in columns, as runs of equal differences, and each distinct column once** | Chosen, as format 7. Only the writer and the reader change. The floor is the 8 bytes of each piece's checksum |
 
 A made-up manifest of 4,096 ranks, with a state and three kept arrays, went from 550 to 226 kB, of which 131 are checksums. It still grows with the ranks, and still goes to every machine.
+The simulation of 16,384 ranks on 4,000 machines now has a manifest of 0.20 MB, and its two jobs send 0.9 and 1.1 GB. With the one tree of calls, a rank has up to 53 peers there, for 44.
 
 ## The archive
 

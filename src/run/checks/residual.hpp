@@ -23,6 +23,8 @@ class Residual {
   /// energy. `S` is the real state, and `P` a small part of it, so that the two steps round
   /// differently. Each `draw` has its own noise and last digits.
   double take(int draw, double allowance);
+  /// The energy of the same with more round-off, for fewer bytes. The sources must only add.
+  double take_from_above(double allowance);
   /// Of what the state holds.
   double energy();
   /// What the findings make of the round-off in that step.
@@ -30,6 +32,8 @@ class Residual {
 
  private:
   void take_real_step(double scale);
+  /// That, and it notes the foreseen round-off.
+  void take_exact_step(double scale);
   /// That of the probe which reaches the state's values.
   double amplitude();
 

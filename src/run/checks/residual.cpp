@@ -27,13 +27,7 @@ void Residual::take_real_step(double scale) {
   findings_->linear_in_sources ? trial_->advance(amplitudes_) : trial_->step(n_);
 }
 
-void Residual::take_exact_step(double scale) {
-  take_real_step(scale);
-  const double own = trial_->state().highest_squares(findings_->round_off);
-  foreseen_round_off_ = findings_->report_unit * trial_->subject().comm->all_reduce(own, MPI_SUM);
-}
-
-double Residual::take(int draw, double allowance) {
+double Residual::take(int draw, double allowance, bool is_rough) {
   State& state = trial_->state();
   const Subject& subject = trial_->subject();
   const double noise = std::sqrt(allowance / findings_->report_unit);
@@ -43,7 +37,10 @@ double Residual::take(int draw, double allowance) {
   const double high = low + nudge;
   Allotment allotment(trial_->exchanger(), findings_->costs);
 
-  take_exact_step(low);
+  take_real_step(low);
+  foreseen_round_off_ =
+      findings_->report_unit *
+      subject.comm->all_reduce(state.highest_squares(findings_->round_off), MPI_SUM);
   std::optional<StateCopy> sum = trial_->copy_state();
 
   // It is aside once more, so that the next step has the same noise.
@@ -68,39 +65,11 @@ double Residual::take(int draw, double allowance) {
   state.scale(boost);
   allotment.inject(boost * noise, Allotment::Shaped::yes);
   const bool may_be_odd = findings_->period > 1 || n_ < findings_->first_lossy_step;
-  trial_->step(may_be_odd && !findings_->linear_in_sources ? n_ : identity_->typical_step);
+  // Of so small a part, this share is a sixth of the whole state's last digit.
+  trial_->rough_step(may_be_odd && !findings_->linear_in_sources ? n_ : identity_->typical_step,
+                     is_rough ? std::sqrt(subject.precision) / 4 : 0);
   allotment.inject(0);
   state.scale(-1 / boost);
-  sum->add_to_state(1);
-  return energy();
-}
-
-// The step is linear, so the exact step of a scaled state is known, and the noise can go through a
-// state at rest, whose blocks send nothing. The scaling rounds too, which only raises the result.
-double Residual::take_from_above(double allowance) {
-  State& state = trial_->state();
-  const Subject& subject = trial_->subject();
-  const double noise = std::sqrt(allowance / findings_->report_unit);
-  // It is the same number in either type.
-  const double high = static_cast<float>(1 + std::max(0.7 * std::sqrt(subject.precision), 1.3e-5));
-  Allotment allotment(trial_->exchanger(), findings_->costs);
-
-  take_exact_step(1);
-  std::optional<StateCopy> sum = trial_->copy_state();
-  std::vector<double> amplitudes = amplitudes_;
-  for (double& amplitude : amplitudes) amplitude *= high;
-  allotment.inject(noise, Allotment::Shaped::yes);
-  trial_->exchanger().aside([&] {
-    trial_->load_real_state();
-    state.scale(high);
-    trial_->advance(amplitudes);
-  });
-  sum->merge_with_state([=](double noisy, double exact) { return high * exact - noisy; });
-  sum.emplace(state, *subject.checkpointer);
-
-  trial_->load_rest();
-  trial_->advance(std::vector<double>(amplitudes.size()));
-  allotment.inject(0);
   sum->add_to_state(1);
   return energy();
 }

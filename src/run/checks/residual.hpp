@@ -21,10 +21,9 @@ class Residual {
 
   /// Leaves `step(S + P, noise) - step(S) - silent step(P, noise)` in the state, and returns its
   /// energy. `S` is the real state, and `P` a small part of it, so that the two steps round
-  /// differently. Each `draw` has its own noise and last digits.
-  double take(int draw, double allowance);
-  /// The energy of the same with more round-off, for fewer bytes. The sources must only add.
-  double take_from_above(double allowance);
+  /// differently. Each `draw` has its own noise and last digits. If it `is_rough`, the last step is
+  /// compressed, which can only raise the result.
+  double take(int draw, double allowance, bool is_rough = false);
   /// Of what the state holds.
   double energy();
   /// What the findings make of the round-off in that step.
@@ -32,8 +31,6 @@ class Residual {
 
  private:
   void take_real_step(double scale);
-  /// That, and it notes the foreseen round-off.
-  void take_exact_step(double scale);
   /// That of the probe which reaches the state's values.
   double amplitude();
 

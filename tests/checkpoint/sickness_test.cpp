@@ -171,6 +171,29 @@ TEST(Interval, FollowsYoungsRuleAlsoAfterAGoodEnd) {
   EXPECT_EQ(Interval(600, 1, 0, {1000}).after_s(0, 0, {1000, 10, 10}), 600);
 }
 
+TEST(Interval, TakingAMachineBackForgetsNoFailure) {
+  Schedule schedule(1, 4, 1);
+  schedule.plan.saves = 3;
+  schedule.plan.records_end = true;
+  const auto launch_with = [&](int machine) -> Job& {
+    schedule.plan.machines[2] = machine;
+    ++schedule.plan.settings.vote;
+    return schedule.launch();
+  };
+  std::vector<std::int64_t> steps;
+  for (const int machine : {2, 4}) {
+    Job& job = launch_with(machine);
+    await_saves(schedule, job, 2);
+    job.kill();
+    steps.push_back(job.newest().value().id().step);
+  }
+  schedule.await(launch_with(4));
+  Job& returned = launch_with(2);
+  schedule.await(returned);
+  EXPECT_EQ(returned.failed_before().count, 0);
+  EXPECT_EQ(returned.failed_before().steps, steps);
+}
+
 /// Of a run with steps of 1 s, saves of 5 s and restarts of 30 s, over its steps' own.
 double time_under_failures(double every_s, double mean_life_s, bool adapts) {
   constexpr std::int64_t kSteps = 2'000'000;

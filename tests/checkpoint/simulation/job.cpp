@@ -274,7 +274,8 @@ Task<> Job::work() {
   const std::vector<Item> items(1, item_named("state"));
   expect(items[0]);
   try {
-    co_await coordinator_->start();
+    auto started = coordinator_->start();
+    failed_before_ = co_await started;
   } catch (const Error& error) {
     observer_.refused(*this, error);
     throw;
@@ -331,6 +332,7 @@ Task<> Job::work() {
   archived_ = co_await coordinator_->drain();
   if (archived_ && plan_.settings.has_archive && newest()) observer_.archived(*this);
   co_await coordinator_->require_results();
+  if (plan_.records_end) co_await coordinator_->end();
   observer_.finished(*this);
 }
 

@@ -33,6 +33,7 @@ struct JobPlan {
   std::optional<int> series_copies = 2;  ///< What a new series asks for.
   /// As in a loop on `end_step`: the state is offered first, and its commit waits for the results.
   bool holds_commits = false;
+  bool records_end = false;
   double stall_rate = 0;           ///< Of one rank's disk thread, just before a part is erased.
   std::string racks;               ///< A letter for each machine of the site, or empty.
   std::size_t most_parts = 2;      ///< Then the oldest is erased.
@@ -68,6 +69,8 @@ class Job {
   /// Whether it has reported that the archive has its newest checkpoint.
   bool archived() const { return archived_; }
   const std::string& failure() const { return failure_; }
+  /// What it found in the roster.
+  const FailedStarts& failed_before() const { return failed_before_; }
   const JobPlan& plan() const { return plan_; }
   /// Those whose disks did not fail at the start.
   int working_machines() const;
@@ -111,6 +114,7 @@ class Job {
   bool finished_ = false;
   bool archived_ = false;
   std::string failure_;
+  FailedStarts failed_before_;
   Task<> client_;
 };
 

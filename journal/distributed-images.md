@@ -48,7 +48,7 @@ A run calls its step equally often with an image and without (`test_it_costs_no_
 | Fortran | 0.052, 0.073 | 13.1, 11.9 | 0.43, 0.49 | 214, 215 |
 | Python | 0.085, 0.127 | 16.5, 17.4 | 0.45, 0.45 | 213, 225 |
 
-A random search by the same model that wrote the code ran 101 surveys, with 207 kills, 176 stops or passes left to the next start, and other ranks and boxes at every start. It used `solve`, held loops, `end_step` and `Turns`.
+A random search by the same model that wrote the code ran 101 surveys, with 207 kills, 176 stops or passes left to the next start, and random ranks and boxes at every start. It used `solve`, held loops, `end_step` and `Turns`.
 98 gave the known image bit for bit. Three were refused a second pass, as the manual says, since both partners protected the image. Its script is not kept.
 
 ## The migration

@@ -49,7 +49,7 @@ void check_memory(const Settings& settings, const Box& box, std::int64_t ranks_h
         fmt::join(problem.grid, ", "), arrays / 1e9, present / 1e9);
   }
   const auto receivers = std::ranges::count_if(
-      problem.receivers, [&](const Index3& node) { return offset_in(box, node) >= 0; });
+      problem.receivers, [&](const Point& point) { return offset_in(box, point.node) >= 0; });
   const double traces = value_bytes(settings) * receivers * settings.steps;
   if (arrays + traces <= present) return;
   throw bad_input(

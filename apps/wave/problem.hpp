@@ -8,9 +8,11 @@
 #include <cmath>
 #include <cstdint>
 #include <numbers>
+#include <optional>
 #include <utility>
 #include <vector>
 
+#include "interpolation.hpp"
 #include "sbx/box.hpp"
 #include "sbx/error.hpp"
 
@@ -23,12 +25,24 @@ using Vector3 = std::array<double, 3>;
 
 enum class Precision { float32, float64 };
 
-/// A Ricker wavelet at one node.
+/// A position in the grid.
+struct Point {
+  Index3 node{};    ///< The nearest.
+  Vector3 shift{};  ///< From there, in cells.
+
+  bool operator==(const Point&) const = default;
+};
+
+/// It fires the problem's wavelet, or without one a Ricker wavelet.
 struct Source {
-  Index3 node{};
+  Point point{};
   double peak_hz = 0;
   double delay_s = 0;
   double amplitude = 0;
+
+  [[nodiscard]] Source fired(const Point& at, double later_s, double factor) const {
+    return {at, peak_hz, delay_s + later_s, amplitude * factor};
+  }
 };
 
 /// No width means a periodic box.
@@ -53,7 +67,20 @@ struct Problem {
   Precision precision = Precision::float32;
   Sponge sponge{};
   std::vector<Source> sources{};
-  std::vector<Index3> receivers{};
+  std::vector<Point> receivers{};
+  SampledWavelet wavelet{};
+  bool free_surface = false;
+  bool between_nodes = false;          ///< Otherwise a position is moved to its nearest node.
+  std::optional<std::int64_t> shot{};  ///< Its number in a survey.
+
+  [[nodiscard]] Vector3 position_m(const Point& point) const {
+    Vector3 metres{};
+    for (int axis = 0; axis < 3; ++axis)
+      metres[axis] = (point.node[axis] + point.shift[axis]) * spacing_m[axis];
+    return metres;
+  }
+  /// Whether nothing holds the field's mean in place.
+  [[nodiscard]] bool has_free_mean() const { return !sponge.absorbs() && !free_surface; }
 
   [[nodiscard]] double cell_volume() const { return spacing_m[0] * spacing_m[1] * spacing_m[2]; }
 
@@ -62,9 +89,18 @@ struct Problem {
   [[nodiscard]] std::vector<double> wavelets(std::int64_t n) const {
     std::vector<double> values;
     values.reserve(sources.size());
+    if (!wavelet.samples.empty()) {
+      double value = 0;
+      for (double last_delay_s = NAN; const auto& source : sources) {
+        if (std::exchange(last_delay_s, source.delay_s) != source.delay_s)
+          value = wavelet.at(n * dt_s - source.delay_s, dt_s);
+        values.push_back(source.amplitude * value);
+      }
+      return values;
+    }
     double last_q = 0;
     double decay = 1;
-    for (const auto& [node, peak_hz, delay_s, amplitude] : sources) {
+    for (const auto& [point, peak_hz, delay_s, amplitude] : sources) {
       const double q = std::pow(std::numbers::pi * peak_hz * (n * dt_s - delay_s), 2);
       if (q <= 1000 && std::exchange(last_q, q) != q) decay = std::exp(-q);
       values.push_back(q > 1000 ? 0 : amplitude * (1 - 2 * q) * decay);

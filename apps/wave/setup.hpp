@@ -16,13 +16,20 @@ struct Setup {
   int machine = 0;
   sbx::Decomposition decomposition;
   Box home{};
-  std::vector<double> speeds{};            ///< Dense over `home`.
+  std::vector<double> speeds{};  ///< Dense over `home`.
+  std::uint64_t model_digest = 0;
   sbx::Options options{};                  ///< All but the memory allowance.
   std::unique_ptr<OutputFolder> folder{};  ///< On the root.
 };
 
-/// Divides the grid, reads and checks the model, and opens `out`. Collective: all ranks throw
-/// the same error.
-Setup prepare(const Team& team, const Settings& settings, const std::filesystem::path& out);
+/// Divides the grid, and reads and checks the model. Collective: all ranks throw the same error.
+Setup prepare(const Team& team, const Settings& settings);
+
+/// Sets the options for one run in that model, and opens its folder. Collective.
+void prepare_run(const Team& team, const Settings& settings, const std::filesystem::path& out,
+                 Setup& setup);
+
+/// A digest of the problem, and of all that is asked of its results.
+std::string request(const Settings& settings, const Setup& setup);
 
 }  // namespace wave

@@ -33,6 +33,7 @@ T all_reduce(T value, MPI_Datatype type, MPI_Op operation, MPI_Comm comm) {
 }
 
 constexpr int kGatherTag = 1;
+constexpr int kSwapTag = 2;
 
 template <class T>
 void send(const std::vector<T>& values, int to, MPI_Comm comm) {
@@ -135,13 +136,15 @@ std::string Team::broadcast(std::string text, int from) const {
   return broadcast_items(std::move(text), from, comm_);
 }
 
-std::vector<std::int64_t> Team::broadcast(std::vector<std::int64_t> list) const {
+template <class Item>
+std::vector<Item> Team::broadcast(std::vector<Item> list) const {
   return broadcast_items(std::move(list), 0, comm_);
 }
 
-std::vector<Index3> Team::broadcast(std::vector<Index3> nodes) const {
-  return broadcast_items(std::move(nodes), 0, comm_);
-}
+template std::vector<std::int64_t> Team::broadcast(std::vector<std::int64_t>) const;
+template std::vector<double> Team::broadcast(std::vector<double>) const;
+template std::vector<Point> Team::broadcast(std::vector<Point>) const;
+template std::vector<Source> Team::broadcast(std::vector<Source>) const;
 
 std::vector<std::vector<std::byte>> Team::gather(std::span<const std::byte> mine) const {
   // Up a binomial tree, since MPI_Gatherv would connect the root to every rank.
@@ -187,6 +190,32 @@ void Team::receive(std::span<Incoming> all) const {
   }
   MPI_Waitall(static_cast<int>(requests.size()), requests.data(), MPI_STATUSES_IGNORE);
   for (std::size_t i = 0; i < all.size(); ++i) require_whole(all[i].bytes, sums[i]);
+}
+
+// A message ends in its checksum.
+void Team::swap_with(std::span<Swap> peers) const {
+  std::vector<MPI_Request> requests;
+  for (auto& [rank, out, in] : peers) {
+    if (rank != rank_ && !in.empty()) {
+      in.push_back(0);
+      MPI_Irecv(in.data(), static_cast<int>(in.size()), MPI_DOUBLE, rank, kSwapTag, comm_,
+                &requests.emplace_back());
+    }
+    if (rank != rank_ && !out.empty()) {
+      out.push_back(std::bit_cast<double>(checksum(std::as_bytes(std::span(out)))));
+      MPI_Isend(out.data(), static_cast<int>(out.size()), MPI_DOUBLE, rank, kSwapTag, comm_,
+                &requests.emplace_back());
+    }
+  }
+  if (requests.empty()) return;
+  MPI_Waitall(static_cast<int>(requests.size()), requests.data(), MPI_STATUSES_IGNORE);
+  for (auto& [rank, out, in] : peers) {
+    if (rank != rank_ && !out.empty()) out.pop_back();
+    if (rank == rank_ || in.empty()) continue;
+    const auto sent = std::bit_cast<std::uint64_t>(in.back());
+    in.pop_back();
+    require_whole(std::as_bytes(std::span(in)), sent);
+  }
 }
 
 void Team::agree(const std::function<void()>& work, const std::function<void()>& meanwhile) const {

@@ -16,7 +16,7 @@
 namespace wave {
 
 /// All ranks of the program, for what the solver says outside sbx. An MPI error aborts the job.
-/// Every call is collective, apart from `send_to_root` and `receive`.
+/// Every call is collective, apart from `send_to_root`, `receive` and `swap_with`.
 class Team {
  public:
   /// Starts MPI.
@@ -37,8 +37,8 @@ class Team {
   /// Leaves the sums on the root.
   void sum_to_root(std::span<double> values) const;
   [[nodiscard]] std::string broadcast(std::string text, int from = 0) const;
-  [[nodiscard]] std::vector<std::int64_t> broadcast(std::vector<std::int64_t> list) const;
-  [[nodiscard]] std::vector<Index3> broadcast(std::vector<Index3> nodes) const;
+  template <class Item>
+  [[nodiscard]] std::vector<Item> broadcast(std::vector<Item> list) const;
   /// Every rank's bytes on the root, and nothing elsewhere. At most 2 GiB in all.
   [[nodiscard]] std::vector<std::vector<std::byte>> gather(std::span<const std::byte> mine) const;
 
@@ -50,6 +50,14 @@ class Team {
   };
   /// Asks for all at once, so that their round trips overlap.
   void receive(std::span<Incoming> all) const;
+
+  struct Swap {
+    int rank = 0;
+    std::vector<double> out{};
+    std::vector<double> in{};  ///< As long as that rank's `out`.
+  };
+  /// With the other ranks among `peers` that give or get any value.
+  void swap_with(std::span<Swap> peers) const;
 
   /// Runs local `work`. If it throws anywhere, every rank throws the lowest such rank's error.
   /// Those that finish early call `meanwhile`, if it is given.

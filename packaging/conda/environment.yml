@@ -28,6 +28,7 @@ dependencies:
   - asio
   - cli11
   - hdf5
+  - libboost-headers
   - libnetcdf
   - libsodium
   - tomlplusplus

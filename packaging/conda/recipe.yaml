@@ -30,6 +30,7 @@ requirements:
     - libiconv
     - libnetcdf
     - libsodium
+    - libboost-headers
     - tomlplusplus
   run: [python, mpi4py, numpy]
 

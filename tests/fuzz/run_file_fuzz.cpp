@@ -10,7 +10,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   try {
     const auto settings = wave::parse_settings(text.substr(0, last_line), "fuzz.toml",
                                                {std::string(text.substr(last_line))});
-    for (const auto& node : settings.problem.receivers) {
+    for (const auto& [node, shift] : settings.problem.receivers) {
       if (wave::offset_in({{}, settings.problem.grid}, node) < 0) std::abort();
     }
   } catch (const sbx::Error& error) {

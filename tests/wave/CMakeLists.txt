@@ -1,11 +1,12 @@
 sbx_test(wave_test
   SOURCES leapfrog_test.cpp model_test.cpp
-          output_test.cpp settings_test.cpp
+          output_test.cpp settings_test.cpp table_test.cpp
   LINK sbx_wave sbx_modes)
 target_include_directories(wave_test PRIVATE ${PROJECT_SOURCE_DIR})
 target_compile_definitions(wave_test PRIVATE SHARED_DATA="${PROJECT_SOURCE_DIR}/../shared/data")
 
 sbx_pytest(test_model_files.py test_model_signs.py test_wave_copies.py test_wave_misreadings.py)
+sbx_pytest(test_wave_survey.py)
 sbx_pytest(test_wave_edges.py test_wave_physics.py test_wave_input.py test_wave_outputs.py test_report.py)
 
 sbx_fuzzer(npy_fuzz SOURCES ../fuzz/npy_fuzz.cpp LINK sbx_wave SEEDS seeds/npy)

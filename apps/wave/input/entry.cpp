@@ -128,6 +128,11 @@ std::string Entry::text() const {
   return node_->as_string()->get();
 }
 
+bool Entry::flag() const {
+  if (!node_->is_boolean()) refuse_type("true or false");
+  return node_->as_boolean()->get();
+}
+
 std::vector<Entry> Entry::items(std::optional<std::size_t> count) const {
   const auto* list = node_->as_array();
   if (list == nullptr) refuse_type(count ? fmt::format("a list of {} numbers", *count) : "a list");

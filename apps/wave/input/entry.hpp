@@ -29,6 +29,7 @@ class Entry {
   [[nodiscard]] double at_least_or_infinite(double low) const;
   [[nodiscard]] std::int64_t integer(std::int64_t low, std::int64_t high) const;
   [[nodiscard]] std::string text() const;
+  [[nodiscard]] bool flag() const;
 
   /// The value that goes with this entry's text.
   template <class T>

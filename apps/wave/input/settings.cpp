@@ -21,24 +21,13 @@ constexpr std::int64_t kMaxSteps = 10'000'000;
 /// For intervals and budgets, which cost no memory.
 constexpr std::int64_t kMaxCount = 1'000'000'000'000;
 
-Index3 nearest_node(const Entry& position_m, const Problem& problem) {
-  Index3 node{};
+Point read_point(const Entry& position_m, const Problem& problem) {
   const auto items = position_m.items(3);
-  for (std::size_t axis = 0; axis < 3; ++axis) {
-    const auto n = problem.grid[axis];
-    const double metres = items[axis].number();
-    const double length_m = n * problem.spacing_m[axis];
-    if (metres < 0 || metres >= length_m) {
-      position_m.refuse(
-          fmt::format("is outside the grid: {} is {} m, and must be from 0 to below {}",
-                      "xyz"[axis], metres, length_m));
-    }
-    node[axis] = std::llrint(metres / problem.spacing_m[axis]) % n;
-  }
-  return node;
+  return locate({items[0].number(), items[1].number(), items[2].number()}, problem,
+                [&](const std::string& fault) { position_m.refuse(fault); });
 }
 
-Sponge read_boundary(const Entry& boundary, const Index3& grid) {
+Sponge read_boundary(const Entry& boundary, const Index3& grid, bool free_surface) {
   if (!boundary["kind"].choice<bool>({{"periodic", false}, {"sponge", true}})) {
     boundary.allow({"kind"});
     return {};
@@ -47,17 +36,78 @@ Sponge read_boundary(const Entry& boundary, const Index3& grid) {
   const auto width = boundary["width_cells"];
   const Sponge sponge{width.integer(1, kMaxAxis), boundary["g_max_per_s"].at_least(0)};
   for (std::size_t axis = 0; axis < 3; ++axis) {
-    if (!sponge.absorbs() || grid[axis] == 1 || grid[axis] > 2 * sponge.width_cells) continue;
-    width.refuse(fmt::format("leaves no interior: {} has {} nodes, and needs over twice the width",
-                             kAxisNames[axis], grid[axis]));
+    const int sides = free_surface && axis == 2 ? 1 : 2;
+    if (!sponge.absorbs() || grid[axis] == 1 || grid[axis] > sides * sponge.width_cells) continue;
+    width.refuse(fmt::format("leaves no interior: {} has {} nodes, and needs over {}the width",
+                             kAxisNames[axis], grid[axis], sides == 2 ? "twice " : ""));
   }
   return sponge;
 }
 
-Source read_source(const Entry& source, const Problem& problem) {
+double number_or(const Entry& table, std::string_view key, double otherwise) {
+  const auto entry = table.find(key);
+  return entry ? entry->number() : otherwise;
+}
+
+Source read_ricker(const Entry& entry, const Point& point) {
+  return {point, entry["peak_hz"].positive(), entry["delay_s"].number(),
+          entry["amplitude"].number()};
+}
+
+Source read_source(const Entry& source, const Settings& settings) {
   source.allow({"position_m", "peak_hz", "delay_s", "amplitude"});
-  return {nearest_node(source["position_m"], problem), source["peak_hz"].positive(),
-          source["delay_s"].number(), source["amplitude"].number()};
+  const auto point = read_point(source["position_m"], settings.problem);
+  if (!settings.wavelet) return read_ricker(source, point);
+  if (const auto e = source.find("peak_hz")) e->refuse("cannot go with the key wavelet");
+  return settings.wavelet->fired(point, number_or(source, "delay_s", 0),
+                                 number_or(source, "amplitude", 1));
+}
+
+TableFile read_table_file(const Entry& entry, const fs::path& folder) {
+  TableFile file{folder / entry["file"].text()};
+  if (const auto e = entry.find("decimal"))
+    file.decimal = e->choice<char>({{".", '.'}, {",", ','}});
+  return file;
+}
+
+void read_wavelet_entry(const Entry& wavelet, const fs::path& folder, Settings& settings) {
+  if (wavelet.find("peak_hz")) {
+    wavelet.allow({"peak_hz", "delay_s", "amplitude"});
+    settings.wavelet = read_ricker(wavelet, {});
+    return;
+  }
+  wavelet.allow({"file", "decimal", "interval_s", "peak_hz", "delay_s", "amplitude"});
+  settings.wavelet_file = {read_table_file(wavelet, folder)};
+  if (const auto e = wavelet.find("interval_s")) settings.wavelet_file->interval_s = e->positive();
+  settings.wavelet = {.delay_s = number_or(wavelet, "delay_s", 0),
+                      .amplitude = number_or(wavelet, "amplitude", 1)};
+}
+
+void read_acquisition(const Entry& run, const fs::path& folder, Settings& settings) {
+  const auto table = [&](std::string_view key, std::string_view list) -> std::optional<TableFile> {
+    const auto entry = run.find(key);
+    if (!entry) return {};
+    entry->allow({"file", "decimal"});
+    if (run.find(list) && !run[list].items().empty())
+      entry->refuse(fmt::format("takes the place of {}; give only one of them", list));
+    return read_table_file(*entry, folder);
+  };
+  settings.shots_file = table("shots", "sources");
+  settings.receivers_file = table("receivers", "receivers_m");
+  if (settings.shots_file || run.find("wavelet"))
+    read_wavelet_entry(run["wavelet"], folder, settings);
+  auto& problem = settings.problem;
+  problem.between_nodes = settings.shots_file || settings.receivers_file;
+  if (const auto e = run.find("positions"))
+    problem.between_nodes = e->choice<bool>({{"nearest", false}, {"exact", true}});
+  if (const auto sources = run.find("sources")) {
+    for (const auto& item : sources->items())
+      problem.sources.push_back(read_source(item, settings));
+  }
+  if (const auto receivers = run.find("receivers_m")) {
+    for (const auto& item : receivers->items())
+      problem.receivers.push_back(read_point(item, problem));
+  }
 }
 
 Problem read_problem(const Entry& run) {
@@ -71,16 +121,12 @@ Problem read_problem(const Entry& run) {
     problem.precision = precision->choice<Precision>(
         {{"float32", Precision::float32}, {"float64", Precision::float64}});
   }
+  if (const auto surface = run.find("free_surface"); surface && surface->flag()) {
+    if (problem.grid[2] == 1) surface->refuse("needs more than one node along z");
+    problem.free_surface = true;
+  }
   if (const auto boundary = run.find("boundary"))
-    problem.sponge = read_boundary(*boundary, problem.grid);
-  if (const auto sources = run.find("sources")) {
-    for (const auto& item : sources->items()) problem.sources.push_back(read_source(item, problem));
-  }
-  if (const auto receivers = run.find("receivers_m")) {
-    for (const auto& item : receivers->items()) {
-      problem.receivers.push_back(nearest_node(item, problem));
-    }
-  }
+    problem.sponge = read_boundary(*boundary, problem.grid, problem.free_surface);
   return problem;
 }
 
@@ -125,6 +171,32 @@ sbx::Options read_options(const Entry& run, const fs::path& folder) {
 
 }  // namespace
 
+Point locate(const Vector3& position_m, const Problem& problem,
+             const std::function<void(const std::string&)>& refuse) {
+  constexpr double kRoundOff = 1e-9;
+  Point point;
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    const auto n = problem.grid[axis];
+    const double length_m = n * problem.spacing_m[axis];
+    if (position_m[axis] < 0 || position_m[axis] >= length_m) {
+      refuse(fmt::format("is outside the grid: {} is {} m, and must be from 0 to below {}",
+                         kAxisNames[axis], position_m[axis], length_m));
+    }
+    const double cells = position_m[axis] / problem.spacing_m[axis];
+    point.node[axis] = std::llrint(cells) % n;
+    if (!problem.between_nodes || n == 1 || std::abs(cells - std::rint(cells)) < kRoundOff)
+      continue;
+    point.node[axis] = std::min<std::int64_t>(std::llrint(cells), n - 1);
+    point.shift[axis] = cells - point.node[axis];
+  }
+  if (problem.free_surface && point.node[2] == 0 && point.shift[2] == 0) {
+    refuse(fmt::format("{} the free surface, where the field is 0; give it a depth{}",
+                       problem.between_nodes ? "is on" : "has its nearest node on",
+                       problem.between_nodes ? "" : R"(, and set positions = "exact")"));
+  }
+  return point;
+}
+
 std::string read_run_file(const fs::path& path) {
   const auto file = File::open(path);
   if (file.size() > kMaxRunFileBytes) {
@@ -151,6 +223,7 @@ Settings parse_settings(std::string_view text, const fs::path& path,
   // clang-format off
   run.allow({"grid", "spacing_m", "dt_s", "steps", "precision", "model", "model_grid",
              "boundary", "sources", "block_tolerance",
+             "free_surface", "positions", "wavelet", "shots", "receivers",
              "receivers_m", "tolerance", "budget_steps", "compress", "block_bound", "time_budget_s",
              "memory_factor", "checkpoint_every_s", "checkpoint_every_steps",
              "checkpoint_tolerance", "checkpoint_copies", "archive", "wall_time_limit_s",
@@ -159,6 +232,7 @@ Settings parse_settings(std::string_view text, const fs::path& path,
   // clang-format on
   Settings settings;
   settings.problem = read_problem(run);
+  read_acquisition(run, path.parent_path(), settings);
   settings.model = read_model(run["model"], path.parent_path());
   const auto model_grid = run.find("model_grid").value_or(run["grid"]).items(3);
   for (std::size_t axis = 0; axis < 3; ++axis) {
@@ -194,6 +268,11 @@ Settings parse_settings(std::string_view text, const fs::path& path,
         e->choice<sbx::Shape>({{"auto", automatic}, {"slabs", slabs}, {"pencils", pencils}});
   }
   if (const auto e = run.find("message_cost_bytes")) settings.layout.message_bytes = e->at_least(0);
+  // Only edge modes may cut z, and a free surface needs whole lines.
+  if (auto& layout = settings.layout; settings.problem.free_surface &&
+                                      layout.method == sbx::Method::edges &&
+                                      layout.shape == sbx::Shape::automatic)
+    layout.shape = sbx::Shape::pencils;
   if (rest != nullptr) {
     table.erase("receivers_m");
     std::ostringstream printed;

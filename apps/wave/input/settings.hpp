@@ -2,10 +2,13 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "input/table.hpp"
+#include "input/wavelet_file.hpp"
 #include "model/model.hpp"
 #include "problem.hpp"
 #include "sbx/decomposition.hpp"
@@ -22,6 +25,11 @@ enum class LaplacianKind { fft, transposes, edges, fft_edges };
 /// A run file, checked. docs/wave.md describes the keys.
 struct Settings {
   Problem problem;
+  std::optional<Source> wavelet;  ///< What all sources fire, if they have none of their own.
+  /// `Acquisition` reads these into the problem.
+  std::optional<WaveletFile> wavelet_file;
+  std::optional<TableFile> shots_file;
+  std::optional<TableFile> receivers_file;
   Model model;
   Index3 model_grid{};  ///< The model repeats from there on, if that is less than the grid.
   std::int64_t steps = 0;
@@ -42,6 +50,13 @@ struct Settings {
   [[nodiscard]] bool may_lose() const;
   [[nodiscard]] bool exchanges_may_lose() const { return may_lose() && options.block_bound != 0.0; }
 };
+
+/// `refuse` gets the end of a sentence on a position that cannot be, and must throw.
+Point locate(const Vector3& position_m, const Problem& problem,
+             const std::function<void(const std::string&)>& refuse);
+
+/// Under `--out`, and under the archive.
+inline std::string folder_of_shot(std::int64_t shot) { return fmt::format("shot_{:04}", shot); }
 
 /// The text of a run file of up to 64 MiB.
 std::string read_run_file(const std::filesystem::path& path);

@@ -8,11 +8,10 @@
 #include "file.hpp"
 
 namespace wave {
-namespace {
 
 namespace fs = std::filesystem;
 
-void compare(const Team& team, const fs::path& path) {
+void require_same_file(const Team& team, const fs::path& path) {
   std::vector<std::uint64_t> stamps(team.size());
   team.agree([&] { stamps[team.rank()] = File::open(path).stamp(); });
   team.sum_each(stamps);
@@ -32,8 +31,6 @@ void compare(const Team& team, const fs::path& path) {
   });
 }
 
-}  // namespace
-
 Copies::Copies(Model model) : model_(std::move(model)) {
   auto* file = std::get_if<FileModel>(&model_);
   if (file == nullptr) return;
@@ -52,7 +49,7 @@ void Copies::check(const Team& team) const {
       throw bad_input("{} refers to a file that the machine of rank {} lacks; copy it there",
                       files_.front().string(), team.rank());
     });
-    compare(team, files_[i]);
+    require_same_file(team, files_[i]);
   }
 }
 

@@ -9,6 +9,9 @@
 
 namespace wave {
 
+/// Throws on all ranks unless they see the same bytes there. Collective.
+void require_same_file(const Team& team, const std::filesystem::path& path);
+
 /// The files that a model is read from.
 class Copies {
  public:

@@ -266,7 +266,7 @@ void FieldWriter::set_aside_other_states(std::span<const std::int64_t> steps) co
 
 std::int64_t FieldWriter::slice_y() const {
   const auto& problem = settings_.problem;
-  return problem.sources.empty() ? problem.grid[1] / 2 : problem.sources.front().node[1];
+  return problem.sources.empty() ? problem.grid[1] / 2 : problem.sources.front().point.node[1];
 }
 
 template <class T>

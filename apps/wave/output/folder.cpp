@@ -15,7 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kNote = "UNFINISHED.txt";
 constexpr std::string_view kNoteText =
     "The files in this folder are not the results of a finished run. The run is still going, "
     "or it stopped,\nor it went on with another machine as its first. The results are in --out "
@@ -57,7 +56,7 @@ bool is_disks_fault(std::error_code error, const fs::path& folder) {
   std::error_code unknown;
   const int code = error.value();
   return code == ENOSPC || code == EDQUOT || code == EIO ||
-         (code == EROFS && fs::exists(folder / kNote, unknown));
+         (code == EROFS && fs::exists(folder / OutputFolder::kNote, unknown));
 }
 
 }  // namespace
@@ -136,16 +135,18 @@ std::size_t OutputFolder::set_aside(const std::function<bool(const std::string&)
     const auto on_the_way = staged(fmt::format("{}{}", kAsidePrefix, name));
     fs::rename(folder_ / name, on_the_way);
     fs::rename(on_the_way, superseded / name);
+    receipts_.withdraw(name);
   }
   File::reopen(superseded).sync();
   File::reopen(folder_).sync();
   return names.size();
 }
 
-OldSummary::OldSummary(fs::path folder) : folder_(std::move(folder)), found_(stamp()) {}
+OldSummary::OldSummary(fs::path folder, const char* name)
+    : folder_(std::move(folder)), name_(name), found_(stamp()) {}
 
 std::optional<std::uint64_t> OldSummary::stamp() const try {
-  return File::open(folder_ / OutputFolder::kSummary).stamp();
+  return File::open(folder_ / name_).stamp();
 } catch (const sbx::Error&) {
   return std::nullopt;
 }
@@ -156,13 +157,13 @@ void OldSummary::set_aside() {
   const auto superseded = folder_ / OutputFolder::kSuperseded;
   std::error_code error;
   fs::create_directory(superseded, error);
-  fs::rename(folder_ / OutputFolder::kSummary, superseded / OutputFolder::kSummary, error);
+  fs::rename(folder_ / name_, superseded / name_, error);
   if (!error) {
-    std::ofstream(folder_ / kNote) << kNoteText;
+    std::ofstream(folder_ / OutputFolder::kNote) << kNoteText;
   } else if (stamp() == found) {
     // Unless another rank was first, this folder is read-only. The job does not need it.
     fmt::print(stderr, "sbx-wave: {} is out of date, but cannot be moved: {}\n",
-               (folder_ / OutputFolder::kSummary).string(), error.message());
+               (folder_ / name_).string(), error.message());
   }
 }
 

@@ -20,6 +20,7 @@ class OutputFolder {
  public:
   static constexpr std::string_view kSuperseded = "superseded";
   static constexpr const char* kSummary = "summary.json";
+  static constexpr const char* kNote = "UNFINISHED.txt";
 
   /// Call this before `Run::restore`, and `fence_earlier_starts` after it. A start that was
   /// overtaken in between then cannot fence its successor, which it has never seen.
@@ -72,7 +73,7 @@ class OldSummary {
  public:
   /// Call this before `Run::restore`, so that a start which is replaced later cannot take its
   /// successor's summary for the old one.
-  explicit OldSummary(std::filesystem::path folder);
+  explicit OldSummary(std::filesystem::path folder, const char* name = OutputFolder::kSummary);
 
   /// Call this once rank 0 has set its own aside, which may be the same file.
   void set_aside();
@@ -81,6 +82,7 @@ class OldSummary {
   [[nodiscard]] std::optional<std::uint64_t> stamp() const;
 
   std::filesystem::path folder_;
+  const char* name_;
   std::optional<std::uint64_t> found_;
 };
 

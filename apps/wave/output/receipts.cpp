@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <fstream>
 #include <utility>
 
@@ -33,6 +34,18 @@ bool Receipts::has(const std::string& name, const std::string& origin) const try
          found->second == line_of(name, origin, File::open(folder_ / name).stamp());
 } catch (const sbx::Error&) {
   return false;
+}
+
+bool Receipts::are_untouched() const {
+  return std::ranges::all_of(earlier_, [&](const auto& receipt) {
+    const auto& [name, line] = receipt;
+    const auto first = name.size() + 1;
+    return line == name || has(name, line.substr(first, line.rfind(' ') - first));
+  });
+}
+
+void Receipts::withdraw(const std::string& name) const {
+  if (exists(folder_ / kFile)) std::ofstream(folder_ / kFile, std::ios::app) << name + '\n';
 }
 
 }  // namespace wave

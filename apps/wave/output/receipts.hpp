@@ -17,6 +17,10 @@ class Receipts {
   void add(const std::string& name, const std::string& origin, std::uint64_t stamp) const;
   /// Whether an earlier start wrote `name` from `origin`, and nothing has touched it since.
   [[nodiscard]] bool has(const std::string& name, const std::string& origin) const;
+  /// Whether nothing has touched any file that has a receipt, apart from setting it aside.
+  [[nodiscard]] bool are_untouched() const;
+  /// For a file that is no longer a result.
+  void withdraw(const std::string& name) const;
 
  private:
   std::filesystem::path folder_;

@@ -125,7 +125,8 @@ void SegyTraces::write_file_headers() {
   std::array<std::string, 40> lines{
       "Synthetic traces from sbx-wave, one for each receiver, in the run file's order",
       fmt::format("Time step {} s. The first sample is u after the first step", problem_.dt_s),
-      "Coordinates in metres from node 0, at the nearest node. Elevation is -z",
+      fmt::format("Coordinates in metres from node 0{}. Elevation is -z",
+                  problem_.between_nodes ? "" : ", at the nearest node"),
       "The source position is that of the first source"};
   std::ranges::copy(remarks(), std::ranges::find(lines, ""));
   lines[38] = "SEG Y REV1";
@@ -157,11 +158,9 @@ void SegyTraces::append(const sbx::TraceTable& batch) {
 
 void SegyTraces::append_trace(std::span<const double> rows, std::int64_t columns) {
   const int scalar = coordinate_scalar(problem_);
-  const auto receiver = problem_.receivers[traces_];
-  const auto source = problem_.sources.empty() ? Index3{} : problem_.sources.front().node;
-  const auto metres = [&](const Index3& node, int axis) {
-    return node[axis] * problem_.spacing_m[axis];
-  };
+  const auto receiver = problem_.position_m(problem_.receivers[traces_]);
+  const auto source =
+      problem_.position_m(problem_.sources.empty() ? Point{} : problem_.sources.front().point);
   std::vector<std::byte> bytes(segy::kTraceHeaderBytes + 4 * sampling_.samples);
   const auto set = [&](segy::Field field, double value) { put(bytes, field, std::llround(value)); };
   // One inline with no offsets, which readers open without being told to ignore the geometry.
@@ -172,14 +171,18 @@ void SegyTraces::append_trace(std::span<const double> rows, std::int64_t columns
   for (const auto field : {segy::kRecord, segy::kTraceKind, segy::kCoordinateUnit, segy::kInline}) {
     set(field, 1);
   }
+  if (problem_.shot) {
+    for (const auto field : {segy::kRecord, segy::kSourcePoint}) set(field, *problem_.shot);
+    set(segy::kOffset, std::hypot(receiver[0] - source[0], receiver[1] - source[1]));
+  }
   set(segy::kElevationScalar, scalar);
   set(segy::kCoordinateScalar, scalar);
-  set(segy::kSourceX, metres(source, 0) * std::abs(scalar));
-  set(segy::kSourceY, metres(source, 1) * std::abs(scalar));
-  set(segy::kSourceDepth, metres(source, 2) * std::abs(scalar));
-  set(segy::kReceiverX, metres(receiver, 0) * std::abs(scalar));
-  set(segy::kReceiverY, metres(receiver, 1) * std::abs(scalar));
-  set(segy::kReceiverElevation, -metres(receiver, 2) * std::abs(scalar));
+  set(segy::kSourceX, source[0] * std::abs(scalar));
+  set(segy::kSourceY, source[1] * std::abs(scalar));
+  set(segy::kSourceDepth, source[2] * std::abs(scalar));
+  set(segy::kReceiverX, receiver[0] * std::abs(scalar));
+  set(segy::kReceiverY, receiver[1] * std::abs(scalar));
+  set(segy::kReceiverElevation, -receiver[2] * std::abs(scalar));
   set(segy::kTraceSamples, sampling_.samples);
   set(segy::kTraceInterval, sampling_.interval_us);
 

@@ -17,10 +17,6 @@ json describe(const Settings& settings) {
   constexpr std::array kCompress{"auto", "always", "lossless", "off"};
   constexpr std::array kLaplacian{"fft", "transposes", "edges", "fft_edges"};
   const auto& problem = settings.problem;
-  const auto position_m = [&](const Index3& node) {
-    return Vector3{node[0] * problem.spacing_m[0], node[1] * problem.spacing_m[1],
-                   node[2] * problem.spacing_m[2]};
-  };
   json summary{{"grid", problem.grid},
                {"spacing_m", problem.spacing_m},
                {"dt_s", problem.dt_s},
@@ -32,8 +28,10 @@ json describe(const Settings& settings) {
                {"sources_m", json::array()},
                {"receivers_m", json::array()}};
   for (const auto& source : problem.sources)
-    summary["sources_m"].push_back(position_m(source.node));
-  for (const auto& node : problem.receivers) summary["receivers_m"].push_back(position_m(node));
+    summary["sources_m"].push_back(problem.position_m(source.point));
+  for (const auto& point : problem.receivers)
+    summary["receivers_m"].push_back(problem.position_m(point));
+  if (problem.shot) summary["shot"] = *problem.shot;
   return summary;
 }
 

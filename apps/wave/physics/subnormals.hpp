@@ -17,7 +17,8 @@ template <class T>
 bool subnormals_are_negligible(const Problem& problem) {
   // A kick, and the Laplacian that it causes, must both be far up the type's range.
   const double coarsest_m = std::max(std::ranges::max(problem.spacing_m), 1.0);
-  const double scale = std::pow(problem.dt_s / coarsest_m, 2) / problem.cell_volume();
+  const double peak = problem.wavelet.samples.empty() ? 1 : problem.wavelet.peak();
+  const double scale = peak * std::pow(problem.dt_s / coarsest_m, 2) / problem.cell_volume();
   return std::ranges::all_of(problem.sources, [&](const Source& source) {
     return std::abs(source.amplitude) * scale > 1e20 * std::numeric_limits<T>::min();
   });

@@ -1,0 +1,107 @@
+#include "input/acquisition.hpp"
+
+#include <fmt/ranges.h>
+
+#include <cmath>
+#include <limits>
+#include <utility>
+
+#include "input/wavelet_file.hpp"
+#include "model/copies.hpp"
+
+namespace wave {
+namespace {
+
+Table read_table(const TableFile& file, const Table::Names& required,
+                 const Table::Names& optional) {
+  auto table = Table::read(file, required, optional);
+  if (!table.others().empty()) {
+    fmt::print("{}: these columns are not read: {}\n", file.path.string(),
+               fmt::join(table.others(), ", "));
+  }
+  return table;
+}
+
+std::int64_t shot_in(const Table& table, std::size_t row) {
+  constexpr auto kMostInSegy = std::numeric_limits<std::int32_t>::max();
+  const double shot = table.at(row, "shot");
+  if (shot == std::floor(shot) && shot >= 0 && shot <= kMostInSegy) return std::llround(shot);
+  table.refuse(
+      row, fmt::format("shot is {}, but must be a whole number from 0 to {}", shot, kMostInSegy));
+}
+
+Point point_in(const Table& table, std::size_t row, const Problem& problem) {
+  const Vector3 position_m{table.at(row, "x_m"), table.at(row, "y_m"), table.at(row, "z_m")};
+  return locate(position_m, problem,
+                [&](const std::string& fault) { table.refuse(row, "the position " + fault); });
+}
+
+}  // namespace
+
+Acquisition::Acquisition(const Team& team, Settings settings)
+    : team_(team), settings_(std::move(settings)) {
+  auto& problem = settings_.problem;
+  // After a failure, any machine may have the root.
+  const auto on_root = [&](const TableFile& file, const std::function<void()>& read) {
+    require_same_file(team, file.path);
+    team.agree([&] {
+      if (team.is_root()) read();
+    });
+  };
+  if (const auto& file = settings_.wavelet_file) {
+    auto& [first_s, interval_s, samples] = problem.wavelet;
+    on_root(file->table, [&] { problem.wavelet = read_wavelet(*file); });
+    const auto times = team.broadcast(std::vector{first_s, interval_s});
+    problem.wavelet = {times[0], times[1], team.broadcast(std::move(samples))};
+    settings_.wavelet->peak_hz = problem.wavelet.typical_hz();
+    for (auto& source : problem.sources) source.peak_hz = settings_.wavelet->peak_hz;
+  }
+  if (const auto& file = settings_.shots_file) {
+    on_root(*file, [&] { read_shots(*file); });
+    shots_ = team.broadcast(std::move(shots_));
+  }
+  if (const auto& file = settings_.receivers_file) on_root(*file, [&] { read_receivers(*file); });
+}
+
+void Acquisition::read_shots(const TableFile& file) {
+  const auto table = read_table(file, {"shot", "x_m", "y_m", "z_m"}, {"delay_s", "amplitude"});
+  for (std::size_t row = 0; row < table.rows(); ++row) {
+    const auto shot = shot_in(table, row);
+    if (!sources_.contains(shot)) shots_.push_back(shot);
+    sources_[shot].push_back(settings_.wavelet->fired(point_in(table, row, settings_.problem),
+                                                      table.find(row, "delay_s").value_or(0),
+                                                      table.find(row, "amplitude").value_or(1)));
+  }
+}
+
+void Acquisition::read_receivers(const TableFile& file) {
+  const auto table = read_table(file, {"x_m", "y_m", "z_m"}, {"shot"});
+  const bool by_shot = table.find(0, "shot").has_value();
+  for (std::size_t row = 0; row < table.rows(); ++row) {
+    if (by_shot && !sources_.contains(shot_in(table, row)))
+      table.refuse(row, fmt::format("shot {} is in no table of shots", shot_in(table, row)));
+    auto& receivers = by_shot ? receivers_[shot_in(table, row)] : settings_.problem.receivers;
+    receivers.push_back(point_in(table, row, settings_.problem));
+  }
+  for (const auto shot : shots_) {
+    if (by_shot && !receivers_.contains(shot))
+      throw bad_input("{} has no receiver for shot {}", file.path.string(), shot);
+  }
+}
+
+Settings Acquisition::settings(std::optional<std::int64_t> shot) const {
+  Settings settings = settings_;
+  auto& problem = settings.problem;
+  problem.shot = shot;
+  if (shot) {
+    if (team_.is_root()) problem.sources = sources_.at(*shot);
+    if (!receivers_.empty()) problem.receivers = receivers_.at(*shot);
+    problem.sources = team_.broadcast(std::move(problem.sources));
+    if (auto& archive = settings.options.checkpoint.archive; !archive.empty())
+      archive /= folder_of_shot(*shot);
+  }
+  if (settings.receivers_file) problem.receivers = team_.broadcast(std::move(problem.receivers));
+  return settings;
+}
+
+}  // namespace wave

@@ -1,0 +1,36 @@
+// What a run file leaves to other files: the wavelet, the shots and the receivers.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "input/settings.hpp"
+#include "team.hpp"
+
+namespace wave {
+
+/// Only the root holds the tables. Every call is collective.
+class Acquisition {
+ public:
+  /// Reads and checks every row, so that no shot is taken of a survey that would be refused later.
+  Acquisition(const Team& team, Settings settings);
+
+  /// The shots' numbers, in the table's order. There are none if the run is no survey.
+  [[nodiscard]] const std::vector<std::int64_t>& shots() const { return shots_; }
+  /// Of one shot's run, or with no `shot`, of the only run.
+  [[nodiscard]] Settings settings(std::optional<std::int64_t> shot) const;
+
+ private:
+  void read_shots(const TableFile& file);
+  void read_receivers(const TableFile& file);
+
+  const Team& team_;
+  Settings settings_;
+  std::vector<std::int64_t> shots_;
+  std::map<std::int64_t, std::vector<Source>> sources_;
+  std::map<std::int64_t, std::vector<Point>> receivers_;  ///< Empty if all shots have the same.
+};
+
+}  // namespace wave

@@ -1,0 +1,160 @@
+"""Surveys, against the field of a point source and that of its image."""
+import json
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+import segyio
+
+from tests.wave.solver import (Array, Keys, exact_outputs, refusal, relative_error, rough_speeds,
+                               small_shot, solve, solve_in_parts, start, summary, write_run)
+
+SPEED, PEAK_HZ, DELAY_S = 2000.0, 25.0, 0.055
+RICKER = {"peak_hz": PEAK_HZ, "delay_s": DELAY_S, "amplitude": 1e9}
+SHOTS = "shot,x_m,y_m,z_m\n7,103.5,151.2,8\n3,171,99.9,93.25\n12,230.1,160,40.4\n"
+RECEIVERS = "x_m,y_m,z_m\n165.5,187.5,6\n85,120.25,6\n335,2,280.1\n100,150,90\n"
+
+
+def ricker(time_s: Array) -> Array:
+    q = (np.pi * PEAK_HZ * (time_s - DELAY_S))**2
+    return np.asarray(1e9 * (1 - 2 * q) * np.exp(-q))
+
+
+def lopsided(time_s: Array) -> Array:
+    return np.asarray(ricker(time_s) - 0.5 * ricker(time_s - 0.011))
+
+
+def write_survey(folder: Path, shots: str = SHOTS, receivers: str = RECEIVERS,
+                 **changes: object) -> Path:
+    (folder / "shots.csv").write_text(shots)
+    (folder / "receivers.csv").write_text(receivers)
+    return write_run(folder, {**small_shot(
+        sources=[], receivers_m=[], shots={"file": "shots.csv"}, free_surface=True, wavelet=RICKER,
+        receivers={"file": "receivers.csv"}), **changes})
+
+
+def skipped(out: Path) -> list[bool]:
+    return [shot["skipped"] for shot in json.loads((out / "survey.json").read_text())["shots"]]
+
+
+@pytest.mark.parametrize("free_surface, depth_m, interval_s", [
+    (False, 317.3, 0.004), (False, 320.0, 0.00013), (True, 6.5, 0.00025), (True, 71.0, 0.002)])
+def test_a_point_source_gives_the_analytic_traces(tmp_path: Path, free_surface: bool,
+                                                  depth_m: float, interval_s: float) -> None:
+    times = np.arange(-0.02, 0.16, interval_s)
+    np.savetxt(tmp_path / "w.csv", np.c_[times, lopsided(times)], delimiter=",",
+               header="time_s,amplitude", comments="")
+    source = np.array([313.7, 324.9, depth_m])
+    receivers = source + [[75.5, 63.1, -2.0], [-40.3, 71.7, 55.5], [56.3, -44.9, 83.5]]
+    keys = small_shot(
+        grid=[64, 64, 45 if free_surface else 64], spacing_m=[10.0] * 3, dt_s=0.00025, steps=720,
+        model={"kind": "layered", "speeds_m_per_s": [SPEED], "depths_m": []}, positions="exact",
+        boundary={"kind": "sponge", "width_cells": 4, "g_max_per_s": 50.0},
+        free_surface=free_surface, wavelet={"file": "w.csv"},
+        sources=[{"position_m": source.tolist()}], receivers_m=receivers.tolist())
+    traces = np.load(solve(write_run(tmp_path, keys), tmp_path / "out", [2]) / "traces.npy")
+
+    def green(place: Array) -> Array:
+        distances = np.linalg.norm(receivers - place, axis=1)
+        time_s = 0.00025 * np.arange(1, 721)[:, None] - distances / SPEED
+        return np.asarray(lopsided(time_s) / (4 * np.pi * SPEED**2 * distances))
+
+    truth = green(source) - free_surface * green(source * [1, 1, -1])
+    errors = [relative_error(*pair) for pair in zip(traces.T, truth.T)]
+    print(errors)
+    assert max(errors) < 4e-3
+
+
+@pytest.mark.parametrize("depth", [2, 3, 20, 37, 256])
+@pytest.mark.parametrize("precision, limit", [("float64", 1e-12), ("float32", 2e-5)])
+def test_a_free_surface_equals_a_mirrored_grid(tmp_path: Path, depth: int, precision: str,
+                                               limit: float) -> None:
+    keys = small_shot(grid=[9, 8, depth], boundary={"kind": "periodic"}, positions="exact",
+                      wavelet=RICKER, sources=[{"position_m": [33.0, 50.0, 11.0]}],
+                      receivers_m=[[90.0, 61.0, 4.0]], snapshot_every_steps=130)
+    run_file = write_run(tmp_path, keys)
+    half = solve(run_file, tmp_path / "half", [1], free_surface=True, precision=precision)
+    speeds = rough_speeds(keys["grid"])
+    np.save(tmp_path / "vp.npy", np.dstack([speeds, speeds[..., :1], speeds[..., :0:-1]]))
+    image = {"position_m": [33.0, 50.0, 30.0 * depth - 11], "amplitude": -1}
+    whole = solve(run_file, tmp_path / "whole", [1], grid=[9, 8, 2 * depth], precision="float64",
+                  sources=[*keys["sources"], image])
+    state = np.load(half / "state_130.npy")
+    assert not state[..., 0].any()
+    assert relative_error(state, np.load(whole / "state_130.npy")[..., :depth]) < limit
+    assert relative_error(np.load(half / "traces.npy"), np.load(whole / "traces.npy")) < limit
+
+
+@pytest.mark.parametrize("changes", [{}, {"free_surface": False, "boundary": {"kind": "periodic"}}])
+def test_a_shot_has_the_same_bits_alone_and_on_any_ranks(tmp_path: Path, changes: Keys) -> None:
+    run_file = write_survey(tmp_path, checkpoint_every_s=600, **changes)
+    solve(run_file, tmp_path / "out", [3], steps=60)
+    out = solve(run_file, tmp_path / "out", [4], layout="pencils")
+    assert summary(out / "shot_0012")["first_step"] == 60
+    (tmp_path / "shots.csv").write_text("shot,x_m,y_m,z_m\n12,230.1,160,40.4\n")
+    alone = solve(run_file, tmp_path / "alone", [1])
+    assert exact_outputs(out / "shot_0012") == exact_outputs(alone / "shot_0012")
+
+
+@pytest.mark.parametrize("laplacian", ["transposes", "fft", "edges"])
+def test_compression_stays_on(tmp_path: Path, laplacian: str) -> None:
+    run_file = write_survey(tmp_path, grid=[96, 24, 30], steps=200, laplacian=laplacian,
+                            snapshot_every_steps=100)
+    exact = solve(run_file, tmp_path / "exact", [2])
+    lossy = solve(run_file, tmp_path / "lossy", [1, 1], compress="always")
+    for shot in lossy.glob("shot_*"):
+        result = summary(shot)
+        print({k: v for k, v in result.items() if "verdict" in k or "bytes_" in k or "checks" in k})
+        assert result["error_estimate"] > 0 and result["steps_given_up"] == 0
+        assert result["bytes_raw"] > 3 * result["bytes_sent"]
+        for name in ("traces.npy", "state_100.npy"):
+            assert relative_error(np.load(shot / name), np.load(exact / shot.name / name)) < 1e-3
+
+
+def test_a_free_surface_resumes_from_rounded_checkpoints(tmp_path: Path) -> None:
+    keys = small_shot(free_surface=True, receivers_m=[[165.5, 187.5, 6.0]], positions="exact",
+                      boundary={"kind": "periodic"}, steps=400, budget_steps=400)
+    run_file = write_run(tmp_path, keys)
+    exact = solve(run_file, tmp_path / "exact", [1])
+    lossy = solve_in_parts(run_file, tmp_path / "out", [1, 1], [150, 250, 400], compress="always")
+    assert relative_error(np.load(lossy / "traces.npy"), np.load(exact / "traces.npy")) < 2e-3
+
+
+def test_each_gather_has_its_own_geometry(tmp_path: Path) -> None:
+    receivers = "shot,x_m,y_m,z_m\n3,201,139.9,6\n7,85,120.25,6\n12,1,2,3\n3,50.125,99.9,7.5\n"
+    out = solve(write_survey(tmp_path, receivers=receivers), tmp_path / "out", [2])
+    with segyio.open(out / "shot_0003/traces.sgy", ignore_geometry=True) as file:
+        assert np.array_equal(file.trace.raw[:].T, np.load(out / "shot_0003/traces.npy"))
+        for byte, values in {9: [3, 3], 37: [50, 121], 41: [-6000, -7500], 49: [93250] * 2,
+                             77: [99900] * 2, 81: [201000, 50125]}.items():
+            assert file.attributes(byte)[:].tolist() == values
+
+
+def test_only_shots_whose_results_are_there_are_skipped(tmp_path: Path) -> None:
+    run_file, out = write_survey(tmp_path), tmp_path / "out"
+    assert skipped(solve(run_file, out, [1])) == [False] * 3
+    gather = out / "shot_0003/traces.sgy"
+    whole = gather.read_bytes()
+    gather.write_bytes(whole[:4000])
+    (tmp_path / "shots.csv").write_text(SHOTS.replace("230.1", "230.2") + "13,5,5,5\n")
+    assert "another problem" in refusal(start(run_file, out, [1]))
+    shutil.rmtree(out / "shot_0012")
+    assert skipped(solve(run_file, out, [2])) == [True, True, False, False]
+    assert gather.read_bytes() == whole
+    assert skipped(solve(run_file, out, [1], steps=131)) == [False] * 4
+    assert skipped(solve(run_file, out, [1], steps=131)) == [True] * 4
+    assert not list(out.rglob("UNFINISHED.txt"))
+
+
+@pytest.mark.parametrize("shots, receivers, message", [
+    (SHOTS + "4,1,2,0\n", RECEIVERS, "shots.csv, line 5: the position is on the free surface"),
+    (SHOTS + "4.5,1,2,3\n", RECEIVERS, "shots.csv, line 5: shot is 4.5"),
+    (SHOTS, RECEIVERS + "1,375,3\n", "receivers.csv, line 6: the position is outside the grid: y"),
+    (SHOTS, "shot,x_m,y_m,z_m\n8,1,2,3\n", "line 2: shot 8 is in no table of shots"),
+    (SHOTS, "shot,x_m,y_m,z_m\n7,1,2,3\n", "has no receiver for shot 3")])
+def test_a_bad_row_is_refused_before_any_shot(tmp_path: Path, shots: str, receivers: str,
+                                              message: str) -> None:
+    run_file = write_survey(tmp_path, shots, receivers)
+    assert message in refusal(start(run_file, tmp_path / "out", [2]))
+    assert not (tmp_path / "out").exists()

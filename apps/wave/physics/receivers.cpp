@@ -116,7 +116,7 @@ void Receivers::sample(std::span<const T> u, std::span<double> samples) {
   std::ranges::transform(term_counts_, samples.begin(), [&](std::size_t count) {
     double sum = kEmptySum;
     for (; count > 0; --count, ++term) sum += term->weight * peers_[term->peer].in[term->column];
-    return sum;
+    return static_cast<T>(sum);  // sbx then keeps it in as few bytes.
   });
 }
 

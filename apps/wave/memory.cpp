@@ -34,6 +34,10 @@ double fields(const Settings& settings, const sbx::Decomposition& decomposition,
   return total;
 }
 
+double present_memory() {
+  return static_cast<double>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+}
+
 }  // namespace
 
 // Six arrays on each of a machine's ranks, and this rank's traces. Without this, a mistyped grid
@@ -41,7 +45,7 @@ double fields(const Settings& settings, const sbx::Decomposition& decomposition,
 void check_memory(const Settings& settings, const Box& box, std::int64_t ranks_here) {
   const auto& problem = settings.problem;
   const double arrays = 6 * value_bytes(settings) * sbx::volume(box.extent) * ranks_here;
-  const double present = static_cast<double>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  const double present = present_memory();
   if (arrays > present) {
     throw bad_input(
         "grid [{}] needs {:.1f} GB of memory on a machine that has {:.1f}; use more machines or a "
@@ -56,6 +60,12 @@ void check_memory(const Settings& settings, const Box& box, std::int64_t ranks_h
       "the {} traces of one rank need {:.1f} GB of memory over {} steps, on a machine that has "
       "{:.1f} to spare; use fewer receivers or steps",
       receivers, traces / 1e9, settings.steps, (present - arrays) / 1e9);
+}
+
+// With its saves, a lossy run takes as much as some 20 arrays, and a quick machine 1.4 times that.
+bool has_room_for_uneven_boxes(const Settings& settings, double share_here) {
+  return 1.4 * 20 * value_bytes(settings) * sbx::volume(settings.problem.grid) * share_here <
+         present_memory();
 }
 
 std::int64_t memory_allowance(const Settings& settings, const sbx::Decomposition& decomposition,

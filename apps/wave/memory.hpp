@@ -15,4 +15,7 @@ void check_memory(const Settings& settings, const Box& box, std::int64_t ranks_h
 std::int64_t memory_allowance(const Settings& settings, const sbx::Decomposition& decomposition,
                               std::span<const int> machine_of_rank, int rank);
 
+/// On a machine whose even share of the grid is `share_here`.
+bool has_room_for_uneven_boxes(const Settings& settings, double share_here);
+
 }  // namespace wave

@@ -3,7 +3,9 @@
 
 #include <array>
 #include <atomic>
+#include <chrono>
 #include <cstdint>
+#include <vector>
 
 namespace sbx::base {
 
@@ -46,6 +48,7 @@ class Timed {
 
  private:
   friend class StageClock;
+  friend class StageListener;
   /// Returns the stage that ends.
   static Stage enter(Stage stage);
 
@@ -54,7 +57,23 @@ class Timed {
   Stage outer_ = Stage::other;
 };
 
-/// Scopes are timed only while one of these lives.
+/// Is told of each stretch of its thread's time, as that ends.
+class StageListener {
+ public:
+  using Time = std::chrono::steady_clock::time_point;
+
+  StageListener();
+  StageListener(const StageListener&) = delete;
+  StageListener& operator=(const StageListener&) = delete;
+  virtual ~StageListener();
+
+  virtual void note(Stage stage, Time from, Time to) = 0;
+
+ private:
+  std::vector<StageListener*>* peers_;
+};
+
+/// Scopes are timed only while one of these lives, or a listener.
 class StageClock {
  public:
   StageClock();

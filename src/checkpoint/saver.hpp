@@ -118,7 +118,10 @@ class Saver {
 
   void note_change() { changed_ = true; }
   void lend_memory(std::int64_t bytes) { parking_.lend_memory(bytes); }
-  void request_restart() { restart_requested_ = saves(); }
+  void request_restart(Departure departure) {
+    restart_requested_ = saves();
+    departure_ = std::move(departure);
+  }
   Pace pace() const { return {agreement_.timed_steps(), agreement_.timed_s()}; }
 
   void log(const Event& event);
@@ -188,6 +191,7 @@ class Saver {
   void agree_to_stop(const Wishes& agreed);
   [[noreturn]] void stop();
   Error stop_error();
+  void let_machines_leave(const Departure& departure);
   /// Takes this thread's `failure` of a stop, if any, and returns the process's. Collective.
   std::string stop_with_other_threads(const std::string& failure);
   /// The error that ends a stop, which is `failure` if there is one. Collective.
@@ -288,6 +292,7 @@ class Saver {
   bool tests_are_saved_ = false;
   bool tests_due_ = false;
   bool restart_requested_ = false;
+  Departure departure_;
   bool stopping_ = false;
   bool leaving_machines_ = false;
   bool reported_ = false;

@@ -4,6 +4,7 @@
 #include "checkpoint/host/stop_relay.hpp"
 #include "checkpoint/host/teams.hpp"
 #include "checkpoint/saver.hpp"
+#include "comm/machines.hpp"
 
 namespace sbx::checkpoint {
 
@@ -53,6 +54,7 @@ void Saver::stop() {
   }
   std::string failure = settle_outer_runs();
   for (Saver* saver : savers) {
+    if (saver->departure_.machines.size() > 1) let_machines_leave(saver->departure_);
     if (failure.empty())
       failure = saver->session_.from_root<std::string>([=] { return saver->stop_failure_; });
   }
@@ -65,6 +67,29 @@ void Saver::stop() {
     if (saver != this) saver->turn_.loop().halt(error);
   }
   throw Error(error);
+}
+
+void Saver::let_machines_leave(const Departure& departure) {
+  std::set<std::string> gone;
+  const auto loses_piece = [&](const Turn* run) {
+    Coordinator* root = run->saver() == nullptr ? nullptr : run->saver()->session_.coordinator();
+    if (root == nullptr || !root->newest()) return false;
+    const Manifest& newest = *root->newest();
+    const auto is_gone = [&](int holder) { return gone.contains(newest.machines.at(holder)); };
+    const auto is_lost = [&](const PieceEntry& piece) {
+      return std::ranges::all_of(piece.holders, is_gone);
+    };
+    return std::ranges::any_of(
+        newest.sets, [&](const PieceSet& set) { return std::ranges::any_of(set.pieces, is_lost); });
+  };
+  for (const std::string& machine : departure.machines) {
+    gone.insert(machine);
+    const bool is_spared = everywhere(std::ranges::none_of(turn_.open_runs(), loses_piece));
+    if (!is_spared && gone.size() > 1) gone.erase(machine);
+  }
+  if (gone.contains(comm::machine_name())) departure.leave();
+  // No node may stop its ranks before these have said so.
+  session_.comm().barrier();
 }
 
 std::string Saver::stop_with_other_threads(const std::string& failure) {

@@ -262,10 +262,14 @@ Settings parse_settings(std::string_view text, const fs::path& path,
       settings.layout.method = sbx::Method::fft;
     if (settings.laplacian == edges) settings.layout.method = sbx::Method::edges;
   }
+  settings.layout.fits_speeds = true;
   if (const auto e = run.find("layout")) {
     using enum sbx::Shape;
-    settings.layout.shape =
-        e->choice<sbx::Shape>({{"auto", automatic}, {"slabs", slabs}, {"pencils", pencils}});
+    std::tie(settings.layout.shape, settings.layout.fits_speeds) =
+        e->choice<std::pair<sbx::Shape, bool>>({{"auto", {automatic, true}},
+                                                {"slabs", {slabs, false}},
+                                                {"pencils", {pencils, false}},
+                                                {"even", {automatic, false}}});
   }
   if (const auto e = run.find("message_cost_bytes")) settings.layout.message_bytes = e->at_least(0);
   // Only edge modes may cut z, and a free surface needs whole lines.

@@ -16,6 +16,7 @@ enum class Standing {
   seated,
   holder,
   empty_handed,
+  slow,
   reprieved,
   drained,
   unproven

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 namespace sbx::launch {
 namespace {
@@ -66,6 +67,16 @@ Seating::Seating(const Settings& settings, const MemberSet& active) {
 
 // The nearest seat is likely to be of the same team. The first, which has the results, comes last.
 Seating::Seating(const Settings& settings, const View& view) : Seating(settings, view.active) {
+  // Under another number of spares, an old view's stand-ins mean nothing.
+  std::vector<MemberId> seated(members_.size());
+  std::iota(seated.begin(), seated.end(), 0);
+  for (const auto& [seat, member] : view.stand_ins) {
+    if (seat < seats()) seated[seat] = member;
+  }
+  MemberSet all;
+  for (const MemberId member : seated) all.insert(member);
+  if (all == view.active) members_ = std::move(seated);
+
   MemberSet taken = view.moved;
   for (const MemberId member : view.moved.list()) {
     const int own = seat_of(member);
@@ -77,6 +88,33 @@ Seating::Seating(const Settings& settings, const View& view) : Seating(settings,
       break;
     }
   }
+}
+
+std::vector<StandIn> stand_ins_after(const Settings& settings, View last, const MemberSet& active) {
+  const int seats = settings.machines();
+  if (last.active.size() != seats || active.size() != seats) return {};
+  last.moved = {};
+  const Seating before(settings, last);
+  std::vector<MemberId> newcomers = active.list();
+  std::erase_if(newcomers, [&](MemberId member) { return last.active.contains(member); });
+  std::vector<MemberId> seated(seats, kNobody);
+  for (int seat = 0; seat < seats; ++seat) {
+    if (active.contains(before.member(seat))) {
+      seated[seat] = before.member(seat);
+    } else if (std::erase(newcomers, seat) > 0) {
+      seated[seat] = seat;
+    }
+  }
+  const Seating in_order(settings, active);
+  bool is_in_order = true;
+  std::vector<StandIn> stand_ins;
+  auto newcomer = newcomers.begin();
+  for (int seat = 0; seat < seats; ++seat) {
+    const MemberId member = seated[seat] == kNobody ? *newcomer++ : seated[seat];
+    is_in_order &= member == in_order.member(seat);
+    if (member != seat) stand_ins.push_back({seat, member});
+  }
+  return is_in_order ? std::vector<StandIn>() : stand_ins;
 }
 
 int Seating::seat_of(MemberId member) const {

@@ -28,4 +28,8 @@ class Seating {
   std::vector<int> seat_of_rank_;
 };
 
+/// For the view after `last`. While all seats are taken, no member that stays changes its seat,
+/// whose box may have been cut for its speed.
+std::vector<StandIn> stand_ins_after(const Settings& settings, View last, const MemberSet& active);
+
 }  // namespace sbx::launch

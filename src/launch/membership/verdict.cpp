@@ -39,9 +39,10 @@ bool is_programs_fault(Trouble trouble) {
 /// See journal/whom-a-failure-blames.md.
 bool follows_ranks(const Settings& settings, const Knowledge& known, const Report& report) {
   const View& view = known.view;
+  const View unmoved{.active = view.active, .stand_ins = view.stand_ins};
   return may_be_bug(report) && report.rank >= 0 && !view.moved.contains(report.where) &&
          view.moved.common(known.activity.failing) == 0 &&
-         view.moved.contains(Seating(settings, view.active).member_of_rank(report.rank));
+         view.moved.contains(Seating(settings, unmoved).member_of_rank(report.rank));
 }
 
 bool is_damage_between_machines(const Report& report) {
@@ -152,6 +153,8 @@ std::vector<Candidate> standings(const Settings& settings, const Knowledge& know
       return {member, proven ? Standing::drained : Standing::unproven, kNoPieces,
               named.contains(member) && !view.proven_only};
     }
+    if (view.slow.contains(member) && !needed && !view.widened)
+      return {member, Standing::slow, kNoPieces, known.activity.slow.contains(member)};
     if (known.view.active.contains(member)) {
       return {member, Standing::seated, by_data ? known_age : std::numeric_limits<Vintage>::max()};
     }
@@ -279,6 +282,10 @@ void choose_active(const Settings& settings, const Knowledge& known, const Membe
   for (const MemberId member : std::exchange(next.drained, {}).list()) {
     (next.active.contains(member) ? next.suspects : next.drained).insert(member);
   }
+  for (const MemberId member : std::exchange(next.slow, {}).list()) {
+    if (!next.active.contains(member)) next.slow.insert(member);
+  }
+  next.stand_ins = stand_ins_after(settings, known.view, next.active);
 }
 
 /// At a job's first start: those that made the last save, or all if there is none.
@@ -352,6 +359,8 @@ std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known
     next.widened = report.trouble == Trouble::missing_holders ||
                    (known.view.widened && activity.position.step == 0);
     drain(settings, known, report, named, next);
+    next.slow = known.view.slow;
+    next.slow.merge(activity.slow);
     const int failures = std::max(next.strikes / kStrikesPerFailure, next.rank_failures);
     if ((refused || failures >= settings.limits.failures) &&
         !fall_back_on_the_proven(settings, known, next)) {

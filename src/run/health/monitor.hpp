@@ -8,15 +8,16 @@
 #include "checkpoint/checkpointer.hpp"
 #include "run/health/benchmark.hpp"
 #include "run/observer.hpp"
+#include "seating/watcher.hpp"
 
 namespace sbx::run::health {
 
 /// Names a slow machine. Under `sbx node` it also has the run save and change machines when that
-/// pays: to leave a slow one out, or to take idle ones back.
+/// pays: to leave slow ones out, to cut the boxes anew, or to take idle ones back.
 class Monitor final : public Observer {
  public:
   Monitor(const comm::Communicator& comm, checkpoint::Checkpointer& checkpointer,
-          const CheckpointOptions& options);
+          const Options& options);
 
   void begin(std::int64_t steps_done) override;
   void after_step(const Standing& standing) override;
@@ -26,18 +27,22 @@ class Monitor final : public Observer {
 
  private:
   void look_for_straggler(std::int64_t step, std::int64_t steps_left);
-  void migrate(std::int64_t step, const std::string& reason);
-  /// These two are collective.
+  void watch_seats(std::int64_t step, std::int64_t steps_left);
+  /// `leave` is called on those of the machines that the checkpoint can do without.
+  void migrate(std::int64_t step, const std::string& reason, std::span<const int> leaving = {},
+               const std::function<void()>& leave = {});
   Benchmark& benchmark();
   Prospect prospect(std::int64_t steps_left);
 
   const comm::Communicator& comm_;
   checkpoint::Checkpointer& checkpointer_;
   bool may_migrate_;
+  bool may_reseat_;
   int copies_;
   checkpoint::Pace pace_;
   Policy policy_;
   std::optional<Benchmark> benchmark_;
+  std::optional<seating::Watcher> watcher_;
   std::set<int> named_;
   base::Stopwatch test_watch_;
   std::int64_t timed_from_ = 0;  ///< The test step at which that began.

@@ -133,6 +133,11 @@ std::set<int> Policy::leaving_with(const Straggler& worst, int spares) const {
   return leaving;
 }
 
+bool Policy::has_slow_processors(int machine) const {
+  const auto found = counts_.find({machine, Straggler::Part::processor});
+  return found != counts_.end() && found->second == kConfirmations;
+}
+
 bool Policy::pays_to_drop(const Straggler& straggler, const Prospect& prospect) const {
   if (prospect.offer.running == 0) return false;
   const int machines = prospect.offer.running - 1 + prospect.offer.idle;

@@ -48,6 +48,8 @@ class Policy {
   /// The machines to leave out at one restart: the worst, and other slow ones while spares last.
   [[nodiscard]] std::set<int> leaving_with(const Straggler& worst, int spares) const;
 
+  [[nodiscard]] bool has_slow_processors(int machine) const;
+
   [[nodiscard]] bool pays_to_drop(const Straggler& straggler, const Prospect& prospect) const;
   [[nodiscard]] bool pays_to_grow(const Prospect& prospect) const;
 

@@ -28,12 +28,16 @@ def expect_migration(trial: Trial, machines: int) -> None:
     trial.expect_machines(machines)
 
 
-def expect_drained(trial: Trial, machine: int) -> None:
-    def drained() -> list[str]:
-        return [node["store"] for node in trial.job.status() if node["state"] == "drained"]
+def expect_idle(trial: Trial, machine: int, state: str) -> None:
+    def idle() -> list[str]:
+        return [node["store"] for node in trial.job.status() if node["state"] == state]
 
-    trial.wait_until(drained, "a drained machine")
-    trial.expect(drained() == [str(trial.site.store(machine))], f"{drained()} are drained")
+    trial.wait_until(idle, f"a {state} machine")
+    trial.expect(idle() == [str(trial.site.store(machine))], f"{idle()} are {state}")
+
+
+def expect_drained(trial: Trial, machine: int) -> None:
+    expect_idle(trial, machine, "drained")
 
 
 @scenario(machine=[0, 2], spares=[0, 1], megabytes=[8, 48])
@@ -106,7 +110,7 @@ def slow_machine_is_replaced(trial: Trial, how: str, spares: int) -> None:
     [slow] = trial.events("machine_slow")
     part = "processors" if how == "processor" else "a link"
     trial.expect(slow["reason"].startswith(f"machine{machine} has {part}"), slow["reason"])
-    expect_drained(trial, machine)
+    expect_idle(trial, machine, "standby" if how == "processor" and spares else "drained")
     trial.rig.lose(machine, 0)
     trial.finish()
 

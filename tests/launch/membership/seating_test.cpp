@@ -1,6 +1,7 @@
 // Which machines get ranks, on the simulated cluster at the default timeouts.
 #include "../sim/running.hpp"
 #include "launch/membership/choice.hpp"
+#include "launch/membership/verdict.hpp"
 
 namespace sbx::launch::sim {
 namespace {
@@ -14,6 +15,43 @@ TEST(Seats, ASpareTakesTheEmptySeat) {
   ASSERT_TRUE(cluster.run_until_step(7s));
   EXPECT_THAT(cluster.seats(), ElementsAre(0, 4, 2, 3));
   cluster.finish();
+}
+
+TEST(Seats, ASpareKeepsItsSeatWhenAnEarlierOneFallsEmpty) {
+  Running cluster(7, 2);
+  for (const MemberId lost : {3, 1}) {
+    cluster.crash(lost);
+    ASSERT_TRUE(cluster.run_until_step(7s));
+  }
+  EXPECT_THAT(cluster.seats(), ElementsAre(0, 6, 2, 5, 4));
+  cluster.finish();
+}
+
+TEST(Seats, SlowMachinesBecomeTheLastSparesAndAreNotDrained) {
+  const Settings settings{
+      .members = std::vector<std::string>(8), .ranks = 5, .spares = 3, .limits = {}};
+  Knowledge known;
+  const auto restart = [&](const std::vector<MemberId>& slow, const std::vector<MemberId>& lost) {
+    known.roll_call = {.round = known.view.round + 1};
+    known.activity = {};
+    for (const MemberId member : slow) known.activity.slow.insert(member);
+    if (!slow.empty()) known.report = {.incarnation = known.view.round, .trouble = Trouble::slow};
+    for (MemberId member = 0; member < settings.size(); ++member) {
+      if (std::ranges::count(lost, member) == 0) known.roll_call.add(member, member < 5 ? 2 : 0);
+    }
+    known.roll_call.survivors = known.roll_call.present;
+    known.view = verdict(settings, known, 1).value_or(Proposal{}).view;
+    EXPECT_EQ(known.view.drained.size(), 0);
+    const Seating seating(settings, known.view);
+    std::vector<MemberId> members(seating.seats());
+    for (int seat = 0; seat < seating.seats(); ++seat) members[seat] = seating.member(seat);
+    return members;
+  };
+  EXPECT_THAT(restart({}, {}), ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_THAT(restart({2, 4}, {}), ElementsAre(0, 1, 5, 3, 6));
+  EXPECT_EQ(known.view.suspects.size(), 0);
+  EXPECT_THAT(restart({}, {1}), ElementsAre(0, 7, 5, 3, 6));
+  EXPECT_THAT(restart({}, {1, 3}), ElementsAre(0, 7, 5, 2, 6));
 }
 
 TEST(Seats, AMachineThatIsOnlyDeafOrOnlyMuteIsLeftOut) {

@@ -1,0 +1,102 @@
+#include "seating/cuts.hpp"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+namespace sbx::seating {
+namespace {
+
+Box hull(const Box& a, const Box& b) {
+  Box both;
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    both.origin[axis] = std::min(a.origin[axis], b.origin[axis]);
+    both.extent[axis] = std::max(a.origin[axis] + a.extent[axis], b.origin[axis] + b.extent[axis]) -
+                        both.origin[axis];
+  }
+  return both;
+}
+
+std::vector<std::int64_t> starts_of(const std::vector<std::int64_t>& thickness) {
+  std::vector<std::int64_t> starts(thickness.size());
+  std::exclusive_scan(thickness.begin(), thickness.end(), starts.begin(), std::int64_t{0});
+  return starts;
+}
+
+}  // namespace
+
+std::int64_t Cuts::length(int axis) const {
+  return std::reduce(thickness.at(axis).begin(), thickness.at(axis).end());
+}
+
+double Cuts::even(int axis) const {
+  return static_cast<double>(length(axis)) / static_cast<double>(thickness.at(axis).size());
+}
+
+bool Cuts::can_replace(const Cuts& other) const {
+  for (const int axis : {0, 1}) {
+    const auto fits = [&, most = other.length(axis)](std::int64_t planes) {
+      return planes >= other.least.at(axis) && planes <= most;
+    };
+    if (thickness.at(axis).size() != other.thickness.at(axis).size() ||
+        !std::ranges::all_of(thickness.at(axis), fits) || length(axis) != other.length(axis))
+      return false;
+  }
+  return least == other.least && std::ranges::is_permutation(place, other.place);
+}
+
+std::optional<Cuts> cuts_of(const Index3& grid, std::span<const Box> boxes,
+                            std::span<const int> machine_of_rank) {
+  std::map<int, Box> blocks;
+  for (std::size_t rank = 0; rank < boxes.size(); ++rank) {
+    if (volume(boxes[rank].extent) == 0 || boxes[rank].extent[2] != grid[2]) return {};
+    Box& block = blocks.try_emplace(machine_of_rank[rank], boxes[rank]).first->second;
+    block = hull(block, boxes[rank]);
+  }
+  Cuts cuts{.place = std::vector<int>(blocks.size())};
+  for (const int axis : {0, 1}) {
+    auto& thickness = cuts.thickness.at(axis);
+    std::map<std::array<std::int64_t, 2>, int> lines;
+    for (const auto& [machine, block] : blocks) lines[{block.origin[axis], block.extent[axis]}] = 0;
+    for (auto& [range, line] : lines) {
+      line = static_cast<int>(thickness.size());
+      thickness.push_back(range[1]);
+    }
+    // The boxes tile the grid, so lines that overlap make it longer.
+    if (cuts.length(axis) != grid[axis]) return {};
+    for (const auto& [machine, block] : blocks) {
+      cuts.place[machine] = cuts.place[machine] * static_cast<int>(lines.size()) +
+                            lines[{block.origin[axis], block.extent[axis]}];
+    }
+    for (std::size_t rank = 0; rank < boxes.size(); ++rank) {
+      const std::int64_t whole = blocks[machine_of_rank[rank]].extent[axis];
+      cuts.least.at(axis) =
+          std::max(cuts.least.at(axis), (whole - 1) / boxes[rank].extent[axis] + 1);
+    }
+  }
+  if (cuts.thickness[0].size() * cuts.thickness[1].size() != blocks.size()) return {};
+  return cuts;
+}
+
+std::vector<Box> recut(std::span<const Box> boxes, std::span<const int> machine_of_rank,
+                       const Cuts& from, const Cuts& to) {
+  std::vector<Box> moved(boxes.begin(), boxes.end());
+  for (const int axis : {0, 1}) {
+    const auto old_starts = starts_of(from.thickness.at(axis));
+    const auto starts = starts_of(to.thickness.at(axis));
+    for (std::size_t rank = 0; rank < boxes.size(); ++rank) {
+      const int old_line = from.line(machine_of_rank[rank], axis);
+      const int line = to.line(machine_of_rank[rank], axis);
+      const auto stretched = [&](std::int64_t plane) {
+        return starts[line] + (plane - old_starts[old_line]) * to.thickness.at(axis)[line] /
+                                  from.thickness.at(axis)[old_line];
+      };
+      const auto& [origin, extent] = boxes[rank];
+      moved[rank].origin[axis] = stretched(origin[axis]);
+      moved[rank].extent[axis] = stretched(origin[axis] + extent[axis]) - stretched(origin[axis]);
+    }
+  }
+  return moved;
+}
+
+}  // namespace sbx::seating

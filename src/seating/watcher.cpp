@@ -1,0 +1,83 @@
+#include "seating/watcher.hpp"
+
+#include <algorithm>
+
+#include "base/serial.hpp"
+#include "comm/machines.hpp"
+#include "pulse/pulse.hpp"
+#include "seating/speed_test.hpp"
+#include "seating/start.hpp"
+
+namespace sbx::seating {
+namespace {
+
+using Serial = base::Serial<base::Integers::varints>;
+
+constexpr double kTest_s = 0.5;
+
+struct Conclusion {
+  Finding finding{};
+  Notes notes{};
+  std::int64_t pause = 0;
+
+  static auto fields(auto& s) { return std::tie(s.finding, s.notes, s.pause); }
+};
+
+Notes notes_of(const comm::Communicator& comm, std::span<const int> machine_of_rank) {
+  const auto own = own_notes();
+  if (comm.all_reduce(own ? 1 : 0, MPI_MIN) > 0) return own.value_or(Notes{});
+  const Notes stored = read_notes(comm, is_keeper(comm, machine_of_rank));
+  return {.job = pulse::job(), .tries = stored.job == pulse::job() ? stored.tries : Tries{}};
+}
+
+}  // namespace
+
+Watcher::Watcher(const comm::Communicator& comm, double step_s)
+    : comm_(comm.get()),
+      machine_of_rank_(comm::machine_of_each_rank(comm_)),
+      policy_(notes_of(comm_, machine_of_rank_)),
+      step_s_(step_s),
+      window_(window_for(step_s)) {}
+
+std::optional<Finding> Watcher::after_step(const std::function<Outlook()>& outlook) {
+  std::optional<Finding> finding;
+  if (++steps_ == pause_ + window_) {
+    Reading reading = std::exchange(meter_, {})->read(comm_, machine_of_rank_, window_);
+    finding = conclude(std::move(reading), outlook());
+    steps_ = 0;
+  }
+  if (steps_ == pause_)
+    meter_ = std::make_unique<LoadMeter>(step_s_ * static_cast<double>(window_));
+  return finding;
+}
+
+Finding Watcher::conclude(Reading reading, const Outlook& outlook) {
+  const std::vector<double> seconds = seconds_of(reading.costs);
+  Finding finding{reading.step_s, median(seconds), std::ranges::max(seconds)};
+  const bool decides = comm_.rank() == 0;
+  if (decides) {
+    policy_.take(std::move(reading), steps_, outlook);
+    finding.move = policy_.move();
+  }
+  if (comm_.all_reduce(finding.move && !finding.move->leaving.empty() ? 1 : 0, MPI_MAX) > 0) {
+    const std::vector<double> tested_s = test_speeds(comm_, machine_of_rank_, kTest_s);
+    if (decides) finding.move = policy_.move_after_test(tested_s);
+  }
+  Serial::Buffer bytes;
+  if (decides) {
+    if (finding.move) policy_.make(*finding.move);
+    bytes = Serial::to_bytes(Conclusion{finding, policy_.notes(), policy_.pause()});
+  }
+  comm_.broadcast(bytes, 0);
+  const auto agreed = Serial::from_bytes<Conclusion>(bytes, "seats");
+  set_own_notes(agreed.notes);
+  const bool moves = agreed.finding.move.has_value();
+  if (is_keeper(comm_, machine_of_rank_) && (moves || !agreed.notes.machines.empty()))
+    write_notes(agreed.notes, moves);
+  step_s_ = agreed.finding.step_s;
+  pause_ = agreed.pause;
+  window_ = window_for(step_s_);
+  return agreed.finding;
+}
+
+}  // namespace sbx::seating

@@ -38,7 +38,7 @@ def test_a_spare_replaces_the_first_node_which_later_rejoins_with_an_empty_disk(
     assert len(incarnations(nodes.folder)) == 2
     nodes.kill(2)
     wait_for_steps(nodes.folder, 3)
-    assert machines(nodes.folder) == ["m0", "m1", "m3"]
+    assert machines(nodes.folder) == ["m3", "m1", "m0"]
 
 
 def test_a_paused_machine_is_left_out_and_wakes_harmlessly(make: Make) -> None:

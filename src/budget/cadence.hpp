@@ -34,7 +34,9 @@ class Cadence {
     } else if (high > 1.5 * low) {
       gap_ = std::max<std::int64_t>(gap_ / 2, 1);
     } else if (high <= 1.1 * low) {
-      gap_ = std::min(gap_ + 1 + gap_ / 4, energy > 0 ? slowness_ * kLongestGap : kGapInSilence);
+      // Dear reports of a steady energy thin out sooner.
+      const auto more = slowness_ > 1 && high <= 1.01 * low ? gap_ : gap_ / 4;
+      gap_ = std::min(gap_ + 1 + more, energy > 0 ? slowness_ * kLongestGap : kGapInSilence);
     }
     energy_ = energy;
   }

@@ -289,5 +289,19 @@ TEST(Cadence, AsksOftenOnlyWhileTheEnergyChanges) {
   EXPECT_LT(reports(1), 45);
 }
 
+TEST(Cadence, SoonAsksSeldomForADearEnergyThatIsSteady) {
+  Cadence cadence;
+  cadence.slow_down();
+  std::vector<int> steps;
+  for (int step = 1; step <= 1000; ++step) {
+    if (!cadence.wants(step)) continue;
+    cadence.reported(step);
+    cadence.note_energy(1);
+    steps.push_back(step);
+  }
+  EXPECT_LE(steps.size(), 10);
+  EXPECT_EQ(steps.back() - steps[steps.size() - 2], 256);
+}
+
 }  // namespace
 }  // namespace sbx::budget

@@ -70,6 +70,10 @@ class Encoder {
   virtual std::optional<double> encode(View<const T> values, std::uint64_t step, const Order& order,
                                        std::span<double> squared_errors,
                                        std::vector<std::byte>& payload) = 0;
+
+  /// The bits that more memory would have saved the last payload, in eighths of an octave over the
+  /// least that is worth it. Nothing if the coder does not say.
+  [[nodiscard]] virtual std::optional<int> memory_price() const { return {}; }
 };
 
 template <class T>
@@ -82,6 +86,9 @@ class Decoder {
 
   /// Throws `Exit::halted` on a malformed payload, or one that assumes another history.
   virtual void decode(std::span<const std::byte> payload, std::uint64_t step, View<T> values) = 0;
+
+  /// What the encoder said of the last payload.
+  [[nodiscard]] virtual std::optional<int> memory_price() const { return {}; }
 };
 
 /// Makes the coders of one plan on one rank, each when it is first needed. They may be destroyed

@@ -29,10 +29,12 @@ class BlockEncoder final : public Encoder<T> {
   std::optional<double> encode(View<const T> values, std::uint64_t step, const Order& order,
                                std::span<double> squared_errors,
                                std::vector<std::byte>& payload) override;
+  [[nodiscard]] std::optional<int> memory_price() const override { return price_; }
 
  private:
   struct State;
   std::unique_ptr<State> state_;
+  std::optional<int> price_;
 };
 
 template <class T>
@@ -42,10 +44,12 @@ class BlockDecoder final : public Decoder<T> {
   ~BlockDecoder() override;
 
   void decode(std::span<const std::byte> payload, std::uint64_t step, View<T> values) override;
+  [[nodiscard]] std::optional<int> memory_price() const override { return price_; }
 
  private:
   struct State;
   std::unique_ptr<State> state_;
+  std::optional<int> price_;
 };
 
 template <class T>

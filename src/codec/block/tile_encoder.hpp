@@ -22,6 +22,7 @@ class TileEncoder {
 
   /// Frees the history. The next step starts afresh.
   void forget();
+  [[nodiscard]] int memory_price() const { return allocation_.price(); }
 
  private:
   struct TileState {

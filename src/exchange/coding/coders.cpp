@@ -40,6 +40,13 @@ class TypedCoders final : public Coders {
     codec_->add_noise(piece.site, piece.step, rms, view_of<T>(array, piece.block));
   }
 
+  [[nodiscard]] std::optional<int> sent_price(const Piece& piece) const override {
+    return encoders_.at({piece.site.use, piece.slot})->memory_price();
+  }
+  [[nodiscard]] std::optional<int> received_price(const Piece& piece) const override {
+    return decoders_.at({piece.site.use, piece.slot})->memory_price();
+  }
+
   codec::Loudness* loudness(std::size_t use) override {
     auto* by_use = dynamic_cast<codec::LoudnessByUse*>(codec_.get());
     return by_use != nullptr ? &by_use->loudness(use) : nullptr;

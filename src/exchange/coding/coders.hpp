@@ -43,6 +43,10 @@ class Coders {
   virtual void decode(const Piece& piece, std::span<const std::byte> payload, std::byte* array) = 0;
   virtual void add_noise(const Piece& piece, std::span<const double> rms, std::byte* array) = 0;
 
+  /// Of the payload that was just encoded, and of the one just decoded.
+  [[nodiscard]] virtual std::optional<int> sent_price(const Piece& piece) const = 0;
+  [[nodiscard]] virtual std::optional<int> received_price(const Piece& piece) const = 0;
+
   /// Null if the codec does not go by it.
   virtual codec::Loudness* loudness(std::size_t use) = 0;
 

@@ -26,9 +26,14 @@ class Lake : public Pond<float> {
       return sheet.apply(second, Axis::x, unit * values) / unit +
              sheet.apply(second, Axis::z, values);
     };
-    solver.advance = [this](auto /*no sources*/) {
+    solver.sources = [](std::int64_t n) { return std::vector{0.01 * ricker(n, 600, 20)}; };
+    solver.advance = [this](auto amplitudes) {
       ++calls_;
       swing();
+      if (amplitudes[0] == 0) return;
+      // A local step must not be the first to fire it.
+      if (pattern.size() == 0) pattern = sheet.apply({1, {1}}, Axis::x, bump(40, 20));
+      v += static_cast<float>(amplitudes[0]) * pattern;
     };
     solver.before_steps = [this](std::int64_t /*done*/) { test_steps = calls_; };
     if (world_rank() == 0) solver.traces.receivers = {0};
@@ -47,6 +52,7 @@ class Lake : public Pond<float> {
   float unit = 1;  ///< In which the field crosses the network. A power of two changes no bit.
   std::size_t receiver = 200;
   int test_steps = 0;
+  Values pattern;
 
  private:
   int calls_ = 0;
@@ -82,10 +88,10 @@ double error_of(Lake& lake, std::int64_t shift) {
   return lake.error_against(exact);
 }
 
-TEST_F(MovedRestart, TheSameBoxesTakeFourTestSteps) {
+TEST_F(MovedRestart, TheSameBoxesTakeSixTestSteps) {
   Lake lake(next_start(), 0);
   lake.run_to(kSteps);
-  EXPECT_LE(lake.test_steps, 4);
+  EXPECT_LE(lake.test_steps, 6);
   EXPECT_LT(error_of(lake, 0), 1e-3);
 }
 
@@ -100,6 +106,12 @@ TEST_F(MovedRestart, OtherCutsGetTheirOwnCostsInFewSteps) {
     EXPECT_EQ(statistics.steps_given_up, 0);
     EXPECT_TRUE(shift > 0 || error_of(lake, shift) < 1e-3);
   }
+}
+
+TEST_F(MovedRestart, ASourceThatIsYetToFireKeepsWhatARealExchangeGave) {
+  Lake lake(next_start(), 7);
+  lake.run_to(210);
+  EXPECT_TRUE((lake.pattern == lake.bump(39, 20)).min());
 }
 
 TEST_F(MovedRestart, AnEditedCellOrAMovedReceiverIsRefusedOnAnyCuts) {

@@ -41,7 +41,6 @@ bool Checks::has_stored_signature(std::int64_t steps_done) {
     is_same = LocalSigner(trial, identity, stored.exchanges).problem() == stored.problem &&
               trial.changed_bytes().empty();
   });
-  if (steps_done >= subject_.last_step) spot_check_.reset();
   return is_same;
 }
 

@@ -20,7 +20,8 @@ PROGRAM = """if True:
                 checkpoint_fingerprint=f"shot {shot}" * ("names" in habits)) as run:
             run.protect_field("u", u, (6, 1, 4), ((comm.rank * rows, 0, 0), u.shape))
             run.protect_bytes("stack", stack.tobytes,
-                              lambda saved: np.copyto(stack, np.frombuffer(saved)))
+                              lambda saved: np.copyto(stack, np.frombuffer(saved)),
+                              per_rank="share" if "shares" in habits else "undeclared")
             solver = lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u))
             if "own" in habits:
                 done = run.restore()

@@ -33,7 +33,8 @@ PROGRAM = """if True:
         count("backward", 1,
               lambda *_: np.add(image, (frames.read(10) if last is None else last).max(), image),
               lambda run: run.protect_bytes("image", image.tobytes,
-                                            lambda saved: np.copyto(image, np.frombuffer(saved))))
+                                            lambda saved: np.copyto(image, np.frombuffer(saved)),
+                                            per_rank="copy"))
     if comm.rank == 0:
         print(int(image[0]), *given_up)"""
 

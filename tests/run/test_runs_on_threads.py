@@ -18,7 +18,7 @@ SHOTS = """if True:
         run = sbx.Run(comm, steps=10, progress=False, checkpoint_folder=f"{out}/{name}")
         run.protect_field("u", u, (6, 1, 4), ((comm.rank * rows, 0, 0), u.shape))
         run.protect_bytes("stack", stack.tobytes,
-                          lambda saved: np.copyto(stack, np.frombuffer(saved)))
+                          lambda saved: np.copyto(stack, np.frombuffer(saved)), per_rank="share")
         run.begin(sources=lambda n: [strength], advance=lambda a: np.add(u, a[0], out=u),
                   energy=lambda: float(np.sum(u * u)),
                   after_step=lambda n: np.add(stack, strength * (1 + comm.rank), out=stack))

@@ -12,7 +12,8 @@ If the same pair fails twice, only the sender goes.
 | One damages what it sends | 3 | That one |
 | One damages what it receives | 4 | That one, and a sound sender |
 
-The second row is the cost: nothing tells the ends of one pair apart. MPI's own reductions name no sender.
+Nothing tells the ends of one pair apart, so that evidence should drain neither. The sender now only [becomes the last spare](seats-by-speed.md), and stays a suspect. If the damage goes on, the receiver alone is drained.
+With no spare the sender is drained as before, since the pair must be parted. MPI's own reductions name no sender.
 
 ## A bug in the client
 

@@ -103,7 +103,7 @@ void add_node(const launch::Votes& votes, bool node_alive, Json& status) {
   status["machines"] = record.view.active.size();
   status["members"] = votes.members;
   if (!record.view.cause.empty()) status["last_restart"] = record.view.cause;
-  if (record.view.slow.size() > 0) status["slow_spares"] = record.view.slow.size();
+  if (record.view.set_aside.size() > 0) status["set_aside"] = record.view.set_aside.size();
   if (record.view.drained.size() > 0) {
     status["drained"] = record.view.drained.size();
     status["drained_for"] = record.view.drained_for;

@@ -153,7 +153,7 @@ std::vector<Candidate> standings(const Settings& settings, const Knowledge& know
       return {member, proven ? Standing::drained : Standing::unproven, kNoPieces,
               named.contains(member) && !view.proven_only};
     }
-    if (view.slow.contains(member) && !needed && !view.widened)
+    if (view.set_aside.contains(member) && !needed && !view.widened)
       return {member, Standing::slow, kNoPieces, known.activity.slow.contains(member)};
     if (known.view.active.contains(member)) {
       return {member, Standing::seated, by_data ? known_age : std::numeric_limits<Vintage>::max()};
@@ -198,6 +198,13 @@ MemberSet accused(const Settings& settings, const Knowledge& known, const Report
   return named;
 }
 
+bool has_spare(const Knowledge& known) {
+  MemberSet others = known.view.active;
+  others.merge(known.view.drained);
+  others.merge(known.view.set_aside);
+  return known.roll_call.present.common(others) < known.roll_call.present.size();
+}
+
 /// A fault that follows one machine is that machine's, not the job's. So a member is drained when
 /// two failures in a row point at it, or when the ranks have measured it and found it slow.
 void drain(const Settings& settings, const Knowledge& known, const Report& report,
@@ -208,11 +215,19 @@ void drain(const Settings& settings, const Knowledge& known, const Report& repor
   next.suspects.merge(named);
   next.drained = known.view.drained;
   next.drained_for = known.view.drained_for;
+  next.set_aside = known.view.set_aside;
+  next.set_aside.merge(known.activity.slow);
   if (is_stray_kill(settings, report, known.view)) return;
   for (const MemberId member : named.list()) {
     // Of two ends that are both suspect, only one goes. The next damage shows if it was the other.
     if (is_damage_between_machines(report) && member == report.where &&
         known.view.suspects.contains(report.sender)) {
+      continue;
+    }
+    if (is_damage_between_machines(report) && member == report.sender &&
+        known.view.suspects.contains(member) && known.view.suspects.contains(report.where) &&
+        has_spare(known)) {
+      next.set_aside.insert(member);
       continue;
     }
     const bool slow = report.trouble == Trouble::slow &&
@@ -282,8 +297,8 @@ void choose_active(const Settings& settings, const Knowledge& known, const Membe
   for (const MemberId member : std::exchange(next.drained, {}).list()) {
     (next.active.contains(member) ? next.suspects : next.drained).insert(member);
   }
-  for (const MemberId member : std::exchange(next.slow, {}).list()) {
-    if (!next.active.contains(member)) next.slow.insert(member);
+  for (const MemberId member : std::exchange(next.set_aside, {}).list()) {
+    if (!next.active.contains(member)) next.set_aside.insert(member);
   }
   next.stand_ins = stand_ins_after(settings, known.view, next.active);
 }
@@ -359,8 +374,6 @@ std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known
     next.widened = report.trouble == Trouble::missing_holders ||
                    (known.view.widened && activity.position.step == 0);
     drain(settings, known, report, named, next);
-    next.slow = known.view.slow;
-    next.slow.merge(activity.slow);
     const int failures = std::max(next.strikes / kStrikesPerFailure, next.rank_failures);
     if ((refused || failures >= settings.limits.failures) &&
         !fall_back_on_the_proven(settings, known, next)) {

@@ -139,6 +139,22 @@ TEST(Retries, DamagedMessagesDrainTheEndThatTheyShare) {
   }
 }
 
+TEST(Retries, DamageWithinOnePairDrainsNeitherEndWhileThereIsASpare) {
+  Running cluster(5, 2);
+  const auto damage_from = [&](MemberId sender) {
+    const Seating seating(cluster.settings, cluster.last_view());
+    cluster.show(1, {.damaged_from = seating.first_rank(seating.seat_of(sender))},
+                 {.trouble = Trouble::crash, .exit_code = 70});
+    cluster.run_for(2s);
+  };
+  damage_from(2);
+  damage_from(2);
+  EXPECT_THAT(cluster.seats(), testing::ElementsAre(0, 1, 3));
+  EXPECT_EQ(cluster.last_view().drained.size(), 0);
+  damage_from(3);
+  EXPECT_THAT(cluster.last_view().drained.list(), testing::ElementsAre(1));
+}
+
 TEST(Retries, AStopEndsRanksThatOnlySeemBusy) {
   Running cluster(3);
   cluster.program.step = 100'000s;

@@ -186,6 +186,19 @@ TEST(HealthPolicy, ThePartThatIsAlwaysSlowIsNamed) {
   }
 }
 
+TEST(HealthPolicy, ALinkWithMoreDelayIsSlowOnlyIfThatIsMuchOfAStep) {
+  std::vector<Speeds> speeds(kMachines, {4, 1, 1e8, 1e-4});
+  speeds[kVictim].round_trip_s += 3e-3;
+  for (const double step_s : {6e-3, 0.2}) {
+    Policy policy;
+    static_cast<void>(policy.advance(10, 10 * step_s, 100'000));
+    std::optional<Straggler> found;
+    for (int run = 0; run < 4; ++run) found = policy.judge(speeds);
+    EXPECT_EQ(found && found->machine == kVictim && found->part == Straggler::Part::link,
+              step_s < 0.1);
+  }
+}
+
 TEST(HealthPolicy, AMachineWithMoreRanksIsNotSlow) {
   Policy policy;
   const std::vector<Speeds> speeds{{2, 0.25, 0}, {1, 1, 0}, {1, 1, 0}};

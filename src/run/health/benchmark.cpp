@@ -34,8 +34,13 @@ double spin() {
   return rounds / watch.seconds();
 }
 
+struct Link {
+  double bytes_per_s = 0;
+  double round_trip_s = 0;
+};
+
 /// Sends ever longer bursts, so that a link of any speed takes about the same time.
-double stream_to(const comm::Communicator& comm, int peer) {
+Link stream_to(const comm::Communicator& comm, int peer) {
   const std::vector<std::byte> zeros(kMessageBytes);
   const auto burst = [&](std::size_t bytes) {
     const base::Stopwatch watch;
@@ -50,9 +55,12 @@ double stream_to(const comm::Communicator& comm, int peer) {
   };
   burst(0);  // It may have to connect.
   double seconds = 0;
+  double round_trip_s = HUGE_VAL;
   const base::Stopwatch watch;
-  for (int ping = 0; ping < kPings && watch.seconds() < kLostPing_s; ++ping) {
-    if (const double took_s = burst(0); took_s > kLostPing_s) seconds = took_s;
+  for (int ping = 0; ping == 0 || (ping < kPings && watch.seconds() < kLostPing_s); ++ping) {
+    const double took_s = burst(0);
+    if (took_s > kLostPing_s) seconds = took_s;
+    round_trip_s = std::min(round_trip_s, took_s);
   }
   double bytes = 0;
   for (std::size_t next = kFirstBurstBytes;
@@ -61,11 +69,11 @@ double stream_to(const comm::Communicator& comm, int peer) {
     bytes += static_cast<double>(next);
   }
   comm.send_synchronous({}, peer, 0).wait();
-  return bytes / seconds;
+  return {bytes / seconds, round_trip_s};
 }
 
 /// Streams to one rank while taking another's stream, which ends with an empty message.
-double stream_between(const comm::Communicator& comm, int from, int to) {
+Link stream_between(const comm::Communicator& comm, int from, int to) {
   std::vector<std::byte> buffer(kMessageBytes);
   comm::Request receive = comm.receive(buffer, from, 0);
   bool ended = false;
@@ -75,9 +83,9 @@ double stream_between(const comm::Communicator& comm, int from, int to) {
     if (!ended) receive = comm.receive(buffer, from, 0);
     return true;
   });
-  const double rate = stream_to(comm, to);
+  const Link link = stream_to(comm, to);
   comm::wait_until([&] { return ended; });
-  return rate;
+  return link;
 }
 
 }  // namespace
@@ -102,21 +110,23 @@ std::vector<Speeds> Benchmark::run() {
 
   // A slow link is slow with both partners. They change, so two sick ones cannot frame a third.
   const int shift = 1 + runs_++ % std::min(3, (count - 1) / 2);
-  const std::vector<double> up = ring(shift);
-  const std::vector<double> down = ring(count - shift);
+  const auto [up, up_s] = ring(shift);
+  const auto [down, down_s] = ring(count - shift);
   for (int m = 0; m < count; ++m) {
     const double out = std::max(up[m], down[m]);
     const double in = std::max(up[(m + count - shift) % count], down[(m + shift) % count]);
     speeds[m].link_bytes_per_s = std::min(out, in);
+    speeds[m].round_trip_s = std::min(up_s[m], down_s[m]);
   }
   return speeds;
 }
 
-std::vector<double> Benchmark::ring(int shift) const {
+std::array<std::vector<double>, 2> Benchmark::ring(int shift) const {
   const auto partner = [this](int offset) { return first_ranks_[(own_ + offset) % machines()]; };
   const bool takes_part = comm_.rank() == first_ranks_[own_];
-  return sum_by_machine(
-      takes_part ? stream_between(comm_, partner(machines() - shift), partner(shift)) : 0);
+  const Link own =
+      takes_part ? stream_between(comm_, partner(machines() - shift), partner(shift)) : Link{};
+  return {sum_by_machine(own.bytes_per_s), sum_by_machine(own.round_trip_s)};
 }
 
 std::vector<double> Benchmark::sum_by_machine(double value) const {

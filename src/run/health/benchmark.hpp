@@ -2,6 +2,7 @@
 // for cannot tell a slow machine from one that has more to do; the same work on each of them can.
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -23,8 +24,9 @@ class Benchmark {
   [[nodiscard]] int own_machine() const { return own_; }
 
  private:
-  /// By machine, the bytes a second that it sends to the one `shift` places on, all at once.
-  [[nodiscard]] std::vector<double> ring(int shift) const;
+  /// By machine, the bytes a second that it sends to the one `shift` places on, all at once, and
+  /// the round trip.
+  [[nodiscard]] std::array<std::vector<double>, 2> ring(int shift) const;
   [[nodiscard]] std::vector<double> sum_by_machine(double value) const;
 
   comm::Communicator comm_;

@@ -25,6 +25,8 @@ constexpr double kRevisit_s = 60;
 /// Healthy processors differ by up to 2. A link's figure is noisier.
 constexpr double kSlowProcessor = 2.3;
 constexpr double kSlowLink = 3;
+/// A delay counts only beyond what a busy processor adds, and if it is much of a step.
+constexpr double kLeastDelay_s = 1e-3;
 /// A smaller difference counts only if the steps have slowed by as much, to within `kSlowed`.
 constexpr double kLeastSlowProcessor = 1.5;
 /// Without a spare, some core may have to take a second rank.
@@ -41,12 +43,13 @@ double median(std::span<const Speeds> machines, Field field) {
 }
 
 /// `slowdown` is the steps'. `usual` is each machine's slowness when they last had none.
-std::vector<Straggler> stragglers_among(std::span<const Speeds> machines, double slowdown,
-                                        std::vector<double>& usual) {
+std::vector<Straggler> stragglers_among(std::span<const Speeds> machines, double step_s,
+                                        double slowdown, std::vector<double>& usual) {
   usual.resize(machines.size(), HUGE_VAL);
   const double ranks = median(machines, &Speeds::ranks);
   const double processor = median(machines, &Speeds::processor);
   const double link = median(machines, &Speeds::link_bytes_per_s);
+  const double round_trip_s = median(machines, &Speeds::round_trip_s);
   std::vector<Straggler> found;
   for (int m = 0; m < std::ssize(machines); ++m) {
     const Speeds& own = machines[m];
@@ -60,6 +63,8 @@ std::vector<Straggler> stragglers_among(std::span<const Speeds> machines, double
       found.push_back({m, Straggler::Part::processor, slowness});
     if (link > kSlowLink * own.link_bytes_per_s) {
       found.push_back({m, Straggler::Part::link, link / own.link_bytes_per_s});
+    } else if (own.round_trip_s > kSlowLink * round_trip_s + std::max(kLeastDelay_s, step_s / 4)) {
+      found.push_back({m, Straggler::Part::link, own.round_trip_s / round_trip_s});
     }
   }
   return found;
@@ -104,7 +109,7 @@ std::optional<Straggler> Policy::judge(std::span<const Speeds> machines) {
   // Among thousands of machines some reading is always odd, and would bring one retest after
   // another.
   const bool is_retest = !counts_.empty() && slowdown <= kSlowed;
-  for (const Straggler& straggler : stragglers_among(machines, slowdown, usual_)) {
+  for (const Straggler& straggler : stragglers_among(machines, recent_s_, slowdown, usual_)) {
     const std::pair key(straggler.machine, straggler.part);
     if (is_retest && !counts_.contains(key)) continue;
     counts[key] = std::min(counts_[key] + 1, kConfirmations);

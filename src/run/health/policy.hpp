@@ -20,6 +20,7 @@ struct Speeds {
   int ranks = 1;
   double processor = 0;         ///< Of each rank, in any unit.
   double link_bytes_per_s = 0;  ///< The worse direction. 0 if it is not known.
+  double round_trip_s = 0;      ///< The shortest to any partner. 0 if it is not known.
 };
 
 struct Straggler {

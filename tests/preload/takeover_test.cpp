@@ -169,6 +169,12 @@ TEST_P(Styles, CallsAfterAStepThatThrewAreExact) {
   exchanger.step([&] { EXPECT_GT(error_of(GetParam(), 2), 0); });
 }
 
+TEST_F(Takeover, SeesATransposeBetweenStepsAndLeavesItExact) {
+  learn([] { error_of(by_alltoall, 0); });
+  EXPECT_TRUE(exchanger.sends_in([] { EXPECT_EQ(error_of(by_alltoall, 1), 0); }));
+  EXPECT_FALSE(exchanger.sends_in([] { MPI_Barrier(MPI_COMM_WORLD); }));
+}
+
 TEST_F(Takeover, BytesAndTheProgramsOwnMessagesStayWithMpiAndItIsSaidOnce) {
   testing::internal::CaptureStderr();
   for (int step = 0; step < 6; ++step) {

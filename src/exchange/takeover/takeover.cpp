@@ -22,6 +22,20 @@ bool has_test_noise(Pipeline* plan) {
   return std::ranges::any_of(uses, [](const auto& use) { return !use.second.test_rms.empty(); });
 }
 
+struct CallWatch final : StepCalls {
+  bool covers(MPI_Comm /*comm*/, std::uint64_t /*comm_serial*/) override {
+    has_seen_call = true;
+    return false;
+  }
+  bool all_to_all(const AllToAll& /*call*/) override { return false; }
+  bool swap(const Swap& /*call*/) override { return false; }
+  void wait(MPI_Request& request) override {
+    comm::check(MPI_Wait(&request, MPI_STATUS_IGNORE), "MPI_Wait");
+  }
+
+  bool has_seen_call = false;
+};
+
 }  // namespace
 
 std::unique_ptr<Takeover> Takeover::find(Planner& planner) {
@@ -107,6 +121,15 @@ void Takeover::finish() {
   abandon_step();
   reporting_.wait();
   if (steps_ > 0) warn_if_idle();
+}
+
+bool Takeover::sees_calls_in(const std::function<void()>& work) {
+  CallWatch watch;
+  const auto hand_back = [](Preload* preload) { preload->hand_calls_to(nullptr); };
+  const std::unique_ptr<Preload, decltype(hand_back)> scope(preload_, hand_back);
+  preload_->hand_calls_to(&watch);
+  work();
+  return watch.has_seen_call && !plans_.empty();
 }
 
 void Takeover::adopt() {

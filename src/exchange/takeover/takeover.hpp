@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <vector>
@@ -27,6 +28,8 @@ class Takeover final : public StepCalls {
   void abandon_step();
   /// Leaves all further calls to MPI.
   void finish();
+  /// Between steps: whether `work` makes a call of the kinds that it takes. They all go to MPI.
+  bool sees_calls_in(const std::function<void()>& work);
 
   bool covers(MPI_Comm comm, std::uint64_t comm_serial) override;
   bool all_to_all(const AllToAll& call) override;

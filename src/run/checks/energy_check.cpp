@@ -38,10 +38,10 @@ Energies around_a_step(Trial& trial, const Identity& identity, Findings& finding
   const double amplitude = findings.amplitude;
   trial.load_rest();
   trial.add_probe(identity.sizes, amplitude);
-  trial.exchanger().take_traffic();
-  Energies energies{.before = energy(amplitude / kLouder) / (kLouder * kLouder)};
-  const auto bytes = trial.exchanger().take_traffic().bytes_raw;
-  findings.energy_is_dear = trial.subject().comm->all_reduce(bytes, MPI_MAX) > 0;
+  Energies energies;
+  const bool sends = trial.exchanger().sends_in(
+      [&] { energies.before = energy(amplitude / kLouder) / (kLouder * kLouder); });
+  findings.energy_is_dear = trial.subject().comm->all_reduce(sends ? 1 : 0, MPI_MAX) > 0;
   rough ? trial.rough_step(identity.typical_step) : trial.step(identity.typical_step);
   if (trial.subject().solver->report) energies.report = trial.report();
   energies.after = energy(amplitude);

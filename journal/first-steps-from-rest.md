@@ -40,6 +40,19 @@ No step was timed under a cap. The two changes below came after the table.
 
 The first 15 steps send three times a late one's bytes. Their noise is a share of the energy so far, which is next to nothing, and promise 5 holds at every step.
 
+## With the cap on the bulk
+
+One rank's kB a step, for `bench.scaling box 2 1 1` on two slabs, where late steps send 127. These are counts from single runs, whose errors were not measured.
+
+| Design | Steps 1 to 200 | Over late steps |
+| --- | --- | --- |
+| No [cap](bits-of-the-star.md#the-floor-broke-the-promise) | 213 | 1.68 |
+| The cap in every step | 260 | 2.05 |
+| **From rest, only once the energy has lasted** | 214 | 1.67 |
+
+The cap is promised for a filled box. A point source has much energy for its rms, so the cap was two to four times finer than the floor there.
+Early steps could take far more noise, since the energy soon dwarfs their errors. That was not built: a run that ends early would no longer keep to its share of the budget.
+
 ## A test that compared two different steps
 
 With these changes, `ends_as_the_source_fires` failed: the estimate at step 110 was 0.595 of the worst error, and had to be 0.6. But that error is of step 90, after which the energy outgrows it.

@@ -43,3 +43,4 @@ We counted one rank's MPI collectives, by their callers, in `sbx-wave` runs of 7
 | The comparison of inputs after a body | 8 | **At the end of the same step.** `sbx-wave` has a body every 50th step |
 
 `sbx-wave` also holds its own mean now and then, by a sum within the step. Since this count, the codec has added a sum of the field's loudness, which every 32nd step waits for.
+[Most of these have since got more slack](no-step-waits-for-a-sum.md).

@@ -33,7 +33,7 @@ Saver::Saver(MPI_Comm comm, const Options& options, const Environment& environme
       turn_(turn),
       with_items_(std::move(with_items)),
       session_(comm, environment),
-      parking_(session_.participant(), session_.comm().rank()),
+      scratch_space_(session_.participant(), session_.comm().rank()),
       kept_(session_, turn, [this] { return spread_steps(); }),
       agreement_(session_.comm(), kMostStepsPerRound),
       test_agreement_(session_.comm(), kMostTestStepsPerRound),
@@ -66,8 +66,8 @@ Saver::~Saver() {
   }
 }
 
-Parked Saver::park(std::span<const std::byte> bytes) {
-  return {started_ ? &parking_ : nullptr, bytes};
+ScratchCopy Saver::scratch_copy(std::span<const std::byte> bytes) {
+  return {started_ ? &scratch_space_ : nullptr, bytes};
 }
 
 Restored Saver::restore(const OnLoaded& on_loaded) {

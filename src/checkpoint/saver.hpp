@@ -72,9 +72,9 @@ class Saver {
   /// A run that is dropped in good order completes its save, and leaves no message in flight. A
   /// save that still waits for its step's results is given up.
   ~Saver();
-  Parked park(std::span<const std::byte> bytes);
-  std::unique_ptr<Spares> spare(std::span<const Parked* const> arrays) {
-    return started_ ? std::make_unique<Spares>(parking_, session_.comm(), arrays) : nullptr;
+  ScratchCopy scratch_copy(std::span<const std::byte> bytes);
+  std::unique_ptr<Spares> spare(std::span<const ScratchCopy* const> arrays) {
+    return started_ ? std::make_unique<Spares>(scratch_space_, session_.comm(), arrays) : nullptr;
   }
   void ask_for(const Asking& asking);
   std::optional<Visited> visit();
@@ -117,7 +117,7 @@ class Saver {
   Kept& kept() { return kept_; }
 
   void note_change() { changed_ = true; }
-  void lend_memory(std::int64_t bytes) { parking_.lend_memory(bytes); }
+  void lend_memory(std::int64_t bytes) { scratch_space_.lend_memory(bytes); }
   void request_restart(Departure departure) {
     restart_requested_ = saves();
     departure_ = std::move(departure);
@@ -261,7 +261,7 @@ class Saver {
   Turn& turn_;
   WithItems with_items_;
   Session session_;
-  Parking parking_;
+  ScratchSpace scratch_space_;
   Kept kept_;
   Agreement agreement_;
   Agreement test_agreement_;

@@ -13,8 +13,8 @@ InitialBytes::InitialBytes(std::span<const ClientData> items,
     const auto saved = item.image ? std::vector<std::byte>() : item.save();
     const auto bytes = item.image ? std::as_bytes(item.memory()) : std::span(saved);
     const bool needs_copy = !item.image || !is_zero(bytes);
-    entries_.push_back(
-        {&item, checkpointer.park(needs_copy ? bytes : bytes.first(0)), base::checksum(bytes)});
+    entries_.push_back({&item, checkpointer.scratch_copy(needs_copy ? bytes : bytes.first(0)),
+                        base::checksum(bytes)});
   }
   for (Entry& entry : entries_) {
     const auto is_before = [&](const ClientData& item) { return item.name < entry.item->name; };

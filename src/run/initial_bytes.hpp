@@ -35,7 +35,7 @@ class InitialBytes {
  private:
   struct Entry {
     const ClientData* item;
-    checkpoint::Parked initial;
+    checkpoint::ScratchCopy initial;
     std::uint64_t digest;
     std::optional<std::uint64_t> digest_at_first_step{};
     bool is_back = true;

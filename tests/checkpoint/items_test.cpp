@@ -226,7 +226,7 @@ TEST_F(CheckpointerTest, AParkedArrayComesBackWithOrWithoutADisk) {
   std::iota(values.begin() + 150'000, values.end(), 0.5);
   Client client(MPI_COMM_WORLD, options_);
   const auto comes_back = [&] {
-    const Parked parked = client.checkpointer.park(std::as_bytes(std::span(values)));
+    const ScratchCopy parked = client.checkpointer.scratch_copy(std::as_bytes(std::span(values)));
     std::vector<double> back(values.size(), 1);
     parked.read(std::as_writable_bytes(std::span(back)));
     return back == values;

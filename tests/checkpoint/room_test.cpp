@@ -23,15 +23,15 @@ TEST_F(RoomTest, ParkedArraysMoveIntoMemoryOnceTheirDiskIsFull) {
   Client client(MPI_COMM_WORLD, options_);
   client.restore();
   const auto began = std::chrono::steady_clock::now();
-  const Parked first = client.checkpointer.park(std::as_bytes(std::span(values_)));
+  const ScratchCopy first = client.checkpointer.scratch_copy(std::as_bytes(std::span(values_)));
   const fs::path gate = *fs::directory_iterator(store(world_.rank()) / "drafts");
   const std::string next = "parked-rank" + std::to_string(world_.rank()) + "-2";
   fs::create_symlink("/dev/full", gate / (next + ".0000000000000000.draft"));
-  const Parked second = client.checkpointer.park(std::as_bytes(std::span(values_)));
+  const ScratchCopy second = client.checkpointer.scratch_copy(std::as_bytes(std::span(values_)));
   // A disk that a busy host has made slow is given nothing to write, and so is never found full.
   const bool was_slow = std::chrono::steady_clock::now() - began > std::chrono::milliseconds(400);
   EXPECT_TRUE(was_slow || parked_files() == 0);
-  for (const Parked* parked : {&first, &second}) {
+  for (const ScratchCopy* parked : {&first, &second}) {
     std::vector<double> back(values_.size());
     parked->read(std::as_writable_bytes(std::span(back)));
     EXPECT_EQ(back, values_);
@@ -42,10 +42,10 @@ TEST_F(RoomTest, ParkedArraysGoWithTheirRun) {
   {
     Client client(MPI_COMM_WORLD, options_);
     client.restore();
-    std::vector<Parked> parked;
+    std::vector<ScratchCopy> parked;
     parked.reserve(16);
     for (int i = 0; i < 16; ++i)
-      parked.push_back(client.checkpointer.park(std::as_bytes(std::span(values_))));
+      parked.push_back(client.checkpointer.scratch_copy(std::as_bytes(std::span(values_))));
   }
   EXPECT_EQ(parked_files(), 0);
 }

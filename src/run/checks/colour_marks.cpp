@@ -75,7 +75,7 @@ class ColourProbes {
  private:
   struct Heard {
     /// By colour: the answers of its nodes to its own probe.
-    std::vector<checkpoint::Parked> own;
+    std::vector<checkpoint::ScratchCopy> own;
     /// Each node's answer to the first colour times the round-off of that, and those set aside.
     std::vector<std::uint8_t> products;
     std::vector<std::uint8_t> own_products;
@@ -135,7 +135,8 @@ class ColourProbes {
         own.push_back(std::exchange(values[place], 0));
         if (colour == 0) heard.own_products.push_back(std::exchange(heard.products[place], 0));
       });
-      heard.own.push_back(trial_->subject().checkpointer->park(std::as_bytes(std::span(own))));
+      heard.own.push_back(
+          trial_->subject().checkpointer->scratch_copy(std::as_bytes(std::span(own))));
     });
   }
 

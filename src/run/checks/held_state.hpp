@@ -16,7 +16,7 @@ class HeldState {
   /// `bytes` are from `State::save`, or empty.
   void hold(checkpoint::Checkpointer& checkpointer, std::vector<std::byte> bytes) {
     parked_.reset();
-    if (!bytes.empty()) parked_.emplace(checkpointer.park(bytes));
+    if (!bytes.empty()) parked_.emplace(checkpointer.scratch_copy(bytes));
   }
   void drop() { parked_.reset(); }
   /// Gives it back to the solver.
@@ -39,7 +39,7 @@ class HeldState {
     return bytes;
   }
 
-  std::optional<checkpoint::Parked> parked_;
+  std::optional<checkpoint::ScratchCopy> parked_;
   bool is_saved_ = true;
 };
 

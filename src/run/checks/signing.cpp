@@ -30,9 +30,9 @@ bool Checks::has_stored_signature(std::int64_t steps_done) {
     return false;
   }
   // A solver may keep what its first calls receive, such as its transposed model or a source's
-  // pattern. So real ones come first: from the witness's probe, with the sources, and of the
-  // energy.
-  if (!hear_witness(steps_done).empty() || !witness_) return false;
+  // pattern. So real ones come first: from the solver signature's probe, with the sources, and of
+  // the energy.
+  if (!compare_solver_signature(steps_done).empty() || !solver_signature_) return false;
   bool is_same = false;
   with_trial_aside([&](Trial& trial) {
     spot_check_.emplace(trial, identity, record_.findings.value_or(Findings{}));
@@ -85,8 +85,8 @@ void Checks::sign() {
   identity.local = {};
   // On one machine, a real step is no dearer than a local one.
   const auto machines = comm::machine_of_each_rank(comm);
-  if (!witness_ || !identity.recipe || !identity.recipe->linear || identity.step_was_edited ||
-      std::ranges::min(machines) == std::ranges::max(machines)) {
+  if (!solver_signature_ || !identity.recipe || !identity.recipe->linear ||
+      identity.step_was_edited || std::ranges::min(machines) == std::ranges::max(machines)) {
     return;
   }
   with_trial_aside([&](Trial& trial) {

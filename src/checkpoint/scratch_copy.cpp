@@ -1,4 +1,4 @@
-#include "checkpoint/parked.hpp"
+#include "checkpoint/scratch_copy.hpp"
 
 #include <fmt/format.h>
 
@@ -20,7 +20,7 @@
 
 namespace sbx::checkpoint {
 
-struct ParkedCopy {
+struct ScratchFile {
   struct Segment {
     Buffer bytes;
     std::optional<std::int64_t> offset;  ///< In the file. With no bytes either, it is all zeros.
@@ -59,7 +59,7 @@ T wait_for(Task<T> task) {
   return task.result();
 }
 
-Task<Buffer> fetch(Disks& disks, const std::string& file, ParkedCopy::Segment segment) {
+Task<Buffer> fetch(Disks& disks, const std::string& file, ScratchFile::Segment segment) {
   auto read =
       disks.run(Place::machine, &Store::read_stash, file, segment.offset.value(), segment.size);
   Buffer stored = co_await read;
@@ -69,7 +69,7 @@ Task<Buffer> fetch(Disks& disks, const std::string& file, ParkedCopy::Segment se
 }
 
 /// Returns the disk's own error. Any other, such as a hook's in the wait, is thrown.
-std::optional<Error> read_back(Disks& disks, const ParkedCopy& copy, std::size_t segment,
+std::optional<Error> read_back(Disks& disks, const ScratchFile& copy, std::size_t segment,
                                Buffer& stored) {
   Task<Buffer> task = fetch(disks, copy.file, copy.segments[segment]);
   comm::wait_until([&] { return task.done(); });
@@ -89,7 +89,7 @@ void require_read(const std::optional<Error>& error) {
 }
 
 /// The job is queued at once, and needs no task to wait for it.
-Task<> discard(Disks& disks, ParkedCopy& copy) {
+Task<> discard(Disks& disks, ScratchFile& copy) {
   return disks.run(Place::machine, &Store::discard, std::exchange(copy.file, {}), std::uint64_t{0});
 }
 
@@ -118,11 +118,12 @@ void trade(const comm::Communicator& comm, int to, const std::function<Buffer()>
 
 }  // namespace
 
-Parking::Parking(Participant& participant, int rank) : participant_(&participant), rank_(rank) {
+ScratchSpace::ScratchSpace(Participant& participant, int rank)
+    : participant_(&participant), rank_(rank) {
   participant.on_vacate([this] { return vacate(); });
 }
 
-Parking::~Parking() {
+ScratchSpace::~ScratchSpace() {
   participant_->on_vacate({});
   const Disks& disks = participant_->disks();
   const auto deadline = std::chrono::steady_clock::now() + kLastWait;
@@ -133,14 +134,14 @@ Parking::~Parking() {
 }
 
 // An array may be read, parked or dropped meanwhile. The disk takes the calls in their order.
-Task<bool> Parking::vacate() {
+Task<bool> ScratchSpace::vacate() {
   Disks& disks = participant_->disks();
   if (disks.is_slow(Place::machine)) throw Error(Exit::halted, "the disk is slow");
   is_closed_ = true;
   for (const auto copies = copies_; const auto& weak : copies) {
     const auto copy = weak.lock();
     if (!copy) continue;
-    for (ParkedCopy::Segment& segment : copy->segments) {
+    for (ScratchFile::Segment& segment : copy->segments) {
       if (!segment.offset || copy->file.empty() || copy->is_spare) continue;
       auto read = fetch(disks, copy->file, segment);
       segment.bytes = co_await read;
@@ -151,7 +152,8 @@ Task<bool> Parking::vacate() {
   co_return count_ > 0;
 }
 
-bool Parking::stash(const std::shared_ptr<ParkedCopy>& copy, std::span<const std::byte> part) {
+bool ScratchSpace::stash(const std::shared_ptr<ScratchFile>& copy,
+                         std::span<const std::byte> part) {
   if (copy->file.empty()) {
     copy->file = fmt::format("parked-rank{}-{}", rank_, ++count_);
     copies_.remove_if([](const auto& weak) { return weak.expired(); });
@@ -170,22 +172,22 @@ bool Parking::stash(const std::shared_ptr<ParkedCopy>& copy, std::span<const std
   return !is_closed_;
 }
 
-Parked::Parked(Parking* parking, std::span<const std::byte> bytes)
-    : parking_(parking), size_(bytes.size()), copy_(std::make_shared<ParkedCopy>()) {
+ScratchCopy::ScratchCopy(ScratchSpace* scratch_space, std::span<const std::byte> bytes)
+    : scratch_space_(scratch_space), size_(bytes.size()), copy_(std::make_shared<ScratchFile>()) {
   auto& segments = copy_->segments;
   segments.resize((bytes.size() + kSegmentBytes - 1) / kSegmentBytes);
-  bool disk_works = parking != nullptr && std::ssize(bytes) >= kLeastForDisk;
+  bool disk_works = scratch_space != nullptr && std::ssize(bytes) >= kLeastForDisk;
   std::int64_t file_size = 0;
   for (std::int64_t i = 0; i < std::ssize(segments); ++i) {
     const auto part = segment_of(bytes, i);
     if (all_zero(part)) continue;
-    const bool fits =
-        disk_works && parking->borrowed_bytes_ + std::ssize(part) <= parking->lent_bytes_;
+    const bool fits = disk_works && scratch_space->borrowed_bytes_ + std::ssize(part) <=
+                                        scratch_space->lent_bytes_;
     if (fits) {
-      parking->borrowed_bytes_ += std::ssize(part);
+      scratch_space->borrowed_bytes_ += std::ssize(part);
       copy_->borrowed_bytes += std::ssize(part);
     } else {
-      disk_works = disk_works && !parking->is_closed_ && parking->stash(copy_, part);
+      disk_works = disk_works && !scratch_space->is_closed_ && scratch_space->stash(copy_, part);
     }
     if (fits || !disk_works) {
       segments[i].bytes.assign(part.begin(), part.end());
@@ -196,16 +198,18 @@ Parked::Parked(Parking* parking, std::span<const std::byte> bytes)
   }
 }
 
-Parked::~Parked() {
-  if (copy_ && copy_->borrowed_bytes > 0) parking_->borrowed_bytes_ -= copy_->borrowed_bytes;
-  if (copy_ && !copy_->file.empty()) std::ignore = discard(parking_->participant_->disks(), *copy_);
+ScratchCopy::~ScratchCopy() {
+  if (copy_ && copy_->borrowed_bytes > 0) scratch_space_->borrowed_bytes_ -= copy_->borrowed_bytes;
+  if (copy_ && !copy_->file.empty())
+    std::ignore = discard(scratch_space_->participant_->disks(), *copy_);
 }
 
-std::optional<Error> Parked::load_segment(std::size_t number, std::span<std::byte> part) const {
-  const ParkedCopy::Segment& segment = copy_->segments[number];
+std::optional<Error> ScratchCopy::load_segment(std::size_t number,
+                                               std::span<std::byte> part) const {
+  const ScratchFile::Segment& segment = copy_->segments[number];
   if (segment.offset) {
     Buffer stored;
-    if (auto error = read_back(parking_->participant_->disks(), *copy_, number, stored))
+    if (auto error = read_back(scratch_space_->participant_->disks(), *copy_, number, stored))
       return error;
     std::ranges::copy(stored, part.begin());
   } else if (segment.bytes.empty()) {
@@ -217,7 +221,7 @@ std::optional<Error> Parked::load_segment(std::size_t number, std::span<std::byt
   return std::nullopt;
 }
 
-std::optional<Error> Parked::load(std::span<std::byte> bytes) const {
+std::optional<Error> ScratchCopy::load(std::span<std::byte> bytes) const {
   SBX_ASSERT(bytes.size() == size_);
   for (std::int64_t i = 0; i < std::ssize(copy_->segments); ++i) {
     if (auto error = load_segment(i, segment_of(bytes, i))) return error;
@@ -225,9 +229,9 @@ std::optional<Error> Parked::load(std::span<std::byte> bytes) const {
   return std::nullopt;
 }
 
-void Parked::read(std::span<std::byte> bytes) const { require_read(load(bytes)); }
+void ScratchCopy::read(std::span<std::byte> bytes) const { require_read(load(bytes)); }
 
-void Parked::read_parts(
+void ScratchCopy::read_parts(
     const std::function<void(std::span<const std::byte>, std::size_t)>& work) const {
   Buffer part;
   for (std::size_t i = 0, offset = 0; offset < size_; ++i, offset += kSegmentBytes) {
@@ -237,11 +241,11 @@ void Parked::read_parts(
   }
 }
 
-Spares::Spares(Parking& parking, const comm::Communicator& comm,
-               std::span<const Parked* const> arrays)
-    : parking_(&parking), comm_(&comm) {
+Spares::Spares(ScratchSpace& scratch_space, const comm::Communicator& comm,
+               std::span<const ScratchCopy* const> arrays)
+    : scratch_space_(&scratch_space), comm_(&comm) {
   std::vector<const Buffer*> own;
-  for (const Parked* array : arrays) {
+  for (const ScratchCopy* array : arrays) {
     if (array->size() < kLeastForDisk) continue;
     for (const auto& segment : array->copy_->segments)
       if (!segment.bytes.empty()) own.push_back(&segment.bytes);
@@ -265,16 +269,16 @@ Spares::Spares(Parking& parking, const comm::Communicator& comm,
     }
   }
   for (Round& one : rounds_) {
-    one.copy = std::make_shared<ParkedCopy>(ParkedCopy{{}, {}, true});
+    one.copy = std::make_shared<ScratchFile>(ScratchFile{{}, {}, true});
     std::size_t given = 0;
     bool disk_works = true;
     const auto keep = [&](const Buffer& part) {
-      disk_works = disk_works && !parking.is_closed_ && parking.stash(one.copy, part);
+      disk_works = disk_works && !scratch_space.is_closed_ && scratch_space.stash(one.copy, part);
       auto& kept = one.copy->segments;
       const auto offset = kept.empty() ? 0 : kept.back().offset.value() + kept.back().size;
       if (disk_works) kept.push_back({{}, offset, std::ssize(part), base::checksum(part)});
       if (!disk_works && !one.copy->file.empty())
-        std::ignore = discard(parking.participant_->disks(), *one.copy);
+        std::ignore = discard(scratch_space.participant_->disks(), *one.copy);
     };
     trade(
         comm, one.holder, [&] { return given < own.size() ? *own[given++] : Buffer(); }, one.ward,
@@ -285,15 +289,15 @@ Spares::Spares(Parking& parking, const comm::Communicator& comm,
 Spares::~Spares() {
   for (const Round& round : rounds_) {
     if (!round.copy->file.empty())
-      std::ignore = discard(parking_->participant_->disks(), *round.copy);
+      std::ignore = discard(scratch_space_->participant_->disks(), *round.copy);
   }
 }
 
 // A segment is known by its checksum, which also covers both of its ways through the network.
-void Spares::mend(std::span<const Parked* const> lost) {
+void Spares::mend(std::span<const ScratchCopy* const> lost) {
   if (rounds_.empty() || comm_->all_reduce(lost.empty() ? 0 : 1, MPI_MAX) == 0) return;
-  std::multimap<std::uint64_t, ParkedCopy::Segment*> wanted;
-  for (const Parked* array : lost) {
+  std::multimap<std::uint64_t, ScratchFile::Segment*> wanted;
+  for (const ScratchCopy* array : lost) {
     for (auto& segment : array->copy_->segments)
       if (segment.offset) wanted.emplace(segment.checksum, &segment);
   }
@@ -305,12 +309,13 @@ void Spares::mend(std::span<const Parked* const> lost) {
   };
   const auto in_need = comm_->all_gather(wanted.empty() ? 0 : 1);
   for (const Round& round : rounds_) {
-    const ParkedCopy& copy = *round.copy;
+    const ScratchFile& copy = *round.copy;
     std::size_t given = 0;
     const auto give = [&]() -> Buffer {
       if (copy.file.empty() || given == copy.segments.size()) return {};
       Buffer stored;
-      return read_back(parking_->participant_->disks(), copy, given++, stored) ? Buffer() : stored;
+      return read_back(scratch_space_->participant_->disks(), copy, given++, stored) ? Buffer()
+                                                                                     : stored;
     };
     trade(*comm_, round.ward >= 0 && in_need[round.ward] != 0 ? round.ward : -1, give,
           wanted.empty() ? -1 : round.holder, take);

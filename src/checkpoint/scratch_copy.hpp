@@ -15,27 +15,27 @@
 namespace sbx::checkpoint {
 
 class Participant;
-struct ParkedCopy;
+struct ScratchFile;
 
 /// The room that one rank's parked arrays take on its machine's disk. Saves come first: once the
 /// disk has been full, the arrays move into memory, and so do all later ones.
-class Parking {
+class ScratchSpace {
  public:
-  Parking(Participant& participant, int rank);
-  Parking(const Parking&) = delete;
-  Parking& operator=(const Parking&) = delete;
+  ScratchSpace(Participant& participant, int rank);
+  ScratchSpace(const ScratchSpace&) = delete;
+  ScratchSpace& operator=(const ScratchSpace&) = delete;
   /// Waits briefly until the files are deleted.
-  ~Parking();
+  ~ScratchSpace();
 
   /// Later copies stay in memory as long as they take no more than this together.
   void lend_memory(std::int64_t bytes) { lent_bytes_ = bytes; }
 
  private:
-  friend class Parked;
+  friend class ScratchCopy;
   friend class Spares;
 
   /// Adds a segment to the file of `copy`, and says whether it may stay there.
-  bool stash(const std::shared_ptr<ParkedCopy>& copy, std::span<const std::byte> part);
+  bool stash(const std::shared_ptr<ScratchFile>& copy, std::span<const std::byte> part);
   /// Returns whether anything was ever parked. Throws while the disk is slow.
   Task<bool> vacate();
 
@@ -44,20 +44,20 @@ class Parking {
   std::int64_t count_ = 0;
   std::int64_t lent_bytes_ = 0;
   std::int64_t borrowed_bytes_ = 0;
-  std::list<std::weak_ptr<ParkedCopy>> copies_;
+  std::list<std::weak_ptr<ScratchFile>> copies_;
   bool is_closed_ = false;
 };
 
 /// A copy of an array that takes little memory. Zeros take none, and the rest of a large array
 /// waits on the machine's disk, or else in memory where that fails. It must not outlive its
 /// checkpointer.
-class Parked {
+class ScratchCopy {
  public:
-  /// With no `parking` there is no disk.
-  Parked(Parking* parking, std::span<const std::byte> bytes);
-  Parked(Parked&& other) noexcept = default;
-  Parked& operator=(Parked&&) = delete;
-  ~Parked();
+  /// With no `scratch_space` there is no disk.
+  ScratchCopy(ScratchSpace* scratch_space, std::span<const std::byte> bytes);
+  ScratchCopy(ScratchCopy&& other) noexcept = default;
+  ScratchCopy& operator=(ScratchCopy&&) = delete;
+  ~ScratchCopy();
 
   [[nodiscard]] std::size_t size() const { return size_; }
   /// Throws `Exit::halted`, and tells the launcher, if the disk does not give the bytes back.
@@ -73,9 +73,9 @@ class Parked {
   std::optional<Error> load(std::span<std::byte> bytes) const;
   std::optional<Error> load_segment(std::size_t number, std::span<std::byte> part) const;
 
-  Parking* parking_;
+  ScratchSpace* scratch_space_;
   std::size_t size_;
-  std::shared_ptr<ParkedCopy> copy_;
+  std::shared_ptr<ScratchFile> copy_;
 };
 
 /// Second copies of arrays that are parked for a whole run, on the next machine's disk. They never
@@ -83,24 +83,25 @@ class Parked {
 class Spares {
  public:
   /// Collective. The `arrays` are still in memory.
-  Spares(Parking& parking, const comm::Communicator& comm, std::span<const Parked* const> arrays);
+  Spares(ScratchSpace& scratch_space, const comm::Communicator& comm,
+         std::span<const ScratchCopy* const> arrays);
   Spares(const Spares&) = delete;
   Spares& operator=(const Spares&) = delete;
   ~Spares();
 
   /// Collective. Moves what the disk had of the `lost` arrays from their spares into memory, as far
   /// as those are whole. They hold what the constructor was given.
-  void mend(std::span<const Parked* const> lost);
+  void mend(std::span<const ScratchCopy* const> lost);
 
  private:
   /// A machine with fewer ranks than the one before serves those in several rounds.
   struct Round {
     int holder = -1;  ///< Of this rank's spares, or negative if it has no turn.
     int ward = -1;    ///< Whose spares this rank holds in `copy`, or negative.
-    std::shared_ptr<ParkedCopy> copy;
+    std::shared_ptr<ScratchFile> copy;
   };
 
-  Parking* parking_;
+  ScratchSpace* scratch_space_;
   const comm::Communicator* comm_;
   std::vector<Round> rounds_;
 };

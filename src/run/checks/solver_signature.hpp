@@ -14,13 +14,13 @@
 namespace sbx::run {
 
 /// Every call is collective.
-class Witness {
+class SolverSignature {
  public:
   /// Takes the experiment for the first time. Only one that is `for_a_store` has the initial state
   /// and the receivers.
-  Witness(Trial& trial, Recipe recipe, std::vector<double> sizes, bool for_a_store);
+  SolverSignature(Trial& trial, Recipe recipe, std::vector<double> sizes, bool for_a_store);
   /// That which the store has.
-  Witness(const Subject& subject, Recipe recipe, std::vector<double> sizes);
+  SolverSignature(const Subject& subject, Recipe recipe, std::vector<double> sizes);
 
   /// Returns the recipe with the results that the record must hold.
   [[nodiscard]] Recipe keep(checkpoint::Checkpointer& checkpointer);

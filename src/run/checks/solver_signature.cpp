@@ -1,4 +1,4 @@
-#include "run/checks/witness.hpp"
+#include "run/checks/solver_signature.hpp"
 
 #include <fmt/format.h>
 
@@ -363,7 +363,8 @@ double harmless_in_each_step(const Subject& subject) {
 
 }  // namespace
 
-Witness::Witness(Trial& trial, Recipe recipe, std::vector<double> sizes, bool for_a_store)
+SolverSignature::SolverSignature(Trial& trial, Recipe recipe, std::vector<double> sizes,
+                                 bool for_a_store)
     : recipe_(std::move(recipe)), sizes_(std::move(sizes)) {
   const Subject& subject = trial.subject();
   recipe_.has_start = recipe_.has_start && for_a_store && subject.initial != nullptr;
@@ -396,12 +397,12 @@ Witness::Witness(Trial& trial, Recipe recipe, std::vector<double> sizes, bool fo
   certificates.issue(key, made);
 }
 
-std::uint64_t Witness::step_key() const {
+std::uint64_t SolverSignature::step_key() const {
   return Certificates::key_of(step_bits_, recipe_.step, recipe_.rungs, recipe_.outputs,
                               recipe_.takes_two_steps, sizes_);
 }
 
-Witness::Witness(const Subject& subject, Recipe recipe, std::vector<double> sizes)
+SolverSignature::SolverSignature(const Subject& subject, Recipe recipe, std::vector<double> sizes)
     : recipe_(std::move(recipe)), sizes_(std::move(sizes)), step_bits_(recipe_.step_bits) {
   const Experiment experiment(subject, recipe_, sizes_);
   start_ = experiment.blank_start();
@@ -410,13 +411,13 @@ Witness::Witness(const Subject& subject, Recipe recipe, std::vector<double> size
   for (Marks* marks : {&start_, &answers_, &receivers_}) marks->recall(*subject.checkpointer);
 }
 
-Recipe Witness::keep(checkpoint::Checkpointer& checkpointer) {
+Recipe SolverSignature::keep(checkpoint::Checkpointer& checkpointer) {
   for (Marks* marks : {&start_, &answers_, &receivers_}) marks->keep(checkpointer);
   recipe_.is_kept = true;
   return recipe_;
 }
 
-std::string Witness::compare(Trial& trial) {
+std::string SolverSignature::compare(Trial& trial) {
   const Subject& subject = trial.subject();
   if (recipe_.has_start && subject.initial != nullptr) {
     const Experiment experiment(subject, recipe_, sizes_);
@@ -427,9 +428,9 @@ std::string Witness::compare(Trial& trial) {
   return compare_answers(trial, count_receivers(subject) == recipe_.receivers);
 }
 
-std::string Witness::compare_step(Trial& trial) { return compare_answers(trial, false); }
+std::string SolverSignature::compare_step(Trial& trial) { return compare_answers(trial, false); }
 
-std::string Witness::compare_answers(Trial& trial, bool with_receivers) {
+std::string SolverSignature::compare_answers(Trial& trial, bool with_receivers) {
   const Subject& subject = trial.subject();
   Recipe recipe = recipe_;
   if (!with_receivers) recipe.receivers = 0;

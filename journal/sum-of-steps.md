@@ -33,6 +33,11 @@ A scratch build printed each check's energy over its limit, in the known script 
 
 In the 22 highest, the limit was an error of 1.6 to 3 tolerances. The readings of the energy miss flips of up to 18, even with no source.
 
+## A wrong guess
+
+I took whatever passes the limit for damage. Seeds 518 and 532 of the surveys' search then ended with 70, at 1.15 and 10.7 times the limit. Each has a push in one cell, of 3e-4 of the source, that is not linear.
+The test of linearity had let it by, and the sum saw it. So sbx now takes up to 512 such steps again, exactly, and goes on if the real state is within the tolerance of that. After more steps it goes back, and a repeat ends the watch.
+
 ## What it costs, and where it runs
 
 It takes a state of memory, a parked copy of `x_0`, and one more pass over the state in each step. Each save takes an exact step and a rough energy more. I did not time the pass.

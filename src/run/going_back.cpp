@@ -251,9 +251,19 @@ void Run::Impl::check_step_sum() {
   run::Jump jump;
   bool is_damaged = false;
   checks_.with_lenient_trial([&](run::Trial& trial) {
-    jump = sum->check(trial, checks_.record().identity, checks_.findings().value(),
-                      base::square(std::max(options_.tolerance, kFinestTolerance)) * peak);
-    is_damaged = !(jump.imbalance <= jump.limit) && !trial.read_erased_frame();
+    const run::Identity& identity = checks_.record().identity;
+    const run::Findings& findings = checks_.findings().value();
+    const double budget = base::square(std::max(options_.tolerance, kFinestTolerance)) * peak;
+    jump = sum->check(trial, identity, findings, budget);
+    is_damaged = !(jump.imbalance <= jump.limit);
+    // A faint term that is not linear is in the sum too, but it comes again. Many steps are sooner
+    // repeated by going back.
+    if (comm_.all_reduce(is_damaged ? 1 : 0, MPI_MIN) > 0 && may_replay() &&
+        jump.last_step - jump.first_step <= kFreeReplays) {
+      is_damaged = !(sum->error_by_replay(trial, identity, findings) <= budget);
+      watch_.replayed_steps += trial.steps_taken();
+    }
+    is_damaged = is_damaged && !trial.read_erased_frame();
   });
   jump.energy_before = peak;
   if (comm_.all_reduce(is_damaged ? 1 : 0, MPI_MIN) > 0 && !has_other_cause(jump))

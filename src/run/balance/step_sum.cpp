@@ -8,8 +8,18 @@
 #include "run/checks/step_checks.hpp"
 
 namespace sbx::run {
+namespace {
 
 using base::square;
+
+double energy_of_state(Trial& trial, const Identity& identity, const Findings& findings) {
+  const double size = amplitude_reaching(trial.state().largest(), identity, findings);
+  if (!std::isnormal(size)) return size;
+  const double unit = power_of_two_above(size);
+  return findings.report_unit * std::abs(trial.rough_energy(unit)) * unit * unit;
+}
+
+}  // namespace
 
 StepSum::StepSum(const Subject& subject, std::int64_t steps_done)
     : state_(subject.state),
@@ -76,11 +86,7 @@ Jump StepSum::check(Trial& trial, const Identity& identity, const Findings& find
   state_->scale(steps);
   change.add_to_state(1);
 
-  double energy = amplitude_reaching(state_->largest(), identity, findings);
-  if (std::isnormal(energy)) {
-    const double unit = power_of_two_above(energy);
-    energy = findings.report_unit * std::abs(trial.rough_energy(unit)) * unit * unit;
-  }
+  const double energy = energy_of_state(trial, identity, findings);
   const double round_off =
       steps * trial.subject().comm->all_reduce(std::isfinite(round_off_) ? round_off_ : 0, MPI_SUM);
   const double luck = 2 * square(1 + 4 * findings.spread);
@@ -89,6 +95,16 @@ Jump StepSum::check(Trial& trial, const Identity& identity, const Findings& find
           .last_step = first_step_ + steps_,
           .imbalance = energy,
           .limit = luck * (std::max(noise, budget) + round_off)};
+}
+
+double StepSum::error_by_replay(Trial& trial, const Identity& identity,
+                                const Findings& findings) const {
+  trial.load_real_state();
+  const StateCopy last = trial.copy_state();
+  first_.put_back();
+  for (std::int64_t n = first_step_; n < first_step_ + steps_; ++n) trial.step(n);
+  last.add_to_state(-1);
+  return energy_of_state(trial, identity, findings);
 }
 
 }  // namespace sbx::run

@@ -25,6 +25,10 @@ class StepSum {
   /// if its `budget` holds. Collective.
   [[nodiscard]] Jump check(Trial& trial, const Identity& identity, const Findings& findings,
                            double budget) const;
+  /// The energy by which the real state differs from what exact steps make of the first.
+  /// Collective.
+  [[nodiscard]] double error_by_replay(Trial& trial, const Identity& identity,
+                                       const Findings& findings) const;
 
  private:
   void note_terms(const Findings& findings);

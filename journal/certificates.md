@@ -48,7 +48,10 @@ sources sent 8.9. The precedents that a process kept are gone: with no folder, t
 Seeds 0 to 7, 100 to 139, 200 to 239 and 300 to 359 of [the surveys](what-a-first-start-detects.md#the-search-of-surveys) passed, and 400 to 430: 179 surveys of four shots. **Seed 431 fails,** on the safe side.
 Its last shot keeps its limits and takes a second pass either way: at 1.1e-5 alone, and at 7.5e-6 with certificates, where round-off makes it exact. The search asks that both be exact or neither.
 
-## What is left
+That seed is mended. The certificate now has the error that the first shot followed: its costs, the scale of its save and its energy. Other receivers hear that very error, by a draw of its own, and take no energy for it.
+[a-start-at-scale.md](a-start-at-scale.md) has the later figures.
+
+## What was left
 
 Other receivers must hear an error for 32 steps, which is 0.75. Four rough energies around that are 1.0, and two more of white probes are 0.5. A rough step or energy sends 0.26, where
 a lossy step on the star sends 0.023. Rough exchanges by the star would bring this shot to about 3.

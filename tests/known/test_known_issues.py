@@ -1,4 +1,4 @@
-"""Each script of `cases` shows a bug of the README's known issues, and exits with 0 once that is
+"""Each script of `cases` shows a bug of docs/known-issues.md, and exits with 0 once that is
 mended. Each runs in namespaces of its own, so its processes and mounts end with it."""
 import os
 import subprocess

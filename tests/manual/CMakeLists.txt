@@ -1,0 +1,1 @@
+sbx_pytest(test_pages.py test_tutorial.py)

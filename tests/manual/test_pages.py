@@ -1,0 +1,35 @@
+"""The manual's pages agree with the files that they describe."""
+import re
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+
+
+def section(page: str, heading: str) -> str:
+    return (ROOT / page).read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
+
+
+def scripts_named(text: str) -> set[str]:
+    return {name for names in re.findall(r"\((`[\w`, ]+`)\)$", text, re.M)
+            for name in re.findall(r"\w+", names)}
+
+
+def test_each_known_issue_has_a_script_and_a_line() -> None:
+    scripts = {case.stem for case in ROOT.glob("tests/known/cases/*.py")}
+    assert scripts_named((ROOT / "docs/known-issues.md").read_text()) == scripts
+
+
+def test_the_readme_names_each_wrong_answer() -> None:
+    assert scripts_named(section("README.md", "Known issues")) == scripts_named(
+        section("docs/known-issues.md", "An answer can be wrong"))
+
+
+def test_the_tutorial_quotes_its_programs() -> None:
+    def unindented(text: str) -> str:
+        return re.sub(r"^ +", "", text, flags=re.M)
+
+    programs = [unindented(file.read_text()) for file in ROOT.glob("examples/tutorial/*.cpp")]
+    snippets = re.findall(r"```cpp(\n.*?)```", (ROOT / "docs/tutorial.md").read_text(), re.S)
+    assert snippets
+    for snippet in snippets:
+        assert any(unindented(snippet) in program for program in programs), snippet

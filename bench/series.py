@@ -1,6 +1,6 @@
 """A migration's stored wavefield: sbx against zfp and SZ3, each at an image error of 1e-3.
 
-Run it with a Python that has hdf5plugin, mpi4py and this build's sbx. See docs/series.md.
+Run it with a Python that has hdf5plugin, mpi4py and this build's sbx. See journal/series.md.
 """
 import argparse
 import tempfile

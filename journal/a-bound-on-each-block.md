@@ -43,3 +43,27 @@ These took 40 nonlinear steps on 32^3 floats and four machines, with a restart h
 | | 1e-6 | 4.0 | 1.7e-7 |
 
 The same bound gave errors 40 times apart, which is why every result says that the run has none.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Where it says so
+
+| Result | It has |
+| --- | --- |
+| The log | `THE WHOLE RUN HAS NO BOUND`, at the first such step, at each resume and at the end |
+| The statistics, and `sbx-wave`'s summary | The verdict `unbounded`, and an error estimate that is infinite, or `null` in JSON |
+| `sbx export`, `sbx.open` and `sbx::Reader` | That line, on standard error |
+| [The report](../docs/report.md) | A warning at its top |
+
+The store keeps that. It is not passed on to another run that reads this one's results.
+
+| A later start with | The run |
+| --- | --- |
+| No `block_tolerance`, or a higher one | Goes on, and still has no bound |
+| A lower one, or `compress` off or lossless | Starts over |
+| A `block_tolerance`, after steps that were lossy under `tolerance` | Starts over |
+| A new folder and no `block_tolerance` | Starts from step 0 |
+
+A loop of tasks with no energy cannot start over, and is refused instead.

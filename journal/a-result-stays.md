@@ -35,3 +35,19 @@ A cut names runs by their ids, and a branch has a new one.
 | **The branch keeps its original's name in cuts** (`Manifest::alias`, format 5) | Chosen. The marks still decide what fits |
 
 So one process cannot hold a run in turn and its copy open at once.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### A finished run that is taken again
+
+A finished run starts over if it is given settings that it does not meet, such as a lower tolerance. Its result,
+with its frames and kept arrays, stays in the stores and the archive until the new pass has finished. Until then:
+
+- A start with the earlier settings goes back to the result, unless the run was stepped in turn with another.
+- `sbx export` and the readers give the result, and say so. `--step` gives a checkpoint of the new pass.
+- If the machines' disks fill up, the result is the last thing to [give way](../docs/checkpoints.md#failing-disks). It also gives way in a full archive.
+
+Runs in turn that finished short of their budget of steps, and are given more, first end their old pass, with a warning. Their results stay meanwhile.
+A start with the earlier settings goes on from the steps that were added, and those then replace the results.

@@ -93,3 +93,44 @@ A finished run does not wait. It leaves the stop to the run that is under way, s
 
 A team that got no signal stepped on, and the stopped ones waited for it. The first rank of a run that agrees to stop now sends an empty message to every rank of `join_job`'s communicator, and a run looks for one whenever it looks for a signal.
 A reduction would need the ranks that are outside any run. The tag counts the stops that the process has gone on from, so late word of an old one stops nothing. A team that has finished, and waits in the program's own MPI call, still does not hear it.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### How teams stop
+
+Each run saves and stops when one of its ranks gets the signal. `mpirun` passes SIGUSR1 to all ranks, and sbx's launchers pass a stop to every run.
+With `join_job`, a team that stops, for a signal or for its wall-time limit, stops the others too.
+
+Under `mpirun` and `srun`, one rank's `MPI_Abort` or death ends all. So after a stop, end the program by `sbx::end_job`, `sbx_check`, `sbx.exit_on_error` or `MPI_Finalize`, which wait for the other ranks.
+From `join_job` on, a signal does not end a rank that is outside a run. It stops that rank's next run, and a rank that opens none goes on to its end. Under `sbx node` such a rank ends after 5 s, which harms no other.
+
+| Launcher | The stopped ranks wait until the others have stopped or ended, or until |
+| --- | --- |
+| Plain `mpirun` or `srun` | Just before the wall-time limit, if the run has one. After 60 s they say that they still wait, and a further SIGTERM or SIGUSR1 then ends the job |
+| `sbx supervise` | The same, with the further signal sent to the supervisor. It also ends the job if a run on its host makes no progress for `--stall-timeout` and ten of its steps, or if no run is open anywhere. With an archive, ranks outside a run get `--stall-timeout`, and longer while they work |
+| `sbx node` | A run makes no progress for `--stall-timeout` and ten of its steps |
+
+`SBX_STOP_PATIENCE_S` changes the 60 s. A run that is cut short loses its steps since its last save.
+
+Once MPICH's `mpirun` has passed a signal on, it may return 0 whatever the ranks exit with, unless they abort. So with MPICH and `join_job`, a stop ends inside `MPI_Finalize`, by an abort.
+Teams that don't call `join_job` need `sbx supervise` there.
+
+A team that has finished may be waiting for a stopped one, say in an `MPI_Reduce` of the images. Under plain `mpirun` the job then hangs, with its stopped runs saved, until the limit or a further signal.
+With an archive it gives 70, also under `sbx supervise`. To avoid both, use `sbx node`, or combine the results in a later job.
+
+### Teams with an archive
+
+75 tells a batch script that the machines' disks may be wiped, but one team knows nothing of another's archive. So when a team's run with an archive stops, the job gives 75 only after all runs have closed,
+and each machine with ranks has found every checkpoint in its `SBX_STORE` archived. So does a team that ends the job for a second pass, if the program has called `join_job` or runs under `sbx node`. Give all teams an archive, or none.
+
+| The job | Exit code |
+| --- | --- |
+| Runs under `sbx node`, or has called `join_job`, and all is archived | 75 |
+| Has a run in a store that is not archived, also one that it never opened | 70. The message names the machine and the run's folder. Give the command again with that run, which archives it |
+| Has not called `join_job`, under another launcher | 70, and the message names that call. The runs have saved |
+| Ends before all its ranks have stopped | 70 |
+
+`sbx node` makes this test by itself, and gives a team `--stall-timeout` to open a run that is not archived. Under other launchers the ranks make it together, at the start of `MPI_Finalize`.
+If it fails, `MPI_Finalize` does not return. Teams with no body need only `join_job(MPI_COMM_WORLD)` for this, without the word.

@@ -169,3 +169,46 @@ that its bytes take on the link, less the part of that wait which the codec's wo
 start as guesses, and are measured while it runs. A measurement then fades back to the guess, so a level that lost is tried again.
 
 It decides every 24 steps, or 8 after a change, and changes to another codec only to gain 3% of a step.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Levels
+
+| `compress` | Between machines | Within a machine |
+| --- | --- | --- |
+| `auto` | Whichever level is quickest | Raw |
+| `always` | Transform. Two such runs give identical bits | Transform |
+| `lossless` | Lossless | Raw |
+| `off` | Raw | Raw |
+
+[The codec's page](../docs/exchange-codec.md) describes the levels. `auto` measures the link and the codec, and chooses for all ranks alike:
+
+| Link, MB/s a rank | The usual choice |
+| --- | --- |
+| Over 750 | Raw |
+| 150 to 750 | Packed. But a run that is still exact starts its checks only under about 450 |
+| Under 150 | Transform |
+
+A use that may get no noise goes losslessly under 100 MB/s a rank, and raw otherwise.
+
+`auto` decides again every 24 steps, and looks for a faster link about every 72. It looks for a slower one when steps slow down, or raw steps wait longer than the link explains. On a host with more work than cores, a fast
+link can read as a slow one; set `compress` yourself there. With `SBX_AUTO_LOG=FILE`, rank 0 appends a JSON line for each
+decision. `SBX_HISTORY` [records the blocks themselves](../docs/formats/history.md).
+
+### The time budget
+
+`time_budget_s` limits a rank's encoding time in one exchange. If the remaining chunks would not fit, the
+next goes packed, if that fits, or else raw. One whose coding ends past the budget goes raw too. A bound is never loosened. Under `auto` the default is the time that raw bytes would
+take on the link, judged over three exchanges. The other modes have no default.
+
+### Memory
+
+The transform predicts each block from its *history*, which both ends hold. The rank with the least memory sets the bytes a
+value for all. `memory_bytes` defaults to twice the protected state, or the four largest arrays that plans send if that is
+more, plus 5 MB. That keeps a usual spectral solver within 1.5 times the memory of its raw run with checkpoints. Each plan
+in flight takes about 1 MB more.
+
+Lossy uses share that memory evenly, so a solver with many transposes sends more bits. If you can, raise
+`memory_bytes`: each further bit of history saves the loudest blocks of `bench/elastic` about 0.1 bit on the wire.

@@ -57,3 +57,31 @@ Other receivers must hear an error for 32 steps, which is 0.75. Four rough energ
 a lossy step on the star sends 0.023. Rough exchanges by the star would bring this shot to about 3.
 
 A rank's marks lie on its own machine. If any rank moves to another, all take the marks again; the other three certificates still serve.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Many shots of one model
+
+A solver and its model are judged once. sbx keeps what it found as *certificates*, and a later shot uses them, in any process or job. That needs no setting.
+Its sources and receivers may differ.
+
+| A later shot is spared | If it has the same builds and number of ranks, and |
+| --- | --- |
+| The 6 steps for each array | A real step makes the same bits of a random state |
+| The test of the energy | That, and the same boxes, energy and report |
+| The sensitivities, and usually the twin or the kick | Those, and the same plans, grouping into machines, step counts and weights. One step's noise is read again. Other receivers take some 50 lossy steps |
+| Three of the four real steps that test linearity | The same boxes. Its sources are within 4 times as loud or faint. Steps with local copies for exchanges give the same bits, and are linear |
+
+A change to one cell of the model changes those bits, so all checks run again. Every shot takes the tests of its own sources, the sweep, the looks, the audit and the coda.
+A shot usually has the same bits with and without certificates.
+
+| The run has | Its certificates are in |
+| --- | --- |
+| `SBX_STORE`, as under sbx's launcher | `certificates` in each machine's store |
+| Only an output folder | `.sbx-certificates` beside that folder, so put a survey's folders side by side |
+| Neither, or that place is not yours alone, like `/tmp` | The process's memory |
+
+Each rank keeps [files](../docs/formats/certificate.md) for its last four models. Each is 0.6% of a float32 state for each array in that state. You may delete them at any time.
+One that is damaged, another user's or from another build is ignored. None is written to a disk that is nearly full.

@@ -185,3 +185,83 @@ AMD EPYC host that was also running other work.
 5. Each run of about 65,000 nodes is decoded again, its sums are restored, and its error is measured.
 
 [checkpoint-bound.md](checkpoint-bound.md) says why each rank can verify its error alone.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### What it guarantees
+
+| State | Bound | Sum kept, to round-off |
+| --- | --- | --- |
+| `WavePair` | The error's energy is within the checkpoint's share of [the budget](../docs/accuracy.md#the-budget) | That of `u`, and the momentum |
+| `Norm::energy` | The same for `sum(weight * error^2)` | The weighted one, or with `preserve_sum` the plain one |
+| `Norm::l2`, `gradient` | The error's norm is within `bound` times the array's | Always |
+| `Norm::absolute` | Each value is within `bound` | Always |
+| `Norm::relative` | Each value is within `bound` times its size | With `preserve_sum` |
+| `Norm::lossless`, `Bytes` | The same bits | |
+
+That share is at most `(4.99e-4)^2` of the solver's energy, so a restart cannot change the energy by 0.1%.
+The errors of restarts add up, so a run's `n`th start takes only `1 / (n (n + 1))` of a field's own `bound`.
+A stream decodes to the same bits on every CPU, without the model, and into any box. A part whose bound cannot be met
+is stored losslessly. The codec needs about 3 MB besides the stream, which a rank holds until the save ends.
+
+### Size
+
+Ratios in float32, at a true error of 1e-4 in the energy norm. In float64 they are twice these.
+
+| Field | Step | sbx | zfp | SZ3 | SPERR |
+| --- | --- | --- | --- | --- | --- |
+| marmousi_closed | 3,000 | 5.96 | 3.33 | 3.33 | 4.11 |
+| low_contrast | 3,000 | 4.34 | 2.26 | 2.64 | 2.99 |
+| rough | 3,000 | 3.95 | 2.93 | 3.00 | 3.60 |
+| long_run | 50,000 | 3.79 | 3.07 | 2.13 | 3.11 |
+| marmousi_shot, with a sponge | 3,000 | 5.09 | 3.20 | 3.83 | 4.72 |
+| rough, early | 300 | 6.47 | 6.20 | 5.12 | 7.99 |
+
+In the first four, waves fill the box. These are their geometric means at other errors:
+
+| Error | 1e-2 | 1e-3 | 1e-4 | 1e-5 | 1e-6 |
+| --- | --- | --- | --- | --- | --- |
+| Ratio | 20.8 | 8.08 | 4.44 | 3.03 | 2.28 |
+| Over the best other codec | 1.90 | 1.51 | 1.295 | 1.20 | 1.15 |
+
+Slabs of two planes lose up to 22% against one whole box. A lossless ratio is about 1.2.
+
+### Speed
+
+These are MB/s of raw float32 on one core, at 1e-4, over the same four fields. Each is a median of five runs. Pieces of 0.26
+MB reach about two thirds of it.
+
+| | sbx | zfp | SPERR |
+| --- | --- | --- | --- |
+| Encode | 522 to 574, or 481 to 527 with the pass that bounds the energy | 179 to 213 | 22 to 28 |
+| Decode | 1,290 to 1,386 | 221 to 275 | 35 to 43 |
+
+### Many restarts
+
+![State error and energy over 300 restarts](checkpoint-restarts.png)
+
+`long_run` is restarted 300 times, each at an error of 1e-4, and ends 1.7e-3 off. Coding each time level alone, to the
+same size, gives 6.1e-3. A real run tightens its checkpoints as restarts use up their reserve.
+
+### Limits
+
+- A medium that is rough at the scale of one cell fills every wavenumber, and its ratio is just under 4.
+- Quiet regions do not hand their share of the error to busy ones. So early on, SPERR's streams can be 19% smaller.
+- Smooth float64 data gains nothing from wavenumbers more than 1e-7 below its amplitude.
+- Without fused multiply-add, the transform is many times slower.
+
+### Method
+
+The fields come from `sbx-wave` with `compress = "always"`, in each workload's own pieces. Errors are computed apart from
+the codec, and each ratio is interpolated between two real streams. The other codecs get the same mean and difference
+through `hdf5plugin` 6.0.0, and do not verify. Timings are from one core of an AMD EPYC with AVX-512.
+
+```sh
+/usr/bin/python3 -m bench.checkpoint.states /tmp/states       # half an hour on 4 cores
+micromamba create -y -p /tmp/peers -c conda-forge python=3.11 hdf5plugin scipy
+/tmp/peers/bin/python -m bench.checkpoint.study sizes /tmp/states     # or speeds, shapes, pointwise
+/usr/bin/python3 -m bench.checkpoint.restarts /tmp/states journal/checkpoint-restarts.png
+/usr/bin/python3 -m bench.checkpoint.overhead /tmp/overhead marmousi_closed
+```

@@ -108,3 +108,73 @@ We expected over a bit from a harm of 0.11. The elastic solver, 300 steps on 64^
 (8.43 against 8.45), for twice the checks' time. So the bands follow the run's length for each use, and a long run measures
 finer ones at step 4,096. For that solver memory is the lever: twice the state for histories sends 8.75 bits in 1.37 times
 raw's memory, and once the state 9.66 in 1.18 (112^3, 16 ranks).
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### What stays your word
+
+sbx tests what it can, and refuses a program that fails. It cannot be sure to see a breach of these.
+
+1. Your energy is positive and is the whole energy, and the losses that you report are not negative.
+2. The step keeps no clock or counter of its own. sbx usually notices one by a rise in the energy, and refuses the solver.
+   It does not see a hidden source between two readings of an energy that is not conserved, nor after its own launcher has
+   restarted the job, and under that launcher it may take a sudden one for [damaged memory](../docs/accuracy.md#damaged-memory). It may miss one if a sweep was cut short.
+3. You have [declared](../docs/inputs.md) all that the step reads and a body could change. Nothing else, such as an input file, is edited between steps.
+   If such an edit lasts to a save or to the end of a lossy run, the run stops with `run_again`, and the same command repeats it exactly. After an edit,
+   resuming needs a fingerprint. An edit that is undone before a save is not seen.
+4. A [body](../docs/loops.md) reads nothing undeclared that differs between two starts, and sums only into protected memory. What it does depends only on
+   `steps_done` and protected memory, and not on a counter that a restart resets.
+5. [`end_here`](../docs/loops.md#leaving-the-loop-early) comes after a whole body, and never from a handler, a `finally` or a destructor.
+6. [`end_step`](../docs/loops.md#a-loop-that-sbx-does-not-step) comes after all of its step's changes to protected memory. sbx sees a breach only if the last step has one.
+7. What you declare is true:
+
+   | Declaration | It says that |
+   | --- | --- |
+   | [`is_note`](../docs/bytes.md) | No step or result depends on those bytes |
+   | [`per_rank`](../docs/bytes.md#other-ranks-or-boxes) | Those bytes are one value for all ranks, or shares with no tie to a box |
+   | [`in_space`](../docs/inputs.md) | The field's values lie over its box, and are no spectrum |
+   | Independent teams | Runs with no rank in common exchange nothing while they step |
+   | A fingerprint | What sbx cannot compare, such as a rebuilt program, still solves the same problem |
+   | [`validated`](../docs/accuracy.md#the-verdict) | The scheme is stable, and the same at every step |
+
+The promise also takes it that the machines compute rightly. sbx catches [much of the damage](../docs/accuracy.md#damaged-memory) if they don't, but not all.
+
+### The checks
+
+sbx puts the real state aside and runs the solver on test states. The event `checked` says what it found, and checkpoints
+keep the findings. Copies of test states wait in the memory that compression will use later (`memory_bytes`), and beyond that in the store.
+
+| What must hold | The test | If it fails |
+| --- | --- | --- |
+| The protected arrays are the whole state | The same input gives the same result, also after far larger inputs | Refused |
+| The store belongs to this problem | See resuming | Refused |
+| The step is linear, apart from sources | Results for random states add up, over a wide range of sizes | Exact |
+| Every step is the same | The sweep; for `advance`, a test that its amplitudes only add to the state | Exact |
+| The energy is a sum of squares | It is 0 at rest, and scales as a square | Exact |
+| The energy counts the error | Arrays that it leaves out hold under a quarter of what one step's noise does | Exact |
+| Errors gain no energy | Exchange noise and a checkpoint's error are followed for 8 to 256 steps | Exact, or only the checkpoints are |
+
+sbx also measures the units of `report` and of a field's weights, the round-off, and the *sensitivity* of each use of a
+plan: how much error its noise causes. A use that the checks did not see is exact. So is one that carries only
+the pattern of a source of an `advance`. The sensitivities are proved once in exact steps, and measured again if they fall short.
+
+### When the checks run
+
+Under `compress = "auto"`, the tests on noise wait until compression would save more time than they and the verdict are likely to take.
+On a fast link they never run: the run is exact, its checkpoints are lossless, and it needs no verdict. If the link slows down, they
+run between two steps. For small checkpoints on a fast link, use `compress = "always"`.
+
+Two kinds of solver are checked at the start, and can be lossy on any link. One has a store but no plan. The other uses
+[`sbx::Derivatives`](../docs/derivatives.md#methods) with an axis that goes by `edges`, which `transposes` chooses on bricks and flat grids.
+
+| Run | Test steps |
+| --- | --- |
+| Exact, with no store | None |
+| Exact, with a store | About 20 to 35, which a restart needs, and 6 for each array at the first start. Also four at each save unless it has a fingerprint, and the sweep of a `step(n)` |
+| Lossy | 50 to 450, 6 for each array at the first start, three local ones and at most one more at each save, the sweep of a `step(n)`, the looks, the audit and the verdict. On a slow link the checks take as long as 100 to 300 lossy steps |
+
+Arrays with no energy, such as a PML's memory or an image, cost a start with a store some 10 to 80 more steps. An image that a `step(n)` sums costs two more sweeps, and another three if it has a bound of its own.
+A later start, a save and the end of a lossy run take the 6 steps for each array again if one step's bits differ from those of the
+first start, as after a rebuild.

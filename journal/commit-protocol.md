@@ -93,3 +93,57 @@ Under AddressSanitizer it also found a dangling reference. It missed two real bu
 - A restart that adopted a half-committed checkpoint deleted the grandparent before that one had a
   majority. It takes two crashes in narrow windows and then two lost disks, which 200,000 random
   schedules never drew. The fault harness aimed at it, and a directed schedule now does too.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### A save
+
+1. Each rank [compresses](../docs/checkpoint-codec.md) its *piece* of the state, and the run goes on. NaN or Inf fails the save.
+2. The piece goes to its own machine and to a partner, over at most 32 steps.
+3. A run with a body notes the save in its output folder. Then a majority gets the manifest, and the marks in the output folder and the archive record the save.
+4. All but this checkpoint and the one before are deleted. So a store needs room for three, or four with an archive.
+   Kept arrays and frames come on top of that, and a finished run's last checkpoint is lossless, so nearly as large as the raw state.
+   A finished run keeps two, until the last is archived or a later run in `SBX_STORE` has finished and found every copy of it whole. Runs in turn keep two.
+
+A save that falls due during another is skipped. Saves move only while the ranks are inside sbx's calls. If they seldom are, sbx
+holds them for up to two steps' time in each save, and then for a twentieth of each step. The steps wait for a save that has used a quarter of its deadline.
+A solver that computes for minutes on its own should call `Run::progress`.
+
+Successive checkpoints use different partners, which limits what a failure costs:
+
+| Lost between two saves | Cost |
+| --- | --- |
+| One machine, or fewer than `N/2 - 1` neighbours of `N` | Nothing that was saved |
+| One rack, if a majority is left | Nothing that was saved |
+| Two of four or more, while three disks work | At most one checkpoint, and no frame or kept array |
+| More | Back to what can be read, or to the archive |
+
+With no archive, four machines or more give a third copy to a run's first checkpoint and to its result, since nothing could stand in for those.
+The limit for neighbours needs a checkpoint that these machines saved themselves, with healthy disks and no racks.
+A rack with over half of the machines sends all its second copies to the others, which then need more room.
+
+The test steps of a save keep the state in memory. In other tests of a solver, and for a second pass, raw copies of the state wait in the store. If a disk is full, they move into
+memory. An initial state that is not zero has a spare on the next machine, which a full disk drops. A [verdict](../docs/accuracy.md#the-verdict) saves its test state only while that fits.
+
+### A restart
+
+sbx checks the furthest checkpoint, gives it the copies that are now asked for, and loads it on any number of ranks. It deletes
+no other checkpoint until its own first save or its end. A disk that has turned read-only still serves its pieces.
+
+| It finds | It does |
+| --- | --- |
+| A piece with no good copy | Waits for absent machines, says `PASSING OVER`, and tries the checkpoint before |
+| Frames of a series with no good copy | Deletes nothing and goes on, but needs them by the run's end |
+| Signs of a save, but no readable checkpoint | Exits with 64, or 70 if a disk failed, and deletes nothing. If files are missing, it leaves the stores untouched, so a job that runs elsewhere goes on |
+| A backup that was unpacked over the stores | Uses its files too, where its own are missing or damaged |
+| Several runs or branches of this problem | Takes the furthest, unless it lacks frames and a later start has saved a whole one. At the same step it takes the machines' own |
+| Another job's second pass in the archive, with fewer steps than the machines hold | Passes over it |
+| A later checkpoint from another job, which would replace the machines' own | Exits with 64 |
+
+### How this is tested
+
+`checkpoint_simulation_test` drives the real protocol through 2,400 random schedules of crashes, network faults and disk
+faults (`SBX_SCHEDULES` for more), 300 with a series, and 150 with racks and changing copies. It also crashes before every system call, and must find nine
+planted bugs. [The fault tests](../docs/fault-tests.md) use real processes.

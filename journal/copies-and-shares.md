@@ -30,3 +30,20 @@ It had [misled both ways](bugs/sizes-of-bytes-misled.md), and it let small or eq
 ## The cost
 
 A sound program with a counter or a sum, which resumed after a lost machine before, now ends with 64 until it has the line. A `load` that replaces only a part of bytes whose size varies is still not seen.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Other ranks or boxes
+
+After a lost machine a job may have fewer ranks, and `decompose` may give them other boxes. So say with `per_rank` what each rank holds. In C and Fortran, call `set_per_rank` after `protect_memory`.
+
+| `per_rank` | Each rank holds | On other ranks or boxes |
+| --- | --- | --- |
+| `copy` | The same value, such as a count of terms | Every rank loads it once. It is refused if the saved ranks differed |
+| `share` | A term of a sum or a part of a list, with no tie to its box | Rank `r`'s bytes go to rank `r` modulo the number of ranks. New ranks keep what they had |
+| Not set | | It is refused, and goes on once you add the line. A job under sbx's launcher is warned at its start. Bytes that all ranks began with and have not changed need none, and nor do those that only rank 0 of several has |
+
+On fewer ranks, `load` must combine the shares. One that replaces is refused, and so is `protect_memory`. To find out, sbx may call `load` with what `save` gave before the restore.
+Protect copies and shares apart. `fits_any_box` gives each rank its own bytes back on as many ranks, whatever its box. A note fits any.

@@ -98,3 +98,15 @@ Each weakens a check to remove a wait that was not found. **So nothing in the pr
 
 More turns on such a host are a poor way to see 2%. The next attempt should run both builds at once and swap their cores, or switch the new work on and off within one run.
 No instructions were counted. No whole run, faster link or separate machines were timed.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### What it costs
+
+The checksum is XXH3, with AVX2 where the CPU has it. A step with a body takes two passes over the state, and one over the inputs.
+The ranks agree on the outcome during the next three steps, and before any other body or save. Only a loop on `end_step` waits for that, and only if it has inputs.
+
+For a wave solver in `float` that is five arrays, or about 0.5 ns a cell on a busy AMD EPYC. A step with no body takes none, so [name the steps that have output](../docs/loops.md#output-after-some-steps).
+`sbx-wave` has a body only after every 50th step, the last, and those with a snapshot.

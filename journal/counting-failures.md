@@ -55,3 +55,21 @@ Open MPI passes on only `OMPI_*`. Tried with a script in place of ssh, beside a 
 
 `sbx supervise` sets both. Adding `-x` to the command would miss an `mpirun` inside a script, and Open MPI 4 refuses the plain
 `mca_base_env_list` together with `-x`.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### When a job gives up
+
+A job ends after `--max-failures` failures with no progress between them. Progress is a later step or checkpoint, also in
+the [sweep](../docs/accuracy.md#the-sweep) or the [verdict](../docs/accuracy.md#the-verdict), or a later `Run`. A stall counts as one failure, and so does each repeated crash of one rank. Crashes of different ranks count a
+quarter, and a lost machine or a killed rank an eighth. A crash that is the program's counts double when it repeats, so by default a bug gets three starts.
+
+sbx tells the `Run`s of a survey apart by their checkpoint folders and fingerprints. Give each shot its own, and keep them
+the same at each start. A start that fails after one whole `Run`, with a new name or none, may have done the next shot or the same one
+again. It counts an eighth. So does one whose `Run`s have new names, but end with exactly the state that the last start's did.
+
+Spares may share a fault, such as a missing library. So if spares took part in the last failure, `sbx node` leaves them
+all out, and allows one more failure on the machines that made the last progress. Once a job has made progress, it does the same at once
+if a start with new machines exits with 64.

@@ -55,3 +55,55 @@ A second run in those minutes had bursts of steps of 3 to 12 s, of which the fir
 
 Moving the blocks' own boundaries, which would balance the other two thirds, needs the solver to give up its arrays. Dealing anew in every step would follow
 quicker changes, but would need codecs without a history.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Fitted boxes
+
+| | Ask for them with |
+| --- | --- |
+| C++ | `sbx::decompose(comm, grid, options, {.method = sbx::Method::fft, .fits_speeds = true})` |
+| Python | `run.decompose(grid, "fft", "fitted")` |
+| C, Fortran | `SBX_SHAPE_FITTED` |
+| `sbx-wave` | Nothing, if its machines have the memory. `layout = "even"` turns them off |
+
+- Any start may then get other boxes. So protect what lies on the grid as a field or an [image](../docs/images.md), and not as `Bytes`.
+- A box may be 1.4 times as large as an even one. Leave memory for that. Exact steps, such as those of the checks, can take as much longer.
+- The boxes are not in the order of the ranks.
+
+`decompose` gives all machines the same work for 0.5 to 2 s. It sorts them into the mesh by their speed, and makes the slow rows and columns thin, if that should gain a tenth of a step:
+
+```
+the machines take 0.78 to 2.53 times the median's time. On blocks of 60 to 168 by 96 to 120 planes, the slowest should take 1.72 times
+```
+
+| Later | The boxes |
+| --- | --- |
+| The same call in that process | Are the same. Any other grid gets even ones |
+| A restart of the job | Stay, and a spare takes the lost machine's. They change if the steps that are left pay for that twice over |
+| Another job on those stores | Stay, unless others should gain a quarter. Other boxes need a new [certificate](../docs/accuracy.md) |
+
+The last two rest on the file `seats` in `SBX_STORE`, which you may remove.
+
+The boxes stay even if the communicator has only some of the job's ranks, if the machines' boxes form no straight rows and columns, or if a machine's block is under 30 planes thick.
+So they do if a machine has under 262,144 cells, or if its cells times `options.steps` are under 1.7e9.
+
+### Restarts for speed
+
+If a minute of steps is left, the ranks time each machine's own work and transport over 4 s or 16 steps, five times in a row and then about once a minute. Each reading is an event `machines_timed`.
+A wait in your own MPI call counts as work, and so hides a slow machine.
+
+The job saves and starts again, losing no step, if all of this holds:
+
+- In each of the last five readings, other cuts or spares would have gained a tenth of a step.
+- That pays twice for the restart, within the steps that are left, and within 20 times as long as it has lasted.
+- Each machine that is to leave takes 1.4 times the median's time, and is slow in a speed test too. One that only has more to do stays.
+
+A restart that has not paid for itself by the next doubles that margin. After two such, the job makes no more.
+
+With fitted boxes and empty stores, the speed test decides before the first step. `decompose` then throws `run_again`, which must end the program with 75.
+
+A slow machine is not drained. It becomes a spare, and gets ranks again when no other spare is left. Several leave at one restart, but a quarter of the spares stay untried,
+the machine of rank 0 stays, and so does one that has the last copy of a piece.

@@ -66,3 +66,67 @@ Only running the body for steps 1 to 100 again tells them apart, and that is sta
 | Test the step and its sources after every body of an undeclared run, and ask for a fingerprint if they have ever changed | Built, as one line. The script is refused, and so is its control. But a twin whose first start moves nothing is still off by 624 times the tolerance. That run of 100 steps also called the step 360 times, where the script calls it 160 times without the tests |
 
 So the second closes one script and not its kind, and charges every program that has not added its line. It was left out.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Declaring the inputs
+
+A *body* is what your program does after a step: `after_step`, or its work between two calls of `step`.
+A body could change the model, and so amplify the noise of earlier steps far past the tolerance.
+**A loop with a body is therefore exact until it has declared its inputs.** It says so once, and in `Statistics::why_exact`.
+
+An input is memory that the step reads and that nobody changes during the run: the medium, the sponge, the sources' places.
+
+```cpp
+run.protect(pair);
+run.input("c2_dt2", c2_dt2);      // a vector or a span, which stays in its place
+run.input("sponge", sponge);
+run.input("source", std::span(&source_node, 1));
+run.solve({.sources = sources, .advance = advance, .energy = energy, .after_step = write_snapshot});
+```
+
+```python
+run.input("c2_dt2", c2_dt2)                 # a NumPy array
+run.input("source", lambda: (x, y, z))      # a function, for numbers and other small values
+```
+
+If the step reads nothing but protected arrays, constants and its arguments, call `run.no_inputs()` instead.
+[Languages](../docs/languages.md) has the calls in C and Fortran.
+
+| Loop | With no declaration | A declared input is compared |
+| --- | --- | --- |
+| `solve` with no `after_step` | May be lossy | Before each save, and at the end |
+| `solve` with an `after_step` on any rank, a [loop of tasks](../docs/tasks.md) with output, and a [held loop](../docs/loops.md) | Is exact | Also after every body |
+| A loop on `end_step` | Is exact, as it always is | In each `end_step`, and at the end |
+
+- Declare them before `solve`, `begin` or `restore`, and fill them by then. `before_steps` is too late.
+- Every rank declares the same names, in any order. A rank that has no part of an input gives an empty array.
+- A wave pair's `c2_dt2` is no declaration, since it leaves out the sponge and the sources. Declare it with them.
+- Protected arrays and the step's work arrays change, so they are not inputs. Nor is a buffer that the step itself fills, as from a [series](../docs/series.md).
+- For an input that moves, give an `Array<const std::byte>` made from a function that finds it. A new size counts as a change.
+- Inputs are not saved. Each start makes them again, and sbx compares the solver with the store's.
+  If the run sums into `Bytes`, the store also keeps [a digest of each input](../docs/bytes.md). A record with a pointer or unset padding then never resumes, so declare its values one by one.
+
+sbx takes your word that the list is whole. It does not see a body that changes other memory which the step reads, and puts it back before the next save.
+Nor does it see that a later start would have changed such memory in another way.
+
+### If an input changes
+
+sbx keeps a whole checksum of each input. If one value changes on one rank, all ranks throw `bad_input`, with the input's name and the step.
+That comes before the next body and before any save, so the mended program goes on from a checkpoint that is older than the change.
+Damaged memory looks the same. So under sbx's launcher, a loop that sbx steps first goes back to its last checkpoint, and is refused if the change comes again.
+
+| You meant to | Do this |
+| --- | --- |
+| Leave it alone | Mend the body. The same command then resumes |
+| Change the medium or move a source as the run goes on | Work that out in `step(n)` from the step's number, into an array that is not an input. Declare what you work it out from. The run may then be exact, and `why_exact` says why |
+| Change it by what the run has found so far | Protect the array, and change it in the step. Such a run is exact |
+| Set up the next shot | Do that after `finish`, or after an `audit` of the last step that has returned true |
+
+### Resuming without the declaration
+
+A store with lossy steps may be resumed by a program with a body and no declaration. It keeps its steps, and the rest are exact.
+A body could still amplify the stored noise, so sbx also tests the step after each one. That takes more than twice as long, until you add the line.
+If the step has changed, the run ends with `run_again`, and the same command repeats it exactly.

@@ -106,3 +106,160 @@ P is now given its `Turns`, though it has never been refused. It then begins bot
 the user has said that the program sums what it did (`turns_added_after_a_kill`). To ask Q to declare its `Turns` before its first step would not help the stores that it has already.
 
 The tests are `tests/run/declared_turns_test.cpp` and `skipped_work_test.cpp`.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Runs in turn
+
+```cpp
+source.begin(source_solver);
+receiver.begin(receiver_solver);
+sbx::Turns turns(source, receiver);
+while (turns.next()) {
+  source.step();
+  receiver.step();
+  add_to_image();                   // either run protects the image
+}
+source.finish();
+receiver.finish();
+```
+
+The runs of a `Turns` are the *members* of a *group*. A *turn* lasts from one call of `next` to the next. The group is saved as one in `next`,
+whenever a member's save is due, and a resume comes back to that call. That place is a *cut*. The steps wait for these saves.
+
+- Any steps may follow `next`, in any order, by `step` or by `end_step`. A member may take several in a turn, or none. A turn's other work may come anywhere in it.
+- `next` returns false once no member has a step left, or if the pass must be taken again. A member's `step` returns false only at its end.
+- Nothing is saved within a turn, and a stop waits for `next`. So call it also in a loop that takes one member's remaining steps.
+- Let `steps_done` and protected memory decide what a turn does, since a resume starts with those alone.
+- The member that begins first is the *leader*. It must have the ranks of all. The others may have any of its ranks, and each rank declares the runs that it has.
+- All members save checkpoints, or none does.
+
+| | Declare | Add a member | Top of the loop | Close |
+| --- | --- | --- | --- | --- |
+| C++ | `sbx::Turns turns(a, b, ...)` | `turns.add(c)` | `turns.next()` | Its destructor |
+| Python | `turns = sbx.Turns(a, b, ...)` | `turns.add(c)` | `turns.next()` | `turns.close()`, or `with` |
+| C | `sbx_turns_create(a, b, &turns)`; `b` may be `NULL` | `sbx_turns_add(turns, c)` | `sbx_turns_next(turns, &goes_on)` | `sbx_turns_destroy(turns)` |
+| Fortran | `type(sbx_turns) :: turns`, `call turns%create(a, b)`; `b` is optional | `call turns%add(c)` | `turns%next()` | `call turns%destroy()` |
+
+Only `next` is collective, over the leader's ranks. It costs one small reduction. A run may be declared before or after its `begin` or `restore`.
+
+Saved runs that take turns with no `Turns` are refused as the second one steps.
+If one has been saved alone, in that start or an earlier one, sbx leaves `.sbx-refused` in its folder, and refuses that run from then on. Remove the file if the save fell between two turns, or else start over with new folders and fingerprints. The stores have a note of the refusal too, so no new folder goes on from that save.
+Runs that save nothing need it only for a second pass.
+
+`solve` on a member calls `next` itself before each step. Step the others in its `after_step`, begin them before it, and finish them after it. It needs the ranks of all.
+So it is with a [loop of tasks](../docs/tasks.md), where the others step in the output task. A group can have one such member.
+
+To couple runs that share no rank, let a run on all their ranks lead. That needs a folder and one protected item, and may have `steps = 0`.
+One run's step must not read another's changing field, which sbx takes for a hidden source and refuses. For Born modelling, protect both fields in one `Run`.
+
+### What the group protects
+
+Protect a sum in one member, and in one that steps from the first turn on. A change to the `Bytes` of a member that has not stepped yet, or of an open run outside the group,
+is refused at the next cut or at the end of the loop, unless the group protects the same bytes too. sbx sees that only for runs with no ranks beyond the leader's.
+Two members on the same ranks may both protect a sum under one name, if both begin before either steps. But a resumed start then refuses a second pass.
+
+A resume is refused unless these hold:
+
+- No protected memory of any member changes between the restore and the first `next`, or in a turn that takes no step.
+- Each member that was under way has begun and is declared by the end of the first turn.
+- The runs begin in the same order, and none has another store than it was saved with. Remove the folders of all or of none, also once they have finished.
+
+You may open a finished member alone, to read its results. You may give finished members more steps if they ended in the same turn.
+If one ended while another went on, more steps would not meet as they do in a new start, so its `begin` refuses them.
+
+### Ending the loop
+
+If you leave the loop before `next` returns false, say that the turn is whole. Call `end_here` on each member whose steps are over:
+
+```cpp
+while (!has_faded() && turns.next()) { ... }
+source.end_here();
+receiver.end_here();
+source.finish();
+receiver.finish();
+```
+
+`end_here`, `audit` or `finish` of any member ends the turn, so no step may follow before the next `next`. The group is sealed until then. Scale an image after the `finish` of all.
+If a member ends for good short of its last step, so does each that is finished with no further step. To let one go on in the next start, call `end_here(Ending::for_now)` on it.
+
+The leader cannot be finished while another member has steps left. Any other member can, at the end of a turn. So begin the longest run first:
+
+```cpp
+while (turns.next()) {
+  receiver.step();
+  const auto n = receiver.steps_done();
+  if (n > 200) continue;
+  source.step();
+  add_to_image();
+  if (n == 200) {
+    source.end_here();              // after the term
+    source.finish();
+  }
+}
+```
+
+Such a `finish` counts from the group's next cut: the next `next`, or the leader's `finish`. Beginning another run or calling `save_next` on the leader brings that on, and so do `keep` and `erase`
+on a finished member with the ranks of all. A failure before then takes all back to the cut before, whose frames stay until then.
+
+A resume from a later cut skips the turn that finished the run, and loads what its `finish` saved. So leave its arrays and `Bytes` alone until the loop is over, and scale its image then.
+A change is refused at the next cut, unless a member protects the same memory too. For that sbx reads them, so **close a finished member before you free or reuse its memory** in the loop.
+Once it is closed, that memory is not protected, and a resume does not bring back what you did to it.
+
+If you bring on a cut between two turns, and what follows it is refused, the same command would resume past that work. So sbx leaves the file `.sbx-refused` in the leader's folder, and refuses every start until you remove it.
+
+A member may be closed with no `finish` only if `next` has been called since its last step and no member has stepped since. Once the `Turns` is closed and the others are finished or closed, the last member may step alone.
+
+### Windows
+
+A long run may take turns with one short run after another. It is saved as each begins.
+
+```python
+first = long.begin(**solver)
+for window in range(max(first - 1, 0) // WINDOW, windows):   # from the window of the last saved step
+    with open_window(window) as short:
+        short.begin(**short_solver)
+        turns = sbx.Turns(long, short)
+        while turns.next() and short.step():
+            long.step()
+            add_to_image()
+        short.end_here()
+        short.finish()
+long.finish()
+```
+
+A resume skips the earlier windows, and finds the long run in the middle of one. So:
+
+- Protect the image in the long run. An image or a clock of one window may be the short run's, if you set it before `begin`.
+  If short runs hand a sum on, a start that skips one is refused. Then open every window at each start: finished ones take no step.
+- A short run may start from a bit-for-bit copy of the long run's arrays, which its store then keeps. If it starts from anything else that is worked out from them, put that
+  in `Bytes` of the long run in the last turn of the window before, and start it from those. Otherwise its resume is refused as another problem.
+- The loop above opens the window of the last saved step, also if that has ended. A start that skips it is refused if it lacks its verdict,
+  or if it is the last of windows whose `Bytes` began differently, as with a clock. sbx cannot tell that from a sum.
+
+If the short runs have only some of the ranks, or long work comes between two windows, call `save_next` on the long run after each window.
+
+### Second passes
+
+If one member needs a second pass, all go back:
+
+```cpp
+do {
+  while (turns.next()) { ... }
+} while (!(source.audit() & receiver.audit()));
+```
+
+If another has finished by then, also a window that this start has skipped, `audit` throws `run_again`. If their ranks differ, audit all before you finish any.
+In the long run's second pass, `begin` takes each short one back. If a short run's `audit` returns false, take its window again with that run still open.
+Beside a loop on `end_step`, leave `audit` out and finish the lossy run first: the next start then takes both back.
+A resume is refused if one has gone back to step 0 alone, unless `begin` is called for all, on the same ranks, before the loop.
+
+### Archives and copies
+
+Give each run an archive of its own, or none. The steps also wait for the archives of all but the leader, and those keep two checkpoints or more, so that
+the archives always have one cut in common. If one of them fails, the leader is not archived either.
+
+On four or more machines their checkpoints get a third copy. If a member still cannot read its share of the newest cut, the start ends
+with 70, and the next takes all back to the cut before.

@@ -97,3 +97,56 @@ bricks do. **So the direct route stays,** and it is the one that edges use on an
 
 **Not built.** A basis whose weak modes vanish in a block's middle would save up to a fifth of the multiply-adds. The strip codec would halve the
 codec's time, but needs the modes in wavenumbers across the face.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Terms
+
+A term `{in, out, axis, derivative, scale}` adds a derivative of field `in` to result `out`. `laplacian()`, `gradient(d)`
+and `divergence(d)` give the usual lists. Put all the terms of a half step in one plan, so that their work and their
+exchanges overlap. `apply` can also hand its results to [the solver's update](../docs/fft.md#fusing-the-update), which is quicker.
+
+| `Derivative` | Multiplies wavenumber k by |
+| --- | --- |
+| `first` | ik, and 0 at Nyquist |
+| `forward`, `backward` | ik exp(±ikh/2): half a cell on, or back |
+| `second` | -k², with Nyquist |
+
+Arrays are dense over the rank's box, with no halo. A result must not overlap any other array. An
+axis has at most 65,536 points.
+
+### Methods
+
+A rank holds one block of each line. The derivative there is the block's *own share*, which the rank works out from its
+exact values, plus what the rest of the line adds. That second part is described by a few numbers, the *edge modes*: 16 to
+27 at the default tolerance, however thick the block is.
+
+| Method | Out | Back | Memory |
+| --- | --- | --- | --- |
+| `transposes`, the default | Whole blocks along one axis of each field, and edge modes along the other | Edge modes; whole blocks when not compressing | One array for each field or result; when not compressing, one for each term |
+| `edges` | Edge modes, straight to the ranks that need them | Nothing | Up to 30 values for each line and term |
+
+**With `transposes`,** a lossy step is that of an [`sbx::Fft`](../docs/fft.md) operator. Noise reaches the result only through the edge
+modes, so a block can be sent more coarsely than by a plan of your own. The whole block still arrives, within a declared
+bound. While `auto` sends raw blocks, the run is exact.
+
+**`edges` is not a transpose,** and most of its gain is not compression: it sends a block's surface in place of its volume.
+Such a run is not bit-exact, even while `auto` sends its modes without noise.
+
+Where blocks may be compressed, the boxes can overrule the method. Blocks of under 12 planes go by `transposes`. Bricks, and grids with a
+side of under 16 points, go by `edges` instead; bricks do so from 6 planes on. No axis does if its blocks have fewer planes
+than a quarter of their number in a line.
+
+An exact run always uses whole transposes, and gives the same bits on any boxes. That covers
+`compress` off or lossless, and a solver that fails [the checks](../docs/accuracy.md#the-checks). With `block_bound` or
+`time_budget_s` at 0, `transposes` is exact too. `edges` is not: it then sends its modes without noise, and matches it to about 1e-8.
+
+Outside the steps a derivative goes by whole transposes too, and is exact. The first such use plans them, which takes a field for each term that went by `edges`.
+Only the solver's `energy` and `report` keep the steps' edge modes, with no noise. Planning the modes takes as long as the square of the axis: minutes at 65,536 points.
+
+The weakest modes are left out, and charged to the budget. In float32 at the default tolerance
+over 50,000 steps, those are the ones under about 2e-9 of the derivative's rms gain.
+With edge modes a second derivative stays symmetric, and `backward` stays minus the transpose of
+`forward`. The derivative of a constant is zero, and in a lossy step within the cut.

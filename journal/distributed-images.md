@@ -69,3 +69,26 @@ The checks cost about as much on a smaller grid, so 32^3 nodes with 384 steps to
 
 The image is within 1.4e-4 of the exact run's, and its deeper half within 6.3e-4. With rank 0's machine and store lost in the third shot, and all killed in the fifth and resumed on four ranks, those are 1.4e-4 and 6.2e-4.
 The exchanges shrink 17 times, and the stores take 0.3 GB in place of 3.0.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Stacking shots
+
+| Way | A resume | Memory |
+| --- | --- | --- |
+| Each shot adds to the same array, as above | Opens every shot, in the same order. Finished ones take no step. A shot that would begin with other values is refused, on any ranks. The last shot's store holds the stack | The array, and sbx's copy for a second pass |
+| Each shot begins with zeros, and you add it to a stack after `finish` | May drop, add or reorder shots | The array and your stack. sbx keeps no copy |
+
+### A migration
+
+[examples/migration.py](../examples/migration.py) migrates six shots in 3D. It stores each forward wavefield in a [series](../docs/series.md), and reports its sponge's losses as `net_input`.
+Work those out from the coefficients as the step rounds them, or the verdict may take a twin run.
+
+```sh
+PYTHONPATH=build/python build/bin/sbx run --machines 4 --ranks 4 --store /tmp/store -- \
+  python3 examples/migration.py /tmp/migration --compress always
+```
+
+On three ranks, its 12 runs take 1.27 times the steps that they ask for, with all checks. Its image is within 1.4e-4 of the one that `--compress off --bound 0` gives.

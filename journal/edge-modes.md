@@ -92,3 +92,16 @@ tolerance of 1e-7, 48 x 28 x 24 ended at 8.5e-8 and 7.9e-8.
 Edges leave a third of the budget unused, since silent planes are allowed noise that they don't add.
 Handing it to the loud planes would save about a tenth of the bytes. It was left, because the ledger's
 costs are means over the grid, and rely on no step spending more than its even share.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### The cut of the edge modes
+
+[`sbx::Fft`](../docs/fft.md) and [`sbx::Derivatives`](../docs/derivatives.md) leave out the weakest edge modes in a lossy step. This error is
+the same at each step, so it grows with the number of steps and not with its square root. It counts towards the same 60% as round-off.
+
+With a few points to the wavelength, the charge is under 1% of the budget. A very smooth field, or one with a large
+background, is charged far more and may run exactly. In double, a Laplacian stays lossy at 384 points to the wavelength, and
+a bending plate's `k^4` at 24 but not at 384.

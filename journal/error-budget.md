@@ -56,3 +56,28 @@ of the codec's matrices, which dither does not touch.
 The first rule spread the budget over up to 500,000 steps when a receiver was out of reach. A random search
 broke it, and [hardening.md](hardening.md#faint-traces) has the ceiling that replaced it. A wider search broke
 that too: [trace-audit.md](trace-audit.md).
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### The budget
+
+The codec's errors are independent, so their energies add. sbx keeps their sum under the *budget*, which is
+`tolerance^2` times the highest energy that has lasted 50 steps. `error_estimate` is of the last step, and not of the worst. It comes from that sum, so it is too high where a sponge
+absorbs noise.
+
+| Share | For | Rule |
+| --- | --- | --- |
+| 80% | Exchanges and round-off | An equal part for each step. Unused parts are not carried over |
+| 12% | Restarts | It builds up step by step. A checkpoint is charged only if it is restored. These errors may all point one way, so their norms add, and each may take a third of the norm that is left |
+| 3% | Steps past `steps` | Step `n` gets `1 / n` of what is left |
+| 5% | Slack | |
+
+### Round-off
+
+Once a run has lost a bit, it rounds differently from the exact one, so its round-off is charged too. If that would take over 60% of
+the budget, the run is exact. In float32 this typically happens at tolerances below 2e-4 over 50,000 steps.
+
+It also happens where round-off gathers in a mode with no energy and drives the others, as in an elliptic VTI medium. Use double there.
+A water layer is not affected.

@@ -69,3 +69,68 @@ The cache of prices stays a thread's: it only saves time, and its entries are ch
 - **A `load` that replaces, with bytes on every rank, loses shares on fewer ranks.** The manual's own example did that, and now keeps the stack on rank 0. No test is exact: a rank's number, or a seed, is rightly replaced.
   That was a wrong guess: see [loads that lose a share](loads-that-lose-a-share.md).
 - **An input that holds a pointer** has another digest in each start, and cannot be told from an edited model. The refusal now names that cause.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### `save` and `load`
+
+`save` gives this rank's bytes, possibly none. It may be collective, since all ranks call it equally often. sbx calls it at the restore, at checks and saves, and at the end of the loop, but not in each step.
+For plain `Bytes` it must work from the moment that they are protected, and give the same bytes until your program changes them. So a time stamp in them is refused: protect it apart, as a note.
+
+On the ranks and boxes that saved them, each rank loads its own. A `load` that adds, as above, is refused if the memory was not zero before the restore.
+One for a stack that already holds earlier shots must replace.
+
+sbx tests your step on states of its own. If that changes plain `Bytes`, it loads the old ones and looks again, and the run is exact. If they still differ, the start is refused.
+So sum after the step, and not in it.
+
+A [second pass](../docs/library.md) loads what they held before the restore. If your `load` adds, they were empty, or you change them between `begin` and the first step, reset them in `before_steps(0)`. Otherwise the run throws `run_again`, and the same command takes that pass.
+
+A note is your word that no step or result depends on it. sbx cannot check that. What test steps or a pass that was given up have written to a note stays there, and a store that lacks a note still resumes.
+
+### What they hold before the restore
+
+A resume loads the store's bytes over yours. So what plain `Bytes` hold when you call `solve`, `begin` or `restore` is part of the problem, as the initial state is.
+Fill them in the same way in every start, also if you know that the run will resume. Leave no memory in them unset, such as a struct's padding, and take no seed from a clock.
+
+The first row that fits decides.
+
+| The stored run's first bytes, and this start's | The resume |
+| --- | --- |
+| The stored run's program cleared them to zeros or nothing, between the restore and its first step. A loop on `end_step` must have done so by `calibrate` | Goes on |
+| They are the same on as many ranks. Or both are *blank*: zeros or nothing, on all ranks | Goes on |
+| Both are, bit for bit, what the same pass and step of an earlier run of the process left on each rank | Goes on |
+| This start's are what the stored run itself left, earlier in this process | Goes on. It is refused if it needs a second pass |
+| An earlier run, or an outer one, has been taken again | Starts over |
+| One is blank, or there are as many ranks | Is refused, even with a fingerprint |
+| Both have one size, and each is the same on all ranks that have any | Goes on if they are equal, and else is refused |
+| Anything else, as with a share for each rank on another number of ranks | Goes on if [sbx's launcher](../docs/cluster.md) has restarted it. A fingerprint will do too, unless an earlier run of the process protected that name, then or now. Otherwise resume on as many ranks |
+
+**A stack that shots hand on.** Open every shot at each start, in the same order. Finished ones take no step. To sbx, a shot that is skipped and one that is taken off the list look alike.
+To drop or correct a shot, give it and all later shots new folders.
+
+**A buffer that each shot reuses.** Clear it before `solve`, `begin` or `restore`. The shots may then be skipped, dropped or reordered freely, on any ranks.
+
+### An edited program
+
+No test step shows what you do between the steps, such as an imaging condition. So a run with plain `Bytes` stores digests of the program and of its [inputs](../docs/inputs.md),
+unless it is a `solve` with no `after_step`. The program is the executable. In Python it is the main script, with its own modules that have been imported when the first run is made.
+Those are all but Python's own and the ones in a `site-packages` or `dist-packages`. The package that makes that run counts wherever it lies. Import the same ones in every start: one that only the first start imports counts as an edit.
+A compiled module counts by its bytes, which differ if it is built in a new temporary folder at each start. Build it once, or give a fingerprint.
+
+| After step 0, a resume with | Needs |
+| --- | --- |
+| An edited or rebuilt program, or one with no file, as in a notebook | A fingerprint, in the options or in `SBX_FINGERPRINT`. It is your word that the sums are the same, and the store adopts it. If they are not, use a new folder |
+| Other values in an input | A new folder. So such an input must hold no pointer, and no unset padding |
+
+The launcher's own restart compares neither. A new folder goes on from [another's store](../docs/checkpoints.md) only with the same program and inputs, and else starts at step 0.
+A C++ program may call `sbx::name_program(text)` before its first run. That text then stands for its executable, so change it whenever the sums change.
+
+sbx does not see an edit to a shared library, an installed package or a module that is imported later, or one to an input if the ranks' boxes have changed too. It compares the inputs of the run that protects the sums,
+so of runs that are stepped in turn, declare on that one all that the sums read.
+
+### Stores of 0.4 and before
+
+They hold no digest of the program or its inputs, and their `Bytes` may have held the time. So their first bytes are refused only if they differ and also follow another run, or other steps of it.
+At its first save the store adopts this start's digests. If that start has skipped the shots whose stack it takes from the store, later starts may skip them too, but are refused if they need a second pass.

@@ -251,3 +251,53 @@ block returns. Only the 14 far-reaching modes would then need any precision, and
 unsent: by our estimate 0.6 bits a value, with less work and less memory. But the block would no longer
 arrive. That is a multipole method for one operator, not a transpose, and the lab's solver transposes its
 whole field. A lab that can change its solver that far should do it there.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Overview
+
+A codec turns one block of a repeated exchange into bytes and back, with the same bits on every CPU and compiler.
+[`auto` chooses its level](../docs/exchange.md#levels). The *strip codec* serves [the FFT's star](../docs/fft.md), whose values are cosines already.
+The *block codec* serves all other plans. [formats/strip.md](../docs/formats/strip.md) and [formats/block.md](../docs/formats/block.md) give the bytes.
+
+| Level | What it does |
+| --- | --- |
+| Lossless | Drops the exponent bits that 512 values share |
+| Packed | Rounds with dither, and packs the bits |
+| Transform | Takes cosine transforms, rounds with dither, predicts each coefficient from earlier steps, and Rice-codes the difference |
+
+A level that cannot meet its bound falls back to the one above it, and in the end to raw values. That
+happens with NaN or Inf, with a bound near the data's round-off, and when a coefficient needs over 30 bits.
+The block codec packs blocks of under 192 values.
+
+The dither makes the error independent of the field, so a run's error grows only with the square root of its steps. In long
+runs, the block codec also *shapes* its noise in time, away from the frequencies at which it does harm. `block_bound`, and the
+preload library's bounds, turn that off. With `block_bound`, it also decodes and checks all that it sends.
+
+### Pairs
+
+`Run::pair` tells sbx which convolution the solver applies to an outgoing block, so that the noise can go where the
+convolution passes least of it. The values must then be used for nothing else. sbx checks the taps on samples of the data,
+and throws `Exit::bad_input` if they are wrong. [`sbx::Derivatives`](../docs/derivatives.md) sends about half as much, so use that for derivatives. A pair serves any other taps, and any layout.
+
+### The block codec's figures
+
+These are late steps of the workload [`rough`](../docs/performance.md), with the default tolerance over 50,000 steps and 32 bits of
+history a value. They ran on one core of a busy AMD EPYC (Zen 5). Speeds are the better of two runs, and the host's load moves them by a third or more.
+
+```sh
+python3 -m bench.workloads W && python3 -m bench.codec.record W/rough.toml rough.rec
+build/test-bin/codec_replay rough.rec --block 32 48 48   # --no-avx512, --help
+```
+
+| Instructions | Bits a value | Encode, GB/s | Decode, GB/s |
+| --- | --- | --- | --- |
+| AVX-512 | 3.7 | 1.7 | 2.1 |
+| AVX2 | 3.7 | 1.1 | 1.3 |
+
+The chunks between two ranks share their memory. Every 16 steps, both ranks move some to those in which it saves the most bits.
+Small blocks take more bits. So does a short history: with `--memory-bits 14` these take 6.6.
+
+On a Zen 5, in the cache, packing takes 21 bits at 7 and 11 GB/s, and lossless 28 bits at 10 and 16.

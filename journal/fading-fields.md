@@ -115,3 +115,21 @@ extrapolation runs to the end of the budget's steps, since the run may be extend
 
 The checks measure how fast noise leaves, and how long the sources are quiet. If the field may fade, its noise is lowered from the start,
 checkpoints included, but never far below round-off. The noise rises again once the run's own energy shows that the field fades more slowly than was forecast.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Fading fields
+
+In an absorbing box the waves leave, but some noise stays. So sbx also tries to hold `tolerance` against the energy that
+*remains*, down to `fading_db` under the peak, by adding less noise from the start. This rests on a forecast of the fading,
+and is not part of the promise. `fading_db = 0` turns it off.
+
+| `python3 -m tests.accuracy.fading` | Type | Error against what remains | Bits a value | Error with `fading_db = 0` | Bits |
+| --- | --- | --- | --- | --- | --- |
+| One shot, fading by 80 dB | float32 | 5.4e-4 | 1.5 | 0.13 | 0.6 |
+| The same | float64 | 3.9e-4 | 2.5 | 1.2 | 0.6 |
+| A weak sponge, 58 dB | float32 | 5.7e-4 | 1.9 | 0.15 | 0.7 |
+| A second shot, 50 dB fainter | float64 | 3.2e-4 | 1.9 | 0.76 | 0.4 |
+| Shots to the end | float32 | 1.2e-4 | 1.5 | 2.4e-4 | 1.1 |

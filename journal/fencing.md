@@ -82,3 +82,19 @@ a copy.
 
 MPI cannot take in a machine that returns, so the library's wait for absent holders does nothing by
 itself. It tells the launcher, which starts the ranks again with that machine.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Who may start
+
+Each start of the ranks is an *incarnation*, and takes the stores over. Ranks of an earlier one can change nothing
+there, delete nothing in any other store, and exit with 66. A start needs one of:
+
+- More than half of the last incarnation's machines, with half of its stores unwiped.
+- The vote of `sbx node`, or an archive that an earlier start of this run has used and that can be written.
+- `SBX_FORCE_START=1`. Set it only when the job has not gone on elsewhere.
+
+A start with another fingerprint or other arrays is refused before it takes anything over. If a job is running in the stores, so is a program whose
+first `solve` or `begin` differs from that job's solver.

@@ -156,3 +156,52 @@ term in the rows and columns could be one small matrix, in place of two transfor
 ## Bands
 
 The wavenumbers of z are cut into bands, which are dealt to the ranks in turn. One band is transformed while others travel.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Operators
+
+An operator is a list of terms `{in, out, symbol}`. Each input is transformed once, and each output is
+the sum of its terms. An output may be an input. A `Symbol` is the product of these:
+
+| Member | Factor |
+| --- | --- |
+| `scale` | A constant |
+| `derivative`, `shift_cells` | `(i k)^n exp(i k shift h)` for each axis. At Nyquist, the mean for both signs of `k` |
+| `radial` | A function of the size of `k` |
+| `any` | A complex function of `kx`, `ky` and `kz`. For real fields, its value at `-k` must be the conjugate of that at `k`, or the plan is refused |
+
+A symbol is *smooth* if it has no `any`, and its `radial` is a polynomial in `k^2` of degree 16 or less,
+to 1e-9 (4e-14 in `double`) at every wavenumber of the grid. Derivatives and k-space corrections are; `1 / k^2` and sharp filters are
+not. Other symbols are sampled once, into a table the size of a field, and must be finite at `k = 0`.
+
+`forward` and `backward` give you the spectrum itself, unscaled as in FFTW. A rank's part is dense over
+`indices(0)`, `indices(1)` and `indices(2)`, which are not a box. `wavenumbers` gives them in radians.
+
+If your state is a spectrum, protect it with `run.protect(fft.as_field("name", spectrum))`; `keep` and `recall` take the same
+field. It is stored losslessly, and resumes on any ranks and machines. Each save then takes
+one raw all-to-all exchange and a copy of the spectrum. A rank's part may have up to 2 GiB.
+
+A spectrum that is protected as a plain field resumes only where every rank holds the same wavenumbers as before.
+So does a complex field of that size which no transform takes, until you set its `in_space`: see fields that may be spectra.
+
+### Memory
+
+Each field in flight takes three work arrays of its size in pencils, and two in slabs. The star needs only one, and frees the others
+unless they are used often. Its edge modes count against the memory for compression. An `Fft`'s operators
+share the arrays; `bytes()` gives their total.
+
+### Speed
+
+[performance.md](../docs/performance.md) has the time of a step, and of its stages.
+`build/bin/fft_bench X Y Z [slabs|pencils]` times the exact path beside FFTW-MPI. `build/bench-bin/lines_bench` times the transforms alone.
+
+- A line of over 65,536 points between machines has no edge modes, and goes as for other symbols.
+- Edge modes take about twice the transforms of the exact path. They save bytes in blocks at least 8 thick, and more in thicker ones.
+- Lossy steps are quickest if each rank of a row gets a multiple of 8 wavenumbers along z. For a real field, make that side
+  a multiple of 16 times the ranks in a row.
+- The plain Laplacian, gradient and divergence are sums over the axes, and are cheaper than other symbols. With a k-space
+  correction they are not.
+- A large prime factor in a side, or in a block's, slows the transforms along it: 47 points take three times as long as 48.

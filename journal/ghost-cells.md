@@ -72,3 +72,28 @@ With 20,001 steps on 8^3, ghosts added 0 to 5% before that pass, and 12% with it
 
 `sbx::Fft` and `Derivatives` take dense arrays. Their first and last passes index rows by one stride, and their updates get offsets into a dense box.
 A copy inside sbx would cost what the program's own does. With ghosts only along the slowest axis, the interior is dense as it lies.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Ghost cells
+
+Give a `Field` or a `WavePair` a `halo` if its array has ghost cells or padding around its box. `values` is the whole array, and `box` is only its interior.
+
+```cpp
+run.protect(sbx::Field<float>{.name = "p", .values = p, .grid = grid, .box = box, .halo = {2, 2, 0}});   // on both sides of x and y
+run.protect(sbx::Field<float>{.name = "q", .values = q, .grid = grid, .box = box, .halo = {{0, 0, 0}, {0, 0, 2}}});   // before, and after
+```
+
+A run resumes on other ranks and with other widths, and a body may fill ghosts.
+
+- **Fill ghosts before you read them,** in every step, in the energy and in `sample`. Ghosts that never change, such as a wall's zeros, need no filling.
+- An exact run leaves ghosts alone, and saves those that have changed. It gets them back on the same boxes and widths. On others they become NaN.
+- A lossy run sets those that have changed to NaN before each step. So leave ghosts out of your own sums and files, or fill them first.
+- A step that reads such a NaN is refused, at the next save at the latest. Test steps with other values in its place show a read that drops it, as `max` may.
+- A loop on `end_step` with a store must call `calibrate`, which takes those test steps.
+- `weights` and `c2_dt2` have no halo. An [input](../docs/inputs.md) is given whole. `keep` and `recall` take a halo too.
+- Your own halo messages are not compressed. Plans, `sbx::Fft`, derivatives and series take dense arrays.
+  Give them a copy of the interior, or the interior itself if only the slowest axis has ghosts.
+- A save and the checks copy one item's interior at a time, and need that much more memory.

@@ -65,3 +65,59 @@ Saves come by the clock, so these steps leave the codecs' histories and the dith
 
 **Still not seen:** such a change if it is undone before the next save, or if the step is not linear; and what a client's own loop does
 outside the step that it gave `calibrate`.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Resuming
+
+Give each shot its own `checkpoint.folder`. Before every resume, on any number of ranks, sbx compares your program with the
+one that wrote the store:
+
+- the initial state, to a tenth of the tolerance. A constant background does not count towards its size;
+- what the step makes of test states, to its own round-off and to what could add up to a quarter of the tolerance over the run.
+  That shows one changed cell of the model, even a soft one. A step that is not linear gets states of many sizes;
+- what up to 37 of the steps already taken leave in arrays with no energy, such as an image, to 1e-3 of each array's own size.
+  Those include the steps where such a sum begins or ends;
+- which of the steps taken by a `step(n)` write to such an image, which clear it, and which do the same to it. If the step is not linear, that takes the same boxes and loudest source;
+- the sources of the steps already taken: each amplitude to 1e-5 of its own peak, and a `step(n)` by its effect on the state.
+  Over all those steps, the differences may add up to a quarter of the tolerance;
+- what each receiver reads in those states, to a tenth of the tolerance, and what the energy reads;
+- what `Bytes` hold before the restore, and [the program and inputs](../docs/bytes.md#an-edited-program) of a body that sums into them;
+- the runs whose frames or kept arrays it has read. None may have been replaced by a run in another folder.
+  Nor may a kept array that its steps have read have been replaced since, unless the run has finished and is now given more steps.
+  A run with `Bytes` of its own, such as an image, also depends on the results that were read into memory just before it was made. It starts over if those now come from another problem,
+  and is refused if it has started over before, or is a loop on `end_step`.
+
+If one differs, the start is refused with exit code 64, and the message says which. A body that only writes output, keeps arrays or appends frames is not compared. You may raise the number of steps, and
+change the sources of steps that are not yet taken. Other last digits of the state, as from another build or CPU, are accepted. When [sbx's launcher](../docs/cluster.md) restarts a `step(n)`, it is compared
+at some 300 steps only, or at 8 if it is not linear. A `step(n)` that is not linear, was stopped before step 38 and differs in that step, starts over or is refused.
+
+Every resume takes a real test step before it goes on. On several machines, sbx then tries *local steps*, whose exchanges send nothing and deliver test values.
+If the same program, boxes and options give the store's bits in those too, a linear step needs no other test. Other bits only bring the full comparison, as does a step that also
+exchanges its medium or indices. A save takes the real test step if your code has run between the steps since the last one, and else only local steps.
+
+A finished run is saved losslessly, and gives the same bits whenever it is solved again. So its state or its traces can
+feed a later run. If it is taken again, as for a lower tolerance or because its last save failed or is lost, so is each later run of the process that then differs
+from its store, or cannot be compared before it steps. If such a run is to be exact, its last digits count too.
+A run that begins inside the loop of a lossy one is taken again if its initial state differs after that one's restart or second pass. The fourth time it is refused.
+
+sbx cannot compare if:
+
+- it is given no solver, or `calibrate` is given no `last_step`;
+- the initial state is set after `restore`;
+- the step changes `Bytes`, or reads a series of its own run;
+- a `step(n)` is `validated`, or replaces the `advance` that wrote the store;
+- the step is nonlinear or changes with time, and more than 1,024 steps, and an eighth of all, differ from each other;
+- a linear step reads something unprotected that changes between steps, such as another `Run`'s field. sbx looks for this at each save;
+- version 0.1 wrote the store.
+
+Such a store resumes if sbx's launcher has restarted the job, or with a *fingerprint*: a text of yours that names the problem, in
+`checkpoint.fingerprint` or `SBX_FINGERPRINT`. Include all that could change, such as the model's file and the shot's number.
+A store that has none adopts the first that it is given, so a refusal loses nothing. From then on, any other is refused.
+
+Both count only for the same place in the job: as many earlier runs must have used that folder and fingerprint.
+A restart that finds another place takes the run again from step 0. So it does if the job failed just after the run had finished,
+unless its options have a fingerprint. Such a fingerprint is your word: shots that sbx cannot compare, and that share it and a folder,
+get each other's store unless you remove that.

@@ -42,3 +42,54 @@ first `end_step` is exempt. A stop there costs that one step. My first version s
 
 - An inner run on fewer ranks cannot release a held commit, so a loop on `end_step` that stores results may resume at the save before.
 - A program whose due save happens to fall on the cut is not refused, and meets the refusal when its interval changes. It loses nothing.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### A run inside another
+
+A stop is heard by the run that is stepping, and that one cannot save an outer run in the middle of its body. So if both save checkpoints, a run may `begin` or `restore`
+only if the last cut of every other open run is saved. That holds too for a finished run that you open only to read, and for a member that begins late. It holds again at a run's first step.
+
+| The outer run | The inner `begin` |
+| --- | --- |
+| Has taken no step in this start, or is in its first body | Goes on |
+| Had an inner run in the body before | Goes on, since sbx saves each such step, and waits for that save and its archive |
+| Called `save_next` in the body before, or had a save due at that cut | Goes on |
+| Is sealed, since `step` has returned false or `end_here` was called | Saves it there first, if the inner run has all its ranks. If not, call `save_next` on it first |
+| Has been finished | Goes on |
+| Anything else | Is refused |
+
+So an inversion that solves a run in every body needs nothing. One that does so now and then says when:
+
+```cpp
+while (outer.step()) {
+  const auto n = outer.steps_done();
+  if (n % 50 == 0) solve_inner(n);
+  if (n % 50 == 49) outer.save_next();   // the next call of step saves step 49, and waits for that
+}
+```
+
+A stop or a failure in the inner run then resumes the outer one at step 49. It takes step 50 again, and the inner run goes on from its own checkpoint.
+A save by `every_steps` is skipped while the one before is under way. The inner run may still begin, and a stop in it then resumes from that earlier save. `save_next` is never skipped.
+
+An inner run's body sums into its own `Bytes`, which you add to the outer run's after its loop. A sum that goes straight into the outer run's is refused, unless both protect it.
+So are frames and kept arrays that it gives to any other run which is open and not finished.
+Its body may read the outer run's arrays. So in the outer run's second pass, an inner run with a body and results is taken again.
+
+`save_next` is collective. It saves at once if the run is sealed, and does nothing in a run that saves no checkpoints. For runs in turn, call it on the leader.
+
+In a loop on `end_step`, solve the inner run before the `end_step` of the step that it belongs to:
+
+```cpp
+for (auto n = outer.restore() + 1; n <= steps; ++n) {
+  if (n % 50 == 0) solve_inner(n);
+  take_step(n);
+  if (n % 50 == 49) outer.save_next();   // the end_step just below saves
+  outer.end_step();
+}
+```
+
+What such a loop keeps or appends after that `end_step` belongs to its checkpoint until the inner run begins.
+With no `save_next`, or with results and an inner run on fewer ranks, a stop may take the loop back to the save before.

@@ -39,3 +39,37 @@ A program may still overwrite a transformed field with a spectrum after the rest
 A part of a spectrum, such as its low modes, has another size and is not seen.
 
 A store of 0.4 whose run *began* with a spectrum never reached its first step on other ranks. Its initial state differed, and it was called another problem, to be removed. If the comparison fails while a field is in doubt, the refusal now names that field.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Fields that may be spectra
+
+Which wavenumbers a rank holds depends on the ranks, their machines and their boxes. A spectrum that is protected as a plain field
+would come back shuffled once those change. Its size does not tell it from a complex field in space, and neither do its values.
+
+This concerns only a run that has called an [`Fft`](../docs/fft.md)'s `forward`, `backward`, `indices` or `wavenumbers`, in any of its starts. Operators do not count.
+And it concerns only a plain field of a spectrum's size: one whose number of reals is, on every rank, a multiple of the number of that rank's modes.
+
+| That field is | Do this | It resumes on |
+| --- | --- | --- |
+| A spectrum | Protect `fft.as_field("name", spectrum)` | Any ranks |
+| In space, and `forward` reads that very memory or `backward` writes it | Nothing | Any ranks |
+| In space, but only copies of it are transformed, or nothing of it | Set `in_space` | Any ranks |
+| In space at each checkpoint, but also given to a transform as the spectrum | Set `in_space` | Any ranks |
+| Anything else | sbx warns at the first save | Only the same ranks, machines and boxes |
+
+```cpp
+run.protect(Field<double>{.name = "image", .values = as_reals(image), .grid = as_reals(grid),
+                          .box = as_reals(box), .is_complex = true, .in_space = true});
+```
+
+In Python that is `protect_field(..., in_space=True)`. It is your word that the values lie over the field's box.
+
+A resume on other wavenumbers is refused with `bad_input` and the field's name, and changes no checkpoint.
+If the field is in space, set `in_space` and give the command again. If it is a spectrum, go back to the ranks that saved it.
+
+- Only transforms after the restore count, and an array with several components is known once each has been transformed. The store remembers that for later starts.
+- Do not overwrite a transformed field with its own spectrum, as in `psi[...] = spectrum`. sbx sees that only if one of the next start's first 64 transforms is a `backward` of that spectrum, or of its product with a real or imaginary symbol or a phase.
+- A store from before 0.5 does not say which fields are in space. On other wavenumbers, each such field needs `in_space` unless the start's first step transforms it. A finished run takes no step, and so needs the line.

@@ -121,3 +121,73 @@ most. Each figure is the median of 41 turns on a busy 32-core AMD EPYC host, and
 | | 1 MB | 7.4 ms | +1% | 0% | +4% |
 | Laplacian by axis | 256 B | 21 us | +3% | +7% | +5% |
 | | 1 MB | 9.6 ms | +5% | +6% | +7% |
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Other state
+
+[`Bytes`](../docs/bytes.md) are `protect_bytes(name, save, load)` in Python, and `protect_memory` in C and Fortran. Unless they are a note, sbx compares them bit for bit, also with what they held before the restore in the first start.
+
+- In Python, `save` returns `bytes`. A pickle will do if the same objects give the same bytes in every start. That of a set of strings does not, so sort it. A random generator needs a fixed seed.
+- In C and Fortran, fill the memory before the restore, also in a start that resumes. Zero a struct's padding, and keep pointers out of it.
+- Plain memory resumes only with the same size, and on fewer ranks only as [a copy](../docs/bytes.md#other-ranks-or-boxes). A note always resumes: a rank keeps its own values if the store has none of that rank and size.
+- Fortran's `protect_memory` takes a scalar of any type that holds no pointers, or an array of numbers or logicals with up to three axes. For any other array, give its `c_loc` and its size in bytes.
+
+A fingerprint may have up to 16,384 characters in Fortran.
+
+### Arrays
+
+Arrays other than inputs are float32, float64, complex64 or complex128, and are never copied. A complex element counts
+as one, and its two parts have the same bounds. Wave pairs, derivatives, the gradient norm and
+`preserve_sum` need real data.
+
+Fortran and Python check each array's type, size, shape and contiguity. Python refuses one with masked cells. An array for a box may have
+that shape with neighbouring axes merged or split. One array can hold all of an operator's inputs or
+outputs, along its slowest axis.
+
+| Fortran | Python |
+| --- | --- |
+| Communicators come from `mpif.h`, `mpi` or `mpi_f08` | They are mpi4py's, built for the same MPI |
+| Axes and shapes are in Fortran order | Arrays are NumPy's, in C order; otherwise pass `array.T` |
+| Boxes, axes, fields and receivers count from 1, and `sbx_box(first, last)` includes `last` | `sbx.Box(origin, extent)` counts from 0 |
+
+### Arrays that sbx holds on to
+
+sbx keeps the address of a protected array, of an input, of `c2_dt2`, of the arrays of `start` until `finish`, and of
+each `sbx_field(array)`. So these must be the solver's own arrays, not copies.
+
+In Fortran they need the `target` attribute, and those of `start` also `asynchronous`. Without `target`, or
+with an expression, the compiler finds no matching procedure. A component such as `cells%u` is not
+contiguous, and is refused. Every other call takes components and expressions. In C and Fortran, `weights` is copied
+when the field is protected.
+
+A run with a store refuses a protected Fortran array that lies on the stack, since it cannot tell that from a compiler's copy. **Declare such arrays `save` or `allocatable`, or in a module.**
+That includes a main program's arrays, `c2_dt2`, and anything given by `c_loc`. Scalars may be local.
+
+Give an array with ghost cells whole, with its `halo`, and not as a section.
+If an array reaches the call through a procedure of yours, declare it there with `(:, :, :)` and `target`. With
+`(n, n, n)` the compiler may hand your procedure a copy. sbx refuses one on the stack, and one on the heap once it has been freed.
+To see that, libsbx_fortran passes on the program's calls of `free`. With an allocator such as jemalloc, or under `dlopen`, it needs `-Wl,--wrap=free`, and the restore refuses a program that lacks it. pkg-config and CMake add it.
+Any other protected array or input that is freed before the loop has ended is refused too, unless it is followed.
+
+Python refuses a protected array that nothing else refers to, such as `u.copy()`, or `u` after
+`u = u + v`. It also refuses such an output, as `out.ravel()` is if `out` is not contiguous, unless compiled code makes the call.
+To throw a result away, write `np.empty` or `np.zeros` in the call.
+
+A solver that is protected through lambdas may leave its old arrays to the program, as snapshots or as the next shot's
+initial state. Under `solve` and `begin` they keep their values. `restore` writes into whatever the lambdas
+return, so a loop on `end_step` needs its own copy of the initial state. A later loop that would start from the overwritten array is refused.
+
+### Complex symbols
+
+In Python, an `FftTerm` for complex fields may have a complex `scale` or `radial`. The other languages
+give a complex factor as the symbol's `any`. A symbol that would make a real field complex is refused, and so is a
+complex number wherever a real one is needed.
+
+### What a language costs
+
+C, Fortran and Python take from 3% less to 8% more time than C++, for raw transposes and Laplacians in shared memory with
+blocks of 256 B and 1 MB. These medians, from a busy 32-core AMD EPYC, scatter by about 5%
+(`mpirun -n 4 python3 -m bench.languages`).

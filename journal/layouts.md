@@ -112,3 +112,22 @@ machine too, and the order changed. Packed steps at 200 MB/s, on eight ranks of 
 Only exact steps now pay for pencils, and a run stays exact if its checks would not pay. So the full model went again. `auto` takes the
 codec's layout where packing is expected to save more than that second transpose costs, which is below about 350 MB/s a rank,
 once the doubt in the link's timing is taken off.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Boxes
+
+Any boxes will do that hold each node once: slabs, pencils or bricks, even or not, and empty ones.
+`sbx::decompose` chooses them by a model of the bytes and the messages.
+
+| For | It gives |
+| --- | --- |
+| Exact transposes, or links over about 350 MB/s a rank | Slabs, or pencils where slabs would make tiny messages |
+| Compressed transposes or FFTs | Pencils in straight rows and columns: a row for each machine while blocks stay thick, and else a squarer mesh. With one rank a machine, a cube gets a square mesh |
+| Edge modes | A compact brick for each machine, cut into one for each of its ranks |
+
+`shape` asks for slabs or pencils. `message_bytes` says what a message costs, in bytes of the link.
+Edge modes need a rank count with factors that leave 12 planes a block; otherwise the boxes are
+those for transposes.

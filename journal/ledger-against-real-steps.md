@@ -46,3 +46,22 @@ surcharge carry forward only once the energy has lasted, but round-off always do
 
 A look takes 3 steps with exact exchanges, and up to 14 if it finds something. A run of 50,000 steps has about 7. It parks two copies of the state,
 rarely three, as pricing does. The proof takes 3 exact steps at each pricing.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Looks at real steps
+
+The sensitivities are measured on a state at rest. They miss noise that the real state multiplies, as when an exchange also carries
+indices or the medium, and round-off that is large only where the field is. So sbx takes real steps again on a copy of the state, with and
+without noise, and charges what is left over to all steps since the last look. If that breaks the budget, the run starts over exactly, and says which step it was.
+
+It looks after 8, 64, 512 and so on steps of each order of uses, at the loudest source, and at the end. A look takes 3 test steps, or up to 14 if it finds something.
+
+### Steps with extra exchanges
+
+sbx knows a use by its plan and its place in the step. If some steps use a plan once more, the later uses carry other data,
+and their noise may do far more harm. sbx measures that after the step, and charges it. If it breaks the budget, the run
+starts over exactly. Otherwise every later step sends more bits. After more than eight different orders of uses, the rest of
+the run is exact.

@@ -23,3 +23,15 @@ The costs:
 - After a lost machine, the first step waits until that machine's share of every run is copied. A stop is heard between two runs.
 - Only a run's newest checkpoint is repaired, and only by the names of its files. A damaged copy waits for that run's own command.
 - A branch and its original are repaired apart, so the new copies are not shared.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Other runs in the stores
+
+A survey may skip its finished shots, so the first run of each job looks after the other runs in `SBX_STORE`, before its own first step.
+It claims none of them, and touches only those whose last start has finished or stopped.
+
+- It replaces the copies that went with a lost machine. That takes half of the run's stores, and a job with three quarters as many machines, or one fewer.
+- It deletes a branch that never saved, once its folder is gone or has another run.

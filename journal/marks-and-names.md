@@ -90,3 +90,80 @@ Two things stay as they were, and the manual now says them.
 - A copy goes on from its original's newest checkpoint, so it lacks files that the original's bodies have written since the copying. An exact test exists: the folder's claim is older than the checkpoint's start.
   It would refuse every copy whose bodies write nothing there, and a folder on a machine that has been away. [It was made later.](bugs/old-copy-skips-steps.md)
 - On kept disks a copied archive counts as the original's, and each stop gives 70. Only the run's id ties an archive to a run with no fingerprint. The message now asks for a new or empty one.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Which store a folder gets
+
+Give each shot its own output folder and archive. Each folder has a store of its own, which is `SBX_STORE` itself or lies in
+`SBX_STORE/runs`. It is found by the folder's real path, or by the *mark* in the folder's `.sbx`. A run marks its folder before its first save, and the
+mark goes with a folder that is moved or copied whole.
+
+### A folder with no mark
+
+A folder may be empty though the stores have a run of its name, or be new though its archive has a run. It may have been cleared to start over with
+an edited program, or be scratch space that is wiped between allocations. sbx cannot tell which, since it does not see what a [body](../docs/loops.md) does. So without a
+fingerprint such a start is refused with 64, and changes nothing.
+
+| You want to | Do this |
+| --- | --- |
+| Resume | Give a fingerprint, in the options or in `SBX_FINGERPRINT`. It is your word that the problem and the body are the same. The store adopts it |
+| Start over | Give the folder a new name, and use a new archive |
+
+```python
+run = sbx.Run(comm, steps=steps, checkpoint_folder=f"/scratch/{job_id}/shot7",
+              checkpoint_archive="/project/archive/shot7", checkpoint_fingerprint="model 3, shot 7")
+```
+
+Give one from the start if the folder is new in each allocation, or lies on a disk that only rank 0's machine has and you restart by hand. These need neither a mark nor a fingerprint:
+
+- a restart by [sbx's launcher](../docs/cluster.md), once that job has opened the run;
+- `solve` with no `after_step`, and no [`Bytes`](../docs/bytes.md) but notes, since all of it is compared;
+- stores that lie in the folder, or belong to a run with no folder. If they are lost, its archive needs a fingerprint.
+
+### A new folder
+
+A new output folder, as with `--out run-$JOB_ID`, resumes the furthest checkpoint of another folder for which all of these hold. If there is
+none it starts from step 0, and says why if the first holds.
+
+- The run's options have that store's fingerprint, as `sbx-wave`'s do. `SBX_FINGERPRINT` does not count, nor one that the process has used.
+- `solve` or `begin` has compared the store with the solver, and found the same problem. At most four finished runs are compared.
+- If a body sums into `Bytes`, [the program and its inputs are the same](../docs/bytes.md). A C++ program that must go on after a rebuild calls `sbx::name_program("migration 2")` first. That text then stands for its executable, so change it whenever the sums change.
+- It can be read, is no lossier than is now asked for, has kept the same `results`, and is not past the last step.
+- What it has read from other runs is what this job's runs hold.
+- The run has most of the job's ranks, and was not stepped in turn with another.
+- It has not erased frames that another run's step reads, since that run could then neither be compared nor take its steps.
+
+The same goes for a run that it finds only in the archive, if that run's folder is still there. A folder either takes the other's store, or goes on in a *branch*: a new store with hard links to the other's files, which leaves
+that one as it is. A file system with no hard links gets copies.
+
+| The folder | Gets |
+| --- | --- |
+| Is new, and the other's run is unfinished, with the same `steps` and accuracy settings, and no earlier result | The store. A job that is still running in it exits with 66 |
+| Is new otherwise | A branch |
+| Was moved | The store. Its old name is free once it has saved or finished |
+| Is a copy, and its original is still there | A branch |
+| Is a copy whose original was moved or removed, or was itself moved to another file system | The same as a new one, or a branch if its options have no fingerprint. The old name is freed as after a move |
+| Is a copy under its original's old name | The store, or a branch if its options have no fingerprint |
+| Is empty, and has the name of a folder that was moved or removed | The same as a new one. It starts from step 0 if it has another fingerprint or fewer steps, and is refused if only its solver differs. With no fingerprint in its options it starts from step 0 if that run had finished alone and is not in its archive. Otherwise it needs a fingerprint |
+
+`CheckpointOptions::results` says in words what the steps keep, such as `"a snapshot every 100 steps"`. Stores before 0.4 do not have it. A C++ program that finds
+a result missing from the restored steps calls `Run::note_missing_results` in `before_steps`. If those steps are another folder's, the branch takes them again.
+
+A copy whose options have no fingerprint needs an archive of its own, and leaves its original's alone. On wiped disks that must be a copy of the original's, from which it gets a branch. If the disks were kept, it must be new or empty. An archive inside the folder is its own.
+
+A folder that is moved between file systems keeps its archive, however often it moves. With no fingerprint each such move makes a branch, and the archive then holds that.
+So if you copy a folder to scratch space for each job, copy it back after each, or give a fingerprint in the options and set `SBX_ACCEPT_GAP=1`. An older copy has no mark of the archive's run, and on wiped disks it is refused.
+
+**A folder that its run has left behind is refused** with 64, if the run has a body, and nothing changes. That is a copy or backup whose original has saved more steps since,
+or a folder whose store another has taken and gone on in. It would lack the files that those steps wrote. Use the folder that took them, or a new copy of that.
+If the bodies write no files that you need there, set `SBX_ACCEPT_GAP=1`. `sbx-wave` does, since it writes all its results from the store.
+A folder with no `.sbx` is refused too if it holds any file, even a log, since it may be a backup. One with no file is new, and goes on: sbx then names the folder that has the earlier files.
+If each machine has its own folder, a job may go on without rank 0's, and says so.
+
+sbx deletes no finished run. To free its room, remove its store from each machine, with no job running. But the first run's store is `SBX_STORE` itself,
+which also holds all the others. There, remove only `checkpoints`, `drafts`, `events.jsonl` and `folders`.
+
+To start over, use a new store, output folder and archive.

@@ -143,3 +143,23 @@ Timing the link stops all ranks for a moment. It is done at the start, and when 
 not show a link that has become faster, so about every 72 of them each machine sends the next an 8 ms train of messages, in the
 background. The link is timed again only if most machines do not see their train take that long. A link of over
 about 500 MB/s a machine gets no train, and is timed instead.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Messages and pacing
+
+Coded blocks travel in MPI messages of at most 48 KiB, which blocks for the same rank share. `sbx::Fft` and `sbx::Derivatives` hold a small block
+back while they have more to code and the link is busy, so that it shares its message even with other plans. A rank sends to other machines
+about as fast as it receives from them, or as fast as sbx has measured the link to be, so a switch's queues stay short.
+
+### The relay
+
+A small block costs more as a message than as bytes. So the ranks of a machine form teams of up to eight, and all small blocks
+between two teams share messages. With 64 x 64 pencils and 4 ranks a machine, a rank then uses 20 connections in place of 123.
+
+An exchange is relayed if its mean block is at most 24 KiB, and at least two pairs of ranks would share a message. A lossy block counts as
+a sixteenth of its raw size, or half of that in `sbx::Fft` and `sbx::Derivatives`. Two kinds go directly all the same: raw exchanges of over 2 MiB a rank,
+and larger lossy blocks where only two pairs would share and a rank has at most three peers on other machines.
+`SBX_COMBINE=1` relays every exchange, and `0` none.

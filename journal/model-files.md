@@ -113,3 +113,79 @@ A file is known by its inode, its size and the time of its last change, which no
 | Each machine also reads its neighbour's part | It costs little with local copies too. But two versions that differ in two places can be mixed unseen |
 | Trust copies of equal size and modification time | `cp -p`, `rsync` and `touch` set that time |
 | Remember a copy's digest beside the store | It would spare restarts the pass over local copies. It needs a new stored file, and a model that fits each local disk is small |
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Files
+
+| Ending | `format` | Holds |
+| --- | --- | --- |
+| `.npy` | `"npy"` | Integers or reals, in any byte or memory order |
+| `.raw` `.bin` `.f32` `.vp` | `"raw"` | Values alone |
+| `.h5` `.hdf5` `.hdf` `.mat` `.nc` `.nc4` | `"hdf5"`, `"netcdf"` | An HDF5, MATLAB 7.3, netCDF-4 or netCDF-3 array |
+| `.sgy` `.segy` | `"segy"` | A stacked volume up to revision 2.1, in either byte order |
+
+sbx-wave applies what a file states for certain. It refuses other signs of geometry or of missing data, and names the keys
+that settle them. A key overrides the file:
+
+```toml
+model = { file = "crust.nc", dataset = "vp", axes = "zyx", units = "km/s", spacing = "ignored" }
+```
+
+| Key | Says | Formats |
+| --- | --- | --- |
+| `units` | `"m/s"`, `"km/s"`, `"cm/s"` or `"ft/s"` | All |
+| `axes` | The file's order, slowest first. The default is `"xyz"`. MATLAB stores `vp(x, y, z)` as `"zyx"` | All; SEG-Y only without line numbers |
+| `x_starts_at`, `y_starts_at`, `z_starts_at` | Which end the file has first: `"west"` or `"east"`, `"south"` or `"north"`, `"top"` or `"bottom"`. | All but SEG-Y |
+| `spacing = "ignored"` | The nodes are `spacing_m` apart whatever the file says, as for degrees | HDF5, netCDF, SEG-Y |
+| `gaps = "ignored"` | Values that look missing are speeds | HDF5, netCDF, SEG-Y |
+| `dataset` | Which array, if there are several, or if the only one is called a slowness, a density or the like | HDF5, netCDF |
+| `dtype` | A NumPy code. The default is `"<f4"` | Raw |
+
+A 2D array is read on a grid, or a `model_grid`, that is one node wide. Its default order is `"xz"` on `[x, 1, z]`.
+
+### HDF5 and netCDF
+
+`units`, `scale_factor`, `add_offset` and `_Unsigned` are applied, and links are followed. A coordinate is a dimension's
+variable or scale, one listed in `coordinates`, or an array beside the speeds with a name such as `x`, `lon` or `depth`.
+It must be even, the same along every line, and fit `spacing_m` to 0.1%. A falling x or y is turned round, and so is an elevation:
+
+| The vertical coordinate (the first row that applies) | Is read as |
+| --- | --- |
+| Has `positive`, or the speeds or the file state it | Stated, unless its name and its values both say otherwise |
+| Is called an elevation, altitude, height or radius | An elevation. If its values are mostly above 0, the word must be in its name or begin a description, and none may say "below" or "down" |
+| Is a depth or a plain `z`, with no value above 0 | An elevation |
+| Is a depth mostly above 0, or a plain `z` whose least value is from 0 to one step | A depth. A plain `z` is refused if the upper half is then over 2% faster than the lower |
+
+These are refused:
+
+- Any other vertical coordinate, such as a plain `z` from -3,000 to 200, or from 1,200 to 1,340.
+- Equal sides whose names are not understood, count down as `(j, i, k)` and `(n3, n2, n1)` do, or were lost in a copy to another file.
+- On an axis with no coordinate, an attribute or a vector that may contradict the run: `dz = 10` on a grid of 20 m,
+  `dx_ft = 20` on that grid, `dims = "zyx"`, `z_up`, a `GeoTransform`. These are known by common English words, and one that agrees with the run passes.
+- Speeds with no `units` whose description names a unit other than m/s, such as `uom = "ft/s"`, or whose depths are in feet.
+- A scale or an offset other than the speeds' own `scale_factor` and `add_offset`, and a vector of times in place of depths.
+- A `_FillValue`, `missing_value` or `nodata`, a value outside the valid range, or a `mask` that varies.
+- Chunks that were never written, and a virtual dataset or a link whose source is missing, and a netCDF-3 file that is cut off.
+- HDF5's own fill value at the bottom or beneath another speed. As water on top, it passes.
+
+### SEG-Y
+
+Inlines (byte 189, or `inline_byte`) run along x and crosslines (byte 193, or `crossline_byte`) along y, from the lowest number.
+Sample formats 1 to 3, 5, 6, 8 to 12 and 16 are read.
+
+- The volume may be sorted either way, but must be complete and evenly numbered. Traces with no numbers are
+  in the grid's order, y fastest. If other bytes may hold numbers, such a file needs `axes = "xyz"` or `"yxz"`.
+- A layout stanza of revision 2.1 is not read, so a file with one needs `inline_byte` and `crossline_byte`.
+- Each stated sample interval must be the spacing in z, in thousandths or in whole units. Stated coordinates
+  must put each trace on the run's grid, which may be rotated. A file in feet needs `units`.
+- Dead or muted traces are refused, as are traces that differ in length, delay or datum, after their scalars
+  (bytes 69 and 215).
+- A weighting factor (byte 169) is applied to integers, and a transduction constant (byte 205) if its unit is m/s. Any
+  other factor needs `scale_factors = "applied"` or `"ignored"`.
+
+To catch unmarked km/s, sbx-wave refuses a run in which every source's
+`peak_hz` is at least 5 times the highest frequency that the grid carries. It also refuses a file without the key `units` whose speeds are
+all under 20, if `dt_s` is under a thousandth of the limit that they give.

@@ -98,3 +98,27 @@ Storing both versions, or withdrawing the checkpoint, would have served more loo
 - A run that protects nothing gives no sign of its steps, so it must store its results before `end_step`.
 - The archive's copies are not read again. They replace the machines' when those are lost.
 - With checkpoints off there is no save to mend anything before the end.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Kept arrays
+
+`Run::keep` stores a finished result once, losslessly and with one more copy, as part of every later checkpoint. `Run::recall`
+reads it. For many steps of one field, use a [series](../docs/series.md).
+
+- After the run's end, `keep` returns once the array is saved.
+- A second pass drops what the steps kept. What a start keeps before its first step stays, unless it replaces a step's result.
+- With checkpoints off, the run's end still saves kept arrays and series.
+- If a run has new frames or kept arrays and its last save fails, it exits with 70.
+- `keep` is refused before `restore`, with no store, after a stop or a halt, and after an end that saved nothing. The run
+  can go on after a refusal.
+
+A run that recalls a finished run's array depends on it. If that run is given more steps, and they replace the array, the reader's stored steps
+are out of date, and its next start is refused with 64. Give the reader a new folder. The refusal comes at its restore, or at its first step or its end if the other run is opened later. It does not come if:
+
+- the reader had finished, and now takes more steps. So two runs may go on together from window to window;
+- the reader has met two versions of that array within one start, or sbx's launcher has restarted it.
+
+A reader that works out its source's windows in its own loop should keep each under a name of its own, such as `last_300`.

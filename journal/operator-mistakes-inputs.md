@@ -75,3 +75,92 @@ amplitude. Such speeds are now refused, and refusals of a raw file's speeds as t
 
 `traces.sgy` held infinities for a loud float64 run. Refusing at the end would withhold a right `traces.npy`, and scaling
 would mislead readers that ignore the header. So it is clipped, and the run and the header say so, as for resampling.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### What a table may look like
+
+A table is text: save a spreadsheet as CSV.
+
+| | Is read | Is refused |
+| --- | --- | --- |
+| Encoding | UTF-8, Windows and Latin code pages, and UTF-16 with a byte-order mark; any line ends | Other binary files, such as `.xlsx` |
+| Header | The first line that has the columns' names, in any order and any case. `X (m)` is `x_m`. Titles above it are skipped | No header, a name that is missing or there twice, and other units, as in `x_km` |
+| Other columns | They are skipped, and the run lists them | One that begins like an optional column that is absent, such as `shot_id` or `delay_ms` |
+| Separator | The header's: comma, semicolon, tab, `\|` or spaces. Cells may be quoted or padded | A row with more cells than the header |
+| Rows | Empty ones, repeats of the header, and lines that begin with `#` are skipped | An empty cell or text in a column that is read, as in a row of totals. A `#` before a whole row whose first column is not read |
+| Numbers | `12.5`, `1.25E+01` or `12,5`, with one decimal mark for the whole table | Units, separators of thousands, NaN |
+
+`1,250` could be either of two numbers, and so could `1.250` unless commas separate the cells. If no other number in the table
+shows its decimal mark, the run asks for it: `shots = { file = "shots.csv", decimal = "," }`.
+
+### The wavelet
+
+| `wavelet =` | Meaning |
+| --- | --- |
+| `{ file = "w.csv" }` | A table with `time_s` and `amplitude`. The times rise by equal steps, to within 1% of a step |
+| `{ file = "w.npy", interval_s = 0.002 }` | An array of one dimension, or a table with only `amplitude`. The first sample is at time 0 |
+| `{ peak_hz = 10.0, delay_s = 0.15, amplitude = 1e9 }` | A Ricker wavelet |
+
+A file may also have `delay_s` and `amplitude` beside it, which default to 0 and 1. The source adds
+`amplitude * w(t - delay_s) / cell_volume` to [`s`](../docs/wave.md#the-equations). So in a uniform medium, `u` is
+`amplitude * w(t - delay_s - r / c) / (4 pi c^2 r)`. Row `n` of a trace is at `t = (n + 1) dt_s`.
+
+The run starts at time 0, so give a wavelet that begins earlier a delay. `w` is 0 beyond its samples. Between them it is a windowed sinc,
+which also removes what steps of `dt_s` cannot hold. The grid carries nothing above `c / (2 spacing)`, so filter the wavelet to well below that.
+
+With `wavelet`, an item of `sources` needs only `position_m`, and may have `delay_s` and `amplitude` as a row of `shots` does.
+
+### Positions between nodes
+
+`positions = "exact"` spreads a source over 12 nodes along each axis on which it is not at a node, by a sinc under a Kaiser window. A receiver
+reads them with the same weights. Each axis is right to 0.15% for waves of three nodes or more. The grid wraps round, and an axis of one node has no positions.
+
+It is the default with `shots` or `receivers`. Other run files keep `"nearest"`, unless they ask.
+
+### A free surface
+
+`free_surface = true` holds `u` at 0 in the plane of the top nodes, so waves come back from there with the other sign. The grid is not doubled:
+the result is that of a mirrored model, to round-off, with the memory and the traffic of the plain one.
+
+- The sponge leaves the top out. `u` is also 0 one spacing below the last node, which a sponge hides.
+- A source or a receiver on the surface is refused, since it would be silent. With `"exact"` positions, any depth above 0 will do.
+- Every `laplacian` works, with compression. `"edges"` then does not cut z.
+
+### What a survey writes
+
+| In `--out`, on rank 0's machine | Content |
+| --- | --- |
+| `shot_0101/` | All that [a run writes](../docs/wave.md#what-a-run-writes). `traces.sgy` is the gather |
+| `survey.json` | `shots`: each one's `shot`, `folder`, count of `receivers`, and whether this start `skipped` it. It is written last |
+
+**The folder with `survey.json` has the results.** Until then it holds `UNFINISHED.txt`.
+
+| Bytes of a trace's header | Content |
+| --- | --- |
+| 9, 17 | The shot's number |
+| 13 | The receiver's place in the gather, from 1 |
+| 37 | The horizontal offset, in whole metres |
+| 73, 77, 49 | The first source's x, y and depth, scaled by bytes 71 and 69 |
+| 81, 85, 41 | The receiver's x, y and elevation, which is -z |
+
+With segyio, open a gather with `ignore_geometry=True`.
+
+### Giving the command again
+
+Each shot is a run of its own, with its own tolerance, checkpoints and subfolder of `archive`. Later shots use the first one's
+[certificates](../docs/accuracy.md#many-shots-of-one-model), and so skip the checks of the solver and the model.
+
+| The shot | What happens |
+| --- | --- |
+| Is finished, and its files are untouched | It is skipped, and its store is not opened |
+| Is finished, but its files are damaged, or on a machine that no longer has rank 0 | They are written from its store, with no step |
+| Was stopped or killed, or is given more `steps` or a lower `tolerance` | It resumes as any run does |
+| Is new in the table | It is taken |
+| Has left the table | Its folder stays, but `survey.json` does not list it |
+| Has other positions, or another wavelet or model | Its store refuses it, with 64. Remove that shot's folder, on every machine and in the archive, and it starts over |
+
+Each finished shot keeps its last states in the stores, which is some five times the raw state over all machines. For many short shots, set
+`checkpoint_every_s = 0`. Finished shots are still skipped, but a failure then repeats the shot that was under way, and those whose files were lost.

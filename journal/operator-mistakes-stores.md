@@ -70,3 +70,64 @@ shot's answer, since `SBX_STORE` overrides the folder and the default fingerprin
 | `recall` gave an earlier start's array after a `keep` with checkpoints off | It throws |
 | Snapshots of a given-up pass could still be exported | The audit drops them |
 | "Use a new store and a new `--out`" resumed from the archive | The messages and the manual name the archive |
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Settings
+
+| In `sbx-wave` | `CheckpointOptions` | Default | Meaning |
+| --- | --- | --- | --- |
+| `--out` | `folder` | none | The output folder. With no `SBX_STORE` either, nothing is stored |
+| Derived | `fingerprint` | empty | Names the problem. A store with another is refused, and one with none adopts it at the first save or the end. See resuming |
+| `checkpoint_every_s` | `every_s` | 600 | Between saves |
+| `checkpoint_every_steps` | `every_steps` | 0 | With both at 0, a run resumes but saves nothing, unless it has a wall-time limit: then it saves when it stops or ends |
+| `checkpoint_tolerance` | `tolerance` | 1e-4 | The most that one restart adds, in the energy norm |
+| `checkpoint_copies` | `copies` | 2 | A job on fewer machines is refused. With checkpoints off, its `keep` and `append` are |
+| `archive` | `archive` | none | A shared folder that keeps the newest checkpoint. See [the archive](../docs/checkpoints.md#the-archive) |
+| `wall_time_limit_s` | `wall_time_limit_s` | none | [Stop](../docs/checkpoints.md#stopping) this long after the program, or its launcher, began |
+
+| Environment | Default | Meaning |
+| --- | --- | --- |
+| `SBX_MACHINE` | the host | The name of a rank's machine |
+| `SBX_STORE` | `FOLDER/store-MACHINE` | That machine's *store*, the folder for its checkpoints. Launchers set it |
+| `SBX_FINGERPRINT` | none | The fingerprint of each run whose options give none |
+| `SBX_RACK` | none | Each piece gets a copy in a second rack, if a disk works there |
+| `SBX_FORCE_START` | 0 | 1 overrides the majority rule |
+| `SBX_ACCEPT_GAP` | 0 | 1 lets an old copy of a folder skip the steps that its original has taken |
+| `SBX_HOLDER_WAIT_S` | 20 | The wait for absent machines before a checkpoint is passed over |
+| `SBX_MEMBER_WAIT_S` | 0 | The wait when no checkpoint can be read, or a frame that is needed is missing |
+| `SBX_DISK_PATIENCE_S` | 30 | A disk that stalls this long is hung |
+| `SBX_SAVE_DEADLINE_S` | 600 | A longer save fails. Restoring and archiving get 100 times this |
+
+With no `SBX_STORE` and a shared output folder, the next job may have other hosts. They are given the `store-` folders that were used last,
+one each, and those keep their names. So the job still needs over half as many machines. If its stores lack pieces of the last checkpoint, they get hard links to those in the others.
+If that disk stalls meanwhile for `SBX_DISK_PATIENCE_S`, the start exits with 70.
+
+### Looking at stores
+
+```sh
+sbx ls out                                  # in the order that a restart tries them
+sbx verify out                              # reads every copy; exits with 1 on damage or too few copies
+sbx export out --out u.npy --item state_1000_u
+```
+
+Each takes stores, an archive, or a folder with stores inside at any depth, and only reads. A folder that cannot be read is an error. `--step` picks a checkpoint by the step that it holds,
+and `--json` is for scripts. `export` writes an array with the type
+that was stored, complex too. It follows a link, and fills a pipe or a device from a file in `TMPDIR`. `--item traces` writes the [traces](../docs/traces.md) so far, as float64 of `[steps, receivers]`.
+[Python reads them too](../docs/series.md#reading-without-mpi).
+
+Any damaged file fails `verify`, a roster or a mark too. What else it demands depends on what it is given:
+
+| Given | It passes if |
+| --- | --- |
+| The machines' stores | Each piece of the newest checkpoint is on as many machines as it was saved on, and its manifest and lists are on a majority. Files in an archive or a backup do not count |
+| An archive | Its furthest checkpoint is whole there. A later step that was saved but is not archived is listed with `no readable manifest` |
+| Both | Each passes, and the archive either has the newest checkpoint or took the last one that it was given |
+| One machine's store, by itself | It has its last manifest, and every piece of that checkpoint that its `events.jsonl` says was written or linked there. Run it on every machine: it cannot tell that another is gone |
+
+Stores may hold several runs, such as the shots of a survey. A backup that lies beside one store, such as `store.bak`, is left out. Any other copy of a run's stores is a run of its own, and so is an earlier run with
+the same folder name. `ls` and `verify` then go through all, and their JSON has
+a list `runs`. `verify` fails if any run does. `export` refuses until `--folder` names a run by its output folder, or by
+the last parts of that, as in `--folder shot7`. If that folder has a mark, only the run that the mark names will do. A run that is only in an archive is named by the archive's path.

@@ -75,3 +75,67 @@ more. At that gain, finding the shape from the data was not built.
 
 A forward and a backward FFT differ in scale by the size of the grid, so one absolute bound fits few
 programs. The relative bound needs the rms of the whole call, which rides on the vote.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Under a Run
+
+Give your solver to [`Run::solve`](../docs/library.md) or [the loop of tasks](../docs/tasks.md), and make no plans. The transposes of the first step
+become plans, and each later one is known by its place in the step. The run's tolerance covers them, and they get
+no noise until sbx has found the step to be linear. Calls outside a step, and all calls on a fast link, go straight to MPI.
+With an `after_step` or a held loop, [declare the step's inputs](../docs/inputs.md), or the transposes get no noise.
+If the step makes no exchange that sbx can take, sbx says so once, and the run goes on uncompressed.
+
+A call is taken only if every rank makes it on the thread of its run. Above `MPI_THREAD_FUNNELED`, where mpi4py starts, a pool may give it to
+any thread, so the ranks vote before each call, also with no Run. Once they have differed, that communicator's calls stay with MPI. So do those inside an OpenMP parallel region.
+
+| Taken | Left to MPI |
+| --- | --- |
+| `MPI_Alltoall`, `MPI_Alltoallv` and `MPI_Alltoallw`, with contiguous, vector or subarray types | `MPI_IN_PLACE`, non-blocking collectives, intercommunicators, MPI 4's large-count calls |
+| The `MPI_Sendrecv` calls that a shared `libfftw3_mpi` or `libfftw3f_mpi` transposes with | Every other point-to-point message, such as a halo, and those of a static FFTW |
+| 32-bit and 64-bit reals and complex numbers | Other types, and a call whose arguments have changed |
+
+It is tested with FFTW-MPI, in and out of place, and with mpi4py-fft. With heFFTe, choose `alltoall` or `alltoallv`, since
+its `p2p` modes are left to MPI.
+
+Most libraries hand over flat blocks. sbx finds their rows and planes from the values, and which axes are spectra.
+
+Some libraries, such as P3DFFT, send reals as `MPI_BYTE`. sbx cannot tell those from integers, so it leaves them alone
+unless you set `SBX_BYTES` to `float32` or `float64`. Set it only if every all-to-all of `MPI_BYTE` that sbx may take holds such
+reals: any other bytes would get noise too. It applies with no Run as well.
+
+### With no Run
+
+By default the library is then lossless. You may set a bound, but **it holds for each call, not for the run.** A program
+that has libsbx loaded ignores the bound: give its run a [`block_tolerance`](../docs/nonlinear.md), which comes with checkpoints. The variables must be the same on all ranks.
+
+| Variable | Meaning |
+| --- | --- |
+| `SBX_RELATIVE_ERROR` | A call's rms error over the rms of its values |
+| `SBX_ABSOLUTE_ERROR` | A cap on each real's error |
+| `SBX_PLANES` | Shapes for flat blocks, in place of those that sbx finds, such as `12x98,9x98`: rows by reals |
+| `SBX_MEMORY_MB` | History for each rank and communicator. Default: 1 MB and twice a call |
+| `SBX_COMPRESS` | `auto`, `always`, or `off`, which also applies under a Run |
+
+The library times a communicator's first 128 calls, or 12 under a bound. It then compresses if a call brings a rank
+at least 32 kB and the link gives under 100 MB/s, or 300 under a bound. It takes the all-to-all calls above. It takes
+FFTW's `MPI_Sendrecv` only under a bound, on up to 64 ranks, and for up to 256 pairs of a transpose and a peer on each rank. Calls with the
+same arguments share one history, so several fields need a Run. `MPI_Finalize` prints a summary.
+
+### Speed
+
+scripts/build all
+    /usr/bin/python3 -m bench.preload --size 100 --steps 600 run    # or --size 96 --in-place
+
+A float32 wave solver on FFTW-MPI, under a Run with a budget of 50,000 steps, against plain MPI. It has 8 ranks on 4
+machines of [the rig](../docs/performance.md#method) at 25 MB/s a rank, on a 32-core AMD EPYC. The times include the checks, and the
+host had other work.
+
+| Grid | FFTW's calls | Fewer bytes | Times as fast: median, worst of 3 |
+| --- | --- | --- | --- |
+| 100^3, out of place | All-to-all | 6.4x | 4.23, 4.13 |
+| 96^3, in place | `MPI_Sendrecv`, one peer at a time | 7.2x | 3.15, 2.99 |
+
+Those figures are of version 0.3. On 78^3 and four machines of one rank, this version sends 9.2 times fewer bytes, where 0.3 sent 6.2.

@@ -94,3 +94,13 @@ Real runs of 50,000 float32 steps on 40 x 32 x 36 nodes, in a medium within 0.5%
 | `"fft"` | 7.9e-4 | 2.2e-4 | 9.3x | 917 |
 | `"transposes"` | 7.5e-4 | 2.4e-4 | 8.3x | 661 |
 | `"edges"` | 7.8e-4 | 2.3e-4 | 9.2x | 661 |
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### How the promise is tested
+
+`ctest -R accuracy` holds `sbx-wave` to the promise in some 50 hard cases, such as a step at 99.9% of the stable one, or
+amplitudes from subnormal to 1e140. `ctest -R search_test` draws random clients with mistakes mixed in, solvers near
+instability, and shots with traces that resume on other ranks or after an edit. None of the sound ones may go back for a jump of the energy. Set `SBX_SEARCH="FIRST COUNT"` to try more seeds.

@@ -96,3 +96,26 @@ no machine. Starting a thread now reports the machine as unfit.
 ## Events
 
 Syncing every line would be eight more syncs a save. Only starts, saves, warnings and ends are synced, with the log's name once.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Failing disks
+
+Copies that are meant for a full, failing, hung or slow disk go elsewhere. A disk is slow if it stalls for half a second, and for ten
+times as long as most disks. Saves do not wait for it until it has recovered, unless over a quarter of the disks, or
+one that a majority needs, are affected. A start still waits for a few syncs of each disk.
+If full disks would fail a save, frames and states give up their extra copy: first the run's own, then those of one other run after another, with their kept arrays.
+After that, what this start has repaired of other runs is undone.
+The third failed save in a row halts the run with 70. So do over 512 MiB of a rank's frames and kept arrays that wait for the disks.
+
+Kept arrays, traces and frames are written once, and sbx then looks after their copies:
+
+| When | What it does |
+| --- | --- |
+| In each save | Replaces the copies on failed, hung or slow disks, and those found damaged. It waits for a slow disk that holds over 256 MiB of frames |
+| After each save | Reads old copies again in the background, in turn, and about as much as was just written |
+| At the run's end | Reads and mends them all. It exits with 64 if frames cannot be read, or 70 for anything else |
+
+A kept array with no good copy, in the archive either, fails every save.

@@ -85,3 +85,35 @@ The guess had been false deaths. The larger harm was at the first start: a membe
 link had been silent for 1.5 s, was taken for cut and left out. A link that has never worked now gets 9 s, and cannot
 declare a member dead: that is for neighbours whose links are warm. The simulation takes MPI's start as 0.3 s, so on real machines
 add the measured 7 to 9 s to the timeout, which gives 12 to 14 s. That is a sum, and not a measurement.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Sick machines
+
+A machine is *drained*, or left out of the job, when two failures in a row point at it, such as crashes, a lack of memory, a disk that fails the saves,
+silence, or a stall in which most machines wait in sbx and it does not. Failures with no progress between them count as in a row. It then gets no ranks for 5 minutes, and twice as long each further time. It is used in that time only if
+the job would otherwise have fewer machines than `checkpoint_copies`. Of several, the one that the last failure pointed at is taken last. If it blames itself and a member is absent, each such try first waits half of `--wait`. If all your ranks fail together, call `sbx::note_unfit` on the machine
+at fault.
+
+| Failure | Points at |
+| --- | --- |
+| A crash or an abort with any code but 70, in any language | That machine. The second time it only changes ranks with another. It is drained if it crashes again. If its old ranks do, that is the program's bug |
+| Such a crash on most machines | No machine: it is the program's. After a restart, they get half of `--timeout` to show that |
+| A block or sum that arrives damaged | Both ends. If both were suspect already, the sender is drained first |
+| SIGKILL, while the kernel there has killed for lack of memory | That machine |
+| Any other SIGKILL | That machine. If others are suspect too, it is drained only once half of `--max-failures` is used up |
+
+To find slow machines, the ranks pause for half a second and run the same benchmark everywhere: after 30 s (2 s if over 20 minutes are left), every 10
+minutes, and whenever the steps slow down. So a machine that only has more work is not blamed. One is slow if, four times in
+about 20 s, its processors are 2.3 times slower than the median, or its link 3 times. So is one whose processors have become 1.5 times slower than they were, if the steps have slowed by about as much. The event `machine_slow` names it,
+under any launcher. Slow memory is not measured, nor are the links of a job with only two machines. A job with under 30 s left
+is not examined.
+
+`sbx node` then saves and goes on without it, losing no step, if that should gain twice what the restart costs.
+Other slow machines leave at the same restart, while spares last. With no spare, the steps must have slowed by over 2 times.
+A machine with slow processors changes places with its spare. It is drained if there is none, or if its link is at fault. [Smaller differences](../docs/seating.md) have remedies too.
+
+In five runs on a busy shared host, one machine was made 2.3 to 3 times slower. A spare replaced it in four, at a cost of 20 to 32
+s. In the fifth it was never noticed (`python3 -m bench.slow_machine` runs this test).

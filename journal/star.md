@@ -78,3 +78,50 @@ Those that come from unequal machines stay, and were the larger part.
   take an estimated 0.25 ns a cell for the Laplacian and 0.9 for k-space at the lab's shape. It is the next design for that stage.
 - **The next forward z in the update's pass.** The design has three passes over memory at the owner, and this has four. The fourth can only go if
   the library may assume that nothing changes the field between two steps, and sources and restarts do.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### What crosses the network
+
+Operators with smooth symbols gain the most.
+
+| Case | Out | Back |
+| --- | --- | --- |
+| An exact step, or a link too fast to compress for | Whole blocks | Whole blocks |
+| `forward`, `backward`, or a symbol that is not smooth | Whole blocks, with noise | Whole blocks, with noise |
+| Smooth symbols | Whole blocks with noise along one axis of the mesh, and edge modes along the other | About 20 [edge modes](../docs/derivatives.md#methods) for each line of a block |
+| The same, by `sbx::Fft<float>(run, domain, sbx::Method::edges)` | Edge modes | Edge modes |
+
+The last two cases take the *star*. A rank sends each part of its block to one rank of its row and one of its column. They work out
+what the other blocks add to it, and return that as edge modes. The rank adds its own share from its exact values, so
+noise on the way out does little harm, and the checks allow more of it.
+
+**Each block crosses once.** It goes whole, as in an all-to-all, along the axis that takes more of it to other machines.
+The second axis carries only edge modes.
+
+The result therefore depends almost only on each block's edge modes. The rest of the block crosses to keep the promise that
+every block arrives within its declared bound. That bounds the block's rms error, and is at most 2e-4 of the field's rms in a box full of
+waves at default settings. `edges` leaves the rest out. It is no transpose, but it is the quickest, so choose it if you can.
+
+- Under `auto`, ranks of one machine always exchange only edge modes.
+- An input is not sent along an axis if none of its terms varies along it.
+- The weakest modes and couplings are left out, which is charged to the budget.
+- Noise never reaches a result's mean. For a sum over the axes, and on slabs, that needs no sum over the ranks, so a rank waits only for its row and its column.
+  Other symbols, `forward` and `backward` take one such sum in each use.
+- A line of over 32 times as many blocks as each has planes goes in whole blocks both ways.
+
+Exact results have the same bits on any number of ranks, with boxes from `decompose`. Round-off does not build up as a bias:
+after 50,000 steps in a medium that varies by 0.5%, an exact run in `float` was 5e-5 from the one in `double`.
+
+### The star
+
+| Part | Its job |
+| --- | --- |
+| `Separation`, `Symbols` | Write each symbol as a few products of a profile along x and one along y |
+| `Line` | The edge modes of a line's blocks, and the small matrices that couple them |
+| `Owner` | A rank's work on its own block: cosines out, and its own share plus the modes that return |
+| `Hub` | Its work for others: projects the blocks of some lines, couples them, and sends modes back |
+| `Routing`, `Deal` | Along which axis a block goes whole, and which rank is the hub of which lines |
+| `Wiring`, `Star` | The pieces of each leg, and the one loop that runs whatever is ready |

@@ -42,3 +42,21 @@ Results that reach it by a file, or are read before its `restore`, are not follo
 
 They record no bounds. A verdict is given again, which costs time once. Lossy steps count as having had no `block_bound`.
 A rounded field counts as meeting any bound but a lossless one: otherwise every such store would start over under its own settings.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Changing the settings
+
+A store, finished or not, serves only a start that asks for no more than it has.
+
+| The new start has | sbx |
+| --- | --- |
+| A lower `tolerance`, or no longer `validated` | Audits and judges the steps again, and starts over if they fail |
+| `compress` off or lossless | Starts over, if any bit was lost |
+| A lower `block_bound`, checkpoint tolerance or bound of a `Field` | Starts over, if bits were lost under a higher one |
+| An earlier `Run` that has started over | Starts over, if it read that run's frames or kept arrays |
+
+Starting over replaces the stored steps. In case a setting was mistyped, an unfinished run first warns and takes its pass to the end:
+stop it before then, and the earlier settings resume it. A finished run starts over at once. A loop on `end_step` is refused instead.

@@ -63,3 +63,34 @@ Two guesses were wrong. These are whole runs of 12 frames, in ms a step, four of
 
 Five jobs ran under `sbx node`, on five nodes with a folder each: `solve`, `end_step`, and two runs in turn. Each lost the writing machine with its disk, lost a random one likewise, had the writer paused until it was replaced,
 and was stopped and resumed on six ranks for four. Every file was right, bit for bit.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### The file
+
+Rank 0 writes it. Without a shared folder it is on rank 0's machine, which the last line of `sbx node` names. A machine that had rank 0 earlier may keep an older one.
+
+- It is whole once the run has finished and the trailer is in. Until then it may have steps past the last checkpoint. Small frames wait until the next save, or an append that comes a second after the last write.
+- Each start replaces it at its first frame, or at its end. It copies the old file up to the checkpoint and tests the copy, so the folder needs room for both. If that is missing or differs, it is written again from the stores.
+- It belongs to one run. Give each shot its own.
+- Follow it with `tail -F`, and do not write to it. If it cannot be written, or is removed during the run, the run ends with 70.
+- The stores hold the steps' bytes too, as they do a series: three times by default. A save writes only the new ones. A run with no store just writes the file.
+- A store whose steps were taken without the stream is refused.
+- In a lossy run, the values are within the run's bound. Their last bits may depend on its restarts.
+
+### What it costs
+
+In any of the four languages, with four ranks as four machines that share one disk of a busy AMD EPYC (`bench/languages/streams.py`):
+
+| In each step | A stream, with three copies | A plain gather and write |
+| --- | --- | --- |
+| A line | 7 to 13 us | 0.2 us |
+| A line and a field of 4 KiB | 0.1 ms | 0.016 ms |
+| A line and a field of 16 MiB | 180 to 210 ms | 20 ms |
+
+These steps do nearly no work. In a real run the copies leave in the background. All bytes pass through rank 0, so store large fields as a series.
+A rank holds its bytes in memory until they fill a part, of 4 to 32 MiB or one step, and at most two more parts that wait for the stores.
+
+[formats/stream.md](../docs/formats/stream.md) has the stored bytes.

@@ -121,3 +121,38 @@ is from before that. The first version gave 8.3e-4 on the old route, where the l
   0.07 to 0.09 bit by a count, but needs advances on the ledger and a way to fall silent again. It was not built.
 - **A first test of bias** had 20 groups of falling size. A faint group's luck is one random number, so the sum had about three
   degrees of freedom, and failed at 2.05 times a random walk. It now has 80 groups of one size, and the same limit.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Strips
+
+Only a block's edge modes reach the FFT's result, and each pair of them is 5 to 10 times weaker than the one before. So the strip
+codec rounds the whole block, its *bulk*, 10 to 30 times more coarsely than the budget would allow for plain noise. It then sends
+*corrections*: what that rounding did to the four strongest modes of each line, on a fine lattice. Pieces that hold only modes have no corrections.
+
+Each block declares a bound on its rms error, which the encoder measures as it rounds. The bulk's lattice aims at 1.9e-4 of the field's rms,
+which the ranks sum once in 32 steps. A block whose bound is over 2e-4 of that rms is coded again, with no coarse bulk. A looser tolerance raises that cap in proportion. From rest, it begins once the energy has lasted for 50 steps.
+The bulk is never finer than the plain noise that the budget allows, which passes the cap in a run of under about 800 steps.
+`block_bound` caps each value's error instead. It turns the corrections off, and so costs bits.
+
+A late step in a rough medium sends this, for 384 x 192 x 384 on 4 x 2 ranks. A silent block takes 0.02 bit a value.
+
+| Pieces | kB a rank | Bits a value | Bytes of history a value, at each end |
+| --- | --- | --- | --- |
+| Blocks of 96 x 96 lines, with their corrections | 555 | 1.7 | 3.2 |
+| Modes out, along the second axis | 48 | 1.0 | 2.0 |
+| Modes back, along both | 121 | 1.0 | 1.8 |
+
+Waves in a medium of low contrast turn further in a step, and take about half a bit more and 8 bytes of history. The first 200 steps from rest send about 1.4 times as much as late ones.
+
+`build/test-bin/codec_strips` times it on made-up waves, with histories too large for the caches. On one core of a busy AMD EPYC
+(Zen 5), the quickest step of two runs took these ns a value, to encode + decode:
+
+| Options | Time |
+| --- | --- |
+| None: float32, 96 x 96 lines, AVX-512 | 0.50 + 0.44 |
+| `--no-avx512` | 0.69 + 0.48 |
+| `--double` | 0.56 + 0.50 |
+| `--size 1e-6`: a silent block | 0.13 + 0.09 |

@@ -68,3 +68,26 @@ slept that long. One that slept alone was restarted once. Seeds 0 to 11,999 of t
 - An endless loop outside a `Run`, or a helper process that keeps writing a log, counts as work.
 - A cut that stops the ranks' traffic for good, but not the nodes', points at no machine. The job then ends with 70.
 - `sbx supervise` cannot see other hosts, so it treats their ranks as asleep.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Stuck ranks
+
+Inside a `Run`, the ranks are stuck if they take no step and sbx has no other work. Call `Run::still_working` during long
+work of your own there.
+
+Outside a `Run`, the launcher looks at the processes. It restarts them only if some rank
+waits for others, in MPI or in the constructor of `Run`, and none works.
+
+| The other ranks | What happens |
+| --- | --- |
+| Read, write, compute, or move about 1 MB of their memory in a quarter of `--stall-timeout` | Nothing, however long it takes |
+| Wait too | A restart after `--stall-timeout` |
+| Sleep, or are blocked in the kernel | The same, but each failure allows about four times as long: 1, 5, 18, 67 and 260 minutes. A spare gets no such allowance until the job has made progress on it |
+
+So a rank that sleeps for long, say for a licence, succeeds after a few restarts. Raise `--stall-timeout` to avoid them.
+A child of a rank that waits in MPI counts only if it uses a tenth of a core or moves 10 MB a second, so a monitor hides no hang.
+An endless loop outside a `Run` looks like work. So does a wait in your own MPI calls, if MPI polls without system calls, as
+it may on InfiniBand. Only TCP and shared memory have been tested.

@@ -42,3 +42,25 @@ The linearity is judged in the energy norm, since `sbx-wave` resets a mean that 
 
 `Sweep.CallsEachStepOnceUnlessTheSolverNeverSeesItsNumber` holds a run of 1,000 steps with one wavelet to at most 1,100 more calls than
 its `advance`. An exact run with a fingerprint is not swept, so a clock whose source is off in every tested step passes there.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### The sweep
+
+A `step(n)` may do anything at any `n`, so sbx calls every step once on a test state, or up to four times if a source
+fires in it or it makes extra exchanges. Exchanges are replaced by local copies, so this costs only your own arithmetic and your own MPI calls.
+
+- If one step treats the state differently from the others, the run is exact, and the message names that step.
+- The first four steps may differ, as when a scheme starts up. They are exact.
+- One filter that only removes energy may be applied at a fixed interval.
+- A step that makes other exchanges when it is called again is refused, since it may have kept a local copy. So transpose a source's pattern before `solve` or `begin`, and not when it first fires.
+
+The sweep is repeated at each start, except when sbx's launcher restarts the job after a failure. One that a stop or a failure has cut short
+goes on from `.sbx-sweep` in the output folder, if that launcher restarts the job or the run has a fingerprint. So give
+one if the sweep may outlast an allocation. If such a start gets to call the step more often than any start did in the sweep, it saves,
+and takes a whole sweep between two real steps. That shows a step which counts its own calls.
+
+`advance` needs no sweep. Its amplitudes must be finite, equal in number at every step, and the same on every rank. If one
+is really the time or a coefficient, the solver is swept like a `step(n)`.

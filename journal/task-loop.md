@@ -59,3 +59,39 @@ These are whole jobs under `sbx node`, on 48^3 for 1,000 steps in float64, with 
 | The original | 48.6, 48.5, 48.6 | | |
 | With callbacks under `solve` | 11.1, 11.4, 10.9 | 16.5 times | 7.4e-5 |
 | With tasks | 11.0, 11.4, 11.5 | 16.5 times | 7.4e-5 |
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Overview
+
+A code that owns its main loop can keep it, and still get compression. sbx must take test steps, so the loop asks sbx for one *task* in each turn.
+It is [`solve`](../docs/library.md#the-solver) without callbacks: the checks, the checkpoints and the bits are the same. It works under the [preload library](../docs/preload.md) too. Python has only `solve`.
+
+`examples/own_loop.f90` is a whole port, with [ghost cells](../docs/library.md#ghost-cells), OpenMP and FFTW-MPI.
+A task takes about 2 us more than a callback on a busy AMD EPYC (`mpirun -n 2 python3 -m bench.languages.tasks`).
+
+### The rules
+
+- **A step may be a test,** on any state and in any order. So it records nothing, and takes the time from `n`. Move `t = t + dt`, prints, files and tests for a blow-up out of it.
+- The energy is asked for on states that no step has made. Work it out from the protected arrays alone, and fill any ghost cells that it reads.
+- Only the output task is sure to see the real state. It is a [body](../docs/loops.md): it may add to [`Bytes`](../docs/bytes.md), keep arrays and append frames, and it changes no protected array.
+- After a restart or in a second pass, output comes again for steps that have had it. Name your files by `n`, or append to a [stream](../docs/streams.md).
+- All ranks get the same tasks in the same order, so any task may exchange data.
+- Call `next` from one thread. In an OpenMP parallel region that is the master, with barriers around the call. Above `MPI_THREAD_FUNNELED`, the preload library takes no calls inside such a region.
+- Set floating-point modes, such as flush to zero, before the loop. Each task gets them, but with no traps in a test. A change within a task does not last.
+- Go on until `next` returns false. The tests that follow the last step give the run's verdict.
+
+**To end early,** call `end_here` in an output task, on all ranks, and stay in the loop. If you leave it with `exit` or `break`, the run has not finished, and `finish` is refused.
+sbx says so when the run is destroyed, or in `MPI_Finalize`. If the task was a test, the arrays hold no result, and the job then ends with 64. An exception may leave any task.
+Nothing more is saved, and the same command resumes from the last checkpoint. Destroy the run before you free its arrays.
+
+**Errors** and stops come from `next`, as they would from `solve`. In C and with Fortran's `run%next(n, status)`, the loop then ends, so test the status after it.
+A task that needs an answer and gets none is refused.
+
+### With no energy
+
+With `energy=.false.` the run is exact unless it has a [`block_tolerance`](../docs/nonlinear.md), and the loop is [one on `end_step`](../docs/loops.md#a-loop-that-sbx-does-not-step) whose checkpoints always stand for its top. The step may be nonlinear.
+sbx does not compare that solver with the store's. So it resumes only under sbx's launcher or with a fingerprint.
+It gets test steps only if it has ghost cells: a few at each resume, which show that the step fills them.

@@ -18,3 +18,24 @@ To exempt every run beside an open one on all ranks would be simpler, but would 
 The cost is the line in programs that use a part of their ranks for a single run.
 
 **What stays the program's word.** That the teams are independent, and that the step of a `solve` with no `after_step` does not talk to another team.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Teams must be independent
+
+After a failure each team resumes from its own checkpoint, so two teams may resume at different steps. If they exchange values while they step, the answer is then wrong, and sbx cannot see that.
+`independent` is your word that they don't. They may still combine their results after their runs have finished.
+
+Without that word, a run with a store on a part of the job's ranks is refused at its first step, with 64. That holds under any launcher, for a held loop, a loop on `end_step`, and `solve` with an `after_step`. Two kinds of run need no word:
+
+- `solve` with no `after_step`.
+- A run that [takes turns](../docs/turns.md) with a run on all the job's ranks. Use this for teams that are coupled. Begin the run on all ranks first.
+
+### Teams and lost machines
+
+A run keeps its pieces on its own ranks' machines, and reads no other machine's store. After a machine is lost, the ranks are spread anew. A team may then land on machines that lack its shot's pieces,
+and the job ends with 64, `no checkpoint can be read`, though other teams' machines have them. So does a shot that is dealt to another team before it has finished.
+
+Give each shot an archive, from which any team can resume it. Without one, bring the machine back, or give that shot a new folder, and it starts from step 0. A team that has a rank on every machine is not affected.

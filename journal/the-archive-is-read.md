@@ -40,3 +40,24 @@ dropped what was owed whenever the shared disk was harmed.
 
 One wrong guess: the first version of the test wiped the simulated disk under a job with cached NFS names, which then wrote into a tree that no longer
 existed. A real server makes such handles stale, so the test now removes the files one by one.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### The archive
+
+After each save, sbx copies the checkpoint to the archive in the background. A job whose disks have been wiped resumes from there.
+A checkpoint is *archived* once all its files have just been listed there. Each copy first replaces whatever is missing. It also reads
+the old files again, and replaces damaged ones: all of them at a start's first copy and at the run's end, and otherwise in turn, about
+a state's size at a time. So giving a finished run's command again mends its archive, or makes one.
+
+| The archive | What sbx does |
+| --- | --- |
+| Is full, read-only, hung or failing | Says so, goes on, and tries again at each save. A stop then exits with 70, also in another run of the same command. No launcher retries that: keep the machines' stores |
+| Is slow | A restart by `sbx node` only reads it, unless it has a newer checkpoint than the machines, or none |
+| Cannot be read at a start | Resumes from the machines. If they have no checkpoint it exits with 70, since the archive may have one, or with 64 if its path leads through a file |
+| Cannot be written at a start | Still reads from it, but needs another right to start |
+| Has a further checkpoint that the start could not use | Keeps that too, until the run has passed its step |
+| Has another folder's run, which is lossier than is now asked for, or kept other `results` and is still there | The same as in the next row. The new run starts from step 0 |
+| Has another run's checkpoint | Changes nothing there, and reports each save as not archived. A run with no checkpoint yet and another fingerprint exits with 64: give it an archive of its own. With the same fingerprint in the options it is the same problem, and the further checkpoint stays |

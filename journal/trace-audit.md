@@ -100,3 +100,27 @@ At the workloads' step of 0.85 the estimate rises by 35%. The other figures on t
 ## After
 
 1,000 new runs of the first family and 600 of the second all kept the promise.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### The audit
+
+The error budget is set against the energy of the whole field. A receiver that picks up little of that field needs less
+noise than the budget allows, and that is known only at the end. So sbx then runs the noise by itself through your step, from rest, and compares
+each trace with what its receiver reads of that, with a wide margin. It stops as soon as even the worst growth could not break a limit. That takes 32 steps for loud
+traces, and as many as the run had for traces near their limit. These steps are saved and stopped as real ones are.
+
+If the traces are too faint, it
+takes a *second pass* from step 0 at a lower tolerance, and says so. If that fails the audit too, a third pass is exact. Steps in events count all passes. The event
+`traces_audited` gives the bound at which the audit stopped, as a share of the limit.
+
+Expect a second pass if the run ends before the waves arrive, if all receivers lie in a shadow, or if the traces are
+accelerations in a slow medium.
+
+After a restart on other ranks or machines, the earlier noise cannot be run again where it entered. The traces must then also bear what each start's
+[checks](../docs/accuracy.md#the-checks) heard in 32 steps. If noise enters only at the blocks' faces, each receiver is also charged the level of a loud place.
+
+The second pass is exact where round-off alone is too much for the traces. It may move the field's mean too far, as in 50,000 steps of a periodic float32 box of
+under about 70^3 nodes. To avoid that, correct the mean every 100 or 128 steps, as `sbx-wave` does.

@@ -70,3 +70,25 @@ not, or when blocks are tiny; [docs/exchange.md](../docs/exchange.md) has the fi
 windows of 128 KiB to 4 MiB left it 1.13 to 1.8 times slower on a large field. Sending from the
 client's array would close part of the gap. It is not built, because raw and compressed runs pay the
 same, and it is under a tenth of a compressed step.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Speed
+
+These are the ms for a raw slab transpose and its return on 16 ranks. `MPI_Alltoallv` includes a packing pass. The host
+is a 32-core AMD EPYC with Open MPI 4.1.4, and the figures are medians of three runs.
+
+```sh
+scripts/build transpose_bench
+scripts/rig --machines 8 --ranks 16 --rate 25 -- build/bin/transpose_bench 256 128 174 3
+```
+
+| Grid | Machines | MB/s a rank | The link's limit | sbx | `MPI_Alltoallv` |
+| --- | --- | --- | --- | --- | --- |
+| 256 x 128 x 174 | 8 | 25 | 99.8 | 101.1 | 152.0 |
+| | 8 | 200 | 12.5 | 13.0 | 19.6 |
+| | 8 | No cap | | 5.1 | 4.9 |
+| | 1 | | | 2.06 | 2.15 |
+| 512 x 512 x 384 | 1 | | | 51.5 | 51.1 |

@@ -30,3 +30,19 @@ The shot with a hydrophone and 14 geophones, on 64^3 nodes and a slow link, now 
 - The patterns are as rough as the grid allows. A receiver of a derivative reads more of them than of a smooth field, so its trace looks fainter by the field's `k h` for each order.
 - The limit on all traces together is still in their own numbers.
 - A result that an earlier release has audited is not audited again.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Faint traces, and units
+
+A shot has a hydrophone in pascals and geophones in m/s, whose numbers are a million times smaller. Give them as they are.
+
+Each trace is held to 10 `tolerance` of its own norm unless it is *faint*. To be faint, it must be under 1e-3 of the largest trace in both of these ways:
+
+- As it stands.
+- With each trace divided by the most that its receiver reads of a few test states. Those have random signs, or one sign, and the same energy in each protected array.
+
+So a factor in `sample` never takes a trace's limit away. A faint trace counts only in the limit on all traces together, which is in their own numbers, so the
+large ones decide it. A test state is as rough as the grid allows, so a receiver that takes a derivative of a smooth field looks fainter than one that reads the field.

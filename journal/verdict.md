@@ -82,3 +82,61 @@ model, so the run saves step 0 and ends with `run_again`. A change that is undon
 
 The first version left the twin's noise in the exchanger's accounts. The exact second pass then seemed to have spent some budget,
 and was given up after 16 steps. The test that counts the steps given up found it.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### The verdict
+
+The checks are too short to see an error that grows slowly in a few modes. The run's last state contains that error, so sbx
+tries these four tests, or *tiers*, on it in turn. The run is accepted once one holds. If none does, `solve` takes the steps
+again exactly.
+
+`T` is the number of steps. `U` is `tolerance^2` times the peak energy, or less if a much louder source fires late in the run.
+
+| Tier | It holds if | Extra steps | Typical of |
+| --- | --- | --- | --- |
+| `faded` | The energy is at most `U / 64` | Those of the kick | A shot that is run to its end |
+| `balanced` | Exact steps with no sources change the energy by at most `U / T` each, apart from the reported losses; by up to 8 times that if budget is left. A random state must balance too | 3 to 5; more for a long float32 run on a small grid | A closed box, or a sponge with `net_input` |
+| `coda` | When the run goes on with no sources, the energy falls to `U / 64`, or below `U / 4` with no rebound for `T / 8` steps | Up to `0.4 T`, and those of the kick | A shot that has nearly faded |
+| `twin` | One step's noise, run on its own, gains no more energy than was charged for it, and neither rebounds, nor rises ever faster, nor still rises at a few nodes | `1.25 T` | Absorbing layers; Runge-Kutta in a closed box |
+
+A twin that has held serves later runs of the same solver and model. If it fails, the coda is tried again, for up to `1.4 T`.
+
+An error may also rise and fade again with the field. So after `faded` or `coda`, one step's noise, *the kick*, is followed for `T` steps,
+and must not rebound and fall again. A scheme whose errors balance with `net_input` needs only a few steps for that.
+
+A coda, a kick or a twin is saved and stopped as real steps are, so a restart goes on with it, and a slow machine is replaced in it. The event `judged` gives the result. `Options::validated`
+skips the sweep and the verdict. Set it only for a scheme that you have shown to be stable, and the same at every step.
+
+### What the verdict costs
+
+These are the extra steps for a shot of 1,000 steps in float32 on a 64 x 64 grid, as `tiers_test` prints them. A `step(n)`
+adds about 1,120 for its sweep.
+
+| Scheme | Medium | Checks | Tier | Verdict |
+| --- | --- | --- | --- | --- |
+| Leapfrog | Closed box | 89 | `balanced` | 39 |
+| | Sponge, with `net_input` | 113 | `balanced` | 5 |
+| | Sponge, without | 117 | `twin` | 1,426 |
+| | CPML | 496 | `faded` | 1,021 |
+| | Attenuation, Q = 50 | 138 | `twin` | 1,426 |
+| Staggered acoustic | Closed box | 117 | `balanced` | 6 |
+| | Sponge, with `net_input` | 141 | `balanced` | 5 |
+| | Sponge, without | 149 | `twin` | 1,426 |
+| | CPML | 221 | `coda` | 1,156 |
+| | Attenuation, Q = 50 | 173 | `twin` | 1,426 |
+| Staggered elastic | CPML | 314 | `coda` | 1,156 |
+| | Water layer | 250 | `balanced` | 12 |
+| | Water layer and sponge | 282 | `twin` | 1,426 |
+| Runge-Kutta | Closed box | 135 | `twin` | 1,426 |
+
+These float32 runs all ended as `balanced`:
+
+| Program | Cells | Steps | The verdict's steps |
+| --- | --- | --- | --- |
+| `sbx-wave`, periodic or with a sponge | 1.2 million | 2,000 | 5 |
+| `sbx-wave`, by transposes; by FFT | 131,000 | 50,000 | 132; 1,125 |
+| `sbx-acoustic` | 1 million | 2,000 | 5 |
+| `bench/elastic`; with `--water` | 262,000 | 300 | 3; 7 |

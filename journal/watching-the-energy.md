@@ -124,3 +124,74 @@ Telling them apart needs the source's real work, which is the energy after a ste
 The known script now raises the value by a quarter, which is such a flip, and ends 140 tolerances off.
 
 That was a proof about the energy alone, and its claim of a second step for each real one was wrong. [One step of the states' sum](sum-of-steps.md) sees the flip.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Damaged memory
+
+A bit of the state may flip in a machine with no error correction, or with a fault. sbx has three watches for that. None needs a setting.
+
+| Watch | It sees | sbx then |
+| --- | --- | --- |
+| The energy | A flip at any time that moves the energy by more than the noise does | Saves nothing more, and ends with 70. Its launcher restarts the job from the last checkpoint. Under another launcher, give the command again. A run that saves no checkpoints takes a second pass |
+| The sum of the steps | A flip of over two tolerances or so, while a source fires | The same |
+| The checksums | Any flip during a body, or in a declared input, under sbx's launcher. Steps with no body have only the energy's watch on their state | Restarts the job, and names the machine. A change at the same step again, or a fourth in the run, is the program's and is [refused](../docs/loops.md). Under another launcher the first is, and the same command resumes |
+| | Any flip of the state while a checkpoint is taken | Ends with 70, names the machine, and never resumes from that checkpoint. A test step at a save that differs is taken again, and counts as an edit only if it differs twice |
+
+### Which runs have their energy watched
+
+sbx must call the steps, and a loop with a body must have declared its inputs. The run is also one of these:
+
+- It is lossy, and its energy is conserved or comes with `net_input`. It has no periodic filter, and is not a `validated` `step(n)`.
+- It is exact, has a store, is given as `advance`, and reports `net_input`.
+
+`sbx-wave` is watched on every route and with every boundary. A sponge or a PML with no `net_input` is not.
+
+The energy is read at least every 32 steps, or every 256 if it takes exchanges of its own. It is also read before each save and after the last step. A reading that differs
+from the one before, less the net input, by more than the sum of these is a *jump*:
+
+- A fifth of `tolerance^2` times the peak.
+- What the booked noise and round-off can do. sbx takes that from the number of modes that get noise, and from the scatter of the last 32 readings.
+- Eight times any imbalance of the solver's own in the last four readings, such as the work of a source that `net_input` leaves out. If three of them had one, it counts only twice past 5% of the energy.
+
+A report that a lossy step works out has that step's noise in it, and much of it if the step is far under its limit. So sbx first reads the energy once more, by an exact test step.
+If that is within the limit of what any of the four readings before the jump foresaw, the state is sound, and later readings may be off by twice as much.
+
+Otherwise it takes the jump's steps again on test states: from rest, from the present state and from a random one. If the solver is out of balance there too, as when a source sets in, the run goes on.
+Otherwise it goes back, and says `the energy jumped between steps`. If a jump of about that size comes again in the same steps, it is the solver's doing: the watch ends,
+and `balanced` may not judge that run. So a sound run that is taken for a damaged one usually loses one interval between checkpoints. The event `energy_jumped` has the steps.
+
+Under a launcher other than sbx's, a large rise in steps whose sources are all exactly 0 ends the run with 64, since a source on a hidden clock looks the same. If your step has none, the same command goes back.
+
+If the last checkpoint may hold the damage, the restart takes a second pass instead.
+
+The energy is not watched in the first five readings of a start, except for such a repeat, nor while a source that is not reported is building the field up. With a `report`, neither are the steps since the last reading if
+`end_here` ends the run, nor those between the two readings around a save that only `save_next` has asked for.
+
+### While a source fires
+
+A source's work hides a flip from the energy, unless `net_input` reports it. So if a lossy `advance` conserves its energy and has no `net_input`,
+sbx sums the states while any source fires. One exact step of their mean then checks all those steps, before each save and at the end.
+That takes the memory of one state, and a pass over it in each step. Report `net_input` to spare both.
+
+### Which flips are caught
+
+The energy shows a flip only if that stands out of the noise. **Flips that leave the result up to some ten times over its tolerance can be missed, and the run then ends with 0.**
+Rarely a larger one is, if it happens to keep the energy, as a change of sign in a velocity does. **While a source fires that neither `net_input` nor that sum covers, a flip of hundreds of tolerances can be missed,** if it moves the energy by no more than that source could have.
+So report `net_input` in a closed box too. The watch is no substitute for memory with error correction.
+
+In these runs one bit of a random value flipped at a random step, in float32 at a tolerance of 1e-3. They are waves on 96 x 96 nodes and two ranks, 200 runs closed and 200 damped with `net_input`
+(`SBX_SEARCH="0 200" ctest -V -R flips_test`). Every caught flip ended within the tolerance.
+
+| Bits | Flips | Caught | Missed, and within the tolerance | Missed, and outside it | The worst, in tolerances |
+| --- | --- | --- | --- | --- | --- |
+| 14 to 17 | 84 | 0 | 78 | 6 | 2.7 |
+| 18 to 22, the top of the mantissa | 90 | 15 | 30 | 45 | 5.2 |
+| 23 to 29, the exponent | 176 | 123 | 14 | 39 | 8.6 |
+| 30, its top | 18 | 18 | 0 | 0 | |
+| 31, the sign | 32 | 22 | 0 | 10 | 18 |
+
+`sbx-wave` does about as well. Of 60 such flips in each closed box, 15 to 20 were missed and left the result outside the tolerance, by 11 times at worst on 49,000 nodes and 6 times on 393,000.
+With a sponge, none did. The journal has those runs.

@@ -44,3 +44,27 @@ A node in a job of over 20 members watches only some links. A cut to a spare may
 Of three machines, one was drained but well again, and another's disk filled. Both were then drained, the copies needed one, and the one that had run more lately won each time. That was the full one, so the job gave up within seconds.
 Among drained machines, the one that the last failure named now comes last, so they get their tries in turn. My first try made that only a tie-break, and changed nothing:
 the sound machine had been out while the job made progress, and so was no longer proven. The last try without the spares keeps its order.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### The job goes on
+
+| What happened | What sbx does |
+| --- | --- |
+| A machine dies, or is paused or cut off for over 5 s | Restarts from the last checkpoint, on a spare or the survivors. The results are written on rank 0's new machine |
+| It returns | Takes it back at the next checkpoint, if the job is short of machines and that pays |
+| Over half of the members are idle, and the machines with ranks lose touch with them for 15 s | Ends those ranks, unless they are stopping, since the others will start new ones. It goes on wherever there is a majority |
+| Two machines cannot reach each other | Restarts without one, once the ranks are stuck for 10 s. While the cut lasts, the two never both get ranks |
+| A firewall stops a machine's ranks, and not its node | Restarts without it after `--stall-timeout`, if MPI uses TCP on the members' addresses |
+| A rank crashes, is killed or hangs | Restarts all ranks |
+| The ranks get stuck before a `Run`, or between two | Restarts all ranks. If the cause is a cut link or one machine, a spare steps in |
+| Fewer machines are left than `checkpoint_copies`, in the job or in one of its `Run`s | Waits up to 120 s for one to return |
+| The spares cannot run the program, or lack its input | Goes on with the machines that can |
+| The run needs pieces that an idle machine holds | Restarts with ranks on that machine, as soon as its links allow. If there are more holders than ranks, each gets a turn, and those with the newest pieces then get the seats |
+| Every machine that had ranks is gone | Waits 25 s for one of them, before it starts on the rest |
+| A node comes back with the store of an earlier attempt | Restarts once, and ignores how that attempt ended |
+| A disk is full, failing, slow or hung | Puts its copies elsewhere. A node that cannot sync its vote is left out of the next restart |
+| A bit of the state flips | Restarts from the last checkpoint, if [the energy or a checksum shows it](../docs/accuracy.md#damaged-memory). A machine whose array has changed by itself is named, and counts as a suspect |
+| Both copies of a piece are lost | Waits 20 s for absent machines, then takes the checkpoint before |

@@ -63,3 +63,121 @@ The second row gains only from the faster checksum, which is a change of its own
 - An error before the first array that a run ever keeps, if the run has no other results and is then finished. It is still exempt at that moment.
 
 The tests are in `tests/run/bodies_test.cpp`.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Errors
+
+sbx throws `sbx::Error`. Print `what()`, and call `sbx::end_job(error.exit())`: the launcher
+[acts on the code](../docs/cluster.md#exit-codes). `MPI_Abort` does as well, unless teams have runs side by side under `mpirun` or `srun`. After `run_again` or `promise_lost`, all ranks may return it instead.
+
+An exception in a step, yours or sbx's, ends the `Run` and those that take turns with it. Nothing more is saved, and the same command resumes from
+the last checkpoint. `finish` then throws the failure again, and so does that of an outer run whose step was under way. To step on after your own
+exception is refused as bad input. An error from an exchange, a transform or an operator ends the `Run` also outside a step, and also if you catch it, since other ranks may be waiting in that call.
+
+The same holds if `finish`, `audit` or `end_here` is called in the handler, the `finally` or the destructor of an exception that has left your loop, since the work
+after the last step may be half done. Those calls then throw `halted`. To end a run early, [leave its loop and call `end_here`](../docs/loops.md#leaving-the-loop-early).
+
+### A second pass
+
+A second pass takes every protected item back to step 0. For `Bytes`, sbx loads what they held at `begin`. If your `load` adds to
+what is there, or they were empty, reset them in `before_steps(0)`. Otherwise the run throws `run_again`, and the same command
+takes the second pass. It does the same if the first pass changed them between `begin` and its first step, as by a reset, and the second has not.
+So it does too if you leave `audit` out, and `finish` finds that one is needed. The new pass's start is saved even with checkpoints off.
+A run with no store, or fewer machines than `copies`, throws `promise_lost` instead.
+
+### Leaving the loop early
+
+A body is *open* from a `step` that returns true until the next call of `step`. sbx cannot tell a `break` after the body from an error in the middle of it.
+So if your loop ends before `step` has returned false, say that the body is whole with `end_here`:
+
+```cpp
+while (!has_faded() && run.step()) add_to_image();   // has_faded is the same on every rank
+run.end_here();
+run.finish();
+```
+
+Test before the step, as here. A `break` after the body is right too, but takes one more step each time the last step is raised.
+
+A loop that counts its steps needs the line too, since its last `step` returns true. It must still leave when `step` returns false, as that does at once in a run that has ended early:
+
+```python
+for n in range(run.begin(**solver), steps):
+    if not run.step():
+        break
+    image += u
+run.end_here()
+run.finish()
+```
+
+Without it, `audit` and `finish` are refused. Only two kinds of run are exempt: one with no store, and a lone one with no `Bytes` but notes, no series and no kept array.
+If such a run is finished early with no `end_here`, the same command takes further steps.
+
+| Call | In this start | In later starts |
+| --- | --- | --- |
+| `end_here()` | `step` returns false, and `end_step` is refused | The same, until the last step is raised. So the same command gives the same result |
+| `end_here(Ending::for_now)` | The same | The run goes on. Use it for a job that takes some steps in each start |
+
+If a run has ended for good and was finished, a later start that adds a frame or a term after `step` has returned false is refused at its next `step` or `end_here`.
+
+A store of 0.4 or before that was finished short of its last step does not say which ending was meant. Its run goes on, with a warning if it has results, and `end_here()` short of the last step is then refused in that start.
+A loop that tests before each step takes no step there, and is not refused. To go on from such a store, use `end_here(Ending::for_now)` once.
+
+`end_here` is collective, and does no harm after a loop that has run to its end. A second pass forgets both endings.
+It also closes the bodies of [runs that take turns](../docs/turns.md) with this one.
+To end `solve` early, call it from `after_step`. The rest of that `after_step` still belongs to the step.
+[Python, C and Fortran](../docs/languages.md) have the same call.
+
+`end_here` is your word that the work is whole. Never call it from a handler, a `finally` or a destructor. After an error, drop the run
+without `finish`, and give the same command again. A Python generator whose `finally` calls `finish` is refused if it is dropped in mid-loop.
+
+### Where protected memory must not change
+
+In two stretches of the program, a change would count twice if the command were given again. There a run with a store is *sealed*:
+sbx holds checksums of its protected arrays and of its `Bytes`, apart from notes. The next `step`, `end_here`, `audit` or `finish` refuses a change.
+
+| From | To | What is refused | Do this instead |
+| --- | --- | --- | --- |
+| The restore of a resumed run | Its first `step` | `image += u; run.step()` | `run.step(); image += u` |
+| | | A `before_steps`, or a line after `begin`, that resets an image | Do it only if no step is done |
+| | | `Bytes` whose `load` only puts them aside for later | Put them in place in `load` |
+| | | A kept array or frame that is read and then replaced | Update it after the step |
+| `end_here`, `audit`, or a `step` that returns false | `finish` | `image /= steps` | Do it after `finish` |
+
+A run that is finished while its group goes on stays sealed [until that loop is over](../docs/turns.md#ending-the-loop).
+
+A start at step 0 is not sealed, and a second pass or an `end_step` lifts the seal. So a loop that does its work before `step` runs rightly until its first resume, which is refused.
+Its checkpoints have the next step's work already: once you have mended it, start over with a new folder.
+
+A log or a clock that changes in these stretches is [a note](../docs/bytes.md).
+In C++, long work after `finish` can call `run.heed_stop()`, which throws `run_again` if the job must stop.
+
+### A loop that sbx does not step
+
+```cpp
+auto step = run.restore();
+run.calibrate({.step = take_step, .energy = my_share_of_energy, .last_step = steps});
+for (; step < steps; ++step) {
+  take_step(step);
+  add_to_image();
+  run.end_step();                   // after all of the step's changes to protected memory
+}
+run.finish();
+```
+
+This loop has checkpoints, but is always exact, because sbx cannot tell which exchanges belong to a step. `calibrate` checks that the
+solver can be restarted and that the store belongs to it. Give it your loop's own step, sources included. Declare traces with
+`run.record` before `restore`. Arrays that you keep and frames that you append just after `end_step` still belong to that step.
+
+The run is sealed at its last step, until any further `end_step`. So `finish` refuses an image that was scaled after the loop, or that got its term after `end_step`.
+In the second case each checkpoint lacks a term, so start over with a new folder. sbx sees that mistake only if the loop reaches the last step, and that step has a term.
+
+A lone loop on `end_step` may be finished early with no `end_here`, and the next start then goes on. To end it for good, call `end_here`.
+Test whether it is over *before* each step, since a resumed loop begins just after an `end_step`:
+
+```cpp
+for (; step < steps && !has_faded(); ++step) { ... }
+run.end_here();
+```

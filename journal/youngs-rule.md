@@ -27,3 +27,16 @@ Young's interval is `sqrt(2 C M)`, for a save's cost `C` and a mean time `M` bet
 - A run that saves only by steps gets no rule by the clock, apart from those early saves.
 
 Each run has its own roster, so a survey's next shot begins with no history.
+
+## In full, as the manual had it at 3ea2fa0d
+
+The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.
+
+### Saves after failures
+
+Your interval is the longest. After a run's second failure, sbx saves every `sqrt(2 C M)`, which is Young's rule. `C` is the time that a save
+holds the steps up, or four steps if that is more. `M` is the time in steps for each of its last eight failures, and grows in calm times. With saves of 5 s and a failure each hour, that is 190 s.
+A stop, or a restart that takes a machine back, does not reset it.
+
+If the last start failed before it saved, the first save comes within two seconds, and the time to the next grows by half each time.
+So a run ends however often it fails. A run that saves only by steps also does that after two failed starts in a row.

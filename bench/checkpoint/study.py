@@ -1,4 +1,4 @@
-"""Compares checkpoint codecs at the same true error. See docs/checkpoint-codec.md."""
+"""Compares checkpoint codecs at the same true error. See journal/checkpoint-codec.md."""
 import argparse
 import csv
 import functools

@@ -1,5 +1,5 @@
 // Which protected fields are known to lie over their boxes. Any other that has a spectrum's size
-// may be one, and must not come back to ranks that hold other wavenumbers. docs/inputs.md has the
+// may be one, and must not come back to ranks that hold other wavenumbers. docs/fft.md has the
 // rule.
 #pragma once
 

@@ -1,1 +1,1 @@
-"""Fault tests with real processes. docs/fault-tests.md describes them."""
+"""Fault tests with real processes. README.md describes them."""

@@ -1,4 +1,4 @@
-// The usual schemes are lossy in one pass, in float32. It prints the table in docs/accuracy.md.
+// The usual schemes are lossy in one pass, in float32. It prints the table in journal/verdict.md.
 #include <gtest/gtest.h>
 
 #include <iostream>

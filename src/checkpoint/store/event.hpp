@@ -7,7 +7,7 @@
 
 namespace sbx::checkpoint {
 
-/// One line of `events.jsonl`. docs/checkpoints.md lists the events.
+/// One line of `events.jsonl`. docs/formats/checkpoint.md lists the events.
 class Event {
  public:
   Event() = default;

@@ -158,7 +158,7 @@ keep the findings. Copies of test states wait in the memory that compression wil
 
 sbx also measures the units of `report` and of a field's weights, the round-off, and the *sensitivity* of each use of a
 plan: how much error its noise causes. A use that the checks did not see is exact. So is one that carries only
-the pattern of a source of an `advance`. The sensitivities are proved once in exact steps, and measured again if they fall short.
+the pattern of a source of an `advance`. The sensitivities are proved once by an exact energy, and measured again if they fall short.
 
 ### When the checks run
 

@@ -101,13 +101,13 @@ at fault.
 | --- | --- |
 | A crash or an abort with any code but 70, in any language | That machine. The second time it only changes ranks with another. It is drained if it crashes again. If its old ranks do, that is the program's bug |
 | Such a crash on most machines | No machine: it is the program's. After a restart, they get half of `--timeout` to show that |
-| A block or sum that arrives damaged | Both ends. If both were suspect already, the sender is drained first |
+| A block or sum that arrives damaged | Both ends. If both were suspect already, the sender changes places with a spare, or is drained if there is none |
 | SIGKILL, while the kernel there has killed for lack of memory | That machine |
 | Any other SIGKILL | That machine. If others are suspect too, it is drained only once half of `--max-failures` is used up |
 
 To find slow machines, the ranks pause for half a second and run the same benchmark everywhere: after 30 s (2 s if over 20 minutes are left), every 10
 minutes, and whenever the steps slow down. So a machine that only has more work is not blamed. One is slow if, four times in
-about 20 s, its processors are 2.3 times slower than the median, or its link 3 times. So is one whose processors have become 1.5 times slower than they were, if the steps have slowed by about as much. The event `machine_slow` names it,
+about 20 s, its processors are 2.3 times slower than the median, or its link 3 times. A link counts as slow too if its round trip exceeds three times the median by 1 ms, and by a quarter of a step. So does a machine whose processors have become 1.5 times slower than they were, if the steps have slowed by about as much. The event `machine_slow` names it,
 under any launcher. Slow memory is not measured, nor are the links of a job with only two machines. A job with under 30 s left
 is not examined.
 

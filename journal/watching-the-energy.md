@@ -174,7 +174,8 @@ The energy is not watched in the first five readings of a start, except for such
 
 A source's work hides a flip from the energy, unless `net_input` reports it. So if a lossy `advance` conserves its energy and has no `net_input`,
 sbx sums the states while any source fires. One exact step of their mean then checks all those steps, before each save and at the end.
-That takes the memory of one state, and a pass over it in each step. Report `net_input` to spare both.
+If that fails, up to 512 of them are taken again exactly, and the run goes on if it is within its tolerance of those.
+The sum takes the memory of one state, and a pass over it in each step. Report `net_input` to spare both.
 
 ### Which flips are caught
 

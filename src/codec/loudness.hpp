@@ -22,8 +22,14 @@ class Loudness {
 
   [[nodiscard]] static bool is_measured_in(std::uint64_t step) { return step % kPeriod == 0; }
 
-  void add(const Squares& piece) { own_ = {own_[0] + piece[0], own_[1] + piece[1]}; }
-  Squares take() { return std::exchange(own_, {}); }
+  /// Each encoder has its own, so that the sum does not depend on which thread is first.
+  Squares& part(std::uint64_t seed) { return parts_[seed]; }
+  static void add(Squares& sum, const Squares& more) { sum = {sum[0] + more[0], sum[1] + more[1]}; }
+  Squares take() {
+    Squares sum{};
+    for (auto& [seed, part] : parts_) add(sum, std::exchange(part, {}));
+    return sum;
+  }
   void set(std::uint64_t step, const Squares& total) {
     const double ratio = std::sqrt(total[0] / total[1]);
     over_noise_ = std::isfinite(ratio) ? ratio : 0;
@@ -35,7 +41,7 @@ class Loudness {
   }
 
  private:
-  Squares own_{};
+  std::map<std::uint64_t, Squares> parts_;
   std::uint64_t measured_ = 0;
   double over_noise_ = 0;
 };

@@ -1,26 +1,15 @@
 #include "comm/machines.hpp"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <array>
-#include <cstring>
 #include <unordered_map>
 
 #include "base/checksum.hpp"
+#include "base/cores.hpp"
 #include "base/environment.hpp"
 #include "comm/wait.hpp"
 
 namespace sbx::comm {
-namespace {
-
-cpu_set_t own_cores() {
-  cpu_set_t cores{};
-  if (sched_getaffinity(0, sizeof cores, &cores) != 0) std::memset(&cores, 0xff, sizeof cores);
-  return cores;
-}
-
-}  // namespace
 
 std::string machine_name() {
   if (auto given = base::environment_text("SBX_MACHINE"); !given.empty()) return given;
@@ -34,7 +23,7 @@ std::vector<int> machine_of_each_rank(const Communicator& comm) {
   const std::string name = machine_name();
   std::unordered_map<std::uint64_t, int> numbers;
   std::vector<int> machines;
-  const cpu_set_t cores = own_cores();
+  const cpu_set_t cores = base::own_cores();
   const auto digest = base::checksum(std::as_bytes(std::span(name)));
   const std::array own{digest, base::checksum(std::as_bytes(std::span(&cores, 1)), digest)};
   const auto all = comm.all_gather(own);
@@ -45,7 +34,7 @@ std::vector<int> machine_of_each_rank(const Communicator& comm) {
 }
 
 std::vector<int> cores_of_each_rank(const Communicator& comm, std::span<const int> machines) {
-  const auto all = comm.all_gather(own_cores());
+  const auto all = comm.all_gather(base::own_cores());
   std::vector<cpu_set_t> of_machine(std::ranges::max(machines) + 1);
   for (int rank = 0; rank < comm.size(); ++rank) {
     cpu_set_t& cores = of_machine[machines[rank]];

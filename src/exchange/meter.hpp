@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/stopwatch.hpp"
+#include "base/threads.hpp"
 #include "exchange/choice/policy.hpp"
 #include "exchange/layout/chunks.hpp"
 
@@ -21,6 +22,7 @@ class Working {
   Working(const Working&) = delete;
   Working& operator=(const Working&) = delete;
   ~Working() {
+    if (base::Threads::is_helper()) return;
     const double seconds = watch_.seconds();
     meter_->work_s += seconds;
     if (route_ == Route::far) meter_->step.work_s += seconds;
@@ -38,7 +40,10 @@ class Waiting {
   explicit Waiting(Meter& meter) : meter_(&meter), work_before_s_(meter.work_s) {}
   Waiting(const Waiting&) = delete;
   Waiting& operator=(const Waiting&) = delete;
-  ~Waiting() { meter_->idle_s += watch_.seconds() - (meter_->work_s - work_before_s_); }
+  ~Waiting() {
+    if (!base::Threads::is_helper())
+      meter_->idle_s += watch_.seconds() - (meter_->work_s - work_before_s_);
+  }
 
  private:
   Meter* meter_;

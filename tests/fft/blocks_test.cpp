@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "base/threads.hpp"
 #include "reference.hpp"
 #include "run/access.hpp"
 #include "settings.hpp"
@@ -20,6 +21,7 @@ using Machines = std::array<int, 8>;
 constexpr Machines kPairsAlongX{0, 1, 0, 1, 2, 3, 2, 3};
 constexpr Machines kSquares{0, 0, 0, 0, 1, 1, 1, 1};
 constexpr Machines kUnequal{0, 0, 1, 1, 1, 1, 2, 2};
+constexpr Machines kApart{0, 1, 2, 3, 4, 5, 6, 7};
 constexpr Machines kNoMesh{0, 0, 0, 1, 1, 1, 2, 2};
 
 Variable on(const Machines& machines) {
@@ -49,7 +51,19 @@ class Stepper {
   }
 
   void apply_and_compare() {
-    const auto out = apply<double>(operator_, in_, expected_.size(), kGrid, box_);
+    std::vector<std::vector<double>> out(expected_.size());
+    const auto collect = [&](std::int64_t first, std::span<const std::span<double>> results) {
+      EXPECT_FALSE(base::Threads::is_helper());
+      EXPECT_EQ(first, std::ssize(out[0]));
+      for (std::size_t i = 0; i < out.size(); ++i)
+        out[i].insert(out[i].end(), results[i].begin(), results[i].end());
+    };
+    if (++uses_ % 2 == 0) {
+      const auto field = part_of<double>(in_[0], kGrid, box_);
+      operator_.apply({field}, collect);
+    } else {
+      out = apply<double>(operator_, in_, expected_.size(), kGrid, box_);
+    }
     for (std::size_t i = 0; i < out.size(); ++i) {
       // With no sum over the ranks, which would keep them in step.
       const auto answer = part_of<double>(expected_[i], kGrid, box_);
@@ -72,6 +86,7 @@ class Stepper {
   std::vector<Whole> in_;
   std::vector<Whole> expected_;
   Operator<double> operator_;
+  int uses_ = 0;
 };
 
 double bytes_of_a_laplacian(const Box& box) {
@@ -81,8 +96,9 @@ double bytes_of_a_laplacian(const Box& box) {
 }
 
 TEST(Blocks, ServeSeveralOperatorsAndExactUsesInTurn) {
-  for (const Machines& machines : {kPairsAlongX, kSquares, kUnequal, kNoMesh}) {
-    for (const int count : {1, 2}) {
+  const Variable threads("OMP_NUM_THREADS", "3");  // Where there are more cores than ranks.
+  for (const Machines& machines : {kPairsAlongX, kSquares, kUnequal, kNoMesh, kApart}) {
+    for (const int count : {1, 2, 4}) {
       SCOPED_TRACE(fmt::format("machines {} with {} cores", machines, count));
       const auto machine = on(machines);
       const Cores cores(count);

@@ -3,6 +3,8 @@
 #include <map>
 #include <utility>
 
+#include "base/threads.hpp"
+
 namespace sbx::exchange {
 namespace {
 
@@ -26,18 +28,22 @@ class TypedCoders final : public Coders {
                                std::vector<std::byte>& payload) override {
     auto& encoder = encoders_[{piece.site.use, piece.slot}];
     if (!encoder) encoder = codec_->encoder(piece.site);
-    return encoder->encode(view_of<const T>(array, piece.block), piece.step, order, squared_errors,
-                           payload);
+    return base::Threads::unlocked([&] {
+      return encoder->encode(view_of<const T>(array, piece.block), piece.step, order,
+                             squared_errors, payload);
+    });
   }
 
   void decode(const Piece& piece, std::span<const std::byte> payload, std::byte* array) override {
     auto& decoder = decoders_[{piece.site.use, piece.slot}];
     if (!decoder) decoder = codec_->decoder(piece.site);
-    decoder->decode(payload, piece.step, view_of<T>(array, piece.block));
+    base::Threads::unlocked(
+        [&] { decoder->decode(payload, piece.step, view_of<T>(array, piece.block)); });
   }
 
   void add_noise(const Piece& piece, std::span<const double> rms, std::byte* array) override {
-    codec_->add_noise(piece.site, piece.step, rms, view_of<T>(array, piece.block));
+    base::Threads::unlocked(
+        [&] { codec_->add_noise(piece.site, piece.step, rms, view_of<T>(array, piece.block)); });
   }
 
   [[nodiscard]] std::optional<int> sent_price(const Piece& piece) const override {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/cores.hpp"
 #include "comm/machines.hpp"
 #include "run/access.hpp"
 #include "spectral/fft/star/plane.hpp"
@@ -15,9 +16,14 @@ std::int64_t band_bytes(const std::array<Range, 2>& block) {
   return star::Plane<float>::values(block[kX].size, block[kY].size) * std::int64_t{sizeof(float)};
 }
 
-Blocks joined_blocks(const comm::Communicator& comm, const Mesh& boxes, std::int64_t bands) {
-  const auto machines = comm::machine_of_each_rank(comm);
-  return Blocks::joined(boxes, machines, comm::cores_of_each_rank(comm, machines), bands);
+/// As many as the client has, if each gets a core and a band. The same on every rank.
+int count_threads(const comm::Communicator& comm, std::span<const int> machines,
+                  std::span<const int> cores, std::int64_t bands) {
+  const cpu_set_t own = base::own_cores();
+  const auto share = cores[comm.rank()] / std::ranges::count(machines, machines[comm.rank()]);
+  const auto most =
+      std::min<std::int64_t>({base::threads_of_client(), CPU_COUNT(&own), share, bands});
+  return comm.all_reduce(std::max(static_cast<int>(most), 1), MPI_MIN);
 }
 
 }  // namespace
@@ -28,15 +34,25 @@ HomeArrays::HomeArrays(Run& run, const Mesh& boxes, std::int64_t bands, std::int
       waits_(&waits),
       rank_(run::comm_of(run).rank()),
       apart_(Blocks::apart(boxes)),
-      joined_(joined_blocks(run::comm_of(run), boxes, bands)),
-      block_(joined_.block_of(rank_)),
       own_bytes_(own_bytes) {
+  const auto& comm = run::comm_of(run);
+  const auto machines = comm::machine_of_each_rank(comm);
+  auto cores = comm::cores_of_each_rank(comm, machines);
+  const int threads = count_threads(comm, machines, cores, bands);
+  for (int& count : cores) count /= threads;
+  joined_ = Blocks::joined(boxes, machines, cores, bands / threads);
+  joined_.threads = apart_.threads = threads;
+  block_ = joined_.block_of(rank_);
   if (!block_) return;
   const auto box = boxes.block(apart_.block_of(rank_).value());
   const auto block = joined_.mesh.block(*block_);
   const auto share =
       divide_up(band_bytes(block) / block[kX].size * box[kX].size * box[kY].size, block[kY].size);
   star_bytes_ = bands * std::max(band_bytes(box), share);
+}
+
+base::Threads& HomeArrays::threads() {
+  return threads_ ? *threads_ : threads_.emplace(apart_.threads, base::own_cores());
 }
 
 std::vector<int> HomeArrays::mates() const {

@@ -24,6 +24,8 @@ class HomeArrays {
 
   [[nodiscard]] const Blocks& joined() const { return joined_; }
   [[nodiscard]] const Blocks& apart() const { return apart_; }
+  /// Those of the star. They start with the first call.
+  base::Threads& threads();
   /// Collective. The blocks for a star on so many fields: `joined`, if their memory can be shared.
   const Blocks& share(std::size_t fields);
 
@@ -59,6 +61,7 @@ class HomeArrays {
   std::vector<comm::Window> windows_;
   std::vector<codec::AlignedVector<std::byte>> private_;
   State state_ = State::own;
+  std::optional<base::Threads> threads_;
 };
 
 }  // namespace sbx::spectral::fft

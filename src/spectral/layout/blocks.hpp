@@ -28,6 +28,7 @@ struct Blocks {
   /// By block, ascending: the ranks whose boxes it has, and those of them that work on its bands.
   std::vector<std::vector<int>> ranks{};
   std::vector<std::vector<int>> workers{};
+  int threads = 1;  ///< Of each worker.
 };
 
 }  // namespace sbx::spectral

@@ -43,6 +43,7 @@ TEST(Table, NamesTheLineAndTheCause) {
            {"x_m,z_m,n\n1,2,\"a\nb\"\n\n1,\n", "line 5: z_m is empty"},
            {"x_m,z_m\n1,5,2\n", "line 2: it has 3 cells"},
            {"x_m,z_m\n1,\"2\n3,4\n", "line 2: a quote is not closed"},
+           {"x_m,z_m\n#DIV/0!,2\n3,4\n", "line 2: x_m is \"#DIV/0!\""},
            {"x_m,z_m\n1,nan\n", "line 2: z_m is \"nan\""},
            {"x_m,z_m\n\"1,250.5\",2\n", "line 2: x_m is \"1,250.5\", which is no plain"},
            {"x_m;z_m\n900;8\n1.250;8\n", "line 3: x_m is \"1.250\", where"},

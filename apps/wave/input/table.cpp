@@ -155,15 +155,14 @@ void Table::take_rows(std::string_view text, const Cells& header) {
        line_ += std::count(std::exchange(start, text.data()), text.data(), '\n')) {
     auto rest = text;
     auto cells = take_record(rest, separator_);
-    // A row may begin with a name such as "#12".
-    const bool is_row =
-        columns_.front().place > 0 && cells && cells->size() > columns_.back().place;
-    if (text.starts_with('#') && !is_row) {
+    // A row may begin with a name such as "#12", or with a spreadsheet's "#DIV/0!".
+    if (text.starts_with('#') && columns_.front().place > 0 && cells &&
+        cells->size() > columns_.back().place)
+      refuse_line(line_, "it could be a comment or a row; remove it, or its #");
+    if (text.starts_with("# ") || text.starts_with("#\n")) {
       skip_line(text);
       continue;
     }
-    if (text.starts_with('#'))
-      refuse_line(line_, "it could be a comment or a row; remove it, or its #");
     if (!cells) refuse_line(line_, "a quote is not closed at the end of its cell");
     text = rest;
     if (cells->empty() || cells == header) continue;

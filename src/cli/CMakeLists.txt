@@ -1,4 +1,5 @@
 find_package(CLI11 REQUIRED)
+find_package(HDF5 REQUIRED COMPONENTS CXX)
 
 add_executable(sbx_cli main.cpp)
 set_target_properties(sbx_cli PROPERTIES OUTPUT_NAME sbx)
@@ -14,6 +15,6 @@ function(sbx_commands)
   target_link_libraries(sbx_cli PRIVATE ${ARG_LINK})
 endfunction()
 
-sbx_commands(SOURCES checkpoint_report.cpp events.cpp export.cpp ls.cpp verify.cpp
-  LINK sbx_reader)
+sbx_commands(SOURCES checkpoint_report.cpp events.cpp export.cpp hdf5_layout.cpp ls.cpp verify.cpp
+  LINK sbx_reader HDF5::HDF5)
 sbx_commands(SOURCES launch_commands.cpp status.cpp LINK sbx_launch sbx_checkpoint_store)

@@ -4,6 +4,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
+import h5py
 import numpy as np
 import pytest
 
@@ -79,6 +80,13 @@ def test_the_tools_know_series(runs: Path, tmp_path: Path) -> None:
     assert np.array_equal(np.load(npy), series)
     tool("export", "--item=u", "--frame=8", f"--out={npy}")
     assert np.array_equal(np.load(npy), series[1])
+    for item in ("traces", "wave", "state_60_u", "u"):
+        tool("export", f"--item={item}", f"--out={npy}")
+        tool("export", f"--item={item}", f"--out={tmp_path / 'a.h5'}")
+        with h5py.File(tmp_path / "a.h5") as file:
+            assert file[item].attrs["step"] == 60 and file[item].dtype == np.load(npy).dtype
+            assert np.array_equal(file[item], np.load(npy))
+            assert item != "u" or list(file["u_steps"]) == series.steps
 
 
 @pytest.mark.parametrize("key", [

@@ -25,9 +25,12 @@ struct TraceWindow {
   std::int64_t first_receiver = 0;
   std::optional<std::int64_t> receivers{};  ///< Default: all from the first on.
   int to_rank = 0;
+  std::int64_t first_step = 0;
+  std::optional<std::int64_t> steps{};  ///< Default: all from the first on.
 };
 
-/// An array of `[steps, receivers]` in C order. Row `n` was read after step `n`, counted from 0.
+/// An array of `[steps, receivers]` in C order. Row `n` was read after step `first_step + n`,
+/// counted from 0.
 struct TraceTable {
   std::int64_t steps = 0;
   std::int64_t receivers = 0;

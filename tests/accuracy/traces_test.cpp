@@ -40,8 +40,9 @@ TEST(Samples, EachIsTakenOnceAndExactly) {
 
   samples.add_row(12, std::vector{0.1, 1e300});
   EXPECT_EQ(samples_in(samples.take_new()), (std::vector<Sample>{{7, 12, 0.1}, {2, 12, 1e300}}));
-  EXPECT_EQ(samples_in(samples.pack(3, 8)),
+  EXPECT_EQ(samples_in(samples.pack({3, 8})),
             (std::vector<Sample>{{7, 10, 0.5}, {7, 11, 2}, {7, 12, 0.1}}));
+  EXPECT_EQ(samples_in(samples.pack({}, {11, 12})), (std::vector<Sample>{{7, 11, 2}, {2, 11, 3}}));
   EXPECT_EQ(samples.totals()[7].squares, 4.26);
 }
 

@@ -198,9 +198,8 @@ void SegyTraces::append_trace(std::span<const double> rows, std::int64_t columns
   ++traces_;
 }
 
-void SegyTraces::finish(const std::function<void()>& working) {
+void SegyTraces::finish() {
   write_file_headers();
-  working();
   for (const auto& remark : remarks()) {
     fmt::print("traces.sgy was {}; traces.npy has every step as it was computed\n", remark);
   }

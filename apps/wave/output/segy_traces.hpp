@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -33,11 +32,13 @@ struct SegySampling {
 /// Writes one trace for each receiver, in order, as SEG-Y revision 1 with IEEE floats.
 class SegyTraces {
  public:
+  static constexpr bool kByRows = false;
+
   SegyTraces(const std::filesystem::path& path, const Problem& problem, std::int64_t steps);
 
   void append(const sbx::TraceTable& batch);
   /// Call it after the last trace. It prints the remarks.
-  void finish(const std::function<void()>& working);
+  void finish();
   /// What was done to make the traces fit the format, in lines for the textual header.
   [[nodiscard]] std::vector<std::string> remarks() const;
 

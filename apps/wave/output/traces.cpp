@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <functional>
 #include <optional>
 #include <vector>
 
@@ -30,52 +29,32 @@ void for_each_stretch(std::int64_t total, std::int64_t most, Visit visit) {
   }
 }
 
-/// A [steps, receivers] array that arrives by columns. Each band of rows first holds the batches'
-/// tiles one after another, and is then put in order, so that every write is long.
+/// A [steps, receivers] array, which arrives by rows.
 template <class T>
 class NpyTraces {
  public:
+  static constexpr bool kByRows = true;
+
   NpyTraces(const std::filesystem::path& path, const Problem& problem, std::int64_t steps)
-      : file_(File::create(path)), steps_(steps), receivers_(std::ssize(problem.receivers)) {
-    const auto header = sbx::base::npy_header(sizeof(T), std::array{steps, receivers_});
-    file_.write(0, std::as_bytes(std::span(header)));
-    header_bytes_ = std::ssize(header);
+      : file_(File::create(path)) {
+    write(sbx::base::npy_header(sizeof(T), std::array{steps, std::ssize(problem.receivers)}));
   }
 
   void append(const sbx::TraceTable& batch) {
-    const std::vector<T> samples(batch.samples.begin(), batch.samples.end());
-    for_each_stretch(steps_, batch_of(receivers_), [&](auto step, auto rows) {
-      const auto tile = std::span(samples).subspan(step * batch.receivers, rows * batch.receivers);
-      file_.write(offset_of(step) + rows * appended_ * sizeof(T), std::as_bytes(tile));
-    });
-    appended_ += batch.receivers;
+    write(std::vector<T>(batch.samples.begin(), batch.samples.end()));
   }
-
-  void finish(const std::function<void()>& working) const {
-    for_each_stretch(steps_, batch_of(receivers_), [&](auto step, auto rows) {
-      std::vector<T> tiles(rows * receivers_);
-      std::vector<T> band(tiles.size());
-      file_.read(offset_of(step), std::as_writable_bytes(std::span(tiles)));
-      for_each_stretch(receivers_, batch_of(steps_), [&](auto first, auto width) {
-        for (std::int64_t row = 0; row < rows; ++row) {
-          std::copy_n(&tiles[rows * first + row * width], width, &band[row * receivers_ + first]);
-        }
-      });
-      file_.write(offset_of(step), std::as_bytes(std::span(band)));
-      working();
-    });
-  }
+  void finish() const {}
 
  private:
-  [[nodiscard]] std::int64_t offset_of(std::int64_t step) const {
-    return header_bytes_ + step * receivers_ * std::int64_t{sizeof(T)};
+  template <class Values>
+  void write(const Values& values) {
+    const auto bytes = std::as_bytes(std::span(values));
+    file_.write(size_, bytes);
+    size_ += std::ssize(bytes);
   }
 
   File file_;
-  std::int64_t steps_;
-  std::int64_t receivers_;
-  std::int64_t header_bytes_ = 0;
-  std::int64_t appended_ = 0;
+  std::int64_t size_ = 0;
 };
 
 /// Only the root has a `folder`, and so a writer.
@@ -86,15 +65,19 @@ void write_file(const Team& team, sbx::Run& run, const OutputFolder* folder,
   std::optional<Writer> writer;
   if (folder != nullptr) writer.emplace(folder->staged(name), settings.problem, settings.steps);
   const auto receivers = std::ssize(settings.problem.receivers);
-  for_each_stretch(receivers, batch_of(settings.steps), [&](auto first, auto count) {
+  const auto [lines, length] =
+      Writer::kByRows ? std::pair(settings.steps, receivers) : std::pair(receivers, settings.steps);
+  for_each_stretch(receivers > 0 ? lines : 0, batch_of(length), [&](auto first, auto count) {
     if (first > 0) run.heed_stop();
-    const auto batch = run.traces({first, count});
+    const auto batch =
+        run.traces(Writer::kByRows ? sbx::TraceWindow{.first_step = first, .steps = count}
+                                   : sbx::TraceWindow{first, count});
     if (!writer) return;
     writer->append(batch);
     run.still_working();
   });
   if (!writer) return;
-  writer->finish([&] { run.still_working(); });
+  writer->finish();
   folder->publish(name, origin);
 }
 

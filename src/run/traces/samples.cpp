@@ -79,21 +79,27 @@ Segment::Segment(base::ByteReader& in) {
   }
 }
 
-void Segment::write(base::ByteWriter& out, std::int64_t first, std::int64_t end) const {
-  const auto wanted = [&](std::int64_t receiver) { return receiver >= first && receiver < end; };
+void Segment::write(base::ByteWriter& out, IndexRange receivers, IndexRange steps) const {
+  const auto first = std::max(steps.first, first_step_);
+  const auto length = std::min(steps.end, first_step_ + steps_) - first;
+  if (length <= 0) return;
+  const auto wanted = [&](std::int64_t one) {
+    return one >= receivers.first && one < receivers.end;
+  };
   const auto count = std::ranges::count_if(receivers_, wanted);
   if (count == 0) return;
   std::visit(
       [&]<class T>(const std::vector<T>& samples) {
         out.put(kFormatVersion);
         out.put<std::uint8_t>(sizeof(T));
-        for (const auto number : {first_step_, steps_, count}) out.put_varint(number);
+        for (const auto number : {first, length, count}) out.put_varint(number);
         for (const auto receiver : receivers_) {
           if (wanted(receiver)) out.put_varint(receiver);
         }
         for (std::size_t i = 0; i < receivers_.size(); ++i) {
           if (!wanted(receivers_[i])) continue;
-          out.put_bytes(std::as_bytes(std::span(samples).subspan(i * steps_, steps_)));
+          out.put_bytes(
+              std::as_bytes(std::span(samples).subspan(i * steps_ + first - first_step_, length)));
         }
       },
       samples_);
@@ -130,12 +136,12 @@ std::vector<std::byte> Samples::take_new() {
   return bytes;
 }
 
-std::vector<std::byte> Samples::pack(std::int64_t first, std::int64_t end) {
+std::vector<std::byte> Samples::pack(IndexRange receivers, IndexRange steps) {
   close_rows();
   std::vector<std::byte> bytes;
   base::ByteWriter out(bytes);
   for (const auto* segments : {&stored_, &new_}) {
-    for (const auto& segment : *segments) segment.write(out, first, end);
+    for (const auto& segment : *segments) segment.write(out, receivers, steps);
   }
   return bytes;
 }

@@ -15,6 +15,12 @@ inline constexpr std::int64_t kMostReceivers = 1 << 24;
 /// The name of the samples in a checkpoint.
 inline constexpr const char* kTracesItem = "sbx.traces";
 
+/// From `first` to before `end`.
+struct IndexRange {
+  std::int64_t first = 0;
+  std::int64_t end = INT64_MAX;
+};
+
 /// What some receivers read in consecutive steps. After a restart on other ranks, one trace's
 /// segments may lie on several of them.
 class Segment {
@@ -25,9 +31,8 @@ class Segment {
   /// Throws `Exit::halted` if the bytes are malformed.
   explicit Segment(base::ByteReader& in);
 
-  /// Writes the part whose receivers are from `first` to before `end`, if there is one.
-  void write(base::ByteWriter& out, std::int64_t first = 0,
-             std::int64_t end = kMostReceivers) const;
+  /// Writes the part that has these receivers and steps, if there is one.
+  void write(base::ByteWriter& out, IndexRange receivers = {}, IndexRange steps = {}) const;
 
   [[nodiscard]] std::span<const std::int64_t> receivers() const { return receivers_; }
   [[nodiscard]] std::int64_t first_step() const { return first_step_; }
@@ -69,8 +74,7 @@ class Samples {
 
   /// The samples that no earlier call has returned.
   std::vector<std::byte> take_new();
-  /// Those of the receivers from `first` to before `end`.
-  std::vector<std::byte> pack(std::int64_t first, std::int64_t end);
+  std::vector<std::byte> pack(IndexRange receivers, IndexRange steps = {});
 
   struct Totals {
     double samples = 0;

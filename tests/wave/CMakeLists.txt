@@ -1,7 +1,7 @@
 sbx_test(wave_test
   SOURCES leapfrog_test.cpp model_test.cpp
           output_test.cpp settings_test.cpp table_test.cpp
-  LINK sbx_wave sbx_modes)
+  LINK sbx_wave sbx_modes sbx)
 target_include_directories(wave_test PRIVATE ${PROJECT_SOURCE_DIR})
 target_compile_definitions(wave_test PRIVATE SHARED_DATA="${PROJECT_SOURCE_DIR}/../shared/data")
 

@@ -9,6 +9,9 @@
 #include "file.hpp"
 #include "model/readers.hpp"
 
+#include "model/long_reads.hpp"
+#include "sbx/decomposition.hpp"
+
 namespace wave {
 namespace {
 
@@ -128,6 +131,25 @@ TEST(FileDigest, ShowsTheSizeAndAnyByteHoweverManyRanksShareIt) {
     for (int ninth = 0; ninth <= 9; ++ninth) {
       EXPECT_NE(digest_of(size, (size - 1) * ninth / 9, 3), plain);
     }
+  }
+}
+
+TEST(LongReads, FillTheGridWithWholeLines) {
+  const Index3 grid{6400, 6400, 6200};
+  std::vector<int> machines(4096);
+  for (int rank = 0; rank < 4096; ++rank) machines[rank] = rank * 1000 / 4096;
+  for (const bool coded : {false, true}) {
+    const sbx::Decomposition decomposition(grid, machines, coded);
+    const auto homes = decomposition.homes();
+    EXPECT_TRUE(std::ranges::equal(boxes_to_read(grid, homes, kGridOrder), homes));
+    std::int64_t nodes = 0;
+    for (const Box& box : boxes_to_read(grid, homes, {2, 1, 0})) {
+      EXPECT_EQ(box.extent[0], grid[0]);
+      EXPECT_LT(box.extent[2], 200);
+      EXPECT_LT(sbx::volume(box.extent), 1.5 * sbx::volume(grid) / 4096);
+      nodes += sbx::volume(box.extent);
+    }
+    EXPECT_EQ(nodes, sbx::volume(grid));
   }
 }
 

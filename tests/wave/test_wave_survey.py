@@ -1,12 +1,18 @@
 """Surveys, against the field of a point source and that of its image."""
+import contextlib
 import json
 import shutil
+import signal
+import subprocess
 from pathlib import Path
 
+import h5py
 import numpy as np
 import pytest
 import segyio
 
+from tests.launch.nodes import Nodes, wait_for
+from tests.support.mpirun import needs_open_mpi
 from tests.wave.solver import (Array, Keys, exact_outputs, refusal, relative_error, rough_speeds,
                                small_shot, solve, solve_in_parts, start, summary, write_run)
 
@@ -158,3 +164,48 @@ def test_a_bad_row_is_refused_before_any_shot(tmp_path: Path, shots: str, receiv
     run_file = write_survey(tmp_path, shots, receivers)
     assert message in refusal(start(run_file, tmp_path / "out", [2]))
     assert not (tmp_path / "out").exists()
+
+
+@needs_open_mpi
+def test_a_lost_machine_and_a_stop_with_no_shared_folder(tmp_path: Path) -> None:
+    if subprocess.run(["unshare", "-rm", "true"]).returncode != 0:
+        pytest.skip("no mount namespaces")
+    shots = "shot,x_m,y_m,z_m\n" + "".join(f"{n},{33.3 * n},151.2,8\n" for n in range(1, 10))
+    run_file = write_survey(tmp_path, shots, steps=1000, checkpoint_every_steps=200,
+                            checkpoint_copies=2, compress="lossless")
+    exact, out = solve(run_file, tmp_path / "exact", [1], checkpoint_every_steps=0), tmp_path / "o"
+    for name in ("o", "m0", "m1", "m2"):
+        (tmp_path / name).mkdir()
+    with contextlib.closing(Nodes(tmp_path, 3)) as nodes:
+        nodes.program = ["unshare", "-rm", "sh", "-c", f"mount --bind {tmp_path}/$SBX_MACHINE {out}"
+                         f" && exec sbx-wave {run_file} --out {out}"]
+        nodes.start()
+        wait_for((tmp_path / "m0/shot_0002").exists)
+        nodes.kill(0)
+        shutil.rmtree(nodes.store(0))
+        wait_for((tmp_path / "m1/shot_0003").exists)
+        nodes.running[1].send_signal(signal.SIGTERM)
+        assert nodes.wait() == [75, 75]
+        assert summary(tmp_path / "m1/shot_0001")["first_step"] == 1000
+        nodes.options = ["--ranks", 4]
+        nodes.start()
+        assert nodes.wait() == [0, 0, 0]
+    [results] = [path.parent for path in tmp_path.glob("m?/survey.json")]
+    for shot in exact.glob("shot_*"):
+        assert exact_outputs(results / shot.name) == exact_outputs(shot)
+
+
+@pytest.mark.parametrize("name", ["turned.npy", "turned.h5"])
+def test_ranks_share_the_reading_of_a_model_whose_lines_they_cut(tmp_path: Path, name: str) -> None:
+    keys = small_shot(grid=[7, 250, 210], steps=2, receivers_m=[], boundary={"kind": "periodic"},
+                      checkpoint_every_s=600)
+    run_file = write_run(tmp_path, keys)
+    turned = np.ascontiguousarray(rough_speeds(keys["grid"]).T)
+    np.save(tmp_path / "turned.npy", turned)
+    with h5py.File(tmp_path / "turned.h5", "w") as file:
+        file["vp"] = turned
+    solve(run_file, tmp_path / "out", [1], steps=1)
+    # The store's fingerprint has every speed.
+    out = solve(run_file, tmp_path / "out", [3], layout="slabs",
+                model={"file": name, "axes": "zyx"})
+    assert summary(out)["first_step"] == 1

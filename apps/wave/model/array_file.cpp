@@ -30,6 +30,7 @@ std::vector<double> read_box(const File& file, const ArrayHeader& header, const 
 std::vector<double> read_array(const FileModel& model, const File& file, const ArrayHeader& header,
                                AxisOrder axes, const Index3& grid, const Box& box) {
   if (header.fortran_order) std::ranges::reverse(axes);
+  model.has_order(axes);
   const Index3 shape{grid[axes[0]], grid[axes[1]], grid[axes[2]]};
   Orientation orientation{axes};
   for (int i = 0; i < 3; ++i) orientation.backwards[i] = model.backwards[axes[i]].value_or(false);

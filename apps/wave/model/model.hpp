@@ -1,4 +1,4 @@
-// Where the wave speeds come from. Every rank evaluates or reads only its own box.
+// Where the wave speeds come from. No rank evaluates or reads more than its share.
 #pragma once
 
 #include <array>
@@ -58,6 +58,8 @@ struct FileModel {
   std::optional<bool> scaled{};
   /// Hears of each other file that the values or their description come from.
   std::function<void(const std::filesystem::path&)> also_reads = [](const auto&) {};
+  /// Hears in which order an array's axes are stored.
+  std::function<void(const AxisOrder&)> has_order = [](const auto&) {};
   /// Hears of a vertical coordinate that is taken for a depth only because it starts at 0.
   std::function<void(const std::string&)> presumes_depth = [](const auto&) {};
 };

@@ -245,6 +245,7 @@ std::vector<double> read_contents(const FileModel& model, const Problem& problem
                     speeds.name());
   }
   const Orientation orientation = orient(model, problem, box, contents, speeds);
+  model.has_order(orientation.axes);
   const double unit = speed_unit(model, speeds);
   const auto of_section = [](const Index3& index) { return Index3{index[1], index[2], index[0]}; };
   const auto in_grid = [&](const Box& part,

@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
+import h5py
 import numpy as np
 import pytest
 
@@ -122,8 +123,11 @@ def test_the_report_shows_the_shot_of_its_title(survey: Path, stores: Path) -> N
     ("frames", np.array([(-1) ** n * 2 * START for n in range(1, 10)], "c8"))])
 def test_complex_data_stays_complex(stores: Path, name: str, stored: solver.Array) -> None:
     tool("export", stores, "--folder=shot1", "--item", name, "-o", stores / "a.npy")
+    tool("export", stores, "--folder=shot1", "--item", name, "-o", stores / "a.h5")
+    with h5py.File(stores / "a.h5") as file:
+        in_hdf5 = file[name][...]
     array = sbx.open(stores, folder="shot1")[name]
-    for read in (np.load(stores / "a.npy"), np.asarray(array)):
+    for read in (np.load(stores / "a.npy"), in_hdf5, np.asarray(array)):
         assert read.dtype == stored.dtype and np.array_equal(read, stored)
     assert np.array_equal(array[..., 1:, 3], stored[..., 1:, 3])
 

@@ -66,9 +66,8 @@ def test_a_point_source_gives_the_analytic_traces(tmp_path: Path, free_surface: 
         time_s = 0.00025 * np.arange(1, 721)[:, None] - distances / SPEED
         return np.asarray(lopsided(time_s) / (4 * np.pi * SPEED**2 * distances))
 
-    truth = green(source) - free_surface * green(source * [1, 1, -1])
+    truth: Array = green(source) - free_surface * green(source * [1, 1, -1])
     errors = [relative_error(*pair) for pair in zip(traces.T, truth.T)]
-    print(errors)
     assert max(errors) < 4e-3
 
 
@@ -111,7 +110,6 @@ def test_compression_stays_on(tmp_path: Path, laplacian: str) -> None:
     lossy = solve(run_file, tmp_path / "lossy", [1, 1], compress="always")
     for shot in lossy.glob("shot_*"):
         result = summary(shot)
-        print({k: v for k, v in result.items() if "verdict" in k or "bytes_" in k or "checks" in k})
         assert result["error_estimate"] > 0 and result["steps_given_up"] == 0
         assert result["bytes_raw"] > 3 * result["bytes_sent"]
         for name in ("traces.npy", "state_100.npy"):

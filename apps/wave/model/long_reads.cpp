@@ -52,7 +52,7 @@ std::vector<double> pass_on(const Team& team, std::vector<double> values, std::s
 }  // namespace
 
 std::vector<Box> boxes_to_read(const Index3& grid, std::span<const Box> homes, AxisOrder order) {
-  std::ranges::stable_partition(order, [&](int axis) { return grid[axis] == 1; });
+  std::stable_partition(order.begin(), order.end(), [&](int axis) { return grid[axis] == 1; });
   const int fast = order[2];
   const auto is_costly = [&](const Box& box) {
     return box.extent[fast] < grid[fast] && sbx::volume(box.extent) > kMostReads * box.extent[fast];

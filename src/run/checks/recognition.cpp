@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "run/checks/amplitudes.hpp"
-#include "run/checks/identity.hpp"
 #include "run/checks/step_checks.hpp"
 
 namespace sbx::run {
@@ -59,16 +58,7 @@ Signature sample_signature(Trial& trial, const Identity& stored,
   if (!odd_steps.empty()) checks.begin();
   identity = stored;
   findings.outputs.resize(trial.state().size());
-  if (!is_known || !odd_steps.empty()) {
-    // The tiles allow for another route's round-off, unless the medium raises that.
-    const bool is_alike =
-        stored.amplitude > 0 && odd_steps.empty() &&
-        trial.exchanger().by_lossy_routes([&] { checks.resume(); }) &&
-        compare(trial.subject(), stored, {.stored_steps_answer = checks.typical_answer()}, 0)
-            .difference.empty() &&
-        has_same_samples(stored, checks.samples());
-    if (!is_alike) checks.resume();
-  }
+  if (!is_known || !odd_steps.empty()) checks.resume();
   Signature signature{.amplitudes_suffice = stored.by_amplitudes};
   if (!is_known) signature.stored_steps_answer = checks.typical_answer();
   if (stored.recipe && stored.recipe->linear && std::ranges::count(stored.recipe->outputs, 1) == 0)

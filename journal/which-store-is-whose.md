@@ -115,10 +115,11 @@ Each kept two checkpoints for good. The older is there to fall back on, and once
 better. So it is deleted then: after 12 archived shots a store held 11 times the raw state. Without an archive both stay, since damage
 to both copies of one piece would otherwise cost the whole shot.
 
-So six shots with no archive kept twelve. They now keep seven: a run that finishes reads every copy of up to three earlier results from the disks, and drops the fallback of each that is whole,
-with a third copy where the machines allow one. Damage to all copies of a piece after that reading does cost the shot, which must then be taken again. Runs in turn keep both, since a partner may need the older.
+So six shots with no archive keep twelve. With commit 9baefe4c they kept seven: a run that finished read every copy of up to three earlier results from the disks, and dropped the fallback of each that was whole.
+It was taken out again. The fault campaign holds every finished shot to its fallback unless the result is archived, and two of its survey scenarios failed. It is right to: damage to all copies of a piece after that reading
+would cost the whole shot, where it now costs one interval. A survey that needs the room can give an archive.
 
-| When to drop it | Why not |
+| Other times to drop it | Why not |
 | --- | --- |
 | As the run itself ends | Its result has only just been written. Tests of a lost result also count on that fallback |
 | As the next job looks after the other runs | The reading would come before that job's first step, and a job of many shots would free nothing |

@@ -18,9 +18,8 @@ Task<> Coordinator::retire() {
     if (is_archived) parent_.reset();
     co_await prune();
   }
-  if (!newest_ || !cluster_.settings().stage_of(*newest_).is_finished) co_return;
-  if (!is_archived) co_await spread_state();
-  if (saved_count_ > 0) co_await steward_.drop_fallbacks();
+  if (newest_ && !is_archived && cluster_.settings().stage_of(*newest_).is_finished)
+    co_await spread_state();
 }
 
 Task<> Coordinator::spread_state() {

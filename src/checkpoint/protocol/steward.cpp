@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 
-#include "checkpoint/protocol/restore.hpp"
 #include "checkpoint/store/holdings.hpp"
 
 namespace sbx::checkpoint {
@@ -406,57 +405,6 @@ Task<bool> Steward::shed(const Stores& stores, bool undoes_repair) const {
                                   : "its extra copies"));
   }
   co_return has_shed;
-}
-
-Task<> Steward::drop_fallbacks() const {
-  constexpr std::size_t kMostRuns = 3;
-  std::vector<Stores> runs = co_await list();
-  std::erase_if(runs, [](const Stores& stores) {
-    return std::ranges::all_of(stores,
-                               [](auto& store) { return store.second.manifests.size() < 2; });
-  });
-  // Some keep theirs for good, so each run begins elsewhere in the list.
-  for (std::size_t i = 0; i < std::min(runs.size(), kMostRuns); ++i) {
-    const Stores& stores = runs[(cluster_->run() + i) % runs.size()];
-    try {
-      co_await drop_fallback(stores);
-    } catch (const Error& error) {
-      cluster_->world().say(
-          fmt::format("the run of {} keeps two checkpoints: {}", folder_of(stores), error.what()));
-    }
-  }
-}
-
-Task<> Steward::drop_fallback(const Stores& stores) const {
-  std::optional<Ward> ward = co_await call_on(stores);
-  // A run in turn may have to fall back for a partner's sake.
-  if (!ward || !ward->is_at_rest() || !cluster_->settings().stage_of(ward->manifest).is_finished ||
-      !ward->manifest.summary.cut.is_empty() || !ward->manifest.missing.empty()) {
-    co_return;
-  }
-  std::vector<int> keepers;
-  for (const auto& store : ward->inventories) {
-    if (std::ranges::count(store.second.manifests, ward->manifest.id()) > 0)
-      keepers.push_back(cluster_->keepers()[store.first]);
-  }
-  if (keepers.size() < ward->roster.groups[0].size()) co_return;
-
-  const std::function no_frames = [](const Manifest::Part&) { return false; };
-  co_await find_sets(*ward, no_frames);
-  const int copies = cluster_->outlives_two() ? 3 : 2;
-  for (PieceSet& set : ward->sets) {
-    std::vector<Need> needs = needs_of(set, {copies, copies});
-    co_await cluster_->check(needs, Reading::from_disk, Place::other);
-    const auto is_short = [=](const Need& need) { return std::ssize(need.holders()) < copies; };
-    if (std::ranges::any_of(needs, is_short)) co_return;
-  }
-  request::Prune prune{Place::other, {ward->manifest.id(), {}, {}}};
-  retain(prune.retention, ward->manifest);
-  const request::Renew renew{Place::other};
-  auto renewing = cluster_->calls().ask_all(keepers, renew, cluster_->deadline_s());
-  throw_if_final(co_await renewing);
-  auto pruning = cluster_->calls().ask_all(keepers, prune, cluster_->deadline_s());
-  co_await pruning;
 }
 
 Task<> Steward::find_unarchived(std::set<std::uint64_t> opened, bool only_at_rest) {

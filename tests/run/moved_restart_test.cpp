@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <string>
 
+#include "basin.hpp"
 #include "pond.hpp"
 
 namespace sbx::test {
@@ -59,11 +60,10 @@ class Lake : public Pond<float> {
 };
 
 // NOLINTBEGIN(concurrency-mt-unsafe): no run is open at these calls.
-class MovedRestart : public testing::Test {
+class Restart : public testing::Test {
  public:
   void SetUp() override {
     setenv("SBX_JOB", testing::UnitTest::GetInstance()->current_test_info()->name(), 1);
-    EXPECT_GT(Lake(next_start(), 0).run_to(200).lossy_uses, 0);
   }
   void TearDown() override {
     for (const char* name : {"SBX_JOB", "SBX_JOB_START"}) unsetenv(name);
@@ -81,6 +81,37 @@ class MovedRestart : public testing::Test {
   Folder folder_;
 };
 // NOLINTEND(concurrency-mt-unsafe)
+
+class MovedRestart : public Restart {
+ public:
+  void SetUp() override {
+    Restart::SetUp();
+    EXPECT_GT(Lake(next_start(), 0).run_to(200).lossy_uses, 0);
+  }
+};
+
+TEST_F(Restart, AnOperatorOnOtherRanksStaysLossyAndShowsAnEdit) {
+  const Site site{
+      .side = kSide, .way = Way::fft, .from_rest = false, .receivers = {10 * kSide + 9}};
+  for (const int ranks : {2, 3}) {
+    const Team team(ranks);
+    const Options edited = next_start();
+    if (ranks == 3) {
+      Basin<float> basin(edited, site, team.comm);
+      basin.c2[77] *= 1.01F;
+      EXPECT_THAT([&] { basin.solve(); }, ThrowsMessage<Error>(HasSubstr("another problem")));
+    }
+    const Options options = next_start();
+    if (team.comm == MPI_COMM_NULL) continue;
+    Basin<float> basin(options, site, team.comm);
+    basin.solver.after_step = [&](std::int64_t done) {
+      if (done % 100 == 0) basin.run.end_here(Ending::for_now);
+    };
+    const Statistics statistics = basin.solve();
+    EXPECT_EQ(statistics.why_exact, "");
+    EXPECT_GT(statistics.lossy_uses, 0);
+  }
+}
 
 double error_of(Lake& lake, std::int64_t shift) {
   Lake exact(exact_for(kSteps), shift);

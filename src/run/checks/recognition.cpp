@@ -41,7 +41,23 @@ std::vector<Projection> as_projections(std::span<const double> sums) {
   return projections;
 }
 
+std::optional<Sketch> samples_of(const StepChecks& checks, const Identity& stored) {
+  const auto& recipe = stored.recipe;
+  const bool scales = recipe && recipe->linear && std::ranges::count(recipe->outputs, 1) == 0;
+  return scales ? checks.samples() : std::nullopt;
+}
+
 }  // namespace
+
+std::optional<Signature> answer_by_lossy_route(Trial& trial, const Identity& stored,
+                                               const StateCopy* initial) {
+  Identity identity = stored;
+  Findings findings;
+  StepChecks checks(trial, identity, findings, initial);
+  if (!trial.exchanger().by_lossy_routes([&] { checks.resume(); })) return {};
+  return Signature{.stored_steps_answer = checks.typical_answer(),
+                   .samples = samples_of(checks, stored)};
+}
 
 Signature sample_signature(Trial& trial, const Identity& stored,
                            std::span<const double> stored_sums, std::int64_t steps_done,
@@ -61,8 +77,7 @@ Signature sample_signature(Trial& trial, const Identity& stored,
   if (!is_known || !odd_steps.empty()) checks.resume();
   Signature signature{.amplitudes_suffice = stored.by_amplitudes};
   if (!is_known) signature.stored_steps_answer = checks.typical_answer();
-  if (stored.recipe && stored.recipe->linear && std::ranges::count(stored.recipe->outputs, 1) == 0)
-    signature.samples = checks.samples();
+  signature.samples = samples_of(checks, stored);
 
   LocalSteps local(trial, identity, findings);
   if (is_known) local.limit_local_exchanges(local.most_exchanges() + stored.local.exchanges);

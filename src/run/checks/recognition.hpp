@@ -16,4 +16,8 @@ Signature sample_signature(Trial& trial, const Identity& stored,
                            std::span<const double> stored_sums, std::int64_t steps_done,
                            const StateCopy* initial, bool is_known);
 
+/// Only that answer and the samples, by the route that sends less. None if the step has no such.
+std::optional<Signature> answer_by_lossy_route(Trial& trial, const Identity& stored,
+                                               const StateCopy* initial);
+
 }  // namespace sbx::run

@@ -2,7 +2,7 @@
 
 ## The problem
 
-In 600 steps they sent 19.8 raw steps, and the target was 12. **It is missed: they now send 20.9.** [A mended bug](bugs/resume-by-local-steps-alone.md) raised them to 25.1, and the changes here won most of that back.
+In 600 steps they sent 19.8 raw steps, and the target was 12. **It is missed: they now send 19.9 to 20.9, in three runs.** [A mended bug](bugs/resume-by-local-steps-alone.md) raised them to 25.1, and the changes here won most of that back.
 The figures are from `python3 -m bench.bill` and the link's counter around each part, in single runs on a busy host. The last column is worked out from each change's own measurement.
 
 | Part | With the mended bug | Now |

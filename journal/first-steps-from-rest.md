@@ -51,6 +51,8 @@ One rank's kB a step, for `bench.scaling box 2 1 1` on two slabs, where late ste
 | **From rest, only once the energy has lasted** | 214 | 1.67 |
 
 The cap is promised for a filled box. A point source has much energy for its rms, so the cap was two to four times finer than the floor there.
+On four machines at 25 MB/s, steps 2 to 200 of `box 2 2 1` took 31 and 33 ms, against late ones' 15 and 11. The traces' error was 1e-5.
+Three looks of 0.8 s, each with an exact step, are 12 to 13 ms of that. Without them the early steps take 1.2 and 1.8 times as long as late ones.
 Early steps could take far more noise, since the energy soon dwarfs their errors. That was not built: a run that ends early would no longer keep to its share of the budget.
 
 ## A test that compared two different steps

@@ -124,6 +124,14 @@ TEST(Blocks, SendWhatOneRankOnEachMachineWould) {
             bytes_of_a_laplacian(world_rank() % 4 == 0 ? halves.at(world_rank() / 4) : Box{}));
 }
 
+TEST(Blocks, LetRanksWithNoBoxSleepToo) {
+  const auto machine = on({0, 0, 0, 1, 1, 1, 1, 2});
+  const Cores cores(1);
+  constexpr std::array kSlabs{0, -1, 1, -1, 2, 3, -1, -1};
+  const std::int64_t slab = kSlabs.at(world_rank());
+  EXPECT_GT(bytes_of_a_laplacian(slab < 0 ? Box{} : Box{{15 * slab, 0, 0}, {15, 44, 80}}), 0);
+}
+
 TEST(Blocks, StayApartIfOneMachineHasNoSharedMemory) {
   const auto machine = on(kPairsAlongX);
   const double joined = bytes_of_a_laplacian(own_box());

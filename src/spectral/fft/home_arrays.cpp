@@ -26,6 +26,23 @@ int count_threads(const comm::Communicator& comm, std::span<const int> machines,
   return comm.all_reduce(std::max(static_cast<int>(most), 1), MPI_MIN);
 }
 
+/// A machine's ranks that have no box go with its first block, lest they poll on its cores.
+std::vector<int> mates_of(int rank, const Blocks& blocks, std::span<const int> machines) {
+  std::vector<std::optional<std::size_t>> block_of(machines.size());
+  std::size_t first = blocks.ranks.size();
+  for (auto block = first; block-- > 0;) {
+    for (const int one : blocks.ranks[block]) block_of[one] = block;
+    if (machines[blocks.mesh.ranks[block]] == machines[rank]) first = block;
+  }
+  std::vector<int> mates;
+  for (int one = 0; one < std::ssize(machines); ++one) {
+    if (machines[one] == machines[rank] &&
+        block_of[one].value_or(first) == block_of[rank].value_or(first))
+      mates.push_back(one);
+  }
+  return mates;
+}
+
 }  // namespace
 
 HomeArrays::HomeArrays(Run& run, const Mesh& boxes, std::int64_t bands, std::int64_t own_bytes,
@@ -42,6 +59,7 @@ HomeArrays::HomeArrays(Run& run, const Mesh& boxes, std::int64_t bands, std::int
   for (int& count : cores) count /= threads;
   joined_ = Blocks::joined(boxes, machines, cores, bands / threads);
   joined_.threads = apart_.threads = threads;
+  mates_ = mates_of(rank_, joined_, machines);
   block_ = joined_.block_of(rank_);
   if (!block_) return;
   const auto box = boxes.block(apart_.block_of(rank_).value());
@@ -55,19 +73,15 @@ base::Threads& HomeArrays::threads() {
   return threads_ ? *threads_ : threads_.emplace(apart_.threads, base::own_cores());
 }
 
-std::vector<int> HomeArrays::mates() const {
-  return block_ ? joined_.ranks[*block_] : std::vector{rank_};
-}
-
 const Blocks& HomeArrays::share(std::size_t fields) {
   own_bytes_ = std::max(own_bytes_, star_bytes_);
   if (!joined_.joins_any()) return apart_;
   const auto& comm = run::comm_of(*run_);
-  const bool shares_cores = block_ && joined_.workers[*block_] != joined_.ranks[*block_];
-  if (!barriers_) barriers_ = comm::Barriers::make(comm, mates(), kBarriers, shares_cores);
+  const bool shares_cores = !block_ || joined_.workers[*block_] != mates_;
+  if (!barriers_) barriers_ = comm::Barriers::make(comm, mates_, kBarriers, shares_cores);
   private_.clear();
   while (barriers_ && windows_.size() < fields) {
-    auto window = comm::Window::make(comm, mates(), own_bytes_);
+    auto window = comm::Window::make(comm, mates_, own_bytes_);
     if (!window) break;
     windows_.push_back(std::move(*window));
     run_->still_working();
@@ -98,7 +112,7 @@ void HomeArrays::take_own_parts() {
 
 void HomeArrays::use(const Blocks& blocks, const Phase& fill, const Phase& work,
                      const Phase& drain) {
-  if (&blocks == &apart_ || !block_) {
+  if (&blocks == &apart_) {
     for (const Phase* phase : {&fill, &work, &drain}) (*phase)();
     return;
   }
@@ -117,7 +131,7 @@ void HomeArrays::use(const Blocks& blocks, const Phase& fill, const Phase& work,
   state_ = State::in_use;
   fill();
   barriers.arrive(kFilled);
-  if (std::ranges::binary_search(joined_.workers[*block_], rank_)) wait(kFilled);
+  if (block_ && std::ranges::binary_search(joined_.workers[*block_], rank_)) wait(kFilled);
   work();
   barriers.arrive(kWorked);
   wait(kWorked);

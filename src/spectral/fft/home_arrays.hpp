@@ -44,7 +44,6 @@ class HomeArrays {
   enum Barrier : std::uint8_t { kEntered, kFilled, kWorked, kDrained, kBarriers };
   enum class State : std::uint8_t { resting, own, in_use, shared };
 
-  [[nodiscard]] std::vector<int> mates() const;
   void take_own_parts();
   void wait(Barrier barrier);
 
@@ -54,6 +53,7 @@ class HomeArrays {
   Blocks apart_;
   Blocks joined_;
   std::optional<std::size_t> block_;
+  std::vector<int> mates_;  ///< Those of its block, and those that sleep with them.
   std::int64_t own_bytes_;
   std::int64_t star_bytes_ = 0;  ///< This rank's part of a field in the star, joined or apart.
   std::optional<comm::Barriers> barriers_;

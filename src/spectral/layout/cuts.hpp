@@ -17,6 +17,7 @@ struct Division {
   std::vector<Box> homes;
   Index3 parts{};
   Load load{};
+  bool spares_ranks = false;  ///< Some have no box because that is quicker.
 };
 
 constexpr std::int64_t divide_up(std::int64_t a, std::int64_t b) { return (a + b - 1) / b; }

@@ -9,9 +9,11 @@
 #include <bit>
 #include <cerrno>
 #include <filesystem>
+#include <fstream>
 #include <list>
 #include <mutex>
 #include <random>
+#include <sstream>
 #include <vector>
 
 #include "base/environment.hpp"
@@ -31,6 +33,7 @@ using Mapping = Window::Mapping;
 
 /// For each mate, this much is left for MPI's own messages.
 constexpr std::int64_t kSpareBytes = 8 << 20;
+constexpr std::int64_t kHugePage = 2 << 20;
 
 std::int64_t page_bytes() { return sysconf(_SC_PAGESIZE); }
 std::int64_t round_up(std::int64_t n, std::int64_t unit) { return (n + unit - 1) / unit * unit; }
@@ -97,6 +100,32 @@ bool has_room(std::int64_t bytes) {
          std::cmp_greater_equal(space.available, bytes + bytes / 16);
 }
 
+/// A huge page's address must match its place in the file, and MPI maps that anywhere. So this maps
+/// the same pages again.
+std::span<std::byte> aligned_for_huge_pages(std::span<std::byte> pages) {
+  const auto address = reinterpret_cast<std::intptr_t>(pages.data());
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    std::intptr_t first = 0;
+    std::intptr_t end = 0;
+    std::int64_t offset = 0;
+    std::string modes;
+    char dash = 0;
+    std::istringstream(line) >> std::hex >> first >> dash >> end >> modes >> offset;
+    if (address < first || address >= end || !modes.ends_with('s')) continue;
+    void* room =
+        mmap(nullptr, pages.size() + 2 * kHugePage, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (room == MAP_FAILED) break;
+    const auto start = reinterpret_cast<std::intptr_t>(room);
+    auto* place = static_cast<std::byte*>(room) + (round_up(start, kHugePage) - start) +
+                  (offset + address - first) % kHugePage;
+    if (mremap(pages.data(), 0, pages.size(), MREMAP_MAYMOVE | MREMAP_FIXED, place) ==
+        place)  // NOLINT(*-vararg)
+      return {place, pages.size()};
+  }
+  return pages;
+}
+
 /// These calls block, so all mates must be at hand. Empty if they share no memory.
 std::span<std::byte> allocate(const Communicator& comm, std::span<const int> mates,
                               std::int64_t bytes) {
@@ -126,7 +155,8 @@ std::span<std::byte> allocate(const Communicator& comm, std::span<const int> mat
   for (auto* one : {&group, &all}) check(MPI_Group_free(one), "MPI_Group_free");
   if (!made) return {};
   const auto address = reinterpret_cast<std::intptr_t>(first);
-  return {first + (round_up(address, page_bytes()) - address), static_cast<std::size_t>(bytes)};
+  return aligned_for_huge_pages(
+      {first + (round_up(address, page_bytes()) - address), static_cast<std::size_t>(bytes)});
 }
 
 /// Collective. One that all mates have left, or else a new one. It has no pages if that failed.
@@ -195,6 +225,12 @@ std::optional<Window> Window::make(const Communicator& comm, std::span<const int
 }
 
 void Window::release_own() const { release(own_); }
+
+// It is only advice, so a refusal does no harm.
+void Window::ask_for_huge_pages() const {
+  constexpr int kCollapse = 25;  // `MADV_COLLAPSE`, since Linux 6.1.
+  madvise(all_.data(), all_.size(), kCollapse);
+}
 
 bool Window::commit_own() const { return commit(own_); }
 

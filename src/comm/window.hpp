@@ -28,6 +28,8 @@ class Window {
   void release_own() const;
   /// Takes them now, since a first touch that found none left would end the process.
   [[nodiscard]] bool commit_own() const;
+  /// Once all parts are committed.
+  void ask_for_huge_pages() const;
 
   struct Mapping;
 

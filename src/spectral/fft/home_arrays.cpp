@@ -122,6 +122,8 @@ void HomeArrays::use(const Blocks& blocks, const Phase& fill, const Phase& work,
     barriers.arrive(kEntered);
     wait(kEntered);
   }
+  for (; huge_windows_ < windows_.size(); ++huge_windows_)
+    windows_[huge_windows_].ask_for_huge_pages();
   // The client's update may throw.
   const auto leave = [&](State* state) {
     *state = State::shared;
@@ -143,6 +145,7 @@ void HomeArrays::rest() {
   if (state_ == State::resting) return;
   take_own_parts();
   for (const auto& window : windows_) window.release_own();
+  huge_windows_ = 0;
   state_ = State::resting;
 }
 

@@ -60,6 +60,7 @@ class HomeArrays {
   /// By field. Those after the windows have private arrays.
   std::vector<comm::Window> windows_;
   std::vector<codec::AlignedVector<std::byte>> private_;
+  std::size_t huge_windows_ = 0;  ///< So many have asked for huge pages.
   State state_ = State::own;
   std::optional<base::Threads> threads_;
 };

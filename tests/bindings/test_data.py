@@ -54,7 +54,7 @@ def test_a_program_whose_frees_pass_sbx_by_is_refused(tmp_path: Path) -> None:
         call run%protect_memory("u", u); call run%restore(done); call run%destroy()
         deallocate(u); call MPI_Finalize(code)
         end""")
-    library = next(BUILD.rglob("libsbx_fortran.so"))
+    library = BUILD / "lib/libsbx_fortran.so"
     run([CACHE["MPI_Fortran_COMPILER"], f"-I{BUILD}/fortran", source, library, "-o", program,
          f"-Wl,-rpath,{library.parent}"], 0)
     mpirun([program], (1,))

@@ -18,7 +18,9 @@ def solve(out: Path, machines: int, steps: int, compress: str) -> Path:
     return out
 
 
-def test_promise_5_through_restarts(tmp_path: Path) -> None:
+def test_promise_5_through_restarts(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    # With the result goes the folder's record, so sbx cannot know that it has every snapshot.
+    monkeypatch.setenv("SBX_ACCEPT_GAP", "1")
     raw = solve(tmp_path / "raw", 2, 2000, "off")
     weights = cubes(raw / "weights.f32", 2)
     first, last = (energy(cubes(raw / f"state_{n}.f32", 4), weights) for n in (400, 2000))

@@ -35,8 +35,11 @@ REFUSED = {
 @pytest.fixture(scope="module")
 def outcomes(tmp_path_factory: pytest.TempPathFactory) -> dict[str, Any]:
     folder: Path = tmp_path_factory.mktemp("stores")
-    lines = mpirun([PYTHON, "-m", "tests.accuracy.solvers.compare", folder, *RIGHT, *AWKWARD,
-                    *REFUSED], (1, 1), 0, {"OPENBLAS_NUM_THREADS": "1"}).stdout.splitlines()
+    lines = []
+    # One launch for all would come near the limit that is meant for a hang.
+    for cases in RIGHT, AWKWARD, REFUSED:
+        lines += mpirun([PYTHON, "-m", "tests.accuracy.solvers.compare", folder, *cases], (1, 1), 0,
+                        {"OPENBLAS_NUM_THREADS": "1"}).stdout.splitlines()
     return {outcome["case"]: outcome for outcome in map(json.loads, lines)}
 
 

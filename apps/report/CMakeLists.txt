@@ -12,7 +12,7 @@ constexpr char kScript[] = R"page(@PAGE_js@)page";
 }
 ]=])
 
-add_library(sbx_report STATIC collect.cpp events.cpp page.cpp)
+add_library(sbx_report STATIC collect.cpp events.cpp page.cpp timing.cpp)
 target_include_directories(sbx_report INTERFACE ${PROJECT_SOURCE_DIR}/apps PRIVATE
   ${PROJECT_SOURCE_DIR}/apps ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(sbx_report PUBLIC sbx_wave_files nlohmann_json::nlohmann_json

@@ -9,12 +9,15 @@
 #include "problem.hpp"
 #include "report/events.hpp"
 #include "report/report.hpp"
+#include "report/timing.hpp"
 
 namespace report {
 namespace {
 
 namespace fs = std::filesystem;
 using nlohmann::json;
+using sbx::checkpoint::kEventsName;
+using sbx::checkpoint::Survey;
 using wave::bad_input;
 
 constexpr std::int64_t kMaxPoints = 1000;  // Along a chart's or a picture's long side.
@@ -165,46 +168,114 @@ bool has_results_of_sbx_wave(const fs::path& out) {
   return json::parse(std::ifstream(out / "summary.json")).contains("by_rank");
 }
 
-/// The run that `source` means: its stores, and its output folder.
-std::pair<std::set<fs::path>, fs::path> find_run(const Source& source) {
-  using sbx::checkpoint::kEventsName;
-  using sbx::checkpoint::Survey;
+bool is_output(const fs::path& folder) {
+  std::error_code ignored;
+  return fs::exists(folder / sbx::checkpoint::kOutStoreName, ignored) ||
+         fs::exists(folder / "summary.json", ignored);
+}
+
+struct Run {
+  std::set<fs::path> stores;
+  fs::path out;
+  /// A folder that only the stores name may since have been given to another run.
+  bool was_given = true;
+};
+
+Survey stores_of(const Source& source) {
   auto paths = source.stores;
   paths.push_back(source.out);
   for (const auto& path : paths) {
     if (!fs::is_directory(path)) throw bad_input("{} is not a folder", path.string());
   }
-  const Survey survey(paths, kEventsName);
-  if (survey.runs().empty() && source.folder.empty()) return {{}, source.out};
-  const bool is_output = fs::exists(source.out / sbx::checkpoint::kOutStoreName) ||
-                         fs::exists(source.out / "summary.json") ||
-                         Survey({source.out}, kEventsName).runs().empty();
-  if (source.folder.empty() && is_output) {
-    return {survey.only(fs::absolute(source.out)).stores, source.out};
+  return Survey(paths, kEventsName);
+}
+
+bool holds_stores(const fs::path& folder) { return !Survey({folder}, kEventsName).runs().empty(); }
+
+Run find_run(const Source& source, const Survey& stores) {
+  if (stores.runs().empty() && source.folder.empty()) return {{}, source.out};
+  if (source.folder.empty() && (is_output(source.out) || !holds_stores(source.out)))
+    return {stores.only(fs::absolute(source.out)).stores, source.out};
+  const auto run = stores.only(source.folder);
+  return {run.stores, run.name(), run.name() == source.out};
+}
+
+/// The shots of a folder of output folders, or of stores. None if `source` means one run.
+std::vector<Run> find_shots(const Source& source, const Survey& stores) {
+  if (!source.folder.empty() || fs::exists(source.out / "summary.json")) return {};
+  const auto is_own = [&](const auto& run) {
+    return run.folders.contains(fs::canonical(source.out));
+  };
+  if (std::ranges::any_of(stores.runs(), is_own) ||
+      (is_output(source.out) && !stores.of_folder(fs::absolute(source.out)).empty()))
+    return {};
+  std::vector<Run> shots;
+  for (const fs::path& folder : fs::directory_iterator(source.out)) {
+    if (!is_output(folder)) continue;
+    const auto runs = stores.of_folder(fs::absolute(folder));
+    shots.push_back({runs.size() == 1 ? runs[0].stores : std::set<fs::path>(), folder});
   }
-  const auto run = survey.only(source.folder);
-  return {run.stores, run.name()};
+  const bool is_survey = shots.size() > 1 || fs::exists(source.out / "survey.json") ||
+                         is_output(source.out) || !holds_stores(source.out);
+  if (!is_survey) {
+    shots.clear();
+    for (const auto& run : stores.runs()) {
+      if (!run.folders.empty()) shots.push_back({run.stores, run.name(), false});
+    }
+    if (shots.size() < 2) return {};
+  }
+  // This puts shot2 before shot10.
+  std::ranges::sort(shots, {},
+                    [](const Run& run) { return std::pair(run.out.native().size(), run.out); });
+  return shots;
+}
+
+json data_of(const Run& run, json (*read_folder)(const fs::path&)) {
+  const auto events = read_events(run.stores);
+  json data{{"name", run.out.string()}, {"events", milestones(events)}};
+  try {
+    data.update(run.was_given && has_results_of_sbx_wave(run.out) ? read_folder(run.out)
+                                                                  : results_in(events));
+    data["timing"] = timing_in(events, data.value("summary", json::object()));
+    data["machines"] = slowest_machines(events);
+  } catch (const json::exception& error) {
+    throw bad_input("summary.json, energy.csv or an event of {} is not as it was written ({})",
+                    run.out.string(), error.what());
+  }
+  return data;
+}
+
+/// A survey's page has no curves or pictures, so it stays small for thousands of shots.
+json row_of(const Run& shot) {
+  json data = data_of(shot, [](const fs::path& out) {
+    return json{{"summary", json::parse(std::ifstream(out / "summary.json"))}};
+  });
+  json row{{"name", (shot.was_given ? shot.out.filename() : shot.out).string()},
+           {"timing", data["timing"]},
+           {"machines", data["machines"]}};
+  for (const auto& [key, value] : data["summary"].items()) {
+    if (value.is_primitive()) row["summary"][key] = value;
+  }
+  if (!data["events"].empty()) row["last_event"] = data["events"].back();
+  return row;
 }
 
 }  // namespace
 
 json collect(const Source& source) {
-  const auto [stores, out] = find_run(source);
-  const auto events = read_events(stores);
-  json data{{"name", out.string()}, {"events", milestones(events)}};
-  try {
-    // A folder that only the stores name may since have been given to another run.
-    data.update(out == source.out && has_results_of_sbx_wave(out) ? read_results(out)
-                                                                  : results_in(events));
-  } catch (const json::exception& error) {
-    throw bad_input("summary.json, energy.csv or an event of {} is not as it was written ({})",
-                    out.string(), error.what());
+  const Survey stores = stores_of(source);
+  if (const auto shots = find_shots(source, stores); !shots.empty()) {
+    json survey{{"name", source.out.string()}};
+    for (const Run& shot : shots) survey["runs"].push_back(row_of(shot));
+    return survey;
   }
-  if (!data.contains("summary") && events.empty()) {
+  const Run run = find_run(source, stores);
+  json data = data_of(run, read_results);
+  if (!data.contains("summary") && data["events"].empty()) {
     throw bad_input(
         "{} has no summary.json and no events; name a run's --out folder, and its stores with "
         "--store",
-        out.string());
+        run.out.string());
   }
   return data;
 }

@@ -24,7 +24,8 @@ int write_report(const Arguments& arguments) {
 
 Action define(CLI::App& app) {
   auto arguments = std::make_shared<Arguments>();
-  app.add_option("out", arguments->out, "The run's output folder, or the folder of its stores")
+  app.add_option("out", arguments->out,
+                 "The output folder of a run or a survey, or the folder of its stores")
       ->required()
       ->type_name("DIR");
   app.add_option("--store", arguments->stores,
@@ -39,7 +40,8 @@ Action define(CLI::App& app) {
   return [arguments] { return write_report(*arguments); };
 }
 
-const Command kReport("report", "Write one self-contained HTML page about a run", define);
+const Command kReport("report", "Write one self-contained HTML page about a run or a survey",
+                      define);
 
 }  // namespace
 }  // namespace sbx::cli

@@ -22,7 +22,8 @@ bool is_milestone(const json& name) {
 }
 
 bool is_result(const json& name) {
-  return name == "progress" || name == "checked" || name == "judged" || name == "traces_audited";
+  return name == "progress" || name == "checked" || name == "judged" || name == "traces_audited" ||
+         name == "machines_timed";
 }
 
 /// The points of the steps that count. A restart or a second pass replaces those from its own on.
@@ -57,7 +58,7 @@ json gather_in(const json& audit) {
 
 // Every machine logs the same events, so each is kept with its earliest time.
 std::vector<json> read_events(const std::set<fs::path>& stores) {
-  std::map<std::tuple<json, json, json>, json> unique;
+  std::map<std::tuple<json, json, json, json>, json> unique;
   for (const auto& store : stores) {
     std::ifstream file(store / sbx::checkpoint::kEventsName);
     for (std::string line; std::getline(file, line);) {
@@ -65,7 +66,9 @@ std::vector<json> read_events(const std::set<fs::path>& stores) {
       auto event = json::parse(line, nullptr, false);
       if (!event.is_object() || !event["time"].is_number()) continue;
       if (!is_milestone(event["event"]) && !is_result(event["event"])) continue;
-      auto& kept = unique[{event["incarnation"], event["step"], event["event"]}];
+      auto& kept =
+          unique[{event["incarnation"], event["step"], event["event"],
+                  json::array({event.value("phase", json()), event.value("test_steps", json())})}];
       if (kept.is_null() || event["time"] < kept["time"]) kept = event;
     }
   }
@@ -91,9 +94,9 @@ json results_in(const std::vector<json>& events) {
   double ratio = 0;
   double earlier_ratio = 0;
   for (const json& event : events) {
-    for (const char* key :
-         {"ranks", "machines", "budget_steps", "tolerance", "error_estimate", "restarts",
-          "unbounded", "why_exact", "verdict", "verdict_steps", "verdict_s", "verdict_advice"}) {
+    for (const char* key : {"ranks", "machines", "budget_steps", "tolerance", "error_estimate",
+                            "restarts", "steps_given_up", "unbounded", "why_exact", "verdict",
+                            "verdict_steps", "verdict_s", "verdict_advice"}) {
       if (event.contains(key)) summary[key] = event[key];
     }
     const json& name = event["event"];

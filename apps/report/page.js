@@ -2,6 +2,7 @@
 // Draws the page from its data. Text from a run only ever goes into text nodes.
 const data = JSON.parse(document.getElementById("data").textContent);
 const summary = data.summary;
+const runs = data.runs ?? [data];
 const [BLUE, ORANGE, RED, GREEN, GREY] = ["#1f66b3", "#d9822b", "#c0392b", "#2b8a57", "#9aa7b4"];
 
 // Elements and numbers
@@ -27,6 +28,17 @@ function table(parent, head, rows) {
   }
 }
 
+// A row is [label, seconds, colour, note].
+function bars(parent, rows) {
+  const element = Object.assign(add(parent, "table"), { className: "bars" });
+  const longest = highest(rows.map(([, seconds]) => seconds)) || 1;
+  for (const [label, seconds, colour, note = ""] of rows) {
+    const line = add(element, "tr");
+    for (const cell of [label, duration(seconds), note]) add(line, "td", cell);
+    Object.assign(add(add(line, "td"), "div").style, { width: `${100 * seconds / longest}%`, background: colour });
+  }
+}
+
 function number(value, digits = 3) {
   const size = Math.abs(value);
   if (size !== 0 && (size < 1e-2 || size >= 1e7)) {
@@ -41,8 +53,36 @@ function duration(seconds) {
   return `${number(seconds / size)} ${name}`;
 }
 
+const utc = (seconds) => new Date(1e3 * seconds).toISOString().slice(0, 19).replace("T", " ");
 const count = (n, noun) => `${n.toLocaleString("en")} ${noun}${n === 1 ? "" : "s"}`;
 const highest = (values) => values.reduce((a, b) => Math.max(a, b), 0);
+const total = (items, valueOf) => items.reduce((sum, item) => sum + (valueOf(item) ?? 0), 0);
+
+// Figures of one run, or of several together
+
+const PHASES = [
+  ["start", "start and restore", GREY], ["checks", "checks", ORANGE], ["steps", "steps", BLUE],
+  ["looks", "looks", ORANGE], ["saves", "checkpoints", GREEN], ["audit", "audit of the traces", ORANGE],
+  ["verdict", "verdict", ORANGE], ["finish", "last save", GREEN], ["restarts", "stops and restarts", RED],
+];
+const NO_BOUND = "has no bound on its error, since it has taken steps with a block_tolerance.";
+
+const secondsIn = (some, phase) => total(some, (run) => run.timing?.phases[phase]);
+const isUnbounded = (run = data) => run.summary?.unbounded || run.summary?.verdict === "unbounded";
+const timeLeft = ({ timing }) => (timing?.left_s == null ? "" : duration(timing.left_s));
+
+function ratioOf(some) {
+  const sent = total(some, (run) => run.summary?.bytes_sent);
+  return sent ? `${number(total(some, (run) => run.summary?.bytes_raw) / sent)}×` : "none sent";
+}
+
+// Raw's time is only the link's, and every test step counts against sbx.
+function gainOf(some) {
+  const known = some.filter((run) => run.timing?.raw_s && run.summary.bytes_sent < run.summary.bytes_raw);
+  const raw = total(known, (run) => run.timing.raw_s);
+  const taken = total(["checks", "steps", "looks", "audit", "verdict"], (phase) => secondsIn(known, phase));
+  return { known, raw, taken, saved: raw > taken ? duration(raw - taken) : "none shown" };
+}
 
 // Charts
 
@@ -119,6 +159,53 @@ function tint(level, grey = 255) {
 
 // Sections. Each returns false if the run has nothing for it.
 
+function drawTime(section) {
+  const all = total(PHASES, ([phase]) => secondsIn(runs, phase));
+  if (all === 0) return false;
+  add(section, "p", "On rank 0, over all starts. Orange is test steps. Steps include the program's work between them.");
+  bars(section, PHASES.map(([phase, label, colour]) => [label, secondsIn(runs, phase), colour])
+    .filter(([, seconds]) => seconds > 0)
+    .map((row) => [...row, `${Math.round(100 * row[1] / all)}%`]));
+}
+
+function drawGain(section) {
+  if (!runs.some((run) => run.timing)) return false;
+  const { known, raw, taken } = gainOf(runs);
+  if (known.length === 0) return add(section, "p", "No exchange between machines has been compressed.");
+  const link = highest(known.map((run) => run.timing.link_bytes_per_s));
+  add(section, "p", "Raw's time is an estimate, and no raw run was made. It is the raw bytes on this layout over the " +
+    `link's speed, which sbx timed at up to ${number(link / 1e6)} MB/s for all ranks together. ` +
+    "It leaves out the solver's own work." + (known.length < runs.length ? ` It covers ${count(known.length, "shot")}.` : ""));
+  bars(section, [["raw, on the link alone", raw, GREY], ["steps and all tests, as taken", taken, BLUE]]);
+  add(section, "p", raw > taken ? `That saves about ${duration(raw - taken)}, and is ${number(raw / taken, 2)} times as fast.` :
+    "The link would have carried the raw data in less time, so this shows no gain. To know, time a run with compress = off.");
+}
+
+function drawMachines(section) {
+  add(section, "p", "By a machine's own work and transport in a step. All wait for the slowest.");
+  table(section, ["machine", "time in a step", "of the median", "among the slowest in"], data.machines.map((machine) => [
+    machine.name, duration(machine.own_s), `${(machine.own_s / machine.median_s).toFixed(2)}×`,
+    `${machine.readings} of ${count(machine.of, "reading")}`]));
+}
+
+function stateOf(run) {
+  if (run.summary && !run.summary.unfinished) return "finished";
+  if (run.last_event?.event === "run_halted") return describe(run.last_event);
+  return timeLeft(run) ? `${run.timing.phase}, ${timeLeft(run)} left` : "unfinished";
+}
+
+function drawShots(section) {
+  const head = ["shot", "state", "steps", "wall time", "saved, estimated", "ratio", "error estimate", "verdict", "restarts"];
+  const timed = runs.some((run) => run.machines.length > 0);
+  table(section, timed ? [...head, "slowest machine"] : head, runs.map((run) => {
+    const { steps, wall_s: wall, error_estimate: error, verdict, restarts } = run.summary ?? {};
+    return [run.name, stateOf(run), ...(!run.summary ? [] : [
+      steps.toLocaleString("en"), duration(wall), gainOf([run]).saved, ratioOf([run]),
+      isUnbounded(run) ? "no bound" : number(error, 2), verdict ?? "", restarts,
+      ...(timed ? [run.machines[0]?.name ?? ""] : [])])];
+  }));
+}
+
 function drawGather(section) {
   if (!data.gather) return false;
   const { traces, step_stride: stepStride, receiver_stride: stride } = data.gather;
@@ -152,10 +239,6 @@ function drawEnergy(section) {
   const floor = Math.max(Math.min(data.energy.at(-1)[1] / 2, peak / 100), peak * 1e-12);
   chart(section, `The peak is ${number(peak)}.`, 200, stepAxis(),
         { from: floor, to: 1.5 * peak, log: true, title: "energy" }).line(data.energy, BLUE);
-}
-
-function isUnbounded() {
-  return summary.unbounded || summary.verdict === "unbounded";
 }
 
 function drawBudget(section) {
@@ -220,11 +303,36 @@ function drawTimeline(section) {
   }
   const notable = events.filter(({ event }) => event !== "checkpoint_saved" && event !== "restored");
   table(section, ["time (UTC)", "incarnation", "step", "event"], notable.slice(-100).map((event) => [
-    new Date(1e3 * event.time).toISOString().slice(0, 19).replace("T", " "), event.incarnation, event.step, describe(event)]));
+    utc(event.time), event.incarnation, event.step, describe(event)]));
+}
+
+function warn(text) {
+  Object.assign(document.getElementById("warning"), { hidden: !text, textContent: text || "" });
+}
+
+function drawFigures(figures) {
+  for (const [name, value] of Object.entries(figures)) {
+    const card = add(document.getElementById("figures"), "div");
+    add(card, "dt", name);
+    add(card, "dd", value);
+  }
+}
+
+function drawSurveyHeader() {
+  const finished = runs.filter((run) => stateOf(run) === "finished");
+  document.getElementById("subtitle").textContent = `${count(runs.length, "shot")} begun, ${finished.length} finished`;
+  const unbounded = runs.filter((run) => isUnbounded(run)).length;
+  warn(unbounded && `In ${count(unbounded, "shot")}, the whole run ${NO_BOUND}`);
+  drawFigures({
+    "wall time of all shots": duration(total(runs, (run) => run.summary?.wall_s)),
+    ...(finished.length && { "mean of a finished shot": duration(total(finished, (run) => run.summary.wall_s) / finished.length) }),
+    "time saved, estimated": gainOf(runs).saved,
+    "exchange ratio": ratioOf(runs),
+    "restarts": total(runs, (run) => run.summary?.restarts),
+  });
 }
 
 function drawHeader() {
-  document.title = document.querySelector("h1").textContent = `sbx report: ${data.name}`;
   const subtitle = document.getElementById("subtitle");
   subtitle.textContent = !summary ? "No step has been reported, so only the stores' events are shown." : [
     summary.grid && `${summary.grid.join(" × ")} in ${summary.precision}`,
@@ -236,33 +344,43 @@ function drawHeader() {
   const asked = ["off", "lossless"].includes(summary.compress);
   const unbounded = isUnbounded();
   const warning = unbounded ?
-    "The whole run has no bound on its error, since it has taken steps with a block_tolerance." :
+    `The whole run ${NO_BOUND}` :
     summary.guard_tripped ?
     "The verdict found that errors grow in this solver, so the steps were taken again exactly." :
+    data.timing?.why_raw ? `auto left the exchanges raw in the latest steps, since ${data.timing.why_raw}.` :
     summary.why_exact && !asked ? `The run is exact: ${summary.why_exact}.` :
     summary.verdict_advice && `For a cheaper verdict: ${summary.verdict_advice}.`;
-  Object.assign(document.getElementById("warning"), { hidden: !warning, textContent: warning || "" });
-  const figures = {
+  warn(warning);
+  drawFigures({
     "wall time": duration(summary.wall_s),
+    ...(timeLeft(data) && { [`time left at ${utc(data.timing.time).slice(11)} UTC`]: timeLeft(data) }),
+    ...(data.timing && { "time saved, estimated": gainOf(runs).saved }),
     "median step": duration(summary.step_s_p50),
     ...(summary.step_s_p99 && { "p99 step": duration(summary.step_s_p99) }),
-    "exchange ratio": summary.bytes_sent ? `${number(summary.bytes_raw / summary.bytes_sent)}×` : "none sent",
+    "exchange ratio": ratioOf(runs),
     ...(unbounded ? { "error of the whole run": "no bound" } :
       { [`error estimate, of ${number(summary.tolerance)}`]: number(summary.error_estimate, 2) }),
     ...(summary.verdict && !unbounded && {
       [`verdict, after ${count(summary.verdict_steps ?? 0, "extra step")}`]: summary.verdict }),
     "checkpoint ratio": summary.checkpoint_ratio ? `${number(summary.checkpoint_ratio)}×` : "none saved",
     "restarts": summary.restarts,
-  };
-  for (const [name, value] of Object.entries(figures)) {
-    const card = add(document.getElementById("figures"), "div");
-    add(card, "dt", name);
-    add(card, "dd", value);
-  }
+  });
 }
 
-drawHeader();
+function isShown(id) {
+  if (data.runs) return ["time", "gain", "shots"].includes(id);
+  if (id === "machines") return data.machines.length > 0;
+  if (!summary) return id === "timeline" || (id === "time" && data.timing);
+  return id === "slice" || id === "ranks" ? summary.grid : id !== "shots";
+}
+
+document.title = document.querySelector("h1").textContent = `sbx report: ${data.name}`;
+(data.runs ? drawSurveyHeader : drawHeader)();
+const NO_TIMES = "No times were found. Name the run's stores with --store.";
 for (const [id, draw, otherwise] of [
+  ["time", drawTime, NO_TIMES],
+  ["gain", drawGain, NO_TIMES],
+  ["shots", drawShots],
   ["gather", drawGather, "No traces were recorded."],
   ["slice", drawSlice, "No slice was written."],
   ["energy", drawEnergy, "No energy was reported."],
@@ -270,11 +388,11 @@ for (const [id, draw, otherwise] of [
   ["ratio", drawRatio, "Nothing was sent between machines."],
   ["steps", drawSteps],
   ["ranks", drawRanks, "The last start took no steps."],
+  ["machines", drawMachines],
   ["timeline", drawTimeline, "No events were found. Name the run's stores with --store."],
 ]) {
   const section = document.getElementById(id);
-  const needsWave = id === "slice" || id === "ranks";
-  if (summary && !summary.grid && id !== "timeline") section.classList.add("half");
-  if (summary ? needsWave && !summary.grid : id !== "timeline") section.remove();
+  if (summary && !summary.grid) section.classList.add("half");
+  if (!isShown(id)) section.remove();
   else if (draw(section) === false) add(section, "p", otherwise);
 }

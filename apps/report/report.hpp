@@ -15,7 +15,8 @@ struct Source {
 };
 
 /// What the page shows, thinned to what a screen can hold: the results of sbx-wave in `out`, and
-/// the events in that run's stores. Either kind may be missing, but not both.
+/// the events in that run's stores. Either kind may be missing, but not both. For a folder of
+/// several runs, it has a row for each in `runs`.
 nlohmann::json collect(const Source& source);
 
 std::string render(const nlohmann::json& data);

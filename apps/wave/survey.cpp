@@ -1,8 +1,12 @@
 #include "survey.hpp"
 
+#include <cmath>
 #include <cstdio>
 #include <nlohmann/json.hpp>
+#include <numeric>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "output/folder.hpp"
 
@@ -17,6 +21,16 @@ bool has_results(const std::filesystem::path& folder, const std::string& request
   return receipts.has(OutputFolder::kSummary, request) && receipts.are_untouched() &&
          exists(folder / "energy.csv") && exists(folder / "slice.npy") &&
          !exists(folder / OutputFolder::kNote);
+}
+
+/// The first shot pays for the checks, so it counts only until there is another.
+void say_time_left(std::span<const double> shots_s, std::size_t shots_left) {
+  if (shots_left == 0) return;
+  if (shots_s.size() > 1) shots_s = shots_s.subspan(1);
+  const double each_s = std::reduce(shots_s.begin(), shots_s.end()) / std::ssize(shots_s);
+  const auto left_s = std::llround(each_s * static_cast<double>(shots_left));
+  fmt::print("survey: {:.1f} s a shot  {}:{:02}:{:02} left\n", each_s, left_s / 3600,
+             left_s / 60 % 60, left_s % 60);
 }
 
 }  // namespace
@@ -36,6 +50,7 @@ void run_survey(const Team& team, const Acquisition& acquisition, const Setup& s
 
   const auto& shots = acquisition.shots();
   auto list = nlohmann::json::array();
+  std::vector<double> shots_s;
   for (const auto shot : shots) {
     const auto settings = acquisition.settings(shot);
     const auto name = folder_of_shot(shot);
@@ -50,7 +65,11 @@ void run_survey(const Team& team, const Acquisition& acquisition, const Setup& s
                  skipped ? ", is finished already" : "");
       std::fflush(stdout);
     }
-    if (!skipped) shoot(settings, out / name, Stopwatch());
+    if (skipped) continue;
+    const Stopwatch watch;
+    shoot(settings, out / name, watch);
+    shots_s.push_back(watch.seconds());
+    if (team.is_root()) say_time_left(shots_s, shots.size() - list.size());
   }
   team.agree([&] {
     if (!team.is_root()) return;

@@ -346,6 +346,12 @@ void Saver::finish(const Moment& moment) {
   reported_ = true;
 }
 
+std::string Saver::machine_of(int rank) const {
+  if (!started_ || session_.coordinator() == nullptr) return "";
+  const Cluster& cluster = session_.coordinator()->cluster();
+  return cluster.names().at(cluster.placement().machine_of(rank));
+}
+
 void Saver::log(const Event& event) {
   if (!started_) return;
   session_.enqueue([event](Coordinator& coordinator) { return coordinator.cluster().log(event); });

@@ -125,6 +125,7 @@ class Saver {
   Pace pace() const { return {agreement_.timed_steps(), agreement_.timed_s()}; }
 
   void log(const Event& event);
+  std::string machine_of(int rank) const;
 
   /// One line for each machine, unless the error is of a kind that one rank may meet alone.
   void halted(const Error& error, bool on_all_ranks);

@@ -1,9 +1,12 @@
 // `sbx status`: how a job is doing, from the stores on this machine.
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <chrono>
 #include <fstream>
 #include <memory>
 
+#include "base/clock_text.hpp"
 #include "checkpoint/store/store.hpp"
 #include "checkpoint/store/tenancy.hpp"
 #include "cli/command.hpp"
@@ -70,7 +73,31 @@ std::int64_t count_of(const Json& event, const char* key) {
   return value != event.end() && value->is_number_integer() ? value->get<std::int64_t>() : 0;
 }
 
+double number_in(const Json& event, const char* key) {
+  const auto value = event.find(key);
+  if (value == event.end()) return 0;
+  const Json& last = value->is_array() && !value->empty() ? value->back() : *value;
+  return last.is_number() ? last.get<double>() : 0;
+}
+
+/// From the last `progress` event of a start that goes on. The ranks' own word is newer.
+void add_progress(const Json& event, Json& status) {
+  const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
+  const double age_s = std::max(now.count() - number_in(event, "time"), 0.0);
+  if (!status.contains("step")) {
+    status["step"] = count_of(event, "step") - count_of(event, "steps_given_up");
+    if (event.contains("phase")) status["phase"] = event["phase"];
+  }
+  for (const char* key : {"last_step", "step_s", "why_raw"}) {
+    if (event.contains(key)) status[key] = event[key];
+  }
+  if (event.contains("left_s"))
+    status["left_s"] = std::max(number_in(event, "left_s") - age_s, 0.0);
+  status["age_s"] = age_s;
+}
+
 void add_events(const fs::path& store, Json& status) {
+  Json progress;
   std::int64_t given_up = 0;
   for (const Json& event : events_of(store, kWholeLog)) {
     if (event.contains("steps_given_up")) given_up = count_of(event, "steps_given_up");
@@ -81,8 +108,21 @@ void add_events(const fs::path& store, Json& status) {
       status["saved_step"] = count_of(event, "step") - count_of(event, "steps_given_up");
     } else if (event["event"] == "machine_slow" && event.contains("reason")) {
       status["slow_machine"] = event["reason"];
+    } else if (event["event"] == "checked") {
+      status["why_exact"] = event.value("why_exact", Json(""));
+      if (status["why_exact"] == Json("")) status.erase("why_exact");
+    } else if (event["event"] == "progress") {
+      progress = event;
+      if (count_of(event, "unbounded") > 0) status["error_bound"] = "none on the whole run";
+      if (const double sent = number_in(event, "bytes_sent"); sent > 0)
+        status["ratio"] = number_in(event, "bytes_raw") / sent;
+    } else if (event["event"] == "run_started" || event["event"] == "run_halted" ||
+               event["event"] == "run_finished") {
+      progress = {};
     }
   }
+  if (progress.is_object() && (status.contains("step") || status["state"] == "no node"))
+    add_progress(progress, status);
 }
 
 const char* state_of(const launch::Record& record, bool node_alive) {
@@ -124,6 +164,8 @@ void add_node(const launch::Votes& votes, bool node_alive, Json& status) {
   if (!sample.phase.empty()) {
     status["phase"] = sample.phase;
     status["test_steps"] = sample.test_steps;
+  } else if (sample.in_run) {
+    status["phase"] = sample.has_stepped && sample.position.step > 0 ? "steps" : "start";
   }
   if (!sample.awaited.empty()) status["awaited_ranks"] = sample.awaited;
 }
@@ -143,18 +185,27 @@ std::string text_of(const Json& value) {
   return value.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
+/// A field's label and text.
+std::pair<std::string, std::string> line_of(std::string key, const Json& value) {
+  if (value.is_number()) {
+    const double number = value;
+    if (key == "step_s") return {"rate", fmt::format("{:.2f} ms a step", 1e3 * number)};
+    if (key == "ratio") return {"ratio", fmt::format("{:.2f}", number)};
+    if (key == "left_s") return {"time left", base::clock_text(number)};
+    if (key == "age_s") return {"estimated", base::clock_text(number) + " ago"};
+  }
+  std::ranges::replace(key, '_', ' ');
+  if (!value.is_object() || !value.contains("event")) return {key, text_of(value)};
+  return {key, fmt::format("{} at step {}", text_of(value["event"]),
+                           count_of(value, "step") - count_of(value, "steps_given_up"))};
+}
+
 void print(const Json& status) {
   fmt::print("{}: {}\n", text_of(status["store"]), text_of(status["state"]));
   for (const auto& field : status.items()) {
     if (field.key() == "store" || field.key() == "state") continue;
-    std::string label = field.key();
-    std::ranges::replace(label, '_', ' ');
-    const Json& value = field.value();
-    fmt::print("  {:<14} {}\n", label,
-               value.is_object()
-                   ? fmt::format("{} at step {}", text_of(value["event"]),
-                                 count_of(value, "step") - count_of(value, "steps_given_up"))
-                   : text_of(value));
+    const auto [label, text] = line_of(field.key(), field.value());
+    fmt::print("  {:<14} {}\n", label, text);
   }
 }
 

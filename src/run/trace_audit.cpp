@@ -22,6 +22,7 @@ void Run::Impl::note_errors_for_traces(bool departs, double undercharge) {
 double Run::Impl::exposure_borne_by_traces(const run::Totals& totals) {
   const budget::Ledger& ledger = totals.ledger;
   if (recorder_ == nullptr || ledger.exposure() == 0) return HUGE_VAL;
+  const run::Progress::Scope auditing(*progress_, run::Phase::audit);
   const auto& findings = checks_.findings();
   const auto& sizes = checks_.record().identity.sizes;
   run::Gains gains;

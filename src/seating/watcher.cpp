@@ -1,6 +1,7 @@
 #include "seating/watcher.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/serial.hpp"
 #include "comm/machines.hpp"
@@ -14,6 +15,7 @@ namespace {
 using Serial = base::Serial<base::Integers::varints>;
 
 constexpr double kTest_s = 0.5;
+constexpr std::size_t kSlowestNamed = 5;
 
 struct Conclusion {
   Finding finding{};
@@ -54,6 +56,15 @@ std::optional<Finding> Watcher::after_step(const std::function<Outlook()>& outlo
 Finding Watcher::conclude(Reading reading, const Outlook& outlook) {
   const std::vector<double> seconds = seconds_of(reading.costs);
   Finding finding{reading.step_s, median(seconds), std::ranges::max(seconds)};
+  std::vector<int> order(seconds.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater(), [&](int machine) { return seconds[machine]; });
+  order.resize(std::min(order.size(), kSlowestNamed));
+  for (const int machine : order) {
+    const auto first = std::ranges::find(machine_of_rank_, machine);
+    finding.slow_ranks.push_back(static_cast<int>(first - machine_of_rank_.begin()));
+    finding.slow_s.push_back(seconds[machine]);
+  }
   const bool decides = comm_.rank() == 0;
   if (decides) {
     policy_.take(std::move(reading), steps_, outlook);

@@ -17,8 +17,13 @@ struct Finding {
   double median_s = 0;  ///< Of the machines' own work and transport in a step.
   double slowest_s = 0;
   std::optional<Move> move{};
+  /// For each of the few slowest machines, from the slowest on: its first rank, and its time.
+  std::vector<int> slow_ranks{};
+  std::vector<double> slow_s{};
 
-  static auto fields(auto& s) { return std::tie(s.step_s, s.median_s, s.slowest_s, s.move); }
+  static auto fields(auto& s) {
+    return std::tie(s.step_s, s.median_s, s.slowest_s, s.move, s.slow_ranks, s.slow_s);
+  }
 };
 
 /// Every call is collective, over all the job's ranks.

@@ -98,8 +98,9 @@ def test_verify_misses_no_frames(stores: Path, machines: str, endings: list[str]
 
 
 def test_no_run_is_picked_in_silence(stores: Path, tmp_path: Path) -> None:
-    for command in (["export", f"--out={tmp_path}/u.npy"], ["report"]):
-        assert "hold 3 runs" in tool(*command, stores, code=solver.BAD_INPUT)
+    assert "hold 3 runs" in tool("export", f"--out={tmp_path}/u.npy", stores, code=solver.BAD_INPUT)
+    tool("report", stores, "-o", tmp_path / "page.html")
+    assert all(f'/out/shot{shot}"' in (tmp_path / "page.html").read_text() for shot in range(3))
     assert "no run with the output folder" in tool("ls", stores, "--folder=hot1", code=64)
     with pytest.raises(sbx.Error, match="shot0, .*shot1, .*shot2"):
         sbx.open(stores)

@@ -11,7 +11,8 @@ import pytest
 
 from tests.accuracy.test_traces import NEAR, solve as traced
 from tests.support.mpirun import needs_open_mpi
-from tests.wave.solver import BAD_INPUT, small_shot, solve, summary, write_run
+from tests.wave.solver import BAD_INPUT, Keys, small_shot, solve, start, summary, write_run
+from tests.wave.test_wave_survey import write_survey
 
 HOSTILE = "<script>document.body.remove()</script><!--"
 
@@ -56,6 +57,9 @@ def test_the_page_shows_the_whole_run(restarted: Path) -> None:
     for name in ("energy", "budget", "ratio", "steps"):
         assert "<polyline" in sections[name]
     assert sections["ranks"].count("<tr>") == 1 + 3
+    for phase in ("checks", "steps", "looks", "checkpoints", "verdict", "last save"):
+        assert f"<td>{phase}</td>" in sections["time"]
+    assert "is an estimate" in sections["gain"]
     last = 130 + summary(restarted)["steps_given_up"]
     assert sections["timeline"].count(": restored") == 1
     assert sections["timeline"].count(f"step {last}: checkpoint saved") == 1
@@ -78,7 +82,8 @@ def test_a_client_of_the_library_gets_the_page_from_its_stores(tmp_path: Path) -
         traced(tmp_path, receivers=NEAR, steps=steps, options={"steps": 150})
     assert report(tmp_path).returncode == 0
     sections = shown(tmp_path / "report.html")
-    assert sections.keys() == {"gather", "energy", "budget", "ratio", "steps", "timeline"}
+    assert sections.keys() == {"time", "gain", "gather", "energy", "budget", "ratio", "steps",
+                               "timeline"}
     assert sections["gather"].count("<polyline") == len(NEAR)
     for name in ("energy", "budget", "ratio", "steps"):
         assert sections[name].count(",") > 20
@@ -92,6 +97,51 @@ def test_a_failed_run_shows_its_events_as_text(tmp_path: Path) -> None:
     (tmp_path / "stores/a/events.jsonl").write_text(json.dumps(event) + '\n{"time": 1')
     report(tmp_path / "out", "--store", tmp_path / "stores", "-o", tmp_path / "page.html")
     assert html.escape(HOSTILE) in shown(tmp_path / "page.html")["timeline"]
+
+
+def test_a_run_that_goes_on_shows_its_gain_its_end_and_its_slow_machines(tmp_path: Path) -> None:
+    progress = {
+        "event": "progress", "phase": "steps", "last_step": 500, "budget_steps": 500, "left_s": 90,
+        "tolerance": 1e-3, "error_estimate": 1e-5, "restarts": 1, "link_bytes_per_s": 1e8,
+        "steps_done": [100.0], "energy": [1], "budget_used": [0.1], "bytes_raw": [1e10],
+        "bytes_sent": [5e8], "step_s_p50": [0.2], "step_s_max": [0.3], "step_s": 0.2,
+        "in_start_s": 1, "in_checks_s": 5, "in_steps_s": 10, "why_raw": HOSTILE}
+    timed = {"event": "machines_timed", "median_s": 0.1, "slow_machines": [HOSTILE, "b"],
+             "slow_s": [0.19, 0.11]}
+    events: list[tuple[int, int, Keys]] = [
+        (0, 1, {"event": "run_started"}), (16, 1, progress), (23, 2, {"event": "run_started"}),
+        (30, 2, timed), (39, 2, progress)]
+    (tmp_path / "a").mkdir()
+    (tmp_path / "a/events.jsonl").write_text("".join(
+        json.dumps({"time": 4e9 + time, "incarnation": number, "step": 100} | event) + "\n"
+        for time, number, event in events))
+    assert report(tmp_path).returncode == 0
+    sections = shown(tmp_path / "report.html", html.escape(HOSTILE))
+    assert "saves about 70 s" in sections["gain"]
+    assert "<td>stops and restarts</td><td>7 s</td>" in sections["time"]
+    assert f"<td>{html.escape(HOSTILE)}</td><td>190 ms</td><td>1.90×</td>" in sections["machines"]
+    status = " ".join(subprocess.check_output(["sbx", "status", tmp_path], text=True).split())
+    for words in ("ratio 20.00", "phase steps", "rate 200.00 ms a step", "time left 0:01:30"):
+        assert words in status
+
+
+def test_a_survey_has_one_page(tmp_path: Path) -> None:
+    run = write_survey(tmp_path, compress="always", checkpoint_every_steps=50, checkpoint_copies=2)
+    out = solve(run, tmp_path / "out", [1, 1])
+    for begun_only in False, True:
+        if begun_only:
+            (out / "survey.json").unlink()
+        assert report(out).returncode == 0
+        sections = shown(out / "report.html", "3 shots begun")
+        assert sections.keys() == {"time", "gain", "shots"}
+        assert re.findall(r"shot_0*(\d+)</td><td>finished", sections["shots"]) == ["3", "7", "12"]
+        assert "<td>checks</td>" in sections["time"]
+
+
+def test_auto_says_why_it_stays_exact(tmp_path: Path) -> None:
+    process = start(write_run(tmp_path, small_shot(compress="auto")), tmp_path / "out", [2])
+    log = process.communicate(timeout=300)[0]
+    assert log.count("raw for now, since nothing crosses between machines") == 1
 
 
 def test_an_empty_run_still_gets_a_page(tmp_path: Path) -> None:

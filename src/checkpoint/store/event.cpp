@@ -38,6 +38,11 @@ Event& Event::with(const std::string& key, std::span<const double> values) {
   return *this;
 }
 
+Event& Event::with(const std::string& key, std::span<const std::string> texts) {
+  details_ += member(key, std::vector(texts.begin(), texts.end()));
+  return *this;
+}
+
 std::string Event::line(double unix_time_s, std::int64_t incarnation) const {
   return fmt::format(R"({{"time": {:.6f}, "event": {}, "step": {}, "incarnation": {}{}}})",
                      unix_time_s, quote(name_), step_, incarnation, details_) +

@@ -17,6 +17,7 @@ class Event {
   Event& with(const std::string& key, std::int64_t count);
   Event& with(const std::string& key, double value);
   Event& with(const std::string& key, std::span<const double> values);
+  Event& with(const std::string& key, std::span<const std::string> texts);
 
   std::string line(double unix_time_s, std::int64_t incarnation) const;
 

@@ -68,10 +68,14 @@ void Monitor::watch_seats(std::int64_t step, std::int64_t steps_left) {
     return seating::Outlook{steps_left, rest.restart_s, rest.offer.idle};
   });
   if (!found) return;
+  std::vector<std::string> names;
+  for (const int rank : found->slow_ranks) names.push_back(checkpointer_.machine_of(rank));
   checkpointer_.log(checkpoint::Event("machines_timed", step)
                         .with("step_s", found->step_s)
                         .with("median_s", found->median_s)
-                        .with("slowest_s", found->slowest_s));
+                        .with("slowest_s", found->slowest_s)
+                        .with("slow_machines", names)
+                        .with("slow_s", found->slow_s));
   if (!found->move) return;
   const std::string reason =
       fmt::format("other seats should shorten a step from {:.3g} to {:.3g} s", found->step_s,

@@ -81,7 +81,7 @@ double Auditor::hear(Checks& checks, const NoisyPass& pass, const Schedule& sche
   };
   // The last real step is saved first, so that a short audit never holds its test state as well.
   if (hearing.age == 0 && checkpointer_->tests_due()) save();
-  for (checks.with_trial(test, "audit"); !share; checks.with_trial(test, "audit")) save();
+  for (checks.with_trial(test); !share; checks.with_trial(test)) save();
   return *share;
 }
 

@@ -98,7 +98,7 @@ bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
       }
       stored_.extra_steps += trial.steps_taken();
     };
-    checks.with_trial(test, "verdict");
+    checks.with_trial(test);
     stored_.seconds += comm_->all_reduce(watch.seconds(), MPI_MAX);
     if (outcome == Outcome::paused) {
       save();

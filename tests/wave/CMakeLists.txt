@@ -12,3 +12,4 @@ sbx_pytest(test_wave_edges.py test_wave_physics.py test_wave_input.py test_wave_
 sbx_fuzzer(npy_fuzz SOURCES ../fuzz/npy_fuzz.cpp LINK sbx_wave SEEDS seeds/npy)
 sbx_fuzzer(run_file_fuzz SOURCES ../fuzz/run_file_fuzz.cpp LINK sbx_wave SEEDS seeds/run_file)
 sbx_fuzzer(segy_fuzz SOURCES ../fuzz/segy_fuzz.cpp LINK sbx_wave SEEDS seeds/segy)
+sbx_fuzzer(table_fuzz SOURCES ../fuzz/table_fuzz.cpp LINK sbx_wave SEEDS seeds/table)

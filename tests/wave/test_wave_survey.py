@@ -102,7 +102,7 @@ def test_a_shot_has_the_same_bits_alone_and_on_any_ranks(tmp_path: Path, changes
     assert exact_outputs(out / "shot_0012") == exact_outputs(alone / "shot_0012")
 
 
-@pytest.mark.parametrize("laplacian", ["transposes", "fft", "edges"])
+@pytest.mark.parametrize("laplacian", ["transposes", "fft", "edges", "fft_edges"])
 def test_compression_stays_on(tmp_path: Path, laplacian: str) -> None:
     run_file = write_survey(tmp_path, grid=[96, 24, 30], steps=200, laplacian=laplacian,
                             snapshot_every_steps=100)
@@ -207,3 +207,14 @@ def test_ranks_share_the_reading_of_a_model_whose_lines_they_cut(tmp_path: Path,
     out = solve(run_file, tmp_path / "out", [3], layout="slabs",
                 model={"file": name, "axes": "zyx"})
     assert summary(out)["first_step"] == 1
+
+
+def test_a_faint_shot_takes_a_second_pass_by_itself(tmp_path: Path) -> None:
+    shots = "shot,x_m,y_m,z_m\n1,1703.5,151.2,8\n2,203.5,151.2,8\n"
+    run_file = write_survey(tmp_path, shots, grid=[96, 24, 30])
+    exact = solve(run_file, tmp_path / "exact", [1])
+    lossy = solve(run_file, tmp_path / "lossy", [1, 1], compress="always")
+    for name, is_faint in (("shot_0001", True), ("shot_0002", False)):
+        assert (summary(lossy / name)["steps_given_up"] > 0) == is_faint
+        traces, truth = (np.load(out / name / "traces.npy") for out in (lossy, exact))
+        assert relative_error(traces, truth) < 2e-3

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/stopwatch.hpp"
-#include "base/threads.hpp"
+#include "comm/threads.hpp"
 #include "exchange/choice/policy.hpp"
 #include "exchange/layout/chunks.hpp"
 
@@ -22,7 +22,7 @@ class Working {
   Working(const Working&) = delete;
   Working& operator=(const Working&) = delete;
   ~Working() {
-    if (base::Threads::is_helper()) return;
+    if (comm::Threads::is_helper()) return;
     const double seconds = watch_.seconds();
     meter_->work_s += seconds;
     if (route_ == Route::far) meter_->step.work_s += seconds;
@@ -41,7 +41,7 @@ class Waiting {
   Waiting(const Waiting&) = delete;
   Waiting& operator=(const Waiting&) = delete;
   ~Waiting() {
-    if (!base::Threads::is_helper())
+    if (!comm::Threads::is_helper())
       meter_->idle_s += watch_.seconds() - (meter_->work_s - work_before_s_);
   }
 

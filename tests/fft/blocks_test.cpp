@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "base/threads.hpp"
+#include "comm/threads.hpp"
 #include "reference.hpp"
 #include "run/access.hpp"
 #include "settings.hpp"
@@ -53,7 +53,7 @@ class Stepper {
   void apply_and_compare() {
     std::vector<std::vector<double>> out(expected_.size());
     const auto collect = [&](std::int64_t first, std::span<const std::span<double>> results) {
-      EXPECT_FALSE(base::Threads::is_helper());
+      EXPECT_FALSE(comm::Threads::is_helper());
       EXPECT_EQ(first, std::ssize(out[0]));
       for (std::size_t i = 0; i < out.size(); ++i)
         out[i].insert(out[i].end(), results[i].begin(), results[i].end());

@@ -3,7 +3,7 @@
 #include <map>
 #include <utility>
 
-#include "base/threads.hpp"
+#include "comm/threads.hpp"
 
 namespace sbx::exchange {
 namespace {
@@ -28,7 +28,7 @@ class TypedCoders final : public Coders {
                                std::vector<std::byte>& payload) override {
     auto& encoder = encoders_[{piece.site.use, piece.slot}];
     if (!encoder) encoder = codec_->encoder(piece.site);
-    return base::Threads::unlocked([&] {
+    return comm::Threads::unlocked([&] {
       return encoder->encode(view_of<const T>(array, piece.block), piece.step, order,
                              squared_errors, payload);
     });
@@ -37,12 +37,12 @@ class TypedCoders final : public Coders {
   void decode(const Piece& piece, std::span<const std::byte> payload, std::byte* array) override {
     auto& decoder = decoders_[{piece.site.use, piece.slot}];
     if (!decoder) decoder = codec_->decoder(piece.site);
-    base::Threads::unlocked(
+    comm::Threads::unlocked(
         [&] { decoder->decode(payload, piece.step, view_of<T>(array, piece.block)); });
   }
 
   void add_noise(const Piece& piece, std::span<const double> rms, std::byte* array) override {
-    base::Threads::unlocked(
+    comm::Threads::unlocked(
         [&] { codec_->add_noise(piece.site, piece.step, rms, view_of<T>(array, piece.block)); });
   }
 

@@ -69,7 +69,7 @@ HomeArrays::HomeArrays(Run& run, const Mesh& boxes, std::int64_t bands, std::int
   star_bytes_ = bands * std::max(band_bytes(box), share);
 }
 
-base::Threads& HomeArrays::threads() {
+comm::Threads& HomeArrays::threads() {
   return threads_ ? *threads_ : threads_.emplace(apart_.threads, base::own_cores());
 }
 

@@ -25,7 +25,7 @@ class HomeArrays {
   [[nodiscard]] const Blocks& joined() const { return joined_; }
   [[nodiscard]] const Blocks& apart() const { return apart_; }
   /// Those of the star. They start with the first call.
-  base::Threads& threads();
+  comm::Threads& threads();
   /// Collective. The blocks for a star on so many fields: `joined`, if their memory can be shared.
   const Blocks& share(std::size_t fields);
 
@@ -62,7 +62,7 @@ class HomeArrays {
   std::vector<codec::AlignedVector<std::byte>> private_;
   std::size_t huge_windows_ = 0;  ///< So many have asked for huge pages.
   State state_ = State::own;
-  std::optional<base::Threads> threads_;
+  std::optional<comm::Threads> threads_;
 };
 
 }  // namespace sbx::spectral::fft

@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "base/stopwatch.hpp"
-#include "base/threads.hpp"
+#include "comm/threads.hpp"
 #include "comm/wait.hpp"
 
 namespace sbx::spectral::fft {
@@ -14,14 +14,14 @@ class Waits {
   template <class Exchange>
   void timed(const Exchange& exchange) {
     const base::Stopwatch watch;
-    const base::Threads::Holding holding;
+    const comm::Threads::Holding holding;
     exchange();
-    if (!base::Threads::is_helper()) seconds_ += watch.seconds();
+    if (!comm::Threads::is_helper()) seconds_ += watch.seconds();
   }
 
   /// Counts the points of bundles that were worked on, and keeps the links busy meanwhile.
   void after(std::int64_t points) {
-    if (base::Threads::is_helper()) return;
+    if (comm::Threads::is_helper()) return;
     points_ += points;
     if (points_ < kPointsBetweenPauses) return;
     points_ = 0;

@@ -11,7 +11,7 @@
 #include <thread>
 #include <vector>
 
-namespace sbx::base {
+namespace sbx::comm {
 
 class Threads {
  public:
@@ -68,4 +68,4 @@ class Threads {
   std::vector<std::thread> helpers_;
 };
 
-}  // namespace sbx::base
+}  // namespace sbx::comm

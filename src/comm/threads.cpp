@@ -1,4 +1,4 @@
-#include "base/threads.hpp"
+#include "comm/threads.hpp"
 
 #include <pthread.h>
 
@@ -7,7 +7,7 @@
 
 #include "base/arithmetic.hpp"
 
-namespace sbx::base {
+namespace sbx::comm {
 namespace {
 
 thread_local Threads* running = nullptr;
@@ -47,7 +47,7 @@ void Threads::run(const std::function<void(int)>& work) {
 }
 
 void Threads::serve(int thread) {
-  const DefaultArithmetic arithmetic;
+  const base::DefaultArithmetic arithmetic;
   helps = true;
   sigset_t for_others;
   sigfillset(&for_others);
@@ -86,4 +86,4 @@ bool Threads::hold(bool holds) {
   return std::exchange(has_lock, holds);
 }
 
-}  // namespace sbx::base
+}  // namespace sbx::comm

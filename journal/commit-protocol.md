@@ -105,7 +105,7 @@ The manual now keeps only what a user needs. These are the finer rules and the f
 3. A run with a body notes the save in its output folder. Then a majority gets the manifest, and the marks in the output folder and the archive record the save.
 4. All but this checkpoint and the one before are deleted. So a store needs room for three, or four with an archive.
    Kept arrays and frames come on top of that, and a finished run's last checkpoint is lossless, so nearly as large as the raw state.
-   A finished run keeps two, until the last is archived or a later run in `SBX_STORE` has finished and found every copy of it whole. Runs in turn keep two.
+   A finished run keeps two, or only the last if that is archived.
 
 A save that falls due during another is skipped. Saves move only while the ranks are inside sbx's calls. If they seldom are, sbx
 holds them for up to two steps' time in each save, and then for a twentieth of each step. The steps wait for a save that has used a quarter of its deadline.

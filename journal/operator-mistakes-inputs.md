@@ -90,7 +90,7 @@ A table is text: save a spreadsheet as CSV.
 | Header | The first line that has the columns' names, in any order and any case. `X (m)` is `x_m`. Titles above it are skipped | No header, a name that is missing or there twice, and other units, as in `x_km` |
 | Other columns | They are skipped, and the run lists them | One that begins like an optional column that is absent, such as `shot_id` or `delay_ms` |
 | Separator | The header's: comma, semicolon, tab, `\|` or spaces. Cells may be quoted or padded | A row with more cells than the header |
-| Rows | Empty ones, repeats of the header, and lines that begin with `#` are skipped | An empty cell or text in a column that is read, as in a row of totals. A `#` before a whole row whose first column is not read |
+| Rows | Empty ones, repeats of the header, and lines that begin with `#` and a space are skipped | An empty cell or text in a column that is read, as in a row of totals. A `#` before a whole row whose first column is not read |
 | Numbers | `12.5`, `1.25E+01` or `12,5`, with one decimal mark for the whole table | Units, separators of thousands, NaN |
 
 `1,250` could be either of two numbers, and so could `1.250` unless commas separate the cells. If no other number in the table

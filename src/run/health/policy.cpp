@@ -63,7 +63,8 @@ std::vector<Straggler> stragglers_among(std::span<const Speeds> machines, double
       found.push_back({m, Straggler::Part::processor, slowness});
     if (link > kSlowLink * own.link_bytes_per_s) {
       found.push_back({m, Straggler::Part::link, link / own.link_bytes_per_s});
-    } else if (own.round_trip_s > kSlowLink * round_trip_s + std::max(kLeastDelay_s, step_s / 4)) {
+    } else if (slowness < kLeastSlowProcessor &&
+               own.round_trip_s > kSlowLink * round_trip_s + std::max(kLeastDelay_s, step_s / 4)) {
       found.push_back({m, Straggler::Part::link, own.round_trip_s / round_trip_s});
     }
   }

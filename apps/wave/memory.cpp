@@ -62,9 +62,9 @@ void check_memory(const Settings& settings, const Box& box, std::int64_t ranks_h
       receivers, traces / 1e9, settings.steps, (present - arrays) / 1e9);
 }
 
-// With its saves, a lossy run takes as much as some 20 arrays, and a quick machine 1.4 times that.
+// With its saves, a lossy run takes as much as some 20 arrays, and a quick machine 1.3 times that.
 bool has_room_for_uneven_boxes(const Settings& settings, double share_here) {
-  return 1.4 * 20 * value_bytes(settings) * sbx::volume(settings.problem.grid) * share_here <
+  return 1.3 * 20 * value_bytes(settings) * sbx::volume(settings.problem.grid) * share_here <
          present_memory();
 }
 

@@ -54,10 +54,6 @@ std::vector<Cost> with_spares(std::vector<Cost> costs, std::span<const int> leav
   return costs;
 }
 
-double longest(const Cuts& cuts, std::span<const Cost> costs) {
-  return std::ranges::max(times_on(cuts, costs));
-}
-
 /// If even the slowest machine mostly waits, then the links set the step.
 double gain_of(double before_s, double after_s, double step_s) {
   return before_s < 0.6 * step_s ? 0 : before_s - after_s;

@@ -12,7 +12,7 @@ constexpr double kLeastPlanes = 24;
 constexpr double kThinnest = 0.4;
 /// Of the lines that are filled one after the other, and of those across them. The largest block
 /// sets the memory, and the time of a step that waits for its links.
-constexpr std::array kThickest{1.25, 1.12};
+constexpr std::array kThickest{1.19, 1.09};
 /// Of the work that shrinks, the share that follows the length of each side, and not the area.
 constexpr double kSideShare = 0.125;
 
@@ -147,10 +147,14 @@ std::vector<Cost> even_costs(const Cuts& cuts, std::span<const Cost> measured) {
   return costs;
 }
 
+double longest(const Cuts& cuts, std::span<const Cost> costs) {
+  return std::ranges::max(times_on(cuts, costs));
+}
+
 Cuts fit(const Cuts& cuts, std::span<const Cost> costs) {
-  return std::ranges::min({cuts, fit_by_lines_of(0, cuts, costs), fit_by_lines_of(1, cuts, costs)},
-                          {},
-                          [&](const Cuts& one) { return std::ranges::max(times_on(one, costs)); });
+  Cuts by_rows = fit_by_lines_of(0, cuts, costs);
+  Cuts by_columns = fit_by_lines_of(1, cuts, costs);
+  return longest(by_rows, costs) <= longest(by_columns, costs) ? by_rows : by_columns;
 }
 
 bool has_leeway(const Cuts& cuts) {

@@ -25,7 +25,8 @@ std::vector<double> seconds_of(std::span<const Cost> costs);
 /// Each machine's time on its block of `cuts`, given its cost on an even one. Cuts with no places
 /// stand for boxes that sbx does not choose.
 std::vector<double> times_on(const Cuts& cuts, std::span<const Cost> costs);
-/// The reverse.
+double longest(const Cuts& cuts, std::span<const Cost> costs);
+/// The reverse of `times_on`.
 std::vector<Cost> even_costs(const Cuts& cuts, std::span<const Cost> measured);
 
 /// Sorts the machines into the same mesh, and makes the slow rows and columns thin.

@@ -41,7 +41,7 @@ TEST(FittedBoxes, HoldEachNodeOnceAndKeepAMachineInOneBlock) {
     EXPECT_EQ(found.thickness, cuts.thickness);
     EXPECT_EQ(found.place, cuts.place);
     EXPECT_LE(15 * std::ranges::max(cuts.thickness[0]) * std::ranges::max(cuts.thickness[1]),
-              1.4 * kGrid[0] * kGrid[1]);
+              1.3 * kGrid[0] * kGrid[1]);
   }
   EXPECT_EQ(recut(boxes, machines, even, even), boxes);
 }

@@ -33,8 +33,4 @@ inline Cuts even_cuts(int rows, int columns, std::int64_t side) {
   return cuts;
 }
 
-inline double longest(const Cuts& cuts, std::span<const Cost> costs) {
-  return std::ranges::max(times_on(cuts, costs));
-}
-
 }  // namespace sbx::seating

@@ -37,7 +37,7 @@ The star does not move the prices. On one period for 600 steps, the run sent 177
 
 ## The searches
 
-Surveys 440 to 499 passed before the change to the proof, and 500 to 559 after it. That is far short of 2,000. Seeds 518 and 532 first showed [a false alarm](sum-of-steps.md#a-wrong-guess).
+Surveys 440 to 499 passed before the change to the proof, and 500 to 619 after it. That is far short of 2,000. Seeds 518 and 532 first showed [a false alarm](sum-of-steps.md#a-wrong-guess).
 Seeds 100 to 319 of `resume_search_test` passed.
 
 Those two seeds also show a limit of the ladder. In float32 it let by a push in one cell of 3e-4 of the source, probably since the lowest rung is under that push's threshold and the next drowns it. Both results kept their tolerance.

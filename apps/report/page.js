@@ -376,7 +376,7 @@ function isShown(id) {
 
 document.title = document.querySelector("h1").textContent = `sbx report: ${data.name}`;
 (data.runs ? drawSurveyHeader : drawHeader)();
-const NO_TIMES = "No times were found. Name the run's stores with --store.";
+const NO_TIMES = "No times were found. They are in the run's stores, which --store names, from its first progress line on.";
 for (const [id, draw, otherwise] of [
   ["time", drawTime, NO_TIMES],
   ["gain", drawGain, NO_TIMES],

@@ -14,9 +14,7 @@ std::string Run::Impl::why_auto_sends_raw() const {
   const auto link = fmt::format("the link carries {:.0f} MB/s for a rank", 1e-6 / s_per_byte);
   if (!exchanger_.compresses()) return link + ", so coding would take more time than it saves";
   if (mode().kind() != run::Mode::Kind::put_off || block_bounds_.is_set()) return "";
-  return fmt::format(
-      "{}, so coding is sure to save only {:.0f}% of a step, which would not pay for its checks",
-      link, 100 * exchanger_.saving());
+  return link + ", so coding is not sure to save the time that its checks take";
 }
 
 run::Outlook Run::Impl::outlook() {

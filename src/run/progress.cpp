@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::int64_t kPointsInARun = 200;
 constexpr std::int64_t kMostStepsInAPoint = 250;
+constexpr double kShortestGap_s = 2;
 /// In the order of `add_point`.
 constexpr std::array kColumns{"steps_done", "energy",     "budget_used", "bytes_raw",
                               "bytes_sent", "step_s_p50", "step_s_max"};
@@ -68,7 +69,7 @@ void Progress::begin(std::int64_t /*steps_done*/) {
 void Progress::after_step(const Standing& standing) {
   sheet().count_step();
   if (!speaks_) return;
-  const auto now = booked_;
+  const auto now = stepped_ = booked_;
   if (!sheet_.has_timed_steps()) published_ = now;
   if (last_step_ended_ != Clock::time_point{}) {
     timed_s_ += step_s_.emplace_back(seconds(now - last_step_ended_));
@@ -112,6 +113,8 @@ void Progress::go_on_testing() {
   sheet();
   last_step_ended_ = {};
   if (!speaks_ || !is_due(std::max(published_, test_published_))) return;
+  // A short look or save must not take the place of a step's line, which says more.
+  if (sheet_.has_stepped() && seconds(booked_ - stepped_) < kShortestGap_s) return;
   test_published_ = booked_;
   const base::DefaultArithmetic arithmetic;
   const Outlook outlook = outlook_();
@@ -122,7 +125,8 @@ void Progress::go_on_testing() {
 
 // Often at first, so that a mistake shows early, and later seldom, so that the log stays short.
 bool Progress::is_due(Clock::time_point last_line) const {
-  return seconds(booked_ - last_line) >= std::clamp(seconds(booked_ - started_) / 10, 2.0, 60.0);
+  return seconds(booked_ - last_line) >=
+         std::clamp(seconds(booked_ - started_) / 10, kShortestGap_s, 60.0);
 }
 
 // Not fmt::print, which throws if the stream is closed.

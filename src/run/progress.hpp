@@ -87,6 +87,7 @@ class Progress : public Observer {
   Clock::time_point booked_ = started_;
   Clock::time_point published_ = started_;
   Clock::time_point test_published_ = started_;
+  Clock::time_point stepped_{};
   Clock::time_point last_step_ended_{};  ///< Unset before the first, and after test steps.
   std::vector<double> step_s_;           ///< Of this stretch.
   double timed_s_ = 0;                   ///< Of the steps since the last line.

@@ -27,6 +27,7 @@ std::vector<int> machine_of_each_rank(const Communicator& comm) {
   const auto digest = base::checksum(std::as_bytes(std::span(name)));
   const std::array own{digest, base::checksum(std::as_bytes(std::span(&cores, 1)), digest)};
   const auto all = comm.all_gather(own);
+  machines.reserve(all.size());
   for (const auto& [machine, its_cores] : all)
     machines.push_back(numbers.try_emplace(machine, numbers.size()).first->second);
   share_each_core_among(std::ranges::count(all, own) / CPU_COUNT(&cores));

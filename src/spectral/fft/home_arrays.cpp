@@ -1,5 +1,7 @@
 #include "spectral/fft/home_arrays.hpp"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <memory>
 
@@ -90,6 +92,7 @@ const Blocks& HomeArrays::share(std::size_t fields) {
 }
 
 std::span<std::byte> HomeArrays::array(std::size_t field) {
+  follows_tests_ = follows_tests_ || run::in_test_step();
   if (state_ == State::in_use) return windows_.at(field).all();
   take_own_parts();
   if (field < windows_.size()) return windows_[field].own();
@@ -116,6 +119,9 @@ void HomeArrays::use(const Blocks& blocks, const Phase& fill, const Phase& work,
     for (const Phase* phase : {&fill, &work, &drain}) (*phase)();
     return;
   }
+  // A rank's histories would fill the holes that test steps leave in its heap. A sleeper has none.
+  const bool works = block_ && std::ranges::binary_search(joined_.workers[*block_], rank_);
+  if (!works && !run::in_test_step() && std::exchange(follows_tests_, false)) malloc_trim(0);
   auto& barriers = barriers_.value();
   if (state_ != State::shared) {
     take_own_parts();
@@ -133,7 +139,7 @@ void HomeArrays::use(const Blocks& blocks, const Phase& fill, const Phase& work,
   state_ = State::in_use;
   fill();
   barriers.arrive(kFilled);
-  if (block_ && std::ranges::binary_search(joined_.workers[*block_], rank_)) wait(kFilled);
+  if (works) wait(kFilled);
   work();
   barriers.arrive(kWorked);
   wait(kWorked);

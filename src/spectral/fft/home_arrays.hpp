@@ -61,6 +61,7 @@ class HomeArrays {
   std::vector<comm::Window> windows_;
   std::vector<codec::AlignedVector<std::byte>> private_;
   std::size_t huge_windows_ = 0;  ///< So many have asked for huge pages.
+  bool follows_tests_ = false;
   State state_ = State::own;
   std::optional<comm::Threads> threads_;
 };

@@ -21,24 +21,38 @@ receivers_m = [[0.0, 0.0, 0.0]]
 FIELD_BYTES = 4 * 6400 * 6400 * 6144
 
 
-def run_plan(folder: Path, *options: str, machines: int = 16) -> "subprocess.CompletedProcess[str]":
+def run_plan(folder: Path, *options: str, machines: int = 16,
+             ranks: int = 64) -> "subprocess.CompletedProcess[str]":
     (folder / "run.toml").write_text(RUN)
     return subprocess.run(["sbx", "plan", folder / "run.toml", "--machines", str(machines),
-                           "--ranks", "64", *options], capture_output=True, text=True, timeout=120)
+                           "--ranks", str(ranks), *options],
+                          capture_output=True, text=True, timeout=120)
 
 
-def plan(folder: Path, *options: str, machines: int = 16) -> Any:
-    return json.loads(run_plan(folder, "--json", *options, machines=machines).stdout)
+def plan(folder: Path, *options: str, machines: int = 16, ranks: int = 64) -> Any:
+    return json.loads(run_plan(folder, "--json", *options, machines=machines, ranks=ranks).stdout)
 
 
-@pytest.mark.parametrize("layout", ["slabs", "pencils"])
-def test_a_starved_link_sets_the_step(tmp_path: Path, layout: str) -> None:
+# Lossy pencils make a mesh of 4 x 4 machines, where raw ones keep their rows within machines.
+@pytest.mark.parametrize("layout, remote", [("slabs", 15 / 16), ("pencils", 3 / 4 + 3 / 4)])
+def test_a_starved_link_sets_the_step(tmp_path: Path, layout: str, remote: float) -> None:
     forecast = plan(tmp_path, "--link", "1", "--bits", "4", "--set", f"layout={layout}")
     raw_s = 2 * FIELD_BYTES * 15 / 16 / 64 / 0.95e6
     assert forecast["raw"]["step_s"] == pytest.approx(raw_s, rel=0.01)
-    assert forecast["sbx"]["step_s"] == pytest.approx(raw_s / 8, rel=0.01)
+    assert forecast["sbx"]["step_s"] == pytest.approx(2 * FIELD_BYTES * remote / 64 / 0.95e6 / 8,
+                                                      rel=0.01)
     assert forecast["raw"]["checkpoint_bytes"] == 2 * FIELD_BYTES
     assert forecast["sbx"]["memory_bytes"] == pytest.approx(1.5 * forecast["raw"]["memory_bytes"])
+
+
+def test_a_machine_sends_the_same_however_many_ranks_it_has(tmp_path: Path) -> None:
+    def lossy(ranks: int) -> Any:
+        return plan(tmp_path, "--link", str(64 / ranks), "--set", "laplacian=fft",
+                    "--set", "layout=pencils", ranks=ranks)["sbx"]
+
+    one, four = lossy(16), lossy(64)
+    for figure in ("bits", "link_s", "messages_s"):
+        assert four[figure] == pytest.approx(one[figure])
 
 
 def test_a_twin_takes_a_quarter_more_steps_than_the_run(tmp_path: Path) -> None:
@@ -70,8 +84,8 @@ def test_half_the_tolerance_costs_a_bit_on_the_way_out(tmp_path: Path) -> None:
     usual, strict = (plan(tmp_path, "--link", "1", "--set", "layout=slabs",
                           "--set", f"tolerance={tolerance}")["sbx"]["bits"]
                      for tolerance in (1e-3, 5e-4))
-    # For each line of 100 values that goes out, 20 modes come back.
-    assert strict == pytest.approx(usual + (100 + 20) / 200)
+    # For each line of 400 values that goes out, 20 modes come back.
+    assert strict == pytest.approx(usual + (400 + 20) / 800)
 
 
 def test_an_fft_in_pencils_crosses_the_network_four_times(tmp_path: Path) -> None:

@@ -33,6 +33,8 @@ using Mapping = Window::Mapping;
 
 /// For each mate, this much is left for MPI's own messages.
 constexpr std::int64_t kSpareBytes = 8 << 20;
+/// Open MPI's messages for a new group share the tags of all others.
+constexpr int kGroupTag = kPartingTag - 1;
 constexpr std::int64_t kHugePage = 2 << 20;
 
 std::int64_t page_bytes() { return sysconf(_SC_PAGESIZE); }
@@ -136,7 +138,7 @@ std::span<std::byte> allocate(const Communicator& comm, std::span<const int> mat
   int sharers = 0;
   check(MPI_Comm_group(comm.get(), &all), "MPI_Comm_group");
   check(MPI_Group_incl(all, to_count(mates.size()), mates.data(), &group), "MPI_Group_incl");
-  check(MPI_Comm_create_group(comm.get(), group, 0, &among), "MPI_Comm_create_group");
+  check(MPI_Comm_create_group(comm.get(), group, kGroupTag, &among), "MPI_Comm_create_group");
   check(MPI_Comm_split_type(among, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &sharing),
         "MPI_Comm_split_type");
   check(MPI_Comm_set_errhandler(sharing, MPI_ERRORS_RETURN), "MPI_Comm_set_errhandler");

@@ -32,6 +32,8 @@ With more machines the loud one stands out more; that was not measured.
 
 ## Blocks sized to machines
 
+> Boxes are now [cut to fit](seats-by-speed.md).
+
 By FFTs in 8 slabs, we gave one rank 18 planes and the others 34. Its work fell only to 0.76 of theirs, since every rank still transforms an equal share of lines along x.
 If that machine were half as fast and set the step, the step would shrink by about 22%. But the bytes rose from 270 to 490 kB a link.
 We suspect that the thin rank's smaller memory allowance cost every block its history, and did not look further.

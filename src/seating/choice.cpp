@@ -8,8 +8,9 @@
 namespace sbx::seating {
 namespace {
 
-/// A gain must show in so many readings, which take 20 s or more. A hiccup is over by then.
-constexpr std::int64_t kReadings = 5;
+/// A gain must show in all but one of so many readings, which take 24 s or more. A hiccup is over
+/// by then.
+constexpr std::int64_t kReadings = 6;
 constexpr double kWindow_s = 4;
 constexpr std::int64_t kLeastWindowSteps = 16;
 /// Each reading ends with a wait for all ranks, so they come in under one step of a hundred.
@@ -172,11 +173,14 @@ std::optional<Move> Policy::best_move(std::span<const Reading> readings,
   std::optional<Move> best;
   double most_s = 0;
   const auto consider = [&](const std::vector<int>& leaving, const Cuts& next) {
-    Move move{leaving, HUGE_VAL, outlook_.restart_s};
+    std::vector<double> gains_s;
     for (const auto& [step_s, costs] : readings) {
       const double after_s = longest(next, with_spares(costs, leaving));
-      move.gain_s = std::min(move.gain_s, gain_of(longest(cuts, costs), after_s, step_s));
+      gains_s.push_back(gain_of(longest(cuts, costs), after_s, step_s));
     }
+    // A save, or another machine's hiccup, may have spoiled one.
+    std::ranges::sort(gains_s);
+    Move move{leaving, gains_s[gains_s.size() > 2 ? 1 : 0], outlook_.restart_s};
     if (next != cuts) move.price_s += kStepsForNewBoxes * (mean.step_s - move.gain_s);
     const double net_s =
         move.gain_s * static_cast<double>(outlook_.steps_left) - margin * move.price_s;

@@ -171,6 +171,14 @@ TEST(Seats, OfMachinesThatAreTwiceAsSlowGoToSparesAtOneRestart) {
   }
 }
 
+TEST(Seats, OfASlowMachineChangeThoughAnotherHasHiccups) {
+  const auto slowness = [](int m, double now_s) {
+    return m == 7 || (m == 9 && std::fmod(now_s, 25) < 3) ? 2.5 : 1;
+  };
+  EXPECT_GE(Job({.spares = 1, .spread = 0, .fits = false, .slowness = slowness}).run().seated[7],
+            128);
+}
+
 TEST(Seats, StayThroughHiccups) {
   const auto slowness = [](int m, double now_s) {
     return m == 7 && std::fmod(now_s, 60) > 45 ? 5 : 1;

@@ -50,9 +50,21 @@ Comparing their bits lost: the benchmark turns a wall's 0 into -0, which then be
 The energy may be asked for by the clock, and may fill ghosts. So an exact run puts them back after it.
 
 On other boxes the saved ghosts fit nowhere. Those within the grid become NaN, and so do those beyond a face at which any had changed. Four steps are then taken with three fills, and a difference
-is refused before anything is saved. The old boxes still resume. **One case is left:** on other boxes, a ghost that nothing has filled since the resume is first read over four steps later, and the read drops the NaN.
-No old rank had that cell, so nothing can restore it, and until that step the program is a sound one whose corners are never filled. Only taking all remaining steps twice would tell them apart.
-The same holds for a lossy run that is extended by steps of another kind. The script's control found that: a run with no plan and no rounded array counted as lossy, and erased its ghosts for nothing.
+is refused before anything is saved. The old boxes still resume.
+
+**Four steps were not enough.** Step 90 added `fmax` of a ghost that step 10 had filled to an image. After a resume at step 50 with a wider halo, the image was 0 in place of 11, with exit code 0.
+No old rank had that cell, so nothing can restore it. Until that step the program is a sound one whose corners are never filled.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse if any NaN is left after four steps | Not built. A stencil that never fills its corners would end with 64 at the loss of a machine |
+| Test all remaining steps at the resume | Only for a loop on `end_step`, which lends its step only in `calibrate`. Nothing is saved meanwhile. A step past the tested ones is refused, so that loop must give its last step |
+| **Test each step before it is taken, while any NaN is left** | Chosen. It costs three test steps a step, and a copy of the state for every 32. With a body and no declared inputs, each step gets its own copy. A program that fills all ghosts pays for four steps |
+
+The log tells a program that pays for longer how to stop it: it sets those ghosts to 0 after the restore. No new word is taken on trust, since sbx then has put nothing there.
+A body that reads ghosts without filling them is outside this, since sbx never calls a body in a test.
+
+The same test serves a lossy run that is extended by exact steps of another kind. A control found another: a run with no plan and no rounded array counted as lossy, and erased its ghosts for nothing.
 
 ## Cost
 

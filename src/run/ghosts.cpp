@@ -1,5 +1,7 @@
 #include "run/ghosts.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -12,9 +14,6 @@ namespace {
 using Serial = base::Serial<base::Integers::fixed>;
 
 constexpr std::uint8_t kFormatVersion = 1;
-
-/// Enough for each level of a ring, and for a wide halo that is exchanged in every few steps.
-constexpr std::int64_t kStepsOnOtherBoxes = 4;
 
 constexpr int kMiddleRegion = 13;
 constexpr std::array kRegionStrides{9, 3, 1};
@@ -143,6 +142,17 @@ void Ghosts::after_restore() {
     }
   }
   shares_.clear();
+  has_lost_cells_ = has_erased_cells();
+}
+
+bool Ghosts::has_erased_cells() {
+  bool has = false;
+  for (std::size_t array = 0; array < state_->size() && !has; ++array) {
+    auto ghosts = state_->ghosts(array);
+    for_each_cell((*state_)[array], ghosts,
+                  [&](auto value, auto, auto) { has = has || is_erased_ghost(value); });
+  }
+  return comm_->all_reduce(has ? 1 : 0, MPI_MAX) > 0;
 }
 
 void Ghosts::put_back(std::size_t array, const StoredGhosts& stored) {
@@ -173,7 +183,7 @@ void Ghosts::erase_lost(std::size_t array, std::uint64_t regions) {
 }
 
 void Ghosts::start_over() {
-  erases_ = false;
+  erases_ = has_lost_cells_ = false;
   for (std::size_t array = 0; array < initial_.size(); ++array)
     state_->set_ghosts(array, initial_[array]);
 }
@@ -199,20 +209,35 @@ std::vector<std::uint64_t> Ghosts::changed_regions() {
 }
 
 bool Ghosts::needs_test() {
-  if (!erases_) return has_other_boxes_;
-  return comm_->all_reduce(changed_regions() != tested_regions_ ? 1 : 0, MPI_MAX) > 0;
+  return erases_ && comm_->all_reduce(changed_regions() != tested_regions_ ? 1 : 0, MPI_MAX) > 0;
 }
 
-void Ghosts::require_unread(Trial& trial, std::int64_t steps_done) {
+// The step of a lossy run is always the same, so `needs_test` asks for all that it needs.
+bool Ghosts::may_meet_lost_cells(std::int64_t steps_done) {
+  if (!has_lost_cells_ || erases_ || steps_done < first_untested_step_) return false;
+  return has_lost_cells_ = has_erased_cells();
+}
+
+void Ghosts::require_tested(std::int64_t steps_done) const {
+  if (!has_lost_cells_ || steps_done < first_untested_step_) return;
+  throw Error(
+      Exit::bad_input,
+      fmt::format("the resume could not restore some ghost cells, and sbx has not tested "
+                  "that step {} leaves them unread. Give calibrate the loop's last step, or "
+                  "resume on the old boxes and widths",
+                  steps_done));
+}
+
+void Ghosts::require_unread(Trial& trial, std::int64_t steps_done, std::int64_t count) {
   if (erases_) {
     tested_regions_ = changed_regions();
     state_->erase_changed_ghosts();
   }
   const auto erased = state_->ghosts();
   const auto sizes = state_->largest();
-  const auto last =
-      std::min(steps_done + (erases_ ? 1 : kStepsOnOtherBoxes), trial.subject().last_step);
-  const auto result_with = [&](std::optional<double> factor) {
+  const auto end = std::min(steps_done + count, trial.subject().last_step);
+  const auto first = std::min(steps_done, end - 1);
+  const auto load_with = [&](std::optional<double> factor) {
     trial.load_real_state();
     for (std::size_t array = 0; array < erased.size(); ++array) {
       auto ghosts = erased[array];
@@ -222,19 +247,36 @@ void Ghosts::require_unread(Trial& trial, std::int64_t steps_done) {
       });
       state_->set_ghosts(array, ghosts);
     }
-    for (auto n = std::min(steps_done, last - 1); n < last; ++n) trial.step(n);
-    return state_->sketch();
   };
-  const Sketch with_nan = result_with({});
+  load_with({});
+  auto last = first;
+  bool some_are_left = true;
+  // A step may pass an erased cell on to another ghost, which only a later one reads.
+  for (; last < end && (some_are_left || last < first + kStepsToFill); ++last) {
+    if (!erases_ && tested_steps_++ == 2 * kStepsToFill && comm_->rank() == 0) {
+      fmt::print(
+          stderr,
+          "sbx: the resume could not restore some ghost cells that no step has filled since, "
+          "such as corners. Each step takes three test steps while any is left. If nothing "
+          "reads them, set them to 0 in before_steps, or between restore and calibrate\n");
+    }
+    trial.step(last);
+    some_are_left = has_erased_cells();
+  }
+  const Sketch with_nan = state_->sketch();
   for (const double factor : {1024, -1024}) {
-    if (alike(with_nan, result_with(factor), kReplayShare)) continue;
+    load_with(factor);
+    for (auto n = first; n < last; ++n) trial.step(n);
+    if (alike(with_nan, state_->sketch(), kReplayShare)) continue;
     throw Error(Exit::bad_input,
                 std::string("a step reads ghost cells that were filled before the step, and ") +
-                    (erases_ ? "a lossy run does not keep those. Set the tolerance to 0"
-                             : "other boxes or widths cannot have those. Resume on the old ones") +
+                    (erases_ || !has_other_boxes_
+                         ? "a lossy run does not keep those. Set the tolerance to 0"
+                         : "other boxes or widths cannot have those. Resume on the old ones") +
                     ", or fill them in every step, before it reads them");
   }
-  has_other_boxes_ = false;
+  first_untested_step_ = last;
+  if (first == steps_done && !some_are_left) has_lost_cells_ = false;
 }
 
 }  // namespace sbx::run

@@ -31,6 +31,9 @@ struct StoredGhosts {
 /// Every call is collective. With no halo on any rank, they do nothing.
 class Ghosts {
  public:
+  /// Enough for each level of a ring, and for a wide halo that is exchanged in every few steps.
+  static constexpr std::int64_t kStepsToFill = 4;
+
   Ghosts(const comm::Communicator& comm, State& state) : comm_(&comm), state_(&state) {}
 
   /// Before the restore. Changes count from here.
@@ -45,16 +48,22 @@ class Ghosts {
   /// Calls `work`, and undoes what it did to the ghosts. It sends nothing.
   void keep_during(const std::function<void()>& work);
 
-  /// Whether some have been erased in a region that `require_unread` has not covered.
+  [[nodiscard]] bool has_other_boxes() const { return has_other_boxes_; }
+  /// Whether a lossy step has erased some in a region that `require_unread` has not covered.
   [[nodiscard]] bool needs_test();
-  /// Takes the steps from `steps_done` on with three fills of the erased cells. Throws
-  /// `Exit::bad_input` unless the results agree.
-  void require_unread(Trial& trial, std::int64_t steps_done);
+  /// Whether the next step is untested, and may meet cells that the restore could not give back.
+  [[nodiscard]] bool may_meet_lost_cells(std::int64_t steps_done);
+  /// Takes up to `count` steps from `steps_done` on with three fills of the erased cells, for as
+  /// long as any is left. Throws `Exit::bad_input` unless the results agree.
+  void require_unread(Trial& trial, std::int64_t steps_done, std::int64_t count);
+  /// For a step that the client has just taken from `steps_done`. It sends nothing.
+  void require_tested(std::int64_t steps_done) const;
 
  private:
   [[nodiscard]] StoredGhosts changes(std::size_t array);
   [[nodiscard]] std::vector<std::uint64_t> changed_regions();
   [[nodiscard]] const StoredGhosts* own_share(std::size_t array);
+  [[nodiscard]] bool has_erased_cells();
   void put_back(std::size_t array, const StoredGhosts& stored);
   void erase_lost(std::size_t array, std::uint64_t regions);
 
@@ -62,7 +71,10 @@ class Ghosts {
   State* state_;
   bool has_halo_ = false;
   bool erases_ = false;
-  bool has_other_boxes_ = false;  ///< Than the checkpoint's, until the test.
+  bool has_other_boxes_ = false;   ///< Than the checkpoint's.
+  bool has_lost_cells_ = false;    ///< Erased by the restore, and not known to be filled since.
+  std::int64_t tested_steps_ = 0;  ///< In this start.
+  std::int64_t first_untested_step_ = 0;
   std::vector<std::vector<std::byte>> initial_;
   std::vector<std::uint64_t> initial_digests_;
   std::vector<std::vector<StoredGhosts>> shares_;  ///< Of each rank whose heir this one is.

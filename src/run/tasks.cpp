@@ -289,6 +289,15 @@ void Run::Impl::loop_without_energy(const Solver& solver) {
     });
     if (solver.before_steps) solver.before_steps(steps_done());
     for (bool is_first = true; next_turn_of_solve(is_first) && !is_at_end(); is_first = false) {
+      driving([&] {
+        if (!ghosts_.may_meet_lost_cells(steps_done())) return;
+        const Solver tested{.step = take_step, .energy = squares};
+        exchanger_.aside([&] {
+          run::Trial trial(subject_of(tested, last_step_));
+          test_lost_ghosts(trial, true);
+          trial.close();
+        });
+      });
       body_.begin_step();
       const auto take_next = [&] { take_step(steps_done()); };
       block_bounds_.is_set() ? block_bounds_.step(take_next) : take_next();

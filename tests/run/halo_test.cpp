@@ -271,6 +271,86 @@ TEST(Halo, AnExactRunKeepsItsGhostsUnlessItsBoxesChange) {
   EXPECT_THAT(result_on(kEven), testing::Pair(50, expected));
 }
 
+enum class Loop : std::uint8_t { solve, held, tasks, end_step };
+
+void take_steps(Room& room, Loop loop, std::int64_t last,
+                const std::function<void(std::int64_t)>& step) {
+  const Solver solver{.step = step, .energy = room.solver.energy, .last_step = last};
+  if (loop == Loop::solve) {
+    room.run.solve(solver);
+  } else if (loop == Loop::tasks) {
+    for (Tasks tasks(room.run, {.energy = false, .last_step = last}); tasks.next();) {
+      if (tasks.task() == Task::step) step(tasks.number());
+    }
+  } else if (loop == Loop::held) {
+    for (room.run.begin(solver); room.run.step();) continue;
+    room.run.finish();
+  } else {
+    auto n = room.run.restore();
+    room.run.calibrate({.step = step, .energy = solver.energy, .last_step = last});
+    for (; n < last; ++n) step(n), room.run.end_step();
+    room.run.finish();
+  }
+}
+
+// Step 10 sets a cell of the outer layer of ghosts, which nothing else fills. Step 70 may read it.
+TEST(Halo, OtherBoxesTestEveryStepThatMayReadALostGhost) {
+  for (const Loop loop : {Loop::solve, Loop::held, Loop::tasks, Loop::end_step}) {
+    const Folder folder;
+    const auto image_on = [&](std::array<std::int64_t, 4> cuts, std::int64_t last) {
+      Options options = saving_at(1000, exact_for(kSteps, &folder));
+      options.checkpoint.fingerprint = "room";
+      std::vector<double> image;
+      Room room(options, cuts, {2, 1, 1});
+      image.resize(volume(room.box.extent));
+      room.run.protect(
+          Field<double>{.name = "image", .values = image, .grid = kGrid, .box = room.box});
+      const auto outer = room.strides[1] + 1;
+      take_steps(room, loop, last, [&](std::int64_t n) {
+        if (n == 10) room.u[outer] = room.previous[outer] = 1;
+        if (n == 70) image[0] += std::fmax(room.u[outer], 0);
+        room.fill_ghosts();
+        room.swing();
+      });
+      return image[0];
+    };
+    image_on(kEven, 30);
+    EXPECT_THAT([&] { image_on({0, 2, 9, 12}, kSteps); }, is_refused("reads ghost cells"));
+    EXPECT_EQ(image_on(kEven, kSteps), 1);
+  }
+}
+
+TEST(Halo, GhostsThatNoStepFillsOrReadsResumeOnOtherBoxes) {
+  for (const Loop loop : {Loop::solve, Loop::held, Loop::tasks, Loop::end_step}) {
+    const Folder folder;
+    for (const std::int64_t last : {std::int64_t{30}, kSteps}) {
+      Options options = saving_at(50, exact_for(kSteps, &folder));
+      options.checkpoint.fingerprint = "room";
+      Room room(options, {0, last == kSteps ? 2 : 4, 8, 12}, {2, 1, 1});
+      take_steps(room, loop, last, [&](std::int64_t /*n*/) { room.fill_ghosts(), room.swing(); });
+      EXPECT_LT(room.error_at(last), 1e-12);
+    }
+  }
+}
+
+TEST(Halo, ALoopOnEndStepNeedsItsLastStepOnOtherBoxes) {
+  const Folder folder;
+  const auto step_on = [&](std::array<std::int64_t, 4> cuts) {
+    Options options = saving_at(1, exact_for(kSteps, &folder));
+    options.checkpoint.fingerprint = "room";
+    Room room(options, cuts, {1, 1, 1});
+    const auto step = [&](std::int64_t /*n*/) { room.fill_ghosts(), room.swing(); };
+    const auto n = room.run.restore();
+    room.run.calibrate({.step = step, .energy = room.solver.energy});
+    step(n);
+    room.run.end_step();
+    room.run.finish();
+  };
+  step_on(kEven);
+  EXPECT_THAT([&] { step_on({0, 2, 9, 12}); }, is_refused("Give calibrate the loop's last step"));
+  step_on(kEven);
+}
+
 // Test steps see only zeros in that corner, so the step passes for linear.
 TEST(Halo, ALossyStepThatDropsTheNanIsRefused) {
   const Folder folder;

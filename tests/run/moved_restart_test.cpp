@@ -36,9 +36,13 @@ class Lake : public Pond<float> {
       if (pattern.size() == 0) pattern = sheet.apply({1, {1}}, Axis::x, bump(40, 20));
       v += static_cast<float>(amplitudes[0]) * pattern;
     };
-    solver.before_steps = [this](std::int64_t /*done*/) { test_steps = calls_; };
+    solver.before_steps = [this](std::int64_t /*done*/) {
+      test_steps = calls_;
+      test_samples = samples_;
+    };
     if (world_rank() == 0) solver.traces.receivers = {0};
     solver.traces.sample = [this](std::span<double> samples) {
+      ++samples_;
       std::ranges::fill(samples, u[receiver]);
     };
   }
@@ -53,10 +57,12 @@ class Lake : public Pond<float> {
   float unit = 1;  ///< In which the field crosses the network. A power of two changes no bit.
   std::size_t receiver = 200;
   int test_steps = 0;
+  int test_samples = 0;
   Values pattern;
 
  private:
   int calls_ = 0;
+  int samples_ = 0;
 };
 
 // NOLINTBEGIN(concurrency-mt-unsafe): no run is open at these calls.
@@ -126,16 +132,20 @@ TEST_F(MovedRestart, TheSameBoxesTakeSixTestSteps) {
   EXPECT_LT(error_of(lake, 0), 1e-3);
 }
 
-// On the last cuts, the same noise does a million times the harm that it did on the first.
-TEST_F(MovedRestart, OtherCutsGetTheirOwnCostsInFewSteps) {
-  for (const std::int64_t shift : {11, -20}) {
+// On the last cuts, the same noise does a million times the harm that it did on those before. The
+// second move spoils the shaping, so all is priced anew there.
+TEST_F(MovedRestart, OtherCutsGetTheirOwnCostsAndAreHeard) {
+  for (const auto& [shift, unit, last] :
+       {std::tuple(11, 8.0F, 400), {-20, 0x1p-10F, 500}, {-14, 0x1p-20F, kSteps}}) {
     Lake lake(next_start(), shift);
-    lake.unit = shift > 0 ? 8 : 0x1p-10F;
-    const Statistics statistics = lake.run_to(shift > 0 ? 400 : kSteps);
-    EXPECT_LT(lake.test_steps, 45);
+    lake.unit = unit;
+    const Statistics statistics = lake.run_to(last);
+    EXPECT_LT(lake.test_steps, shift == -20 ? 200 : 100);
+    // An error is followed past the receivers in 32 steps, and moved past them 16 times.
+    EXPECT_GT(lake.test_samples, 48);
     EXPECT_GT(statistics.lossy_uses, 0);
     EXPECT_EQ(statistics.steps_given_up, 0);
-    EXPECT_TRUE(shift > 0 || error_of(lake, shift) < 1e-3);
+    EXPECT_TRUE(last < kSteps || error_of(lake, shift) < 1e-3);
   }
 }
 

@@ -77,10 +77,9 @@ std::uint64_t Checks::lossy_groups() const {
   return base::checksum(bytes);
 }
 
-// How errors grow and how they are best shaped belong to the solver. What a use's noise costs
-// depends on the blocks, so that is measured again, and the whole is proved in exact steps.
+// How errors are best shaped belongs to the solver. What they cost, how they rise and what the
+// receivers hear of them depend on the blocks, so those are measured as in a first start.
 bool NoiseChecks::carry_over(Recorder* recorder) {
-  constexpr double kMostExtraHarm = 1.5;
   auto& exchanger = trial_->exchanger();
   const auto stored = std::exchange(findings_->costs, {});
   if (stored.empty() || findings_->orders.size() != 1 || !findings_->odd_steps.empty())
@@ -104,22 +103,21 @@ bool NoiseChecks::carry_over(Recorder* recorder) {
       group.sensitivity *= factor;
   }
   if (!findings_->costs.empty()) allow_for_luck();
-  if (findings_->costs.empty() || !energy_counts_the_error()) return false;
+  findings_->item_unit = 0;
+  if (findings_->costs.empty() ||
+      !follow_errors(true, recorder, &NoiseChecks::prove_carried_prices))
+    return false;
+  if (findings_->losses.wall_rate > 0) findings_->losses.quiet_steps = findings_->quiet_steps;
+  return true;
+}
 
-  // The stored reading holds the margin that the first start found an error's rise to need.
-  const double reading = read_prices();
-  const double rise = reading / findings_->price_reading;
+bool NoiseChecks::prove_carried_prices() {
+  // Past this, another shaping is likely to be better.
+  constexpr double kMostExtraHarm = 1.5;
   // The comparison with the store has shown that a rough energy is right on these blocks.
   const double shaped = read_shaped_error(kRoughShare);
-  // Past that, another shaping is likely to be better.
-  if (!std::isnormal(rise) || !(shaped <= kMostExtraHarm * std::max(rise, 1.0))) return false;
-  const double margin = std::max(std::max(rise, shaped) * (1 + 2 * findings_->spread), 1.0);
-  scale_costs(margin);
-  findings_->price_reading = reading / margin;
-  if (recorder != nullptr && recorder->noise()) {
-    recorder->take_noise(
-        recorder->listener().hear_fresh_noise(error_probe(), recorder->noise().value()));
-  }
+  if (!(shaped <= kMostExtraHarm)) return false;
+  scale_costs(std::max(shaped, 1.0) * (1 + 2 * findings_->spread));
   return true;
 }
 

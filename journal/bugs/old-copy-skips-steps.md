@@ -31,3 +31,4 @@ A copy whose bodies write no file is refused too, since sbx does not see what a 
 So is a new folder that holds only a log. So is a folder whose disk refused both writes of the last save, or that an earlier release left by a kill between a commit and its mark.
 
 **Outside sbx's sight.** A copy that takes its files at one time and `.sbx` at a later one, as `cp` may while a job runs.
+Bit for bit, it is a whole copy whose user has since removed some frames, which is sound. Its script is `copy_taken_during_a_run`.

@@ -205,8 +205,29 @@ void Run::Impl::settle_doubt() {
   }
 }
 
-// A report needs a step that has been told of it, but the energy can be asked for at any time.
+// A report needs a step that has been told of it. After `end_here`, only a test step can be.
+void Run::Impl::read_after_early_end() {
+  if (!is_at_end() || steps_done() >= last_step_ || !solver_.report || !is_energy_watched() ||
+      !watch_.readings.has_unread_steps()) {
+    return;
+  }
+  drop_input_of_tests();
+  Energy total;
+  checks_.with_lenient_trial([&](run::Trial& trial) {
+    trial.step(steps_done());
+    total = trial.report();
+    Energy share{trial.last_share(), total.net_input};
+    if (share.net_input) *share.net_input /= comm_.size();
+    watch_.readings.read(steps_done() + 1, share);
+  });
+  watch_.readings.skip_step();
+  heed_watch(true);
+  checks_.note_energy(steps_done() + 1, total.energy, accounts_.exact().ledger.spent());
+}
+
+// The energy can be asked for at any time.
 void Run::Impl::heed_watch_before_cut() {
+  read_after_early_end();
   if (is_energy_watched() && !solver_.report && watch_.readings.has_unread_steps())
     ghosts_.keep_during([&] { watch_.readings.read(steps_done(), {checks_.own_energy()}); });
   heed_watch(true);

@@ -111,6 +111,37 @@ class Flips : public testing::TestWithParam<Water> {
   Options saving = saving_at(200, lossy_for(kSteps, &folder));
 };
 
+TEST_P(Flips, AnEarlyEndHasNone) {
+  for (const Ending ending : {Ending::for_now, Ending::for_good}) {
+    for (const bool is_struck : {false, true}) {
+      const Folder own;
+      saving.checkpoint.folder = own.path;
+      Lake lake(saving, GetParam());
+      if (is_struck) lake.flip = {409};
+      lake.solver.after_step = [&, body = lake.solver.after_step](std::int64_t done) {
+        body(done);
+        if (done == 410) lake.run.end_here(ending);
+      };
+      const std::string failure = failure_of(lake);
+      EXPECT_TRUE(is_struck ? testing::Value(failure, goes_back()) : failure.empty()) << failure;
+    }
+  }
+}
+
+// Only the one with a report is watched, and it has had too few readings to judge a finite jump.
+TEST_P(Flips, AShortExactRunDoesNotEndWithNan) {
+  Lake lake(saving_at(40, exact_for(60, &folder)), GetParam());
+  bool strikes = false;
+  lake.solver.after_step = [&](std::int64_t done) { strikes = done == 55; };
+  lake.solver.advance = [&, own = lake.solver.advance](auto amplitudes) {
+    if (std::exchange(strikes, false)) lake.v[0] = NAN;
+    own(amplitudes);
+  };
+  EXPECT_THAT(failure_of(lake),
+              AllOf(testing::StartsWith("70: "),
+                    HasSubstr(GetParam() == Water::damped ? "the energy jumped" : "holds NaN")));
+}
+
 // Right after a save, in the last step before one, and in the last of all.
 TEST_P(Flips, NoCheckpointAndNoResultHasThem) {
   for (const Flip flip : {Flip{301}, Flip{399, kTopOfExponent}, Flip{400, 23}, Flip{kSteps - 1}}) {

@@ -68,6 +68,10 @@ void JumpTest::note_own_rate(double rate) {
 std::optional<Jump> JumpTest::hold(const EnergyReading& reading, const JumpTerms& terms) {
   const auto before = std::exchange(last_, reading);
   unjudged_.reset();
+  // Neither earlier readings nor the net input are needed to judge that.
+  if (before && std::isfinite(before->energy) && !std::isfinite(reading.energy) &&
+      (reading.has_gap || !is_ready()))
+    return Jump{before->step, reading.step, std::abs(before->energy), reading.energy};
   if (!before || reading.has_gap || !std::isfinite(before->energy)) {
     foreseen_.clear();
     return {};

@@ -326,6 +326,10 @@ sbx_status sbx_follow_input(sbx_run* run, const char* name, const void* follow, 
 /* Your word that the step reads no memory that a body could change. */
 sbx_status sbx_no_inputs(sbx_run* run);
 
+/* The run will keep no array, series or stream, and is refused if it tries. An exact run
+ * with checkpoints off then takes no test steps. */
+sbx_status sbx_no_results(sbx_run* run);
+
 /* `after_step`, or the output task, comes only once the steps done are a multiple of `every`,
  * unless that is 0, or one of the `count` in `at`. Call it before `sbx_solve`, `sbx_begin` or
  * `sbx_next`. */

@@ -752,3 +752,25 @@ def test_bytes_that_the_store_lacks_are_refused(tmp_path: Path) -> None:
     for _ in range(2):
         start(program, tmp_path, "log")
     assert "without image" in start(program, tmp_path, "log", "image", code=64).stderr
+
+
+def test_a_run_that_saves_nothing_takes_test_steps_only_to_resume(tmp_path: Path) -> None:
+    program = """
+    calls, every, rise = [], int(words[0]), int(words[1])
+    def step(n):
+        calls.append(n)
+        u[...] += rise
+    with sbx.exit_on_error(), open_run(compress="off", checkpoint_every_steps=every,
+                                       checkpoint_every_s=0) as run:
+        run.protect_field("u", u, *where)
+        run.no_results()
+        run.solve(step, lambda: float(np.sum(u * u)), last_step=10 if every else 20)
+        assert (calls == list(range(20))) == ("fresh" in words)
+        if "keep" in words:
+            run.keep("last", u, *where)"""
+    start(program, tmp_path, "0", "1", "fresh")
+    assert "no_results" in start(program, tmp_path, "0", "1", "fresh", "keep", code=64).stderr
+    assert not list(tmp_path.rglob("*.manifest"))
+    start(program, tmp_path, "10", "1")
+    assert "another problem" in start(program, tmp_path, "0", "2", code=64).stderr
+    assert "of step 10" in start(program, tmp_path, "0", "1").stderr

@@ -80,6 +80,7 @@ In the last row the test read the slow machines as only 1.3 times slower, and to
 In the second row the step went from 1.96 times the median machine's time to 1.36 and 1.53, in the last two readings. But that median grew from 25 to 29 ms, since a quarter of the machines were slow.
 
 One of four machines was also throttled to half its speed during a run. The job restarted on other cuts after some 25 s, in two runs. Its steps fell from about 49 ms to 28, and from 29 to 15, where 17 was predicted.
+With even boxes, two of six machines were throttled so. Spares took both seats at one restart, and the steps fell from 26 ms to 15.
 
 ## When a restart pays
 

@@ -7,7 +7,7 @@ On 32 they took 75, 112 and 208, and two stretches of steps correlated by 0.93. 
 
 [An earlier try](uneven-work.md) gave up, since a thickness belongs to a whole row. Sorting answers that: the slowest machines share one row, and the slowest of each row one column.
 
-**Nothing here has run on separate machines.** The figures are of one busy host, of a replay and of simulations.
+**[On 128 machines](#on-128-machines) the first version missed that aim.** The other figures are of one busy host, of a replay and of simulations.
 
 ## The design
 
@@ -91,6 +91,23 @@ the step itself changes as the field fills. After two that have not paid, the jo
 | --- | --- |
 | One reading that promises a gain is a reason to look closer | Cuts that are fitted to one reading's noise always promise one. The closer look now ends once its readings disagree |
 | Every reading must show the gain | On the busy host a throttled machine kept its box for 200 s, since some other machine spoiled one reading of each row. The worst one is now left out |
+
+## On 128 machines
+
+Two runs of 400 and 700 steps had cuts from the speed test, which promised a slowest machine at 1.07 and 1.12 times the median. The readings gave 1.6 to 2.8 and 1.6 to 2.3,
+and late steps took 3 times the median's time. In the second, one machine was slowed on purpose near step 110 of the last start.
+
+| In the last 100 steps, 6 and 12 minutes after the test | First run | Second |
+| --- | --- | --- |
+| Mean work of machines with thin boxes, and with thick ones, ms | 61, 98 | 73, 120 |
+| Slope of the coding's cost for each cell against the box's size, in logarithms. A true test would give about -1 | 0.01 | -0.36 |
+
+Machines of one name correlated by -0.03 between the two runs, some 18 minutes apart. So the wrong guess was that speeds last. They do for a minute, which is all that the replay had shown.
+The test may also be wrong in itself, if a machine's ranks do not take it at the same time. These runs cannot tell. Either way the cuts gave thick boxes to machines that were then slow.
+
+A start now believes only the fourth root of what the test shows. So it cuts only for gross differences, and takes spares in at once only for a machine that is some six times slower. **That has not run on the cluster,**
+and the first starts in the tables above had the full trust. Restarts on measured work are unchanged. None paid in those runs, with under 600 steps left and 42 s for a restart.
+Where speeds change by the minute, work must move without a restart, and nothing here does that.
 
 ## One loud corner
 

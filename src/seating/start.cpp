@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <mutex>
 
 #include "base/checksum.hpp"
@@ -23,6 +24,8 @@ constexpr double kTestShare = 0.03;
 constexpr double kCell_s = 10e-9;
 constexpr double kShortestTest_s = 0.5;
 constexpr double kLongestTest_s = 2;
+/// The power of a tested difference that was left minutes later, on machines with shared hosts.
+constexpr double kLasting = 0.25;
 /// With fewer on a machine, its messages set the step.
 constexpr double kLeastCells = 1 << 18;
 
@@ -100,7 +103,8 @@ Notes plan_start(const comm::Communicator& comm, std::span<const int> machine_of
       !std::ranges::equal(names, notes.machines, {}, {}, &KnownMachine::name)) {
     std::vector<double> tested_s =
         test_speeds(comm, machine_of_rank, start == Start::restart ? kShortestTest_s : test_s);
-    for (double& seconds : tested_s) seconds *= cells;
+    const double usual_s = median(tested_s);
+    for (double& own_s : tested_s) own_s = cells * usual_s * std::pow(own_s / usual_s, kLasting);
     take_test(notes, names, tested_s, is_same_job);
   }
   // Ranks on other processors might round a near tie the other way.

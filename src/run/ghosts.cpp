@@ -188,6 +188,14 @@ void Ghosts::start_over() {
     state_->set_ghosts(array, initial_[array]);
 }
 
+void Ghosts::with_initial(const std::function<void()>& work) {
+  keep_during([&] {
+    for (std::size_t array = 0; array < initial_.size(); ++array)
+      state_->set_ghosts(array, initial_[array]);
+    work();
+  });
+}
+
 void Ghosts::erase() {
   erases_ = has_halo_;
   state_->erase_changed_ghosts();
@@ -196,8 +204,17 @@ void Ghosts::erase() {
 void Ghosts::keep_during(const std::function<void()>& work) {
   if (!has_halo_ || erases_) return work();
   const auto kept = state_->ghosts();
-  work();
-  for (std::size_t array = 0; array < kept.size(); ++array) state_->set_ghosts(array, kept[array]);
+  const auto undo = [&] {
+    for (std::size_t array = 0; array < kept.size(); ++array)
+      state_->set_ghosts(array, kept[array]);
+  };
+  try {
+    work();
+  } catch (const checkpoint::ErasedInput&) {
+    undo();  // The run goes on after this one.
+    throw;
+  }
+  undo();
 }
 
 std::vector<std::uint64_t> Ghosts::changed_regions() {

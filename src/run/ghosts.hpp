@@ -41,6 +41,8 @@ class Ghosts {
   /// Puts the saved ones back. On other boxes, it erases those that an unbroken run might have
   /// changed.
   void after_restore();
+  /// Calls `work` with the ghosts that the program began with, which a first start's checks had.
+  void with_initial(const std::function<void()>& work);
   /// For a second pass.
   void start_over();
   /// Before a lossy step. It sends nothing.

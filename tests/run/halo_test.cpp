@@ -271,6 +271,32 @@ TEST(Halo, AnExactRunKeepsItsGhostsUnlessItsBoxesChange) {
   EXPECT_THAT(result_on(kEven), testing::Pair(50, expected));
 }
 
+TEST(Halo, AnExactStepThatReadsTheGhostsOfTheBodyResumes) {
+  const Folder folder;
+  for (const std::int64_t last : {std::int64_t{50}, kSteps}) {
+    Options options = saving_at(20, exact_for(kSteps, &folder));
+    options.checkpoint.fingerprint = "room";
+    Room room(options, kEven, {1, 1, 1});
+    room.fill_ghosts();
+    room.solver.advance = nullptr;
+    room.solver.step = [&](std::int64_t /*n*/) {
+      room.for_each([&](auto i, auto) { room.previous[i] += 0.01 * room.laplacian(i); });
+    };
+    room.solver.energy = [&] {
+      double sum = 0;
+      room.for_each(
+          [&](auto i, auto) { sum += std::pow(room.u[i], 2) + std::pow(room.previous[i], 2); });
+      return sum;
+    };
+    room.solver.after_step = [&](std::int64_t done) {
+      room.u[room.strides[1] + 1] = static_cast<double>(done);
+      if (done == last && last < kSteps) room.run.end_here(Ending::for_now);
+    };
+    room.run.solve(room.solver);
+    EXPECT_EQ(room.begun_at, last == kSteps ? 50 : 0);
+  }
+}
+
 enum class Loop : std::uint8_t { solve, held, tasks, end_step };
 
 void take_steps(Room& room, Loop loop, std::int64_t last,

@@ -68,6 +68,10 @@ A machine's transport took 10 ms. Early steps there took over 480 ms, and lost p
 
 That machine had 286 MB during the checks, and a raw run that saved had 247 at most. These are samples of the proportional set size. So memory did not fall by itself: before the trim it had risen.
 
+`bench/kspace` on 128^3 and four one-core machines took 26 ms with four ranks each, against 76 before, and sent 178 kB against 578. That is one pair on shared cores, at 0.6 of the limit.
+With one rank each, three pairs took 30, 23 and 26 ms against 21, 21 and 32, which shows neither as quicker. The first sent 202 kB against 168. It had one round, and so all its units open.
+With at most half of them open, the others sent 195. The rest is the codec's new cap on a block's bound, without which it was 167.
+
 50,000 steps in float32, on 64 x 32 x 64 in a medium within 0.5%, with two ranks on each of two machines and two ranks killed, ended at 0.84 of the state's limit and 0.11 of the traces'.
 Two runs under different loads gave the same bits. With 48 MB of `/dev/shm`, which is too little, a run was right.
 

@@ -34,6 +34,9 @@ It copies the old bytes and tests them against a checksum in the last part, and 
 
 A repeat of a finished run with 480 MiB took 3.5 to 5.2 s with the old file, and 6.1 to 6.7 s without it. With no frames it took 1.2 to 1.5 s. That is on one host; over a link of 25 MB/s the fetch alone would need 20 s.
 
+Two shots that named one file ended with 0, and the second replaced the first one's frames. A process now remembers the folder of each file's run, and refuses another.
+A mark on disk would also see other processes, but could not tell them from a run that goes on in a new folder. So two commands, or two teams, still replace a file as any program does.
+
 ## What it costs
 
 `bench/languages/streams.py`: four ranks as four machines, on eight quiet cores of a busy AMD EPYC, whose one disk took the file and all three copies. Each figure is a whole run less one with no frames,

@@ -6,6 +6,8 @@
 #include <array>
 #include <cstdio>
 #include <exception>
+#include <map>
+#include <mutex>
 
 #include "checkpoint/host/mistakes.hpp"
 #include "comm/gather.hpp"
@@ -59,6 +61,26 @@ std::uint64_t digest_of_call(std::int64_t step, const Share& share, const std::s
                         base::checksum(std::as_bytes(std::span(name))));
 }
 
+/// A stream replaces its file, so a second run of this process would erase the first one's frames.
+/// Only the same folder's store can write them again.
+std::string claim(const fs::path& file, const fs::path& folder) {
+  static std::mutex mutex;
+  static std::map<fs::path, fs::path> folder_of_file;
+  const std::scoped_lock lock(mutex);
+  const auto [owner, is_new] = folder_of_file.try_emplace(file, folder);
+  if (is_new || (!folder.empty() && owner->second == folder)) return "";
+  return fmt::format(
+      "another run of this job has {}, and its frames would be lost. Give each run its own file",
+      file.string());
+}
+
+fs::path resolved(const fs::path& path) {
+  std::error_code ignored;
+  const fs::path whole = fs::absolute(path, ignored);
+  const fs::path real = fs::weakly_canonical(whole, ignored);
+  return real.empty() ? whole : real;
+}
+
 }  // namespace
 
 OpenStream::OpenStream(Run& run, const fs::path& file)
@@ -69,9 +91,8 @@ OpenStream::OpenStream(Run& run, const fs::path& file)
       // A folder may be moved between two starts, and an absolute path with it.
       item_{file.is_absolute() ? file.filename() : file.lexically_normal(),
             checkpoint::ItemKind::series, 1, kAllRanks.extent} {
-  std::error_code ignored;
-  path_ = fs::absolute(run::options_of(run).checkpoint.folder / file, ignored);
-  if (auto real = fs::weakly_canonical(path_, ignored); !real.empty()) path_ = std::move(real);
+  const fs::path& folder = run::options_of(run).checkpoint.folder;
+  path_ = resolved(folder / file);
   std::string why;
   if (!file.has_filename()) why = "it needs a file's name";
   if (!checkpoint::is_clients(name())) why = "names that begin with sbx. are sbx's own";
@@ -80,6 +101,7 @@ OpenStream::OpenStream(Run& run, const fs::path& file)
     why = "make it before solve, begin, restore or the first task";
   if (why.empty() && is_writer_) why = OutputFile::why_unwritable(path_);
   refuse_together(why);
+  refuse_together(claim(path_, kept_ == nullptr ? fs::path() : resolved(folder) / ""));
 }
 
 // It cannot write what is left, since this rank may be alone in dropping its run.

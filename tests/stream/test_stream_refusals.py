@@ -78,3 +78,16 @@ def test_a_run_whose_file_is_removed_does_not_end_well(tmp_path: Path) -> None:
     assert "removed or replaced" in start(LOG, tmp_path, 3, "removes", 1, code=70).stderr
     start(LOG, tmp_path, 3, "with", 1)
     assert (tmp_path / "out/log").read_text() == "123."
+
+
+def test_a_second_run_cannot_take_the_first_ones_file(tmp_path: Path) -> None:
+    shots = """
+    for folder in "first", "./first/", "second":
+        u[...] = 0
+        with sbx.exit_on_error(), open_run(folder, steps=3) as run:
+            run.protect_field("u", u, *where)
+            log = sbx.Stream(run, Path("log").absolute())
+            run.solve(**count(u), after_step=lambda n: log.append(n, str(n)))
+            log.append(log.TRAILER, folder)"""
+    assert "Give each run its own file" in start(shots, tmp_path, code=64).stderr
+    assert (tmp_path / "log").read_text() == "123./first/"

@@ -31,6 +31,11 @@ It had [misled both ways](bugs/sizes-of-bytes-misled.md), and it let small or eq
 
 A sound program with a counter or a sum, which resumed after a lost machine before, now ends with 64 until it has the line. A `load` that replaces only a part of bytes whose size varies is still not seen.
 
+## A share that shots hand on
+
+No `load` could resume one on fewer ranks. One that adds counts the earlier shots twice, and one that replaces loses shares. sbx cannot make an empty sum of bytes that it does not understand, so `Bytes::clear` does.
+A second callback that adds, beside a `load` that replaces, would not do: a rank that gets no share would keep its part of the earlier shots' sum.
+
 ## In full, as the manual had it at 3ea2fa0d
 
 The manual now keeps only what a user needs. These are the finer rules and the figures that it left behind.

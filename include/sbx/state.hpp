@@ -173,6 +173,9 @@ struct Bytes {
   /// that no step or result depends on it.
   bool is_note = false;
   PerRank per_rank = PerRank::undeclared;
+  /// For a `load` that adds: makes them an empty sum. sbx calls it on every rank before it loads
+  /// any, so they may begin as earlier shots' sum. A note's is never called.
+  std::function<void()> clear{};
 };
 
 }  // namespace sbx

@@ -24,6 +24,7 @@ InitialBytes::InitialBytes(std::span<const ClientData> items,
 
 void InitialBytes::put_back(const Entry& entry) {
   const ClientData& item = *entry.item;
+  if (item.clear) item.clear();
   if (item.image && entry.initial.size() > 0) {
     entry.initial.read(item.memory());
   } else if (item.image) {

@@ -31,6 +31,20 @@ Share after_loading(const comm::Communicator& comm, const Bytes& item,
   return item.save();
 }
 
+/// Collective. Clears the item if it can and anything was saved. Returns what it then holds.
+Share after_clearing(const comm::Communicator& comm, const Bytes& item, const Share& first,
+                     std::span<const Share> shares) {
+  if (on_all_ranks(comm, !item.clear) || on_all_ranks(comm, shares.empty())) return first;
+  std::string failure;
+  try {
+    if (item.clear) item.clear();
+  } catch (const std::exception& error) {
+    failure = fmt::format("'{}' cannot be cleared: {}", item.name, error.what());
+  }
+  comm.refuse_together(failure);
+  return item.save();
+}
+
 /// Loads the first share. Other bytes may only be another spelling, as of a pickle. A second load
 /// tells: only one that adds changes them again.
 void load_once(const comm::Communicator& comm, const Bytes& item, const Share& first,
@@ -42,7 +56,8 @@ void load_once(const comm::Communicator& comm, const Bytes& item, const Share& f
   comm.refuse_together(
       is_suspect && adds
           ? fmt::format("the load of '{}' adds to what it held before the restore, which the "
-                        "saved bytes hold already. Make it replace that",
+                        "saved bytes hold already. Give it a clear, which empties that, or make it "
+                        "replace that",
                         item.name)
           : "");
 }
@@ -65,7 +80,8 @@ std::string load_others(const comm::Communicator& comm, const Bytes& item, const
     if (!drops) continue;
     loss = fmt::format(
         "rank {} gets shares of '{}' from {} saved ranks, and its load keeps only the last one's, "
-        "in whole or in part. Resume on as many ranks as before, or make it combine them. Protect "
+        "in whole or in part. Resume on as many ranks as before, or make it combine them, with a "
+        "clear if they do not begin empty. Protect "
         "what is the same on all ranks apart, with per_rank set to copy",
         comm.rank(), item.name, others.size() + 1);
   }
@@ -82,7 +98,7 @@ std::string load_copy(const comm::Communicator& comm, const Bytes& item, const S
         "bytes. Resume on the ranks and boxes that they had, or set it to share if it is one",
         item.name);
   }
-  load_once(comm, item, first, {&copy, copy.empty() ? 0U : 1U});
+  load_once(comm, item, after_clearing(comm, item, first, shares), {&copy, copy.empty() ? 0U : 1U});
   return "";
 }
 
@@ -158,8 +174,9 @@ std::string LoadedShares::load(const Entry& entry, const checkpoint::SavedLayout
       return ask_for_per_rank(item.name, saved.ranks, comm.size());
   }
   const auto own = shares.first(shares.empty() ? 0 : 1);
-  load_once(comm, item, entry.first, own);
-  return load_others(comm, item, entry.first, shares.subspan(own.size()));
+  const Share first = after_clearing(comm, item, entry.first, shares);
+  load_once(comm, item, first, own);
+  return load_others(comm, item, first, shares.subspan(own.size()));
 }
 
 }  // namespace sbx::run

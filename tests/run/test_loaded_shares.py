@@ -1,6 +1,7 @@
 """A `load` that drops a rank's share, or counts one twice, is refused, and nothing is lost."""
 from pathlib import Path
 
+from tests.checkpoint import folders
 from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
 
 pytestmark = needs_open_mpi
@@ -74,3 +75,21 @@ def test_copies_must_be_equal(tmp_path: Path) -> None:
     assert start(tmp_path, 0, "add", 2) == "30"
     for ranks in 1, 3:
         assert "had different bytes" in start(tmp_path, 0, "add", ranks, 64, "copy")
+
+
+def test_a_share_with_a_clear_is_handed_from_shot_to_shot_on_any_ranks(tmp_path: Path) -> None:
+    shots = """
+    total = np.zeros(1)
+    for shot in range(int(words[0])):
+        u[...] = 0
+        with sbx.exit_on_error(), open_run(f"shot{shot}", steps=10, checkpoint_copies=1) as run:
+            run.protect_field("u", u, *where)
+            run.protect_bytes("total", total.tobytes, per_rank="share", clear=lambda: total.fill(0),
+                              load=lambda saved: np.add(total, np.frombuffer(saved), out=total))
+            run.solve(**count(u), after_step=lambda n: np.add(total, len(u), out=total))
+        assert comm.allreduce(total[0]) == 120 * (shot + 1)"""
+    one_machine = """
+    os.environ.update(SBX_MACHINE="m", SBX_STORE="store")"""
+    # The last start has ranks that the third shot lacked, and that hold a share of the second.
+    for count, ranks in (2, 3), (3, 2), (4, 4):
+        folders.start(one_machine + shots, tmp_path, count, machines=ranks)

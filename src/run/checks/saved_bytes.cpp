@@ -27,6 +27,7 @@ const ClientData* SavedBytes::find_change() {
 // As at a restore, `load` is never given nothing.
 void SavedBytes::load_changed() const {
   for (const Entry& entry : entries_) {
+    if (entry.has_changed && entry.item->clear) entry.item->clear();
     if (entry.has_changed && !entry.saved.empty() && entry.item->load)
       entry.item->load(entry.saved);
   }

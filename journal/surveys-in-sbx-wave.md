@@ -24,7 +24,7 @@ Receivers at one depth share their sums. Terms are added in the grid's order, so
 With 10,000 receivers on 192 x 128 x 128 and four ranks, a step took 6.9, 8.3 and 11.2 ms, against 5.7, 6.9 and 8.0 at the nearest nodes, on a very busy host. On one rank they had 12% of a profile.
 
 Against `w(t - r / c) / (4 pi c^2 r)`, with eight nodes to the peak wavelength, traces are 0.11 to 0.21% off. The first test had receivers in line with the source along an axis, and gave up to 0.85%.
-Moving them off the axes removed that, which fits the sinc tails of a point on a grid.
+Moving them off the axes hid [a false first arrival](false-first-arrival.md).
 
 ## Tables
 

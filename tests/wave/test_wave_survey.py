@@ -52,7 +52,8 @@ def test_a_point_source_gives_the_analytic_traces(tmp_path: Path, free_surface: 
     np.savetxt(tmp_path / "w.csv", np.c_[times, lopsided(times)], delimiter=",",
                header="time_s,amplitude", comments="")
     source = np.array([313.7, 324.9, depth_m])
-    receivers = source + [[75.5, 63.1, -2.0], [-40.3, 71.7, 55.5], [56.3, -44.9, 83.5]]
+    receivers = source + [[75.5, 63.1, -2.0], [-40.3, 71.7, 55.5], [56.3, -44.9, 83.5],
+                          [105.5, 3.1, -2.0], [-0.3, 101.7, 5.5], [6.3, -4.9, 83.5]]
     keys = small_shot(
         grid=[64, 64, 45 if free_surface else 64], spacing_m=[10.0] * 3, dt_s=0.00025, steps=720,
         model={"kind": "layered", "speeds_m_per_s": [SPEED], "depths_m": []}, positions="exact",
@@ -68,7 +69,7 @@ def test_a_point_source_gives_the_analytic_traces(tmp_path: Path, free_surface: 
 
     truth: Array = green(source) - free_surface * green(source * [1, 1, -1])
     errors = [relative_error(*pair) for pair in zip(traces.T, truth.T)]
-    assert max(errors) < 4e-3
+    assert max(errors) < 4e-3, np.round(errors, 4)
 
 
 @pytest.mark.parametrize("depth", [2, 3, 20, 37, 256])
@@ -154,6 +155,7 @@ def test_only_shots_whose_results_are_there_are_skipped(tmp_path: Path) -> None:
 @pytest.mark.parametrize("shots, receivers, message", [
     (SHOTS + "4,1,2,0\n", RECEIVERS, "shots.csv, line 5: the position is on the free surface"),
     (SHOTS + "4.5,1,2,3\n", RECEIVERS, "shots.csv, line 5: shot is 4.5"),
+    ("shot,x_m,y_m,z_m,delay_s\n4,1,2,3,-0.04\n", RECEIVERS, "line 2: the wavelet begins before"),
     (SHOTS, RECEIVERS + "1,375,3\n", "receivers.csv, line 6: the position is outside the grid: y"),
     (SHOTS, "shot,x_m,y_m,z_m\n8,1,2,3\n", "line 2: shot 8 is in no table of shots"),
     (SHOTS, "shot,x_m,y_m,z_m\n7,1,2,3\n", "has no receiver for shot 3")])
@@ -162,6 +164,14 @@ def test_a_bad_row_is_refused_before_any_shot(tmp_path: Path, shots: str, receiv
     run_file = write_survey(tmp_path, shots, receivers)
     assert message in refusal(start(run_file, tmp_path / "out", [2]))
     assert not (tmp_path / "out").exists()
+
+
+def test_a_wavelet_that_time_0_would_cut_is_refused(tmp_path: Path) -> None:
+    (tmp_path / "w.csv").write_text("time_s,amplitude\n-0.02,-1\n0,2\n0.02,-1\n")
+    run_file = write_run(tmp_path, small_shot(sources=[{"position_m": [33.0, 50.0, 11.0]}]))
+    result = start(run_file, tmp_path / "out", [2], wavelet={"file": "w.csv"})
+    assert "Add 0.02 to its delay_s" in refusal(result)
+    solve(run_file, tmp_path / "out", [2], wavelet={"file": "w.csv", "delay_s": 0.02})
 
 
 @needs_open_mpi

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <cmath>
 #include <limits>
 #include <utility>
@@ -36,6 +37,28 @@ Point point_in(const Table& table, std::size_t row, const Problem& problem) {
                 [&](const std::string& fault) { table.refuse(row, "the position " + fault); });
 }
 
+/// The run starts from rest at time 0, and would drop what a source fires before.
+std::string why_cut_off(const Source& source, const SampledWavelet& wavelet) {
+  constexpr double kQuiet = 0.01;
+  // Before its peak, where a Ricker wavelet has that share of it.
+  constexpr double kRickerPeriods = 0.855;
+  double onset_s = -kRickerPeriods / source.peak_hz;
+  if (const auto& samples = wavelet.samples; !samples.empty()) {
+    const auto is_loud = [least = kQuiet * wavelet.peak()](double x) {
+      return std::abs(x) > least;
+    };
+    onset_s = wavelet.first_s +
+              (std::ranges::find_if(samples, is_loud) - samples.begin()) * wavelet.interval_s;
+  }
+  constexpr double kRoundOff = 1e-9;
+  if (onset_s + source.delay_s >= -kRoundOff * std::abs(onset_s)) return "";
+  const double first_s = wavelet.samples.empty() ? -1.2 / source.peak_hz : wavelet.first_s;
+  return fmt::format(
+      "the wavelet begins before time 0, where the run starts, and would be cut off. Add {:.4g} to "
+      "its delay_s",
+      -first_s - source.delay_s);
+}
+
 }  // namespace
 
 Acquisition::Acquisition(const Team& team, Settings settings)
@@ -56,6 +79,14 @@ Acquisition::Acquisition(const Team& team, Settings settings)
     settings_.wavelet->peak_hz = problem.wavelet.typical_hz();
     for (auto& source : problem.sources) source.peak_hz = settings_.wavelet->peak_hz;
   }
+  if (settings_.wavelet) {
+    team.agree([&] {
+      if (problem.sources.empty()) return;
+      const auto first = std::ranges::min(problem.sources, {}, &Source::delay_s);
+      if (const auto why = why_cut_off(first, problem.wavelet); !why.empty())
+        throw bad_input("{}", why);
+    });
+  }
   if (const auto& file = settings_.shots_file) {
     on_root(*file, [&] { read_shots(*file); });
     shots_ = team.broadcast(std::move(shots_));
@@ -71,6 +102,9 @@ void Acquisition::read_shots(const TableFile& file) {
     sources_[shot].push_back(settings_.wavelet->fired(point_in(table, row, settings_.problem),
                                                       table.find(row, "delay_s").value_or(0),
                                                       table.find(row, "amplitude").value_or(1)));
+    if (const auto why = why_cut_off(sources_[shot].back(), settings_.problem.wavelet);
+        !why.empty())
+      table.refuse(row, why);
   }
 }
 

@@ -6,21 +6,30 @@
 
 namespace wave {
 
-std::vector<Tap> taps(const Problem& problem, const Point& point, int axis) {
+double stencil_weight(double distance) {
   // Within 0.15% down to three nodes a wavelength.
   constexpr double kShape = 6.3;
+  return windowed_sinc(distance, kStencilRadius, kShape);
+}
+
+Tap folded(const Problem& problem, std::int64_t node, int axis) {
   const auto n = problem.grid[axis];
-  const double shift = point.shift[axis];
   // Beyond a free surface, the field is its own mirror image with the other sign.
   const bool is_odd = axis == 2 && problem.free_surface;
   const auto period = is_odd ? 2 * n : n;
+  node = (node % period + period) % period;
+  if (is_odd && node % n == 0) return {0, 0};
+  return node < n ? Tap{node, 1} : Tap{period - node, -1};
+}
+
+std::vector<Tap> taps(const Problem& problem, const Point& point, int axis) {
+  const double shift = point.shift[axis];
   const auto radius = shift == 0 ? 0 : kStencilRadius;
   std::map<std::int64_t, double> weights;
   for (auto i = -radius; i <= radius; ++i) {
-    const double weight = windowed_sinc(i - shift, kStencilRadius, kShape);
-    const auto node = ((point.node[axis] + i) % period + period) % period;
-    if (weight == 0 || (is_odd && node % n == 0)) continue;
-    weights[node < n ? node : period - node] += node < n ? weight : -weight;
+    const auto [node, sign] = folded(problem, point.node[axis] + i, axis);
+    if (const double weight = sign * stencil_weight(i - shift); weight != 0)
+      weights[node] += weight;
   }
   std::vector<Tap> all;
   all.reserve(weights.size());

@@ -16,6 +16,12 @@ struct Tap {
   double weight = 0;
 };
 
+/// Of a node that is so many cells from the point, along one axis.
+double stencil_weight(double distance);
+
+/// The node of the grid that stands for one which may lie beyond it, with a weight of 1, -1 or 0.
+Tap folded(const Problem& problem, std::int64_t node, int axis);
+
 /// Along one axis, by rising node. A point on a node has that one alone, or none on a free surface.
 std::vector<Tap> taps(const Problem& problem, const Point& point, int axis);
 

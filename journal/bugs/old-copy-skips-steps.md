@@ -19,6 +19,8 @@ Two kinds of folder are behind and still go on, and each is told in the log:
 | It has no mark, and no file at any depth | This is `run-$JOB_ID` with a fingerprint. It holds no part of the output that could pass for the whole. A backup of no files is the same, bit for bit |
 | Each machine has its own, and the last leader is away or has lost its disk | No other folder was ever marked. To refuse would end a survey at the loss of one machine |
 
+At first that second line was missing in a launcher's own restart, which is when a leader is mostly lost, and when an earlier leader came back. It now comes whenever rank 0's folder is behind.
+
 | Option | Verdict |
 | --- | --- |
 | Branch from the checkpoint that the mark names | It is deleted two saves later |

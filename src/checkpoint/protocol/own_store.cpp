@@ -593,25 +593,29 @@ Task<> require_no_gap(const Cluster& cluster, const StoresFound& seen, SetId new
   const std::uint64_t run = newest.incarnation.run();
   const auto is_as_far = [&](const Inventory& out) { return has_reached(out, newest); };
   if (!settings.asking.needs_files || settings.accepts_gap || seen.outs.empty() ||
-      std::ranges::any_of(seen.outs, is_as_far)) {
+      is_as_far(seen.outs.front())) {
     co_return;
   }
-  // Stores that lie in the folder were copied with its files.
-  if (!settings.shares_stores && std::ranges::count(seen.checkpoints_of(run), newest) > 0)
-    co_return;
   Lookup files(cluster, seen);
   const std::optional<Manifest> manifest = co_await files.fetch(newest);
   if (!manifest) co_return;
   const Stage stage = settings.stage_of(*manifest);
   const std::int64_t step = stage.step - stage.given_up;
-  if (step == 0 || !settings.asking.needs_files(stage, manifest->summary.ledger)) co_return;
-  if (const bool is_lost = co_await has_lost_marked_folder(cluster, seen, *manifest); is_lost) {
+  if (step == 0) co_return;
+  const bool is_elsewhere = std::ranges::any_of(seen.outs, is_as_far);
+  const bool is_lost = co_await has_lost_marked_folder(cluster, seen, *manifest);
+  if (is_elsewhere || is_lost) {
+    if (manifest->machines.empty()) co_return;
     cluster.world().say(
-        fmt::format("this job lacks the output folder of {}, with any files that the program wrote "
-                    "there itself up to step {}",
+        fmt::format("each machine has its own output folder, so rank 0's lacks any files that the "
+                    "program wrote itself on {} up to step {}",
                     manifest->machines.front(), step));
     co_return;
   }
+  // Stores that lie in the folder were copied with its files.
+  if (!settings.shares_stores && std::ranges::count(seen.checkpoints_of(run), newest) > 0)
+    co_return;
+  if (!settings.asking.needs_files(stage, manifest->summary.ledger)) co_return;
   const std::string other = stage.folder.empty() ? "" : " (it was " + stage.folder + ")";
   // A folder with no file is new, and no part of the run's output can pass for the whole.
   if (is_new_to(seen, run)) {

@@ -67,3 +67,8 @@ The store keeps that. It is not passed on to another run that reads this one's r
 | A new folder and no `block_tolerance` | Starts from step 0 |
 
 A loop of tasks with no energy cannot start over, and is refused instead.
+
+## Two mistakes that a tester found
+
+- **A sound linear solver was refused** at a bound of 1e-2, as if it had a source on a clock of its own. The noise had raised its energy, and no ledger books that noise. Such a rise now gets only the replay of a step.
+- **Blocks of under 8,192 values went raw.** Their declared bound was 1.14 to 1.17 times the noise, where the aim allowed 1.11. Their aim is now 0.7 of the bound in place of 0.9, which by a count costs 0.4 bit a value.

@@ -67,3 +67,34 @@ def test_a_loop_on_end_step_is_refused() -> None:
         with sbx.exit_on_error(), sbx.Run(MPI.COMM_WORLD, steps=1, block_tolerance=1e-3) as run:
             run.end_step()"""
     assert "loop of tasks" in mpirun([PYTHON, "-c", program], [1], 64).stderr
+
+
+@pytest.mark.parametrize("length, bound", [(128, 1e-4), (1024, 1e-2)])
+def test_small_blocks_shrink_and_noise_is_no_hidden_source(tmp_path: Path, length: int,
+                                                           bound: float) -> None:
+    program = f"""if True:
+        import numpy as np, sbx
+        from mpi4py import MPI
+        grid, first = (12, 12, {length}), 6 * MPI.COMM_WORLD.rank
+        rows = sbx.Box((first, 0, 0), (6, 12, {length}))
+        columns = sbx.Box((0, first, 0), (12, 6, {length}))
+        x, y, z = np.ogrid[first:first + 6, :12, :{length}]
+        u = np.cos(np.pi * x / 6) * np.cos(0.01 * (12 * y + z))
+        v, f, lines = 0 * u, 0 * u, np.zeros(columns.extent)
+        def force():
+            out.exchange(u, lines)
+            back.exchange((np.roll(lines, 1, 0) + np.roll(lines, -1, 0)) / 4 - 0.51 * lines, f)
+            return f
+        def advance(_):
+            v[...] += force()
+            u[...] += v
+        with sbx.exit_on_error(), sbx.Run(
+                MPI.COMM_WORLD, steps=300, compress="always", block_tolerance={bound},
+                checkpoint_folder="{tmp_path}", checkpoint_every_steps=10) as run:
+            out = run.plan_transpose(u.dtype, rows, columns)
+            back = run.plan_reverse(out)
+            run.protect_field("u", u, grid, rows)
+            run.protect_field("v", v, grid, rows)
+            run.solve(advance=advance, energy=lambda: float(np.sum(v * v - (u - v) * force())))
+            assert run.statistics().bytes_raw > 2 * run.statistics().bytes_sent"""
+    mpirun([PYTHON, "-c", program], [1, 1])

@@ -21,7 +21,8 @@ with sbx.exit_on_error(), sbx.Run(comm, steps=200, checkpoint_folder="data/out",
     run.protect_field("u", u, *where); run.no_inputs()
     run.solve(sources=lambda n: [1.], advance=lambda s: np.add(u, s[0], out=u), energy=lambda: float(np.sum(u * u)), after_step=body)
 '''
-os.chdir(scratch.name); Path("client.py").write_text(PROGRAM)
+os.chdir(scratch.name)
+Path("client.py").write_text(PROGRAM)
 for machines, stop in (((0, 1, 2, 3), 50), ((1, 2, 3), 0)):
     done = subprocess.run([*f"mpirun -q --allow-run-as-root --oversubscribe --bind-to none -n {len(machines)}".split(), sys.executable, "client.py",
                            repr((machines, stop, "control" in sys.argv))])

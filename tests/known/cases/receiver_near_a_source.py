@@ -4,7 +4,13 @@ from pathlib import Path
 import numpy as np
 scratch = tempfile.TemporaryDirectory()
 os.chdir(scratch.name)
-def ricker(t): q = (np.pi * 12 * t) ** 2; return (1 - 2 * q) * np.exp(-q)
+
+
+def ricker(t):
+    q = (np.pi * 12 * t) ** 2
+    return (1 - 2 * q) * np.exp(-q)
+
+
 def wave(text, shot, receivers):
     Path("run.toml").write_text('spacing_m = [20.0, 20.0, 20.0]\nmodel = { kind = "uniform", speed_m_per_s = 2000 }\ncompress = "off"\n'
                                 'checkpoint_copies = 1\nshots = { file = "s.csv" }\nreceivers = { file = "r.csv" }\n' + text)
@@ -12,6 +18,8 @@ def wave(text, shot, receivers):
     Path("r.csv").write_text("x_m,y_m,z_m\n" + "".join("%g,%g,%g\n" % place for place in receivers))
     return subprocess.run([*"mpirun --allow-run-as-root --bind-to none -n 1".split(), os.environ["SBX_PREFIX"] + "/bin/sbx-wave", "run.toml", "--out", "out"],
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+
 shot = (803.5, 640, 8)
 receivers = [(803.5 + offset, 640, 12) for offset in (110, 130, 150)]
 wave("grid = [96, 80, 48]\ndt_s = 0.0005\nsteps = 800\nfree_surface = true\nwavelet = { peak_hz = 12, delay_s = 0.1, amplitude = 1e9 }", shot, receivers).check_returncode()

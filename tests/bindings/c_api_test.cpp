@@ -23,9 +23,11 @@ class CApi : public testing::Test {
     ASSERT_EQ(sbx_run_create(MPI_COMM_WORLD, &options, &run_), SBX_OK) << sbx_error_message();
   }
   void TearDown() override {
-    EXPECT_EQ(sbx_finish(run_), end_) << sbx_error_message();
+    finish();
     sbx_run_destroy(run_);
   }
+  /// It reads the protected arrays, so a test that leaves its run open calls it while they live.
+  void finish() { EXPECT_EQ(sbx_finish(run_), end_) << sbx_error_message(); }
 
   /// Uneven blocks with gaps between them, some of them empty.
   template <class T>
@@ -127,6 +129,7 @@ TEST_F(CApi, TheChecksMakeAComplexRoundTripLossyButClose) {
   }
   EXPECT_GT(worst, 0);
   EXPECT_LT(worst, 1e-2);
+  finish();
 }
 
 TEST_F(CApi, BadArgumentsGiveAStatusAndACause) {
@@ -288,6 +291,7 @@ TEST_F(CApi, OnlyAProtectedItemOfItsKindIsMarked) {
   std::int64_t done = 0;
   sbx_check(sbx_restore(run_, &done));
   EXPECT_EQ(sbx_set_in_space(run_, field), SBX_BAD_INPUT);
+  finish();
 }
 
 TEST_F(CApi, MistakesInTheLinesOfABodyAreNamed) {

@@ -220,3 +220,18 @@ def test_a_folder_with_no_file_is_told_where_the_earlier_ones_are(tmp_path: Path
     start(FRAMES, tmp_path, "out", 20)
     (tmp_path / "new/frames").mkdir(parents=True)
     assert "up to step 20 are in the earlier folder" in start(FRAMES, tmp_path, "new", 30).stderr
+
+
+def test_a_leader_with_its_own_folder_is_told_whose_files_it_lacks(tmp_path: Path) -> None:
+    program = """
+    host = words[0][comm.rank]
+    os.environ.update(SBX_MACHINE=host, SBX_STORE=os.path.abspath(f"stores/{host}"),
+                      SBX_FINGERPRINT="counter", SBX_JOB="job", SBX_JOB_START=words[1])
+    os.makedirs(f"disks/{host}", exist_ok=True)
+    os.chdir(f"disks/{host}")
+    with sbx.exit_on_error(), open_run("out", compress="lossless") as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u), after_step=lambda n: None, last_step=int(words[1]))"""
+    start(program, tmp_path, "abcd", 10, machines=4)
+    assert "on a up to step 10" in start(program, tmp_path, "bcd", 20, machines=3).stderr
+    assert "on b up to step 20" in start(program, tmp_path, "abcd", 30, machines=4).stderr

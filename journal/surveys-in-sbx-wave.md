@@ -26,6 +26,14 @@ With 10,000 receivers on 192 x 128 x 128 and four ranks, a step took 6.9, 8.3 an
 Against `w(t - r / c) / (4 pi c^2 r)`, with eight nodes to the peak wavelength, traces are 0.11 to 0.21% off. The first test had receivers in line with the source along an axis, and gave up to 0.85%.
 Moving them off the axes hid [a false first arrival](false-first-arrival.md).
 
+At first each node of a source was divided by its own `c^2`, which distorts the sinc across an interface. The analytic tests are uniform, and could not see that.
+Swapping a source and a receiver did, beside a step from 1,500 to 3,000 m/s. All nodes now go by the speed at the source's nearest one.
+
+| The source's cells below the step | -5 | -3 | -2 | -1 | 1 | 2 |
+| --- | --- | --- | --- | --- | --- | --- |
+| The two traces differed by, in % | 0.17 | 1.9 | 3.7 | 7.3 | 57 | 30 |
+| Now | 0.02 | 0.03 | 0.02 | 0.01 | 0.01 | 0.03 |
+
 ## Tables
 
 libcsv is not on conda-forge, so records are read by a three-line grammar of Boost.Spirit. The separator is the one that gives the header's names.

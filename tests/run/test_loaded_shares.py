@@ -93,3 +93,21 @@ def test_a_share_with_a_clear_is_handed_from_shot_to_shot_on_any_ranks(tmp_path:
     # The last start has ranks that the third shot lacked, and that hold a share of the second.
     for count, ranks in (2, 3), (3, 2), (4, 4):
         folders.start(one_machine + shots, tmp_path, count, machines=ranks)
+
+
+def test_a_second_pass_clears_a_sum_and_loads_the_one_that_it_began_with(tmp_path: Path) -> None:
+    passes = """
+    total = np.full(1, 100.0)
+    u += np.random.default_rng(comm.rank).random(u.shape)
+    with sbx.exit_on_error(), open_run("out", compress=words[0]) as run:
+        def add(n):
+            total[0] += 1
+            if n == 12 and words[0] == "always":
+                os.kill(os.getpid(), signal.SIGUSR1)
+        run.protect_field("u", u, *where, "energy", weights=np.ones(1))
+        run.protect_bytes("total", total.tobytes, per_rank="share", clear=lambda: total.fill(0),
+                          load=lambda saved: np.add(total, np.frombuffer(saved), out=total))
+        run.solve(**count(u), after_step=add)
+    assert total[0] == 200"""
+    folders.start(passes, tmp_path, "always", code=75)
+    assert "starts over" in folders.start(passes, tmp_path, "lossless").stderr

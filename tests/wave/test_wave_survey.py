@@ -72,6 +72,18 @@ def test_a_point_source_gives_the_analytic_traces(tmp_path: Path, free_surface: 
     assert max(errors) < 4e-3, np.round(errors, 4)
 
 
+@pytest.mark.parametrize("free_surface", [False, True])
+def test_a_source_beside_an_interface_is_reciprocal(tmp_path: Path, free_surface: bool) -> None:
+    run_file = write_run(tmp_path, small_shot(
+        grid=[32] * 3, spacing_m=[10.0] * 3, dt_s=0.0005, steps=330, positions="exact",
+        model={"kind": "layered", "speeds_m_per_s": [SPEED, 2 * SPEED], "depths_m": [145.0]},
+        boundary={"kind": "periodic"}, free_surface=free_surface, wavelet=RICKER))
+    places = [103.0, 100.0, 156.0], [200.0, 184.0, 60.0]
+    up, down = (np.load(solve(run_file, tmp_path / str(i), [2], sources=[{"position_m": places[i]}],
+                              receivers_m=[places[1 - i]]) / "traces.npy") for i in (0, 1))
+    assert relative_error(4 * up, down) < 4e-3
+
+
 @pytest.mark.parametrize("depth", [2, 3, 20, 37, 256])
 @pytest.mark.parametrize("precision, limit", [("float64", 1e-12), ("float32", 2e-5)])
 def test_a_free_surface_equals_a_mirrored_grid(tmp_path: Path, depth: int, precision: str,

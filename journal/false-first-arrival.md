@@ -28,7 +28,8 @@ The forces are that coupling, applied to the source's stencil over `k^2 - (omega
 
 The analytic test has receivers in line along each axis again, at 8.4 to 10.6 cells, under the same 0.4%. The first test's places were never committed. Two that were tried at 7.2 and 7.6 cells gave 1.2 and 0.8% for the shallow source.
 
-**Cost.** Up to 169 lines along each axis, for each source, at 40 bytes a node. So a shot of more than 64 sources goes without. `positions = "nearest"` does too, since its results must stay those of earlier releases. The step was not timed.
+**Cost.** Up to 169 lines along each axis, for each source, at 40 bytes a node. So a shot of more than 64 sources goes without. `positions = "nearest"` does too, since its results must stay those of earlier releases.
+The example survey's three shots had ratios of 34.4, 33.3 and 26.7, and now 34.6, 32.7 and 27.0. On a busy host their steps took 3.3 to 4.3 ms, and now 3.2 to 3.9, which resolves no cost.
 
 **Not mended.** Within nine cells, the receiver's stencil meets the source's. Narrower stencils would lose the short waves.
 Subtracting the singularity might do better, but needs the wavelet's second derivative as a further source, and was not built.

@@ -178,6 +178,13 @@ def test_a_bad_row_is_refused_before_any_shot(tmp_path: Path, shots: str, receiv
     assert not (tmp_path / "out").exists()
 
 
+def test_the_log_counts_the_receivers_that_are_too_near(tmp_path: Path) -> None:
+    run_file = write_survey(tmp_path, "shot,x_m,y_m,z_m\n1,50,50,8\n",
+                            "x_m,y_m,z_m\n90,50,6\n250,50,6\n", steps=2)
+    log, _ = start(run_file, tmp_path / "out", [1]).communicate()
+    assert "within 9 cells of a source, 1 here" in log
+
+
 def test_a_wavelet_that_time_0_would_cut_is_refused(tmp_path: Path) -> None:
     (tmp_path / "w.csv").write_text("time_s,amplitude\n-0.02,-1\n0,2\n0.02,-1\n")
     run_file = write_run(tmp_path, small_shot(sources=[{"position_m": [33.0, 50.0, 11.0]}]))

@@ -14,6 +14,7 @@ namespace {
 
 using std::numbers::pi;
 
+constexpr std::size_t kMostSources = 64;
 /// The width of the Gaussian that keeps the near part of the second derivative.
 constexpr double kNearCells = 3.5;
 constexpr std::int64_t kWidth = 2 * kStencilRadius + 1;
@@ -127,8 +128,29 @@ void for_each_on_axis(const Problem& problem, const Point& point, double wavenum
 }  // namespace
 
 bool cancels_tails(const Problem& problem) {
-  constexpr std::size_t kMostSources = 64;
   return problem.between_nodes && problem.sources.size() <= kMostSources;
+}
+
+std::string note_on_false_events(const Problem& problem) {
+  if (!problem.between_nodes || problem.receivers.empty()) return "";
+  const auto note = [](const std::string& which) {
+    return fmt::format("receivers {} may show a false event at the time of the shot", which);
+  };
+  if (!cancels_tails(problem))
+    return note(fmt::format("in line with one of over {} sources", kMostSources));
+  constexpr double kCloseCells = 9;
+  const auto close = std::ranges::count_if(problem.receivers, [&](const Point& receiver) {
+    return std::ranges::any_of(problem.sources, [&](const Source& source) {
+      const auto cells = [&](int axis) {
+        return receiver.node[axis] - source.point.node[axis] + receiver.shift[axis] -
+               source.point.shift[axis];
+      };
+      return std::hypot(cells(0), cells(1), cells(2)) < kCloseCells;
+    });
+  });
+  return close == 0
+             ? ""
+             : note(fmt::format("within {} cells of a source, {} here,", kCloseCells, close));
 }
 
 void for_each_tail_tap(const Problem& problem, const Source& source, double speed_m_per_s,

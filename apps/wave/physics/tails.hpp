@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <string>
 
 #include "problem.hpp"
 
@@ -12,6 +13,9 @@ namespace wave {
 /// Not for sources at their nearest nodes, which are defined as one node each, nor for so many that
 /// their lines would cost more than the step.
 bool cancels_tails(const Problem& problem);
+
+/// Which traces keep a false event although their positions are exact, or nothing.
+std::string note_on_false_events(const Problem& problem);
 
 /// Calls `visit(offset, weight)` for the forces that lie in `box`, in the same order on any boxes.
 /// A node may come several times. The weights are in units of the source's force, and sum to 0.

@@ -37,6 +37,7 @@ A restart on the same boxes also takes fewer steps that send little: of the loca
 
 Before that last change, one run of that box lost three of nine machines, with 8 ranks on 3 cores. From the kill to the end of the checks took 5.1 s on the spare, and 11.8 and 8.9 s with none, in 7, 33 and 33 test steps.
 It stayed lossy and took one pass. Against the exact run its state differed by 8.4e-5, where the ledger said 9.1e-5, and its traces by 1.5e-5.
+After it, the same losses on 128^3 took 3.4, 5.4 and 5.6 s, with 78 test steps for each move. The run stayed lossy and took one pass. Its state differed by 8.7e-5, where the ledger said 9.3e-5, and its traces by 1.3e-5.
 
 ## Wrong guesses
 

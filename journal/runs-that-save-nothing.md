@@ -17,5 +17,7 @@ But sbx did not know that it saves nothing. A run that keeps an array, a series 
 | **The program declares it: `no_results`** | Chosen. Nothing is taken on trust, since a later `keep`, frame or stream is refused |
 
 Such a run is examined like one with no store, which does not replay its step either: state that is not protected harms only a restart.
+The first version also lost the watch for flipped bits, which needs a step that is linear. So the energy is now watched on that assumption, and the tests of linearity are taken at its first jump.
+Only the coarser test for a source on a private clock is gone, which also caught some large flips before the watch's fifth reading.
 A start that finds a checkpoint is compared in full. A run that may be lossy keeps all its checks, since its prices need them.
 `sbx-wave` declares it whenever it keeps no snapshots in its store.

@@ -56,6 +56,7 @@ bool Run::Impl::is_energy_watched() const {
     return findings->why_exact.empty() && (findings->conserves || findings->has_net_input) &&
            findings->period == 1 && (findings->linear_in_sources || !options_.validated);
   }
+  if (checks_.passes_for_linear()) return solver_.report != nullptr;
   const run::Identity& identity = checks_.record().identity;
   return solver_.report && stores_ && identity.by_amplitudes && identity.source_step &&
          identity.why_unidentified.empty();
@@ -321,6 +322,8 @@ bool Run::Impl::ends_watch(const run::Jump& jump, bool is_judged) {
 }
 
 void Run::Impl::answer(const run::Jump& jump) {
+  checks_.test_linearity();
+  if (!is_energy_watched()) return;
   bool is_own = true;
   if (may_replay() && !doom(accounts_.totals())) {
     checks_.with_lenient_trial([&](run::Trial& trial) {

@@ -128,6 +128,21 @@ TEST_P(Flips, AnEarlyEndHasNone) {
   }
 }
 
+TEST(Flip, ARunThatSavesNothingIsStillWatched) {
+  Lake exact(exact_for(kSteps), Water::damped);
+  exact.solve();
+  const Folder folder;
+  Options options = exact_for(kSteps, &folder);
+  options.compress = Compress::off;
+  options.checkpoint.every_s = 0;
+  options.checkpoint.every_steps = 0;
+  Lake lake(options, Water::damped);
+  lake.run.no_results();
+  lake.flip = {409};
+  EXPECT_GT(lake.solve().steps_given_up, 409);
+  EXPECT_EQ(error_of(lake, exact), 0);
+}
+
 // Only the one with a report is watched, and it has had too few readings to judge a finite jump.
 TEST_P(Flips, AShortExactRunDoesNotEndWithNan) {
   Lake lake(saving_at(40, exact_for(60, &folder)), GetParam());

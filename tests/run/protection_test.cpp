@@ -366,6 +366,32 @@ TEST(Bytes, ResumeOnOtherBoxesOnlyIfTheyAreDeclared) {
   EXPECT_FALSE(is_refused(kBox, 1, true, {{}, {}, {}, true})) << "fits_any_box";
 }
 
+TEST(Bytes, OverTheWholeGridMayBeginAsAModel) {
+  for (const PerRank per_rank : {PerRank::share, PerRank::copy}) {
+    const Folder folder;
+    for (const int start : {0, 1}) {
+      Values image(volume(kGrid));
+      std::iota(image.begin(), image.end(), per_rank == PerRank::share ? world_rank() : 0);
+      const Values model = image;
+      Values u(volume(plane().extent), 1);
+      Field<double> moved = field("u", u);
+      moved.box.origin[0] = (world_rank() + start) % 3;
+      const auto memory = std::as_writable_bytes(std::span(image));
+      Bytes bytes{"image", [&] { return std::vector(memory.begin(), memory.end()); },
+                  [&](auto saved) { std::ranges::copy(saved, memory.begin()); }};
+      bytes.per_rank = per_rank;
+      sbx::Run run(MPI_COMM_WORLD, options_in(folder, 2, 1));
+      run.protect(moved);
+      run.protect(bytes);
+      run.solve({.step = [](std::int64_t) {},
+                 .energy = [&] { return squares(u); },
+                 .last_step = start + 1});
+      EXPECT_EQ(run.statistics().restarts, start);
+      EXPECT_EQ(image, model);
+    }
+  }
+}
+
 TEST(WavePair, ResumesInAMediumThatChangesWithTheStep) {
   const Folder folder;
   for (const int last : {3, 6}) {

@@ -13,14 +13,16 @@ from tests.faults.scenarios.registry import BAD_INPUT, HALTED, scenario
 from tests.faults.scenarios.surveys import PLANS, launch
 
 # By how the name of their item begins. sbx-wave writes these and never reads them.
-ITEMS = {"kept": b"state_", "frames": b"u", "traces": b"sbx.traces", "identity": b"sbx.identity"}
+ITEMS = {"kept": b"state_", "frames": b"u", "unpaced_frames": b"u", "traces": b"sbx.traces",
+         "identity": b"sbx.identity"}
 OLD_BY_STEP = 200
 
 
 def choose(trial: Trial, item: str) -> None:
     drawn = trial.site.root / "problem", trial.rng.randrange(1000), trial.problem.laplacian
-    if item == "frames":
+    if item.endswith("frames"):
         trial.problem = Problem.series(*drawn)
+    if item == "frames":  # Unpaced, the steps run far ahead of a save that mends copies.
         trial.keep_steps_near_saves()
     if item == "traces":  # With few receivers they all stay in the state.
         trial.problem = Problem.solve(*drawn, receivers_m=[
@@ -83,7 +85,7 @@ def disk_dies_in_a_survey(trial: Trial, machine: int, shape: str) -> None:
     trial.finish(0)
 
 
-@scenario(item=["kept", "frames", "traces"], copies=["one", "all"])
+@scenario(item=["kept", "frames", "unpaced_frames", "traces"], copies=["one", "all"])
 def old_piece_rots(trial: Trial, item: str, copies: str) -> None:
     """A run that ends with 0 has two good copies again. One with none left must not end so, and
     must finish once the files are put back."""

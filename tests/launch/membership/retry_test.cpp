@@ -6,6 +6,12 @@ namespace {
 
 using testing::HasSubstr;
 
+void crash_on(Running& cluster, MemberId member) {
+  const Seating seating(cluster.settings, cluster.last_view());
+  const int rank = seating.first_rank(seating.seat_of(member));
+  cluster.show(member, {}, {.trouble = Trouble::crash, .exit_code = 1, .rank = rank});
+}
+
 TEST(Retries, AStartThatSticksIsTriedAgain) {
   Running cluster(5, 1);
   cluster.program.start = 1s;
@@ -93,6 +99,38 @@ TEST(Retries, ABugInEveryRankGetsThreeStartsThoughOneMachineIsQuickest) {
   cluster.expect_exits(134, 5s);
   EXPECT_EQ(cluster.views().size(), 3);
   EXPECT_EQ(cluster.last_view().drained.size(), 0);
+}
+
+TEST(Retries, TwoCrashesOnOneMachineDoNotDrainIt) {
+  Running cluster(5, 2);
+  cluster.program.step = 1000s;
+  cluster.run_for(4s);
+  for (int failure = 1; failure <= 3; ++failure) {
+    crash_on(cluster, 0);
+    cluster.run_for(4s);
+    EXPECT_EQ(cluster.views().size(), failure + 1);
+    EXPECT_EQ(cluster.last_view().active.contains(0), failure < 3);
+    EXPECT_EQ(cluster.last_view().drained.size(), failure < 3 ? 0 : 1);
+  }
+}
+
+TEST(Retries, ABugThatAlwaysStrikesOneMachineFirstNeverDrainsIt) {
+  for (const MemberId quickest : {0, 1, 2}) {
+    Running cluster(5, 2);
+    cluster.program.step = 1000s;
+    cluster.run_for(4s);
+    for (int failure = 0; failure < 3; ++failure) {
+      const std::size_t starts = cluster.views().size();
+      for (int next = 0; next < 3 && cluster.views().size() == starts; ++next) {
+        crash_on(cluster, static_cast<MemberId>((quickest + next) % 3));
+        cluster.run_for(500ms);
+      }
+      cluster.run_for(4s);
+      EXPECT_TRUE(cluster.last_view().active.contains(quickest));
+      EXPECT_EQ(cluster.last_view().drained.size(), 0);
+    }
+    cluster.expect_exits(1, 5s);
+  }
 }
 
 TEST(Retries, CrashesThatStayWithMachinesDrainThemOneAfterAnother) {

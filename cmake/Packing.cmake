@@ -33,11 +33,13 @@ set(sbx_long_tests
   planted_old_roll_call=45
   pricing_test_3=55
   run.test_handed_bytes=45
+  stream.test_stream_restarts=50
   turn_ends_test_3=40
   turns_test_3=130
   wave.test_model_files=45
   wave.test_model_signs=80
-  wave.test_wave_outputs=70)
+  wave.test_wave_outputs=70
+  wave.test_wave_survey=60)
 
 # sbx_add_test(NAME RUNNER gtest|pytest|whole [CORES n] [LABEL l] [TIMEOUT s] [ENVIRONMENT ...]
 # COMMAND ...) adds the test NAME, or for a long one its parts NAME/1, NAME/2 and so on.

@@ -1,4 +1,4 @@
-#Comparing a solver by local steps
+# Comparing a solver by local steps
 
 Local steps alone [missed two mistakes](bugs/resume-by-local-steps-alone.md), so a real step now comes first, and a resume takes [fewer local ones](restart-on-other-boxes.md). This is the design before that.
 

@@ -154,12 +154,13 @@ std::string Progress::time_left(const Workload& work) const {
 }
 
 void Progress::print(const Outlook& outlook) {
-  if (timed_steps_ == 0) return;
+  // The last line may have no step of its own to time.
+  if (timed_steps_ > 0) shown_step_s_ = timed_s_ / static_cast<double>(timed_steps_);
+  if (shown_step_s_ == 0) return;
   if (!outlook.why_raw.empty() && !std::exchange(has_said_why_raw_, true))
     write(fmt::format("auto leaves the exchanges raw for now, since {}\n", outlook.why_raw));
   const Statistics& totals = outlook.statistics;
   const Workload& work = outlook.work;
-  shown_step_s_ = timed_s_ / static_cast<double>(timed_steps_);
   const double ratio = totals.bytes_sent > 0 ? static_cast<double>(totals.bytes_raw) /
                                                    static_cast<double>(totals.bytes_sent)
                                              : 1;
@@ -208,9 +209,6 @@ void Progress::log(const Outlook& outlook) {
   }
   checkpointer_->log(event);
   points_.clear();
-  published_ = Clock::now();
-  timed_s_ = 0;
-  timed_steps_ = 0;
 }
 
 }  // namespace sbx::run

@@ -102,9 +102,9 @@ def main() -> None:
                 for run in coded if run.way == way]
         print(f"kBy{way.title()}: codec_ns {speeds[way]:.3g}; add {np.mean(more):+.2f} to its bits")
     if coded:
-        steps = [run.checks_s / run.forecast(speeds, "raw")["step_s"] for run in coded]
-        print(f"kRawStepsOfChecks and the looks together {np.median(steps):.0f},",
-              f"of {min(steps):.0f} to {max(steps):.0f}")
+        factors = [run.checks_s / planned for run in coded
+                   if (planned := run.forecast(speeds)["checks_s"])]
+        print("kSlownessOfChecks: multiply it by", *(f"{factor:.2f}" for factor in sorted(factors)))
 
 
 if __name__ == "__main__":

@@ -61,6 +61,15 @@ def test_a_twin_takes_a_quarter_more_steps_than_the_run(tmp_path: Path) -> None:
     assert twin["total_s"] - plain["total_s"] == pytest.approx(62_500 * plain["step_s"])
 
 
+def test_the_checks_send_raw_steps_on_the_lossy_boxes(tmp_path: Path) -> None:
+    forecast = plan(tmp_path, "--link", "1", "--set", "layout=pencils",
+                    "--set", "checkpoint_every_s=0", "--set", "checkpoint_every_steps=11000")["sbx"]
+    raw_s = 2 * FIELD_BYTES * (3 / 4 + 3 / 4) / 64 / 0.95e6
+    # A start, seven looks, five saves and a verdict.
+    assert forecast["checks_s"] == pytest.approx(3.1 * (14.5 + 7 * 1.7 + 5 * 0.9 + 2.7) * raw_s,
+                                                 rel=0.01)
+
+
 def test_a_fast_link_is_left_alone(tmp_path: Path) -> None:
     forecast = plan(tmp_path, "--link", "100000", "--set", "checkpoint_every_s=0")
     assert forecast["sbx"]["bits"] == 32

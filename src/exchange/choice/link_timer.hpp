@@ -1,6 +1,8 @@
 // Times the link by rehearsing a plan's traffic between machines, at a scale of some milliseconds.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <utility>
 #include <vector>
 
@@ -21,6 +23,11 @@ class LinkTimer {
   LinkTiming time();
   /// The better of two timings, for when there are no steps yet to show up a hiccup.
   double first_seconds_per_byte();
+  /// The better of the last two timings, with their messages' time left in. That overlaps the
+  /// link's, so a pacer that went by `time` would flood it. See journal/rehearsal.md.
+  [[nodiscard]] double carried_bytes_per_s() const {
+    return std::ranges::max(carried_bytes_per_s_);
+  }
   /// The time that one message may take between machines.
   [[nodiscard]] double latency_s() const { return latency_s_; }
 
@@ -41,6 +48,7 @@ class LinkTimer {
   double bytes_;      ///< To rehearse with, as it turned out last time.
   double latency_s_ = 0;
   double last_overhead_s_ = 0;
+  std::array<double, 2> carried_bytes_per_s_{};
 };
 
 /// Collective. The same timing with no plan yet: each rank sends to one on the next machine.

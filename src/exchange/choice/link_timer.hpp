@@ -1,8 +1,6 @@
 // Times the link by rehearsing a plan's traffic between machines, at a scale of some milliseconds.
 #pragma once
 
-#include <algorithm>
-#include <array>
 #include <utility>
 #include <vector>
 
@@ -12,22 +10,23 @@
 
 namespace sbx::exchange {
 
+struct Context;
+
 class LinkTimer {
  public:
   /// Collective. Some rank's layout must cross machines. If `parcels` carry it, they are
   /// rehearsed in its place.
   LinkTimer(const comm::Communicator& comm, const Placement& placement, const Layout& layout,
             int value_bytes, const Layout* parcels);
+  /// Collective. Each rank sends to one on the next machine.
+  static LinkTimer of_ring(const comm::Communicator& comm, const std::vector<int>& machines);
 
   /// Collective, and the same on every rank: the time for each byte that the busiest rank sends.
   LinkTiming time();
   /// The better of two timings, for when there are no steps yet to show up a hiccup.
   double first_seconds_per_byte();
-  /// The better of the last two timings, with their messages' time left in. That overlaps the
-  /// link's, so a pacer that went by `time` would flood it. See journal/rehearsal.md.
-  [[nodiscard]] double carried_bytes_per_s() const {
-    return std::ranges::max(carried_bytes_per_s_);
-  }
+  /// Collective. A typical rank's speed, with the messages' own time left in.
+  [[nodiscard]] double carried_bytes_per_s() const;
   /// The time that one message may take between machines.
   [[nodiscard]] double latency_s() const { return latency_s_; }
 
@@ -40,6 +39,8 @@ class LinkTimer {
   [[nodiscard]] double hop_s(const Placement& placement) const;
   /// Sends `part` times the traffic, and at least a byte to each peer. Returns the longest time.
   [[nodiscard]] double rehearse(double part) const;
+  /// The same, with this rank's time.
+  [[nodiscard]] double rehearse_own(double part) const;
 
   const comm::Communicator* comm_;
   Traffic out_;
@@ -48,10 +49,13 @@ class LinkTimer {
   double bytes_;      ///< To rehearse with, as it turned out last time.
   double latency_s_ = 0;
   double last_overhead_s_ = 0;
-  std::array<double, 2> carried_bytes_per_s_{};
 };
 
 /// Collective. The same timing with no plan yet: each rank sends to one on the next machine.
 double ring_seconds_per_byte(const comm::Communicator& comm, const std::vector<int>& machines);
+
+/// Collective. The speed is a ring's, since a burst to hundreds of peers reads several times too
+/// fast or too slow. See journal/rehearsal.md.
+void tell_pacer(Context& context, const LinkTimer& of_plan);
 
 }  // namespace sbx::exchange

@@ -10,23 +10,17 @@
 
 namespace sbx::exchange {
 
-struct Context;
-
 class LinkTimer {
  public:
   /// Collective. Some rank's layout must cross machines. If `parcels` carry it, they are
   /// rehearsed in its place.
   LinkTimer(const comm::Communicator& comm, const Placement& placement, const Layout& layout,
             int value_bytes, const Layout* parcels);
-  /// Collective. Each rank sends to one on the next machine.
-  static LinkTimer of_ring(const comm::Communicator& comm, const std::vector<int>& machines);
 
   /// Collective, and the same on every rank: the time for each byte that the busiest rank sends.
   LinkTiming time();
   /// The better of two timings, for when there are no steps yet to show up a hiccup.
   double first_seconds_per_byte();
-  /// Collective. A typical rank's speed, with the messages' own time left in.
-  [[nodiscard]] double carried_bytes_per_s() const;
   /// The time that one message may take between machines.
   [[nodiscard]] double latency_s() const { return latency_s_; }
 
@@ -39,8 +33,6 @@ class LinkTimer {
   [[nodiscard]] double hop_s(const Placement& placement) const;
   /// Sends `part` times the traffic, and at least a byte to each peer. Returns the longest time.
   [[nodiscard]] double rehearse(double part) const;
-  /// The same, with this rank's time.
-  [[nodiscard]] double rehearse_own(double part) const;
 
   const comm::Communicator* comm_;
   Traffic out_;
@@ -53,9 +45,5 @@ class LinkTimer {
 
 /// Collective. The same timing with no plan yet: each rank sends to one on the next machine.
 double ring_seconds_per_byte(const comm::Communicator& comm, const std::vector<int>& machines);
-
-/// Collective. The speed is a ring's, since a burst to hundreds of peers reads several times too
-/// fast or too slow. See journal/rehearsal.md.
-void tell_pacer(Context& context, const LinkTimer& of_plan);
 
 }  // namespace sbx::exchange

@@ -14,6 +14,9 @@ A test that is outdated may only be replaced by one as strict. Two readers (mode
 | The two tests of `Deal` | As strict: the same cases and limits, through the new interface |
 | `WaitsForNoRankOutsideItsRowAndItsColumn` | As strict, but its ranks joined in blocks only on a host with one core. It now takes one core and two |
 
+`TheSameBoxesOnFewerMachinesKeepTheirPrices` now allows 55 calls, and not 40, so it is **looser**. A moved restart [follows an error again](restart-on-other-boxes.md), and takes 50.
+We kept that for the same boxes too, since other blocks get the noise. With the carrying switched off it takes 73, so the test still tells the two apart. One of the readers made this change, and nobody else has checked it.
+
 ## Tests that failed now and then
 
 | Test | Cause | Remedy |

@@ -264,7 +264,8 @@ TEST_F(LocalSignature, TheSameBoxesOnFewerMachinesKeepTheirPrices) {
       pond.swing();
     };
     pond.solver.before_steps = [&](std::int64_t /*done*/) {
-      EXPECT_EQ(calls < 40, has_moved) << calls;
+      // Carried prices take 50 calls, most of which follow an error. New ones would take 73.
+      EXPECT_EQ(calls < 55, has_moved) << calls;
     };
     pond.solver.after_step = [&](std::int64_t done) {
       if (done == 100) pond.run.end_here(Ending::for_now);

@@ -39,3 +39,8 @@ Models that tested or mended 0.4 and 0.5 read these in the code, or saw them onc
 - A solver whose noise reaches the energy one step late runs exactly, with no cause named. One lossy run with no store peaked at 133 MB, against 117 before.
 - A restart on other ranks can take a needless second pass, where receivers lie in a shadow.
 - The first start of a solver with two arrays wrote 49 raw states to disk, against 12 before the new comparison. With 24 arrays the first real step came after 15 s, against 0.4 s.
+
+## From the rehearsal
+
+- `disk_under_the_waiting_state/hung` failed with seed 11 by `"fft"`, since the restart never read a waiting state from that disk, and so the fault did not strike. The state probably waited in memory. The scenario is unchanged.
+- Exact exchanges among 128 machines can flood shallow queues, and take ten times what their bytes need. See [rehearsal.md](rehearsal.md).

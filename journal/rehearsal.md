@@ -9,8 +9,8 @@ One host cannot answer these, since its machines share one kernel's network and 
 3. There, with the three faults of the large run: is the answer right, is no sound machine blamed, and does it all fit in half an hour?
 4. On 16 four-core machines: what is the gain over raw?
 
-Two clusters answered them, for 215 core-hours. All runs are `bench.scaling box --shots signed` by `"fft"`. Every compressed run that ended was right, at under 0.15 of each limit.
-Raw's runs had eight steps, which the check cannot judge. Three runs were ended early to change the build, and have no answer.
+Two clusters answered them, for 218 core-hours. All runs are `bench.scaling box --shots signed` by `"fft"`. Every compressed run that ended was right, at under 0.15 of each limit.
+Raw's runs had eight steps, which the check cannot judge. Four runs were ended early, and have no answer.
 
 ## 32 machines, before blocks
 

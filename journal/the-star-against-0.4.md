@@ -35,3 +35,21 @@ The other solver's answer was not checked in these runs. It once took 61 ms on a
 | Project and couple | 3.9 | Waits | 13.2 |
 
 Work and transport take 41 ms, and the bytes 33, so the cores now bound the step. The link idles in the passes along z and the update, which take 13 ms.
+
+## Again, with machines as blocks and cheaper checks
+
+The method is the same: `bench.trial`, seed 23, three turns. Every run kept its limits, at errors of 0.80 and 0.81. Each rate had a host of its own, and that of 100 MB/s was the slower, so compare only within a rate.
+*Plain* steps leave out the first 32, the save, and the look with the two steps before it. Times are ms, and a single figure is the median of three.
+
+| MB/s | Version | Median | Plain mean | Mean of all | p99: plain; all | Save's step | Look's step | Memory, MB | Checks, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 25 | 0.4 | 155.8, 165.0, 167.1 | 155.3, 165.1, 166.4 | 218.1, 225.8, 229.3 | 184; 1,919 | 2,284 | 4,877 | 3,145 | 97 |
+| | dfd0e21d | 66.6, 71.2, 68.1 | 66.9, 70.8, 67.5 | 122.6, 128.1, 124.6 | 88; 2,407 | 2,922 | 3,804 | 2,887 | 62 |
+| 100 | 0.4 | 215.3, 192.9, 185.0 | 215.7, 193.7, 183.7 | 249.5, 222.8, 216.2 | 220; 1,120 | 1,311 | 2,314 | 3,165 | 72 |
+| | caf34806 | 91.6, 90.5, 92.1 | 90.0, 90.7, 91.4 | 118.3, 118.6, 119.7 | 106; 1,142 | 1,370 | 1,815 | 2,912 | 47 |
+
+The plain mean gains 2.45 and 2.14, and 2.32 and 2.01 in the worst turns. **Both aims are missed.** The median has gained nothing since cdc572ce, as this workload has one rank a machine.
+Since then the bits have risen from 0.62 to 0.68, and the memory by 4%. At 25 MB/s the step that saves is 28% slower than 0.4's. None of the three was traced. No whole run was timed.
+
+`sbx plan` was refitted to one run on 128 one-core machines. The codec's 8.9 ns a value gave 269 ms for a step of 161, and is now 2.8. The checks took 3.1 times as long as the raw steps that they send.
+On the rig a look takes only 1.25 times as long, so that factor is those machines' and not the checks' own.

@@ -37,7 +37,9 @@ So after any restart, a crash now leaves the other ranks half of `--timeout` to 
 | After an import, with no wait | 12, 4, 10 | Three or more in the first |
 | With the wait, three runs of the first and five of the second | 3 in each | None |
 
-Two machines in neighbouring seats that share a fault pass for a bug, if one alone crashes twice and then the other alone. The job then ends with that crash's message.
+At first the ranks moved to the next seat, to stay in their team. But neighbours share racks: with the first three of nine machines unable to run rank 0, the job ended as if for a bug.
+They now move half-way round the seats. That may take one machine from another team, which then reads its second copies.
+Two machines in opposite seats that share a fault still pass for a bug, if one alone crashes twice and then the other alone. The job then ends with that crash's message.
 Code 70 is sbx's own halt, and still drains after two. So does a stall, where a third try would cost minutes. So a client that hangs in one rank, or exits with 70 itself, still drains machines. So may one whose ranks all fail over 2.5 s apart, or all abort without a word, as ranks do that lose a peer.
 
 ## Kills

@@ -65,7 +65,8 @@ Seating::Seating(const Settings& settings, const MemberSet& active) {
   hand_out(seats(), seat_of_rank_);
 }
 
-// The nearest seat is likely to be of the same team. The first, which has the results, comes last.
+// Neighbours often share a rack and its faults, which would pass for a bug in the ranks. So those
+// move to the farthest seat round the ring. The first, which has the results, comes last.
 Seating::Seating(const Settings& settings, const View& view) : Seating(settings, view.active) {
   // Under another number of spares, an old view's stand-ins mean nothing.
   std::vector<MemberId> seated(members_.size());
@@ -80,13 +81,19 @@ Seating::Seating(const Settings& settings, const View& view) : Seating(settings,
   MemberSet taken = view.moved;
   for (const MemberId member : view.moved.list()) {
     const int own = seat_of(member);
+    const auto distance = [&](int seat) {
+      const int ahead = (seat - own + seats()) % seats();
+      return seat == 0 ? 0 : std::min(ahead, seats() - ahead);
+    };
+    int farthest = kNoSeat;
     for (int turn = 1; own < seats() && turn < seats(); ++turn) {
-      const int other = own + turn < seats() ? own + turn : seats() - 1 - turn;
+      const int other = (own + turn) % seats();
       if (taken.contains(members_[other])) continue;
-      taken.insert(members_[other]);
-      std::swap(members_[own], members_[other]);
-      break;
+      if (farthest == kNoSeat || distance(other) > distance(farthest)) farthest = other;
     }
+    if (farthest == kNoSeat) continue;
+    taken.insert(members_[farthest]);
+    std::swap(members_[own], members_[farthest]);
   }
 }
 

@@ -101,6 +101,19 @@ TEST(Retries, ABugInEveryRankGetsThreeStartsThoughOneMachineIsQuickest) {
   EXPECT_EQ(cluster.last_view().drained.size(), 0);
 }
 
+TEST(Retries, AFaultThatNeighboursShareIsNotTakenForABug) {
+  constexpr MemberId kSick = 3;
+  Running cluster(9, 0);
+  cluster.program.step = 1000s;
+  cluster.run_for(4s);
+  for (int failure = 0; failure < 3 && cluster.seats().front() < kSick; ++failure) {
+    crash_on(cluster, cluster.seats().front());
+    cluster.run_for(4s);
+  }
+  EXPECT_GE(cluster.seats().front(), kSick);
+  EXPECT_EQ(cluster.views().size(), 3);
+}
+
 TEST(Retries, TwoCrashesOnOneMachineDoNotDrainIt) {
   Running cluster(5, 2);
   cluster.program.step = 1000s;

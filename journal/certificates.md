@@ -1,6 +1,6 @@
 # A solver and its model are judged once
 
-Written by a model. The code is `certificates`, `certificate_cache` and `ladder` in `src/run/checks`.
+Written by a model. The code is `certificates`, `certificate_cache` and `ladder` in `src/verify`.
 
 ## The problem
 

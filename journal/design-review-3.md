@@ -82,7 +82,7 @@ Each case that was restored passes.
 | `src/checkpoint/checkpointer.cpp`, 617 lines | Move `Impl`'s choice of when to save or stop away from the forwarding calls |
 | `bindings/fortran/sbx_runs.f90`, 528 lines | Its wrappers repeat one shape seven times. Generate them |
 | `tests/launch/membership_test.cpp`, 660 lines | Split it by subject |
-| `src/run/checks/checks.cpp` | It has two jobs: the store's identity, and the prices. `own_restart_` changes its meaning on the way, so give the states a type |
+| `src/verify/checks.cpp` | It has two jobs: the store's identity, and the prices. `own_restart_` changes its meaning on the way, so give the states a type |
 | `src/run/impl.cpp`, 487 lines | Move the second pass and the statistics out |
 | `Run::pair`, `limit_error`, `PlanOptions::sensitivity`, `Calibration::sensitivities` | They serve old programs. The last is now all zeros |
 | `ByteWriter::put_string`, `inspect_field` | Only tests call them |

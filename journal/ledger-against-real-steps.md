@@ -1,6 +1,6 @@
 # The ledger is held against real steps
 
-Written by a model. The code is in `src/run/checks/{looks,residual}.cpp`, and the bugs in `bugs/errors-that-the-prices-left-out.md`.
+Written by a model. The code is in `src/verify/{looks,residual}.cpp`, and the bugs in `bugs/errors-that-the-prices-left-out.md`.
 
 ## The fault
 

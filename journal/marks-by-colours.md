@@ -1,6 +1,6 @@
 # Marks by five colours
 
-Written by a model. The code is `src/run/checks/colour_marks.cpp`. [one-experiment.md](one-experiment.md) says what marks are for.
+Written by a model. The code is `src/verify/colour_marks.cpp`. [one-experiment.md](one-experiment.md) says what marks are for.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A resume repeats one experiment
 
-Written by a model. `src/run/checks/witness.cpp` has the code, and `bugs/edits-before-a-resume.md` and `bugs/sound-resumes-refused.md`
+Written by a model. `src/verify/witness.cpp` has the code, and `bugs/edits-before-a-resume.md` and `bugs/sound-resumes-refused.md`
 the bugs.
 
 ## The fault

@@ -1,6 +1,6 @@
 # The audit runs the noise
 
-Written by a model. The code is in `src/run/traces/{noise_run,auditor}.cpp`, and the bugs in `bugs/audit-missed-late-noise.md`.
+Written by a model. The code is in `src/verify/traces/{noise_run,auditor}.cpp`, and the bugs in `bugs/audit-missed-late-noise.md`.
 
 ## The fault
 

@@ -16,6 +16,6 @@ add_library(sbx_report STATIC collect.cpp events.cpp page.cpp timing.cpp)
 target_include_directories(sbx_report INTERFACE ${PROJECT_SOURCE_DIR}/apps PRIVATE
   ${PROJECT_SOURCE_DIR}/apps ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(sbx_report PUBLIC sbx_wave_files nlohmann_json::nlohmann_json
-  PRIVATE sbx_checkpoint_store)
+  PRIVATE sbx_store)
 
 sbx_commands(SOURCES command.cpp LINK sbx_report)

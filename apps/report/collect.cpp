@@ -2,14 +2,14 @@
 #include <cmath>
 #include <fstream>
 
-#include "checkpoint/store/survey.hpp"
-#include "checkpoint/store/tenancy.hpp"
 #include "file.hpp"
 #include "model/npy.hpp"
 #include "problem.hpp"
 #include "report/events.hpp"
 #include "report/report.hpp"
 #include "report/timing.hpp"
+#include "store/survey.hpp"
+#include "store/tenancy.hpp"
 
 namespace report {
 namespace {

@@ -6,7 +6,7 @@
 #include <set>
 #include <tuple>
 
-#include "checkpoint/store/store.hpp"
+#include "store/store.hpp"
 
 namespace report {
 namespace {

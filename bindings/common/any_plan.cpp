@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "exchange/layout/chunks.hpp"
-#include "run/for_bindings.hpp"
+#include "record/for_bindings.hpp"
 
 namespace sbx::bindings {
 namespace {

@@ -1,6 +1,6 @@
 #include "common/session.hpp"
 
-#include "run/for_bindings.hpp"
+#include "record/for_bindings.hpp"
 
 namespace sbx::bindings {
 

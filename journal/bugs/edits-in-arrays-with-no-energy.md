@@ -10,7 +10,7 @@ The experiment did not mark such arrays, and took one step, so a memory that act
 **Fix,** in two parts.
 
 1. The experiment has one more probe, with those arrays at rest, and takes two steps from it. What they hold then shows in the field, in the field's units, and is judged by its harm as any other edit is.
-2. *Deposits* (`src/run/checks/deposits.cpp`). Up to 37 steps are taken with those arrays at rest, and each array is held against its own size. If one is an output of a `step(n)`, a local
+2. *Deposits* (`src/verify/deposits.cpp`). Up to 37 steps are taken with those arrays at rest, and each array is held against its own size. If one is an output of a `step(n)`, a local
    sweep finds the steps in which it begins or ceases to be written, and both sides of eight such changes are among the 37.
 
 The probe has the run's own size, since an image may hold squares. A twin with other last digits gives an array that holds only round-off, such as a residual, a scale that lets it by.

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "checkpoint/format/serial.hpp"
 #include "sbx/state.hpp"
+#include "store/format/serial.hpp"
 
 namespace sbx::checkpoint {
 

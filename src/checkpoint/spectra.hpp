@@ -8,7 +8,7 @@
 #include <variant>
 #include <vector>
 
-#include "checkpoint/format/records.hpp"
+#include "store/format/records.hpp"
 
 namespace sbx::checkpoint {
 

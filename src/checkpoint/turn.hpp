@@ -8,9 +8,9 @@
 #include <utility>
 #include <vector>
 
-#include "checkpoint/format/cut.hpp"
 #include "checkpoint/group.hpp"
 #include "checkpoint/loop.hpp"
+#include "store/format/cut.hpp"
 
 namespace sbx::checkpoint {
 

@@ -17,4 +17,4 @@ endfunction()
 
 sbx_commands(SOURCES checkpoint_report.cpp events.cpp export.cpp hdf5_layout.cpp ls.cpp verify.cpp
   LINK sbx_reader HDF5::HDF5)
-sbx_commands(SOURCES launch_commands.cpp status.cpp LINK sbx_launch sbx_checkpoint_store)
+sbx_commands(SOURCES launch_commands.cpp status.cpp LINK sbx_launch sbx_store)

@@ -5,8 +5,8 @@
 #include <functional>
 #include <optional>
 
-#include "checkpoint/store/catalog.hpp"
 #include "cli/json.hpp"
+#include "store/catalog.hpp"
 
 namespace sbx::cli {
 

@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "checkpoint/store/store.hpp"
+#include "store/store.hpp"
 
 namespace sbx::cli {
 

@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "base/environment.hpp"
-#include "checkpoint/store/unarchived.hpp"
 #include "cli/command.hpp"
 #include "launch/local_job.hpp"
 #include "launch/net/address.hpp"
@@ -13,6 +12,7 @@
 #include "launch/ranks/shepherd.hpp"
 #include "launch/supervisor.hpp"
 #include "sbx/error.hpp"
+#include "store/unarchived.hpp"
 
 namespace sbx::cli {
 namespace {

@@ -7,13 +7,13 @@
 #include <memory>
 
 #include "base/clock_text.hpp"
-#include "checkpoint/store/store.hpp"
-#include "checkpoint/store/tenancy.hpp"
 #include "cli/command.hpp"
 #include "cli/events.hpp"
 #include "launch/ranks/pulse_reader.hpp"
 #include "launch/vote_file.hpp"
 #include "sbx/error.hpp"
+#include "store/store.hpp"
+#include "store/tenancy.hpp"
 
 namespace sbx::cli {
 namespace {

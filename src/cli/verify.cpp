@@ -5,11 +5,11 @@
 #include <set>
 #include <tuple>
 
-#include "checkpoint/store/tenancy.hpp"
 #include "cli/checkpoint_report.hpp"
 #include "cli/command.hpp"
 #include "cli/events.hpp"
 #include "series/steps.hpp"
+#include "store/tenancy.hpp"
 
 namespace sbx::cli {
 namespace {

@@ -10,7 +10,7 @@
 #include "budget/cadence.hpp"
 #include "budget/ledger.hpp"
 #include "comm/late_sum.hpp"
-#include "run/record.hpp"
+#include "record/record.hpp"
 #include "sbx/run.hpp"
 
 namespace sbx::run {

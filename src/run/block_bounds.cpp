@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "run/request.hpp"
+#include "record/request.hpp"
 
 namespace sbx::run {
 

@@ -6,7 +6,7 @@
 #include <optional>
 #include <utility>
 
-#include "run/record.hpp"
+#include "record/record.hpp"
 #include "sbx/run.hpp"
 
 namespace sbx::run {

@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "base/serial.hpp"
-#include "run/checks/identity.hpp"
+#include "verify/identity.hpp"
 
 namespace sbx::run {
 namespace {

@@ -8,8 +8,8 @@
 #include <tuple>
 #include <vector>
 
-#include "run/checks/trial.hpp"
-#include "run/state.hpp"
+#include "record/state.hpp"
+#include "verify/trial.hpp"
 
 namespace sbx::run {
 

@@ -6,8 +6,8 @@
 #include <cmath>
 
 #include "base/square.hpp"
-#include "run/balance/replay.hpp"
 #include "run/impl.hpp"
+#include "verify/energy/replay.hpp"
 
 namespace sbx {
 namespace {

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "comm/late_sum.hpp"
-#include "run/record.hpp"
+#include "record/record.hpp"
 #include "sbx/state.hpp"
 
 namespace sbx::run {

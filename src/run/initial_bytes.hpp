@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "checkpoint/checkpointer.hpp"
-#include "run/client_data.hpp"
+#include "record/client_data.hpp"
 
 namespace sbx::run {
 

@@ -9,7 +9,7 @@
 #include <set>
 
 #include "base/checksum.hpp"
-#include "checkpoint/format/serial.hpp"
+#include "store/format/serial.hpp"
 
 namespace sbx::run {
 namespace {

@@ -15,8 +15,8 @@
 #include <vector>
 
 #include "comm/communicator.hpp"
-#include "run/client_data.hpp"
-#include "run/request.hpp"
+#include "record/client_data.hpp"
+#include "record/request.hpp"
 
 namespace sbx::run {
 

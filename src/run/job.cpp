@@ -16,12 +16,12 @@
 #include "checkpoint/host/stop_relay.hpp"
 #include "checkpoint/host/stop_request.hpp"
 #include "checkpoint/host/teams.hpp"
-#include "checkpoint/store/unarchived.hpp"
 #include "comm/machines.hpp"
 #include "comm/request.hpp"
 #include "pulse/pulse.hpp"
 #include "run/ending.hpp"
 #include "sbx/run.hpp"
+#include "store/unarchived.hpp"
 
 namespace sbx {
 namespace {

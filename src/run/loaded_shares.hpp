@@ -10,7 +10,7 @@
 
 #include "checkpoint/checkpointer.hpp"
 #include "comm/communicator.hpp"
-#include "run/client_data.hpp"
+#include "record/client_data.hpp"
 
 namespace sbx::run {
 

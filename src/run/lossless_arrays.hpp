@@ -3,8 +3,8 @@
 #include <string>
 #include <vector>
 
-#include "run/findings.hpp"
-#include "run/state.hpp"
+#include "record/findings.hpp"
+#include "record/state.hpp"
 
 namespace sbx::run {
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/checksum.hpp"
-#include "run/checks/handed_bytes.hpp"
 #include "run/impl.hpp"
+#include "verify/handed_bytes.hpp"
 
 namespace sbx {
 namespace {

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "checkpoint/gather.hpp"
-#include "run/record.hpp"
+#include "record/record.hpp"
 
 namespace sbx::run {
 

@@ -6,8 +6,8 @@
 #include <string>
 #include <utility>
 
-#include "run/findings.hpp"
-#include "run/record.hpp"
+#include "record/findings.hpp"
+#include "record/record.hpp"
 
 namespace sbx::run {
 

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "comm/communicator.hpp"
-#include "run/state.hpp"
+#include "record/state.hpp"
 
 namespace sbx::run {
 

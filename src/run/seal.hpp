@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "run/client_data.hpp"
-#include "run/state.hpp"
+#include "record/client_data.hpp"
+#include "record/state.hpp"
 #include "sbx/state.hpp"
 
 namespace sbx::run {

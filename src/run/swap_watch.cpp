@@ -6,7 +6,7 @@
 #include <bit>
 #include <numeric>
 
-#include "run/nodes.hpp"
+#include "record/nodes.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::run {

@@ -3,9 +3,9 @@
 
 #include <map>
 
-#include "checkpoint/store/catalog.hpp"
 #include "codec/field/frames.hpp"
 #include "sbx/reader.hpp"
+#include "store/catalog.hpp"
 
 namespace sbx::series {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "run/record.hpp"
+#include "record/record.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::series {

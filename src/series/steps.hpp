@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "checkpoint/store/catalog.hpp"
+#include "store/catalog.hpp"
 
 namespace sbx::series {
 

@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "codec/field/field_codec.hpp"
-#include "run/traces/samples.hpp"
 #include "sbx/error.hpp"
 #include "series/steps.hpp"
+#include "verify/traces/samples.hpp"
 
 namespace sbx::series {
 namespace {

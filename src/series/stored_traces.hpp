@@ -1,8 +1,8 @@
 // The traces of one checkpoint, straight from the files of its stores.
 #pragma once
 
-#include "checkpoint/store/catalog.hpp"
 #include "sbx/traces.hpp"
+#include "store/catalog.hpp"
 
 namespace sbx::series {
 

@@ -9,8 +9,8 @@
 #include <string>
 #include <tuple>
 
-#include "checkpoint/format/serial.hpp"
 #include "sbx/stream.hpp"
+#include "store/format/serial.hpp"
 
 namespace sbx::stream {
 

@@ -6,7 +6,7 @@
 
 #include "base/stopwatch.hpp"
 #include "checkpoint/kept.hpp"
-#include "run/observer.hpp"
+#include "record/observer.hpp"
 #include "stream/frame.hpp"
 #include "stream/output_file.hpp"
 

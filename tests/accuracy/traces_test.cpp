@@ -4,9 +4,9 @@
 #include <limits>
 #include <vector>
 
-#include "run/traces/noise.hpp"
-#include "run/traces/samples.hpp"
 #include "sbx/error.hpp"
+#include "verify/traces/noise.hpp"
+#include "verify/traces/samples.hpp"
 
 namespace sbx::run {
 namespace {

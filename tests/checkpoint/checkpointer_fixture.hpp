@@ -12,9 +12,9 @@
 #include <thread>
 
 #include "checkpoint/checkpointer.hpp"
-#include "checkpoint/store/catalog.hpp"
 #include "comm/communicator.hpp"
 #include "comm/wait.hpp"
+#include "store/catalog.hpp"
 
 namespace sbx::checkpoint {
 

@@ -4,10 +4,10 @@
 #include <random>
 
 #include "base/checksum.hpp"
-#include "checkpoint/format/piece.hpp"
-#include "checkpoint/store/catalog.hpp"
-#include "checkpoint/store/event.hpp"
 #include "sbx/error.hpp"
+#include "store/catalog.hpp"
+#include "store/event.hpp"
+#include "store/format/piece.hpp"
 
 namespace sbx::checkpoint {
 namespace {

@@ -2,9 +2,9 @@
 #include <cstdlib>
 
 #include "base/checksum.hpp"
-#include "checkpoint/format/piece.hpp"
 #include "checkpoint/protocol/requests.hpp"
 #include "sbx/error.hpp"
+#include "store/format/piece.hpp"
 
 namespace sbx::checkpoint {
 namespace {

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <cstdlib>
 
-#include "run/record.hpp"
+#include "record/record.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   sbx::run::Totals totals{sbx::budget::Ledger({.tolerance = 1e-3, .steps = 1000})};

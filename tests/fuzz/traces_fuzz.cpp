@@ -3,10 +3,10 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "run/traces/noise.hpp"
-#include "run/traces/samples.hpp"
-#include "run/traces/stored_audit.hpp"
 #include "sbx/error.hpp"
+#include "verify/traces/noise.hpp"
+#include "verify/traces/samples.hpp"
+#include "verify/traces/stored_audit.hpp"
 
 namespace {
 

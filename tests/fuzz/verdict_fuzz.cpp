@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <cstdlib>
 
-#include "run/verdict/stored.hpp"
 #include "sbx/error.hpp"
+#include "verify/verdict/stored.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using sbx::run::StoredVerdict;

@@ -5,7 +5,7 @@
 #include <random>
 #include <vector>
 
-#include "run/health/policy.hpp"
+#include "health/policy.hpp"
 
 namespace sbx::run::health {
 namespace {

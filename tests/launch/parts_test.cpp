@@ -5,7 +5,6 @@
 #include <random>
 #include <sstream>
 
-#include "checkpoint/format/names.hpp"
 #include "launch/membership/watch.hpp"
 #include "launch/net/address.hpp"
 #include "launch/net/message.hpp"
@@ -14,6 +13,7 @@
 #include "launch/vintage.hpp"
 #include "launch/vote_file.hpp"
 #include "sbx/error.hpp"
+#include "store/format/names.hpp"
 
 namespace sbx::launch {
 namespace {

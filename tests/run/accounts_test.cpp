@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "run/balance/readings.hpp"
+#include "verify/energy/readings.hpp"
 
 namespace {
 

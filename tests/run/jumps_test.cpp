@@ -1,4 +1,4 @@
-#include "run/balance/jumps.hpp"
+#include "verify/energy/jumps.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // The time left, against runs whose every duration is given.
-#include "run/timesheet.hpp"
+#include "record/timesheet.hpp"
 
 #include <gtest/gtest.h>
 

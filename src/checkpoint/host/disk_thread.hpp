@@ -4,7 +4,7 @@
 #include <memory>
 #include <thread>
 
-#include "checkpoint/store/file_system.hpp"
+#include "store/file_system.hpp"
 
 namespace sbx::checkpoint {
 

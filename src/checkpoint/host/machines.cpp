@@ -9,12 +9,12 @@
 #include "base/environment.hpp"
 #include "checkpoint/host/disk_thread.hpp"
 #include "checkpoint/host/transport.hpp"
-#include "checkpoint/store/dealing.hpp"
-#include "checkpoint/store/watched_files.hpp"
 #include "comm/gather.hpp"
 #include "comm/machines.hpp"
 #include "comm/wait.hpp"
 #include "pulse/pulse.hpp"
+#include "store/dealing.hpp"
+#include "store/watched_files.hpp"
 
 namespace sbx::checkpoint {
 namespace {

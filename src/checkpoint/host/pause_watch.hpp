@@ -3,7 +3,7 @@
 #include <memory>
 #include <thread>
 
-#include "checkpoint/store/store.hpp"
+#include "store/store.hpp"
 
 namespace sbx::checkpoint {
 

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "checkpoint/format/records.hpp"
+#include "store/format/records.hpp"
 
 namespace sbx::checkpoint {
 

@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "checkpoint/protocol/scheduler.hpp"
-#include "checkpoint/store/tenancy.hpp"
+#include "store/tenancy.hpp"
 
 namespace sbx::checkpoint {
 

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "checkpoint/protocol/cluster.hpp"
-#include "checkpoint/store/holdings.hpp"
+#include "store/holdings.hpp"
 
 namespace sbx::checkpoint {
 

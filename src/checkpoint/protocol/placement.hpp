@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "checkpoint/format/records.hpp"
+#include "store/format/records.hpp"
 
 namespace sbx::checkpoint {
 

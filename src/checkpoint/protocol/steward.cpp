@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 
-#include "checkpoint/store/holdings.hpp"
+#include "store/holdings.hpp"
 
 namespace sbx::checkpoint {
 namespace {

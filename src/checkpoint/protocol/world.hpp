@@ -4,8 +4,8 @@
 #include <functional>
 #include <string>
 
-#include "checkpoint/format/serial.hpp"
-#include "checkpoint/store/store.hpp"
+#include "store/format/serial.hpp"
+#include "store/store.hpp"
 
 namespace sbx::checkpoint {
 

@@ -4,7 +4,7 @@
 #include <system_error>
 #include <utility>
 
-#include "checkpoint/format/names.hpp"
+#include "store/format/names.hpp"
 
 namespace sbx::checkpoint::simulation {
 namespace {

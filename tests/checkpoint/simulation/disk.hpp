@@ -7,8 +7,8 @@
 #include <memory>
 #include <random>
 
-#include "checkpoint/format/serial.hpp"
-#include "checkpoint/store/file_system.hpp"
+#include "store/file_system.hpp"
+#include "store/format/serial.hpp"
 
 namespace sbx::checkpoint::simulation {
 

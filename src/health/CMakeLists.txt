@@ -1,0 +1,2 @@
+sbx_part(health SOURCES benchmark.cpp monitor.cpp policy.cpp
+  LINK sbx_checkpoint sbx_pulse sbx_seating)

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/stopwatch.hpp"
+#include "checkpoint/checkpointer.hpp"
+#include "health/benchmark.hpp"
+#include "record/observer.hpp"
+#include "seating/watcher.hpp"
+
+namespace sbx::run::health {
+
+/// Names a slow machine. Under `sbx node` it also has the run save and change machines when that
+/// pays: to leave slow ones out, to cut the boxes anew, or to take idle ones back.
+class Monitor final : public Observer {
+ public:
+  Monitor(const comm::Communicator& comm, checkpoint::Checkpointer& checkpointer,
+          const Options& options);
+
+  void begin(std::int64_t steps_done) override;
+  void after_step(const Standing& standing) override;
+  /// After each test step of an audit or a verdict that a save would keep. `step` is the last real
+  /// one, and `taken` counts the test steps since a real one or a save.
+  void after_test_step(std::int64_t step, std::int64_t taken, std::int64_t steps_left);
+
+ private:
+  void look_for_straggler(std::int64_t step, std::int64_t steps_left);
+  void watch_seats(std::int64_t step, std::int64_t steps_left);
+  /// `leave` is called on those of the machines that the checkpoint can do without.
+  void migrate(std::int64_t step, const std::string& reason, std::span<const int> leaving = {},
+               const std::function<void()>& leave = {});
+  Benchmark& benchmark();
+  Prospect prospect(std::int64_t steps_left);
+
+  const comm::Communicator& comm_;
+  checkpoint::Checkpointer& checkpointer_;
+  bool may_migrate_;
+  bool may_reseat_;
+  int copies_;
+  checkpoint::Pace pace_;
+  Policy policy_;
+  std::optional<Benchmark> benchmark_;
+  std::optional<seating::Watcher> watcher_;
+  std::set<int> named_;
+  base::Stopwatch test_watch_;
+  std::int64_t timed_from_ = 0;  ///< The test step at which that began.
+  double start_up_s_ = 0;
+  bool migrating_ = false;
+};
+
+}  // namespace sbx::run::health

@@ -1,0 +1,175 @@
+#include "health/policy.hpp"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+#include <vector>
+
+namespace sbx::run::health {
+namespace {
+
+constexpr double kWindow_s = 2;
+/// The first window may end sooner, or a fault that comes early would set the healthy pace.
+constexpr std::int64_t kFirstWindowSteps = 8;
+/// Steps that are this much longer than expected count as slowed.
+constexpr double kSlowed = 1.25;
+constexpr double kSteep = 2;
+/// A benchmark is due once the slowed steps have cost ten times what it does.
+constexpr double kLoss_s = 5;
+constexpr double kRoutine_s = 600;
+/// A machine must be slow in benchmarks over about 20 s, so a hiccup is over before that.
+constexpr int kConfirmations = 4;
+constexpr double kConfirmAfter_s = 6;
+/// A machine that stays in is looked at again, since a spare may have come.
+constexpr double kRevisit_s = 60;
+/// Healthy processors differ by up to 2. A link's figure is noisier.
+constexpr double kSlowProcessor = 2.3;
+constexpr double kSlowLink = 3;
+/// A delay counts only beyond what a busy processor adds, and if it is much of a step.
+constexpr double kLeastDelay_s = 1e-3;
+/// A smaller difference counts only if the steps have slowed by as much, to within `kSlowed`.
+constexpr double kLeastSlowProcessor = 1.5;
+/// Without a spare, some core may have to take a second rank.
+constexpr double kCrowding = 2;
+
+/// Of two it is the higher.
+template <class Field>
+double median(std::span<const Speeds> machines, Field field) {
+  std::vector<double> values;
+  for (const Speeds& speeds : machines) values.push_back(std::invoke(field, speeds));
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+/// `slowdown` is the steps'. `usual` is each machine's slowness when they last had none.
+std::vector<Straggler> stragglers_among(std::span<const Speeds> machines, double step_s,
+                                        double slowdown, std::vector<double>& usual) {
+  usual.resize(machines.size(), HUGE_VAL);
+  const double ranks = median(machines, &Speeds::ranks);
+  const double processor = median(machines, &Speeds::processor);
+  const double link = median(machines, &Speeds::link_bytes_per_s);
+  const double round_trip_s = median(machines, &Speeds::round_trip_s);
+  std::vector<Straggler> found;
+  for (int m = 0; m < std::ssize(machines); ++m) {
+    const Speeds& own = machines[m];
+    // A machine that was given more ranks than the others may have to share its cores among them.
+    const double slowness = processor / own.processor / std::max(own.ranks / ranks, 1.0);
+    if (slowdown <= kSlowed) usual[m] = std::max(slowness, 1.0);
+    const double change = slowness / usual[m];
+    const bool explains_steps = change >= kLeastSlowProcessor && slowdown > kSlowed &&
+                                std::max(change / slowdown, slowdown / change) <= kSlowed;
+    if (slowness >= kSlowProcessor || explains_steps)
+      found.push_back({m, Straggler::Part::processor, slowness});
+    if (link > kSlowLink * own.link_bytes_per_s) {
+      found.push_back({m, Straggler::Part::link, link / own.link_bytes_per_s});
+    } else if (slowness < kLeastSlowProcessor &&
+               own.round_trip_s > kSlowLink * round_trip_s + std::max(kLeastDelay_s, step_s / 4)) {
+      found.push_back({m, Straggler::Part::link, own.round_trip_s / round_trip_s});
+    }
+  }
+  return found;
+}
+
+/// Slow processors make the link look slow too, so they come first.
+bool is_worse(const Straggler& a, const Straggler& b) {
+  return a.part == b.part ? a.slowness > b.slowness : a.part == Straggler::Part::processor;
+}
+
+int busiest(int ranks, int machines) { return (ranks + machines - 1) / machines; }
+
+}  // namespace
+
+bool Policy::advance(std::int64_t steps, double seconds, std::int64_t steps_left) {
+  now_s_ += seconds;
+  lost_s_ = std::max(lost_s_ + seconds - kSlowed * expected_s_ * static_cast<double>(steps), 0.0);
+  window_s_ += seconds;
+  window_steps_ += steps;
+  if (window_s_ >= kWindow_s || (recent_s_ == 0 && window_steps_ >= kFirstWindowSteps)) {
+    recent_s_ = std::exchange(window_s_, 0) / static_cast<double>(std::exchange(window_steps_, 0));
+    expected_s_ = std::min(expected_s_, recent_s_);
+    healthy_s_ = std::min(healthy_s_, recent_s_);
+  }
+  const bool ends_before_a_verdict =
+      recent_s_ * static_cast<double>(steps_left) < kFirstBenchmark_s;
+  if (ends_before_a_verdict && counts_.empty()) return false;
+  // A long run can afford to learn its machines' usual speeds at once.
+  const bool is_long = recent_s_ * static_cast<double>(steps_left) > 2 * kRoutine_s;
+  if (usual_.empty() && is_long && now_s_ >= kWindow_s && !std::exchange(has_looked_early_, true))
+    return true;
+  return now_s_ >= benchmark_at_s_ || lost_s_ >= kLoss_s;
+}
+
+std::optional<Straggler> Policy::judge(std::span<const Speeds> machines) {
+  std::optional<Straggler> worst;
+  Counts counts;
+  for (const auto& [key, count] : counts_) {
+    if (count > 1) counts[key] = count - 1;
+  }
+  const double slowdown = healthy_s_ > 0 ? recent_s_ / healthy_s_ : 1;
+  // Among thousands of machines some reading is always odd, and would bring one retest after
+  // another.
+  const bool is_retest = !counts_.empty() && slowdown <= kSlowed;
+  for (const Straggler& straggler : stragglers_among(machines, recent_s_, slowdown, usual_)) {
+    const std::pair key(straggler.machine, straggler.part);
+    if (is_retest && !counts_.contains(key)) continue;
+    counts[key] = std::min(counts_[key] + 1, kConfirmations);
+    if (counts[key] == kConfirmations && (!worst || is_worse(straggler, *worst))) worst = straggler;
+  }
+  counts_ = std::move(counts);
+
+  // Loss is a matter of chance, so one benchmark does not clear all machines of a steep slowdown.
+  const bool healthy = counts_.empty() && (looks_again_ || recent_s_ <= kSteep * healthy_s_);
+  looks_again_ = counts_.empty() && !healthy;
+  lost_s_ = 0;
+  expected_s_ = recent_s_;
+  benchmark_at_s_ = now_s_ + (healthy ? kRoutine_s : worst ? kRevisit_s : kConfirmAfter_s);
+  if (healthy) {
+    healthy_s_ = recent_s_;
+    seen_healthy_ = true;
+  }
+  return worst;
+}
+
+std::set<int> Policy::leaving_with(const Straggler& worst, int spares) const {
+  std::set leaving{worst.machine};
+  for (const auto& [key, count] : counts_) {
+    if (count == kConfirmations && std::ssize(leaving) < spares) leaving.insert(key.first);
+  }
+  return leaving;
+}
+
+bool Policy::has_slow_processors(int machine) const {
+  const auto found = counts_.find({machine, Straggler::Part::processor});
+  return found != counts_.end() && found->second == kConfirmations;
+}
+
+bool Policy::pays_to_drop(const Straggler& straggler, const Prospect& prospect) const {
+  if (prospect.offer.running == 0) return false;
+  const int machines = prospect.offer.running - 1 + prospect.offer.idle;
+  if (machines < prospect.offer.least) return false;
+  const bool slowed = recent_s_ > kSlowed * healthy_s_;
+  if (seen_healthy_ && !slowed) return false;
+  // If it was slow from the start, half of a healthy step is taken to depend on the slow part.
+  const double healthy_s = slowed ? healthy_s_ : recent_s_ * 2 / (1 + straggler.slowness);
+  const bool crowds =
+      busiest(prospect.ranks, machines) > busiest(prospect.ranks, prospect.offer.running);
+  return pays(healthy_s * (crowds ? kCrowding : 1), prospect);
+}
+
+bool Policy::pays_to_grow(const Prospect& prospect) const {
+  const int machines =
+      std::min(prospect.offer.running + prospect.offer.idle, prospect.offer.wanted);
+  if (machines <= prospect.offer.running) return false;
+  return pays(recent_s_ * busiest(prospect.ranks, machines) /
+                  busiest(prospect.ranks, prospect.offer.running),
+              prospect);
+}
+
+bool Policy::pays(double step_after_s, const Prospect& prospect) const {
+  // Both sides are estimates, so the gain must be twice the cost.
+  return (recent_s_ - step_after_s) * static_cast<double>(prospect.steps_left) >
+         2 * prospect.restart_s;
+}
+
+}  // namespace sbx::run::health

@@ -1,0 +1,97 @@
+#include "record/provenance.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+#include <mutex>
+#include <random>
+#include <span>
+#include <utility>
+
+#include "base/checksum.hpp"
+#include "record/for_bindings.hpp"
+
+namespace sbx::run {
+namespace {
+
+/// Stands for any program whose run has no body, since the checks compare all that such a run does.
+constexpr std::uint64_t kNoBody = 1;
+
+std::mutex program_mutex;
+std::optional<std::uint64_t> program;
+
+std::uint64_t unknown_program() {
+  std::random_device random;
+  return std::uniform_int_distribution<std::uint64_t>()(random);
+}
+
+// The link leads to the file that was started, also once a rebuild has replaced it.
+std::uint64_t digest_of_executable() {
+  std::ifstream file("/proc/self/exe", std::ios::binary);
+  std::vector<char> part(std::size_t{1} << 20);
+  std::uint64_t digest = 0;
+  while (file.read(part.data(), std::ssize(part)).gcount() > 0)
+    digest = base::checksum(std::as_bytes(std::span(part).first(file.gcount())), digest);
+  return file.eof() ? digest : unknown_program();
+}
+
+std::uint64_t own_program() {
+  const std::scoped_lock lock(program_mutex);
+  if (!program) program = digest_of_executable();
+  return *program;
+}
+
+/// It depends on which rank has which.
+std::uint64_t over_ranks(const comm::Communicator& comm, std::uint64_t own) {
+  return comm.all_reduce(base::checksum(std::as_bytes(std::span(&own, 1)), comm.rank()), MPI_BXOR);
+}
+
+}  // namespace
+
+void set_program(std::optional<std::uint64_t> digest) {
+  const std::scoped_lock lock(program_mutex);
+  program = digest ? *digest : unknown_program();
+}
+
+Provenance take_provenance(const comm::Communicator& comm, bool has_body, std::uint64_t boxes,
+                           std::vector<InputDigest> inputs) {
+  if (!has_body) return {.program = kNoBody};
+  // Machines may have builds of their own. How many ranks have each does not matter.
+  const std::uint64_t own = own_program();
+  const std::array builds{comm.all_reduce(own, MPI_BOR), comm.all_reduce(own, MPI_BAND)};
+  for (InputDigest& input : inputs) input.digest = over_ranks(comm, input.digest);
+  return {base::checksum(std::as_bytes(std::span(builds))), over_ranks(comm, boxes),
+          std::move(inputs)};
+}
+
+std::string why_other_inputs(const Provenance& then, const Provenance& now) {
+  if (then.boxes != now.boxes) return "";
+  for (const InputDigest& input : now.inputs) {
+    const auto old = std::ranges::find(then.inputs, input.name, &InputDigest::name);
+    if (old == then.inputs.end() || old->digest == input.digest) continue;
+    return fmt::format(
+        "the store holds another problem: what its run has summed between the steps was made with "
+        "other values in the input {}. Give this run a new folder. But if that input holds a "
+        "pointer "
+        "or unset padding, which differ in each start, declare its values apart under new names",
+        input.name);
+  }
+  return "";
+}
+
+std::string why_other_program(const Provenance& then, const Provenance& now) {
+  if (then.program == 0 || now.program == 0 || then.program == now.program) return "";
+  return "the program has been edited or rebuilt since the store was written, or has no file, or "
+         "has imported other Python modules of its own than it did then. sbx cannot test what it "
+         "sums between the steps. If that is the same, give the problem a checkpoint fingerprint, "
+         "in the options or in SBX_FINGERPRINT, and the store adopts it. If not, give this run a "
+         "new folder";
+}
+
+}  // namespace sbx::run
+
+void sbx::name_program(const std::string& version) {
+  run::set_program(base::checksum(std::as_bytes(std::span(version))));
+}

@@ -1,0 +1,23 @@
+// What a body sums into `Bytes` depends on the program's text and on its inputs, and no test step
+// shows either. So a store keeps their digests. docs/bytes.md has the rules.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "comm/communicator.hpp"
+#include "record/record.hpp"
+
+namespace sbx::run {
+
+/// Of a run that has `Bytes` other than notes. `boxes` and `inputs` are this rank's. Collective.
+Provenance take_provenance(const comm::Communicator& comm, bool has_body, std::uint64_t boxes,
+                           std::vector<InputDigest> inputs);
+
+/// The refusal of sums that were made with other inputs, or nothing.
+std::string why_other_inputs(const Provenance& then, const Provenance& now);
+/// The same for those of another program.
+std::string why_other_program(const Provenance& then, const Provenance& now);
+
+}  // namespace sbx::run

@@ -1,0 +1,125 @@
+// A store serves a start only if it is no lossier than that start asks for. The ledger holds the
+// error to the tolerance. These hold it to every other bound.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "budget/ledger.hpp"
+#include "record/findings.hpp"
+#include "sbx/options.hpp"
+#include "sbx/state.hpp"
+
+namespace sbx::run {
+
+/// Ends the stored request of a run whose earlier steps kept other results.
+inline constexpr std::string_view kKeptInPart = " from some step on";
+
+/// Every result of such a run says this, and then `Leeway::block_tolerance`.
+inline constexpr std::string_view kHasNoBound =
+    "THE WHOLE RUN HAS NO BOUND on its error, since it has taken steps with a block_tolerance of";
+
+/// `Options::block_tolerance`, or 0 if the other options let no block lose a bit.
+inline double block_tolerance_of(const Options& options) {
+  const bool is_exact = options.compress == Compress::off ||
+                        options.compress == Compress::lossless || options.block_bound == 0.0;
+  return is_exact ? 0 : options.block_tolerance;
+}
+
+/// How a checkpoint may round a protected field.
+struct FieldBound {
+  std::string name;
+  std::uint8_t norm = 0;  ///< A `Norm`.
+  double bound = 0;
+  static auto fields(auto& s) { return std::tie(s.name, s.norm, s.bound); }
+};
+
+/// One pass of the run in one store.
+struct Pass {
+  std::uint64_t run = 0;
+  std::int64_t steps_given_up = 0;
+  friend bool operator==(const Pass&, const Pass&) = default;
+  static auto fields(auto& s) { return std::tie(s.run, s.steps_given_up); }
+};
+
+/// A run whose results were read. See `Inputs`.
+struct Input {
+  std::string folder;
+  Pass pass;
+  bool is_scratch = false;    ///< The program itself replaces or removes it.
+  bool is_read_here = false;  ///< In this start.
+  static auto fields(auto& s) { return std::tie(s.folder, s.pass, s.is_scratch); }
+};
+
+/// A kept array of such a run that was read, and that run's step then, over all its passes.
+struct Recall {
+  std::string folder;
+  std::string array;
+  std::int64_t step = 0;
+  bool is_read_here = false;  ///< In this start.
+  static auto fields(auto& s) { return std::tie(s.folder, s.array, s.step); }
+};
+
+/// The loosest bounds under which a pass has lost bits, and its inputs. A checkpoint holds it.
+struct Leeway {
+  double block_bound = 0;             ///< Of its lossy steps. With no cap, the largest double.
+  double restart_error = 0;           ///< The most that one restart added, in the energy norm.
+  std::vector<FieldBound> rounded{};  ///< By its restarts.
+  std::vector<Input> inputs{};
+  /// The run that took the last step. A branch has its original's results until it takes one.
+  std::uint64_t stepped_by = 0;
+  /// These three are what the start that saved it asked for.
+  double tolerance = 1;
+  std::vector<FieldBound> bounds{};
+  std::string request{};  ///< A `Request::text`.
+  /// The record has these two apart, and only since version 7.
+  std::vector<Recall> recalls{};
+  std::vector<std::string> earlier_inputs{};  ///< Those that were opened before this run.
+  std::vector<Forerunner> forerunners{};      ///< It has these apart too, since version 8.
+  /// Since version 12. If it is over 0, the pass has no bound as a whole.
+  double block_tolerance = 0;
+
+  /// Steps have lost bits under this cap, if any.
+  void note_lossy_step(std::optional<double> cap);
+  /// The checkpoint that held this has been restored, with `error` and with some `items` rounded.
+  /// The least bound that each can have had stands in where the checkpoint does not say.
+  void note_restart(double error, const std::map<std::string, double>& items);
+  /// Fields with a bound of their own that an earlier release has rounded. It took the whole bound.
+  [[nodiscard]] std::vector<std::string> spent_bounds() const;
+
+  static auto fields(auto& s) {
+    return std::tie(s.block_bound, s.restart_error, s.rounded, s.inputs, s.stepped_by, s.tolerance,
+                    s.bounds, s.request);
+  }
+};
+
+/// The accuracy that this start asks for. It must be the same on every rank.
+class Request {
+ public:
+  explicit Request(const Options& options) : options_(&options) {}
+
+  void add(FieldBound field) { bounds_.push_back(std::move(field)); }
+
+  /// All of it, and the number of steps. Starts with the same text treat a store alike.
+  [[nodiscard]] std::string text() const;
+  /// How that ends, if the client has said what its steps keep.
+  [[nodiscard]] std::string results() const;
+  /// What a checkpoint of this start holds.
+  [[nodiscard]] Leeway stamped(Leeway leeway) const;
+  /// Why the steps so far are too lossy, or nothing.
+  [[nodiscard]] std::string why_unmet(const Leeway& leeway, const budget::Ledger& ledger) const;
+  /// Whether an audit or a verdict that was stored with `leeway` may have allowed too much.
+  [[nodiscard]] bool lowers_tolerance(const Leeway& leeway) const;
+
+ private:
+  const Options* options_;
+  std::vector<FieldBound> bounds_;
+};
+
+}  // namespace sbx::run

@@ -1,0 +1,165 @@
+#include "store/file_system.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <future>
+#include <system_error>
+
+#include "base/folder.hpp"
+
+namespace sbx::checkpoint {
+namespace {
+
+namespace fs = std::filesystem;
+
+class File {
+ public:
+  File(const Path& path, int flags)
+      : path_(path), descriptor_(::open(path.c_str(), flags | O_CLOEXEC, 0666)) {
+    if (descriptor_ < 0) fail("open");
+  }
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  ~File() { ::close(descriptor_); }
+
+  int get() const { return descriptor_; }
+
+  std::int64_t size() const {
+    struct stat status {};
+    if (::fstat(descriptor_, &status) != 0) fail("measure");
+    return status.st_size;
+  }
+
+  [[noreturn]] void fail(const std::string& verb, int code = errno) const {
+    throw std::system_error(code, std::generic_category(), "cannot " + verb + " " + path_.string());
+  }
+
+ private:
+  Path path_;
+  int descriptor_;
+};
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  std::vector<std::string> list(const Path& folder) override {
+    std::error_code error;
+    const fs::directory_iterator entries(folder, error);
+    if (error && !is_gone(error)) {
+      throw std::system_error(error, "cannot list " + folder.string());
+    }
+    std::vector<std::string> names;
+    for (const auto& entry : entries) names.push_back(entry.path().filename());
+    return names;
+  }
+
+  std::vector<std::byte> read(const Path& path, std::int64_t offset, std::int64_t count) override {
+    const File file(path, O_RDONLY);
+    std::vector<std::byte> bytes(std::clamp<std::int64_t>(file.size() - offset, 0, count));
+    std::size_t done = 0;
+    while (done < bytes.size()) {
+      const auto got = ::pread(file.get(), &bytes[done], bytes.size() - done, offset + done);
+      if (got == 0) break;
+      if (got < 0 && errno != EINTR) file.fail("read");
+      if (got > 0) done += got;
+    }
+    bytes.resize(done);
+    return bytes;
+  }
+
+  void uncache(const Path& path, std::int64_t offset, std::int64_t count) override {
+    const File file(path, O_RDONLY);
+    ::posix_fadvise(file.get(), offset, count, POSIX_FADV_DONTNEED);
+  }
+
+  void write_and_sync(const Path& path, std::int64_t offset,
+                      std::span<const std::byte> bytes) override {
+    const File file(path, offset == 0 ? O_WRONLY | O_CREAT | O_EXCL : O_WRONLY);
+    for (std::size_t done = 0; done < bytes.size();) {
+      const auto put = ::pwrite(file.get(), &bytes[done], bytes.size() - done, offset + done);
+      if (put < 0 && errno != EINTR) file.fail("write");
+      if (put > 0) done += put;
+    }
+    // Never retried: Linux marks the pages clean when it fails, so a second call would lie.
+    if (::fsync(file.get()) != 0) file.fail("sync");
+  }
+
+  void append(const Path& path, std::span<const std::byte> bytes, bool sync) override {
+    const File file(path, O_WRONLY | O_CREAT | O_APPEND);
+    const auto put = ::write(file.get(), bytes.data(), bytes.size());
+    if (put < 0) file.fail("write");
+    if (put < std::ssize(bytes)) {
+      if (::ftruncate(file.get(), file.size() - put) != 0) file.fail("shorten");
+      file.fail("write", ENOSPC);
+    }
+    if (sync && ::fdatasync(file.get()) != 0) file.fail("sync");
+  }
+
+  void make_folder(const Path& folder) override { fs::create_directories(folder); }
+
+  void sync_folder(const Path& folder) override { base::sync_folder(folder); }
+
+  void rename(const Path& from, const Path& to) override { fs::rename(from, to); }
+
+  void link(const Path& file, const Path& name) override {
+    std::error_code refused;
+    fs::create_hard_link(file, name, refused);
+    if (!refused) return;
+    fs::copy_file(file, name);
+    const File copy(name, O_RDONLY);
+    if (::fsync(copy.get()) != 0) copy.fail("sync");
+  }
+
+  void remove(const Path& path) override {
+    std::error_code error;
+    fs::remove(path, error);
+    if (error && !is_gone(error)) throw std::system_error(error, "cannot remove " + path.string());
+  }
+
+  std::optional<Inode> inode_of(const Path& folder) override {
+    struct stat status {};
+    if (::stat(folder.c_str(), &status) != 0) return std::nullopt;
+    return Inode{status.st_ino, status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec,
+                 fs::canonical(folder)};
+  }
+
+  std::shared_ptr<void> occupy(const Path& folder) override {
+    auto open = std::make_shared<File>(folder, O_RDONLY);
+    ::flock(open->get(), LOCK_SH | LOCK_NB);
+    return open;
+  }
+
+  bool is_occupied(const Path& folder) override {
+    const File open(folder, O_RDONLY);
+    return ::flock(open.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  }
+
+  void side_by_side(const std::vector<std::function<void()>>& calls) override {
+    std::vector<std::future<void>> running;
+    running.reserve(calls.size());
+    for (const auto& call : calls) running.push_back(std::async(call));
+    for (auto& call : running) call.get();
+  }
+};
+
+}  // namespace
+
+bool is_gone(const std::error_code& error) {
+  return error.value() == ENOENT || error.value() == ESTALE;
+}
+
+bool is_full(const std::error_code& error) {
+  return error.value() == ENOSPC || error.value() == EDQUOT;
+}
+
+Path normal_path(const Path& path) {
+  return (fs::absolute(path) / "").lexically_normal().parent_path();
+}
+
+std::unique_ptr<FileSystem> posix_file_system() { return std::make_unique<PosixFileSystem>(); }
+
+}  // namespace sbx::checkpoint

@@ -1,0 +1,403 @@
+#include "store/survey.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <fstream>
+#include <functional>
+#include <sstream>
+
+#include "sbx/error.hpp"
+#include "store/dealing.hpp"
+#include "store/tenancy.hpp"
+
+namespace sbx::checkpoint {
+namespace {
+
+namespace fs = std::filesystem;
+
+Error no_store(const Path& path) {
+  return {Exit::bad_input, fmt::format("{} is no store, and has none inside it", path.string())};
+}
+
+bool has(const Path& folder, const char* name) {
+  std::error_code ignored;
+  return fs::exists(folder / name, ignored);
+}
+
+std::vector<Path> entries_of(const Path& folder) {
+  std::error_code error;
+  const fs::directory_iterator entries(folder, error);
+  if (error && !is_gone(error) && error != std::errc::not_a_directory) {
+    throw Error(Exit::bad_input,
+                fmt::format("cannot look for stores in {}: {}. Mend it, or name the stores",
+                            folder.string(), error.message()));
+  }
+  return {begin(entries), end(entries)};
+}
+
+/// A user's own folder may be called `checkpoints` too, and a purge may have taken a store's.
+bool is_store(const Path& folder, std::string_view marker) {
+  if (marker != kCheckpointsFolder) return has(folder, marker.data());
+  if (has(folder, kEventsName) && (has(folder, kFoldersName) || has(folder, "drafts"))) return true;
+  const auto is_owner = [](const Path& path) { return parse_folder_name(path.filename()); };
+  return std::ranges::any_of(entries_of(folder / kCheckpointsFolder),
+                             [&](const Path& path) { return is_owner(path).has_value(); });
+}
+
+void find_stores(const Path& folder, const char* marker, std::set<Path>& visited,
+                 std::set<Path>& found) {
+  std::error_code ignored;
+  if (!fs::is_directory(folder, ignored)) return;
+  const Path real = fs::canonical(folder, ignored);
+  if (!visited.insert(real).second) return;
+  if (is_store(real, marker)) found.insert(real);
+  for (const Path& inner : entries_of(real)) {
+    const std::string name = inner.filename();
+    // A link to a folder above would bring in every run there is.
+    const Path target = fs::is_symlink(inner, ignored) ? fs::canonical(inner, ignored) : inner;
+    const bool leads_up = std::ranges::mismatch(target, real).in1 == target.end();
+    if (name == "lost+found" || parse_folder_name(name) || leads_up) continue;
+    find_stores(inner, marker, visited, found);
+  }
+}
+
+/// One store, and what it says of itself.
+struct Found {
+  Path root;
+  std::optional<Role> role;  ///< Nothing if it has lost the files that would tell.
+  std::set<std::uint64_t> ids;
+  std::set<std::uint64_t> writers;
+  std::set<Path> folders;
+  Path home;            ///< The folder around it, or around the machine's store that it lies in.
+  std::string machine;  ///< The same for a store and its backup. Empty if it is not known.
+  std::int64_t reach = -1;  ///< The step of its furthest manifest.
+
+  bool is_shared() const { return root.parent_path().filename() == kRunsFolder; }
+};
+using Group = std::vector<Found>;
+
+Found examine(FileSystem& files, const Path& root) {
+  const Store store(files, root);
+  const Inventory inventory = store.inventory();
+  Found found;
+  found.root = root;
+  if (inventory.start) found.ids.insert(inventory.start->incarnation.run());
+  if (inventory.mark) found.ids.insert(inventory.mark->saved.incarnation.run());
+  for (const SetId& id : inventory.manifests) {
+    found.ids.insert(id.incarnation.run());
+    found.reach = std::max(found.reach, id.step);
+  }
+  for (const PieceId& id : inventory.pieces) found.writers.insert(id.set.incarnation.run());
+  std::istringstream tenants(store.tenants());
+  for (std::string line; std::getline(tenants, line);) found.folders.insert(line);
+
+  const std::string name = root.filename();
+  const Path around = root.parent_path();
+  found.home = found.is_shared() ? around.parent_path().parent_path() : around;
+  const bool has_files = inventory.start || !inventory.pieces.empty() || found.reach >= 0;
+  if (name == kOutStoreName) {
+    found.role = Role::out;
+    found.folders.insert(around);
+  } else if (inventory.mark) {
+    found.role = has_files ? Role::archive : Role::out;
+  } else if (found.folders.empty() && name.starts_with(kStorePrefix)) {
+    found.role = Role::machine;
+    found.folders.insert(around);
+    found.machine = has(root, kEventsName) ? head_of_log(root) : name;
+  } else if (has(root, kEventsName) || !found.folders.empty()) {
+    found.role = Role::machine;
+    found.machine = head_of_log(root);
+  } else if (found.ids.empty()) {
+    found.ids.insert(inventory.owner.run());  // A purge has left only its folders.
+  }
+  return found;
+}
+
+template <class Key>
+bool share(const std::set<Key>& a, const std::set<Key>& b) {
+  return std::ranges::any_of(a, [&](const Key& key) { return b.contains(key); });
+}
+
+/// Only the ids that runs have join stores. Names are given to one run after another.
+std::vector<Group> group_by_id(const Group& stores) {
+  std::vector<std::pair<std::set<std::uint64_t>, Group>> runs;
+  for (const Found& store : stores) {
+    if (store.ids.empty()) continue;
+    const auto is_other = [&](const auto& run) { return !share(store.ids, run.first); };
+    auto same = std::partition(runs.begin(), runs.end(), is_other);
+    if (same == runs.end()) same = runs.emplace(same);
+    for (auto part = same + 1; part != runs.end(); ++part) {
+      same->first.merge(part->first);
+      std::ranges::move(part->second, std::back_inserter(same->second));
+    }
+    runs.erase(same + 1, runs.end());
+    same->first.insert(store.ids.begin(), store.ids.end());
+    same->second.push_back(store);
+  }
+  std::vector<Group> groups;
+  groups.reserve(runs.size());
+  for (auto& run : runs) groups.push_back(std::move(run.second));
+  return groups;
+}
+
+std::string log_of(const Found& store) {
+  std::ostringstream text;
+  text << std::ifstream(store.root / kEventsName).rdbuf();
+  return text.str();
+}
+
+/// When it was last claimed, or copied. No copy can keep this time.
+std::pair<std::int64_t, std::int64_t> changed_at(const Found& store) {
+  struct stat status {};
+  ::stat((store.root / kCheckpointsFolder).c_str(), &status);
+  return {status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
+/// Such as `store.bak`, which lies beside its original and has not been run since.
+bool is_backup_of(const Found& store, const Found& original) {
+  if (store.machine.empty() || store.machine != original.machine || store.home != original.home)
+    return false;
+  const std::string own = log_of(store);
+  const std::string other = log_of(original);
+  if (own != other) return other.starts_with(own);
+  const std::string name = store.root.filename();
+  const std::string other_name = original.root.filename();
+  if (name.starts_with(other_name) || other_name.starts_with(name)) return name > other_name;
+  return std::pair(changed_at(store), name) > std::pair(changed_at(original), other_name);
+}
+
+/// How alike two stores' paths are: from the start, and then in their last names.
+std::pair<std::ptrdiff_t, bool> likeness(const Path& a, const Path& b) {
+  return {std::distance(a.begin(), std::ranges::mismatch(a, b).in1), a.filename() == b.filename()};
+}
+
+/// Gives each part at most one store of a machine, the one that lies nearest to its first store.
+std::vector<Group> deal_out(std::vector<Group> machines) {
+  std::ranges::stable_sort(machines, std::greater(), &Group::size);
+  std::vector<Group> parts;
+  for (const Group& twins : machines) {
+    if (parts.empty()) {
+      for (const Found& store : twins) parts.emplace_back(1, store);
+      continue;
+    }
+    std::multimap<std::pair<std::ptrdiff_t, bool>, std::pair<Group*, const Found*>, std::greater<>>
+        pairs;
+    for (Group& part : parts) {
+      for (const Found& store : twins)
+        pairs.emplace(likeness(part[0].root, store.root), std::pair(&part, &store));
+    }
+    std::set<const void*> taken;
+    for (const auto& [rank, pair] : pairs) {
+      if (taken.contains(pair.first) || taken.contains(pair.second)) continue;
+      taken.insert({pair.first, pair.second});
+      pair.first->push_back(*pair.second);
+    }
+  }
+  return parts;
+}
+
+/// A copy has its original's id. It shows as a second store of one machine, or a second archive.
+std::vector<Group> split_copies(Group group) {
+  // Machines have logs, so a lone store with neither a log nor a mark is what is left of an
+  // archive.
+  const auto unknown = std::ranges::count(group, std::optional<Role>(), &Found::role);
+  for (Found& store : group)
+    store.role = store.role.value_or(unknown == 1 ? Role::archive : Role::machine);
+  std::ranges::sort(group, {}, [](const Found& store) {
+    return std::tuple(store.role, -store.reach, store.root);
+  });
+  std::map<std::string, Group> by_machine;
+  for (const Found& store : group) {
+    if (store.role == Role::machine)
+      by_machine[store.machine.empty() ? store.root.string() : store.machine].push_back(store);
+  }
+  std::vector<Group> machines;
+  for (const auto& entry : by_machine) {
+    const Group& twins = entry.second;
+    std::ranges::copy_if(twins, std::back_inserter(machines.emplace_back()),
+                         [&](const Found& store) {
+                           return std::ranges::none_of(twins, [&](const Found& other) {
+                             return &other != &store && is_backup_of(store, other);
+                           });
+                         });
+  }
+  std::vector<Group> parts = deal_out(std::move(machines));
+
+  const bool has_copies =
+      parts.size() > 1 || std::ranges::count(group, Role::archive, &Found::role) > 1;
+  for (const Found& store : group) {
+    if (store.role == Role::machine) continue;
+    const auto fits = [&](const Group& part) {
+      if (store.role == Role::archive && part.back().role == Role::archive) return false;
+      return !has_copies || std::ranges::count(part, store.home, &Found::home) > 0;
+    };
+    auto part = std::ranges::find_if(parts, fits);
+    if (part == parts.end()) {
+      part = store.role == Role::out && !parts.empty() ? parts.begin() : parts.emplace(parts.end());
+    }
+    part->push_back(store);
+  }
+  return parts;
+}
+
+void add(StoredRun& run, const Found& store) {
+  run.stores.insert(store.root);
+  run.roles[store.root] = store.role.value_or(Role::machine);
+  run.ids.insert(store.ids.begin(), store.ids.end());
+  run.writers.insert(store.writers.begin(), store.writers.end());
+  run.reach = std::max(run.reach, store.reach);
+  run.folders.insert(store.folders.begin(), store.folders.end());
+  if (store.is_shared()) {
+    run.places.insert(store.root.filename());
+  } else if (store.folders.empty()) {
+    run.places.insert(store.role == Role::archive ? store.root : store.home);
+  }
+}
+
+/// A store that has lost everything, or is an idle spare's, can only be placed by its names.
+void place_blank(const Found& store, std::vector<StoredRun>& runs) {
+  StoredRun alone;
+  add(alone, store);
+  const bool has_name = !store.folders.empty() || store.is_shared();
+  const auto fits = [&](const StoredRun& run) {
+    if (!has_name) return runs.size() == 1;
+    return share(run.folders, alone.folders) ||
+           (store.is_shared() && share(run.places, alone.places));
+  };
+  if (const auto run = std::ranges::find_if(runs, fits); run != runs.end()) {
+    has_name ? add(*run, store) : void(run->stores.insert(store.root));
+    run->roles.merge(alone.roles);
+  } else if (has_name || runs.empty()) {
+    runs.push_back(std::move(alone));
+  }
+}
+
+std::string names_of(const std::vector<StoredRun>& runs) {
+  constexpr std::size_t kMostShown = 8;
+  std::vector<std::string> names;
+  for (std::size_t i = 0; i < std::min(runs.size(), kMostShown); ++i) {
+    names.push_back(runs[i].name());
+  }
+  return fmt::format("{}{}", fmt::join(names, ", "),
+                     runs.size() > kMostShown ? ", and more that sbx ls lists" : "");
+}
+
+}  // namespace
+
+std::string head_of_log(const Path& root) {
+  std::ifstream log(root / kEventsName);
+  std::string head;
+  for (std::string line; std::getline(log, line);) {
+    head += line;
+    if (line.find("\"copy_written\"") != std::string::npos) return head;
+  }
+  return {};
+}
+
+Survey::Survey(const std::vector<Path>& paths, const char* marker) : paths_(paths) {
+  if (paths.empty()) throw Error(Exit::bad_input, "no store was given");
+  std::set<Path> visited;
+  std::set<Path> roots;
+  for (const Path& path : paths) {
+    if (!fs::exists(path)) throw no_store(path);
+    find_stores(path, marker, visited, roots);
+  }
+  const auto files = posix_file_system();
+  Group stores;
+  for (const Path& root : roots) stores.push_back(examine(*files, root));
+  for (Group& group : group_by_id(stores)) {
+    for (const Group& part : split_copies(std::move(group))) {
+      StoredRun& run = runs_.emplace_back();
+      for (const Found& store : part) add(run, store);
+    }
+  }
+  std::ranges::stable_sort(stores, {}, [](const Found& store) { return store.folders.empty(); });
+  for (const Found& store : stores) {
+    if (store.ids.empty()) place_blank(store, runs_);
+  }
+  std::ranges::stable_sort(runs_, {}, &StoredRun::name);
+}
+
+std::vector<StoredRun> Survey::of_folder(const Path& folder) const {
+  std::vector<StoredRun> found = runs_;
+  const auto narrow = [&](const auto& fits) {
+    if (std::ranges::none_of(found, fits)) return false;
+    std::erase_if(found, std::not_fn(fits));
+    return true;
+  };
+  const auto narrow_by_name = [&](const auto& fits) {
+    return narrow([&](const StoredRun& run) {
+      const auto is_named = [&](auto& store) {
+        return store.second == Role::archive && fits(store.first);
+      };
+      return fits(run.name()) || std::ranges::any_of(run.folders, fits) ||
+             std::ranges::any_of(run.roles, is_named);
+    });
+  };
+  const Path whole = normal_path(folder);
+  const Path real = fs::weakly_canonical(whole);
+  const Path out = real / kOutStoreName;
+  const Inventory signs =
+      fs::is_directory(out) ? Store(*posix_file_system(), out).inventory() : Inventory();
+  const auto& mark = signs.mark;
+  // Until the first save, only the folder's claim tells its run from an earlier one of the name.
+  const auto has_claimed = [&](const StoredRun& run) {
+    return run.ids.contains(signs.owner.run()) &&
+           (run.folders.contains(whole) || run.folders.contains(real));
+  };
+  if (!mark && signs.owner != Incarnation{}) narrow(has_claimed);
+  const auto has_mark = [&](auto& run) { return run.ids.contains(mark->saved.incarnation.run()); };
+  if (mark && !narrow(has_mark)) return {};
+
+  const std::string ending = '/' + (folder / "").lexically_normal().parent_path().string();
+  const auto ends_so = [&](const Path& name) { return ('/' + name.string()).ends_with(ending); };
+  if (narrow([&](const StoredRun& run) { return run.stores.contains(out); }) ||
+      narrow_by_name([&](const Path& name) { return name == whole || name == real; }) || mark ||
+      narrow_by_name(ends_so)) {
+    return found;
+  }
+  // A run of a client that gave no checkpoint folder may have its other outputs anywhere.
+  const bool may_be_any = runs_.size() == 1 && runs_[0].folders.empty() && fs::is_directory(real);
+  const auto is_machine = [](const auto& store) { return store.second == Role::machine; };
+  return may_be_any && !has(real, kCheckpointsFolder) &&
+                 std::ranges::any_of(runs_[0].roles, is_machine)
+             ? found
+             : std::vector<StoredRun>();
+}
+
+std::vector<StoredRun> Survey::select(const Path& folder) const {
+  if (runs_.empty()) throw no_store(paths_.front());
+  auto found = folder.empty() ? runs_ : of_folder(folder);
+  if (!found.empty()) return found;
+  throw Error(Exit::bad_input,
+              fmt::format("these stores hold no run with the output folder {}. They hold: {}",
+                          folder.string(), names_of(runs_)));
+}
+
+StoredRun Survey::only(const Path& folder) const {
+  auto found = select(folder);
+  if (found.size() == 1) return std::move(found.front());
+  // A trial that went on from a run's archive is behind that run, and a restart would ignore it.
+  const auto furthest = std::ranges::max_element(found, {}, &StoredRun::reach);
+  // But of two bare archives, either may be the one that is wanted.
+  const auto is_bare = [](const StoredRun& run) {
+    return std::ranges::all_of(run.roles,
+                               [](auto& store) { return store.second == Role::archive; });
+  };
+  const auto is_its_trial = [&](const StoredRun& run) {
+    return run.reach < furthest->reach && share(run.writers, furthest->ids) && is_bare(run);
+  };
+  if (!is_bare(*furthest) && std::ranges::count_if(found, is_its_trial) + 1 == std::ssize(found))
+    return std::move(*furthest);
+  throw Error(
+      Exit::bad_input,
+      fmt::format("these stores hold {} runs, such as shots, a copy or a run from another job. "
+                  "Give only one's stores, or name it by its output folder, with --folder or a "
+                  "reader's option folder: {}",
+                  found.size(), names_of(found)));
+}
+
+}  // namespace sbx::checkpoint

@@ -1,0 +1,54 @@
+sbx_part(traces SOURCES traces/noise.cpp traces/samples.cpp traces/stored_audit.cpp LINK sbx_budget)
+sbx_part(jumps SOURCES energy/jumps.cpp LINK sbx_budget)
+target_sources(sbx_record PRIVATE verdict/stored.cpp)
+
+target_sources(sbx PRIVATE
+  amplitudes.cpp
+  carried_prices.cpp
+  certificate_cache.cpp
+  certificates.cpp
+  checks.cpp
+  colour_marks.cpp
+  deposits.cpp
+  energy/readings.cpp
+  energy/replay.cpp
+  energy/setbacks.cpp
+  energy/step_sum.cpp
+  energy_check.cpp
+  growth.cpp
+  handed_bytes.cpp
+  identity.cpp
+  ladder.cpp
+  local_signature.cpp
+  local_steps.cpp
+  looks.cpp
+  marks.cpp
+  noise_checks.cpp
+  output_pattern.cpp
+  place.cpp
+  pricer.cpp
+  reading.cpp
+  recognition.cpp
+  residual.cpp
+  resumption.cpp
+  saved_bytes.cpp
+  signing.cpp
+  solver_signature.cpp
+  spot_check.cpp
+  step_analysis.cpp
+  step_checks.cpp
+  sweep.cpp
+  sweep_log.cpp
+  tiles.cpp
+  traces/auditor.cpp
+  traces/gains.cpp
+  traces/listener.cpp
+  traces/noise_run.cpp
+  traces/recorder.cpp
+  trial.cpp
+  verdict/judge.cpp
+  verdict/tiers.cpp
+  watch.cpp)
+# Their roots of every node are then taken several at a time.
+set_property(SOURCE colour_marks.cpp solver_signature.cpp TARGET_DIRECTORY sbx
+  PROPERTY COMPILE_OPTIONS -fno-math-errno)

@@ -1,0 +1,236 @@
+#include "verify/amplitudes.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "record/nodes.hpp"
+#include "verify/identity.hpp"
+
+namespace sbx::run {
+namespace {
+
+constexpr std::int64_t kNever = INT64_MAX;
+
+double weight_of_source(std::size_t source) { return weight_of(scramble(source + 1)); }
+
+}  // namespace
+
+Amplitudes::Amplitudes(Trial& trial) : trial_(&trial), projections_(trial.subject().last_step) {
+  const comm::Communicator& comm = *trial.subject().comm;
+  std::string complaint;
+  trial.list_sources([&](std::int64_t n, std::span<const double> amplitudes) {
+    if (!complaint.empty()) return;
+    if (n == 0) highs_ = lows_ = std::vector<double>(amplitudes.size());
+    if (amplitudes.size() != highs_.size()) {
+      complaint = fmt::format(
+          "sources gave {} amplitudes for step 0, and {} for step {}. Give as many for every step, "
+          "with 0 for a source that is off",
+          highs_.size(), amplitudes.size(), n);
+      return;
+    }
+    for (std::size_t i = 0; i < amplitudes.size(); ++i) {
+      highs_[i] = std::max(highs_[i], amplitudes[i]);
+      lows_[i] = std::min(lows_[i], amplitudes[i]);
+      projections_[n].add(weight_of_source(i), amplitudes[i]);
+    }
+    if (!std::isfinite(projections_[n].sum))
+      complaint = fmt::format("sources gave an amplitude that is not finite for step {}", n);
+  });
+  comm.refuse_together(complaint);
+
+  const auto count = std::ssize(highs_);
+  std::vector<double> sums(projections_.size());
+  std::ranges::transform(projections_, sums.begin(), &Projection::sum);
+  comm.start_all_reduce(std::span(sums), MPI_MAX).wait();
+  const bool as_many = comm.all_reduce(count, MPI_MAX) == count;
+  const auto odd_step = as_many ? first_departure(projections_, sums) : 0;
+  comm.refuse_together(
+      odd_step
+          ? fmt::format("sources gave other amplitudes for step {} on rank {} than on another. "
+                        "Every rank must give all of them, and apply those that it holds",
+                        *odd_step, comm.rank())
+          : "");
+  // Their last digits may depend on the CPU.
+  comm.start_all_reduce(std::span(highs_), MPI_MAX).wait();
+  comm.start_all_reduce(std::span(lows_), MPI_MIN).wait();
+}
+
+bool Amplitudes::forces_anyway() const {
+  trial_->load_rest();
+  trial_->advance(std::vector<double>(highs_.size()));
+  return !trial_->state().at_rest();
+}
+
+bool Amplitudes::only_add(const LocalSteps& steps, double probe_energy) const {
+  if (empty()) return true;
+  // Neither they nor their sum is a simple fraction, which a periodic function could match.
+  constexpr double kOfHighs = 0.618034;
+  constexpr double kOfLows = 0.145898;
+  const std::vector<double> none(highs_.size());
+  std::vector<double> mixed(highs_.size());
+  std::ranges::transform(highs_, lows_, mixed.begin(),
+                         [](double high, double low) { return kOfHighs * high + kOfLows * low; });
+  // The real steps come first, since a source may keep what it receives when it first fires.
+  if (!cancel(steps, {{1, 0, mixed}, {-kOfHighs, 0, highs_}, {-kOfLows, 0, lows_}}, kFloatShare) ||
+      !each_acts(steps)) {
+    return false;
+  }
+
+  const double loud = steps.loud();
+  const auto unforced = digest(steps, loud, none);
+  const auto adds = [&](const std::vector<double>& amplitudes) {
+    const std::vector<Term> terms{{1, loud, amplitudes}, {-1, loud, none}, {-1, 0, amplitudes}};
+    const double share = round_off_share(trial_->subject().precision) / 4;
+    return digest(steps, loud, amplitudes) == unforced ||
+           cancel_at_each_node(steps, terms, share, probe_energy) ||
+           cancel(steps, terms, share, true) || cancel(steps, terms, share);
+  };
+  return adds(highs_) && adds(lows_);
+}
+
+std::uint64_t Amplitudes::digest(const LocalSteps& steps, double probe,
+                                 std::span<const double> amplitudes) const {
+  steps.load_probe(probe);
+  const auto echo = steps.take(probe, [&] { trial_->advance(amplitudes); });
+  return trial_->subject().comm->all_reduce(echo.digest, MPI_BXOR);
+}
+
+// One that does nothing at its extreme, as the time would, may do anything in between.
+bool Amplitudes::each_acts(const LocalSteps& steps) const {
+  const std::vector<double> none(highs_.size());
+  const auto unforced = digest(steps, steps.faint(), none);
+  // Such a one is most likely at either end of a long list, which a short run cannot test whole.
+  const std::size_t at_each_end =
+      std::max<std::size_t>(projections_.size() / 400, none.size() > 8 ? 2 : 4);
+  // A run may end in the far tail of a late wavelet, which rounds to nothing.
+  const double largest = std::max(std::ranges::max(highs_), -std::ranges::min(lows_));
+  const double tail = 1e-20 * std::min(largest, 1.0);
+  for (std::size_t i = 0; i < none.size(); ++i) {
+    if (highs_[i] - lows_[i] <= tail || (i >= at_each_end && i + at_each_end < none.size()))
+      continue;
+    auto alone = none;
+    alone[i] = highs_[i] > -lows_[i] ? highs_[i] : lows_[i];
+    if (digest(steps, steps.faint(), alone) == unforced) return false;
+  }
+  return true;
+}
+
+// The energy of round-off sends as much as a step. So each value is held to the limit, apart from
+// an offset, whose energy sends next to nothing.
+bool Amplitudes::cancel_at_each_node(const LocalSteps& steps, const std::vector<Term>& terms,
+                                     double share, double probe_energy) const {
+  State& state = trial_->state();
+  std::vector<double> most;
+  for (const Term& term : terms) {
+    const auto sum = most.empty() ? std::nullopt : std::optional(trial_->copy_state());
+    steps.load_probe(term.probe);
+    if (!sum) most = state.largest();
+    steps.locally(term.probe, [&] { trial_->advance(term.amplitudes); });
+    if (!sum) std::ranges::transform(most, state.largest(), most.begin(), std::ranges::min);
+    state.scale(term.factor);
+    if (sum) sum->add_to_state(1);
+  }
+  std::vector<double> offsets(state.size());
+  state.for_each([&](auto values, std::size_t array) {
+    offsets[array] = std::accumulate(values.begin(), values.end(), 0.0) /
+                     static_cast<double>(volume(state[array].grid));
+  });
+  trial_->subject().comm->start_all_reduce(std::span(offsets), MPI_SUM).wait();
+  const auto shift = [&](double sign) {
+    state.for_each([&]<class T>(std::span<T> values, std::size_t array) {
+      for (T& value : values) value = static_cast<T>(value + sign * offsets[array]);
+    });
+  };
+  shift(-1);
+  // No value of the probe is under half of its largest.
+  const auto is_small = [=](double left, double size) { return left <= share * size / 2; };
+  if (!std::ranges::equal(state.largest(), most, is_small)) return false;
+  state.set_zero();
+  shift(1);
+  return trial_->energy(terms.front().probe) <= share * share * probe_energy / 16;
+}
+
+// By the energy, so that a solver may reset a mode that has none, such as a mean. An array that the
+// energy leaves out shows in it a step later.
+bool Amplitudes::cancel(const LocalSteps& steps, const std::vector<Term>& terms, double share,
+                        bool locally) const {
+  std::optional<StateCopy> sum;
+  double amplitude = 1;
+  double most = 0;
+  for (const auto& [factor, probe, amplitudes] : terms) {
+    if (&amplitudes != &terms[0].amplitudes) sum.emplace(trial_->copy_state());
+    steps.load_probe(probe);
+    const auto step = [this, &given = amplitudes] { trial_->advance(given); };
+    locally ? void(steps.locally(probe, step)) : step();
+    trial_->state().scale(factor);
+    if (sum) {
+      sum->add_to_state(1);
+      continue;
+    }
+    const double squares = trial_->subject().comm->all_reduce(steps.projection().squares, MPI_SUM);
+    amplitude =
+        std::isnormal(squares) ? power_of_two_above(std::sqrt(squares)) : std::max(probe, 1.0);
+    most = share * share * trial_->rough_energy(amplitude);
+  }
+  if (!(trial_->energy(amplitude) <= most)) return false;
+  if (!steps.has_arrays_without_energy()) return true;
+  trial_->advance(std::vector<double>(highs_.size()));
+  return trial_->energy(amplitude) <= 4 * most;
+}
+
+std::vector<std::uint8_t> Amplitudes::scales() const {
+  std::vector<std::uint8_t> scales(highs_.size());
+  std::ranges::transform(highs_, lows_, scales.begin(), [](double high, double low) {
+    const double peak = std::max(high, -low);
+    return peak > 0 ? std::clamp(128 + std::ceil(std::log2(peak) / 2), 1.0, 255.0) : 0;
+  });
+  return scales;
+}
+
+StepProjections Amplitudes::mark(const LocalSteps& steps,
+                                 std::span<const std::uint8_t> scales) const {
+  const auto own = this->scales();
+  std::vector<double> units(own.size(), 1);
+  for (std::size_t i = 0; i < units.size() && !scales.empty(); ++i)
+    units[i] = unit_of_scale(i < scales.size() && scales[i] > 0 ? scales[i] : own[i]);
+  // A wavelet's far tail is no onset, or a later shot could not be added. 0.3 took it for one.
+  const double tail = scales.empty() ? 0 : 0.618e-7;
+  std::vector<Projection> sources(projections_.size());
+  std::vector<std::int64_t> onsets(own.size(), kNever);
+  const auto note = [&](std::int64_t n, std::span<const double> amplitudes) {
+    for (std::size_t i = 0; i < std::min(units.size(), amplitudes.size()); ++i) {
+      sources[n].add(weight_of_source(i), amplitudes[i] / units[i]);
+      if (std::abs(amplitudes[i]) > tail * units[i]) onsets[i] = std::min(onsets[i], n);
+    }
+  };
+  if (!empty()) trial_->list_sources(note);
+  trial_->subject().comm->start_all_reduce(std::span(onsets), MPI_MIN).wait();
+  return {std::move(sources), project_places(steps, units, onsets)};
+}
+
+std::vector<Projection> Amplitudes::project_places(const LocalSteps& steps,
+                                                   std::span<const double> units,
+                                                   std::span<const std::int64_t> onsets) const {
+  std::vector<std::int64_t> firings;
+  std::ranges::copy(std::set(onsets.begin(), onsets.end()), std::back_inserter(firings));
+  std::erase(firings, kNever);
+  const auto projections = steps.project_from_rest(firings.size(), [&](std::size_t firing) {
+    std::vector<double> amplitudes(onsets.size());
+    for (std::size_t i = 0; i < amplitudes.size(); ++i) {
+      if (onsets[i] == firings[firing])
+        amplitudes[i] = weight_of_source(i) * std::max(units[i], kLeastUnit);
+    }
+    trial_->advance(amplitudes);
+  });
+  std::vector<Projection> by_step(projections_.size());
+  for (std::size_t i = 0; i < firings.size(); ++i) by_step[firings[i]] = projections[i];
+  return by_step;
+}
+
+}  // namespace sbx::run

@@ -1,0 +1,68 @@
+// The sources of a solver that never sees the step's number. It needs no sweep if they only add to
+// the state.
+#pragma once
+
+#include <cmath>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "verify/local_steps.hpp"
+
+namespace sbx::run {
+
+/// For a test amplitude. The far tail of a wavelet would underflow in float32.
+inline constexpr double kLeastUnit = 0x1p-64;
+/// See `Amplitudes::scales`.
+inline double unit_of_scale(std::uint8_t scale) { return std::exp2(2 * (scale - 128)); }
+
+/// Every call is collective.
+class Amplitudes {
+ public:
+  /// Asks for those of every step. Throws `Exit::bad_input` unless they are finite, as many in each
+  /// step, and the same on every rank.
+  explicit Amplitudes(Trial& trial);
+
+  [[nodiscard]] bool empty() const { return highs_.empty(); }
+  /// For each step, of its amplitudes.
+  [[nodiscard]] const std::vector<Projection>& projections() const { return projections_; }
+  /// Whether the step is jointly linear in the state and in amplitudes as large as the real ones.
+  [[nodiscard]] bool only_add(const LocalSteps& steps, double probe_energy) const;
+  /// Whether the step moves a state at rest though all amplitudes are 0.
+  [[nodiscard]] bool forces_anyway() const;
+  /// For each source, 0 if it never fires, or else `128 + k`, where `4^k` is just over its peak.
+  [[nodiscard]] std::vector<std::uint8_t> scales() const;
+  /// For each step, of its amplitudes and of where the sources act that fire first in it. Sources
+  /// differ in their units, so each is taken on its scale: that in `scales`, or else its own. If
+  /// there are none, as in a store of 0.3, all are 1.
+  [[nodiscard]] StepProjections mark(const LocalSteps& steps,
+                                     std::span<const std::uint8_t> scales) const;
+
+ private:
+  struct Term {
+    double factor;
+    double probe;
+    std::vector<double> amplitudes;
+  };
+
+  [[nodiscard]] std::uint64_t digest(const LocalSteps& steps, double probe,
+                                     std::span<const double> amplitudes) const;
+  [[nodiscard]] std::vector<Projection> project_places(const LocalSteps& steps,
+                                                       std::span<const double> units,
+                                                       std::span<const std::int64_t> onsets) const;
+  [[nodiscard]] bool each_acts(const LocalSteps& steps) const;
+  /// Whether the results of these steps add up to under `share` of the first.
+  [[nodiscard]] bool cancel(const LocalSteps& steps, const std::vector<Term>& terms, double share,
+                            bool locally = false) const;
+  /// The same of each value by itself, in local steps.
+  [[nodiscard]] bool cancel_at_each_node(const LocalSteps& steps, const std::vector<Term>& terms,
+                                         double share, double probe_energy) const;
+
+  Trial* trial_;
+  std::vector<double> highs_;  ///< Each source's highest, and 0 at least.
+  std::vector<double> lows_;
+  std::vector<Projection> projections_;
+};
+
+}  // namespace sbx::run

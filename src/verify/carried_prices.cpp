@@ -1,0 +1,124 @@
+// Whether a store's prices serve this start, and how they are carried over to other machines or
+// boxes. See journal/restart-on-other-boxes.md.
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/bytes.hpp"
+#include "base/checksum.hpp"
+#include "comm/machines.hpp"
+#include "verify/checks.hpp"
+#include "verify/energy_check.hpp"
+#include "verify/local_signature.hpp"
+#include "verify/noise_checks.hpp"
+#include "verify/pricer.hpp"
+
+namespace sbx::run {
+
+bool Checks::stored_prices_hold(Recorder* recorder) {
+  auto& findings = record_.findings;
+  bool hold = findings && findings->why_exact.empty() &&
+              (recorder == nullptr || !recorder->wants_noise()) &&
+              subject_.last_step <= findings->last_step &&
+              (!steps_ || (steps_->why_exact.empty() &&
+                           Findings::of_all_steps(*steps_) == Findings::of_all_steps(*findings)));
+  if (!hold) return false;
+  const bool has_same_groups = record_.priced_groups == lossy_groups();
+  // Earlier releases left the boxes out of the layout. Those before version 11 had no groups.
+  const bool has_old_layout = findings->layout == layout_of_plans(*findings) &&
+                              (has_same_groups || record_.priced_groups == 0);
+  const bool has_moved = findings->layout != layout_of(*findings) && !has_old_layout;
+  const bool is_same_solver = own_restart_ && recognised_;
+  if (has_moved && !is_same_solver && !has_same_groups) return false;
+  // The same command sends the same bits, and does the same with what it receives.
+  if (!has_moved && is_same_solver && has_equal_energy_) return true;
+  Findings now = *findings;
+  with_trial([&](Trial& trial) {
+    NoiseChecks noise(trial, record_.identity, now);
+    hold = has_moved ? noise.carry_over(recorder) : noise.prices_hold();
+    if (hold && !recognised_)
+      now.report_unit =
+          std::max(now.report_unit, measure_report_unit(trial, record_.identity, now));
+  });
+  if (hold && has_moved) now.layout = layout_of(now);
+  if (hold) findings = std::move(now);
+  return hold;
+}
+
+// Costs are measured on the blocks that get noise, and those depend on who is where.
+std::uint64_t Checks::layout_of(const Findings& findings) const {
+  return Certificates::key_of(layout_of_plans(findings), digest_of_boxes(subject_));
+}
+
+std::uint64_t Checks::layout_of_plans(const Findings& findings) const {
+  std::vector<std::byte> bytes;
+  base::ByteWriter out(bytes);
+  out.put(compress_);
+  for (const int machine : comm::machine_of_each_rank(*subject_.comm)) out.put(machine);
+  for (const UseCost& cost : findings.costs) {
+    if (cost.plan >= subject_.exchanger->plans()) return 0;
+    const auto& census = subject_.exchanger->census(cost.plan);
+    out.put(census.values);
+    for (const double share : census.lossy_shares) out.put(share);
+  }
+  return base::checksum(bytes);
+}
+
+std::uint64_t Checks::lossy_groups() const {
+  std::vector<std::byte> bytes;
+  base::ByteWriter out(bytes);
+  out.put(compress_);
+  out.put(digest_of_boxes(subject_));
+  for (std::size_t plan = 0; plan < subject_.exchanger->plans(); ++plan) {
+    const auto& census = subject_.exchanger->census(plan);
+    out.put(census.values);
+    for (const double share : census.lossy_shares) out.put(share > 0 ? 1 : 0);
+  }
+  return base::checksum(bytes);
+}
+
+// How errors are best shaped belongs to the solver. What they cost, how they rise and what the
+// receivers hear of them depend on the blocks, so those are measured as in a first start.
+bool NoiseChecks::carry_over(Recorder* recorder) {
+  auto& exchanger = trial_->exchanger();
+  const auto stored = std::exchange(findings_->costs, {});
+  if (stored.empty() || findings_->orders.size() != 1 || !findings_->odd_steps.empty())
+    return false;
+  trial_->source(identity_->typical_step);
+  const std::vector uses(exchanger.uses().begin(), exchanger.uses().end());
+  if (order_of(uses) != findings_->orders.front()) return false;
+
+  Pricer pricer(*trial_, *findings_, identity_->typical_step);
+  for (const exchange::Use use : uses) {
+    const double sensitivity = pricer.sensitivity(use);
+    if (sensitivity == 0) continue;
+    const auto& census = exchanger.census(use.plan);
+    const auto then = std::ranges::find(stored, use, [](const UseCost& cost) {
+      return exchange::Use{cost.plan, cost.index};
+    });
+    // No error has been followed from such a use.
+    if (then == stored.end() || then->groups.size() != census.lossy_shares.size()) return false;
+    const double factor = sensitivity / mean_sensitivity(*then, census);
+    for (GroupCost& group : findings_->costs.emplace_back(*then).groups)
+      group.sensitivity *= factor;
+  }
+  if (!findings_->costs.empty()) allow_for_luck();
+  findings_->item_unit = 0;
+  if (findings_->costs.empty() ||
+      !follow_errors(true, recorder, &NoiseChecks::prove_carried_prices))
+    return false;
+  if (findings_->losses.wall_rate > 0) findings_->losses.quiet_steps = findings_->quiet_steps;
+  return true;
+}
+
+bool NoiseChecks::prove_carried_prices() {
+  // Past this, another shaping is likely to be better.
+  constexpr double kMostExtraHarm = 1.5;
+  // The comparison with the store has shown that a rough energy is right on these blocks.
+  const double shaped = read_shaped_error(kRoughShare);
+  if (!(shaped <= kMostExtraHarm)) return false;
+  scale_costs(std::max(shaped, 1.0) * (1 + 2 * findings_->spread));
+  return true;
+}
+
+}  // namespace sbx::run

@@ -1,0 +1,309 @@
+// Decides what in a run may be lossy: when to check the solver, and what the findings then allow.
+// journal/checks-on-a-solver.md lists the checks.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "record/record.hpp"
+#include "verify/certificates.hpp"
+#include "verify/handed_bytes.hpp"
+#include "verify/identity.hpp"
+#include "verify/place.hpp"
+#include "verify/precedents.hpp"
+#include "verify/solver_signature.hpp"
+#include "verify/spot_check.hpp"
+#include "verify/step_analysis.hpp"
+#include "verify/traces/recorder.hpp"
+#include "verify/trial.hpp"
+
+namespace sbx::run {
+
+/// Every call is collective unless it is const.
+class Checks {
+ public:
+  /// The solver and its steps are given later. `stores` says whether there is a store.
+  Checks(const Subject& subject, const Options& options, bool stores)
+      : subject_(subject),
+        compress_(options.compress),
+        tolerance_(options.tolerance),
+        stores_(stores),
+        saves_(options.checkpoint.every_s > 0 || options.checkpoint.every_steps > 0),
+        validated_(options.validated),
+        whereabouts_(*subject.comm, options.checkpoint),
+        certificates_(*subject.comm, options) {}
+
+  /// Whether a lossy run would make up for so many extra steps.
+  using Pays = std::function<bool(double)>;
+
+  /// See `Place`.
+  std::optional<std::int64_t>& first_result() { return whereabouts_.place().first_result; }
+  /// Whether the run's fingerprint may lead it to another folder's store. Ask it once.
+  [[nodiscard]] bool may_follow() const { return whereabouts_.is_first_of_its_name(); }
+  [[nodiscard]] bool is_of_this_start(const CheckRecord& stored) const {
+    return whereabouts_.is_of_this_start(stored);
+  }
+  [[nodiscard]] bool was_opened_before_restart() const {
+    return whereabouts_.was_opened_before_restart();
+  }
+  /// Compares the subject's solver with the store that is being visited, and trusts nothing.
+  /// Returns what speaks against it, if anything. It is the only call on this object.
+  [[nodiscard]] std::string why_foreign(std::optional<CheckRecord> stored, std::int64_t steps_done);
+  /// The same for the run's own store. It throws only for a difference, and not for a doubt.
+  void refuse_if_other(std::optional<CheckRecord> stored, std::int64_t steps_done);
+
+  /// Before any store is looked at.
+  void set_provenance(Provenance provenance) { subject_.provenance = std::move(provenance); }
+  /// The arrays hold the initial state, or may be given it only after a restore that finds nothing.
+  void before_restore(bool surely_initial, std::span<const ClientData> bytes);
+  /// Before `after_restore`: what `amend` writes to the arrays counts as their initial state.
+  void amend_initial_state(const std::function<void()>& amend);
+  /// What has become of the runs in whose loops this one begins.
+  struct Outer {
+    bool has_new_noise = false;      ///< From a lossy restart or a second pass.
+    bool has_given_up_pass = false;  ///< That in which this run's results were made.
+  };
+  /// `stored` is empty on a fresh start, and for a store from before the checks. If the run must
+  /// be taken again at once, returns why. The arrays are then as they were before the restore.
+  [[nodiscard]] std::string after_restore(std::optional<CheckRecord> stored,
+                                          std::int64_t steps_done, Outer outer);
+  /// The frames that its step may read have been worked out again, and may have other errors.
+  void note_other_inputs() { has_same_inputs_ = false; }
+  /// Takes the solver from `subject`, and makes the tests that a restart needs. It is `lasting` if
+  /// it may be called until the run ends. If it `will_lose`, these tests also serve `price`.
+  void examine(const Subject& subject, std::int64_t steps_done, bool lasting, bool will_lose);
+  /// For a resumed run whose tests have thrown `ErasedInput`. It keeps the `stored` record, and the
+  /// steps that are left are exact.
+  void do_without_tests(CheckRecord stored, std::int64_t steps_done, bool lasting);
+  /// The tests that a loss needs, as far as they pay. Until there are findings, call it again
+  /// between any two steps. The `recorder` may be null. A run that `is_judged` after its last step
+  /// measures no new prices, and `owes_prices` to any second pass.
+  void price(Recorder* recorder, const Pays& pays, bool is_judged);
+  [[nodiscard]] bool owes_prices() const { return owes_prices_; }
+  /// About what is left of those and of the verdict, as lossy steps.
+  [[nodiscard]] double extra_steps() const;
+  /// Before a step is booked, or the run ends. Throws if a store was resumed that is not known to
+  /// be this problem's.
+  void require_identity();
+  /// It changes no bit of the run, so a save that is due by the clock may call it.
+  /// It takes a real test step after a body and at the end, and else only local ones if those
+  /// agree.
+  void before_save(std::int64_t steps_done);
+  /// The pass has taken its last step and counts, so later runs may start from it.
+  void note_result(const Pass& pass, std::int64_t steps_done);
+  /// The steps since the restored checkpoint may have been taken before, with other noise.
+  void note_fall_back(std::int64_t restarts) { whereabouts_.place().fell_back_in = restarts; }
+  /// The next start is to drop the steps so far.
+  void note_outdated() { whereabouts_.place().outdated = true; }
+  /// Around the last save.
+  void before_finish(const Pass& pass, std::int64_t steps_done);
+  void after_finish();
+  /// Why the restored steps may come from an input or a step that is no more, or nothing.
+  [[nodiscard]] std::string why_outdated() const;
+
+  /// Before the first real step of a start or a pass.
+  void begin_pass(std::int64_t steps_done);
+  /// Right before step 0, since the client may reset its `Bytes` until then.
+  void before_first_step();
+  /// In its place, for a client's loop.
+  void after_clients_first_step();
+  /// Whether this start went on with a sweep, and is about to call the step more often than any
+  /// start did in that. A clock of the step's own could then fire unseen.
+  [[nodiscard]] bool owes_sweep() const;
+  /// Takes a whole one between two real steps. It changes no bit of the run.
+  void make_up_sweep();
+  /// Call the first after each step that sbx has taken, and then the second if it was lossy.
+  void after_step(std::int64_t steps_done, bool has_body);
+  /// Returns what its noise cost, over what the costs had said.
+  double after_lossy_step(std::int64_t steps_done);
+  /// After step `n`, with these `uses`, of a run that has left the exact one's bits. Not
+  /// collective.
+  void note_inexact_step(std::int64_t n, std::span<const exchange::Use> uses, double allowance,
+                         budget::Ledger& ledger);
+  /// Holds the ledger against such steps if that is due, or against `all` that are left, and books
+  /// what it had left out. It changes no history.
+  void look_at_stretches(budget::Ledger& ledger, bool all);
+  /// Whether that, without `all`, would take test steps now. Not collective.
+  [[nodiscard]] bool is_look_due() const;
+  /// Whether test steps are likely to follow the real step that makes it `steps_done`.
+  [[nodiscard]] bool expects_tests(std::int64_t steps_done) const;
+  /// Throws if the energy after that step shows a source that the solver has not declared. It
+  /// changes no bit of the run. `error_energy` is what the ledger has booked.
+  /// Noise that no ledger has booked may raise the energy of any state but one at rest.
+  void note_energy(std::int64_t steps_done, double energy, double error_energy,
+                   bool has_unbooked_noise = false);
+  /// For that, in a run whose bounds ask for no energy.
+  [[nodiscard]] bool wants_energy(std::int64_t steps_done) const;
+  /// Tests the step once more, for `step_has_changed`. It changes no bit of the run.
+  void look_after_body();
+  /// Whether the step that was checked has become another, as when `after_step` edits its model.
+  /// If so, the findings say that.
+  bool step_has_changed();
+  /// Makes test states loud enough for sources that no sweep has heard, from the run's peak.
+  void drown_sources(double peak_energy);
+  /// Why no second pass could take the `Bytes` back to step 0 in this start, or nothing.
+  [[nodiscard]] std::string why_no_way_back() const {
+    return handed_ ? handed_->why_no_way_back(record_.handed) : "";
+  }
+  /// See `HandedBytes::share_with`.
+  void share_bytes_with(const Checks& partner) {
+    if (handed_ && partner.handed_) handed_->share_with(*partner.handed_);
+  }
+  /// Puts the initial state back, after `before_restore(true)`.
+  void start_over();
+
+  [[nodiscard]] const Subject& subject() const { return subject_; }
+  [[nodiscard]] CheckRecord& record() { return record_; }
+  [[nodiscard]] const CheckRecord& record() const { return record_; }
+  /// For a checkpoint.
+  [[nodiscard]] CheckRecord& signed_record();
+  [[nodiscard]] const std::optional<Findings>& findings() const { return record_.findings; }
+  /// Null unless the prices are shared with other runs.
+  [[nodiscard]] Precedent* precedent() { return precedent_ ? &*precedent_ : nullptr; }
+  /// Leaves what a twin or a kick has added to that for later shots.
+  void certify_verdict();
+  /// Whether the solver is at work on a test state.
+  [[nodiscard]] bool testing() const { return testing_; }
+  [[nodiscard]] bool is_own_restart() const { return own_restart_; }
+  [[nodiscard]] bool examined() const { return examined_; }
+  /// A run that saves nothing has taken no test step. Its `advance` passes for linear in the state
+  /// and the sources until its energy jumps, and `test_linearity` is called.
+  [[nodiscard]] bool passes_for_linear() const { return passes_for_linear_; }
+  void test_linearity();
+  [[nodiscard]] double seconds() const { return seconds_; }
+  [[nodiscard]] std::int64_t test_steps() const { return test_steps_; }
+
+  /// Whether the findings have changed since the last call.
+  bool take_news() { return std::exchange(findings_changed_, false); }
+
+  /// Puts the real state aside while `work` runs the solver on test states.
+  void with_trial(const std::function<void(Trial&)>& work);
+  /// The same between two real steps, for `work` that bears frames which have been erased. It
+  /// changes no bit of the run.
+  void with_lenient_trial(const std::function<void(Trial&)>& work);
+  /// These two change no bit either. The first gives this rank's share for the real state. The
+  /// second, after test steps, has the solver forget their net input.
+  double own_energy();
+  void drop_report();
+
+ private:
+  /// The real steps since a source last fired.
+  struct Lull {
+    std::int64_t step = 0;  ///< Of the last energy.
+    std::optional<double> highest_energy{};
+    bool from_rest = false;
+    double wobble = 1e-4;  ///< The share by which that may be passed with no test.
+  };
+
+  std::string drop_outdated_steps(std::int64_t steps_done);
+  /// To which its inputs must be the store's, after an earlier run has been taken again.
+  [[nodiscard]] double input_share() const;
+  void cannot_compare(std::string_view cause) const;
+  /// Has sbx's loop take the restored steps again.
+  void doubt_steps(const std::string& cause);
+  [[nodiscard]] const StateCopy* initial() const { return initial_ ? &*initial_ : nullptr; }
+  void with_trial_aside(const std::function<void(Trial&)>& work);
+  void compare_with_samples(std::int64_t steps_done);
+  /// Whether this is the solver that the store has the findings of.
+  bool recognise(std::int64_t steps_done, bool will_lose);
+  void take_up(std::optional<CheckRecord> stored, bool initial_is_unset);
+  /// The refusal of a store that began with other `Bytes`, or summed them from other inputs.
+  [[nodiscard]] std::string why_other_bytes(const CheckRecord& stored, std::int64_t steps_done,
+                                            const Credentials& credentials) const;
+  /// Throws that, or else the one for another program's sums, unless that `may_be_edited`.
+  void require_same_bytes(const CheckRecord& stored, std::int64_t steps_done,
+                          const Credentials& credentials, bool may_be_edited) const;
+  /// Returns the solver's signature, unless the store has it already.
+  std::optional<Signature> identify(std::int64_t steps_done, bool will_lose);
+  /// As `compare`, and with the deposits, the outputs' pattern and the experiment.
+  Comparison compare_all(const Identity& stored, const Signature& signature,
+                         std::int64_t steps_done, std::span<const std::uint8_t> left_out);
+  /// Null if no later start could trust it.
+  SweepLog* open_sweep_log(std::int64_t steps_done);
+  Signature analyse(const AnalysisPlan& plan, Identity& identity);
+  void give_initial_arrays_back(std::int64_t steps_done);
+  /// Repeats the store's experiment, if it has one that can be. Returns what differs, or nothing.
+  std::string compare_solver_signature(std::int64_t steps_done);
+  /// Takes it for the first time, unless that has heard one.
+  void take_solver_signature();
+  /// Repeats it between two real steps, and returns whether the step is the same.
+  /// Unless it `is_final` or follows a body, the local signature may stand for it.
+  bool look_at_step(Trial& trial, bool is_final);
+  [[nodiscard]] std::uint64_t signed_settings() const;
+  /// Whether the step, the initial state and the receivers have the store's local signature.
+  bool has_stored_signature(std::int64_t steps_done);
+  /// After that, and with no real step. Whether the store's findings are this solver's too.
+  bool has_stored_linearity(const Signature& signature, std::int64_t steps_done);
+  bool has_stored_energy();
+  /// For a solver that real steps have just compared or marked.
+  void sign();
+  [[nodiscard]] std::uint64_t lossy_groups() const;
+  void take_spot_check(const Findings& findings);
+  bool stored_prices_hold(Recorder* recorder);
+  void price_anew(Recorder* recorder, const Pays& pays);
+  void price_noise(Trial& trial, Recorder* recorder, std::optional<std::uint64_t> solver);
+  bool follow_precedent(Trial& trial, const Precedent& precedent, Recorder* recorder);
+  [[nodiscard]] std::uint64_t layout_of(const Findings& findings) const;
+  /// The same without the boxes.
+  [[nodiscard]] std::uint64_t layout_of_plans(const Findings& findings) const;
+  /// Of the step, the energy and the report. None without a solver signature that they are still
+  /// those.
+  std::optional<std::uint64_t> solver_key(Trial& trial, const Findings& findings);
+  [[nodiscard]] std::uint64_t precedent_key(Trial& trial, std::uint64_t solver, bool listens) const;
+  [[nodiscard]] bool expects_look(std::int64_t steps_done) const;
+  void look_at(StepKind& kind, budget::Ledger& ledger);
+  void give_up(std::string why);
+
+  Subject subject_;
+  Compress compress_;
+  double tolerance_;
+  bool stores_;
+  bool saves_;  ///< Before its end.
+  bool validated_;
+  Whereabouts whereabouts_;
+  Certificates certificates_;
+  CheckRecord record_;
+  std::optional<StateCopy> initial_;
+  std::optional<HandedBytes> handed_;
+  /// Why the steps are outdated, if no earlier run is the cause.
+  std::string doubt_;
+  bool surely_initial_ = false;
+  bool own_restart_ = false;  ///< And no other shot can have taken its place.
+  bool recognised_ = false;
+  bool has_signature_ = false;     ///< The store's.
+  bool has_equal_energy_ = false;  ///< With that, a probe has the store's to round-off.
+  /// The real steps that this start had taken at its last look by a real test step.
+  std::int64_t last_real_look_ = -1;
+  /// The same for the last time that the client's own code ran between the steps.
+  std::optional<std::int64_t> last_body_;
+  /// The step that was restored, until the store is known to be this problem's.
+  std::optional<std::int64_t> unproven_step_;
+  /// What this start has found of the steps, until their noise is priced.
+  std::optional<Findings> steps_;
+  std::optional<SpotCheck> spot_check_;
+  std::optional<SolverSignature> solver_signature_;
+  std::optional<SweepLog> sweep_log_;
+  std::optional<Precedent> precedent_;
+  Silence silence_;
+  Lull lull_;
+  bool clock_may_hide_ = false;
+  bool same_energy_ = true;
+  bool bears_erased_input_ = false;  ///< It is only a source to the tests that are left.
+  bool has_same_inputs_ = true;
+  bool examined_ = false;
+  bool passes_for_linear_ = false;
+  bool has_receivers_ = false;
+  bool priced_ = false;  ///< The findings' costs are those of this start's plans.
+  bool owes_prices_ = false;
+  bool testing_ = false;
+  bool findings_changed_ = false;
+  double seconds_ = 0;
+  std::int64_t test_steps_ = 0;
+  std::int64_t real_steps_ = 0;  ///< Of this start.
+};
+
+}  // namespace sbx::run

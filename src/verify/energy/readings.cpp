@@ -1,0 +1,63 @@
+#include "verify/energy/readings.hpp"
+
+#include <cfloat>
+#include <cmath>
+#include <span>
+#include <utility>
+
+namespace sbx::run {
+namespace {
+
+constexpr double kFloatResolution = 8 * FLT_EPSILON;
+constexpr double kDoubleResolution = 1024 * DBL_EPSILON;
+
+}  // namespace
+
+void EnergyReadings::note_step(double step_noise, double rounding) {
+  ++open_.steps;
+  open_.items[noise] += step_noise;
+  open_.rounding += rounding;
+}
+
+void EnergyReadings::read(std::int64_t step, const Energy& share) {
+  has_begun_ = true;
+  Steps sum = std::exchange(open_, {});
+  sum.step = step;
+  sum.items[energy] = share.energy;
+  sum.items[net_input] = share.net_input.value_or(0);
+  sum.items[lacks_input] = share.net_input ? 0 : 1;
+  const bool fits_float = std::abs(share.energy) <= FLT_MAX && share.energy != 0;
+  sum.items[is_float] = fits_float && share.energy == static_cast<float>(share.energy) ? 1 : 0;
+  in_flight_.emplace_back(sum, comm::LateSum(*comm_, sum.items));
+}
+
+std::optional<EnergyReading> EnergyReadings::take(std::int64_t step) {
+  const bool is_due =
+      !in_flight_.empty() && in_flight_.front().first.step + comm::kStepsOfSlack <= step;
+  return is_due ? take_now() : std::nullopt;
+}
+
+std::optional<EnergyReading> EnergyReadings::take_now() {
+  if (in_flight_.empty()) return {};
+  auto [sum, summed] = std::move(in_flight_.front());
+  in_flight_.pop_front();
+  const auto items = summed.totals();
+  // An energy that has jumped must not raise its own limit.
+  const double rounding = sum.rounding * std::abs(std::exchange(last_energy_, items[energy]));
+  return EnergyReading{
+      .step = sum.step,
+      .energy = items[energy],
+      .net_input = items[lacks_input] == 0 ? std::optional(items[net_input]) : std::nullopt,
+      .noise = items[noise] + rounding,
+      .resolution = items[is_float] > 0 ? kFloatResolution : kDoubleResolution,
+      .has_gap = sum.has_gap};
+}
+
+void EnergyReadings::clear() {
+  for (auto& [steps, sum] : in_flight_) sum.totals();
+  in_flight_.clear();
+  open_ = {};
+  has_begun_ = false;
+}
+
+}  // namespace sbx::run

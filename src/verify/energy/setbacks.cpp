@@ -1,0 +1,103 @@
+#include "verify/energy/setbacks.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <fstream>
+#include <set>
+#include <string>
+
+#include "base/checksum.hpp"
+#include "base/environment.hpp"
+#include "checkpoint/host/environment.hpp"
+#include "pulse/page.hpp"
+
+namespace sbx::run {
+namespace {
+
+constexpr const char* kFileName = ".sbx-setbacks";
+
+using Words = std::array<std::int64_t, 4>;
+
+struct Note {
+  Words words{};
+  std::uint64_t checksum = 0;
+};
+
+std::uint64_t checksum_of(const Words& words, std::uint64_t key) {
+  return base::checksum(std::as_bytes(std::span(words)), key);
+}
+
+std::uint64_t digest_of(const std::string& text) {
+  return base::checksum(std::as_bytes(std::span(text)));
+}
+
+}  // namespace
+
+// A sick machine may strike the same steps twice, but hardly with the same force. A jump that noise
+// makes has another size each time, so there is a last try.
+bool is_repeat(std::span<const Setback> earlier, const Setback& setback) {
+  constexpr int kMostTries = 3;
+  int tries = 0;
+  for (const Setback& then : earlier) {
+    if (then.cause != setback.cause || then.first_step >= setback.last_step ||
+        setback.first_step >= then.last_step) {
+      continue;
+    }
+    const double ratio = setback.imbalance / then.imbalance;
+    if (then.imbalance == setback.imbalance || (ratio > 0.5 && ratio < 2)) return true;
+    ++tries;
+  }
+  return tries >= kMostTries;
+}
+
+SetbackNotes::SetbackNotes(const comm::Communicator& comm, const CheckpointOptions& options)
+    : comm_(&comm), key_(digest_of(checkpoint::fingerprint_of(options))) {
+  if (comm.rank() == 0 && !options.folder.empty()) files_.push_back(options.folder / kFileName);
+  if (const auto roll = base::environment_text(pulse::kRollVariable); !roll.empty())
+    files_.emplace_back(fmt::format("{}{}-{:x}", roll, kFileName, digest_of(options.folder)));
+}
+
+bool SetbackNotes::add(const Setback& setback) const {
+  const Words words{setback.cause, setback.first_step, setback.last_step,
+                    std::bit_cast<std::int64_t>(setback.imbalance)};
+  const Note note{words, checksum_of(words, key_)};
+  bool is_written = false;
+  for (const auto& path : files_) {
+    std::ofstream file(path, std::ios::binary | std::ios::app);
+    is_written |= file.write(reinterpret_cast<const char*>(&note), sizeof note).flush().good();
+  }
+  return is_written;
+}
+
+std::vector<Setback> SetbackNotes::read() const {
+  std::set<Words> own;
+  for (const auto& path : files_) {
+    std::ifstream file(path, std::ios::binary);
+    for (Note note; file.read(reinterpret_cast<char*>(&note), sizeof note);) {
+      if (note.checksum == checksum_of(note.words, key_)) own.insert(note.words);
+    }
+  }
+  // The first rank that has any left hands them to all.
+  std::vector<Setback> all;
+  for (int from = 0; (from = comm_->all_reduce(own.empty() ? comm_->size() : comm_->rank(),
+                                               MPI_MIN)) < comm_->size();) {
+    std::vector<Words> found(own.begin(), own.end());
+    comm_->broadcast(found, from);
+    for (const Words& words : found) {
+      own.erase(words);
+      all.push_back({static_cast<std::uint8_t>(words[0]), words[1], words[2],
+                     std::bit_cast<double>(words[3])});
+    }
+  }
+  return all;
+}
+
+void SetbackNotes::remove() const {
+  std::error_code ignored;
+  for (const auto& path : files_) std::filesystem::remove(path, ignored);
+}
+
+}  // namespace sbx::run

@@ -1,0 +1,317 @@
+#include "verify/identity.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+#include <vector>
+
+#include "base/checksum.hpp"
+#include "record/nodes.hpp"
+#include "verify/local_steps.hpp"
+
+namespace sbx::run {
+namespace {
+
+/// A lone sample may be small by chance, while its round-off is not.
+constexpr double kSampleShare = 1e-3;
+/// The budget's slack covers this.
+constexpr double kEnergyShare = 0.02;
+
+constexpr const char* kAnswerField = "sbx.identity.answer";
+constexpr const char* kStepsField = "sbx.identity.steps";
+
+double answer_share(const Subject& subject) {
+  return std::max(round_off_share(subject.precision), kRouteShare);
+}
+
+/// A faint difference may last for many steps, and add up as a loud source does in a few. Returns
+/// the step by which it has passed `share` of all that the sources give.
+std::optional<std::int64_t> first_build_up(std::span<const Projection> sources,
+                                           std::span<const double> sums, double share,
+                                           double floor) {
+  double left = 0;
+  for (const Projection& source : sources) left += share * std::sqrt(source.squares) + floor;
+  for (std::size_t n = 0; n < sources.size(); ++n) {
+    left -= std::abs(sources[n].sum - sums[n]);
+    if (left < 0) return n;
+  }
+  return {};
+}
+
+}  // namespace
+
+// A weight for each receiver shows two that have changed places.
+Sketch sketch_of_samples(const Subject& subject, std::int64_t receivers) {
+  const Traces& traces = subject.solver->traces;
+  std::vector<double> samples(traces.receivers.size());
+  if (traces.sample) traces.sample(samples);
+  std::vector<double> sums(Sketch::kSums);
+  for (std::size_t i = 0; i < samples.size(); ++i) {
+    const auto receiver = traces.receivers[i];
+    const double weight = 1 + static_cast<double>(receiver) / static_cast<double>(receivers);
+    sums[receiver % std::ssize(sums)] += weight * samples[i];
+  }
+  subject.comm->start_all_reduce(std::span(sums), MPI_SUM).wait();
+  return Sketch(std::move(sums));
+}
+
+void refuse_hidden_state() {
+  throw Error(Exit::bad_input,
+              "the same step from the same protected arrays gave two results, so a restart would "
+              "lose something. Protect every array that a step changes, such as a PML's memory, "
+              "and take the time from the step's argument. Declare arrays that are swapped or "
+              "rebound with sbx::follow, or update them in place. If the step reads another Run's "
+              "field, protect both fields in one Run. Fill ghost cells before the step reads them");
+}
+
+void require_replay(Trial& trial, std::int64_t n, bool from_rest) {
+  const auto result = [&] {
+    from_rest ? trial.load_rest() : trial.load_real_state();
+    trial.step(n);
+    return trial.state().sketch();
+  };
+  if (!alike(result(), result(), kReplayShare)) refuse_hidden_state();
+}
+
+// A departure of this size in every step could grow an error by a third over 50,000 steps in
+// float32. The floor is for the sketch's own sums.
+double round_off_share(double precision) { return std::max(96 * precision, 1e-10); }
+
+void refuse_other_problem(std::string_view difference) {
+  throw checkpoint::ForeignStore(
+      fmt::format("the store holds another problem: {}. Give each problem a checkpoint "
+                  "folder of its own, or remove the store to start over",
+                  difference));
+}
+
+void refuse_unproven(std::string_view cause, std::int64_t steps_done, bool has_fingerprint) {
+  if (has_fingerprint) {
+    throw checkpoint::ForeignStore(
+        fmt::format("the store holds step {} of another run of the job with the same "
+                    "fingerprint, and sbx cannot compare the two, since {}. Give each shot "
+                    "a checkpoint folder or a fingerprint of its own, and remove this store",
+                    steps_done, cause));
+  }
+  throw checkpoint::ForeignStore(
+      fmt::format("the store holds step {}, and sbx cannot tell whether it is this problem's, "
+                  "since {}. If it is, give the problem a checkpoint fingerprint, in the options "
+                  "or in SBX_FINGERPRINT, and the store adopts it. If not, give it a checkpoint "
+                  "folder of its own",
+                  steps_done, cause));
+}
+
+void require_same_start(const Identity& stored, const Sketch& initial) {
+  if (!stored.initial || alike(*stored.initial, initial, kFloatShare)) return;
+  refuse_other_problem(
+      "its run began from another state than the protected arrays hold before the restore");
+}
+
+std::vector<double> recall_steps(const Subject& subject, const Identity& stored) {
+  std::vector<double> sums(subject.comm->rank() == 0 ? 2 * stored.projected_steps : 0);
+  subject.checkpointer->recall(kept_row(kStepsField, sums, 0, 2 * stored.projected_steps));
+  return sums;
+}
+
+Comparison compare(const Subject& subject, const Identity& stored, const Signature& signature,
+                   std::int64_t steps_done, std::span<const std::uint8_t> left_out) {
+  if (const auto& answer = signature.stored_steps_answer; answer && stored.has_tiles) {
+    auto sums = answer->sums();
+    subject.checkpointer->recall(kept_row(kAnswerField, sums, answer->first(), answer->total()));
+    auto arrays = answer->departures(sums, answer_share(subject));
+    std::erase_if(arrays, [&](auto array) { return !left_out.empty() && left_out[array] != 0; });
+    if (!arrays.empty())
+      return {fmt::format("{} (in {})", kOtherAnswer, (*subject.state)[arrays[0]].item)};
+  }
+  return compare_steps(subject, stored, signature, steps_done);
+}
+
+Comparison compare_steps(const Subject& subject, const Identity& stored, const Signature& signature,
+                         std::int64_t steps_done) {
+  const auto& as_stored = signature.as_stored;
+  const auto& of_steps = as_stored ? as_stored : signature.like(stored);
+  if (!of_steps) return {};
+  const auto all = stored.projected_steps;
+  const auto steps = std::min({all, steps_done, std::ssize(of_steps->sources)});
+  if (steps == 0) return {};
+  const auto sums = recall_steps(subject, stored);
+  // Steps whose sources the sweep's probe drowns share one stand-in, which depends on the last.
+  const double drowned = 64 * subject.precision * faint_amplitude(subject.precision) *
+                         std::sqrt(static_cast<double>(volume((*subject.state)[0].grid)));
+  const auto departure = [&](const std::vector<Projection>& now, std::int64_t offset,
+                             std::int64_t count) {
+    const bool is_from_rest = stored.by_amplitudes == (offset > 0);
+    const double share =
+        std::max(kFloatShare,
+                 is_from_rest ? std::min(signature.source_round_off, subject.tolerance / 4) : 0);
+    const auto n =
+        sums.empty() ? std::nullopt
+                     : first_departure(std::span(now).first(count), std::span(sums).subspan(offset),
+                                       stored.by_amplitudes ? 0 : drowned, share);
+    return subject.comm->all_reduce(n.value_or(count), MPI_MIN);
+  };
+  if (const auto n = departure(of_steps->sources, 0, steps); n < steps)
+    return {fmt::format("its sources were not these at step {}", n)};
+  const auto faint = sums.empty() ? std::nullopt
+                                  : first_build_up(std::span(of_steps->sources).first(steps), sums,
+                                                   std::max(subject.tolerance / 4, kFloatShare),
+                                                   stored.by_amplitudes ? 0 : drowned);
+  if (const auto n = subject.comm->all_reduce(faint.value_or(steps), MPI_MIN); n < steps)
+    return {fmt::format("its sources were not quite these, in many steps up to {}", n)};
+  const auto n = departure(of_steps->answers, all, steps);
+  if (n == steps) {
+    return {.identical = all == std::ssize(of_steps->sources) && !as_stored &&
+                         stored.by_amplitudes == signature.amplitudes_suffice &&
+                         departure(of_steps->sources, 0, all) == all &&
+                         departure(of_steps->answers, all, all) == all};
+  }
+  if (stored.by_amplitudes) {
+    return {fmt::format(
+        "its sources that fired first at step {} acted otherwise, as when one has moved", n)};
+  }
+  return {fmt::format("its step {} gave another result, as with other coefficients or sources", n)};
+}
+
+void keep_signature(const Subject& subject, const Signature& signature, Identity& identity) {
+  identity.has_tiles = signature.answer.has_value();
+  identity.by_amplitudes = signature.amplitudes_suffice;
+  identity.hears_all_sends = true;
+  identity.scales = identity.by_amplitudes ? signature.scales : std::vector<std::uint8_t>();
+  const auto& of_steps = signature.like(identity);
+  identity.projected_steps = of_steps ? std::ssize(of_steps->sources) : 0;
+  if (const auto& answer = signature.answer) {
+    auto sums = answer->sums();
+    subject.checkpointer->keep(kept_row(kAnswerField, sums, answer->first(), answer->total()));
+  }
+  identity.pattern = signature.pattern.keep(subject);
+  if (!of_steps) return;
+  std::vector<double> sums;
+  if (subject.comm->rank() == 0) {
+    for (const auto* list : {&of_steps->sources, &of_steps->answers})
+      std::ranges::transform(*list, std::back_inserter(sums), &Projection::sum);
+  }
+  subject.checkpointer->keep(kept_row(kStepsField, sums, 0, 2 * identity.projected_steps));
+}
+
+std::optional<Outline> outline_of(const Subject& subject, const Signature& signature,
+                                  const Identity& identity) {
+  const auto& of_steps =
+      signature.amplitudes_suffice ? signature.of_amplitudes : signature.of_sweep;
+  if (!signature.answer || !of_steps || !signature.why_unidentified.empty()) return {};
+  enum Row : std::uint8_t { answer, start, sources, answers, rows };
+  std::vector<double> sums(rows * Sketch::kSums);
+  const auto add = [&](Row row, std::uint64_t place, double value) {
+    sums[row * Sketch::kSums + place % Sketch::kSums] += weight_of(scramble(place + 1)) * value;
+  };
+  for (auto tile = signature.answer->first(); const double sum : signature.answer->sums())
+    add(answer, tile++, sum);
+  subject.comm->start_all_reduce(std::span(sums), MPI_SUM).wait();
+  for (std::size_t n = 0; n < of_steps->sources.size(); ++n) {
+    add(sources, n, of_steps->sources[n].sum);
+    add(answers, n, of_steps->answers[n].sum);
+  }
+
+  Outline outline{
+      .units = base::checksum(std::as_bytes(std::span(signature.scales)), subject.last_step)};
+  for (std::size_t array = 0, place = 0; array < subject.state->size(); ++array) {
+    const Part& part = (*subject.state)[array];
+    outline.kind = base::checksum(std::as_bytes(std::span(part.item)), outline.kind);
+    outline.kind = base::checksum(std::as_bytes(std::span(part.grid)), outline.kind);
+    if (!identity.initial || array >= identity.initial->arrays() || identity.sizes[array] == 0)
+      continue;
+    for (const double sum : identity.initial->sums(array))
+      add(start, place++, sum / identity.sizes[array]);
+  }
+  outline.sketch = Sketch(std::move(sums));
+  return outline;
+}
+
+void require_same_samples(const Identity& stored, const OldSamples& samples, Trial& trial,
+                          std::int64_t steps_done, const StateCopy* initial) {
+  const auto last_step = trial.subject().last_step;
+  Sketch typical_source;
+  for (const auto& [step, sketch, only_heard] : samples.sources) {
+    if (step >= last_step || (step >= steps_done && step != stored.typical_step)) continue;
+    const Sketch source = trial.source(step);
+    if (only_heard && trial.state().at_rest()) continue;
+    if (step == stored.typical_step) typical_source = source;
+    if (step < steps_done && !alike(sketch, source, kFloatShare)) {
+      refuse_other_problem(fmt::format("its sources were not these at step {}", step));
+    }
+  }
+
+  if (!samples.answer || stored.typical_step >= last_step) return;
+  Sketch answer;
+  if (typical_source.arrays() > 0) {
+    answer = trial.response(typical_source, stored.typical_step, stored.sizes, stored.amplitude);
+  } else {
+    if (initial == nullptr) return;
+    initial->put_back();
+    trial.step(stored.typical_step);
+    answer = trial.state().sketch();
+  }
+  if (!alike(*samples.answer, answer, answer_share(trial.subject())))
+    refuse_other_problem(kOtherAnswer);
+}
+
+// A step comes first, since the callbacks may read its time or its work arrays.
+std::optional<Readings> take_readings(const Identity& identity, Trial& trial,
+                                      const StateCopy* initial,
+                                      const std::optional<Sketch>& samples) {
+  const Subject& subject = trial.subject();
+  const bool affine = identity.amplitude > 0;
+  if (identity.typical_step >= subject.last_step) return {};
+  if (!affine && initial == nullptr) return {};
+  const std::int64_t receivers = count_receivers(subject);
+  const auto load_probe = [&](double amplitude) {
+    trial.load_rest();
+    trial.add_probe(identity.sizes, amplitude);
+  };
+  const auto samples_at = [&](double amplitude) {
+    load_probe(amplitude);
+    if (affine) trial.step(identity.typical_step);
+    return sketch_of_samples(subject, receivers);
+  };
+
+  if (!affine) {
+    initial->put_back();
+    trial.step(identity.typical_step);
+  } else if (receivers == 0 || samples) {
+    trial.source(identity.typical_step);
+  }
+  Readings readings{.samples = samples};
+  if (receivers > 0 && !samples) {
+    const Sketch at_rest = samples_at(0);
+    readings.samples =
+        samples_at(affine ? kReadingOverTheSource * identity.amplitude : 1) - at_rest;
+  }
+  load_probe(1);
+  readings.energy = trial.rough_energy();
+  return readings;
+}
+
+bool has_same_samples(const Identity& stored, const std::optional<Sketch>& samples) {
+  const auto& then = stored.readings;
+  return !then || !then->samples || !samples || alike(*then->samples, *samples, kSampleShare);
+}
+
+bool require_same_readings(const CheckRecord& stored, Trial& trial, const StateCopy* initial,
+                           const std::optional<Sketch>& samples) {
+  const auto& then = stored.identity.readings;
+  if (!then) return true;
+  const auto now = take_readings(stored.identity, trial, initial, samples);
+  if (!now) return true;
+  if (!has_same_samples(stored.identity, now->samples)) refuse_other_problem(kOtherSamples);
+  const bool changed = std::abs(now->energy - then->energy) > kEnergyShare * std::abs(then->energy);
+  if (changed && stored.findings && stored.findings->why_exact.empty()) {
+    throw checkpoint::ForeignStore(
+        fmt::format("the energy of a test state is {:.3g} times what it was when the store "
+                    "was written, and the error budget is kept in the old units. Resume "
+                    "with the same energy function, or remove the store to start over",
+                    now->energy / then->energy));
+  }
+  return !changed;
+}
+
+}  // namespace sbx::run

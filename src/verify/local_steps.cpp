@@ -1,0 +1,130 @@
+#include "verify/local_steps.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/checksum.hpp"
+#include "record/nodes.hpp"
+
+namespace sbx::run {
+
+// An iteration may never converge on copies, so a step with far more exchanges gets real ones.
+LocalSteps::LocalSteps(Trial& trial, const Identity& identity, const Findings& findings)
+    : trial_(&trial),
+      identity_(&identity),
+      findings_(&findings),
+      most_exchanges_(64 + 4 * trial.subject().comm->all_reduce(
+                                   std::ssize(trial.exchanger().uses()), MPI_MAX)) {
+  constexpr std::uint64_t kPrime = 4099;
+  for (std::uint64_t i = 1; i <= kPrime; ++i) noise_.push_back(weight_of(scramble(i)) / 2);
+}
+
+double LocalSteps::loud() const {
+  const double amplitude = findings_->amplitude;
+  return in_float() ? std::max(amplitude, 0x1p60) : std::max(0x1p40 * amplitude, 0x1p200);
+}
+
+void LocalSteps::load_probe(double amplitude) const {
+  if (std::ranges::count(identity_->sizes, 0) > 0) trial_->load_rest();
+  trial_->state().for_each([&]<class T>(std::span<T> values, std::size_t array) {
+    const double size = amplitude * identity_->sizes[array];
+    const std::size_t period = std::min(values.size(), noise_.size());
+    for (std::size_t i = 0; i < period; ++i) {
+      values[i] = static_cast<T>(size * noise_[i * (array + 1) % noise_.size()]);
+    }
+    for (std::size_t done = period; done < values.size(); done += period) {
+      std::copy_n(values.begin(), std::min(period, values.size() - done), &values[done]);
+    }
+  });
+}
+
+exchange::Echo LocalSteps::locally(double amplitude, const Step& step) const {
+  if (most_exchanges_ > 0) return trial_->exchanger().locally(most_exchanges_, amplitude, step);
+  step();
+  return {};
+}
+
+exchange::Echo LocalSteps::with_state(exchange::Echo echo) const {
+  echo.digest += trial_->subject().comm->rank();
+  State& state = trial_->state();
+  for (std::size_t array = 0; array < state.size(); ++array) {
+    if (findings_->outputs[array] != 0) continue;
+    state.visit(array, [&](auto values) {
+      echo.digest = base::checksum(std::as_bytes(values), echo.digest);
+    });
+  }
+  return echo;
+}
+
+Projection LocalSteps::projection() const {
+  Projection projection;
+  trial_->state().for_each(
+      [&](auto /*values*/, std::size_t array) { add_to(projection, array, 1); });
+  return projection;
+}
+
+Projection LocalSteps::projection_of_digested() const {
+  Projection projection;
+  trial_->state().for_each([&](auto /*values*/, std::size_t array) {
+    if (findings_->outputs[array] == 0) add_to(projection, array, 1);
+  });
+  return projection;
+}
+
+Projection LocalSteps::projection(std::size_t array, double amplitude) const {
+  Projection projection;
+  add_to(projection, array, amplitude);
+  return projection;
+}
+
+void LocalSteps::add_to(Projection& projection, std::size_t array, double amplitude) const {
+  trial_->state().visit(array, [&](auto values) {
+    if (std::ranges::all_of(values, [](auto value) { return value == 0; })) return;
+    const double unit = 1 / (amplitude * identity_->sizes[array]);
+    for_each_node(values, trial_->state()[array], array,
+                  [&](double value, std::uint64_t bits, std::int64_t /*node*/) {
+                    projection.add(weight_of(bits), unit * value);
+                  });
+  });
+}
+
+std::vector<Swept> LocalSteps::take_each(std::size_t count, const SweepStep& step) const {
+  return log_ != nullptr ? log_->take(*trial_, count, step)
+                         : sweep_range(*trial_->subject().comm, 0, count, step);
+}
+
+LocalSteps LocalSteps::as_for(const Identity& stored) const {
+  LocalSteps steps = *this;
+  steps.hears_all_ = stored.hears_all_sends;
+  return steps;
+}
+
+// Real exchanges are needed only where the source has reached one.
+std::vector<Projection> LocalSteps::project_from_rest(
+    std::size_t count, const std::function<void(std::size_t)>& step) const {
+  constexpr std::uint64_t kSilent = 0;
+  constexpr std::uint64_t kSeemedSilent = 1;
+  constexpr std::uint64_t kHeard = 2;
+  const auto by_copies = take_each(count, [&](std::size_t i) {
+    trial_->load_rest();
+    const exchange::Echo echo = locally(0, [&] { step(i); });
+    const std::uint64_t hidden = echo.silent ? kSilent : kSeemedSilent;
+    return Swept{.order = echo.seemed_silent ? hidden : kHeard, .projection = projection()};
+  });
+  std::vector<Projection> projections;
+  std::vector<std::size_t> sent;
+  for (const Swept& swept : by_copies) {
+    has_heard_more_ |= swept.order == kSeemedSilent;
+    if (swept.order >= (hears_all_ ? kSeemedSilent : kHeard)) sent.push_back(projections.size());
+    projections.push_back(swept.projection);
+  }
+  const auto by_exchanges = take_each(sent.size(), [&](std::size_t i) {
+    trial_->load_rest();
+    step(sent[i]);
+    return Swept{.projection = projection()};
+  });
+  for (std::size_t i = 0; i < sent.size(); ++i) projections[sent[i]] = by_exchanges[i].projection;
+  return projections;
+}
+
+}  // namespace sbx::run

@@ -1,0 +1,73 @@
+// Measurements of many things, each of which is compared on its own scale.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "checkpoint/checkpointer.hpp"
+#include "verify/portions.hpp"
+
+namespace sbx::run {
+
+/// A billion tiles reach six by chance.
+inline constexpr double kSigmas = 16;
+/// A model is often worked out in `float`, with last digits that depend on the CPU.
+inline constexpr double kLastDigit = 0x1p-24;
+/// A probe is also taken at this size, which rounds otherwise. The difference is the round-off.
+inline constexpr double kTwinSize = 0.7071;
+
+struct Mark {
+  double value = 0;
+  double round_off = 0;  ///< The most that rounding may have moved it.
+  double scale = 0;      ///< How far it moves if the thing changes by all of its size.
+};
+
+class Marks {
+ public:
+  Marks() = default;
+  /// They are kept under `name`. Each thing has `each` marks.
+  Marks(std::string name, const Portion& portion, std::int64_t each);
+
+  [[nodiscard]] const Portion& portion() const { return portion_; }
+  /// This rank's.
+  [[nodiscard]] std::vector<double>& numbers() { return numbers_; }
+  /// `place` counts this rank's things.
+  void put(std::size_t place, std::size_t number, const Mark& mark);
+
+  /// These three are collective.
+  void keep(checkpoint::Checkpointer& checkpointer);
+  void recall(checkpoint::Checkpointer& checkpointer);
+  /// The first thing with a mark that differs by more than both round-offs and the `harmless` share
+  /// of its scale.
+  [[nodiscard]] std::optional<std::int64_t> departure(const comm::Communicator& comm,
+                                                      const Marks& other, double harmless) const;
+
+ private:
+  Field<double> row();
+
+  std::string name_;
+  Portion portion_;
+  std::int64_t numbers_each_ = 0;
+  std::vector<double> numbers_;
+};
+
+/// A tile's sums of its nodes' levels. A level is the fourth root of the norm of a node's answers,
+/// which gives a soft cell nearly the voice of a stiff one.
+struct Levels {
+  static constexpr double kRoot = 4;
+  /// Added to each norm in squares.
+  static double floor(double precision) { return std::max(1024 * precision, kLastDigit); }
+
+  double scattered = 0;  ///< With random weights, which shows a few changed cells.
+  double plain = 0;      ///< This shows a slight change of all.
+  double squares = 0;
+  double noise_squares = 0;  ///< Of the levels' round-off.
+  double noise = 0;
+
+  /// As two marks. The coefficients' last `digits` may differ.
+  void put(Marks& marks, std::size_t tile, std::size_t first, double digits) const;
+};
+
+}  // namespace sbx::run

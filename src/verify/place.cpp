@@ -1,0 +1,247 @@
+#include "verify/place.hpp"
+
+#include <algorithm>
+#include <atomic>
+#include <filesystem>
+#include <fstream>
+#include <iterator>
+#include <mutex>
+#include <set>
+
+#include "base/checksum.hpp"
+#include "base/environment.hpp"
+#include "checkpoint/host/environment.hpp"
+#include "comm/machines.hpp"
+#include "pulse/pulse.hpp"
+
+namespace sbx::run {
+namespace {
+
+/// Machines may each have their own, and a few are enough to find one that a restart still has.
+constexpr std::size_t kMostCommands = 32;
+
+/// A run began or finished.
+struct Entry {
+  std::int64_t start = 0;
+  std::uint64_t key = 0;
+  std::int64_t turn = 0;
+  std::int64_t finished = 0;
+};
+
+/// What the process's runs have done, on any of its threads.
+struct Process {
+  std::mutex mutex;
+  /// It serves alone where no launcher keeps a roll for the whole job.
+  std::vector<Entry> roll;
+  /// For each folder, in the order of their first use, the steps that its run has given up since it
+  /// first finished. That is 0 for one that is under way, so it does not count as earlier.
+  std::vector<std::pair<std::string, std::int64_t>> replaced_steps;
+  std::atomic<bool> has_unsaved_result = false;
+  std::set<std::string> fingerprints;
+  /// Each live run holds a share.
+  std::shared_ptr<const bool> presence = std::make_shared<const bool>();
+
+  auto replaced_in(const std::string& folder) {
+    const auto found =
+        std::ranges::find(replaced_steps, folder, [](auto& one) { return one.first; });
+    return found != replaced_steps.end() ? found : replaced_steps.insert(found, {folder, 0});
+  }
+};
+
+/// Never destroyed, since a run may be static.
+Process& process() {
+  static auto* const one = new Process;
+  return *one;
+}
+
+/// Enters the folder in the list, and returns the replaced steps of those before it.
+std::int64_t enter_folder(const std::string& folder) {
+  const std::scoped_lock lock(process().mutex);
+  const auto own = process().replaced_in(folder);
+  std::int64_t steps = 0;
+  for (auto earlier = process().replaced_steps.begin(); earlier != own; ++earlier)
+    steps += earlier->second;
+  return steps;
+}
+
+bool enter_fingerprint(const std::string& fingerprint) {
+  const std::scoped_lock lock(process().mutex);
+  return process().fingerprints.insert(fingerprint).second;
+}
+
+std::string roll_file() { return base::environment_text(pulse::kRollVariable); }
+
+std::vector<Entry> read_roll(std::int64_t start) {
+  const std::scoped_lock lock(process().mutex);
+  std::ifstream file(roll_file(), std::ios::binary);
+  std::vector<Entry> roll = file ? std::vector<Entry>() : process().roll;
+  for (Entry entry; file.read(reinterpret_cast<char*>(&entry), sizeof entry);)
+    roll.push_back(entry);
+  std::erase_if(roll, [=](const Entry& entry) { return entry.start != start; });
+  return roll;
+}
+
+Entry last_entry(const std::vector<Entry>& roll, std::uint64_t key) {
+  Entry last{.turn = -1};
+  for (const Entry& entry : roll) last = entry.key == key ? entry : last;
+  return last;
+}
+
+/// Whether another run began after this one had finished.
+bool went_on(const std::vector<Entry>& roll, std::uint64_t key) {
+  bool finished = false;
+  bool followed = false;
+  for (const Entry& entry : roll) {
+    if (entry.key == key) finished = entry.finished != 0;
+    followed = entry.key != key && finished && (followed || entry.finished == 0);
+  }
+  return followed;
+}
+
+std::uint64_t digest_of(const std::string& text) {
+  return base::checksum(std::as_bytes(std::span(text)));
+}
+
+std::string arguments() {
+  std::ifstream file("/proc/self/cmdline");
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+}  // namespace
+
+bool has_this_command(const Place& place) {
+  return std::ranges::count(place.commands, digest_of(arguments() + place.folder)) > 0;
+}
+
+Whereabouts::Whereabouts(const comm::Communicator& comm, const CheckpointOptions& options)
+    : comm_(&comm),
+      fingerprint_(checkpoint::fingerprint_of(options)),
+      names_this_run_(!options.fingerprint.empty()),
+      folder_(options.folder.empty() ? "" : checkpoint::normal_path(options.folder).string()),
+      presence_(process().presence) {}
+
+bool Whereabouts::is_alone() const {
+  constexpr std::int64_t kItselfAndThisRun = 2;
+  return comm_->all_reduce<std::int64_t>(presence_.use_count(), MPI_MAX) <= kItselfAndThisRun;
+}
+
+bool Whereabouts::is_first_of_its_name() const {
+  const bool is_first = names_this_run_ && enter_fingerprint(fingerprint_);
+  return comm_->all_reduce(is_first ? 1 : 0, MPI_MIN) == 1;
+}
+
+bool Whereabouts::is_of_this_start(const CheckRecord& stored) const {
+  const Identity& then = stored.identity;
+  const bool same = !then.job.empty() && then.job == pulse::job() && then.start == pulse::start();
+  return comm_->all_reduce(same ? 1 : 0, MPI_MAX) > 0;
+}
+
+bool Whereabouts::was_opened_before_restart() const {
+  const std::uint64_t key = key_in(pulse::job());
+  std::ifstream file(roll_file(), std::ios::binary);
+  bool was = false;
+  for (Entry entry; file.read(reinterpret_cast<char*>(&entry), sizeof entry);)
+    was |= entry.key == key && entry.start < pulse::start();
+  return comm_->all_reduce(was ? 1 : 0, MPI_MAX) > 0;
+}
+
+std::uint64_t Whereabouts::key_in(const std::string& job) const {
+  return digest_of(job + '\n' + folder_ + '\n' + fingerprint_);
+}
+
+Credentials Whereabouts::arrive(const CheckRecord* stored) {
+  const auto on_any_rank = [&](bool holds) {
+    return comm_->all_reduce(holds ? 1 : 0, MPI_MAX) > 0;
+  };
+  job_ = comm_->broadcast(pulse::job(), 0);
+  start_ = comm_->all_reduce(pulse::start(), MPI_MAX);
+  key_ = key_in(job_);
+  const auto machines = comm::machine_of_each_rank(*comm_);
+  keeps_roll_ =
+      std::ranges::find(machines, machines[comm_->rank()]) - machines.begin() == comm_->rank();
+
+  const std::uint64_t command = digest_of(arguments() + folder_);
+  auto commands = comm_->all_gather(command);
+  std::ranges::sort(commands);
+  commands.erase(std::unique(commands.begin(), commands.end()), commands.end());
+  commands.resize(std::min(commands.size(), kMostCommands));
+  place_ = {.folder = comm_->broadcast(folder_, 0),
+            .commands = std::move(commands),
+            .has_fingerprint = has_fingerprint()};
+
+  replaced_ = comm_->all_reduce(enter_folder(folder_), MPI_MAX);
+  follows_unsaved_result_ = on_any_rank(process().has_unsaved_result);
+  begin_anew();
+
+  // A run that is opened again keeps its turn, if its fingerprint cannot be the next shot's too.
+  const Place* then = stored != nullptr && stored->place ? &*stored->place : nullptr;
+  const Entry entry = last_entry(keeps_roll_ ? read_roll(start_) : std::vector<Entry>(), key_);
+  const auto last = comm_->all_reduce(entry.turn, MPI_MAX);
+  const bool has_failed_unsaved = !on_any_rank(entry.finished != 0) && last >= 0;
+  const bool reopens = then == nullptr ? has_failed_unsaved && names_this_run_
+                                       : then->turn == last && has_fingerprint() &&
+                                             (names_this_run_ || !then->finished);
+  place_.turn = reopens ? last : last + 1;
+
+  // A store that has no fingerprint adopts one on the user's word.
+  Credentials credentials{.fingerprint = has_fingerprint()};
+  if (then != nullptr) {
+    const bool same_turn = then->turn == place_.turn;
+    const bool restarted =
+        !job_.empty() && stored->identity.job == job_ && start_ > stored->identity.start;
+    const bool same_command =
+        restarted && on_any_rank(std::ranges::count(then->commands, command) > 0);
+    credentials.own_restart = same_command && same_turn;
+    std::error_code ignored;
+    const bool copied =
+        !names_this_run_ && !credentials.own_restart && !on_any_rank(folder_ == then->folder) &&
+        on_any_rank(comm_->rank() == 0 && std::filesystem::exists(then->folder, ignored));
+    if (then->has_fingerprint) credentials.fingerprint = same_turn && !copied;
+    const bool may_be_skipped =
+        restarted && same_turn && then->finished && !names_this_run_ &&
+        !on_any_rank(keeps_roll_ && went_on(read_roll(stored->identity.start), key_));
+    credentials.may_be_another_shots = may_be_skipped || (same_command && !same_turn);
+    place_.retakes = then->retakes;
+    place_.first_result = then->first_result;
+    place_.replaced_before = then->replaced_before;
+    place_.outdated = then->outdated;
+    place_.fell_back_in = then->fell_back_in;
+  }
+  enter_in_roll(false);
+  return credentials;
+}
+
+std::uint64_t Whereabouts::solver_key() const {
+  return has_fingerprint() ? digest_of(folder_ + '\n' + fingerprint_) + place_.turn : job_key();
+}
+
+std::uint64_t Whereabouts::job_key() const {
+  return job_.empty() ? 0 : key_ + digest_of(arguments()) + place_.turn;
+}
+
+void Whereabouts::sign(CheckRecord& record) const {
+  record.identity.job = job_;
+  record.identity.start = start_;
+  record.place.emplace(place_).outdated = is_outdated();
+  if (follows_unsaved_result_) record.place->replaced_before = kUnsavedInput;
+}
+
+void Whereabouts::note_unsaved_result() { process().has_unsaved_result = true; }
+
+void Whereabouts::note_result(std::int64_t steps_given_up) {
+  place_.first_result = place_.first_result.value_or(steps_given_up);
+  const std::scoped_lock lock(process().mutex);
+  process().replaced_in(folder_)->second =
+      steps_given_up - *place_.first_result + place_.fell_back_in;
+}
+
+void Whereabouts::enter_in_roll(bool finished) const {
+  if (!keeps_roll_) return;
+  const std::scoped_lock lock(process().mutex);
+  const Entry& entry =
+      process().roll.emplace_back(Entry{start_, key_, place_.turn, finished ? 1 : 0});
+  std::ofstream(roll_file(), std::ios::binary | std::ios::app)
+      .write(reinterpret_cast<const char*>(&entry), sizeof entry);
+}
+
+}  // namespace sbx::run

@@ -1,0 +1,453 @@
+// The part of `Checks` that decides whether a store is this problem's. It is compared wherever it
+// can be. Where it cannot, its credentials stand in, or else it is refused.
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/checksum.hpp"
+#include "record/provenance.hpp"
+#include "verify/checks.hpp"
+#include "verify/deposits.hpp"
+#include "verify/identity.hpp"
+#include "verify/recognition.hpp"
+
+namespace sbx::run {
+namespace {
+
+/// A program that always fails after it has finished must not go round for ever.
+constexpr std::int64_t kMostRetakes = 3;
+
+void mark_constants(const Identity& identity, State& state) {
+  for (std::size_t i = 0; i < identity.sizes.size(); ++i)
+    state[i].constant = identity.sizes[i] == 0;
+}
+
+void forget_arrays(State& state) {
+  for (std::size_t array = 0; array < state.size(); ++array) state[array].constant = false;
+  state.arrange(Order::by_name);
+}
+
+/// Only the checks can say whether a checkpoint may round such an array.
+bool has_own_bounds(State& state) {
+  for (std::size_t array = 0; array < state.size(); ++array) {
+    if (state[array].rounding == Rounding::by_its_own_bound) return true;
+  }
+  return false;
+}
+
+void forget_samples(CheckRecord& record) {
+  const Identity& old = record.identity;
+  record = {.identity = {.initial = old.initial, .budget_steps = old.budget_steps},
+            .restart_cost = record.restart_cost,
+            .handed = record.handed,
+            .program = record.program};
+}
+
+/// Why the store cannot be compared, as far as that shows before there is a solver.
+std::string why_incomparable(const std::optional<CheckRecord>& stored, bool initial_is_unset) {
+  if (!stored) return "sbx 0.1 wrote it";
+  const auto& then = stored->identity.initial;
+  if (!then || (initial_is_unset && !then->is_zero()))
+    return "its initial state was not in the arrays before restore, in every start";
+  return stored->identity.why_unidentified;
+}
+
+}  // namespace
+
+std::string Checks::after_restore(std::optional<CheckRecord> stored, std::int64_t steps_done,
+                                  Outer outer) {
+  if (!stores_) return "";
+  initial_.value().move_to_disk(surely_initial_);
+  const Credentials credentials = whereabouts_.arrive(stored ? &*stored : nullptr);
+  own_restart_ =
+      credentials.own_restart && !credentials.may_be_another_shots && !whereabouts_.is_outdated();
+  if (steps_done > 0 && !credentials.own_restart && !credentials.fingerprint)
+    unproven_step_ = steps_done;
+  if (!stored && steps_done == 0) return "";
+
+  const auto& initial = record_.identity.initial;
+  // A program that knows that it will resume may leave its arrays empty.
+  const bool unset = !surely_initial_ && initial.value().is_zero();
+  const std::string cause = why_incomparable(stored, unset);
+  // The launcher's restart does not vouch for what comes from a run that has been taken again.
+  const bool has_other_bytes =
+      stored &&
+      !why_other_bytes(*stored, steps_done, {.fingerprint = credentials.fingerprint}).empty();
+  if (outer.has_given_up_pass) {
+    doubt_ = "it began in the loop of a run whose steps have been taken again";
+    whereabouts_.place().outdated = true;
+  }
+  // Lossy steps do not repeat, so a copy of that run's state is not the one that the store began
+  // with.
+  if (outer.has_new_noise && !whereabouts_.is_outdated() && stored && stored->place &&
+      (has_other_bytes || (!unset && stored->identity.initial &&
+                           !alike(*stored->identity.initial, initial.value(), kFloatShare))) &&
+      ++whereabouts_.place().retakes <= kMostRetakes) {
+    doubt_ = "it may have begun from the state of a lossy run, whose steps have been taken again";
+    whereabouts_.place().outdated = true;
+  }
+  // A client's loop learns its first step before there is a solver to compare.
+  if (whereabouts_.is_outdated() &&
+      !(surely_initial_ && steps_done > 0 && cause.empty() && !whereabouts_.place().outdated &&
+        stored.value().identity.projected_steps >= steps_done && !has_other_bytes &&
+        alike(stored.value().identity.initial.value(), initial.value(), input_share()))) {
+    return drop_outdated_steps(steps_done);
+  }
+  if (!cause.empty() && credentials.may_be_another_shots && steps_done > 0) {
+    if (++whereabouts_.place().retakes > kMostRetakes) refuse_unproven(cause, steps_done, false);
+    whereabouts_.place().first_result.reset();
+    unproven_step_.reset();
+    record_.handed.clear();
+    initial_.value().put_back();
+    return "its store may be that of another shot in this folder, and sbx cannot compare them, "
+           "since " +
+           cause + ". Give each shot a fingerprint of its own in its options";
+  }
+  if (stored) require_same_bytes(*stored, steps_done, credentials, whereabouts_.has_fingerprint());
+  take_up(std::move(stored), unset);
+  return "";
+}
+
+void Checks::take_up(std::optional<CheckRecord> stored, bool initial_is_unset) {
+  State& state = *subject_.state;
+  auto& initial = record_.identity.initial;
+  const std::string cause = why_incomparable(stored, initial_is_unset);
+  if (stored) {
+    auto& then = stored->identity.initial;
+    if (stored->samples && then && then->arrays() == state.size()) {
+      std::vector<std::size_t> order;
+      for (std::size_t array = 0; array < state.size(); ++array)
+        order.push_back(state[array].number);
+      then = then->reordered(order);
+    }
+    if (!initial_is_unset) require_same_start(stored->identity, initial.value());
+    stored->handed = handed_.value().renewed(stored->handed);
+    stored->program.provenance = subject_.provenance;
+    if (!surely_initial_ && (!then || (initial_is_unset && !then->is_zero()))) initial_.reset();
+    record_ = std::move(*stored);
+  } else if (!surely_initial_) {
+    initial.reset();
+  }
+  if (!cause.empty()) cannot_compare(cause);
+
+  const Identity& identity = record_.identity;
+  if (identity.sizes.size() != state.size()) {
+    if (identity.knows_solver()) cannot_compare("it has other arrays");
+    record_ = {.identity = {.initial = identity.initial},
+               .restart_cost = record_.restart_cost,
+               .place = record_.place,
+               .handed = record_.handed,
+               .program = record_.program};
+  }
+  if (!record_.samples) mark_constants(identity, state);
+}
+
+// An earlier run's errors may be in the inputs, and an exact run must keep none of them.
+double Checks::input_share() const {
+  constexpr double kOrderOfSums = 1e-12;
+  return compress_ == Compress::off || compress_ == Compress::lossless ? kOrderOfSums : kFloatShare;
+}
+
+std::string Checks::why_other_bytes(const CheckRecord& stored, std::int64_t steps_done,
+                                    const Credentials& credentials) const {
+  auto why = handed_.value().why_other(stored, credentials, surely_initial_);
+  if (!why.empty() || steps_done == 0 || credentials.own_restart) return why;
+  return why_other_inputs(stored.program.provenance, subject_.provenance);
+}
+
+void Checks::require_same_bytes(const CheckRecord& stored, std::int64_t steps_done,
+                                const Credentials& credentials, bool may_be_edited) const {
+  auto why = why_other_bytes(stored, steps_done, credentials);
+  if (why.empty() && steps_done > 0 && !may_be_edited && !credentials.own_restart)
+    why = why_other_program(stored.program.provenance, subject_.provenance);
+  if (!why.empty()) throw checkpoint::ForeignStore(why);
+}
+
+void Checks::before_first_step() {
+  if (handed_) record_.handed = handed_->at_first_step();
+}
+
+void Checks::after_clients_first_step() {
+  if (handed_ && record_.handed.empty()) record_.handed = handed_->first();
+}
+
+std::string Checks::why_foreign(std::optional<CheckRecord> stored, std::int64_t steps_done) {
+  if (const auto cause = why_incomparable(stored, false); !cause.empty())
+    return "sbx cannot compare it, since " + cause;
+  State& state = *subject_.state;
+  before_restore(true, subject_.bytes);
+  unproven_step_ = steps_done;
+  bool is_same = false;
+  try {
+    // A new folder is how the user starts over after an edit.
+    require_same_bytes(stored.value(), steps_done, {.fingerprint = true}, false);
+    take_up(std::move(stored), false);
+    // Shots whose sources differ only in steps to come must not share a store either.
+    const auto known = std::min(record_.identity.projected_steps, subject_.last_step);
+    identify(std::max(steps_done, known), false);
+    is_same = same_energy_ && doubt_.empty();
+  } catch (const checkpoint::ForeignStore&) {
+    is_same = false;
+  }
+  forget_arrays(state);
+  return is_same ? "" : "a comparison does not show it to be this problem's";
+}
+
+void Checks::refuse_if_other(std::optional<CheckRecord> stored, std::int64_t steps_done) {
+  if (!why_incomparable(stored, false).empty()) return;
+  before_restore(true, subject_.bytes);
+  const bool has_fingerprint = whereabouts_.has_fingerprint();
+  require_same_bytes(stored.value(), steps_done, {.fingerprint = has_fingerprint}, has_fingerprint);
+  take_up(std::move(stored), false);
+  identify(steps_done, false);
+  forget_arrays(*subject_.state);
+}
+
+// sbx's own loop goes back in its audit, together with the runs that are stepped in turn with it.
+std::string Checks::drop_outdated_steps(std::int64_t steps_done) {
+  unproven_step_.reset();
+  record_.handed.clear();
+  if (surely_initial_ && steps_done > 0) return "";
+  std::string why = steps_done > 0 ? why_outdated() : "";
+  initial_.value().put_back();
+  whereabouts_.begin_anew();
+  return why;
+}
+
+std::string Checks::why_outdated() const {
+  if (!whereabouts_.is_outdated()) return "";
+  return doubt_.empty() ? "an earlier run, whose result may be its input, has been taken again"
+                        : doubt_;
+}
+
+void Checks::cannot_compare(std::string_view cause) const {
+  if (unproven_step_) refuse_unproven(cause, *unproven_step_, whereabouts_.has_fingerprint());
+}
+
+void Checks::doubt_steps(const std::string& cause) {
+  if (!surely_initial_) return cannot_compare(cause);
+  doubt_ = cause;
+  whereabouts_.place().outdated = true;
+  record_.findings.reset();
+}
+
+void Checks::require_identity() {
+  cannot_compare(Identity().why_unidentified);
+  if (record_.samples) forget_samples(record_);
+}
+
+CheckRecord& Checks::signed_record() {
+  whereabouts_.sign(record_);
+  return record_;
+}
+
+void Checks::note_result(const Pass& pass, std::int64_t steps_done) {
+  if (!stores_) return;
+  whereabouts_.note_result(pass.steps_given_up);
+  if (handed_)
+    handed_->hand_on(pass.run + static_cast<std::uint64_t>(pass.steps_given_up), steps_done,
+                     record_.handed);
+}
+
+// `finish` saves nothing if no step was taken, and a restart must know that the run had finished.
+void Checks::before_finish(const Pass& pass, std::int64_t steps_done) {
+  if (!record_.place || !record_.place->finished) subject_.checkpointer->note_change();
+  whereabouts_.place().finished = true;
+  note_result(pass, steps_done);
+}
+
+void Checks::after_finish() {
+  if (sweep_log_) sweep_log_->remove();
+  if (stores_) whereabouts_.leave();
+}
+
+// The launcher gives the same command, so a solver that answers as the store says has passed the
+// checks. One that does not gets them all, and only they refuse it. Any other start needs the whole
+// local signature, and the same sources in the steps to come.
+bool Checks::recognise(std::int64_t steps_done, bool will_lose) {
+  const Identity& identity = record_.identity;
+  const auto& findings = record_.findings;
+  const bool findings_serve = findings ? !will_lose || findings->last_step == subject_.last_step
+                                       : !will_lose && !has_own_bounds(*subject_.state);
+  if (!identity.knows_solver() || !findings_serve) return false;
+  const bool may_be_mended = findings && !findings->why_exact.empty();
+  if (!own_restart_ && (!has_signature_ || !identity.by_amplitudes || may_be_mended ||
+                        has_own_bounds(*subject_.state))) {
+    return false;
+  }
+  const bool has_answer = identity.has_tiles && (initial_ || identity.amplitude > 0) &&
+                          identity.why_unidentified != kReadsWhatChanges;
+  if (!has_answer) return recognised_ = true;
+  if (identity.typical_step >= subject_.last_step || steps_done == 0) return false;
+  if (identity.by_amplitudes && !subject_.solver->advance) return false;
+
+  // A source may keep what it receives when it first fires, so that must not be in a local step.
+  if (identity.source_step < subject_.last_step) take_spot_check(findings.value_or(Findings{}));
+  std::vector<double> sums;
+  if (!identity.by_amplitudes && identity.projected_steps > 0)
+    sums = recall_steps(subject_, identity);
+  subject_.comm->broadcast(sums, 0);
+  // The tiles allow for another route's round-off, unless the medium raises that.
+  std::optional<Signature> quick;
+  if (!has_signature_ && identity.amplitude > 0 && subject_.exchanger->compresses())
+    with_trial_aside(
+        [&](Trial& trial) { quick = answer_by_lossy_route(trial, identity, initial()); });
+  if (quick && !(compare(subject_, identity, *quick, 0).difference.empty() &&
+                 has_same_samples(identity, quick->samples)))
+    quick.reset();
+  Signature signature;
+  with_trial_aside([&](Trial& trial) {
+    const auto taken = std::min(steps_done, subject_.last_step);
+    signature = sample_signature(trial, identity, sums, taken, initial(), has_signature_ || quick);
+  });
+  if (quick) signature.samples = quick->samples;
+  const auto [difference, identical] = compare(subject_, identity, signature, steps_done);
+  if (!difference.empty()) return false;
+  if (!own_restart_ && !(identical && has_stored_linearity(signature, steps_done))) return false;
+  if (!compare_solver_signature(steps_done).empty()) return false;
+  if (has_signature_ && has_stored_energy()) return recognised_ = true;
+  with_trial_aside([&](Trial& trial) {
+    same_energy_ = require_same_readings(record_, trial, initial(), signature.samples);
+  });
+  return recognised_ = same_energy_;
+}
+
+std::string Checks::compare_solver_signature(std::int64_t steps_done) {
+  const Identity& identity = record_.identity;
+  const auto& recipe = identity.recipe;
+  if (solver_signature_ || !recipe || !recipe->is_kept || recipe->step >= subject_.last_step ||
+      (recipe->from_start && !initial_) || (!recipe->linear && steps_done == 0)) {
+    return "";
+  }
+  SolverSignature stored(subject_, *recipe, identity.sizes);
+  std::string difference;
+  with_trial_aside([&](Trial& trial) { difference = stored.compare(trial); });
+  if (difference.empty() && recipe->receivers == count_receivers(subject_))
+    solver_signature_ = std::move(stored);
+  return difference;
+}
+
+void Checks::compare_with_samples(std::int64_t steps_done) {
+  State& state = *subject_.state;
+  state.arrange(Order::as_protected);
+  mark_constants(record_.identity, state);
+  with_trial([&](Trial& trial) {
+    require_same_samples(record_.identity, record_.samples.value(), trial, steps_done, initial());
+    same_energy_ = require_same_readings(record_, trial, initial());
+  });
+  forget_arrays(state);
+  forget_samples(record_);
+}
+
+// What it notes holds only for the same boxes, and serves only until a checkpoint has the findings.
+SweepLog* Checks::open_sweep_log(std::int64_t steps_done) {
+  const comm::Communicator& comm = *subject_.comm;
+  const bool serves = !whereabouts_.folder().empty() && whereabouts_.solver_key() != 0;
+  if (comm.all_reduce(serves ? 1 : 0, MPI_MIN) == 0) return nullptr;
+  const std::array key{
+      whereabouts_.solver_key(), comm.all_reduce(subject_.state->layout(), MPI_BXOR),
+      static_cast<std::uint64_t>(steps_done), static_cast<std::uint64_t>(subject_.last_step)};
+  return &sweep_log_.emplace(comm, std::filesystem::path(whereabouts_.folder()) / ".sbx-sweep",
+                             base::checksum(std::as_bytes(std::span(key))), whereabouts_.job_key());
+}
+
+Comparison Checks::compare_all(const Identity& stored, const Signature& signature,
+                               std::int64_t steps_done, std::span<const std::uint8_t> left_out) {
+  auto [difference, identical] = compare(subject_, stored, signature, steps_done, left_out);
+  // The answer of a step that is not linear holds its source, which may change until it is
+  // taken. So few steps are cheaper to take again than to doubt.
+  const auto& recipe = stored.recipe;
+  const bool source_may_differ =
+      recipe && !recipe->linear && recipe->step >= steps_done && steps_done > 0;
+  const auto doubt_source = [this](const std::string& text) {
+    doubt_steps(text + ", unless only a source that is yet to come has changed");
+  };
+  // A client's loop could not take them again, and the steps' sums do not show one edited cell.
+  if (!difference.empty() && source_may_differ && surely_initial_ &&
+      compare_steps(subject_, stored, signature, steps_done).difference.empty())
+    doubt_source(std::exchange(difference, {}));
+  const bool has_deposits = difference.empty() && steps_done > 0 && has_same_inputs_;
+  if (has_deposits && !stored.deposits.steps.empty()) {
+    with_trial_aside([&, &text = difference](Trial& trial) {
+      text = compare_deposits(trial, stored, steps_done);
+    });
+  }
+  const OutputPattern pattern(subject_, stored.pattern);
+  if (has_deposits && difference.empty())
+    difference = signature.pattern.departure(pattern, subject_, steps_done);
+  identical =
+      identical && (steps_done >= subject_.last_step || signature.pattern.is_kept_as(pattern));
+  if (difference.empty()) {
+    difference = compare_solver_signature(steps_done);
+    if (!difference.empty() && source_may_differ) doubt_source(std::exchange(difference, {}));
+  }
+  if (const auto& then = stored.outline;
+      difference.empty() && whereabouts_.is_outdated() && input_share() < kFloatShare && then) {
+    const auto now = outline_of(subject_, signature, record_.identity);
+    if (!now || !alike(then->sketch, now->sketch, input_share())) difference = "its last digits";
+  }
+  return {difference, identical};
+}
+
+std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_lose) {
+  const bool by_samples = record_.samples.has_value();
+  if (by_samples) compare_with_samples(steps_done);
+  const CheckRecord stored = record_;
+  Identity& identity = record_.identity;
+  Signature signature = analyse({.initial = initial(),
+                                 .sweeps_if_sound = !validated_,
+                                 .sweeps_anyway = !validated_,
+                                 .wants_signature = true,
+                                 .stored = identity.has_tiles ? &stored.identity : nullptr,
+                                 .log = open_sweep_log(steps_done)},
+                                identity);
+  if (sweep_log_) sweep_log_->note_end();
+  record_.program.tested_calls = sweep_log_ ? sweep_log_->tested_calls() : std::nullopt;
+  for (const auto& item : steps_.value().exact_items) subject_.checkpointer->make_exact(item);
+  const auto outputs = steps_.value().outputs;
+  if (!will_lose && !signature.why_unidentified.empty()) steps_.reset();
+
+  // Only an affine step's answer can be had without the initial state.
+  if (!initial_ && identity.amplitude == 0)
+    signature = {.why_unidentified = signature.why_unidentified};
+  bool kept = false;
+  if (!by_samples) {
+    // An output that is not linear answers a probe of another size otherwise.
+    const bool same_size = identity.amplitude == stored.identity.amplitude;
+    const auto left_out = std::span(outputs).first(same_size ? 0 : outputs.size());
+    const auto [difference, identical] =
+        compare_all(stored.identity, signature, steps_done, left_out);
+    if (!difference.empty() && !whereabouts_.is_outdated()) refuse_other_problem(difference);
+    if (!difference.empty()) record_.findings.reset();
+    // The earlier run that was taken again is no input of this one.
+    if (difference.empty() && doubt_.empty() && stored.identity.knows_solver())
+      whereabouts_.begin_anew();
+    kept = identical && identity.typical_step == stored.identity.typical_step && same_size;
+    if (!signature.why_unidentified.empty()) cannot_compare(signature.why_unidentified);
+    if (!signature.stored_steps_answer) cannot_compare("it was written for a longer run");
+    if (stored.identity.projected_steps < steps_done)
+      cannot_compare("it holds steps after the last that sbx has tested");
+    if (!signature.like(stored.identity))
+      cannot_compare("it was written by an advance, and this is a step(n)");
+  }
+  const bool has_readings = has_signature_ && has_stored_energy();
+  with_trial_aside([&](Trial& trial) {
+    if (steps_done > 0 && !by_samples && !whereabouts_.is_outdated() && !has_readings)
+      same_energy_ = require_same_readings(stored, trial, initial());
+    if (steps_done < subject_.last_step || !kept)
+      identity.deposits = measure_deposits(trial, identity, signature.deposits);
+    // Those that were just compared serve again.
+    if (kept && identity.readings && steps_done > 0 && same_energy_) return;
+    identity.readings = signature.answer
+                            ? take_readings(identity, trial, initial(), signature.samples)
+                            : std::nullopt;
+  });
+  identity.why_unidentified = signature.why_unidentified;
+  identity.outline = outline_of(subject_, signature, identity);
+  if (!solver_signature_) identity.recipe = signature.recipe;
+  identity.hears_all_sends |= kept;
+  if (kept) return {};
+  return signature;
+}
+
+}  // namespace sbx::run

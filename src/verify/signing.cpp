@@ -1,0 +1,112 @@
+// The part of `Checks` that takes a solver's local signature, and holds a later start to it.
+#include <algorithm>
+#include <cmath>
+
+#include "comm/machines.hpp"
+#include "record/provenance.hpp"
+#include "verify/checks.hpp"
+#include "verify/deposits.hpp"
+#include "verify/local_signature.hpp"
+
+namespace sbx::run {
+
+std::uint64_t Checks::signed_settings() const {
+  const auto key = Certificates::key_of(
+      take_provenance(*subject_.comm, true, 0, {}).program, digest_of_boxes(subject_),
+      static_cast<std::int64_t>(compress_), tolerance_, validated_,
+      std::max(subject_.last_step, subject_.budget_steps), subject_.solver->advance != nullptr);
+  return certificates_.whole_key("signature", key);
+}
+
+bool Checks::has_stored_signature(std::int64_t steps_done) {
+  const Identity& identity = record_.identity;
+  const LocalSignature& stored = identity.local;
+  const auto& recipe = identity.recipe;
+  if (stored.step == 0 || stored.problem == 0 || steps_done == 0 || !initial_ ||
+      whereabouts_.is_outdated() || !identity.why_unidentified.empty() || !identity.has_tiles ||
+      !recipe || !recipe->is_kept || recipe->step >= subject_.last_step ||
+      identity.source_step.value_or(subject_.last_step) >= subject_.last_step ||
+      stored.settings != signed_settings()) {
+    return false;
+  }
+  // A solver may keep what its first calls receive, such as its transposed model or a source's
+  // pattern. So real ones come first: from the solver signature's probe, with the sources, and of
+  // the energy.
+  if (!compare_solver_signature(steps_done).empty() || !solver_signature_) return false;
+  bool is_same = false;
+  with_trial_aside([&](Trial& trial) {
+    spot_check_.emplace(trial, identity, record_.findings.value_or(Findings{}));
+    trial.load_rest();
+    trial.energy();
+    is_same = LocalSigner(trial, identity, stored.exchanges).problem() == stored.problem &&
+              trial.changed_bytes().empty();
+  });
+  return is_same;
+}
+
+bool Checks::has_stored_linearity(const Signature& signature, std::int64_t steps_done) {
+  const Identity& identity = record_.identity;
+  const LocalSignature& stored = identity.local;
+  if (stored.linearity == 0) return false;
+  bool is_same = false;
+  with_trial_aside([&](Trial& trial) {
+    is_same =
+        LocalSigner(trial, identity, stored.exchanges).linearity() == stored.linearity &&
+        (identity.deposits.steps.empty() || compare_deposits(trial, identity, steps_done).empty());
+  });
+  if (!is_same) return false;
+  // The watch for a source on a private clock needs these.
+  for (const Projection& source : signature.of_amplitudes.value().sources)
+    silence_.steps.push_back(source.squares == 0 && source.sum == 0);
+  return true;
+}
+
+bool Checks::has_stored_energy() {
+  constexpr double kShare = 0.01;
+  constexpr double kOrderOfSums = 1e-9;
+  const auto& readings = record_.identity.readings;
+  if (!readings) return false;
+  double energy = 0;
+  with_trial_aside([&](Trial& trial) {
+    trial.load_rest();
+    trial.add_probe(record_.identity.sizes, 1);
+    energy = trial.rough_energy();
+    const LocalSignature& stored = record_.identity.local;
+    const double local = LocalSigner(trial, record_.identity, stored.exchanges).energy();
+    has_equal_energy_ = std::abs(local - stored.energy) < kOrderOfSums * std::abs(stored.energy);
+  });
+  return std::abs(energy - readings->energy) <= kShare * std::abs(readings->energy);
+}
+
+void Checks::sign() {
+  Identity& identity = record_.identity;
+  const comm::Communicator& comm = *subject_.comm;
+  const exchange::Exchanger& exchanger = *subject_.exchanger;
+  identity.local = {};
+  // On one machine, a real step is no dearer than a local one.
+  const auto machines = comm::machine_of_each_rank(comm);
+  if (!solver_signature_ || !identity.recipe || !identity.recipe->linear ||
+      identity.step_was_edited || std::ranges::min(machines) == std::ranges::max(machines)) {
+    return;
+  }
+  with_trial_aside([&](Trial& trial) {
+    trial.source(identity.typical_step);
+    const auto own = std::ssize(exchanger.uses());
+    // The preload library takes a step's calls only once it has seen them in real steps.
+    const auto is_scripted = [&](exchange::Use use) { return exchanger.scripted(use.plan); };
+    const bool scripted = std::ranges::any_of(exchanger.uses(), is_scripted);
+    LocalSignature local{comm.all_reduce(scripted ? 0 : own, MPI_MIN), signed_settings()};
+    if (local.exchanges == 0) return;
+    LocalSigner signer(trial, identity, local.exchanges);
+    if (!signer.exchanges_only_the_state()) return;
+    local.step = signer.step();
+    if (local.step != 0 && initial_) local.problem = signer.problem();
+    if (local.problem != 0) local.energy = signer.energy();
+    // With no silence, the step has a source that is none of its amplitudes.
+    if (local.problem != 0 && identity.by_amplitudes && !silence_.steps.empty())
+      local.linearity = signer.linearity();
+    identity.local = local;
+  });
+}
+
+}  // namespace sbx::run

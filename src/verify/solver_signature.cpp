@@ -1,0 +1,453 @@
+#include "verify/solver_signature.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <optional>
+#include <utility>
+
+#include "base/square.hpp"
+#include "verify/certificates.hpp"
+#include "verify/colour_marks.hpp"
+#include "verify/identity.hpp"
+
+namespace sbx::run {
+namespace {
+
+using base::square;
+
+/// With fewer, a node's answers may all be small by chance, while their round-off is not.
+constexpr std::uint64_t kDraws = 4;
+
+enum Seed : std::uint8_t { first_draw = 16, halves = 98, last_digits = 99 };
+
+struct Probe {
+  double amplitude = 0;
+  /// If there is one, only this `half` of its nodes is probed, and the other arrays are at rest.
+  std::optional<std::size_t> array{};
+  bool half = false;
+  /// If so, the unmarked arrays are at rest, and a second step shows what the first left in them.
+  bool takes_two_steps = false;
+
+  [[nodiscard]] bool covers(std::uint64_t bits) const { return (bits >> 63 != 0) == half; }
+};
+
+/// Equal bits settle a resume, so they also let another shot's marks serve this one.
+struct CertifiedMarks {
+  static constexpr const char* kName = "marks";
+  static constexpr Scope kScope = Scope::rank;
+
+  std::vector<double> answers;
+  std::vector<double> receivers;  ///< Empty if they sample probes.
+  static auto fields(auto& s) { return std::tie(s.answers, s.receivers); }
+};
+
+/// This rank's samples of one test state, and the round-off of each.
+struct Heard {
+  std::vector<double> samples;
+  std::vector<double> round_off;
+};
+
+class Experiment {
+ public:
+  Experiment(const Subject& subject, const Recipe& recipe, std::span<const double> sizes)
+      : subject_(&subject),
+        recipe_(&recipe),
+        sizes_(sizes),
+        tiling_(*subject.comm, *subject.state) {}
+
+  [[nodiscard]] Marks blank_start() const {
+    return {"sbx.identity.start", tiling_.portion(), recipe_->has_start ? 1 : 0};
+  }
+  [[nodiscard]] Marks blank_answers() const {
+    return {"sbx.identity.probes", tiling_.portion(), 2 * std::ssize(probes())};
+  }
+  [[nodiscard]] Marks blank_receivers() const {
+    return {"sbx.identity.receivers", {*subject_->comm, recipe_->receivers}, 2};
+  }
+  [[nodiscard]] const std::string& item_of(std::int64_t tile) const {
+    return (*subject_->state)[tiling_.array_of(tile)].item;
+  }
+
+  [[nodiscard]] Marks mark_start() const;
+  /// Digests of the step's answers and of the receivers' samples. They do not depend on the boxes.
+  [[nodiscard]] std::array<std::uint64_t, 2> take_bits(Trial& trial) const;
+  /// After that: whether the receivers read nothing but the arrays that are probed.
+  [[nodiscard]] bool samples_only_probes(Trial& trial) const;
+  /// Those of the answers, and those of the receivers.
+  [[nodiscard]] std::pair<Marks, Marks> mark_answers(Trial& trial) const;
+  /// The second alone, if the recipe `samples_probes`. It takes no step.
+  [[nodiscard]] Marks mark_samples_of_probes(Trial& trial) const;
+
+ private:
+  [[nodiscard]] bool counts(std::size_t array) const {
+    return sizes_[array] > 0 && recipe_->outputs[array] != 1;
+  }
+  template <class Work>
+  void for_each_value(std::uint64_t seed, const Work& work) const;
+  [[nodiscard]] std::vector<Probe> probes() const;
+  /// Leaves what the step makes of the probe in the state.
+  void answer(Trial& trial, const Probe& probe, std::uint64_t draw, bool twin) const;
+  /// Per `unit` of the state.
+  [[nodiscard]] std::vector<double> sample(const Trial& trial, double unit) const;
+  /// Leaves each node's norm over the draws in the state, and returns the round-off of one draw.
+  /// Both are per unit of the probe. It adds each draw to `heard`.
+  StateCopy take_norms(Trial& trial, const Probe& probe, std::vector<Heard>& heard) const;
+  void mark_norms(const StateCopy& round_off, const Probe& probe, Marks& marks,
+                  std::size_t number) const;
+  [[nodiscard]] Marks mark_receivers(std::span<const Heard> heard) const;
+
+  const Subject* subject_;
+  const Recipe* recipe_;
+  std::span<const double> sizes_;
+  Tiling tiling_;
+};
+
+/// Replaces each value by `work(value, array, bits)`.
+template <class Work>
+void Experiment::for_each_value(std::uint64_t seed, const Work& work) const {
+  State& state = *subject_->state;
+  state.for_each([&]<class T>(std::span<T> values, std::size_t array) {
+    if (!counts(array)) return;
+    for_each_node(values, state[array], seed, [&](T& value, std::uint64_t bits, auto /*node*/) {
+      value = static_cast<T>(work(static_cast<double>(value), array, bits));
+    });
+  });
+}
+
+// A linear step gets half the nodes of one array at a time. All else then holds only what the step
+// moves there, with no value of its own to hide that. Any other step gets all, at each size.
+std::vector<Probe> Experiment::probes() const {
+  std::vector<Probe> all;
+  for (const double rung : recipe_->rungs) {
+    if (!recipe_->linear) all.push_back({rung});
+    for (std::size_t array = 0; recipe_->linear && array < sizes_.size(); ++array) {
+      if (counts(array)) all.insert(all.end(), {{rung, array, false}, {rung, array, true}});
+    }
+  }
+  if (recipe_->takes_two_steps)
+    all.push_back({.amplitude = recipe_->rungs.front(), .takes_two_steps = true});
+  return all;
+}
+
+// The twin of a step that is not linear gets other last digits, as it may on another CPU.
+void Experiment::answer(Trial& trial, const Probe& probe, std::uint64_t draw, bool twin) const {
+  recipe_->from_start ? subject_->initial->put_back() : trial.load_rest();
+  std::vector<double> sizes(sizes_.size());
+  for (std::size_t array = 0; array < sizes.size(); ++array) {
+    const bool rests = probe.takes_two_steps ? recipe_->outputs[array] == Recipe::kUnmarked
+                                             : probe.array.value_or(array) != array;
+    sizes[array] = rests ? 0 : sizes_[array];
+  }
+  trial.add_probe(sizes, probe.amplitude, first_draw + draw);
+  if (const auto array = probe.array) {
+    State& state = *subject_->state;
+    state.visit(*array, [&, size = twin ? kTwinSize : 1]<class T>(std::span<T> values) {
+      for_each_node(
+          values, state[*array], halves, [&](T& value, std::uint64_t bits, auto /*node*/) {
+            value = static_cast<T>(value * size * static_cast<double>(probe.covers(bits)) + 0.0);
+          });
+    });
+  } else if (twin) {
+    for_each_value(last_digits + draw, [](double value, std::size_t /*array*/, auto bits) {
+      return value * (1 + kLastDigit * weight_of(bits));
+    });
+  }
+  trial.step(recipe_->step);
+  if (probe.takes_two_steps) trial.step(recipe_->step);
+}
+
+std::array<std::uint64_t, 2> Experiment::take_bits(Trial& trial) const {
+  std::array<std::uint64_t, 2> digests{};
+  const auto mix = [](std::uint64_t name, double value) {
+    // A sum that is taken in another order may give a zero of the other sign.
+    return scramble(name + std::bit_cast<std::uint64_t>(value + 0.0));
+  };
+  std::vector<Probe> whole;
+  for (const double rung : recipe_->rungs) whole.push_back({rung});
+  if (recipe_->takes_two_steps) whole.push_back(probes().back());
+  for (std::uint64_t turn = 0; const Probe& probe : whole) {
+    answer(trial, probe, 0, false);
+    const auto samples = recipe_->receivers > 0 ? trial.sample() : std::vector<double>();
+    for (std::size_t i = 0; i < samples.size(); ++i)
+      digests[1] ^= mix(scramble((turn << 32) + subject_->solver->traces.receivers[i]), samples[i]);
+    for_each_value(++turn, [&](double value, std::size_t array, std::uint64_t bits) {
+      digests[0] ^= mix(scramble(bits + array), value);
+      return value;
+    });
+  }
+  subject_->comm->start_all_reduce(std::span<std::uint64_t>(digests), MPI_BXOR).wait();
+  return digests;
+}
+
+bool Experiment::samples_only_probes(Trial& trial) const {
+  subject_->state->for_each([&](auto values, std::size_t array) {
+    if (counts(array)) std::ranges::fill(values, 0);
+  });
+  const bool silent = std::ranges::all_of(trial.sample(), [](double value) { return value == 0; });
+  return subject_->comm->all_reduce(silent ? 1 : 0, MPI_MIN) == 1;
+}
+
+std::vector<double> Experiment::sample(const Trial& trial, double unit) const {
+  auto samples = recipe_->receivers > 0 ? trial.sample() : std::vector<double>();
+  for (double& value : samples) value /= unit;
+  return samples;
+}
+
+// The draws round alike, so the first one's twin stands for all.
+StateCopy Experiment::take_norms(Trial& trial, const Probe& probe,
+                                 std::vector<Heard>& heard) const {
+  State& state = *subject_->state;
+  const auto draw = [&](std::uint64_t number, bool twin) {
+    const double amplitude = probe.amplitude * (twin && probe.array ? kTwinSize : 1);
+    answer(trial, probe, number, twin);
+    auto samples = sample(trial, amplitude);
+    state.for_each([&]<class T>(std::span<T> values, std::size_t array) {
+      const double unit = counts(array) ? 1 / amplitude / sizes_[array] : 0;
+      for (T& value : values) value = static_cast<T>(value * unit);
+    });
+    return samples;
+  };
+  auto apart = draw(0, true);
+  std::optional other(trial.copy_state());
+  const auto first = draw(0, false);
+  std::ranges::transform(apart, first, apart.begin(), std::minus{});
+  heard.push_back({first, apart});
+  std::optional norms(trial.copy_state());
+  other->add_to_state(-1);
+  other.reset();
+  StateCopy round_off = trial.copy_state();
+  for (std::uint64_t number = 1; number < kDraws; ++number) {
+    if (number > 1) norms.emplace(trial.copy_state());
+    heard.push_back({draw(number, false), apart});
+    norms.value().merge_with_state([](double a, double b) { return std::sqrt(a * a + b * b); });
+    norms.reset();
+  }
+  if (const auto array = probe.array) {
+    // A probed node's own value may cancel in its answer, while its round-off does not.
+    constexpr double kOwnSquares = kDraws * 0.15 * 0.15;
+    state.visit(*array, [&]<class T>(std::span<T> values) {
+      for_each_node(values, state[*array], halves, [&](T& norm, std::uint64_t bits, auto /*node*/) {
+        const double own = kOwnSquares * static_cast<double>(probe.covers(bits));
+        norm = static_cast<T>(std::sqrt(square(static_cast<double>(norm)) + own));
+      });
+    });
+  }
+  return round_off;
+}
+
+void Experiment::mark_norms(const StateCopy& round_off, const Probe& probe, Marks& marks,
+                            std::size_t number) const {
+  const double floor = Levels::floor(subject_->precision);
+  const auto floored = [=](double norm) { return std::sqrt(norm * norm + floor * floor); };
+  const auto wanted = [this](std::size_t array) {
+    return counts(array) && recipe_->outputs[array] != Recipe::kUnmarked;
+  };
+  const auto levels = tiling_.sum<3>(wanted, [=](double norm, double weight) {
+    const double value = std::sqrt(std::sqrt(floored(norm)));
+    return std::array{weight * value, value, value * value};
+  });
+  // By the level's slope. The norm is rounded too, each time that a draw is added to it.
+  round_off.merge_with_state([=, precision = subject_->precision](double norm, double error) {
+    const double whole = floored(norm);
+    const double slope =
+        std::sqrt(std::sqrt(whole)) * (norm + std::abs(error)) / (Levels::kRoot * whole * whole);
+    return slope * std::sqrt(square(error) + square(precision * norm) / 2);
+  });
+  const auto noises = tiling_.sum<2>(wanted, [](double noise, double /*weight*/) {
+    return std::array{noise * noise, std::abs(noise)};
+  });
+  // Several coefficients then act in turn, each with its last digit.
+  const double digits = (probe.takes_two_steps ? 8 : 1) * kLastDigit;
+  for (std::size_t i = 0; i < levels.size(); ++i) {
+    const auto [scattered, plain, squares] = levels[i];
+    Levels{scattered, plain, squares, noises[i][0], noises[i][1]}.put(marks, i, 2 * number, digits);
+  }
+}
+
+std::pair<Marks, Marks> Experiment::mark_answers(Trial& trial) const {
+  Marks answers = blank_answers();
+  std::vector<Heard> heard;
+  for (std::size_t number = 0; const Probe& probe : probes()) {
+    if (!recipe_->by_colours || !probe.array) {
+      mark_norms(take_norms(trial, probe, heard), probe, answers, number);
+    } else if (!probe.half) {
+      mark_by_colours(trial, *recipe_, sizes_, *probe.array, answers, 2 * number);
+    }
+    ++number;
+  }
+  return {std::move(answers),
+          recipe_->samples_probes ? mark_samples_of_probes(trial) : mark_receivers(heard)};
+}
+
+Marks Experiment::mark_samples_of_probes(Trial& trial) const {
+  const auto of_probe = [&](std::uint64_t draw, double amplitude) {
+    trial.load_rest();
+    trial.add_probe(sizes_, amplitude, first_draw + draw);
+    return sample(trial, amplitude);
+  };
+  std::vector<Heard> heard;
+  for (std::uint64_t draw = 0; draw < kDraws && recipe_->receivers > 0; ++draw) {
+    const double amplitude = recipe_->rungs.front();
+    auto& [samples, apart] =
+        heard.emplace_back(Heard{of_probe(draw, amplitude), of_probe(draw, kTwinSize * amplitude)});
+    std::ranges::transform(apart, samples, apart.begin(), std::minus{});
+  }
+  return mark_receivers(heard);
+}
+
+Marks Experiment::mark_receivers(std::span<const Heard> heard) const {
+  std::vector<Contribution<4>> ears;
+  for (const auto receiver : subject_->solver->traces.receivers) {
+    if (recipe_->receivers > 0) ears.push_back({receiver});
+  }
+  for (std::uint64_t turn = 0; const Heard& one : heard) {
+    for (std::size_t i = 0; i < ears.size(); ++i) {
+      auto& [first, second, noise, squares] = ears[i].sums;
+      first += weight_of(scramble(turn + 1)) * one.samples[i];
+      second += weight_of(scramble(turn + 2)) * one.samples[i];
+      noise += square(one.round_off[i]);
+      squares += square(one.samples[i]);
+    }
+    turn += 2;
+  }
+
+  Marks receivers = blank_receivers();
+  for (std::size_t i = 0; const auto& sums : add_up(*subject_->comm, receivers.portion(), ears)) {
+    const auto [first, second, noise, squares] = sums;
+    const double scale = std::sqrt(squares);
+    const double round_off = 2 * kSigmas * (std::sqrt(noise) + subject_->precision * scale);
+    receivers.put(i, 0, {first, round_off, scale});
+    receivers.put(i++, 1, {second, round_off, scale});
+  }
+  return receivers;
+}
+
+// A tile's scale is how much it and its array vary, so a background hides nothing.
+Marks Experiment::mark_start() const {
+  State& state = *subject_->state;
+  subject_->initial->put_back();
+  const auto tiles = tiling_.sum<4>([](std::size_t /*array*/) { return true; },
+                                    [](double value, double weight) {
+                                      return std::array{weight * value, value, value * value, 1.0};
+                                    });
+  const auto variation = [](const auto& sums) {
+    return sums[3] > 0 ? std::max(sums[2] - square(sums[1]) / sums[3], 0.0) : 0;
+  };
+  std::vector<double> means(state.size());
+  for (auto tile = tiling_.portion().first; const auto& sums : tiles) {
+    const auto array = tiling_.array_of(tile++);
+    means[array] += variation(sums) / static_cast<double>(tiling_.tiles_of(array));
+  }
+  subject_->comm->start_all_reduce(std::span(means), MPI_SUM).wait();
+
+  Marks marks = blank_start();
+  for (std::size_t i = 0; i < tiles.size(); ++i) {
+    const auto array = tiling_.array_of(tiling_.portion().first + static_cast<std::int64_t>(i));
+    const bool is_float = std::holds_alternative<Array<float>>(state[array].array);
+    const double round_off = kSigmas * (is_float ? 0x1p-23 : 0x1p-45) * std::sqrt(tiles[i][2]);
+    marks.put(i, 0, {tiles[i][0], round_off, std::sqrt(variation(tiles[i]) + means[array])});
+  }
+  return marks;
+}
+
+/// The initial state and a receiver act once, while a change of the step adds up over all steps.
+double harmless_once(const Subject& subject) { return subject.tolerance / 10; }
+double harmless_in_each_step(const Subject& subject) {
+  return subject.tolerance / 4 /
+         static_cast<double>(std::max(subject.last_step, subject.budget_steps));
+}
+
+}  // namespace
+
+SolverSignature::SolverSignature(Trial& trial, Recipe recipe, std::vector<double> sizes,
+                                 bool for_a_store)
+    : recipe_(std::move(recipe)), sizes_(std::move(sizes)) {
+  const Subject& subject = trial.subject();
+  recipe_.has_start = recipe_.has_start && for_a_store && subject.initial != nullptr;
+  recipe_.receivers = count_receivers(subject);
+  const Experiment experiment(subject, recipe_, sizes_);
+  if (recipe_.has_start) start_ = experiment.mark_start();
+  const auto bits = experiment.take_bits(trial);
+  step_bits_ = recipe_.step_bits = bits[0];
+  recipe_.receiver_bits = bits[1];
+  if (!for_a_store) recipe_.receivers = 0;
+  recipe_.samples_probes =
+      recipe_.linear && (recipe_.receivers == 0 || experiment.samples_only_probes(trial));
+  recipe_.by_colours = recipe_.samples_probes;
+
+  const auto key =
+      Certificates::key_of(step_key(), subject.precision, recipe_.samples_probes ? 0 : bits[1]);
+  Certificates& certificates = *subject.certificates;
+  if (auto found = recipe_.linear ? certificates.find<CertifiedMarks>(key) : std::nullopt) {
+    answers_ = experiment.blank_answers();
+    answers_.numbers() = std::move(found->answers);
+    receivers_ = experiment.blank_receivers();
+    receivers_.numbers() = std::move(found->receivers);
+    if (recipe_.samples_probes) receivers_ = experiment.mark_samples_of_probes(trial);
+    return;
+  }
+  std::tie(answers_, receivers_) = experiment.mark_answers(trial);
+  if (!recipe_.linear) return;
+  CertifiedMarks made{answers_.numbers(), {}};
+  if (!recipe_.samples_probes) made.receivers = receivers_.numbers();
+  certificates.issue(key, made);
+}
+
+std::uint64_t SolverSignature::step_key() const {
+  return Certificates::key_of(step_bits_, recipe_.step, recipe_.rungs, recipe_.outputs,
+                              recipe_.takes_two_steps, sizes_);
+}
+
+SolverSignature::SolverSignature(const Subject& subject, Recipe recipe, std::vector<double> sizes)
+    : recipe_(std::move(recipe)), sizes_(std::move(sizes)), step_bits_(recipe_.step_bits) {
+  const Experiment experiment(subject, recipe_, sizes_);
+  start_ = experiment.blank_start();
+  answers_ = experiment.blank_answers();
+  receivers_ = experiment.blank_receivers();
+  for (Marks* marks : {&start_, &answers_, &receivers_}) marks->recall(*subject.checkpointer);
+}
+
+Recipe SolverSignature::keep(checkpoint::Checkpointer& checkpointer) {
+  for (Marks* marks : {&start_, &answers_, &receivers_}) marks->keep(checkpointer);
+  recipe_.is_kept = true;
+  return recipe_;
+}
+
+std::string SolverSignature::compare(Trial& trial) {
+  const Subject& subject = trial.subject();
+  if (recipe_.has_start && subject.initial != nullptr) {
+    const Experiment experiment(subject, recipe_, sizes_);
+    const Marks start = experiment.mark_start();
+    if (const auto tile = start_.departure(*subject.comm, start, harmless_once(subject)))
+      return fmt::format("its run began from another state (in {})", experiment.item_of(*tile));
+  }
+  return compare_answers(trial, count_receivers(subject) == recipe_.receivers);
+}
+
+std::string SolverSignature::compare_step(Trial& trial) { return compare_answers(trial, false); }
+
+std::string SolverSignature::compare_answers(Trial& trial, bool with_receivers) {
+  const Subject& subject = trial.subject();
+  Recipe recipe = recipe_;
+  if (!with_receivers) recipe.receivers = 0;
+  const Experiment experiment(subject, recipe, sizes_);
+  const auto [step_bits, receiver_bits] = experiment.take_bits(trial);
+  if (step_bits == step_bits_ && (!with_receivers || receiver_bits == recipe_.receiver_bits))
+    return "";
+
+  const auto [answers, receivers] = experiment.mark_answers(trial);
+  if (const auto tile = answers_.departure(*subject.comm, answers, harmless_in_each_step(subject)))
+    return fmt::format("{} (in {})", kOtherAnswer, experiment.item_of(*tile));
+  if (with_receivers) {
+    if (const auto moved = receivers_.departure(*subject.comm, receivers, harmless_once(subject)))
+      return fmt::format("{} (number {})", kOtherSamples, *moved);
+  }
+  step_bits_ = step_bits;
+  return "";
+}
+
+}  // namespace sbx::run

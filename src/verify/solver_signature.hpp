@@ -1,0 +1,48 @@
+// One experiment, which the store fixes, and which every later start repeats. So do the saves and
+// the end of a lossy run. Equal bits settle it. Otherwise each tile and each receiver may differ by
+// its own round-off, and by what would be harmless. See journal/one-experiment.md.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "record/findings.hpp"
+#include "verify/marks.hpp"
+#include "verify/trial.hpp"
+
+namespace sbx::run {
+
+/// Every call is collective.
+class SolverSignature {
+ public:
+  /// Takes the experiment for the first time. Only one that is `for_a_store` has the initial state
+  /// and the receivers.
+  SolverSignature(Trial& trial, Recipe recipe, std::vector<double> sizes, bool for_a_store);
+  /// That which the store has.
+  SolverSignature(const Subject& subject, Recipe recipe, std::vector<double> sizes);
+
+  /// Returns the recipe with the results that the record must hold.
+  [[nodiscard]] Recipe keep(checkpoint::Checkpointer& checkpointer);
+
+  /// What differs in the initial state, the step or the receivers, or nothing.
+  [[nodiscard]] std::string compare(Trial& trial);
+  /// The same for the step alone.
+  [[nodiscard]] std::string compare_step(Trial& trial);
+
+  /// Of what the step makes of a probe in real exchanges, and what the receivers then read.
+  [[nodiscard]] std::uint64_t step_key() const;
+  [[nodiscard]] std::uint64_t receiver_bits() const { return recipe_.receiver_bits; }
+
+ private:
+  std::string compare_answers(Trial& trial, bool with_receivers);
+
+  Recipe recipe_;
+  std::vector<double> sizes_;
+  Marks start_;
+  Marks answers_;
+  Marks receivers_;
+  std::uint64_t step_bits_ = 0;  ///< The last that were found to be the same step's.
+};
+
+}  // namespace sbx::run

@@ -1,0 +1,111 @@
+// The ledger is right for a step that is affine in the protected arrays, and depends on nothing
+// else. These test that on the typical step, with exact exchanges and to round-off.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "record/findings.hpp"
+#include "verify/tiles.hpp"
+#include "verify/trial.hpp"
+
+namespace sbx::run {
+
+/// A scheme may start up in its own way for so many steps, which are then exact.
+inline constexpr std::int64_t kStartUpSteps = 4;
+
+/// The highest amplitude that leaves a step room in its type's range.
+inline double loudest_probe(double precision) { return precision > 1e-10 ? 0x1p90 : 0x1p480; }
+
+/// That of the probe which reaches these values in the arrays.
+double amplitude_reaching(std::span<const double> largest, const Identity& identity,
+                          const Findings& findings);
+
+/// A check that fails sets `Findings::why_exact`, or throws `Exit::bad_input` if no run of this
+/// solver could be restarted. Call them in this order.
+class StepChecks {
+ public:
+  /// They start from the `initial` state, or from the present one if that is null.
+  StepChecks(Trial& trial, Identity& identity, Findings& findings, const StateCopy* initial)
+      : trial_(&trial),
+        state_(&trial.state()),
+        identity_(&identity),
+        findings_(&findings),
+        initial_(initial) {}
+
+  /// Finds the constants and the scale of each array, and returns whether the step may be affine.
+  /// No step of these goes unchecked against another, so a clock's pulse cannot pass unseen.
+  bool begin();
+  /// Once the findings know the loudest step. Returns whether the step is linear at every size.
+  bool climb_ladder(bool sources_are_known);
+  /// In place of those two, if the identity is complete and only answers are wanted.
+  void resume();
+
+  /// The start with a little noise, which any solver can bear. Returns the amplitude of the noise.
+  double load_gentle_state();
+  /// What step `n` makes of a probe, less its source, or else of the gentle state. A probe
+  /// that is given as `loud` has the source left in.
+  Tiles answer(std::int64_t n, std::optional<double> loud = {});
+  [[nodiscard]] const Tiles& typical_answer();
+  /// `Readings::samples`, if the ladder's steps have shown them.
+  [[nodiscard]] const std::optional<Sketch>& samples() const { return samples_; }
+  /// One sum for all of an answer that has energy.
+  [[nodiscard]] Projection projection_of(const Tiles& answer) const;
+  /// Whether step `n` is the typical one with a filter added.
+  bool only_filters(std::int64_t n);
+  /// Whether another array or the energy depends on this one. If not, it is marked as an output.
+  bool matters(std::size_t array);
+  /// Whether a receiver's sample depends on it.
+  bool is_sampled(std::size_t array);
+  /// The name of an array that was taken for a constant, if the last step has changed one.
+  [[nodiscard]] std::string changed_constant();
+  /// Of probes, from the size of the run's own states up to that at which the ladder failed.
+  [[nodiscard]] std::vector<double> rungs() const;
+  void fail(std::string why);
+
+ private:
+  void load_start();
+  /// The typical step, from the gentle state with noise of this `size` in one array.
+  void step_with_noise_in(std::size_t array, double size);
+  /// With the start's constants.
+  void load_probe(double amplitude);
+  /// What the typical step does to the start.
+  Sketch change(bool with_noise);
+  /// Returns the difference of two results of one step.
+  Sketch replay_and_find_constants();
+  void require_replay(const Sketch& departure) const;
+  void require_same_source();
+  void weigh_arrays();
+  /// Of the result, as the start is scaled.
+  Sketch curvature();
+  void choose_amplitudes(bool sources_are_known);
+  /// That of a probe with the source's norm: at one node, or `spread_out` over all.
+  [[nodiscard]] double amplitude_of_source(const Sketch& sketch, bool spread_out = false) const;
+  /// Of the state that step `n` has just made of `answer`'s.
+  Tiles take_tiles(std::int64_t n);
+  /// Of the same state, after the typical step.
+  void take_samples();
+  void take_source();
+  /// After that. It gives the samples too, and returns the answer per unit of the probe.
+  Sketch take_typical_answer();
+  void measure_round_off(const Sketch& residual);
+  bool is_round_off(const Sketch& residual);
+  [[nodiscard]] double amplitude_of(std::span<const double> largest) const;
+
+  Trial* trial_;
+  State* state_;
+  Identity* identity_;
+  Findings* findings_;
+  const StateCopy* initial_;
+  std::vector<double> start_largest_;
+  Sketch source_;  ///< The typical step's.
+  Sketch samples_of_source_;
+  std::optional<Sketch> samples_;
+  std::optional<Tiles> typical_answer_;
+  double top_rung_ = 0;
+  double own_amplitude_ = 0;  ///< Of a step's sources, or a little under the start's.
+};
+
+}  // namespace sbx::run

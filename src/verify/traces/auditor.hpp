@@ -1,0 +1,51 @@
+// Audits the traces by running the noise, and keeps that in the checkpoints, as `Judge` does its
+// tests.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "verify/checks.hpp"
+#include "verify/held_state.hpp"
+#include "verify/traces/noise_run.hpp"
+#include "verify/traces/stored_audit.hpp"
+
+namespace sbx::run {
+
+class Auditor {
+ public:
+  Auditor(const comm::Communicator& comm, State& state, checkpoint::Checkpointer& checkpointer)
+      : comm_(&comm), state_(&state), checkpointer_(&checkpointer) {}
+
+  /// Protect it before the restore, and call `after_restore` afterwards, which is collective.
+  Bytes item();
+  void after_restore();
+
+  [[nodiscard]] Schedule& schedule() { return stored_.schedule; }
+  /// What the audit of that step has taken, over all starts.
+  [[nodiscard]] std::int64_t extra_steps(std::int64_t step) const {
+    return stored_.step == step ? stored_.extra_steps : 0;
+  }
+
+  /// Collective. The share of the pass's noise that the traces bear: they pass if it is 1 or more.
+  /// `step` counts the steps of all passes. See `Judge::judge` for `save`.
+  double bearable_share(std::int64_t step, Checks& checks, const NoisyPass& pass,
+                        const std::function<void()>& save);
+  /// For stores that have no room for it. A restart then begins the audit again.
+  void save_no_test_state() { held_.save_no_more(); }
+
+ private:
+  /// Takes the stored hearing to its end.
+  double hear(Checks& checks, const NoisyPass& pass, const Schedule& schedule,
+              const std::function<void()>& save);
+  /// Of this rank's boxes and receivers.
+  [[nodiscard]] std::uint64_t layout(const Traces& traces) const;
+
+  const comm::Communicator* comm_;
+  State* state_;
+  checkpoint::Checkpointer* checkpointer_;
+  StoredAudit stored_;
+  HeldState held_;
+};
+
+}  // namespace sbx::run

@@ -1,0 +1,284 @@
+#include "verify/traces/noise_run.hpp"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <numbers>
+#include <numeric>
+#include <utility>
+
+#include "base/square.hpp"
+#include "record/allotment.hpp"
+#include "verify/noise_checks.hpp"
+#include "verify/traces/noise.hpp"
+
+namespace sbx::run {
+namespace {
+
+using base::square;
+using Numbers = std::vector<double>;
+
+constexpr std::int64_t kFirstReading = 32;
+constexpr std::int64_t kStepsBetweenRoundOffs = 8;
+constexpr std::int64_t kStepsBetweenComparisons = 8;
+/// This draw and the run's differ by chance, and most where one drifting mode has all the error.
+constexpr double kLuck = 4;
+constexpr double kSlowLuck = 64;
+/// For a sum over very many independent receivers. The drive itself is twice the run's.
+constexpr double kLeastLuck = 1.15;
+/// The share that compression adds to a run of the round-off alone. It only makes that stricter.
+constexpr double kTravelNoise = 0.01;
+
+double sum_of(const Numbers& list) { return std::reduce(list.begin(), list.end()); }
+
+class NoiseRun {
+ public:
+  NoiseRun(Trial& trial, const NoisyPass& pass, const Schedule& schedule, Hearing& hearing);
+
+  [[nodiscard]] bool is_silent() const { return !(total_ > 0); }
+  void begin();
+  std::optional<double> go_on(const std::function<bool()>& pause);
+
+ private:
+  /// Of a probe with this share of the error's energy. All of it drowns the sources.
+  [[nodiscard]] double loudness(double energy) const {
+    return findings_->amplitude * std::sqrt(energy / total_);
+  }
+  [[nodiscard]] double weight(std::int64_t age) const;
+  void step();
+  /// For each array: the mean square of its values where they are loud, and that over all nodes.
+  [[nodiscard]] std::vector<std::array<double, 2>> levels() const;
+  /// Returns the share that the traces bear, once that is settled.
+  std::optional<double> read();
+  void end_stretch();
+  /// The square of what a receiver would read if each array had values of these sizes there.
+  [[nodiscard]] double heard_at(std::size_t ear, const Numbers& sizes) const;
+  /// If each receiver's error were what it has heard, and `more(ear)`.
+  [[nodiscard]] double share_borne(const std::function<double(std::size_t)>& more) const;
+
+  Trial* trial_;
+  const NoisyPass* pass_;
+  const Findings* findings_;
+  const Schedule* schedule_;
+  Hearing* hearing_;
+  bool is_known_;
+  double round_off_;
+  double noise_;
+  double total_;
+  double probe_energy_;
+};
+
+// The cut's bias, and the steps that an earlier release took, are in `on_steps` alone.
+NoiseRun::NoiseRun(Trial& trial, const NoisyPass& pass, const Schedule& schedule, Hearing& hearing)
+    : trial_(&trial),
+      pass_(&pass),
+      findings_(pass.findings),
+      schedule_(&schedule),
+      hearing_(&hearing),
+      is_known_(schedule.steps == pass.steps),
+      round_off_(sum_of(schedule.round_off)),
+      noise_(sum_of(schedule.noise) > 0 || !is_known_
+                 ? std::max(sum_of(schedule.noise), pass.on_steps - round_off_)
+                 : 0),
+      total_(noise_ + round_off_ + pass.on_restarts),
+      probe_energy_(sum_of(findings_->shares)) {}
+
+void NoiseRun::begin() {
+  hearing_->ears.assign(trial_->subject().solver->traces.receivers.size(), {});
+  hearing_->loudest.assign(trial_->state().size(), 0);
+  trial_->exchanger().repeat_draw(1, 0);
+  Findings findings = *findings_;
+  findings.costs.assign(pass_->costs.begin(), pass_->costs.end());
+  if (has_moved(*pass_, *schedule_) && !findings.costs.empty()) {
+    constexpr double kSpreadOut = 4;
+    NoiseChecks(*trial_, *pass_->identity, findings).load_priced_errors(false);
+    hearing_->is_local = std::ranges::all_of(
+        levels(), [](const auto& level) { return level[0] >= kSpreadOut * level[1]; });
+  }
+  trial_->load_rest();
+  if (pass_->on_restarts == 0) return;
+  findings.costs.clear();
+  NoiseChecks(*trial_, *pass_->identity, findings).load_priced_errors(true);
+  trial_->state().scale(std::sqrt(pass_->on_restarts / total_));
+}
+
+// The drive is steady. So what a receiver reads at age a is what a step that came a steps before
+// the end has left in its whole trace, and counts by that step's place in the schedule.
+double NoiseRun::weight(std::int64_t age) const {
+  if (!is_known_) return 2;  // A rising energy puts no more than that in any stretch.
+  return std::max(schedule_->weight(age), pass_->on_restarts > 0 ? 1.0 : 0.0);
+}
+
+std::optional<double> NoiseRun::go_on(const std::function<bool()>& pause) {
+  auto& exchanger = trial_->exchanger();
+  // A second pass is aimed by this draw. Another may be far louder, and fail it by chance.
+  exchanger.make_exact();
+  exchanger.repeat_draw(0, hearing_->age);
+  // The codec has the real colour and shaping, but adds nothing to silence. Test noise always does.
+  Allotment noise(exchanger, pass_->costs);
+  const double a_step =
+      loudness(noise_ / static_cast<double>(pass_->steps)) * std::sqrt(probe_energy_);
+  noise.allow(a_step);
+  exchanger.compresses() ? noise.inject(a_step)
+                         : noise.inject(std::numbers::sqrt2 * a_step, Allotment::Shaped::yes);
+  if (!pass_->costs_of_travel.empty()) {
+    const double energy = kTravelNoise * total_ / static_cast<double>(pass_->steps);
+    Allotment(exchanger, pass_->costs_of_travel)
+        .allow(loudness(energy) * std::sqrt(probe_energy_), Allotment::Shaped::no);
+  }
+  do {
+    step();
+    const auto age = hearing_->age;
+    const auto stretch = age - hearing_->last_reading;
+    const bool is_due = stretch >= std::max(kFirstReading, hearing_->last_reading / 4) &&
+                        pass_->steps - age > stretch / 2;
+    if (!is_due && age < pass_->steps) continue;
+    if (const auto share = read()) return share;
+  } while (!pause());
+  return {};
+}
+
+// They are the run's own steps, since a solver may correct its mean in some.
+void NoiseRun::step() {
+  std::int64_t& age = hearing_->age;
+  const double white = round_off_ + (pass_->costs.empty() ? noise_ : 0);
+  if (age % kStepsBetweenRoundOffs == 0 && white > 0) {
+    trial_->add_probe(pass_->identity->sizes,
+                      loudness(white * kStepsBetweenRoundOffs / static_cast<double>(pass_->steps)),
+                      static_cast<std::uint64_t>(age) + 16);
+  }
+  trial_->step(std::min(std::max(age++, findings_->first_lossy_step - 1), pass_->steps - 1));
+  const double now = weight(age);
+  const bool compares = age % kStepsBetweenComparisons == 0;
+  std::array<double, 3> products{};
+  for (auto ear = hearing_->ears.begin(); const double sample : trial_->sample()) {
+    const double value = sample / findings_->amplitude;
+    ear->squares += now * value * value;
+    ear->sum += value;
+    ear->alternating_sum += age % 2 == 0 ? value : -value;
+    const double earlier = compares ? std::exchange(ear->earlier, value) : 0;
+    products = {products[0] + earlier * value, products[1] + earlier * earlier,
+                products[2] + value * value};
+    ++ear;
+  }
+  if (!compares) return;
+  trial_->subject().comm->start_all_reduce(std::span<double>(products), MPI_SUM).wait();
+  hearing_->overlaps += square(products[0]);
+  hearing_->sizes += products[1] * products[2];
+}
+
+std::vector<std::array<double, 2>> NoiseRun::levels() const {
+  State& state = trial_->state();
+  Numbers sums(2 * state.size());
+  state.for_each([&](auto values, std::size_t array) {
+    if (findings_->outputs[array] != 0) return;
+    for (const double value : values) {
+      sums[2 * array] += square(square(value / findings_->amplitude));
+      sums[2 * array + 1] += square(value / findings_->amplitude);
+    }
+  });
+  trial_->subject().comm->start_all_reduce(std::span(sums), MPI_SUM).wait();
+  std::vector<std::array<double, 2>> all(state.size());
+  for (std::size_t array = 0; array < all.size(); ++array) {
+    const double squares = sums[2 * array + 1];
+    // A normal variable's fourth moment is three times its variance squared.
+    if (squares > 0)
+      all[array] = {sums[2 * array] / 3 / squares,
+                    squares / static_cast<double>(volume(state[array].grid))};
+  }
+  return all;
+}
+
+double NoiseRun::heard_at(std::size_t ear, const Numbers& sizes) const {
+  const auto& gains = pass_->gains.by_array;
+  double most = 0;
+  for (std::size_t array = 0; array < gains.size(); ++array) {
+    if (gains[array][ear] > 0) most += gains[array][ear] * sizes[array];
+  }
+  return square(most);
+}
+
+void NoiseRun::end_stretch() {
+  const auto first = std::exchange(hearing_->last_reading, hearing_->age) + 1;
+  double weights = 0;
+  for (auto age = first; age <= hearing_->age; ++age) weights += weight(age);
+  for (Ear& ear : hearing_->ears) {
+    const double slow =
+        (square(std::exchange(ear.sum, 0)) + square(std::exchange(ear.alternating_sum, 0))) /
+        square(static_cast<double>(hearing_->age - first + 1));
+    ear.slow += weights * slow;
+    ear.highest_slow = std::max(ear.highest_slow, slow);
+  }
+  std::ranges::transform(
+      hearing_->loudest, trial_->state().largest(), hearing_->loudest.begin(),
+      [this](double most, double now) { return std::max(most, now / findings_->amplitude); });
+  if (!hearing_->is_local) return;
+
+  // Where such noise entered elsewhere, any receiver may have been in a loud place.
+  Numbers sizes;
+  for (const auto& level : levels()) sizes.push_back(std::sqrt(level[0]));
+  for (std::size_t i = 0; i < hearing_->ears.size(); ++i)
+    hearing_->ears[i].squares += weights * heard_at(i, sizes) / kLuck;
+}
+
+double NoiseRun::share_borne(const std::function<double(std::size_t)>& more) const {
+  const comm::Communicator& comm = *trial_->subject().comm;
+  const double unit = total_ / findings_->report_unit / probe_energy_;
+  const auto count = pass_->squares.size();
+  Numbers sums(2 * count);
+  for (std::size_t i = 0; const auto receiver : trial_->subject().solver->traces.receivers) {
+    const Ear& ear = hearing_->ears[i];
+    sums[receiver] = unit * ear.squares;
+    sums[count + receiver] = unit * (kSlowLuck * ear.slow + more(i++));
+  }
+  comm.start_all_reduce(std::span(sums), MPI_SUM).wait();
+
+  const auto heard = std::span(sums).first(count);
+  const auto rest = std::span(sums).last(count);
+  Numbers errors(count);
+  std::ranges::transform(heard, rest, errors.begin(),
+                         [](double a, double b) { return kLuck * a + b; });
+  // Two draws at n independent receivers have a squared cosine of 1 / n. One mode makes it 1.
+  const double alike = std::fmin(hearing_->overlaps / hearing_->sizes, 1);
+  const double all = std::reduce(heard.begin(), heard.end());
+  const double together = sum_of(errors) - (kLuck - kLeastLuck) * (1 - alike) * all;
+  // Processors may round otherwise, and all ranks must decide alike.
+  return comm.all_reduce(
+      bearable_share(pass_->squares, errors, together, pass_->tolerance, pass_->gains.units),
+      MPI_MIN);
+}
+
+std::optional<double> NoiseRun::read() {
+  end_stretch();
+  const auto age = hearing_->age;
+  // Nothing in a stable step grows faster than a free body that noise pushes about.
+  double to_come = 0;
+  for (auto later = age + 1; later <= pass_->steps; ++later)
+    to_come += weight(later) * std::pow(static_cast<double>(later) / static_cast<double>(age), 3);
+  const double at_worst = share_borne([&](std::size_t i) {
+    return to_come * (heard_at(i, hearing_->loudest) + kSlowLuck * hearing_->ears[i].highest_slow);
+  });
+  if (at_worst >= 1) return at_worst;
+  // No lossy pass can be quieter than its round-off.
+  const double at_best = share_borne([](std::size_t /*ear*/) { return 0.0; });
+  if (at_best < 1 && at_best * total_ <= round_off_) return 0;
+  return age >= pass_->steps ? std::optional(at_worst) : std::nullopt;
+}
+
+}  // namespace
+
+bool has_moved(const NoisyPass& pass, const Schedule& schedule) {
+  return schedule.steps != pass.steps || schedule.has_moved ||
+         (sum_of(schedule.noise) > 0 &&
+          (pass.costs.empty() || schedule.layout != pass.findings->layout));
+}
+
+std::optional<double> run_noise(Trial& trial, const NoisyPass& pass, const Schedule& schedule,
+                                Hearing& hearing, const std::function<bool()>& pause) {
+  NoiseRun run(trial, pass, schedule, hearing);
+  if (run.is_silent()) return HUGE_VAL;
+  if (hearing.age == 0) run.begin();
+  return run.go_on(pause);
+}
+
+}  // namespace sbx::run

@@ -1,0 +1,205 @@
+#include "verify/traces/recorder.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/assert.hpp"
+#include "comm/gather.hpp"
+
+namespace sbx::run {
+namespace {
+
+using Buffer = std::vector<std::byte>;
+
+constexpr int kGatherTag = 1;
+
+Buffer stored(const std::optional<TraceNoise>& noise) { return noise ? noise->write() : Buffer(); }
+
+/// How many there are on all ranks. Refuses any numbering but 0, 1, 2 and so on, each once.
+std::int64_t count_receivers(const comm::Communicator& comm, const Traces& traces) {
+  comm.refuse_together(
+      traces.sample || traces.receivers.empty() ? "" : "the receivers have no sample function");
+  const std::int64_t count = comm.all_reduce(std::ssize(traces.receivers), MPI_SUM);
+  if (count > kMostReceivers) {
+    throw Error(Exit::bad_input,
+                fmt::format("there are {} receivers; the most is {}", count, kMostReceivers));
+  }
+  std::vector<int> owners(count);
+  for (const auto receiver : traces.receivers) {
+    if (receiver >= 0 && receiver < count) ++owners[receiver];
+  }
+  comm.start_all_reduce(std::span(owners), MPI_SUM).wait();
+  const auto wrong = std::ranges::find_if(owners, [](int ranks) { return ranks != 1; });
+  if (wrong == owners.end()) return count;
+  throw Error(Exit::bad_input,
+              fmt::format("the ranks list {} receivers, but the one {} places after the first is "
+                          "listed {} times; number them without a gap, and list each on one rank",
+                          count, wrong - owners.begin(), *wrong));
+}
+
+/// The largest sample of each stretch, so that no arrival is lost, in thousandths of the peak.
+void add_levels(std::span<const double> trace, std::size_t stride, std::vector<double>& levels) {
+  const auto largest = [](std::span<const double> samples) {
+    return std::ranges::max(samples, {}, [](double sample) { return std::abs(sample); });
+  };
+  const double peak = trace.empty() ? 0 : std::abs(largest(trace));
+  for (std::size_t n = 0; n < trace.size(); n += stride) {
+    const double level = largest(trace.subspan(n, std::min(stride, trace.size() - n))) / peak;
+    levels.push_back(std::isfinite(level) ? std::round(1000 * level) : 0);
+  }
+}
+
+}  // namespace
+
+Recorder::Recorder(const comm::Communicator& comm, checkpoint::Checkpointer& checkpointer,
+                   const Options& options, Traces traces)
+    : comm_(&comm),
+      checkpointer_(&checkpointer),
+      traces_(std::move(traces)),
+      receivers_(count_receivers(comm, traces_)),
+      tolerance_(options.tolerance),
+      samples_(traces_.receivers),
+      row_(traces_.receivers.size()),
+      listener_(comm, traces_, receivers_) {
+  if (!traces_.sample) traces_.sample = [](auto /*none*/) {};
+  const auto load_samples = [this](std::span<const std::byte> bytes) {
+    for (auto& segment : read_segments(bytes)) samples_.add(std::move(segment), true);
+  };
+  const auto save_noise = [this] { return comm_->rank() == 0 ? stored(noise_) : Buffer(); };
+  checkpointer.protect(
+      checkpoint::Appended{kTracesItem, [this] { return samples_.take_new(); }, load_samples});
+  checkpointer.protect(Bytes{"sbx.trace_noise", save_noise,
+                             [this](auto bytes) { noise_ = TraceNoise::read(bytes); }});
+}
+
+void Recorder::adopt(const EarlierSamples& earlier) {
+  if (earlier.receiver < 0 || earlier.receiver >= receivers_ || earlier.first_step < 0) {
+    throw Error(Exit::bad_input,
+                fmt::format("there are samples of receiver {} from step {}, but {} receivers",
+                            earlier.receiver, earlier.first_step, receivers_));
+  }
+  if (earlier.samples.empty()) return;
+  samples_.add(Segment({earlier.receiver}, earlier.first_step, earlier.samples), false);
+}
+
+void Recorder::begin(std::int64_t steps_done) {
+  steps_done_ = steps_done;
+  if (steps_done == 0) samples_.clear();
+  require_whole_traces();
+  auto measured = stored(noise_);
+  comm_->broadcast(measured, 0);
+  if (!measured.empty()) noise_ = TraceNoise::read(measured);
+  if (noise_ && std::ssize(noise_->level) != receivers_) noise_.reset();
+  // A start of a few steps has not seen all that the solver does.
+  wants_noise_ =
+      !noise_ || noise_->fresh.empty() ||
+      (steps_done > 0 && steps_done <= kRoundestStep && noise_->last_step <= kRoundestStep);
+}
+
+void Recorder::require_whole_traces() const {
+  const auto totals = samples_.totals();
+  const auto seen = comm_->all_reduce(std::ssize(totals), MPI_MAX);
+  std::vector<double> counts(std::max(receivers_, seen));
+  std::ranges::transform(totals, counts.begin(), &Samples::Totals::samples);
+  comm_->start_all_reduce(std::span(counts), MPI_SUM).wait();
+  const auto whole = std::ranges::count(counts, static_cast<double>(steps_done_));
+  if (whole == receivers_ && seen <= receivers_) return;
+  throw Error(Exit::bad_input,
+              fmt::format("the store has {} traces of its {} steps, but this run has {} receivers; "
+                          "give the same as before, or start over with a new store",
+                          whole, steps_done_, receivers_));
+}
+
+void Recorder::take_noise(std::optional<TraceNoise> noise) {
+  const auto earlier = std::exchange(noise_, std::move(noise));
+  if (noise_ && earlier) noise_->cover(*earlier);
+  wants_noise_ = false;
+  if (!noise_ && comm_->rank() == 0) {
+    fmt::print(stderr,
+               "sbx: the traces' samples are not linear in the protected arrays, so nothing bounds "
+               "their error and the run is exact. Read them straight from those arrays, and work "
+               "out the rest after the run\n");
+  }
+}
+
+void Recorder::after_step(const Standing& standing) {
+  samples_.add_row(steps_done_, row_);
+  SBX_ASSERT(standing.steps_done == steps_done_ + 1);
+  steps_done_ = standing.steps_done;
+}
+
+double Recorder::bearable_exposure(const Standing& standing, std::span<const double> units) {
+  if (standing.exposure == 0) return HUGE_VAL;
+  const Noisiness run{steps_done_, standing.exposure, standing.error_energy, standing.round_off};
+  const double most = noise_ ? bearable(run, units) : 0;
+  borne_ = standing.exposure / most;
+  return most;
+}
+
+// The event also has a small picture of the traces, from which the report draws its gather.
+void Recorder::finish(const Standing& standing) {
+  constexpr std::int64_t kMostTraces = 24;
+  constexpr std::int64_t kMostLevels = 400;
+  const auto receiver_stride =
+      std::max<std::int64_t>((receivers_ + kMostTraces - 1) / kMostTraces, 1);
+  const auto step_stride = std::max<std::int64_t>((steps_done_ + kMostLevels - 1) / kMostLevels, 1);
+  std::vector<double> levels;
+  for (std::int64_t receiver = 0; receiver < receivers_; receiver += receiver_stride) {
+    add_levels(gather({receiver, 1}).samples, step_stride, levels);
+  }
+  checkpoint::Event event("traces_audited", steps_done_ + standing.statistics.steps_given_up);
+  event.with("share_of_the_limit", standing.exposure > 0 ? std::sqrt(borne_) : 0)
+      .with("receiver_stride", receiver_stride)
+      .with("step_stride", step_stride)
+      .with("length", (steps_done_ + step_stride - 1) / step_stride)
+      .with("levels", levels);
+  checkpointer_->log(event);
+}
+
+std::vector<double> Recorder::squares() const {
+  std::vector<double> squares(receivers_);
+  std::ranges::transform(samples_.totals(), squares.begin(), &Samples::Totals::squares);
+  comm_->start_all_reduce(std::span(squares), MPI_SUM).wait();
+  return squares;
+}
+
+double Recorder::bearable(const Noisiness& run, std::span<const double> units) const {
+  // Processors may round a power differently, and all ranks must decide alike.
+  return comm_->all_reduce(run::bearable_exposure(*noise_, squares(), run, tolerance_, units),
+                           MPI_MIN);
+}
+
+TraceTable Recorder::gather(const TraceWindow& window) {
+  const auto first = window.first_receiver;
+  const auto from = window.first_step;
+  TraceTable table{window.steps.value_or(steps_done_ - from),
+                   window.receivers.value_or(receivers_ - first)};
+  if (from < 0 || table.steps < 0 || table.steps > steps_done_ - from) {
+    throw Error(Exit::bad_input,
+                fmt::format("cannot give the traces of {} steps after the first {}: {} are done",
+                            table.steps, from, steps_done_));
+  }
+  if (first < 0 || table.receivers < 0 || table.receivers > receivers_ - first ||
+      window.to_rank < 0 || window.to_rank >= comm_->size()) {
+    throw Error(Exit::bad_input,
+                fmt::format("cannot give rank {} of {} the traces of {} receivers after the first "
+                            "{}: there are {}",
+                            window.to_rank, comm_->size(), table.receivers, first, receivers_));
+  }
+  const auto own = samples_.pack({first, first + table.receivers}, {from, from + table.steps});
+  if (comm_->rank() == window.to_rank) table.samples.resize(table.steps * table.receivers);
+  comm::gather(*comm_, own, window.to_rank, kGatherTag, [&](std::span<const std::byte> part) {
+    for (const auto& segment : read_segments(part)) {
+      SBX_ASSERT(segment.first_step() + segment.steps() <= from + table.steps);
+      segment.for_each([&](std::int64_t receiver, std::int64_t step, double sample) {
+        table.samples[(step - from) * table.receivers + receiver - first] = sample;
+      });
+    }
+  });
+  return table;
+}
+
+}  // namespace sbx::run

@@ -1,0 +1,66 @@
+// The budget bounds noise against the whole field's energy. A receiver that hears little of that
+// field needs less noise still. How much it hears is known only at the end, and noise cannot be
+// taken back.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "checkpoint/checkpointer.hpp"
+#include "comm/communicator.hpp"
+#include "record/observer.hpp"
+#include "verify/traces/listener.hpp"
+#include "verify/traces/samples.hpp"
+
+namespace sbx::run {
+
+/// Keeps, checkpoints and audits the traces. Every call is collective but `adopt`.
+class Recorder : public Observer {
+ public:
+  Recorder(const comm::Communicator& comm, checkpoint::Checkpointer& checkpointer,
+           const Options& options, Traces traces);
+
+  [[nodiscard]] const Traces& traces() const { return traces_; }
+  void adopt(const EarlierSamples& earlier);
+  /// Call it right after each step. `after_step` keeps what it read.
+  void read() { traces_.sample(row_); }
+  TraceTable gather(const TraceWindow& window);
+
+  /// Whether it has yet to be told what noise does to the traces. Until then they bear none.
+  [[nodiscard]] bool wants_noise() const { return wants_noise_; }
+  [[nodiscard]] Listener& listener() { return listener_; }
+  /// None means that the samples are not linear.
+  void take_noise(std::optional<TraceNoise> noise);
+  [[nodiscard]] const std::optional<TraceNoise>& noise() const { return noise_; }
+  /// By what the checks have heard. After the last step, with the exact totals. See `Run::audit`.
+  [[nodiscard]] double bearable_exposure(const Standing& standing, std::span<const double> units);
+  /// Of every receiver's trace.
+  [[nodiscard]] std::vector<double> squares() const;
+  /// The exposure over what the traces bear, if something else has measured that. Not collective.
+  void note_borne(double share) { borne_ = share; }
+
+  void begin(std::int64_t steps_done) override;
+  void after_step(const Standing& standing) override;
+  void finish(const Standing& standing) override;
+
+ private:
+  void require_whole_traces() const;
+  [[nodiscard]] double bearable(const Noisiness& run, std::span<const double> units) const;
+
+  const comm::Communicator* comm_;
+  checkpoint::Checkpointer* checkpointer_;
+  Traces traces_;
+  std::int64_t receivers_;
+  double tolerance_;
+  Samples samples_;
+  std::vector<double> row_;
+  std::int64_t steps_done_ = 0;
+  Listener listener_;
+  bool wants_noise_ = false;
+  std::optional<TraceNoise> noise_;
+  double borne_ = 0;  ///< The exposure at the last audit, over what the traces bear.
+};
+
+}  // namespace sbx::run

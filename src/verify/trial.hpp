@@ -1,0 +1,156 @@
+// The solver at work on test states, while its real state waits in a copy.
+#pragma once
+
+#include <cfenv>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "checkpoint/test_steps.hpp"
+#include "exchange/exchanger.hpp"
+#include "record/client_data.hpp"
+#include "record/progress.hpp"
+#include "record/record.hpp"
+#include "record/state.hpp"
+#include "sbx/solver.hpp"
+#include "verify/saved_bytes.hpp"
+
+namespace sbx::run {
+
+/// See `Trial::rough_step`.
+inline constexpr double kRoughShare = 0.01;
+/// For noise of which only the energy is wanted. Each exchange raises that by the square of this.
+inline constexpr double kCoarseShare = 0.04;
+
+class Certificates;
+
+/// All that the checks act on.
+struct Subject {
+  const comm::Communicator* comm = nullptr;
+  exchange::Exchanger* exchanger = nullptr;
+  checkpoint::Checkpointer* checkpointer = nullptr;
+  State* state = nullptr;
+  std::span<const ClientData> bytes{};  ///< Without the notes.
+  Provenance provenance{};
+  const Solver* solver = nullptr;
+  /// `Solver::step` may be called with the steps before this one.
+  std::int64_t last_step = 0;
+  std::int64_t budget_steps = 0;
+  /// The unit round-off of the coarsest type in the state or the plans.
+  double precision = 0;
+  /// The client's own, such as flushing subnormal numbers.
+  std::fenv_t arithmetic{};
+  Progress* progress = nullptr;
+  const StateCopy* initial = nullptr;  ///< Null if it is not known.
+  double tolerance = 0;                ///< That of the options, also in an exact run.
+  /// See `health::Monitor::after_test_step`.
+  std::function<void(std::int64_t, std::int64_t)> watch_machines{};
+  Certificates* certificates = nullptr;
+};
+
+/// Every call is collective. Exchanges are exact unless a check gives them noise, and nothing that
+/// the solver keeps or appends to a series is stored, in any run.
+class Trial {
+ public:
+  explicit Trial(const Subject& subject);
+  Trial(const Trial&) = delete;
+  Trial& operator=(const Trial&) = delete;
+  /// One that an exception drops gives the arrays back too, if it can. The run has ended by then.
+  ~Trial();
+
+  /// Gives the solver its real state back.
+  void close();
+
+  [[nodiscard]] const Subject& subject() const { return subject_; }
+  [[nodiscard]] State& state() const { return *subject_.state; }
+  [[nodiscard]] exchange::Exchanger& exchanger() const { return *subject_.exchanger; }
+  [[nodiscard]] StateCopy copy_state() const { return {state(), *subject_.checkpointer}; }
+
+  void load_real_state() const { real_.put_back(); }
+  /// All but the constants become 0. Those are as at the start, since some step may change them.
+  void load_rest() const;
+  /// Adds white noise of `amplitude * sizes`. Each `seed` names another.
+  void add_probe(std::span<const double> sizes, double amplitude, std::uint64_t seed = 1) const;
+
+  /// Throws `Exit::run_again`, with the real state back, if a stop is asked for and loses nothing.
+  void step(std::int64_t steps_done);
+  /// Call it after each step of a test that a save would keep, and that may take `steps_left` more.
+  /// Returns whether to pause for that save.
+  [[nodiscard]] bool is_save_due(std::int64_t steps_left) const;
+  /// From now on, that step of an `advance` fires no source.
+  void silence(std::optional<std::int64_t> steps_done) { silent_step_ = steps_done; }
+  /// For a solver that was given in this form. `sources` is not collective.
+  void advance(std::span<const double> amplitudes);
+  [[nodiscard]] std::vector<double> sources(std::int64_t steps_done) const;
+  /// Calls `work` with each step's number and amplitudes. It hears a stop as `step` does.
+  void list_sources(const std::function<void(std::int64_t, std::span<const double>)>& work);
+  /// These two let the exchanges be off by a percent, which takes a quarter of the bytes. That only
+  /// ever raises an error's energy, but for chance.
+  void rough_step(std::int64_t steps_done, double share = kRoughShare);
+  double rough_energy(double amplitude = 1, double share = kRoughShare);
+  /// From now on those two are exact.
+  void forbid_rough_steps() { may_be_rough_ = false; }
+  [[nodiscard]] bool may_be_rough() const { return may_be_rough_; }
+
+  /// The energy of the state divided by `amplitude`, a power of two, which keeps the solver's sums
+  /// in the range of their type.
+  double energy(double amplitude = 1);
+  /// This rank's part in the last energy or report. Not collective.
+  [[nodiscard]] double last_share() const { return last_share_; }
+  /// The total of `Solver::report` after the last step.
+  Energy report();
+
+  /// What this rank's receivers read in the present state.
+  [[nodiscard]] std::vector<double> sample() const;
+
+  /// What step `n` makes of a state at rest.
+  Sketch source(std::int64_t n);
+  /// What it makes of a probe, less `source`, and per unit of amplitude.
+  Sketch response(const Sketch& source, std::int64_t n, std::span<const double> sizes,
+                  double amplitude, std::initializer_list<std::uint64_t> seeds = {1});
+
+  /// The name of protected bytes that a step has changed, if any. They were put back.
+  [[nodiscard]] const std::string& changed_bytes() const { return changed_bytes_; }
+  /// The name of a series or a kept array that a step has read, if it was zeros for the test.
+  [[nodiscard]] const std::string& read_series() const { return testing_.blanked(); }
+  [[nodiscard]] bool read_erased_frame() const { return testing_.met_erased(); }
+  [[nodiscard]] std::int64_t steps_taken() const { return steps_taken_; }
+
+ private:
+  template <class Call>
+  auto call_solver(const Call& call) const;
+  void take(const std::function<void()>& step);
+  void heed_stop();
+  void put_bytes_back();
+  void settle_places();
+
+  Subject subject_;
+  Progress::Scope phase_;
+  checkpoint::TestSteps testing_;
+  StateCopy real_;
+  SavedBytes saved_bytes_;
+  std::optional<std::int64_t> silent_step_;
+  double last_share_ = 0;
+  std::int64_t steps_between_looks_ = 0;  ///< At the bytes; 0 if no rank has any.
+  bool closed_ = false;
+  bool bytes_are_lost_ = false;
+  bool may_be_rough_ = true;
+  std::string changed_bytes_;
+  std::int64_t steps_taken_ = 0;
+};
+
+/// On all ranks. Collective.
+std::int64_t count_receivers(const Subject& subject);
+
+/// A test step must not move any run on. Throws `Exit::bad_input` if one is making this `call`.
+void refuse_in_test_step(std::string_view call);
+
+/// The least power of two that is no less than `value`, which must be positive.
+double power_of_two_above(double value);
+
+}  // namespace sbx::run

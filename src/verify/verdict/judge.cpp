@@ -1,0 +1,114 @@
+#include "verify/verdict/judge.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/stopwatch.hpp"
+#include "pulse/pulse.hpp"
+
+namespace sbx::run {
+namespace {
+
+using Tier = Verdict::Tier;
+
+const char* advice_for(Tier tier) {
+  if (tier == Tier::coda) {
+    return "report net_input with an energy that the scheme balances exactly, summed in double";
+  }
+  if (tier == Tier::twin) {
+    return "give the energy that the scheme conserves exactly, summed in double, and report any "
+           "losses as net_input. Or set validated, if you have shown that the scheme is stable";
+  }
+  return "";
+}
+
+}  // namespace
+
+Bytes Judge::item() {
+  const auto save = [this] {
+    StoredVerdict whole = stored_;
+    whole.test_state = held_.to_save();
+    const bool has_news = comm_->rank() == 0 || !whole.test_state.empty();
+    return has_news ? whole.write() : std::vector<std::byte>();
+  };
+  return {"sbx.verdict", save, [this](std::span<const std::byte> bytes) {
+            stored_ = StoredVerdict::read(bytes);
+            restored_ = true;
+          }};
+}
+
+// A test state serves only the boxes that made it. On others its tier begins again.
+bool Judge::after_restore() {
+  const auto layout_then = stored_.layout;
+  auto test_state = std::exchange(stored_.test_state, {});
+  auto shared = stored_.write();
+  comm_->broadcast(shared, 0);
+  stored_ = StoredVerdict::read(shared);
+  if (comm_->all_reduce(layout_then == state_->layout() && !test_state.empty() ? 1 : 0, MPI_MIN) ==
+      1) {
+    stored_.layout = layout_then;
+    held_.hold(*checkpointer_, std::move(test_state));
+  } else {
+    stored_.progress = {};
+  }
+  return comm_->all_reduce(restored_ ? 1 : 0, MPI_MAX) > 0;
+}
+
+void Judge::note_peak(std::int64_t steps_done, double peak_energy) {
+  auto& surges = stored_.surges;
+  std::erase_if(surges, [=](const Surge& surge) {
+    return surge.step > steps_done || surge.peak > peak_energy;
+  });
+  const double at_last_surge = surges.empty() ? 0 : surges.back().peak;
+  const double before = surges.empty() ? 0 : std::max(last_peak_, at_last_surge);
+  last_peak_ = peak_energy;
+  if (peak_energy > 4 * at_last_surge) surges.push_back({steps_done, before, peak_energy});
+}
+
+Verdict Judge::verdict(std::int64_t step) const {
+  if (stored_.step != step) return {};
+  return {stored_.tier, stored_.extra_steps, stored_.seconds, advice_for(stored_.tier)};
+}
+
+void Judge::settle(std::int64_t step, Tier tier) {
+  stored_ = {.step = step, .tier = tier, .surges = std::move(stored_.surges)};
+  held_.drop();
+}
+
+bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
+                  const std::function<void()>& save) {
+  if (stored_.step != step || stored_.tier != Tier::pending) settle(step, Tier::pending);
+  run.surges = stored_.surges;
+  while (true) {
+    const base::Stopwatch watch;
+    Outcome outcome = Outcome::paused;
+    const auto test = [&](Trial& trial) {
+      if (stored_.progress.age > 0) held_.release(*state_);
+      const auto pause = [&] {
+        const auto saved = run.steps_of_audit + stored_.extra_steps;
+        pulse::judging(step, saved + trial.steps_taken(), saved);
+        // A twin is the longest tier.
+        return trial.is_save_due(run.steps * 5 / 4 - stored_.progress.age);
+      };
+      outcome = try_tiers(trial, run, stored_.progress, pause);
+      if (outcome == Outcome::paused) {
+        stored_.layout = state_->layout();
+        held_.hold(*checkpointer_, state_->save());
+      }
+      stored_.extra_steps += trial.steps_taken();
+    };
+    checks.with_trial(test);
+    stored_.seconds += comm_->all_reduce(watch.seconds(), MPI_MAX);
+    if (outcome == Outcome::paused) {
+      save();
+      continue;
+    }
+    checkpointer_->set_resumable_tests(false);
+    if (outcome == Outcome::holds) stored_.tier = stored_.progress.trying;
+    stored_.progress = {};
+    return outcome == Outcome::holds;
+  }
+}
+
+}  // namespace sbx::run

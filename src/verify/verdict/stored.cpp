@@ -1,0 +1,40 @@
+#include "verify/verdict/stored.hpp"
+
+#include "base/serial.hpp"
+
+namespace sbx::run {
+namespace {
+
+using Serial = base::Serial<base::Integers::fixed>;
+
+constexpr std::uint8_t kFormatVersion = 2;
+
+}  // namespace
+
+std::vector<std::byte> StoredVerdict::write() const {
+  std::vector<std::byte> bytes;
+  bytes.reserve(2 * test_state.size());  // Growing would copy it once more.
+  base::ByteWriter out(bytes);
+  out.put(kFormatVersion);
+  Serial::write(out, *this);
+  out.put(static_cast<std::uint8_t>(progress.is_after_twin));
+  return bytes;
+}
+
+StoredVerdict StoredVerdict::read(std::span<const std::byte> bytes) {
+  base::ByteReader in(bytes, "verdict");
+  const auto version = in.get<std::uint8_t>();
+  if (version < 1 || version > kFormatVersion) in.fail("a newer sbx wrote it");
+  StoredVerdict stored;
+  Serial::read(in, stored);
+  stored.progress.is_after_twin = version > 1 && in.get<std::uint8_t>() != 0;
+  in.expect_end();
+  const TierProgress& progress = stored.progress;
+  if (stored.tier > Verdict::Tier::twin || progress.trying > Verdict::Tier::twin ||
+      progress.trying < Verdict::Tier::faded || progress.age < 0) {
+    in.fail("no such tier");
+  }
+  return stored;
+}
+
+}  // namespace sbx::run

@@ -1,0 +1,451 @@
+#include "verify/verdict/tiers.hpp"
+
+#include <algorithm>
+#include <cfloat>
+#include <cmath>
+#include <numbers>
+#include <numeric>
+#include <optional>
+#include <utility>
+
+#include "budget/ledger.hpp"
+#include "record/allotment.hpp"
+#include "verify/noise_checks.hpp"
+
+namespace sbx::run {
+namespace {
+
+using Tier = Verdict::Tier;
+
+/// The share by which a probe's energy may drift over the run. Growth that this lets through needs
+/// e^9 to matter, and then the real state's balance shows it.
+constexpr double kProbeDrift = 1e-3;
+/// So whatever has grown enough to matter has gained at least this many e-folds over the run.
+constexpr double kLeastFolds = 8;
+constexpr int kRescaledSamples = 4;
+constexpr int kTrustedSamples = 16;
+/// Each round of a balance has samples this many times as long as the last.
+constexpr int kLongerSamples = 8;
+/// The twin travels compressed, which adds this share to its energy in all.
+constexpr double kTwinNoise = 0.02;
+/// In its last eighth of the run's steps, its rise may quicken by this share of its first energy.
+constexpr double kTwinRise = 0.02;
+/// A rise as the cube of the time quickens this much from one eighth to the next. One of
+/// `kLeastFolds` quickens by 2.7.
+constexpr double kSteadyPace = 1.25;
+/// A test's round-off is spread evenly, but the run's is strongest where the field is loud.
+constexpr double kRoundOffMargin = 64;
+/// A twin or a kick has so much more, in order to serve later shots, whose energy may last longer.
+constexpr double kForLaterRuns = 1.5;
+/// What rises past this many times the twin's lowest energy is carried by a few modes, as in a flow
+/// that amplifies waves on their way out. One kick may have all but missed them, and the run's own
+/// error in them comes in bursts. So it counts `kFewModesLuck` times.
+constexpr double kWobble = 2;
+constexpr double kFewModesLuck = 64;
+
+/// The share of the last limit that holds for the whole run. Before a surge the limit was lower. An
+/// error that had grown past it since the surges before would have gone on at that rate.
+double share_before_surges(const LossyRun& run) {
+  double share = 1;
+  for (std::size_t i = 1; i < run.surges.size(); ++i) {
+    const Surge& surge = run.surges[i];
+    const auto span = std::max<std::int64_t>(surge.step - run.surges[i < 2 ? 0 : i - 2].step, 1);
+    const double spans_left =
+        static_cast<double>(run.steps - surge.step) / static_cast<double>(span);
+    share = std::min(share,
+                     std::exp(std::log(surge.peak_before / run.peak) + kLeastFolds * spans_left));
+  }
+  return share;
+}
+
+class Tiers {
+ public:
+  Tiers(Trial& trial, const LossyRun& run, TierProgress& progress, std::function<bool()> pause)
+      : trial_(&trial),
+        run_(run),
+        progress_(&progress),
+        pause_(std::move(pause)),
+        limit_(run.limit * share_before_surges(run)),
+        amplitude_(run.findings->amplitude),
+        probe_energy_(std::reduce(run.findings->shares.begin(), run.findings->shares.end())),
+        period_(run.findings->period),
+        gap_(period_ *
+             std::max<std::int64_t>(std::min<std::int64_t>(run.steps / 64, 32) / period_, 1)) {}
+
+  Outcome faded();
+  Outcome balanced();
+  Outcome coda();
+  Outcome twin();
+  /// What `faded` and `coda` need as well.
+  Outcome no_hump();
+
+ private:
+  void step();
+  /// Steps on to the next reading of a coda or a twin. Returns false if it has paused on the way.
+  bool reach_reading();
+  void load_loud_real_state() const;
+  /// The findings, with this start's costs.
+  [[nodiscard]] Findings priced() const;
+  [[nodiscard]] double round_off_share(double times = 1) const {
+    return std::min(times * kRoundOffMargin * run_.round_off / run_.limit, 1.0);
+  }
+  /// The highest mean energy that the run has room for, over the twin's first.
+  [[nodiscard]] double most_for_twin() const {
+    return 1 + budget::kSlackShare + run_.room / 2 * limit_ / run_.limit;
+  }
+  /// Whether an earlier run's twin or kick serves this one.
+  [[nodiscard]] bool held_before(TwinResult Precedent::*test) const;
+  /// Whether the energy of an error changes only by the reported losses.
+  bool errors_balance();
+  /// Of the kinds that the run has had.
+  void load_errors(double round_off_share);
+  /// Of the loud real state, in the real one's scale.
+  [[nodiscard]] double real_units() const { return std::pow(amplitude_ / progress_->scale, 2); }
+  /// Energies are those of the state over the amplitude.
+  Energy exact_steps(std::int64_t count);
+  /// Whether the energy of what `load` gives changes, but for the reported losses, by at most
+  /// `most` in a step. `least_samples` must agree on that.
+  bool balances(const std::function<void()>& load, double most, int least_samples);
+  /// The same, of what the arrays hold.
+  bool balances(double most, int least_samples);
+  /// The same, by samples of so many steps. It has no answer if longer ones would do better.
+  std::optional<bool> balances_over(std::int64_t steps, double most, int least_samples,
+                                    double most_samples);
+
+  Trial* trial_;
+  LossyRun run_;
+  TierProgress* progress_;
+  std::function<bool()> pause_;
+  double limit_;  ///< For the real state.
+  double amplitude_;
+  double probe_energy_;
+  std::int64_t period_;
+  std::int64_t gap_;            ///< The steps between two readings of a coda or a twin.
+  bool is_unbalanced_ = false;  ///< `errors_balance` has said so.
+};
+
+void Tiers::step() {
+  const auto n = run_.identity->typical_step + progress_->age++ % period_;
+  trial_->step(n < trial_->subject().last_step ? n : n - period_);
+}
+
+// A large run cannot wait for a reading when it is told to stop.
+bool Tiers::reach_reading() {
+  do {
+    step();
+    if (progress_->age % gap_ == 0) return true;
+  } while (progress_->age % period_ != 0 || !pause_());
+  return false;
+}
+
+void Tiers::load_loud_real_state() const {
+  trial_->load_real_state();
+  trial_->state().scale(progress_->scale);
+}
+
+Findings Tiers::priced() const {
+  Findings findings = *run_.findings;
+  findings.costs.assign(run_.costs.begin(), run_.costs.end());
+  return findings;
+}
+
+void Tiers::load_errors(double round_off_share) {
+  Findings findings = priced();
+  NoiseChecks checks(*trial_, *run_.identity, findings);
+  // Round-off reaches modes that no priced error does, and may grow there.
+  checks.load_round_off(round_off_share);
+  const StateCopy round_off = trial_->copy_state();
+  checks.load_priced_errors(run_.restored_lossily);
+  round_off.add_to_state(1);
+}
+
+bool Tiers::held_before(TwinResult Precedent::*test) const {
+  const TwinResult* twin = run_.precedent != nullptr ? &(run_.precedent->*test) : nullptr;
+  return twin != nullptr && twin->holds && round_off_share() <= twin->round_off_share &&
+         (twin->restored_lossily || !run_.restored_lossily) &&
+         twin->highest_mean <= most_for_twin();
+}
+
+Outcome Tiers::faded() {
+  double energy = run_.energy;
+  if (energy <= 16 * limit_) {
+    energy = std::abs(trial_->energy());
+    if (kFewModesLuck * energy <= limit_) return Outcome::holds;
+  }
+  progress_->scale = amplitude_ * power_of_two_above(std::sqrt(probe_energy_) / std::sqrt(energy));
+  return Outcome::fails;
+}
+
+Energy Tiers::exact_steps(std::int64_t count) {
+  const double unit = run_.findings->report_unit * amplitude_ * amplitude_;
+  const bool reports = trial_->subject().solver->report != nullptr;
+  Energy total{.net_input = 0};
+  for (std::int64_t n = 0; n < count; ++n) {
+    step();
+    if (!reports) continue;
+    const Energy report = trial_->report();
+    // With the sources drowned, a gain is no input. It is the growth that is looked for.
+    total = {report.energy / unit,
+             *total.net_input + std::min(report.net_input.value_or(0), 0.0) / unit};
+  }
+  if (!reports) total.energy = trial_->energy(amplitude_);
+  return total;
+}
+
+// An error moves by the real steps' route as much as by the exact one, since the ledger has booked
+// their difference. So either balance serves, and the first sends half as much.
+bool Tiers::balances(const std::function<void()>& load, double most, int least_samples) {
+  bool holds = false;
+  if (run_.findings->conserves || run_.findings->has_net_input) {
+    trial_->exchanger().by_lossy_routes([&] {
+      load();
+      // In test steps that route's constants always round alike, which no more samples average out.
+      holds = balances_over(period_, most, least_samples, kRescaledSamples).value_or(false);
+    });
+  }
+  if (!holds) load();
+  return holds || balances(most, least_samples);
+}
+
+// Most of the scatter is in reading the energy, and a sample of many steps has no more of that.
+bool Tiers::balances(double most, int least_samples) {
+  for (std::int64_t steps = period_;; steps *= kLongerSamples) {
+    const auto most_samples =
+        static_cast<double>(std::max<std::int64_t>(run_.steps / 4 / steps, 4));
+    if (const auto answer = balances_over(steps, most, least_samples, most_samples)) return *answer;
+    least_samples = kTrustedSamples / 2;
+  }
+}
+
+// Round-off scatters the residuals, so their mean counts only with its own uncertainty.
+std::optional<bool> Tiers::balances_over(std::int64_t steps, double most, int least_samples,
+                                         double most_samples) {
+  const double limit = most * static_cast<double>(steps);
+  const bool may_lengthen = most_samples >= kLongerSamples * kTrustedSamples;
+  const auto nodes = static_cast<double>(volume(trial_->state()[0].grid));
+  double before =
+      trial_->subject().solver->report ? exact_steps(period_).energy : trial_->energy(amplitude_);
+  const double least_scatter =
+      trial_->subject().precision * before * std::sqrt(static_cast<double>(steps) / nodes);
+  // Two readings in float may be equal though the energy has changed by this much.
+  const double share = trial_->last_share();
+  const bool is_float = share != 0 && share == static_cast<float>(share);
+  const double unseen =
+      trial_->subject().comm->all_reduce(is_float ? FLT_EPSILON * before : 0, MPI_MAX);
+  double size = 1;
+  double sum = 0;
+  double squares = 0;
+  for (int samples = 1;; ++samples) {
+    // An energy that is summed in float would seem to stay the same, were the state's size kept.
+    // That adds round-off, which a factor with few digits would bias.
+    if (samples <= kRescaledSamples) {
+      const double factor = size > 1 ? std::numbers::pi / 4 : std::numbers::pi / std::numbers::e;
+      trial_->state().scale(factor);
+      size *= factor * factor;
+    }
+    const Energy after = exact_steps(steps);
+    const double residual = (after.energy - *after.net_input) / size - before;
+    before = after.energy / size;
+    sum += residual;
+    squares += residual * residual;
+    if (samples < least_samples) continue;
+
+    const double count = samples;
+    const double mean = std::abs(sum) / count;
+    const double variance = (squares - count * mean * mean) / std::max(count - 1, 1.0);
+    const double scatter = std::sqrt(std::max(variance, least_scatter * least_scatter));
+    const double doubt = scatter / std::sqrt(count);
+    if (mean + 2 * doubt + unseen / count <= limit) return true;
+    // A few samples may overstate their scatter, and giving up may cost a twin.
+    const double clearly = samples < kTrustedSamples ? 4 : 1;
+    const double averaged_out = may_lengthen ? most_samples / 4 : std::sqrt(most_samples);
+    const bool hopeless =
+        mean - 4 * doubt > clearly * limit || 3 * scatter > clearly * limit * averaged_out;
+    if (!std::isfinite(mean) || count >= most_samples || (hopeless && samples > 2)) return false;
+    const double samples_needed = std::pow(3 * scatter / limit, 2);
+    if (may_lengthen && samples >= kTrustedSamples &&
+        samples_needed > kLongerSamples * kTrustedSamples) {
+      return {};
+    }
+  }
+}
+
+bool Tiers::errors_balance() {
+  if (run_.has_unbalanced_steps || is_unbalanced_) return false;
+  const auto steps = static_cast<double>(run_.steps);
+  const auto load_probe = [this] {
+    trial_->load_rest();
+    trial_->add_probe(run_.identity->sizes, amplitude_);
+  };
+  if (balances(load_probe, kProbeDrift * probe_energy_ / steps, 1)) return true;
+  // A probe breaks constraints that the run's own errors keep, as in a water layer.
+  load_errors(round_off_share());
+  is_unbalanced_ = !balances(kProbeDrift * trial_->rough_energy(amplitude_) / steps, 1);
+  return !is_unbalanced_;
+}
+
+// A last state that has faded bounds an error that only rises, but not one that rose and fell
+// again. So unless no error can gain energy, one kick is followed for the run's steps.
+Outcome Tiers::no_hump() {
+  TierProgress& progress = *progress_;
+  TwinResult unshared;
+  TwinResult& result = run_.precedent != nullptr ? run_.precedent->kick : unshared;
+  if (!progress.follows_kick()) {
+    trial_->exchanger().make_exact();
+    if (held_before(&Precedent::twin) || held_before(&Precedent::kick) || errors_balance())
+      return Outcome::holds;
+    result = {round_off_share(kForLaterRuns), run_.restored_lossily};
+    load_errors(result.round_off_share);
+    progress = {.trying = progress.trying,
+                .during = std::max(probe_energy_, trial_->rough_energy(amplitude_))};
+  }
+  const double first = progress.during;
+  double& top = progress.first_after;
+  Allotment noise(trial_->exchanger(), run_.costs);
+  noise.allow(amplitude_ * std::sqrt(kTwinNoise / static_cast<double>(run_.steps) * first),
+              Allotment::Shaped::no);
+  while (progress.age < run_.steps || progress.age % gap_ != 0) {
+    if (!reach_reading()) return Outcome::paused;
+    const double level = std::abs(trial_->rough_energy(amplitude_)) / first;
+    progress.lowest = std::min(progress.lowest, level);
+    if (!(level <= kWobble * progress.lowest)) top = std::max(top, level);
+    const double hump = kFewModesLuck * (top - kWobble * level);
+    if (!(hump <= most_for_twin())) return Outcome::fails;
+    if (result.age + gap_ == progress.age) {
+      result.age = progress.age;
+      result.highest_mean = std::max(result.highest_mean, hump);
+    }
+    if (pause_()) return Outcome::paused;
+  }
+  result.holds = result.age == progress.age;
+  return Outcome::holds;
+}
+
+// A mode that has grown to fill the room gains `kLeastFolds / steps` of that in a step, or more.
+// The probe shows that no loss goes unreported, behind which such a gain could hide.
+Outcome Tiers::balanced() {
+  const auto steps = static_cast<double>(run_.steps);
+  if (held_before(&Precedent::twin) || !errors_balance()) return Outcome::fails;
+  const double gain = limit_ * std::max(1.0, kLeastFolds * run_.room);
+  return balances([this] { load_loud_real_state(); }, gain / real_units() / steps, 2)
+             ? Outcome::holds
+             : Outcome::fails;
+}
+
+// The noise goes on as it was, so the error at the coda's end is no less than at the run's. A
+// few modes may be between two bursts, or cancel the field, so it must stay calm for a while.
+Outcome Tiers::coda() {
+  if (held_before(&Precedent::twin)) return Outcome::fails;
+  TierProgress& progress = *progress_;
+  if (progress.age == 0) {
+    // An earlier run has needed a long coda, and its twin would fail again.
+    progress.is_after_twin |= held_before(&Precedent::kick) && run_.precedent->twin.age > 0 &&
+                              !run_.precedent->twin.holds;
+    load_loud_real_state();
+    progress.reference = trial_->rough_energy(amplitude_) * real_units();
+  }
+  Allotment noise(trial_->exchanger(), run_.costs);
+  noise.allow(progress.scale * std::sqrt(run_.step_noise));
+  const auto stretch =
+      gap_ * (std::max(run_.steps / 20, std::min<std::int64_t>(run_.steps / 4, 128)) / gap_ + 1);
+  const double calm = limit_ / 4;
+  // A longer one and its kick would take more steps than a twin, which serves later runs too.
+  const auto most_steps = progress.is_after_twin ? run_.steps * 5 / 4 : run_.steps / 4;
+  while (progress.age / gap_ * gap_ < most_steps || progress.calm_steps > 0) {
+    if (!reach_reading()) return Outcome::paused;
+    const double energy = std::abs(trial_->rough_energy(amplitude_)) * real_units();
+    if (kFewModesLuck * energy <= limit_) return Outcome::holds;
+    if (energy <= calm || progress.calm_steps > 0) {
+      progress.lowest = std::min(progress.lowest, energy / calm);
+      if (!(energy <= kWobble * progress.lowest * calm)) break;
+      progress.calm_steps += gap_;
+      if (progress.calm_steps > run_.steps / 8) return Outcome::holds;
+    } else if (progress.age % stretch == 0) {
+      // It goes on for as long as it would end in time at twice its present rate.
+      const double fall = std::log(std::exchange(progress.reference, energy) / energy);
+      const double stretches =
+          2.0 * static_cast<double>(most_steps - progress.age) / static_cast<double>(stretch);
+      if (!(fall * stretches >= std::log(energy / calm))) break;
+    }
+    if (pause_()) return Outcome::paused;
+  }
+  return Outcome::fails;
+}
+
+// The run's error is a sum of kicks of every age, so it is the booked one times the twin's mean. A
+// mode that grows may have had a small share of this kick by chance, which the extra steps make up.
+Outcome Tiers::twin() {
+  TierProgress& progress = *progress_;
+  if (held_before(&Precedent::twin)) return Outcome::holds;
+  TwinResult unshared;
+  TwinResult& result = run_.precedent != nullptr ? run_.precedent->twin : unshared;
+  if (progress.age == 0) {
+    result = {round_off_share(kForLaterRuns), run_.restored_lossily};
+    load_errors(result.round_off_share);
+    progress.reference = std::max(probe_energy_, trial_->rough_energy(amplitude_));
+  }
+  const auto readings = (run_.steps + gap_ - 1) / gap_;
+  const auto eighth = (readings + 7) / 8;
+  const double step_noise = kTwinNoise / static_cast<double>(gap_ * (readings + 2 * eighth));
+  Allotment noise(trial_->exchanger(), run_.costs);
+  noise.allow(amplitude_ * std::sqrt(step_noise * progress.reference), Allotment::Shaped::no);
+  while (progress.age < gap_ * (readings + 2 * eighth)) {
+    if (!reach_reading()) return Outcome::paused;
+    const double level = std::abs(trial_->rough_energy(amplitude_)) / progress.reference;
+    const auto reading = progress.age / gap_;
+    // A CPML lets an error rise as the square of its age, which is no rebound.
+    const double aged =
+        static_cast<double>(reading) / static_cast<double>(std::max<std::int64_t>(reading - 1, 1));
+    progress.lowest = std::min(progress.lowest * aged * aged, level);
+    if (reading <= readings)
+      progress.during += kFewModesLuck * std::max(level - kWobble * progress.lowest, 0.0);
+    if (reading > readings - eighth && reading <= readings) progress.last_during += level;
+    (reading <= readings            ? progress.during
+     : reading <= readings + eighth ? progress.first_after
+                                    : progress.second_after) += level;
+    // The prices allow for the first steps' wobble, which a few readings cannot average out.
+    const auto counted = static_cast<double>(std::clamp(reading, eighth, readings));
+    if (!(progress.during <= most_for_twin() * counted)) return Outcome::fails;
+    if (result.age + gap_ == progress.age) {
+      result.age = progress.age;
+      result.highest_mean = std::max(result.highest_mean, progress.during / counted);
+    }
+    if (pause_()) return Outcome::paused;
+  }
+  // A rise at a steady pace is in many modes, and so `during` has measured it.
+  const double pace = kSteadyPace * std::max(progress.first_after - progress.last_during, 0.0);
+  const double rise =
+      (progress.second_after - progress.first_after - pace) / static_cast<double>(eighth);
+  // Unless it is at a few nodes, whose share of this kick may have been small by chance.
+  const bool is_local = progress.first_after > progress.last_during &&
+                        progress.second_after > progress.first_after * (1 + kRoughShare) &&
+                        is_at_few_nodes(trial_->state(), *run_.findings);
+  const bool holds = rise <= kTwinRise + run_.findings->spread && !is_local;
+  result.holds = holds && result.age == progress.age;
+  return holds ? Outcome::holds : Outcome::fails;
+}
+
+}  // namespace
+
+Outcome try_tiers(Trial& trial, const LossyRun& run, TierProgress& progress,
+                  const std::function<bool()>& pause) {
+  Tiers tiers(trial, run, progress, pause);
+  for (const auto& [tier, test] : {std::pair{Tier::faded, &Tiers::faded},
+                                   {Tier::balanced, &Tiers::balanced},
+                                   {Tier::coda, &Tiers::coda},
+                                   {Tier::twin, &Tiers::twin}}) {
+    if (tier < progress.trying) continue;
+    if (tier > progress.trying) progress = {.trying = tier, .scale = progress.scale};
+    const Outcome outcome = progress.follows_kick() ? Outcome::holds : (tiers.*test)();
+    if (outcome == Outcome::holds && (tier == Tier::faded || tier == Tier::coda))
+      return tiers.no_hump();
+    if (outcome != Outcome::fails) return outcome;
+    trial.exchanger().make_exact();
+    if (progress.is_after_twin) return Outcome::fails;
+  }
+  progress = {.trying = Tier::coda, .scale = progress.scale, .is_after_twin = true};
+  const Outcome outcome = tiers.coda();
+  return outcome == Outcome::holds ? tiers.no_hump() : outcome;
+}
+
+}  // namespace sbx::run

@@ -46,6 +46,7 @@ program quake
   call run%create(MPI_COMM_WORLD, sbx_options(steps=nt, checkpoint_folder="out", &
     checkpoint_every_steps=300, compress=SBX_COMPRESS_ALWAYS))
   call run%protect_field("p", p, [n, n, n], sbx_box([1, 1, k0], [n, n, k1]), halo=[0, 0, 2])
+  call run%no_stale_ghosts()
   call run%protect_field("pold", pold, [n, n, n], sbx_box([1, 1, k0], [n, n, k1]))
   call run%input("c2", c2)
   call run%input("g", g)

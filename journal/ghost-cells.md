@@ -65,9 +65,22 @@ No old rank had that cell, so nothing can restore it. Until that step the progra
 | **Test each step before it is taken, while any NaN is left** | Chosen. It costs three test steps a step, and a copy of the state for every 32. With a body and no declared inputs, each step gets its own copy. A program that fills all ghosts pays for four steps |
 
 The log tells a program that pays for longer how to stop it: it sets those ghosts to 0 after the restore. No new word is taken on trust, since sbx then has put nothing there.
-A body that reads ghosts without filling them is outside this, since sbx never calls a body in a test.
 
 The same test serves a lossy run that is extended by exact steps of another kind. A control found another: a run with no plan and no rounded array counted as lossy, and erased its ghosts for nothing.
+
+## Reads outside the step
+
+Output that took `fmax` of a stale ghost dropped sbx's NaN, and was wrong with exit code 0: after a resume on other boxes, and in any lossy run. So was code after the loop.
+
+| Option | Outcome |
+| --- | --- |
+| Call the output with three fills | Not built. It writes files and sends messages, and a held loop's cannot be called at all |
+| Fill lost ghosts from the neighbours' interiors | Not built. A stale ghost holds an older step, or whatever the program put there |
+| Erase for the step, and put the old values back for the output | Not built. A step that adds or copies whole arrays changes ghosts that it never fills |
+| Start over on other boxes | Not built. It is right, but a sound program loses all its steps with one machine |
+| **Erase nothing until the program calls `no_stale_ghosts`** | Chosen. Without it a lossy run too saves its changed ghosts, so all code sees those of the plain program. A resume that lacks any is refused, and each start warns of that |
+
+The tests of the step stay, with the call or without. Only the search for the NaN in real steps needs the call, since there is no NaN without it.
 
 ## Cost
 

@@ -60,7 +60,7 @@ module sbx_runs
     procedure, private :: input_address, input_address_int32
     generic :: input => input_address, input_address_int32
     include "typed_generics.inc"
-    procedure :: set_per_rank, no_inputs, no_results, end_here, save_next
+    procedure :: set_per_rank, no_inputs, no_results, no_stale_ghosts, end_here, save_next
     procedure :: restore, keep, recall
     procedure :: solve, begin, steps_done, record, traces
     procedure :: step => take_step
@@ -374,6 +374,12 @@ contains
     class(sbx_run), intent(in) :: run
     integer, intent(out), optional :: status
     call report(c_no_inputs(run%handle), status)
+  end subroutine
+
+  subroutine no_stale_ghosts(run, status)
+    class(sbx_run), intent(in) :: run
+    integer, intent(out), optional :: status
+    call report(c_no_stale_ghosts(run%handle), status)
   end subroutine
 
   subroutine no_results(run, status)

@@ -330,6 +330,10 @@ sbx_status sbx_no_inputs(sbx_run* run);
  * with checkpoints off then takes no test steps. */
 sbx_status sbx_no_results(sbx_run* run);
 
+/* Your word that the program fills a ghost cell before it reads it, also in its output and after
+ * its loop. The run then resumes on other boxes, and sbx may set stale ghosts to NaN. */
+sbx_status sbx_no_stale_ghosts(sbx_run* run);
+
 /* `after_step`, or the output task, comes only once the steps done are a multiple of `every`,
  * unless that is 0, or one of the `count` in `at`. Call it before `sbx_solve`, `sbx_begin` or
  * `sbx_next`. */

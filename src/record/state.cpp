@@ -141,15 +141,20 @@ void State::set_ghosts(std::size_t array, std::span<const std::byte> ghosts) {
                   [&](auto some) { std::ranges::copy(in.get_bytes(some.size()), some.begin()); });
 }
 
+void State::note_first_ghosts() {
+  if (!has_halo() || first_ghosts_.size() == size()) return;
+  first_ghosts_.resize(size());
+  for (std::size_t array = 0; array < size(); ++array)
+    first_ghosts_[parts_[array].number] = ghosts(array);
+}
+
 void State::erase_changed_ghosts() {
   if (!has_halo()) return;
-  first_ghosts_.resize(size());
+  note_first_ghosts();
   for (std::size_t array = 0; array < size(); ++array) {
     const Part& part = parts_[array];
-    auto& first = first_ghosts_[part.number];
-    if (first.empty()) first = ghosts(array);
     const bool is_float = std::holds_alternative<Array<float>>(part.array);
-    const std::byte* next = first.data();
+    const std::byte* next = first_ghosts_[part.number].data();
     for_each_ghosts(part, memory(array), [&](std::span<std::byte> some) {
       is_float ? invalidate_changed<float>(some, next) : invalidate_changed<double>(some, next);
       next += some.size();

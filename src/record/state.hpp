@@ -86,7 +86,8 @@ class State {
   [[nodiscard]] std::vector<std::byte> ghosts(std::size_t array);
   [[nodiscard]] std::vector<std::vector<std::byte>> ghosts();
   void set_ghosts(std::size_t array, std::span<const std::byte> ghosts);
-  /// Each that differs from what it was at the first call becomes `erased_ghost`.
+  void note_first_ghosts();
+  /// Each that differs from what it was at the first call of these two becomes `erased_ghost`.
   void erase_changed_ghosts();
   /// Throws `Exit::bad_input` if such a NaN has got into this rank's boxes. Not collective.
   void require_no_stale_ghosts();

@@ -65,9 +65,17 @@ std::vector<std::int64_t> shape_of(const Part& part) {
 
 }  // namespace
 
+void Ghosts::allow_erasing() {
+  if (has_begun_)
+    throw Error(Exit::bad_input, "no_stale_ghosts must come before solve, begin or restore");
+  may_erase_ = true;
+}
+
 Bytes Ghosts::item() {
+  has_begun_ = true;
   has_halo_ = comm_->all_reduce(state_->has_halo() ? 1 : 0, MPI_MAX) > 0;
   if (has_halo_) {
+    may_erase_ = comm_->all_reduce(may_erase_ ? 1 : 0, MPI_MIN) > 0;
     initial_ = state_->ghosts();
     initial_digests_ = state_->digests();
   }
@@ -102,7 +110,7 @@ StoredGhosts Ghosts::changes(std::size_t array) {
     stored.grid_regions |= region_of(place, part.box.origin, part.grid);
     stored.is_changed.resize(number / 8 + 1);
     stored.is_changed.back() |= std::byte{1} << number % 8;
-    if (!erases_) values.put(now);
+    if (!erases()) values.put(now);
   });
   return stored;
 }
@@ -143,6 +151,15 @@ void Ghosts::after_restore() {
   }
   shares_.clear();
   has_lost_cells_ = has_erased_cells();
+  // Test steps cover only the step. Output has side effects, so sbx cannot call it twice.
+  if (has_lost_cells_ && !may_erase_) {
+    throw Error(
+        Exit::bad_input,
+        fmt::format("the checkpoint lacks the ghost cells of these boxes. If the program "
+                    "fills them before each read, also in its output and after its loop, "
+                    "call no_stale_ghosts before solve, begin or restore{}",
+                    has_other_boxes_ ? ". If not, resume on the old boxes and widths" : ""));
+  }
 }
 
 bool Ghosts::has_erased_cells() {
@@ -183,7 +200,7 @@ void Ghosts::erase_lost(std::size_t array, std::uint64_t regions) {
 }
 
 void Ghosts::start_over() {
-  erases_ = has_lost_cells_ = false;
+  is_lossy_ = has_lost_cells_ = false;
   for (std::size_t array = 0; array < initial_.size(); ++array)
     state_->set_ghosts(array, initial_[array]);
 }
@@ -196,13 +213,13 @@ void Ghosts::with_initial(const std::function<void()>& work) {
   });
 }
 
-void Ghosts::erase() {
-  erases_ = has_halo_;
-  state_->erase_changed_ghosts();
+void Ghosts::before_lossy_step() {
+  is_lossy_ = has_halo_;
+  may_erase_ ? state_->erase_changed_ghosts() : state_->note_first_ghosts();
 }
 
 void Ghosts::keep_during(const std::function<void()>& work) {
-  if (!has_halo_ || erases_) return work();
+  if (!has_halo_ || erases()) return work();
   const auto kept = state_->ghosts();
   const auto undo = [&] {
     for (std::size_t array = 0; array < kept.size(); ++array)
@@ -226,12 +243,12 @@ std::vector<std::uint64_t> Ghosts::changed_regions() {
 }
 
 bool Ghosts::needs_test() {
-  return erases_ && comm_->all_reduce(changed_regions() != tested_regions_ ? 1 : 0, MPI_MAX) > 0;
+  return is_lossy_ && comm_->all_reduce(changed_regions() != tested_regions_ ? 1 : 0, MPI_MAX) > 0;
 }
 
 // The step of a lossy run is always the same, so `needs_test` asks for all that it needs.
 bool Ghosts::may_meet_lost_cells(std::int64_t steps_done) {
-  if (!has_lost_cells_ || erases_ || steps_done < first_untested_step_) return false;
+  if (!has_lost_cells_ || erases() || steps_done < first_untested_step_) return false;
   return has_lost_cells_ = has_erased_cells();
 }
 
@@ -246,7 +263,7 @@ void Ghosts::require_tested(std::int64_t steps_done) const {
 }
 
 void Ghosts::require_unread(Trial& trial, std::int64_t steps_done, std::int64_t count) {
-  if (erases_) {
+  if (is_lossy_) {
     tested_regions_ = changed_regions();
     state_->erase_changed_ghosts();
   }
@@ -270,7 +287,7 @@ void Ghosts::require_unread(Trial& trial, std::int64_t steps_done, std::int64_t 
   bool some_are_left = true;
   // A step may pass an erased cell on to another ghost, which only a later one reads.
   for (; last < end && (some_are_left || last < first + kStepsToFill); ++last) {
-    if (!erases_ && tested_steps_++ == 2 * kStepsToFill && comm_->rank() == 0) {
+    if (!is_lossy_ && tested_steps_++ == 2 * kStepsToFill && comm_->rank() == 0) {
       fmt::print(
           stderr,
           "sbx: the resume could not restore some ghost cells that no step has filled since, "
@@ -287,7 +304,7 @@ void Ghosts::require_unread(Trial& trial, std::int64_t steps_done, std::int64_t 
     if (alike(with_nan, state_->sketch(), kReplayShare)) continue;
     throw Error(Exit::bad_input,
                 std::string("a step reads ghost cells that were filled before the step, and ") +
-                    (erases_ || !has_other_boxes_
+                    (is_lossy_ || !has_other_boxes_
                          ? "a lossy run does not keep those. Set the tolerance to 0"
                          : "other boxes or widths cannot have those. Resume on the old ones") +
                     ", or fill them in every step, before it reads them");

@@ -1,6 +1,6 @@
-// Keeps ghost cells from changing an answer. An exact run leaves them to the program, and saves
-// those that have changed. A lossy run erases those before each step, and tests that its step,
-// which is always the same, does not read them. See journal/ghost-cells.md.
+// Keeps ghost cells from changing an answer. They are the program's, and those that have changed
+// are saved. Only after `Run::no_stale_ghosts` may a lossy step or a resume on other boxes erase
+// them. Test steps then show whether the step reads those. See journal/ghost-cells.md.
 #pragma once
 
 #include <cstdint>
@@ -36,22 +36,25 @@ class Ghosts {
 
   Ghosts(const comm::Communicator& comm, State& state) : comm_(&comm), state_(&state) {}
 
+  /// It sends nothing, and counts if all ranks have called it before `item`.
+  void allow_erasing();
+  [[nodiscard]] bool need_same_boxes() const { return has_halo_ && !may_erase_; }
   /// Before the restore. Changes count from here.
   [[nodiscard]] Bytes item();
   /// Puts the saved ones back. On other boxes, it erases those that an unbroken run might have
-  /// changed.
+  /// changed, or throws `Exit::bad_input` if it may not.
   void after_restore();
   /// Calls `work` with the ghosts that the program began with, which a first start's checks had.
   void with_initial(const std::function<void()>& work);
   /// For a second pass.
   void start_over();
-  /// Before a lossy step. It sends nothing.
-  void erase();
+  /// It sends nothing.
+  void before_lossy_step();
   /// Calls `work`, and undoes what it did to the ghosts. It sends nothing.
   void keep_during(const std::function<void()>& work);
 
   [[nodiscard]] bool has_other_boxes() const { return has_other_boxes_; }
-  /// Whether a lossy step has erased some in a region that `require_unread` has not covered.
+  /// Whether a lossy run has changed some in a region that `require_unread` has not covered.
   [[nodiscard]] bool needs_test();
   /// Whether the next step is untested, and may meet cells that the restore could not give back.
   [[nodiscard]] bool may_meet_lost_cells(std::int64_t steps_done);
@@ -62,6 +65,7 @@ class Ghosts {
   void require_tested(std::int64_t steps_done) const;
 
  private:
+  [[nodiscard]] bool erases() const { return is_lossy_ && may_erase_; }
   [[nodiscard]] StoredGhosts changes(std::size_t array);
   [[nodiscard]] std::vector<std::uint64_t> changed_regions();
   [[nodiscard]] const StoredGhosts* own_share(std::size_t array);
@@ -72,7 +76,9 @@ class Ghosts {
   const comm::Communicator* comm_;
   State* state_;
   bool has_halo_ = false;
-  bool erases_ = false;
+  bool has_begun_ = false;
+  bool may_erase_ = false;
+  bool is_lossy_ = false;
   bool has_other_boxes_ = false;   ///< Than the checkpoint's.
   bool has_lost_cells_ = false;    ///< Erased by the restore, and not known to be filled since.
   std::int64_t tested_steps_ = 0;  ///< In this start.

@@ -228,6 +228,7 @@ contains
     call run%protect_field("u", u, [3, 5, 6], sbx_box([1, 1, first], [3, 5, last]), &
       halo=[2, 0, 1], halo_after=[3, 0, 1])
     call run%no_inputs()
+    call run%no_stale_ghosts()
     call run%plan_tasks(source_count=0, receivers=pack([1], rank == 0), start=.true.)
     begun_at = -1
     do while (run%next(n))

@@ -319,6 +319,7 @@ def ghost_cells() -> None:
             with pytest.raises(sbx.Error, match="with any halo"):
                 run.protect_field("u", lambda: state[0], GRID, ROWS, halo=(1, 0, 1))
             run.protect_field("u", lambda: state[0], GRID, ROWS, **halo)
+            run.no_stale_ghosts()
             run.output_steps(every=10, at=np.array([21, 3]))
             run.solve(advance=advance, after_step=outputs.append, last_step=last_step,
                       energy=lambda: float(np.sum(abs(state[0][1:-2, :, 3:-1]) ** 2)))

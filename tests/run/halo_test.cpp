@@ -25,7 +25,7 @@ auto is_refused(const std::string& cause) {
 /// A leapfrog stencil on slabs along x, which is periodic. The other ghosts stay 0, as fixed walls.
 struct Room {
   Room(const Options& options, std::array<std::int64_t, 4> cuts, const Halo& ghosts,
-       bool is_pair = true)
+       bool is_pair = true, bool fills_ghosts = true)
       : box{{cuts.at(world_rank()), 0, 0},
             {cuts.at(world_rank() + 1) - cuts.at(world_rank()), kGrid[1], kGrid[2]}},
         halo(ghosts),
@@ -51,6 +51,7 @@ struct Room {
       }
     }
     run.no_inputs();
+    if (fills_ghosts) run.no_stale_ghosts();
   }
 
   /// The scheme's own standing wave.
@@ -294,6 +295,37 @@ TEST(Halo, AnExactStepThatReadsTheGhostsOfTheBodyResumes) {
     };
     room.run.solve(room.solver);
     EXPECT_EQ(room.begun_at, last == kSteps ? 50 : 0);
+  }
+}
+
+// The ghosts that the output sees were filled two steps before, and `fmax` would drop a NaN.
+TEST(Halo, OutputThatReadsStaleGhostsGetsThoseOfThePlainProgram) {
+  const auto output = [](const Room& room) {
+    double sum = 0;
+    for (std::int64_t i = 0; i < room.strides[0]; ++i) sum += std::fmax(std::abs(room.u[i]), 0);
+    return sum;
+  };
+  std::vector<double> expected{0};
+  for (Room plain(exact_for(kSteps), kEven, {1, 1, 1}); std::ssize(expected) <= kSteps;) {
+    plain.solver.advance({});
+    expected.push_back(output(plain));
+  }
+  for (const bool is_lossy : {false, true}) {
+    const Folder folder;
+    const auto start_on = [&](std::array<std::int64_t, 4> cuts) {
+      Room room(saving_at(50, is_lossy ? lossy_for(kSteps, &folder) : exact_for(kSteps, &folder)),
+                cuts, {1, 1, 1}, false, false);
+      room.solver.after_step = [&](std::int64_t done) {
+        EXPECT_NEAR(output(room), expected[done], 1e-2) << done;
+      };
+      room.run.solve(room.solver);
+      EXPECT_EQ(room.run.statistics().lossy_checkpoints, is_lossy);
+      return room.begun_at;
+    };
+    EXPECT_EQ(start_on(kEven), 0);
+    folder.lose_the_result();
+    EXPECT_THAT([&] { start_on({0, 2, 9, 12}); }, is_refused("call no_stale_ghosts"));
+    EXPECT_EQ(start_on(kEven), 50);
   }
 }
 

@@ -40,6 +40,7 @@ void write_c(const char* folder, int rank, int ranks, int planes, int side, int 
   int64_t n = 0;
   sbx_check(sbx_run_create(MPI_COMM_WORLD, &options, &run));
   sbx_check(sbx_protect_field_with_halo(run, &field, halo));
+  sbx_check(sbx_no_stale_ghosts(run));
   sbx_check(sbx_stream_create(run, "movie", &movie));
   sbx_check(sbx_stream_append(movie, SBX_HEADER, "head\n", 5));
   sbx_check(sbx_restore(run, &n));

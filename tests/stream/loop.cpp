@@ -14,6 +14,7 @@ extern "C" void write_cpp(const char* folder, int rank, int ranks, int planes, i
   sbx::Run run(MPI_COMM_WORLD, options);
   run.protect(
       sbx::Field<double>{.name = "u", .values = values, .grid = grid, .box = box, .halo = halo});
+  run.no_stale_ghosts();
   sbx::Stream movie(run, "movie");
   movie.append(sbx::Stream::kHeader, "head\n");
   const auto advance = [=](std::span<const double> /*amplitudes*/) {

@@ -31,6 +31,7 @@ subroutine write_fortran(folder, rank, ranks, planes, side, steps, output, value
   call run%create(MPI_COMM_WORLD, sbx_options(steps=steps, compress=SBX_COMPRESS_LOSSLESS, &
     checkpoint_folder=path, progress=.false.))
   call run%protect_field("u", u, grid, box, halo=[1, 0, 0])
+  call run%no_stale_ghosts()
   call movie%create(run, "movie")
   call movie%append(SBX_HEADER, "head" // c_new_line)
   call run%plan_tasks(source_count=0)

@@ -41,6 +41,7 @@ def write_python(folder: Path, steps: int, output: int, u: npt.NDArray[np.float6
     with sbx.Run(comm, steps=steps, compress="lossless", checkpoint_folder=folder,
                  progress=False) as run:
         run.protect_field("u", u, grid, box, halo=(0, 0, 1))
+        run.no_stale_ghosts()
         movie = sbx.Stream(run, "movie")
         movie.append(movie.HEADER, b"head\n")
         run.solve(advance=lambda _: np.add(u, 1, out=u), energy=lambda: float(np.sum(inside**2)),

@@ -34,8 +34,30 @@ It copies the old bytes and tests them against a checksum in the last part, and 
 
 A repeat of a finished run with 480 MiB took 3.5 to 5.2 s with the old file, and 6.1 to 6.7 s without it. With no frames it took 1.2 to 1.5 s. That is on one host; over a link of 25 MB/s the fetch alone would need 20 s.
 
-Two shots that named one file ended with 0, and the second replaced the first one's frames. A process now remembers the folder of each file's run, and refuses another.
-A mark on disk would also see other processes, but could not tell them from a run that goes on in a new folder. So two commands, or two teams, still replace a file as any program does.
+## Whose file it is
+
+Two shots that named one file ended with 0, and the second replaced the first one's frames. So did any stream that was given the name of a user's file.
+
+| Option | Verdict |
+| --- | --- |
+| A process remembers the folder of each file's run | The first fix. It did not see two commands, or two teams |
+| Test that the file begins with the restored frames | A run that was killed before its first save has none. Two shots may begin alike, with zeros |
+| Rename the other file, and say so | Loses nothing, but ends with 0, and whoever reads the name gets one shot of two |
+| An extended attribute | `cp -r`, tar and many network disks drop it |
+| **A note beside the file** | Chosen. The wrong guess was that it could not tell another shot from a run that goes on in a new folder. The names of a branch's parts do |
+
+The note is written before the file gets its name, and again at the last step. The file is tested at the restore, and just before it is replaced. It may be replaced if it is gone, or:
+
+| The note | This run | As when |
+| --- | --- | --- |
+| Names this run | | It restarts, or its folder was moved |
+| Says that the file is whole | Has restored the last part that the note names | A new folder extends a finished run. The original is then refused |
+| | Has restored the stream, and has the file in its folder as the writer had | The folder was copied |
+| Says that it is not whole | Has the writer's folder, or its place in the job | All stores were lost before the first save. A writer that still lives ends with 70 |
+| Is missing | Has restored the stream, and has the file in its folder. Or the file is empty | An earlier release wrote it |
+
+Two teams may both find no file. So a first file gets its name by `link`, which only one can do.
+The cost is five more syncs in a start. A run with no store cannot show that a finished file is its own, so its command is refused a second time, also in a launcher's restart.
 
 ## What it costs
 
@@ -77,7 +99,7 @@ Rank 0 writes it. Without a shared folder it is on rank 0's machine, which the l
 
 - It is whole once the run has finished and the trailer is in. Until then it may have steps past the last checkpoint. Small frames wait until the next save, or an append that comes a second after the last write.
 - Each start replaces it at its first frame, or at its end. It copies the old file up to the checkpoint and tests the copy, so the folder needs room for both. If that is missing or differs, it is written again from the stores.
-- It belongs to one run. Give each shot its own.
+- It belongs to one run.
 - Follow it with `tail -F`, and do not write to it. If it cannot be written, or is removed during the run, the run ends with 70.
 - The stores hold the steps' bytes too, as they do a series: three times by default. A save writes only the new ones. A run with no store just writes the file.
 - A store whose steps were taken without the stream is refused.

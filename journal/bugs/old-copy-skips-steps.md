@@ -32,5 +32,22 @@ At first that second line was missing in a launcher's own restart, which is when
 A copy whose bodies write no file is refused too, since sbx does not see what a body does.
 So is a new folder that holds only a log. So is a folder whose disk refused both writes of the last save, or that an earlier release left by a kill between a commit and its mark.
 
-**Outside sbx's sight.** A copy that takes its files at one time and `.sbx` at a later one, as `cp` may while a job runs.
-Bit for bit, it is a whole copy whose user has since removed some frames, which is sound. Its script is `copy_taken_during_a_run`.
+## A copy that is taken while the job runs
+
+`cp` may take the files at one time and `.sbx` at a later one. This was first thought to be out of sight, since its bytes are those of a whole copy whose user has removed some frames.
+But a refusal with a way on harms neither, and a copy can be told from its original.
+
+`reached` now lists the folder's files, with their sizes and times. The list is made once every rank has ended the step's body. It is tested only in a copy, and only until that has been accepted once.
+So a user or a body may remove files from a folder in use.
+
+| Question | Test | What lost |
+| --- | --- | --- |
+| Is it a copy? | The change time of `.sbx/stamp`, which no tool can set | The inode number, which a disk may give again to a folder that is removed and put back |
+| Is a file stale? | It is missing, older or shorter. `cp -a` keeps the old time, and `cp -r` gives the time of the copy, which is also before the later write | Names and sizes alone miss a file that is overwritten. Checksums would read all output again at each save, and the steps change the files after it |
+| May a newer file be shorter? | Only if the copy has kept its times, which the stamp shows | To refuse all would refuse a copy whose log was begun anew |
+
+A whole copy that has lost a listed file before its first start is refused too. `SBX_ACCEPT_GAP=1` lets it go on.
+Stores inside the folder were exempt from the test of `reached`, since they were copied with it. They too can be copied later than the rest, so now they are exempt only if `.sbx` is gone.
+
+**What no test can see.** A file is overwritten at its old size, the folder is copied during the run, and the file's time is then lost, as by a `cp -r` of that copy.
+Take a sound job that is killed just after a save, and after its next body has put the earlier bytes back in that file. A `cp -r` of its folder has the same bytes and the same times. The script is `copy_of_a_torn_copy`.

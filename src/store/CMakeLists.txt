@@ -2,6 +2,6 @@
 sbx_part(store
   SOURCES format/columns.cpp format/header.cpp format/names.cpp format/piece.cpp format/records.cpp
     catalog.cpp dealing.cpp event.cpp file_system.cpp gate.cpp
-    holdings.cpp store.cpp survey.cpp tenancy.cpp unarchived.cpp
+    holdings.cpp output_files.cpp store.cpp survey.cpp tenancy.cpp unarchived.cpp
   LINK sbx_base Threads::Threads)
 target_link_libraries(sbx_store PRIVATE nlohmann_json::nlohmann_json)

@@ -44,6 +44,10 @@ class File {
   int descriptor_;
 };
 
+std::int64_t nanoseconds(const timespec& time) {
+  return std::clamp<std::int64_t>(time.tv_sec, 0, 9'000'000'000) * 1'000'000'000 + time.tv_nsec;
+}
+
 class PosixFileSystem final : public FileSystem {
  public:
   std::vector<std::string> list(const Path& folder) override {
@@ -123,8 +127,14 @@ class PosixFileSystem final : public FileSystem {
   std::optional<Inode> inode_of(const Path& folder) override {
     struct stat status {};
     if (::stat(folder.c_str(), &status) != 0) return std::nullopt;
-    return Inode{status.st_ino, status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec,
-                 fs::canonical(folder)};
+    return Inode{status.st_ino, nanoseconds(status.st_ctim), fs::canonical(folder)};
+  }
+
+  std::optional<Status> status_of(const Path& path) override {
+    struct stat status {};
+    if (::lstat(path.c_str(), &status) != 0) return std::nullopt;
+    if (!S_ISREG(status.st_mode)) return Status{S_ISDIR(status.st_mode)};
+    return Status{false, status.st_size, nanoseconds(status.st_mtim), nanoseconds(status.st_ctim)};
   }
 
   std::shared_ptr<void> occupy(const Path& folder) override {

@@ -51,6 +51,15 @@ class FileSystem {
   /// Nothing if the folder does not exist.
   virtual std::optional<Inode> inode_of(const Path& /*folder*/) { return std::nullopt; }
 
+  /// A link has no size and no times, and is no folder.
+  struct Status {
+    bool is_folder = false;
+    std::int64_t size = 0;
+    std::int64_t modified_ns = 0;
+    std::int64_t changed_ns = 0;
+  };
+  virtual std::optional<Status> status_of(const Path& /*path*/) { return std::nullopt; }
+
   /// Tells `is_occupied` that a process is at work in the folder, for as long as the result lives.
   /// It holds nobody up, and where the file system cannot do it nothing is ever occupied.
   virtual std::shared_ptr<void> occupy(const Path& /*folder*/) { return nullptr; }

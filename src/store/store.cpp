@@ -39,18 +39,6 @@ auto retrying(const Work& work) {
   }
 }
 
-/// What cannot be listed counts as a file.
-bool has_files(FileSystem& files, const Path& path) {
-  try {
-    const bool is_store = Store(files, path).owner().has_value();
-    return !is_store && std::ranges::any_of(files.list(path), [&](const std::string& name) {
-      return !name.starts_with(".sbx") && has_files(files, path / name);
-    });
-  } catch (const std::system_error&) {
-    return true;
-  }
-}
-
 }  // namespace
 
 bool Inventory::holds_run(std::uint64_t run) const {
@@ -110,7 +98,9 @@ Inventory Store::list(const Incarnation& holder) const {
       if (!found.mark) found.damaged.push_back(name);
     }
     if (name == kReachedName) {
-      if (const auto note = unseal_if_whole<Mark>(read_record(name))) found.reached = note->saved;
+      const Buffer bytes = read_record(name);
+      if (const auto note = unseal_if_whole<Reached>(bytes)) found.reached = note->save;
+      if (const auto older = unseal_if_whole<Mark>(bytes)) found.reached = older->saved;
     }
     if (name != kRosterName) continue;
     if (const auto roster = unseal_if_whole<Roster>(read_record(name))) {
@@ -474,8 +464,6 @@ Location Store::locate() const {
   }
   return found;
 }
-
-bool Store::has_files_beside() const { return has_files(*files_, root_.parent_path()); }
 
 std::string Store::inode_line() const {
   const auto inode = files_->inode_of(root_);

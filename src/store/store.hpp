@@ -118,6 +118,7 @@ class Store {
   Store(FileSystem& files, Path root, std::optional<Incarnation> self = {});
 
   FileSystem& files() const { return *files_; }
+  const Path& root() const { return root_; }
 
   /// The latest incarnation to have claimed it.
   std::optional<Incarnation> owner() const;
@@ -171,8 +172,6 @@ class Store {
   /// not to be replaced. A move keeps the inode, and a copy does not.
   void note_inode(const Path& archive, std::uint64_t nonce, bool replaces) const;
   Location locate() const;
-  /// Whether the folder that the root lies in has a file, at any depth, that is in no store.
-  bool has_files_beside() const;
   /// Whether the log shows files deleted after a run's end, which is how 0.2 erased frames then.
   /// Nothing if it shows no end.
   std::optional<bool> erased_after_end() const;

@@ -14,8 +14,6 @@
 
 namespace sbx::checkpoint {
 
-/// The store in an output folder that holds the mark.
-inline constexpr const char* kOutStoreName = ".sbx";
 inline constexpr const char* kRunsFolder = "runs";
 
 /// A run whose store a start goes to, whichever folder's name that has.

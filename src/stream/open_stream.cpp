@@ -6,8 +6,6 @@
 #include <array>
 #include <cstdio>
 #include <exception>
-#include <map>
-#include <mutex>
 
 #include "checkpoint/host/mistakes.hpp"
 #include "comm/gather.hpp"
@@ -61,20 +59,8 @@ std::uint64_t digest_of_call(std::int64_t step, const Share& share, const std::s
                         base::checksum(std::as_bytes(std::span(name))));
 }
 
-/// A stream replaces its file, so a second run of this process would erase the first one's frames.
-/// Only the same folder's store can write them again.
-std::string claim(const fs::path& file, const fs::path& folder) {
-  static std::mutex mutex;
-  static std::map<fs::path, fs::path> folder_of_file;
-  const std::scoped_lock lock(mutex);
-  const auto [owner, is_new] = folder_of_file.try_emplace(file, folder);
-  if (is_new || (!folder.empty() && owner->second == folder)) return "";
-  return fmt::format(
-      "another run of this job has {}, and its frames would be lost. Give each run its own file",
-      file.string());
-}
-
 fs::path resolved(const fs::path& path) {
+  if (path.empty()) return path;
   std::error_code ignored;
   const fs::path whole = fs::absolute(path, ignored);
   const fs::path real = fs::weakly_canonical(whole, ignored);
@@ -90,9 +76,9 @@ OpenStream::OpenStream(Run& run, const fs::path& file)
       kept_(run::checkpointer_of(run).kept()),
       // A folder may be moved between two starts, and an absolute path with it.
       item_{file.is_absolute() ? file.filename() : file.lexically_normal(),
-            checkpoint::ItemKind::series, 1, kAllRanks.extent} {
-  const fs::path& folder = run::options_of(run).checkpoint.folder;
-  path_ = resolved(folder / file);
+            checkpoint::ItemKind::series, 1, kAllRanks.extent},
+      path_(resolved(run::options_of(run).checkpoint.folder / file)),
+      ownership_(path_, resolved(run::options_of(run).checkpoint.folder)) {
   std::string why;
   if (!file.has_filename()) why = "it needs a file's name";
   if (!checkpoint::is_clients(name())) why = "names that begin with sbx. are sbx's own";
@@ -101,7 +87,6 @@ OpenStream::OpenStream(Run& run, const fs::path& file)
     why = "make it before solve, begin, restore or the first task";
   if (why.empty() && is_writer_) why = OutputFile::why_unwritable(path_);
   refuse_together(why);
-  refuse_together(claim(path_, kept_ == nullptr ? fs::path() : resolved(folder) / ""));
 }
 
 // It cannot write what is left, since this rank may be alone in dropping its run.
@@ -219,9 +204,12 @@ void OpenStream::add(std::int64_t step, const Share& share) {
 // Not at the restore, so that a start which is refused leaves the file as it is.
 void OpenStream::open() {
   if (is_open_) return;
+  require_own_file();
   if (is_writer_) file_ = std::make_unique<OutputFile>(path_, header_bytes_);
   write(header_, 0);
   if (kept_ != nullptr) restore_steps();
+  require_own_file();
+  halt_together(file_ ? ownership_.note_begun() : "");
   if (file_) file_->publish();
   require_sound_file();
   is_open_ = true;
@@ -327,6 +315,8 @@ void OpenStream::forget_steps() {
 
 void OpenStream::begin(std::int64_t steps_done) {
   forget_steps();
+  if (kept_ != nullptr) ownership_.set_run(kept_->run());
+  require_own_file();
   is_under_way_ = true;
   is_at_last_step_ = false;
   if (kept_ == nullptr) return;
@@ -344,7 +334,7 @@ void OpenStream::after_step(const run::Standing& standing) {
   is_at_last_step_ = standing.steps_done == standing.last_step;
   if (!is_at_last_step_) return;
   open();
-  write_pending();
+  note_whole();
 }
 
 void OpenStream::finish(const run::Standing& standing) {
@@ -354,7 +344,8 @@ void OpenStream::finish(const run::Standing& standing) {
                     end_.step));
   }
   open();
-  sync();
+  if (kept_ != nullptr) flush();
+  note_whole();
   is_under_way_ = false;
 }
 
@@ -364,8 +355,24 @@ void OpenStream::sync() {
   require_sound_file();
 }
 
-void OpenStream::require_sound_file() const {
-  const std::string failure = comm_->first_of(file_ ? file_->failure() : "");
+// Another run may replace an unfinished file, so it must be in place both before and after.
+void OpenStream::note_whole() {
+  sync();
+  std::optional<checkpoint::SetId> last_part;
+  if (kept_ != nullptr && stored_.offset == end_.offset && end_.offset > 0)
+    last_part = kept_->index_of(item_).parts.back().set;
+  halt_together(file_ ? ownership_.note_whole(last_part) : "");
+  sync();
+}
+
+void OpenStream::require_own_file() const {
+  refuse_together(is_writer_ ? ownership_.why_anothers() : "");
+}
+
+void OpenStream::require_sound_file() const { halt_together(file_ ? file_->failure() : ""); }
+
+void OpenStream::halt_together(const std::string& why) const {
+  const std::string failure = comm_->first_of(why);
   if (!failure.empty()) throw Error(Exit::halted, failure);
 }
 

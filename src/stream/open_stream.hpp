@@ -9,6 +9,7 @@
 #include "record/observer.hpp"
 #include "stream/frame.hpp"
 #include "stream/output_file.hpp"
+#include "stream/ownership.hpp"
 
 namespace sbx::stream {
 
@@ -26,7 +27,7 @@ class OpenStream final : public checkpoint::SeriesWriter, public run::Observer {
   void append(std::int64_t step, const Share& share);
 
   [[nodiscard]] bool accepts(const checkpoint::SeriesIndex& stored) const override;
-  void resume(const checkpoint::SeriesIndex& /*stored*/) override {}
+  void resume(const checkpoint::SeriesIndex& stored) override { ownership_.resume(stored); }
   [[nodiscard]] std::optional<int> copies() const override { return {}; }
   void flush() override;
   void erase(std::int64_t first_step, std::int64_t last_step) override;
@@ -64,7 +65,10 @@ class OpenStream final : public checkpoint::SeriesWriter, public run::Observer {
   void write_pending();
   void store_up_to(Place end);
   void sync();
+  void note_whole();
+  void require_own_file() const;
   void require_sound_file() const;
+  void halt_together(const std::string& why) const;
   void forget_steps();
 
   Run* run_;
@@ -73,6 +77,7 @@ class OpenStream final : public checkpoint::SeriesWriter, public run::Observer {
   checkpoint::Kept* kept_;  ///< Null if the run has no store.
   checkpoint::Item item_;
   std::filesystem::path path_;
+  Ownership ownership_;
   std::optional<Region> tested_region_;
 
   Buffer header_;

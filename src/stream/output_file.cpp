@@ -15,6 +15,7 @@
 #include "base/checksum.hpp"
 #include "base/folder.hpp"
 #include "pulse/pulse.hpp"
+#include "store/format/names.hpp"
 
 namespace sbx::stream {
 namespace {
@@ -30,10 +31,9 @@ constexpr std::int64_t kMostBytesOfCall = 16 << 20;
 
 OutputFile::OutputFile(fs::path path, std::int64_t header_bytes)
     : path_(std::move(path)), header_bytes_(header_bytes) {
-  const std::string name = path_.filename();
-  const std::string prefix =
-      fmt::format(".sbx-stream-{:016x}-", base::checksum(std::as_bytes(std::span(name))));
+  const std::string prefix = checkpoint::stream_note_of(path_).filename().string() + '-';
   std::error_code ignored;
+  replaces_ = fs::exists(path_, ignored);
   for (fs::directory_iterator entry(path_.parent_path(), ignored), end; entry != end;
        entry.increment(ignored)) {
     if (entry->path().filename().string().starts_with(prefix)) fs::remove(*entry, ignored);
@@ -86,9 +86,13 @@ bool OutputFile::take_over(std::int64_t size, std::uint64_t expected) {
   return false;
 }
 
+// Of two runs that both found no file, only one can make the link. Some disks have no links.
 void OutputFile::publish() {
-  if (failure_.empty() && check(::rename(draft_.c_str(), path_.c_str()) == 0, "replace"))
-    draft_.clear();
+  if (!failure_.empty()) return;
+  if (!replaces_ && !check(::link(draft_.c_str(), path_.c_str()) == 0 || errno != EEXIST, "create"))
+    return;
+  if (!check(::rename(draft_.c_str(), path_.c_str()) == 0, "replace")) return;
+  ::unlink(std::exchange(draft_, {}).c_str());
 }
 
 void OutputFile::write(std::int64_t offset, std::span<const std::byte> bytes) {

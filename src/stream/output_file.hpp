@@ -44,6 +44,7 @@ class OutputFile {
   std::filesystem::path path_;
   std::filesystem::path draft_;  ///< Empty once it is published.
   std::int64_t header_bytes_;
+  bool replaces_ = false;
   int descriptor_ = -1;
   std::int64_t summed_bytes_ = 0;  ///< Whole blocks.
   std::uint64_t sum_ = 0;

@@ -235,3 +235,46 @@ def test_a_leader_with_its_own_folder_is_told_whose_files_it_lacks(tmp_path: Pat
     start(program, tmp_path, "abcd", 10, machines=4)
     assert "on a up to step 10" in start(program, tmp_path, "bcd", 20, machines=3).stderr
     assert "on b up to step 20" in start(program, tmp_path, "abcd", 30, machines=4).stderr
+
+
+# Takes the folder, the last step, and how the body writes. A fourth word puts the stores inside.
+WRITES = """
+    def write(n):
+        name, mode = {"new": (n, "w"), "appends": (0, "a"), "rewrites": (0, "w")}[words[2]]
+        if comm.rank == 1:
+            with open(f"{words[0]}/frames/{name}", mode) as file:
+                file.write(f"{n:3}")
+    if words[3:]:
+        del os.environ["SBX_STORE"]
+    os.makedirs(f"{words[0]}/frames", exist_ok=True)
+    with sbx.exit_on_error(), open_run(words[0]) as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u), after_step=write, last_step=int(words[1]))"""
+
+
+@pytest.mark.parametrize("how, flag, early", [
+    ("new", "-a", "frames"), ("appends", "-r", "frames"), ("rewrites", "-a", "frames"),
+    ("rewrites", "-r", "frames"), ("new inside", "-a", "frames .sbx")])
+def test_a_copy_that_took_its_files_before_the_last_save_is_refused(
+        tmp_path: Path, how: str, flag: str, early: str) -> None:
+    out, copy = tmp_path / "out", tmp_path / "copy"
+    start(WRITES, tmp_path, out, 10, *how.split())
+    copy.mkdir()
+    run(["cp", flag, *(out / name for name in early.split()), copy])
+    start(WRITES, tmp_path, out, 20, *how.split())
+    run(["cp", flag, *(path for path in out.iterdir() if path.name not in early.split()), copy])
+    before = files(tmp_path)
+    assert "SBX_ACCEPT_GAP" in start(WRITES, tmp_path, copy, 30, *how.split(), code=64).stderr
+    assert files(tmp_path) == before
+    run(["cp", flag, out, tmp_path / "whole"])
+    assert "of step 20" in start(WRITES, tmp_path, "whole", 30, *how.split()).stderr
+
+
+def test_files_may_be_removed_from_a_folder_that_was_whole(tmp_path: Path) -> None:
+    start(WRITES, tmp_path, "out", 10, "new")
+    run(["tar", "-C", tmp_path / "out", "-cf", tmp_path / "out.tar", "."])
+    shutil.unpack_archive(tmp_path / "out.tar", tmp_path / "copy")
+    start(WRITES, tmp_path, "copy", 10, "new")
+    for folder in "copy", "out":
+        shutil.rmtree(tmp_path / folder / "frames")
+        assert "of step 10" in start(WRITES, tmp_path, folder, 20, "new").stderr

@@ -1,5 +1,8 @@
 """A stream refuses each frame that a restart could repeat, miss or misplace."""
+import shutil
 from pathlib import Path
+
+import pytest
 
 from tests.checkpoint.folders import start
 from tests.support.mpirun import needs_open_mpi
@@ -91,3 +94,79 @@ def test_a_second_run_cannot_take_the_first_ones_file(tmp_path: Path) -> None:
             log.append(log.TRAILER, folder)"""
     assert "Give each run its own file" in start(shots, tmp_path, code=64).stderr
     assert (tmp_path / "log").read_text() == "123./first/"
+
+
+# Takes the folder (or - for a run with no store), the file, the last step, and the fingerprint. A
+# fifth word makes it fail in step 2.
+SHOT = """
+    if words[0] == "-":
+        del os.environ["SBX_STORE"]
+    def write(n):
+        log.append(n, words[3])
+        if n == 2 and words[4:]:
+            raise sbx.Error("as asked", 70)
+    with sbx.exit_on_error(), open_run(words[0].strip("-"), checkpoint_fingerprint=words[3]) as run:
+        run.protect_field("u", u, *where)
+        log = sbx.Stream(run, Path(words[1]).absolute())
+        run.solve(**count(u), after_step=write, last_step=int(words[2]))"""
+
+
+@pytest.mark.parametrize("first, second", [("a", "b"), ("a", "a"), ("-", "-"), ("", "a")])
+def test_another_command_s_file_is_not_replaced(tmp_path: Path, first: str, second: str) -> None:
+    if first:
+        start(SHOT, tmp_path, first, "log", 3, "x")
+        shutil.rmtree(tmp_path / first, ignore_errors=True)
+    else:
+        (tmp_path / "log").write_text("xxx")
+    assert "did not write" in start(SHOT, tmp_path, second, "log", 3, "y", code=64).stderr
+    (tmp_path / "log").rename(tmp_path / "kept")
+    start(SHOT, tmp_path, second, "log", 3, "y")
+    assert [(tmp_path / name).read_text() for name in ("kept", "log")] == ["xxx", "yyy"]
+
+
+def test_two_teams_cannot_share_a_file(tmp_path: Path) -> None:
+    teams = """
+    sbx.join_job(comm, "independent")
+    world, comm = comm, MPI.COMM_SELF
+    def write(n):
+        log.append(n, str(world.rank))
+        world.Barrier()
+    try:
+        with open_run(f"shot{world.rank}", steps=2, checkpoint_copies=1) as run:
+            run.protect_field("u", u, u.shape, ((0, 0, 0), u.shape))
+            log = sbx.Stream(run, Path("log").absolute())
+            world.rank and world.Barrier()
+            run.solve(**count(u), after_step=write)
+    except sbx.Error as error:
+        print(error)
+        world.Barrier()"""
+    assert "did not write" in start(teams, tmp_path).stdout
+    assert (tmp_path / "log").read_text() == "00"
+
+
+def test_a_branch_takes_a_file_only_if_it_holds_every_frame(tmp_path: Path) -> None:
+    start(SHOT, tmp_path, "a", "log", 3, "x")
+    for copy in "bc":
+        shutil.copytree(tmp_path / "a", tmp_path / copy)
+    start(SHOT, tmp_path, "b", "log", 5, "x")
+    for behind in "ac":
+        start(SHOT, tmp_path, behind, "log", 4, "x", code=64)
+    assert (tmp_path / "log").read_text() == "xxxxx"
+
+
+def test_a_copied_folder_has_its_own_file(tmp_path: Path) -> None:
+    start(SHOT, tmp_path, "a", "a/log", 3, "x")
+    shutil.copytree(tmp_path / "a", tmp_path / "b")
+    for folder, steps in ("b", 5), ("a", 4):
+        start(SHOT, tmp_path, folder, f"{folder}/log", steps, "x")
+        assert (tmp_path / folder / "log").read_text() == "x" * steps
+
+
+@pytest.mark.parametrize("folder", ["a", "-"])
+def test_a_run_that_never_saved_starts_again_on_other_disks(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, folder: str) -> None:
+    monkeypatch.setenv("SBX_JOB", "job")
+    start(SHOT, tmp_path, folder, "log", 3, "x", "fails", code=70)
+    shutil.rmtree(tmp_path / "stores", ignore_errors=True)
+    start(SHOT, tmp_path, folder, "log", 3, "x")
+    assert (tmp_path / "log").read_text() == "xxx"

@@ -61,17 +61,20 @@ class Disks {
       return lease();
     };
   }
+  /// For a long job to call, to the same end.
+  std::function<void()> sign_of_progress(Place place) const {
+    return [queue = queue_of(place)] { queue->has_moved = true; };
+  }
   /// The longest stall since the last call.
   double take_longest_stall_s(Place place) { return std::exchange(queue_of(place)->longest_s, 0); }
 
-  /// Calls `(store.*method)(arguments...)` in the background. The call owns its arguments, since it
-  /// may outlive the task. Throws `Exit::fenced`, or `Exit::halted` for a failed, slow or hung
-  /// disk.
-  template <class Result, class... Parameters, class... Arguments>
-  Task<Result> run(const Errand& errand, Result (Store::*method)(Parameters...) const,
-                   Arguments... arguments) {
+  /// Calls `method` with the store and `arguments`, in the background. The call owns its arguments,
+  /// since it may outlive the task. Throws `Exit::fenced`, or `Exit::halted` for a failed, slow or
+  /// hung disk.
+  template <class Method, class... Arguments>
+  auto run(const Errand& errand, Method method, Arguments... arguments) {
     return compute(errand, [method, ... owned = std::move(arguments)](const Store& store) {
-      return (store.*method)(owned...);
+      return std::invoke(method, store, owned...);
     });
   }
 

@@ -159,6 +159,17 @@ Task<bool> has_files(const Cluster& cluster) {
   co_return co_await ask;
 }
 
+Task<> require_whole_copy(const Cluster& cluster) {
+  auto find = cluster.calls().ask(0, request::FindStaleFile{}, cluster.deadline_s());
+  const std::string file = co_await find;
+  if (file.empty()) co_return;
+  throw Error(Exit::bad_input,
+              fmt::format("this output folder is a copy, and lacks {} as it was at the last save. "
+                          "Use the original, or copy all of it with cp -a while no job runs there. "
+                          "To go on here as it is, set SBX_ACCEPT_GAP=1",
+                          file));
+}
+
 /// Only the run's own folder can show that its user has accepted what a refused start saved.
 void require_unrefused(const StoresFound& seen, const SetId& newest) {
   const std::uint64_t run = newest.incarnation.run();
@@ -581,19 +592,24 @@ Task<StoresFound> find_own_stores(Cluster& cluster) {
 // If it fails the save goes on. At worst a later start is then refused, and loses nothing.
 Task<> note_reached(const Cluster& cluster, SetId save) {
   const Settings& settings = cluster.settings();
-  if (!settings.asking.needs_files) co_return;
-  const Mark note{settings.fingerprint, save};
-  auto put = cluster.put_outside(Place::out, kReachedName, seal(note),
-                                 settings.accepts_gap ? Haste::brisk : Haste::patient);
-  co_await put;
+  if (!settings.asking.needs_files || !settings.has_out) co_return;
+  if (settings.accepts_gap) {
+    auto put = cluster.put_outside(Place::out, kReachedName, seal(Reached{save}), Haste::brisk);
+    co_await put;
+    co_return;
+  }
+  const request::ListFiles list{save};
+  auto round = cluster.calls().ask_all(std::vector(1, 0), list, cluster.deadline_s());
+  throw_if_final(co_await round);
 }
 
 Task<> require_no_gap(const Cluster& cluster, const StoresFound& seen, SetId newest) {
   const Settings& settings = cluster.settings();
   const std::uint64_t run = newest.incarnation.run();
   const auto is_as_far = [&](const Inventory& out) { return has_reached(out, newest); };
-  if (!settings.asking.needs_files || settings.accepts_gap || seen.outs.empty() ||
-      is_as_far(seen.outs.front())) {
+  if (!settings.asking.needs_files || settings.accepts_gap || seen.outs.empty()) co_return;
+  if (is_as_far(seen.outs.front())) {
+    co_await require_whole_copy(cluster);
     co_return;
   }
   Lookup files(cluster, seen);
@@ -612,8 +628,9 @@ Task<> require_no_gap(const Cluster& cluster, const StoresFound& seen, SetId new
                     manifest->machines.front(), step));
     co_return;
   }
-  // Stores that lie in the folder were copied with its files.
-  if (!settings.shares_stores && std::ranges::count(seen.checkpoints_of(run), newest) > 0)
+  // Stores that lie in the folder stand for a `.sbx` that is gone.
+  if (!settings.shares_stores && is_new_to(seen, run) &&
+      std::ranges::count(seen.checkpoints_of(run), newest) > 0)
     co_return;
   if (!settings.asking.needs_files(stage, manifest->summary.ledger)) co_return;
   const std::string other = stage.folder.empty() ? "" : " (it was " + stage.folder + ")";

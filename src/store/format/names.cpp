@@ -6,6 +6,8 @@
 #include <filesystem>
 #include <string_view>
 
+#include "base/checksum.hpp"
+
 namespace sbx::checkpoint {
 namespace {
 
@@ -60,6 +62,12 @@ std::string piece_name(const PieceId& piece) {
 
 std::string draft_name(const std::string& name, std::uint64_t nonce) {
   return fmt::format("{}.{:016x}.draft", name, nonce);
+}
+
+std::filesystem::path stream_note_of(const std::filesystem::path& file) {
+  const std::string name = file.filename();
+  return file.parent_path() / fmt::format("{}-stream-{:016x}", kOutStoreName,
+                                          base::checksum(std::as_bytes(std::span(name))));
 }
 
 bool is_draft_name(const std::string& name) {

@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <filesystem>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -41,6 +42,8 @@ struct PieceId {
   static auto fields(auto& s) { return std::tie(s.set, s.rank); }
 };
 
+/// The store in an output folder that holds the mark.
+inline constexpr const char* kOutStoreName = ".sbx";
 inline constexpr const char* kRosterName = "roster";
 inline constexpr const char* kMarkName = "mark";
 inline constexpr const char* kReachedName = "reached";
@@ -55,6 +58,8 @@ std::string piece_name(const PieceId& piece);
 /// Of one attempt to write the file `name`.
 std::string draft_name(const std::string& name, std::uint64_t nonce);
 bool is_draft_name(const std::string& name);
+/// Lies beside a stream's file, and says which run wrote it.
+std::filesystem::path stream_note_of(const std::filesystem::path& file);
 
 /// Each gives nothing unless the function above would write exactly that name.
 std::optional<Incarnation> parse_folder_name(const std::string& name);

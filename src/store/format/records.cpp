@@ -69,7 +69,7 @@ bool consistent(const PartList& list) {
 }
 
 bool consistent(const Roster& roster) { return !roster.groups.empty(); }
-bool consistent(const Mark& /*mark*/) { return true; }
+bool consistent(const auto& /*record*/) { return true; }
 
 /// The lowest format that can hold the record.
 std::uint32_t version_of(const Manifest& manifest) {
@@ -203,14 +203,20 @@ template Buffer seal(const Manifest&);
 template Buffer seal(const PartList&);
 template Buffer seal(const Roster&);
 template Buffer seal(const Mark&);
+template Buffer seal(const Reached&);
+template Buffer seal(const StreamNote&);
 template Manifest unseal(std::span<const std::byte>);
 template PartList unseal(std::span<const std::byte>);
 template Roster unseal(std::span<const std::byte>);
 template Mark unseal(std::span<const std::byte>);
+template Reached unseal(std::span<const std::byte>);
+template StreamNote unseal(std::span<const std::byte>);
 template std::optional<Manifest> unseal_if_whole(std::span<const std::byte>);
 template std::optional<PartList> unseal_if_whole(std::span<const std::byte>);
 template std::optional<Roster> unseal_if_whole(std::span<const std::byte>);
 template std::optional<Mark> unseal_if_whole(std::span<const std::byte>);
+template std::optional<Reached> unseal_if_whole(std::span<const std::byte>);
+template std::optional<StreamNote> unseal_if_whole(std::span<const std::byte>);
 
 std::map<std::int64_t, SeriesIndex::Frame> SeriesIndex::frames() const {
   std::map<std::int64_t, Frame> found;

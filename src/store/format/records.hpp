@@ -240,7 +240,44 @@ struct Mark {
   static auto fields(auto& s) { return std::tie(s.fingerprint, s.saved); }
 };
 
-/// `Record` is `Manifest`, `PartList`, `Roster` or `Mark`.
+/// The last save that was begun in an output folder, and the files that the folder had then.
+struct Reached {
+  static constexpr std::string_view kMagic = "SBXREACH";
+  static constexpr std::string_view kWhat = "list of files";
+  static constexpr std::uint32_t kLatest = 1;
+
+  struct File {
+    std::string name;  ///< Relative to the folder.
+    std::int64_t size = 0;
+    std::int64_t modified_ns = 0;
+    static auto fields(auto& s) { return std::tie(s.name, s.size, s.modified_ns); }
+  };
+
+  SetId save;
+  std::int64_t stamp_modified_ns = 0;
+  std::int64_t stamp_changed_ns = 0;
+  std::vector<File> files{};
+
+  static auto fields(auto& s) {
+    return std::tie(s.save, s.stamp_modified_ns, s.stamp_changed_ns, s.files);
+  }
+};
+
+/// Which run wrote a stream's file.
+struct StreamNote {
+  static constexpr std::string_view kMagic = "SBXSTREA";
+  static constexpr std::string_view kWhat = "note of a stream";
+  static constexpr std::uint32_t kLatest = 1;
+
+  std::uint64_t run = 0;
+  std::string folder;  ///< The run's output folder, relative to the file's.
+  bool is_whole = false;
+  std::optional<SetId> last_part{};  ///< Of a whole file.
+
+  static auto fields(auto& s) { return std::tie(s.run, s.folder, s.is_whole, s.last_part); }
+};
+
+/// `Record` is any struct above that has a `kMagic`.
 template <class Record>
 Buffer seal(const Record& record);
 

@@ -1,0 +1,24 @@
+// The files that a program writes itself in its output folder. Each save lists them, so that a copy
+// which took them earlier than its `.sbx` is known to lack some.
+// See journal/bugs/old-copy-skips-steps.md. `out` is the folder's `.sbx`, and every call blocks.
+#pragma once
+
+#include "store/store.hpp"
+
+namespace sbx::checkpoint {
+
+/// Whether the folder has a file, at any depth, that is in no store.
+bool has_output_files(const Store& out);
+
+/// Writes the record `Reached`. `each_file` shows that the disk has not hung.
+void list_output_files(const Store& out, const SetId& save, std::uint64_t nonce,
+                       const std::function<void()>& each_file);
+
+/// A listed file that the folder lacks, or has as it was earlier. Always empty in the folder where
+/// the list was made, whose files its user may have removed since.
+std::string stale_output_file(const Store& out, const std::function<void()>& each_file);
+
+/// Makes a copy count as the folder where the list was made.
+void adopt_output_files(const Store& out, std::uint64_t nonce);
+
+}  // namespace sbx::checkpoint

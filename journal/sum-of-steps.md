@@ -44,10 +44,25 @@ It takes a state of memory, a parked copy of `x_0`, and one more pass over the s
 It moves three times the bytes of a checksum of the state, of which two took 8.5% of a step. So it runs only where a source blinds a watch that would otherwise see: while any amplitude
 of the next 128 steps is not 0, in a lossy `advance` that conserves its energy and has no `net_input`. `sbx-wave` pays nothing.
 
+## A `step(n)`
+
+It cannot fire the sum of its sources in one call, and that cost was first taken as a reason to leave it out. Its steps are `x' = A x + b_n`, and step `n` from rest gives `b_n`.
+So the check takes the first step on the whole sum, which gives `A y + b_0`, and each later one from rest. Those have local exchanges, unless a rank would have sent anything but zeros.
+The mean in place of the sum would count `b_0` N times, with its round-off.
+
+The sweep already knows the last step with a source. The record keeps that, so no step after it is summed, in any start. Up to there a `step(n)` pays one local step and one reduction for each real step,
+and an exact step too if its source passes through an exchange. That was not timed. If the sources no longer answer as they did at the start, a failed sum proves nothing and is dropped.
+
+## A net input that leaves the source out
+
+The sum ran only where there was no `net_input`. One that has the losses alone blinds the watch in the same way, for an `advance` too. So before the first source fires, three compressed steps from rest
+test whether the net input has its work, to the 1e-3 under which a replay allows none. If not, the sum runs. The record keeps the answer.
+
+`flips_test` has both cases, with bit 20 of the highest value.
+
 ## What is left
 
-None of these is proved to be beyond all tests. The last two are a choice of cost.
+Neither is proved to be beyond all tests. They are a choice of cost, since the promise assumes sound memory.
 
-- A `step(n)` gives no way to fire the sum of its sources in one call. That would take each firing step again, from rest. `weak_source_blinds_watch` is now such a solver.
 - A sponge with no `net_input` has no watch. The same sum would serve it, for that pass in every step.
 - So would it the flips of a few tolerances that the energy misses.

@@ -280,6 +280,11 @@ struct Findings {
   std::vector<std::string> exact_items{};
   /// What the client reports for a unit of energy. 0: not known yet.
   double report_unit = 0;
+  /// The record has the rest apart, and only since version 13. A sweep has found no source in this
+  /// step or any later one.
+  std::int64_t end_of_sources = INT64_MAX;
+  /// Whether the net input has the sources' work. It is tested before the first of them fires.
+  std::optional<bool> reports_sources{};
 
   /// What takes a look at every step to find.
   static auto of_all_steps(auto& s) {

@@ -9,7 +9,7 @@
 namespace sbx::run {
 namespace {
 
-constexpr std::uint8_t kFormatVersion = 12;
+constexpr std::uint8_t kFormatVersion = 13;
 
 /// Sensitivities from before version 4 came from a solver that was not checked.
 void skip_calibration(base::ByteReader& in) {
@@ -124,6 +124,10 @@ std::vector<std::byte> write_record(const Totals& totals, const CheckRecord& rec
   out.put(totals.leeway.block_tolerance);
   if (const auto& recipe = record.identity.recipe)
     checkpoint::Serial::write(out, recipe->by_colours);
+  if (const auto& findings = record.findings) {
+    checkpoint::Serial::write(out, findings->end_of_sources);
+    checkpoint::Serial::write(out, findings->reports_sources);
+  }
   return bytes;
 }
 
@@ -197,6 +201,11 @@ std::optional<CheckRecord> read_record(std::span<const std::byte> bytes, Totals&
     in.fail("its block tolerance is not from 0 to 1");
   if (version > 11 && record.value().identity.recipe)
     checkpoint::Serial::read(in, record.value().identity.recipe.value().by_colours);
+  if (version > 12 && record.value().findings) {
+    Findings& findings = record.value().findings.value();
+    checkpoint::Serial::read(in, findings.end_of_sources);
+    checkpoint::Serial::read(in, findings.reports_sources);
+  }
   const auto is_whole = [](const Forerunner& one) { return one.outline.sketch.well_formed(); };
   if ((record && !well_formed(*record)) || !std::ranges::all_of(leeway.forerunners, is_whole))
     in.fail("its lists do not match");

@@ -239,17 +239,29 @@ void Run::Impl::heed_watch_before_cut() {
 // amplitude may underflow on one CPU alone.
 void Run::Impl::begin_or_end_step_sum() {
   constexpr std::int64_t kStepsAhead = 128;
-  const auto& findings = checks_.findings();
-  if (!is_energy_watched() || !findings || findings->has_net_input || !findings->linear_in_sources)
+  auto& findings = checks_.record().findings;
+  if (!is_energy_watched() || !findings || findings->reports_sources.value_or(false) ||
+      steps_done() < (findings->linear_in_sources ? 0 : findings->first_lossy_step)) {
     return watch_.sum.reset();
+  }
   if (steps_done() < watch_.sources_known_until) return;
   // A test step would leave a gap in the readings.
-  if (watch_.sum && solver_.report && watch_.readings.has_unread_steps()) return;
+  const bool may_test = watch_.sum || (findings->has_net_input && !findings->reports_sources);
+  if (may_test && solver_.report && watch_.readings.has_unread_steps()) return;
   watch_.sources_known_until = std::min(steps_done() + kStepsAhead, last_step_);
-  bool fires = false;
-  for (auto n = steps_done(); n < watch_.sources_known_until && !fires; ++n)
-    fires = std::ranges::any_of(solver_.sources(n), [](double value) { return value != 0; });
-  if (comm_.all_reduce(fires ? 1 : 0, MPI_MAX) == 0) {
+  bool fires = steps_done() < findings->end_of_sources;
+  if (findings->linear_in_sources) {
+    fires = false;
+    for (auto n = steps_done(); n < watch_.sources_known_until && !fires; ++n)
+      fires = std::ranges::any_of(solver_.sources(n), [](double value) { return value != 0; });
+    fires = comm_.all_reduce(fires ? 1 : 0, MPI_MAX) > 0;
+  }
+  if (fires && findings->has_net_input && !findings->reports_sources) {
+    checks_.with_lenient_trial([&](run::Trial& trial) {
+      findings->reports_sources = run::reports_work_of_sources(trial, findings->loudest_step);
+    });
+  }
+  if (!fires || findings->reports_sources.value_or(false)) {
     check_step_sum();
   } else if (!watch_.sum) {
     watch_.sum.emplace(checks_.subject(), steps_done());
@@ -257,16 +269,20 @@ void Run::Impl::begin_or_end_step_sum() {
 }
 
 void Run::Impl::add_to_step_sum() {
-  if (watch_.sum)
-    watch_.sum->add(solver_.sources(steps_done()), step_allowance_, checks_.findings().value());
+  if (!watch_.sum) return;
+  const run::Findings& findings = checks_.findings().value();
+  watch_.sum->add(
+      findings.linear_in_sources ? solver_.sources(steps_done()) : std::vector<double>(),
+      step_allowance_, findings);
 }
 
 void Run::Impl::check_step_sum() {
   /// A solver may round its amplitudes to `float`.
   constexpr double kFinestTolerance = 1e-5;
-  const auto sum = std::exchange(watch_.sum, {});
+  auto sum = std::exchange(watch_.sum, {});
   if (!sum) return;
   watch_.sources_known_until = 0;
+  if (sum->is_empty()) return;
   const run::Totals totals = accounts_.exact();
   if (!is_energy_watched() || doom(totals)) return;
   const double peak = std::max(totals.ledger.peak_energy(), totals.ledger.energy());
@@ -285,6 +301,9 @@ void Run::Impl::check_step_sum() {
       is_damaged = !(sum->error_by_replay(trial, identity, findings) <= budget);
       watch_.replayed_steps += trial.steps_taken();
     }
+    // Steps that are taken again must find the sources that the real ones had.
+    if (!findings.linear_in_sources && comm_.all_reduce(is_damaged ? 1 : 0, MPI_MIN) > 0)
+      is_damaged = checks_.has_same_sources(trial);
     is_damaged = is_damaged && !trial.read_erased_frame();
   });
   jump.energy_before = peak;

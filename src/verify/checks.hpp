@@ -143,6 +143,8 @@ class Checks {
   /// Whether the step that was checked has become another, as when `after_step` edits its model.
   /// If so, the findings say that.
   bool step_has_changed();
+  /// As at the start, or else they read something that changes, such as a partner's field.
+  bool has_same_sources(Trial& trial) { return !spot_check_ || spot_check_->same_sources(trial); }
   /// Makes test states loud enough for sources that no sweep has heard, from the run's peak.
   void drown_sources(double peak_energy);
   /// Why no second pass could take the `Bytes` back to step 0 in this start, or nothing.

@@ -70,6 +70,7 @@ class StepAnalysis {
   void look_at_all_steps() {
     if (plan_->known != nullptr) {
       Findings::of_all_steps(*findings_) = Findings::of_all_steps(*plan_->known);
+      findings_->end_of_sources = plan_->known->end_of_sources;
       climb_ladder(true);
       return;
     }
@@ -209,11 +210,17 @@ class StepAnalysis {
         if (findings_->outputs[array] != 0) std::ranges::fill(values, 0);
       });
     });
+    std::vector<bool> fires(levels.size(), true);
     for (std::size_t i = 0; i < quiet.size(); ++i) {
+      fires[quiet[i]] = sources[i].squares != 0 || sources[i].sum != 0;
       if (sources[i].squares > silence) levels[quiet[i]] = sources[i];
     }
     const auto stand_ins = sweep.by_step(sweep.kinds());
-    for (std::size_t n = 0; n < levels.size(); ++n) levels[n] = levels[stand_ins[n]];
+    findings_->end_of_sources = 0;
+    for (std::int64_t n = 0; n < last_step_; ++n) {
+      levels[n] = levels[stand_ins[n]];
+      if (fires[stand_ins[n]]) findings_->end_of_sources = n + 1;
+    }
     return levels;
   }
 

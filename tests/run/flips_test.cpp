@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 #include <filesystem>
+#include <functional>
 #include <iostream>
 #include <optional>
 #include <string>
@@ -277,6 +278,52 @@ TEST(AFlip, IsSeenInTheSumOfTheStepsWhileASourceFires) {
       }
     }
   }
+}
+
+void expect_sum_to_see_flip(Water water, const std::function<void(Lake&)>& edit) {
+  const auto prepare = [&](Lake& lake) {
+    lake.solver.sources = [](std::int64_t n) {
+      return std::vector{n < 500 ? 0.003 * std::sin(static_cast<double>(n) / 8) : 0};
+    };
+    edit(lake);
+  };
+  Lake exact(exact_for(kSteps), water);
+  prepare(exact);
+  exact.solve();
+  const Folder folder;
+  for (const std::int64_t struck : {301, 430, -1}) {
+    Lake lake(saving_at(200, lossy_for(kSteps, &folder)), water);
+    prepare(lake);
+    lake.flip = {struck, 20};
+    if (struck > 0) {
+      EXPECT_THAT(failure_of(lake), goes_back()) << struck;
+    } else {
+      const auto statistics = lake.solve();
+      EXPECT_GT(statistics.lossy_uses, 0);
+      EXPECT_EQ(statistics.steps_given_up, 0);
+      EXPECT_LT(error_of(lake, exact), 1.5);
+    }
+  }
+}
+
+TEST(AFlip, IsSeenBesideTheSourceOfANumberedStep) {
+  for (const bool is_exchanged : {false, true}) {
+    expect_sum_to_see_flip(Water::closed, [=](Lake& lake) {
+      lake.solver.step = [&lake, is_exchanged, pulse = Lake::Values(lake.bump(40, 9)),
+                          sources = std::exchange(lake.solver.sources, {}),
+                          advance = std::exchange(lake.solver.advance, {})](std::int64_t n) {
+        advance(sources(n));
+        if (is_exchanged)
+          lake.v += lake.c2 * lake.laplacian(static_cast<float>(sources(n)[0]) * pulse);
+      };
+    });
+  }
+}
+
+TEST(AFlip, IsSeenBesideASourceThatTheNetInputLeavesOut) {
+  expect_sum_to_see_flip(Water::closed, [](Lake& lake) {
+    lake.solver.report = [&lake] { return Energy{lake.energy_of(lake.u, lake.v), 0.0}; };
+  });
 }
 
 TEST(AFlip, IsSeenInAnExactRunWithANetInput) {

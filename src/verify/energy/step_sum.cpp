@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/square.hpp"
+#include "verify/local_steps.hpp"
 #include "verify/step_checks.hpp"
 
 namespace sbx::run {
@@ -64,27 +65,50 @@ void StepSum::note_terms(const Findings& findings) {
   round_off_ = std::max(round_off_, findings.report_unit * round_off);
 }
 
-Jump StepSum::check(Trial& trial, const Identity& identity, const Findings& findings,
-                    double budget) const {
-  const auto steps = static_cast<double>(steps_);
-  const auto merge_mean = [&](double own) {
-    state_->for_each([&]<class T>(std::span<T> values, std::size_t array) {
-      std::ranges::transform(
-          values, std::get<std::vector<T>>(sums_[array]), values.begin(),
-          [=](double value, double sum) { return static_cast<T>(own * value + sum / steps); });
+void StepSum::subtract_state(double factor) {
+  state_->for_each([&]<class T>(std::span<T> values, std::size_t array) {
+    auto& sum = std::get<std::vector<T>>(sums_[array]);
+    std::ranges::transform(sum, values, sum.begin(), [=](double total, double value) {
+      return static_cast<T>(total - factor * value);
     });
-  };
+  });
+}
+
+// Real exchanges are needed only where the source has reached one.
+void StepSum::subtract_later_sources(Trial& trial, const Identity& identity,
+                                     const Findings& findings) {
+  const LocalSteps local(trial, identity, findings);
+  const auto end = std::min(first_step_ + steps_, findings.end_of_sources);
+  for (auto n = first_step_ + 1; n < end; ++n) {
+    trial.load_rest();
+    const bool is_silent = local.locally(0, [&] { trial.step(n); }).silent;
+    if (trial.subject().comm->all_reduce(is_silent ? 1 : 0, MPI_MIN) == 0) {
+      trial.load_rest();
+      trial.step(n);
+    }
+    subtract_state(1);
+  }
+}
+
+Jump StepSum::check(Trial& trial, const Identity& identity, const Findings& findings,
+                    double budget) {
+  const auto steps = static_cast<double>(steps_);
+  // A `step(n)` gets the whole sum, so that its own source counts once.
+  const double factor = findings.linear_in_sources ? steps : 1;
   // The results' sum is that of the states, with the last in place of the first.
   first_.add_to_state(-1);
-  const StateCopy change = trial.copy_state();
-  state_->set_zero();
-  merge_mean(0);
-  std::vector<double> means = amplitudes_;
-  for (double& mean : means) mean /= steps;
-  trial.advance(means);
-  merge_mean(-1);
-  state_->scale(steps);
-  change.add_to_state(1);
+  state_->for_each([&]<class T>(std::span<T> values, std::size_t array) {
+    auto& sum = std::get<std::vector<T>>(sums_[array]);
+    for (std::size_t i = 0; i < values.size(); ++i)
+      sum[i] += std::exchange(values[i], static_cast<T>(sum[i] / factor));
+  });
+  for (double& amplitude : amplitudes_) amplitude /= factor;
+  findings.linear_in_sources ? trial.advance(amplitudes_) : trial.step(first_step_);
+  subtract_state(factor);
+  if (!findings.linear_in_sources) subtract_later_sources(trial, identity, findings);
+  state_->for_each([&]<class T>(std::span<T> values, std::size_t array) {
+    std::ranges::copy(std::get<std::vector<T>>(sums_[array]), values.begin());
+  });
 
   const double energy = energy_of_state(trial, identity, findings);
   const double round_off =

@@ -12,7 +12,8 @@
 
 namespace sbx::run {
 
-/// For an `advance` that is linear in its sources. It takes the memory of one state.
+/// It takes the memory of one state. Unless the solver is an `advance` that is linear in its
+/// sources, the check also takes each step that may fire one again, from rest.
 class StepSum {
  public:
   /// The arrays hold the real state after `steps_done`.
@@ -22,9 +23,10 @@ class StepSum {
   void add(std::span<const double> amplitudes, double allowance, const Findings& findings);
 
   /// The energy of the summed errors, as the `imbalance`, and the most that the run's own can have
-  /// if its `budget` holds. Collective.
+  /// if its `budget` holds. It uses the sum up. Collective.
   [[nodiscard]] Jump check(Trial& trial, const Identity& identity, const Findings& findings,
-                           double budget) const;
+                           double budget);
+  [[nodiscard]] bool is_empty() const { return steps_ == 0; }
   /// The energy by which the real state differs from what exact steps make of the first.
   /// Collective.
   [[nodiscard]] double error_by_replay(Trial& trial, const Identity& identity,
@@ -32,6 +34,8 @@ class StepSum {
 
  private:
   void note_terms(const Findings& findings);
+  void subtract_state(double factor);
+  void subtract_later_sources(Trial& trial, const Identity& identity, const Findings& findings);
 
   State* state_;
   StateCopy first_;

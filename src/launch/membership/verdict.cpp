@@ -205,6 +205,20 @@ bool has_spare(const Knowledge& known) {
   return known.roll_call.present.common(others) < known.roll_call.present.size();
 }
 
+/// If ranks get on once they are moved, then their crashes were the machine's. To drain it is not
+/// worth a restart of its own, so that waits for the next. Another crash may still be a bug.
+void drain_the_moved(const Settings& settings, const Knowledge& known, const Report& report,
+                     View& next) {
+  if (next.best == known.view.best || may_be_bug(report)) return;
+  for (const MemberId member : known.view.moved.list()) {
+    if (known.activity.recovered.contains(member)) continue;
+    next.drained.insert(member);
+    next.drained_for = fmt::format("ranks crashed twice on {}, and not once they were moved",
+                                   settings.members[member])
+                           .substr(0, kMaxText);
+  }
+}
+
 /// A fault that follows one machine is that machine's, not the job's. So a member is drained when
 /// two failures in a row point at it, or when the ranks have measured it and found it slow.
 void drain(const Settings& settings, const Knowledge& known, const Report& report,
@@ -217,6 +231,7 @@ void drain(const Settings& settings, const Knowledge& known, const Report& repor
   next.drained_for = known.view.drained_for;
   next.set_aside = known.view.set_aside;
   next.set_aside.merge(known.activity.slow);
+  drain_the_moved(settings, known, report, next);
   if (is_stray_kill(settings, report, known.view)) return;
   for (const MemberId member : named.list()) {
     // Of two ends that are both suspect, only one goes. The next damage shows if it was the other.

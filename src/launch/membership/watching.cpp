@@ -148,6 +148,8 @@ void Membership::check_ranks() {
 
   if (!known_.view.drained.contains(self_)) drained_until_.reset();
   if (!ranks_up_) return stand_by();
+  if (known_.view.moved.contains(self_) && now_ - in_round_.grew > settings_.probation())
+    known_.activity.recovered.insert(self_);
   if (std::exchange(seen_.progress, activity.progress) != activity.progress) {
     stall_timer_.progress(now_);
   }

@@ -127,6 +127,33 @@ TEST(Retries, TwoCrashesOnOneMachineDoNotDrainIt) {
   }
 }
 
+TEST(Retries, AMachineWhoseRanksGetOnElsewhereIsDrainedAtARestartWithinItsProbation) {
+  for (const Time later : {10s, 310s}) {
+    Running cluster(5);
+    for (int failure = 0; failure < 2; ++failure) {
+      crash_on(cluster, 2);
+      cluster.run_for(4s);
+    }
+    cluster.run_for(later);
+    cluster.crash(1);
+    cluster.run_for(15s);
+    EXPECT_EQ(cluster.views().size(), 4);
+    EXPECT_EQ(cluster.last_view().drained.contains(2), later < cluster.settings.probation());
+  }
+}
+
+TEST(Retries, ABugThatStrikesOneRankNowAndThenDrainsNoMachine) {
+  constexpr int kRank = 5;
+  Running cluster(5, 2);
+  for (int failure = 0; failure < 20; ++failure) {
+    cluster.show(Seating(cluster.settings, cluster.last_view()).member_of_rank(kRank), {},
+                 {.trouble = Trouble::crash, .exit_code = 1, .rank = kRank});
+    cluster.run_for(10s);
+    EXPECT_EQ(cluster.last_view().drained.size(), 0);
+  }
+  EXPECT_EQ(cluster.views().size(), 21);
+}
+
 TEST(Retries, ABugThatAlwaysStrikesOneMachineFirstNeverDrainsIt) {
   for (const MemberId quickest : {0, 1, 2}) {
     Running cluster(5, 2);

@@ -3,8 +3,8 @@
 // for both, which spares a protocol between coordinators. See journal/declared-turns.md.
 #include <span>
 
-#include "checkpoint/gather.hpp"
 #include "checkpoint/saver.hpp"
+#include "comm/gather.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -197,7 +197,8 @@ void Saver::share_archived_cuts(std::span<Saver* const> members) {
 }
 
 void Saver::spread_news() {
-  for (const Link& link : gather_lists(session_.comm(), turn_.take_news())) turn_.learn(link);
+  for (const Link& link : comm::all_gather_lists(session_.comm(), turn_.take_news()))
+    turn_.learn(link);
   if (!turn_.cut().is_torn || std::exchange(said_torn_, true) || session_.coordinator() == nullptr)
     return;
   session_.host().say(

@@ -55,10 +55,10 @@ std::string Saver::why_disks_are_needed() {
     // A run on the job's other ranks may be archiving just now, and answers for itself.
     session_.await([opened = with_earlier_runs([](EarlierRuns& runs) { return runs.opened; }),
                     only_at_rest = !is_whole_job()](Coordinator& coordinator) {
-      return coordinator.steward().find_unarchived(opened, only_at_rest);
+      return coordinator.other_runs().find_unarchived(opened, only_at_rest);
     });
     if (Coordinator* coordinator = session_.coordinator())
-      archive = coordinator->steward().archive_behind();
+      archive = coordinator->other_runs().archive_behind();
   }
   with_earlier_runs([&](EarlierRuns& runs) {
     if (!runs.archives_behind.empty()) archive = *runs.archives_behind.begin();
@@ -160,10 +160,11 @@ void Saver::tend_other_runs() {
     });
   };
   if (!session_.from_root<bool>(is_first)) return;
-  const auto has_more = [this] { return session_.coordinator()->steward().has_untended(); };
+  const auto has_more = [this] { return session_.coordinator()->other_runs().has_unmaintained(); };
   while (session_.from_root<bool>(has_more) &&
          session_.comm().all_reduce(wants_stop() ? 1 : 0, MPI_MAX) == 0) {
-    session_.await([](Coordinator& coordinator) { return coordinator.steward().tend_next(); });
+    session_.await(
+        [](Coordinator& coordinator) { return coordinator.other_runs().maintain_next(); });
   }
 }
 

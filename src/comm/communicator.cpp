@@ -14,33 +14,33 @@ namespace {
 
 /// Starts `call(arguments..., &handle)` and takes ownership of the handle.
 template <class Call, class... Arguments>
-Request start(const std::shared_ptr<Lease>& lease, Request::Kind kind, int peer, const char* name,
-              Call call, Arguments... arguments) {
+Request start(const std::shared_ptr<SharedComm>& shared, Request::Kind kind, int peer,
+              const char* name, Call call, Arguments... arguments) {
   MPI_Request handle = MPI_REQUEST_NULL;
   check(call(arguments..., &handle), name);
-  if (kind == Request::Kind::send) ++lease->sent;
-  return {handle, kind, lease, peer};
+  if (kind == Request::Kind::send) ++shared->sent;
+  return {handle, kind, shared, peer};
 }
 
 /// Starts `call(bytes, &handle)` on a copy of `bytes`: a hook may throw in any wait, and the
 /// caller's buffer then goes while MPI is still at work.
 template <class Call>
-Request start_collective(std::shared_ptr<Lease> lease, std::span<std::byte> bytes, const char* name,
-                         const Call& call) {
-  ++lease->collectives;
+Request start_collective(std::shared_ptr<SharedComm> shared, std::span<std::byte> bytes,
+                         const char* name, const Call& call) {
+  ++shared->collectives;
   auto collective = std::make_unique<Collective>(
-      Collective{std::move(lease), {bytes.begin(), bytes.end()}, bytes});
+      Collective{std::move(shared), {bytes.begin(), bytes.end()}, bytes});
   MPI_Request handle = MPI_REQUEST_NULL;
   check(call(collective->bytes.data(), &handle), name);
   return {handle, std::move(collective)};
 }
 
-Request start_reduction(std::shared_ptr<Lease> lease, MPI_Comm comm, std::span<std::byte> values,
-                        MPI_Datatype type, MPI_Op op) {
-  if (lease) ++lease->collectives;
+Request start_reduction(std::shared_ptr<SharedComm> shared, MPI_Comm comm,
+                        std::span<std::byte> values, MPI_Datatype type, MPI_Op op) {
+  if (shared) ++shared->collectives;
   Sealed sealed = seal(values, type, op);
   auto collective = std::make_unique<Collective>(
-      Collective{std::move(lease), std::move(sealed.bytes), values, true});
+      Collective{std::move(shared), std::move(sealed.bytes), values, true});
   MPI_Request handle = MPI_REQUEST_NULL;
   check(MPI_Iallreduce(MPI_IN_PLACE, collective->bytes.data(), sealed.cells, sealed.cell, sealed.op,
                        comm, &handle),
@@ -64,9 +64,9 @@ Request start_sum(MPI_Comm comm, std::span<int> values) {
   return start_reduction(nullptr, comm, std::as_writable_bytes(values), MPI_INT, MPI_SUM);
 }
 
-Communicator::Communicator(MPI_Comm parent) : lease_(make_lease()) {
-  start_collective(lease_, {}, "MPI_Comm_idup", [&](void*, MPI_Request* request) {
-    return MPI_Comm_idup(parent, &lease_->comm, request);
+Communicator::Communicator(MPI_Comm parent) : shared_(make_shared_comm()) {
+  start_collective(shared_, {}, "MPI_Comm_idup", [&](void*, MPI_Request* request) {
+    return MPI_Comm_idup(parent, &shared_->comm, request);
   }).wait();
   check(MPI_Comm_set_errhandler(get(), MPI_ERRORS_RETURN), "MPI_Comm_set_errhandler");
   check(MPI_Comm_rank(get(), &rank_), "MPI_Comm_rank");
@@ -74,7 +74,7 @@ Communicator::Communicator(MPI_Comm parent) : lease_(make_lease()) {
   allow_sockets(size_);
   reap_collectives();
   try {
-    lease_->id = free_retired(*this);
+    shared_->id = free_retired(*this);
   } catch (const Error& error) {
     if (error.exit() != Exit::halted) throw;
     // Versions before 0.4 part ways with this one here, before anything can be compared.
@@ -85,27 +85,27 @@ Communicator::Communicator(MPI_Comm parent) : lease_(make_lease()) {
 }
 
 Request Communicator::send(std::span<const std::byte> bytes, int peer, int tag) const {
-  return start(lease_, Request::Kind::send, peer, "MPI_Isend", MPI_Isend, bytes.data(),
+  return start(shared_, Request::Kind::send, peer, "MPI_Isend", MPI_Isend, bytes.data(),
                to_count(bytes.size()), MPI_BYTE, peer, tag, get());
 }
 
 Request Communicator::send_synchronous(std::span<const std::byte> bytes, int peer, int tag) const {
-  return start(lease_, Request::Kind::send, peer, "MPI_Issend", MPI_Issend, bytes.data(),
+  return start(shared_, Request::Kind::send, peer, "MPI_Issend", MPI_Issend, bytes.data(),
                to_count(bytes.size()), MPI_BYTE, peer, tag, get());
 }
 
 Request Communicator::receive(std::span<std::byte> bytes, int peer, int tag) const {
-  return start(lease_, Request::Kind::receive, peer, "MPI_Irecv", MPI_Irecv, bytes.data(),
+  return start(shared_, Request::Kind::receive, peer, "MPI_Irecv", MPI_Irecv, bytes.data(),
                to_count(bytes.size()), MPI_BYTE, peer, tag, get());
 }
 
 Request Communicator::send(const std::byte* first, const Shape& shape, int peer, int tag) const {
-  return start(lease_, Request::Kind::send, peer, "MPI_Isend", MPI_Isend, first, 1, shape.get(),
+  return start(shared_, Request::Kind::send, peer, "MPI_Isend", MPI_Isend, first, 1, shape.get(),
                peer, tag, get());
 }
 
 Request Communicator::receive(std::byte* first, const Shape& shape, int peer, int tag) const {
-  return start(lease_, Request::Kind::receive, peer, "MPI_Irecv", MPI_Irecv, first, 1, shape.get(),
+  return start(shared_, Request::Kind::receive, peer, "MPI_Irecv", MPI_Irecv, first, 1, shape.get(),
                peer, tag, get());
 }
 
@@ -120,14 +120,14 @@ std::optional<Envelope> Communicator::probe(int peer, int tag) const {
 }
 
 Request Communicator::start_barrier() const {
-  return start_collective(lease_, {}, "MPI_Ibarrier", [&](void*, MPI_Request* request) {
+  return start_collective(shared_, {}, "MPI_Ibarrier", [&](void*, MPI_Request* request) {
     return MPI_Ibarrier(get(), request);
   });
 }
 
 Request Communicator::start_all_reduce(std::span<std::byte> values, MPI_Datatype type,
                                        MPI_Op op) const {
-  return start_reduction(lease_, get(), values, type, op);
+  return start_reduction(shared_, get(), values, type, op);
 }
 
 // Open MPI's non-blocking all-gather connects every rank to every other. Its reduction is a tree.
@@ -161,7 +161,7 @@ void Communicator::refuse_together(const std::string& complaint) const {
 }
 
 void Communicator::broadcast_in_place(std::span<std::byte> bytes, int root) const {
-  start_collective(lease_, bytes, "MPI_Ibcast", [&](void* own, MPI_Request* request) {
+  start_collective(shared_, bytes, "MPI_Ibcast", [&](void* own, MPI_Request* request) {
     return MPI_Ibcast(own, to_count(bytes.size()), MPI_BYTE, root, get(), request);
   }).wait();
 }

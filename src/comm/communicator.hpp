@@ -51,7 +51,7 @@ struct JoinedSums;
 
 /// A private duplicate of a communicator. MPI's errors on it become `Error`, and every call that
 /// blocks does so in `wait_until`. One message holds less than 2 GiB. No message of one ever
-/// reaches another: see lease.hpp.
+/// reaches another: see shared_comm.hpp.
 class Communicator {
  public:
   /// Collective.
@@ -60,9 +60,9 @@ class Communicator {
   Communicator& operator=(Communicator&&) noexcept = default;
   ~Communicator() = default;
 
-  [[nodiscard]] MPI_Comm get() const { return lease_->comm; }
+  [[nodiscard]] MPI_Comm get() const { return shared_->comm; }
   /// The same on all its ranks, and that of no other communicator.
-  [[nodiscard]] std::uint64_t id() const { return lease_->id; }
+  [[nodiscard]] std::uint64_t id() const { return shared_->id; }
   [[nodiscard]] int rank() const { return rank_; }
   [[nodiscard]] int size() const { return size_; }
 
@@ -77,7 +77,7 @@ class Communicator {
                                               int tag = MPI_ANY_TAG) const;
 
   /// Unreceived messages with `kPartingTag` then do not keep it from being freed.
-  void allow_partings() const { lease_->has_partings = true; }
+  void allow_partings() const { shared_->has_partings = true; }
 
   [[nodiscard]] Request start_barrier() const;
   void barrier() const { start_barrier().wait(); }
@@ -140,7 +140,7 @@ class Communicator {
   /// Gives every rank `all`, of which each knows the part at its `offset`.
   void fill_in(std::span<const std::byte> mine, std::size_t offset, std::span<std::byte> all) const;
 
-  std::shared_ptr<Lease> lease_;
+  std::shared_ptr<SharedComm> shared_;
   int rank_ = 0;
   int size_ = 0;
   mutable std::shared_ptr<JoinedSums> unstarted_;

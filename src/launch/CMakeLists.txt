@@ -3,9 +3,9 @@ pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 
 # The protocols, with no I/O.
 sbx_part(membership
-  SOURCES membership/choice.cpp membership/fence.cpp membership/knowledge.cpp
+  SOURCES membership/choice.cpp membership/pmix_exchange.cpp membership/knowledge.cpp
           membership/membership.cpp membership/voting.cpp membership/watching.cpp membership/seating.cpp
-          membership/verdict.cpp membership/watch.cpp
+          membership/decision.cpp membership/watch.cpp
   LINK sbx_base fmt::fmt)
 
 sbx_part(launch

@@ -27,7 +27,7 @@ std::vector<std::uint64_t> present_runs(const comm::Communicator& comm, const Tu
   for (const Turn* run : leader.open_runs()) {
     if (!run->is_live() || run->declared() == leader.declared()) runs.push_back(run->run());
   }
-  return checkpoint::gather_lists(comm, runs);
+  return comm::all_gather_lists(comm, runs);
 }
 
 bool lacks_partner(const checkpoint::Cut& cut, std::span<const std::uint64_t> present,

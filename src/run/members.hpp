@@ -9,7 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "checkpoint/gather.hpp"
+#include "comm/gather.hpp"
 #include "record/record.hpp"
 
 namespace sbx::run {
@@ -29,7 +29,7 @@ class SharedList {
   [[nodiscard]] bool has(const T& item) const { return std::ranges::count(items_, item) > 0; }
   /// Collective.
   const std::vector<T>& agree(const comm::Communicator& comm) {
-    for (const T& item : checkpoint::gather_lists(comm, std::exchange(news_, {}))) {
+    for (const T& item : comm::all_gather_lists(comm, std::exchange(news_, {}))) {
       if (!has(item)) items_.push_back(item);
     }
     return items_;

@@ -18,8 +18,8 @@ constexpr const char* kPartnerObjects = "a run that is stepped in turn with it d
 bool has_skipped_partner(const comm::Communicator& comm, checkpoint::Turn& turn) {
   std::vector<std::uint64_t> live;
   for (const checkpoint::Turn* run : turn.live_runs()) live.push_back(run->run());
-  live = checkpoint::gather_lists(comm, live);
-  return std::ranges::any_of(checkpoint::gather_lists(comm, turn.unopened_partners()),
+  live = comm::all_gather_lists(comm, live);
+  return std::ranges::any_of(comm::all_gather_lists(comm, turn.unopened_partners()),
                              [&](std::uint64_t run) { return std::ranges::count(live, run) == 0; });
 }
 

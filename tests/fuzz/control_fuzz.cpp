@@ -28,7 +28,7 @@ struct Probe final : launch::Effects {
 
   launch::Settings settings{
       .members = {"a", "b", "c", "d", "e"}, .ranks = 8, .spares = 1, .limits = {}};
-  std::optional<launch::Fence> fence;
+  std::optional<launch::PmixExchange> fence;
   bool syncing = false;
 };
 
@@ -50,7 +50,7 @@ void deliver(sbx::base::ByteReader& in, launch::Membership& member, Probe& probe
   if (const auto* gossip = std::get_if<launch::Gossip>(&message)) {
     member.receive(from, *gossip);
   } else if (probe.fence) {
-    probe.fence->receive(from, std::get<launch::FencePart>(message));
+    probe.fence->receive(from, std::get<launch::PmixPart>(message));
   }
 }
 

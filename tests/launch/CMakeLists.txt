@@ -57,7 +57,7 @@ planted_bug(old_roll_call voting.cpp
 planted_bug(no_retry voting.cpp "quiet > (2 + retries_) * settings_.timeout" "false")
 planted_bug(old_ranks_stay membership.cpp
   "ranks_up_ && (!known_.running() || followed_ != view.round)" "false")
-planted_bug(early_finish verdict.cpp "activity.done == known.view.active" "known.view.strikes > 2")
+planted_bug(early_finish decision.cpp "activity.done == known.view.active" "known.view.strikes > 2")
 planted_bug(spare_accuses watching.cpp
   "!active() && running.size() >= settings_.majority()" "false")
 planted_bug(any_finish_will_do membership.cpp "!saw_the_finish()" "false")
@@ -68,8 +68,8 @@ planted_bug(no_catching_up voting.cpp
   "votes_after_ && known_.roll_call.round > *votes_after_" "true")
 planted_bug(any_full_roll_call voting.cpp
   "(watch_.met_all() || known_.roll_call.round > first_full_round_)" "true")
-planted_bug(nobody_is_drained verdict.cpp "!known.view.suspects.contains(member)" "true")
-planted_bug(no_fall_back verdict.cpp "!fall_back_on_the_proven(settings, known, next)" "true")
+planted_bug(nobody_is_drained decision.cpp "!known.view.suspects.contains(member)" "true")
+planted_bug(no_fall_back decision.cpp "!fall_back_on_the_proven(settings, known, next)" "true")
 planted_bug(cuts_are_seated choice.cpp "cut.touches(member) &&" "false &&")
 planted_bug(copies_are_unknown voting.cpp "std::max(roll_call.copies, copies_)" "1")
 planted_bug(start_is_unwatched watching.cpp "pulses_.watched()" "pulses_.in_run")

@@ -26,7 +26,7 @@ Task<> Coordinator::spread_state() {
   const Quota quota = cluster_.affordable_for_frames(cluster_.settings().of_kept());
   if (!cluster_.outlives_two()) co_return;
   const SetId id = newest_.value().state().id;
-  PieceSet state = spread_.contains(id) ? spread_[id] : custody_.find(id);
+  PieceSet state = spread_.contains(id) ? spread_[id] : replicas_.find(id);
   const Fallback none;
   try {
     co_await cluster_.replicate(state, quota, none, Cluster::Origin::holders,
@@ -48,11 +48,11 @@ Task<> Coordinator::gather_states() {
 
 Task<bool> Coordinator::shed() {
   if (cluster_.turn_lean()) {
-    co_await custody_.shed();
+    co_await replicas_.shed();
     co_await gather_states();
     co_return true;
   }
-  if (const bool has_shed = co_await steward_.shed_next(); has_shed) co_return true;
+  if (const bool has_shed = co_await other_runs_.shed_next(); has_shed) co_return true;
   if (!result_) co_return false;
   const std::int64_t step = result_->id().step;
   if (parent_ && parent_->id() == result_->id()) parent_.reset();

@@ -83,13 +83,13 @@ Task<> Parts::restore(Manifest& manifest, const Lookup& files) {
   for (std::size_t first = 0; first < parts.size(); first += kPartsAtOnce) {
     const auto batch =
         std::span(parts).subspan(first, std::min(kPartsAtOnce, parts.size() - first));
-    std::vector<Task<std::optional<Custody::Held>>> lists;
+    std::vector<Task<std::optional<Replicas::Held>>> lists;
     for (const auto& part : batch)
       lists.push_back(fetch_list(part.set, files.sources_of_list(part.set)));
-    std::vector<Custody::Held> listed;
+    std::vector<Replicas::Held> listed;
     for (std::size_t i = 0; i < batch.size(); ++i) {
       const SetId id = batch[i].set;
-      std::optional<Custody::Held> part = co_await lists[i];
+      std::optional<Replicas::Held> part = co_await lists[i];
       if (!part && inline_sets.contains(id)) part = {std::move(inline_sets[id])};
       if (!part) continue;
       part->quota = cluster_->settings().of_series(*batch[i].series);
@@ -97,12 +97,12 @@ Task<> Parts::restore(Manifest& manifest, const Lookup& files) {
       if (doubted.contains(id)) part->doubt_all();
       listed.push_back(std::move(*part));
     }
-    auto work = custody_->adopt(std::move(listed));
+    auto work = replicas_->adopt(std::move(listed));
     co_await work;
   }
 }
 
-void Parts::count_copies(Custody::Held& part, const Lookup& files) const {
+void Parts::count_copies(Replicas::Held& part, const Lookup& files) const {
   for (int p = 0; p < std::ssize(part.set.pieces); ++p) {
     auto& holders = part.set.pieces[p].holders;
     holders = files.machines_with({part.set.id, p});
@@ -112,8 +112,8 @@ void Parts::count_copies(Custody::Held& part, const Lookup& files) const {
   }
 }
 
-Task<std::optional<Custody::Held>> Parts::fetch_list(SetId id, std::vector<Source> sources) {
-  Custody::Held part;
+Task<std::optional<Replicas::Held>> Parts::fetch_list(SetId id, std::vector<Source> sources) {
+  Replicas::Held part;
   part.lists.resize(cluster_->names().size());
   for (const auto& [rank, place] : sources) {
     if (place == Place::machine) part.lists[cluster_->placement().machine_of(rank)] = true;
@@ -140,7 +140,7 @@ Task<std::optional<Custody::Held>> Parts::fetch_list(SetId id, std::vector<Sourc
 std::vector<SetId> Parts::missing_of(const Manifest& manifest) const {
   std::vector<SetId> missing;
   for (const auto& part : manifest.parts()) {
-    if (!custody_->is_whole(part.set)) missing.push_back(part.set);
+    if (!replicas_->is_whole(part.set)) missing.push_back(part.set);
   }
   return missing;
 }

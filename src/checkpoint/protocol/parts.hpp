@@ -1,8 +1,8 @@
 // How a restart finds the parts of a run's series.
 #pragma once
 
-#include "checkpoint/protocol/custody.hpp"
 #include "checkpoint/protocol/lookup.hpp"
+#include "checkpoint/protocol/replicas.hpp"
 
 namespace sbx::checkpoint {
 
@@ -10,14 +10,14 @@ namespace sbx::checkpoint {
 /// them only if there is cause for doubt. A part with a lost piece or no list is *missing*.
 class Parts {
  public:
-  Parts(Cluster& cluster, Custody& custody) : cluster_(&cluster), custody_(&custody) {}
+  Parts(Cluster& cluster, Replicas& replicas) : cluster_(&cluster), replicas_(&replicas) {}
 
   /// The copies that the program gives for series that it has opened before the restore, by name.
   void ask(std::map<std::string, int> copies) { asked_ = std::move(copies); }
   /// Any other machine may be back because an earlier start found the other copies of its pieces
   /// damaged, and ended before a manifest said so. `restore` therefore reads all copies of those.
   void note_earlier_machines(const std::vector<std::string>& names);
-  /// Finds the parts of a checkpoint that has just been read, and gives them into custody. Those
+  /// Finds the parts of a checkpoint that has just been read, and gives them to `Replicas`. Those
   /// that a manifest of format 2 holds move out of it, into lists of their own.
   Task<> restore(Manifest& manifest, const Lookup& files);
   /// Whether every part has its list, and a file of each piece.
@@ -29,15 +29,15 @@ class Parts {
 
  private:
   /// Reads any whole copy of the list. If it meets a damaged one, it counts none.
-  Task<std::optional<Custody::Held>> fetch_list(SetId id, std::vector<Source> sources);
-  void count_copies(Custody::Held& part, const Lookup& files) const;
+  Task<std::optional<Replicas::Held>> fetch_list(SetId id, std::vector<Source> sources);
+  void count_copies(Replicas::Held& part, const Lookup& files) const;
   /// The parts that a manifest of format 2 holds, and that were erased after the run's end.
   Task<std::set<SetId>> find_erased(const Manifest& manifest, const Lookup& files) const;
   /// Whether no machine has its files, here or away.
   bool is_gone(const PieceSet& part, const Manifest& manifest, const Lookup& files) const;
 
   Cluster* cluster_;
-  Custody* custody_;
+  Replicas* replicas_;
   std::set<int> returned_;
   std::map<std::string, int> asked_;
 };

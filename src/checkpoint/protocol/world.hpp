@@ -14,7 +14,7 @@ enum class Place : std::uint8_t {
   machine,
   out,
   archive,
-  other,  ///< Another run's on the machine. See `Steward`.
+  other,  ///< Another run's on the machine. See `OtherRuns`.
   last = other,
 };
 inline constexpr std::size_t kPlaces = 4;

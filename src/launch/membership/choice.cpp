@@ -7,14 +7,14 @@
 namespace sbx::launch {
 namespace {
 
-bool reaches_all(MemberId member, const MemberSet& others, const std::vector<Cut>& cuts) {
-  return std::ranges::none_of(cuts, [&](const Cut& cut) {
+bool reaches_all(MemberId member, const MemberSet& others, const std::vector<CutLink>& cuts) {
+  return std::ranges::none_of(cuts, [&](const CutLink& cut) {
     return cut.touches(member) && (others.contains(cut.low) || others.contains(cut.high));
   });
 }
 
 /// Adds the first `count` candidates that fit together. One that blocks too many is taken back.
-bool add_first(std::span<const Candidate> candidates, const std::vector<Cut>& cuts, int count,
+bool add_first(std::span<const Candidate> candidates, const std::vector<CutLink>& cuts, int count,
                MemberSet& chosen) {
   for (; count > 0 && std::ssize(candidates) >= count; candidates = candidates.subspan(1)) {
     const MemberId member = candidates.front().member;
@@ -29,8 +29,8 @@ bool add_first(std::span<const Candidate> candidates, const std::vector<Cut>& cu
   return count == 0;
 }
 
-MemberSet choose_best(std::vector<Candidate> candidates, const std::vector<Cut>& cuts, int needed,
-                      int wanted) {
+MemberSet choose_best(std::vector<Candidate> candidates, const std::vector<CutLink>& cuts,
+                      int needed, int wanted) {
   const MemberSet blamed = blamed_for(cuts, candidates);
   const auto is_drained = [](const Candidate& one) { return one.standing >= Standing::drained; };
   std::ranges::stable_sort(candidates, {}, [&](const Candidate& one) {
@@ -47,11 +47,11 @@ MemberSet choose_best(std::vector<Candidate> candidates, const std::vector<Cut>&
 
 }  // namespace
 
-MemberSet blamed_for(std::vector<Cut> cuts, std::span<const Candidate> candidates) {
+MemberSet blamed_for(std::vector<CutLink> cuts, std::span<const Candidate> candidates) {
   MemberSet blamed;
   while (!cuts.empty()) {
     std::map<MemberId, int> degree;
-    for (const Cut& cut : cuts) {
+    for (const CutLink& cut : cuts) {
       ++degree[cut.low];
       ++degree[cut.high];
     }
@@ -64,13 +64,13 @@ MemberSet blamed_for(std::vector<Cut> cuts, std::span<const Candidate> candidate
     };
     const MemberId worst = std::ranges::max_element(degree, {}, badness)->first;
     blamed.insert(worst);
-    std::erase_if(cuts, [worst](const Cut& cut) { return cut.touches(worst); });
+    std::erase_if(cuts, [worst](const CutLink& cut) { return cut.touches(worst); });
   }
   return blamed;
 }
 
-MemberSet choose_machines(const std::vector<Candidate>& candidates, const std::vector<Cut>& cuts,
-                          int needed, int wanted) {
+MemberSet choose_machines(const std::vector<Candidate>& candidates,
+                          const std::vector<CutLink>& cuts, int needed, int wanted) {
   MemberSet best = choose_best(candidates, cuts, needed, wanted);
   const auto newest = std::ranges::max_element(candidates, {}, &Candidate::vintage);
   const auto is_as_new = [&](const Candidate& one) {
@@ -86,8 +86,8 @@ MemberSet choose_machines(const std::vector<Candidate>& candidates, const std::v
   std::ranges::copy_if(candidates, std::back_inserter(around), [&](const Candidate& one) {
     return one.member != newest->member && reaches_all(one.member, witness, cuts);
   });
-  std::vector<Cut> others = cuts;
-  std::erase_if(others, [&](const Cut& cut) { return cut.touches(newest->member); });
+  std::vector<CutLink> others = cuts;
+  std::erase_if(others, [&](const CutLink& cut) { return cut.touches(newest->member); });
   const MemberSet with_it = choose_best(around, others, needed, wanted);
   return with_it.size() > 0 ? with_it : best;
 }

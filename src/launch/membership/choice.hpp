@@ -36,13 +36,13 @@ struct Candidate {
 
 /// Some members that between them touch every cut link: those with the most cuts, and of equals
 /// those with the worst claim.
-MemberSet blamed_for(std::vector<Cut> cuts, std::span<const Candidate> candidates = {});
+MemberSet blamed_for(std::vector<CutLink> cuts, std::span<const Candidate> candidates = {});
 
 /// Who runs ranks: the best candidates that all reach each other, up to `wanted` of them. Drained
 /// ones count only towards the `needed` that a checkpoint takes. Empty if there are not that many.
 /// If it can be, one is of the newest vintage, since the ranks wait only for a save that they know
 /// of.
-MemberSet choose_machines(const std::vector<Candidate>& candidates, const std::vector<Cut>& cuts,
-                          int needed, int wanted);
+MemberSet choose_machines(const std::vector<Candidate>& candidates,
+                          const std::vector<CutLink>& cuts, int needed, int wanted);
 
 }  // namespace sbx::launch

@@ -3,9 +3,9 @@
 
 #include <numeric>
 
+#include "launch/membership/decision.hpp"
 #include "launch/membership/membership.hpp"
 #include "launch/membership/seating.hpp"
-#include "launch/membership/verdict.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::launch {
@@ -267,13 +267,13 @@ Knowledge Membership::with_own_links() {
   Knowledge known = known_;
   RollCall& roll_call = known.roll_call;
   roll_call.add(self_, vintage_);
-  for (const Cut& cut : roll_call.cuts) {
+  for (const CutLink& cut : roll_call.cuts) {
     if (cut.touches(self_)) depend_on(cut.low + cut.high - self_);
   }
-  std::erase_if(roll_call.cuts, [&](const Cut& cut) { return cut.touches(self_); });
+  std::erase_if(roll_call.cuts, [&](const CutLink& cut) { return cut.touches(self_); });
   for (const auto& [member, peer] : watch_.peers()) {
     if (roll_call.present.contains(member) && (!peer.met || watch_.doubtful(peer, now_))) {
-      roll_call.add(Cut{std::min(self_, member), std::max(self_, member)});
+      roll_call.add(CutLink{std::min(self_, member), std::max(self_, member)});
     }
   }
   return known;

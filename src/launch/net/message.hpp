@@ -4,8 +4,8 @@
 #include <variant>
 
 #include "base/checksum.hpp"
-#include "launch/membership/fence.hpp"
 #include "launch/membership/knowledge.hpp"
+#include "launch/membership/pmix_exchange.hpp"
 #include "launch/net/seal.hpp"
 #include "launch/wire.hpp"
 
@@ -30,7 +30,7 @@ struct Hello {
 inline constexpr std::size_t kMaxHelloBytes = 64;
 
 /// Every later frame.
-using Message = std::variant<Gossip, FencePart>;
+using Message = std::variant<Gossip, PmixPart>;
 
 /// Throws `Error` on a message that no member of a job of this size could have sent.
 inline Message decode_message(std::span<const std::byte> bytes, int members) {

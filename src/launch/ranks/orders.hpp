@@ -7,7 +7,7 @@
 #include <variant>
 #include <vector>
 
-#include "launch/membership/fence.hpp"
+#include "launch/membership/pmix_exchange.hpp"
 
 namespace sbx::launch {
 

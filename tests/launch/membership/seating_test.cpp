@@ -1,7 +1,7 @@
 // Which machines get ranks, on the simulated cluster at the default timeouts.
 #include "../sim/running.hpp"
 #include "launch/membership/choice.hpp"
-#include "launch/membership/verdict.hpp"
+#include "launch/membership/decision.hpp"
 
 namespace sbx::launch::sim {
 namespace {
@@ -40,7 +40,7 @@ TEST(Seats, SlowMachinesBecomeTheLastSparesAndAreNotDrained) {
       if (std::ranges::count(lost, member) == 0) known.roll_call.add(member, member < 5 ? 2 : 0);
     }
     known.roll_call.survivors = known.roll_call.present;
-    known.view = verdict(settings, known, 1).value_or(Proposal{}).view;
+    known.view = decide(settings, known, 1).value_or(Proposal{}).view;
     EXPECT_EQ(known.view.drained.size(), 0);
     const Seating seating(settings, known.view);
     std::vector<MemberId> members(seating.seats());
@@ -419,7 +419,7 @@ TEST(Seats, AreFoundWheneverEnoughMachinesReachEachOther) {
   constexpr int kMembers = 7;
   for (int trial = 0; trial < 3000; ++trial) {
     std::vector<Candidate> candidates;
-    std::vector<Cut> cuts;
+    std::vector<CutLink> cuts;
     for (MemberId member = 0; member < kMembers; ++member) {
       candidates.push_back({member, static_cast<Standing>(random() % 8)});
       for (MemberId low = 0; low < member; ++low) {
@@ -428,7 +428,7 @@ TEST(Seats, AreFoundWheneverEnoughMachinesReachEachOther) {
     }
     const auto is_whole = [&](unsigned set) {
       return std::ranges::none_of(
-          cuts, [=](Cut cut) { return (set >> cut.low & set >> cut.high & 1) != 0; });
+          cuts, [=](CutLink cut) { return (set >> cut.low & set >> cut.high & 1) != 0; });
     };
     int most = 0;
     for (unsigned set = 0; set < 1U << kMembers; ++set) {

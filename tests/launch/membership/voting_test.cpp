@@ -1,6 +1,6 @@
 // Who may decide, and with whose votes.
 #include "../sim/running.hpp"
-#include "launch/membership/verdict.hpp"
+#include "launch/membership/decision.hpp"
 
 namespace sbx::launch::sim {
 namespace {
@@ -193,7 +193,7 @@ TEST(Voting, ALeaderRepeatsAnEndingThatMayHaveWon) {
   known.view.active.insert(0);
   known.proposal = {.round = 2, .ending = {.round = 2, .exit_code = 75}};
   known.roll_call.present.insert(0);
-  EXPECT_EQ(verdict(Lone().settings, known, 1).value_or(Proposal{}).ending, known.proposal.ending);
+  EXPECT_EQ(decide(Lone().settings, known, 1).value_or(Proposal{}).ending, known.proposal.ending);
 }
 
 }  // namespace

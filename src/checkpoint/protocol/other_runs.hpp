@@ -10,14 +10,14 @@
 namespace sbx::checkpoint {
 
 /// No failure in another run's store is this run's, so these only report them.
-class Steward {
+class OtherRuns {
  public:
-  explicit Steward(Cluster& cluster) : cluster_(&cluster) {}
+  explicit OtherRuns(Cluster& cluster) : cluster_(&cluster) {}
 
   /// Gives the next run back the copies that it has lost, or deletes it if it is a branch that no
   /// folder wants.
-  Task<> tend_next();
-  bool has_untended() const { return !untended_ || !untended_->empty(); }
+  Task<> maintain_next();
+  bool has_unmaintained() const { return !unmaintained_ || !unmaintained_->empty(); }
   /// Deletes the extra copies of one more run. Once none has any, it undoes one of its repairs,
   /// which must not keep this run from saving. Returns false if nothing is left.
   Task<bool> shed_next();
@@ -30,26 +30,26 @@ class Steward {
  private:
   /// A run's stores, by machine.
   using Stores = std::map<int, Tenant>;
-  struct Ward;
+  struct Opened;
 
   Task<std::vector<Stores>> list() const;
   /// Makes them `Place::other`. Nothing if they are too few to tell the run's state.
-  Task<std::optional<Ward>> call_on(const Stores& stores) const;
+  Task<std::optional<Opened>> open(const Stores& stores) const;
   Task<std::optional<Roster>> last_roster(const Stores& stores, Incarnation last) const;
   template <class Record>
   Task<std::optional<Record>> fetch(const Stores& stores, std::string name) const;
   /// Adds the sets of the manifest's parts that are `wanted`, and finds all holders by their names.
-  Task<> find_sets(Ward& ward, std::function<bool(const Manifest::Part&)> wanted) const;
-  Task<> tend(const Stores& stores);
-  Task<> repair(Ward& ward);
+  Task<> find_sets(Opened& other, std::function<bool(const Manifest::Part&)> wanted) const;
+  Task<> maintain(const Stores& stores);
+  Task<> repair(Opened& other);
   /// Returns the machines that can take its files.
-  Task<std::set<int>> lodge(const Ward& ward) const;
-  Task<> copy_pieces(Ward& ward, std::set<int> lodged) const;
+  Task<std::set<int>> make_writable(const Opened& other) const;
+  Task<> copy_pieces(Opened& other, std::set<int> writable) const;
   Task<bool> shed(const Stores& stores, bool undoes_repair) const;
   Task<bool> is_behind(const Stores& stores, std::string archive, bool only_at_rest) const;
 
   Cluster* cluster_;
-  std::optional<std::vector<Stores>> untended_;
+  std::optional<std::vector<Stores>> unmaintained_;
   std::optional<std::vector<std::pair<Stores, bool>>> unshed_;
   /// By run, the holders that its pieces had before.
   std::map<std::uint64_t, std::map<PieceId, std::vector<int>>> repaired_;

@@ -13,7 +13,7 @@ namespace sbx::comm {
 class Communicator;
 
 /// This rank's hold on a communicator, which its requests share.
-struct Lease {
+struct SharedComm {
   MPI_Comm comm = MPI_COMM_NULL;
   std::uint64_t id = 0;        ///< Random, and the same on all its ranks. 0 until they have agreed.
   std::uint64_t sent = 0;      ///< Messages.
@@ -26,7 +26,7 @@ struct Lease {
 constexpr int kPartingTag = 32767;
 
 /// Its last owner retires it. That never waits for another rank, so it is safe during an exception.
-std::shared_ptr<Lease> make_lease();
+std::shared_ptr<SharedComm> make_shared_comm();
 
 /// Collective over `fresh`. Frees the quiet ones among its ranks' retired communicators, and
 /// returns an id for `fresh`.

@@ -1,4 +1,4 @@
-#include "launch/membership/verdict.hpp"
+#include "launch/membership/decision.hpp"
 
 #include <fmt/format.h>
 
@@ -362,8 +362,8 @@ bool would_be_seated(const Settings& settings, Knowledge known, MemberId holder,
   return next.active.contains(holder);
 }
 
-std::optional<Proposal> verdict(const Settings& settings, const Knowledge& known,
-                                std::uint64_t life) {
+std::optional<Proposal> decide(const Settings& settings, const Knowledge& known,
+                               std::uint64_t life) {
   const Round round = known.roll_call.round;
   if (known.ending_pending()) return Proposal{round, known.proposal.ending};
 

@@ -11,7 +11,7 @@ using ListHolders = std::vector<bool>;
 
 /// A piece with no good copy is *lost*. The files of its set stay, since a machine that returns
 /// may complete it. Run the tasks one at a time; only `scrub` goes on beside them.
-class Custody {
+class Replicas {
  public:
   struct Held {
     PieceSet set;
@@ -23,9 +23,9 @@ class Custody {
     void doubt_all();
   };
 
-  explicit Custody(Cluster& cluster) : cluster_(&cluster) {}
-  Custody(const Custody&) = delete;
-  Custody& operator=(const Custody&) = delete;
+  explicit Replicas(Cluster& cluster) : cluster_(&cluster) {}
+  Replicas(const Replicas&) = delete;
+  Replicas& operator=(const Replicas&) = delete;
 
   /// Makes the list of a part's pieces durable on a majority.
   Task<ListHolders> put_list(const PieceSet& set);

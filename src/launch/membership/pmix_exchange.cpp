@@ -1,4 +1,4 @@
-#include "launch/membership/fence.hpp"
+#include "launch/membership/pmix_exchange.hpp"
 
 #include <algorithm>
 
@@ -20,7 +20,8 @@ MemberId parent_of(MemberId member, const MemberSet& active, const std::vector<M
 
 }  // namespace
 
-Fence::Fence(std::uint64_t view, const Seating& seating, MemberId self) : view_(view), self_(self) {
+PmixExchange::PmixExchange(std::uint64_t view, const Seating& seating, MemberId self)
+    : view_(view), self_(self) {
   MemberSet active;
   for (int seat = 0; seat < seating.seats(); ++seat) active.insert(seating.member(seat));
   const std::vector<MemberId> members = active.list();
@@ -33,12 +34,12 @@ Fence::Fence(std::uint64_t view, const Seating& seating, MemberId self) : view_(
   }
 }
 
-Fence::Output Fence::enter(Blob data) {
+PmixExchange::Output PmixExchange::enter(Blob data) {
   parts_[self_] = std::move(data);
   return climb();
 }
 
-Fence::Output Fence::receive(MemberId from, FencePart part) {
+PmixExchange::Output PmixExchange::receive(MemberId from, PmixPart part) {
   if (part.view != view_) return {};
   if (from == parent_) {
     return part.number == number_ && sent_up_ ? complete(std::move(part.data)) : Output{};
@@ -52,12 +53,12 @@ Fence::Output Fence::receive(MemberId from, FencePart part) {
   return climb();
 }
 
-Fence::Output Fence::resend() const {
+PmixExchange::Output PmixExchange::resend() const {
   if (!sent_up_) return {};
   return {.sends = {{*parent_, {view_, number_, *sent_up_}}}, .result = {}};
 }
 
-std::vector<MemberId> Fence::awaited() const {
+std::vector<MemberId> PmixExchange::awaited() const {
   if (sent_up_) return {*parent_};
   if (!parts_.contains(self_)) return {};
   std::vector<MemberId> late = children_;
@@ -65,7 +66,7 @@ std::vector<MemberId> Fence::awaited() const {
   return late;
 }
 
-Fence::Output Fence::climb() {
+PmixExchange::Output PmixExchange::climb() {
   if (sent_up_ || parts_.size() <= children_.size()) return {};
   Blob all;
   for (const auto& [member, part] : parts_) all.insert(all.end(), part.begin(), part.end());
@@ -74,10 +75,10 @@ Fence::Output Fence::climb() {
   return resend();
 }
 
-Fence::Output Fence::complete(Blob result) {
+PmixExchange::Output PmixExchange::complete(Blob result) {
   Output output{.sends = {}, .result = result};
   for (const MemberId child : children_) {
-    output.sends.emplace_back(child, FencePart{view_, number_, result});
+    output.sends.emplace_back(child, PmixPart{view_, number_, result});
   }
   last_result_ = std::move(result);
   parts_.clear();

@@ -13,7 +13,7 @@ namespace sbx::launch {
 using Blob = std::vector<std::byte>;
 
 /// On its way up, what a subtree brings to a fence. On its way down, what all have brought.
-struct FencePart {
+struct PmixPart {
   std::uint64_t view = 0;   ///< `View::id`.
   std::int64_t number = 0;  ///< Fences are counted from 0 in each incarnation.
   Blob data{};
@@ -23,18 +23,18 @@ struct FencePart {
 
 /// The PMIx fences of one incarnation: an all-gather over a tree of the active members. It does no
 /// I/O. A death ends the incarnation, so the tree needs no repair, only resending.
-class Fence {
+class PmixExchange {
  public:
   struct Output {
-    std::vector<std::pair<MemberId, FencePart>> sends;
+    std::vector<std::pair<MemberId, PmixPart>> sends;
     std::optional<Blob> result;  ///< For the local ranks.
   };
 
-  Fence(std::uint64_t view, const Seating& seating, MemberId self);
+  PmixExchange(std::uint64_t view, const Seating& seating, MemberId self);
 
   /// The local ranks have all entered the next fence.
   Output enter(Blob data);
-  Output receive(MemberId from, FencePart part);
+  Output receive(MemberId from, PmixPart part);
   /// Call it now and then. A repeated part also asks for a result that was lost.
   [[nodiscard]] Output resend() const;
   /// The members that the open fence is waiting for.

@@ -1,4 +1,4 @@
-#include "comm/desertion.hpp"
+#include "comm/peer_failure.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -21,7 +21,7 @@ constexpr double kFewRanks = 128;
 
 struct Listeners {
   std::mutex mutex;
-  std::vector<const Desertion*> by_age;
+  std::vector<const PeerFailure*> by_age;
 };
 
 /// Never destroyed: a static `Run` may end after any destructor.
@@ -30,27 +30,28 @@ Listeners& listeners() {
   return *all;
 }
 
-bool is_youngest(const Desertion* listener) {
+bool is_youngest(const PeerFailure* listener) {
   const std::scoped_lock lock(listeners().mutex);
   return listeners().by_age.back() == listener;
 }
 
 }  // namespace
 
-Desertion::Desertion(const Communicator& comm) : comm_(&comm), hook_([this] { return listen(); }) {
+PeerFailure::PeerFailure(const Communicator& comm)
+    : comm_(&comm), hook_([this] { return listen(); }) {
   comm.allow_partings();
   const std::scoped_lock lock(listeners().mutex);
   listeners().by_age.push_back(this);
 }
 
-void Desertion::stop_listening() {
+void PeerFailure::stop_listening() {
   is_listening_ = false;
   const std::scoped_lock lock(listeners().mutex);
   std::erase(listeners().by_age, this);
 }
 
 // Along a binary tree. An empty message leaves at once, so none is waited for.
-void Desertion::leave() noexcept try {
+void PeerFailure::leave() noexcept try {
   if (std::exchange(has_told_, true) || finalized()) return;
   const int rank = comm_->rank();
   for (const int peer : {(rank - 1) / 2, 2 * rank + 1, 2 * rank + 2}) {
@@ -60,17 +61,17 @@ void Desertion::leave() noexcept try {
   // A rank that cannot be reached is the launcher's affair.
 }
 
-void Desertion::note_step() {
+void PeerFailure::note_step() {
   if (since_step_) step_s_ = std::max(since_step_->seconds(), step_s_ * 7 / 8);
   since_step_.emplace();
 }
 
-double Desertion::patience_s() const {
+double PeerFailure::patience_s() const {
   const double doublings = std::max(0.0, std::log2(comm_->size() / kFewRanks));
   return std::max(kPatienceS * (1 + doublings), kPatienceSteps * step_s_);
 }
 
-bool Desertion::listen() {
+bool PeerFailure::listen() {
   if (!is_listening_ || since_poll_.seconds() < kPollEveryS) return false;
   since_poll_ = {};
   if (!since_news_ && comm_->probe(MPI_ANY_SOURCE, kPartingTag)) {

@@ -11,12 +11,12 @@ namespace sbx::comm {
 /// An error on one rank would leave the others waiting for ever, if its program goes on. So that
 /// rank tells them as it leaves, and their waits throw `Exit::halted`. Work that was begun later,
 /// such as an inner run on some of the ranks, may end first.
-class Desertion {
+class PeerFailure {
  public:
-  explicit Desertion(const Communicator& comm);
-  Desertion(const Desertion&) = delete;
-  Desertion& operator=(const Desertion&) = delete;
-  ~Desertion() { stop_listening(); }
+  explicit PeerFailure(const Communicator& comm);
+  PeerFailure(const PeerFailure&) = delete;
+  PeerFailure& operator=(const PeerFailure&) = delete;
+  ~PeerFailure() { stop_listening(); }
 
   /// Tells the others. Not collective, and never throws.
   void leave() noexcept;

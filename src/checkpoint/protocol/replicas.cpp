@@ -1,4 +1,4 @@
-#include "checkpoint/protocol/custody.hpp"
+#include "checkpoint/protocol/replicas.hpp"
 
 #include <fmt/format.h>
 
@@ -29,11 +29,11 @@ Buffer sealed_list(const PieceSet& set) { return seal_readable(PartList::of(set)
 
 }  // namespace
 
-void Custody::Held::doubt_all() {
+void Replicas::Held::doubt_all() {
   for (int p = 0; p < std::ssize(set.pieces); ++p) doubted.insert(doubted.end(), p);
 }
 
-Task<ListHolders> Custody::put_list(const PieceSet& set) {
+Task<ListHolders> Replicas::put_list(const PieceSet& set) {
   auto put = cluster_->put_on_majority(list_name(set.id), sealed_list(set));
   const std::vector<std::string> names = co_await put;
   const std::set holders(names.begin(), names.end());
@@ -42,17 +42,17 @@ Task<ListHolders> Custody::put_list(const PieceSet& set) {
   co_return lists;
 }
 
-void Custody::add(const Held& held) {
+void Replicas::add(const Held& held) {
   remember(held);
   added_cost_ += entries_[held.set.id].cost;
 }
 
-Task<> Custody::adopt(std::vector<Held> sets) {
+Task<> Replicas::adopt(std::vector<Held> sets) {
   auto work = repair(std::move(sets));
   if (const auto failure = co_await work) throw Error(*failure);
 }
 
-void Custody::remember(const Held& held) {
+void Replicas::remember(const Held& held) {
   Entry& entry = entries_[held.set.id];
   entry.held = {{}, held.quota, held.lists, held.doubted, held.lost};
   entry.set = to_bytes(held.set);
@@ -78,13 +78,13 @@ void Custody::remember(const Held& held) {
   }
 }
 
-Custody::Held Custody::recall(const SetId& id) const {
+Replicas::Held Replicas::recall(const SetId& id) const {
   Held held = entries_.at(id).held;
   held.set = find(id);
   return held;
 }
 
-void Custody::set_quota(const SetId& id, Quota quota) {
+void Replicas::set_quota(const SetId& id, Quota quota) {
   const auto entry = entries_.find(id);
   quota = cluster_->affordable_for_frames(quota);
   if (entry == entries_.end() || entry->second.held.quota == quota) return;
@@ -92,28 +92,28 @@ void Custody::set_quota(const SetId& id, Quota quota) {
   remember(recall(id));
 }
 
-void Custody::forget_all_but(const std::vector<SetId>& ids) {
+void Replicas::forget_all_but(const std::vector<SetId>& ids) {
   const std::set retained(ids.begin(), ids.end());
   std::erase_if(entries_, [&](const auto& entry) { return !retained.contains(entry.first); });
 }
 
-bool Custody::is_whole(const SetId& id) const {
+bool Replicas::is_whole(const SetId& id) const {
   const auto entry = entries_.find(id);
   return entry != entries_.end() && entry->second.held.lost.empty();
 }
 
-bool Custody::lacks_extra(const SetId& id) const {
+bool Replicas::lacks_extra(const SetId& id) const {
   const auto entry = entries_.find(id);
   if (entry == entries_.end()) return false;
   const int wanted = entry->second.held.quota.wanted;
   return entry->second.fewest < wanted && std::ssize(cluster_->names()) >= wanted;
 }
 
-PieceSet Custody::find(const SetId& id) const {
+PieceSet Replicas::find(const SetId& id) const {
   return from_bytes<PieceSet>(entries_.at(id).set, "set");
 }
 
-Task<bool> Custody::load(SetId id) {
+Task<bool> Replicas::load(SetId id) {
   if (!entries_.contains(id)) co_return false;
   std::vector<Held> sets(1, recall(id));
   std::exception_ptr failure;
@@ -131,11 +131,11 @@ Task<bool> Custody::load(SetId id) {
   co_return !failure;
 }
 
-bool Custody::lacks_majority(const ListHolders& lists) const {
+bool Replicas::lacks_majority(const ListHolders& lists) const {
   return 2 * std::ranges::count(lists, true) <= std::ssize(cluster_->names());
 }
 
-bool Custody::is_short(const Entry& entry) const {
+bool Replicas::is_short(const Entry& entry) const {
   const Held& held = entry.held;
   // A run goes on without lost frames, so only the scrub looks for those again.
   if (entry.has_list ? lacks_majority(held.lists) : !held.lost.empty()) return true;
@@ -146,7 +146,7 @@ bool Custody::is_short(const Entry& entry) const {
          entry.fewest < held.quota.due(machines, cluster_->sound_disks());
 }
 
-Task<> Custody::call_roll(std::set<int>& asked) {
+Task<> Replicas::call_roll(std::set<int>& asked) {
   std::vector<int> machines;
   for (const int machine : cluster_->suspects()) {
     if (holding_.contains(machine) && asked.insert(machine).second) machines.push_back(machine);
@@ -163,7 +163,7 @@ Task<> Custody::call_roll(std::set<int>& asked) {
   }
 }
 
-Task<std::optional<Error>> Custody::mend(std::vector<SetId> ids) {
+Task<std::optional<Error>> Replicas::mend(std::vector<SetId> ids) {
   std::erase_if(ids, [&](const SetId& id) { return !entries_.contains(id); });
   replaced_ = 0;
   std::optional<Error> failure;
@@ -191,7 +191,7 @@ Task<std::optional<Error>> Custody::mend(std::vector<SetId> ids) {
   co_return failure;
 }
 
-std::vector<Need> Custody::find_needs(std::vector<Held>& sets) const {
+std::vector<Need> Replicas::find_needs(std::vector<Held>& sets) const {
   const auto has_failed = [&](int machine) {
     return failed_.contains(machine) || cluster_->placement().is_excluded(machine);
   };
@@ -212,7 +212,7 @@ std::vector<Need> Custody::find_needs(std::vector<Held>& sets) const {
   return needs;
 }
 
-Task<std::vector<Need>> Custody::find_sources(std::vector<Need>& needs) {
+Task<std::vector<Need>> Replicas::find_sources(std::vector<Need>& needs) {
   co_await cluster_->check(needs, Reading::from_disk);
   // A failed disk may be slow to answer, so it is asked only for what no other has.
   std::vector<Need> last_resorts;
@@ -230,7 +230,7 @@ Task<std::vector<Need>> Custody::find_sources(std::vector<Need>& needs) {
   co_return co_await cluster_->remove_unreadable(needs);
 }
 
-Task<> Custody::replace_copies(std::vector<Held>& sets, std::vector<Need> needs) {
+Task<> Replicas::replace_copies(std::vector<Held>& sets, std::vector<Need> needs) {
   std::vector<std::pair<Held*, Task<ListHolders>>> lists;
   for (Held& held : sets) {
     if (!held.set.is_of_series()) continue;
@@ -259,7 +259,7 @@ Task<> Custody::replace_copies(std::vector<Held>& sets, std::vector<Need> needs)
   replaced_ += replaced;
 }
 
-Task<std::optional<Error>> Custody::repair(std::vector<Held> sets) {
+Task<std::optional<Error>> Replicas::repair(std::vector<Held> sets) {
   std::vector<Held> before = sets;
   in_repair_.clear();
   for (const Held& held : sets) in_repair_.insert(held.set.id);
@@ -292,7 +292,7 @@ Task<std::optional<Error>> Custody::repair(std::vector<Held> sets) {
   co_return failure;
 }
 
-Task<> Custody::shed() {
+Task<> Replicas::shed() {
   std::vector<SetId> parts;
   for (const auto& [id, entry] : entries_) {
     const auto [wanted, least] = entry.held.quota;
@@ -327,7 +327,7 @@ Task<> Custody::shed() {
 }
 
 /// Sets may be repaired or deleted meanwhile, so this only ever adds doubt.
-Task<> Custody::examine(std::span<const SetId> ids) {
+Task<> Replicas::examine(std::span<const SetId> ids) {
   constexpr int kList = -1;
   std::vector<std::pair<int, StoredFile>> files;
   std::vector<PieceId> owners;
@@ -364,21 +364,21 @@ Task<> Custody::examine(std::span<const SetId> ids) {
   }
 }
 
-Task<> Custody::reread(std::vector<SetId> ids) {
+Task<> Replicas::reread(std::vector<SetId> ids) {
   co_await rest();
   for (std::size_t first = 0; first < ids.size(); first += kSetsAtOnce) {
     co_await examine(batch_at(ids, first));
   }
 }
 
-void Custody::scrub(std::vector<SetId> ids) {
+void Replicas::scrub(std::vector<SetId> ids) {
   const double budget = std::max(kLeastBudget, std::exchange(added_cost_, 0));
   if (!scrub_.done()) return;
   growth_ = std::exchange(met_damage_, false) ? std::min(kGrowth * growth_, kMostGrowth) : 1;
   scrub_ = scrub_in_turn(std::move(ids), growth_ * budget);
 }
 
-Task<> Custody::scrub_in_turn(std::vector<SetId> ids, double budget) {
+Task<> Replicas::scrub_in_turn(std::vector<SetId> ids, double budget) {
   std::ranges::sort(ids);
   std::rotate(ids.begin(), std::ranges::upper_bound(ids, scrubbed_), ids.end());
   std::vector<SetId> turn;
@@ -398,7 +398,7 @@ Task<> Custody::scrub_in_turn(std::vector<SetId> ids, double budget) {
   }
 }
 
-Task<> Custody::rest() {
+Task<> Replicas::rest() {
   resting_ = true;
   co_await scrub_;
   resting_ = false;

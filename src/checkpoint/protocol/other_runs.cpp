@@ -1,4 +1,4 @@
-#include "checkpoint/protocol/steward.hpp"
+#include "checkpoint/protocol/other_runs.hpp"
 
 #include <fmt/format.h>
 
@@ -12,7 +12,7 @@ namespace {
 
 /// A source that fails would otherwise be tried against every machine.
 constexpr int kMostRounds = 3;
-/// The roster, for later stewards. Under its own name it would give a new machine a say in who may
+/// The roster, for later repairs. Under its own name it would give a new machine a say in who may
 /// start.
 constexpr const char* kNoteName = "ended";
 constexpr std::array kRosterNames{kRosterName, kNoteName};
@@ -24,7 +24,7 @@ std::string folder_of(const std::map<int, Tenant>& stores) {
 
 }  // namespace
 
-struct Steward::Ward {
+struct OtherRuns::Opened {
   const Stores* stores = nullptr;
   Roster roster;
   Manifest manifest;
@@ -44,7 +44,7 @@ struct Steward::Ward {
   }
 };
 
-Task<std::vector<Steward::Stores>> Steward::list() const {
+Task<std::vector<OtherRuns::Stores>> OtherRuns::list() const {
   std::vector<Stores> found;
   if (!cluster_->settings().shares_stores) co_return found;
   std::vector<int> keepers = cluster_->keepers();
@@ -69,7 +69,7 @@ Task<std::vector<Steward::Stores>> Steward::list() const {
 }
 
 template <class Record>
-Task<std::optional<Record>> Steward::fetch(const Stores& stores, std::string name) const {
+Task<std::optional<Record>> OtherRuns::fetch(const Stores& stores, std::string name) const {
   const request::GetRecord get{Place::other, std::move(name)};
   for (const auto& store : stores) {
     auto round = cluster_->calls().ask_all(std::vector(1, cluster_->keepers()[store.first]), get,
@@ -82,7 +82,7 @@ Task<std::optional<Record>> Steward::fetch(const Stores& stores, std::string nam
 }
 
 /// A machine whose disk was full has an older one, or has missed the end.
-Task<std::optional<Roster>> Steward::last_roster(const Stores& stores, Incarnation last) const {
+Task<std::optional<Roster>> OtherRuns::last_roster(const Stores& stores, Incarnation last) const {
   std::vector<int> all;
   for (const auto& store : stores) all.push_back(cluster_->keepers()[store.first]);
   const std::vector<std::vector<int>> asked{{all.front()}, all};
@@ -104,7 +104,7 @@ Task<std::optional<Roster>> Steward::last_roster(const Stores& stores, Incarnati
   co_return found;
 }
 
-Task<std::optional<Steward::Ward>> Steward::call_on(const Stores& stores) const {
+Task<std::optional<OtherRuns::Opened>> OtherRuns::open(const Stores& stores) const {
   Incarnation last;
   for (const auto& store : stores) last = std::max(last, store.second.lodging.owner);
   // A machine that missed the run's last start may have anything in its store, which is not read.
@@ -152,7 +152,7 @@ Task<std::optional<Steward::Ward>> Steward::call_on(const Stores& stores) const 
   std::optional<Manifest> manifest = co_await get_manifest;
   if (!manifest) co_return std::nullopt;
 
-  Ward ward{&stores, *roster, std::move(*manifest), std::move(outdated), {}, {}, {}};
+  Opened other{&stores, *roster, std::move(*manifest), std::move(outdated), {}, {}, {}};
   const request::Inspect inspect{Place::other};
   auto round = cluster_->calls().ask_all(keepers, inspect, cluster_->deadline_s());
   auto replies = co_await round;
@@ -162,119 +162,120 @@ Task<std::optional<Steward::Ward>> Steward::call_on(const Stores& stores) const 
     if (reply.value.owner != last) co_return std::nullopt;
     const int machine = cluster_->placement().machine_of(reply.rank);
     for (const PieceId& piece : std::exchange(reply.value.pieces, {}))
-      ward.holders[piece].push_back(machine);
-    ward.inventories[machine] = std::move(reply.value);
+      other.holders[piece].push_back(machine);
+    other.inventories[machine] = std::move(reply.value);
   }
-  co_return ward;
+  co_return other;
 }
 
-Task<> Steward::find_sets(Ward& ward, std::function<bool(const Manifest::Part&)> wanted) const {
-  ward.sets = ward.manifest.sets;
-  const auto parts = ward.manifest.parts();
+Task<> OtherRuns::find_sets(Opened& other,
+                            std::function<bool(const Manifest::Part&)> wanted) const {
+  other.sets = other.manifest.sets;
+  const auto parts = other.manifest.parts();
   for (const auto& part : parts) {
-    if (!wanted(part) || std::ranges::count(ward.manifest.sets, part.set, &PieceSet::id) > 0)
+    if (!wanted(part) || std::ranges::count(other.manifest.sets, part.set, &PieceSet::id) > 0)
       continue;
-    auto get = fetch<PartList>(*ward.stores, list_name(part.set));
+    auto get = fetch<PartList>(*other.stores, list_name(part.set));
     if (auto list = co_await get; list && list->set.id == part.set)
-      ward.sets.push_back(std::move(list->set));
+      other.sets.push_back(std::move(list->set));
   }
-  for (PieceSet& set : ward.sets) {
+  for (PieceSet& set : other.sets) {
     for (int p = 0; p < std::ssize(set.pieces); ++p)
-      set.pieces[p].holders = ward.holders[{set.id, p}];
+      set.pieces[p].holders = other.holders[{set.id, p}];
   }
 }
 
-Task<> Steward::tend_next() {
-  if (!untended_) untended_ = co_await list();
-  if (untended_->empty()) co_return;
-  const Stores stores = std::move(untended_->back());
-  untended_->pop_back();
+Task<> OtherRuns::maintain_next() {
+  if (!unmaintained_) unmaintained_ = co_await list();
+  if (unmaintained_->empty()) co_return;
+  const Stores stores = std::move(unmaintained_->back());
+  unmaintained_->pop_back();
   try {
-    co_await tend(stores);
+    co_await maintain(stores);
   } catch (const Error& error) {
     cluster_->world().say(
         fmt::format("the run of {} may lack copies: {}", folder_of(stores), error.what()));
   }
 }
 
-Task<> Steward::tend(const Stores& stores) {
-  std::optional<Ward> ward = co_await call_on(stores);
-  if (!ward) co_return;
-  const std::uint64_t run = ward->roster.start.incarnation.run();
+Task<> OtherRuns::maintain(const Stores& stores) {
+  std::optional<Opened> other = co_await open(stores);
+  if (!other) co_return;
+  const std::uint64_t run = other->roster.start.incarnation.run();
   // Its folder may be one that only an absent machine sees.
   const auto is_here = [this](const std::string& name) {
     return std::ranges::count(cluster_->names(), name) > 0;
   };
-  const bool has_saved = ward->manifest.state().id.incarnation.run() == run;
-  if (!has_saved && std::ranges::all_of(ward->roster.groups[0], is_here) &&
+  const bool has_saved = other->manifest.state().id.incarnation.run() == run;
+  if (!has_saved && std::ranges::all_of(other->roster.groups[0], is_here) &&
       std::ranges::all_of(stores, [](const auto& store) { return store.second.is_forsaken; })) {
     const request::Evict evict{run};
     auto round = cluster_->calls().ask_all(cluster_->keepers(), evict, cluster_->deadline_s());
     co_await round;
-  } else if (ward->is_at_rest()) {
-    co_await repair(*ward);
+  } else if (other->is_at_rest()) {
+    co_await repair(*other);
   }
 }
 
-Task<> Steward::repair(Ward& ward) {
-  const Manifest& manifest = ward.manifest;
+Task<> OtherRuns::repair(Opened& other) {
+  const Manifest& manifest = other.manifest;
   const auto lacks = [&](const SetId& set, int least) {
     least = std::min<int>(least, std::ssize(cluster_->names()));
-    return ward.has_piece(set, [=](int copies) { return copies < least; });
+    return other.has_piece(set, [=](int copies) { return copies < least; });
   };
   const auto lacks_manifest = [&](int machine) {
-    return !ward.inventories.contains(machine) ||
-           std::ranges::count(ward.inventories[machine].manifests, manifest.id()) == 0;
+    return !other.inventories.contains(machine) ||
+           std::ranges::count(other.inventories[machine].manifests, manifest.id()) == 0;
   };
   const auto with_manifest = std::ranges::count_if(
-      ward.inventories, [&](const auto& store) { return !lacks_manifest(store.first); });
+      other.inventories, [&](const auto& store) { return !lacks_manifest(store.first); });
   const auto left_out =
-      std::ssize(*ward.stores) - std::ssize(ward.inventories) - std::ssize(ward.outdated);
-  bool is_short = with_manifest < std::min<std::int64_t>(std::ssize(ward.roster.groups[0]),
+      std::ssize(*other.stores) - std::ssize(other.inventories) - std::ssize(other.outdated);
+  bool is_short = with_manifest < std::min<std::int64_t>(std::ssize(other.roster.groups[0]),
                                                          cluster_->sound_disks() - left_out);
   bool has_extra = false;
   bool lacks_extra = false;
   const auto count = [&](const SetId& set, int least, int wanted) {
     is_short |= lacks(set, least);
     lacks_extra |= lacks(set, wanted);
-    has_extra |= wanted > least && ward.has_piece(set, [=](int copies) { return copies > least; });
+    has_extra |= wanted > least && other.has_piece(set, [=](int copies) { return copies > least; });
   };
   for (const PieceSet& set : manifest.sets)
     count(set.id, manifest.copies_of(manifest.state()), manifest.copies_of(set));
   for (const auto& part : manifest.parts())
     count(part.set, manifest.least_copies_of(*part.series), part.series->copies);
   // Full disks give up all the extra copies, and a machine that is gone takes only some.
-  is_short |= has_extra && lacks_extra && with_manifest < std::ssize(ward.roster.groups[0]);
+  is_short |= has_extra && lacks_extra && with_manifest < std::ssize(other.roster.groups[0]);
   if (!is_short) co_return;
 
   cluster_->world().say(
-      fmt::format("the run of {} has lost copies, which are made again", folder_of(*ward.stores)));
-  repaired_[ward.roster.start.incarnation.run()] = ward.holders;
+      fmt::format("the run of {} has lost copies, which are made again", folder_of(*other.stores)));
+  repaired_[other.roster.start.incarnation.run()] = other.holders;
   const std::function all = [](const Manifest::Part&) { return true; };
-  co_await find_sets(ward, all);
-  const std::set<int> lodged = co_await lodge(ward);
-  co_await copy_pieces(ward, lodged);
-  if (std::ssize(lodged) <
+  co_await find_sets(other, all);
+  const std::set<int> writable = co_await make_writable(other);
+  co_await copy_pieces(other, writable);
+  if (std::ssize(writable) <
       std::min<std::int64_t>(manifest.copies_of(manifest.state()), std::ssize(cluster_->names()))) {
     cluster_->world().say(
         fmt::format("the run of {} still LACKS copies: too few machines can take them",
-                    folder_of(*ward.stores)));
+                    folder_of(*other.stores)));
   }
 
   // The manifest comes last, so that the next start goes on if this one is cut short.
   std::vector<int> lacking;
-  for (const int machine : lodged) {
+  for (const int machine : writable) {
     if (lacks_manifest(machine)) lacking.push_back(cluster_->keepers()[machine]);
   }
   const auto put = [&](std::string name, Buffer bytes) {
     const request::PutRecord record{Place::other, std::move(name), std::move(bytes)};
     return cluster_->calls().ask_all(lacking, record, cluster_->deadline_s());
   };
-  for (const PieceSet& set : std::span(ward.sets).subspan(manifest.sets.size())) {
+  for (const PieceSet& set : std::span(other.sets).subspan(manifest.sets.size())) {
     auto round = put(list_name(set.id), seal(PartList::of(set)));
     throw_if_final(co_await round);
   }
-  auto noted = put(kNoteName, seal(ward.roster));
+  auto noted = put(kNoteName, seal(other.roster));
   throw_if_final(co_await noted);
   auto round = put(manifest_name(manifest.id()), seal(manifest));
   throw_if_final(co_await round);
@@ -285,42 +286,42 @@ Task<> Steward::repair(Ward& ward) {
   co_await logged;
 }
 
-Task<std::set<int>> Steward::lodge(const Ward& ward) const {
+Task<std::set<int>> OtherRuns::make_writable(const Opened& other) const {
   std::vector<int> keepers;
   for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
     if (cluster_->placement().is_excluded(m)) continue;
-    if (ward.inventories.contains(m) || ward.outdated.contains(m) || !ward.stores->contains(m))
+    if (other.inventories.contains(m) || other.outdated.contains(m) || !other.stores->contains(m))
       keepers.push_back(cluster_->keepers()[m]);
   }
-  const std::string folder = folder_of(*ward.stores);
+  const std::string folder = folder_of(*other.stores);
   const request::Lodge request{folder.empty() ? "" : folder + '\n'};
   auto round = cluster_->calls().ask_all(keepers, request, cluster_->deadline_s());
   const auto replies = co_await round;
   throw_if_final(replies);
-  std::set<int> lodged;
+  std::set<int> writable;
   for (const auto& reply : replies) {
-    if (!reply.error) lodged.insert(cluster_->placement().machine_of(reply.rank));
+    if (!reply.error) writable.insert(cluster_->placement().machine_of(reply.rank));
   }
-  co_return lodged;
+  co_return writable;
 }
 
-Task<> Steward::copy_pieces(Ward& ward, std::set<int> lodged) const {
+Task<> OtherRuns::copy_pieces(Opened& other, std::set<int> writable) const {
   const Placement& placement = cluster_->placement();
   std::set<int> failed;
   for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
-    if (!lodged.contains(m)) failed.insert(m);
+    if (!writable.contains(m)) failed.insert(m);
   }
   const bool is_spread = cluster_->outlives_two() &&
-                         ward.manifest.copies_of(ward.manifest.state()) == 2 &&
-                         cluster_->settings().stage_of(ward.manifest).is_finished;
+                         other.manifest.copies_of(other.manifest.state()) == 2 &&
+                         cluster_->settings().stage_of(other.manifest).is_finished;
   // Every piece gets its second copy before any gets a third.
-  for (int copies = 2, round = 0; copies <= std::ssize(lodged) && round < kMostRounds;) {
+  for (int copies = 2, round = 0; copies <= std::ssize(writable) && round < kMostRounds;) {
     std::vector<std::pair<int, Order>> orders;
     std::vector<std::vector<int>*> owners;
     bool wants_more = false;
-    for (PieceSet& set : ward.sets) {
-      int wanted = ward.manifest.copies_of(set);
-      if (set.id == ward.manifest.state().id && is_spread) wanted = std::max(wanted, 3);
+    for (PieceSet& set : other.sets) {
+      int wanted = other.manifest.copies_of(set);
+      if (set.id == other.manifest.state().id && is_spread) wanted = std::max(wanted, 3);
       wants_more |= wanted > copies;
       for (int p = 0; p < std::ssize(set.pieces) && wanted >= copies; ++p) {
         std::vector<int>& holders = set.pieces[p].holders;
@@ -348,7 +349,7 @@ Task<> Steward::copy_pieces(Ward& ward, std::set<int> lodged) const {
   }
 }
 
-Task<bool> Steward::shed_next() {
+Task<bool> OtherRuns::shed_next() {
   if (!unshed_) {
     // They are taken from the back, so the repairs are undone last.
     const std::vector<Stores> runs = co_await list();
@@ -373,21 +374,21 @@ Task<bool> Steward::shed_next() {
   co_return false;
 }
 
-Task<bool> Steward::shed(const Stores& stores, bool undoes_repair) const {
-  std::optional<Ward> ward = co_await call_on(stores);
-  if (!ward || !ward->is_at_rest()) co_return false;
+Task<bool> OtherRuns::shed(const Stores& stores, bool undoes_repair) const {
+  std::optional<Opened> other = co_await open(stores);
+  if (!other || !other->is_at_rest()) co_return false;
   const std::function has_extra = [&](const Manifest::Part& part) {
-    const int least = ward->manifest.least_copies_of(*part.series);
-    return undoes_repair || ward->has_piece(part.set, [=](int copies) { return copies > least; });
+    const int least = other->manifest.least_copies_of(*part.series);
+    return undoes_repair || other->has_piece(part.set, [=](int copies) { return copies > least; });
   };
-  co_await find_sets(*ward, has_extra);
+  co_await find_sets(*other, has_extra);
 
   bool has_shed = false;
-  for (PieceSet& set : ward->sets) {
-    const int least = ward->manifest.least_copies_of(set);
+  for (PieceSet& set : other->sets) {
+    const int least = other->manifest.least_copies_of(set);
     std::vector<Need> needs = needs_of(set, {least, least});
     if (undoes_repair) {
-      const auto& before = repaired_.at(ward->roster.start.incarnation.run());
+      const auto& before = repaired_.at(other->roster.start.incarnation.run());
       for (Need& need : needs) {
         const auto held = before.find({set.id, need.rank});
         if (held == before.end() || held->second.empty()) continue;
@@ -407,7 +408,7 @@ Task<bool> Steward::shed(const Stores& stores, bool undoes_repair) const {
   co_return has_shed;
 }
 
-Task<> Steward::find_unarchived(std::set<std::uint64_t> opened, bool only_at_rest) {
+Task<> OtherRuns::find_unarchived(std::set<std::uint64_t> opened, bool only_at_rest) {
   if (!cluster_->settings().asking.is_of_this_command) co_return;
   const std::vector<Stores> runs = co_await list();
   for (const Stores& stores : runs) {
@@ -429,7 +430,8 @@ Task<> Steward::find_unarchived(std::set<std::uint64_t> opened, bool only_at_res
   }
 }
 
-Task<bool> Steward::is_behind(const Stores& stores, std::string archive, bool only_at_rest) const {
+Task<bool> OtherRuns::is_behind(const Stores& stores, std::string archive,
+                                bool only_at_rest) const {
   std::set<SetId> saved;
   for (const auto& store : stores)
     saved.insert(store.second.manifests.begin(), store.second.manifests.end());
@@ -446,13 +448,13 @@ Task<bool> Steward::is_behind(const Stores& stores, std::string archive, bool on
   };
   if (std::ranges::any_of(replies[0].value.manifests, is_as_far)) co_return false;
 
-  const std::optional<Ward> ward = co_await call_on(stores);
+  const std::optional<Opened> other = co_await open(stores);
   const Settings& settings = cluster_->settings();
-  if (!ward) co_return false;
+  if (!other) co_return false;
   // It may have ended since the archive was listed, or an outdated roster have named that.
-  if (ward->roster.archive.empty() || (only_at_rest && !ward->is_at_rest())) co_return false;
-  co_return settings.asking.is_of_this_command(settings.stage_of(ward->manifest),
-                                               ward->manifest.summary.ledger);
+  if (other->roster.archive.empty() || (only_at_rest && !other->is_at_rest())) co_return false;
+  co_return settings.asking.is_of_this_command(settings.stage_of(other->manifest),
+                                               other->manifest.summary.ledger);
 }
 
 }  // namespace sbx::checkpoint

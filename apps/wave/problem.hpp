@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <numbers>
 #include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -30,6 +31,7 @@ struct Point {
   Index3 node{};    ///< The nearest.
   Vector3 shift{};  ///< From there, in cells.
 
+  [[nodiscard]] double cells(int axis) const { return node[axis] + shift[axis]; }
   bool operator==(const Point&) const = default;
 };
 
@@ -75,9 +77,25 @@ struct Problem {
 
   [[nodiscard]] Vector3 position_m(const Point& point) const {
     Vector3 metres{};
-    for (int axis = 0; axis < 3; ++axis)
-      metres[axis] = (point.node[axis] + point.shift[axis]) * spacing_m[axis];
+    for (int axis = 0; axis < 3; ++axis) metres[axis] = point.cells(axis) * spacing_m[axis];
     return metres;
+  }
+  /// Beyond a free surface, the field is its own mirror image with the other sign.
+  [[nodiscard]] bool is_odd(int axis) const { return axis == 2 && free_surface; }
+  [[nodiscard]] std::int64_t period(int axis) const { return grid[axis] * (is_odd(axis) ? 2 : 1); }
+  /// Along each axis, by the shorter way round.
+  [[nodiscard]] Vector3 apart_m(const Point& a, const Point& b) const {
+    Vector3 metres{};
+    for (int axis = 0; axis < 3; ++axis) {
+      const double cells = std::abs(a.cells(axis) - b.cells(axis));
+      metres[axis] = std::min(cells, period(axis) - cells) * spacing_m[axis];
+    }
+    return metres;
+  }
+  [[nodiscard]] std::vector<Point> source_points() const {
+    std::vector<Point> points(sources.size());
+    std::ranges::transform(sources, points.begin(), &Source::point);
+    return points;
   }
   /// Whether nothing holds the field's mean in place.
   [[nodiscard]] bool has_free_mean() const { return !sponge.absorbs() && !free_surface; }
@@ -86,12 +104,13 @@ struct Problem {
 
   /// Each source's value in step `n`. Every rank needs them all, so neighbours in the list that
   /// fire together share their exponential.
-  [[nodiscard]] std::vector<double> wavelets(std::int64_t n) const {
+  [[nodiscard]] std::vector<double> wavelets(std::int64_t n) const { return wavelets(sources, n); }
+  [[nodiscard]] std::vector<double> wavelets(std::span<const Source> some, std::int64_t n) const {
     std::vector<double> values;
-    values.reserve(sources.size());
+    values.reserve(some.size());
     if (!wavelet.samples.empty()) {
       double value = 0;
-      for (double last_delay_s = NAN; const auto& source : sources) {
+      for (double last_delay_s = NAN; const auto& source : some) {
         if (std::exchange(last_delay_s, source.delay_s) != source.delay_s)
           value = wavelet.at(n * dt_s - source.delay_s, dt_s);
         values.push_back(source.amplitude * value);
@@ -100,7 +119,7 @@ struct Problem {
     }
     double last_q = 0;
     double decay = 1;
-    for (const auto& [point, peak_hz, delay_s, amplitude] : sources) {
+    for (const auto& [point, peak_hz, delay_s, amplitude] : some) {
       const double q = std::pow(std::numbers::pi * peak_hz * (n * dt_s - delay_s), 2);
       if (q <= 1000 && std::exchange(last_q, q) != q) decay = std::exp(-q);
       values.push_back(q > 1000 ? 0 : amplitude * (1 - 2 * q) * decay);

@@ -72,6 +72,34 @@ def test_a_point_source_gives_the_analytic_traces(tmp_path: Path, free_surface: 
     assert max(errors) < 4e-3, np.round(errors, 4)
 
 
+@pytest.mark.parametrize("free_surface, sources, dz_m", [
+    (True, 1, 10.0), (True, 65, 10.0), (False, 1, 6.0)])
+def test_receivers_near_a_source_and_in_line_give_the_analytic_traces(
+        tmp_path: Path, free_surface: bool, sources: int, dz_m: float) -> None:
+    source = np.array([201.75, 200.0, 4.0])
+    offsets = [0, 3, 10, 25, 40, 55, 65, 75, 140]
+    receivers = source + [[offset, 0, 2] for offset in offsets]
+    keys = small_shot(
+        grid=[56, 44, 24 if free_surface else 72], spacing_m=[10.0, 10.0, dz_m], dt_s=0.00025,
+        steps=680, model={"kind": "uniform", "speed_m_per_s": SPEED}, positions="exact",
+        boundary={"kind": "periodic"}, free_surface=free_surface, wavelet=RICKER,
+        sources=[{"position_m": source.tolist(), "amplitude": 1 / sources}] * sources,
+        receivers_m=receivers.tolist())
+    out = solve(write_run(tmp_path, keys), tmp_path / "out", [2])
+
+    def green(place: Array) -> Array:
+        distances = np.linalg.norm(receivers - place, axis=1)
+        time_s = 0.00025 * np.arange(1, 681)[:, None] - distances / SPEED
+        return np.asarray(ricker(time_s) / (4 * np.pi * SPEED**2 * distances))
+
+    truth: Array = green(source) - free_surface * green(source * [1, 1, -1])
+    traces = np.load(out / "traces.npy")
+    errors = [relative_error(*pair) for pair in zip(traces.T, truth.T)]
+    assert max(errors) < 4e-3, np.round(errors, 4)
+    with segyio.open(out / "traces.sgy", ignore_geometry=True) as file:
+        assert np.array_equal(file.trace.raw[:].T, traces)
+
+
 @pytest.mark.parametrize("free_surface", [False, True])
 def test_a_source_beside_an_interface_is_reciprocal(tmp_path: Path, free_surface: bool) -> None:
     run_file = write_run(tmp_path, small_shot(
@@ -178,11 +206,15 @@ def test_a_bad_row_is_refused_before_any_shot(tmp_path: Path, shots: str, receiv
     assert not (tmp_path / "out").exists()
 
 
-def test_the_log_counts_the_receivers_that_are_too_near(tmp_path: Path) -> None:
-    run_file = write_survey(tmp_path, "shot,x_m,y_m,z_m\n1,50,50,8\n",
-                            "x_m,y_m,z_m\n90,50,6\n250,50,6\n", steps=2)
+@pytest.mark.parametrize("changes, message", [
+    ({}, "receivers.csv, line 4: the receiver is at a source"),
+    ({"positions": "nearest"}, "receivers.csv, line 3: the receiver is near a source or in line")])
+def test_the_log_names_a_receiver_that_keeps_a_false_event(tmp_path: Path, changes: Keys,
+                                                           message: str) -> None:
+    run_file = write_survey(tmp_path, "shot,x_m,y_m,z_m\n1,250,50,250\n2,50,50,18\n",
+                            "x_m,y_m,z_m\n150,200,18\n250,50,18\n50,50,18\n", steps=2, **changes)
     log, _ = start(run_file, tmp_path / "out", [1]).communicate()
-    assert "within 9 cells of a source, 1 here" in log
+    assert log.index(message) < log.index("shot 1, 1 of 2") < log.index("finished 2 shots")
 
 
 def test_a_wavelet_that_time_0_would_cut_is_refused(tmp_path: Path) -> None:

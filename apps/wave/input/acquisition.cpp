@@ -9,6 +9,7 @@
 
 #include "input/wavelet_file.hpp"
 #include "model/copies.hpp"
+#include "physics/near_field.hpp"
 
 namespace wave {
 namespace {
@@ -59,6 +60,23 @@ std::string why_cut_off(const Source& source, const SampledWavelet& wavelet) {
       -first_s - source.delay_s);
 }
 
+/// Returns whether there was anything to say. `name` gives the receiver's place in the input.
+bool warn_of_false_event(const Problem& problem, std::span<const Source> sources,
+                         const Point& receiver, const std::function<std::string()>& name) {
+  const auto is_cause = [&](const Source& source) {
+    return keeps_false_event(problem, source.point, receiver);
+  };
+  if (std::ranges::none_of(sources, is_cause)) return false;
+  fmt::print(
+      "{} {}\n", name(),
+      problem.between_nodes
+          ? "is at a source, where the true field is infinite. Any such trace is wrong while "
+            "the source fires; move the receiver by a hundredth of a cell or more"
+          : "is near a source or in line with one. Any such trace has a false event while "
+            R"(the source fires; set positions = "exact" to remove it)");
+  return true;
+}
+
 }  // namespace
 
 Acquisition::Acquisition(const Team& team, Settings settings)
@@ -92,6 +110,20 @@ Acquisition::Acquisition(const Team& team, Settings settings)
     shots_ = team.broadcast(std::move(shots_));
   }
   if (const auto& file = settings_.receivers_file) on_root(*file, [&] { read_receivers(*file); });
+  for (std::size_t i = 0;
+       team.is_root() && !settings_.receivers_file && i < problem.receivers.size(); ++i) {
+    if (warn_in_any_shot(problem.receivers[i], [&] { return fmt::format("receivers_m[{}]", i); }))
+      break;
+  }
+}
+
+bool Acquisition::warn_in_any_shot(const Point& receiver,
+                                   const std::function<std::string()>& name) const {
+  const auto warn = [&](const std::vector<Source>& sources) {
+    return warn_of_false_event(settings_.problem, sources, receiver, name);
+  };
+  return warn(settings_.problem.sources) ||
+         std::ranges::any_of(sources_, [&](const auto& shot) { return warn(shot.second); });
 }
 
 void Acquisition::read_shots(const TableFile& file) {
@@ -111,11 +143,19 @@ void Acquisition::read_shots(const TableFile& file) {
 void Acquisition::read_receivers(const TableFile& file) {
   const auto table = read_table(file, {"x_m", "y_m", "z_m"}, {"shot"});
   const bool by_shot = table.find(0, "shot").has_value();
+  bool has_warned = false;
   for (std::size_t row = 0; row < table.rows(); ++row) {
     if (by_shot && !sources_.contains(shot_in(table, row)))
       table.refuse(row, fmt::format("shot {} is in no table of shots", shot_in(table, row)));
     auto& receivers = by_shot ? receivers_[shot_in(table, row)] : settings_.problem.receivers;
-    receivers.push_back(point_in(table, row, settings_.problem));
+    const Point& point = receivers.emplace_back(point_in(table, row, settings_.problem));
+    if (has_warned) continue;
+    const auto name = [&] {
+      return fmt::format("{}, line {}: the receiver", file.path.string(), table.line(row));
+    };
+    has_warned =
+        by_shot ? warn_of_false_event(settings_.problem, sources_[shot_in(table, row)], point, name)
+                : warn_in_any_shot(point, name);
   }
   for (const auto shot : shots_) {
     if (by_shot && !receivers_.contains(shot))

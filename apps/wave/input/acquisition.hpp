@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "input/settings.hpp"
@@ -25,6 +27,8 @@ class Acquisition {
  private:
   void read_shots(const TableFile& file);
   void read_receivers(const TableFile& file);
+  /// Says so, and returns true, if the receiver keeps a false event.
+  bool warn_in_any_shot(const Point& receiver, const std::function<std::string()>& name) const;
 
   const Team& team_;
   Settings settings_;

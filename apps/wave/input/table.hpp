@@ -29,6 +29,7 @@ class Table {
   [[nodiscard]] double at(std::size_t row, std::string_view name) const;
   /// The names of the columns that were not read.
   [[nodiscard]] const std::vector<std::string>& others() const { return others_; }
+  [[nodiscard]] std::int64_t line(std::size_t row) const { return lines_[row]; }
   [[noreturn]] void refuse(std::size_t row, std::string_view problem) const;
 
  private:

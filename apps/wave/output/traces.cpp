@@ -60,7 +60,8 @@ class NpyTraces {
 /// Only the root has a `folder`, and so a writer.
 template <class Writer>
 void write_file(const Team& team, sbx::Run& run, const OutputFolder* folder,
-                const Settings& settings, const std::string& name, const std::string& origin) {
+                const Settings& settings, const std::string& name, const std::string& origin,
+                const std::optional<NearField>& near_field) {
   if (has_receipt(team, folder, name, origin)) return;
   std::optional<Writer> writer;
   if (folder != nullptr) writer.emplace(folder->staged(name), settings.problem, settings.steps);
@@ -69,10 +70,11 @@ void write_file(const Team& team, sbx::Run& run, const OutputFolder* folder,
       Writer::kByRows ? std::pair(settings.steps, receivers) : std::pair(receivers, settings.steps);
   for_each_stretch(receivers > 0 ? lines : 0, batch_of(length), [&](auto first, auto count) {
     if (first > 0) run.heed_stop();
-    const auto batch =
-        run.traces(Writer::kByRows ? sbx::TraceWindow{.first_step = first, .steps = count}
-                                   : sbx::TraceWindow{first, count});
+    const auto window = Writer::kByRows ? sbx::TraceWindow{.first_step = first, .steps = count}
+                                        : sbx::TraceWindow{first, count};
+    auto batch = run.traces(window);
     if (!writer) return;
+    if (near_field) near_field->add_to(batch, window);
     writer->append(batch);
     run.still_working();
   });
@@ -85,9 +87,10 @@ void write_file(const Team& team, sbx::Run& run, const OutputFolder* folder,
 
 template <class T>
 void write_traces(const Team& team, sbx::Run& run, const OutputFolder* folder,
-                  const Settings& settings, const std::string& origin) {
-  write_file<NpyTraces<T>>(team, run, folder, settings, "traces.npy", origin);
-  write_file<SegyTraces>(team, run, folder, settings, "traces.sgy", origin);
+                  const Settings& settings, const std::string& origin,
+                  const std::optional<NearField>& near_field) {
+  write_file<NpyTraces<T>>(team, run, folder, settings, "traces.npy", origin, near_field);
+  write_file<SegyTraces>(team, run, folder, settings, "traces.sgy", origin, near_field);
 }
 
 template <class T>
@@ -105,9 +108,9 @@ sbx::Bytes traces_of_version_1(sbx::Run& run) {
 }
 
 template void write_traces<float>(const Team&, sbx::Run&, const OutputFolder*, const Settings&,
-                                  const std::string&);
+                                  const std::string&, const std::optional<NearField>&);
 template void write_traces<double>(const Team&, sbx::Run&, const OutputFolder*, const Settings&,
-                                   const std::string&);
+                                   const std::string&, const std::optional<NearField>&);
 template sbx::Bytes traces_of_version_1<float>(sbx::Run&);
 template sbx::Bytes traces_of_version_1<double>(sbx::Run&);
 

@@ -14,11 +14,9 @@ double stencil_weight(double distance) {
 
 Tap folded(const Problem& problem, std::int64_t node, int axis) {
   const auto n = problem.grid[axis];
-  // Beyond a free surface, the field is its own mirror image with the other sign.
-  const bool is_odd = axis == 2 && problem.free_surface;
-  const auto period = is_odd ? 2 * n : n;
+  const auto period = problem.period(axis);
   node = (node % period + period) % period;
-  if (is_odd && node % n == 0) return {0, 0};
+  if (problem.is_odd(axis) && node % n == 0) return {0, 0};
   return node < n ? Tap{node, 1} : Tap{period - node, -1};
 }
 

@@ -10,6 +10,7 @@ namespace wave {
 
 /// No node of a stencil is further from the point's own.
 constexpr std::int64_t kStencilRadius = 6;
+constexpr std::int64_t kStencilWidth = 2 * kStencilRadius + 1;
 
 struct Tap {
   std::int64_t node = 0;

@@ -17,15 +17,19 @@ using std::numbers::pi;
 constexpr std::size_t kMostSources = 64;
 /// The width of the Gaussian that keeps the near part of the second derivative.
 constexpr double kNearCells = 3.5;
-constexpr std::int64_t kWidth = 2 * kStencilRadius + 1;
+constexpr std::int64_t kNearEnd = 30;
 /// Indexed by the distance from the source's node, plus `kStencilRadius`.
-using Row = std::array<double, kWidth>;
+using Row = std::array<double, kStencilWidth>;
+
+double sign(std::int64_t d) { return d % 2 == 0 ? 1.0 : -1.0; }
+
+double near_coupling(std::int64_t d) {
+  return 2 * sign(d) / d / d * std::exp(-std::pow(d / kNearCells, 2));
+}
 
 /// The far part of minus the second derivative on `period` nodes, by distance. It begins so
 /// smoothly that waves of three nodes or more do not feel it.
 std::vector<double> far_coupling(std::int64_t period) {
-  constexpr std::int64_t kNearEnd = 30;
-  const auto sign = [](std::int64_t d) { return d % 2 == 0 ? 1.0 : -1.0; };
   std::vector<double> far(period);
   for (std::int64_t d = 1; d < period; ++d) {
     const double angle = pi * d / period;
@@ -33,7 +37,7 @@ std::vector<double> far_coupling(std::int64_t period) {
              (period % 2 == 0 ? 1 : std::cos(angle));
   }
   for (std::int64_t d = 1; d < kNearEnd; ++d) {
-    const double near = 2 * sign(d) / d / d * std::exp(-std::pow(d / kNearCells, 2));
+    const double near = near_coupling(d);
     far[d % period] -= near;
     far[(period - d % period) % period] -= near;
   }
@@ -43,13 +47,11 @@ std::vector<double> far_coupling(std::int64_t period) {
 
 /// That coupling from the source's taps to each of the box's planes.
 std::vector<double> along(const Problem& problem, const Point& point, const Box& box, int axis) {
-  const bool is_odd = axis == 2 && problem.free_surface;
-  const auto period = problem.grid[axis] * (is_odd ? 2 : 1);
-  const auto far = far_coupling(period);
+  const auto far = far_coupling(problem.period(axis));
   std::vector<double> line(box.extent[axis]);
   for (const auto& [from, weight] : taps(problem, point, axis)) {
     for (auto to = box.origin[axis]; double& value : line) {
-      const double image = is_odd ? far[to + from] : 0;
+      const double image = problem.is_odd(axis) ? far[to + from] : 0;
       value += weight * (far[std::abs(to++ - from)] - image);
     }
   }
@@ -58,8 +60,7 @@ std::vector<double> along(const Problem& problem, const Point& point, const Box&
 
 /// What the coupling acts on: the source's field at the axis's Nyquist wavenumber, over the next
 /// two axes. It is evanescent, and depends little on the frequency.
-std::array<Row, kWidth> across(const Problem& problem, const Point& point, double wavenumber_per_m,
-                               int axis) {
+TailSection across(const Problem& problem, const Point& point, double wavenumber_per_m, int axis) {
   constexpr int kSamples = 32;
   // The near part of the second derivative, at the Nyquist wavenumber.
   constexpr double kNearSymbol =
@@ -73,50 +74,49 @@ std::array<Row, kWidth> across(const Problem& problem, const Point& point, doubl
     for (int m = 0; m < kSamples; ++m) {
       const double k = pi * (m + 0.5) / kSamples;
       symbols[side][m] = std::pow(k * ratio, 2);
-      for (int from = 0; from < kWidth; ++from) {
+      for (int from = 0; from < kStencilWidth; ++from) {
         const double weight = stencil_weight(from - kStencilRadius - point.shift[other]);
-        for (int to = 0; to < kWidth; ++to)
+        for (int to = 0; to < kStencilWidth; ++to)
           waves[side][m][to] += weight * std::cos(k * (to - from)) / kSamples;
       }
     }
   }
   const double stiffness =
       kNearSymbol - std::pow(std::min(wavenumber_per_m * spacing_m, pi / 2), 2);
-  std::array<Row, kWidth> field{};
+  TailSection field{};
   for (int m = 0; m < kSamples; ++m) {
     Row row{};
     for (int n = 0; n < kSamples; ++n) {
-      for (int j = 0; j < kWidth; ++j)
+      for (int j = 0; j < kStencilWidth; ++j)
         row[j] += waves[1][n][j] / (stiffness + symbols[0][m] + symbols[1][n]);
     }
-    for (int i = 0; i < kWidth; ++i) {
-      for (int j = 0; j < kWidth; ++j) field[i][j] += waves[0][m][i] * row[j];
+    for (int i = 0; i < kStencilWidth; ++i) {
+      for (int j = 0; j < kStencilWidth; ++j) field[i][j] += waves[0][m][i] * row[j];
     }
   }
   return field;
 }
 
-void for_each_on_axis(const Problem& problem, const Point& point, double wavenumber_per_m,
+void for_each_on_axis(const Problem& problem, const Source& source, double speed_m_per_s,
                       const Box& box, int axis,
                       const std::function<void(std::int64_t, double)>& visit) {
-  // A thousandth of the field on the line of a source at a node.
-  constexpr double kNegligible = 1e-4;
+  const Point& point = source.point;
   Box bundle{point.node, {1, 1, 1}};
   bundle.origin[axis] = box.origin[axis];
   if (problem.grid[axis] == 1 || !is_within_reach(problem.grid, bundle, box)) return;
   const auto line = along(problem, point, box, axis);
-  const auto field = across(problem, point, wavenumber_per_m, axis);
+  const auto field = tail_section(problem, source, speed_m_per_s, axis);
   const int first = (axis + 1) % 3;
   const int second = (axis + 2) % 3;
-  for (int i = 0; i < kWidth; ++i) {
-    for (int j = 0; j < kWidth; ++j) {
+  for (int i = 0; i < kStencilWidth; ++i) {
+    for (int j = 0; j < kStencilWidth; ++j) {
       const Tap a = folded(problem, point.node[first] + i - kStencilRadius, first);
       const Tap b = folded(problem, point.node[second] + j - kStencilRadius, second);
       const double weight = a.weight * b.weight * field[i][j];
       Index3 node = box.origin;
       node[first] = a.node;
       node[second] = b.node;
-      if (std::abs(weight) < kNegligible || offset_in(box, node) < 0) continue;
+      if (weight == 0 || offset_in(box, node) < 0) continue;
       for (const double value : line) {
         if (value != 0) visit(offset_in(box, node), weight * value);
         ++node[axis];
@@ -131,33 +131,28 @@ bool cancels_tails(const Problem& problem) {
   return problem.between_nodes && problem.sources.size() <= kMostSources;
 }
 
-std::string note_on_false_events(const Problem& problem) {
-  if (!problem.between_nodes || problem.receivers.empty()) return "";
-  const auto note = [](const std::string& which) {
-    return fmt::format("receivers {} may show a false event at the time of the shot", which);
-  };
-  if (!cancels_tails(problem))
-    return note(fmt::format("in line with one of over {} sources", kMostSources));
-  constexpr double kCloseCells = 9;
-  const auto close = std::ranges::count_if(problem.receivers, [&](const Point& receiver) {
-    return std::ranges::any_of(problem.sources, [&](const Source& source) {
-      const auto cells = [&](int axis) {
-        return receiver.node[axis] - source.point.node[axis] + receiver.shift[axis] -
-               source.point.shift[axis];
-      };
-      return std::hypot(cells(0), cells(1), cells(2)) < kCloseCells;
-    });
-  });
-  return close == 0
-             ? ""
-             : note(fmt::format("within {} cells of a source, {} here,", kCloseCells, close));
+double far_symbol(double k) {
+  double symbol = k * k;
+  for (std::int64_t d = 1; d < kNearEnd; ++d)
+    symbol -= 2 * near_coupling(d) * (std::cos(k * d) - 1);
+  return symbol;
+}
+
+TailSection tail_section(const Problem& problem, const Source& source, double speed_m_per_s,
+                         int axis) {
+  // A thousandth of the field on the line of a source at a node.
+  constexpr double kNegligible = 1e-4;
+  auto section = across(problem, source.point, 2 * pi * source.peak_hz / speed_m_per_s, axis);
+  for (Row& row : section)
+    std::ranges::replace_if(
+        row, [](double weight) { return std::abs(weight) < kNegligible; }, 0.0);
+  return section;
 }
 
 void for_each_tail_tap(const Problem& problem, const Source& source, double speed_m_per_s,
                        const Box& box, const std::function<void(std::int64_t, double)>& visit) {
-  const double wavenumber_per_m = 2 * pi * source.peak_hz / speed_m_per_s;
   for (int axis = 0; axis < 3; ++axis)
-    for_each_on_axis(problem, source.point, wavenumber_per_m, box, axis, visit);
+    for_each_on_axis(problem, source, speed_m_per_s, box, axis, visit);
 }
 
 }  // namespace wave

@@ -3,9 +3,10 @@
 // tails. See journal/false-first-arrival.md.
 #pragma once
 
+#include <array>
 #include <functional>
-#include <string>
 
+#include "physics/stencil.hpp"
 #include "problem.hpp"
 
 namespace wave {
@@ -14,8 +15,14 @@ namespace wave {
 /// their lines would cost more than the step.
 bool cancels_tails(const Problem& problem);
 
-/// Which traces keep a false event although their positions are exact, or nothing.
-std::string note_on_false_events(const Problem& problem);
+/// Along an axis, the forces are the source's stencil under a filter with this gain, at `k` radians
+/// a cell.
+double far_symbol(double k);
+
+/// Across it, they have these weights over the next two axes, around the source's node.
+using TailSection = std::array<std::array<double, kStencilWidth>, kStencilWidth>;
+TailSection tail_section(const Problem& problem, const Source& source, double speed_m_per_s,
+                         int axis);
 
 /// Calls `visit(offset, weight)` for the forces that lie in `box`, in the same order on any boxes.
 /// A node may come several times. The weights are in units of the source's force, and sum to 0.

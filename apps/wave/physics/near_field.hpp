@@ -1,0 +1,41 @@
+// No grid holds a point source's `1 / r`. What is missing would show near the source, and along its
+// axes, as a false event at the time of the shot. It follows from the wavelet alone, so under exact
+// positions it is added as the traces are written. See journal/false-first-arrival.md.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <span>
+#include <utility>
+
+#include "physics/near_field_series.hpp"
+#include "problem.hpp"
+#include "sbx/traces.hpp"
+
+namespace wave {
+
+class NearField {
+ public:
+  /// The speeds are at each source's and each receiver's nearest node, in m/s.
+  NearField(const Problem& problem, std::span<const double> source_speeds,
+            std::span<const double> receiver_speeds, const std::function<void()>& still_working);
+
+  /// `table` has the samples of `window`.
+  void add_to(sbx::TraceTable& table, const sbx::TraceWindow& window) const;
+
+ private:
+  using Terms = NearFieldSeries::Terms;
+
+  const Problem& problem_;
+  /// Derivatives in time are differences over so many steps, which bounds their gain.
+  std::int64_t stride_ = 1;
+  /// By a wavelet's `peak_hz` and `delay_s`, and by receiver: the weights of its even differences.
+  std::map<std::pair<double, double>, std::map<std::int64_t, Terms>> weights_;
+};
+
+/// Whether `NearField` leaves such a receiver as it is. At a source the true field is infinite, and
+/// positions at their nearest nodes define the traces as those nodes' values.
+bool keeps_false_event(const Problem& problem, const Point& source, const Point& receiver);
+
+}  // namespace wave

@@ -41,6 +41,13 @@ A stop, or a restart that takes a machine back, does not reset it.
 If the last start failed before it saved, the first save comes within two seconds, and the time to the next grows by half each time.
 So a run ends however often it fails. A run that saves only by steps also does that after two failed starts in a row.
 
+## Dear checks
+
+On 128 machines a job lost a machine at step 130, 115 s after 154 s of checks and before any save. No failure had come yet, so the interval was the user's.
+A start whose first step comes 30 s or more after its restore now saves at once, unless it has resumed a checkpoint. Until two failures give a rate, its own age then stands for `M`.
+With 480 s of checks and saves of 5 s, the next save follows after 70 s, and ten minutes are reached after ten hours. By that formula, ten calm hours spend 1.5% in saves in place of 0.8%. No real job has shown it yet.
+Quick starts keep the user's interval: theirs are small jobs, which seldom fail.
+
 ## A machine that returns
 
 One real job, with four machines in network namespaces, no spare and an interval of 600 s, had a machine cut off six times for 7 s. It was taken back after the first time, and lost again 9 s later.

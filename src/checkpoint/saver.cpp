@@ -268,7 +268,8 @@ void Saver::end_step(std::int64_t step) {
   step_ = step;
   kept_.set_step(step);
   changed_ = true;
-  if (!first_step_s_) first_step_s_ = now_s();
+  if (!first_step_s_)
+    interval_.note_first_step(first_step_s_.emplace(now_s()) - last_begun_s_, saved_step_ > 0);
   turn_.note_cut_passed();
   if (!turn_.is_member()) await_outer_step();
   if (stopping_ && (kept_.holds_commit() || turn_.is_member())) return;

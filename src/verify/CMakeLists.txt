@@ -25,6 +25,7 @@ target_sources(sbx PRIVATE
   marks.cpp
   noise_checks.cpp
   output_pattern.cpp
+  passed_stages.cpp
   place.cpp
   pricer.cpp
   reading.cpp

@@ -67,6 +67,17 @@ bool Amplitudes::forces_anyway() const {
   return !trial_->state().at_rest();
 }
 
+std::uint64_t Amplitudes::fire_all() const {
+  std::vector<double> ranges(highs_.size());
+  std::ranges::transform(highs_, lows_, ranges.begin(), std::minus{});
+  trial_->load_rest();
+  trial_->advance(ranges);
+  const comm::Communicator& comm = *trial_->subject().comm;
+  return comm.all_reduce(
+      Certificates::key_of(comm.rank(), trial_->state().digest(), projections_, scales()),
+      MPI_BXOR);
+}
+
 bool Amplitudes::only_add(const LocalSteps& steps, double probe_energy) const {
   if (empty()) return true;
   // Neither they nor their sum is a simple fraction, which a periodic function could match.

@@ -27,6 +27,8 @@ class Amplitudes {
   [[nodiscard]] bool empty() const { return highs_.empty(); }
   /// For each step, of its amplitudes.
   [[nodiscard]] const std::vector<Projection>& projections() const { return projections_; }
+  /// A digest of those, and of what a real step with all of them makes of a state at rest.
+  [[nodiscard]] std::uint64_t fire_all() const;
   /// Whether the step is jointly linear in the state and in amplitudes as large as the real ones.
   [[nodiscard]] bool only_add(const LocalSteps& steps, double probe_energy) const;
   /// Whether the step moves a state at rest though all amplitudes are 0.

@@ -11,6 +11,8 @@
 #include <fstream>
 #include <random>
 #include <span>
+#include <string>
+#include <string_view>
 #include <utility>
 
 #include "base/background.hpp"
@@ -30,11 +32,15 @@ constexpr double kPatience_s = 3;
 /// A certificate is a few percent of its rank's state at most, and saves come first.
 constexpr std::uintmax_t kRoomOverSize = 1024;
 
+constexpr std::string_view kRankFolder = "rank";
+
+std::string name_of(std::uint64_t key) { return fmt::format("{:016x}", key); }
+
 std::size_t most_kept(Scope scope) { return scope == Scope::rank ? 4 : 32; }
 
 /// The latest is first.
 std::deque<Entry>& in_memory(Scope scope) {
-  thread_local std::array<std::deque<Entry>, 2> entries;
+  thread_local std::array<std::deque<Entry>, 3> entries;
   return entries.at(static_cast<std::size_t>(scope));
 }
 
@@ -97,6 +103,7 @@ CertificateCache::CertificateCache(const fs::path& out) {
   std::error_code no_working_folder;
   if (const fs::path store = base::environment_text("SBX_STORE"); !store.empty()) {
     folder_ = fs::absolute(store / "certificates", no_working_folder);
+    is_in_store_ = true;
   } else if (!out.empty()) {
     folder_ = fs::absolute(out / "../.sbx-certificates", no_working_folder).lexically_normal();
   }
@@ -132,8 +139,22 @@ bool CertificateCache::has_folder() {
 }
 
 fs::path CertificateCache::file_of(Scope scope, int rank, std::uint64_t key) const {
-  return folder_ / (scope == Scope::run ? "all" : fmt::format("rank{}", rank)) /
-         fmt::format("{:016x}", key);
+  const char* const common = scope == Scope::run ? "all" : "job";
+  return folder_ / (scope == Scope::rank ? fmt::format("{}{}", kRankFolder, rank) : common) /
+         name_of(key);
+}
+
+std::vector<int> CertificateCache::ranks_with(std::uint64_t key) {
+  if (!is_in_store()) return {};
+  return on_disk([folder = folder_, key] {
+    std::vector<int> ranks;
+    for (const auto& entry : fs::directory_iterator(folder)) {
+      const std::string name = entry.path().filename();
+      if (name.starts_with(kRankFolder) && fs::exists(entry.path() / name_of(key)))
+        ranks.push_back(std::stoi(name.substr(kRankFolder.size())));
+    }
+    return ranks;
+  });
 }
 
 std::optional<Buffer> CertificateCache::read(Scope scope, int rank, std::uint64_t key) {

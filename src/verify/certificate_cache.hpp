@@ -9,8 +9,9 @@
 
 namespace sbx::run {
 
-/// Whether a certificate is the same on all ranks, or each has a part of its own.
-enum class Scope : std::uint8_t { run, rank };
+/// Whether a certificate is the same on all ranks, or each has a part of its own. One of a `job` is
+/// the same on all, and serves no other.
+enum class Scope : std::uint8_t { run, rank, job };
 
 /// No call is collective. A disk that fails, hangs or is nearly full only loses certificates.
 class CertificateCache {
@@ -21,6 +22,10 @@ class CertificateCache {
   [[nodiscard]] std::optional<std::vector<std::byte>> read(Scope scope, int rank,
                                                            std::uint64_t key);
   void write(Scope scope, int rank, std::uint64_t key, std::vector<std::byte> bytes);
+  /// Whether they lie in this machine's store, and so are lost with it.
+  [[nodiscard]] bool is_in_store() { return is_in_store_ && has_folder(); }
+  /// If so, the ranks whose parts are there.
+  [[nodiscard]] std::vector<int> ranks_with(std::uint64_t key);
 
  private:
   /// Returns a default value if the disk takes too long, and leaves it alone from then on.
@@ -30,6 +35,7 @@ class CertificateCache {
   [[nodiscard]] std::filesystem::path file_of(Scope scope, int rank, std::uint64_t key) const;
 
   std::filesystem::path folder_;  ///< Empty if there is none.
+  bool is_in_store_ = false;
   bool is_vetted_ = false;
 };
 

@@ -48,14 +48,22 @@ class Certificates {
     write(Certificate::kScope, whole_key(Certificate::kName, key), Serial::to_bytes(certificate));
   }
 
- private:
-  using Serial = base::Serial<base::Integers::fixed>;
-
+  /// These two take a `whole_key`, and are collective.
   std::optional<std::vector<std::byte>> read(Scope scope, std::uint64_t key);
   void write(Scope scope, std::uint64_t key, std::vector<std::byte> bytes);
 
+ private:
+  using Serial = base::Serial<base::Integers::fixed>;
+
+  std::optional<std::vector<std::byte>> read_parts(std::uint64_t key);
+  void copy_to_another_machine(std::uint64_t key, const std::vector<std::byte>& part);
+  /// Of each rank. The first call of either is collective.
+  const std::vector<int>& machines();
+  bool is_first_on_machine();
+
   const comm::Communicator* comm_;
   CertificateCache cache_;
+  std::vector<int> machines_;
   std::uint64_t settings_;  ///< Those that change the noise of test steps.
 };
 

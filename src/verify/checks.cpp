@@ -80,6 +80,7 @@ void Checks::examine(const Subject& subject, std::int64_t steps_done, bool lasti
     initial_.reset();
   }
 
+  if (fresh) stages_.begin(whereabouts_.job_key());
   has_signature_ = lasting && has_stored_signature(steps_done);
   if (!has_signature_) identity.local = {.exchanges = identity.local.exchanges};
   if (!recognise(steps_done, will_lose)) {
@@ -95,7 +96,8 @@ void Checks::examine(const Subject& subject, std::int64_t steps_done, bool lasti
     spot_check_.reset();
   }
   if (lasting && saves_ && !(has_signature_ && recognised_) && steps_done < subject_.last_step)
-    sign();
+    stages_.take(
+        "local signature", [this] { sign(); }, identity.local);
   if (!surely_initial_) initial_.reset();
   give_initial_arrays_back(steps_done);
   if (lasting) return;
@@ -247,7 +249,9 @@ void Checks::price_noise(Trial& trial, Recorder* recorder, std::optional<std::ui
   const auto key = precedent_key(trial, solver.value_or(0), recorder != nullptr);
   precedent_ = solver ? certificates_.find<Precedent>(key) : std::nullopt;
   if (precedent_ && follow_precedent(trial, *precedent_, recorder)) return;
+  if (precedent_ || !solver) stages_.discard();
   precedent_.reset();
+  if (stages_.is_open()) stages_.depend_on(Certificates::key_of(key, lossy_groups()));
 
   NoiseChecks noise(trial, record_.identity, findings);
   if (real_steps_ == 0) noise.fix_draws();
@@ -324,6 +328,8 @@ void Checks::with_trial(const std::function<void(Trial&)>& work) {
   subject_.initial = initial();
   subject_.tolerance = tolerance_;
   subject_.certificates = &certificates_;
+  subject_.stages = &stages_;
+  if (real_steps_ > 0) stages_.close();
   Trial trial(subject_);
   if (!record_.bears_rough_steps) trial.forbid_rough_steps();
   work(trial);

@@ -268,6 +268,7 @@ class Checks {
   bool validated_;
   Whereabouts whereabouts_;
   Certificates certificates_;
+  PassedStages stages_{certificates_};
   CheckRecord record_;
   std::optional<StateCopy> initial_;
   std::optional<HandedBytes> handed_;

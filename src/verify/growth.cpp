@@ -51,24 +51,47 @@ bool NoiseChecks::try_to_measure(bool stores, Recorder* recorder) {
   findings_->round_off_law.unit =
       identity_->sizes[array] * std::sqrt(findings_->round_off[array] * nodes / 3 / probe_energy());
   measure_exchanges();
-  for (const auto n : findings_->odd_steps) cover_step(n);
+  for (const auto n : findings_->odd_steps) stage("odd step", [&] { cover_step(n); });
   return follow_errors(stores, recorder, &NoiseChecks::prove_prices);
 }
 
 bool NoiseChecks::follow_errors(bool stores, Recorder* recorder, bool (NoiseChecks::*prove)()) {
+  std::optional<double> rise;
+  std::optional<TraceNoise> noise;
+  std::vector<std::byte> kept_noise;
+  const auto follow_and_listen = [&] {
+    rise = charge_rise(stores, recorder);
+    if (rise && recorder != nullptr) noise = recorder->listener().study(error_probe());
+    if (noise) kept_noise = noise->write();
+  };
+  if (!stage("rise", follow_and_listen, rise, kept_noise) && !kept_noise.empty())
+    noise = TraceNoise::read(kept_noise);
+  if (!rise) return true;
+  if (recorder != nullptr) recorder->take_noise(std::move(noise));
+  bool is_proven = false;
+  stage(
+      "proof", [&] { is_proven = (this->*prove)(); }, is_proven);
+  if (!is_proven) return false;
+  double& gain = findings_->round_off_law.gain = *rise;
+  if (gain == 0) stage("round-off", [&] { gain = round_off_rise(); });
+  stage("reading", [this] { findings_->price_reading = read_prices(); });
+  return true;
+}
+
+std::optional<double> NoiseChecks::charge_rise(bool stores, Recorder* recorder) {
   if (!energy_counts_the_error()) {
     findings_->why_exact =
         "much of an error is held in arrays that the energy does not count. Give the whole energy, "
         "kinetic and potential";
-    return true;
+    return {};
   }
   // Checkpoints are tested even with no store, so that having one changes no bit of the run.
-  if (findings_->costs.empty() && !stores) return true;
+  if (findings_->costs.empty() && !stores) return {};
   auto checkpoint = checkpoint_error();
   // An error in every array that has energy reaches all that round-off does.
   bool covers_round_off = checkpoint && fills_the_state();
   if (findings_->costs.empty() && !checkpoint) {
-    if (recorder == nullptr) return true;
+    if (recorder == nullptr) return {};
     // An exact start has no noise of its own to stand for what earlier starts left.
     trial_->load_rest();
     trial_->add_probe(identity_->sizes, findings_->amplitude);
@@ -98,18 +121,14 @@ bool NoiseChecks::follow_errors(bool stores, Recorder* recorder, bool (NoiseChec
         "errors gain energy in this solver: {:.4g} times over the last half of the test. Is the "
         "step stable, and is the energy one that it does not raise?",
         course.growth);
-    return true;
+    return {};
   }
   // Either kind of error may have made all of the rise.
   if (checkpoint && !findings_->costs.empty()) rise = 2 * rise - 1;
   scale_costs(rise);
   findings_->item_unit *= rise;
-  if (!findings_->why_exact.empty()) return true;
-  if (recorder != nullptr) recorder->take_noise(recorder->listener().study(error_probe()));
-  if (!(this->*prove)()) return false;
-  findings_->round_off_law.gain = covers_round_off ? rise : round_off_rise();
-  findings_->price_reading = read_prices();
-  return true;
+  if (!findings_->why_exact.empty()) return {};
+  return covers_round_off ? rise : 0;
 }
 
 void NoiseChecks::load_errors(const std::optional<StateCopy>& checkpoint) {

@@ -1,5 +1,7 @@
 #include "verify/ladder.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <tuple>
@@ -41,6 +43,11 @@ Ladder::Ladder(Trial& trial, const Identity& identity, const Findings& findings,
 // On a link that is too fast to compress for, a local step saves nothing.
 void Ladder::seek_certificate(const Sketch& lowest) {
   if (trial_->exchanger().plans() == 0 || !trial_->exchanger().compresses()) return;
+  trial_->stage(
+      "ladder's certificate", [&] { find_certificate(lowest); }, missing_key_, first_, residual_);
+}
+
+void Ladder::find_certificate(const Sketch& lowest) {
   local_bits(rungs_.lowest, {1});
   State& state = trial_->state();
   state.scale(1 / rungs_.lowest);
@@ -70,13 +77,21 @@ const Sketch& Ladder::residual() {
 }
 
 void Ladder::certify() {
-  if (const auto key = missing_key_)
+  if (!missing_key_) return;
+  trial_->stage("local ladder", [this, key = *missing_key_] {
     trial_->subject().certificates->issue(
-        *key, CertifiedLadder{rungs_, local_bits(rungs_), first(), residual()});
+        key, CertifiedLadder{rungs_, local_bits(rungs_), first(), residual()});
+  });
 }
 
 Sketch Ladder::answer(double amplitude, Seeds seeds) {
-  return trial_->response(*source_, identity_->typical_step, identity_->sizes, amplitude, seeds);
+  Sketch response;
+  const auto take = [&] {
+    response =
+        trial_->response(*source_, identity_->typical_step, identity_->sizes, amplitude, seeds);
+  };
+  trial_->stage(fmt::format("rung {}", amplitude), take, response);
+  return response;
 }
 
 std::uint64_t Ladder::local_bits(double amplitude, Seeds seeds) {

@@ -39,6 +39,7 @@ class Ladder {
  private:
   using Seeds = std::initializer_list<std::uint64_t>;
 
+  void find_certificate(const Sketch& lowest);
   Sketch answer(double amplitude, Seeds seeds);
   /// Over all ranks. The sources of an `advance` are off, since they differ by shot.
   std::uint64_t local_bits(double amplitude, Seeds seeds);

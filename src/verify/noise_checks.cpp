@@ -117,11 +117,13 @@ void NoiseChecks::measure_exchanges() {
   findings_->bands = shapes ? (steps_a_use >= 240 ? 2 : 1) : 0;
   Pricer pricer(*trial_, *findings_, identity_->typical_step);
   for (const exchange::Use use : uses) {
-    if (auto cost = pricer.cost(use, findings_->bands))
-      findings_->costs.push_back(std::move(*cost));
+    stage("cost", [&] {
+      if (auto cost = pricer.cost(use, findings_->bands))
+        findings_->costs.push_back(std::move(*cost));
+    });
   }
   note_order(*findings_, uses);
-  if (!findings_->costs.empty()) allow_for_luck();
+  if (!findings_->costs.empty()) stage("luck", [this] { allow_for_luck(); });
   for (UseCost& cost : findings_->costs) allow_for_luck_in_shaping(cost);
 }
 

@@ -5,6 +5,8 @@
 #include <functional>
 #include <optional>
 #include <span>
+#include <string>
+#include <tuple>
 
 #include "record/allotment.hpp"
 #include "record/findings.hpp"
@@ -72,6 +74,19 @@ class NoiseChecks {
     double wall_rate = 0;    ///< See `budget::Losses`.
   };
 
+  /// See `Trial::stage`. All that has been found of noise so far is among its results.
+  template <class Work>
+  bool stage(const std::string& name, const Work& work, auto&... results) {
+    const auto take = [&](auto&... of_noise) {
+      return trial_->stage(name, work, of_noise..., findings_->why_exact, findings_->unbounded,
+                           followed_, save_bits_, results...);
+    };
+    const bool is_taken = std::apply(take, Findings::of_noise(*findings_));
+    // The next stage must not get the noise that this one had.
+    if (!is_taken) trial_->exchanger().repeat_draw(next_draw_++, 0);
+    return is_taken;
+  }
+
   void silence_typical_step();
   void allow_for_luck_in_shaping(UseCost& cost) const;
   void measure_exchanges();
@@ -80,6 +95,9 @@ class NoiseChecks {
   /// Given the exchanges' costs, it charges their errors' rise, prices a checkpoint, and listens at
   /// the receivers. Returns false if `prove` does.
   bool follow_errors(bool stores, Recorder* recorder, bool (NoiseChecks::*prove)());
+  /// The first two of those. Returns the rise, or 0 if that does not cover round-off, or nothing if
+  /// there is no error to bear.
+  std::optional<double> charge_rise(bool stores, Recorder* recorder);
   bool prove_carried_prices();
   bool energy_counts_the_error();
   void kick(Allotment::Shaped shaped = Allotment::Shaped::no);
@@ -111,6 +129,7 @@ class NoiseChecks {
   Findings* findings_;
   std::optional<std::uint64_t> save_bits_;
   FollowedError followed_;
+  std::uint32_t next_draw_ = 32;
   bool has_fixed_draws_ = false;
 };
 

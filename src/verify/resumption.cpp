@@ -257,6 +257,7 @@ void Checks::before_finish(const Pass& pass, std::int64_t steps_done) {
 }
 
 void Checks::after_finish() {
+  stages_.discard();
   if (sweep_log_) sweep_log_->remove();
   if (stores_) whereabouts_.leave();
 }

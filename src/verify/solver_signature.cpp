@@ -42,7 +42,8 @@ struct CertifiedMarks {
 
   std::vector<double> answers;
   std::vector<double> receivers;  ///< Empty if they sample probes.
-  static auto fields(auto& s) { return std::tie(s.answers, s.receivers); }
+  std::int64_t probes = 0;        ///< Those that have been marked so far.
+  static auto fields(auto& s) { return std::tie(s.answers, s.receivers, s.probes); }
 };
 
 /// This rank's samples of one test state, and the round-off of each.
@@ -79,7 +80,11 @@ class Experiment {
   [[nodiscard]] bool samples_only_probes(Trial& trial) const;
   /// Those of the answers, and those of the receivers.
   [[nodiscard]] std::pair<Marks, Marks> mark_answers(Trial& trial) const;
-  /// The second alone, if the recipe `samples_probes`. It takes no step.
+  /// Those of one probe's answers. It adds each draw to `heard`, unless the recipe is `by_colours`.
+  void mark_probe(Trial& trial, std::size_t number, Marks& answers,
+                  std::vector<Heard>& heard) const;
+  [[nodiscard]] std::vector<Probe> probes() const;
+  /// The receivers' alone, if the recipe `samples_probes`. It takes no step.
   [[nodiscard]] Marks mark_samples_of_probes(Trial& trial) const;
 
  private:
@@ -88,7 +93,6 @@ class Experiment {
   }
   template <class Work>
   void for_each_value(std::uint64_t seed, const Work& work) const;
-  [[nodiscard]] std::vector<Probe> probes() const;
   /// Leaves what the step makes of the probe in the state.
   void answer(Trial& trial, const Probe& probe, std::uint64_t draw, bool twin) const;
   /// Per `unit` of the state.
@@ -268,17 +272,21 @@ void Experiment::mark_norms(const StateCopy& round_off, const Probe& probe, Mark
   }
 }
 
+void Experiment::mark_probe(Trial& trial, std::size_t number, Marks& answers,
+                            std::vector<Heard>& heard) const {
+  const Probe probe = probes()[number];
+  if (!recipe_->by_colours || !probe.array) {
+    mark_norms(take_norms(trial, probe, heard), probe, answers, number);
+  } else if (!probe.half) {
+    mark_by_colours(trial, *recipe_, sizes_, *probe.array, answers, 2 * number);
+  }
+}
+
 std::pair<Marks, Marks> Experiment::mark_answers(Trial& trial) const {
   Marks answers = blank_answers();
   std::vector<Heard> heard;
-  for (std::size_t number = 0; const Probe& probe : probes()) {
-    if (!recipe_->by_colours || !probe.array) {
-      mark_norms(take_norms(trial, probe, heard), probe, answers, number);
-    } else if (!probe.half) {
-      mark_by_colours(trial, *recipe_, sizes_, *probe.array, answers, 2 * number);
-    }
-    ++number;
-  }
+  for (std::size_t number = 0; number < probes().size(); ++number)
+    mark_probe(trial, number, answers, heard);
   return {std::move(answers),
           recipe_->samples_probes ? mark_samples_of_probes(trial) : mark_receivers(heard)};
 }
@@ -371,30 +379,52 @@ SolverSignature::SolverSignature(Trial& trial, Recipe recipe, std::vector<double
   recipe_.receivers = count_receivers(subject);
   const Experiment experiment(subject, recipe_, sizes_);
   if (recipe_.has_start) start_ = experiment.mark_start();
-  const auto bits = experiment.take_bits(trial);
-  step_bits_ = recipe_.step_bits = bits[0];
-  recipe_.receiver_bits = bits[1];
-  if (!for_a_store) recipe_.receivers = 0;
-  recipe_.samples_probes =
-      recipe_.linear && (recipe_.receivers == 0 || experiment.samples_only_probes(trial));
+  const auto take_bits = [&] {
+    const auto bits = experiment.take_bits(trial);
+    recipe_.step_bits = bits[0];
+    recipe_.receiver_bits = bits[1];
+    if (!for_a_store) recipe_.receivers = 0;
+    recipe_.samples_probes =
+        recipe_.linear && (recipe_.receivers == 0 || experiment.samples_only_probes(trial));
+  };
+  trial.stage("bits", take_bits, recipe_.step_bits, recipe_.receiver_bits, recipe_.receivers,
+              recipe_.samples_probes);
+  step_bits_ = recipe_.step_bits;
   recipe_.by_colours = recipe_.samples_probes;
-
-  const auto key =
-      Certificates::key_of(step_key(), subject.precision, recipe_.samples_probes ? 0 : bits[1]);
-  Certificates& certificates = *subject.certificates;
-  if (auto found = recipe_.linear ? certificates.find<CertifiedMarks>(key) : std::nullopt) {
-    answers_ = experiment.blank_answers();
-    answers_.numbers() = std::move(found->answers);
-    receivers_ = experiment.blank_receivers();
-    receivers_.numbers() = std::move(found->receivers);
-    if (recipe_.samples_probes) receivers_ = experiment.mark_samples_of_probes(trial);
-    return;
+  if (recipe_.linear) {
+    take_certified_marks(trial);
+  } else {
+    std::tie(answers_, receivers_) = experiment.mark_answers(trial);
   }
-  std::tie(answers_, receivers_) = experiment.mark_answers(trial);
-  if (!recipe_.linear) return;
-  CertifiedMarks made{answers_.numbers(), {}};
-  if (!recipe_.samples_probes) made.receivers = receivers_.numbers();
-  certificates.issue(key, made);
+}
+
+// Each array's marks are certified as they come, since a machine may be lost before the last.
+void SolverSignature::take_certified_marks(Trial& trial) {
+  const Subject& subject = trial.subject();
+  const Experiment experiment(subject, recipe_, sizes_);
+  const auto key = Certificates::key_of(step_key(), subject.precision,
+                                        recipe_.samples_probes ? 0 : recipe_.receiver_bits);
+  const auto probes = experiment.probes();
+  answers_ = experiment.blank_answers();
+  receivers_ = experiment.blank_receivers();
+  std::int64_t done = 0;
+  if (auto found = subject.certificates->find<CertifiedMarks>(key)) {
+    answers_.numbers() = std::move(found->answers);
+    receivers_.numbers() = std::move(found->receivers);
+    done = subject.comm->all_reduce(found->probes, MPI_MIN);
+  }
+  if (!recipe_.samples_probes) {
+    if (done > 0) return;
+    std::tie(answers_, receivers_) = experiment.mark_answers(trial);
+    return subject.certificates->issue(
+        key, CertifiedMarks{answers_.numbers(), receivers_.numbers(), std::ssize(probes)});
+  }
+  for (std::vector<Heard> unused; done < std::ssize(probes);) {
+    experiment.mark_probe(trial, done++, answers_, unused);
+    if (done == std::ssize(probes) || !probes[done].half)
+      subject.certificates->issue(key, CertifiedMarks{answers_.numbers(), {}, done});
+  }
+  receivers_ = experiment.mark_samples_of_probes(trial);
 }
 
 std::uint64_t SolverSignature::step_key() const {

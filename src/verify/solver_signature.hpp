@@ -35,6 +35,7 @@ class SolverSignature {
   [[nodiscard]] std::uint64_t receiver_bits() const { return recipe_.receiver_bits; }
 
  private:
+  void take_certified_marks(Trial& trial);
   std::string compare_answers(Trial& trial, bool with_receivers);
 
   Recipe recipe_;

@@ -161,17 +161,27 @@ class StepAnalysis {
     const Amplitudes amplitudes(*trial_);
     note_levels(amplitudes.projections(), 0);
     climb_ladder(true);
-    if (linear_ && amplitudes.forces_anyway()) signature_.silence = {};
-    findings_->linear_in_sources =
-        linear_ && amplitudes.only_add(
-                       local_, std::reduce(findings_->shares.begin(), findings_->shares.end()));
+    // That step also comes before any local one, since a source may keep what it first receives.
+    if (PassedStages& stages = *trial_->subject().stages; stages.is_open())
+      stages.depend_on(amplitudes.fire_all());
+    bool forces_anyway = false;
+    const auto test_sources = [&] {
+      forces_anyway = amplitudes.forces_anyway();
+      findings_->linear_in_sources = amplitudes.only_add(
+          local_, std::reduce(findings_->shares.begin(), findings_->shares.end()));
+    };
+    if (linear_)
+      trial_->stage("sources", test_sources, forces_anyway, findings_->linear_in_sources);
+    if (forces_anyway) signature_.silence = {};
     signature_.amplitudes_suffice =
         findings_->linear_in_sources || (!affine_ && amplitudes.empty());
     if (!plan_->wants_signature || !(affine_ || amplitudes.empty())) return;
     if (!signature_.amplitudes_suffice && plan_->stored == nullptr) return;
     trial_->exchanger().aside([&] {
       signature_.scales = amplitudes.scales();
-      signature_.of_amplitudes = amplitudes.mark(local_, signature_.scales);
+      auto& marks = signature_.of_amplitudes;
+      trial_->stage(
+          "sources' marks", [&] { marks = amplitudes.mark(local_, signature_.scales); }, marks);
       const Identity* stored = plan_->stored;
       if (stored != nullptr && stored->by_amplitudes &&
           (stored->scales != signature_.scales || has_missed_sources(*stored))) {

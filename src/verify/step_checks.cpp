@@ -70,9 +70,20 @@ Sketch StepChecks::take_typical_answer() {
   load_probe(identity_->amplitude);
   trial_->step(identity_->typical_step);
   Sketch answer = 1 / identity_->amplitude * (state_->sketch() - source_);
+  open_passed_stages();
   take_samples();
   typical_answer_ = take_tiles(identity_->typical_step);
   return answer;
+}
+
+// The launcher gives the same command, so a solver that answers as it did is the one that passed.
+void StepChecks::open_passed_stages() {
+  const Subject& subject = trial_->subject();
+  if (!subject.stages->wants_solver()) return;
+  subject.stages->open(Certificates::key_of(
+      state_->digest(), state_->layout(), trial_->sample(), subject.solver->traces.receivers,
+      start_largest_, identity_->sizes, identity_->amplitude, findings_->amplitude,
+      findings_->outputs, subject.last_step, subject.budget_steps, subject.tolerance));
 }
 
 void StepChecks::load_start() {
@@ -243,9 +254,10 @@ bool StepChecks::climb_ladder(bool sources_are_known) {
     measure_round_off(ladder.residual());
     linear = is_round_off(ladder.residual());
   }
-  if (linear) ladder.certify();
+  // A sick machine may have been the cause.
+  linear ? ladder.certify() : trial_->subject().stages->discard();
   if (!linear || std::ranges::max(findings_->outputs) != 0) samples_.reset();
-  require_same_source();
+  trial_->stage("same source", [this] { require_same_source(); });
   if (!linear) require_replay(change(true) - change(true));
   if (!linear && identity_->large_amplitude == 0) identity_->large_amplitude = between(0.5, 0x1p7);
   if (!linear)

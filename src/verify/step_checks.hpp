@@ -67,6 +67,8 @@ class StepChecks {
 
  private:
   void load_start();
+  /// While the arrays hold the typical step's answer to a probe.
+  void open_passed_stages();
   /// The typical step, from the gentle state with noise of this `size` in one array.
   void step_with_noise_in(std::size_t array, double size);
   /// With the start's constants.

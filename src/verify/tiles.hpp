@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "verify/portions.hpp"
@@ -24,12 +25,14 @@ struct Projection {
     sum += weight * value;
     squares += value * value;
   }
+  static auto fields(auto& s) { return std::tie(s.sum, s.squares); }
 };
 
 /// Two for each step.
 struct StepProjections {
   std::vector<Projection> sources{};
   std::vector<Projection> answers{};
+  static auto fields(auto& s) { return std::tie(s.sources, s.answers); }
 };
 
 /// Collective. Sums each of them over the ranks.

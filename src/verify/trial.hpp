@@ -18,6 +18,7 @@
 #include "record/record.hpp"
 #include "record/state.hpp"
 #include "sbx/solver.hpp"
+#include "verify/passed_stages.hpp"
 #include "verify/saved_bytes.hpp"
 
 namespace sbx::run {
@@ -26,8 +27,6 @@ namespace sbx::run {
 inline constexpr double kRoughShare = 0.01;
 /// For noise of which only the energy is wanted. Each exchange raises that by the square of this.
 inline constexpr double kCoarseShare = 0.04;
-
-class Certificates;
 
 /// All that the checks act on.
 struct Subject {
@@ -51,6 +50,7 @@ struct Subject {
   /// See `health::Monitor::after_test_step`.
   std::function<void(std::int64_t, std::int64_t)> watch_machines{};
   Certificates* certificates = nullptr;
+  PassedStages* stages = nullptr;
 };
 
 /// Every call is collective. Exchanges are exact unless a check gives them noise, and nothing that
@@ -70,6 +70,20 @@ class Trial {
   [[nodiscard]] State& state() const { return *subject_.state; }
   [[nodiscard]] exchange::Exchanger& exchanger() const { return *subject_.exchanger; }
   [[nodiscard]] StateCopy copy_state() const { return {state(), *subject_.checkpointer}; }
+
+  /// See `PassedStages::take`. Returns whether it has called `work`.
+  template <class Work>
+  bool stage(const std::string& name, const Work& work, auto&... results) {
+    bool is_taken = false;
+    const auto watched = [&] {
+      work();
+      is_taken = true;
+      // No result holds these.
+      if (!changed_bytes_.empty() || !read_series().empty()) subject_.stages->discard();
+    };
+    subject_.stages->take(name, watched, results...);
+    return is_taken;
+  }
 
   void load_real_state() const { real_.put_back(); }
   /// All but the constants become 0. Those are as at the start, since some step may change them.

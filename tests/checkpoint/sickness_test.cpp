@@ -228,6 +228,25 @@ TEST(Interval, LosesLittleMoreThanOneThatKnowsTheRateOfFailures) {
   }
 }
 
+TEST(Interval, SavesDearChecksAtOnceAndThenByTheStartsAge) {
+  Interval first(600);
+  first.note_first_step(480, false);
+  EXPECT_EQ(first.after_s(-480, 0), 0);
+  first.note_pause(5);
+  EXPECT_NEAR(first.after_s(10, 0), 70, 1e-9);
+  EXPECT_EQ(first.after_s(40'000, 0), 600);
+
+  Interval restart(600, 1, 0, {100});
+  restart.note_first_step(50, true);
+  EXPECT_NEAR(restart.after_s(-50, 0, {110, 10, 10}), 50 + 20, 1e-9);
+
+  for (const auto& [every_s, checks_s] : {std::pair(600.0, 10.0), std::pair(0.0, 480.0)}) {
+    Interval calm(every_s);
+    calm.note_first_step(checks_s, false);
+    EXPECT_EQ(calm.after_s(-checks_s, 0), Interval(every_s).after_s(0, 0));
+  }
+}
+
 TEST(Interval, IsTheUsersInCalmTimes) {
   EXPECT_EQ(Interval(600).after_s(0, 0), 600);
   EXPECT_EQ(Interval(600, 1, 0).after_s(0, 0), 600);

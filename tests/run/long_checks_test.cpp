@@ -191,6 +191,24 @@ TEST(Sweep, RefusesAStepThatKeepsWhatAnEarlierStepExchangesAtEachCall) {
   }
 }
 
+TEST(DearChecks, AreSavedAtOnce) {
+  const Folder folder;
+  Options options = exact_for(kSteps, &folder);
+  options.checkpoint.every_s = 3600;
+  options.checkpoint.every_steps = 0;
+  Pond<double> pond(options, 12);
+  pond.u = pond.swell();
+  std::int64_t call_ms = 60;
+  pond.solver.advance = nullptr;
+  pond.solver.step = [&](std::int64_t /*n*/) {
+    skipped_ms += call_ms;
+    pond.swing();
+  };
+  pond.solver.before_steps = [&](std::int64_t /*done*/) { call_ms = 0; };
+  pond.solve();
+  EXPECT_GT(pond.run.statistics().checkpoints_saved, 1);
+}
+
 TEST(Advance, FirstFiresEachSourceWithRealExchanges) {
   const Folder folder;
   Pond<double> pond(exact_for(100, &folder), 12);

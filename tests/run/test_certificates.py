@@ -102,8 +102,12 @@ def test_machines_agree_though_one_has_lost_its_disk(tmp_path: Path, alone: Shot
     whole = shoot(tmp_path / "second", 2, stores=tmp_path)
     shutil.rmtree(tmp_path / "a")
     later = shoot(tmp_path / "third", 2, stores=tmp_path)
+    assert later == whole
+    for part in tmp_path.glob("?/certificates/rank0"):
+        shutil.rmtree(part)
+    later = shoot(tmp_path / "fourth", 2, stores=tmp_path)
     assert whole.calls < later.calls < alone.calls - STEPS
-    assert later.bits == alone.bits
+    assert later.bits == whole.bits == alone.bits
 
 
 def test_only_the_latest_are_kept(tmp_path: Path) -> None:

@@ -15,6 +15,8 @@ constexpr std::int64_t kMostHalvings = 8;
 constexpr std::size_t kKeptFailures = 8;
 /// A save's checks and its bytes on the link cost about so many steps, however short its pause.
 constexpr double kLeastSaveSteps = 4;
+/// Checks that take this long are those of a large job, which fails more often.
+constexpr double kDearChecks_s = 30;
 
 }  // namespace
 
@@ -36,8 +38,11 @@ Interval::Interval(double every_s, std::int64_t failures, std::int64_t fruitless
 
 double Interval::after_s(double age_s, double longest_save_s, const StepRate& rate) const {
   double wanted_s = std::max(first_s_, age_s / 2);
-  if (failure_steps_.size() > 1 && rate.timed_steps > 0 && longest_s_ < kNever)
+  if (failure_steps_.size() > 1 && rate.timed_steps > 0 && longest_s_ < kNever) {
     wanted_s = std::min(by_youngs_rule_s(rate), was_fruitless_ ? wanted_s : kNever);
+  } else if (checks_s_ >= kDearChecks_s && longest_s_ < kNever) {
+    wanted_s = std::min(wanted_s, after_dear_checks_s(age_s, rate));
+  }
   return std::min(longest_s_, std::max(wanted_s, 2 * longest_save_s));
 }
 
@@ -49,8 +54,19 @@ double Interval::by_youngs_rule_s(const StepRate& rate) const {
   const double step_s = rate.timed_s / static_cast<double>(rate.timed_steps);
   const double between_s =
       step_s * std::max(static_cast<double>(rate.step) - first, 0.0) / failures;
-  const double cost_s = std::max(pause_s_, kLeastSaveSteps * step_s);
-  return std::max(std::sqrt(2 * cost_s * between_s), kFirst_s / failures);
+  return std::max(std::sqrt(2 * save_cost_s(rate) * between_s), kFirst_s / failures);
+}
+
+// All that is known of the time between failures is that this start has lasted so long.
+double Interval::after_dear_checks_s(double age_s, const StepRate& rate) const {
+  const double wanted_s = std::sqrt(2 * save_cost_s(rate) * (checks_s_ + std::max(age_s, 0.0)));
+  if (age_s >= 0) return wanted_s;
+  return are_checks_saved_ ? checks_s_ + std::max(wanted_s, kFirst_s) : 0;
+}
+
+double Interval::save_cost_s(const StepRate& rate) const {
+  const auto steps = static_cast<double>(std::max<std::int64_t>(rate.timed_steps, 1));
+  return std::max(pause_s_, kLeastSaveSteps * rate.timed_s / steps);
 }
 
 }  // namespace sbx::checkpoint

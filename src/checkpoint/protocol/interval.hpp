@@ -17,7 +17,8 @@ struct StepRate {
 
 /// The time from one save to the next: Young's `sqrt(2 C M)`, for a save's cost `C` and the mean
 /// time `M` between the run's failures, and never more than the user's. While failures have come
-/// but give no rate, a start saves early, and then each time it has grown half as old again. See
+/// but give no rate, a start saves early, and then each time it has grown half as old again. Dear
+/// checks are saved at once, and the start's own age then stands for `M`. See
 /// journal/youngs-rule.md.
 class Interval {
  public:
@@ -25,19 +26,29 @@ class Interval {
   explicit Interval(double every_s, std::int64_t failures = 0, std::int64_t fruitless = 0,
                     std::vector<std::int64_t> failure_steps = {});
 
+  /// The first step has come so long after the restore, which `found` a checkpoint or not.
+  void note_first_step(double checks_s, bool found) {
+    checks_s_ = checks_s;
+    are_checks_saved_ = found;
+  }
   /// A save has held the steps up for so long.
   void note_pause(double pause_s) { pause_s_ = pause_s; }
-  /// After a save that began `age_s` after the first step. It may be infinite.
+  /// After a save that began `age_s` after the first step. That is negative before this start's
+  /// first save. The result may be infinite.
   double after_s(double age_s, double longest_save_s, const StepRate& rate = {}) const;
 
  private:
   double by_youngs_rule_s(const StepRate& rate) const;
+  double after_dear_checks_s(double age_s, const StepRate& rate) const;
+  double save_cost_s(const StepRate& rate) const;
 
   double longest_s_;
   double first_s_;
   bool was_fruitless_;
   std::vector<std::int64_t> failure_steps_;
   double pause_s_ = 0;
+  double checks_s_ = 0;
+  bool are_checks_saved_ = false;
 };
 
 }  // namespace sbx::checkpoint

@@ -1,0 +1,39 @@
+#include "verify/passed_stages.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace sbx::run {
+
+void PassedStages::open(std::uint64_t solver) {
+  const auto key =
+      certificates_->whole_key("stages", Certificates::key_of(std::exchange(run_, 0), solver));
+  last_key_ = key_ = key;
+  if (const auto bytes = certificates_->read(Scope::job, key))
+    stages_ = Serial::from_bytes<std::vector<Stage>>(*bytes, "stages of the checks");
+}
+
+void PassedStages::close() {
+  run_ = 0;
+  key_.reset();
+  stages_ = {};
+}
+
+void PassedStages::discard() {
+  close();
+  if (const auto key = std::exchange(last_key_, {}))
+    certificates_->write(Scope::job, *key, Serial::to_bytes(stages_));
+}
+
+const std::vector<std::byte>* PassedStages::find(std::uint64_t id) const {
+  const auto found = std::ranges::find(stages_, id, &Stage::id);
+  return found != stages_.end() ? &found->results : nullptr;
+}
+
+void PassedStages::keep(std::uint64_t id, std::vector<std::byte> results) {
+  if (!key_) return;
+  stages_.push_back({id, std::move(results)});
+  certificates_->write(Scope::job, *key_, Serial::to_bytes(stages_));
+}
+
+}  // namespace sbx::run

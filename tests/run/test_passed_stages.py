@@ -1,0 +1,102 @@
+"""A restart before the first save goes on with the checks where the last start left them."""
+import json
+import shutil
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+
+from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
+
+pytestmark = needs_open_mpi
+PROGRAM = """
+import json, os, sys, numpy as np, sbx
+from mpi4py import MPI
+comm, life, edit = MPI.COMM_WORLD, int(os.environ["LIFE"]), os.environ["EDIT"]
+machine = f"m{int(os.environ['SBX_JOB_START']) + comm.rank}"
+os.environ.update(SBX_MACHINE=machine, SBX_STORE=f"{sys.argv[1]}/{machine}")
+grid, box = (18, 18, 8), ((6 * comm.rank, 0, 0), (6, 18, 8))
+columns = (0, 6 * comm.rank, 0), (18, 6, 8)
+a, b, away = np.zeros(box[1]), np.zeros(box[1]), np.zeros(columns[1])
+pattern = np.random.default_rng(comm.rank).normal(size=box[1])
+calls, begun = 0, []
+
+def rotate(a, b, amplitude):
+    a[...], b[...] = 0.8 * a + 0.6 * b, 0.8 * b - 0.6 * a
+    b += (amplitude ** 3 if edit == "source" else amplitude) * pattern
+    if edit == "cell" and comm.rank == 1:
+        a[1, 2, 3] = 0.5 * abs(a[1, 2, 3])
+
+def advance(amplitudes):
+    global calls
+    calls += not begun
+    if calls == life:
+        raise ConnectionError
+    there.exchange(a, away)
+    back.exchange(away, a)
+    rotate(a, b, amplitudes[0])
+
+try:
+    with sbx.Run(comm, steps=1000, compress="always", progress=False,
+                 checkpoint_folder=sys.argv[1] + "/out") as run:
+        there, back = run.plan_transpose("f8", box, columns), run.plan_transpose("f8", columns, box)
+        run.protect_field("a", a, grid, box)
+        run.protect_field("b", b, grid, box)
+        run.solve(sources=lambda n: [2.0 * (n == 5)], advance=advance, before_steps=begun.append,
+                  energy=lambda: float(np.sum(a * a + b * b)))
+        why_exact = run.statistics().why_exact
+    exact = np.zeros((2, *box[1]))
+    for n in range(1000):
+        rotate(*exact, 2.0 * (n == 5))
+    result = [calls, np.linalg.norm([a, b] - exact) / np.linalg.norm(exact), why_exact or ""]
+except ConnectionError:
+    result = None
+if comm.rank == 0:
+    print(json.dumps(result))
+"""
+
+
+class End(NamedTuple):
+    test_steps: int
+    error: float
+    why_exact: str
+
+
+def start(folder: Path, number: int, life: int = 0, edit: str = "", job: str = "job") -> End | None:
+    """It fails in test step `life`. Rank 0's machine is then lost, and the others move up."""
+    shutil.rmtree(folder / f"m{number - 1}", ignore_errors=True)
+    env = {"SBX_JOB": job, "SBX_JOB_START": str(number), "LIFE": str(life), "EDIT": edit}
+    result = json.loads(mpirun([PYTHON, "-c", PROGRAM, folder], (1, 1, 1), env=env).stdout)
+    return End(*result) if result else None
+
+
+@pytest.fixture(scope="module")
+def whole(tmp_path_factory: pytest.TempPathFactory) -> int:
+    end = start(tmp_path_factory.mktemp("whole"), 1)
+    assert end and not end.why_exact
+    return end.test_steps
+
+
+def test_the_checks_end_though_no_start_lasts_for_half_of_them(tmp_path: Path, whole: int) -> None:
+    ends = (start(tmp_path, number, life=2 * whole // 5) for number in range(1, 9))
+    end = next(filter(None, ends))
+    assert 0 < end.error < 1e-3 and not end.why_exact
+
+
+@pytest.mark.parametrize("edit", ["cell", "source"])
+def test_an_edited_solver_is_checked_again(tmp_path: Path, whole: int, edit: str) -> None:
+    assert not start(tmp_path, 1, life=whole - 1)
+    end, alone = start(tmp_path, 2, edit=edit), start(tmp_path / "alone", 1, edit=edit)
+    assert end and alone and end.error < 1e-3 and end.why_exact == alone.why_exact
+    assert "not linear" in end.why_exact if edit == "cell" else end.test_steps > 1000
+
+
+def test_another_job_has_only_the_certificates(tmp_path: Path, whole: int) -> None:
+    steps = {}
+    for job in "job", "another":
+        assert not start(tmp_path / job, 1, life=whole - 1)
+        end = start(tmp_path / job, 2, job=job)
+        assert end
+        steps[job] = end.test_steps
+    print(whole, steps)
+    assert steps["job"] < whole / 5 and steps["another"] > whole / 2

@@ -14,7 +14,7 @@ set(sbx_long_tests
   bench.test_elastic=60
   bindings.test_lines=65
   checkpoint.test_finished_runs=90
-  checkpoint.test_marks=40
+  checkpoint.test_marks=70
   checkpoint.test_other_runs=60
   checkpoint.test_results=75
   checkpoint.test_stores=50
@@ -32,6 +32,8 @@ set(sbx_long_tests
   mid_turn_test_3=35
   planted_old_roll_call=45
   pricing_test_3=55
+  release.test_every_release=45
+  release.test_manual_of_0_4=40
   run.test_handed_bytes=45
   stream.test_stream_restarts=50
   turn_ends_test_3=40

@@ -1,0 +1,70 @@
+! Vibrating strings along z. Ranks hold slabs of z, so each step transposes to whole strings and
+! back. Run it with `mpirun -n 4 strings`, or with checkpoints under `sbx run`.
+module string_model
+  use sbx
+  implicit none
+  integer, parameter :: n = 32, steps = 200
+  real(8), allocatable, target, dimension(:, :, :) :: u, v, force, lines, bent
+  type(sbx_plan) :: out, back
+contains
+  subroutine find_force()
+    call out%exchange(u, lines)
+    bent = 0.25d0 * (cshift(lines, 1, 3) + cshift(lines, -1, 3)) - 0.51d0 * lines
+    call back%exchange(bent, force)
+  end subroutine
+
+  ! The strings have no source, so there are no amplitudes.
+  subroutine advance(amplitudes)
+    real(8), intent(in) :: amplitudes(:)
+    call find_force()
+    v(:, :, :) = v + force
+    u(:, :, :) = u + v
+  end subroutine
+
+  real(8) function energy()
+    call find_force()
+    energy = sum(v**2 - (u - v) * force) / 2
+  end function
+
+  ! One receiver, at the first node.
+  subroutine sample(samples)
+    real(8), intent(out) :: samples(:)
+    if (size(samples) > 0) samples(1) = u(1, 1, 1)
+  end subroutine
+end module
+
+program strings
+  use mpi_f08
+  use string_model
+  implicit none
+  type(sbx_run) :: run
+  type(sbx_box) :: rows, columns
+  real(8), allocatable :: recorded(:, :)
+  integer :: rank, ranks, first, last, x, y, z, threads
+
+  call MPI_Init_thread(MPI_THREAD_FUNNELED, threads)
+  call MPI_Comm_rank(MPI_COMM_WORLD, rank)
+  call MPI_Comm_size(MPI_COMM_WORLD, ranks)
+  first = n * rank / ranks + 1
+  last = n * (rank + 1) / ranks
+  rows = sbx_box([1, 1, first], [n, n, last])
+  columns = sbx_box([1, first, 1], [n, last, n])
+  allocate(u(n, n, first:last), v(n, n, first:last), force(n, n, first:last), source=0d0)
+  allocate(lines(n, first:last, n))
+  do concurrent (x = 1:n, y = 1:n, z = first:last)
+    u(x, y, z) = cos(2 * acos(-1d0) * (z - 1) / n) * cos(0.01d0 * (x - 1 + n * (y - 1)))
+  end do
+
+  call run%create(MPI_COMM_WORLD, sbx_options(steps=steps, tolerance=1d-3))
+  out = run%plan_transpose(SBX_FLOAT64, rows, columns)
+  back = run%plan_reverse(out)
+  call run%protect_field("u", u, [n, n, n], rows)
+  call run%protect_field("v", v, [n, n, n], rows)
+
+  call run%solve(advance=advance, energy=energy, receivers=pack([1], rank == 0), sample=sample)
+  call run%traces(recorded)
+  call run%destroy()
+  if (rank == 0) print "(2(a, f9.6), a)", "u = ", u(1, 1, 1), ", and ", recorded(1, steps / 2), &
+    " half way"
+  call MPI_Finalize()
+end program

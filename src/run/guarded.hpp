@@ -40,14 +40,10 @@ class Guarded {
 
   /// Throws `Exit::bad_input` on all ranks if an input has changed on any.
   void require_unchanged(std::int64_t steps_done);
-  /// The same in two halves, so that steps hide the wait for the other ranks. Only the second
+  /// The same in two halves, so that a step hides the wait for the other ranks. Only the second
   /// refuses, and it does nothing without the first.
   void start_comparison(std::int64_t steps_done);
   void finish_comparison();
-  /// Whether the one under way has had its steps of slack.
-  [[nodiscard]] bool is_due(std::int64_t steps_done) const {
-    return comparison_ && steps_done >= comparison_->steps_done + comm::kStepsOfSlack;
-  }
 
  private:
   struct Input {

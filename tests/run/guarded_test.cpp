@@ -246,9 +246,7 @@ TEST(OutputSteps, EachBodyIsStillHeldToTheStateAndTheInputs) {
                   is_refused(edits_input ? "the input c2 had changed after step " +
                                                std::to_string(step) + ","
                                          : "a protected array"));
-      // The ranks agree on the inputs within the next three steps.
-      EXPECT_GE(waves.run.steps_done(), step);
-      EXPECT_LE(waves.run.steps_done(), edits_input ? step + 2 : step);
+      EXPECT_EQ(waves.run.steps_done(), step);
     }
   }
 }

@@ -341,7 +341,7 @@ bool Run::Impl::ends_watch(const run::Jump& jump, bool is_judged) {
 }
 
 void Run::Impl::answer(const run::Jump& jump) {
-  checks_.test_linearity();
+  checks_.test_linearity(jump.first_step);
   if (!is_energy_watched()) return;
   bool is_own = true;
   if (may_replay() && !doom(accounts_.totals())) {

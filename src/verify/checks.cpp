@@ -53,12 +53,15 @@ void Checks::examine(const Subject& subject, std::int64_t steps_done, bool lasti
   examined_ = true;
   has_receivers_ = count_receivers(subject_) > 0;
   findings_changed_ = true;
+  // Another run could take this one back to step 0.
+  const auto is_lone_without_results = [checkpointer = subject_.checkpointer] {
+    return checkpointer->kept()->adds_no_results() && checkpointer->turn().live_runs().empty();
+  };
   // What follows serves only a resume, and a start that neither is one nor saves anything has none.
   const bool saves_nothing =
       stores_ && !saves_ && lasting && steps_done == 0 && !record_.identity.knows_solver() &&
       (compress_ == Compress::off || compress_ == Compress::lossless) &&
-      subject_.comm->all_reduce(subject_.checkpointer->kept()->adds_no_results() ? 1 : 0, MPI_MIN) >
-          0;
+      subject_.comm->all_reduce(is_lone_without_results() ? 1 : 0, MPI_MIN) > 0;
   passes_for_linear_ = saves_nothing && subject_.solver->advance;
   if (saves_nothing) give_initial_arrays_back(steps_done);
   if (!stores_ || saves_nothing) {
@@ -105,11 +108,14 @@ void Checks::examine(const Subject& subject, std::int64_t steps_done, bool lasti
   silence_ = {};
 }
 
-void Checks::test_linearity() {
+void Checks::test_linearity(std::int64_t step) {
   if (!passes_for_linear_ || steps_) return;
   const Signature signature = analyse(
       {.initial = initial(), .sweeps_if_sound = false, .sweeps_anyway = false}, record_.identity);
   passes_for_linear_ = steps_.value().linear_in_sources && signature.why_unidentified.empty();
+  for (const auto& [steps_done, energy] : std::exchange(unjudged_energies_, {})) {
+    if (steps_done <= step) note_energy(steps_done, energy, 0);
+  }
 }
 
 void Checks::do_without_tests(CheckRecord stored, std::int64_t steps_done, bool lasting) {

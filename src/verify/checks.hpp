@@ -173,9 +173,11 @@ class Checks {
   [[nodiscard]] bool is_own_restart() const { return own_restart_; }
   [[nodiscard]] bool examined() const { return examined_; }
   /// A run that saves nothing has taken no test step. Its `advance` passes for linear in the state
-  /// and the sources until its energy jumps, and `test_linearity` is called.
+  /// and the sources until its energy jumps, and `test_linearity` is called. Only test steps and a
+  /// second pass can move a clock of the solver's own, so that also judges the energies noted up to
+  /// `step`.
   [[nodiscard]] bool passes_for_linear() const { return passes_for_linear_; }
-  void test_linearity();
+  void test_linearity(std::int64_t step);
   [[nodiscard]] double seconds() const { return seconds_; }
   [[nodiscard]] std::int64_t test_steps() const { return test_steps_; }
 
@@ -293,6 +295,7 @@ class Checks {
   std::optional<Precedent> precedent_;
   Silence silence_;
   Lull lull_;
+  std::vector<std::pair<std::int64_t, double>> unjudged_energies_;  ///< For `test_linearity`.
   bool clock_may_hide_ = false;
   bool same_energy_ = true;
   bool bears_erased_input_ = false;  ///< It is only a source to the tests that are left.

@@ -100,6 +100,12 @@ bool Checks::wants_energy(std::int64_t steps_done) const {
 void Checks::note_energy(std::int64_t steps_done, double energy, double error_energy,
                          bool has_unbooked_noise) {
   constexpr std::int64_t kLag = 2;  // A staggered energy shows a source a step late.
+  if (auto& noted = unjudged_energies_; passes_for_linear_ && !steps_) {
+    // The first few and the latest are enough, so the list stays short.
+    constexpr std::ptrdiff_t kFew = 256;
+    if (noted.empty() || noted.back().first < steps_done) noted.emplace_back(steps_done, energy);
+    if (std::ssize(noted) > 3 * kFew) noted.erase(noted.begin() + kFew, noted.end() - kFew);
+  }
   if (steps_done <= lull_.step || steps_done > std::ssize(silence_.steps)) return;
   const auto since = silence_.steps.begin() + std::max<std::int64_t>(lull_.step - kLag, 0);
   const bool silent = std::all_of(since, silence_.steps.begin() + steps_done, std::identity());

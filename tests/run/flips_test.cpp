@@ -144,6 +144,28 @@ TEST(Flip, ARunThatSavesNothingIsStillWatched) {
   EXPECT_EQ(error_of(lake, exact), 0);
 }
 
+// A second pass would lose the pulse, whether that has made the energy jump or a later flip has.
+TEST(Flip, ARunThatSavesNothingLosesNoPulseOfItsOwnClock) {
+  for (const std::int64_t pulse : {2, 300}) {
+    const Folder folder;
+    Options options = exact_for(kSteps, &folder);
+    options.compress = Compress::off;
+    options.checkpoint.every_s = 0;
+    options.checkpoint.every_steps = 0;
+    Pond<double> pond(options, 12);
+    if (pulse > 2) pond.u = pond.swell();
+    std::int64_t clock = 0;
+    pond.solver.sources = nullptr;
+    pond.solver.advance = [&](auto /*amplitudes*/) {
+      pond.swing();
+      if (++clock == pulse || clock == 409) pond.v[3] += 1;
+    };
+    pond.solver.report = [&] { return Energy{pond.solver.energy(), 0.0}; };
+    pond.run.no_results();
+    EXPECT_THAT([&] { pond.solve(); }, testing::ThrowsMessage<Error>(HasSubstr("two results")));
+  }
+}
+
 // Only the one with a report is watched, and it has had too few readings to judge a finite jump.
 TEST_P(Flips, AShortExactRunDoesNotEndWithNan) {
   Lake lake(saving_at(40, exact_for(60, &folder)), GetParam());

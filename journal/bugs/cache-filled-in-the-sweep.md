@@ -12,5 +12,9 @@ since the sample that tests a resumed sweep's log may be the call that fills the
 The refusal drops the sweep's log, which would refuse the mended program too.
 An `advance` needs no refusal: its real test with all amplitudes now comes before the local ones.
 
-**What is left.** A call that sends an earlier step's very bits, and makes no more exchanges than any later step, and yet leaves one out when it is called again.
-Up to then, its calls are those of a sound solver, so only a second sweep could tell them apart. That step counts its own calls, which the client's word rules out.
+**The last case.** A call may send an earlier step's very bits, make no more exchanges than any later step, and yet leave one out when it is called again.
+Only a second call can show that. A second sweep would double the cost of every `step(n)`, but the real step is a second call too.
+So `FirstCalls` counts each real step's exchanges. If there are fewer than in the sweep, that step and the earlier one are taken locally on one probe, before the next save or the end, and the run is refused if their exchanges differ.
+A sound solver whose exchanges do not depend on the state pays no test step. One that iterates pays at most a second sweep.
+
+A step that makes the exchange in every call, and yet uses only its first result, has the calls and bits of a solver with a constant pattern. It reads undeclared memory that has changed, which the client's word rules out.

@@ -16,6 +16,7 @@ target_sources(sbx PRIVATE
   energy/step_sum.cpp
   energy_check.cpp
   growth.cpp
+  first_calls.cpp
   handed_bytes.cpp
   identity.cpp
   ladder.cpp

@@ -11,6 +11,7 @@
 
 #include "record/record.hpp"
 #include "verify/certificates.hpp"
+#include "verify/first_calls.hpp"
 #include "verify/handed_bytes.hpp"
 #include "verify/identity.hpp"
 #include "verify/place.hpp"
@@ -35,7 +36,9 @@ class Checks {
         saves_(options.checkpoint.every_s > 0 || options.checkpoint.every_steps > 0),
         validated_(options.validated),
         whereabouts_(*subject.comm, options.checkpoint),
-        certificates_(*subject.comm, options) {}
+        certificates_(*subject.comm, options) {
+    subject_.first_calls = &first_calls_;
+  }
 
   /// Whether a lossy run would make up for so many extra steps.
   using Pays = std::function<bool(double)>;
@@ -116,6 +119,9 @@ class Checks {
   [[nodiscard]] bool owes_sweep() const;
   /// Takes a whole one between two real steps. It changes no bit of the run.
   void make_up_sweep();
+  /// Before a save, and at the end. Throws if a step has kept what an exchange of the sweep gave
+  /// it.
+  void require_no_kept_exchange();
   /// Call the first after each step that sbx has taken, and then the second if it was lossy.
   void after_step(std::int64_t steps_done, bool has_body);
   /// Returns what its noise cost, over what the costs had said.
@@ -293,6 +299,7 @@ class Checks {
   std::optional<SolverSignature> solver_signature_;
   std::optional<SweepLog> sweep_log_;
   std::optional<Precedent> precedent_;
+  FirstCalls first_calls_;
   Silence silence_;
   Lull lull_;
   std::vector<std::pair<std::int64_t, double>> unjudged_energies_;  ///< For `test_linearity`.

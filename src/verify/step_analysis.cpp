@@ -54,6 +54,7 @@ class StepAnalysis {
 
   /// Such a step's answers depend on more than the arrays.
   bool can_follow() {
+    trial_->compare_bytes();
     const auto& bytes = trial_->changed_bytes();
     const auto& series = trial_->read_series();
     if (bytes.empty() && series.empty()) return true;

@@ -1,7 +1,5 @@
 #include "verify/sweep.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -10,6 +8,7 @@
 #include <utility>
 
 #include "verify/certificates.hpp"
+#include "verify/first_calls.hpp"
 #include "verify/identity.hpp"
 
 namespace sbx::run {
@@ -19,16 +18,21 @@ constexpr std::size_t kMostOrders = 8;
 constexpr std::size_t kKindsBetweenReplays = 16;
 
 /// The calls that may have made an exchange only to keep its result. Such a call sends what no
-/// earlier one has, or else makes more exchanges than a later one.
-std::vector<std::int64_t> steps_to_repeat(std::span<const Swept> swept) {
+/// earlier one has, or else makes more exchanges than a later one. The others are left to
+/// `first_calls`, if there are any.
+std::vector<std::int64_t> steps_to_repeat(std::span<const Swept> swept, FirstCalls* first_calls) {
   std::vector<std::uint64_t> fewest_from(swept.size() + 1, UINT64_MAX);
   for (auto n = std::ssize(swept) - 1; n >= 0; --n)
     fewest_from[n] = std::min(fewest_from[n + 1], swept[n].exchanges);
-  std::set sent{swept[0].sent};
+  std::map<std::uint64_t, std::int64_t> models{{swept[0].sent ^ swept[0].order, 0}};
   std::vector<std::int64_t> steps;
   for (std::int64_t n = 1; n < std::ssize(swept); ++n) {
-    if (sent.insert(swept[n].sent).second || swept[n].exchanges > fewest_from[n])
+    const auto [model, is_new] = models.try_emplace(swept[n].sent ^ swept[n].order, n);
+    if (is_new || swept[n].exchanges > fewest_from[n]) {
       steps.push_back(n);
+    } else if (first_calls != nullptr) {
+      first_calls->note_model(n, model->second);
+    }
   }
   return steps;
 }
@@ -44,6 +48,8 @@ class RepeatedCalls {
   exchange::Echo operator()(std::int64_t n) {
     const exchange::Echo echo = call_(n);
     if (steps_->most_exchanges() == 0) return echo;
+    if (FirstCalls* calls = steps_->trial().subject().first_calls)
+      calls->note_call(n, steps_->trial().exchanger().exchanges());
     if (std::exchange(orders_[n], echo.order).value_or(echo.order) != echo.order)
       changed_ = std::min(changed_, n);
     return echo;
@@ -52,7 +58,7 @@ class RepeatedCalls {
   /// A step that keeps what it received leaves that exchange out from then on. Some of `swept` may
   /// be an earlier start's.
   void repeat(std::span<const Swept> swept) {
-    const auto steps = steps_to_repeat(swept);
+    const auto steps = steps_to_repeat(swept, steps_->trial().subject().first_calls);
     const auto again = steps_->take_each(steps.size(), [&](std::size_t i) {
       if (!orders_[steps[i]]) (*this)(steps[i]);
       return Swept{.order = (*this)(steps[i]).order};
@@ -67,11 +73,7 @@ class RepeatedCalls {
     const auto n = steps_->trial().subject().comm->all_reduce(changed_, MPI_MIN);
     if (n == INT64_MAX) return;
     steps_->remove_log();  // Or else the mended program would be held to it.
-    throw Error(Exit::bad_input,
-                fmt::format("step {} made other exchanges when it was called again. If it keeps "
-                            "what an exchange delivered, such as a source's pattern, it has kept "
-                            "test values. Make that exchange before solve or begin",
-                            n));
+    refuse_kept_exchange(n);
   }
 
  private:

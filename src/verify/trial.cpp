@@ -212,7 +212,12 @@ Sketch Trial::response(const Sketch& source, std::int64_t n, std::span<const dou
   return response;
 }
 
+void Trial::compare_bytes() {
+  if (steps_between_looks_ > 0 && steps_compared_ < steps_taken_) put_bytes_back();
+}
+
 void Trial::put_bytes_back() {
+  steps_compared_ = steps_taken_;
   const auto& comm = *subject_.comm;
   const ClientData* changed = saved_bytes_.find_change();
   const int first = comm.all_reduce(changed == nullptr ? comm.size() : comm.rank(), MPI_MIN);

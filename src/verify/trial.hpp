@@ -28,6 +28,8 @@ inline constexpr double kRoughShare = 0.01;
 /// For noise of which only the energy is wanted. Each exchange raises that by the square of this.
 inline constexpr double kCoarseShare = 0.04;
 
+class FirstCalls;
+
 /// All that the checks act on.
 struct Subject {
   const comm::Communicator* comm = nullptr;
@@ -51,6 +53,7 @@ struct Subject {
   std::function<void(std::int64_t, std::int64_t)> watch_machines{};
   Certificates* certificates = nullptr;
   PassedStages* stages = nullptr;
+  FirstCalls* first_calls = nullptr;
 };
 
 /// Every call is collective. Exchanges are exact unless a check gives them noise, and nothing that
@@ -130,6 +133,8 @@ class Trial {
 
   /// The name of protected bytes that a step has changed, if any. They were put back.
   [[nodiscard]] const std::string& changed_bytes() const { return changed_bytes_; }
+  /// Brings that up to date, since large ones are not compared after every step.
+  void compare_bytes();
   /// The name of a series or a kept array that a step has read, if it was zeros for the test.
   [[nodiscard]] const std::string& read_series() const { return testing_.blanked(); }
   [[nodiscard]] bool read_erased_frame() const { return testing_.met_erased(); }
@@ -155,6 +160,7 @@ class Trial {
   bool bytes_are_lost_ = false;
   bool may_be_rough_ = true;
   std::string changed_bytes_;
+  std::int64_t steps_compared_ = 0;
   std::int64_t steps_taken_ = 0;
 };
 

@@ -65,6 +65,15 @@ void Checks::make_up_sweep() {
       [&](Trial& trial) { analyse_steps(trial, {.initial = initial()}, identity, findings); });
 }
 
+void Checks::require_no_kept_exchange() {
+  const auto suspects = first_calls_.take_suspects(*subject_.comm);
+  if (suspects.empty()) return;
+  const Findings findings;
+  with_lenient_trial([&](Trial& trial) {
+    first_calls_.require_nothing_kept(LocalSteps(trial, record_.identity, findings), suspects);
+  });
+}
+
 void Checks::with_lenient_trial(const std::function<void(Trial&)>& work) {
   const bool bore_erased_input = std::exchange(bears_erased_input_, true);
   with_trial_aside(work);
@@ -81,6 +90,7 @@ bool Checks::expects_tests(std::int64_t steps_done) const {
 
 void Checks::after_step(std::int64_t steps_done, bool has_body) {
   ++real_steps_;
+  first_calls_.note_real_step(steps_done - 1, subject_.exchanger->exchanges());
   if (has_body) last_body_ = real_steps_;
   if (sweep_log_ && subject_.checkpointer->saved_count() > 0) {
     sweep_log_->remove();
@@ -160,6 +170,7 @@ bool Checks::look_at_step(Trial& trial, bool is_final) {
 
 // The identity is from the start, so it says nothing of what the solver has been given since.
 void Checks::before_save(std::int64_t steps_done) {
+  require_no_kept_exchange();
   Identity& identity = record_.identity;
   if (!spot_check_ || !stores_) return;
   const bool is_lossy = record_.findings && record_.findings->why_exact.empty();

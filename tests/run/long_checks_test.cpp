@@ -209,6 +209,27 @@ TEST(DearChecks, AreSavedAtOnce) {
   EXPECT_GT(pond.run.statistics().checkpoints_saved, 1);
 }
 
+TEST(Sweep, RefusesAStepThatKeepsWhatEveryOtherStepExchanges) {
+  for (const bool keeps : {false, true}) {
+    const Folder folder;
+    Hum hum(folder, "pattern", 0);
+    std::valarray<double> kept;
+    hum.solver.step = [&](std::int64_t n) {
+      // The real state needs fewer exchanges than a faint one.
+      if (std::abs(hum.v).max() > 0 && std::abs(hum.v).max() < 1e-100) hum.laplacian(hum.v);
+      hum.swing();
+      if (n == 60 && (!keeps || kept.size() == 0)) kept = hum.laplacian(hum.bump(4, 6));
+      hum.v += n == 60 ? kept : hum.laplacian(hum.bump(4, 6));
+    };
+    if (keeps) {
+      EXPECT_THAT([&] { hum.solve(); },
+                  testing::ThrowsMessage<Error>(ContainsRegex("step 60 made other exchanges")));
+    } else {
+      EXPECT_NO_THROW(hum.solve());
+    }
+  }
+}
+
 TEST(Advance, FirstFiresEachSourceWithRealExchanges) {
   const Folder folder;
   Pond<double> pond(exact_for(100, &folder), 12);

@@ -36,6 +36,12 @@ def test_the_run_is_exact_and_names_the_bytes(values: int, tmp_path: Path) -> No
     assert "memory" in mpirun([PYTHON, "-c", PROGRAM, tmp_path, str(values)], [1, 1]).stdout
 
 
+def test_large_bytes_that_only_a_late_step_changes_are_seen(tmp_path: Path) -> None:
+    program = PROGRAM.replace("range(20)", "range(200)").replace("steps=20", "steps=200").replace(
+        "memory[:4] = 0.5 * memory[:4] + 0.1 * u.ravel()", "memory[4] += n == 171")
+    assert "memory" in mpirun([PYTHON, "-c", program, tmp_path, "4000000"], [1, 1]).stdout
+
+
 TIMED = """if True:
     import itertools, json, pickle, sys, zlib, numpy as np, sbx
     from mpi4py import MPI

@@ -101,9 +101,15 @@ Q is sound, and must resume past that turn. So P does too. The same holds for an
 If P is killed between a save that it has asked for and its next call, it has done nothing yet that Q has not. That covers a change just after `save_next`, and a sum that the first window is about to hand on.
 Such a P is refused in any start that passes that place, or that resumes in a later window.
 
-Take a P whose run takes three steps a turn with no `Turns`, and a Q whose run takes two steps alone and then declares one. Both are saved at step 2 and killed, with the same calls and bytes.
-P is now given its `Turns`, though it has never been refused. It then begins both runs, declares them and calls `next`, and so does Q, which must go on. Without a fingerprint the edit itself is refused. With one,
-the user has said that the program sums what it did (`turns_added_after_a_kill`). To ask Q to declare its `Turns` before its first step would not help the stores that it has already.
+## A `Turns` that is added after a kill
+
+P takes three steps of one run a turn, with no `Turns`. It is saved at step 2 and killed before any refusal. Given its `Turns`, it resumed within that turn, and gave a wrong image.
+I had called that beyond any test, since a sound Q that takes two steps alone and then declares its `Turns` seemed to leave the same store. That was wrong.
+A loop on `step` is saved as it begins the next step. So P's checkpoint shows a third lone step, while Q's step 2 is saved by `next`.
+Record 13 has a flag for such a *lone cut*, and a member that has resumed from one is refused at its first `next`, as above. No unchanged program on `step` can meet that.
+
+On `end_step`, P and Q do leave the same store. The flag is then set if another open run has steps left. Q's first `next` saves that step again for the group,
+so Q is refused only if it is killed between the two saves. It then loses nothing, and goes on once the file is removed. `.sbx-saved-alone` stays, and tells that removal from a first resume.
 
 The tests are `tests/run/declared_turns_test.cpp` and `skipped_work_test.cpp`.
 

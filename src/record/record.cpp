@@ -128,6 +128,7 @@ std::vector<std::byte> write_record(const Totals& totals, const CheckRecord& rec
     checkpoint::Serial::write(out, findings->end_of_sources);
     checkpoint::Serial::write(out, findings->reports_sources);
   }
+  checkpoint::Serial::write(out, record.program.cut_is_lone);
   return bytes;
 }
 
@@ -206,6 +207,7 @@ std::optional<CheckRecord> read_record(std::span<const std::byte> bytes, Totals&
     checkpoint::Serial::read(in, findings.end_of_sources);
     checkpoint::Serial::read(in, findings.reports_sources);
   }
+  if (version > 12) checkpoint::Serial::read(in, record.value().program.cut_is_lone);
   const auto is_whole = [](const Forerunner& one) { return one.outline.sketch.well_formed(); };
   if ((record && !well_formed(*record)) || !std::ranges::all_of(leeway.forerunners, is_whole))
     in.fail("its lists do not match");

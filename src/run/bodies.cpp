@@ -129,6 +129,7 @@ void Run::Impl::enter_step() {
   if (is_at_end()) tell_leader_of_end();
   body_.close();
   note_cut(Cut::step);
+  if (is_cut && steps_done() > 0 && !is_at_end()) body_.note_lone_cut();
 }
 
 // With no body, nothing of the program runs before `finish`.

@@ -27,17 +27,23 @@ class Body {
     if (!program.is_missing) cut_ = program.cut_is_step ? Cut::step : Cut::end_step;
     if (program.early_end && program.early_end->is_for_good) end_ = program.early_end;
     open_arrays_ = stored.open_arrays;
+    cut_is_lone_ = program.cut_is_lone;
   }
   void sign(CheckRecord& record) const {
     record.program.cut_is_step = cut_ == Cut::step;
     record.program.early_end = end_;
     record.open_arrays = open_arrays_;
+    record.program.cut_is_lone = cut_is_lone_;
   }
 
   void note_cut(Cut cut) {
     cut_ = cut;
     open_arrays_ = 0;
+    cut_is_lone_ = false;
   }
+  /// After that. See `ProgramRecord::cut_is_lone`.
+  void note_lone_cut() { cut_is_lone_ = true; }
+  [[nodiscard]] bool cut_is_lone() const { return cut_is_lone_; }
   [[nodiscard]] Cut cut() const { return cut_; }
   /// See `Seal::take_arrays`.
   [[nodiscard]] std::uint64_t open_arrays() const { return open_arrays_; }
@@ -96,6 +102,7 @@ class Body {
   std::optional<EarlyEnd> end_;
   std::optional<std::int64_t> results_at_end_;
   std::optional<std::int64_t> untold_end_;
+  bool cut_is_lone_ = false;
   bool partner_has_ended_ = false;
   bool was_finished_early_ = false;
 };

@@ -62,6 +62,8 @@ void Run::Impl::admit_members() {
     if (why.empty()) why = why_sum_is_lost(*run);
   }
   comm_.refuse_together(why);
+  for (Impl* run : runs) why = std::max(why, run->why_cut_is_no_turn());
+  comm_.refuse_together(why);
   for (Impl* run : runs) {
     if (run != this) run->keep_copied_arrays();
   }

@@ -151,6 +151,7 @@ auto Run::Impl::object(double bearable) -> std::optional<Objection> {
   if (!is_result_) guarded_.require_unchanged(steps_done());
   require_present_recalls(false);
   checks_.require_identity();
+  checks_.require_no_kept_exchange();
   heed_watch_before_cut();
   checks_.look_at_stretches(ledger(), true);
   offer_checkpoint();

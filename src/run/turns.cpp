@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "checkpoint/host/teams.hpp"
 #include "run/impl.hpp"
@@ -18,6 +19,8 @@ using Phase = checkpoint::Group::Phase;
 constexpr const char* kDeclare =
     "Declare them before the loop, with Turns turns(first, second), and call turns.next() at the "
     "top of each turn";
+/// A lone save has been refused in this folder. Whoever removes that refusal accepts the save.
+constexpr const char* kToldFile = ".sbx-saved-alone";
 
 }  // namespace
 
@@ -98,6 +101,8 @@ checkpoint::Vote Run::Impl::vote_on_turn() {
   for (Impl* run : members()) {
     own.goes_on |= run->has_steps_left();
     own.has_just_ended |= run->has_just_ended();
+    // This cut replaces a lone one of the same step, whose resume would be refused.
+    own.save_is_awaited |= run->body_.cut_is_lone() && run->checkpointer_.turn().is_saved();
     own.is_doomed |= run->driver_ == run::Driver::sbx && !run->ends_pass_first_ &&
                      run->doom(run->accounts_.totals());
   }
@@ -177,7 +182,7 @@ void Run::Impl::note_call() {
       for (Impl* run : {&other, this}) {
         if (!was_saved_alone(run)) continue;
         why += fmt::format(". By now {} has been saved alone, maybe within a turn", run->name());
-        throw Error(Exit::bad_input, run->record_refusal(why, "if that was between two turns"));
+        throw Error(Exit::bad_input, run->record_lone_save(why));
       }
       throw Error(Exit::bad_input, why);
     }
@@ -186,6 +191,34 @@ void Run::Impl::note_call() {
   if (!turn.has_stepped() && turn.is_live()) require_handed_bytes();
   if (!turn.has_stepped() && turn.is_live() && saves()) comm_.refuse_together(why_refused_before());
   turn.note_call();
+}
+
+bool Run::Impl::may_lack_turns() {
+  const auto goes_on = [](const checkpoint::Turn* turn) { return of(*turn).has_steps_left(); };
+  const bool may =
+      has_steps_left() && std::ranges::any_of(checkpointer_.turn().live_runs(), goes_on);
+  return comm_.all_reduce(may ? 1 : 0, MPI_MAX) > 0;
+}
+
+// A program resumes at the call that saved it, and that was no `next`.
+std::string Run::Impl::why_cut_is_no_turn() {
+  if (!body_.cut_is_lone() || step_ != first_step_) return "";
+  std::error_code ignored;
+  const bool is_told = std::filesystem::exists(options_.checkpoint.folder / kToldFile, ignored);
+  if (comm_.all_reduce(is_told ? 1 : 0, MPI_MAX) > 0) return "";
+  return record_lone_save(
+      fmt::format("{} was saved at step {} with no Turns, maybe within a turn, and now resumes at "
+                  "the top of one",
+                  name(), steps_done()));
+}
+
+std::string Run::Impl::record_lone_save(const std::string& why) const {
+  const auto& folder = options_.checkpoint.folder;
+  constexpr const char* kHarmless = "if that was between two turns";
+  std::string text = record_refusal(why, kHarmless);
+  if (folder.empty()) return fmt::format("{}, or create ./{} {}", text, kToldFile, kHarmless);
+  std::ofstream(folder / kToldFile).flush();
+  return text;
 }
 
 void Run::Impl::require_no_undeclared_partner() {

@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from tests.checkpoint.folders import fill_disks
 from tests.support.mpirun import BUILD, PYTHON, Result, mpirun, needs_open_mpi
 
 sys.path.insert(0, str(BUILD / "python"))
@@ -498,24 +499,48 @@ def test_a_kill_loses_nothing_of_a_younger_run_that_has_finished(tmp_path: Path,
     start(program, tmp_path, "before", "15")
 
 
-def test_a_run_is_taken_again_if_its_input_s_last_save_had_failed(tmp_path: Path) -> None:
+def test_a_run_is_taken_again_if_its_input_s_last_save_had_failed(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     program = """
     with sbx.exit_on_error():
         with open_run("a", steps=1) as a:
             v = np.zeros_like(u)
             a.protect_field("v", v, *where)
             if a.restore() == 0:
-                v += float(words[0])
+                v += 1
                 a.end_step()
             a.finish()
+        if comm.rank == 0 and os.path.exists(words[0]):
+            os.remove(words[0])
+        comm.Barrier()
         u += int(words[1])
         with open_run("b") as b:
             b.protect_field("u", u, *where)
             b.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
         assert (u == 20 + int(words[1])).all()"""
-    assert "FAILED" in start(program, tmp_path, "nan", "1").stderr
-    assert "taken again" in start(program, tmp_path, "1", "2").stderr
-    start(program, tmp_path, "1", "3", code=64)
+    full = tmp_path / "full"
+    full.touch()
+    fill_disks(tmp_path, monkeypatch, [full])
+    assert "FAILED" in start(program, tmp_path, str(full), "1").stderr
+    assert "taken again" in start(program, tmp_path, str(full), "2").stderr
+    start(program, tmp_path, str(full), "3", code=64)
+
+
+@pytest.mark.parametrize("saves, array", [("yes", "u"), ("no", "u"), ("yes", "image")])
+def test_a_loop_whose_last_state_is_not_finite_fails(
+        tmp_path: Path, saves: str, array: str) -> None:
+    program = """
+    image = np.zeros_like(u)
+    with sbx.exit_on_error(), open_run() if words[0] == "yes" else sbx.Run(comm, steps=20) as run:
+        run.protect_field("u", u, *where)
+        run.protect_image("image", image, *where)
+        for n in range(run.restore(), 20):
+            u += 1
+            if n == 19 and comm.rank == 1:
+                globals()[words[1]].flat[0] = np.inf
+            run.end_step()
+        run.finish()"""
+    assert "NaN or Inf" in start(program, tmp_path, saves, array, code=70).stderr
 
 
 def test_the_steps_wait_for_an_overdue_save(tmp_path: Path) -> None:

@@ -118,6 +118,36 @@ TEST(UndeclaredTurns, ThatWereCutShortBeforeTheirRefusalStayRefusedAfterIt) {
     EXPECT_THAT(refusal_of(resumed(program, folder)), HasSubstr("an earlier start was refused"));
 }
 
+TEST(UndeclaredTurns, ThatWereCutShortBeforeTheirRefusalAreRefusedOnceDeclared) {
+  const Folder folder;
+  drop(saved_in_first_turn<false>, folder, 3);
+  for (int start = 0; start < 2; ++start) {
+    EXPECT_THAT(refusal_of(resumed(saved_in_first_turn<true>, folder)),
+                HasSubstr("saved at step 2 with no Turns"));
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+  std::filesystem::remove(folder.path / "quick/.sbx-refused");
+  Job job{folder.path};
+  saved_in_first_turn<true>(job);
+  EXPECT_EQ(job.runs.back().first, 2);
+}
+
+TEST(Turns, MayBeDeclaredAfterStepsThatARunTookAlone) {
+  const Program spin_up = [](Job& job) {
+    Counter& a = job.make("a", 1, kLast + 2).begin();
+    Counter& b = job.make("b", 1, kLast).begin();
+    while (a.run.steps_done() < 2) job.step(a);
+    for (; job.next(a, b); job.pass()) {
+      a.run.step();
+      b.run.step();
+      a.image += (a.u[0] - 2) * b.u[0];
+    }
+    job.drain({&a, &b});
+    return a.image;
+  };
+  expect_the_same_after_drops(spin_up, {1, 2, 3, 4, 5});
+}
+
 TEST(UndeclaredTurns, WithNoStoreAreRefusedOnlyASecondPass) {
   Job job;
   Counter& a = job.make("a", 0, kLong).begin();

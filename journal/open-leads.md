@@ -9,10 +9,7 @@ Models that tested or mended 0.4 and 0.5 read these in the code, or saw them onc
 - [The leads on the launcher](leads-on-the-launcher.md) has those that were followed up there.
 
 **May answer wrongly**
-- With a `report`, the energy is not watched around a save that only `save_next` asked for.
-- A Python input whose name is bound anew is missed if the program keeps the old array and the solver's functions do not reach that name.
-- Very large `Bytes` that a step changes only now and then may go unseen until the trial closes, and leave the run lossy.
-- Loops on `end_step` in turn, of which one takes two steps for the other's one, can be saved in their first turn at steps 2 and 0. A loop that reads its position from only one of them then gets a wrong image.
+- A Python input whose name is bound anew is missed if the program keeps the old array and the solver's functions do not reach that name. The step then reads undeclared memory, which is the known issue `source_moved_and_back`.
 - The audit of the traces has one draw of a drift, which can be far too low, though a search of 4,000 runs found none. [The leads on accuracy](leads-on-accuracy.md) has this, and those that were followed up.
 
 **May end or hang a sound job**

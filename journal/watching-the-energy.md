@@ -99,7 +99,7 @@ A weak source that `net_input` leaves out raises the limit by eight times its wo
 That is not mended, since such work is not known in advance. The manual says so, and asks for `net_input`.
 
 A save that only `save_next` asks for comes after its step, too late for a report, and its test steps lose the net input. A test that lost three quarters of its energy in step 203, after such a save of step 200, went unseen.
-That is not mended either, and the manual lists it.
+A test step now takes the reading before such a save, as at an early end, and the next real step takes another. So only that one step is left out.
 
 ## Not tried
 

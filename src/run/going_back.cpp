@@ -65,7 +65,8 @@ bool Run::Impl::is_energy_watched() const {
 // Test steps lose the net input since the last reading.
 bool Run::Impl::watch_wants_energy(std::int64_t step) const {
   return is_energy_watched() &&
-         (step == last_step_ || watch_.doubt || (solver_.report && checks_.expects_tests(step)));
+         (step == last_step_ || watch_.doubt ||
+          (solver_.report && (checks_.expects_tests(step) || watch_.readings.has_gap())));
 }
 
 void Run::Impl::take_up_setbacks() {
@@ -206,9 +207,10 @@ void Run::Impl::settle_doubt() {
   }
 }
 
-// A report needs a step that has been told of it. After `end_here`, only a test step can be.
-void Run::Impl::read_after_early_end() {
-  if (!is_at_end() || steps_done() >= last_step_ || !solver_.report || !is_energy_watched() ||
+// A report needs a step that has been told of it. After `end_here` or `save_next`, only a test
+// step can be.
+void Run::Impl::read_by_test_step() {
+  if (steps_done() >= last_step_ || !solver_.report || !is_energy_watched() ||
       !watch_.readings.has_unread_steps()) {
     return;
   }
@@ -228,7 +230,7 @@ void Run::Impl::read_after_early_end() {
 
 // The energy can be asked for at any time.
 void Run::Impl::heed_watch_before_cut() {
-  read_after_early_end();
+  read_by_test_step();
   if (is_energy_watched() && !solver_.report && watch_.readings.has_unread_steps())
     ghosts_.keep_during([&] { watch_.readings.read(steps_done(), {checks_.own_energy()}); });
   heed_watch(true);

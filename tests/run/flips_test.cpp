@@ -129,6 +129,20 @@ TEST_P(Flips, AnEarlyEndHasNone) {
   }
 }
 
+TEST_P(Flips, AreSeenAroundASaveThatTheProgramAsksFor) {
+  for (const std::int64_t step : {409, 412}) {
+    const Folder own;
+    saving.checkpoint.folder = own.path;
+    Lake lake(saving, GetParam());
+    lake.flip = {step};
+    lake.solver.after_step = [&, body = lake.solver.after_step](std::int64_t done) {
+      body(done);
+      if (done == 410) lake.run.save_next();
+    };
+    EXPECT_THAT(failure_of(lake), goes_back()) << step;
+  }
+}
+
 TEST(Flip, ARunThatSavesNothingIsStillWatched) {
   Lake exact(exact_for(kSteps), Water::damped);
   exact.solve();

@@ -31,6 +31,7 @@ class EnergyReadings {
 
   /// A step is left out.
   void skip_step() { open_.has_gap = true; }
+  [[nodiscard]] bool has_gap() const { return open_.has_gap; }
 
   /// The oldest reading that is due by `step`, if any.
   [[nodiscard]] std::optional<EnergyReading> take(std::int64_t step);

@@ -8,8 +8,8 @@
 #include "report/events.hpp"
 #include "report/report.hpp"
 #include "report/timing.hpp"
+#include "store/store_finder.hpp"
 #include "store/survey.hpp"
-#include "store/tenancy.hpp"
 
 namespace report {
 namespace {

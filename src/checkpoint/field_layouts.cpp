@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "checkpoint/items.hpp"
+#include "checkpoint/manifest_head.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -56,9 +57,8 @@ std::vector<std::size_t> FieldLayouts::fields() const {
 std::size_t FieldLayouts::note_planned(const SpectrumLayout& layout) {
   const auto same = std::ranges::find(layouts_, layout.digest, &Layout::digest);
   if (same != layouts_.end()) return same - layouts_.begin();
-  Spectra& spectra = items_->spectra();
-  spectra.note_planned(layout.digest);
-  layouts_.push_back({layout, !spectra.is_intact(layout.digest)});
+  layouts_.push_back({layout});
+  layouts_.back().has_moved = has_moved(layouts_.size() - 1);
   if (layouts_.back().has_moved) {
     survey();
     if (!awaits_transforms_ && use_ == WavenumberUse::some) refuse_doubtful();
@@ -153,6 +153,29 @@ void FieldLayouts::refuse_doubtful() const {
   if (!doubtful_.empty()) throw refusal(doubtful_, "has the size of");
 }
 
+void FieldLayouts::note_loaded(const ManifestHead& head) {
+  loaded_digests_ = head.summary.spectra;
+  is_from_other_ranks_ =
+      head.ranks != comm_->size() || (head.is_from_other_machines && loaded_digests_.empty());
+}
+
+// A checkpoint does not list the FFTs that were planned after it, and those of 0.3 list none.
+bool FieldLayouts::has_moved(std::size_t number) const {
+  const Layout& layout = layouts_[number];
+  return std::ranges::count(loaded_digests_, layout.digest) == 0 && !layout.is_adopted &&
+         (number < loaded_digests_.size() || is_from_other_ranks_);
+}
+
+std::vector<std::uint64_t> FieldLayouts::digests() const {
+  auto all = loaded_digests_;
+  for (std::size_t i = 0; i < layouts_.size(); ++i) {
+    if (std::ranges::count(loaded_digests_, layouts_[i].digest) > 0) continue;
+    all.resize(std::max(all.size(), i + 1));
+    all[i] = has_moved(i) ? 0 : layouts_[i].digest;
+  }
+  return all;
+}
+
 void FieldLayouts::after_restore(const KnownLayouts& stored,
                                  std::span<const std::string> restored) {
   is_restored_ = true;
@@ -160,9 +183,11 @@ void FieldLayouts::after_restore(const KnownLayouts& stored,
   in_space_.insert(stored.in_space.begin(), stored.in_space.end());
   use_ = stored.use;
   awaits_transforms_ = use_ == WavenumberUse::unknown;
-  Spectra& spectra = items_->spectra();
-  if (use_ == WavenumberUse::none) spectra.note_restored({}, false);
-  for (Layout& layout : layouts_) layout.has_moved = !spectra.is_intact(layout.digest);
+  if (use_ == WavenumberUse::none) {
+    loaded_digests_.clear();
+    is_from_other_ranks_ = false;
+  }
+  for (std::size_t i = 0; i < layouts_.size(); ++i) layouts_[i].has_moved = has_moved(i);
   if (std::ranges::none_of(layouts_, &Layout::has_moved)) return;
   survey();
   if (!awaits_transforms_) refuse_doubtful();
@@ -181,7 +206,7 @@ KnownLayouts FieldLayouts::before_save(const std::function<void(const std::strin
   KnownLayouts known{.use = use_};
   if (use_ != WavenumberUse::some) return known;
   refuse_doubtful();
-  for (const Layout& layout : layouts_) items_->spectra().adopt(layout.digest);
+  for (Layout& layout : layouts_) layout.is_adopted = true;
   for (const Standing& field : all) {
     if (field.is_in_space) known.in_space.push_back(field.name);
     if (!field.may_be_spectrum || !warned_.insert(field.name).second) continue;

@@ -18,6 +18,7 @@
 namespace sbx::checkpoint {
 
 class Items;
+struct ManifestHead;
 
 /// Whether any start of a run has seen which wavenumbers its ranks hold. If none has, its state
 /// cannot depend on that.
@@ -46,6 +47,10 @@ class FieldLayouts {
   void note_use();
   void note_transform(std::size_t number, const Transform& transform);
 
+  /// These two are not collective. The digests are for the next manifest. That of a layout which
+  /// has moved is 0, which no later start matches.
+  void note_loaded(const ManifestHead& head);
+  [[nodiscard]] std::vector<std::uint64_t> digests() const;
   /// Only a run with a store calls this, with the names of the items that were restored.
   void after_restore(const KnownLayouts& stored, std::span<const std::string> restored);
   /// A store from before 0.5 does not say which fields are in space, so the transforms have until
@@ -58,7 +63,8 @@ class FieldLayouts {
 
  private:
   struct Layout : SpectrumLayout {
-    bool has_moved = false;  ///< Since the checkpoint that was restored.
+    bool has_moved = false;   ///< Since the checkpoint that was restored.
+    bool is_adopted = false;  ///< The state is known to hold no spectrum from before that.
     std::int64_t transforms = 0;
   };
   /// What this rank's transforms have taken a field's memory for.
@@ -75,6 +81,7 @@ class FieldLayouts {
     bool may_be_spectrum = false;  ///< Of any layout.
   };
 
+  [[nodiscard]] bool has_moved(std::size_t number) const;
   /// Among the items.
   [[nodiscard]] std::vector<std::size_t> fields() const;
   /// Also settles `use_` and `doubtful_`.
@@ -84,6 +91,8 @@ class FieldLayouts {
   const comm::Communicator* comm_;
   Items* items_;
   std::vector<Layout> layouts_;
+  std::vector<std::uint64_t> loaded_digests_;
+  bool is_from_other_ranks_ = false;
   std::set<std::string> declared_;
   std::set<std::string> restored_;
   std::set<std::string> in_space_;

@@ -249,6 +249,17 @@ Reals Items::values_of(std::size_t item) const {
   return std::visit(values, items_[item]);
 }
 
+void Items::with_boxed_copies(const std::function<void()>& call) {
+  for (const auto& [name, copy] : boxed_copies_) copy->gather();
+  relocate();
+  call();
+  for (const auto& [name, copy] : boxed_copies_) copy->release();
+}
+
+void Items::scatter_boxed_copies() const {
+  for (const auto& [name, copy] : boxed_copies_) copy->scatter();
+}
+
 void Items::relocate() {
   const auto find_again = [](auto& any) {
     for_each_array(any, [](auto& array) { array.relocate(); });

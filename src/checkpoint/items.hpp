@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "checkpoint/boxed_copy.hpp"
 #include "checkpoint/protocol/participant.hpp"
 #include "checkpoint/spectra.hpp"
 #include "codec/field/field_codec.hpp"
@@ -27,6 +28,11 @@ class Items {
 
   /// Throws `Exit::bad_input` if its arrays do not fit its box, or its name is taken.
   void add(Any item);
+  template <class T>
+  void add(const std::shared_ptr<BoxedField<T>>& copy) {
+    add(copy->boxed());
+    boxed_copies_[wants_.items.back().name] = copy;
+  }
   /// Puts the items in this order, and any others after them.
   void arrange(const std::vector<Item>& order);
   const Wants& wants() const { return wants_; }
@@ -38,7 +44,10 @@ class Items {
   /// Where a field's values are now. Empty for any other item.
   Reals values_of(std::size_t item) const;
 
-  Spectra& spectra() { return spectra_; }
+  /// A field with indices is saved and loaded through a copy over a box. These two are collective.
+  /// The first makes the call while those are filled, and the second copies them back.
+  void with_boxed_copies(const std::function<void()>& call);
+  void scatter_boxed_copies() const;
 
   /// Call it once the run is restored, after so many earlier starts.
   void begin(std::int64_t restarts);
@@ -103,7 +112,7 @@ class Items {
   std::shared_ptr<Errors> loaded_errors_ = std::make_shared<Errors>();
   using Boxes = std::map<std::string, Box>;
   std::shared_ptr<Boxes> inherited_boxes_ = std::make_shared<Boxes>();
-  Spectra spectra_;
+  std::map<std::string, std::shared_ptr<BoxedCopy>> boxed_copies_;
   std::int64_t restarts_ = 0;
   std::map<std::string, std::uint64_t> media_;  ///< Digests of each pair's `c2_dt2` at `begin`.
 };

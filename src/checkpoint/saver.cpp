@@ -26,12 +26,12 @@ Tally tally_of(const Coordinator& coordinator) {
 }  // namespace
 
 Saver::Saver(MPI_Comm comm, const Options& options, const Environment& environment, Items& items,
-             Turn& turn, WithItems with_items)
+             FieldLayouts& layouts, Turn& turn)
     : options_(options.checkpoint),
       roots_(environment.roots),
       items_(items),
+      layouts_(layouts),
       turn_(turn),
-      with_items_(std::move(with_items)),
       session_(comm, environment),
       scratch_space_(session_.participant(), session_.comm().rank()),
       kept_(session_, turn, [this] { return spread_steps(); }),
@@ -73,7 +73,6 @@ ScratchCopy Saver::scratch_copy(std::span<const std::byte> bytes) {
 Restored Saver::restore(const OnLoaded& on_loaded) {
   session_.comm().refuse_together(note_use(roots_));
   if (saves()) under_way_.emplace(options_.folder, !options_.archive.empty());
-  items_.relocate();
   session_.expect(items_);
   try {
     session_.await(
@@ -85,50 +84,58 @@ Restored Saver::restore(const OnLoaded& on_loaded) {
   resumed_ = session_.from_root<Resumption>([this] { return resumed_; });
   const Resumption& found = resumed_;
   started_ = true;
-  step_ = saved_step_ = committed_step_ = found.step;
-  gauge_.saved(found.step);
+  step_ = saved_step_ = committed_step_ = found.id.step;
+  gauge_.saved(found.id.step);
   tally_.ratio = found.ratio;
   last_begun_s_ = now_s();
   if (saves()) {
     interval_ =
         Interval(options_.every_s, found.failed.count, found.failed.fruitless, found.failed.steps);
   }
-  kept_.set_step(step_);
-  std::vector<SeriesIndex> series;
-  for (const auto& index : found.series) series.emplace_back(index).norm = Norm{index.norm_code};
-  kept_.begin(std::move(series), found.discarded, found.is_new_branch);
-  // If they are back, the archive must get them.
-  if (found.lacked_frames) kept_.note_series_change();
+  kept_.begin(found, found.is_new_branch);
   tend_other_runs();
   // A run may end before its first round of agreement does.
   if (session_.comm().all_reduce(wishes(false).stop ? 1 : 0, MPI_MAX) > 0) {
     agree_to_stop({.stop = true});
     stop();
   }
-  if (!found.summary) return {{}, found.restarts};
+  if (found.exists()) take_up_state(on_loaded);
+  Restored restored = restored_from(found, found.restarts);
+  restored.has_passed_over = found.has_passed_over;
+  restored.is_new_branch = found.is_new_branch;
+  return restored;
+}
 
+void Saver::take_up_state(const OnLoaded& on_loaded) {
+  const ManifestHead& found = resumed_;
+  layouts_.note_loaded(found);
   SavedLayout layout{static_cast<int>(found.ranks), items_.has_boxes_of(found.items)};
   for (const Item& item : found.items) layout.items.push_back(item.name);
   if (on_loaded) on_loaded(layout);
   items_.relocate_with_values();
   auto sums = items_.energy_sums();
   session_.comm().start_all_reduce(std::span(sums), MPI_SUM).wait();
-  energy_doubt_ = items_.check_energy(sums, found.items, *found.summary);
+  energy_doubt_ = items_.check_energy(sums, found.items, found.summary);
   // Before 0.4 a pair was weighed with the medium of its step, which only a step can show to
   // change.
   const ReadStage read_stage = session_.settings().read_stage;
-  if (read_stage == nullptr || !read_stage(found.step, found.summary->ledger).request.empty())
+  if (read_stage == nullptr || !read_stage(found.id.step, found.summary.ledger).request.empty())
     settle_energy_doubt();
   changed_ = false;
-  std::map<std::string, double> rounded;
-  for (std::size_t i = 0; i < found.items.size(); ++i) {
-    const double error = found.summary->items[i].max_error;
-    const std::string& name = found.items[i].name;
-    if (error > 0) rounded[name] = items_.least_bound(session_.comm(), name, error);
+}
+
+Restored Saver::restored_from(const ManifestHead& head, std::int64_t restarts) const {
+  const Summary& summary = head.summary;
+  Restored restored{
+      .moment = {head.id.step, summary.ledger, summary.energy, summary.error_energy()},
+      .restarts = restarts,
+      .is_inherited = head.is_inherited};
+  for (std::size_t i = 0; i < head.items.size(); ++i) {
+    const std::string& name = restored.items.emplace_back(head.items[i].name);
+    const double error = summary.items[i].max_error;
+    if (error > 0) restored.rounded[name] = items_.least_bound(session_.comm(), name, error);
   }
-  return {{found.step, found.summary->ledger, found.summary->energy, found.summary->error_energy()},
-          found.restarts,
-          rounded};
+  return restored;
 }
 
 void Saver::settle_energy_doubt() {
@@ -141,8 +148,8 @@ void Saver::settle_energy_doubt() {
 Turn::Beginning Saver::beginning() {
   return {.saver = saves() ? this : nullptr,
           .run = resumed_.name_in_cuts,
-          .step = resumed_.step,
-          .cut = resumed_.cut};
+          .step = resumed_.id.step,
+          .cut = resumed_.summary.cut};
 }
 
 bool Saver::due(std::int64_t step) const {
@@ -195,8 +202,7 @@ void Saver::offer(const Loop::Snapshot& snapshot, Commit kind) {
   agreement_.drop_save();
   test_agreement_.drop_save();
   std::optional<SetId> id;
-  with_items_([&] {
-    items_.relocate();
+  items_.with_boxed_copies([&] {
     auto floors = items_.floors();
     session_.comm().start_all_reduce(std::span(floors), MPI_SUM).wait();
     if (std::ranges::any_of(floors, [](double sum) { return std::isnan(sum); })) return;
@@ -448,19 +454,8 @@ Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
   resumed_.restarts = coordinator.restarts();
   resumed_.has_passed_over = coordinator.has_passed_over();
   if (const auto& newest = coordinator.newest()) {
-    resumed_.step = newest->id().step;
-    resumed_.summary = newest->summary;
-    resumed_.cut = newest->summary.cut;
-    resumed_.id = newest->id();
-    resumed_.is_inherited = newest->state().id.incarnation.run() != newest->id().incarnation.run();
+    static_cast<ManifestHead&>(resumed_) = ManifestHead(*newest);
     resumed_.cut_before = coordinator.cut_before();
-    resumed_.spectra = newest->summary.spectra;
-    resumed_.ranks = std::ssize(newest->state().pieces);
-    resumed_.other_machines = newest->is_from_other_machines;
-    resumed_.items = newest->state().items;
-    for (const auto& index : newest->series) resumed_.series.push_back({index});
-    resumed_.discarded = newest->discarded;
-    resumed_.lacked_frames = !newest->missing.empty();
     resumed_.ratio = tally_of(coordinator).ratio;
   }
 }
@@ -470,9 +465,9 @@ Task<> Saver::commit(Coordinator& coordinator, std::optional<SetId> id, bool cou
   last_save_failed_ = true;
   if (id) {
     if (!counts) coordinator.defer_report();
-    auto work = coordinator.save(
-        *id, items_.saved(), {moment.ledger, moment.energy, {}, cut, items_.spectra().to_save()},
-        std::move(series));
+    auto work = coordinator.save(*id, items_.saved(),
+                                 {moment.ledger, moment.energy, {}, cut, layouts_.digests()},
+                                 std::move(series));
     last_save_failed_ = !co_await work;
     if (!last_save_failed_ && counts) gauge_.made_save(moment.step);
   } else {

@@ -15,41 +15,19 @@
 
 namespace sbx::checkpoint {
 
-/// With the fields that a manifest keeps apart from the rest.
-struct WholeIndex : SeriesIndex {
-  std::uint8_t norm_code = static_cast<std::uint8_t>(norm);
-  static auto fields(auto& s) {
-    return std::tuple_cat(SeriesIndex::fields(s),
-                          std::tie(s.norm_code, s.bound, s.floor, s.has_own_copies));
-  }
-};
-
-struct Resumption {
+struct Resumption : ManifestHead {
   std::int64_t restarts = 0;
   FailedStarts failed;
-  std::int64_t step = 0;
-  std::optional<Summary> summary;
-  std::vector<Item> items;
-  std::vector<WholeIndex> series;
-  std::vector<SetId> discarded;
   double ratio = 0;
-  bool lacked_frames = false;
-  std::int64_t ranks = 0;
-  bool other_machines = false;
   bool has_passed_over = false;
-  bool is_inherited = false;
   bool is_new_branch = false;
   Incarnation incarnation;
   std::uint64_t name_in_cuts = 0;
-  Cut cut;
-  SetId id;
   std::optional<Cut> cut_before;  ///< That of its parent.
-  std::vector<std::uint64_t> spectra;
   static auto fields(auto& s) {
-    return std::tie(s.restarts, s.failed, s.step, s.summary, s.items, s.series, s.discarded,
-                    s.ratio, s.lacked_frames, s.ranks, s.other_machines, s.has_passed_over,
-                    s.incarnation, s.name_in_cuts, s.cut, s.id, s.cut_before, s.spectra,
-                    s.is_inherited, s.failed.steps, s.is_new_branch);
+    return std::tuple_cat(ManifestHead::fields(s),
+                          std::tie(s.restarts, s.failed, s.failed.steps, s.ratio, s.has_passed_over,
+                                   s.is_new_branch, s.incarnation, s.name_in_cuts, s.cut_before));
   }
 };
 
@@ -61,11 +39,8 @@ struct Tally {
 
 class Saver {
  public:
-  /// Makes the call while all items can be read.
-  using WithItems = std::function<void(const std::function<void()>&)>;
-
   Saver(MPI_Comm comm, const Options& options, const Environment& environment, Items& items,
-        Turn& turn, WithItems with_items);
+        FieldLayouts& layouts, Turn& turn);
   Saver(const Saver&) = delete;
   Saver& operator=(const Saver&) = delete;
 
@@ -129,8 +104,7 @@ class Saver {
 
   /// One line for each machine, unless the error is of a kind that one rank may meet alone.
   void halted(const Error& error, bool on_all_ranks);
-  const Resumption& resumed() const { return resumed_; }
-  bool has_offered_steps() const { return saved_step_ > resumed_.step; }
+  bool has_offered_steps() const { return saved_step_ > resumed_.id.step; }
   void note_refusal();
   const Tally& tally() const { return tally_; }
 
@@ -163,6 +137,7 @@ class Saver {
 
   static Task<> drain(Coordinator& coordinator) { co_await coordinator.drain(); }
 
+  void take_up_state(const OnLoaded& on_loaded);
   void save(const Loop::Snapshot& snapshot, Urgency urgency);
   /// Lets the earlier save go on, or end if this one cannot be skipped. Returns false to skip it.
   bool make_room(Urgency urgency);
@@ -203,6 +178,8 @@ class Saver {
   void tend_other_runs();
   void watch_archive();
   std::optional<Visited> visited();
+  /// Collective.
+  Restored restored_from(const ManifestHead& head, std::int64_t restarts) const;
   /// A stop that gives up the machines needs every run of the program archived.
   std::string why_disks_are_needed();
   [[nodiscard]] bool is_whole_job();
@@ -212,6 +189,8 @@ class Saver {
   /// This one, and those of its group that it can call.
   std::vector<Saver*> covered_savers();
   std::vector<Neighbour> elders();
+  /// Has this rank write a file whose name says all. A failure is ignored.
+  void leave_note(Place place, const std::string& name);
   /// After a failed start: has later ones pass over the elder's checkpoint, if the cut before would
   /// do.
   void veto_lost_cut();
@@ -259,8 +238,8 @@ class Saver {
   Roots roots_;
   pulse::Gauge gauge_;
   Items& items_;
+  FieldLayouts& layouts_;
   Turn& turn_;
-  WithItems with_items_;
   Session session_;
   ScratchSpace scratch_space_;
   Kept kept_;

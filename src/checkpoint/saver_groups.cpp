@@ -27,7 +27,7 @@ std::vector<Neighbour> Saver::elders() {
   std::vector<Neighbour> all = turn_.neighbours();
   for (Neighbour& each : all) {
     const Saver* elder = turn_.saver_of(each.run);
-    if (elder != nullptr && elder->started_ && elder->saved_step_ == elder->resumed_.step)
+    if (elder != nullptr && elder->started_ && elder->saved_step_ == elder->resumed_.id.step)
       each.cut_before = elder->resumed_.cut_before;
   }
   return all;
@@ -40,12 +40,8 @@ void Saver::veto_lost_cut() {
       session_.from_root<std::optional<std::uint64_t>>([this] { return elder_of_lost_cut_; });
   if (!run) return;
   Saver* elder = turn_.saver_of(*run);
-  if (elder != nullptr && session_.participant().is_keeper()) {
-    const Task<> put = elder->session_.participant().disks().run(
-        Place::machine, &Store::put, veto_name(elder->resumed_.id), session_.host().random(),
-        Buffer(1));
-    comm::wait_until([&] { return put.done(); });
-  }
+  if (elder != nullptr && session_.participant().is_keeper())
+    elder->leave_note(Place::machine, veto_name(elder->resumed_.id));
   session_.comm().barrier();
 }
 
@@ -53,13 +49,15 @@ void Saver::veto_lost_cut() {
 void Saver::note_refusal() {
   if (!started_) return;
   const std::string name = refusal_name({resumed_.incarnation, 0, saved_step_});
-  for (const Place place : {Place::machine, Place::archive}) {
-    if (roots_[place].empty() || (place == Place::archive && session_.coordinator() == nullptr))
-      continue;
-    const Task<> put = session_.participant().disks().run(place, &Store::put, name,
-                                                          session_.host().random(), Buffer(1));
-    comm::wait_until([&] { return put.done(); });
-  }
+  leave_note(Place::machine, name);
+  if (session_.settings().has_archive && session_.coordinator() != nullptr)
+    leave_note(Place::archive, name);
+}
+
+void Saver::leave_note(Place place, const std::string& name) {
+  const Task<> put = session_.participant().disks().run(place, &Store::put, name,
+                                                        session_.host().random(), Buffer(1));
+  comm::wait_until([&] { return put.done(); });
 }
 
 void Saver::add_wishes(Vote& vote) {

@@ -30,7 +30,7 @@ void Saver::share_nest() {
   nest_.awaits_save |= any[0] > 0;
   nest_.has_had_inner |= any[0] > 0;
   // A first inner run may follow the first `end_step`.
-  nest_.looks = nest_.has_had_inner || (!turn_.is_driven() && step_ == resumed_.step);
+  nest_.looks = nest_.has_had_inner || (!turn_.is_driven() && step_ == resumed_.id.step);
   nest_.come_before_step = any[1] > 0;
 }
 

@@ -156,13 +156,9 @@ void Saver::heed_stop() {
   // A run that is under way hears the stop itself.
   if (!everywhere(!RunUnderWay::is_any_elsewhere())) return;
   // 75 gives up the disks. If that would lose the end, the work has its best chance now.
-  const bool is_safe = session_.from_root<bool>([this] {
-    Coordinator& coordinator = *session_.coordinator();
-    const auto& newest = coordinator.newest();
-    return !last_save_failed_ && newest &&
-           (!session_.settings().has_archive || coordinator.archiver().holds(newest->id()));
-  });
-  if (!is_safe || !why_disks_are_needed().empty()) return;
+  const bool is_saved = session_.from_root<bool>(
+      [this] { return !last_save_failed_ && session_.coordinator()->newest(); });
+  if (!is_saved || !is_archived() || !why_disks_are_needed().empty()) return;
   agree_to_stop({.stop = true});
   throw Error(conclude_stop(""));
 }

@@ -1,6 +1,5 @@
 // The part of `Saver` that is about other output folders' runs.
-#include <mutex>
-
+#include "base/process_wide.hpp"
 #include "checkpoint/host/teams.hpp"
 #include "checkpoint/saver.hpp"
 
@@ -8,25 +7,21 @@ namespace sbx::checkpoint {
 namespace {
 
 /// What the process's runs, on any thread, leave for the later ones.
-struct EarlierRuns {
-  std::mutex mutex;
+struct Leftovers {
   std::set<Path> archives_behind;  ///< They lack their runs' newest checkpoints.
   std::set<std::uint64_t> opened;
   /// The stores, each with a set of machines, whose other runs have been looked after.
   std::set<std::pair<Path, std::vector<std::string>>> tended;
 };
+using EarlierRuns = base::ProcessWide<Leftovers>;
 
-/// Never destroyed, since a client's static Run may outlive it.
-EarlierRuns& earlier_runs() {
-  static EarlierRuns& all = *new EarlierRuns;
-  return all;
-}
-
-template <class Use>
-auto with_earlier_runs(const Use& use) {
-  const std::scoped_lock lock(earlier_runs().mutex);
-  return use(earlier_runs());
-}
+struct VisitNews {
+  ManifestHead head;
+  std::int64_t starts = 0;
+  bool has_more = false;
+  std::string why_unfit;
+  static auto fields(auto& s) { return std::tie(s.head, s.starts, s.has_more, s.why_unfit); }
+};
 
 }  // namespace
 
@@ -35,10 +30,9 @@ void Saver::watch_archive() {
   Coordinator* coordinator = session_.coordinator();
   if (coordinator == nullptr) return;
   coordinator->on_drain([archive = roots_[Place::archive]](bool is_archived) {
-    with_earlier_runs([&](EarlierRuns& runs) {
-      is_archived ? void(runs.archives_behind.erase(archive))
-                  : void(runs.archives_behind.insert(archive));
-    });
+    const EarlierRuns runs;
+    is_archived ? void(runs->archives_behind.erase(archive))
+                : void(runs->archives_behind.insert(archive));
   });
 }
 
@@ -53,16 +47,15 @@ std::string Saver::why_disks_are_needed() {
   // A slower team may yet open and archive such a run.
   if (!stores_get_tested()) {
     // A run on the job's other ranks may be archiving just now, and answers for itself.
-    session_.await([opened = with_earlier_runs([](EarlierRuns& runs) { return runs.opened; }),
-                    only_at_rest = !is_whole_job()](Coordinator& coordinator) {
+    const auto opened = EarlierRuns()->opened;
+    session_.await([opened, only_at_rest = !is_whole_job()](Coordinator& coordinator) {
       return coordinator.other_runs().find_unarchived(opened, only_at_rest);
     });
     if (Coordinator* coordinator = session_.coordinator())
       archive = coordinator->other_runs().archive_behind();
   }
-  with_earlier_runs([&](EarlierRuns& runs) {
-    if (!runs.archives_behind.empty()) archive = *runs.archives_behind.begin();
-  });
+  if (const EarlierRuns runs; !runs->archives_behind.empty())
+    archive = *runs->archives_behind.begin();
   return session_.comm().first_of(
       archive.empty()
           ? ""
@@ -88,34 +81,17 @@ void Saver::visit_running_job(const std::function<void(const Visited&)>& compare
 }
 
 std::optional<Visited> Saver::visited() {
-  auto found = session_.from_root<std::optional<Visited>>([this]() -> std::optional<Visited> {
+  const auto found = session_.from_root<VisitNews>([this]() -> VisitNews {
     const Visit& visit = session_.coordinator()->visit();
     const auto& manifest = visit.manifest();
     if (!manifest) return {};
-    const Summary& summary = manifest->summary;
-    Visited visited;
-    visited.restored.moment = {manifest->id().step, summary.ledger, summary.energy,
-                               summary.error_energy()};
-    visited.restored.restarts = visit.starts();
-    for (const Item& item : manifest->state().items) visited.restored.items.push_back(item.name);
-    visited.has_more = visit.has_more();
-    visited.has_series = !manifest->series.empty();
-    visited.has_kept_arrays =
-        std::ranges::any_of(std::span(manifest->sets).subspan(1),
-                            [](const PieceSet& set) { return is_clients(set.items[0].name); });
-    visited.why_unfit = why_unfit(*manifest);
-    for (std::size_t i = 0; i < summary.items.size(); ++i) {
-      if (summary.items[i].max_error == 0) continue;
-      visited.rounded_items.push_back(manifest->state().items.at(i).name);
-      visited.max_errors.push_back(summary.items[i].max_error);
-    }
-    return visited;
+    return {ManifestHead(*manifest), visit.starts(), visit.has_more(), why_unfit(*manifest)};
   });
-  if (!found || !found->why_unfit.empty()) return found;
-  for (std::size_t i = 0; const std::string& name : found->rounded_items)
-    found->restored.rounded[name] =
-        items_.least_bound(session_.comm(), name, found->max_errors[i++]);
-  return found;
+  const ManifestHead& head = found.head;
+  if (!head.exists()) return {};
+  return Visited{restored_from(head, found.starts), found.has_more, !head.series.empty(),
+                 std::ranges::any_of(head.kept, is_clients, &ManifestHead::KeptArray::name),
+                 found.why_unfit};
 }
 
 std::string Saver::why_unfit(const Manifest& visited) const {
@@ -148,16 +124,14 @@ bool Saver::follow_visited(bool branches) {
 }
 
 void Saver::tend_other_runs() {
-  with_earlier_runs([this](EarlierRuns& runs) { runs.opened.insert(resumed_.incarnation.run()); });
+  EarlierRuns()->opened.insert(resumed_.incarnation.run());
   const auto is_first = [this] {
     const Cluster& cluster = session_.coordinator()->cluster();
     std::vector<std::string> disks;
     for (int m = 0; m < std::ssize(cluster.names()); ++m) {
       if (!cluster.placement().is_excluded(m)) disks.push_back(cluster.names()[m]);
     }
-    return with_earlier_runs([&](EarlierRuns& runs) {
-      return runs.tended.emplace(roots_[Place::machine], std::move(disks)).second;
-    });
+    return EarlierRuns()->tended.emplace(roots_[Place::machine], std::move(disks)).second;
   };
   if (!session_.from_root<bool>(is_first)) return;
   const auto has_more = [this] { return session_.coordinator()->other_runs().has_unmaintained(); };

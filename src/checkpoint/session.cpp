@@ -32,7 +32,7 @@ Session::Session(MPI_Comm comm, const Environment& environment)
     : comm_(comm),
       host_(comm_),
       gathered_(gather_machines(comm_)),
-      participant_(host_, comm_.rank(), find_roots(comm_, gathered_, environment),
+      participant_(host_, comm_.rank(), find_roots(comm_, host_, gathered_, environment),
                    environment.disk_patience_s),
       settings_(environment.settings),
       visited_s_(host_.now_s()),

@@ -79,34 +79,4 @@ bool has_size_of(const SpectrumLayout& layout, const Box& box) {
   return layout.size == 0 ? values == 0 : values > 0 && values % layout.size == 0;
 }
 
-void Spectra::note_planned(std::uint64_t digest) {
-  if (place_of(digest) == planned_.size()) planned_.push_back(digest);
-}
-
-void Spectra::note_restored(std::vector<std::uint64_t> digests, bool from_other_ranks) {
-  restored_ = std::move(digests);
-  from_other_ranks_ = from_other_ranks;
-}
-
-std::size_t Spectra::place_of(std::uint64_t digest) const {
-  return std::ranges::find(planned_, digest) - planned_.begin();
-}
-
-// A checkpoint does not list the FFTs that were planned after it, and those of 0.3 list none.
-bool Spectra::is_intact(std::uint64_t digest) const {
-  return std::ranges::count(restored_, digest) > 0 || adopted_.contains(digest) ||
-         (place_of(digest) >= restored_.size() && !from_other_ranks_);
-}
-
-std::vector<std::uint64_t> Spectra::to_save() const {
-  auto digests = restored_;
-  for (std::size_t place = 0; place < planned_.size(); ++place) {
-    const std::uint64_t digest = planned_[place];
-    if (std::ranges::count(restored_, digest) > 0) continue;
-    digests.resize(std::max(digests.size(), place + 1));
-    digests[place] = is_intact(digest) ? digest : 0;
-  }
-  return digests;
-}
-
 }  // namespace sbx::checkpoint

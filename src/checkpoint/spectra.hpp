@@ -3,10 +3,8 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
 #include <span>
 #include <variant>
-#include <vector>
 
 #include "store/format/records.hpp"
 
@@ -33,27 +31,5 @@ struct Transform {
 /// Whether `derived` is a part of `values` times a factor for each pair, in a way that cannot be
 /// chance: the factors are all of one size, or all real or imaginary, while the values vary.
 bool is_derived_from(const Reals& derived, const Reals& values);
-
-/// The digests of this start's layouts, and of those that the restored state had.
-class Spectra {
- public:
-  void note_planned(std::uint64_t digest);
-  void note_restored(std::vector<std::uint64_t> digests, bool from_other_ranks);
-  /// The state is known to hold no spectrum of the layout that this one has replaced.
-  void adopt(std::uint64_t digest) { adopted_.insert(digest); }
-
-  /// Whether a spectrum in the state would lie as this layout expects it.
-  [[nodiscard]] bool is_intact(std::uint64_t digest) const;
-  /// For the next checkpoint. A layout that is not intact is 0, which no later start matches.
-  [[nodiscard]] std::vector<std::uint64_t> to_save() const;
-
- private:
-  [[nodiscard]] std::size_t place_of(std::uint64_t digest) const;
-
-  std::vector<std::uint64_t> planned_;
-  std::vector<std::uint64_t> restored_;
-  std::set<std::uint64_t> adopted_;
-  bool from_other_ranks_ = false;
-};
 
 }  // namespace sbx::checkpoint

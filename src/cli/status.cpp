@@ -13,7 +13,7 @@
 #include "launch/vote_file.hpp"
 #include "sbx/error.hpp"
 #include "store/store.hpp"
-#include "store/tenancy.hpp"
+#include "store/store_finder.hpp"
 
 namespace sbx::cli {
 namespace {

@@ -9,7 +9,7 @@
 #include "cli/command.hpp"
 #include "cli/events.hpp"
 #include "series/steps.hpp"
-#include "store/tenancy.hpp"
+#include "store/store_finder.hpp"
 
 namespace sbx::cli {
 namespace {

@@ -61,12 +61,10 @@ bool has_output_files(const Store& out) {
   return find_file(out.files(), out.root().parent_path(), {}, [](auto&&...) { return true; });
 }
 
-void list_output_files(const Store& out, const SetId& save, std::uint64_t nonce,
-                       const std::function<void()>& each_file) {
+void list_output_files(const Store& out, const SetId& save, std::uint64_t nonce) {
   const Path top = out.root().parent_path();
   Reached note{save};
   find_file(out.files(), top, {}, [&](const Path& file, const FileSystem::Status& status) {
-    each_file();
     // The stores can write a stream's file again.
     if (!out.files().status_of(stream_note_of(top / file)))
       note.files.push_back({file, status.size, status.modified_ns});
@@ -75,7 +73,7 @@ void list_output_files(const Store& out, const SetId& save, std::uint64_t nonce,
   put_stamped(out, std::move(note), nonce);
 }
 
-std::string stale_output_file(const Store& out, const std::function<void()>& each_file) {
+std::string stale_output_file(const Store& out) {
   const auto stamp = stamp_of(out);
   const auto note = list_of_original(out, stamp);
   if (!note) return "";
@@ -83,7 +81,6 @@ std::string stale_output_file(const Store& out, const std::function<void()>& eac
   const std::int64_t slack_ns =
       shift_ns != 0 && shift_ns < kMostRoundedUp_ns ? kCoarsestTime_ns : 0;
   for (const Reached::File& listed : note->files) {
-    each_file();
     const auto found = out.files().status_of(out.root().parent_path() / listed.name);
     if (!found || found->modified_ns < listed.modified_ns - slack_ns) return listed.name;
     const bool is_rewritten = shift_ns == 0 && found->modified_ns > listed.modified_ns;

@@ -10,13 +10,12 @@ namespace sbx::checkpoint {
 /// Whether the folder has a file, at any depth, that is in no store.
 bool has_output_files(const Store& out);
 
-/// Writes the record `Reached`. `each_file` shows that the disk has not hung.
-void list_output_files(const Store& out, const SetId& save, std::uint64_t nonce,
-                       const std::function<void()>& each_file);
+/// Writes the record `Reached`.
+void list_output_files(const Store& out, const SetId& save, std::uint64_t nonce);
 
 /// A listed file that the folder lacks, or has as it was earlier. Always empty in the folder where
 /// the list was made, whose files its user may have removed since.
-std::string stale_output_file(const Store& out, const std::function<void()>& each_file);
+std::string stale_output_file(const Store& out);
 
 /// Makes a copy count as the folder where the list was made.
 void adopt_output_files(const Store& out, std::uint64_t nonce);

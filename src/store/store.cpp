@@ -157,10 +157,10 @@ Digest Store::digest(const std::string& name, Digest so_far, Reading reading) co
   return {so_far.size + std::ssize(segment), base::checksum(segment, so_far.checksum)};
 }
 
-void Store::branch(const Path& root, const Graft& graft) const {
-  const Path target = Store(*files_, root).folder_of(graft.founder);
+void Store::branch(const Path& root, const BranchFiles& taken) const {
+  const Path target = Store(*files_, root).folder_of(taken.founder);
   files_->make_folder(target);
-  const std::set wanted(graft.sets.begin(), graft.sets.end());
+  const std::set wanted(taken.sets.begin(), taken.sets.end());
   const std::vector<std::string> listed = files_->list(target);
   const std::set present(listed.begin(), listed.end());
   std::exception_ptr failure;
@@ -178,7 +178,7 @@ void Store::branch(const Path& root, const Graft& graft) const {
   for (const SetId& set : held.lists) link(set, list_name(set));
   files_->sync_folder(target);
   // The claim that follows syncs the folders.
-  for (const auto& [name, bytes] : graft.manifests) files_->write_and_sync(target / name, 0, bytes);
+  for (const auto& [name, bytes] : taken.manifests) files_->write_and_sync(target / name, 0, bytes);
   if (failure) std::rethrow_exception(failure);
 }
 
@@ -426,8 +426,8 @@ void Store::add_line(const std::string& name, const std::string& line, Sync sync
   if (sync == Sync::with_name) files_->sync_folder(root_);
 }
 
-void Store::note_tenant(const std::string& line) const {
-  if (line.empty() || ('\n' + tenants()).find('\n' + line) != std::string::npos) return;
+void Store::note_folder(const std::string& line) const {
+  if (line.empty() || ('\n' + folders()).find('\n' + line) != std::string::npos) return;
   add_line(kFoldersName, line, Sync::with_name);
 }
 
@@ -470,7 +470,7 @@ std::string Store::inode_line() const {
   return inode ? fmt::format("{}\n", inode->number) : "";
 }
 
-std::string Store::tenants() const { return text_of(kFoldersName); }
+std::string Store::folders() const { return text_of(kFoldersName); }
 
 std::optional<bool> Store::erased_after_end() const {
   std::istringstream log(text_of(kEventsName));

@@ -68,7 +68,7 @@ struct Retention {
 
 /// What a new store takes from another, so that a run can go on from there and leave that one
 /// whole.
-struct Graft {
+struct BranchFiles {
   struct File {
     std::string name;
     Buffer bytes;
@@ -118,6 +118,7 @@ class Store {
   Store(FileSystem& files, Path root, std::optional<Incarnation> self = {});
 
   FileSystem& files() const { return *files_; }
+  Store through(FileSystem& files) const { return {files, root_, self_}; }
   const Path& root() const { return root_; }
 
   /// The latest incarnation to have claimed it.
@@ -133,7 +134,7 @@ class Store {
 
   /// Makes a new store at `root` on the same disk, or adds to one. Files never change, so the two
   /// share them. If some cannot be linked it does the rest, and then throws.
-  void branch(const Path& root, const Graft& graft) const;
+  void branch(const Path& root, const BranchFiles& taken) const;
   /// Gives another store of the same run hard links to the files of these sets that it lacks.
   void lend(const std::set<SetId>& sets, const Store& other) const;
 
@@ -165,9 +166,9 @@ class Store {
   /// Adds to a text file in the root.
   void add_line(const std::string& name, const std::string& line, Sync sync) const;
   /// Adds to the list of output folders, unless it has the line.
-  void note_tenant(const std::string& line) const;
+  void note_folder(const std::string& line) const;
   /// That list, or an empty text.
-  std::string tenants() const;
+  std::string folders() const;
   /// Notes which folder on its disk the root is, and its run's archive, unless a note is there and
   /// not to be replaced. A move keeps the inode, and a copy does not.
   void note_inode(const Path& archive, std::uint64_t nonce, bool replaces) const;

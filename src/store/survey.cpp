@@ -10,8 +10,8 @@
 #include <sstream>
 
 #include "sbx/error.hpp"
-#include "store/dealing.hpp"
-#include "store/tenancy.hpp"
+#include "store/reassignment.hpp"
+#include "store/store_finder.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -91,8 +91,8 @@ Found examine(FileSystem& files, const Path& root) {
     found.reach = std::max(found.reach, id.step);
   }
   for (const PieceId& id : inventory.pieces) found.writers.insert(id.set.incarnation.run());
-  std::istringstream tenants(store.tenants());
-  for (std::string line; std::getline(tenants, line);) found.folders.insert(line);
+  std::istringstream folders(store.folders());
+  for (std::string line; std::getline(folders, line);) found.folders.insert(line);
 
   const std::string name = root.filename();
   const Path around = root.parent_path();

@@ -60,7 +60,7 @@ std::optional<Record> read_if_whole(const Path& path) try {
 std::string folder_of(const Path& roster) {
   const Path root = roster.parent_path().parent_path().parent_path();
   try {
-    const std::string folders = Store(*posix_file_system(), root).tenants();
+    const std::string folders = Store(*posix_file_system(), root).folders();
     return folders.empty() ? root.string() : folders.substr(0, folders.find('\n'));
   } catch (const std::exception&) {
     return root.string();

@@ -28,6 +28,7 @@ class WatchedFiles final : public FileSystem {
   void rename(const Path& from, const Path& to) override { next().rename(from, to); }
   void link(const Path& file, const Path& name) override { next().link(file, name); }
   void remove(const Path& path) override { next().remove(path); }
+  std::optional<Status> status_of(const Path& path) override { return next().status_of(path); }
   void side_by_side(const std::vector<std::function<void()>>& calls) override {
     next().side_by_side(calls);
   }

@@ -269,7 +269,7 @@ void OpenStream::write_pending() {
   written_ = end_;
 }
 
-void OpenStream::store_up_to(Place end) {
+void OpenStream::store_up_to(Position end) {
   write_pending();
   if (end.offset <= stored_.offset) return;
   const std::uint64_t checksum = file_ ? file_->checksum(end.offset) : 0;

@@ -38,7 +38,7 @@ class OpenStream final : public checkpoint::SeriesWriter, public run::Observer {
 
  private:
   /// A place after some step's frames.
-  struct Place {
+  struct Position {
     std::int64_t step = 0;
     std::int64_t offset = 0;  ///< In the file, from the header's end.
     std::size_t records = 0;  ///< In `records_`.
@@ -63,7 +63,7 @@ class OpenStream final : public checkpoint::SeriesWriter, public run::Observer {
   [[nodiscard]] Assembler assembler(std::int64_t base) const;
   void write(std::span<const std::byte> records, std::int64_t base);
   void write_pending();
-  void store_up_to(Place end);
+  void store_up_to(Position end);
   void sync();
   void note_whole();
   void require_own_file() const;
@@ -83,10 +83,10 @@ class OpenStream final : public checkpoint::SeriesWriter, public run::Observer {
   Buffer header_;
   std::int64_t header_bytes_ = 0;
   Buffer records_;  ///< This rank's, from `stored_` to `end_`.
-  Place stored_;
-  Place written_;
-  Place before_step_;  ///< Where the frames of `end_.step` begin.
-  Place end_;
+  Position stored_;
+  Position written_;
+  Position before_step_;  ///< Where the frames of `end_.step` begin.
+  Position end_;
 
   bool is_under_way_ = false;
   bool is_at_last_step_ = false;

@@ -183,12 +183,12 @@ TEST(Branching, AFileThatCannotBeLinkedCostsNoOther) {
   const Store store(disk, "/store", owner);
   store.claim();
   for (const int rank : {0, 1}) store.put(piece_name({set, rank}), 0, Buffer(3));
-  const Graft graft{{2, 2}, {}, {set}};
+  const BranchFiles taken{{2, 2}, {}, {set}};
   disk.before = [links = 0](Disk::Call call) mutable {
     if (call == Disk::Call::write && ++links == 2)
       throw std::system_error(std::make_error_code(std::errc::io_error));
   };
-  EXPECT_THROW(store.branch("/branch", graft), std::system_error);
+  EXPECT_THROW(store.branch("/branch", taken), std::system_error);
   EXPECT_EQ(Store(disk, "/branch").inventory().pieces.size(), 1);
 }
 

@@ -11,8 +11,8 @@ namespace sbx::checkpoint {
 std::vector<Machine> gather_machines(const comm::Communicator& comm);
 
 /// Where this rank's stores are, once those that absent machines have left in the output folder
-/// have been dealt out among the `machines`. Collective.
-Roots find_roots(const comm::Communicator& comm, const std::vector<Machine>& machines,
+/// have been given to the `machines`. Collective.
+Roots find_roots(const comm::Communicator& comm, World& world, const std::vector<Machine>& machines,
                  const Environment& environment);
 
 }  // namespace sbx::checkpoint

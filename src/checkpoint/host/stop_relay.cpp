@@ -1,8 +1,9 @@
 #include "checkpoint/host/stop_relay.hpp"
 
-#include <mutex>
 #include <utility>
 #include <vector>
+
+#include "base/process_wide.hpp"
 
 namespace sbx::checkpoint::stop_relay {
 namespace {
@@ -18,7 +19,6 @@ struct Relay {
     is_told = true;
   }
 
-  std::mutex mutex;
   MPI_Comm all = MPI_COMM_NULL;
   std::vector<MPI_Request> sends;
   int number = 0;  ///< Of the stops that the program has gone on from.
@@ -26,54 +26,42 @@ struct Relay {
   int received = 0;
   bool is_told = false;
 };
-
-/// Never destroyed, since MPI may end after any destructor.
-Relay& relay() {
-  static Relay& one = *new Relay;
-  return one;
-}
+using Own = base::ProcessWide<Relay>;
 
 }  // namespace
 
-void open(MPI_Comm all) {
-  const std::scoped_lock lock(relay().mutex);
-  relay().all = all;
-}
+void open(MPI_Comm all) { Own()->all = all; }
 
 void tell() {
-  Relay& own = relay();
-  const std::scoped_lock lock(own.mutex);
-  if (own.all == MPI_COMM_NULL || std::exchange(own.is_told, true)) return;
+  const Own own;
+  if (own->all == MPI_COMM_NULL || std::exchange(own->is_told, true)) return;
   int size = 0;
-  MPI_Comm_size(own.all, &size);
+  MPI_Comm_size(own->all, &size);
   for (int rank = 0; rank < size; ++rank)
-    MPI_Isend(nullptr, 0, MPI_BYTE, rank, own.number, own.all, &own.sends.emplace_back());
-  ++own.told;
+    MPI_Isend(nullptr, 0, MPI_BYTE, rank, own->number, own->all, &own->sends.emplace_back());
+  ++own->told;
 }
 
 bool is_told() {
-  Relay& own = relay();
-  const std::scoped_lock lock(own.mutex);
-  for (int has_come = 1; own.all != MPI_COMM_NULL && has_come != 0;) {
-    MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, own.all, &has_come, MPI_STATUS_IGNORE);
-    if (has_come != 0) own.receive();
+  const Own own;
+  for (int has_come = 1; own->all != MPI_COMM_NULL && has_come != 0;) {
+    MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, own->all, &has_come, MPI_STATUS_IGNORE);
+    if (has_come != 0) own->receive();
   }
-  return own.is_told;
+  return own->is_told;
 }
 
 void forget() {
-  const std::scoped_lock lock(relay().mutex);
-  ++relay().number;
-  relay().is_told = false;
+  ++Own()->number;
+  Own()->is_told = false;
 }
 
 void close() {
-  Relay& own = relay();
-  const std::scoped_lock lock(own.mutex);
-  MPI_Allreduce(MPI_IN_PLACE, &own.told, 1, MPI_INT, MPI_SUM, own.all);
-  while (own.received < own.told) own.receive();
-  MPI_Waitall(static_cast<int>(own.sends.size()), own.sends.data(), MPI_STATUSES_IGNORE);
-  own.all = MPI_COMM_NULL;
+  const Own own;
+  MPI_Allreduce(MPI_IN_PLACE, &own->told, 1, MPI_INT, MPI_SUM, own->all);
+  while (own->received < own->told) own->receive();
+  MPI_Waitall(static_cast<int>(own->sends.size()), own->sends.data(), MPI_STATUSES_IGNORE);
+  own->all = MPI_COMM_NULL;
 }
 
 }  // namespace sbx::checkpoint::stop_relay

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sbx/error.hpp"
+#include "store/watched_files.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -19,9 +20,9 @@ constexpr std::int64_t kMostLateJobs = 256;
 struct Disks::Job {
   void operator()(FileSystem& files) {
     try {
-      Tenancy& tenancy = queue->tenancy;
-      tenancy.enter(entry);
-      const Path root = incarnation ? tenancy.settle(files, *incarnation) : tenancy.look(files);
+      StoreFinder& finder = queue->finder;
+      finder.enter(entry);
+      const Path root = incarnation ? finder.settle(files, *incarnation) : finder.look(files);
       run(Store(files, inner.empty() ? root : root / inner, incarnation));
     } catch (const Error& error) {
       failure = error;
@@ -58,8 +59,8 @@ Disks::Disks(World& world, Scheduler& scheduler, Roots roots, double hung_after_
       hung_after_s_(hung_after_s) {
   for (std::size_t i = 0; i < kPlaces; ++i) {
     queues_[i] = std::make_shared<Queue>();
-    queues_[i]->tenancy =
-        Tenancy(roots_[Place(i)], Place(i) == Place::machine ? roots_.tenant : std::nullopt);
+    queues_[i]->finder =
+        StoreFinder(roots_[Place(i)], Place(i) == Place::machine ? roots_.folder : std::nullopt);
   }
 }
 
@@ -73,7 +74,10 @@ double Disks::look(Queue& queue, double patience_s) const {
   if (std::exchange(queue.seen_finished, finished) != finished || finished == queue.submitted) {
     queue.stalled_s = 0;
   }
-  if (queue.has_moved.exchange(false)) queue.stalled_s = 0;
+  if (queue.has_moved.exchange(false)) {
+    queue.stalled_s = 0;
+    world_->working();
+  }
   queue.longest_s = std::max(queue.longest_s, queue.stalled_s);
   return queue.stalled_s;
 }
@@ -120,6 +124,12 @@ Task<> Disks::perform(Errand errand, Work work) {
                     roots_[errand.place].string(), hung ? hung_after_s_ : patience_s));
   };
 
+  if (errand.is_long) {
+    work = [inner = std::move(work), &queue](const Store& store) {
+      WatchedFiles files(store.files(), queue.has_moved);
+      inner(store.through(files));
+    };
+  }
   // A hung disk is given no more work, so that its queue stays short and saves do not wait for it.
   if (look(queue, patience_s) > hung_after_s_) throw give_up(true);
   if (is_brisk && queue.slow) {

@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "checkpoint/protocol/scheduler.hpp"
-#include "store/tenancy.hpp"
+#include "store/store_finder.hpp"
 
 namespace sbx::checkpoint {
 
@@ -16,7 +16,7 @@ struct Roots {
   /// By `Place`. An empty path means that the run has no such store.
   std::array<Path, kPlaces> paths;
   /// If a launcher named the machine's store, the output folder says which store in it is meant.
-  std::optional<Path> tenant{};
+  std::optional<Path> folder{};
 
   const Path& operator[](Place place) const {
     return paths[static_cast<std::size_t>(place == Place::other ? Place::machine : place)];
@@ -35,7 +35,11 @@ struct Errand {
   double patience_s = kUntilHung;
   /// A slow disk is still given the call, though nobody waits for it.
   bool may_be_late = false;
+  /// It goes through any number of files, so the patience is for each system call.
+  bool is_long = false;
 };
+
+inline constexpr Errand kWalkOfFolder{.place = Place::out, .is_long = true};
 
 /// Lets a task call `Store` without blocking, and gives up on a disk that is slow or has hung.
 class Disks {
@@ -47,23 +51,12 @@ class Disks {
   void enter(std::optional<Entry> entry) { entry_ = entry; }
   /// Later calls for `Place::other` go to this store, as if its owner made them. With no owner they
   /// only read.
-  void call_on(Lodging other) { other_ = std::move(other); }
+  void call_on(StoreAddress other) { other_ = std::move(other); }
   const Roots& roots() const { return roots_; }
-  bool has_tenant() const { return roots_.tenant.has_value(); }
+  bool has_folder() const { return roots_.folder.has_value(); }
   bool is_slow(Place place) const { return queue_of(place)->slow; }
   bool is_idle(Place place) const {
     return queue_of(place)->finished == queue_of(place)->submitted;
-  }
-  /// A job asks its lease before each deletion, which then shows that the disk is not hung.
-  Lease showing_progress(Place place, Lease lease) const {
-    return [queue = queue_of(place), lease = std::move(lease)] {
-      queue->has_moved = true;
-      return lease();
-    };
-  }
-  /// For a long job to call, to the same end.
-  std::function<void()> sign_of_progress(Place place) const {
-    return [queue = queue_of(place)] { queue->has_moved = true; };
   }
   /// The longest stall since the last call.
   double take_longest_stall_s(Place place) { return std::exchange(queue_of(place)->longest_s, 0); }
@@ -83,11 +76,11 @@ class Disks {
     return run(Errand{place}, method, std::move(arguments)...);
   }
 
-  /// Calls a method of the machine's `Tenancy` in the same way.
+  /// Calls a method of the machine's `StoreFinder` in the same way.
   template <class Method, class... Arguments>
   auto arrange(Place place, Method method, Arguments... arguments) {
     return compute({place}, [=, queue = queue_of(place)](const Store& store) {
-      return (queue->tenancy.*method)(store.files(), arguments...);
+      return (queue->finder.*method)(store.files(), arguments...);
     });
   }
 
@@ -96,7 +89,7 @@ class Disks {
   struct Job;
   /// Shared with the jobs, which count themselves done.
   struct Queue {
-    Tenancy tenancy{Path()};  ///< Only the jobs touch it.
+    StoreFinder finder{Path()};  ///< Only the jobs touch it.
     std::int64_t submitted = 0;
     std::atomic<std::int64_t> finished = 0;
     std::atomic<bool> has_moved = false;  ///< Within a long job.
@@ -139,7 +132,7 @@ class Disks {
   double hung_after_s_;
   std::optional<Incarnation> incarnation_;
   std::optional<Entry> entry_;
-  Lodging other_;
+  StoreAddress other_;
   std::array<std::shared_ptr<Queue>, kPlaces> queues_;
   std::array<Task<>, kPlaces> probes_;
 };

@@ -17,7 +17,7 @@ constexpr int kMostRounds = 3;
 constexpr const char* kNoteName = "ended";
 constexpr std::array kRosterNames{kRosterName, kNoteName};
 
-std::string folder_of(const std::map<int, Tenant>& stores) {
+std::string folder_of(const std::map<int, RunStore>& stores) {
   const std::string& folders = stores.begin()->second.folders;
   return folders.substr(0, folders.find('\n'));
 }
@@ -51,16 +51,16 @@ Task<std::vector<OtherRuns::Stores>> OtherRuns::list() const {
   std::erase_if(keepers, [this](int rank) {
     return cluster_->placement().is_excluded(cluster_->placement().machine_of(rank));
   });
-  const request::ListTenants ask;
+  const request::ListStores ask;
   auto round = cluster_->calls().ask_all(keepers, ask, cluster_->deadline_s());
   auto replies = co_await round;
   std::map<std::uint64_t, Stores> runs;
   for (auto& reply : replies) {
-    for (Tenant& tenant : reply.value) {
-      Stores& stores = runs[tenant.lodging.owner.run()];
+    for (RunStore& listed : reply.value) {
+      Stores& stores = runs[listed.address.owner.run()];
       const int machine = cluster_->placement().machine_of(reply.rank);
-      if (!stores.contains(machine) || stores[machine].lodging.owner < tenant.lodging.owner)
-        stores[machine] = std::move(tenant);
+      if (!stores.contains(machine) || stores[machine].address.owner < listed.address.owner)
+        stores[machine] = std::move(listed);
     }
   }
   runs.erase(cluster_->run());
@@ -106,10 +106,10 @@ Task<std::optional<Roster>> OtherRuns::last_roster(const Stores& stores, Incarna
 
 Task<std::optional<OtherRuns::Opened>> OtherRuns::open(const Stores& stores) const {
   Incarnation last;
-  for (const auto& store : stores) last = std::max(last, store.second.lodging.owner);
+  for (const auto& store : stores) last = std::max(last, store.second.address.owner);
   // A machine that missed the run's last start may have anything in its store, which is not read.
   Stores current = stores;
-  std::erase_if(current, [&](const auto& store) { return store.second.lodging.owner != last; });
+  std::erase_if(current, [&](const auto& store) { return store.second.address.owner != last; });
   std::set<SetId> checkpoints;
   for (const auto& store : current)
     checkpoints.insert(store.second.manifests.begin(), store.second.manifests.end());
@@ -126,13 +126,13 @@ Task<std::optional<OtherRuns::Opened>> OtherRuns::open(const Stores& stores) con
       outdated.insert(store.first);
   }
 
-  const Lodging anew{place_apart(folder_of(current), last.run()).string(), last};
+  const StoreAddress anew{place_apart(folder_of(current), last.run()).string(), last};
   std::map<int, request::CallOn> calls;
   std::vector<int> keepers;
   for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
-    Lodging lodging = stores.contains(m) ? stores.at(m).lodging : anew;
-    if (outdated.contains(m)) lodging.owner = last;
-    for (const int rank : cluster_->placement().machines()[m].ranks) calls[rank] = {lodging};
+    StoreAddress address = stores.contains(m) ? stores.at(m).address : anew;
+    if (outdated.contains(m)) address.owner = last;
+    for (const int rank : cluster_->placement().machines()[m].ranks) calls[rank] = {address};
     if (current.contains(m)) keepers.push_back(cluster_->keepers()[m]);
   }
   auto calling = cluster_->calls().ask_each(calls, cluster_->deadline_s());
@@ -208,7 +208,7 @@ Task<> OtherRuns::maintain(const Stores& stores) {
   };
   const bool has_saved = other->manifest.state().id.incarnation.run() == run;
   if (!has_saved && std::ranges::all_of(other->roster.groups[0], is_here) &&
-      std::ranges::all_of(stores, [](const auto& store) { return store.second.is_forsaken; })) {
+      std::ranges::all_of(stores, [](const auto& store) { return store.second.is_orphan; })) {
     const request::Evict evict{run};
     auto round = cluster_->calls().ask_all(cluster_->keepers(), evict, cluster_->deadline_s());
     co_await round;
@@ -294,7 +294,7 @@ Task<std::set<int>> OtherRuns::make_writable(const Opened& other) const {
       keepers.push_back(cluster_->keepers()[m]);
   }
   const std::string folder = folder_of(*other.stores);
-  const request::Lodge request{folder.empty() ? "" : folder + '\n'};
+  const request::ClaimOther request{folder.empty() ? "" : folder + '\n'};
   auto round = cluster_->calls().ask_all(keepers, request, cluster_->deadline_s());
   const auto replies = co_await round;
   throw_if_final(replies);
@@ -356,7 +356,7 @@ Task<bool> OtherRuns::shed_next() {
     unshed_.emplace();
     for (const bool undoes : {true, false}) {
       for (const Stores& stores : runs) {
-        if (!undoes || repaired_.contains(stores.begin()->second.lodging.owner.run()))
+        if (!undoes || repaired_.contains(stores.begin()->second.address.owner.run()))
           unshed_->emplace_back(stores, undoes);
       }
     }
@@ -412,12 +412,12 @@ Task<> OtherRuns::find_unarchived(std::set<std::uint64_t> opened, bool only_at_r
   if (!cluster_->settings().asking.is_of_this_command) co_return;
   const std::vector<Stores> runs = co_await list();
   for (const Stores& stores : runs) {
-    const auto owner = [](const auto& store) { return store.second.lodging.owner; };
+    const auto owner = [](const auto& store) { return store.second.address.owner; };
     const auto names_archive = [&](const auto& store) {
       return std::pair(owner(store), !store.second.archive.empty());
     };
-    const Tenant& last = std::ranges::max_element(stores, {}, names_archive)->second;
-    if (last.archive.empty() || opened.contains(last.lodging.owner.run())) continue;
+    const RunStore& last = std::ranges::max_element(stores, {}, names_archive)->second;
+    if (last.archive.empty() || opened.contains(last.address.owner.run())) continue;
     try {
       if (const bool lacks = co_await is_behind(stores, last.archive, only_at_rest); !lacks)
         continue;

@@ -29,7 +29,7 @@ class OtherRuns {
 
  private:
   /// A run's stores, by machine.
-  using Stores = std::map<int, Tenant>;
+  using Stores = std::map<int, RunStore>;
   struct Opened;
 
   Task<std::vector<Stores>> list() const;

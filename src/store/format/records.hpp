@@ -131,7 +131,7 @@ struct Summary {
   double energy = 0;
   std::vector<Measures> items;           ///< Those of the state.
   Cut cut{};                             ///< These two are in format 4.
-  std::vector<std::uint64_t> spectra{};  ///< See `Spectra`.
+  std::vector<std::uint64_t> spectra{};  ///< See `FieldLayouts::digests`.
 
   double error_energy() const;
   static auto fields(auto& s) { return std::tie(s.ledger, s.energy, s.items); }

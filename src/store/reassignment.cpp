@@ -1,4 +1,4 @@
-#include "store/dealing.hpp"
+#include "store/reassignment.hpp"
 
 #include <algorithm>
 #include <atomic>
@@ -7,8 +7,8 @@
 #include <tuple>
 
 #include "store/holdings.hpp"
+#include "store/store_finder.hpp"
 #include "store/survey.hpp"
-#include "store/tenancy.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -134,13 +134,14 @@ std::string store_name(std::string machine) {
   return kStorePrefix + machine;
 }
 
-std::vector<std::string> deal_stores(FileSystem& files, const Path& folder,
-                                     const std::vector<std::string>& own) {
-  std::vector<std::string> dealt(own.size());
+std::vector<std::string> reassign_stores(FileSystem& files, const Path& folder,
+                                         const std::vector<std::string>& own) {
+  std::vector<std::string> offered(own.size());
   const std::set present(own.begin(), own.end());
   std::vector<std::string> names = files.list(folder);
   std::erase_if(names, [](const std::string& name) { return !name.starts_with(kStorePrefix); });
-  if (std::ranges::all_of(names, [&](auto& name) { return present.contains(name); })) return dealt;
+  if (std::ranges::all_of(names, [&](auto& name) { return present.contains(name); }))
+    return offered;
 
   std::set<std::string> logs;
   std::vector<Claimed> stores;
@@ -157,17 +158,17 @@ std::vector<std::string> deal_stores(FileSystem& files, const Path& folder,
   for (const int has_store : {0, 1}) {
     for (std::size_t m = 0; m < own.size() && next != left.end(); ++m) {
       if (!kept.contains(own[m]) && std::ranges::count(names, own[m]) == has_store)
-        dealt[m] = *next++;
+        offered[m] = *next++;
     }
   }
-  return dealt;
+  return offered;
 }
 
-bool supersedes(FileSystem& files, const Path& dealt, const Path& own) {
-  const auto offered = examine(files, dealt);
+bool supersedes(FileSystem& files, const Path& offered, const Path& own) {
+  const auto other = examine(files, offered);
   const auto held = examine(files, own);
-  if (!offered || !held) return offered.has_value();
-  return held->owner.run() == offered->owner.run() && held->worth() < offered->worth();
+  if (!other || !held) return other.has_value();
+  return held->owner.run() == other->owner.run() && held->worth() < other->worth();
 }
 
 }  // namespace sbx::checkpoint

@@ -1,4 +1,4 @@
-#include "store/tenancy.hpp"
+#include "store/store_finder.hpp"
 
 #include <fmt/format.h>
 
@@ -118,7 +118,7 @@ std::optional<Path> place_of(FileSystem& files, const Path& base, const Path& fo
   if (std::ranges::count(files.list(base / kRunsFolder), home.filename().string()) > 0) return home;
   if (entries.is_anothers(kItself, own)) return std::nullopt;
   // In this order: a rank claims the store before it signs it, and 0.3 only signed.
-  const std::string signed_by = Store(files, base).tenants();
+  const std::string signed_by = Store(files, base).folders();
   if (const auto claims = entries.places(kItself); !claims.empty()) {
     if (claims.front() == own) return kItself;
   } else if (('\n' + signed_by).find('\n' + line_of(folder)) != std::string::npos) {
@@ -128,7 +128,7 @@ std::optional<Path> place_of(FileSystem& files, const Path& base, const Path& fo
 }
 
 bool is_taken(FileSystem& files, const Path& base) {
-  return !Store(files, base).tenants().empty() || !Register(files, base).places(kItself).empty();
+  return !Store(files, base).folders().empty() || !Register(files, base).places(kItself).empty();
 }
 
 /// Every store that can be read, by its place. Damage to another run's is not this one's concern.
@@ -186,7 +186,7 @@ Path place_apart(const Path& folder, std::uint64_t run) {
   return own_place(folder).string() + ending_of(run);
 }
 
-std::optional<Path> Tenancy::find(FileSystem& files) {
+std::optional<Path> StoreFinder::find(FileSystem& files) {
   if (!folder_) return kItself;
   // As it is spelled first: 0.3 went by that, and it needs no look at the folder's own disk.
   if (!place_) place_ = place_of(files, base_, *folder_);
@@ -201,13 +201,13 @@ std::optional<Path> Tenancy::find(FileSystem& files) {
   return place_ = place_of(files, base_, real);
 }
 
-void Tenancy::enter(const std::optional<Entry>& entry) {
+void StoreFinder::enter(const std::optional<Entry>& entry) {
   if (std::exchange(entry_, entry) == entry) return;
   has_sought_entry_ = false;
   entered_.reset();
 }
 
-std::optional<Path> Tenancy::find_entered(FileSystem& files) {
+std::optional<Path> StoreFinder::find_entered(FileSystem& files) {
   if (!folder_ || !entry_ || has_sought_entry_) return entered_;
   if (!Store(files, look_by_name(files)).inventory().holds_run(entry_->run)) {
     entered_ = place_of_run(files, base_, entry_->run);
@@ -217,7 +217,7 @@ std::optional<Path> Tenancy::find_entered(FileSystem& files) {
   return entered_;
 }
 
-Path Tenancy::look_by_name(FileSystem& files) {
+Path StoreFinder::look_by_name(FileSystem& files) {
   if (const auto place = find(files)) return whole(*place);
   // In this order, or another run that begins just now would pass for one that names no folder.
   const bool is_used = !files.list(base_ / kCheckpointsFolder).empty();
@@ -225,12 +225,12 @@ Path Tenancy::look_by_name(FileSystem& files) {
   return whole(Register(files, base_).home_of(own_place(folder_.value())));
 }
 
-Path Tenancy::look(FileSystem& files) {
+Path StoreFinder::look(FileSystem& files) {
   const auto entered = find_entered(files);
   return entered ? whole(*entered) : look_by_name(files);
 }
 
-Path Tenancy::settle(FileSystem& files, const Incarnation& start) {
+Path StoreFinder::settle(FileSystem& files, const Incarnation& start) {
   if (!folder_) return base_;
   if (is_settled_) return look(files);
   find(files);
@@ -250,7 +250,8 @@ Path Tenancy::settle(FileSystem& files, const Incarnation& start) {
   return look(files);
 }
 
-std::optional<std::vector<SetId>> Tenancy::seek(FileSystem& files, const std::string& fingerprint) {
+std::optional<std::vector<SetId>> StoreFinder::seek(FileSystem& files,
+                                                    const std::string& fingerprint) {
   if (!folder_) return std::nullopt;
   const Inventory own = Store(files, look(files)).inventory();
   if (own.start || !own.manifests.empty()) return std::nullopt;
@@ -262,9 +263,9 @@ std::optional<std::vector<SetId>> Tenancy::seek(FileSystem& files, const std::st
   return found;
 }
 
-bool Tenancy::has_original(FileSystem& files, std::uint64_t run, const std::string& also) {
+bool StoreFinder::has_original(FileSystem& files, std::uint64_t run, const std::string& also) {
   const auto place = place_of_run(files, base_, run);
-  std::istringstream folders((place ? Store(files, whole(*place)).tenants() : "") + also);
+  std::istringstream folders((place ? Store(files, whole(*place)).folders() : "") + also);
   for (std::string folder; std::getline(folders, folder);) {
     std::error_code missing;
     if (std::filesystem::equivalent(folder, folder_.value_or(Path()), missing)) continue;
@@ -276,14 +277,14 @@ bool Tenancy::has_original(FileSystem& files, std::uint64_t run, const std::stri
   return false;
 }
 
-Inventory Tenancy::branch(FileSystem& files, const Graft& graft) {
+Inventory StoreFinder::branch(FileSystem& files, const BranchFiles& taken) {
   if (!folder_) return {};
-  const Path root = whole(place_apart(*folder_, graft.founder.run()));
-  Store(files, look(files)).branch(root, graft);
+  const Path root = whole(place_apart(*folder_, taken.founder.run()));
+  Store(files, look(files)).branch(root, taken);
   return Store(files, root).inventory();
 }
 
-void Tenancy::evict(FileSystem& files, std::uint64_t run) {
+void StoreFinder::evict(FileSystem& files, std::uint64_t run) {
   for (const auto& name : files.list(base_ / kRunsFolder)) {
     const Path place = Path(kRunsFolder) / name;
     if (!Register(files, base_).is_unadopted_branch(place, run)) continue;
@@ -296,38 +297,38 @@ void Tenancy::evict(FileSystem& files, std::uint64_t run) {
   }
 }
 
-Inventory Tenancy::borrow(FileSystem& files, const Graft& graft) {
+Inventory StoreFinder::borrow(FileSystem& files, const BranchFiles& taken) {
   const Path own = look(files);
   for (const auto& [place, store] : all_stores(files, base_)) {
     if (whole(place) != own && !store.manifests.empty())
-      Store(files, whole(place)).branch(own, graft);
+      Store(files, whole(place)).branch(own, taken);
   }
-  return Store(files, own, graft.founder).inventory();
+  return Store(files, own, taken.founder).inventory();
 }
 
-std::vector<Tenant> Tenancy::tenants(FileSystem& files) {
-  std::vector<Tenant> found;
+std::vector<RunStore> StoreFinder::list(FileSystem& files) {
+  std::vector<RunStore> found;
   for (auto& [place, store] : all_stores(files, base_)) {
     if (store.owner == Incarnation{}) continue;
     const std::uint64_t run = store.owner.run();
-    Tenant& tenant = found.emplace_back();
-    tenant.lodging = {place.string(), store.owner};
-    tenant.manifests = std::move(store.manifests);
-    tenant.archive = store.archive;
-    tenant.folders = Store(files, whole(place)).tenants();
+    RunStore& listed = found.emplace_back();
+    listed.address = {place.string(), store.owner};
+    listed.manifests = std::move(store.manifests);
+    listed.archive = store.archive;
+    listed.folders = Store(files, whole(place)).folders();
     // With a roster, its start has claimed the folder already.
-    tenant.is_forsaken = store.start && !tenant.folders.empty() &&
-                         Register(files, base_).is_unadopted_branch(place, run);
-    std::istringstream folders(tenant.folders);
-    for (std::string folder; tenant.is_forsaken && std::getline(folders, folder);) {
-      tenant.is_forsaken =
+    listed.is_orphan = store.start && !listed.folders.empty() &&
+                       Register(files, base_).is_unadopted_branch(place, run);
+    std::istringstream folders(listed.folders);
+    for (std::string folder; listed.is_orphan && std::getline(folders, folder);) {
+      listed.is_orphan =
           !may_show(files, folder, [=](const Inventory& out) { return out.owner.run() == run; });
     }
   }
   return found;
 }
 
-void Tenancy::adopt(FileSystem& files, std::optional<std::uint64_t> left) {
+void StoreFinder::adopt(FileSystem& files, std::optional<std::uint64_t> left) {
   if (!folder_ || !entered_) return;
   const Register entries(files, base_);
   entries.hand_over(*entered_, own_place(*folder_));
@@ -335,9 +336,9 @@ void Tenancy::adopt(FileSystem& files, std::optional<std::uint64_t> left) {
     entries.disown(*place, own_place(*folder_));
 }
 
-void Tenancy::sign(FileSystem& files) {
+void StoreFinder::sign(FileSystem& files) {
   if (!folder_ || folder_->empty()) return;
-  Store(files, look(files)).note_tenant(line_of(*folder_));
+  Store(files, look(files)).note_folder(line_of(*folder_));
 }
 
 }  // namespace sbx::checkpoint

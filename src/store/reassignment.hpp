@@ -17,12 +17,13 @@ std::string store_name(std::string machine);
 
 /// For each of the job's stores in `folder`, an absent machine's to use in its place, or nothing.
 /// The job gets those that were claimed last, so it meets any job that is still running there.
-/// Where no choice of stores has the whole checkpoint, those that are dealt get links to the rest.
-std::vector<std::string> deal_stores(FileSystem& files, const Path& folder,
-                                     const std::vector<std::string>& own);
+/// Where no choice of stores has the whole checkpoint, those that are offered get links to the
+/// rest.
+std::vector<std::string> reassign_stores(FileSystem& files, const Path& folder,
+                                         const std::vector<std::string>& own);
 
-/// Whether a machine is to take the store that it was dealt. It may see other files there than the
-/// dealer did, since the folder need not be shared.
-bool supersedes(FileSystem& files, const Path& dealt, const Path& own);
+/// Whether a machine is to take the store that it was offered. It may see other files there than
+/// the first rank did, since the folder need not be shared.
+bool supersedes(FileSystem& files, const Path& offered, const Path& own);
 
 }  // namespace sbx::checkpoint

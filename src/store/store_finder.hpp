@@ -27,22 +27,22 @@ struct Entry {
 };
 
 /// One of the stores in a machine's.
-struct Lodging {
+struct StoreAddress {
   std::string place;  ///< Relative to that, unless it is an archive.
   Incarnation owner;
   static auto fields(auto& s) { return std::tie(s.place, s.owner); }
 };
 
 /// What one of them tells of its run.
-struct Tenant {
-  Lodging lodging;
+struct RunStore {
+  StoreAddress address;
   std::vector<SetId> manifests;
   std::string folders;
   std::string archive;
   /// A branch that no folder has adopted, and that none seen from this machine has last started in.
-  bool is_forsaken = false;
+  bool is_orphan = false;
   static auto fields(auto& s) {
-    return std::tie(s.lodging, s.manifests, s.folders, s.archive, s.is_forsaken);
+    return std::tie(s.address, s.manifests, s.folders, s.archive, s.is_orphan);
   }
 };
 
@@ -50,11 +50,11 @@ struct Tenant {
 Path place_apart(const Path& folder, std::uint64_t run);
 
 /// Finds one run's store. Every call blocks on the disk.
-class Tenancy {
+class StoreFinder {
  public:
   /// `folder` is the output folder, which is absolute, or empty for a run that has none. Without
   /// it, `base` is not shared, and is the answer.
-  explicit Tenancy(Path base, std::optional<Path> folder = {})
+  explicit StoreFinder(Path base, std::optional<Path> folder = {})
       : base_(std::move(base)), folder_(std::move(folder)) {}
 
   /// From now on the calls below are about that run's store, if there is one. It blocks on nothing.
@@ -70,14 +70,14 @@ class Tenancy {
   /// Whether another folder that has used the store of `run` still has its mark. If that cannot be
   /// read it may, and a needless branch costs only room.
   bool has_original(FileSystem& files, std::uint64_t run, const std::string& also);
-  /// Makes a store for the graft's run, which no folder has yet, and returns what it holds.
-  Inventory branch(FileSystem& files, const Graft& graft);
+  /// Makes a store for the branch's run, which no folder has yet, and returns what it holds.
+  Inventory branch(FileSystem& files, const BranchFiles& taken);
   /// Deletes the store of a branch that no folder has adopted.
   void evict(FileSystem& files, std::uint64_t run);
-  /// Links the graft's sets into the settled store, from any other that has them.
-  Inventory borrow(FileSystem& files, const Graft& graft);
+  /// Links the branch's sets into the settled store, from any other that has them.
+  Inventory borrow(FileSystem& files, const BranchFiles& taken);
   /// Every store here.
-  std::vector<Tenant> tenants(FileSystem& files);
+  std::vector<RunStore> list(FileSystem& files);
   /// The settled store is this folder's from now on, and no longer any other's. No name leads to
   /// the store of the run `left` any more, but a mark still does.
   void adopt(FileSystem& files, std::optional<std::uint64_t> left);

@@ -58,6 +58,7 @@ std::span<std::uint32_t> Barriers::counts(std::size_t barrier) const {
 }
 
 void Barriers::arrive(std::size_t barrier) noexcept {
+  const base::Timed timed(base::Stage::wait);  // A mate that wakes may take the core.
   const auto all = counts(barrier);
   const auto due = static_cast<std::uint32_t>(++std::atomic_ref(all[own_]) * mates_.size());
   if (++std::atomic_ref(all.back()) == due) futex(all.back(), FUTEX_WAKE, INT_MAX, nullptr);

@@ -110,6 +110,7 @@ Request Communicator::receive(std::byte* first, const Shape& shape, int peer, in
 }
 
 std::optional<Envelope> Communicator::probe(int peer, int tag) const {
+  const NoYields no_yields;
   int found = 0;
   MPI_Status status;
   check(MPI_Iprobe(peer, tag, get(), &found, &status), "MPI_Iprobe");

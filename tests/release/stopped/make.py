@@ -62,7 +62,7 @@ def make(root: Path, release: str) -> None:
     Path("client.py").unlink()
     items = ["u", "kept", *["frames"][:release != "0.1"], *["image"][:Path("out/log").exists()]]
     keys = [f"client/{stores}:{item}" for stores in ("out", "archive") for item in items]
-    items = ["wave", "state_50_u", *["traces"][:release != "0.1"]]
+    items = ["wave", "state_50_u", *["traces"][:release >= "0.3"]]
     keys += [f"wave/{stores}:{item}" for stores in ("stores", "archive") for item in items]
     (root / "exports.json").write_text(json.dumps({key: exported(root, key) for key in keys}))
     shutil.make_archive(str(HERE / release), "xztar", root)

@@ -38,6 +38,19 @@ Stores inside the folder need no mark, since no name leads to them: `cp out/* ne
 If each machine has its own disk for the folder, only rank 0's has the mark, and a restart by hand without that machine now needs a fingerprint. A mark on every machine would spare it that.
 But a user who clears the folder that has the results would then get the old run back, by the marks that are left elsewhere.
 
+## When the marks go with their machine
+
+With a folder on each machine, only rank 0's had marks. If that machine was lost between two jobs, a program with a body and no fingerprint was refused, as if its folder had been emptied.
+
+| Option | Verdict |
+| --- | --- |
+| Go on whenever the last leader is away | A guess: the user may also have emptied every folder |
+| Every machine claims its folder and writes each mark | A sync on each machine for each save, and in a shared folder they would fence each other |
+| **Each machine leaves an empty `.sbx/run-RUN`, once in a start** | Chosen. Nobody waits for it, and a folder that this run has claimed gets none |
+
+The note counts only if the folder is not shared, and the leader is away or has lost its store. So emptying the leader's folder is still refused while that machine is there.
+It costs one round in a start, and an output folder on each machine, both only for runs that need a mark.
+
 ## The launcher's restart
 
 With no shared file system the mark goes with rank 0's machine, and that must not end a job. The checkpoint names the job that saved it, and at first I meant to go by that alone.
@@ -82,7 +95,7 @@ The branches broke something else: a finished run that was moved twice lost its 
 But a branch was tied to its original's archive by the ids of its pieces, and the second branch's pieces had only the first run's id, while the archive's manifest had the second's. A start now remembers which run it has branched from.
 A start that was killed between such a branch's mark and its first copy still left the archive looking like another's. That start has put its roster there before any save, so an archive with the run's roster is now its own.
 
-One refusal is new, and stays (`staged_folder_refused_by_own_archive`). A folder is copied to scratch space for each job, and one job's is not copied back. The next copy has the old mark, and the archive has the lost job's branch.
+One refusal is new, and stays. It was listed as a bug at first, but to go on would leave the folder without the lost job's files. A folder is copied to scratch space for each job, and one job's is not copied back. The next copy has the old mark, and the archive has the lost job's branch.
 That is just what an original sees once its copy has used its archive, and to resume would skip the files that the bodies wrote in the other folder. A fingerprint gets past it.
 
 Two things stay as they were, and the manual now says them.

@@ -50,7 +50,7 @@ The note is written before the file gets its name, and again at the last step. T
 
 | The note | This run | As when |
 | --- | --- | --- |
-| Names this run | | It restarts, or its folder was moved |
+| Names this run | Has the writer's folder, if the stores lie in that and the file is whole. A copy then keeps the run's id | It restarts, or its folder was moved |
 | Says that the file is whole | Has restored the last part that the note names | A new folder extends a finished run. The original is then refused |
 | | Has restored the stream, and has the file in its folder as the writer had | The folder was copied |
 | Says that it is not whole | Has the writer's folder, or its place in the job | All stores were lost before the first save. A writer that still lives ends with 70 |

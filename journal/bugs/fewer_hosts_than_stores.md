@@ -19,4 +19,4 @@ Nothing is linked for a job with half as many machines or fewer, which is refuse
 
 **Cost.** The links are made before the start is checked. So a job on fewer hosts that is then refused, as for another fingerprint, leaves them.
 
-**What is left.** `fewer_hosts_after_idle_start`, found by a model that tested the fix, and older than it. A machine turns down the store that it is dealt if its own was claimed by the same start, though that has no piece. No fix was tried.
+**A second cause** was found by a model that tested the fix, and is older than it. A machine turns down the store that it is dealt if its own was claimed by the same start, though that has no piece. It now takes a store of equal worth too: rank 0 has chosen it by its pieces, and a machine that can see both shares the folder.

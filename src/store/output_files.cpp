@@ -1,5 +1,7 @@
 #include "store/output_files.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace sbx::checkpoint {
@@ -55,6 +57,8 @@ std::optional<Reached> list_of_original(const Store& out, const FileSystem::Stat
   return std::nullopt;
 }
 
+std::string note_name(std::uint64_t run) { return fmt::format("run-{:08x}", run >> 32); }
+
 }  // namespace
 
 bool has_output_files(const Store& out) {
@@ -91,6 +95,16 @@ std::string stale_output_file(const Store& out) {
 
 void adopt_output_files(const Store& out, std::uint64_t nonce) {
   if (auto note = list_of_original(out, stamp_of(out))) put_stamped(out, std::move(*note), nonce);
+}
+
+void note_run(const Store& out, std::uint64_t run) {
+  if (out.owner().value_or(Incarnation{}).run() == run) return;
+  out.files().make_folder(out.root());
+  out.add_line(note_name(run), "", Sync::with_name);
+}
+
+bool has_noted_run(const Store& out, std::uint64_t run) {
+  return out.files().status_of(out.root() / note_name(run)).has_value();
 }
 
 }  // namespace sbx::checkpoint

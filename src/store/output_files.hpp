@@ -20,4 +20,8 @@ std::string stale_output_file(const Store& out);
 /// Makes a copy count as the folder where the list was made.
 void adopt_output_files(const Store& out, std::uint64_t nonce);
 
+/// Where each machine has its own folder, only rank 0's gets marks. So the others note the `run`.
+void note_run(const Store& out, std::uint64_t run);
+bool has_noted_run(const Store& out, std::uint64_t run);
+
 }  // namespace sbx::checkpoint

@@ -168,7 +168,7 @@ bool supersedes(FileSystem& files, const Path& offered, const Path& own) {
   const auto other = examine(files, offered);
   const auto held = examine(files, own);
   if (!other || !held) return other.has_value();
-  return held->owner.run() == other->owner.run() && held->worth() < other->worth();
+  return held->owner.run() == other->owner.run() && held->worth() <= other->worth();
 }
 
 }  // namespace sbx::checkpoint

@@ -315,7 +315,7 @@ void OpenStream::forget_steps() {
 
 void OpenStream::begin(std::int64_t steps_done) {
   forget_steps();
-  if (kept_ != nullptr) ownership_.set_run(kept_->run());
+  if (kept_ != nullptr) ownership_.set_run(kept_->run(), !kept_->settings().shares_stores);
   require_own_file();
   is_under_way_ = true;
   is_at_last_step_ = false;

@@ -45,8 +45,9 @@ Ownership::Ownership(fs::path file, const fs::path& folder)
 bool Ownership::owns(const std::optional<StreamNote>& note) const {
   // An earlier release wrote no note, and a copy may leave it out.
   if (!note) return restored_ && is_in_folder_;
-  if (note->run == own_.run) return true;
   const bool is_of_folder = !own_.folder.empty() && note->folder == own_.folder;
+  const bool may_be_of_copy = has_stores_in_folder_ && !is_of_folder && note->last_part;
+  if (note->run == own_.run && !may_be_of_copy) return true;
   // That run may have lost its stores before its first save. If it lives, it sees this at its end.
   if (!note->is_whole) return is_of_folder;
   // A branch has its own copy of the file, or holds every frame of it.

@@ -20,7 +20,10 @@ class Ownership {
   /// The checkpoint that was restored has this stream.
   void resume(const checkpoint::SeriesIndex& stored) { restored_ = stored.parts; }
   /// For a run that has a store. Any other is a new run in each start.
-  void set_run(std::uint64_t run) { own_.run = run; }
+  void set_run(std::uint64_t run, bool has_stores_in_folder) {
+    own_.run = run;
+    has_stores_in_folder_ = has_stores_in_folder;
+  }
 
   [[nodiscard]] std::string why_anothers() const;
   /// Call it before the file is replaced, so that no kill leaves the file without its note.
@@ -33,6 +36,7 @@ class Ownership {
 
   std::filesystem::path file_;
   bool is_in_folder_;
+  bool has_stores_in_folder_ = false;  ///< A copy of the folder then has the same run.
   checkpoint::StreamNote own_;
   std::optional<std::vector<checkpoint::SeriesIndex::Part>> restored_;
 };

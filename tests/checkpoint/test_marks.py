@@ -278,3 +278,40 @@ def test_files_may_be_removed_from_a_folder_that_was_whole(tmp_path: Path) -> No
     for folder in "copy", "out":
         shutil.rmtree(tmp_path / folder / "frames")
         assert "of step 10" in start(WRITES, tmp_path, folder, 20, "new").stderr
+
+
+@pytest.mark.parametrize("hosts, emptied, code", [("bcd", "", 0), ("bcd", "bcd", 64),
+                                                  ("abcd", "a", 64)])
+def test_the_other_machines_folders_stand_for_marks_that_are_lost(
+        tmp_path: Path, hosts: str, emptied: str, code: int) -> None:
+    program = """
+    host = words[0][comm.rank]
+    os.environ.update(SBX_MACHINE=host, SBX_STORE=f"stores/{host}")
+    with sbx.exit_on_error(), open_run(f"disks/{host}/out") as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u), last_step=40,
+                  after_step=lambda n: n == int(words[1]) and os.kill(os.getpid(), signal.SIGUSR1))
+    """
+    start(program, tmp_path, "abcd", 10, machines=4, code=75)
+    for host in emptied:
+        shutil.rmtree(tmp_path / f"disks/{host}/out")
+    said = start(program, tmp_path, hosts, 0, machines=len(hosts), code=code).stderr
+    assert ("give a fingerprint" if code else "wrote itself on a up to step") in said
+
+
+def test_a_staged_folder_that_missed_a_job_needs_both_words(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    def stage() -> None:
+        for place in "out", "stores":
+            shutil.rmtree(tmp_path / place)
+        shutil.copytree(tmp_path / "home", tmp_path / "out")
+    stop(tmp_path, "body", ARCHIVE)
+    (tmp_path / "out").rename(tmp_path / "home")
+    (tmp_path / "out").mkdir()
+    stage()
+    assert resumes(tmp_path, "out", "body", ARCHIVE)
+    stage()
+    for variable in "SBX_FINGERPRINT", "SBX_ACCEPT_GAP":
+        assert variable in start(SUM, tmp_path, "out", "body", -1, ARCHIVE, code=64).stderr
+        monkeypatch.setenv(variable, "1")
+    assert resumes(tmp_path, "out", "body", ARCHIVE)

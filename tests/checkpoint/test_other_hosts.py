@@ -42,6 +42,12 @@ def test_fewer_hosts_get_the_stores_that_hold_the_last_checkpoint(tmp_path: Path
     go_on(tmp_path, "wxyz", 10)
 
 
+def test_a_host_gives_up_a_store_that_an_idle_start_has_claimed(tmp_path: Path) -> None:
+    program = PROGRAM.replace('"lossless"', '"lossless", checkpoint_copies=1')
+    for hosts, first, last in ("abcd", 0, 10), ("dwxcyz", 10, 10), ("ybdw", 10, 20):
+        start(program, tmp_path, hosts, first, last, machines=len(hosts))
+
+
 def test_fewer_hosts_go_on_though_each_store_has_a_last_copy(tmp_path: Path) -> None:
     go_on(tmp_path, "abc", 0)
     for rank, host in enumerate("abc"):

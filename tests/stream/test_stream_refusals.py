@@ -144,13 +144,16 @@ def test_two_teams_cannot_share_a_file(tmp_path: Path) -> None:
     assert (tmp_path / "log").read_text() == "00"
 
 
-def test_a_branch_takes_a_file_only_if_it_holds_every_frame(tmp_path: Path) -> None:
-    start(SHOT, tmp_path, "a", "log", 3, "x")
+@pytest.mark.parametrize("first_line", ["", 'del os.environ["SBX_STORE"]'], ids=["apart", "inside"])
+def test_a_copy_takes_a_file_only_if_its_stores_hold_every_frame(tmp_path: Path,
+                                                                 first_line: str) -> None:
+    shot = f"    {first_line}{SHOT}"
+    start(shot, tmp_path, "a", "log", 3, "x")
     for copy in "bc":
         shutil.copytree(tmp_path / "a", tmp_path / copy)
-    start(SHOT, tmp_path, "b", "log", 5, "x")
+    start(shot, tmp_path, "b", "log", 5, "x")
     for behind in "ac":
-        start(SHOT, tmp_path, behind, "log", 4, "x", code=64)
+        start(shot, tmp_path, behind, "log", 4, "x", code=64)
     assert (tmp_path / "log").read_text() == "xxxxx"
 
 

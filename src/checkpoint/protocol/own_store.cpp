@@ -100,6 +100,36 @@ bool is_new_to(const StoresFound& seen, std::uint64_t run) {
   return !seen.outs.empty() && !marked_run(seen) && !is_marked_by(seen, run);
 }
 
+/// Whether each machine has a folder of its own, and the one that led the start which `saved` is
+/// away or has lost its disk. No other folder was ever marked by that start.
+Task<bool> has_lost_marked_folder(const Cluster& cluster, const StoresFound& seen,
+                                  const Manifest& saved) {
+  if (saved.machines.empty() || seen.machines.size() == 1) co_return false;
+  const auto leader = static_cast<std::size_t>(
+      std::ranges::find(cluster.names(), saved.machines.front()) - cluster.names().begin());
+  if (leader < seen.outs.size() && seen.outs.size() == seen.machines.size()) {
+    const auto& store = seen.machines[leader];
+    if (store && std::ranges::count(store->manifests, saved.id()) > 0) co_return false;
+  }
+  const Location out = co_await locate(cluster, Place::out);
+  if (!out.is_original.value_or(true)) co_return false;
+  const bool is_shared = co_await shares_out(cluster);
+  co_return !is_shared;
+}
+
+/// Whether the marks have gone with their machine, and another's folder still names the run.
+Task<bool> has_outlived_marks(const Cluster& cluster, const StoresFound& seen,
+                              const Manifest& saved) {
+  if (!cluster.settings().has_out) co_return false;
+  if (const bool is_lost = co_await has_lost_marked_folder(cluster, seen, saved); !is_lost)
+    co_return false;
+  const request::AskForRun ask{saved.id().incarnation.run()};
+  auto round = cluster.calls().ask_all(cluster.keepers(), ask, cluster.deadline_s());
+  const auto replies = co_await round;
+  throw_if_final(replies);
+  co_return std::ranges::any_of(replies, [](const auto& reply) { return reply.value; });
+}
+
 /// Throws unless the start may resume the first of these `checkpoints` that can be read.
 Task<> require_mark(const Cluster& cluster, const StoresFound& seen,
                     std::vector<SetId> checkpoints) {
@@ -117,6 +147,8 @@ Task<> require_mark(const Cluster& cluster, const StoresFound& seen,
     if (!manifest) continue;
     const Stage stage = settings.stage_of(*manifest);
     if (!settings.asking.needs_mark(stage, manifest->summary.ledger)) co_return;
+    if (const bool is_own = co_await has_outlived_marks(cluster, seen, *manifest); is_own)
+      co_return;
     throw Error(
         Exit::bad_input,
         fmt::format("{} step {} of a run that has left no mark in this output folder, so it may be "
@@ -135,23 +167,6 @@ bool has_reached(const Inventory& out, const SetId& saved) {
   return (out.mark && out.mark->saved.step >= saved.step) ||
          (out.reached && out.reached->incarnation == start && out.reached->step >= saved.step) ||
          (out.owner.run() == start.run() && out.owner.number > start.number);
-}
-
-/// Whether each machine has a folder of its own, and the one that led the start which `saved` is
-/// away or has lost its disk. No other folder was ever marked by that start.
-Task<bool> has_lost_marked_folder(const Cluster& cluster, const StoresFound& seen,
-                                  const Manifest& saved) {
-  if (saved.machines.empty() || seen.machines.size() == 1) co_return false;
-  const auto leader = static_cast<std::size_t>(
-      std::ranges::find(cluster.names(), saved.machines.front()) - cluster.names().begin());
-  if (leader < seen.outs.size() && seen.outs.size() == seen.machines.size()) {
-    const auto& store = seen.machines[leader];
-    if (store && std::ranges::count(store->manifests, saved.id()) > 0) co_return false;
-  }
-  const Location out = co_await locate(cluster, Place::out);
-  if (!out.is_original.value_or(true)) co_return false;
-  const bool is_shared = co_await shares_out(cluster);
-  co_return !is_shared;
 }
 
 Task<bool> has_files(const Cluster& cluster) {
@@ -587,6 +602,14 @@ Task<StoresFound> find_own_stores(Cluster& cluster) {
   }
   auto following = follow_archive(cluster, std::move(seen), archived);
   co_return co_await following;
+}
+
+Task<> note_run_in_folders(const Cluster& cluster) {
+  const Settings& settings = cluster.settings();
+  if (!settings.asking.needs_mark || !settings.shares_stores || !settings.has_out) co_return;
+  const request::NoteRun note;
+  auto round = cluster.calls().ask_all(cluster.keepers(), note, cluster.deadline_s());
+  throw_if_final(co_await round);
 }
 
 // If it fails the save goes on. At worst a later start is then refused, and loses nothing.

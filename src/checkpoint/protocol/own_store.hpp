@@ -28,6 +28,9 @@ Task<StoresFound> find_own_stores(Cluster& cluster);
 /// unless it does not need a mark. It also refuses a folder that its run has left behind.
 Task<> require_marked_run(const Cluster& cluster, const StoresFound& seen);
 
+/// After the claim: lets the other machines' own folders stand for the marks in rank 0's.
+Task<> note_run_in_folders(const Cluster& cluster);
+
 /// Notes in the output folder that its bodies have come as far as `save`. That save's manifest must
 /// wait for this, so that a folder which is behind a checkpoint was not there for its steps.
 Task<> note_reached(const Cluster& cluster, SetId save);

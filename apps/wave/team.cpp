@@ -115,6 +115,11 @@ Team::~Team() {
   MPI_Finalize();
 }
 
+const std::vector<int>& Team::machines() const {
+  if (machines_.empty()) machines_ = sbx::machine_of_each_rank(comm_);
+  return machines_;
+}
+
 double Team::sum(double value) const { return all_reduce(value, MPI_DOUBLE, MPI_SUM, comm_); }
 
 std::uint64_t Team::sum(std::uint64_t value) const {

@@ -29,6 +29,8 @@ class Team {
   [[nodiscard]] int rank() const { return rank_; }
   [[nodiscard]] int size() const { return size_; }
   [[nodiscard]] bool is_root() const { return rank_ == 0; }
+  /// Of each rank.
+  [[nodiscard]] const std::vector<int>& machines() const;
 
   [[nodiscard]] double sum(double value) const;
   [[nodiscard]] std::uint64_t sum(std::uint64_t value) const;
@@ -72,6 +74,7 @@ class Team {
   MPI_Comm failures_ = MPI_COMM_NULL;
   int rank_ = 0;
   int size_ = 0;
+  mutable std::vector<int> machines_;  ///< Once they have been asked for.
 };
 
 /// Of the environment. One that is not set counts as empty.

@@ -133,6 +133,7 @@ class Communicator {
 
  private:
   friend class LateSum;
+  friend std::vector<int> machine_of_each_rank(const Communicator& comm);
 
   [[nodiscard]] Envelope await(int peer, int tag) const;
   Request start_all_reduce(std::span<std::byte> values, MPI_Datatype type, MPI_Op op) const;
@@ -144,6 +145,7 @@ class Communicator {
   int rank_ = 0;
   int size_ = 0;
   mutable std::shared_ptr<JoinedSums> unstarted_;
+  mutable std::vector<int> machines_;  ///< Once they have been asked for.
 };
 
 }  // namespace sbx::comm

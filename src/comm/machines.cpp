@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <unordered_map>
 
 #include "base/checksum.hpp"
@@ -20,6 +21,7 @@ std::string machine_name() {
 }
 
 std::vector<int> machine_of_each_rank(const Communicator& comm) {
+  if (!comm.machines_.empty()) return comm.machines_;
   const std::string name = machine_name();
   std::unordered_map<std::uint64_t, int> numbers;
   std::vector<int> machines;
@@ -31,18 +33,24 @@ std::vector<int> machine_of_each_rank(const Communicator& comm) {
   for (const auto& [machine, its_cores] : all)
     machines.push_back(numbers.try_emplace(machine, numbers.size()).first->second);
   share_each_core_among(std::ranges::count(all, own) / CPU_COUNT(&cores));
-  return machines;
+  return comm.machines_ = machines;
 }
 
 std::vector<int> cores_of_each_rank(const Communicator& comm, std::span<const int> machines) {
-  const auto all = comm.all_gather(base::own_cores());
-  std::vector<cpu_set_t> of_machine(std::ranges::max(machines) + 1);
-  for (int rank = 0; rank < comm.size(); ++rank) {
-    cpu_set_t& cores = of_machine[machines[rank]];
-    CPU_OR(&cores, &cores, &all[rank]);
+  // A whole set has 128 bytes, nearly all of them zeros.
+  using Words = std::array<std::uint64_t, sizeof(cpu_set_t) / sizeof(std::uint64_t)>;
+  const auto own = std::bit_cast<Words>(base::own_cores());
+  std::uint64_t words = own.size();
+  while (words > 1 && own.at(words - 1) == 0) --words;
+  words = comm.all_reduce(words, MPI_MAX);
+  std::vector<std::uint64_t> sets(words * (std::ranges::max(machines) + 1));
+  const auto set_of = [&](int machine) { return std::span(sets).subspan(words * machine, words); };
+  std::copy_n(own.begin(), words, set_of(machines[comm.rank()]).begin());
+  comm.start_all_reduce(std::span(sets), MPI_BOR).wait();
+  std::vector<int> counts(machines.size());
+  for (std::size_t rank = 0; rank < counts.size(); ++rank) {
+    for (const std::uint64_t word : set_of(machines[rank])) counts[rank] += std::popcount(word);
   }
-  std::vector<int> counts;
-  for (const int machine : machines) counts.push_back(CPU_COUNT(&of_machine[machine]));
   return counts;
 }
 

@@ -11,7 +11,7 @@ namespace sbx::comm {
 /// `SBX_MACHINE` if that is set, or else the host's name.
 std::string machine_name();
 
-/// A number for each rank's machine, counted from 0 in order of first rank. Collective.
+/// A number for each rank's machine, counted from 0 in order of first rank. Collective at first.
 /// This process's waits learn from it how many ranks share the cores.
 std::vector<int> machine_of_each_rank(const Communicator& comm);
 

@@ -59,8 +59,18 @@ std::vector<Item> require_same_items(const comm::Communicator& comm,
 
 void require_no_overlap(const comm::Communicator& comm, const Wants& wants) {
   std::string complaint;
-  for (std::size_t i = 0; i < wants.items.size(); ++i) {
-    const Box mine = wants.items[i].kind == ItemKind::bytes ? Box{} : wants.boxes[i];
+  // Gathering boxes takes time by the number of ranks, and most arrays have those of the last.
+  std::vector<int> are_new(wants.items.size());
+  Box last{};
+  for (std::size_t i = 0; i < are_new.size(); ++i) {
+    if (wants.items[i].kind == ItemKind::bytes) continue;
+    are_new[i] = wants.boxes[i] != last ? 1 : 0;
+    last = wants.boxes[i];
+  }
+  comm.start_all_reduce(std::span(are_new), MPI_MAX).wait();
+  for (std::size_t i = 0; i < are_new.size(); ++i) {
+    if (are_new[i] == 0) continue;
+    const Box mine = wants.boxes[i];
     const auto boxes = comm.all_gather(mine);
     for (int other = 0; other < comm.rank() && complaint.empty(); ++other) {
       if (volume(intersect(mine, boxes[other]).extent) == 0) continue;

@@ -63,14 +63,13 @@ std::string normalise(std::vector<Block>& blocks, Positions& positions, MPI_Comm
   return {};
 }
 
-Index3 grid_of(const comm::Communicator& comm, const Layout& layout) {
+Index3 own_grid(const Layout& layout) {
   Index3 grid{};
   for (const Block& block : layout.send) {
     for (std::size_t axis = 0; axis < 3; ++axis) {
       grid[axis] = std::max(grid[axis], block.origin[axis] + block.extent[axis]);
     }
   }
-  comm.start_all_reduce(std::span<std::int64_t>(grid), MPI_MAX).wait();
   return grid;
 }
 
@@ -118,10 +117,6 @@ void for_each_belief(const Layout& layout, int rank, int value_bytes, const Visi
 
 /// The first rank that expects other blocks than it is sent, or the number of ranks.
 int first_misled_rank(const comm::Communicator& comm, const Layout& layout, int value_bytes) {
-  std::uint64_t all = 0;
-  for_each_belief(layout, comm.rank(), value_bytes, [&](int, std::uint64_t one) { all ^= one; });
-  if (comm.all_reduce(all, MPI_BXOR) == 0) return comm.size();
-
   std::vector<std::uint64_t> balance(comm.size());
   for_each_belief(layout, comm.rank(), value_bytes,
                   [&](int receiver, std::uint64_t one) { balance[receiver] ^= one; });
@@ -168,13 +163,25 @@ Agreed agree_on(const comm::Communicator& comm, const Layout& layout, int value_
   if (!complaint.empty()) {
     complaint = fmt::format("a block in the layout of rank {} {}", comm.rank(), complaint);
   }
-  comm.refuse_together(complaint);
 
-  const int misled = first_misled_rank(comm, mine, value_bytes);
-  if (misled < comm.size()) {
+  const int complaints = complaint.empty() ? 0 : 1;
+  std::uint64_t balance = 0;
+  if (complaint.empty()) {
+    for_each_belief(mine, comm.rank(), value_bytes,
+                    [&](int, std::uint64_t one) { balance ^= one; });
+    agreed.grid = own_grid(mine);
+  }
+  std::array<std::int64_t, 4> most{agreed.grid[0], agreed.grid[1], agreed.grid[2], complaints};
+  // Side by side, the two take the time of one.
+  comm::Request balancing = comm.start_all_reduce(std::span(&balance, 1), MPI_BXOR);
+  comm.start_all_reduce(std::span<std::int64_t>(most), MPI_MAX).wait();
+  balancing.wait();
+  if (most.back() > 0) comm.refuse_together(complaint);
+  if (balance != 0) {
+    const int misled = first_misled_rank(comm, mine, value_bytes);
     comm.refuse_together(mismatch_complaint(comm, mine, value_bytes, misled));
   }
-  agreed.grid = grid_of(comm, mine);
+  agreed.grid = {most[0], most[1], most[2]};
   return agreed;
 }
 

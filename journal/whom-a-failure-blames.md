@@ -40,6 +40,19 @@ So after any restart, a crash now leaves the other ranks half of `--timeout` to 
 At first the ranks moved to the next seat, to stay in their team. But neighbours share racks: with the first three of nine machines unable to run rank 0, the job ended as if for a bug.
 They now move half-way round the seats. That may take one machine from another team, which then reads its second copies.
 Two machines in opposite seats that share a fault still pass for a bug, if one alone crashes twice and then the other alone. The job then ends with that crash's message.
+No rule with three starts can mend that. A bug in rank 0 and a fault of rank 0's machines give the same three reports, whichever seats are tried, and the bug must end the job then. More starts only raise the number of sick machines that it takes.
+`sick_machines_in_opposite_seats` shows it.
+
+A move that worked used to be forgotten: the ranks got on, and the next restart put them back where they had crashed twice. But it has shown that the fault was the machine's.
+
+| After the second crash | Verdict |
+| --- | --- |
+| Leave the machine out at once, and take it back if the crash follows the ranks | That is a drain by another name, and a bug would shrink a job with no spare. Not built |
+| Restart again once the ranks have got on | A restart for a machine that is working. Not built |
+| **Drain it at the next restart, unless that is for another crash, or comes after its 5 minutes** | Chosen. It costs no start |
+
+A bug that strikes one rank only now and then can so drain a machine, if another failure comes within those 5 minutes and before its next crash.
+
 Code 70 is sbx's own halt, and still drains after two. So does a stall, where a third try would cost minutes. So a client that hangs in one rank, or exits with 70 itself, still drains machines. So may one whose ranks all fail over 2.5 s apart, or all abort without a word, as ranks do that lose a peer.
 
 ## Kills
@@ -59,6 +72,6 @@ Sound processors differ by up to 2, so the limit was 2.3 times the median.
 | **1.5 times that machine's own earlier reading, if the steps have slowed as much** | Chosen. Steps went from 41 to 98 ms, and a spare replaced the machine. The whole test took 38 s |
 
 That needs an earlier reading, so a run with over 20 minutes left takes its first benchmark after 2 s, and not 30. A restart forgets the readings, so a change that gained nothing is not repeated.
-A machine that is twice as slow from the start is still kept.
+That rule [blamed machines that drift, and missed one that is slow from the start](twice-as-slow.md).
 
 A retest now looks only at those already suspect, unless the steps have slowed. With 0.1% false readings on 4,000 machines, 100 simulated minutes then take at most 21 benchmarks.

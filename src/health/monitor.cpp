@@ -106,23 +106,30 @@ void Monitor::look_for_straggler(std::int64_t step, std::int64_t steps_left) {
     for (std::size_t m = 0; m < speeds.size(); ++m) speeds[m].processor /= std::min(shares[m], 1.0);
   }
   const std::optional<Straggler> straggler = policy_.judge(speeds);
-  if (!straggler) return;
-  const std::string name = benchmark().name_of(straggler->machine);
-  const std::string reason = name + " " + describe(*straggler);
-  if (named_.insert(straggler->machine).second && comm_.rank() == 0) {
+  const Prospect rest = prospect(steps_left);
+  if (straggler) drop_if_it_pays(step, *straggler, rest);
+  const std::vector<int> leaving = policy_.worth_a_spare(rest);
+  if (migrating_ || leaving.empty()) return;
+  migrate(step, "spares are quicker than the slowest machines", leaving,
+          [] { pulse::slow("is slower than the others"); });
+}
+
+void Monitor::drop_if_it_pays(std::int64_t step, const Straggler& straggler, const Prospect& rest) {
+  const std::string name = benchmark().name_of(straggler.machine);
+  const std::string reason = name + " " + describe(straggler);
+  if (named_.insert(straggler.machine).second && comm_.rank() == 0) {
     fmt::print(stderr, "sbx: {}\n", reason);
     checkpointer_.log(
         checkpoint::Event("machine_slow", step).with("machine", name).with("reason", reason));
   }
-  const Prospect rest = prospect(steps_left);
-  if (!policy_.pays_to_drop(*straggler, rest)) return;
-  std::vector leaving{straggler->machine};
-  for (const int machine : policy_.leaving_with(*straggler, rest.offer.idle)) {
-    if (machine != straggler->machine) leaving.push_back(machine);
+  if (!policy_.pays_to_drop(straggler, rest)) return;
+  std::vector leaving{straggler.machine};
+  for (const int machine : policy_.leaving_with(straggler, rest.offer.idle)) {
+    if (machine != straggler.machine) leaving.push_back(machine);
   }
   const int own = benchmark().own_machine();
   const std::string why =
-      own == straggler->machine ? describe(*straggler) : "is slower than the others";
+      own == straggler.machine ? describe(straggler) : "is slower than the others";
   // A spare gets ranks whenever a seat is empty, so a job that is to shrink must drain the machine.
   const bool becomes_spare = rest.offer.idle > 0 && policy_.has_slow_processors(own);
   migrate(step, reason, leaving, [=] { becomes_spare ? pulse::slow(why) : pulse::unfit(why); });

@@ -27,6 +27,7 @@ class Monitor final : public Observer {
 
  private:
   void look_for_straggler(std::int64_t step, std::int64_t steps_left);
+  void drop_if_it_pays(std::int64_t step, const Straggler& straggler, const Prospect& rest);
   void watch_seats(std::int64_t step, std::int64_t steps_left);
   /// `leave` is called on those of the machines that the checkpoint can do without.
   void migrate(std::int64_t step, const std::string& reason, std::span<const int> leaving = {},

@@ -29,6 +29,13 @@ constexpr double kSlowLink = 3;
 constexpr double kLeastDelay_s = 1e-3;
 /// A smaller difference counts only if the steps have slowed by as much, to within `kSlowed`.
 constexpr double kLeastSlowProcessor = 1.5;
+/// Sound machines come near twice the median too, but drift off within minutes. So one counts as
+/// twice as slow by its mean over ten. See journal/twice-as-slow.md.
+constexpr double kNearlyTwice = 1.75;
+constexpr double kTwice = 1.95;
+constexpr double kLasting_s = 600;
+/// Of a step. Estimates are no better than that.
+constexpr double kLeastGain = 0.1;
 /// Without a spare, some core may have to take a second rank.
 constexpr double kCrowding = 2;
 
@@ -42,28 +49,37 @@ double median(std::span<const Speeds> machines, Field field) {
   return *middle;
 }
 
-/// `slowdown` is the steps'. `usual` is each machine's slowness when they last had none.
-std::vector<Straggler> stragglers_among(std::span<const Speeds> machines, double step_s,
-                                        double slowdown, std::vector<double>& usual) {
-  usual.resize(machines.size(), HUGE_VAL);
+/// A machine that was given more ranks than the others may have to share its cores among them.
+std::vector<double> slowness_of_processors(std::span<const Speeds> machines) {
   const double ranks = median(machines, &Speeds::ranks);
   const double processor = median(machines, &Speeds::processor);
+  std::vector<double> slowness;
+  for (const Speeds& own : machines)
+    slowness.push_back(processor / own.processor / std::max(own.ranks / ranks, 1.0));
+  return slowness;
+}
+
+/// `slowdown` is the steps'. `usual` is each machine's slowness when they last had none.
+std::vector<Straggler> stragglers_among(std::span<const Speeds> machines, double step_s,
+                                        double slowdown, std::span<const double> usual) {
+  const std::vector<double> now = slowness_of_processors(machines);
+  // No fault makes a machine quicker, so that shows how far sound ones drift.
+  double drift = 1;
+  for (std::size_t m = 0; m < usual.size(); ++m) drift = std::max(drift, usual[m] / now[m]);
   const double link = median(machines, &Speeds::link_bytes_per_s);
   const double round_trip_s = median(machines, &Speeds::round_trip_s);
   std::vector<Straggler> found;
   for (int m = 0; m < std::ssize(machines); ++m) {
     const Speeds& own = machines[m];
-    // A machine that was given more ranks than the others may have to share its cores among them.
-    const double slowness = processor / own.processor / std::max(own.ranks / ranks, 1.0);
-    if (slowdown <= kSlowed) usual[m] = std::max(slowness, 1.0);
-    const double change = slowness / usual[m];
-    const bool explains_steps = change >= kLeastSlowProcessor && slowdown > kSlowed &&
+    const double change = usual.empty() ? 1 : now[m] / std::max(usual[m], 1.0);
+    const bool explains_steps = change >= std::max(kLeastSlowProcessor, drift * drift) &&
+                                slowdown > kSlowed &&
                                 std::max(change / slowdown, slowdown / change) <= kSlowed;
-    if (slowness >= kSlowProcessor || explains_steps)
-      found.push_back({m, Straggler::Part::processor, slowness});
+    if (now[m] >= kSlowProcessor || explains_steps)
+      found.push_back({m, Straggler::Part::processor, now[m]});
     if (link > kSlowLink * own.link_bytes_per_s) {
       found.push_back({m, Straggler::Part::link, link / own.link_bytes_per_s});
-    } else if (slowness < kLeastSlowProcessor &&
+    } else if (now[m] < kLeastSlowProcessor &&
                own.round_trip_s > kSlowLink * round_trip_s + std::max(kLeastDelay_s, step_s / 4)) {
       found.push_back({m, Straggler::Part::link, own.round_trip_s / round_trip_s});
     }
@@ -75,6 +91,9 @@ std::vector<Straggler> stragglers_among(std::span<const Speeds> machines, double
 bool is_worse(const Straggler& a, const Straggler& b) {
   return a.part == b.part ? a.slowness > b.slowness : a.part == Straggler::Part::processor;
 }
+
+/// Half of a healthy step is taken to depend on the slowest part.
+double step_with(double slowness) { return (1 + slowness) / 2; }
 
 int busiest(int ranks, int machines) { return (ranks + machines - 1) / machines; }
 
@@ -97,6 +116,7 @@ bool Policy::advance(std::int64_t steps, double seconds, std::int64_t steps_left
   const bool is_long = recent_s_ * static_cast<double>(steps_left) > 2 * kRoutine_s;
   if (usual_.empty() && is_long && now_s_ >= kWindow_s && !std::exchange(has_looked_early_, true))
     return true;
+  if (is_long && now_s_ >= follow_up_at_s_) return true;
   return now_s_ >= benchmark_at_s_ || lost_s_ >= kLoss_s;
 }
 
@@ -107,6 +127,8 @@ std::optional<Straggler> Policy::judge(std::span<const Speeds> machines) {
     if (count > 1) counts[key] = count - 1;
   }
   const double slowdown = healthy_s_ > 0 ? recent_s_ / healthy_s_ : 1;
+  latest_ = slowness_of_processors(machines);
+  if (slowdown <= kSlowed) usual_ = latest_;
   // Among thousands of machines some reading is always odd, and would bring one retest after
   // another.
   const bool is_retest = !counts_.empty() && slowdown <= kSlowed;
@@ -117,6 +139,7 @@ std::optional<Straggler> Policy::judge(std::span<const Speeds> machines) {
     if (counts[key] == kConfirmations && (!worst || is_worse(straggler, *worst))) worst = straggler;
   }
   counts_ = std::move(counts);
+  follow_spells(is_retest);
 
   // Loss is a matter of chance, so one benchmark does not clear all machines of a steep slowdown.
   const bool healthy = counts_.empty() && (looks_again_ || recent_s_ <= kSteep * healthy_s_);
@@ -129,6 +152,20 @@ std::optional<Straggler> Policy::judge(std::span<const Speeds> machines) {
     seen_healthy_ = true;
   }
   return worst;
+}
+
+void Policy::follow_spells(bool is_retest) {
+  follow_up_at_s_ = HUGE_VAL;
+  for (int m = 0; m < std::ssize(latest_); ++m) {
+    if (latest_[m] < kNearlyTwice) {
+      spells_.erase(m);
+    } else if (!is_retest || spells_.contains(m)) {
+      SlowSpell& spell = spells_.try_emplace(m, SlowSpell{now_s_}).first->second;
+      spell.lasted_s = now_s_ - spell.began_s;
+      spell.mean += (latest_[m] - spell.mean) / ++spell.readings;
+      if (spell.lasted_s < kLasting_s) follow_up_at_s_ = now_s_ + kLasting_s / 2;
+    }
+  }
 }
 
 std::set<int> Policy::leaving_with(const Straggler& worst, int spares) const {
@@ -150,11 +187,26 @@ bool Policy::pays_to_drop(const Straggler& straggler, const Prospect& prospect) 
   if (machines < prospect.offer.least) return false;
   const bool slowed = recent_s_ > kSlowed * healthy_s_;
   if (seen_healthy_ && !slowed) return false;
-  // If it was slow from the start, half of a healthy step is taken to depend on the slow part.
-  const double healthy_s = slowed ? healthy_s_ : recent_s_ * 2 / (1 + straggler.slowness);
+  const double healthy_s = slowed ? healthy_s_ : recent_s_ / step_with(straggler.slowness);
   const bool crowds =
       busiest(prospect.ranks, machines) > busiest(prospect.ranks, prospect.offer.running);
   return pays(healthy_s * (crowds ? kCrowding : 1), prospect);
+}
+
+std::vector<int> Policy::worth_a_spare(const Prospect& prospect) const {
+  std::vector<int> leaving;
+  for (const auto& [machine, spell] : spells_) {
+    if (spell.lasted_s >= kLasting_s && spell.mean >= kTwice) leaving.push_back(machine);
+  }
+  std::ranges::stable_sort(leaving, std::greater(), [this](int m) { return latest_[m]; });
+  leaving.resize(std::min<std::size_t>(leaving.size(), prospect.offer.idle));
+  if (leaving.empty()) return {};
+  // The step then waits for the slowest of the others.
+  std::vector<double> after = latest_;
+  for (const int machine : leaving) after[machine] = 1;
+  const double share = step_with(std::ranges::max(after)) / step_with(latest_[leaving.front()]);
+  return share <= 1 - kLeastGain && pays(share * recent_s_, prospect) ? leaving
+                                                                      : std::vector<int>();
 }
 
 bool Policy::pays_to_grow(const Prospect& prospect) const {

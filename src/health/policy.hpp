@@ -52,12 +52,24 @@ class Policy {
   [[nodiscard]] bool has_slow_processors(int machine) const;
 
   [[nodiscard]] bool pays_to_drop(const Straggler& straggler, const Prospect& prospect) const;
+  /// The machines that have long been twice as slow, if it pays to give their seats to spares. They
+  /// may be sound. The slowest comes first.
+  [[nodiscard]] std::vector<int> worth_a_spare(const Prospect& prospect) const;
   [[nodiscard]] bool pays_to_grow(const Prospect& prospect) const;
 
  private:
   /// By machine and part, the benchmarks that found it slow, less those since that did not.
   using Counts = std::map<std::pair<int, Straggler::Part>, int>;
 
+  /// The benchmarks in a row that have found a machine's processors about twice as slow, or more.
+  struct SlowSpell {
+    double began_s = 0;
+    double lasted_s = 0;
+    double mean = 0;
+    int readings = 0;
+  };
+
+  void follow_spells(bool is_retest);
   [[nodiscard]] bool pays(double step_after_s, const Prospect& prospect) const;
 
   static constexpr double kFirstBenchmark_s = 30;
@@ -74,7 +86,10 @@ class Policy {
   bool looks_again_ = false;
   double lost_s_ = 0;  ///< To steps that were longer than expected.
   Counts counts_;
-  std::vector<double> usual_;  ///< Each machine's slowness while the steps were healthy.
+  std::vector<double> latest_;  ///< The slowness of each machine's processors.
+  std::vector<double> usual_;   ///< The same, when the steps were last healthy.
+  std::map<int, SlowSpell> spells_;
+  double follow_up_at_s_ = HUGE_VAL;
 };
 
 }  // namespace sbx::run::health

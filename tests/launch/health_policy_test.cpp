@@ -1,6 +1,7 @@
 // The choice of when to measure the machines and when to change them, on runs in simulated time.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <functional>
 #include <random>
 #include <vector>
@@ -65,6 +66,93 @@ struct Simulation {
 
 auto between(double from_s, double to_s, double factor) {
   return [=](double now_s) { return now_s >= from_s && now_s < to_s ? factor : 1; };
+}
+
+/// An hour of steps on machines like those of journal/rehearsal.md. Sound ones take 0.4 to 1.9 of
+/// the median's time, and forget their speed in some ten minutes. Half of a step is the links', and
+/// half the slowest machine's. For one minute in five, all steps are slower.
+struct Drift {
+  int machines = 128;
+  unsigned seed = 1;
+  double spread = 0.33;  ///< In the logarithm.
+  double victims_slowness = 0;
+  double slow_from_s = 0;
+  std::int64_t steps = 10'000;
+
+  std::set<int> named{};
+  std::set<int> replaced{};
+  double now_s = 0;
+
+  /// Ends at the first change of machines.
+  void run() {
+    std::mt19937 random(seed);
+    std::normal_distribution normal;
+    std::vector<double> logs(machines);
+    double measured_s = -1e9;
+    Policy policy;
+    for (std::int64_t left = steps; left > 0 && replaced.empty(); --left) {
+      const bool is_slow = victims_slowness > 0 && now_s >= slow_from_s;
+      const auto slowness = [&](int m) {
+        return m == kVictim && is_slow ? victims_slowness : std::clamp(std::exp(logs[m]), 0.4, 1.9);
+      };
+      if (now_s - measured_s > 5) {
+        const double kept = std::exp((std::exchange(measured_s, now_s) - now_s) / 600);
+        for (double& own : logs)
+          own = kept * own + std::sqrt(1 - kept * kept) * spread * normal(random);
+        std::vector sorted = logs;
+        std::ranges::sort(sorted);
+        for (double& own : logs) own -= sorted[(machines - 1) / 2];
+      }
+      const auto slowest = static_cast<int>(std::ranges::max_element(logs) - logs.begin());
+      const double step_s = 0.1 * (1 + std::max(slowness(slowest), slowness(kVictim))) *
+                            (std::fmod(now_s, 300) > 240 ? 1.7 : 1);
+      now_s += step_s;
+      if (!policy.advance(1, step_s, left)) continue;
+      std::vector<Speeds> speeds(machines);
+      for (int m = 0; m < machines; ++m)
+        speeds[m] = {4, std::exp(0.03 * normal(random)) / slowness(m), 1e8};
+      const Prospect prospect{4 * machines, left, 40, {machines, 4, machines, 2}};
+      const auto straggler = policy.judge(speeds);
+      if (straggler) named.insert(straggler->machine);
+      if (straggler && policy.pays_to_drop(*straggler, prospect)) {
+        replaced = policy.leaving_with(*straggler, prospect.offer.idle);
+      } else {
+        for (const int machine : policy.worth_a_spare(prospect)) replaced.insert(machine);
+      }
+    }
+  }
+};
+
+TEST(HealthPolicy, SoundMachinesThatDriftAreNeitherNamedNorReplaced) {
+  for (const int machines : {32, 128, 1000}) {
+    for (unsigned seed = 0; seed < 10; ++seed) {
+      Drift run{.machines = machines, .seed = seed};
+      run.run();
+      EXPECT_EQ(run.named.size() + run.replaced.size(), 0)
+          << machines << " machines, seed " << seed;
+    }
+  }
+}
+
+TEST(HealthPolicy, AMachineThatStaysTwiceAsSlowGivesWayIfThatPays) {
+  for (const auto& [spread, slowness] : {std::pair{0.05, 2.0}, {0.33, 2.4}}) {
+    for (const double from_s : {0, 500}) {
+      for (unsigned seed = 0; seed < 10; ++seed) {
+        Drift run{
+            .seed = seed, .spread = spread, .victims_slowness = slowness, .slow_from_s = from_s};
+        run.run();
+        EXPECT_EQ(run.replaced, std::set{kVictim}) << slowness << " " << from_s << " " << seed;
+      }
+    }
+  }
+}
+
+TEST(HealthPolicy, ItStaysIfSoundMachinesAreNearlyAsSlow) {
+  for (unsigned seed = 0; seed < 10; ++seed) {
+    Drift run{.machines = 1000, .seed = seed, .victims_slowness = 2};
+    run.run();
+    EXPECT_EQ(run.replaced.size(), 0) << seed;
+  }
 }
 
 TEST(HealthPolicy, AFaultInTheFirstSecondIsNotTakenForTheHealthyPace) {

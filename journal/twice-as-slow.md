@@ -40,3 +40,12 @@ The gain is reckoned against the slowest machine that stays, and must be a tenth
 Each change uses up a spare, so they cannot go on for ever.
 
 Neither rule has run on drifting machines.
+
+## On 256 machines
+
+A run with neither rule and no fault of ours named a link as 3.3 times slower, while a save's copies were in flight. It also named processors as 2.6 times slower, of which 42% were stolen just then.
+The limits of 3 and 2.3 came from a few machines. In the logarithm, the worst of M lies sqrt(2 ln M) deviations out, so beyond 32 they now grow alike: to 4.0 and 2.9 at 256, and 4.7 and 3.2 at 1,000.
+The table above is from before that. In a large job, a machine at 2.4 now waits for the ten-minute rule.
+
+A restart took over 100 s there, and a step that saves 20. The gain was reckoned from the last 2 s of steps, so one such step could make any restart seem to pay.
+It now goes by the quickest 2 s while the machine was suspect, and a machine gets credit for no more than its own slowness.

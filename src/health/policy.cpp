@@ -49,6 +49,12 @@ double median(std::span<const Speeds> machines, Field field) {
   return *middle;
 }
 
+/// The limits hold for up to 32 machines. In the logarithm, the worst of M sound ones lies
+/// sqrt(2 ln M) deviations from the median.
+double limit_among(std::size_t machines, double limit) {
+  return std::pow(limit, std::sqrt(std::max(std::log2(static_cast<double>(machines)) / 5, 1.0)));
+}
+
 /// A machine that was given more ranks than the others may have to share its cores among them.
 std::vector<double> slowness_of_processors(std::span<const Speeds> machines) {
   const double ranks = median(machines, &Speeds::ranks);
@@ -68,6 +74,8 @@ std::vector<Straggler> stragglers_among(std::span<const Speeds> machines, double
   for (std::size_t m = 0; m < usual.size(); ++m) drift = std::max(drift, usual[m] / now[m]);
   const double link = median(machines, &Speeds::link_bytes_per_s);
   const double round_trip_s = median(machines, &Speeds::round_trip_s);
+  const double slow_processor = limit_among(machines.size(), kSlowProcessor);
+  const double slow_link = limit_among(machines.size(), kSlowLink);
   std::vector<Straggler> found;
   for (int m = 0; m < std::ssize(machines); ++m) {
     const Speeds& own = machines[m];
@@ -75,12 +83,12 @@ std::vector<Straggler> stragglers_among(std::span<const Speeds> machines, double
     const bool explains_steps = change >= std::max(kLeastSlowProcessor, drift * drift) &&
                                 slowdown > kSlowed &&
                                 std::max(change / slowdown, slowdown / change) <= kSlowed;
-    if (now[m] >= kSlowProcessor || explains_steps)
+    if (now[m] >= slow_processor || explains_steps)
       found.push_back({m, Straggler::Part::processor, now[m]});
-    if (link > kSlowLink * own.link_bytes_per_s) {
+    if (link > slow_link * own.link_bytes_per_s) {
       found.push_back({m, Straggler::Part::link, link / own.link_bytes_per_s});
     } else if (now[m] < kLeastSlowProcessor &&
-               own.round_trip_s > kSlowLink * round_trip_s + std::max(kLeastDelay_s, step_s / 4)) {
+               own.round_trip_s > slow_link * round_trip_s + std::max(kLeastDelay_s, step_s / 4)) {
       found.push_back({m, Straggler::Part::link, own.round_trip_s / round_trip_s});
     }
   }
@@ -95,6 +103,11 @@ bool is_worse(const Straggler& a, const Straggler& b) {
 /// Half of a healthy step is taken to depend on the slowest part.
 double step_with(double slowness) { return (1 + slowness) / 2; }
 
+/// Both sides are estimates, so the gain must be twice the cost.
+bool pays(double gain_in_a_step_s, const Prospect& prospect) {
+  return gain_in_a_step_s * static_cast<double>(prospect.steps_left) > 2 * prospect.restart_s;
+}
+
 int busiest(int ranks, int machines) { return (ranks + machines - 1) / machines; }
 
 }  // namespace
@@ -108,6 +121,7 @@ bool Policy::advance(std::int64_t steps, double seconds, std::int64_t steps_left
     recent_s_ = std::exchange(window_s_, 0) / static_cast<double>(std::exchange(window_steps_, 0));
     expected_s_ = std::min(expected_s_, recent_s_);
     healthy_s_ = std::min(healthy_s_, recent_s_);
+    quickest_s_ = std::min(quickest_s_, recent_s_);
   }
   const bool ends_before_a_verdict =
       recent_s_ * static_cast<double>(steps_left) < kFirstBenchmark_s;
@@ -129,15 +143,18 @@ std::optional<Straggler> Policy::judge(std::span<const Speeds> machines) {
   const double slowdown = healthy_s_ > 0 ? recent_s_ / healthy_s_ : 1;
   latest_ = slowness_of_processors(machines);
   if (slowdown <= kSlowed) usual_ = latest_;
+  const bool had_suspects = !counts_.empty();
   // Among thousands of machines some reading is always odd, and would bring one retest after
   // another.
-  const bool is_retest = !counts_.empty() && slowdown <= kSlowed;
+  const bool is_retest = had_suspects && slowdown <= kSlowed;
   for (const Straggler& straggler : stragglers_among(machines, recent_s_, slowdown, usual_)) {
     const std::pair key(straggler.machine, straggler.part);
     if (is_retest && !counts_.contains(key)) continue;
     counts[key] = std::min(counts_[key] + 1, kConfirmations);
     if (counts[key] == kConfirmations && (!worst || is_worse(straggler, *worst))) worst = straggler;
   }
+  lasting_s_ = std::min(quickest_s_, recent_s_);
+  if (worst || !had_suspects) quickest_s_ = HUGE_VAL;
   counts_ = std::move(counts);
   follow_spells(is_retest);
 
@@ -185,12 +202,14 @@ bool Policy::pays_to_drop(const Straggler& straggler, const Prospect& prospect) 
   if (prospect.offer.running == 0) return false;
   const int machines = prospect.offer.running - 1 + prospect.offer.idle;
   if (machines < prospect.offer.least) return false;
-  const bool slowed = recent_s_ > kSlowed * healthy_s_;
+  const bool slowed = lasting_s_ > kSlowed * healthy_s_;
   if (seen_healthy_ && !slowed) return false;
-  const double healthy_s = slowed ? healthy_s_ : recent_s_ / step_with(straggler.slowness);
+  const double healthy_s = slowed ? std::max(healthy_s_, lasting_s_ / straggler.slowness)
+                                  : lasting_s_ * step_with(slowest_but({straggler.machine})) /
+                                        step_with(straggler.slowness);
   const bool crowds =
       busiest(prospect.ranks, machines) > busiest(prospect.ranks, prospect.offer.running);
-  return pays(healthy_s * (crowds ? kCrowding : 1), prospect);
+  return pays(lasting_s_ - healthy_s * (crowds ? kCrowding : 1), prospect);
 }
 
 std::vector<int> Policy::worth_a_spare(const Prospect& prospect) const {
@@ -201,27 +220,24 @@ std::vector<int> Policy::worth_a_spare(const Prospect& prospect) const {
   std::ranges::stable_sort(leaving, std::greater(), [this](int m) { return latest_[m]; });
   leaving.resize(std::min<std::size_t>(leaving.size(), prospect.offer.idle));
   if (leaving.empty()) return {};
-  // The step then waits for the slowest of the others.
-  std::vector<double> after = latest_;
-  for (const int machine : leaving) after[machine] = 1;
-  const double share = step_with(std::ranges::max(after)) / step_with(latest_[leaving.front()]);
-  return share <= 1 - kLeastGain && pays(share * recent_s_, prospect) ? leaving
-                                                                      : std::vector<int>();
+  const double share = step_with(slowest_but(leaving)) / step_with(latest_[leaving.front()]);
+  return share <= 1 - kLeastGain && pays((1 - share) * lasting_s_, prospect) ? leaving
+                                                                             : std::vector<int>();
 }
 
 bool Policy::pays_to_grow(const Prospect& prospect) const {
   const int machines =
       std::min(prospect.offer.running + prospect.offer.idle, prospect.offer.wanted);
   if (machines <= prospect.offer.running) return false;
-  return pays(recent_s_ * busiest(prospect.ranks, machines) /
-                  busiest(prospect.ranks, prospect.offer.running),
-              prospect);
+  const double after_s = recent_s_ * busiest(prospect.ranks, machines) /
+                         busiest(prospect.ranks, prospect.offer.running);
+  return pays(recent_s_ - after_s, prospect);
 }
 
-bool Policy::pays(double step_after_s, const Prospect& prospect) const {
-  // Both sides are estimates, so the gain must be twice the cost.
-  return (recent_s_ - step_after_s) * static_cast<double>(prospect.steps_left) >
-         2 * prospect.restart_s;
+double Policy::slowest_but(const std::vector<int>& machines) const {
+  std::vector<double> others = latest_;
+  for (const int machine : machines) others[machine] = 1;
+  return std::ranges::max(others);
 }
 
 }  // namespace sbx::run::health

@@ -70,7 +70,8 @@ class Policy {
   };
 
   void follow_spells(bool is_retest);
-  [[nodiscard]] bool pays(double step_after_s, const Prospect& prospect) const;
+  /// The slowness that the steps would wait for without these.
+  [[nodiscard]] double slowest_but(const std::vector<int>& machines) const;
 
   static constexpr double kFirstBenchmark_s = 30;
 
@@ -81,6 +82,8 @@ class Policy {
   double recent_s_ = 0;           ///< A step's time in the last full window.
   double expected_s_ = HUGE_VAL;  ///< The shortest such time since the last benchmark.
   double healthy_s_ = HUGE_VAL;   ///< The same, since the last that found no slow machine.
+  double quickest_s_ = HUGE_VAL;  ///< The same, over the benchmarks that confirm one.
+  double lasting_s_ = 0;  ///< That at the last of them. Unlike `recent_s_`, no save sets it.
   bool seen_healthy_ = false;
   bool has_looked_early_ = false;
   bool looks_again_ = false;

@@ -155,6 +155,33 @@ TEST(HealthPolicy, ItStaysIfSoundMachinesAreNearlyAsSlow) {
   }
 }
 
+TEST(HealthPolicy, TheLimitsGrowWithTheMachines) {
+  for (const auto& [machines, factor, is_named] :
+       {std::tuple{32, 1, true}, {256, 1, false}, {1000, 2, true}}) {
+    for (const Speeds slow : {Speeds{4, 1 / 2.6 / factor, 1e8}, {4, 1, 1e8 / 3.3 / factor}}) {
+      std::vector<Speeds> speeds(machines, {4, 1, 1e8});
+      speeds[kVictim] = slow;
+      Policy policy;
+      for (int run = 0; run < 3; ++run) policy.judge(speeds);
+      EXPECT_EQ(policy.judge(speeds).has_value(), is_named) << machines;
+    }
+  }
+}
+
+TEST(HealthPolicy, OneLongStepDoesNotMakeARestartPay) {
+  std::vector<Speeds> speeds(kMachines, {4, 1, 1e8});
+  speeds[kVictim].processor /= 3;
+  Policy policy;
+  std::optional<Straggler> found;
+  for (const double step_s : {2, 2, 2, 20}) {
+    static_cast<void>(policy.advance(1, step_s, 300));
+    found = policy.judge(speeds);
+  }
+  ASSERT_TRUE(found);
+  EXPECT_FALSE(policy.pays_to_drop(*found, {4 * kMachines, 300, 200, kSpare}));
+  EXPECT_TRUE(policy.pays_to_drop(*found, {4 * kMachines, 3000, 200, kSpare}));
+}
+
 TEST(HealthPolicy, AFaultInTheFirstSecondIsNotTakenForTheHealthyPace) {
   Policy policy;
   for (int step = 0; step < 20; ++step) ASSERT_FALSE(policy.advance(1, 0.01, 780));

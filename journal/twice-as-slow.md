@@ -49,3 +49,18 @@ The table above is from before that. In a large job, a machine at 2.4 now waits 
 
 A restart took over 100 s there, and a step that saves 20. The gain was reckoned from the last 2 s of steps, so one such step could make any restart seem to pay.
 It now goes by the quickest 2 s while the machine was suspect, and a machine gets credit for no more than its own slowness.
+The run made just such a restart at step 72 of 400, for one machine among many as slow. Later it named one at 1.8, as the simulation had foretold.
+
+## Restarts that are made anyway
+
+There the eight slowest machines stayed at 2 to 2.2 times the median for many minutes, and set the step. That restart replaced one, with 15 spares idle.
+Any restart can replace them all for nothing, but only if no piece loses all its holders. Of 30 machines in 960, some two hold a piece together in six jobs of ten, and the job would have to start once more.
+
+| Who chooses | Verdict |
+| --- | --- |
+| Each slow machine asks to leave | It cannot know who else is gone |
+| The ranks, by the manifest, as for a planned restart | At a loss they are dead or stuck |
+| **Rank 0 lists the slowest for its node, each with the other holders of its pieces. The vote's leader takes those whose partners all stay** | Chosen. It needs no message and no reduction |
+
+The partners are those of the last save and of the next, which may have committed meanwhile. Only a leader that ran rank 0 has the list, which is the usual one.
+The gain is not measured here.

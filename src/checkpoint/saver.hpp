@@ -101,6 +101,10 @@ class Saver {
 
   void log(const Event& event);
   std::string machine_of(int rank) const;
+  std::vector<int> copy_partners(int rank) const {
+    const Coordinator* root = session_.coordinator();
+    return started_ && root != nullptr ? root->copy_partners(rank) : std::vector<int>();
+  }
 
   /// One line for each machine, unless the error is of a kind that one rank may meet alone.
   void halted(const Error& error, bool on_all_ranks);

@@ -34,6 +34,11 @@ Monitor::Monitor(const comm::Communicator& comm, checkpoint::Checkpointer& check
       may_reseat_(may_migrate_ && options.compress == Compress::automatic),
       copies_(options.checkpoint.copies) {}
 
+// The next run's pieces may lie elsewhere.
+Monitor::~Monitor() {
+  if (watcher_ && !migrating_ && std::uncaught_exceptions() == 0) pulse::slow_machines({});
+}
+
 void Monitor::begin(std::int64_t /*steps_done*/) {
   if (start_up_s_ > 0) return;
   start_up_s_ = seating::seconds_since_start();
@@ -52,6 +57,17 @@ void Monitor::after_step(const Standing& standing) {
     migrate(step, "idle machines are taken back");
   }
   if (!migrating_ && may_reseat_) watch_seats(step, steps_left);
+  // Each save gives the machines other partners.
+  if (watcher_ &&
+      std::exchange(listed_at_save_, checkpointer_.saved_count()) != checkpointer_.saved_count())
+    list_slow_machines(*watcher_);
+}
+
+void Monitor::list_slow_machines(const seating::Watcher& watcher) const {
+  std::vector<pulse::SlowMachine> slow;
+  for (const int rank : watcher.slow_ranks())
+    slow.push_back({rank, checkpointer_.copy_partners(rank)});
+  pulse::slow_machines(slow);
 }
 
 void Monitor::watch_seats(std::int64_t step, std::int64_t steps_left) {
@@ -68,6 +84,7 @@ void Monitor::watch_seats(std::int64_t step, std::int64_t steps_left) {
     return seating::Outlook{steps_left, rest.restart_s, rest.offer.idle};
   });
   if (!found) return;
+  list_slow_machines(*watcher_);
   std::vector<std::string> names;
   for (const int rank : found->slow_ranks) names.push_back(checkpointer_.machine_of(rank));
   checkpointer_.log(checkpoint::Event("machines_timed", step)

@@ -18,6 +18,9 @@ class Monitor final : public Observer {
  public:
   Monitor(const comm::Communicator& comm, checkpoint::Checkpointer& checkpointer,
           const Options& options);
+  Monitor(const Monitor&) = delete;
+  Monitor& operator=(const Monitor&) = delete;
+  ~Monitor() override;
 
   void begin(std::int64_t steps_done) override;
   void after_step(const Standing& standing) override;
@@ -28,6 +31,8 @@ class Monitor final : public Observer {
  private:
   void look_for_straggler(std::int64_t step, std::int64_t steps_left);
   void drop_if_it_pays(std::int64_t step, const Straggler& straggler, const Prospect& rest);
+  /// Tells the launcher, for whenever it next restarts the job. Not collective.
+  void list_slow_machines(const seating::Watcher& watcher) const;
   void watch_seats(std::int64_t step, std::int64_t steps_left);
   /// `leave` is called on those of the machines that the checkpoint can do without.
   void migrate(std::int64_t step, const std::string& reason, std::span<const int> leaving = {},
@@ -47,6 +52,7 @@ class Monitor final : public Observer {
   std::set<int> named_;
   base::Stopwatch test_watch_;
   std::int64_t timed_from_ = 0;  ///< The test step at which that began.
+  std::int64_t listed_at_save_ = 0;
   double start_up_s_ = 0;
   bool migrating_ = false;
 };

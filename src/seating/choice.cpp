@@ -210,6 +210,12 @@ std::optional<Move> Policy::move_after_test(std::span<const double> tested_s) {
   return best;
 }
 
+std::vector<int> Policy::slow_machines() const {
+  constexpr int kPlentyOfSpares = 128;
+  if (readings_.size() < 2) return {};
+  return slowest(mean_of(readings_).costs, {}, kPlentyOfSpares);
+}
+
 void Policy::make(const Move& move) {
   notes_.tries = {tries_in_vain(), imbalance_of(mean_of(readings_)), move.price_s};
 }

@@ -59,6 +59,9 @@ class Policy {
   /// The move is being made.
   void make(const Move& move);
 
+  /// The machines that the last readings show to be well behind the rest, the slowest first.
+  [[nodiscard]] std::vector<int> slow_machines() const;
+
   /// The steps to leave out before the next reading.
   [[nodiscard]] std::int64_t pause() const { return pause_; }
   [[nodiscard]] const Notes& notes() const { return notes_; }

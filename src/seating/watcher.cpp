@@ -53,6 +53,16 @@ std::optional<Finding> Watcher::after_step(const std::function<Outlook()>& outlo
   return finding;
 }
 
+int Watcher::first_rank_of(int machine) const {
+  return static_cast<int>(std::ranges::find(machine_of_rank_, machine) - machine_of_rank_.begin());
+}
+
+std::vector<int> Watcher::slow_ranks() const {
+  std::vector<int> ranks = policy_.slow_machines();
+  for (int& each : ranks) each = first_rank_of(each);
+  return ranks;
+}
+
 Finding Watcher::conclude(Reading reading, const Outlook& outlook) {
   const std::vector<double> seconds = seconds_of(reading.costs);
   Finding finding{reading.step_s, median(seconds), std::ranges::max(seconds)};
@@ -61,8 +71,7 @@ Finding Watcher::conclude(Reading reading, const Outlook& outlook) {
   std::ranges::stable_sort(order, std::greater(), [&](int machine) { return seconds[machine]; });
   order.resize(std::min(order.size(), kSlowestNamed));
   for (const int machine : order) {
-    const auto first = std::ranges::find(machine_of_rank_, machine);
-    finding.slow_ranks.push_back(static_cast<int>(first - machine_of_rank_.begin()));
+    finding.slow_ranks.push_back(first_rank_of(machine));
     finding.slow_s.push_back(seconds[machine]);
   }
   const bool decides = comm_.rank() == 0;

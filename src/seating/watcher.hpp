@@ -34,8 +34,11 @@ class Watcher {
 
   /// It calls `outlook` and MPI only at the end of a reading. A move that it returns must be made.
   std::optional<Finding> after_step(const std::function<Outlook()>& outlook);
+  /// On rank 0, the first rank of each of `Policy::slow_machines`. Not collective.
+  [[nodiscard]] std::vector<int> slow_ranks() const;
 
  private:
+  [[nodiscard]] int first_rank_of(int machine) const;
   Finding conclude(Reading reading, const Outlook& outlook);
 
   comm::Communicator comm_;

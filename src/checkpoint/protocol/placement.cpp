@@ -107,6 +107,21 @@ int Placement::best_shift(const PieceSet& set, int cost_of_shared_partners) cons
 int Placement::shift_unlike(const PieceSet& parent) const { return best_shift(parent, 1); }
 int Placement::shift_like(const PieceSet& set) const { return best_shift(set, -1); }
 
+std::set<int> Placement::partners_of(int machine, std::span<const PieceSet> sets) const {
+  std::set<int> partners;
+  for (const PieceSet& set : sets) {
+    for (const PieceEntry& piece : set.pieces) {
+      if (std::ranges::count(piece.holders, machine) > 0)
+        partners.insert(piece.holders.begin(), piece.holders.end());
+    }
+  }
+  const int shift = sets.empty() ? shift_unlike({}) : shift_unlike(sets.front());
+  if (!ring_.empty())
+    partners.insert({after(machine, shift), after(machine, ring_.size() - shift)});
+  partners.erase(machine);
+  return partners;
+}
+
 bool Placement::could_leave_rack(const std::vector<int>& holders,
                                  const std::set<int>& failed) const {
   if (!has_racks_ || holders.empty()) return false;

@@ -56,6 +56,10 @@ class Placement {
   /// The shift that best fits the copies that `set` still has.
   int shift_like(const PieceSet& set) const;
 
+  /// The other machines that hold a piece with this one: in a checkpoint with these sets, the state
+  /// first, or in the next one's state.
+  std::set<int> partners_of(int machine, std::span<const PieceSet> sets) const;
+
   /// Whether the holders are all in one rack, though a machine in another has not `failed`.
   bool could_leave_rack(const std::vector<int>& holders, const std::set<int>& failed) const;
   /// The machine for a piece's next copy: its rank's own, then those from `shift` places on. It is

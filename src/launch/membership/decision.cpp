@@ -198,11 +198,11 @@ MemberSet accused(const Settings& settings, const Knowledge& known, const Report
   return named;
 }
 
-bool has_spare(const Knowledge& known) {
-  MemberSet others = known.view.active;
-  others.merge(known.view.drained);
-  others.merge(known.view.set_aside);
-  return known.roll_call.present.common(others) < known.roll_call.present.size();
+int count_spares(const RollCall& roll_call, const View& view) {
+  MemberSet others = view.active;
+  others.merge(view.drained);
+  others.merge(view.set_aside);
+  return roll_call.present.size() - roll_call.present.common(others);
 }
 
 /// If ranks get on once they are moved, then their crashes were the machine's. To drain it is not
@@ -241,7 +241,7 @@ void drain(const Settings& settings, const Knowledge& known, const Report& repor
     }
     if (is_damage_between_machines(report) && member == report.sender &&
         known.view.suspects.contains(member) && known.view.suspects.contains(report.where) &&
-        has_spare(known)) {
+        count_spares(known.roll_call, known.view) > 0) {
       next.set_aside.insert(member);
       continue;
     }
@@ -318,6 +318,31 @@ void choose_active(const Settings& settings, const Knowledge& known, const Membe
   next.stand_ins = stand_ins_after(settings, known.view, next.active);
 }
 
+/// A restart that is made anyway gives the slowest machines' seats to spares for nothing. It leaves
+/// a quarter of those for later losses. New machines would confuse the search for a crash's cause.
+/// Returns whether it has chosen any. See journal/twice-as-slow.md.
+bool set_aside_slowest(const Settings& settings, const Knowledge& known,
+                       std::span<const pulse::SlowMachine> slowest, View& next) {
+  const Trouble trouble = root_cause(settings, known).trouble;
+  if (slowest.empty() || trouble < Trouble::migration || trouble > Trouble::lost || next.widened ||
+      !known.roll_call.cuts.empty()) {
+    return false;
+  }
+  const Seating seating(settings, known.view);
+  const auto stays = [&](int rank) {
+    const MemberId member = seating.member_of_rank(rank);
+    return next.active.contains(member) && !next.set_aside.contains(member);
+  };
+  const int most = 3 * count_spares(known.roll_call, next) / 4;
+  int chosen = 0;
+  for (const auto& [rank, partners] : slowest) {
+    if (chosen == most || !stays(rank) || !std::ranges::all_of(partners, stays)) continue;
+    next.set_aside.insert(seating.member_of_rank(rank));
+    ++chosen;
+  }
+  return chosen > 0;
+}
+
 /// At a job's first start: those that made the last save, or all if there is none.
 MemberSet proven_by_pieces(const RollCall& roll_call, const MemberSet& active) {
   if (roll_call.tiers.empty()) return active;
@@ -362,8 +387,8 @@ bool would_be_seated(const Settings& settings, Knowledge known, MemberId holder,
   return next.active.contains(holder);
 }
 
-std::optional<Proposal> decide(const Settings& settings, const Knowledge& known,
-                               std::uint64_t life) {
+std::optional<Proposal> decide(const Settings& settings, const Knowledge& known, std::uint64_t life,
+                               std::span<const pulse::SlowMachine> slowest) {
   const Round round = known.roll_call.round;
   if (known.ending_pending()) return Proposal{round, known.proposal.ending};
 
@@ -400,6 +425,8 @@ std::optional<Proposal> decide(const Settings& settings, const Knowledge& known,
   }
   choose_active(settings, known, named, machines_needed(settings, known), next);
   if (next.active.size() == 0) return std::nullopt;
+  if (goes_on && set_aside_slowest(settings, known, slowest, next))
+    choose_active(settings, known, named, machines_needed(settings, known), next);
   if (known.view_is_history()) next.proven = proven_by_pieces(known.roll_call, next.active);
   Proposal proposal;
   proposal.round = round;

@@ -16,8 +16,8 @@ inline constexpr int kStrikesPerRepeatedBug = 2 * kStrikesPerFailure;
 
 /// What a leader proposes once the roll call is closed: to end the job, or who runs it next.
 /// Nothing while too few machines can run it. A new job's id is made from the leader's `life`.
-std::optional<Proposal> decide(const Settings& settings, const Knowledge& known,
-                               std::uint64_t life);
+std::optional<Proposal> decide(const Settings& settings, const Knowledge& known, std::uint64_t life,
+                               std::span<const pulse::SlowMachine> slowest = {});
 /// A crash that sbx did not order, in whatever language.
 bool may_be_bug(const Report& report);
 /// The fewest that the next incarnation can run on.

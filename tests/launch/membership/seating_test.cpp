@@ -457,5 +457,21 @@ TEST(Seats, AJobThatNeedsAnUnfitMachineWaitsForAnAbsentOne) {
   EXPECT_THAT(cluster.last_view().active.list(), testing::ElementsAre(0, 2));
 }
 
+TEST(Seats, ALossAlsoGivesTheSlowestMachinesSeatsToSparesIfTheirPartnersStay) {
+  Running cluster(17, 5);
+  const Seating seating(cluster.settings, cluster.last_view());
+  PulseSample sample{.in_run = true};
+  for (const auto& [slow, partner] : {std::pair{1, 7}, {2, 8}, {8, 2}, {3, 9}, {4, 10}, {5, 11}})
+    sample.slow_machines.push_back({seating.first_rank(slow), {seating.first_rank(partner)}});
+  cluster.program.pulses = false;
+  cluster.show(0, sample);
+  cluster.crash(7);
+  cluster.run_for(15s);
+  EXPECT_EQ(cluster.views().size(), 2);
+  EXPECT_THAT(cluster.last_view().set_aside.list(), testing::ElementsAre(2, 3, 4));
+  EXPECT_THAT(cluster.seats(), testing::ElementsAre(0, 1, 12, 13, 14, 5, 6, 15, 8, 9, 10, 11));
+  EXPECT_EQ(cluster.last_view().drained.size(), 0);
+}
+
 }  // namespace
 }  // namespace sbx::launch::sim

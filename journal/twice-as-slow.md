@@ -51,6 +51,10 @@ A restart took over 100 s there, and a step that saves 20. The gain was reckoned
 It now goes by the quickest 2 s while the machine was suspect, and a machine gets credit for no more than its own slowness.
 The run made just such a restart at step 72 of 400, for one machine among many as slow. Later it named one at 1.8, as the simulation had foretold.
 
+Watching was dear too. A benchmark took 1.5 s there, and each save set off eight or nine, which took the late step from 534 ms to between 766 and 1,005. Each of seating's readings took 0.6 s, every 16 steps.
+Beyond 128 ranks, both costs are now taken to grow with the root of the ranks, which rests on that one run. Each gets 1% of the time. More benchmarks come only once several slow steps have cost ten times as much as one,
+or while the steps stay slow and a machine is suspect.
+
 ## Restarts that are made anyway
 
 There the eight slowest machines stayed at 2 to 2.2 times the median for many minutes, and set the step. That restart replaced one, with 15 spares idle.

@@ -32,7 +32,8 @@ Monitor::Monitor(const comm::Communicator& comm, checkpoint::Checkpointer& check
       may_migrate_((options.checkpoint.every_s > 0 || options.checkpoint.every_steps > 0) &&
                    seating::is_whole_job(comm)),
       may_reseat_(may_migrate_ && options.compress == Compress::automatic),
-      copies_(options.checkpoint.copies) {}
+      copies_(options.checkpoint.copies),
+      policy_(comm.size()) {}
 
 // The next run's pieces may lie elsewhere.
 Monitor::~Monitor() {

@@ -15,7 +15,8 @@ constexpr std::int64_t kFirstWindowSteps = 8;
 constexpr double kSlowed = 1.25;
 constexpr double kSteep = 2;
 /// A benchmark is due once the slowed steps have cost ten times what it does.
-constexpr double kLoss_s = 5;
+constexpr double kBenchmark_s = 0.5;
+constexpr double kLoss_s = 10 * kBenchmark_s;
 constexpr double kRoutine_s = 600;
 /// A machine must be slow in benchmarks over about 20 s, so a hiccup is over before that.
 constexpr int kConfirmations = 4;
@@ -112,9 +113,14 @@ int busiest(int ranks, int machines) { return (ranks + machines - 1) / machines;
 
 }  // namespace
 
+Policy::Policy(int ranks) : scale_(std::sqrt(std::max(ranks / 128.0, 1.0))) {}
+
 bool Policy::advance(std::int64_t steps, double seconds, std::int64_t steps_left) {
   now_s_ += seconds;
-  lost_s_ = std::max(lost_s_ + seconds - kSlowed * expected_s_ * static_cast<double>(steps), 0.0);
+  // One step that saves may take as long as many.
+  const double excess_s = seconds - kSlowed * expected_s_ * static_cast<double>(steps);
+  lost_s_ =
+      std::max(lost_s_ + (scale_ > 1 ? std::min(excess_s, scale_ * kLoss_s / 4) : excess_s), 0.0);
   window_s_ += seconds;
   window_steps_ += steps;
   if (window_s_ >= kWindow_s || (recent_s_ == 0 && window_steps_ >= kFirstWindowSteps)) {
@@ -126,12 +132,17 @@ bool Policy::advance(std::int64_t steps, double seconds, std::int64_t steps_left
   const bool ends_before_a_verdict =
       recent_s_ * static_cast<double>(steps_left) < kFirstBenchmark_s;
   if (ends_before_a_verdict && counts_.empty()) return false;
+  // In a large job some machine is always odd. So unless the steps are slow, benchmarks take 1%.
+  const bool has_lost_enough = lost_s_ >= scale_ * kLoss_s;
+  const bool is_urgent = !counts_.empty() && !has_verdict_ && quickest_s_ > kSlowed * healthy_s_;
+  if (scale_ > 1 && !is_urgent && now_s_ - judged_s_ < 100 * scale_ * kBenchmark_s)
+    return has_lost_enough;
   // A long run can afford to learn its machines' usual speeds at once.
   const bool is_long = recent_s_ * static_cast<double>(steps_left) > 2 * kRoutine_s;
   if (usual_.empty() && is_long && now_s_ >= kWindow_s && !std::exchange(has_looked_early_, true))
     return true;
   if (is_long && now_s_ >= follow_up_at_s_) return true;
-  return now_s_ >= benchmark_at_s_ || lost_s_ >= kLoss_s;
+  return now_s_ >= benchmark_at_s_ || has_lost_enough;
 }
 
 std::optional<Straggler> Policy::judge(std::span<const Speeds> machines) {
@@ -143,10 +154,9 @@ std::optional<Straggler> Policy::judge(std::span<const Speeds> machines) {
   const double slowdown = healthy_s_ > 0 ? recent_s_ / healthy_s_ : 1;
   latest_ = slowness_of_processors(machines);
   if (slowdown <= kSlowed) usual_ = latest_;
-  const bool had_suspects = !counts_.empty();
   // Among thousands of machines some reading is always odd, and would bring one retest after
   // another.
-  const bool is_retest = had_suspects && slowdown <= kSlowed;
+  const bool is_retest = !counts_.empty() && slowdown <= kSlowed;
   for (const Straggler& straggler : stragglers_among(machines, recent_s_, slowdown, usual_)) {
     const std::pair key(straggler.machine, straggler.part);
     if (is_retest && !counts_.contains(key)) continue;
@@ -154,7 +164,8 @@ std::optional<Straggler> Policy::judge(std::span<const Speeds> machines) {
     if (counts[key] == kConfirmations && (!worst || is_worse(straggler, *worst))) worst = straggler;
   }
   lasting_s_ = std::min(quickest_s_, recent_s_);
-  if (worst || !had_suspects) quickest_s_ = HUGE_VAL;
+  const auto is_repeated = [](const auto& entry) { return entry.second > 1; };
+  if (worst || std::ranges::none_of(counts, is_repeated)) quickest_s_ = HUGE_VAL;
   counts_ = std::move(counts);
   follow_spells(is_retest);
 
@@ -162,6 +173,8 @@ std::optional<Straggler> Policy::judge(std::span<const Speeds> machines) {
   const bool healthy = counts_.empty() && (looks_again_ || recent_s_ <= kSteep * healthy_s_);
   looks_again_ = counts_.empty() && !healthy;
   lost_s_ = 0;
+  judged_s_ = now_s_;
+  has_verdict_ = worst.has_value();
   expected_s_ = recent_s_;
   benchmark_at_s_ = now_s_ + (healthy ? kRoutine_s : worst ? kRevisit_s : kConfirmAfter_s);
   if (healthy) {

@@ -41,6 +41,10 @@ struct Prospect {
 
 class Policy {
  public:
+  Policy() = default;
+  /// The more ranks, the longer a benchmark takes, and the fewer there are.
+  explicit Policy(int ranks);
+
   /// Takes the time of one or more further steps. Returns whether to run the benchmark now.
   [[nodiscard]] bool advance(std::int64_t steps, double seconds, std::int64_t steps_left);
   /// Takes the benchmark's result. Returns the worst machine that has been slow for long enough.
@@ -75,7 +79,10 @@ class Policy {
 
   static constexpr double kFirstBenchmark_s = 30;
 
+  double scale_ = 1;  ///< What a benchmark costs, over a small job's.
   double now_s_ = 0;
+  double judged_s_ = 0;
+  bool has_verdict_ = false;
   double benchmark_at_s_ = kFirstBenchmark_s;
   double window_s_ = 0;
   std::int64_t window_steps_ = 0;

@@ -212,7 +212,7 @@ std::optional<Move> Policy::move_after_test(std::span<const double> tested_s) {
 
 std::vector<int> Policy::slow_machines() const {
   constexpr int kPlentyOfSpares = 128;
-  if (readings_.size() < 2) return {};
+  if (readings_.empty()) return {};
   return slowest(mean_of(readings_).costs, {}, kPlentyOfSpares);
 }
 

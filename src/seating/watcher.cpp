@@ -1,6 +1,7 @@
 #include "seating/watcher.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "base/serial.hpp"
@@ -95,8 +96,10 @@ Finding Watcher::conclude(Reading reading, const Outlook& outlook) {
   if (is_keeper(comm_, machine_of_rank_) && (moves || !agreed.notes.machines.empty()))
     write_notes(agreed.notes, moves);
   step_s_ = agreed.finding.step_s;
-  pause_ = agreed.pause;
   window_ = window_for(step_s_);
+  // A reading took 0.6 s on 1,024 ranks. Beyond 128, they get 1% of the time.
+  const double apart_s = comm_.size() > 128 ? 20 * std::sqrt(comm_.size() / 128.0) : 0;
+  pause_ = std::max<std::int64_t>(agreed.pause, std::llround(apart_s / step_s_) - window_);
   return agreed.finding;
 }
 

@@ -168,6 +168,25 @@ TEST(HealthPolicy, TheLimitsGrowWithTheMachines) {
   }
 }
 
+TEST(HealthPolicy, InALargeJobSavesAndOddMachinesBringFewBenchmarksButAFaultIsFound) {
+  constexpr int kMany = 256;
+  Policy policy(4 * kMany);
+  int benchmarks = 0;
+  const auto take_step = [&](double step_s, int slow_machine) {
+    if (!policy.advance(1, step_s, 10'000)) return false;
+    ++benchmarks;
+    std::vector<Speeds> speeds(kMany, {4, 1, 1e8});
+    speeds[slow_machine].processor /= 6;
+    return policy.judge(speeds).has_value();
+  };
+  for (int step = 1; step <= 2000; ++step)
+    EXPECT_FALSE(take_step(step % 100 == 0 ? 20 : 0.5, benchmarks));
+  EXPECT_LE(benchmarks, 10);
+  double slow_s = 0;
+  while (slow_s < 100 && !take_step(1.5, kMany - 1)) slow_s += 1.5;
+  EXPECT_LT(slow_s, 60);
+}
+
 TEST(HealthPolicy, OneLongStepDoesNotMakeARestartPay) {
   std::vector<Speeds> speeds(kMachines, {4, 1, 1e8});
   speeds[kVictim].processor /= 3;

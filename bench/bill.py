@@ -2,7 +2,8 @@
 
 It runs sbx-wave by FFTs on the rig, with a rank on each of 8 machines at 25 MB/s. The counts come
 from the links' and the kernel's counters, so a busy host changes only the seconds. A raw step is
-the bytes that one sends, and a state is the two arrays' bytes.
+the bytes that one sends, and a state is the two arrays' bytes. Each shot must stay lossy, take one
+pass, and agree with an exact run.
 """
 import argparse
 import json
@@ -15,9 +16,11 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from bench import workloads
+import numpy as np
+
+from bench import accuracy, workloads
 from bench.rig import Command, Job, Rig, RigError
-from bench.solver import SBX, TIMEOUT_S
+from bench.solver import RAW, SBX, TIMEOUT_S, solve
 
 RANKS, SPARES, RATE, EVERY, STEPS = 8, 2, 25e6, 100, 600
 
@@ -39,12 +42,14 @@ def family(pid: int) -> list[int]:
 class MeteredJob:
     """One `sbx node` job on the stores in `folder`, with its events and its counters."""
 
-    def __init__(self, rig: Rig, build: Path, folder: Path, out: str, run_file: Path) -> None:
+    def __init__(self, rig: Rig, build: Path, folder: Path, out: str, run_file: Path,
+                 *options: str) -> None:
         self.rig, self.folder = rig, folder
         self.written: dict[int, int] = {}
         self.last = self._totals([])
         program: Command = [build / "bin/sbx-wave", run_file, "--out", folder / out, "--set",
-                            f"steps={STEPS}", "--set", f"checkpoint_every_steps={EVERY}"]
+                            f"steps={STEPS}", "--set", f"checkpoint_every_steps={EVERY}",
+                            *options]
         self.job = Job(rig, folder, RANKS, program, ["--spares", str(SPARES)], build=build)
 
     def _totals(self, nodes: list[int]) -> Cost:
@@ -98,8 +103,9 @@ def first_shot(build: Path, folder: Path, run_file: Path) -> tuple[dict[str, Cos
 
 def later_shot(build: Path, folder: Path, run_file: Path) -> dict[str, Cost]:
     costs = {}
+    snapshot = "--set", f"snapshot_every_steps={STEPS}"
     with Rig(RANKS + SPARES, RATE) as rig:
-        run = MeteredJob(rig, build, folder, "second", run_file)
+        run = MeteredJob(rig, build, folder, "second", run_file, *snapshot)
         costs["A later shot in a new process"] = run.until("checked")[0]
         run.until("checkpoint_saved", 2 * EVERY)
         run.job.kill(run.busy_machines()[4])
@@ -107,7 +113,7 @@ def later_shot(build: Path, folder: Path, run_file: Path) -> dict[str, Cost]:
         run.until("checkpoint_saved", 3 * EVERY)
         run.stop()
     with Rig(RANKS + SPARES, RATE) as rig:
-        run = MeteredJob(rig, build, folder, "second", run_file)
+        run = MeteredJob(rig, build, folder, "second", run_file, *snapshot)
         costs["Resume by the user"] = run.until("checked")[0]
         busy = run.busy_machines()
         for idle in set(run.job.nodes) - set(busy):
@@ -115,7 +121,25 @@ def later_shot(build: Path, folder: Path, run_file: Path) -> dict[str, Cost]:
         run.until("checkpoint_saved", 4 * EVERY)
         run.job.kill(busy[4])
         costs["Restart with no spare"] = run.until("checked")[0]
+        run.job.wait(TIMEOUT_S)
     return costs
+
+
+def check_answer(box: workloads.Workload, run_file: Path, out: Path, build: Path) -> str:
+    """Only a shot with a snapshot has its state compared, since that would count as its end."""
+    summary = json.loads((out / "summary.json").read_text())
+    if summary["why_exact"] or summary["steps_given_up"]:
+        raise RigError(f"the {out.name} shot was exact, or took a second pass")
+    exact = replace(RAW, build=build).setting(steps=STEPS, snapshot_every_steps=STEPS)
+    reference = solve(replace(box, machines=2), run_file, out.parent / "exact", exact).out
+    traces, worst = accuracy.trace_errors(*(np.load(at / "traces.npy") for at in (out, reference)))
+    errors = accuracy.Errors(0, 0, 0, traces, worst, snapshots=0)
+    if any(out.glob("state_*.npy")):
+        errors = accuracy.compare(out, reference, accuracy.Medium.of(run_file))
+    if wrong := errors.violations():
+        raise RigError(f"the {out.name} shot is wrong: {'; '.join(wrong)}")
+    state = f", and its state by {errors.state:.1e}" if errors.snapshots else ""
+    return f"The {out.name} shot's traces are off by {traces:.1e}{state}."
 
 
 def main() -> None:
@@ -127,14 +151,18 @@ def main() -> None:
     box = replace(workloads.LAB_PENCILS, grid=(given.side,) * 3, ranks=RANKS, machines=RANKS)
     with tempfile.TemporaryDirectory(prefix="sbx-bill-") as scratch:
         folder, build = Path(scratch), given.build.resolve()
-        costs, raw_step = first_shot(build, folder / "job", box.write(folder))
+        run_file = box.write(folder)
+        costs, raw_step = first_shot(build, folder / "job", run_file)
+        answers = [check_answer(box, run_file, folder / "job/first", build)]
         run_file = replace(box, shots=[(0.31, 0.47, 0.59), *box.shots[1:]],
                            receivers=[(x, y + 0.1, z) for x, y, z in box.receivers]).write(folder)
         costs |= later_shot(build, folder / "job", run_file)
+        answers.append(check_answer(box, run_file, folder / "job/second", build))
     print(f"{'':42}{'seconds':>9}{'raw steps':>11}{'states written':>16}")
     for title, cost in costs.items():
         print(f"{title:42}{cost.seconds:9.1f}{cost.sent / raw_step:11.1f}"
               f"{cost.written / (2 * 4 * given.side**3):16.1f}")
+    print(*answers, sep="\n")
 
 
 if __name__ == "__main__":

@@ -54,6 +54,15 @@ struct Recipe {
   }
 };
 
+/// The bits of a `SolverSignature` by the operators' lossy routes, with exact data. They hold only
+/// for the layout whose digest this has, which is 0 if there are none.
+struct RouteBits {
+  std::uint64_t layout = 0;
+  std::uint64_t step = 0;
+  std::uint64_t receivers = 0;
+  static auto fields(auto& s) { return std::tie(s.layout, s.step, s.receivers); }
+};
+
 /// The digests of a `LocalSigner`, for a solver that real steps have shown to be the store's.
 struct LocalSignature {
   std::int64_t exchanges = 0;   ///< In a step.
@@ -144,6 +153,7 @@ struct Identity {
   /// Since version 9. The sums of earlier ones may lack a source. See `Echo::seemed_silent`.
   bool hears_all_sends = false;
   LocalSignature local{};  ///< Since version 11. It is all 0 if there is none.
+  RouteBits by_route{};    ///< Since version 13.
 
   [[nodiscard]] bool knows_solver() const { return !sizes.empty(); }
   static auto fields(auto& s) {

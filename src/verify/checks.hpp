@@ -244,6 +244,11 @@ class Checks {
   /// Unless it `is_final` or follows a body, the local signature may stand for it.
   bool look_at_step(Trial& trial, bool is_final);
   [[nodiscard]] std::uint64_t signed_settings() const;
+  /// See `RouteBits`. The second is empty unless the record's are of this layout.
+  [[nodiscard]] std::uint64_t layout_of_routes() const;
+  [[nodiscard]] RouteBits known_route_bits() const;
+  /// After `signature` has found no difference, for the next comparison.
+  void renew_route_bits(Trial& trial, const SolverSignature& signature);
   /// Whether the step, the initial state and the receivers have the store's local signature.
   bool has_stored_signature(std::int64_t steps_done);
   /// After that, and with no real step. Whether the store's findings are this solver's too.

@@ -322,7 +322,12 @@ std::string Checks::compare_solver_signature(std::int64_t steps_done) {
   }
   SolverSignature stored(subject_, *recipe, identity.sizes);
   std::string difference;
-  with_trial_aside([&](Trial& trial) { difference = stored.compare(trial); });
+  with_trial_aside([&](Trial& trial) {
+    difference = stored.compare(trial, known_route_bits());
+    if (difference.empty() && saves_ && steps_done < subject_.last_step &&
+        recipe->receivers == count_receivers(subject_))
+      renew_route_bits(trial, stored);
+  });
   if (difference.empty() && recipe->receivers == count_receivers(subject_))
     solver_signature_ = std::move(stored);
   return difference;
@@ -445,7 +450,10 @@ std::optional<Signature> Checks::identify(std::int64_t steps_done, bool will_los
   });
   identity.why_unidentified = signature.why_unidentified;
   identity.outline = outline_of(subject_, signature, identity);
-  if (!solver_signature_) identity.recipe = signature.recipe;
+  if (!solver_signature_) {
+    identity.recipe = signature.recipe;
+    identity.by_route = {};
+  }
   identity.hears_all_sends |= kept;
   if (kept) return {};
   return signature;

@@ -18,6 +18,25 @@ std::uint64_t Checks::signed_settings() const {
   return certificates_.whole_key("signature", key);
 }
 
+// Only a run whose real steps take the lossy routes has paid for their memory.
+std::uint64_t Checks::layout_of_routes() const {
+  const auto& findings = record_.findings;
+  const bool takes_them = examined_ && findings && findings->why_exact.empty() &&
+                          !findings->costs.empty() && subject_.exchanger->compresses();
+  return takes_them ? lossy_groups() : 0;
+}
+
+RouteBits Checks::known_route_bits() const {
+  const RouteBits& bits = record_.identity.by_route;
+  return bits.layout != 0 && bits.layout == layout_of_routes() ? bits : RouteBits{};
+}
+
+void Checks::renew_route_bits(Trial& trial, const SolverSignature& signature) {
+  if (signature.was_known_by_route()) return;
+  if (const auto layout = layout_of_routes())
+    record_.identity.by_route = signature.take_route_bits(trial, layout);
+}
+
 bool Checks::has_stored_signature(std::int64_t steps_done) {
   const Identity& identity = record_.identity;
   const LocalSignature& stored = identity.local;
@@ -30,12 +49,12 @@ bool Checks::has_stored_signature(std::int64_t steps_done) {
     return false;
   }
   // A solver may keep what its first calls receive, such as its transposed model or a source's
-  // pattern. So real ones come first: from the solver signature's probe, with the sources, and of
+  // pattern. So real ones come first: with the sources, from the solver signature's probe, and of
   // the energy.
+  take_spot_check(record_.findings.value_or(Findings{}));
   if (!compare_solver_signature(steps_done).empty() || !solver_signature_) return false;
   bool is_same = false;
   with_trial_aside([&](Trial& trial) {
-    spot_check_.emplace(trial, identity, record_.findings.value_or(Findings{}));
     trial.load_rest();
     trial.energy();
     is_same = LocalSigner(trial, identity, stored.exchanges).problem() == stored.problem &&

@@ -76,6 +76,13 @@ class Experiment {
   [[nodiscard]] Marks mark_start() const;
   /// Digests of the step's answers and of the receivers' samples. They do not depend on the boxes.
   [[nodiscard]] std::array<std::uint64_t, 2> take_bits(Trial& trial) const;
+  /// Those do. There are none if the step has no such route.
+  [[nodiscard]] std::optional<std::array<std::uint64_t, 2>> take_bits_by_lossy_routes(
+      Trial& trial) const {
+    std::optional<std::array<std::uint64_t, 2>> bits;
+    trial.exchanger().by_lossy_routes([&] { bits = take_bits(trial); });
+    return bits;
+  }
   /// After that: whether the receivers read nothing but the arrays that are probed.
   [[nodiscard]] bool samples_only_probes(Trial& trial) const;
   /// Those of the answers, and those of the receivers.
@@ -447,7 +454,7 @@ Recipe SolverSignature::keep(checkpoint::Checkpointer& checkpointer) {
   return recipe_;
 }
 
-std::string SolverSignature::compare(Trial& trial) {
+std::string SolverSignature::compare(Trial& trial, const RouteBits& known) {
   const Subject& subject = trial.subject();
   if (recipe_.has_start && subject.initial != nullptr) {
     const Experiment experiment(subject, recipe_, sizes_);
@@ -455,17 +462,32 @@ std::string SolverSignature::compare(Trial& trial) {
     if (const auto tile = start_.departure(*subject.comm, start, harmless_once(subject)))
       return fmt::format("its run began from another state (in {})", experiment.item_of(*tile));
   }
-  return compare_answers(trial, count_receivers(subject) == recipe_.receivers);
+  return compare_answers(trial, count_receivers(subject) == recipe_.receivers, known);
 }
 
-std::string SolverSignature::compare_step(Trial& trial) { return compare_answers(trial, false); }
+std::string SolverSignature::compare_step(Trial& trial, const RouteBits& known) {
+  return compare_answers(trial, false, known);
+}
 
-std::string SolverSignature::compare_answers(Trial& trial, bool with_receivers) {
+// A body may have moved a receiver, which the next start must still see.
+RouteBits SolverSignature::take_route_bits(Trial& trial, std::uint64_t layout) const {
+  const auto bits = Experiment(trial.subject(), recipe_, sizes_).take_bits_by_lossy_routes(trial);
+  return bits ? RouteBits{layout, bits->at(0), has_same_receivers_ ? bits->at(1) : 0} : RouteBits{};
+}
+
+std::string SolverSignature::compare_answers(Trial& trial, bool with_receivers,
+                                             const RouteBits& known) {
   const Subject& subject = trial.subject();
   Recipe recipe = recipe_;
-  if (!with_receivers) recipe.receivers = 0;
   const Experiment experiment(subject, recipe, sizes_);
+  const auto bits = known.layout != 0 ? experiment.take_bits_by_lossy_routes(trial) : std::nullopt;
+  was_known_by_route_ =
+      bits && bits->at(0) == known.step && (!with_receivers || bits->at(1) == known.receivers);
+  if (was_known_by_route_) return "";
+
   const auto [step_bits, receiver_bits] = experiment.take_bits(trial);
+  has_same_receivers_ = with_receivers || receiver_bits == recipe_.receiver_bits;
+  if (!with_receivers) recipe.receivers = 0;
   if (step_bits == step_bits_ && (!with_receivers || receiver_bits == recipe_.receiver_bits))
     return "";
 

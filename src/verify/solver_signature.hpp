@@ -25,10 +25,15 @@ class SolverSignature {
   /// Returns the recipe with the results that the record must hold.
   [[nodiscard]] Recipe keep(checkpoint::Checkpointer& checkpointer);
 
-  /// What differs in the initial state, the step or the receivers, or nothing.
-  [[nodiscard]] std::string compare(Trial& trial);
+  /// What differs in the initial state, the step or the receivers, or nothing. If `known` has a
+  /// layout, that must be the present one. Its bits then spare the step by whole blocks.
+  [[nodiscard]] std::string compare(Trial& trial, const RouteBits& known);
   /// The same for the step alone.
-  [[nodiscard]] std::string compare_step(Trial& trial);
+  [[nodiscard]] std::string compare_step(Trial& trial, const RouteBits& known = {});
+  /// Whether the last comparison needed no such step.
+  [[nodiscard]] bool was_known_by_route() const { return was_known_by_route_; }
+  /// Right after a comparison has found no difference. It is empty if the step has no other route.
+  [[nodiscard]] RouteBits take_route_bits(Trial& trial, std::uint64_t layout) const;
 
   /// Of what the step makes of a probe in real exchanges, and what the receivers then read.
   [[nodiscard]] std::uint64_t step_key() const;
@@ -36,7 +41,7 @@ class SolverSignature {
 
  private:
   void take_certified_marks(Trial& trial);
-  std::string compare_answers(Trial& trial, bool with_receivers);
+  std::string compare_answers(Trial& trial, bool with_receivers, const RouteBits& known);
 
   Recipe recipe_;
   std::vector<double> sizes_;
@@ -44,6 +49,8 @@ class SolverSignature {
   Marks answers_;
   Marks receivers_;
   std::uint64_t step_bits_ = 0;  ///< The last that were found to be the same step's.
+  bool was_known_by_route_ = false;
+  bool has_same_receivers_ = false;  ///< By the last comparison.
 };
 
 }  // namespace sbx::run

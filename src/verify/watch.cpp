@@ -154,7 +154,8 @@ bool Checks::look_at_step(Trial& trial, bool is_final) {
   if (may_skip && bits == local.step) return true;
 
   last_real_look_ = real_steps_;
-  if (solver_signature_->compare_step(trial).empty()) {
+  if (solver_signature_->compare_step(trial, known_route_bits()).empty()) {
+    if (!is_final) renew_route_bits(trial, *solver_signature_);
     // An operator may have changed its route.
     if (may_skip) local.step = bits;
     return true;
@@ -164,6 +165,7 @@ bool Checks::look_at_step(Trial& trial, bool is_final) {
   const std::string difference = solver_signature_->compare_step(trial);
   if (difference.empty()) return true;
   local = {};
+  record_.identity.by_route = {};
   record_.identity.step_was_edited = true;
   return false;
 }

@@ -88,8 +88,8 @@ BlockKernel<T>::BlockKernel(const AxisSymbol& symbol, const BlockModel& block, d
 }
 
 template <class T>
-void BlockKernel<T>::round(std::uint64_t key) {
-  for (auto* matrix : {&analysis_, &synthesis_, &own_}) matrix->round();
+void BlockKernel<T>::round(std::uint64_t key, Rounding how) {
+  for (auto* matrix : {&analysis_, &synthesis_, &own_}) matrix->round(how);
   if (filter_) filter_->round(key);
 }
 

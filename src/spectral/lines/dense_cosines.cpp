@@ -29,9 +29,9 @@ DenseCosines<T>::DenseCosines(std::int64_t n) : n_(n) {
 }
 
 template <class T>
-void DenseCosines<T>::round() {
+void DenseCosines<T>::round(Rounding how) {
   for (auto* matrices : {&to_cosines_, &from_cosines_, &from_sines_}) {
-    for (auto& matrix : *matrices) matrix.round();
+    for (auto& matrix : *matrices) matrix.round(how);
   }
 }
 

@@ -21,7 +21,7 @@ class DenseCosines {
   /// `n` is odd.
   explicit DenseCosines(std::int64_t n);
 
-  void round();
+  void round(Rounding how);
   void forward(const Sheet<T>& lines, const Sheet<T>& work, Fetcher& fetcher) const;
   void backward(const Sheet<T>& in, const Sheet<T>& out, const Sheet<T>& work,
                 Fetcher& fetcher) const;

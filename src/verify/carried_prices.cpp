@@ -15,6 +15,14 @@
 
 namespace sbx::run {
 
+// Earlier releases left the boxes out of the layout. Those before version 11 had no groups.
+bool Checks::has_moved() const {
+  const Findings& findings = record_.findings.value();
+  if (findings.layout == layout_of(findings)) return false;
+  return findings.layout != layout_of_plans(findings) ||
+         (record_.priced_groups != 0 && record_.priced_groups != lossy_groups());
+}
+
 bool Checks::stored_prices_hold(Recorder* recorder) {
   auto& findings = record_.findings;
   bool hold = findings && findings->why_exact.empty() &&
@@ -23,24 +31,20 @@ bool Checks::stored_prices_hold(Recorder* recorder) {
               (!steps_ || (steps_->why_exact.empty() &&
                            Findings::of_all_steps(*steps_) == Findings::of_all_steps(*findings)));
   if (!hold) return false;
-  const bool has_same_groups = record_.priced_groups == lossy_groups();
-  // Earlier releases left the boxes out of the layout. Those before version 11 had no groups.
-  const bool has_old_layout = findings->layout == layout_of_plans(*findings) &&
-                              (has_same_groups || record_.priced_groups == 0);
-  const bool has_moved = findings->layout != layout_of(*findings) && !has_old_layout;
+  const bool is_moved = has_moved();
   const bool is_same_solver = own_restart_ && recognised_;
-  if (has_moved && !is_same_solver && !has_same_groups) return false;
+  if (is_moved && !is_same_solver && record_.priced_groups != lossy_groups()) return false;
   // The same command sends the same bits, and does the same with what it receives.
-  if (!has_moved && is_same_solver && has_equal_energy_) return true;
+  if (!is_moved && is_same_solver && has_equal_energy_) return true;
   Findings now = *findings;
   with_trial([&](Trial& trial) {
     NoiseChecks noise(trial, record_.identity, now);
-    hold = has_moved ? noise.carry_over(recorder) : noise.prices_hold();
+    hold = is_moved ? noise.carry_over(recorder) : noise.prices_hold();
     if (hold && !recognised_)
       now.report_unit =
           std::max(now.report_unit, measure_report_unit(trial, record_.identity, now));
   });
-  if (hold && has_moved) now.layout = layout_of(now);
+  if (hold && is_moved) now.layout = layout_of(now);
   if (hold) findings = std::move(now);
   return hold;
 }
@@ -115,7 +119,9 @@ bool NoiseChecks::prove_carried_prices() {
   // Past this, another shaping is likely to be better.
   constexpr double kMostExtraHarm = 1.5;
   // The comparison with the store has shown that a rough energy is right on these blocks.
-  const double shaped = read_shaped_error(kRoughShare);
+  // A step with a local signature sends only the state, to which rounding can only add noise.
+  constexpr double kFineShare = 1e-3;
+  const double shaped = read_shaped_error(kRoughShare, identity_->local.step != 0 ? kFineShare : 0);
   if (!(shaped <= kMostExtraHarm)) return false;
   scale_costs(std::max(shaped, 1.0) * (1 + 2 * findings_->spread));
   return true;

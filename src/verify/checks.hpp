@@ -258,6 +258,8 @@ class Checks {
   void sign();
   [[nodiscard]] std::uint64_t lossy_groups() const;
   void take_spot_check(const Findings& findings);
+  /// Whether the findings are of other boxes or machines.
+  [[nodiscard]] bool has_moved() const;
   bool stored_prices_hold(Recorder* recorder);
   void price_anew(Recorder* recorder, const Pays& pays);
   void price_noise(Trial& trial, Recorder* recorder, std::optional<std::uint64_t> solver);

@@ -40,9 +40,11 @@ Ladder::Ladder(Trial& trial, const Identity& identity, const Findings& findings,
       rungs_(rungs),
       local_(trial, identity, findings) {}
 
-// On a link that is too fast to compress for, a local step saves nothing.
+// On a link that is too fast to compress for, a local step saves nothing. A certificate has the
+// exact route's round-off.
 void Ladder::seek_certificate(const Sketch& lowest) {
-  if (trial_->exchanger().plans() == 0 || !trial_->exchanger().compresses()) return;
+  const exchange::Exchanger& exchanger = trial_->exchanger();
+  if (exchanger.plans() == 0 || !exchanger.compresses() || exchanger.takes_lossy_routes()) return;
   trial_->stage(
       "ladder's certificate", [&] { find_certificate(lowest); }, missing_key_, first_, residual_);
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "verify/amplitudes.hpp"
+#include "verify/energy_check.hpp"
 #include "verify/step_checks.hpp"
 
 namespace sbx::run {
@@ -55,6 +56,29 @@ std::optional<Signature> answer_by_lossy_route(Trial& trial, const Identity& sto
   Findings findings;
   StepChecks checks(trial, identity, findings, initial);
   if (!trial.exchanger().by_lossy_routes([&] { checks.resume(); })) return {};
+  return Signature{.stored_steps_answer = checks.typical_answer(),
+                   .samples = samples_of(checks, stored)};
+}
+
+std::optional<Signature> answer_of_repeated_tests(Trial& trial, const Identity& stored,
+                                                  const Findings& known, const StateCopy* initial) {
+  constexpr double kRoughUnit = 1 + 2 * kRoughShare;
+  Identity identity = stored;
+  Findings findings{.last_step = known.last_step};
+  Findings::of_all_steps(findings) = Findings::of_all_steps(known);
+  StepChecks checks(trial, identity, findings, initial);
+  const auto test = [&] {
+    if (checks.begin() && checks.climb_ladder(true) && findings.why_exact.empty())
+      check_energy(trial, identity, findings, {});
+  };
+  if (!trial.exchanger().by_lossy_routes(test)) test();
+  if (!findings.why_exact.empty() || identity.amplitude != stored.amplitude ||
+      identity.typical_step != stored.typical_step ||
+      findings.has_net_input != known.has_net_input ||
+      (known.conserves && !findings.conserves && !known.has_net_input) ||
+      findings.report_unit > kRoughUnit * known.report_unit) {
+    return {};
+  }
   return Signature{.stored_steps_answer = checks.typical_answer(),
                    .samples = samples_of(checks, stored)};
 }

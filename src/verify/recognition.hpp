@@ -20,4 +20,9 @@ Signature sample_signature(Trial& trial, const Identity& stored,
 std::optional<Signature> answer_by_lossy_route(Trial& trial, const Identity& stored,
                                                const StateCopy* initial);
 
+/// The same by any route, from the tests of the step's linearity and of the energy. None unless
+/// they have the `known` results.
+std::optional<Signature> answer_of_repeated_tests(Trial& trial, const Identity& stored,
+                                                  const Findings& known, const StateCopy* initial);
+
 }  // namespace sbx::run

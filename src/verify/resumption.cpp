@@ -288,11 +288,18 @@ bool Checks::recognise(std::int64_t steps_done, bool will_lose) {
   if (!identity.by_amplitudes && identity.projected_steps > 0)
     sums = recall_steps(subject_, identity);
   subject_.comm->broadcast(sums, 0);
-  // The tiles allow for another route's round-off, unless the medium raises that.
   std::optional<Signature> quick;
-  if (!has_signature_ && identity.amplitude > 0 && subject_.exchanger->compresses())
+  if (!has_signature_ && will_lose && findings && !may_be_mended && has_moved()) {
+    // The store's prices are about to be carried over, and they rest on these tests.
+    with_trial_aside([&](Trial& trial) {
+      quick = answer_of_repeated_tests(trial, identity, *findings, initial());
+    });
+    if (!quick) return false;
+  } else if (!has_signature_ && identity.amplitude > 0 && subject_.exchanger->compresses()) {
     with_trial_aside(
         [&](Trial& trial) { quick = answer_by_lossy_route(trial, identity, initial()); });
+  }
+  // The tiles allow for another route's round-off, unless the medium raises that.
   if (quick && !(compare(subject_, identity, *quick, 0).difference.empty() &&
                  has_same_samples(identity, quick->samples)))
     quick.reset();

@@ -31,6 +31,7 @@ class Lake : public Pond<float> {
     solver.advance = [this](auto amplitudes) {
       ++calls_;
       swing();
+      if (const double size = total(std::abs(u).max()); size > 0.1 && size < 1e6) v *= drag;
       if (amplitudes[0] == 0) return;
       // A local step must not be the first to fire it.
       if (pattern.size() == 0) pattern = sheet.apply({1, {1}}, Axis::x, bump(40, 20));
@@ -56,6 +57,7 @@ class Lake : public Pond<float> {
 
   float unit = 1;  ///< In which the field crosses the network. A power of two changes no bit.
   std::size_t receiver = 200;
+  float drag = 1;  ///< Of states that are neither as faint nor as loud as the store's probes.
   int test_steps = 0;
   int test_samples = 0;
   Values pattern;
@@ -119,6 +121,62 @@ TEST_F(Restart, AnOperatorOnOtherRanksStaysLossyAndShowsAnEdit) {
   }
 }
 
+/// Counts the steps from the solver signature's loud probe.
+class Meter : public Basin<float> {
+ public:
+  Meter(const Options& options, Way way)
+      : Basin(options, {.side = kSide, .way = way, .from_rest = false}) {
+    solver.advance = [this, own = solver.advance](auto amplitudes) {
+      if (total(std::abs(u).max()) > 1e15) ++loud_steps;
+      own(amplitudes);
+    };
+  }
+
+  std::string failure_up_to(std::int64_t last, std::int64_t edited_step = -1) {
+    solver.after_step = [=, this, model = c2[77]](std::int64_t done) {
+      if (done % 50 == 0) run.save_next();
+      if (done == 60) loud_steps = 0;
+      c2[77] = model * (done == edited_step ? 1.01F : 1);
+      if (done == last) run.end_here(Ending::for_now);
+    };
+    try {
+      return solve().why_exact;
+    } catch (const Error& error) {
+      return error.what();
+    }
+  }
+
+  int loud_steps = 0;
+};
+
+// Other bits by the lossy route would bring a second loud step, by whole blocks.
+TEST_F(Restart, AnOperatorsLossyRouteRepeatsItsBitsAndShowsAnEdit) {
+  for (const Way way : {Way::fft, Way::transposes, Way::edges}) {
+    const Folder own;
+    const auto options = [&] {
+      Options next = next_start();
+      next.checkpoint.folder = lossy_for(kSteps, &own).checkpoint.folder;
+      return next;
+    };
+    {
+      Meter meter(options(), way);
+      int in_three_saves = 0;
+      meter.solver.sources = [&](std::int64_t /*n*/) {
+        if (meter.run.steps_done() == 205) in_three_saves = meter.loud_steps;
+        return std::vector{0.0};
+      };
+      EXPECT_EQ(meter.failure_up_to(210), "");
+      EXPECT_EQ(in_three_saves, 3);
+    }
+    {
+      Meter edited(options(), way);
+      edited.c2[78] *= 1.01F;
+      EXPECT_THAT(edited.failure_up_to(260), HasSubstr("another problem"));
+    }
+    EXPECT_THAT(Meter(options(), way).failure_up_to(260, 250), HasSubstr("was changed"));
+  }
+}
+
 double error_of(Lake& lake, std::int64_t shift) {
   Lake exact(exact_for(kSteps), shift);
   exact.solve();
@@ -147,6 +205,20 @@ TEST_F(MovedRestart, OtherCutsGetTheirOwnCostsAndAreHeard) {
     EXPECT_EQ(statistics.steps_given_up, 0);
     EXPECT_TRUE(last < kSteps || error_of(lake, shift) < 1e-3);
   }
+}
+
+TEST_F(MovedRestart, AStepThatIsLinearNoMoreIsSeenOnOtherCuts) {
+  Lake lake(next_start(), 7);
+  lake.drag = 0.999F;
+  EXPECT_THAT(lake.run_to(210).why_exact, HasSubstr("not linear"));
+}
+
+TEST_F(MovedRestart, AnEnergyThatIsQuadraticNoMoreIsSeenOnOtherCuts) {
+  Lake lake(next_start(), 7);
+  lake.solver.energy = [&lake, own = lake.solver.energy] {
+    return own() * (total(std::abs(lake.u).max()) > 20 ? 100 : 1);
+  };
+  EXPECT_THAT(lake.run_to(210).why_exact, HasSubstr("no quadratic form"));
 }
 
 TEST_F(MovedRestart, ASourceThatIsYetToFireKeepsWhatARealExchangeGave) {

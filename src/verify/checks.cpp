@@ -11,6 +11,7 @@
 #include "verify/amplitudes.hpp"
 #include "verify/energy_check.hpp"
 #include "verify/identity.hpp"
+#include "verify/local_signature.hpp"
 #include "verify/noise_checks.hpp"
 #include "verify/step_checks.hpp"
 
@@ -50,8 +51,10 @@ void Checks::give_initial_arrays_back(std::int64_t steps_done) {
 void Checks::examine(const Subject& subject, std::int64_t steps_done, bool lasting,
                      bool will_lose) {
   subject_ = subject;
+  subject_.receivers.reset();
   examined_ = true;
-  has_receivers_ = count_receivers(subject_) > 0;
+  subject_.receivers = count_receivers(subject_);
+  subject_.boxes = digest_of_boxes(subject_);
   findings_changed_ = true;
   // Another run could take this one back to step 0.
   const auto is_lone_without_results = [checkpointer = subject_.checkpointer] {
@@ -159,7 +162,7 @@ double Checks::extra_steps() const {
   constexpr double kTwin = 1.25;
   constexpr double kAudit = 0.1;
   const auto all = static_cast<double>(subject_.last_step);
-  const double checks = kChecks + (has_receivers_ ? kAudit * all : 0);
+  const double checks = kChecks + (subject_.receivers > 0 ? kAudit * all : 0);
   const double steps = validated_ ? 0 : all;
   if (!steps_) return checks + (subject_.solver->advance ? 0 : steps);
   const bool may_balance = steps_->report_unit == 0 || steps_->conserves || steps_->has_net_input;
@@ -339,10 +342,7 @@ void Checks::with_trial(const std::function<void(Trial&)>& work) {
   Trial trial(subject_);
   if (!record_.bears_rough_steps) trial.forbid_rough_steps();
   work(trial);
-  trial.close();
-  if (!bears_erased_input_ &&
-      subject_.comm->all_reduce(trial.read_erased_frame() ? 1 : 0, MPI_MAX) > 0)
-    throw checkpoint::ErasedInput();
+  if (trial.close() && !bears_erased_input_) throw checkpoint::ErasedInput();
   record_.bears_rough_steps = trial.may_be_rough();
   if (!trial.read_series().empty()) {
     give_up(fmt::format(

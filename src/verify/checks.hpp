@@ -316,7 +316,6 @@ class Checks {
   bool has_same_inputs_ = true;
   bool examined_ = false;
   bool passes_for_linear_ = false;
-  bool has_receivers_ = false;
   bool priced_ = false;  ///< The findings' costs are those of this start's plans.
   bool owes_prices_ = false;
   bool testing_ = false;

@@ -149,23 +149,26 @@ Comparison compare_steps(const Subject& subject, const Identity& stored, const S
         sums.empty() ? std::nullopt
                      : first_departure(std::span(now).first(count), std::span(sums).subspan(offset),
                                        stored.by_amplitudes ? 0 : drowned, share);
-    return subject.comm->all_reduce(n.value_or(count), MPI_MIN);
+    return n.value_or(count);
   };
-  if (const auto n = departure(of_steps->sources, 0, steps); n < steps)
-    return {fmt::format("its sources were not these at step {}", n)};
   const auto faint = sums.empty() ? std::nullopt
                                   : first_build_up(std::span(of_steps->sources).first(steps), sums,
                                                    std::max(subject.tolerance / 4, kFloatShare),
                                                    stored.by_amplitudes ? 0 : drowned);
-  if (const auto n = subject.comm->all_reduce(faint.value_or(steps), MPI_MIN); n < steps)
-    return {fmt::format("its sources were not quite these, in many steps up to {}", n)};
-  const auto n = departure(of_steps->answers, all, steps);
-  if (n == steps) {
-    return {.identical = all == std::ssize(of_steps->sources) && !as_stored &&
-                         stored.by_amplitudes == signature.amplitudes_suffice &&
-                         departure(of_steps->sources, 0, all) == all &&
-                         departure(of_steps->answers, all, all) == all};
-  }
+  const bool may_be_identical = all == std::ssize(of_steps->sources) && !as_stored &&
+                                stored.by_amplitudes == signature.amplitudes_suffice;
+  std::array<std::int64_t, 4> firsts{
+      departure(of_steps->sources, 0, steps), faint.value_or(steps),
+      departure(of_steps->answers, all, steps),
+      may_be_identical
+          ? std::min(departure(of_steps->sources, 0, all), departure(of_steps->answers, all, all))
+          : 0};
+  subject.comm->start_all_reduce(std::span<std::int64_t>(firsts), MPI_MIN).wait();
+  const auto [of_sources, of_faint, n, of_all] = firsts;
+  if (of_sources < steps) return {fmt::format("its sources were not these at step {}", of_sources)};
+  if (of_faint < steps)
+    return {fmt::format("its sources were not quite these, in many steps up to {}", of_faint)};
+  if (n == steps) return {.identical = of_all == all};
   if (stored.by_amplitudes) {
     return {fmt::format(
         "its sources that fired first at step {} acted otherwise, as when one has moved", n)};

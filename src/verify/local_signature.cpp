@@ -37,6 +37,7 @@ std::uint64_t digest_of_own_boxes(State& state) {
 }  // namespace
 
 std::uint64_t digest_of_boxes(const Subject& subject) {
+  if (subject.boxes) return *subject.boxes;
   return subject.comm->all_reduce(digest_of_own_boxes(*subject.state), MPI_SUM);
 }
 

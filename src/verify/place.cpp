@@ -1,6 +1,7 @@
 #include "verify/place.hpp"
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <filesystem>
 #include <fstream>
@@ -154,7 +155,10 @@ Credentials Whereabouts::arrive(const CheckRecord* stored) {
     return comm_->all_reduce(holds ? 1 : 0, MPI_MAX) > 0;
   };
   job_ = comm_->broadcast(pulse::job(), 0);
-  start_ = comm_->all_reduce(pulse::start(), MPI_MAX);
+  std::array<std::int64_t, 3> highest{pulse::start(), enter_folder(folder_),
+                                      process().has_unsaved_result ? 1 : 0};
+  comm_->start_all_reduce(std::span<std::int64_t>(highest), MPI_MAX).wait();
+  start_ = highest[0];
   key_ = key_in(job_);
   const auto machines = comm::machine_of_each_rank(*comm_);
   keeps_roll_ =
@@ -169,15 +173,19 @@ Credentials Whereabouts::arrive(const CheckRecord* stored) {
             .commands = std::move(commands),
             .has_fingerprint = has_fingerprint()};
 
-  replaced_ = comm_->all_reduce(enter_folder(folder_), MPI_MAX);
-  follows_unsaved_result_ = on_any_rank(process().has_unsaved_result);
+  replaced_ = highest[1];
+  follows_unsaved_result_ = highest[2] > 0;
   begin_anew();
 
   // A run that is opened again keeps its turn, if its fingerprint cannot be the next shot's too.
   const Place* then = stored != nullptr && stored->place ? &*stored->place : nullptr;
   const Entry entry = last_entry(keeps_roll_ ? read_roll(start_) : std::vector<Entry>(), key_);
-  const auto last = comm_->all_reduce(entry.turn, MPI_MAX);
-  const bool has_failed_unsaved = !on_any_rank(entry.finished != 0) && last >= 0;
+  std::array<std::int64_t, 3> known{
+      entry.turn, entry.finished,
+      then == nullptr ? 0 : std::ranges::count(then->commands, command)};
+  comm_->start_all_reduce(std::span<std::int64_t>(known), MPI_MAX).wait();
+  const auto [last, finished, same_commands] = known;
+  const bool has_failed_unsaved = finished == 0 && last >= 0;
   const bool reopens = then == nullptr ? has_failed_unsaved && names_this_run_
                                        : then->turn == last && has_fingerprint() &&
                                              (names_this_run_ || !then->finished);
@@ -189,8 +197,7 @@ Credentials Whereabouts::arrive(const CheckRecord* stored) {
     const bool same_turn = then->turn == place_.turn;
     const bool restarted =
         !job_.empty() && stored->identity.job == job_ && start_ > stored->identity.start;
-    const bool same_command =
-        restarted && on_any_rank(std::ranges::count(then->commands, command) > 0);
+    const bool same_command = restarted && same_commands > 0;
     credentials.own_restart = same_command && same_turn;
     std::error_code ignored;
     const bool copied =

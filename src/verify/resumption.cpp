@@ -285,9 +285,10 @@ bool Checks::recognise(std::int64_t steps_done, bool will_lose) {
   // A source may keep what it receives when it first fires, so that must not be in a local step.
   if (identity.source_step < subject_.last_step) take_spot_check(findings.value_or(Findings{}));
   std::vector<double> sums;
-  if (!identity.by_amplitudes && identity.projected_steps > 0)
+  if (!identity.by_amplitudes && identity.projected_steps > 0) {
     sums = recall_steps(subject_, identity);
-  subject_.comm->broadcast(sums, 0);
+    subject_.comm->broadcast(sums, 0);
+  }
   std::optional<Signature> quick;
   if (!has_signature_ && will_lose && findings && !may_be_mended && has_moved()) {
     // The store's prices are about to be carried over, and they rest on these tests.

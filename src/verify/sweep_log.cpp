@@ -68,7 +68,7 @@ SweepLog::SweepLog(const comm::Communicator& comm, std::filesystem::path file, s
   cut(noted_.size());
 }
 
-std::vector<Swept> SweepLog::take(const Trial& trial, std::size_t count, const SweepStep& step) {
+std::vector<Swept> SweepLog::take(Trial& trial, std::size_t count, const SweepStep& step) {
   const auto known = std::min(count, noted_.size() - used_);
   if (known > 0 && !repeats(known, step)) cut(used_);
   const bool leaves_steps_out = used_ == 0 && !noted_.empty();

@@ -41,7 +41,7 @@ class SweepLog {
            std::uint64_t job);
 
   /// Collective. As `sweep_range` from 0, but of the steps that are noted it takes only a sample.
-  std::vector<Swept> take(const Trial& trial, std::size_t count, const SweepStep& step);
+  std::vector<Swept> take(Trial& trial, std::size_t count, const SweepStep& step);
   /// A clock of the step's own counts the calls of one process. If this start has left steps out,
   /// no start may have swept up to the run's last. This is then the number of calls that one has.
   [[nodiscard]] std::optional<std::int64_t> tested_calls() const { return tested_calls_; }

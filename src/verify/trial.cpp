@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <utility>
 
 #include "base/arithmetic.hpp"
 #include "base/assert.hpp"
@@ -41,9 +42,6 @@ Trial::Trial(const Subject& subject)
   real_.hold_ghosts();
   exchanger().end_step();
   exchanger().make_exact();
-  // A sweep is as long as the run, so it compares large ones only now and then.
-  const auto size = static_cast<std::int64_t>(saved_bytes_.size());
-  steps_between_looks_ = subject.comm->all_reduce((size + kBytesAStep - 1) / kBytesAStep, MPI_MAX);
 }
 
 // Other ranks may be elsewhere, so nothing here is collective.
@@ -57,13 +55,18 @@ Trial::~Trial() {
   }
 }
 
-void Trial::close() {
-  settle_places();
-  put_bytes_back();
+bool Trial::close() {
+  std::array any{real_.is_displaced() ? 1 : 0, find_changed_bytes() ? 1 : 0,
+                 read_erased_frame() ? 1 : 0};
+  subject_.comm->start_all_reduce(std::span<int>(any), MPI_MAX).wait();
+  if (any[0] > 0) settle_places();
+  real_.give_back();
+  if (any[0] + any[1] > 0) put_bytes_back();
   real_.put_back();
   closed_ = true;
   exchanger().make_exact();
   exchanger().take_traffic();
+  return any[2] > 0;
 }
 
 void Trial::load_rest() const {
@@ -100,7 +103,6 @@ void Trial::settle_places() {
     real_.put_back();
     exchanger().step([&] { call_solver([&] { subject_.solver->step(0); }); });
   }
-  real_.give_back();
 }
 
 void Trial::step(std::int64_t steps_done) {
@@ -130,9 +132,7 @@ void Trial::take(const std::function<void()>& step) {
   exchanger().step([&] { call_solver(step); });
   const double real_s = as_real_step(watch.seconds(), exchanger(), before);
   ++steps_taken_;
-  const bool is_watched = steps_taken_ <= kWatchedSteps || !changed_bytes_.empty();
-  if (steps_between_looks_ > 0 && (is_watched || steps_taken_ % steps_between_looks_ == 0))
-    put_bytes_back();
+  watch_bytes();
   subject_.progress->test_step(real_s);
   heed_stop();
 }
@@ -216,11 +216,39 @@ void Trial::compare_bytes() {
   if (steps_between_looks_ > 0 && steps_compared_ < steps_taken_) put_bytes_back();
 }
 
+bool Trial::find_changed_bytes() {
+  if (const ClientData* changed = saved_bytes_.find_change()) own_change_ = changed;
+  return own_change_ != nullptr;
+}
+
+// An agreement takes as long as a step on many ranks. So in between, each rank puts its own back.
+void Trial::watch_bytes() {
+  constexpr std::int64_t kFirstSteps = 2;
+  // A sweep is as long as the run, so it compares large ones only now and then.
+  if (steps_taken_ == kWatchedSteps) {
+    const auto size = static_cast<std::int64_t>(saved_bytes_.size());
+    steps_between_looks_ =
+        subject_.comm->all_reduce((size + kBytesAStep - 1) / kBytesAStep, MPI_MAX);
+  }
+  if (steps_between_looks_ == 0) return;
+  if (!changed_bytes_.empty() || subject_.progress->test_steps() < kFirstSteps)
+    return put_bytes_back();
+  if (steps_taken_ % steps_between_looks_ != 0 && steps_taken_ > kWatchedSteps) return;
+  if (++unagreed_looks_ == kWatchedSteps || steps_taken_ == kWatchedSteps) return put_bytes_back();
+  if (find_changed_bytes()) saved_bytes_.load_changed();
+}
+
+const std::string& Trial::changed_bytes() {
+  if (unagreed_looks_ > 0) put_bytes_back();
+  return changed_bytes_;
+}
+
 void Trial::put_bytes_back() {
   steps_compared_ = steps_taken_;
   const auto& comm = *subject_.comm;
-  const ClientData* changed = saved_bytes_.find_change();
-  const int first = comm.all_reduce(changed == nullptr ? comm.size() : comm.rank(), MPI_MIN);
+  unagreed_looks_ = 0;
+  const int first = comm.all_reduce(find_changed_bytes() ? comm.rank() : comm.size(), MPI_MIN);
+  const ClientData* changed = std::exchange(own_change_, nullptr);
   if (first == comm.size()) return;
   saved_bytes_.load_changed();
   const ClientData* lasting = saved_bytes_.find_change();
@@ -244,6 +272,7 @@ void Trial::put_bytes_back() {
 }
 
 std::int64_t count_receivers(const Subject& subject) {
+  if (subject.receivers) return *subject.receivers;
   return subject.comm->all_reduce(std::ssize(subject.solver->traces.receivers), MPI_SUM);
 }
 

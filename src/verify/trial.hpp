@@ -52,6 +52,9 @@ struct Subject {
   /// See `health::Monitor::after_test_step`.
   std::function<void(std::int64_t, std::int64_t)> watch_machines{};
   Certificates* certificates = nullptr;
+  /// Once they are known, `count_receivers` and `digest_of_boxes` need no reduction.
+  std::optional<std::int64_t> receivers{};
+  std::optional<std::uint64_t> boxes{};
   PassedStages* stages = nullptr;
   FirstCalls* first_calls = nullptr;
 };
@@ -66,8 +69,8 @@ class Trial {
   /// One that an exception drops gives the arrays back too, if it can. The run has ended by then.
   ~Trial();
 
-  /// Gives the solver its real state back.
-  void close();
+  /// Gives the solver its real state back. Returns whether any rank has read an erased frame.
+  bool close();
 
   [[nodiscard]] const Subject& subject() const { return subject_; }
   [[nodiscard]] State& state() const { return *subject_.state; }
@@ -82,7 +85,8 @@ class Trial {
       work();
       is_taken = true;
       // No result holds these.
-      if (!changed_bytes_.empty() || !read_series().empty()) subject_.stages->discard();
+      if (subject_.stages->is_open() && (!changed_bytes().empty() || !read_series().empty()))
+        subject_.stages->discard();
     };
     subject_.stages->take(name, watched, results...);
     return is_taken;
@@ -132,7 +136,7 @@ class Trial {
                   double amplitude, std::initializer_list<std::uint64_t> seeds = {1});
 
   /// The name of protected bytes that a step has changed, if any. They were put back.
-  [[nodiscard]] const std::string& changed_bytes() const { return changed_bytes_; }
+  [[nodiscard]] const std::string& changed_bytes();
   /// Brings that up to date, since large ones are not compared after every step.
   void compare_bytes();
   /// The name of a series or a kept array that a step has read, if it was zeros for the test.
@@ -145,6 +149,8 @@ class Trial {
   auto call_solver(const Call& call) const;
   void take(const std::function<void()>& step);
   void heed_stop();
+  bool find_changed_bytes();
+  void watch_bytes();
   void put_bytes_back();
   void settle_places();
 
@@ -155,7 +161,9 @@ class Trial {
   SavedBytes saved_bytes_;
   std::optional<std::int64_t> silent_step_;
   double last_share_ = 0;
-  std::int64_t steps_between_looks_ = 0;  ///< At the bytes; 0 if no rank has any.
+  std::int64_t steps_between_looks_ = 1;  ///< At the bytes; 0 if no rank has any.
+  std::int64_t unagreed_looks_ = 0;
+  const ClientData* own_change_ = nullptr;  ///< That those have found.
   bool closed_ = false;
   bool bytes_are_lost_ = false;
   bool may_be_rough_ = true;

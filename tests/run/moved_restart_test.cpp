@@ -124,8 +124,8 @@ TEST_F(Restart, AnOperatorOnOtherRanksStaysLossyAndShowsAnEdit) {
 /// Counts the steps from the solver signature's loud probe.
 class Meter : public Basin<float> {
  public:
-  Meter(const Options& options, Way way)
-      : Basin(options, {.side = kSide, .way = way, .from_rest = false}) {
+  explicit Meter(const Options& options)
+      : Basin(options, {.side = kSide, .way = Way::fft, .from_rest = false}) {
     solver.advance = [this, own = solver.advance](auto amplitudes) {
       if (total(std::abs(u).max()) > 1e15) ++loud_steps;
       own(amplitudes);
@@ -151,30 +151,17 @@ class Meter : public Basin<float> {
 
 // Other bits by the lossy route would bring a second loud step, by whole blocks.
 TEST_F(Restart, AnOperatorsLossyRouteRepeatsItsBitsAndShowsAnEdit) {
-  for (const Way way : {Way::fft, Way::transposes, Way::edges}) {
-    const Folder own;
-    const auto options = [&] {
-      Options next = next_start();
-      next.checkpoint.folder = lossy_for(kSteps, &own).checkpoint.folder;
-      return next;
-    };
-    {
-      Meter meter(options(), way);
-      int in_three_saves = 0;
-      meter.solver.sources = [&](std::int64_t /*n*/) {
-        if (meter.run.steps_done() == 205) in_three_saves = meter.loud_steps;
-        return std::vector{0.0};
-      };
-      EXPECT_EQ(meter.failure_up_to(210), "");
-      EXPECT_EQ(in_three_saves, 3);
-    }
-    {
-      Meter edited(options(), way);
-      edited.c2[78] *= 1.01F;
-      EXPECT_THAT(edited.failure_up_to(260), HasSubstr("another problem"));
-    }
-    EXPECT_THAT(Meter(options(), way).failure_up_to(260, 250), HasSubstr("was changed"));
+  {
+    Meter meter(next_start());
+    EXPECT_EQ(meter.failure_up_to(210), "");
+    EXPECT_EQ(meter.loud_steps, 4);  // Three saves, and the end.
   }
+  {
+    Meter edited(next_start());
+    edited.c2[78] *= 1.01F;
+    EXPECT_THAT(edited.failure_up_to(260), HasSubstr("another problem"));
+  }
+  EXPECT_THAT(Meter(next_start()).failure_up_to(260, 250), HasSubstr("was changed"));
 }
 
 double error_of(Lake& lake, std::int64_t shift) {

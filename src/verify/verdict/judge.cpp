@@ -1,6 +1,7 @@
 #include "verify/verdict/judge.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <utility>
 
@@ -45,14 +46,15 @@ bool Judge::after_restore() {
   auto shared = stored_.write();
   comm_->broadcast(shared, 0);
   stored_ = StoredVerdict::read(shared);
-  if (comm_->all_reduce(layout_then == state_->layout() && !test_state.empty() ? 1 : 0, MPI_MIN) ==
-      1) {
+  std::array any{layout_then != state_->layout() || test_state.empty() ? 1 : 0, restored_ ? 1 : 0};
+  comm_->start_all_reduce(std::span<int>(any), MPI_MAX).wait();
+  if (any[0] == 0) {
     stored_.layout = layout_then;
     held_.hold(*checkpointer_, std::move(test_state));
   } else {
     stored_.progress = {};
   }
-  return comm_->all_reduce(restored_ ? 1 : 0, MPI_MAX) > 0;
+  return any[1] > 0;
 }
 
 void Judge::note_peak(std::int64_t steps_done, double peak_energy) {

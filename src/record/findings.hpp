@@ -153,7 +153,10 @@ struct Identity {
   /// Since version 9. The sums of earlier ones may lack a source. See `Echo::seemed_silent`.
   bool hears_all_sends = false;
   LocalSignature local{};  ///< Since version 11. It is all 0 if there is none.
-  RouteBits by_route{};    ///< Since version 13.
+  /// Since version 13. All test steps of the first start made the same exchanges, from the solver's
+  /// first call in that process on. So it makes none only to keep the result.
+  bool keeps_no_exchange = false;
+  RouteBits by_route{};  ///< Since version 13.
 
   [[nodiscard]] bool knows_solver() const { return !sizes.empty(); }
   static auto fields(auto& s) {

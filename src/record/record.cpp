@@ -124,6 +124,7 @@ std::vector<std::byte> write_record(const Totals& totals, const CheckRecord& rec
   out.put(totals.leeway.block_tolerance);
   if (const auto& recipe = record.identity.recipe)
     checkpoint::Serial::write(out, recipe->by_colours);
+  checkpoint::Serial::write(out, record.identity.keeps_no_exchange);
   checkpoint::Serial::write(out, record.identity.by_route);
   if (const auto& findings = record.findings) {
     checkpoint::Serial::write(out, findings->end_of_sources);
@@ -203,7 +204,10 @@ std::optional<CheckRecord> read_record(std::span<const std::byte> bytes, Totals&
     in.fail("its block tolerance is not from 0 to 1");
   if (version > 11 && record.value().identity.recipe)
     checkpoint::Serial::read(in, record.value().identity.recipe.value().by_colours);
-  if (version > 12) checkpoint::Serial::read(in, record.value().identity.by_route);
+  if (version > 12) {
+    checkpoint::Serial::read(in, record.value().identity.keeps_no_exchange);
+    checkpoint::Serial::read(in, record.value().identity.by_route);
+  }
   if (version > 12 && record.value().findings) {
     Findings& findings = record.value().findings.value();
     checkpoint::Serial::read(in, findings.end_of_sources);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <chrono>
 #include <cmath>
 #include <numeric>
@@ -56,6 +57,9 @@ void Checks::examine(const Subject& subject, std::int64_t steps_done, bool lasti
   subject_.receivers = count_receivers(subject_);
   subject_.boxes = digest_of_boxes(subject_);
   findings_changed_ = true;
+  // An earlier run may have had the same solver, and so have made its first call.
+  static std::atomic_flag has_had_a_solver;
+  const bool is_first_solver = !has_had_a_solver.test_and_set();
   // Another run could take this one back to step 0.
   const auto is_lone_without_results = [checkpointer = subject_.checkpointer] {
     return checkpointer->kept()->adds_no_results() && checkpointer->turn().live_runs().empty();
@@ -87,6 +91,7 @@ void Checks::examine(const Subject& subject, std::int64_t steps_done, bool lasti
   }
 
   if (fresh) stages_.begin(whereabouts_.job_key());
+  if (fresh && is_first_solver) subject_.orders = &orders_;
   has_signature_ = lasting && has_stored_signature(steps_done);
   if (!has_signature_) identity.local = {.exchanges = identity.local.exchanges};
   if (!recognise(steps_done, will_lose)) {
@@ -104,6 +109,10 @@ void Checks::examine(const Subject& subject, std::int64_t steps_done, bool lasti
   if (lasting && saves_ && !(has_signature_ && recognised_) && steps_done < subject_.last_step)
     stages_.take(
         "local signature", [this] { sign(); }, identity.local);
+  subject_.orders = nullptr;
+  if (fresh)
+    identity.keeps_no_exchange =
+        subject_.comm->all_reduce(orders_.size() == 1 ? 1 : 0, MPI_MIN) > 0;
   if (!surely_initial_) initial_.reset();
   give_initial_arrays_back(steps_done);
   if (lasting) return;
@@ -245,19 +254,25 @@ void Checks::price_anew(Recorder* recorder, const Pays& pays) {
   if (!findings.why_exact.empty()) return;
   take_spot_check(findings);
   take_solver_signature();
-  with_trial(
-      [&](Trial& trial) { price_noise(trial, recorder, key ? key : solver_key(trial, findings)); });
+  bool is_measured = false;
+  with_trial([&](Trial& trial) {
+    is_measured = price_noise(trial, recorder, key ? key : solver_key(trial, findings));
+  });
   if (findings.losses.wall_rate > 0) findings.losses.quiet_steps = findings.quiet_steps;
+  // This spares the first save its step by whole blocks. A later shot may well end before that.
+  if (stores_ && saves_ && is_measured && solver_signature_ && real_steps_ == 0 && !last_body_ &&
+      known_route_bits().layout == 0)
+    with_trial_aside([&](Trial& trial) { renew_route_bits(trial, solver_signature_.value()); });
 }
 
-void Checks::price_noise(Trial& trial, Recorder* recorder, std::optional<std::uint64_t> solver) {
+bool Checks::price_noise(Trial& trial, Recorder* recorder, std::optional<std::uint64_t> solver) {
   Findings& findings = record_.findings.value();
   // So the prices do not depend on how many test steps a certificate has spared.
   constexpr std::uint32_t kDrawOfThePrices = 16;
   if (real_steps_ == 0) trial.exchanger().repeat_draw(kDrawOfThePrices, 0);
   const auto key = precedent_key(trial, solver.value_or(0), recorder != nullptr);
   precedent_ = solver ? certificates_.find<Precedent>(key) : std::nullopt;
-  if (precedent_ && follow_precedent(trial, *precedent_, recorder)) return;
+  if (precedent_ && follow_precedent(trial, *precedent_, recorder)) return false;
   if (precedent_ || !solver) stages_.discard();
   precedent_.reset();
   if (stages_.is_open()) stages_.depend_on(Certificates::key_of(key, lossy_groups()));
@@ -268,7 +283,7 @@ void Checks::price_noise(Trial& trial, Recorder* recorder, std::optional<std::ui
   findings.layout = layout_of(findings);
   // The key knows only the typical step.
   if (!solver || !findings.why_exact.empty() || findings.orders.size() != 1 || findings.period > 1)
-    return;
+    return true;
   Precedent& made =
       precedent_.emplace(Precedent{key, findings, trial.may_be_rough(), noise.take_gauges(),
                                    solver_signature_.value().receiver_bits()});
@@ -276,6 +291,7 @@ void Checks::price_noise(Trial& trial, Recorder* recorder, std::optional<std::ui
   if (const auto heard = recorder != nullptr ? recorder->noise() : std::nullopt)
     made.trace_noise = heard->write();
   certificates_.issue(key, made);
+  return true;
 }
 
 // The key does not show the plans' layouts, the units around them, or the weights.

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -262,7 +263,8 @@ class Checks {
   [[nodiscard]] bool has_moved() const;
   bool stored_prices_hold(Recorder* recorder);
   void price_anew(Recorder* recorder, const Pays& pays);
-  void price_noise(Trial& trial, Recorder* recorder, std::optional<std::uint64_t> solver);
+  /// Returns whether it had to measure them.
+  bool price_noise(Trial& trial, Recorder* recorder, std::optional<std::uint64_t> solver);
   bool follow_precedent(Trial& trial, const Precedent& precedent, Recorder* recorder);
   [[nodiscard]] std::uint64_t layout_of(const Findings& findings) const;
   /// The same without the boxes.
@@ -307,6 +309,7 @@ class Checks {
   std::optional<SweepLog> sweep_log_;
   std::optional<Precedent> precedent_;
   FirstCalls first_calls_;
+  std::set<std::vector<exchange::Use>> orders_;  ///< Of a first start's test steps.
   Silence silence_;
   Lull lull_;
   std::vector<std::pair<std::int64_t, double>> unjudged_energies_;  ///< For `test_linearity`.

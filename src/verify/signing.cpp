@@ -51,12 +51,17 @@ bool Checks::has_stored_signature(std::int64_t steps_done) {
   // A solver may keep what its first calls receive, such as its transposed model or a source's
   // pattern. So real ones come first: with the sources, from the solver signature's probe, and of
   // the energy.
-  take_spot_check(record_.findings.value_or(Findings{}));
+  // On many machines, whole blocks wait for peers that no other step talks to, even if they are 0.
+  const auto cheaply = [&, may = identity.keeps_no_exchange && known_route_bits().layout != 0](
+                           const std::function<void()>& work) {
+    if (!may || !subject_.exchanger->by_lossy_routes(work)) work();
+  };
+  cheaply([&] { take_spot_check(record_.findings.value_or(Findings{})); });
   if (!compare_solver_signature(steps_done).empty() || !solver_signature_) return false;
   bool is_same = false;
   with_trial_aside([&](Trial& trial) {
     trial.load_rest();
-    trial.energy();
+    cheaply([&] { trial.energy(); });
     is_same = LocalSigner(trial, identity, stored.exchanges).problem() == stored.problem &&
               trial.changed_bytes().empty();
   });

@@ -345,6 +345,14 @@ Marks Experiment::mark_receivers(std::span<const Heard> heard) const {
 Marks Experiment::mark_start() const {
   State& state = *subject_->state;
   subject_->initial->put_back();
+  // The tiles' owners are peers that a rank has no other reason to connect to.
+  bool is_zero = true;
+  for (std::size_t array = 0; array < state.size(); ++array) {
+    state.visit(array, [&](auto values) {
+      is_zero = is_zero && std::ranges::count(values, 0) == std::ssize(values);
+    });
+  }
+  if (subject_->comm->all_reduce(is_zero ? 1 : 0, MPI_MIN) > 0) return blank_start();
   const auto tiles = tiling_.sum<4>([](std::size_t /*array*/) { return true; },
                                     [](double value, double weight) {
                                       return std::array{weight * value, value, value * value, 1.0};

@@ -50,7 +50,7 @@ class SolverSignature {
   Marks receivers_;
   std::uint64_t step_bits_ = 0;  ///< The last that were found to be the same step's.
   bool was_known_by_route_ = false;
-  bool has_same_receivers_ = false;  ///< By the last comparison.
+  bool has_same_receivers_ = true;  ///< By the last comparison.
 };
 
 }  // namespace sbx::run

@@ -132,6 +132,8 @@ void Trial::take(const std::function<void()>& step) {
   exchanger().step([&] { call_solver(step); });
   const double real_s = as_real_step(watch.seconds(), exchanger(), before);
   ++steps_taken_;
+  if (subject_.orders != nullptr && !exchanger().is_local())
+    subject_.orders->emplace(exchanger().uses().begin(), exchanger().uses().end());
   watch_bytes();
   subject_.progress->test_step(real_s);
   heed_stop();

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -56,6 +57,8 @@ struct Subject {
   std::optional<std::int64_t> receivers{};
   std::optional<std::uint64_t> boxes{};
   PassedStages* stages = nullptr;
+  /// If it is set, it gets the uses of each test step whose exchanges are real.
+  std::set<std::vector<exchange::Use>>* orders = nullptr;
   FirstCalls* first_calls = nullptr;
 };
 

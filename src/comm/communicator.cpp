@@ -126,6 +126,14 @@ Request Communicator::start_barrier() const {
   });
 }
 
+// MPI's barrier has every rank call a new peer in each round, one after another. A large network
+// forgets paths that are so rarely used, while those of the reductions stay open.
+void Communicator::barrier() const {
+  constexpr int kManyRanks = 64;
+  if (size_ < kManyRanks) return start_barrier().wait();
+  std::ignore = all_reduce(0, MPI_MAX);
+}
+
 Request Communicator::start_all_reduce(std::span<std::byte> values, MPI_Datatype type,
                                        MPI_Op op) const {
   return start_reduction(shared_, get(), values, type, op);

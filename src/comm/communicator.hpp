@@ -80,7 +80,7 @@ class Communicator {
   void allow_partings() const { shared_->has_partings = true; }
 
   [[nodiscard]] Request start_barrier() const;
-  void barrier() const { start_barrier().wait(); }
+  void barrier() const;
 
   /// In place. `values` change only when the request is seen done; until then it may be dropped.
   /// Where they arrive damaged, that throws `Exit::halted`.

@@ -123,3 +123,13 @@ would cost the whole shot, where it now costs one interval. A survey that needs 
 | --- | --- |
 | As the run itself ends | Its result has only just been written. Tests of a lost result also count on that fallback |
 | As the next job looks after the other runs | The reading would come before that job's first step, and a job of many shots would free nothing |
+
+## What a clean-up could not remove
+
+A copy is now known by its inode, so we looked for rules here that it makes needless. By reading, there is none.
+
+| Rule | Why it stays |
+| --- | --- |
+| Look for another folder that still has the mark | Older stores have no inode, and a disk may give the same number again |
+| A copy with a fingerprint, whose original is gone, takes the store | A folder that is staged for each job would else leave a branch each time |
+| The tests for an earlier folder of the same name | A machine may have been away when the name changed hands. The inode says nothing of that |

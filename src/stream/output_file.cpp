@@ -89,8 +89,13 @@ bool OutputFile::take_over(std::int64_t size, std::uint64_t expected) {
 // Of two runs that both found no file, only one can make the link. Some disks have no links.
 void OutputFile::publish() {
   if (!failure_.empty()) return;
-  if (!replaces_ && !check(::link(draft_.c_str(), path_.c_str()) == 0 || errno != EEXIST, "create"))
+  if (!replaces_ && ::link(draft_.c_str(), path_.c_str()) != 0 && errno == EEXIST) {
+    // The note may be this run's, whose restart would then replace the other's file.
+    ::unlink(checkpoint::stream_note_of(path_).c_str());
+    failure_ =
+        fmt::format("another run has just made {}. Give each run its own file", path_.string());
     return;
+  }
   if (!check(::rename(draft_.c_str(), path_.c_str()) == 0, "replace")) return;
   ::unlink(std::exchange(draft_, {}).c_str());
 }

@@ -85,7 +85,7 @@ Task<bool> is_archive_inside(const Cluster& cluster) {
       archive.path.starts_with((Path(out.path).parent_path() / "").string());
 }
 
-enum class Heir : std::uint8_t { to_store, to_branch, to_nothing };
+enum class StoreUse : std::uint8_t { take, branch, start_anew };
 
 /// A start's claim on the folder is durable before its first commit, and the mark follows that.
 bool is_marked_by(const StoresFound& seen, std::uint64_t run) {
@@ -227,10 +227,10 @@ bool meets_unsaved_namesake(const Cluster& cluster, const StoresFound& seen) {
 
 /// What the folder gets of the run under its name. That may be of a folder which has since been
 /// moved or removed.
-Task<Heir> as_namesake(const Cluster& cluster, const StoresFound& seen, std::uint64_t run) {
-  if (!is_new_to(seen, run)) co_return Heir::to_store;
+Task<StoreUse> as_namesake(const Cluster& cluster, const StoresFound& seen, std::uint64_t run) {
+  if (!is_new_to(seen, run)) co_return StoreUse::take;
   const std::optional<Manifest> newest = co_await newest_of(cluster, seen, run);
-  if (!newest || newest->machines.empty()) co_return Heir::to_store;
+  if (!newest || newest->machines.empty()) co_return StoreUse::take;
   const Settings& settings = cluster.settings();
   const Stage stage = settings.stage_of(*newest);
   const bool cannot_go_on =
@@ -244,23 +244,24 @@ Task<Heir> as_namesake(const Cluster& cluster, const StoresFound& seen, std::uin
                          ? std::nullopt
                          : seen.machines[marker - cluster.names().begin()];
   if (!cannot_go_on && !has_archived(seen) && is_unnamed_result(settings, *newest)) {
-    if (store && store->holds_run(run)) co_return Heir::to_nothing;
-    if (const bool is_shared = co_await shares_out(cluster); is_shared) co_return Heir::to_nothing;
+    if (store && store->holds_run(run)) co_return StoreUse::start_anew;
+    if (const bool is_shared = co_await shares_out(cluster); is_shared)
+      co_return StoreUse::start_anew;
   }
   if (!store || !store->holds_run(run)) {
     const bool may_spoil = stage.request != settings.asking.request &&
                            (stage.is_finished || settings.is_too_lossy(*newest));
-    if (!may_spoil && !starts_anew) co_return Heir::to_store;
-    const Heir apart = starts_anew ? Heir::to_nothing : Heir::to_branch;
+    if (!may_spoil && !starts_anew) co_return StoreUse::take;
+    const StoreUse apart = starts_anew ? StoreUse::start_anew : StoreUse::branch;
     if (store) co_return apart;
     // A mark that came back with its machine would lead past the branch.
     const bool has_no_mark_left = co_await shares_out(cluster);
-    co_return has_no_mark_left ? apart : Heir::to_store;
+    co_return has_no_mark_left ? apart : StoreUse::take;
   }
-  if (starts_anew) co_return Heir::to_nothing;
+  if (starts_anew) co_return StoreUse::start_anew;
   const bool is_next = co_await is_next_job(cluster, seen, *newest);
-  if (settings.asking.wants_other_results(stage)) co_return Heir::to_nothing;
-  co_return is_next ? Heir::to_store : Heir::to_branch;
+  if (settings.asking.wants_other_results(stage)) co_return StoreUse::start_anew;
+  co_return is_next ? StoreUse::take : StoreUse::branch;
 }
 
 /// Enters empty stores, which get the folder's name at their first save. They are those of the
@@ -498,10 +499,11 @@ Task<StoresFound> enter_own_stores(Cluster& cluster) {
     co_return co_await found_new_run(cluster, seen.outs.front().owner);
   if (!run) co_return seen;
 
-  const Heir heir = co_await as_namesake(cluster, seen, *run);
-  if (heir == Heir::to_nothing) co_return co_await found_new_run(cluster, seen.outs.front().owner);
+  const StoreUse use = co_await as_namesake(cluster, seen, *run);
+  if (use == StoreUse::start_anew)
+    co_return co_await found_new_run(cluster, seen.outs.front().owner);
   co_await require_mark(cluster, seen, seen.checkpoints_of(*run));
-  bool is_shared = cluster.settings().has_new_folder = heir == Heir::to_branch;
+  bool is_shared = cluster.settings().has_new_folder = use == StoreUse::branch;
   const auto lacks_it = [&](const auto& store) { return store && !store->holds_run(*run); };
   if (std::ranges::any_of(seen.machines, lacks_it)) {
     const StoresFound named = seen;

@@ -46,6 +46,9 @@ So a user or a body may remove files from a folder in use.
 | Is a file stale? | It is missing, older or shorter. `cp -a` keeps the old time, and `cp -r` gives the time of the copy, which is also before the later write | Names and sizes alone miss a file that is overwritten. Checksums would read all output again at each save, and the steps change the files after it |
 | May a newer file be shorter? | Only if the copy has kept its times, which the stamp shows | To refuse all would refuse a copy whose log was begun anew |
 
+A save waits for the list, though the steps do not. For a tiny state, on the local disk of a busy host, the median of ten saves took 14 ms with no file, 18 ms with 1,000, and 0.51 s with 50,000 (at worst 0.89 s).
+A network disk was not measured. Runs with no body make no list, and neither does `sbx-wave`.
+
 A whole copy that has lost a listed file before its first start is refused too. `SBX_ACCEPT_GAP=1` lets it go on.
 Stores inside the folder were exempt from the test of `reached`, since they were copied with it. They too can be copied later than the rest, so now they are exempt only if `.sbx` is gone.
 

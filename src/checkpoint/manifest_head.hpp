@@ -7,11 +7,11 @@ namespace sbx::checkpoint {
 
 struct ManifestHead {
   /// With the fields that a manifest keeps apart from the rest.
-  struct Series : SeriesIndex {
-    std::uint8_t norm_code = static_cast<std::uint8_t>(norm);
+  struct Series {
+    SeriesIndex index;
+    std::uint8_t norm = static_cast<std::uint8_t>(index.norm);
     static auto fields(auto& s) {
-      return std::tuple_cat(SeriesIndex::fields(s),
-                            std::tie(s.norm_code, s.bound, s.floor, s.has_own_copies));
+      return std::tie(s.index, s.norm, s.index.bound, s.index.floor, s.index.has_own_copies);
     }
   };
   struct KeptArray {

@@ -2,7 +2,7 @@
 
 A step is two transposes and a cubic loss, and the image is the sum of the fields. With a rate in
 MB/s, its two ranks run on two machines of the rig. The times are of whole runs, with their checks
-and their last save, and each answer is checked.
+and their last save, and each answer is checked. With --cpu, they are one rank's CPU times.
 """
 
 import ctypes
@@ -16,9 +16,10 @@ from statistics import median
 import numpy as np
 from numpy.typing import NDArray
 
+from bench.languages.clock import BY_CPU, clock
 from bench.rig import BUILD, Job, Rig
 
-ROUNDS = 3
+ROUNDS = 5
 WAYS = {"unprotected": (False, 0.0), "image": (True, 0.0), "image and blocks": (True, 1e-4)}
 SIZES = (16, 2000), (128, 60)
 
@@ -55,7 +56,7 @@ def time_all() -> None:
     def seconds(language: str, protects: bool, block_tolerance: float) -> float:
         with tempfile.TemporaryDirectory() as own:
             folder = comm.bcast(own)
-            begin = MPI.Wtime()
+            begin = clock()
             if language == "python":
                 image_python(folder, protects, block_tolerance)
             else:
@@ -63,7 +64,7 @@ def time_all() -> None:
                     ctypes.create_string_buffer(folder.encode(), 256), protects,
                     ctypes.c_double(block_tolerance), comm.rank, comm.size, side, steps,
                     arrays.ctypes)
-            return float(comm.allreduce(MPI.Wtime() - begin, MPI.MAX))
+            return float(comm.allreduce(clock() - begin, MPI.MAX))
 
     np.seterr(all="ignore")
     for side, steps in SIZES:
@@ -91,7 +92,8 @@ def time_all() -> None:
 if os.environ.pop("SBX_STORE", None):
     time_all()
 else:
-    rate = 1e6 * float(sys.argv[1]) if sys.argv[1:] else None
+    rate = 1e6 * float(sys.argv[1]) if sys.argv[1:] and not BY_CPU else None
     with tempfile.TemporaryDirectory() as work, Rig(2 if rate else 1, rate) as rig:
-        Job(rig, Path(work), 2, [sys.executable, "-m", "bench.languages.images"], echo=True,
+        command = [sys.executable, "-m", "bench.languages.images", *sys.argv[1:]]
+        Job(rig, Path(work), 1 if BY_CPU else 2, command, echo=True,
             env={"PYTHONPATH": str(BUILD / "python")}).wait(3600)

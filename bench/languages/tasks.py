@@ -1,4 +1,4 @@
-"""Times the loop of tasks against solve: mpirun -n 2 python3 -m bench.languages.tasks
+"""Times the loop of tasks against solve: mpirun -n 2 python3 -m bench.languages.tasks [--cpu]
 
 Each step is one pass over two arrays, with no exchange, so the loop's own cost shows the most.
 The times are of whole runs, with their checks, and each answer is checked.
@@ -11,9 +11,10 @@ from statistics import median
 import numpy as np
 from mpi4py import MPI
 
+from bench.languages.clock import clock
 from bench.rig import BUILD
 
-ROUNDS = 3
+ROUNDS = 5
 WAYS = {"solve": (False, 0), "tasks": (True, 0), "with ghosts": (True, 1)}
 comm = MPI.COMM_WORLD
 loops = ctypes.CDLL(str(BUILD / "test-bin/liblanguage_loops.so"))
@@ -23,10 +24,10 @@ def seconds(language: str, by_tasks: bool, ghosts: int, side: int, steps: int) -
     start = np.pad(np.random.default_rng(comm.rank).random((side * side, side)),
                    ((0, 0), (ghosts, ghosts)))
     u, v = start.copy(), np.zeros_like(start)
-    begin = MPI.Wtime()
+    begin = clock()
     getattr(loops, f"run_{language}")(by_tasks, comm.rank, comm.size, side, ghosts, steps,
                                       u.ctypes, v.ctypes)
-    end = MPI.Wtime()
+    end = clock()
     assert steps % 4 == 1 and np.array_equal(v, start) and not u.any()
     return float(end - begin)
 

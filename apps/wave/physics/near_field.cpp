@@ -49,7 +49,9 @@ NearField::NearField(const Problem& problem, std::span<const double> source_spee
   constexpr double kStrideCells = 0.5;
   const double slowest =
       std::min(std::ranges::min(source_speeds), std::ranges::min(receiver_speeds));
-  stride_ = std::llround(std::ceil(kStrideCells * widest_cell_m(problem) / slowest / problem.dt_s));
+  constexpr double kMostSteps = 1e12;
+  const double steps = kStrideCells * widest_cell_m(problem) / slowest / problem.dt_s;
+  stride_ = std::llround(std::ceil(std::min(steps, kMostSteps)));
   NearFieldSeries series(problem);
   for (auto speed = source_speeds.begin(); const Source& source : problem.sources) {
     const double c = *speed++;
@@ -77,7 +79,8 @@ void NearField::add_to(sbx::TraceTable& table, const sbx::TraceWindow& window) c
         value = problem_.wavelets({&unit, 1}, step += stride_)[0];
       const auto differences = even_differences(values);
       if (differences == Terms{}) continue;
-      for (const auto& [number, weights] : std::ranges::subrange(first, end)) {
+      for (auto receiver = first; receiver != end; ++receiver) {
+        const auto& [number, weights] = *receiver;
         table.samples[row * table.receivers + number - window.first_receiver] +=
             std::inner_product(weights.begin(), weights.end(), differences.begin(), 0.0);
       }

@@ -118,19 +118,29 @@ void set_speeds(const Run& speeds, Run& words) {
   }
 }
 
-// With `a` in two bytes, each half of the sum fits 32 bits, which compilers vectorise well.
+// One sum wraps around, and one of the upper halves tells how often. Only two products of -2^15
+// with itself pass 31 bits, so each term is taken less one.
 std::int64_t dot(const Run& a, const Run& b) {
-  std::int64_t sum = 0;
-  for (int start = 0; start < kGroup; start += kGroup / 2) {
-    std::int32_t high = 0;
-    std::int32_t low = 0;
-    for (int i = start; i < start + kGroup / 2; ++i) {
-      high += static_cast<std::int16_t>(a[i] >> 8) * b[i];
-      low += static_cast<std::int16_t>(a[i] & 0xff) * b[i];
-    }
-    sum += std::int64_t{high} * 256 + low;
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_SSE4
+  const Tag<std::int32_t> ints;
+  auto wrapped = hn::Zero(ints);
+  auto upper = hn::Zero(ints);
+  SBX_UNROLL for (int i = 0; i < kGroup; i += kShorts) {
+    auto others = hn::Zero(ints);
+    const auto some =
+        hn::ReorderWidenMulAccumulate(ints, get(a, i), get(b, i), hn::Set(ints, -1), others);
+    const auto pairs = some + others;
+    wrapped = wrapped + pairs;
+    upper = upper + hn::ShiftRight<16>(pairs);
   }
+  const auto rough = std::int64_t{hn::GetLane(hn::SumOfLanes(ints, upper))} << 16;
+  const auto rest = static_cast<std::uint32_t>(hn::GetLane(hn::SumOfLanes(ints, wrapped)) - rough);
+  return rough + rest + kGroup / 2;
+#else
+  std::int64_t sum = 0;
+  for (int i = 0; i < kGroup; ++i) sum += std::int64_t{a[i]} * b[i];
   return sum;
+#endif
 }
 
 template <bool kToRanks>

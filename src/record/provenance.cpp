@@ -44,8 +44,8 @@ std::uint64_t own_program() {
 }
 
 /// It depends on which rank has which.
-std::uint64_t over_ranks(const comm::Communicator& comm, std::uint64_t own) {
-  return comm.all_reduce(base::checksum(std::as_bytes(std::span(&own, 1)), comm.rank()), MPI_BXOR);
+std::uint64_t of_rank(const comm::Communicator& comm, std::uint64_t own) {
+  return base::checksum(std::as_bytes(std::span(&own, 1)), comm.rank());
 }
 
 }  // namespace
@@ -60,10 +60,14 @@ Provenance take_provenance(const comm::Communicator& comm, bool has_body, std::u
   if (!has_body) return {.program = kNoBody};
   // Machines may have builds of their own. How many ranks have each does not matter.
   const std::uint64_t own = own_program();
-  const std::array builds{comm.all_reduce(own, MPI_BOR), comm.all_reduce(own, MPI_BAND)};
-  for (InputDigest& input : inputs) input.digest = over_ranks(comm, input.digest);
-  return {base::checksum(std::as_bytes(std::span(builds))), over_ranks(comm, boxes),
-          std::move(inputs)};
+  std::array builds{own, ~own};
+  std::vector digests{of_rank(comm, boxes)};
+  for (const InputDigest& input : inputs) digests.push_back(of_rank(comm, input.digest));
+  comm.start_all_reduce(std::span<std::uint64_t>(builds), MPI_BOR).wait();
+  comm.start_all_reduce(std::span(digests), MPI_BXOR).wait();
+  builds[1] = ~builds[1];
+  for (std::size_t i = 0; i < inputs.size(); ++i) inputs[i].digest = digests[i + 1];
+  return {base::checksum(std::as_bytes(std::span(builds))), digests[0], std::move(inputs)};
 }
 
 std::string why_other_inputs(const Provenance& then, const Provenance& now) {

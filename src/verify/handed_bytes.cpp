@@ -172,8 +172,11 @@ void HandedBytes::find_origin(Item& item, std::uint64_t own_digest) {
   };
   const auto is_as_left = [&](const Left& left) {
     const std::uint64_t pass = left.origin + static_cast<std::uint64_t>(left.steps);
-    const bool is_one_run = comm_->all_reduce(pass, MPI_BOR) == comm_->all_reduce(pass, MPI_BAND);
-    return on_all_ranks(is_one_run && left.origin != 0 && left.digest == own_digest);
+    const std::uint64_t differs = left.origin == 0 || left.digest != own_digest ? 1 : 0;
+    // A bit that is set in a pass and in the complement of another differs between two ranks.
+    std::array any{pass, ~pass, differs};
+    comm_->start_all_reduce(std::span<std::uint64_t>(any), MPI_BOR).wait();
+    return (any[0] & any[1]) == 0 && any[2] == 0;
   };
   const auto last = [&](const auto& test) {
     const auto has_finished = [&](const Left& left) { return left.origin != 0 && test(left); };

@@ -1,0 +1,74 @@
+// Each collective of a start takes 30 ms or more on hundreds of machines.
+#include <gtest/gtest.h>
+
+#include "pond.hpp"
+#include "sbx/fft.hpp"
+
+namespace {
+int collectives = 0;
+}  // namespace
+
+// NOLINTBEGIN(readability-identifier-naming,readability-inconsistent-declaration-parameter-name)
+extern "C" {
+int MPI_Iallreduce(const void* from, void* data, int count, MPI_Datatype type, MPI_Op op,
+                   MPI_Comm comm, MPI_Request* request) {
+  ++collectives;
+  return PMPI_Iallreduce(from, data, count, type, op, comm, request);
+}
+int MPI_Ibcast(void* data, int count, MPI_Datatype type, int root, MPI_Comm comm,
+               MPI_Request* request) {
+  ++collectives;
+  return PMPI_Ibcast(data, count, type, root, comm, request);
+}
+int MPI_Ibarrier(MPI_Comm comm, MPI_Request* request) {
+  ++collectives;
+  return PMPI_Ibarrier(comm, request);
+}
+int MPI_Comm_idup(MPI_Comm comm, MPI_Comm* copy, MPI_Request* request) {
+  ++collectives;
+  return PMPI_Comm_idup(comm, copy, request);
+}
+}
+// NOLINTEND(readability-identifier-naming,readability-inconsistent-declaration-parameter-name)
+
+namespace sbx::test {
+namespace {
+
+constexpr Index3 kGrid{16, 16, 16};
+
+Box slab(int axis) {
+  Box box{{}, kGrid};
+  box.extent[axis] = 4;
+  box.origin[axis] = std::int64_t{4} * world_rank();
+  return box;
+}
+
+TEST(Collectives, OfAPlanAreFewOnceTheLinkIsTimed) {
+  sbx::Run run(MPI_COMM_WORLD, {.steps = 10, .progress = nullptr});
+  const Layout layout = transpose(MPI_COMM_WORLD, slab(0), slab(1));
+  const auto out = run.plan<float>(layout);
+  collectives = 0;
+  const auto back = run.plan<float>(reverse(layout));
+  EXPECT_LE(collectives, 4);
+}
+
+// They are 127, and up to ten more if the link's timing is disturbed.
+TEST(Collectives, OfAResumeAreBounded) {
+  const Folder folder;
+  for (const std::int64_t done : {0, 1}) {
+    collectives = 0;
+    Options options = lossy_for(10, &folder);
+    options.checkpoint.fingerprint = "one";
+    std::vector<float> u(volume(slab(0).extent));
+    sbx::Run run(MPI_COMM_WORLD, options);
+    const Fft<float> fft(run, {kGrid, {1, 1, 1}, slab(0)});
+    run.protect(Field<float>{.name = "u", .values = u, .grid = kGrid, .box = slab(0)});
+    EXPECT_EQ(run.restore(), done);
+    EXPECT_LE(collectives, 140);
+    run.end_step();
+    run.finish();
+  }
+}
+
+}  // namespace
+}  // namespace sbx::test

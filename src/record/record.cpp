@@ -131,6 +131,7 @@ std::vector<std::byte> write_record(const Totals& totals, const CheckRecord& rec
     checkpoint::Serial::write(out, findings->reports_sources);
   }
   checkpoint::Serial::write(out, record.program.cut_is_lone);
+  checkpoint::Serial::write(out, record.program.has_no_results);
   return bytes;
 }
 
@@ -214,6 +215,7 @@ std::optional<CheckRecord> read_record(std::span<const std::byte> bytes, Totals&
     checkpoint::Serial::read(in, findings.reports_sources);
   }
   if (version > 12) checkpoint::Serial::read(in, record.value().program.cut_is_lone);
+  if (version > 12) checkpoint::Serial::read(in, record.value().program.has_no_results);
   const auto is_whole = [](const Forerunner& one) { return one.outline.sketch.well_formed(); };
   if ((record && !well_formed(*record)) || !std::ranges::all_of(leeway.forerunners, is_whole))
     in.fail("its lists do not match");
@@ -229,6 +231,7 @@ checkpoint::Stage read_stage(std::int64_t step, std::span<const std::byte> bytes
     stage.request.resize(stage.request.size() - kKeptInPart.size());
   if (!record) return stage;
   stage.is_futile = record->is_futile;
+  stage.has_no_results = record->program.has_no_results;
   if (record->place) {
     stage.folder = record->place->folder;
     stage.first_result = record->place->first_result;

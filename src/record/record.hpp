@@ -94,6 +94,7 @@ struct ProgramRecord {
   std::vector<std::uint64_t> handed_on{};
   /// Since version 13. The run had no `Turns` at this cut, which may thus lie within a turn.
   bool cut_is_lone = false;
+  bool has_no_results = false;  ///< Since version 13. See `Run::no_results`.
   static auto fields(auto& s) {
     return std::tie(s.cut_is_step, s.early_end, s.fields_in_space, s.wavenumber_use, s.provenance,
                     s.setbacks, s.tested_calls, s.outer_steps_given_up, s.ended_partners,

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/checksum.hpp"
+#include "checkpoint/kept.hpp"
 #include "record/provenance.hpp"
 #include "verify/checks.hpp"
 #include "verify/deposits.hpp"
@@ -238,6 +239,8 @@ void Checks::require_identity() {
 
 CheckRecord& Checks::signed_record() {
   whereabouts_.sign(record_);
+  const auto* kept = subject_.checkpointer->kept();
+  record_.program.has_no_results = kept != nullptr && kept->adds_no_results();
   return record_;
 }
 

@@ -327,3 +327,29 @@ def test_frames_that_were_erased_are_not_missed_after_a_fallback(tmp_path: Path)
             path.unlink()
     assert "of step 10" in start(COUNTER, tmp_path, "out", 20, -1).stderr
     assert np.max(exported(tmp_path, "out")) == 20
+
+
+def test_an_earlier_shot_keeps_one_checkpoint_unless_a_copy_is_damaged(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run(words[0], 20) as run:
+        run.protect_field("u", u, *where)
+        if words[0] != "keeper":
+            run.no_results()
+        run.solve(**count(u), after_step=lambda n: n == 10 and run.save_next())"""
+
+    def checkpoints() -> int:
+        return len(list((tmp_path / "stores/0").rglob("*.manifest")))
+
+    start(program, tmp_path, "shot0")
+    piece = max((tmp_path / "stores/0").rglob("*.piece"), key=lambda path: path.name)
+    whole = piece.read_bytes()
+    piece.write_bytes(whole[:-1] + bytes([whole[-1] ^ 1]))
+    start(program, tmp_path, "shot1")
+    assert checkpoints() == 4
+    piece.write_bytes(whole)
+    start(program, tmp_path, "keeper")
+    start(program, tmp_path, "shot2")
+    assert checkpoints() == 1 + 1 + 2 + 2
+    sbx("verify", tmp_path / "stores")
+    assert np.max(exported(tmp_path, "shot0")) == 20
+    start(program, tmp_path, "shot0")

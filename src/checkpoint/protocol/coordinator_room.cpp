@@ -18,8 +18,10 @@ Task<> Coordinator::retire() {
     if (is_archived) parent_.reset();
     co_await prune();
   }
-  if (newest_ && !is_archived && cluster_.settings().stage_of(*newest_).is_finished)
-    co_await spread_state();
+  if (!newest_ || !cluster_.settings().stage_of(*newest_).is_finished) co_return;
+  if (!is_archived) co_await spread_state();
+  if (saved_count_ > 0 && cluster_.settings().stage_of(newest_.value()).has_no_results)
+    co_await other_runs_.drop_fallbacks();
 }
 
 Task<> Coordinator::spread_state() {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "checkpoint/protocol/restore.hpp"
 #include "store/holdings.hpp"
 
 namespace sbx::checkpoint {
@@ -455,6 +456,59 @@ Task<bool> OtherRuns::is_behind(const Stores& stores, std::string archive,
   if (other->roster.archive.empty() || (only_at_rest && !other->is_at_rest())) co_return false;
   co_return settings.asking.is_of_this_command(settings.stage_of(other->manifest),
                                                other->manifest.summary.ledger);
+}
+
+Task<> OtherRuns::drop_fallbacks() const {
+  constexpr std::size_t kMostRuns = 3;
+  std::vector<Stores> runs = co_await list();
+  std::erase_if(runs, [](const Stores& stores) {
+    return std::ranges::all_of(stores,
+                               [](auto& store) { return store.second.manifests.size() < 2; });
+  });
+  // Some keep theirs for good, so each run begins elsewhere in the list.
+  for (std::size_t i = 0; i < std::min(runs.size(), kMostRuns); ++i) {
+    const Stores& stores = runs[(cluster_->run() + i) % runs.size()];
+    try {
+      co_await drop_fallback(stores);
+    } catch (const Error& error) {
+      cluster_->world().say(
+          fmt::format("the run of {} keeps two checkpoints: {}", folder_of(stores), error.what()));
+    }
+  }
+}
+
+Task<> OtherRuns::drop_fallback(const Stores& stores) const {
+  std::optional<Opened> other = co_await open(stores);
+  if (!other || !other->is_at_rest()) co_return;
+  // A run in turn may have to fall back for a partner's sake, and any other for a reader's.
+  const Stage stage = cluster_->settings().stage_of(other->manifest);
+  if (!stage.is_finished || !stage.has_no_results || !other->manifest.summary.cut.is_empty() ||
+      !other->manifest.missing.empty()) {
+    co_return;
+  }
+  std::vector<int> keepers;
+  for (const auto& store : other->inventories) {
+    if (std::ranges::count(store.second.manifests, other->manifest.id()) > 0)
+      keepers.push_back(cluster_->keepers()[store.first]);
+  }
+  if (keepers.size() < other->roster.groups[0].size()) co_return;
+
+  const std::function no_frames = [](const Manifest::Part&) { return false; };
+  co_await find_sets(*other, no_frames);
+  const int copies = cluster_->outlives_two() ? 3 : 2;
+  for (PieceSet& set : other->sets) {
+    std::vector<Need> needs = needs_of(set, {copies, copies});
+    co_await cluster_->check(needs, Reading::from_disk, Place::other);
+    const auto is_short = [=](const Need& need) { return std::ssize(need.holders()) < copies; };
+    if (std::ranges::any_of(needs, is_short)) co_return;
+  }
+  request::Prune prune{Place::other, {other->manifest.id(), {}, {}}};
+  retain(prune.retention, other->manifest);
+  const request::Renew renew{Place::other};
+  auto renewing = cluster_->calls().ask_all(keepers, renew, cluster_->deadline_s());
+  throw_if_final(co_await renewing);
+  auto pruning = cluster_->calls().ask_all(keepers, prune, cluster_->deadline_s());
+  co_await pruning;
 }
 
 }  // namespace sbx::checkpoint

@@ -21,6 +21,9 @@ class OtherRuns {
   /// Deletes the extra copies of one more run. Once none has any, it undoes one of its repairs,
   /// which must not keep this run from saving. Returns false if nothing is left.
   Task<bool> shed_next();
+  /// A few finished runs that keep no results in their stores give up the checkpoint before their
+  /// last, if each copy of that reads whole.
+  Task<> drop_fallbacks() const;
   /// Looks for a run that this command has saved in an earlier start, and whose archive lacks that
   /// checkpoint. The `opened` ones are left out, and if `only_at_rest`, any that may be running.
   Task<> find_unarchived(std::set<std::uint64_t> opened, bool only_at_rest);
@@ -46,6 +49,7 @@ class OtherRuns {
   Task<std::set<int>> make_writable(const Opened& other) const;
   Task<> copy_pieces(Opened& other, std::set<int> writable) const;
   Task<bool> shed(const Stores& stores, bool undoes_repair) const;
+  Task<> drop_fallback(const Stores& stores) const;
   Task<bool> is_behind(const Stores& stores, std::string archive, bool only_at_rest) const;
 
   Cluster* cluster_;

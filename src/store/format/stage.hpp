@@ -18,7 +18,8 @@ struct Stage {
   std::string request{};  ///< The steps and the accuracy that were asked for. Empty before 0.4.
   std::string folder{};   ///< The output folder that saved it. So is this.
   std::optional<std::int64_t> first_result{};  ///< `given_up` of the first pass that had finished.
-  bool is_futile = false;  ///< Its steps do not meet the request of this run or of a partner.
+  bool is_futile = false;       ///< Its steps do not meet the request of this run or of a partner.
+  bool has_no_results = false;  ///< See `Run::no_results`.
 
   /// A result gives way only to another result, or to further steps of its own pass that can count.
   /// See journal/a-result-stays.md.

@@ -365,8 +365,8 @@ void Run::Impl::go_back_for(const run::Jump& jump) {
   const Setback setback = setback_of(jump);
 
   // A source on a clock of the solver's own looks the same, and is refused unless a launcher would
-  // show by a restart that it is none.
-  if (comm_.all_reduce(pulse::job().empty() ? 1 : 0, MPI_MAX) > 0) {
+  // show by a restart that it is none. A second pass in this process would only lose it.
+  if (comm_.all_reduce(pulse::job().empty() || !saves() ? 1 : 0, MPI_MAX) > 0) {
     const run::Totals totals = accounts_.exact();
     try {
       checks_.note_energy(totals.energy_step, totals.ledger.energy(), totals.ledger.spent());

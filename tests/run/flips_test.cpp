@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstdlib>
 #include <filesystem>
 #include <functional>
 #include <iostream>
@@ -436,6 +437,18 @@ TEST(AFlip, ThatRaisesTheEnergyInSilenceIsRefusedAndTheSameCommandGoesBack) {
   Lake exact(exact_for(kSteps), Water::closed);
   exact.solve();
   EXPECT_LT(error_of(again, exact), 1);
+}
+
+// A pulse on a clock of the step's own does the same, and a second pass would lack it.
+TEST(AFlip, ThatRaisesTheEnergyInSilenceIsRefusedUnderTheLauncherIfNothingIsSaved) {
+  setenv("SBX_JOB", "silent", 1);  // NOLINT(concurrency-mt-unsafe): no run is open.
+  {
+    Lake struck(lossy_for(kSteps), Water::closed);
+    struck.solver.sources = [](std::int64_t) { return std::vector{0.0}; };
+    struck.flip = {301};
+    EXPECT_THAT(failure_of(struck), testing::StartsWith("64: "));
+  }
+  unsetenv("SBX_JOB");  // NOLINT(concurrency-mt-unsafe)
 }
 
 // The flip comes from the program's `save`, which sbx calls as it takes the checkpoint.

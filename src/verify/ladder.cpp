@@ -38,7 +38,8 @@ Ladder::Ladder(Trial& trial, const Identity& identity, const Findings& findings,
       identity_(&identity),
       source_(&source),
       rungs_(rungs),
-      local_(trial, identity, findings) {}
+      local_(trial, identity, findings),
+      takes_short_route_(trial.has_short_route()) {}
 
 // On a link that is too fast to compress for, a local step saves nothing. A certificate has the
 // exact route's round-off.
@@ -78,6 +79,12 @@ const Sketch& Ladder::residual() {
   return *residual_;
 }
 
+void Ladder::take_exact_route() {
+  takes_short_route_ = false;
+  first_.reset();
+  residual_.reset();
+}
+
 void Ladder::certify() {
   if (!missing_key_) return;
   trial_->stage("local ladder", [this, key = *missing_key_] {
@@ -92,7 +99,9 @@ Sketch Ladder::answer(double amplitude, Seeds seeds) {
     response =
         trial_->response(*source_, identity_->typical_step, identity_->sizes, amplitude, seeds);
   };
-  trial_->stage(fmt::format("rung {}", amplitude), take, response);
+  trial_->stage(
+      fmt::format("rung {}", amplitude), [&] { trial_->by_short_route(takes_short_route_, take); },
+      response);
   return response;
 }
 

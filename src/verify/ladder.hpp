@@ -33,6 +33,10 @@ class Ladder {
   const Sketch& first();
   /// That, and the answer to a second probe, less the answer to their sum.
   const Sketch& residual();
+  /// Whether those two may be of `Trial::has_short_route`.
+  [[nodiscard]] bool takes_short_route() const { return takes_short_route_; }
+  /// Forgets them, since only the exact route can show that the step is not linear.
+  void take_exact_route();
   /// Once both have shown the step to be linear.
   void certify();
 
@@ -52,6 +56,7 @@ class Ladder {
   const Sketch* source_;
   Rungs rungs_;
   LocalSteps local_;
+  bool takes_short_route_;
   std::optional<std::uint64_t> missing_key_;
   std::optional<Sketch> first_;
   std::optional<Sketch> residual_;

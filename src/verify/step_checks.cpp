@@ -248,11 +248,20 @@ bool StepChecks::climb_ladder(bool sources_are_known) {
   const Ladder::Rungs rungs{least, -between(0.5, 0x1p7), between(0.75, 0x1p14), most};
   Ladder ladder(*trial_, *identity_, *findings_, source_, rungs);
   ladder.seek_certificate(lowest);
-  bool linear = is_round_off(ladder.first() - lowest);
-  top_rung_ = linear ? most : -rungs.first;
-  if (linear) {
-    measure_round_off(ladder.residual());
-    linear = is_round_off(ladder.residual());
+  const auto holds = [&] {
+    top_rung_ = -rungs.first;
+    if (!is_round_off(ladder.first() - lowest)) return false;
+    top_rung_ = most;
+    // Each of two probes is rounded, and their sum. The lowest rung has the exact route's part.
+    note_round_off(
+        std::max(energy_of(ladder.residual()) / 4,
+                 ladder.takes_short_route() ? energy_of(ladder.first() - lowest) / 2 : 0));
+    return is_round_off(ladder.residual());
+  };
+  bool linear = holds();
+  if (!linear && ladder.takes_short_route()) {
+    ladder.take_exact_route();
+    linear = holds();
   }
   // A sick machine may have been the cause.
   linear ? ladder.certify() : trial_->subject().stages->discard();
@@ -342,22 +351,26 @@ void StepChecks::take_samples() {
   if (alike(kReadingOverTheSource * plain, louder, kClose)) samples_ = louder;
 }
 
-// Round-off goes with the size of the values, which an offset or a long wave makes large at little
-// energy. Which array's size is not known, so each answers for all of it.
-void StepChecks::measure_round_off(const Sketch& residual) {
-  const auto probe_squares = [this](std::size_t array) {
-    const double size = identity_->sizes[array];
-    return size * size * static_cast<double>(volume((*state_)[array].grid)) / 3;
-  };
-  constexpr double kProbesRounded = 4;  // Each of two, and their sum.
+double StepChecks::probe_squares(std::size_t array) const {
+  const double size = identity_->sizes[array];
+  return size * size * static_cast<double>(volume((*state_)[array].grid)) / 3;
+}
+
+double StepChecks::energy_of(const Sketch& noise) const {
   double energy = 0;
   for (std::size_t array = 0; array < state_->size(); ++array) {
     if (findings_->shares[array] == 0) continue;
-    energy += findings_->shares[array] * std::pow(residual.norm(array), 2) / probe_squares(array);
+    energy += findings_->shares[array] * std::pow(noise.norm(array), 2) / probe_squares(array);
   }
+  return energy;
+}
+
+// Round-off goes with the size of the values, which an offset or a long wave makes large at little
+// energy. Which array's size is not known, so each answers for all of it.
+void StepChecks::note_round_off(double energy) {
   for (std::size_t array = 0; array < state_->size(); ++array) {
     const bool counts = findings_->shares[array] > 0 && std::isfinite(energy);
-    findings_->round_off[array] = counts ? energy / kProbesRounded / probe_squares(array) : 0;
+    findings_->round_off[array] = counts ? energy / probe_squares(array) : 0;
   }
 }
 

@@ -92,7 +92,10 @@ class StepChecks {
   void take_source();
   /// After that. It gives the samples too, and returns the answer per unit of the probe.
   Sketch take_typical_answer();
-  void measure_round_off(const Sketch& residual);
+  [[nodiscard]] double probe_squares(std::size_t array) const;
+  [[nodiscard]] double energy_of(const Sketch& noise) const;
+  /// Given what a step's rounding adds to the probe's.
+  void note_round_off(double energy);
   bool is_round_off(const Sketch& residual);
   [[nodiscard]] double amplitude_of(std::span<const double> largest) const;
 

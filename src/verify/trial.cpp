@@ -180,6 +180,15 @@ double Trial::rough_energy(double amplitude, double share) {
   return total;
 }
 
+// The star drops couplings that are under the round-off of `float`, but far over that of `double`.
+bool Trial::has_short_route() const {
+  return subject_.precision > 1e-10 && exchanger().by_lossy_routes([] {});
+}
+
+void Trial::by_short_route(bool is_wanted, const std::function<void()>& work) const {
+  if (!is_wanted || !exchanger().by_lossy_routes(work)) work();
+}
+
 Energy Trial::report() {
   const Energy share = call_solver(subject_.solver->report);
   last_share_ = share.energy;

@@ -117,7 +117,12 @@ class Trial {
   /// ever raises an error's energy, but for chance.
   void rough_step(std::int64_t steps_done, double share = kRoughShare);
   double rough_energy(double amplitude = 1, double share = kRoughShare);
-  /// From now on those two are exact.
+  /// Whether there is a route that sends far less of exact data, and differs only by round-off.
+  /// Not collective.
+  [[nodiscard]] bool has_short_route() const;
+  /// Calls `work`, whose steps take that route if it `is_wanted`.
+  void by_short_route(bool is_wanted, const std::function<void()>& work) const;
+  /// From now on rough steps and energies are exact.
   void forbid_rough_steps() { may_be_rough_ = false; }
   [[nodiscard]] bool may_be_rough() const { return may_be_rough_; }
 

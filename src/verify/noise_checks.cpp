@@ -146,18 +146,26 @@ double NoiseChecks::read_shaped_error(double roughness_of_energy, double roughne
 bool NoiseChecks::prove_prices() {
   if (findings_->costs.empty()) return true;
   const double most = 1 + 2 * budget::kSlackShare + 4 * findings_->spread;
-  // Steps that send only the state have nothing that rounding could spoil. It only adds noise.
-  constexpr double kFineShare = 1e-3;
-  const auto sends_only_the_state = [this] {
-    const LocalSteps local(*trial_, *identity_, *findings_);
-    const auto echo = local.locally(0, [this] {
-      trial_->load_rest();
-      trial_->step(identity_->typical_step);
-    });
+  // Calls that send only the state have nothing that rounding could spoil. It only adds noise, and
+  // ten times as much of that shows whether it moves the energy.
+  constexpr double kFineShare = kRoughShare / 10;
+  const auto sends_only_the_state = [this](const LocalSteps::Step& call) {
+    trial_->load_rest();
+    const auto echo = LocalSteps(*trial_, *identity_, *findings_).locally(0, call);
     return trial_->subject().comm->all_reduce(echo.silent ? 1 : 0, MPI_MIN) == 1;
   };
-  if (trial_->may_be_rough() && sends_only_the_state() && read_shaped_error(0, kFineShare) <= most)
-    return true;
+  const auto read_again = [this](double roughness) {
+    return trial_->rough_energy(findings_->amplitude, roughness) / probe_energy();
+  };
+  if (trial_->may_be_rough() &&
+      sends_only_the_state([this] { trial_->step(identity_->typical_step); })) {
+    const bool is_rough =
+        findings_->energy_is_dear && sends_only_the_state([this] { trial_->energy(); });
+    double reading = read_shaped_error(is_rough ? kFineShare : 0, kFineShare);
+    if (is_rough && !(std::abs(read_again(kRoughShare) - reading) <= kRoughShare * reading))
+      reading = read_again(0);
+    if (reading <= most) return true;
+  }
   const double reading = read_shaped_error(0);
   if (reading <= most) return true;
   if (trial_->may_be_rough()) return false;

@@ -55,13 +55,8 @@ double value_of(std::uint8_t exponent) {
 class ColourProbes {
  public:
   ColourProbes(Trial& trial, const Recipe& recipe, std::span<const double> sizes,
-               std::size_t probed, bool by_short_route)
-      : trial_(&trial),
-        recipe_(&recipe),
-        sizes_(sizes),
-        probed_(probed),
-        by_short_route_(by_short_route),
-        arrays_(sizes.size()) {}
+               std::size_t probed)
+      : trial_(&trial), recipe_(&recipe), sizes_(sizes), probed_(probed), arrays_(sizes.size()) {}
 
   void mark(Marks& marks, std::size_t first) {
     take_first_colour();
@@ -107,8 +102,7 @@ class ColourProbes {
         values[place] = static_cast<T>(half * weight_of(bits_at(kSeed, node)));
       });
     });
-    // The twin takes the exact route, so the round-off holds all by which the two routes differ.
-    trial_->by_short_route(by_short_route_ && size == 1, [this] { trial_->step(recipe_->step); });
+    trial_->step(recipe_->step);
     state.for_each([&]<class T>(std::span<T> values, std::size_t array) {
       const double unit = 1 / amplitude / sizes_[array];
       if (!is_marked(array)) return void(std::ranges::fill(values, 0));
@@ -195,15 +189,14 @@ class ColourProbes {
   const Recipe* recipe_;
   std::span<const double> sizes_;
   std::size_t probed_;
-  bool by_short_route_;
   std::vector<Heard> arrays_;
 };
 
 }  // namespace
 
 void mark_by_colours(Trial& trial, const Recipe& recipe, std::span<const double> sizes,
-                     std::size_t probed, Marks& marks, std::size_t first, bool by_short_route) {
-  ColourProbes(trial, recipe, sizes, probed, by_short_route).mark(marks, first);
+                     std::size_t probed, Marks& marks, std::size_t first) {
+  ColourProbes(trial, recipe, sizes, probed).mark(marks, first);
 }
 
 }  // namespace sbx::run

@@ -13,6 +13,6 @@ namespace sbx::run {
 
 /// Puts four marks for each tile, from number `first` on. It takes six steps. Collective.
 void mark_by_colours(Trial& trial, const Recipe& recipe, std::span<const double> sizes,
-                     std::size_t probed, Marks& marks, std::size_t first, bool by_short_route);
+                     std::size_t probed, Marks& marks, std::size_t first);
 
 }  // namespace sbx::run

@@ -285,8 +285,7 @@ void Experiment::mark_probe(Trial& trial, std::size_t number, Marks& answers,
   if (!recipe_->by_colours || !probe.array) {
     mark_norms(take_norms(trial, probe, heard), probe, answers, number);
   } else if (!probe.half) {
-    mark_by_colours(trial, *recipe_, sizes_, *probe.array, answers, 2 * number,
-                    trial.has_short_route());
+    mark_by_colours(trial, *recipe_, sizes_, *probe.array, answers, 2 * number);
   }
 }
 

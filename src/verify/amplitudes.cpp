@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "record/nodes.hpp"
 #include "verify/identity.hpp"
@@ -56,14 +57,16 @@ Amplitudes::Amplitudes(Trial& trial) : trial_(&trial), projections_(trial.subjec
                         "Every rank must give all of them, and apply those that it holds",
                         *odd_step, comm.rank())
           : "");
-  // Their last digits may depend on the CPU.
-  comm.start_all_reduce(std::span(highs_), MPI_MAX).wait();
-  comm.start_all_reduce(std::span(lows_), MPI_MIN).wait();
+  // Their last digits may depend on the CPU. MPI would reduce a long list in a ring of all ranks.
+  comm.broadcast(highs_, 0);
+  comm.broadcast(lows_, 0);
 }
 
 bool Amplitudes::forces_anyway() const {
-  trial_->load_rest();
-  trial_->advance(std::vector<double>(highs_.size()));
+  trial_->repeat([this] {
+    trial_->load_rest();
+    trial_->advance(std::vector<double>(highs_.size()));
+  });
   return !trial_->state().at_rest();
 }
 
@@ -72,6 +75,7 @@ std::uint64_t Amplitudes::fire_all() const {
   std::ranges::transform(highs_, lows_, ranges.begin(), std::minus{});
   trial_->load_rest();
   trial_->advance(ranges);
+  have_all_fired_ = true;
   const comm::Communicator& comm = *trial_->subject().comm;
   return comm.all_reduce(
       Certificates::key_of(comm.rank(), trial_->state().digest(), projections_, scales()),
@@ -164,7 +168,14 @@ bool Amplitudes::cancel_at_each_node(const LocalSteps& steps, const std::vector<
   if (!std::ranges::equal(state.largest(), most, is_small)) return false;
   state.set_zero();
   shift(1);
-  return trial_->energy(terms.front().probe) <= share * share * probe_energy / 16;
+  return is_energy_within(terms.front().probe, share * share * probe_energy / 16);
+}
+
+// A transform spreads round-off over the grid, so its exact energy sends as much as a step.
+bool Amplitudes::is_energy_within(double amplitude, double most) const {
+  return (trial_->has_dear_exact_route() &&
+          std::abs(trial_->rough_energy(amplitude)) <= most / 2) ||
+         trial_->energy(amplitude) <= most;
 }
 
 // By the energy, so that a solver may reset a mode that has none, such as a mean. An array that the
@@ -176,9 +187,15 @@ bool Amplitudes::cancel(const LocalSteps& steps, const std::vector<Term>& terms,
   double most = 0;
   for (const auto& [factor, probe, amplitudes] : terms) {
     if (&amplitudes != &terms[0].amplitudes) sum.emplace(trial_->copy_state());
-    steps.load_probe(probe);
-    const auto step = [this, &given = amplitudes] { trial_->advance(given); };
-    locally ? void(steps.locally(probe, step)) : step();
+    const auto step = [&, size = probe, &given = amplitudes] {
+      steps.load_probe(size);
+      trial_->advance(given);
+    };
+    if (locally) {
+      steps.locally(probe, step);
+    } else {
+      std::exchange(have_all_fired_, true) && probe == 0 ? trial_->repeat(step) : step();
+    }
     trial_->state().scale(factor);
     if (sum) {
       sum->add_to_state(1);
@@ -189,7 +206,7 @@ bool Amplitudes::cancel(const LocalSteps& steps, const std::vector<Term>& terms,
         std::isnormal(squares) ? power_of_two_above(std::sqrt(squares)) : std::max(probe, 1.0);
     most = share * share * trial_->rough_energy(amplitude);
   }
-  if (!(trial_->energy(amplitude) <= most)) return false;
+  if (!is_energy_within(amplitude, most)) return false;
   if (!steps.has_arrays_without_energy()) return true;
   trial_->advance(std::vector<double>(highs_.size()));
   return trial_->energy(amplitude) <= 4 * most;
@@ -221,7 +238,7 @@ StepProjections Amplitudes::mark(const LocalSteps& steps,
     }
   };
   if (!empty()) trial_->list_sources(note);
-  trial_->subject().comm->start_all_reduce(std::span(onsets), MPI_MIN).wait();
+  trial_->subject().comm->broadcast(onsets, 0);
   return {std::move(sources), project_places(steps, units, onsets)};
 }
 

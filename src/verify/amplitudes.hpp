@@ -60,9 +60,11 @@ class Amplitudes {
   /// The same of each value by itself, in local steps.
   [[nodiscard]] bool cancel_at_each_node(const LocalSteps& steps, const std::vector<Term>& terms,
                                          double share, double probe_energy) const;
+  [[nodiscard]] bool is_energy_within(double amplitude, double most) const;
 
   Trial* trial_;
-  std::vector<double> highs_;  ///< Each source's highest, and 0 at least.
+  mutable bool have_all_fired_ = false;  ///< With real exchanges.
+  std::vector<double> highs_;            ///< Each source's highest, and 0 at least.
   std::vector<double> lows_;
   std::vector<Projection> projections_;
 };

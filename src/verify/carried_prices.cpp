@@ -88,7 +88,7 @@ bool NoiseChecks::carry_over(Recorder* recorder) {
   const auto stored = std::exchange(findings_->costs, {});
   if (stored.empty() || findings_->orders.size() != 1 || !findings_->odd_steps.empty())
     return false;
-  trial_->source(identity_->typical_step);
+  trial_->run_through(identity_->typical_step);
   const std::vector uses(exchanger.uses().begin(), exchanger.uses().end());
   if (order_of(uses) != findings_->orders.front()) return false;
 

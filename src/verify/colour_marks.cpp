@@ -96,13 +96,18 @@ class ColourProbes {
   void answer(std::int64_t colour, double size) {
     State& state = trial_->state();
     const double amplitude = size * recipe_->rungs.front();
-    trial_->load_rest();
-    state.visit(probed_, [&, half = amplitude * sizes_[probed_] / 2]<class T>(std::span<T> values) {
-      for_each_of_colour(state[probed_], std::ssize(values), colour, [=](auto place, auto node) {
-        values[place] = static_cast<T>(half * weight_of(bits_at(kSeed, node)));
+    const auto probe = [&] {
+      trial_->load_rest();
+      state.visit(probed_, [&,
+                            half = amplitude * sizes_[probed_] / 2]<class T>(std::span<T> values) {
+        for_each_of_colour(state[probed_], std::ssize(values), colour, [=](auto place, auto node) {
+          values[place] = static_cast<T>(half * weight_of(bits_at(kSeed, node)));
+        });
       });
-    });
-    trial_->step(recipe_->step);
+      trial_->step(recipe_->step);
+    };
+    is_sent_ = is_sent_ || !trial_->try_silently(probe);
+    if (is_sent_) probe();
     state.for_each([&]<class T>(std::span<T> values, std::size_t array) {
       const double unit = 1 / amplitude / sizes_[array];
       if (!is_marked(array)) return void(std::ranges::fill(values, 0));
@@ -190,6 +195,7 @@ class ColourProbes {
   std::span<const double> sizes_;
   std::size_t probed_;
   std::vector<Heard> arrays_;
+  bool is_sent_ = false;  ///< An earlier time level, for one, reaches no exchange.
 };
 
 }  // namespace

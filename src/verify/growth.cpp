@@ -296,6 +296,7 @@ ErrorProbe NoiseChecks::error_probe() {
   };
   return {.for_each_part = for_each_part,
           .last_step = trial_->subject().last_step,
+          .has_dear_steps = trial_->has_dear_exact_route(),
           .step =
               [this](std::optional<std::int64_t> steps_done, bool rough) {
                 const auto n = steps_done.value_or(identity_->typical_step);

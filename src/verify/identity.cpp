@@ -281,7 +281,7 @@ std::optional<Readings> take_readings(const Identity& identity, Trial& trial,
     initial->put_back();
     trial.step(identity.typical_step);
   } else if (receivers == 0 || samples) {
-    trial.source(identity.typical_step);
+    trial.run_through(identity.typical_step);
   }
   Readings readings{.samples = samples};
   if (receivers > 0 && !samples) {

@@ -104,9 +104,9 @@ void NoiseChecks::measure_exchanges() {
     return now.size() > 1 && now.back().plan == now.front().plan &&
            exchanger.scripted(now.back().plan);
   };
-  trial_->source(identity_->typical_step);
+  trial_->run_through(identity_->typical_step);
   for (int step = 0; step < kMostStepsToLearn && is_off_script(); ++step)
-    trial_->source(identity_->typical_step);
+    trial_->run_through(identity_->typical_step);
   const std::vector uses(exchanger.uses().begin(), exchanger.uses().end());
   // A shaped band takes a dozen steps' time to measure, and saves a tenth of the bytes at first,
   // and a twentieth for the second. It also spends some hundred steps' budget at once.

@@ -114,7 +114,7 @@ void Checks::sign() {
     return;
   }
   with_trial_aside([&](Trial& trial) {
-    trial.source(identity.typical_step);
+    trial.run_through(identity.typical_step);
     const auto own = std::ssize(exchanger.uses());
     // The preload library takes a step's calls only once it has seen them in real steps.
     const auto is_scripted = [&](exchange::Use use) { return exchanger.scripted(use.plan); };

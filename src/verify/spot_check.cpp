@@ -20,7 +20,7 @@ SpotCheck::SpotCheck(Trial& trial, const Identity& identity, const Findings& fin
 std::uint64_t SpotCheck::step_digest(Trial& trial) const {
   const comm::Communicator& comm = *trial.subject().comm;
   // The preload library takes a step's calls only once it has seen them.
-  trial.source(identity_->typical_step);
+  trial.run_through(identity_->typical_step);
   LocalSteps steps(trial, *identity_, findings_);
   const std::uint64_t digest = comm.all_reduce(answer_probe(steps), MPI_BXOR);
   const Sketch answer = trial.state().sketch();

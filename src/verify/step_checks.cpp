@@ -57,12 +57,12 @@ void StepChecks::resume() {
   load_start();
   start_largest_ = state_->largest();
   if (identity_->amplitude == 0) return;
-  take_source();
+  take_source(trial_->source(identity_->typical_step));
   take_typical_answer();
 }
 
-void StepChecks::take_source() {
-  source_ = trial_->source(identity_->typical_step);
+void StepChecks::take_source(Sketch source) {
+  source_ = std::move(source);
   samples_of_source_ = sketch_of_samples(trial_->subject(), count_receivers(trial_->subject()));
 }
 
@@ -109,7 +109,9 @@ Sketch StepChecks::replay_and_find_constants() {
     if (start_largest_[array] > 0 && !budgeted) constants.push_back(array);
   }
   const Sketch first = change(!constants.empty());
-  Sketch departure = first - change(!constants.empty());
+  const bool is_at_rest = std::ranges::max(start_largest_) == 0;
+  Sketch departure = first - (is_at_rest ? trial_->repeat_source(identity_->typical_step)
+                                         : change(!constants.empty()));
   if (identity_->knows_solver()) return departure;
   std::erase_if(constants, [&](std::size_t array) { return first.norm(array) != 0; });
   if (constants.size() == state_->size()) return departure;
@@ -208,7 +210,7 @@ double StepChecks::amplitude_of_source(const Sketch& sketch, bool spread_out) co
 }
 
 void StepChecks::choose_amplitudes(bool sources_are_known) {
-  take_source();
+  take_source(trial_->repeat_source(identity_->typical_step));
   const auto n = findings_->loudest_step;
   const Sketch loudest_source = n == identity_->typical_step ? source_ : trial_->source(n);
   const double loudest = amplitude_of_source(loudest_source);
@@ -228,7 +230,7 @@ void StepChecks::choose_amplitudes(bool sources_are_known) {
 
 // A state of rest shows whatever the solver remembers of louder ones, and a clock of its own.
 void StepChecks::require_same_source() {
-  require_replay(source_ - trial_->source(identity_->typical_step));
+  require_replay(source_ - trial_->repeat_source(identity_->typical_step));
 }
 
 // Two relations cover four sizes and a sum. The sizes rise, so that a solver that is not linear is
@@ -332,8 +334,10 @@ Tiles StepChecks::take_tiles(std::int64_t n) {
   if (amplitude == 0) return {comm, *state_, 1, start_largest_};
   Tiles tiles(comm, *state_, amplitude, identity_->sizes);
   if (n == identity_->typical_step && source_.is_zero()) return tiles;
-  trial_->load_rest();
-  trial_->step(n);
+  trial_->repeat([&] {
+    trial_->load_rest();
+    trial_->step(n);
+  });
   tiles.subtract({comm, *state_, amplitude, std::vector<double>(state_->size())});
   return tiles;
 }

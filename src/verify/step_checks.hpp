@@ -89,7 +89,8 @@ class StepChecks {
   Tiles take_tiles(std::int64_t n);
   /// Of the same state, after the typical step.
   void take_samples();
-  void take_source();
+  /// Of the state that the typical step has just made of one at rest.
+  void take_source(Sketch source);
   /// After that. It gives the samples too, and returns the answer per unit of the probe.
   Sketch take_typical_answer();
   [[nodiscard]] double probe_squares(std::size_t array) const;

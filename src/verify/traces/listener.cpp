@@ -91,13 +91,19 @@ std::optional<TraceNoise> Listener::study(const ErrorProbe& probe) {
     rms[place] /= heard_.back().scale;
   });
   const double white = probe.white_energy(rms);
-  // A constant compresses exactly. The shortest wave does not, so it takes rough steps first. But
-  // their error is a brake, so if it moves on at all, only exact ones can say for how long.
-  noise.mean = drift(probe, rms, *read, white, Kick::mean);
-  noise.shortest_wave = drift(probe, rms, *read, white, Kick::shortest_wave_roughly);
-  if (noise.shortest_wave.steps > 0.5) {
-    noise.shortest_wave = drift(probe, rms, *read, white, Kick::shortest_wave);
-  }
+  // The error of rough steps is a brake. So if a mode moves on, but not for the whole run, only
+  // exact ones can say for how long.
+  const auto drift_of = [&](Kick kind, bool tries_rough_steps) {
+    if (tries_rough_steps) {
+      Drift found = drift(probe, rms, *read, white, kind, true);
+      if (found.steps >= noise.last_step) found.steps = kForEver;
+      if (found.steps <= 0.5 || found.steps == kForEver) return found;
+    }
+    return drift(probe, rms, *read, white, kind, false);
+  };
+  // A constant compresses exactly, unless a transform of an odd length leaves round-off in it.
+  noise.mean = drift_of(Kick::mean, probe.has_dear_steps);
+  noise.shortest_wave = drift_of(Kick::shortest_wave, true);
   noise.fresh = fresh_noise(probe, noise.level);
   const auto total = [](const Numbers& list) { return std::reduce(list.begin(), list.end()); };
   const double all = total(noise.level) + total(noise.fresh) + total(noise.mean.squared_rate) +
@@ -265,7 +271,7 @@ double Listener::growth(const std::vector<bool>& read) const {
 
 // One mode among millions hides in the noise for thousands of steps, so it is kicked by itself.
 Drift Listener::drift(const ErrorProbe& probe, const Numbers& rms, const std::vector<bool>& read,
-                      double white_energy, Kick kind) const {
+                      double white_energy, Kick kind, bool rough) const {
   const int sign = kind == Kick::mean ? 1 : -1;
   // Each array gets a kick of another size, or two time levels would cancel.
   double kick = 1;
@@ -281,7 +287,7 @@ Drift Listener::drift(const ErrorProbe& probe, const Numbers& rms, const std::ve
   Numbers heights(kDriftSteps + 1);
   for (int step = 0; step <= kDriftSteps; ++step) {
     const auto which = kind == Kick::mean ? round_step(step, probe.last_step) : std::nullopt;
-    if (step > 0) probe.step(which, kind == Kick::shortest_wave_roughly);
+    if (step > 0) probe.step(which, rough);
     for_each_array(probe, [&](auto values, const auto& part, auto place) {
       if (!read[place] || rms[place] == 0) return;
       double sum = 0;

@@ -28,6 +28,8 @@ struct ErrorProbe {
   /// Lends each protected array to a function, as `State::visit` does.
   std::function<void(const std::function<void(const Part&)>&)> for_each_part;
   std::int64_t last_step = 0;
+  /// Whether an exact step may be dear for a constant too.
+  bool has_dear_steps = false;
   /// Takes them through that step, or a typical one. They are so loud that no source counts. A
   /// `rough` step takes far fewer bytes, and its exchanges may be off by a percent.
   std::function<void(std::optional<std::int64_t> steps_done, bool rough)> step;
@@ -59,7 +61,7 @@ class Listener {
   using Numbers = std::vector<double>;
 
   /// The shortest wave changes its sign at each node and each step.
-  enum class Kick : std::uint8_t { mean, shortest_wave, shortest_wave_roughly };
+  enum class Kick : std::uint8_t { mean, shortest_wave };
 
   /// The error after one step, divided by the root of its energy.
   struct Heard {
@@ -82,7 +84,8 @@ class Listener {
   [[nodiscard]] std::optional<std::vector<bool>> arrays_read(const ErrorProbe& probe) const;
   [[nodiscard]] double growth(const std::vector<bool>& read) const;
   [[nodiscard]] Drift drift(const ErrorProbe& probe, const Numbers& rms,
-                            const std::vector<bool>& read, double white_energy, Kick kind) const;
+                            const std::vector<bool>& read, double white_energy, Kick kind,
+                            bool rough) const;
 
   const comm::Communicator* comm_;
   const Traces* traces_;

@@ -254,10 +254,11 @@ bool StepChecks::climb_ladder(bool sources_are_known) {
     top_rung_ = -rungs.first;
     if (!is_round_off(ladder.first() - lowest)) return false;
     top_rung_ = most;
-    // Each of two probes is rounded, and their sum. The lowest rung has the exact route's part.
-    note_round_off(
-        std::max(energy_of(ladder.residual()) / 4,
-                 ladder.takes_short_route() ? energy_of(ladder.first() - lowest) / 2 : 0));
+    const double round_off = energy_of(ladder.residual()) / 4;  // Two probes, and their sum.
+    note_round_off(round_off);
+    // The lowest rung shows an exact route that rounds more, past the scatter of two sketches.
+    if (ladder.takes_short_route() && energy_of(ladder.first() - lowest) / 2 > 2 * round_off)
+      return false;
     return is_round_off(ladder.residual());
   };
   bool linear = holds();

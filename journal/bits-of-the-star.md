@@ -94,3 +94,4 @@ Both runs took more than their `memory_factor` allows.
 ## `Run::pair` stays
 
 It takes any taps on any layout, and `sbx::Derivatives` does not. Such a program would have only plain plans to move to, and would send more.
+That gain is small: a leapfrog solver with a spectral second derivative, on 48^3 and two ranks for 1,500 steps, sent 20.1 times less than raw with it and 19.8 without. Both ended 2e-4 off.

@@ -59,6 +59,8 @@ struct Options {
   std::FILE* progress = stderr;  ///< Where rank 0 prints the progress line. Null: nowhere.
   /// Your word that every step is the same and gives no error energy. It skips the sweep of the
   /// steps, and the verdict.
+  /// Each may take as many steps as the run. It is off since a wrong word goes unseen. Turn it on
+  /// only for a scheme that you have proved. See journal/verdict.md.
   bool validated = false;
   /// If over 0, it takes the place of `tolerance`: each exchanged block's rms error is at most this
   /// share of its own rms, and THE WHOLE RUN HAS NO BOUND. That is why it is off. Set it to

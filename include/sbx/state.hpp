@@ -122,6 +122,9 @@ struct Field {
   Box box{};
   Norm norm = Norm::lossless;
   double bound = 0;
+  /// A restart then keeps the plain sum. It is off since that costs a bit a value under
+  /// `Norm::relative`, and replaces the weighted sum under `Norm::energy`. Turn it on if the step
+  /// conserves the plain one. See journal/checkpoint-codec.md.
   bool preserve_sum = false;
   std::span<const T> weights{};  ///< For `Norm::energy`: one for each value, or one for all.
   /// Makes readers give complex values. The array, grid and box count reals: see `as_reals`.

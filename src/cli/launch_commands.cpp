@@ -50,6 +50,8 @@ void add_job(CLI::App& app, launch::NodeOptions& options) {
   app.add_option("--ranks", settings.ranks, "The total, spread evenly over the machines")
       ->check(CLI::Range(1, kMaxRanks))
       ->required();
+  // A restart on a spare keeps its boxes and prices, and sends a third as much. There are none by
+  // default, since they idle. Give some to any large job. See journal/restart-on-other-boxes.md.
   app.add_option("--spares", settings.spares, "Members that stay idle until a machine fails")
       ->check(CLI::Range(0, kMaxRanks));
   app.add_option("--store", options.store, "The folder for checkpoints and votes")->required();
@@ -167,6 +169,8 @@ Action define_run(CLI::App& app) {
 Action define_supervise(CLI::App& app) {
   const auto limits = std::make_shared<launch::RetryLimits>();
   const auto lacks_libsbx = std::make_shared<bool>();
+  // It lets any program be supervised. It is off since a script may end with 0 though its ranks
+  // have failed. Turn it on only for ranks with no libsbx. See journal/launcher.md.
   app.add_flag("--without-libsbx", *lacks_libsbx,
                "The ranks do not use libsbx, so believe a 0 with no sign of one");
   add_limits(app, *limits);

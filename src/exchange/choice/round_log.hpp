@@ -13,6 +13,8 @@ class RoundLog {
  public:
   /// Appends to the file that `SBX_AUTO_LOG` names. Without it, or on another rank, it does
   /// nothing.
+  /// It is off since only a developer reads it. Set it to see why `auto` chose a level. See
+  /// journal/auto.md.
   explicit RoundLog(int rank);
 
   /// The round that ended with `step` ran with `setting`.

@@ -39,6 +39,8 @@ struct Detail {
 class Recorder {
  public:
   /// Null unless `SBX_HISTORY` names a folder.
+  /// It is off since it writes a record of each exchange. Set it to hold a run to its promises
+  /// afterwards. See journal/promise-check.md.
   static std::unique_ptr<Recorder> from_environment(int rank);
   Recorder(std::filesystem::path folder, int rank, const Detail& detail);
   Recorder(const Recorder&) = delete;

@@ -48,6 +48,13 @@ CheckRecord read_version_4(base::ByteReader& in) {
   return record;
 }
 
+void read_since_version_13(base::ByteReader& in, CheckRecord& record) {
+  const auto read = [&](auto&... values) { (checkpoint::Serial::read(in, values), ...); };
+  read(record.identity.keeps_no_exchange, record.identity.by_route);
+  if (auto& findings = record.findings) read(findings->end_of_sources, findings->reports_sources);
+  read(record.program.cut_is_lone, record.program.has_no_results);
+}
+
 bool well_formed(const StepKind& kind) {
   return std::ranges::all_of(kind.open.spans, [](const Stretch::Span& span) {
     return span.first >= 0 && span.first <= span.last;
@@ -205,17 +212,7 @@ std::optional<CheckRecord> read_record(std::span<const std::byte> bytes, Totals&
     in.fail("its block tolerance is not from 0 to 1");
   if (version > 11 && record.value().identity.recipe)
     checkpoint::Serial::read(in, record.value().identity.recipe.value().by_colours);
-  if (version > 12) {
-    checkpoint::Serial::read(in, record.value().identity.keeps_no_exchange);
-    checkpoint::Serial::read(in, record.value().identity.by_route);
-  }
-  if (version > 12 && record.value().findings) {
-    Findings& findings = record.value().findings.value();
-    checkpoint::Serial::read(in, findings.end_of_sources);
-    checkpoint::Serial::read(in, findings.reports_sources);
-  }
-  if (version > 12) checkpoint::Serial::read(in, record.value().program.cut_is_lone);
-  if (version > 12) checkpoint::Serial::read(in, record.value().program.has_no_results);
+  if (version > 12) read_since_version_13(in, record.value());
   const auto is_whole = [](const Forerunner& one) { return one.outline.sketch.well_formed(); };
   if ((record && !well_formed(*record)) || !std::ranges::all_of(leeway.forerunners, is_whole))
     in.fail("its lists do not match");

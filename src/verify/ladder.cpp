@@ -99,9 +99,16 @@ Sketch Ladder::answer(double amplitude, Seeds seeds) {
     response =
         trial_->response(*source_, identity_->typical_step, identity_->sizes, amplitude, seeds);
   };
+  // Repeated rungs may be compressed, if all that they send is linear in the state. That can only
+  // raise their residual, which then brings the exact test.
+  exchange::Exchanger& exchanger = trial_->exchanger();
+  const bool may_compress = exchanger.takes_lossy_routes() && trial_->may_be_rough() &&
+                            identity_->keeps_no_exchange && identity_->local.exchanges > 0;
+  exchanger.coarsen(may_compress ? 64 * trial_->subject().precision : 0);
   trial_->stage(
       fmt::format("rung {}", amplitude), [&] { trial_->by_short_route(takes_short_route_, take); },
       response);
+  exchanger.coarsen(0);
   return response;
 }
 

@@ -1,5 +1,7 @@
 # What the looks, the saves and the end send
 
+[A later entry](comparing-by-the-star.md) has the present figures, and more designs that failed.
+
 ## The problem
 
 In 600 steps they sent 19.8 raw steps, and the target was 12. **It is missed: they now send 19.9 to 20.9, in three runs.** [A mended bug](bugs/resume-by-local-steps-alone.md) raised them to 25.1, and the changes here won most of that back.

@@ -1,5 +1,7 @@
 # A restart on other boxes
 
+Such a restart now [repeats the tests of linearity and of the energy](comparing-by-the-star.md). The comparison with the store has only a faint and a loud probe, and does not imply them.
+
 ## The problem
 
 With no spare, `sbx-wave`'s mesh turns from 4 x 2 to 2 x 4, and the restart sent 15.7 raw steps. Seating by speed cuts the boxes anew on purpose, so this is no rare case.

@@ -76,7 +76,7 @@ Nothing more may be saved, so the record cannot tell the next start. A note in t
 - A reading before each save is not enough. A flip may come while the checkpoint is coded, so the checksum is compared again after that. It may come after a step has worked out its report, so a restart holds its first reading to the saved energy.
   And a partner's save may come with no reading. In each case that the checkpoint may have the damage, the run takes a second pass.
 - A run with no checkpoints takes a second pass too, at most three times. A flip to 1e38 has entered its ledger by then, which makes that pass far more exact than it need be.
-- A sudden source on a hidden clock looks like a flip, and a restart would lose it. The old refusal therefore comes first under other launchers. Under sbx's own it does not, since every large flip in a silent box would end the job.
+- A sudden source on a hidden clock looks like a flip, and a restart would lose it. The old refusal therefore comes first under other launchers. Under sbx's own it does not, since every large flip in a silent box would end the job. A run that saves nothing is refused there too: its second pass is in the same process, whose clock has run on.
 - A change between two steps goes back at most three times in a run. A body that edits the state by a counter of its own would otherwise be undone at each restart, and never refused.
 
 ## What is caught

@@ -119,6 +119,10 @@ So six shots with no archive keep twelve. With commit 9baefe4c they kept seven: 
 It was taken out again. The fault campaign holds every finished shot to its fallback unless the result is archived, and two of its survey scenarios failed. It is right to: damage to all copies of a piece after that reading
 would cost the whole shot, where it now costs one interval. A survey that needs the room can give an archive.
 
+It is back (`OtherRuns::drop_fallbacks`), but only for a run that has called `no_results`. No later run reads an array or a frame from such a store, and its program has taken what it wanted.
+It is then as safe as any shot that ends before its first save: its one checkpoint has its copies and a majority's manifests, each piece just read whole. Later damage to all copies of a piece costs the shot's steps, if its results are lost too.
+The checker is unchanged. The campaign's surveys keep arrays, so they keep their fallbacks, and it has no survey with `no_results`. Its rule would object to one. `test_other_runs` tests that case.
+
 | Other times to drop it | Why not |
 | --- | --- |
 | As the run itself ends | Its result has only just been written. Tests of a lost result also count on that fallback |

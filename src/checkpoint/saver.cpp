@@ -40,7 +40,7 @@ Saver::Saver(MPI_Comm comm, const Options& options, const Environment& environme
       started_at_s_(environment.started_at_s) {
   watch_archive();
   if (!saves()) return;
-  stop_request_.emplace(options_.folder, is_whole_job());
+  stop_request_.emplace(options_.folder, session_.comm().is_whole_job());
   if (Coordinator* coordinator = session_.coordinator())
     coordinator->on_wait([this] { stop_waiting(); });
   session_.require_machines(options_.copies);
@@ -95,7 +95,7 @@ Restored Saver::restore(const OnLoaded& on_loaded) {
   kept_.begin(found, found.is_new_branch);
   tend_other_runs();
   // A run may end before its first round of agreement does.
-  if (session_.comm().all_reduce(wishes(false).stop ? 1 : 0, MPI_MAX) > 0) {
+  if (session_.comm().any(wishes(false).stop)) {
     agree_to_stop({.stop = true});
     stop();
   }
@@ -140,8 +140,7 @@ Restored Saver::restored_from(const ManifestHead& head, std::int64_t restarts) c
 
 void Saver::settle_energy_doubt() {
   const std::string doubt = std::exchange(energy_doubt_, {});
-  if (!doubt.empty() &&
-      session_.comm().all_reduce(items_.has_medium_changed() ? 1 : 0, MPI_MAX) == 0)
+  if (!doubt.empty() && !session_.comm().any(items_.has_medium_changed()))
     throw Error(Exit::bad_input, doubt);
 }
 

@@ -150,9 +150,7 @@ class Saver {
   /// Codes the state.
   void offer(const Loop::Snapshot& snapshot, Commit kind);
   void end_agreements();
-  bool everywhere(bool holds) const {
-    return session_.comm().all_reduce(holds ? 1 : 0, MPI_MIN) == 1;
-  }
+  bool everywhere(bool holds) const { return session_.comm().all(holds); }
   double now_s() { return session_.host().now_s(); }
   bool saves() const { return options_.every_s > 0 || options_.every_steps > 0; }
 
@@ -186,7 +184,6 @@ class Saver {
   Restored restored_from(const ManifestHead& head, std::int64_t restarts) const;
   /// A stop that gives up the machines needs every run of the program archived.
   std::string why_disks_are_needed();
-  [[nodiscard]] bool is_whole_job();
 
   // These are in saver_groups.cpp.
 

@@ -35,7 +35,8 @@ bool Saver::may_stop_tests() {
 void Saver::agree_to_stop(const Wishes& agreed) {
   stopping_ |= agreed.stop || agreed.restart;
   leaving_machines_ |= agreed.stop;
-  if (agreed.stop && session_.comm().rank() == 0 && !is_whole_job()) stop_relay::tell();
+  if (agreed.stop && session_.comm().rank() == 0 && !session_.comm().is_whole_job())
+    stop_relay::tell();
   if (agreed.stop && stop_request_)
     stop_request_->note_agreed(options_.wall_time_limit_s, started_at_s_);
 }
@@ -106,11 +107,11 @@ std::string Saver::stop_with_other_threads(const std::string& failure) {
 
 bool Saver::stores_get_tested() {
   const bool has_meeting = teams::word() || pulse::is_under_node();
-  return !is_whole_job() && everywhere(has_meeting && !options_.archive.empty());
+  return !session_.comm().is_whole_job() && everywhere(has_meeting && !options_.archive.empty());
 }
 
 Error Saver::conclude_stop(std::string failure) {
-  if (leaving_machines_ && !is_whole_job()) {
+  if (leaving_machines_ && !session_.comm().is_whole_job()) {
     const auto archives = [](const Saver* saver) { return !saver->options_.archive.empty(); };
     const bool has_archive = !everywhere(std::ranges::none_of(covered_savers(), archives));
     if (failure.empty() && has_archive && !everywhere(teams::word() || pulse::is_under_node())) {
@@ -152,7 +153,7 @@ void Saver::heed_signal() {
 
 void Saver::heed_stop() {
   if (kept_.phase() != Kept::Phase::finished) return;
-  if (session_.comm().all_reduce(wants_stop() ? 1 : 0, MPI_MAX) == 0) return;
+  if (!session_.comm().any(wants_stop())) return;
   // A run that is under way hears the stop itself.
   if (!everywhere(!RunUnderWay::is_any_elsewhere())) return;
   // 75 gives up the disks. If that would lose the end, the work has its best chance now.

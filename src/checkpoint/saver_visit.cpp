@@ -36,21 +36,16 @@ void Saver::watch_archive() {
   });
 }
 
-bool Saver::is_whole_job() {
-  int job_size = 0;
-  MPI_Comm_size(MPI_COMM_WORLD, &job_size);
-  return session_.comm().size() == job_size;
-}
-
 std::string Saver::why_disks_are_needed() {
   std::string archive;
   // A slower team may yet open and archive such a run.
   if (!stores_get_tested()) {
     // A run on the job's other ranks may be archiving just now, and answers for itself.
     const auto opened = EarlierRuns()->opened;
-    session_.await([opened, only_at_rest = !is_whole_job()](Coordinator& coordinator) {
-      return coordinator.other_runs().find_unarchived(opened, only_at_rest);
-    });
+    session_.await(
+        [opened, only_at_rest = !session_.comm().is_whole_job()](Coordinator& coordinator) {
+          return coordinator.other_runs().find_unarchived(opened, only_at_rest);
+        });
     if (Coordinator* coordinator = session_.coordinator())
       archive = coordinator->other_runs().archive_behind();
   }
@@ -106,11 +101,9 @@ std::string Saver::why_unfit(const Manifest& visited) const {
       return "its series " + index.item.name + " has another grid, type or norm, or a looser bound";
   }
   // Following would take the store from a run that is using it.
-  int job_size = 0;
-  MPI_Comm_size(MPI_COMM_WORLD, &job_size);
   const int size = session_.comm().size();
   const auto beside = std::min<std::int64_t>(size, std::ssize(visited.state().pieces));
-  return size + beside <= job_size ? "other ranks of this job may be running it" : "";
+  return size + beside <= comm::job_size() ? "other ranks of this job may be running it" : "";
 }
 
 bool Saver::can_read_visited() {
@@ -135,8 +128,7 @@ void Saver::tend_other_runs() {
   };
   if (!session_.from_root<bool>(is_first)) return;
   const auto has_more = [this] { return session_.coordinator()->other_runs().has_unmaintained(); };
-  while (session_.from_root<bool>(has_more) &&
-         session_.comm().all_reduce(wants_stop() ? 1 : 0, MPI_MAX) == 0) {
+  while (session_.from_root<bool>(has_more) && !session_.comm().any(wants_stop())) {
     session_.await(
         [](Coordinator& coordinator) { return coordinator.other_runs().maintain_next(); });
   }

@@ -165,6 +165,18 @@ std::string Communicator::first_of(const std::string& text) const {
   return first < size_ ? broadcast(text, first) : "";
 }
 
+int job_size() {
+  int size = 0;
+  MPI_Comm_size(MPI_COMM_WORLD, &size);
+  return size;
+}
+
+void Communicator::require_same(std::int64_t value, const std::string& rule) const {
+  std::array highest{value, ~value};
+  start_all_reduce(std::span<std::int64_t>(highest), MPI_MAX).wait();
+  if (highest[0] != ~highest[1]) throw Error(Exit::bad_input, rule);
+}
+
 void Communicator::refuse_together(const std::string& complaint) const {
   if (const auto first = first_of(complaint); !first.empty()) throw Error(Exit::bad_input, first);
 }

@@ -49,6 +49,9 @@ Request start_sum(MPI_Comm comm, std::span<int> values);
 
 struct JoinedSums;
 
+/// The ranks of `MPI_COMM_WORLD`.
+int job_size();
+
 /// A private duplicate of a communicator. MPI's errors on it become `Error`, and every call that
 /// blocks does so in `wait_until`. One message holds less than 2 GiB. No message of one ever
 /// reaches another: see shared_comm.hpp.
@@ -130,6 +133,12 @@ class Communicator {
   [[nodiscard]] std::string first_of(const std::string& text) const;
   /// Throws `Exit::bad_input` on every rank with the first complaint that is not empty.
   void refuse_together(const std::string& complaint) const;
+  [[nodiscard]] bool any(bool holds) const { return all_reduce(holds ? 1 : 0, MPI_MAX) > 0; }
+  [[nodiscard]] bool all(bool holds) const { return !any(!holds); }
+  /// Throws `Exit::bad_input` with this `rule` unless all ranks give one value.
+  void require_same(std::int64_t value, const std::string& rule) const;
+  /// Not collective.
+  [[nodiscard]] bool is_whole_job() const { return size() == job_size(); }
 
  private:
   friend class LateSum;

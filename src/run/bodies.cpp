@@ -94,7 +94,7 @@ void Run::Impl::warn_of_untold_end() {
 void Run::Impl::require_told_end(Ending ending) {
   const auto step = body_.untold_end();
   if (!step || ending != Ending::for_good || steps_done() == *step || steps_done() == last_step_ ||
-      comm_.all_reduce(has_results() ? 1 : 0, MPI_MAX) == 0)
+      !comm_.any(has_results()))
     return;
   throw Error(Exit::bad_input,
               fmt::format("an older sbx finished this run at step {}, and if its loop had ended "
@@ -152,11 +152,16 @@ void Run::Impl::require_no_end() const {
                           steps_done()));
 }
 
-void Run::Impl::note_clients_step() {
+void Run::Impl::note_step_in_group(std::int64_t step) {
+  checkpointer_.turn().note_step(step);
+  lift_seals();
   body_.begin_step();
   pass_ended_members();
+}
+
+void Run::Impl::note_clients_step() {
+  note_step_in_group(step_);
   checkpointer_.turn().is_member() ? body_.open() : body_.close();
-  lift_seals();
   note_cut(Cut::end_step);
   if (!body_.is_open() && steps_done() == last_step_) seal(Place::last_end_step);
 }
@@ -185,9 +190,7 @@ void Run::Impl::end_here(Ending ending) {
   if (protects_ && !restored_)
     throw Error(Exit::bad_input, "end_here must come after begin or restore");
   require_no_exception();
-  const int own = static_cast<int>(ending);
-  if (comm_.all_reduce(own, MPI_MIN) != comm_.all_reduce(own, MPI_MAX))
-    throw Error(Exit::bad_input, "give end_here the same ending on every rank");
+  comm_.require_same(static_cast<int>(ending), "give end_here the same ending on every rank");
   comm_.refuse_together(why_end_is_ignored());
   require_told_end(ending);
   const bool is_news = ending == Ending::for_good && !body_.has_ended_for_good(last_step_);
@@ -208,7 +211,7 @@ void Run::Impl::end_here(Ending ending) {
 // This may be the run whose `step` the loop asks, and the next start would add a term again.
 void Run::Impl::end_with_partner() {
   const bool ends = body_.ends_with_partner() && steps_done() < last_step_;
-  if (comm_.all_reduce(ends ? 1 : 0, MPI_MAX) == 0) return;
+  if (!comm_.any(ends)) return;
   body_.end(Ending::for_good, last_step_);
   checkpointer_.note_change();
 }
@@ -222,8 +225,7 @@ void Run::Impl::require_whole_bodies(const char* call) {
   const auto runs = group();
   const bool matters =
       std::ranges::any_of(runs, &Impl::stores_) && (runs.size() > 1 || has_results());
-  if (comm_.all_reduce(matters && std::ranges::any_of(runs, &Impl::has_open_body) ? 1 : 0,
-                       MPI_MAX) > 0) {
+  if (comm_.any(matters && std::ranges::any_of(runs, &Impl::has_open_body))) {
     throw Error(
         Exit::bad_input,
         fmt::format(

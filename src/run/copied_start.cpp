@@ -36,10 +36,9 @@ void Run::Impl::find_copied_arrays() {
     run::State& state = of(*turn).state_;
     for (std::size_t array = 0; array < state.size(); ++array) others.insert(state.digest(array));
   }
-  if (comm_.all_reduce(others.empty() ? 0 : 1, MPI_MIN) == 0) return;
+  if (comm_.any(others.empty())) return;
   for (std::size_t array = 0; array < state_.size(); ++array) {
-    if (comm_.all_reduce(others.contains(state_.digest(array)) ? 1 : 0, MPI_MIN) > 0)
-      copied_arrays_.push_back(array);
+    if (comm_.all(others.contains(state_.digest(array)))) copied_arrays_.push_back(array);
   }
 }
 
@@ -53,8 +52,7 @@ void Run::Impl::keep_copied_arrays() {
 // An array that was a copy then and is one now stands for the same line of the program. In a later
 // pass of the leader, that line gives the window a new start.
 void Run::Impl::recall_copied_arrays() {
-  if (copied_arrays_.empty() || steps_done() == 0 ||
-      comm_.all_reduce(checkpointer_.turn().is_behind() ? 1 : 0, MPI_MAX) > 0)
+  if (copied_arrays_.empty() || steps_done() == 0 || comm_.any(checkpointer_.turn().is_behind()))
     return;
   std::erase_if(copied_arrays_, [this](std::size_t array) {
     return !checkpointer_.kept()->has_restored(kept_name(array));

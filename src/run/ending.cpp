@@ -86,9 +86,7 @@ void run::abort_job(Exit exit) {
 }
 
 void run::note_end_for_pass(const comm::Communicator& comm, const CheckpointOptions& options) {
-  int job_size = 0;
-  MPI_Comm_size(MPI_COMM_WORLD, &job_size);
-  if (comm.size() == job_size || options.archive.empty()) return;
+  if (comm.is_whole_job() || options.archive.empty()) return;
   if (!teams::word() && !pulse::is_under_node()) return;
   teams::note_stop({.is_first_rank = comm.rank() == 0, .has_archive = true});
   pulse::team_has_stopped(true);

@@ -20,6 +20,12 @@ std::string why_frames_differ(const std::string& series) {
   return "the other folder's frames of " + series + " are not what is asked for";
 }
 
+/// The stored totals, under the terms of this run's, and the rest of the record.
+auto read_ledger(run::Totals totals, std::span<const std::byte> ledger) {
+  auto record = ledger.empty() ? std::nullopt : run::read_record(ledger, totals);
+  return std::pair(std::move(totals), std::move(record));
+}
+
 }  // namespace
 
 std::string Run::Impl::why_unsuited(const run::Totals& totals, std::int64_t steps) const {
@@ -39,12 +45,11 @@ std::string Run::Impl::why_unsuited(const run::Totals& totals, std::int64_t step
 // A later run may rightly differ from its store, if an earlier one has been taken again.
 void Run::Impl::spare_running_job() {
   static std::atomic<bool> has_run = false;
-  const bool is_first = comm_.all_reduce(has_run.exchange(true) ? 0 : 1, MPI_MIN) == 1;
+  const bool is_first = !comm_.any(has_run.exchange(true));
   if (!is_first || driver_ != run::Driver::sbx) return;
   checkpointer_.visit_running_job([this](const checkpoint::Visited& visited) {
     const checkpoint::Moment& moment = visited.restored.moment;
-    run::Totals totals = accounts_.totals();
-    auto stored = moment.ledger.empty() ? std::nullopt : run::read_record(moment.ledger, totals);
+    auto [totals, stored] = read_ledger(accounts_.totals(), moment.ledger);
     const std::int64_t steps = moment.step - totals.steps_given_up;
     if (!stored || !stored->place || stored->place->outdated ||
         stored->place->replaced_before != 0 || !totals.leeway.inputs.empty() || steps == 0 ||
@@ -52,7 +57,7 @@ void Run::Impl::spare_running_job() {
       return;
     }
     const std::string& job = stored->identity.job;
-    if (comm_.all_reduce(!job.empty() && job == pulse::job() ? 1 : 0, MPI_MAX) > 0) return;
+    if (comm_.any(!job.empty() && job == pulse::job())) return;
     exchanger_.begin(visited.restored.restarts, moment.step);
     run::Checks(subject_of(solver_, last_step_), options_, true)
         .refuse_if_other(std::move(stored), steps);
@@ -61,16 +66,14 @@ void Run::Impl::spare_running_job() {
 
 // The comparison of solvers covers all of a run that has no body and no `Bytes`.
 bool Run::Impl::needs_mark() const {
-  const bool has_more = has_body_ || !std::ranges::all_of(bytes_, &Bytes::is_note);
+  const bool has_more = has_body_ || !bytes_.empty();
   const bool is_unnamed = checkpoint::fingerprint_of(options_.checkpoint).empty();
-  return comm_.all_reduce(has_more && is_unnamed ? 1 : 0, MPI_MAX) > 0 &&
-         !checks_.was_opened_before_restart();
+  return comm_.any(has_more && is_unnamed) && !checks_.was_opened_before_restart();
 }
 
 void Run::Impl::follow_another_folder() {
   const auto is_too_lossy = [this](const checkpoint::Stage& stage, auto ledger) {
-    run::Totals totals = accounts_.totals();
-    if (!ledger.empty()) run::read_record(ledger, totals);
+    const run::Totals totals = read_ledger(accounts_.totals(), ledger).first;
     const bool is_audited_again = stage.is_finished && !stage.request.empty() &&
                                   totals.ledger.spent() > 0 &&
                                   request_.lowers_tolerance(totals.leeway);
@@ -78,13 +81,11 @@ void Run::Impl::follow_another_folder() {
            !request_.why_unmet(totals.leeway, totals.ledger).empty();
   };
   const auto is_of_this_command = [this](const checkpoint::Stage& /*stage*/, auto ledger) {
-    run::Totals totals = accounts_.totals();
-    const auto record = ledger.empty() ? std::nullopt : run::read_record(ledger, totals);
+    const auto record = read_ledger(accounts_.totals(), ledger).second;
     return record && record->place && run::has_this_command(*record->place);
   };
   const auto is_not_of_this_job = [this](const checkpoint::Stage& /*stage*/, auto ledger) {
-    run::Totals totals = accounts_.totals();
-    const auto record = ledger.empty() ? std::nullopt : run::read_record(ledger, totals);
+    const auto record = read_ledger(accounts_.totals(), ledger).second;
     return !record || pulse::job().empty() || record->identity.job != pulse::job() ||
            record->identity.start >= pulse::start();
   };
@@ -101,8 +102,7 @@ void Run::Impl::follow_another_folder() {
   std::optional<run::Pass> proven;
   while (const auto visited = checkpointer_.visit()) {
     const checkpoint::Moment& moment = visited->restored.moment;
-    run::Totals totals = accounts_.totals();
-    auto stored = moment.ledger.empty() ? std::nullopt : run::read_record(moment.ledger, totals);
+    auto [totals, stored] = read_ledger(accounts_.totals(), moment.ledger);
     const std::int64_t steps = moment.step - totals.steps_given_up;
     if (steps == 0 || (stored && checks_.is_of_this_start(*stored))) continue;
     book_restart(totals, visited->restored, stored ? stored->restart_cost : 0);
@@ -134,7 +134,7 @@ void Run::Impl::follow_another_folder() {
     }
     if (why.empty()) {
       const bool follows = checkpointer_.follow_visited(branches);
-      has_branched_ = follows && branches;
+      resumed_.has_branched = follows && branches;
       if (follows) return;
       if (pass.run != 0) proven = pass;
       why = "its job has replaced it";
@@ -148,23 +148,22 @@ void Run::Impl::follow_another_folder() {
   if (!note.empty()) warn(note);
 }
 
-void Run::Impl::check_recalls(bool was_finished) {
-  was_finished_ = was_finished;
-  has_old_recalls_ = steps_done() > 0 && !accounts_.totals().leeway.recalls.empty();
-  if (!has_old_recalls_) return;
+void Run::Impl::check_recalls() {
+  resumed_.has_old_recalls = steps_done() > 0 && !accounts_.totals().leeway.recalls.empty();
+  if (!resumed_.has_old_recalls) return;
   if (checks_.is_own_restart()) return inputs_.follow_replaced_arrays();
   // Whether a finished run is given more steps shows only once it takes one.
-  if (was_finished && steps_done() < last_step_) return;
+  if (resumed_.was_finished && steps_done() < last_step_) return;
   require_present_recalls(false);
   // A partner's further steps are saved together with this run's.
   const auto& links = checkpointer_.turn().cut().links;
   const bool has_partner = std::ranges::any_of(links, &checkpoint::Link::has_alternated);
-  if (comm_.all_reduce(has_partner ? 1 : 0, MPI_MAX) > 0) inputs_.follow_replaced_arrays();
+  if (comm_.any(has_partner)) inputs_.follow_replaced_arrays();
 }
 
 void Run::Impl::require_present_recalls(bool has_stepped) {
-  if (!has_old_recalls_) return;
-  if (has_stepped && was_finished_) return inputs_.follow_replaced_arrays();
+  if (!resumed_.has_old_recalls) return;
+  if (has_stepped && resumed_.was_finished) return inputs_.follow_replaced_arrays();
   comm_.refuse_together(inputs_.why_overtaken());
 }
 
@@ -175,11 +174,11 @@ void Run::Impl::heed_dropped_series() {
     throw Error(Exit::bad_input, why_frames_differ(series) +
                                      ". Give this folder a new name, and a new archive or none");
   }
-  why_stale_ = why_frames_differ(series);
+  resumed_.why_stale = why_frames_differ(series);
 }
 
 void Run::Impl::leave_original(const std::string& series) {
-  if (!has_branched_ || ended_ || step_ != first_step_) return;
+  if (!resumed_.has_branched || ended_ || step_ != first_step_) return;
   watched([&] {
     checkpointer_.kept()->forget_series(series);
     if (steps_done() == 0) return;
@@ -190,8 +189,8 @@ void Run::Impl::leave_original(const std::string& series) {
 }
 
 void Run::Impl::note_missing_results(const std::string& what) {
-  if (!may_lack_results_ || step_ != first_step_ || steps_done() == 0) return;
-  why_stale_ = "the other folder's run did not keep " + what;
+  if (!resumed_.may_lack_results || step_ != first_step_ || steps_done() == 0) return;
+  resumed_.why_stale = "the other folder's run did not keep " + what;
 }
 
 }  // namespace sbx

@@ -73,9 +73,9 @@ void Ghosts::allow_erasing() {
 
 Bytes Ghosts::item() {
   has_begun_ = true;
-  has_halo_ = comm_->all_reduce(state_->has_halo() ? 1 : 0, MPI_MAX) > 0;
+  has_halo_ = comm_->any(state_->has_halo());
   if (has_halo_) {
-    may_erase_ = comm_->all_reduce(may_erase_ ? 1 : 0, MPI_MIN) > 0;
+    may_erase_ = comm_->all(may_erase_);
     initial_ = state_->ghosts();
     initial_digests_ = state_->digests();
   }
@@ -169,7 +169,7 @@ bool Ghosts::has_erased_cells() {
     for_each_cell((*state_)[array], ghosts,
                   [&](auto value, auto, auto) { has = has || is_erased_ghost(value); });
   }
-  return comm_->all_reduce(has ? 1 : 0, MPI_MAX) > 0;
+  return comm_->any(has);
 }
 
 void Ghosts::put_back(std::size_t array, const StoredGhosts& stored) {
@@ -242,14 +242,19 @@ std::vector<std::uint64_t> Ghosts::changed_regions() {
   return regions;
 }
 
-bool Ghosts::needs_test() {
-  return is_lossy_ && comm_->all_reduce(changed_regions() != tested_regions_ ? 1 : 0, MPI_MAX) > 0;
-}
+bool Ghosts::needs_test() { return is_lossy_ && comm_->any(changed_regions() != tested_regions_); }
 
 // The step of a lossy run is always the same, so `needs_test` asks for all that it needs.
 bool Ghosts::may_meet_lost_cells(std::int64_t steps_done) {
   if (!has_lost_cells_ || erases() || steps_done < first_untested_step_) return false;
   return has_lost_cells_ = has_erased_cells();
+}
+
+void Ghosts::require_step_to_test() const {
+  if (!has_halo_ || has_step_to_test_) return;
+  throw Error(Exit::bad_input,
+              "ghost cells fit only their own boxes, so sbx must test that the step fills them "
+              "before it reads them. Call calibrate after restore");
 }
 
 void Ghosts::require_tested(std::int64_t steps_done) const {

@@ -61,6 +61,10 @@ class Ghosts {
   /// Takes up to `count` steps from `steps_done` on with three fills of the erased cells, for as
   /// long as any is left. Throws `Exit::bad_input` unless the results agree.
   void require_unread(Trial& trial, std::int64_t steps_done, std::int64_t count);
+  [[nodiscard]] bool has_halo() const { return has_halo_; }
+  /// A loop on `end_step` must lend its step, if it has a halo. Neither sends anything.
+  void note_step_to_test() { has_step_to_test_ = true; }
+  void require_step_to_test() const;
   /// For a step that the client has just taken from `steps_done`. It sends nothing.
   void require_tested(std::int64_t steps_done) const;
 
@@ -77,6 +81,7 @@ class Ghosts {
   State* state_;
   bool has_halo_ = false;
   bool has_begun_ = false;
+  bool has_step_to_test_ = false;
   bool may_erase_ = false;
   bool is_lossy_ = false;
   bool has_other_boxes_ = false;   ///< Than the checkpoint's.

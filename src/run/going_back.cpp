@@ -197,7 +197,7 @@ void Run::Impl::settle_doubt() {
       const double limit = doubt.jumps.front().limit;
       const bool fits =
           doubt.foreseen.lowest - limit <= energy && energy <= doubt.foreseen.highest + limit;
-      is_misread = comm_.all_reduce(fits ? 1 : 0, MPI_MAX) > 0;
+      is_misread = comm_.any(fits);
       watch_.replayed_steps += trial.steps_taken();
     });
   }
@@ -256,7 +256,7 @@ void Run::Impl::begin_or_end_step_sum() {
     fires = false;
     for (auto n = steps_done(); n < watch_.sources_known_until && !fires; ++n)
       fires = std::ranges::any_of(solver_.sources(n), [](double value) { return value != 0; });
-    fires = comm_.all_reduce(fires ? 1 : 0, MPI_MAX) > 0;
+    fires = comm_.any(fires);
   }
   if (fires && findings->has_net_input && !findings->reports_sources) {
     checks_.with_lenient_trial([&](run::Trial& trial) {
@@ -298,19 +298,17 @@ void Run::Impl::check_step_sum() {
     is_damaged = !(jump.imbalance <= jump.limit);
     // A faint term that is not linear is in the sum too, but it comes again. Many steps are sooner
     // repeated by going back.
-    if (comm_.all_reduce(is_damaged ? 1 : 0, MPI_MIN) > 0 && may_replay() &&
-        jump.last_step - jump.first_step <= kFreeReplays) {
+    if (comm_.all(is_damaged) && may_replay() && jump.last_step - jump.first_step <= kFreeReplays) {
       is_damaged = !(sum->error_by_replay(trial, identity, findings) <= budget);
       watch_.replayed_steps += trial.steps_taken();
     }
     // Steps that are taken again must find the sources that the real ones had.
-    if (!findings.linear_in_sources && comm_.all_reduce(is_damaged ? 1 : 0, MPI_MIN) > 0)
+    if (!findings.linear_in_sources && comm_.all(is_damaged))
       is_damaged = checks_.has_same_sources(trial);
     is_damaged = is_damaged && !trial.read_erased_frame();
   });
   jump.energy_before = peak;
-  if (comm_.all_reduce(is_damaged ? 1 : 0, MPI_MIN) > 0 && !has_other_cause(jump))
-    go_back_for(jump);
+  if (comm_.all(is_damaged) && !has_other_cause(jump)) go_back_for(jump);
 }
 
 // Noise that the prices had missed, or an edit of the step, ends the pass in its own way. A look at
@@ -349,7 +347,7 @@ void Run::Impl::answer(const run::Jump& jump) {
   if (may_replay() && !doom(accounts_.totals())) {
     checks_.with_lenient_trial([&](run::Trial& trial) {
       const bool seems_own = run::is_solvers_own(trial, jump, checks_.record().identity.sizes);
-      is_own = comm_.all_reduce(seems_own || trial.read_erased_frame() ? 1 : 0, MPI_MAX) > 0;
+      is_own = comm_.any(seems_own || trial.read_erased_frame());
       watch_.replayed_steps += trial.steps_taken();
     });
   }
@@ -366,7 +364,7 @@ void Run::Impl::go_back_for(const run::Jump& jump) {
 
   // A source on a clock of the solver's own looks the same, and is refused unless a launcher would
   // show by a restart that it is none. A second pass in this process would only lose it.
-  if (comm_.all_reduce(pulse::job().empty() || !saves() ? 1 : 0, MPI_MAX) > 0) {
+  if (comm_.any(pulse::job().empty() || !saves())) {
     const run::Totals totals = accounts_.exact();
     try {
       checks_.note_energy(totals.energy_step, totals.ledger.energy(), totals.ledger.spent());
@@ -376,7 +374,7 @@ void Run::Impl::go_back_for(const run::Jump& jump) {
                                                describe(setback), error.what()));
     }
   }
-  if (saves() && comm_.all_reduce(watch_.notes.add(setback) ? 1 : 0, MPI_MAX) > 0) {
+  if (saves() && comm_.any(watch_.notes.add(setback))) {
     throw Error(Exit::halted, describe(setback) +
                                   ". Nothing more is saved. A restart, or the same command, goes "
                                   "back to the last checkpoint");

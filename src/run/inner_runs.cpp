@@ -78,7 +78,7 @@ bool Run::Impl::is_of_lost_outer_pass(const run::CheckRecord& stored) {
                        (!bytes_.empty() || checkpointer_.kept()->has_results() ||
                         !checkpointer_.kept()->array_steps()->empty()) &&
                        std::ranges::none_of(checkpointer_.turn().outer_runs(), is_outer);
-  return comm_.all_reduce(is_lost ? 1 : 0, MPI_MAX) > 0;
+  return comm_.any(is_lost);
 }
 
 }  // namespace sbx

@@ -292,7 +292,7 @@ void Inputs::note_removals() {
            !fs::exists(normal(folder_ / input.folder), unknown) && !unknown;
   };
   const bool any = comm_->rank() == 0 && std::ranges::any_of(inputs, is_removed);
-  if (comm_->all_reduce(any ? 1 : 0, MPI_MAX) == 0) return;
+  if (!comm_->any(any)) return;
   for (Input& input : inputs) input.is_scratch = true;
 }
 
@@ -309,7 +309,7 @@ std::string Inputs::why_stale(const Leeway& leeway) const {
 bool Inputs::may_have_changed() const {
   const bool may =
       std::ranges::any_of(leeway_->inputs, &Input::is_scratch) || !why_stale(*leeway_).empty();
-  return comm_->all_reduce(may ? 1 : 0, MPI_MAX) > 0;
+  return comm_->any(may);
 }
 
 bool Inputs::is_foreign(const Input& input) const {

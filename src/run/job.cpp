@@ -155,9 +155,7 @@ void join_job(MPI_Comm all, Teams teams) {
     throw Error(Exit::bad_input, "join_job must say the same of the teams on every rank");
   }
   teams::note_joined(teams);
-  int ranks = 0;
-  MPI_Comm_size(MPI_COMM_WORLD, &ranks);
-  pulse::is_one_of(ranks);
+  pulse::is_one_of(comm::job_size());
 }
 
 }  // namespace sbx

@@ -84,7 +84,7 @@ void Run::Impl::require_left_out_unchanged() {
     }
   }
   // A `save` may be collective, so all ranks go on or none.
-  if (comm_.all_reduce(changes.empty() && why.empty() ? 0 : 1, MPI_MAX) == 0) return;
+  if (comm_.all(changes.empty() && why.empty())) return;
 
   std::set<std::uint64_t> of_members;
   for (Impl* member : group()) {

@@ -14,10 +14,6 @@ namespace {
 
 using Share = std::vector<std::byte>;
 
-bool on_all_ranks(const comm::Communicator& comm, bool holds) {
-  return comm.all_reduce(holds ? 1 : 0, MPI_MIN) == 1;
-}
-
 /// Collective. What the item holds once it has been given these too.
 Share after_loading(const comm::Communicator& comm, const Bytes& item,
                     std::span<const Share> shares) {
@@ -34,7 +30,7 @@ Share after_loading(const comm::Communicator& comm, const Bytes& item,
 /// Collective. Clears the item if it can and anything was saved. Returns what it then holds.
 Share after_clearing(const comm::Communicator& comm, const Bytes& item, const Share& first,
                      std::span<const Share> shares) {
-  if (on_all_ranks(comm, !item.clear) || on_all_ranks(comm, shares.empty())) return first;
+  if (comm.all(!item.clear) || comm.all(shares.empty())) return first;
   std::string failure;
   try {
     if (item.clear) item.clear();
@@ -92,7 +88,7 @@ std::string load_copy(const comm::Communicator& comm, const Bytes& item, const S
                       std::span<const Share> shares) {
   Share copy = shares.empty() ? Share() : shares.front();
   comm.broadcast(copy, 0);
-  if (!on_all_ranks(comm, std::ranges::count(shares, copy) == std::ssize(shares))) {
+  if (!comm.all(std::ranges::count(shares, copy) == std::ssize(shares))) {
     return fmt::format(
         "per_rank says that each rank has a copy of '{}', but the saved ranks had different "
         "bytes. Resume on the ranks and boxes that they had, or set it to share if it is one",
@@ -131,9 +127,8 @@ LoadedShares::LoadedShares(const comm::Communicator& comm, std::span<const Clien
     if (!item.image) entries_[item.name].item = &item;
   }
   for (auto& [name, entry] : entries_) {
-    const int own = static_cast<int>(entry.item->per_rank);
-    if (comm.all_reduce(own, MPI_MIN) != comm.all_reduce(own, MPI_MAX))
-      throw Error(Exit::bad_input, fmt::format("give '{}' the same per_rank on every rank", name));
+    comm.require_same(static_cast<int>(entry.item->per_rank),
+                      fmt::format("give '{}' the same per_rank on every rank", name));
     entry.first = entry.item->save();
     if (entry.item->per_rank == PerRank::undeclared && comm.rank() == 0) warn_under_launcher(name);
   }
@@ -160,16 +155,16 @@ std::string LoadedShares::load(const Entry& entry, const checkpoint::SavedLayout
   const Bytes& item = *entry.item;
   const std::span shares(entry.shares);
   const bool is_in_place =
-      on_all_ranks(comm, saved.ranks == comm.size() && (item.fits_any_box || saved.has_same_boxes));
+      comm.all(saved.ranks == comm.size() && (item.fits_any_box || saved.has_same_boxes));
   if (!is_in_place && item.per_rank == PerRank::copy)
     return load_copy(comm, item, entry.first, shares);
   if (!is_in_place && item.per_rank == PerRank::undeclared) {
     const std::uint64_t first = base::checksum(entry.first);
     const bool began_alike = comm.all_reduce(first, MPI_BOR) == comm.all_reduce(first, MPI_BAND);
     const auto unchanged = began_alike ? std::ranges::count(shares, entry.first) : 0;
-    if (on_all_ranks(comm, unchanged == std::ssize(shares))) return "";
-    const bool is_rank_0s = on_all_ranks(
-        comm, comm.rank() == 0 ? shares.size() == 1 : shares.empty() && entry.first.empty());
+    if (comm.all(unchanged == std::ssize(shares))) return "";
+    const bool is_rank_0s =
+        comm.all(comm.rank() == 0 ? shares.size() == 1 : shares.empty() && entry.first.empty());
     if (!is_rank_0s || saved.ranks == 1)
       return ask_for_per_rank(item.name, saved.ranks, comm.size());
   }

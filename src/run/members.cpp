@@ -47,8 +47,7 @@ std::uint64_t key_of(const std::string& name, std::uint64_t digest) {
 void Run::Impl::admit_members() {
   const auto runs = members();
   const auto present = present_runs(comm_, checkpointer_.turn());
-  const bool is_new_pass =
-      comm_.all_reduce(std::ranges::any_of(runs, &Impl::steps_done) ? 1 : 0, MPI_MAX) == 0;
+  const bool is_new_pass = !comm_.any(std::ranges::any_of(runs, &Impl::steps_done));
   std::string why;
   for (Impl* run : runs) {
     if (why.empty()) why = run->why_refused_before();
@@ -85,7 +84,7 @@ std::string Run::Impl::why_not_saved_with(Impl& other, std::span<const std::uint
   // As in the stores of sbx 0.3, which saved each alone.
   const bool are_under_way = has_steps_left() && other.has_steps_left() && other.steps_done() > 0;
   if (!own.cut().links.empty() || other.step_ != other.first_step_ || step_ == other.step_ ||
-      !(are_under_way || has_store_of_0_3_))
+      !(are_under_way || resumed_.has_store_of_0_3))
     return "";
   return cannot_resume(
       fmt::format("they were saved apart, at steps {} and {}. Step each alone to its end, or start",
@@ -121,7 +120,7 @@ void Run::Impl::require_members(bool has_stepped) {
 
 void Run::Impl::require_whole_group() {
   bool& has_news = checkpointer_.turn().declared()->has_news;
-  if (comm_.all_reduce(has_news ? 1 : 0, MPI_MAX) > 0) admit_members();
+  if (comm_.any(has_news)) admit_members();
   require_members(true);
 }
 
@@ -204,7 +203,7 @@ void Run::Impl::note_changed_bytes() {
 
 void Run::Impl::require_handed_bytes() {
   if (!stores_) return;
-  if (comm_.all_reduce(former_.misses_handed_bytes ? 1 : 0, MPI_MIN) == 0) return;
+  if (!comm_.all(former_.misses_handed_bytes)) return;
   throw Error(
       Exit::bad_input,
       fmt::format(

@@ -62,12 +62,12 @@ void Run::Impl::check_inputs(bool had_reached_budget) {
   if (steps_done() > 0 && !checks_.is_own_restart()) {
     comm_.refuse_together(inputs_.why_displaced());
     // No program must start over in each of its starts.
-    why_stale_ = comm_.first_of(inputs_.why_early_read_is_stale());
-    if (!why_stale_.empty() &&
+    resumed_.why_stale = comm_.first_of(inputs_.why_early_read_is_stale());
+    if (!resumed_.why_stale.empty() &&
         (driver_ != run::Driver::sbx || accounts_.totals().steps_given_up > 0)) {
       throw Error(Exit::bad_input,
                   fmt::format("the store holds step {}, but {}. Give this run a new folder",
-                              steps_done(), why_stale_));
+                              steps_done(), resumed_.why_stale));
     }
   }
   if (stores_) inputs_.note_arrays(checkpointer_.kept()->array_steps());
@@ -89,7 +89,7 @@ void Run::Impl::warn_of_futile_pass(bool was_finished) {
 
 bool Run::Impl::is_pass_futile() {
   const bool is = std::ranges::any_of(group(), &Impl::ends_pass_first_);
-  return comm_.all_reduce(is ? 1 : 0, MPI_MAX) > 0;
+  return comm_.any(is);
 }
 
 std::string Run::Impl::why_unmet(const run::Totals& totals) const {
@@ -139,7 +139,7 @@ bool Run::Impl::audit(double bearable) {
   checkpoint::Turn& turn = checkpointer_.turn();
   const bool is_alone =
       driver_ == run::Driver::sbx && (has_skipped_partner(comm_, turn) || turn.has_lost_partner());
-  if (is_narrow || comm_.all_reduce(is_alone ? 1 : 0, MPI_MAX) > 0) give_up_pass(*objection);
+  if (is_narrow || comm_.any(is_alone)) give_up_pass(*objection);
   start_over(*objection);
   return false;
 }
@@ -188,7 +188,7 @@ auto Run::Impl::partners() -> std::vector<Impl*> {
 
 bool Run::Impl::has_wider_partner() {
   const bool has = driver_ == run::Driver::sbx && checkpointer_.turn().has_wider_partner();
-  return comm_.all_reduce(has ? 1 : 0, MPI_MAX) > 0;
+  return comm_.any(has);
 }
 
 void Run::Impl::require_no_wider_partner(const Objection& objection) {
@@ -212,7 +212,7 @@ auto Run::Impl::object_with_partners(double bearable) -> std::optional<Objection
     }
     partner_objects |= partner->objection_.has_value();
   }
-  if (comm_.all_reduce(partner_objects ? 1 : 0, MPI_MAX) == 0 || own) return own;
+  if (!comm_.any(partner_objects) || own) return own;
   return Objection{kPartnerObjects, 1};
 }
 
@@ -233,13 +233,13 @@ void Run::Impl::follow_back() {
 
 bool Run::Impl::follows_new_noise() {
   const auto has_new_noise = [](const checkpoint::Turn* turn) {
-    auto& outer = static_cast<Impl&>(turn->loop());
+    auto& outer = of(*turn);
     if (!turn->has_stepped() && outer.position().is_last) return false;
     return outer.accounts_.totals().steps_given_up > 0 ||
            (outer.restarts_ > 0 && (outer.ledger().spent() > 0 || outer.is_unbounded()));
   };
   const bool follows = std::ranges::any_of(checkpointer_.turn().outer_runs(), has_new_noise);
-  return comm_.all_reduce(follows ? 1 : 0, MPI_MAX) > 0;
+  return comm_.any(follows);
 }
 
 run::Pass Run::Impl::pass() {
@@ -327,7 +327,7 @@ void Run::Impl::leave_to_next_start(const std::string& cause) {
   }
   is_saved &= save(*this);
   const std::string why = "the steps must be taken again, since " + cause;
-  if (comm_.all_reduce(is_saved ? 1 : 0, MPI_MIN) == 1) {
+  if (comm_.all(is_saved)) {
     run::note_end_for_pass(comm_, options_.checkpoint);
     throw Error(Exit::run_again, why + ". The same command does that");
   }

@@ -268,12 +268,9 @@ void Run::Impl::refuse_in_task(const char* call) const {
 }
 
 // The tasks come between the calls, where the arithmetic is the client's.
-void Run::Impl::loop_without_energy(const Solver& solver) {
-  const auto take_step = [&](std::int64_t n) {
-    if (solver.step) return solver.step(n);
-    solver.advance(solver.sources ? solver.sources(n) : std::vector<double>());
-  };
-  const auto squares = [this] {
+void Run::Impl::loop_without_energy(const Solver& given) {
+  Solver solver = driving([&] { return accept(given); });
+  solver.energy = [this] {
     double sum = 0;
     state_.for_each([&](auto values, std::size_t /*array*/) {
       for (const double value : values) sum += value * value;
@@ -282,16 +279,14 @@ void Run::Impl::loop_without_energy(const Solver& solver) {
   };
   try {
     driving([&] {
-      set_last_step(solver.last_step);
-      if (solver.traces.sample) record(solver.traces);
       restore();
-      if (has_untested_halo_) calibrate({.step = take_step, .energy = squares});
+      if (ghosts_.has_halo()) calibrate({.step = solver.step, .energy = solver.energy});
     });
     if (solver.before_steps) solver.before_steps(steps_done());
     for (bool is_first = true; next_turn_of_solve(is_first) && !is_at_end(); is_first = false) {
       driving([&] {
         if (!ghosts_.may_meet_lost_cells(steps_done())) return;
-        const Solver tested{.step = take_step, .energy = squares};
+        const Solver tested{.step = solver.step, .energy = solver.energy};
         exchanger_.aside([&] {
           run::Trial trial(subject_of(tested, last_step_));
           test_lost_ghosts(trial, true);
@@ -299,7 +294,7 @@ void Run::Impl::loop_without_energy(const Solver& solver) {
         });
       });
       body_.begin_step();
-      const auto take_next = [&] { take_step(steps_done()); };
+      const auto take_next = [&] { solver.step(steps_done()); };
       block_bounds_.is_set() ? block_bounds_.step(take_next) : take_next();
       if (has_output_after(steps_done() + 1)) solver.after_step(steps_done() + 1);
       const std::optional<Ending> ending = body_.take_end();

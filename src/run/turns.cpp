@@ -187,9 +187,11 @@ void Run::Impl::note_call() {
       throw Error(Exit::bad_input, why);
     }
   }
-  if (!turn.has_stepped() && turn.is_live() && has_steps_left()) require_saved_outer_runs();
-  if (!turn.has_stepped() && turn.is_live()) require_handed_bytes();
-  if (!turn.has_stepped() && turn.is_live() && saves()) comm_.refuse_together(why_refused_before());
+  if (!turn.has_stepped() && turn.is_live()) {
+    if (has_steps_left()) require_saved_outer_runs();
+    require_handed_bytes();
+    if (saves()) comm_.refuse_together(why_refused_before());
+  }
   turn.note_call();
 }
 
@@ -197,7 +199,7 @@ bool Run::Impl::may_lack_turns() {
   const auto goes_on = [](const checkpoint::Turn* turn) { return of(*turn).has_steps_left(); };
   const bool may =
       has_steps_left() && std::ranges::any_of(checkpointer_.turn().live_runs(), goes_on);
-  return comm_.all_reduce(may ? 1 : 0, MPI_MAX) > 0;
+  return comm_.any(may);
 }
 
 // A program resumes at the call that saved it, and that was no `next`.
@@ -205,7 +207,7 @@ std::string Run::Impl::why_cut_is_no_turn() {
   if (!body_.cut_is_lone() || step_ != first_step_) return "";
   std::error_code ignored;
   const bool is_told = std::filesystem::exists(options_.checkpoint.folder / kToldFile, ignored);
-  if (comm_.all_reduce(is_told ? 1 : 0, MPI_MAX) > 0) return "";
+  if (comm_.any(is_told)) return "";
   return record_lone_save(
       fmt::format("{} was saved at step {} with no Turns, maybe within a turn, and now resumes at "
                   "the top of one",
@@ -267,9 +269,7 @@ void Run::Impl::leave_group() {
 void Run::Impl::require_independence() {
   if (!has_body_ || !stores_ || !restored_ || checkpoint::teams::word() == Teams::independent)
     return;
-  int job_size = 0;
-  MPI_Comm_size(MPI_COMM_WORLD, &job_size);
-  if (checkpointer_.turn().leader().rank_count() == job_size) return;
+  if (checkpointer_.turn().leader().rank_count() == comm::job_size()) return;
   throw Error(
       Exit::bad_input,
       fmt::format(
@@ -277,7 +277,7 @@ void Run::Impl::require_independence() {
           "on the others. If they are not coupled, say so: call join_job with independent teams, "
           "on all ranks and before any run. If they are, put them in one Turns with a run on all "
           "the ranks, which begins first",
-          comm_.size(), job_size));
+          comm_.size(), comm::job_size()));
 }
 
 std::string Run::Impl::name() const {

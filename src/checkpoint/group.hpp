@@ -6,7 +6,7 @@
 
 namespace sbx::checkpoint {
 
-class Turn;
+class OpenRun;
 
 /// As one rank sees it, which knows only the members that have that rank.
 struct Group {
@@ -18,8 +18,8 @@ struct Group {
 
   /// Those that have begun and not ended, in that order. The first is the *leader*: it has the
   /// ranks of all, and its checkpoint names the others'.
-  std::vector<Turn*> runs;
-  std::vector<Turn*> waiting;  ///< They have not begun.
+  std::vector<OpenRun*> runs;
+  std::vector<OpenRun*> waiting;  ///< They have not begun.
   Phase phase = Phase::outside;
   int handles = 0;              ///< The `Turns` objects that stand for it.
   std::int64_t turn_began = 0;  ///< By the thread's clock.
@@ -34,7 +34,7 @@ struct Group {
 /// What the leader's ranks find at the top of a turn. Each holds if it does on any rank.
 struct Vote {
   bool goes_on = false;
-  bool is_doomed = false;
+  bool must_repeat = false;
   bool has_just_ended = false;  ///< A member took its last step in the turn before.
   bool has_news = false;
   bool is_refused = false;

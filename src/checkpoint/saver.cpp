@@ -19,22 +19,22 @@ constexpr int kMostStepsPerRound = 8;
 /// Tests mix quick steps with slow ones, so the pace of one round says little about the next.
 constexpr int kMostTestStepsPerRound = 4;
 
-Tally tally_of(const Coordinator& coordinator) {
+SaveCounts counts_of(const Coordinator& coordinator) {
   return {coordinator.saved_count(), coordinator.ratio()};
 }
 
 }  // namespace
 
 Saver::Saver(MPI_Comm comm, const Options& options, const Environment& environment, Items& items,
-             FieldLayouts& layouts, Turn& turn)
+             FieldLayouts& layouts, OpenRun& open)
     : options_(options.checkpoint),
       roots_(environment.roots),
       items_(items),
       layouts_(layouts),
-      turn_(turn),
+      open_(open),
       session_(comm, environment),
       scratch_space_(session_.participant(), session_.comm().rank()),
-      kept_(session_, turn, [this] { return spread_steps(); }),
+      kept_(session_, open, [this] { return spread_steps(); }),
       agreement_(session_.comm(), kMostStepsPerRound),
       test_agreement_(session_.comm(), kMostTestStepsPerRound),
       started_at_s_(environment.started_at_s) {
@@ -50,7 +50,7 @@ Saver::~Saver() {
   if (kept_.holds_commit()) saved_step_ = committed_step_;
   kept_.drop_commit();
   if (started_ && !reported_ && saves()) tell_outer_runs();
-  turn_.leave(false);
+  open_.leave(false);
   if (!started_ || reported_ || std::uncaught_exceptions() > 0 || comm::finalized()) return;
   try {
     end_agreements();
@@ -78,7 +78,7 @@ Restored Saver::restore(const OnLoaded& on_loaded) {
     session_.await(
         [this, elders = elders()](Coordinator& coordinator) { return start(coordinator, elders); });
   } catch (const Error&) {
-    veto_lost_cut();
+    reject_lost_cut();
     throw;
   }
   resumed_ = session_.from_root<Resumption>([this] { return resumed_; });
@@ -86,7 +86,7 @@ Restored Saver::restore(const OnLoaded& on_loaded) {
   started_ = true;
   step_ = saved_step_ = committed_step_ = found.id.step;
   gauge_.saved(found.id.step);
-  tally_.ratio = found.ratio;
+  counts_.ratio = found.ratio;
   last_begun_s_ = now_s();
   if (saves()) {
     interval_ =
@@ -95,7 +95,7 @@ Restored Saver::restore(const OnLoaded& on_loaded) {
   kept_.begin(found, found.is_new_branch);
   tend_other_runs();
   // A run may end before its first round of agreement does.
-  if (session_.comm().any(wishes(false).stop)) {
+  if (session_.comm().any(proposal(false).stop)) {
     agree_to_stop({.stop = true});
     stop();
   }
@@ -144,7 +144,7 @@ void Saver::settle_energy_doubt() {
     throw Error(Exit::bad_input, doubt);
 }
 
-Turn::Beginning Saver::beginning() {
+OpenRun::Beginning Saver::beginning() {
   return {.saver = saves() ? this : nullptr,
           .run = resumed_.name_in_cuts,
           .step = resumed_.id.step,
@@ -152,7 +152,7 @@ Turn::Beginning Saver::beginning() {
 }
 
 bool Saver::due(std::int64_t step) const {
-  if (turn_.is_member()) return turn_.declared()->expects_cut;
+  if (open_.is_member()) return open_.declared()->expects_cut;
   const bool by_count = options_.every_steps > 0 && step % options_.every_steps == 0;
   if (stopping_ && step > agreed_step_) return owes_save_;
   return started_ && (by_count || step == agreed_step_ || owes_save_);
@@ -168,8 +168,8 @@ void Saver::save(const Loop::Snapshot& snapshot) {
 }
 
 void Saver::save(const Loop::Snapshot& snapshot, Urgency urgency) {
-  if (Saver* leader = turn_.leader().saver(); turn_.is_in_cuts() && leader != nullptr) {
-    const bool cuts = urgency == Urgency::last ? leader == this : turn_.covers(leader->turn_);
+  if (Saver* leader = open_.leader().saver(); open_.is_in_cuts() && leader != nullptr) {
+    const bool cuts = urgency == Urgency::last ? leader == this : open_.covers(leader->open_);
     return cuts ? leader->save_group(this, snapshot.moment) : save_share(snapshot.moment);
   }
   owes_save_ = false;
@@ -178,22 +178,22 @@ void Saver::save(const Loop::Snapshot& snapshot, Urgency urgency) {
 }
 
 bool Saver::make_room(Urgency urgency) {
-  const bool must = urgency != Urgency::due || stopping_ || nest_.awaits_save;
+  const bool must = urgency != Urgency::due || stopping_ || inner_.awaits_save;
   // A commit that was held until now has had no time yet, so it is not behind.
   const bool is_behind = !must && commits_ > 0;
   kept_.release_commit();
   if (must) session_.await();
   if (everywhere(!is_behind)) return true;
-  nest_.skipped_step = turn_.step();
+  inner_.skipped_step = open_.step();
   return false;
 }
 
 void Saver::offer(const Loop::Snapshot& snapshot, Commit kind) {
   const Moment& moment = snapshot.moment;
   settle_energy_doubt();
-  spread_news();
-  share_nest();
-  turn_.set_saved(true);
+  agree_on_links();
+  agree_on_inner_runs();
+  open_.set_saved(true);
   kept_.set_step(moment.step);
   kept_.settle(items_.raw_bytes());
 
@@ -214,7 +214,7 @@ void Saver::offer(const Loop::Snapshot& snapshot, Commit kind) {
   });
   saved_step_ = moment.step;
   owes_save_ = false;
-  const auto enqueue_commit = [=, this, cut = turn_.cut(), ends = members_ends_] {
+  const auto enqueue_commit = [=, this, cut = open_.cut(), ends = members_ends_] {
     const double began_s = now_s();
     if (session_.coordinator() != nullptr) ++commits_;
     if (kind == Commit::none && id) {
@@ -234,8 +234,8 @@ void Saver::offer(const Loop::Snapshot& snapshot, Commit kind) {
     });
     note_wait(began_s);
   };
-  const bool was_asked = std::exchange(nest_.is_asked, false);
-  if (was_asked) nest_.asked_step = moment.step;
+  const bool was_asked = std::exchange(inner_.is_asked, false);
+  if (was_asked) inner_.asked_step = moment.step;
   // An inner run on fewer ranks could not release the commit.
   const bool is_complete = was_asked && !kept_.may_add_results();
   kept_.commit_when_complete(enqueue_commit, is_complete ? BetweenSteps() : snapshot.between_steps);
@@ -275,19 +275,19 @@ void Saver::end_step(std::int64_t step) {
   changed_ = true;
   if (!first_step_s_)
     interval_.note_first_step(first_step_s_.emplace(now_s()) - last_begun_s_, saved_step_ > 0);
-  turn_.note_cut_passed();
-  if (!turn_.is_member()) await_outer_step();
-  if (stopping_ && (kept_.holds_commit() || turn_.is_member())) return;
+  open_.note_cut_passed();
+  if (!open_.is_member()) await_outer_step();
+  if (stopping_ && (kept_.holds_commit() || open_.is_member())) return;
   if (stopping_ && !owes_save_) stop();
   session_.end_step(!kept_.holds_commit());
   if (stopping_) return;
   if (const auto agreed = agreement_.step()) {
     if (agreed->halt) session_.throw_failure();
-    if (!turn_.is_member()) agree_to_stop(*agreed);
+    if (!open_.is_member()) agree_to_stop(*agreed);
     if (agreed->save || stopping_) agreed_step_ = step + 1;
-    if (agreed->saved_count > 0) tally_ = {agreed->saved_count, agreed->ratio};
+    if (agreed->saved_count > 0) counts_ = {agreed->saved_count, agreed->ratio};
   }
-  if (agreement_.idle() && !stopping_) agreement_.propose(wishes(true), now_s());
+  if (agreement_.idle() && !stopping_) agreement_.propose(proposal(true), now_s());
 }
 
 void Saver::end_test_step() {
@@ -302,19 +302,19 @@ void Saver::end_test_step() {
     if (tests_are_saved_) {
       agree_to_stop(*agreed);
       tests_due_ |= agreed->save || stopping_;
-    } else if (agreed->stop && (saved_step_ >= step_ || turn_.is_member())) {
+    } else if (agreed->stop && (saved_step_ >= step_ || open_.is_member())) {
       agree_to_stop(*agreed);
       stop();
     }
   }
-  if (test_agreement_.idle()) test_agreement_.propose(wishes(false), now_s());
+  if (test_agreement_.idle()) test_agreement_.propose(proposal(false), now_s());
 }
 
 bool Saver::ready_for_tests() {
   if (!started_ || !saves()) return true;
-  if (turn_.is_member()) {
-    owes_save_ |= !turn_.declared()->top_is_saved;
-    return turn_.declared()->top_is_saved;
+  if (open_.is_member()) {
+    owes_save_ |= !open_.declared()->top_is_saved;
+    return open_.declared()->top_is_saved;
   }
   if (saved_step_ >= step_) return true;
   agreed_step_ = step_ + 1;
@@ -326,27 +326,27 @@ void Saver::finish(const Moment& moment) {
   settle_energy_doubt();
   kept_.release_commit();
   end_agreements();
-  const bool is_leader = &turn_.leader() == &turn_;
-  const auto is_current = [](Turn* run) { return run->is_saved() && run->is_share_named(); };
-  changed_ |= !everywhere(!turn_.has_news() && turn_.is_saved() &&
-                          (!is_leader || std::ranges::all_of(turn_.group(), is_current)));
+  const bool is_leader = &open_.leader() == &open_;
+  const auto is_current = [](OpenRun* run) { return run->is_saved() && run->is_share_named(); };
+  changed_ |= !everywhere(!open_.has_news() && open_.is_saved() &&
+                          (!is_leader || std::ranges::all_of(open_.group(), is_current)));
   // Only a manifest makes results readable, so they get one even with checkpoints off.
   if ((saves() && (changed_ || kept_.changed())) || kept_.result_changes() > 0)
     save({moment, {}}, Urgency::last);
   kept_.end();
   session_.await([this](Coordinator& coordinator) { return conclude(coordinator); });
-  tally_ = session_.from_root<Tally>([this] { return tally_of(*session_.coordinator()); });
+  counts_ = session_.from_root<SaveCounts>([this] { return counts_of(*session_.coordinator()); });
   const bool is_saved = has_saved();
   if (is_saved && is_leader) release_members();
-  if (is_saved && !turn_.is_share_named()) await_leader();
+  if (is_saved && !open_.is_share_named()) await_leader();
   const bool has_archived = is_archived();
   gauge_.finished(has_archived || !is_saved);
   kept_.after_amend([this] { gauge_.finished(is_archived()); });
-  if (Saver* leader = turn_.leader().saver(); leader != nullptr && !is_leader)
-    leader->archived_shares_[turn_.run()] = has_archived;
+  if (Saver* leader = open_.leader().saver(); leader != nullptr && !is_leader)
+    leader->archived_shares_[open_.run()] = has_archived;
   for (const auto& end : members_ends_) end->counts |= is_saved && end->is_committed;
   if (saves()) tell_outer_runs();
-  turn_.leave(true);
+  open_.leave(true);
   under_way_.reset();
   started_ = false;
   reported_ = true;
@@ -365,7 +365,7 @@ void Saver::log(const Event& event) {
 
 void Saver::halted(const Error& error, bool on_all_ranks) {
   kept_.halt();
-  turn_.leave(false);
+  open_.leave(false);
   if (under_way_ && StopRequest::stands() && error.exit() != Exit::run_again)
     under_way_->fail(error.what());
   under_way_.reset();
@@ -400,16 +400,16 @@ std::int64_t Saver::spread_steps() const {
   return static_cast<std::int64_t>(std::clamp<double>(interval / 4, 1, kMostSpreadSteps));
 }
 
-Wishes Saver::wishes(bool between_real_steps) {
-  Wishes own;
+Proposal Saver::proposal(bool between_real_steps) {
+  Proposal own;
   // A group's saves and stops are voted on at the top of its turns.
-  const bool is_lone_step = between_real_steps && !turn_.is_member();
+  const bool is_lone_step = between_real_steps && !open_.is_member();
   const bool may_stop = saves() && (between_real_steps ? is_lone_step : may_stop_tests());
   for (Saver* saver : covered_savers()) {
     own.restart |= may_stop && saver->restart_requested_;
     own.stop |= may_stop && saver->wants_stop();
   }
-  own.save = is_lone_step && nest_.has_new_inner;
+  own.save = is_lone_step && inner_.has_new;
   own.halt = session_.failure().has_value();
   const Coordinator* coordinator = session_.coordinator();
   if (coordinator == nullptr) return own;
@@ -419,9 +419,9 @@ Wishes Saver::wishes(bool between_real_steps) {
     if (commits_ > 0) fall_behind(step_);
     own.save |= commits_ == 0;
   }
-  const Tally tally = tally_of(*coordinator);
-  own.saved_count = tally.saved_count;
-  own.ratio = tally.ratio;
+  const SaveCounts counts = counts_of(*coordinator);
+  own.saved_count = counts.saved_count;
+  own.ratio = counts.ratio;
   return own;
 }
 
@@ -455,7 +455,7 @@ Task<> Saver::start(Coordinator& coordinator, std::vector<Neighbour> elders) {
   if (const auto& newest = coordinator.newest()) {
     static_cast<ManifestHead&>(resumed_) = ManifestHead(*newest);
     resumed_.cut_before = coordinator.cut_before();
-    resumed_.ratio = tally_of(coordinator).ratio;
+    resumed_.ratio = counts_of(coordinator).ratio;
   }
 }
 
@@ -494,7 +494,7 @@ Task<> Saver::conclude(Coordinator& coordinator) const {
                                           step_));
   }
   // Its partners' later checkpoints would fit none of its own.
-  if (last_save_failed_ && std::ranges::any_of(turn_.cut().links, &Link::has_alternated)) {
+  if (last_save_failed_ && std::ranges::any_of(open_.cut().links, &Link::has_alternated)) {
     throw Error(Exit::halted, fmt::format("the last step, {}, could not be saved, and the runs "
                                           "that take turns with this one need it",
                                           step_));

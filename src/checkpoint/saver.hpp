@@ -31,7 +31,7 @@ struct Resumption : ManifestHead {
   }
 };
 
-struct Tally {
+struct SaveCounts {
   std::int64_t saved_count = 0;
   double ratio = 0;
   static auto fields(auto& s) { return std::tie(s.saved_count, s.ratio); }
@@ -40,7 +40,7 @@ struct Tally {
 class Saver {
  public:
   Saver(MPI_Comm comm, const Options& options, const Environment& environment, Items& items,
-        FieldLayouts& layouts, Turn& turn);
+        FieldLayouts& layouts, OpenRun& open);
   Saver(const Saver&) = delete;
   Saver& operator=(const Saver&) = delete;
 
@@ -57,7 +57,7 @@ class Saver {
   bool can_read_visited();
   bool follow_visited(bool branches);
   Restored restore(const OnLoaded& on_loaded);
-  Turn::Beginning beginning();
+  OpenRun::Beginning beginning();
   bool due(std::int64_t step) const;
 
   /// One save at a time: it is skipped while the last is under way.
@@ -67,7 +67,7 @@ class Saver {
   void look_for_inner_runs();
   void save_next();
   void after_loop();
-  void add_wishes(Vote& vote);
+  void add_requests(Vote& vote);
   bool plan_cut(const Vote& vote);
   void cut() { save_group(); }
   void stop_if_agreed() {
@@ -88,7 +88,7 @@ class Saver {
   void finish(const Moment& moment);
   void heed_stop();
   /// The same for a signal alone, unless another run is there to hear it.
-  void heed_signal();
+  void stop_if_signalled();
   Kept& kept() { return kept_; }
 
   void note_change() { changed_ = true; }
@@ -110,7 +110,7 @@ class Saver {
   void halted(const Error& error, bool on_all_ranks);
   bool has_offered_steps() const { return saved_step_ > resumed_.id.step; }
   void note_refusal();
-  const Tally& tally() const { return tally_; }
+  const SaveCounts& counts() const { return counts_; }
 
  private:
   enum class Urgency : std::uint8_t { due, now, last };
@@ -128,9 +128,9 @@ class Saver {
   };
 
   /// What a run knows of those that are solved inside its loop.
-  struct Nest {
-    bool has_new_inner = false;  ///< One has finished on this rank, and the others do not know yet.
-    bool has_had_inner = false;
+  struct InnerRuns {
+    bool has_new = false;  ///< One has finished on this rank, and the others do not know yet.
+    bool has_had_any = false;
     bool looks = true;              ///< After each step, and not only in a save.
     bool come_before_step = false;  ///< One finished before the first step had ended.
     bool awaits_save = false;
@@ -161,12 +161,12 @@ class Saver {
   }
   bool is_due_by_clock();
   std::int64_t spread_steps() const;
-  Wishes wishes(bool between_real_steps);
+  Proposal proposal(bool between_real_steps);
   bool wants_stop();
   /// Whether test steps may be stopped, and leave no ranks or steps of another run behind.
   bool may_stop_tests();
   void fall_behind(std::int64_t step);
-  void agree_to_stop(const Wishes& agreed);
+  void agree_to_stop(const Proposal& agreed);
   [[noreturn]] void stop();
   Error stop_error();
   void let_machines_leave(const Departure& departure);
@@ -194,7 +194,7 @@ class Saver {
   void leave_note(Place place, const std::string& name);
   /// After a failed start: has later ones pass over the elder's checkpoint, if the cut before would
   /// do.
-  void veto_lost_cut();
+  void reject_lost_cut();
   /// For the leader. A `caller` among the members has its moment ready.
   void save_group(const Saver* caller = nullptr, const Moment& callers = {});
   void mark_share(bool leader_has_saved);
@@ -203,7 +203,7 @@ class Saver {
   bool is_archived();
   /// Tells the members which cuts their archives must keep for the leader's.
   void share_archived_cuts(std::span<Saver* const> members);
-  void spread_news();
+  void agree_on_links();
   /// After a member's last save, and while it is still in its group.
   void await_leader();
   /// Before a result is kept or erased after that: has the leader save now, if it stands at a cut.
@@ -211,13 +211,13 @@ class Saver {
   /// The leader's last cut counts, so the members need no earlier one.
   void release_members();
 
-  // These are in saver_nests.cpp.
+  // These are in saver_inner_runs.cpp.
 
   /// This run has finished, or is closed.
   void tell_outer_runs();
   /// Saves a sealed group where it stands, unless that is saved, and waits. Collective.
   void save_at_seal();
-  void share_nest();
+  void agree_on_inner_runs();
   void await_outer_step();
   /// For a stop. Returns why their last saves are not safe, or nothing.
   std::string settle_outer_runs();
@@ -240,7 +240,7 @@ class Saver {
   pulse::Gauge gauge_;
   Items& items_;
   FieldLayouts& layouts_;
-  Turn& turn_;
+  OpenRun& open_;
   Session session_;
   ScratchSpace scratch_space_;
   Kept kept_;
@@ -250,7 +250,7 @@ class Saver {
   std::optional<RunUnderWay> under_way_;
   Interval interval_{0};
   std::optional<double> first_step_s_;
-  Tally tally_;
+  SaveCounts counts_;
   std::int64_t step_ = 0;
   std::int64_t saved_step_ = 0;      ///< Of the last save that was begun, or else of the restore.
   std::int64_t committed_step_ = 0;  ///< The same, without a save whose commit is held.
@@ -264,7 +264,7 @@ class Saver {
   std::optional<double> turn_began_s_;
   double turn_s_ = 0;
   bool owes_save_ = false;  ///< At the next cut.
-  Nest nest_;
+  InnerRuns inner_;
   bool said_torn_ = false;
   bool started_ = false;
   std::string energy_doubt_;  ///< Why what was restored is refused, unless its medium changes.

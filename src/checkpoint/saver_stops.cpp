@@ -17,22 +17,22 @@ bool Saver::wants_stop() {
   const double limit_s = options_.wall_time_limit_s;
   // A loop on `end_step` takes one more step, for which its commit waits.
   const double agreeing_s =
-      3 * std::max(agreement_.round_s(), turn_s_) + (turn_.is_driven() ? 0 : agreement_.step_s());
+      3 * std::max(agreement_.round_s(), turn_s_) + (open_.is_driven() ? 0 : agreement_.step_s());
   return limit_s > 0 && StopRequest::time_is_up(limit_s, started_at_s_, agreeing_s);
 }
 
 bool Saver::may_stop_tests() {
-  if (turn_.is_member() &&
-      !(turn_.covers(turn_.leader()) && (tests_are_saved_ || turn_.declared()->top_is_saved)))
+  if (open_.is_member() &&
+      !(open_.covers(open_.leader()) && (tests_are_saved_ || open_.declared()->top_is_saved)))
     return false;
   // That one hears of it too.
-  return std::ranges::none_of(turn_.live_runs(), [this](const Turn* other) {
-    return other->saver() != nullptr && !other->has_ended() && other->covers(turn_) &&
-           !(turn_.run() != 0 && turn_.covers(*other));
+  return std::ranges::none_of(open_.live_runs(), [this](const OpenRun* other) {
+    return other->saver() != nullptr && !other->has_ended() && other->covers(open_) &&
+           !(open_.run() != 0 && open_.covers(*other));
   });
 }
 
-void Saver::agree_to_stop(const Wishes& agreed) {
+void Saver::agree_to_stop(const Proposal& agreed) {
   stopping_ |= agreed.stop || agreed.restart;
   leaving_machines_ |= agreed.stop;
   if (agreed.stop && session_.comm().rank() == 0 && !session_.comm().is_whole_job())
@@ -65,14 +65,14 @@ void Saver::stop() {
   const Error error = conclude_stop(std::move(failure));
   if (!is_saved) throw Error(error);
   for (Saver* saver : savers) {
-    if (saver != this) saver->turn_.loop().halt(error);
+    if (saver != this) saver->open_.loop().halt(error);
   }
   throw Error(error);
 }
 
 void Saver::let_machines_leave(const Departure& departure) {
   std::set<std::string> gone;
-  const auto loses_piece = [&](const Turn* run) {
+  const auto loses_piece = [&](const OpenRun* run) {
     Coordinator* root = run->saver() == nullptr ? nullptr : run->saver()->session_.coordinator();
     if (root == nullptr || !root->newest()) return false;
     const Manifest& newest = *root->newest();
@@ -85,7 +85,7 @@ void Saver::let_machines_leave(const Departure& departure) {
   };
   for (const std::string& machine : departure.machines) {
     gone.insert(machine);
-    const bool is_spared = everywhere(std::ranges::none_of(turn_.open_runs(), loses_piece));
+    const bool is_spared = everywhere(std::ranges::none_of(open_.open_runs(), loses_piece));
     if (!is_spared && gone.size() > 1) gone.erase(machine);
   }
   if (gone.contains(comm::machine_name())) departure.leave();
@@ -144,9 +144,9 @@ Error Saver::stop_error() {
                   step_ > 0 ? fmt::format("with step {} saved", step) : "before the first step"));
 }
 
-void Saver::heed_signal() {
+void Saver::stop_if_signalled() {
   if (kept_.phase() != Kept::Phase::finished || !saves()) return;
-  std::array any{StopRequest::stands() ? 1 : 0, turn_.live_runs().empty() ? 0 : 1};
+  std::array any{StopRequest::stands() ? 1 : 0, open_.live_runs().empty() ? 0 : 1};
   session_.comm().start_all_reduce(std::span<int>(any), MPI_MAX).wait();
   if (any == std::array{1, 0}) heed_stop();
 }

@@ -437,7 +437,7 @@ void StateCopy::hold_places() {
 
 bool StateCopy::is_displaced() const {
   const auto all = state_->memories();
-  return std::ranges::any_of(places_, [&](const Place& place) {
+  return std::ranges::any_of(places_, [&](const Buffer& place) {
     const auto array = array_in(all, place.memory);
     return array && (*state_)[*array].number != place.number;
   });
@@ -446,12 +446,12 @@ bool StateCopy::is_displaced() const {
 bool StateCopy::is_in_use() const {
   const auto all = state_->memories();
   return std::ranges::any_of(
-      places_, [&](const Place& place) { return array_in(all, place.memory).has_value(); });
+      places_, [&](const Buffer& place) { return array_in(all, place.memory).has_value(); });
 }
 
 void StateCopy::give_back() {
   const auto all = state_->memories();
-  for (const Place& place : std::exchange(places_, {})) {
+  for (const Buffer& place : std::exchange(places_, {})) {
     if (!array_in(all, place.memory)) fill(place);
   }
   const auto ghosts = std::exchange(ghosts_, {});
@@ -459,7 +459,7 @@ void StateCopy::give_back() {
     state_->set_ghosts(array, ghosts[(*state_)[array].number]);
 }
 
-void StateCopy::fill(const Place& place) const {
+void StateCopy::fill(const Buffer& place) const {
   std::size_t array = 0;
   while ((*state_)[array].number != place.number) ++array;
   if ((*state_)[array].halo == Halo{}) return copy_of(array).read(place.memory);

@@ -175,7 +175,7 @@ class StateCopy {
   void give_back();
 
  private:
-  struct Place {
+  struct Buffer {
     std::size_t number = 0;  ///< Of its part.
     std::span<std::byte> memory;
     std::shared_ptr<void> holder;
@@ -186,13 +186,13 @@ class StateCopy {
   }
 
   [[nodiscard]] std::vector<const checkpoint::ScratchCopy*> all_copies() const;
-  void fill(const Place& place) const;
+  void fill(const Buffer& place) const;
 
   State* state_;
   checkpoint::Checkpointer* checkpointer_;
   std::vector<std::unique_ptr<checkpoint::ScratchCopy>> copies_;  ///< In the order of protection.
   std::unique_ptr<checkpoint::Spares> spares_;
-  std::vector<Place> places_;
+  std::vector<Buffer> places_;
   /// In the order of protection. `put_back` leaves them out, as a restore does, so that the checks
   /// see a step that reads stale ones.
   std::vector<std::vector<std::byte>> ghosts_;

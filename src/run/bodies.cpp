@@ -9,24 +9,24 @@
 
 namespace sbx {
 
-using Cut = run::Body::Cut;
-using Place = run::Seal::Place;
+using SavedCall = run::Body::SavedCall;
+using When = run::Seal::When;
 
-void Run::Impl::seal(Place place) {
-  if (stores_ && restored_ && !seal_.is_set()) seal_.take(place);
+void Run::Impl::seal(When when) {
+  if (stores_ && restored_ && !seal_.is_set()) seal_.take(when);
 }
 
 void Run::Impl::seal_restored() {
   const bool is_driven = driver_ == run::Driver::sbx;
-  const bool is_lone = checkpointer_.turn().cut().links.empty();
+  const bool is_lone = open_.cut().links.empty();
   // A member may be saved before its first step.
   if (steps_done() == 0 && (is_lone || step_ > 0)) return;
   // An older record does not tell its cut, but a lone loop on `step` has only one kind.
-  if (body_.cut() == Cut::unknown && is_driven && is_lone) body_.note_cut(Cut::step);
-  if (body_.cut() == Cut::step) return seal(Place::restore);
+  if (body_.cut() == SavedCall::unknown && is_driven && is_lone) body_.note_cut(SavedCall::step);
+  if (body_.cut() == SavedCall::step) return seal(When::restore);
   if (is_driven) return;
   if (body_.open_arrays() != 0) return seal_.take_arrays(body_.open_arrays());
-  if (is_lone && steps_done() == last_step_) seal(Place::last_end_step);
+  if (is_lone && steps_done() == last_step_) seal(When::last_end_step);
 }
 
 void Run::Impl::resume_body(const run::CheckRecord& stored, bool was_finished) {
@@ -34,8 +34,7 @@ void Run::Impl::resume_body(const run::CheckRecord& stored, bool was_finished) {
   former_.passed.resume(stored.program.passed_partners);
   former_.handed_on.resume(stored.program.handed_on);
   former_.misses_handed_bytes = !stored.program.handed_on.empty();
-  for (const std::uint64_t run : stored.program.ended_partners)
-    checkpointer_.turn().close_link(run);
+  for (const std::uint64_t run : stored.program.ended_partners) open_.close_link(run);
   if (!was_finished || steps_done() == 0 || steps_done() >= last_step_) return;
   if (body_.has_ended_for_good(last_step_)) body_.note_finished_early();
   const std::int64_t budget = stored.identity.budget_steps;
@@ -107,17 +106,17 @@ void Run::Impl::lift_seals() {
   for (Impl* run : group()) run->seal_.lift();
 }
 
-void Run::Impl::note_cut(Cut cut) {
+void Run::Impl::note_cut(SavedCall cut) {
   for (Impl* run : group()) run->body_.note_cut(cut);
 }
 
 // A vote in every step would slow it. Without one, the other ranks hear that this one has left.
 void Run::Impl::enter_step() {
-  const bool is_first_call = !checkpointer_.turn().has_stepped();
+  const bool is_first_call = !open_.has_stepped();
   note_call();
   if (!is_at_end()) require_turn();
   // `next` has compared a group, whose turn may since have changed it.
-  const bool is_cut = !checkpointer_.turn().is_member();
+  const bool is_cut = !open_.is_member();
   std::string why = why_end_is_ignored();
   if (why.empty() && is_cut) why = why_group_has_changed(is_at_end());
   const bool saves_now = is_cut && checkpoint_due(step_);
@@ -128,20 +127,19 @@ void Run::Impl::enter_step() {
   if (is_cut && (is_at_end() || steps_done() + 1 == last_step_)) require_left_out_unchanged();
   if (is_at_end()) tell_leader_of_end();
   body_.close();
-  note_cut(Cut::step);
+  note_cut(SavedCall::step);
   if (is_cut && steps_done() > 0 && !is_at_end()) body_.note_lone_cut();
 }
 
 // With no body, nothing of the program runs before `finish`.
 void Run::Impl::leave_loop() {
-  checkpoint::Turn& turn = checkpointer_.turn();
-  turn.note_end();
-  if (!turn.is_member() || turn.declared()->phase != checkpoint::Group::Phase::in_turn)
+  open_.note_end();
+  if (!open_.is_member() || open_.declared()->phase != checkpoint::Group::Phase::in_turn)
     left_out_.clear();
   if (stores_) body_.note_results_at_end(checkpointer_.kept()->new_results());
   const auto runs = group();
   if (!has_body_ || std::ranges::any_of(runs, &Impl::has_open_body)) return;
-  for (Impl* run : runs) run->seal(Place::end_of_loop);
+  for (Impl* run : runs) run->seal(When::end_of_loop);
 }
 
 void Run::Impl::require_no_end() const {
@@ -153,7 +151,7 @@ void Run::Impl::require_no_end() const {
 }
 
 void Run::Impl::note_step_in_group(std::int64_t step) {
-  checkpointer_.turn().note_step(step);
+  open_.note_step(step);
   lift_seals();
   body_.begin_step();
   pass_ended_members();
@@ -161,9 +159,9 @@ void Run::Impl::note_step_in_group(std::int64_t step) {
 
 void Run::Impl::note_clients_step() {
   note_step_in_group(step_);
-  checkpointer_.turn().is_member() ? body_.open() : body_.close();
-  note_cut(Cut::end_step);
-  if (!body_.is_open() && steps_done() == last_step_) seal(Place::last_end_step);
+  open_.is_member() ? body_.open() : body_.close();
+  note_cut(SavedCall::end_step);
+  if (!body_.is_open() && steps_done() == last_step_) seal(When::last_end_step);
 }
 
 void Run::Impl::close_bodies() {
@@ -173,15 +171,14 @@ void Run::Impl::close_bodies() {
     if (why.empty() && (run->body_.is_open() || run->stores_)) why = run->why_touched();
   }
   comm_.refuse_together(why);
-  checkpoint::Turn& turn = checkpointer_.turn();
-  turn.close_turn();
-  if (&leader() == this || (leader().is_at_end() && turn.covers(turn.leader())))
+  open_.close_turn();
+  if (&leader() == this || (leader().is_at_end() && open_.covers(open_.leader())))
     std::erase_if(leader().left_out_, [](const auto& run) { return run.second.is_in_loop; });
   for (Impl* run : runs) {
     run->body_.close();
-    if (run->has_body_) run->seal(Place::end_of_loop);
+    if (run->has_body_) run->seal(When::end_of_loop);
   }
-  note_cut(Cut::step);
+  note_cut(SavedCall::step);
 }
 
 void Run::Impl::end_here(Ending ending) {
@@ -201,10 +198,9 @@ void Run::Impl::end_here(Ending ending) {
   }
   // From `after_step`. The body goes on until the next call of `step`, which returns false.
   if (body_.is_in_step()) return;
-  checkpoint::Turn& turn = checkpointer_.turn();
-  if (turn.covers(turn.leader())) leader().require_left_out_unchanged();
+  if (open_.covers(open_.leader())) leader().require_left_out_unchanged();
   close_bodies();
-  turn.note_end();
+  open_.note_end();
   checkpointer_.after_loop();
 }
 
@@ -244,7 +240,7 @@ void Run::Impl::require_whole_bodies(const char* call) {
 // Its end is the group's last cut.
 void Run::Impl::require_members_at_end() {
   const auto goes_on = [this](const Impl* run) { return run != this && !run->is_at_end(); };
-  if (&leader() != this || !checkpointer_.turn().is_member()) return;
+  if (&leader() != this || !open_.is_member()) return;
   comm_.refuse_together(
       std::ranges::none_of(group(), goes_on)
           ? ""

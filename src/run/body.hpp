@@ -15,7 +15,7 @@ namespace sbx::run {
 class Body {
  public:
   /// The call of the group that a save stands for.
-  enum class Cut : std::uint8_t {
+  enum class SavedCall : std::uint8_t {
     unknown,  ///< As in a record before version 10.
     step,     ///< Or the end of the loop.
     end_step,
@@ -24,19 +24,19 @@ class Body {
   /// An end for now does not outlast its start.
   void resume(const CheckRecord& stored) {
     const ProgramRecord& program = stored.program;
-    if (!program.is_missing) cut_ = program.cut_is_step ? Cut::step : Cut::end_step;
+    if (!program.is_missing) cut_ = program.cut_is_step ? SavedCall::step : SavedCall::end_step;
     if (program.early_end && program.early_end->is_for_good) end_ = program.early_end;
     open_arrays_ = stored.open_arrays;
     cut_is_lone_ = program.cut_is_lone;
   }
   void sign(CheckRecord& record) const {
-    record.program.cut_is_step = cut_ == Cut::step;
+    record.program.cut_is_step = cut_ == SavedCall::step;
     record.program.early_end = end_;
     record.open_arrays = open_arrays_;
     record.program.cut_is_lone = cut_is_lone_;
   }
 
-  void note_cut(Cut cut) {
+  void note_cut(SavedCall cut) {
     cut_ = cut;
     open_arrays_ = 0;
     cut_is_lone_ = false;
@@ -44,7 +44,7 @@ class Body {
   /// After that. See `ProgramRecord::cut_is_lone`.
   void note_lone_cut() { cut_is_lone_ = true; }
   [[nodiscard]] bool cut_is_lone() const { return cut_is_lone_; }
-  [[nodiscard]] Cut cut() const { return cut_; }
+  [[nodiscard]] SavedCall cut() const { return cut_; }
   /// See `Seal::take_arrays`.
   [[nodiscard]] std::uint64_t open_arrays() const { return open_arrays_; }
 
@@ -97,7 +97,7 @@ class Body {
   enum class Phase : std::uint8_t { closed, in_step, open };
 
   Phase phase_ = Phase::closed;
-  Cut cut_ = Cut::unknown;
+  SavedCall cut_ = SavedCall::unknown;
   std::uint64_t open_arrays_ = 0;
   std::optional<EarlyEnd> end_;
   std::optional<std::int64_t> results_at_end_;

@@ -28,10 +28,9 @@ void as_kept_field(run::State& state, std::size_t array, const Use& use) {
 }  // namespace
 
 void Run::Impl::find_copied_arrays() {
-  const checkpoint::Turn& own = checkpointer_.turn();
   if (!saves()) return;
   std::set<std::uint64_t> others;
-  for (const checkpoint::Turn* turn : own.live_runs()) {
+  for (const checkpoint::OpenRun* turn : open_.live_runs()) {
     if (of(*turn).steps_done() == 0 && of(*turn).last_step_ == last_step_) continue;  // A pair.
     run::State& state = of(*turn).state_;
     for (std::size_t array = 0; array < state.size(); ++array) others.insert(state.digest(array));
@@ -52,8 +51,7 @@ void Run::Impl::keep_copied_arrays() {
 // An array that was a copy then and is one now stands for the same line of the program. In a later
 // pass of the leader, that line gives the window a new start.
 void Run::Impl::recall_copied_arrays() {
-  if (copied_arrays_.empty() || steps_done() == 0 || comm_.any(checkpointer_.turn().is_behind()))
-    return;
+  if (copied_arrays_.empty() || steps_done() == 0 || comm_.any(open_.is_behind())) return;
   std::erase_if(copied_arrays_, [this](std::size_t array) {
     return !checkpointer_.kept()->has_restored(kept_name(array));
   });

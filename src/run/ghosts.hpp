@@ -62,7 +62,7 @@ class Ghosts {
   /// long as any is left. Throws `Exit::bad_input` unless the results agree.
   void require_unread(Trial& trial, std::int64_t steps_done, std::int64_t count);
   [[nodiscard]] bool has_halo() const { return has_halo_; }
-  /// A loop on `end_step` must lend its step, if it has a halo. Neither sends anything.
+  /// A loop on `end_step` with a store and a halo must lend its step. Neither sends anything.
   void note_step_to_test() { has_step_to_test_ = true; }
   void require_step_to_test() const;
   /// For a step that the client has just taken from `steps_done`. It sends nothing.

@@ -14,9 +14,8 @@ void Run::Impl::save_next() {
   require_restore();
   require_no_exception();
   // A member on some of the ranks has ended the turn only on those.
-  if (checkpoint::Turn& turn = checkpointer_.turn();
-      turn.is_member() && turn.covers(turn.leader())) {
-    const int sealed = comm_.all_reduce(turn.is_sealed() ? 1 : 0, MPI_SUM);
+  if (open_.is_member() && open_.covers(open_.leader())) {
+    const int sealed = comm_.all_reduce(open_.is_sealed() ? 1 : 0, MPI_SUM);
     if (sealed > 0 && sealed < comm_.size()) {
       leader().require_left_out_unchanged();
       close_bodies();
@@ -27,11 +26,11 @@ void Run::Impl::save_next() {
 
 // Their results may be this run's input, so a restart must hand back their very bits.
 void Run::Impl::save_audited_runs() {
-  for (Loop* loop : checkpointer_.turn().other_open_runs()) {
+  for (Loop* loop : open_.other_open_runs()) {
     Impl& other = *static_cast<Impl*>(loop);
     if (!other.is_result_ || std::exchange(other.result_is_saved_, true)) continue;
     other.watched([&] {
-      other.comm_.refuse_together(other.checkpointer_.turn().why_seal_is_broken());
+      other.comm_.refuse_together(other.open_.why_seal_is_broken());
       other.checkpointer_.save_now(other.moment_of(other.accounts_.exact()));
     });
     if (!other.checkpointer_.has_saved()) run::Whereabouts::note_unsaved_result();
@@ -40,15 +39,14 @@ void Run::Impl::save_audited_runs() {
 
 void Run::Impl::require_saved_outer_runs() {
   if (!saves()) return;
-  const checkpoint::Turn& turn = checkpointer_.turn();
-  const auto outer_runs = turn.enclosing_runs();
-  for (checkpoint::Turn* outer : outer_runs) {
-    if (!turn.covers(*outer)) continue;
+  const auto outer_runs = open_.enclosing_runs();
+  for (checkpoint::OpenRun* outer : outer_runs) {
+    if (!open_.covers(*outer)) continue;
     Impl& other = of(*outer);
     other.watched([&] { other.checkpointer_.before_inner_run(); });
   }
   std::string why;
-  for (const checkpoint::Turn* outer : outer_runs) {
+  for (const checkpoint::OpenRun* outer : outer_runs) {
     if (why.empty()) why = of(*outer).checkpointer_.why_cut_is_unsaved();
   }
   comm_.refuse_together(why);
@@ -56,7 +54,7 @@ void Run::Impl::require_saved_outer_runs() {
 
 std::optional<std::int64_t> Run::Impl::outer_steps_given_up() {
   std::int64_t steps = -1;
-  for (const checkpoint::Turn* turn : checkpointer_.turn().outer_runs()) {
+  for (const checkpoint::OpenRun* turn : open_.outer_runs()) {
     auto& outer = of(*turn);
     const auto at = outer.position();
     // A loop on `end_step` is in its step before that call.
@@ -71,13 +69,13 @@ std::optional<std::int64_t> Run::Impl::outer_steps_given_up() {
 // in their links.
 bool Run::Impl::is_of_lost_outer_pass(const run::CheckRecord& stored) {
   const auto& then = stored.program.outer_steps_given_up;
-  const auto is_outer = [this](const checkpoint::Turn* outer) {
-    return checkpointer_.turn().cut().link_to(outer->run()).has_alternated;
+  const auto is_outer = [this](const checkpoint::OpenRun* outer) {
+    return open_.cut().link_to(outer->run()).has_alternated;
   };
   const bool is_lost = then && outer_steps_given_up_ > then && has_body_ && steps_done() > 0 &&
                        (!bytes_.empty() || checkpointer_.kept()->has_results() ||
                         !checkpointer_.kept()->array_steps()->empty()) &&
-                       std::ranges::none_of(checkpointer_.turn().outer_runs(), is_outer);
+                       std::ranges::none_of(open_.outer_runs(), is_outer);
   return comm_.any(is_lost);
 }
 

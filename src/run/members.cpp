@@ -12,7 +12,7 @@ namespace sbx {
 namespace {
 
 using checkpoint::Link;
-using checkpoint::Turn;
+using checkpoint::OpenRun;
 
 std::string cannot_resume(std::string_view cause) {
   return fmt::format(
@@ -22,9 +22,9 @@ std::string cannot_resume(std::string_view cause) {
 }
 
 /// The group's members, the finished runs and the given `runs`, on any of its ranks. Collective.
-std::vector<std::uint64_t> present_runs(const comm::Communicator& comm, const Turn& leader,
+std::vector<std::uint64_t> present_runs(const comm::Communicator& comm, const OpenRun& leader,
                                         std::vector<std::uint64_t> runs = {}) {
-  for (const Turn* run : leader.open_runs()) {
+  for (const OpenRun* run : leader.open_runs()) {
     if (!run->is_live() || run->declared() == leader.declared()) runs.push_back(run->run());
   }
   return comm::all_gather_lists(comm, runs);
@@ -46,14 +46,14 @@ std::uint64_t key_of(const std::string& name, std::uint64_t digest) {
 
 void Run::Impl::admit_members() {
   const auto runs = members();
-  const auto present = present_runs(comm_, checkpointer_.turn());
+  const auto present = present_runs(comm_, open_);
   const bool is_new_pass = !comm_.any(std::ranges::any_of(runs, &Impl::steps_done));
   std::string why;
   for (Impl* run : runs) {
     if (why.empty()) why = run->why_refused_before();
     if (run->saves() != saves())
       why = "of runs that take turns, all must save checkpoints or none. Give each a folder";
-    if (run->checkpointer_.turn().resumed_cut().is_torn && !is_new_pass && !has_all_members_)
+    if (run->open_.resumed_cut().is_torn && !is_new_pass && !has_all_members_)
       why = cannot_resume("they could not be saved at one cut. Start");
     for (Impl* other : runs) {
       if (why.empty() && other != run) why = run->why_not_saved_with(*other, present);
@@ -70,8 +70,8 @@ void Run::Impl::admit_members() {
 
 // Their restores have matched the marks that they give each other, where no link is a mark too.
 std::string Run::Impl::why_not_saved_with(Impl& other, std::span<const std::uint64_t> present) {
-  const Turn& own = checkpointer_.turn();
-  const Turn& others = other.checkpointer_.turn();
+  const OpenRun& own = open_;
+  const OpenRun& others = other.open_;
   if (steps_done() == 0 || step_ != first_step_ || !others.cut().links.empty()) return "";
   // A leader may take turns with one new run after another, while it has steps left.
   const bool takes_new_runs = has_steps_left() && own.began() < others.began();
@@ -93,7 +93,7 @@ std::string Run::Impl::why_not_saved_with(Impl& other, std::span<const std::uint
 
 // A member may begin in a start's first turn, so none is missed before that one has stepped.
 void Run::Impl::require_members(bool has_stepped) {
-  const Turn& turn = checkpointer_.turn();
+  const OpenRun& turn = open_;
   std::string why;
   if (turn.is_member() && turn.declared()->has_lost_member) {
     why =
@@ -109,7 +109,7 @@ void Run::Impl::require_members(bool has_stepped) {
     const auto present = present_runs(comm_, turn, std::move(closed));
     for (Impl* run : group()) {
       run->has_all_members_ = true;
-      if (!lacks_partner(run->checkpointer_.turn().cut(), present, true)) continue;
+      if (!lacks_partner(run->open_.cut(), present, true)) continue;
       why = cannot_resume(
           "one was saved with a run that was not finished, and is left out or has another store "
           "now. Open that run and add it to the Turns, or bring its store back, or start");
@@ -119,16 +119,16 @@ void Run::Impl::require_members(bool has_stepped) {
 }
 
 void Run::Impl::require_whole_group() {
-  bool& has_news = checkpointer_.turn().declared()->has_news;
+  bool& has_news = open_.declared()->has_news;
   if (comm_.any(has_news)) admit_members();
   require_members(true);
 }
 
 void Run::Impl::require_order_of_old_cut() {
-  const std::uint64_t first = checkpointer_.turn().leader().cut().next;
+  const std::uint64_t first = open_.leader().cut().next;
   if (first == 0) return;
   for (Impl* run : group()) {
-    if (run == this || run->checkpointer_.turn().run() != first || !run->has_steps_left()) continue;
+    if (run == this || run->open_.run() != first || !run->has_steps_left()) continue;
     throw Error(Exit::bad_input,
                 cannot_resume("an older sbx saved them where another was to be stepped first. That "
                               "may have been the middle of a turn, which no edit of the loop makes "
@@ -137,14 +137,14 @@ void Run::Impl::require_order_of_old_cut() {
 }
 
 void Run::Impl::tell_leader_of_end() {
-  if (!checkpointer_.turn().is_member()) return;
+  if (!open_.is_member()) return;
   auto& ended = leader().former_.ended;
-  const run::EndedPartner own{checkpointer_.turn().run(), steps_done()};
+  const run::EndedPartner own{open_.run(), steps_done()};
   if (std::ranges::count(ended, own) == 0) ended.push_back(own);
   const auto has_stepped = [this](Impl* run) {
-    return run != this && run->checkpointer_.turn().has_stepped_in_turn();
+    return run != this && run->open_.has_stepped_in_turn();
   };
-  if (checkpointer_.turn().declared()->phase == checkpoint::Group::Phase::in_turn &&
+  if (open_.declared()->phase == checkpoint::Group::Phase::in_turn &&
       std::ranges::any_of(group(), has_stepped))
     pass_ended_members();
 }
@@ -156,11 +156,10 @@ void Run::Impl::pass_ended_members() {
 
 // In an older store, any member's record may have it.
 void Run::Impl::require_same_turns() {
-  if (!stores_ || !checkpointer_.turn().is_live()) return;
+  if (!stores_ || !open_.is_live()) return;
   std::string why;
   const auto compare = [&](Impl& ended, const Impl& witness) {
-    if (ended.is_at_end() ||
-        !witness.former_.passed.has({ended.checkpointer_.turn().run(), ended.steps_done()}))
+    if (ended.is_at_end() || !witness.former_.passed.has({ended.open_.run(), ended.steps_done()}))
       return;
     why = fmt::format(
         "{} cannot take more steps. It ended at step {} while a run that takes turns with it went "
@@ -169,7 +168,7 @@ void Run::Impl::require_same_turns() {
         "folders",
         ended.name(), ended.steps_done());
   };
-  for (const Turn* turn : checkpointer_.turn().open_runs()) {
+  for (const OpenRun* turn : open_.open_runs()) {
     if (!turn->is_live()) continue;
     compare(*this, of(*turn));
     compare(of(*turn), *this);
@@ -181,7 +180,7 @@ void Run::Impl::require_same_turns() {
 void Run::Impl::note_handed_bytes() {
   if (!stores_) return;
   first_digests_ = run::digests_by_name(comm_, bytes_);
-  for (Turn* turn : checkpointer_.turn().live_runs()) {
+  for (OpenRun* turn : open_.live_runs()) {
     run::FormerMembers& former = of(*turn).former_;
     for (const auto& [name, digest] : first_digests_) {
       if (former.handed_on.has(key_of(name, 0))) former.misses_handed_bytes = false;

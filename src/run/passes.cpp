@@ -15,63 +15,15 @@ namespace {
 constexpr const char* kPartnerObjects = "a run that is stepped in turn with it does";
 
 /// Whether an ended partner is open on no rank, as a window that a resume has skipped. Collective.
-bool has_skipped_partner(const comm::Communicator& comm, checkpoint::Turn& turn) {
+bool has_skipped_partner(const comm::Communicator& comm, checkpoint::OpenRun& turn) {
   std::vector<std::uint64_t> live;
-  for (const checkpoint::Turn* run : turn.live_runs()) live.push_back(run->run());
+  for (const checkpoint::OpenRun* run : turn.live_runs()) live.push_back(run->run());
   live = comm::all_gather_lists(comm, live);
   return std::ranges::any_of(comm::all_gather_lists(comm, turn.unopened_partners()),
                              [&](std::uint64_t run) { return std::ranges::count(live, run) == 0; });
 }
 
 }  // namespace
-
-void Run::Impl::book_restart(run::Totals& totals, const checkpoint::Restored& restored,
-                             double restart_cost) {
-  const checkpoint::Moment& moment = restored.moment;
-  const double charge = moment.error_energy > 0 ? std::max(moment.error_energy, restart_cost) : 0;
-  totals.ledger.book_restart(charge);
-  totals.leeway.note_restart(moment.energy > 0 ? std::sqrt(charge / moment.energy) : 0,
-                             restored.rounded);
-}
-
-void Run::Impl::take_up_losses(const checkpoint::Restored& restored, double restart_cost) {
-  book_restart(accounts_.totals(), restored, restart_cost);
-  const run::Leeway& leeway = accounts_.totals().leeway;
-  for (const auto& name : leeway.spent_bounds()) checkpointer_.make_exact(name);
-
-  // With its verdict goes the audit of the traces, and any test that is under way.
-  using Tier = Verdict::Tier;
-  const Tier tier = judge_.verdict(step_).tier;
-  if ((ledger().spent() > 0 && tier != Tier::exact && request_.lowers_tolerance(leeway)) ||
-      (tier == Tier::trusted && !options_.validated)) {
-    judge_.settle(step_, Tier::pending);
-  }
-  if (driver_ == run::Driver::sbx) return;
-  if (const auto why = why_unmet(accounts_.totals()); !why.empty()) {
-    throw Error(Exit::bad_input,
-                why + ". Resume with the earlier settings, or start over with a new store");
-  }
-}
-
-void Run::Impl::check_inputs(bool had_reached_budget) {
-  if (inputs_.may_have_changed()) checks_.note_other_inputs();
-  if (stores_) inputs_.find_forerunners(bytes_);
-  // A run that is extended may go on with the next window's input.
-  if (steps_done() == 0 || (had_reached_budget && steps_done() < last_step_))
-    inputs_.adopt_forerunners();
-  if (steps_done() > 0 && !checks_.is_own_restart()) {
-    comm_.refuse_together(inputs_.why_displaced());
-    // No program must start over in each of its starts.
-    resumed_.why_stale = comm_.first_of(inputs_.why_early_read_is_stale());
-    if (!resumed_.why_stale.empty() &&
-        (driver_ != run::Driver::sbx || accounts_.totals().steps_given_up > 0)) {
-      throw Error(Exit::bad_input,
-                  fmt::format("the store holds step {}, but {}. Give this run a new folder",
-                              steps_done(), resumed_.why_stale));
-    }
-  }
-  if (stores_) inputs_.note_arrays(checkpointer_.kept()->array_steps());
-}
 
 void Run::Impl::warn_of_futile_pass(bool was_finished) {
   const run::Leeway& leeway = accounts_.totals().leeway;
@@ -94,7 +46,7 @@ bool Run::Impl::is_pass_futile() {
 
 std::string Run::Impl::why_unmet(const run::Totals& totals) const {
   const std::string why = request_.why_unmet(totals.leeway, totals.ledger);
-  return why.empty() ? inputs_.why_stale(totals.leeway) : why;
+  return why.empty() ? dependencies_.why_stale(totals.leeway) : why;
 }
 
 // One that the error has passed already only stops the noise, unless a restart sets it again.
@@ -103,7 +55,7 @@ void Run::Impl::limit_error(double error_energy) {
   ceiling_binds_ = ledger().spent() <= ceiling_ || (step_ == first_step_ && ceiling_ > 0);
 }
 
-auto Run::Impl::doom(const run::Totals& totals) const -> std::optional<Objection> {
+auto Run::Impl::known_objection(const run::Totals& totals) const -> std::optional<Objection> {
   const auto& findings = checks_.findings();
   if (findings && findings->unbounded && totals.ledger.spent() > 0)
     return Objection{findings->why_exact};
@@ -124,7 +76,7 @@ bool Run::Impl::audit(double bearable) {
   require_no_exception();
   if (is_taken_back_ && steps_done() == 0) return false;
   require_whole_bodies("audit");
-  const auto objection = object_with_partners(bearable);
+  const auto objection = find_objection_in_group(bearable);
   if (!objection) {
     is_result_ = steps_done() == last_step_ || body_.has_ended_for_good(last_step_);
     if (is_result_) checks_.note_result(pass(), steps_done());
@@ -136,41 +88,41 @@ bool Run::Impl::audit(double bearable) {
     objection_ = objection;
     return false;
   }
-  checkpoint::Turn& turn = checkpointer_.turn();
-  const bool is_alone =
-      driver_ == run::Driver::sbx && (has_skipped_partner(comm_, turn) || turn.has_lost_partner());
+  const bool is_alone = driver_ == run::Driver::sbx &&
+                        (has_skipped_partner(comm_, open_) || open_.has_lost_partner());
   if (is_narrow || comm_.any(is_alone)) give_up_pass(*objection);
   start_over(*objection);
   return false;
 }
 
-auto Run::Impl::object(double bearable) -> std::optional<Objection> {
+auto Run::Impl::find_objection(double bearable) -> std::optional<Objection> {
   require_restore();
   if (stores_ && checkpointer_.kept()->has_results())
-    inputs_.note_results(checks_.first_result().value_or(accounts_.totals().steps_given_up));
-  if (!is_result_) guarded_.require_unchanged(steps_done());
+    dependencies_.note_results(checks_.first_result().value_or(accounts_.totals().steps_given_up));
+  if (!is_result_) inputs_.require_unchanged(steps_done());
   require_present_recalls(false);
   checks_.require_identity();
   checks_.require_no_kept_exchange();
-  heed_watch_before_cut();
+  check_energy_before_cut();
   checks_.look_at_stretches(ledger(), true);
   offer_checkpoint();
   const auto totals = accounts_.exact();
-  if (auto objection = doom(totals)) return objection;
+  if (auto objection = known_objection(totals)) return objection;
   // `step` stops on totals that are some steps old. Newer ones must not pass a run that it cut
   // short.
-  if (auto objection = doom(accounts_.totals()); objection && steps_done() < last_step_)
+  if (auto objection = known_objection(accounts_.totals()); objection && steps_done() < last_step_)
     return objection;
   double by_traces = HUGE_VAL;
   // The traces of a run that was judged have passed, and a later start would measure them anew.
   if (judge_.verdict(step_).tier == Verdict::Tier::pending && !is_unbounded()) {
     // Only a new process has the solver as it was, so no second pass can follow in this one.
-    if (totals.ledger.spent() > 0 && checks_.step_has_changed()) give_up_pass(doom(totals).value());
+    if (totals.ledger.spent() > 0 && checks_.step_has_changed())
+      give_up_pass(known_objection(totals).value());
     by_traces = exposure_borne_by_traces(totals);
   }
   const double exposure = totals.ledger.exposure();
   if (exposure <= std::min(bearable, by_traces))
-    return passes_verdict(totals) ? std::nullopt : doom(totals);
+    return passes_verdict(totals) ? std::nullopt : known_objection(totals);
   // The second pass aims low, and lower by a draw of noise. If even that fails, round-off is to
   // blame.
   return Objection{
@@ -180,14 +132,14 @@ auto Run::Impl::object(double bearable) -> std::optional<Objection> {
 
 auto Run::Impl::partners() -> std::vector<Impl*> {
   std::vector<Impl*> runs;
-  for (Loop* loop : checkpointer_.turn().alternating()) {
+  for (Loop* loop : open_.alternating()) {
     if (loop->position().is_driven) runs.push_back(static_cast<Impl*>(loop));
   }
   return runs;
 }
 
 bool Run::Impl::has_wider_partner() {
-  const bool has = driver_ == run::Driver::sbx && checkpointer_.turn().has_wider_partner();
+  const bool has = driver_ == run::Driver::sbx && open_.has_wider_partner();
   return comm_.any(has);
 }
 
@@ -199,13 +151,13 @@ void Run::Impl::require_no_wider_partner(const Objection& objection) {
                           objection.cause));
 }
 
-auto Run::Impl::object_with_partners(double bearable) -> std::optional<Objection> {
-  auto own = object(bearable);
+auto Run::Impl::find_objection_in_group(double bearable) -> std::optional<Objection> {
+  auto own = find_objection(bearable);
   bool partner_objects = false;
   for (Impl* partner : partners()) {
     if (!partner->is_at_end()) continue;
     try {
-      if (!partner->objection_) partner->objection_ = partner->object(HUGE_VAL);
+      if (!partner->objection_) partner->objection_ = partner->find_objection(HUGE_VAL);
     } catch (...) {
       partner->abandon(foreign_failure());
       throw;
@@ -223,35 +175,35 @@ void Run::Impl::start_over(const Objection& objection) {
     partner->is_taken_back_ = true;
   }
   go_back(objection);
-  checkpointer_.turn().note_second_pass(true);
+  open_.note_second_pass(true);
 }
 
 void Run::Impl::follow_back() {
   go_back(std::exchange(objection_, {}).value_or(Objection{kPartnerObjects, 1}));
-  checkpointer_.turn().note_second_pass(false);
+  open_.note_second_pass(false);
 }
 
 bool Run::Impl::follows_new_noise() {
-  const auto has_new_noise = [](const checkpoint::Turn* turn) {
+  const auto has_new_noise = [](const checkpoint::OpenRun* turn) {
     auto& outer = of(*turn);
     if (!turn->has_stepped() && outer.position().is_last) return false;
     return outer.accounts_.totals().steps_given_up > 0 ||
            (outer.restarts_ > 0 && (outer.ledger().spent() > 0 || outer.is_unbounded()));
   };
-  const bool follows = std::ranges::any_of(checkpointer_.turn().outer_runs(), has_new_noise);
+  const bool follows = std::ranges::any_of(open_.outer_runs(), has_new_noise);
   return comm_.any(follows);
 }
 
 run::Pass Run::Impl::pass() {
   const run::Totals& totals = accounts_.totals();
   const std::uint64_t run = totals.leeway.stepped_by;
-  return {run != 0 ? run : checkpointer_.turn().run(), totals.steps_given_up};
+  return {run != 0 ? run : open_.run(), totals.steps_given_up};
 }
 
 void Run::Impl::give_up_steps(double share) {
   accounts_.start_over(accounts_.exact(), step_, share);
-  inputs_.adopt_forerunners();
-  checkpointer_.turn().note_going_back();
+  dependencies_.adopt_forerunners();
+  open_.note_going_back();
   forget_bodies();
   ghosts_.start_over();
   note_pass();
@@ -286,7 +238,7 @@ void Run::Impl::go_back(const Objection& objection) {
 // The store's bytes have been loaded, and only a new process is sure to be rid of them.
 void Run::Impl::retake(const std::string& cause) {
   give_up_steps(1);
-  checkpointer_.turn().require_one_pass();
+  open_.require_one_pass();
   checkpointer_.forget_results(0);
   const std::string message = "the run is taken again, since " + cause;
   if (bytes_.empty()) return warn(message);
@@ -305,7 +257,7 @@ void Run::Impl::give_up_pass(const Objection& objection) {
   }
   require_no_wider_partner(objection);
   // A loop on `end_step` can go back only as it is restored.
-  for (Loop* loop : checkpointer_.turn().alternating()) {
+  for (Loop* loop : open_.alternating()) {
     if (loop->position().is_driven) continue;
     static_cast<Impl*>(loop)->checks_.note_outdated();
     static_cast<Impl*>(loop)->goes_back_next_start_ = true;
@@ -321,7 +273,7 @@ void Run::Impl::leave_to_next_start(const std::string& cause) {
   bool is_saved = true;
   // No cut takes them along if checkpoints are off, or if they had finished and have not stepped
   // since.
-  for (Loop* loop : checkpointer_.turn().alternating()) {
+  for (Loop* loop : open_.alternating()) {
     auto* partner = static_cast<Impl*>(loop);
     if (loop->position().is_first) is_saved &= partner->watched([&] { return save(*partner); });
   }
@@ -353,10 +305,10 @@ std::string Run::Impl::unprepared_bytes() {
 
 void Run::Impl::require_initial_bytes() {
   if (initial_bytes_ && accounts_.totals().steps_given_up == 0) initial_bytes_->note_first_step();
-  for (const checkpoint::Turn* turn : checkpointer_.turn().live_runs()) {
+  for (const checkpoint::OpenRun* turn : open_.live_runs()) {
     Impl& other = of(*turn);
-    if (has_begun_ && checkpointer_.turn().covers(*turn) && other.initial_bytes_ &&
-        other.steps_done() == 0 && !other.prepared_by_others_step_)
+    if (has_begun_ && open_.covers(*turn) && other.initial_bytes_ && other.steps_done() == 0 &&
+        !other.prepared_by_others_step_)
       other.prepared_by_others_step_ = other.prepared_bytes();
   }
   // Once this run has taken a step, a partner could no longer leave all at step 0.

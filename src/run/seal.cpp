@@ -5,14 +5,14 @@
 namespace sbx::run {
 namespace {
 
-std::string refusal(Seal::Place place, bool is_ending, const std::string& name) {
-  if (place == Seal::Place::restore && is_ending) {
+std::string refusal(Seal::When when, bool is_ending, const std::string& name) {
+  if (when == Seal::When::restore && is_ending) {
     return fmt::format(
         "{} has changed since the restore, with no step between, so each start would change the "
         "saved result again. Move that work after finish",
         name);
   }
-  if (place == Seal::Place::restore) {
+  if (when == Seal::When::restore) {
     return fmt::format(
         "{} has changed between the restore and the first call of step or next, and the "
         "checkpoint may have that change already. Call step first and do that work after it, or do "
@@ -20,7 +20,7 @@ std::string refusal(Seal::Place place, bool is_ending, const std::string& name) 
         "step is done. If that changes what the stored steps mean, start over with new folders",
         name);
   }
-  if (place == Seal::Place::end_of_loop) {
+  if (when == Seal::When::end_of_loop) {
     return fmt::format(
         "{} has changed since the loop ended, so a later start would change the saved result "
         "again. Move that work after finish. If it belongs to the last step, move it before "
@@ -37,12 +37,12 @@ std::string refusal(Seal::Place place, bool is_ending, const std::string& name) 
 
 }  // namespace
 
-void Seal::take(Place place) {
+void Seal::take(When when) {
   lift();
   checksums_.clear();
   for (std::size_t array = 0; array < state_->size(); ++array) add(true, array);
   for (std::size_t item = 0; item < bytes_->size(); ++item) add(false, item);
-  place_ = place;
+  when_ = when;
 }
 
 void Seal::take_arrays(std::uint64_t arrays) {
@@ -50,14 +50,14 @@ void Seal::take_arrays(std::uint64_t arrays) {
   for (std::size_t array = 0; array < state_->size(); ++array) {
     if ((arrays >> array % 64 & 1) != 0) add(true, array);
   }
-  place_ = Place::restore;
+  when_ = When::restore;
 }
 
 std::string Seal::why_broken(bool is_ending) const {
-  if (!place_) return "";
+  if (!when_) return "";
   for (const auto& [is_array, index, value] : checksums_) {
     if (checksum_of(is_array, index) == value) continue;
-    return refusal(*place_, is_ending, is_array ? (*state_)[index].item : (*bytes_)[index].name);
+    return refusal(*when_, is_ending, is_array ? (*state_)[index].item : (*bytes_)[index].name);
   }
   return "";
 }

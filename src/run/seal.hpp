@@ -18,7 +18,7 @@ namespace sbx::run {
 class Seal {
  public:
   /// Where in the program it is taken, which decides what a refusal asks for.
-  enum class Place : std::uint8_t {
+  enum class When : std::uint8_t {
     restore,
     end_of_loop,
     last_end_step,  ///< Of a lone run.
@@ -27,13 +27,13 @@ class Seal {
   /// Both must outlive it.
   Seal(State& state, const std::vector<ClientData>& bytes) : state_(&state), bytes_(&bytes) {}
 
-  void take(Place place);
+  void take(When when);
   /// At the restore of a record of 0.4, which lists the `arrays` that its cut has in mid-step. Each
   /// has a bit, by its number modulo 64.
   void take_arrays(std::uint64_t arrays);
-  void lift() { place_.reset(); }
-  [[nodiscard]] bool is_set() const { return place_.has_value(); }
-  [[nodiscard]] bool is_of_restore() const { return place_ == Place::restore; }
+  void lift() { when_.reset(); }
+  [[nodiscard]] bool is_set() const { return when_.has_value(); }
+  [[nodiscard]] bool is_of_restore() const { return when_ == When::restore; }
   /// A refusal that names an item which has changed, or nothing. Its advice depends on whether the
   /// program `is_ending` its loop.
   [[nodiscard]] std::string why_broken(bool is_ending) const;
@@ -50,7 +50,7 @@ class Seal {
 
   State* state_;
   const std::vector<ClientData>* bytes_;
-  std::optional<Place> place_;
+  std::optional<When> when_;
   std::vector<Checksum> checksums_;
 };
 

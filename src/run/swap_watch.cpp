@@ -15,13 +15,13 @@ namespace {
 constexpr std::size_t kSamples = 512;
 /// If one step changes so many samples, it is no chance that another changes none.
 constexpr std::int64_t kManySamples = 24;
-/// Two beats of three buffers are the least evidence, and four are enough.
+/// Two periods of three buffers are the least evidence, and four are enough.
 constexpr std::uint64_t kFewestSteps = 6;
 
 }  // namespace
 
-auto SwapWatch::glance(std::size_t array) const -> Glance {
-  Glance seen;
+auto SwapWatch::sample(std::size_t array) const -> Sample {
+  Sample seen;
   state_->visit(array, [&](auto values) {
     // One from each stretch, and not at a fixed stride, which would meet only some planes.
     const std::size_t stretch = values.size() / kSamples + 1;
@@ -34,12 +34,12 @@ auto SwapWatch::glance(std::size_t array) const -> Glance {
 }
 
 void SwapWatch::after_step(bool before_checkpoint, std::span<const std::uint64_t> digests) {
-  const bool is_first = last_glances_.empty();
-  last_glances_.resize(state_->size());
+  const bool is_first = last_samples_.empty();
+  last_samples_.resize(state_->size());
   changes_.resize(state_->size());
   for (std::size_t array = 0; array < state_->size(); ++array) {
-    Glance now = glance(array);
-    Glance& before = last_glances_[array];
+    Sample now = sample(array);
+    Sample& before = last_samples_[array];
     if (!digests.empty()) now.digest = digests[array];
     if (before.samples.size() == now.samples.size()) {
       auto& changes = changes_[array];
@@ -57,7 +57,7 @@ void SwapWatch::after_step(bool before_checkpoint, std::span<const std::uint64_t
 
 // A source or a boundary may touch the buffer whose turn it is not. So an array also rests if a
 // step changes none of its samples, and another step many.
-auto SwapWatch::rhythms() const -> std::vector<Rhythm> {
+auto SwapWatch::patterns() const -> std::vector<Pattern> {
   const std::size_t steps = std::min<std::size_t>(steps_, kMostSteps);
   std::vector<std::int64_t> samples;
   std::vector<std::int64_t> ranks;
@@ -70,7 +70,7 @@ auto SwapWatch::rhythms() const -> std::vector<Rhythm> {
   comm_->start_all_reduce(std::span(samples), MPI_SUM).wait();
   comm_->start_all_reduce(std::span(ranks), MPI_SUM).wait();
 
-  std::vector<Rhythm> all(changes_.size());
+  std::vector<Pattern> all(changes_.size());
   for (std::size_t array = 0; array < all.size(); ++array) {
     const auto counts = std::span(samples).subspan(array * steps, steps);
     const std::int64_t most = std::ranges::max(counts);
@@ -86,30 +86,30 @@ auto SwapWatch::rhythms() const -> std::vector<Rhythm> {
 
 void SwapWatch::judge() const {
   const std::uint64_t every_step = (std::uint64_t{1} << std::min(steps_, kMostSteps)) - 1;
-  const auto changes = rhythms();
-  const auto has_beat = [&](const Rhythm& rhythm) {
-    const auto steps = rhythm.steps;
-    const auto beats = [&](int period) {
+  const auto changes = patterns();
+  const auto is_periodic = [&](const Pattern& pattern) {
+    const auto steps = pattern.steps;
+    const auto has_period = [&](int period) {
       return steps >> period == (steps & every_step >> period);
     };
-    return steps != 0 && steps != every_step && (beats(2) || beats(3));
+    return steps != 0 && steps != every_step && (has_period(2) || has_period(3));
   };
 
   for (std::size_t array = 0; array < changes.size(); ++array) {
     const auto steps = changes[array].steps;
     // A few values may be an output, as along a well, but only of a field that goes on in their
     // rests or has yet to begin, and not of one that takes turns with them.
-    const auto goes_on = [&](const Rhythm& other) {
+    const auto goes_on = [&](const Pattern& other) {
       return other.steps == 0 || (other.steps & ~steps) != 0;
     };
-    const auto takes_over = [&](const Rhythm& other) {
+    const auto takes_over = [&](const Pattern& other) {
       return other.steps != 0 && (other.steps & steps) == 0;
     };
     if (!changes[array].is_widespread && std::ranges::any_of(changes, goes_on) &&
         std::ranges::none_of(changes, takes_over))
       continue;
     // A filter may change an array out of turn. But one that gathers a peak also rests now and
-    // then, so any but an array with energy in it must keep the exact beat.
+    // then, so any but an array with energy in it must keep the exact period.
     const auto rests = ~steps & every_step;
     const bool takes_turns =
         (*state_)[array].rounding == Rounding::by_the_budget &&
@@ -118,12 +118,12 @@ void SwapWatch::judge() const {
     const std::string& item = (*state_)[array].item;
     const bool half_frozen = array > 0 && (*state_)[array - 1].item == item &&
                              (steps ^ changes[array - 1].steps) == every_step;
-    if (!has_beat(changes[array]) && !takes_turns && !half_frozen) continue;
+    if (!is_periodic(changes[array]) && !takes_turns && !half_frozen) continue;
     throw Error(Exit::bad_input,
                 fmt::format("the memory protected as {} does not change in every step, so the "
                             "solver swaps or rebinds its arrays, and a restart would mix them up. "
                             "Declare them with sbx::follow, or update them in place. If it is an "
-                            "output, call calibrate, or keep it as Bytes",
+                            "output, call calibrate, or protect it as an image",
                             item));
   }
 }

@@ -24,7 +24,7 @@ class SwapWatch {
  private:
   static constexpr std::uint64_t kMostSteps = 12;
 
-  struct Glance {
+  struct Sample {
     std::vector<std::uint64_t> samples;
     std::uint64_t digest = 0;
   };
@@ -33,19 +33,19 @@ class SwapWatch {
     std::int64_t samples = 0;
     std::int64_t ranks = 0;  ///< On which it may have changed any value.
   };
-  struct Rhythm {
+  struct Pattern {
     std::uint64_t steps = 0;  ///< A bit for each that changed the array, the latest lowest.
     bool is_widespread = false;
   };
 
-  [[nodiscard]] Glance glance(std::size_t array) const;
+  [[nodiscard]] Sample sample(std::size_t array) const;
   /// Collective. One for each array.
-  [[nodiscard]] std::vector<Rhythm> rhythms() const;
+  [[nodiscard]] std::vector<Pattern> patterns() const;
   void judge() const;
 
   const comm::Communicator* comm_;
   State* state_;
-  std::vector<Glance> last_glances_;
+  std::vector<Sample> last_samples_;
   std::vector<std::array<Change, kMostSteps>> changes_;  ///< The latest step is first.
   std::uint64_t steps_ = 0;
 };

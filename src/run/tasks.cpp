@@ -280,7 +280,7 @@ void Run::Impl::loop_without_energy(const Solver& given) {
   try {
     driving([&] {
       restore();
-      if (ghosts_.has_halo()) calibrate({.step = solver.step, .energy = solver.energy});
+      if (stores_ && ghosts_.has_halo()) calibrate({.step = solver.step, .energy = solver.energy});
     });
     if (solver.before_steps) solver.before_steps(steps_done());
     for (bool is_first = true; next_turn_of_solve(is_first) && !is_at_end(); is_first = false) {

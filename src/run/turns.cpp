@@ -26,7 +26,7 @@ constexpr const char* kToldFile = ".sbx-saved-alone";
 
 Turns::Turns() : group_(std::make_shared<checkpoint::Group>()) { ++group_->handles; }
 Turns::~Turns() { --group_->handles; }
-void Turns::add(Run& run) { run.impl_->checkpointer().turn().declare(group_); }
+void Turns::add(Run& run) { run.impl_->checkpointer().open_run().declare(group_); }
 
 bool Turns::next() {
   if (group_->runs.empty()) {
@@ -40,23 +40,22 @@ bool Turns::next() {
 
 auto Run::Impl::members() -> std::vector<Impl*> {
   std::vector<Impl*> runs;
-  for (const checkpoint::Turn* turn : checkpointer_.turn().members()) runs.push_back(&of(*turn));
+  for (const checkpoint::OpenRun* turn : open_.members()) runs.push_back(&of(*turn));
   return runs;
 }
 
 auto Run::Impl::group() -> std::vector<Impl*> {
   std::vector<Impl*> runs;
-  for (const checkpoint::Turn* turn : checkpointer_.turn().group())
-    runs.push_back(turn == &checkpointer_.turn() ? this : &of(*turn));
+  for (const checkpoint::OpenRun* turn : open_.group())
+    runs.push_back(turn == &open_ ? this : &of(*turn));
   return runs;
 }
 
 bool Run::Impl::next_turn() {
   run::refuse_in_test_step("next");
-  checkpoint::Turn& turn = checkpointer_.turn();
   const auto runs = members();
   for (Impl* run : runs) {
-    if (!turn.covers(run->checkpointer_.turn())) {
+    if (!open_.covers(run->open_)) {
       throw Error(Exit::bad_input,
                   "of runs that take turns, the one that begins first must have the ranks of all");
     }
@@ -72,7 +71,7 @@ bool Run::Impl::next_turn() {
   if (vote.has_news || (vote.has_unsaved_steps && !has_all_members_))
     require_members(vote.has_unsaved_steps);
   for (Impl* run : runs) run->body_.close();
-  note_cut(run::Body::Cut::step);
+  note_cut(run::Body::SavedCall::step);
 
   for (auto& [began, memory] : left_out_) memory.is_in_loop = true;
   const bool cuts = checkpointer_.plan_cut(vote);
@@ -83,7 +82,7 @@ bool Run::Impl::next_turn() {
     save_ended_members();
   }
 
-  turn.open_turn(vote.goes_on ? Phase::in_turn : Phase::at_end);
+  open_.open_turn(vote.goes_on ? Phase::in_turn : Phase::at_end);
   if (vote.goes_on) note_left_out();
   for (Impl* run : runs) {
     run->is_taken_back_ = run->has_left_original_;
@@ -96,18 +95,18 @@ bool Run::Impl::next_turn() {
 
 checkpoint::Vote Run::Impl::vote_on_turn() {
   checkpoint::Vote own;
-  own.has_news = std::exchange(checkpointer_.turn().declared()->has_news, false);
+  own.has_news = std::exchange(open_.declared()->has_news, false);
   own.is_refused = !why_group_has_changed(false).empty();
   for (Impl* run : members()) {
     own.goes_on |= run->has_steps_left();
     own.has_just_ended |= run->has_just_ended();
     // This cut replaces a lone one of the same step, whose resume would be refused.
-    own.save_is_awaited |= run->body_.cut_is_lone() && run->checkpointer_.turn().is_saved();
-    own.is_doomed |= run->driver_ == run::Driver::sbx && !run->ends_pass_first_ &&
-                     run->doom(run->accounts_.totals());
+    own.save_is_awaited |= run->body_.cut_is_lone() && run->open_.is_saved();
+    own.must_repeat |= run->driver_ == run::Driver::sbx && !run->ends_pass_first_ &&
+                       run->known_objection(run->accounts_.totals());
   }
   checkpoint::Vote all = checkpointer_.vote(own);
-  all.goes_on &= !all.is_doomed;
+  all.goes_on &= !all.must_repeat;
   return all;
 }
 
@@ -116,9 +115,7 @@ bool Run::Impl::has_steps_left() const {
   return steps_done() != last_step_ && !body_.has_ended(last_step_);
 }
 
-bool Run::Impl::has_just_ended() {
-  return !has_steps_left() && checkpointer_.turn().has_stepped_in_turn();
-}
+bool Run::Impl::has_just_ended() { return !has_steps_left() && open_.has_stepped_in_turn(); }
 
 void Run::Impl::cut_group() {
   const auto runs = group();
@@ -147,10 +144,9 @@ void Run::Impl::save_ended_members() {
 }
 
 bool Run::Impl::next_turn_of_solve(bool is_first) {
-  checkpoint::Turn& turn = checkpointer_.turn();
-  if (!turn.is_member()) return true;
+  if (!open_.is_member()) return true;
   driving([&] {
-    if (!turn.covers(turn.leader()) || (is_first && turn.declared()->phase == Phase::in_turn)) {
+    if (!open_.covers(open_.leader()) || (is_first && open_.declared()->phase == Phase::in_turn)) {
       throw Error(Exit::bad_input,
                   "solve or a loop of tasks takes the turns of its group itself, so it needs the "
                   "ranks of all, and cannot "
@@ -161,8 +157,7 @@ bool Run::Impl::next_turn_of_solve(bool is_first) {
 }
 
 void Run::Impl::note_call() {
-  checkpoint::Turn& turn = checkpointer_.turn();
-  if (checkpoint::Turn* partner = turn.undeclared_partner()) {
+  if (checkpoint::OpenRun* partner = open_.undeclared_partner()) {
     Impl& other = of(*partner);
     has_undeclared_partner_ = other.has_undeclared_partner_ = true;
     if (saves() || other.saves()) {
@@ -173,10 +168,9 @@ void Run::Impl::note_call() {
       // A lone run is saved at any step, which a `Turns` would take for the top of a turn.
       // An earlier start may have been cut short between such a save and this refusal.
       const auto was_saved_alone = [&](Impl* run) {
-        const std::uint64_t with = (run == this ? *partner : turn).run();
+        const std::uint64_t with = (run == this ? *partner : open_).run();
         return run->checkpointer_.has_offered_steps() ||
-               (run->first_step_ > 0 &&
-                !run->checkpointer_.turn().resumed_cut().link_to(with).has_alternated);
+               (run->first_step_ > 0 && !run->open_.resumed_cut().link_to(with).has_alternated);
       };
       if (was_saved_alone(this)) checkpointer_.note_refusal();
       for (Impl* run : {&other, this}) {
@@ -187,18 +181,17 @@ void Run::Impl::note_call() {
       throw Error(Exit::bad_input, why);
     }
   }
-  if (!turn.has_stepped() && turn.is_live()) {
+  if (!open_.has_stepped() && open_.is_live()) {
     if (has_steps_left()) require_saved_outer_runs();
     require_handed_bytes();
     if (saves()) comm_.refuse_together(why_refused_before());
   }
-  turn.note_call();
+  open_.note_call();
 }
 
 bool Run::Impl::may_lack_turns() {
-  const auto goes_on = [](const checkpoint::Turn* turn) { return of(*turn).has_steps_left(); };
-  const bool may =
-      has_steps_left() && std::ranges::any_of(checkpointer_.turn().live_runs(), goes_on);
+  const auto goes_on = [](const checkpoint::OpenRun* turn) { return of(*turn).has_steps_left(); };
+  const bool may = has_steps_left() && std::ranges::any_of(open_.live_runs(), goes_on);
   return comm_.any(may);
 }
 
@@ -233,16 +226,15 @@ void Run::Impl::require_no_undeclared_partner() {
 }
 
 void Run::Impl::require_turn() {
-  checkpoint::Turn& turn = checkpointer_.turn();
-  if (turn.is_member() && turn.declared()->handles == 0) leave_group();
-  if (!turn.is_member()) {
+  if (open_.is_member() && open_.declared()->handles == 0) leave_group();
+  if (!open_.is_member()) {
     const auto needs_it = [](const auto& link) { return link.is_open && link.has_alternated; };
-    if (std::ranges::none_of(turn.cut().links, needs_it)) return;
+    if (std::ranges::none_of(open_.cut().links, needs_it)) return;
     throw Error(Exit::bad_input, fmt::format("{} was saved with a run that it takes turns with. {}",
                                              name(), kDeclare));
   }
   require_order_of_old_cut();
-  if (turn.declared()->phase != Phase::outside) return;
+  if (open_.declared()->phase != Phase::outside) return;
   leader().refuse_lost_work(fmt::format(
       "{} is stepped outside a turn. Call turns.next() first. A turn ends with end_here, audit or "
       "finish of any member, so call those after all of its steps. To step the last member alone, "
@@ -251,9 +243,8 @@ void Run::Impl::require_turn() {
 }
 
 void Run::Impl::leave_group() {
-  checkpoint::Turn& turn = checkpointer_.turn();
   const auto runs = group();
-  const bool is_free = runs.size() == 1 || (turn.covers(turn.leader()) &&
+  const bool is_free = runs.size() == 1 || (open_.covers(open_.leader()) &&
                                             std::ranges::none_of(runs, &Impl::steps_done));
   comm_.refuse_together(
       is_free ? ""
@@ -269,7 +260,7 @@ void Run::Impl::leave_group() {
 void Run::Impl::require_independence() {
   if (!has_body_ || !stores_ || !restored_ || checkpoint::teams::word() == Teams::independent)
     return;
-  if (checkpointer_.turn().leader().rank_count() == comm::job_size()) return;
+  if (open_.leader().rank_count() == comm::job_size()) return;
   throw Error(
       Exit::bad_input,
       fmt::format(

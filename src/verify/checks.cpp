@@ -62,7 +62,7 @@ void Checks::examine(const Subject& subject, std::int64_t steps_done, bool lasti
   const bool is_first_solver = !has_had_a_solver.test_and_set();
   // Another run could take this one back to step 0.
   const auto is_lone_without_results = [checkpointer = subject_.checkpointer] {
-    return checkpointer->kept()->adds_no_results() && checkpointer->turn().live_runs().empty();
+    return checkpointer->kept()->adds_no_results() && checkpointer->open_run().live_runs().empty();
   };
   // What follows serves only a resume, and a start that neither is one nor saves anything has none.
   const bool saves_nothing =

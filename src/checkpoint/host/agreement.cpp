@@ -16,22 +16,22 @@ constexpr double kAmpleSteps = 4;
 
 }  // namespace
 
-void Agreement::propose(const Wishes& wishes, double now_s) {
+void Agreement::propose(const Proposal& proposal, double now_s) {
   const double step_s = steps_taken_ > 0 ? (now_s - proposed_s_) / steps_taken_ : kRound_s;
   const auto real = [](auto value) { return static_cast<double>(value); };
-  values_ = {real(wishes.save),        real(wishes.stop), real(wishes.halt),
-             real(wishes.saved_count), wishes.ratio,      step_s,
-             real(wishes.restart)};
+  values_ = {real(proposal.save),        real(proposal.stop), real(proposal.halt),
+             real(proposal.saved_count), proposal.ratio,      step_s,
+             real(proposal.restart)};
   request_ = comm_->start_all_reduce(std::span(values_), MPI_MAX);
   proposed_s_ = now_s;
   has_saved_ = false;
   steps_in_proposal_ = std::exchange(steps_taken_, 0);
 }
 
-std::optional<Wishes> Agreement::step() {
+std::optional<Proposal> Agreement::step() {
   if (idle() || ++steps_taken_ < steps_per_round_) return std::nullopt;
   request_.wait();
-  const Wishes agreed{
+  const Proposal agreed{
       values_[0] > 0 && !has_saved_,         values_[1] > 0, values_[6] > 0, values_[2] > 0,
       static_cast<std::int64_t>(values_[3]), values_[4]};
   step_s_ = values_[5];

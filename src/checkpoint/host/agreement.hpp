@@ -11,7 +11,7 @@
 namespace sbx::checkpoint {
 
 /// The agreed value of each is the highest that any rank gave.
-struct Wishes {
+struct Proposal {
   bool save = false;
   bool stop = false;
   bool restart = false;  ///< Stop, but on the same machines, which need no archive.
@@ -30,9 +30,9 @@ class Agreement {
 
   /// Whether no round is under way.
   bool idle() const { return values_.empty(); }
-  void propose(const Wishes& wishes, double now_s);
+  void propose(const Proposal& proposal, double now_s);
   /// Call it once a step. It gives the round's result at the same step on every rank.
-  std::optional<Wishes> step();
+  std::optional<Proposal> step();
   /// A save has begun, which meets any wish for one in the round that is under way.
   void drop_save() { has_saved_ = true; }
   /// Ends the round that is under way, if any.

@@ -19,13 +19,13 @@ namespace sbx::run {
 
 /// Every call from `seal` on is collective unless it is const. With no inputs, those after it do
 /// nothing.
-class Guarded {
+class DeclaredInputs {
  public:
   /// A rank calls it with an input's name as it sees the change. It may throw another error than
   /// the refusal.
   using OnChange = std::function<void(const std::string&)>;
 
-  Guarded(const comm::Communicator& comm, OnChange on_change)
+  DeclaredInputs(const comm::Communicator& comm, OnChange on_change)
       : comm_(&comm), on_change_(std::move(on_change)) {}
 
   /// Both throw `Exit::bad_input` after `seal`, and the first also for a name that is taken.

@@ -32,7 +32,8 @@ std::string Run::Impl::why_unsuited(const run::Totals& totals, std::int64_t step
   if (driver_ != run::Driver::sbx)
     return "sbx cannot compare it, since a loop on end_step restores before it gives a solver";
   if (auto why = why_unmet(totals); !why.empty()) return why;
-  if (inputs_.are_foreign(totals.leeway)) return "it has read the results of another job's run";
+  if (dependencies_.are_foreign(totals.leeway))
+    return "it has read the results of another job's run";
   // Earlier releases did not say what they kept.
   if (!totals.leeway.request.empty() && !totals.leeway.request.ends_with(request_.results()))
     return "it did not keep " + options_.checkpoint.results;
@@ -151,23 +152,23 @@ void Run::Impl::follow_another_folder() {
 void Run::Impl::check_recalls() {
   resumed_.has_old_recalls = steps_done() > 0 && !accounts_.totals().leeway.recalls.empty();
   if (!resumed_.has_old_recalls) return;
-  if (checks_.is_own_restart()) return inputs_.follow_replaced_arrays();
+  if (checks_.is_own_restart()) return dependencies_.follow_replaced_arrays();
   // Whether a finished run is given more steps shows only once it takes one.
   if (resumed_.was_finished && steps_done() < last_step_) return;
   require_present_recalls(false);
   // A partner's further steps are saved together with this run's.
-  const auto& links = checkpointer_.turn().cut().links;
+  const auto& links = open_.cut().links;
   const bool has_partner = std::ranges::any_of(links, &checkpoint::Link::has_alternated);
-  if (comm_.any(has_partner)) inputs_.follow_replaced_arrays();
+  if (comm_.any(has_partner)) dependencies_.follow_replaced_arrays();
 }
 
 void Run::Impl::require_present_recalls(bool has_stepped) {
   if (!resumed_.has_old_recalls) return;
-  if (has_stepped && resumed_.was_finished) return inputs_.follow_replaced_arrays();
-  comm_.refuse_together(inputs_.why_overtaken());
+  if (has_stepped && resumed_.was_finished) return dependencies_.follow_replaced_arrays();
+  comm_.refuse_together(dependencies_.why_overtaken());
 }
 
-void Run::Impl::heed_dropped_series() {
+void Run::Impl::check_dropped_series() {
   const std::string& series = checkpointer_.kept()->dropped_series();
   if (series.empty() || steps_done() == 0) return;
   if (driver_ != run::Driver::sbx) {

@@ -28,17 +28,16 @@ std::vector<run::LeftOut::Item> Run::Impl::checksums(bool with_arrays) {
 
 // A program may clear the `Bytes` of a member that has taken no step, as it resumes.
 bool Run::Impl::is_saved_with(Impl& other) {
-  if (!checkpointer_.turn().is_member()) return &other == this;
-  return other.steps_done() > 0 && other.checkpointer_.turn().is_in_cuts_of(checkpointer_.turn());
+  if (!open_.is_member()) return &other == this;
+  return other.steps_done() > 0 && other.open_.is_in_cuts_of(open_);
 }
 
 // A resume repeats what comes before the first step, so only changes from then on can be lost.
 void Run::Impl::note_left_out() {
-  const checkpoint::Turn& own = checkpointer_.turn();
   if (!has_body_ || !saves()) return;
-  for (const checkpoint::Turn* turn : own.open_runs()) {
+  for (const checkpoint::OpenRun* turn : open_.open_runs()) {
     Impl& run = of(*turn);
-    if (turn->is_live() && own.covers(*turn) && run.stores_ && !is_saved_with(run) &&
+    if (turn->is_live() && open_.covers(*turn) && run.stores_ && !is_saved_with(run) &&
         !left_out_.contains(turn->began()))
       left_out_[turn->began()] = {run.checksums(false), run.checkpointer_.kept()->additions()};
   }
@@ -47,7 +46,7 @@ void Run::Impl::note_left_out() {
 void Run::Impl::leave_memory_to_leader() {
   if (!saves() || &leader() == this) return;
   note_changed_bytes();
-  leader().left_out_[checkpointer_.turn().began()] = {
+  leader().left_out_[open_.began()] = {
       .items = checksums(true), .is_finished_member = true, .is_in_loop = false};
 }
 
@@ -61,7 +60,7 @@ void Run::Impl::require_left_out_unchanged() {
   std::vector<Change> changes;
   std::string why;
   std::set<std::uint64_t> loaded;  // What a resume brings back.
-  for (const checkpoint::Turn* turn : checkpointer_.turn().open_runs()) {
+  for (const checkpoint::OpenRun* turn : open_.open_runs()) {
     const auto found = left_out_.find(turn->began());
     if (found == left_out_.end() || is_saved_with(of(*turn))) continue;
     run::LeftOut& then = found->second;
@@ -69,7 +68,7 @@ void Run::Impl::require_left_out_unchanged() {
       if (then.is_finished_member) loaded.insert(item.checksum);
     }
     if (!then.is_in_loop || !(turn->is_live() || then.is_finished_member)) continue;
-    if (turn->is_live() && !of(*turn).checkpointer_.turn().is_in_cuts_of(checkpointer_.turn()) &&
+    if (turn->is_live() && !of(*turn).open_.is_in_cuts_of(open_) &&
         of(*turn).checkpointer_.kept()->additions() != then.additions) {
       why = fmt::format(
           "{} has been given frames or kept arrays in this run's loop, but is not saved with this "
@@ -117,9 +116,8 @@ void Run::Impl::require_left_out_unchanged() {
 // resume past both.
 void Run::Impl::refuse_lost_work(const std::string& why) {
   if (why.empty()) return;
-  const checkpoint::Turn& turn = checkpointer_.turn();
   const auto& folder = options_.checkpoint.folder;
-  if (!turn.is_member() || !turn.is_saved() || !has_all_members_ || !saves() || folder.empty())
+  if (!open_.is_member() || !open_.is_saved() || !has_all_members_ || !saves() || folder.empty())
     throw Error(Exit::bad_input, why);
   throw Error(Exit::bad_input,
               record_refusal(why + ". The group was saved just before, so a resume skips that work",

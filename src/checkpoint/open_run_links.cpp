@@ -1,6 +1,6 @@
-// The part of `Turn` that keeps the links, and by them the runs of a group in one pass. `begin`
+// The part of `OpenRun` that keeps the links, and by them the runs of a group in one pass. `begin`
 // returns the steps done, so a run must go back there, before any group is declared.
-#include "checkpoint/turn.hpp"
+#include "checkpoint/open_run.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -10,39 +10,41 @@ constexpr std::uint64_t kTorn = 1;
 
 }  // namespace
 
-std::vector<Neighbour> Turn::neighbours() const {
+std::vector<Neighbour> OpenRun::neighbours() const {
   std::vector<Neighbour> all;
-  for (const Turn* other : thread_->runs) all.push_back({other->run_, other->cut_});
+  for (const OpenRun* other : thread_->runs) all.push_back({other->run_, other->cut_});
   return all;
 }
 
-void Turn::mark_share(std::uint64_t mark) {
+void OpenRun::mark_share(std::uint64_t mark) {
   cut_.set({leader().run_, mark, loop_->position().is_under_way, true});
 }
 
-Link Turn::link_from_leader() {
+Link OpenRun::link_from_leader() {
   const Link own = cut_.link_to(leader().run_);
   return {run_, own.mark, own.is_open, true};
 }
 
-bool Turn::is_share_named() { return leader().cut_.link_to(run_).mark == link_from_leader().mark; }
+bool OpenRun::is_share_named() {
+  return leader().cut_.link_to(run_).mark == link_from_leader().mark;
+}
 
-void Turn::close_link(std::uint64_t run) {
+void OpenRun::close_link(std::uint64_t run) {
   for (Link& link : cut_.links) link.is_open &= link.run != run;
 }
 
-void Turn::tell(const Link& link) {
+void OpenRun::tell(const Link& link) {
   learn(link);
   news_.push_back(link);
 }
 
 // A link may have changed again since it was told.
-std::vector<Link> Turn::take_news() {
+std::vector<Link> OpenRun::take_news() {
   for (Link& link : news_) link = cut_.link_to(link.run);
   return std::exchange(news_, {});
 }
 
-void Turn::learn(const Link& link) {
+void OpenRun::learn(const Link& link) {
   if (link.run == kTorn) {
     cut_.is_torn = true;
   } else {
@@ -50,29 +52,30 @@ void Turn::learn(const Link& link) {
   }
 }
 
-bool Turn::took_turns_with(const Turn& other) const {
+bool OpenRun::took_turns_with(const OpenRun& other) const {
   return shares_group(other) || cut_.link_to(other.run_).has_alternated ||
          other.cut_.link_to(run_).has_alternated;
 }
 
-std::vector<Turn*> Turn::connected(const std::function<bool(const Turn&, const Turn&)>& are_tied) {
-  std::vector<Turn*> found{this};
+std::vector<OpenRun*> OpenRun::connected(
+    const std::function<bool(const OpenRun&, const OpenRun&)>& are_tied) {
+  std::vector<OpenRun*> found{this};
   for (std::size_t i = 0; i < found.size(); ++i) {
-    for (Turn* other : thread_->runs) {
+    for (OpenRun* other : thread_->runs) {
       if (are_tied(*found[i], *other) && std::ranges::count(found, other) == 0)
         found.push_back(other);
     }
   }
-  std::ranges::sort(found, {}, &Turn::began_);
+  std::ranges::sort(found, {}, &OpenRun::began_);
   return found;
 }
 
-void Turn::note_going_back() {
+void OpenRun::note_going_back() {
   step_at_last_cut_ = 0;
   is_saved_ = is_finished_before_ = false;
   cut_.next = 0;
   for (Link& link : cut_.links) {
-    const Turn* other = find(link.run);
+    const OpenRun* other = find(link.run);
     if (link.has_alternated || (other != nullptr && took_turns_with(*other))) ++link.pass;
     link.is_open = false;
   }
@@ -80,9 +83,9 @@ void Turn::note_going_back() {
 }
 
 // A run with no steps has nothing to give up.
-void Turn::join_passes() {
-  for (Turn* run : thread_->runs) {
-    for (const Turn* other : thread_->runs) {
+void OpenRun::join_passes() {
+  for (OpenRun* run : thread_->runs) {
+    for (const OpenRun* other : thread_->runs) {
       if (!run->is_behind(*other) || !run->loop_->position().is_first) continue;
       Link link = run->cut_.link_to(other->run_);
       link.pass = other->cut_.link_to(run->run_).pass;
@@ -91,19 +94,19 @@ void Turn::join_passes() {
   }
 }
 
-bool Turn::is_behind(const Turn& other) const {
+bool OpenRun::is_behind(const OpenRun& other) const {
   return cut_.link_to(other.run_).pass < other.cut_.link_to(run_).pass;
 }
 
-bool Turn::can_follow(const Turn& other) const {
+bool OpenRun::can_follow(const OpenRun& other) const {
   return is_live_ && last_call_ == 0 && ranks_ == other.ranks_ && loop_->position().is_driven;
 }
 
-void Turn::note_second_pass(bool with_partners) {
+void OpenRun::note_second_pass(bool with_partners) {
   has_ended_ = false;
   if (!with_partners) return;
   // A partner that has finished is taken back by the next start.
-  const auto stays_behind = [&](const Turn* other) {
+  const auto stays_behind = [&](const OpenRun* other) {
     if (other == this || !took_turns_with(*other)) return false;
     const auto at = other->loop_->position();
     return other->is_live_ ? !at.is_first : !at.is_driven || other->ranks_ != ranks_;
@@ -111,12 +114,12 @@ void Turn::note_second_pass(bool with_partners) {
   if (std::ranges::any_of(thread_->runs, stays_behind) || !covers(leader())) tell({kTorn});
 }
 
-void Turn::require_one_pass() {
+void OpenRun::require_one_pass() {
   if (!is_live_) return;
   join_passes();
-  const auto runs = connected(&Turn::took_turns_with);
-  for (const Turn* run : runs) {
-    const auto stays_behind = [&](const Turn* other) {
+  const auto runs = connected(&OpenRun::took_turns_with);
+  for (const OpenRun* run : runs) {
+    const auto stays_behind = [&](const OpenRun* other) {
       return run->is_behind(*other) && !(run->can_follow(*other) && other->can_follow(*run));
     };
     if (std::ranges::none_of(runs, stays_behind)) continue;
@@ -128,52 +131,53 @@ void Turn::require_one_pass() {
   }
 }
 
-std::vector<Loop*> Turn::left_behind() {
+std::vector<Loop*> OpenRun::left_behind() {
   if (!is_live_) return {};
-  const auto runs = connected([](const Turn& run, const Turn& other) {
+  const auto runs = connected([](const OpenRun& run, const OpenRun& other) {
     return other.can_follow(run) && run.took_turns_with(other);
   });
   // A run that takes turns with one after another cannot go back to meet each of them.
-  const auto is_under_way = [](const Turn* run) {
+  const auto is_under_way = [](const OpenRun* run) {
     return run->last_call_ > 0 || std::ranges::any_of(run->cut_.links, [&](const Link& link) {
              return link.has_alternated && !link.is_open && !run->is_live(link.run);
            });
   };
-  const bool goes_alone = std::ranges::any_of(
-      thread_->runs, [&](const Turn* other) { return is_behind(*other) && is_under_way(other); });
+  const bool goes_alone = std::ranges::any_of(thread_->runs, [&](const OpenRun* other) {
+    return is_behind(*other) && is_under_way(other);
+  });
   if (goes_alone) return loop_->position().is_first ? std::vector<Loop*>() : std::vector{loop_};
 
   std::vector<Loop*> loops;
   bool has_gone_back = false;
-  for (const Turn* run : runs) {
+  for (const OpenRun* run : runs) {
     const auto at = run->loop_->position();
-    const auto leads = [&](const Turn* other) { return run->is_behind(*other); };
+    const auto leads = [&](const OpenRun* other) { return run->is_behind(*other); };
     has_gone_back |= !at.is_first && std::ranges::any_of(runs, leads);
     if (!at.is_first) loops.push_back(run->loop_);
   }
   return has_gone_back ? loops : std::vector<Loop*>();
 }
 
-std::vector<Loop*> Turn::alternating() {
+std::vector<Loop*> OpenRun::alternating() {
   std::vector<Loop*> loops;
-  for (const Turn* other : connected(&Turn::took_turns_with)) {
+  for (const OpenRun* other : connected(&OpenRun::took_turns_with)) {
     if (other != this && other->is_live_ && covers(*other)) loops.push_back(other->loop_);
   }
   return loops;
 }
 
-bool Turn::has_wider_partner() {
-  return std::ranges::any_of(connected(&Turn::took_turns_with), [this](const Turn* other) {
+bool OpenRun::has_wider_partner() {
+  return std::ranges::any_of(connected(&OpenRun::took_turns_with), [this](const OpenRun* other) {
     return other->is_live_ && other->loop_->position().is_driven && other->covers(*this) &&
            !covers(*other);
   });
 }
 
-std::vector<std::uint64_t> Turn::unopened_partners() {
-  const auto runs = connected(&Turn::took_turns_with);
+std::vector<std::uint64_t> OpenRun::unopened_partners() {
+  const auto runs = connected(&OpenRun::took_turns_with);
   if (runs.size() == 1) return {};
   std::vector<std::uint64_t> unopened;
-  for (const Turn* run : runs) {
+  for (const OpenRun* run : runs) {
     for (const Link& link : run->cut_.links) {
       if (link.has_alternated && !is_live(link.run)) unopened.push_back(link.run);
     }

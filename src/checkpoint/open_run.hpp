@@ -16,7 +16,7 @@ namespace sbx::checkpoint {
 
 class Saver;
 
-class Turn {
+class OpenRun {
  public:
   struct Beginning {
     Loop* loop = nullptr;
@@ -27,10 +27,10 @@ class Turn {
   };
 
   /// The run's `ranks` are those of the world, sorted.
-  explicit Turn(std::vector<int> ranks);
-  Turn(const Turn&) = delete;
-  Turn& operator=(const Turn&) = delete;
-  ~Turn();
+  explicit OpenRun(std::vector<int> ranks);
+  OpenRun(const OpenRun&) = delete;
+  OpenRun& operator=(const OpenRun&) = delete;
+  ~OpenRun();
 
   void begin(Beginning beginning);
   /// The client has called for a step or a turn, or has ended a step.
@@ -57,7 +57,7 @@ class Turn {
   [[nodiscard]] bool is_driven() const { return loop_ != nullptr && loop_->position().is_driven; }
   /// Whether its loop has begun in this start.
   [[nodiscard]] bool has_stepped() const { return last_call_ > 0; }
-  [[nodiscard]] bool covers(const Turn& other) const;
+  [[nodiscard]] bool covers(const OpenRun& other) const;
   [[nodiscard]] std::int64_t rank_count() const { return std::ssize(ranks_); }
   /// Whether another run has failed since this one took its last step, and none has begun since.
   [[nodiscard]] bool is_cut_short() const {
@@ -76,7 +76,7 @@ class Turn {
   [[nodiscard]] const std::shared_ptr<Group>& declared() const { return group_; }
   [[nodiscard]] bool is_member() const { return group_ && is_live_; }
   /// The leader first. A lone run is a group of one.
-  [[nodiscard]] std::vector<Turn*> members() {
+  [[nodiscard]] std::vector<OpenRun*> members() {
     return is_member() ? group_->runs : std::vector{this};
   }
   /// It has resumed finished, with no step left.
@@ -85,10 +85,10 @@ class Turn {
   [[nodiscard]] bool is_in_cuts() {
     return is_member() && (!is_finished_before_ || &leader() == this);
   }
-  [[nodiscard]] bool is_in_cuts_of(const Turn& run) { return is_in_cuts() && &leader() == &run; }
+  [[nodiscard]] bool is_in_cuts_of(const OpenRun& run) { return is_in_cuts() && &leader() == &run; }
   /// Itself, and the members that are in them.
-  [[nodiscard]] std::vector<Turn*> group();
-  [[nodiscard]] Turn& leader() { return is_member() ? *group_->runs.front() : *this; }
+  [[nodiscard]] std::vector<OpenRun*> group();
+  [[nodiscard]] OpenRun& leader() { return is_member() ? *group_->runs.front() : *this; }
   /// For the leader, at the end of `next`.
   void open_turn(Group::Phase phase);
   /// No step may follow until the next `next`.
@@ -113,22 +113,22 @@ class Turn {
   // The other runs.
 
   /// All that have begun and are not closed, this one too.
-  [[nodiscard]] const std::vector<Turn*>& open_runs() const { return thread_->runs; }
+  [[nodiscard]] const std::vector<OpenRun*>& open_runs() const { return thread_->runs; }
   /// The others among them that have not ended.
-  [[nodiscard]] std::vector<Turn*> live_runs() const;
+  [[nodiscard]] std::vector<OpenRun*> live_runs() const;
   /// Those that are no partners, if this run can call them.
   [[nodiscard]] std::vector<Loop*> other_open_runs() const;
   /// Those that are no partners, if they save.
-  [[nodiscard]] std::vector<Turn*> enclosing_runs() const;
+  [[nodiscard]] std::vector<OpenRun*> enclosing_runs() const;
   /// Those of them in whose loops this one began.
-  [[nodiscard]] std::vector<Turn*> outer_runs() const;
+  [[nodiscard]] std::vector<OpenRun*> outer_runs() const;
   /// Before `note_call`: a run outside the group that is in the middle of its loop, and has been
   /// called since this one began or was. Null if there is none.
-  [[nodiscard]] Turn* undeclared_partner() const;
+  [[nodiscard]] OpenRun* undeclared_partner() const;
   /// Of an open run, if it saves.
   [[nodiscard]] Saver* saver_of(std::uint64_t run) const;
 
-  // Its links. These and the rest are in turn_links.cpp.
+  // Its links. These and the rest are in open_run_links.cpp.
 
   [[nodiscard]] const Cut& cut() const { return cut_; }
   [[nodiscard]] const Cut& resumed_cut() const { return resumed_cut_; }
@@ -157,7 +157,8 @@ class Turn {
   void require_one_pass();
   /// Whether an open run has gone back to step 0 without this one.
   [[nodiscard]] bool is_behind() const {
-    return std::ranges::any_of(thread_->runs, [this](const Turn* run) { return is_behind(*run); });
+    return std::ranges::any_of(thread_->runs,
+                               [this](const OpenRun* run) { return is_behind(*run); });
   }
   /// Those that must go back to step 0, since runs that took turns have resumed in different
   /// passes.
@@ -175,27 +176,28 @@ class Turn {
 
  private:
   struct Thread {
-    std::vector<Turn*> runs;   ///< In the order in which they began.
-    std::int64_t clock = 0;    ///< Counts their beginnings and calls.
-    std::int64_t failure = 0;  ///< When a run last failed, unless one has begun since.
+    std::vector<OpenRun*> runs;  ///< In the order in which they began.
+    std::int64_t clock = 0;      ///< Counts their beginnings and calls.
+    std::int64_t failure = 0;    ///< When a run last failed, unless one has begun since.
   };
 
   void join();
-  [[nodiscard]] bool shares_group(const Turn& other) const {
+  [[nodiscard]] bool shares_group(const OpenRun& other) const {
     return group_ && group_ == other.group_;
   }
   /// By the program's word, or by that of their checkpoints until it is given.
-  [[nodiscard]] bool is_partner(const Turn& other) const;
-  [[nodiscard]] bool took_turns_with(const Turn& other) const;
-  std::vector<Turn*> connected(const std::function<bool(const Turn&, const Turn&)>& are_tied);
-  [[nodiscard]] const Turn* find(std::uint64_t run) const;
+  [[nodiscard]] bool is_partner(const OpenRun& other) const;
+  [[nodiscard]] bool took_turns_with(const OpenRun& other) const;
+  std::vector<OpenRun*> connected(
+      const std::function<bool(const OpenRun&, const OpenRun&)>& are_tied);
+  [[nodiscard]] const OpenRun* find(std::uint64_t run) const;
   [[nodiscard]] bool is_live(std::uint64_t run) const;
   [[nodiscard]] Link link_from_leader();
   void tell(const Link& link);
   /// Whether the other has gone back to step 0 without this run.
-  [[nodiscard]] bool is_behind(const Turn& other) const;
+  [[nodiscard]] bool is_behind(const OpenRun& other) const;
   /// Whether a call of the other can take this run back, unseen by the client's loop.
-  [[nodiscard]] bool can_follow(const Turn& other) const;
+  [[nodiscard]] bool can_follow(const OpenRun& other) const;
   void join_passes();
 
   std::shared_ptr<Thread> thread_;

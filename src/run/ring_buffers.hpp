@@ -16,7 +16,7 @@
 namespace sbx::run {
 
 /// docs/formats/checkpoint.md has the bytes.
-struct StoredPlaces {
+struct StoredRings {
   /// For each array that goes round a ring: where it is after `n` steps, at `n` modulo the ring's
   /// size, in bytes from where it began. Empty for any other.
   std::vector<std::vector<std::uint64_t>> rings;
@@ -25,9 +25,9 @@ struct StoredPlaces {
   static auto fields(auto& s) { return std::tie(s.rings, s.spared_initial_arrays); }
 };
 
-class Places {
+class RingBuffers {
  public:
-  Places(const comm::Communicator& comm, State& state) : comm_(&comm), state_(&state) {}
+  RingBuffers(const comm::Communicator& comm, State& state) : comm_(&comm), state_(&state) {}
 
   /// Collective. It is only loaded, unless a loop on `end_step` follows an array.
   [[nodiscard]] Bytes item(bool is_clients_loop);
@@ -59,7 +59,7 @@ class Places {
 
   const comm::Communicator* comm_;
   State* state_;
-  StoredPlaces stored_;
+  StoredRings stored_;
   bool is_saved_ = false;
   std::vector<Track> tracks_;
   std::int64_t first_step_ = 0;

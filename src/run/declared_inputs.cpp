@@ -1,4 +1,4 @@
-#include "run/guarded.hpp"
+#include "run/declared_inputs.hpp"
 
 #include <fmt/format.h>
 
@@ -18,24 +18,24 @@ std::uint64_t present_digest(Array<const std::byte>& bytes) {
 
 }  // namespace
 
-void Guarded::require_unsealed(const char* call) const {
+void DeclaredInputs::require_unsealed(const char* call) const {
   if (is_sealed_)
     throw Error(Exit::bad_input, fmt::format("{} must come before solve, begin or restore", call));
 }
 
-void Guarded::add(std::string name, Array<const std::byte> bytes) {
+void DeclaredInputs::add(std::string name, Array<const std::byte> bytes) {
   require_unsealed("input");
   if (inputs_.contains(name))
     throw Error(Exit::bad_input, fmt::format("two inputs are named {}", name));
   inputs_.emplace(std::move(name), Input{std::move(bytes)});
 }
 
-void Guarded::declare_none() {
+void DeclaredInputs::declare_none() {
   require_unsealed("no_inputs");
   has_none_ = true;
 }
 
-void Guarded::seal() {
+void DeclaredInputs::seal() {
   is_sealed_ = true;
   std::string declared;
   for (auto& [name, input] : inputs_) {
@@ -51,19 +51,19 @@ void Guarded::seal() {
                                       first, comm_->rank(), declared));
 }
 
-std::vector<InputDigest> Guarded::digests() const {
+std::vector<InputDigest> DeclaredInputs::digests() const {
   std::vector<InputDigest> all;
   all.reserve(inputs_.size());
   for (const auto& [name, input] : inputs_) all.push_back({name, input.digest});
   return all;
 }
 
-void Guarded::require_unchanged(std::int64_t steps_done) {
+void DeclaredInputs::require_unchanged(std::int64_t steps_done) {
   start_comparison(steps_done);
   finish_comparison();
 }
 
-void Guarded::start_comparison(std::int64_t steps_done) {
+void DeclaredInputs::start_comparison(std::int64_t steps_done) {
   if (inputs_.empty() || !is_sealed_) return;
   finish_comparison();
   const auto changed = std::ranges::find_if(inputs_, [](auto& named) {
@@ -77,7 +77,7 @@ void Guarded::start_comparison(std::int64_t steps_done) {
   comparison_ = Comparison{steps_done, {*comm_, changes}};
 }
 
-void Guarded::finish_comparison() {
+void DeclaredInputs::finish_comparison() {
   if (!comparison_) return;
   Comparison done = std::exchange(comparison_, {}).value();
   const auto changes = done.changes.totals();

@@ -1,4 +1,4 @@
-#include "run/inputs.hpp"
+#include "run/dependencies.hpp"
 
 #include <fmt/format.h>
 
@@ -29,15 +29,15 @@ struct Problem {
 
 struct Process {
   std::mutex mutex;
-  std::set<Inputs*> runs;
+  std::set<Dependencies*> runs;
   /// These outlast their runs, which a garbage collector frees at another time on each rank.
   std::map<fs::path, Pass> passes;
   std::set<fs::path> with_results;
   std::map<fs::path, std::set<fs::path>> readers;  ///< And what each has read.
   std::int64_t restores = 0;
   std::map<fs::path, std::shared_ptr<const std::map<std::string, std::int64_t>>> array_steps;
-  std::map<const Inputs*, Pass> first_results;  ///< Of those that are still open.
-  std::set<fs::path> read;                      ///< By some run, in this start or an earlier one.
+  std::map<const Dependencies*, Pass> first_results;  ///< Of those that are still open.
+  std::set<fs::path> read;  ///< By some run, in this start or an earlier one.
   std::map<fs::path, Problem> problems;
   std::vector<fs::path> order;       ///< In which their solvers were given.
   std::vector<fs::path> read_early;  ///< With no run open that could have used it.
@@ -101,7 +101,7 @@ bool is_overtaken(const Recall& recall, const fs::path& reader) {
 
 }  // namespace
 
-Inputs::Inputs(const comm::Communicator& comm, const fs::path& folder, Leeway& leeway)
+Dependencies::Dependencies(const comm::Communicator& comm, const fs::path& folder, Leeway& leeway)
     : comm_(&comm),
       folder_(comm.broadcast(folder.empty() ? "" : normal(fs::absolute(folder)).string(), 0)),
       leeway_(&leeway) {
@@ -109,21 +109,21 @@ Inputs::Inputs(const comm::Communicator& comm, const fs::path& folder, Leeway& l
   if (!folder_.empty()) process().runs.insert(this);
 }
 
-Inputs::~Inputs() {
+Dependencies::~Dependencies() {
   note_finish();
   const std::scoped_lock lock(process().mutex);
   process().first_results.erase(this);
 }
 
-void Inputs::note_pass(const Pass& pass) {
+void Dependencies::note_pass(const Pass& pass) {
   const std::scoped_lock lock(process().mutex);
   // A branch that leaves its original's pass is no new run in the folder: what was read is stale.
   if (pass_ && pass_->run != pass.run) {
-    for (const Inputs* reader : process().runs) {
+    for (const Dependencies* reader : process().runs) {
       for (Input& input : reader->leeway_->inputs) input.is_read_here &= input.pass != *pass_;
     }
   }
-  if (!pass_) turn_ = ++process().restores;
+  if (!pass_) open_ = ++process().restores;
   if (!folder_.empty()) pass_ = process().passes[folder_] = pass;
   for (const Input& input : leeway_->inputs) {
     process().read.insert(normal(folder_ / input.folder));
@@ -131,14 +131,14 @@ void Inputs::note_pass(const Pass& pass) {
   }
 }
 
-void Inputs::note_results(std::int64_t first_result) const {
+void Dependencies::note_results(std::int64_t first_result) const {
   const std::scoped_lock lock(process().mutex);
   if (!pass_) return;
   process().with_results.insert(folder_);
   process().first_results[this] = {pass_->run, first_result};
 }
 
-void Inputs::assume_open_runs() {
+void Dependencies::assume_open_runs() {
   std::vector<Input> inputs;
   {
     const std::scoped_lock lock(process().mutex);
@@ -154,17 +154,17 @@ void Inputs::assume_open_runs() {
   leeway_->inputs = checkpoint::from_bytes<std::vector<Input>>(bytes, "inputs");
 }
 
-void Inputs::note_finish() {
+void Dependencies::note_finish() {
   const std::scoped_lock lock(process().mutex);
   process().runs.erase(this);
 }
 
 // A folder is named from the reader's own, so that the job's folders may be moved together.
-void Inputs::note_read(const std::string& array, std::int64_t step) const {
+void Dependencies::note_read(const std::string& array, std::int64_t step) const {
   if (!pass_) return;
   const std::scoped_lock lock(process().mutex);
   bool has_reader = false;
-  for (const Inputs* reader : process().runs) {
+  for (const Dependencies* reader : process().runs) {
     if (reader->thread_ != std::this_thread::get_id()) continue;
     int likeness = MPI_UNEQUAL;
     MPI_Comm_compare(comm_->get(), reader->comm_->get(), &likeness);
@@ -176,7 +176,7 @@ void Inputs::note_read(const std::string& array, std::int64_t step) const {
     if (reader->pass_) process().read.insert(folder_);
     process().readers[reader->folder_].insert(folder_);
     auto& earlier = reader->leeway_->earlier_inputs;
-    if ((!reader->pass_ || turn_ < reader->turn_) && std::ranges::count(earlier, name) == 0)
+    if ((!reader->pass_ || open_ < reader->open_) && std::ranges::count(earlier, name) == 0)
       earlier.push_back(name);
     const auto input = std::ranges::find(inputs, name, &Input::folder);
     if (!array.empty())
@@ -194,7 +194,7 @@ void Inputs::note_read(const std::string& array, std::int64_t step) const {
   early.push_back(folder_);
 }
 
-void Inputs::note_recall(Recall recall, bool is_same_pass) const {
+void Dependencies::note_recall(Recall recall, bool is_same_pass) const {
   auto& recalls = leeway_->recalls;
   const auto old = std::ranges::find_if(recalls, [&](const Recall& one) {
     return one.folder == recall.folder && one.array == recall.array;
@@ -209,8 +209,8 @@ void Inputs::note_recall(Recall recall, bool is_same_pass) const {
   *old = std::move(recall);
 }
 
-void Inputs::note_problem(const std::optional<Outline>& outline,
-                          std::span<const ClientData> bytes) const {
+void Dependencies::note_problem(const std::optional<Outline>& outline,
+                                std::span<const ClientData> bytes) const {
   const std::scoped_lock lock(process().mutex);
   std::erase(process().order, folder_);
   process().problems.erase(folder_);
@@ -222,7 +222,7 @@ void Inputs::note_problem(const std::optional<Outline>& outline,
 
 // The next shot has not used what was read of the last one for its output. An image that is summed
 // between the steps is in `Bytes` that the forward run does not have.
-void Inputs::find_forerunners(std::span<const ClientData> bytes) {
+void Dependencies::find_forerunners(std::span<const ClientData> bytes) {
   const std::scoped_lock lock(process().mutex);
   const auto add = [this](const fs::path& folder, bool was_read_early) {
     forerunners_.push_back({folder.lexically_relative(folder_),
@@ -246,7 +246,7 @@ void Inputs::find_forerunners(std::span<const ClientData> bytes) {
 }
 
 // A program may skip a forward run, so only one that comes just as that one did takes its place.
-fs::path Inputs::successor_of(const Forerunner& old) const {
+fs::path Dependencies::successor_of(const Forerunner& old) const {
   const auto is_here = [&](const auto& run) {
     return is_same_problem(run.second.outline, old.outline);
   };
@@ -266,7 +266,7 @@ fs::path Inputs::successor_of(const Forerunner& old) const {
   return {};
 }
 
-std::string Inputs::why_early_read_is_stale() const {
+std::string Dependencies::why_early_read_is_stale() const {
   const std::scoped_lock lock(process().mutex);
   for (const Forerunner& old : leeway_->forerunners) {
     const fs::path now = old.was_read_early ? successor_of(old) : "";
@@ -279,12 +279,13 @@ std::string Inputs::why_early_read_is_stale() const {
   return "";
 }
 
-void Inputs::note_arrays(std::shared_ptr<const std::map<std::string, std::int64_t>> steps) const {
+void Dependencies::note_arrays(
+    std::shared_ptr<const std::map<std::string, std::int64_t>> steps) const {
   const std::scoped_lock lock(process().mutex);
   if (!folder_.empty()) process().array_steps[folder_] = std::move(steps);
 }
 
-void Inputs::note_removals() {
+void Dependencies::note_removals() {
   auto& inputs = leeway_->inputs;
   const auto is_removed = [this](const Input& input) {
     std::error_code unknown;
@@ -296,7 +297,7 @@ void Inputs::note_removals() {
   for (Input& input : inputs) input.is_scratch = true;
 }
 
-std::string Inputs::why_stale(const Leeway& leeway) const {
+std::string Dependencies::why_stale(const Leeway& leeway) const {
   const std::scoped_lock lock(process().mutex);
   for (const Input& input : leeway.inputs) {
     const auto now = process().passes.find(normal(folder_ / input.folder));
@@ -306,13 +307,13 @@ std::string Inputs::why_stale(const Leeway& leeway) const {
   return "";
 }
 
-bool Inputs::may_have_changed() const {
+bool Dependencies::may_have_changed() const {
   const bool may =
       std::ranges::any_of(leeway_->inputs, &Input::is_scratch) || !why_stale(*leeway_).empty();
   return comm_->any(may);
 }
 
-bool Inputs::is_foreign(const Input& input) const {
+bool Dependencies::is_foreign(const Input& input) const {
   const fs::path folder = normal(folder_ / input.folder);
   const auto has_it = [&](auto& run) { return run.first == folder || run.second == input.pass; };
   std::error_code ignored;
@@ -321,7 +322,7 @@ bool Inputs::is_foreign(const Input& input) const {
 
 // An input that this start has not opened may just have been skipped. But then no run has results
 // that nothing has read, but for a later stage's, which may be final.
-std::string Inputs::why_displaced() const {
+std::string Dependencies::why_displaced() const {
   const std::scoped_lock lock(process().mutex);
   const auto& inputs = leeway_->inputs;
   // A scratch folder may have a new name in each start, but it has the same problem.
@@ -368,7 +369,7 @@ std::string Inputs::why_displaced() const {
       normal(folder_ / old->folder).string(), unread->string());
 }
 
-std::string Inputs::why_overtaken() const {
+std::string Dependencies::why_overtaken() const {
   if (follows_ || may_have_changed()) return "";
   const std::scoped_lock lock(process().mutex);
   for (const Recall& recall : leeway_->recalls) {
@@ -382,14 +383,14 @@ std::string Inputs::why_overtaken() const {
   return "";
 }
 
-void Inputs::follow_replaced_arrays() {
+void Dependencies::follow_replaced_arrays() {
   const std::scoped_lock lock(process().mutex);
   follows_ = true;
   for (Recall& recall : leeway_->recalls)
     recall.step = std::max(recall.step, present_step(recall, folder_));
 }
 
-bool Inputs::are_foreign(const Leeway& leeway) const {
+bool Dependencies::are_foreign(const Leeway& leeway) const {
   const std::scoped_lock lock(process().mutex);
   return !process().passes.empty() &&
          std::ranges::any_of(leeway.inputs, [this](const Input& one) { return is_foreign(one); });

@@ -49,7 +49,7 @@ bool Run::Impl::has_unbalanced_steps() const {
 // for a model that a body may edit.
 bool Run::Impl::is_energy_watched() const {
   if (driver_ != run::Driver::sbx || watch_.damage || has_unbalanced_steps() ||
-      block_bounds_.is_set() || (has_body_ && !guarded_.is_declared())) {
+      block_bounds_.is_set() || (has_body_ && !inputs_.is_declared())) {
     return false;
   }
   if (const auto& findings = checks_.findings()) {
@@ -146,7 +146,7 @@ void Run::Impl::note_step_for_watch(const std::optional<Energy>& share,
   if (share) watch_.readings.read(steps_done(), *share);
 }
 
-void Run::Impl::heed_watch(bool waits) {
+void Run::Impl::check_energy(bool waits) {
   const auto& findings = checks_.findings();
   const double tolerance = options_.tolerance > 0 ? options_.tolerance : Options().tolerance;
   while (const auto reading = waits || watch_.doubt ? watch_.readings.take_now()
@@ -191,7 +191,7 @@ void Run::Impl::settle_doubt() {
   const run::Doubt doubt = std::exchange(watch_.doubt, {}).value();
   bool is_misread = false;
   if (!doubt.has_gap && !watch_.readings.has_unread_steps() && may_replay() &&
-      !doom(accounts_.totals())) {
+      !known_objection(accounts_.totals())) {
     checks_.with_lenient_trial([&](run::Trial& trial) {
       const double energy = run::exact_reading(trial, steps_done());
       const double limit = doubt.jumps.front().limit;
@@ -224,16 +224,16 @@ void Run::Impl::read_by_test_step() {
     watch_.readings.read(steps_done() + 1, share);
   });
   watch_.readings.skip_step();
-  heed_watch(true);
+  check_energy(true);
   checks_.note_energy(steps_done() + 1, total.energy, accounts_.exact().ledger.spent());
 }
 
 // The energy can be asked for at any time.
-void Run::Impl::heed_watch_before_cut() {
+void Run::Impl::check_energy_before_cut() {
   read_by_test_step();
   if (is_energy_watched() && !solver_.report && watch_.readings.has_unread_steps())
     ghosts_.keep_during([&] { watch_.readings.read(steps_done(), {checks_.own_energy()}); });
-  heed_watch(true);
+  check_energy(true);
   check_step_sum();
 }
 
@@ -286,7 +286,7 @@ void Run::Impl::check_step_sum() {
   watch_.sources_known_until = 0;
   if (sum->is_empty()) return;
   const run::Totals totals = accounts_.exact();
-  if (!is_energy_watched() || doom(totals)) return;
+  if (!is_energy_watched() || known_objection(totals)) return;
   const double peak = std::max(totals.ledger.peak_energy(), totals.ledger.energy());
   run::Jump jump;
   bool is_damaged = false;
@@ -318,7 +318,7 @@ bool Run::Impl::has_other_cause(const run::Jump& jump) {
   if (ledger().spent() == 0) return false;
   if (std::abs(jump.imbalance) < kMostRise * jump.energy_before)
     checks_.look_at_stretches(ledger(), true);
-  return doom(accounts_.totals()) || checks_.step_has_changed();
+  return known_objection(accounts_.totals()) || checks_.step_has_changed();
 }
 
 bool Run::Impl::ends_watch(const run::Jump& jump, bool is_judged) {
@@ -344,7 +344,7 @@ void Run::Impl::answer(const run::Jump& jump) {
   checks_.test_linearity(jump.first_step);
   if (!is_energy_watched()) return;
   bool is_own = true;
-  if (may_replay() && !doom(accounts_.totals())) {
+  if (may_replay() && !known_objection(accounts_.totals())) {
     checks_.with_lenient_trial([&](run::Trial& trial) {
       const bool seems_own = run::is_solvers_own(trial, jump, checks_.record().identity.sizes);
       is_own = comm_.any(seems_own || trial.read_erased_frame());

@@ -1,4 +1,4 @@
-#include "run/places.hpp"
+#include "run/ring_buffers.hpp"
 
 #include <fmt/format.h>
 
@@ -27,7 +27,7 @@ bool is_at(std::span<const std::uint64_t> ring, std::size_t slot, std::uint64_t 
 
 }  // namespace
 
-Bytes Places::item(bool is_clients_loop) {
+Bytes RingBuffers::item(bool is_clients_loop) {
   int follows = 0;
   for (std::size_t array = 0; array < state_->size(); ++array) {
     if (std::visit([](const auto& values) { return values.moves(); }, (*state_)[array].array))
@@ -45,7 +45,7 @@ Bytes Places::item(bool is_clients_loop) {
   const auto load = [this](std::span<const std::byte> bytes) {
     base::ByteReader in(bytes, "places");
     if (in.get<std::uint8_t>() != kFormatVersion) in.fail("a newer sbx wrote it");
-    StoredPlaces read;
+    StoredRings read;
     Serial::read(in, read);
     in.expect_end();
     stored_.spared_initial_arrays |= read.spared_initial_arrays;
@@ -55,11 +55,11 @@ Bytes Places::item(bool is_clients_loop) {
   return {"sbx.places", is_saved_ ? save : nullptr, load};
 }
 
-std::uint64_t Places::address_of(std::size_t array) const {
+std::uint64_t RingBuffers::address_of(std::size_t array) const {
   return reinterpret_cast<std::uintptr_t>(state_->memory(array).data());
 }
 
-void Places::begin(std::int64_t steps_done) {
+void RingBuffers::begin(std::int64_t steps_done) {
   if (!is_saved_) return;
   first_step_ = steps_done;
   stored_.rings.resize(state_->size());
@@ -72,7 +72,7 @@ void Places::begin(std::int64_t steps_done) {
 
 // A program may know all this, and copy the restored values to their slots. Arrays of zeros are
 // alike anyway.
-void Places::note_moved_values(std::span<const std::uint64_t> digests) {
+void RingBuffers::note_moved_values(std::span<const std::uint64_t> digests) {
   for (std::size_t array = 0; array < tracks_.size(); ++array) {
     const auto memory = state_->memory(array);
     const auto is_set = [](std::byte byte) { return byte != std::byte{}; };
@@ -85,7 +85,7 @@ void Places::note_moved_values(std::span<const std::uint64_t> digests) {
 
 // The buffers need not lie as far apart as in the last start. So a return to the first one is
 // waited for, if there is time. A checkpoint of this loop is complete only a step later.
-void Places::require_turns_by_steps(bool is_last_chance) const {
+void RingBuffers::require_turns_by_steps(bool is_last_chance) const {
   std::string why;
   for (std::size_t array = 0; array < tracks_.size() && !has_moved_values_; ++array) {
     const auto& ring = stored_.rings[array];
@@ -106,7 +106,7 @@ void Places::require_turns_by_steps(bool is_last_chance) const {
   comm_->refuse_together(why);
 }
 
-void Places::follow(std::size_t array) {
+void RingBuffers::follow(std::size_t array) {
   Track& track = tracks_[array];
   auto& addresses = track.addresses;
   auto& ring = stored_.rings[array];
@@ -127,7 +127,7 @@ void Places::follow(std::size_t array) {
   if (track.is_broken) ring.clear();
 }
 
-void Places::after_step(std::int64_t steps_done, std::span<const std::uint64_t> digests) {
+void RingBuffers::after_step(std::int64_t steps_done, std::span<const std::uint64_t> digests) {
   if (steps_done != first_step_ + ++steps_) lose_track();  // It is a second pass.
   if (tracks_.empty()) return;
   if (first_step_ > 0 && steps_ < kLargestRing) {
@@ -137,7 +137,7 @@ void Places::after_step(std::int64_t steps_done, std::span<const std::uint64_t> 
   for (std::size_t array = 0; array < tracks_.size(); ++array) follow(array);
 }
 
-void Places::before_finish() {
+void RingBuffers::before_finish() {
   if (!tracks_.empty() && first_step_ > 0 && steps_ < kLargestRing) {
     if (steps_ == 0) note_moved_values(state_->digests());
     require_turns_by_steps(true);

@@ -21,13 +21,13 @@
 namespace sbx::run {
 
 /// One for each run. They know each other within a process.
-class Inputs {
+class Dependencies {
  public:
   /// Collective. The inputs of the run in `folder` are noted in its `leeway`.
-  Inputs(const comm::Communicator& comm, const std::filesystem::path& folder, Leeway& leeway);
-  Inputs(const Inputs&) = delete;
-  Inputs& operator=(const Inputs&) = delete;
-  ~Inputs();
+  Dependencies(const comm::Communicator& comm, const std::filesystem::path& folder, Leeway& leeway);
+  Dependencies(const Dependencies&) = delete;
+  Dependencies& operator=(const Dependencies&) = delete;
+  ~Dependencies();
 
   /// The program is calling this run. What other threads read meanwhile is not its input.
   void note_call() { thread_ = std::this_thread::get_id(); }
@@ -91,7 +91,7 @@ class Inputs {
   Leeway* leeway_;
   std::optional<Pass> pass_;
   std::vector<Forerunner> forerunners_;  ///< In this start.
-  std::int64_t turn_ = 0;                ///< Orders the process's restores.
+  std::int64_t open_ = 0;                ///< Orders the process's restores.
   std::atomic<std::thread::id> thread_ = std::this_thread::get_id();
   bool follows_ = false;  ///< See `follow_replaced_arrays`.
 };

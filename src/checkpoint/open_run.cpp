@@ -1,19 +1,19 @@
-#include "checkpoint/turn.hpp"
+#include "checkpoint/open_run.hpp"
 
 namespace sbx::checkpoint {
 
-Turn::Turn(std::vector<int> ranks) : ranks_(std::move(ranks)) {
+OpenRun::OpenRun(std::vector<int> ranks) : ranks_(std::move(ranks)) {
   thread_local const auto thread = std::make_shared<Thread>();
   thread_ = thread;
 }
 
-Turn::~Turn() {
+OpenRun::~OpenRun() {
   leave(false);
   if (group_) std::erase(group_->waiting, this);
   std::erase(thread_->runs, this);
 }
 
-void Turn::begin(Beginning beginning) {
+void OpenRun::begin(Beginning beginning) {
   loop_ = beginning.loop;
   saver_ = beginning.saver;
   run_ = beginning.run;
@@ -28,29 +28,30 @@ void Turn::begin(Beginning beginning) {
   if (group_) join();
 }
 
-void Turn::note_call() {
+void OpenRun::note_call() {
   if (!is_live_) return;
   last_call_ = ++thread_->clock;
   handled_ = std::current_exception();
   uncaught_ = std::uncaught_exceptions();
 }
 
-void Turn::note_step(std::int64_t step) {
+void OpenRun::note_step(std::int64_t step) {
   if (!is_live_) return;
   last_step_call_ = last_call_;
   goal_ = step;
   has_ended_ = is_finished_before_ = false;
   if (group_) group_->phase = Group::Phase::in_turn;
-  for (Turn* run : group()) {
+  for (OpenRun* run : group()) {
     run->is_saved_ = false;
     run->cut_.next = 0;
   }
 }
 
 // It may be called as the run is destroyed, so it leaves `loop_` alone.
-void Turn::leave(bool has_finished) {
+void OpenRun::leave(bool has_finished) {
   if (!is_live_) return;
-  for (Turn* other : connected(&Turn::took_turns_with)) other->has_lost_partner_ |= other != this;
+  for (OpenRun* other : connected(&OpenRun::took_turns_with))
+    other->has_lost_partner_ |= other != this;
   if (group_ && this == &leader() && has_finished) {
     group_->is_finished = true;
     dissolve();
@@ -71,17 +72,19 @@ void Turn::leave(bool has_finished) {
   is_live_ = false;
 }
 
-bool Turn::covers(const Turn& other) const { return std::ranges::includes(ranks_, other.ranks_); }
+bool OpenRun::covers(const OpenRun& other) const {
+  return std::ranges::includes(ranks_, other.ranks_);
+}
 
-bool Turn::is_interrupted() {
+bool OpenRun::is_interrupted() {
   const std::exception_ptr handled = std::current_exception();
-  return std::ranges::any_of(group(), [&](const Turn* run) {
+  return std::ranges::any_of(group(), [&](const OpenRun* run) {
     return run->last_call_ > 0 && !run->has_ended_ &&
            (std::uncaught_exceptions() > run->uncaught_ || (handled && handled != run->handled_));
   });
 }
 
-void Turn::declare(std::shared_ptr<Group>& group) {
+void OpenRun::declare(std::shared_ptr<Group>& group) {
   if (group_ == group || (began_ > 0 && !is_live_)) return;
   if (!group_) {
     group_ = group;
@@ -91,7 +94,7 @@ void Turn::declare(std::shared_ptr<Group>& group) {
     throw Error(Exit::bad_input,
                 "a run takes turns in one group only. Give one Turns all the runs");
   for (auto* list : {&group->runs, &group->waiting}) {
-    for (Turn* run : std::exchange(*list, {})) {
+    for (OpenRun* run : std::exchange(*list, {})) {
       run->group_.reset();
       run->declare(group_);
     }
@@ -101,98 +104,98 @@ void Turn::declare(std::shared_ptr<Group>& group) {
   ++group->handles;
 }
 
-void Turn::join() {
+void OpenRun::join() {
   std::erase(group_->waiting, this);
   auto& runs = group_->runs;
   if (!runs.empty() && runs.front()->thread_ != thread_) {
     group_.reset();
     throw Error(Exit::bad_input, "runs that take turns must be made on one thread");
   }
-  runs.insert(std::ranges::upper_bound(runs, began_, {}, &Turn::began_), this);
+  runs.insert(std::ranges::upper_bound(runs, began_, {}, &OpenRun::began_), this);
   group_->has_news = true;
 }
 
-std::vector<Turn*> Turn::group() {
+std::vector<OpenRun*> OpenRun::group() {
   auto runs = members();
-  std::erase_if(runs, [this](Turn* run) { return run != this && !run->is_in_cuts(); });
+  std::erase_if(runs, [this](OpenRun* run) { return run != this && !run->is_in_cuts(); });
   return runs;
 }
 
-void Turn::open_turn(Group::Phase phase) {
+void OpenRun::open_turn(Group::Phase phase) {
   group_->phase = phase;
   group_->turn_began = thread_->clock;
-  for (Turn* run : group_->runs) {
+  for (OpenRun* run : group_->runs) {
     const auto at = run->loop_->position();
     run->step_at_last_cut_ = at.is_first ? 0 : at.step;
   }
 }
 
-void Turn::dissolve() {
-  for (Turn* run : std::exchange(group_->runs, {})) run->group_.reset();
+void OpenRun::dissolve() {
+  for (OpenRun* run : std::exchange(group_->runs, {})) run->group_.reset();
 }
 
-bool Turn::is_sealed() {
+bool OpenRun::is_sealed() {
   return is_live_ && loop_->is_sealed() && !(group_ && group_->phase == Group::Phase::in_turn) &&
          std::ranges::none_of(group(), [](auto* run) { return run->loop_->has_open_body(); });
 }
 
-std::string Turn::why_seal_is_broken() {
-  for (const Turn* run : group()) {
+std::string OpenRun::why_seal_is_broken() {
+  for (const OpenRun* run : group()) {
     if (auto why = run->loop_->why_seal_is_broken(); !why.empty()) return why;
   }
   return "";
 }
 
 // No save could have been asked for in a body before the first `end_step`.
-void Turn::note_cut_passed() {
+void OpenRun::note_cut_passed() {
   if (is_live_ && !group_ && (std::exchange(has_passed_a_cut_, true) || is_driven()))
     step_at_last_cut_ = loop_->position().step;
 }
 
-std::int64_t Turn::step_at_last_cut() {
+std::int64_t OpenRun::step_at_last_cut() {
   const auto at = loop_->position();
   return is_sealed() && !at.is_first ? at.step : step_at_last_cut_;
 }
 
-bool Turn::is_partner(const Turn& other) const {
+bool OpenRun::is_partner(const OpenRun& other) const {
   return shares_group(other) ||
          (cut_.link_to(other.run_).is_open && other.cut_.link_to(run_).is_open);
 }
 
-std::vector<Turn*> Turn::live_runs() const {
+std::vector<OpenRun*> OpenRun::live_runs() const {
   auto runs = thread_->runs;
-  std::erase_if(runs, [this](const Turn* run) { return run == this || !run->is_live_; });
+  std::erase_if(runs, [this](const OpenRun* run) { return run == this || !run->is_live_; });
   return runs;
 }
 
-std::vector<Loop*> Turn::other_open_runs() const {
+std::vector<Loop*> OpenRun::other_open_runs() const {
   std::vector<Loop*> loops;
-  for (const Turn* other : live_runs()) {
+  for (const OpenRun* other : live_runs()) {
     if (covers(*other) && !is_partner(*other)) loops.push_back(other->loop_);
   }
   return loops;
 }
 
 // A member that is yet to begin takes test steps as an inner run does.
-std::vector<Turn*> Turn::enclosing_runs() const {
+std::vector<OpenRun*> OpenRun::enclosing_runs() const {
   auto runs = live_runs();
-  std::erase_if(runs, [this](const Turn* run) {
+  std::erase_if(runs, [this](const OpenRun* run) {
     return run->saver_ == nullptr || (is_live_ && is_partner(*run));
   });
   return runs;
 }
 
-std::vector<Turn*> Turn::outer_runs() const {
+std::vector<OpenRun*> OpenRun::outer_runs() const {
   auto runs = enclosing_runs();
-  std::erase_if(runs, [this](const Turn* run) {
+  std::erase_if(runs, [this](const OpenRun* run) {
     return run->has_ended_ || (began_ > 0 && std::max(run->began_, run->last_call_) > began_);
   });
   return runs;
 }
 
-Turn* Turn::undeclared_partner() const {
+OpenRun* OpenRun::undeclared_partner() const {
   if (!is_live_) return nullptr;
-  for (Turn* other : thread_->runs) {
+  for (OpenRun* other : thread_->runs) {
     if (other->last_call_ > std::max(began_, last_call_) && other->is_live_ &&
         !shares_group(*other) && !other->has_ended_ && !other->loop_->position().is_last &&
         !other->is_sealed())
@@ -201,18 +204,18 @@ Turn* Turn::undeclared_partner() const {
   return nullptr;
 }
 
-const Turn* Turn::find(std::uint64_t run) const {
-  const auto found = std::ranges::find(thread_->runs, run, &Turn::run_);
+const OpenRun* OpenRun::find(std::uint64_t run) const {
+  const auto found = std::ranges::find(thread_->runs, run, &OpenRun::run_);
   return found == thread_->runs.end() ? nullptr : *found;
 }
 
-bool Turn::is_live(std::uint64_t run) const {
-  const Turn* other = find(run);
+bool OpenRun::is_live(std::uint64_t run) const {
+  const OpenRun* other = find(run);
   return other != nullptr && other->is_live_;
 }
 
-Saver* Turn::saver_of(std::uint64_t run) const {
-  const Turn* other = find(run);
+Saver* OpenRun::saver_of(std::uint64_t run) const {
+  const OpenRun* other = find(run);
   return other != nullptr ? other->saver_ : nullptr;
 }
 

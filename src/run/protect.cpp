@@ -1,0 +1,162 @@
+// What a program declares before the restore.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "base/checksum.hpp"
+#include "record/provenance.hpp"
+#include "run/impl.hpp"
+
+namespace sbx {
+namespace {
+
+void require_markable(const char* call, const char* kind, const std::string& name, bool is_found,
+                      bool is_restored) {
+  if (is_found && !is_restored) return;
+  throw Error(Exit::bad_input,
+              fmt::format("call {} after you have protected {} as '{}', and before the restore",
+                          call, kind, name));
+}
+
+}  // namespace
+
+template <class Item>
+void Run::Impl::protect_item(const Item& item) {
+  require_no_start("protect must come before restore");
+  checkpointer_.protect(item);
+  protects_ = true;
+}
+
+template <class T>
+void Run::Impl::protect(const WavePair<T>& pair) {
+  const base::DefaultArithmetic arithmetic;
+  protect_item(pair);
+  for (const auto& level : {pair.u, pair.u_previous}) {
+    state_.add({pair.name,
+                level,
+                pair.grid,
+                pair.box,
+                run::Rounding::by_the_budget,
+                false,
+                {},
+                pair.halo});
+  }
+  ledger().note_precision(std::numeric_limits<T>::epsilon() / 2);
+}
+
+template <class T>
+void Run::Impl::protect(const Field<T>& field) {
+  const base::DefaultArithmetic arithmetic;
+  protect_item(field);
+  auto rounding = run::Rounding::by_its_own_bound;
+  if (field.norm == Norm::lossless) rounding = run::Rounding::never;
+  if (field.norm == Norm::energy) rounding = run::Rounding::by_the_budget;
+  ledger().note_precision(std::numeric_limits<T>::epsilon() / 2);
+  // An error where the weights are 0 costs nothing at first, but it may drive the rest for ever.
+  const bool has_zeros = field.norm == Norm::energy && std::ranges::count(field.weights, 0) > 0;
+  const Box box = field.indices ? Box{{}, extent_of(*field.indices)} : field.box;
+  state_.add(
+      {field.name, field.values, field.grid, box, rounding, has_zeros, field.indices, field.halo});
+  own_bounds_[field.name] = {field.name, static_cast<std::uint8_t>(field.norm), field.bound};
+}
+
+template <class T>
+void Run::Impl::protect(const Image<T>& image) {
+  protect_item(image);
+  bytes_.emplace_back(run::Part{image.name, Array<T>(image.values), image.grid, image.box});
+}
+
+run::State Run::Impl::state_and_images() const {
+  run::State arrays = state_;
+  for (const run::ClientData& item : bytes_) {
+    if (item.image) arrays.add(*item.image);
+  }
+  return arrays;
+}
+
+void Run::Impl::agree_on_items() {
+  inputs_.seal();
+  const auto steps =
+      base::checksum(std::as_bytes(std::span(output_steps_.at)), output_steps_.every);
+  comm_.require_same(static_cast<std::int64_t>(steps),
+                     "give output_steps the same steps on every rank");
+  checkpointer_.agree_on_items();
+  run::State arrays = state_and_images();
+  comm_.refuse_together(arrays.why_entangled());
+  for (const auto& [name, own] : own_bounds_) {
+    request_.add({name, static_cast<std::uint8_t>(comm_.all_reduce(int{own.norm}, MPI_MAX)),
+                  comm_.all_reduce(own.bound, MPI_MAX)});
+  }
+  for (std::size_t array = 0; array < state_.size(); ++array) {
+    run::Part& part = state_[array];
+    part.has_zero_weights = comm_.any(part.has_zero_weights);
+    if (part.has_zero_weights) checkpointer_.make_exact(part.item);
+  }
+  claim_.take(comm_, options_.checkpoint, stores_, arrays);
+  if (stores_) run::require_same_notes(comm_, bytes_);
+  if (stores_ && !bytes_.empty())
+    checks_.set_provenance(
+        run::take_provenance(comm_, has_body_, state_.layout(), inputs_.digests()));
+}
+
+void Run::Impl::protect(const Bytes& bytes) {
+  if (!bytes.save) return protect_item(bytes);
+  // A start at step 0 has its own. These may still hold what the last pass left.
+  const auto save = [this, own = bytes.save] {
+    const bool went_back =
+        (driver_ == run::Driver::sbx || retaking_) && step_ > 0 && steps_done() == 0;
+    return went_back ? std::vector<std::byte>() : own();
+  };
+  const auto load = [this, name = bytes.name, own = bytes.load](std::span<const std::byte> share) {
+    if (!loaded_shares_ || !loaded_shares_->takes(name, share)) own(share);
+  };
+  protect_item(Bytes{bytes.name, save, bytes.load ? load : bytes.load});
+  if (!bytes.is_note) bytes_.emplace_back(bytes);
+}
+
+template void Run::Impl::protect(const WavePair<float>&);
+template void Run::Impl::protect(const WavePair<double>&);
+template void Run::Impl::protect(const Field<float>&);
+template void Run::Impl::protect(const Field<double>&);
+template void Run::Impl::protect(const Image<float>&);
+template void Run::Impl::protect(const Image<double>&);
+
+void Run::Impl::observe(std::shared_ptr<run::Observer> observer) {
+  observers_.push_back(std::move(observer));
+}
+
+void Run::Impl::record(const Traces& traces) {
+  if (restored_ || step_ > 0 || recorder_ != nullptr) {
+    throw Error(Exit::bad_input, "give all traces at once, and before restore");
+  }
+  auto recorder = std::make_unique<run::Recorder>(comm_, checkpointer_, options_, traces);
+  recorder_ = recorder.get();
+  protects_ = true;
+  observe(std::move(recorder));
+}
+
+run::Recorder& Run::Impl::recorder() {
+  if (recorder_ == nullptr) throw Error(Exit::bad_input, "the run was given no traces");
+  return *recorder_;
+}
+
+void Run::Impl::set_note(const std::string& name) {
+  const auto bytes = std::ranges::find(bytes_, name, &Bytes::name);
+  require_markable("sbx_set_note", "memory", name, bytes != bytes_.end(), restored_);
+  bytes_.erase(bytes);
+}
+
+void Run::Impl::set_per_rank(const std::string& name, PerRank per_rank) {
+  const auto bytes = std::ranges::find(bytes_, name, &Bytes::name);
+  require_markable("sbx_set_per_rank", "memory that is no note", name, bytes != bytes_.end(),
+                   restored_);
+  bytes->per_rank = per_rank;
+}
+
+void Run::Impl::set_in_space(const std::string& name) {
+  require_markable("sbx_set_in_space", "a field", name, own_bounds_.contains(name), restored_);
+  checkpointer_.layouts().declare(name);
+}
+
+}  // namespace sbx

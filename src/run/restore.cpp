@@ -1,0 +1,230 @@
+// Loads the newest checkpoint, and holds it to what this start asks for.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "checkpoint/kept.hpp"
+#include "run/impl.hpp"
+
+namespace sbx {
+namespace {
+
+checkpoint::KnownLayouts layouts_in(const checkpoint::Restored& restored,
+                                    const std::optional<run::CheckRecord>& stored) {
+  if (restored.items.empty()) return {};
+  const run::ProgramRecord program = stored ? stored->program : run::ProgramRecord{};
+  return {program.fields_in_space, checkpoint::WavenumberUse{program.wavenumber_use}};
+}
+
+}  // namespace
+
+void Run::Impl::prepare_restore() {
+  run::refuse_in_test_step("solve, begin or restore");
+  require_no_start("restore must be called once, before the first step");
+  exchanger_.sum_on(comm_);
+  // With its model, work arrays and saves, a spectral solver holds four times its state or more.
+  exchanger_.allow_memory(2 * state_.bytes());
+  const bool driven = driver_ == run::Driver::sbx;
+  Bytes verdict = judge_.item();
+  if (!driven) verdict.save = nullptr;
+  checkpointer_.protect(verdict);
+  if (stores_) checkpointer_.protect(rings_.item(!driven));
+  if (const Bytes ghosts = ghosts_.item(); stores_) checkpointer_.protect(ghosts);
+  if (saves() && ghosts_.need_same_boxes()) {
+    warn(
+        "this run has ghost cells, so it resumes only on the same boxes and widths. If the "
+        "program fills them before each read, call no_stale_ghosts");
+  }
+  if (recorder_ != nullptr) checkpointer_.protect(auditor_.item());
+  agree_on_items();
+  note_handed_bytes();
+  find_copied_arrays();
+  save_audited_runs();
+  require_saved_outer_runs();
+  if (stores_) outer_steps_given_up_ = outer_steps_given_up();
+  if (stores_) follow_another_folder();
+  checks_.before_restore(driven, bytes_);
+}
+
+std::int64_t Run::Impl::restore() {
+  prepare_restore();
+  const bool driven = driver_ == run::Driver::sbx;
+  const auto& shares =
+      loaded_shares_.emplace(comm_, std::span(bytes_).first(stores_ ? bytes_.size() : 0));
+  std::optional<run::InitialBytes> first_of_clients_loop;
+  const auto is_image = [](const run::ClientData& item) { return item.image.has_value(); };
+  if (stores_ && !driven && std::ranges::any_of(bytes_, is_image))
+    first_of_clients_loop.emplace(bytes_, checkpointer_);
+  std::string lost_share;
+  const auto restored = checkpointer_.restore(
+      protects_ ? this : nullptr, [&](const auto& saved) { lost_share = shares.load(saved); });
+  loaded_shares_.reset();
+  const auto& moment = restored.moment;
+  restored_ = true;
+  resumed_.has_branched |= driven && restored.is_new_branch;
+  restarts_ = restored.restarts;
+  first_step_ = step_ = moment.step;
+  std::optional<run::CheckRecord> stored;
+  if (!moment.ledger.empty()) stored = run::read_record(moment.ledger, accounts_.totals());
+  // The start of a later pass is saved with no `Bytes`, and its images count as little.
+  if (const auto& first = driven ? initial_bytes_ : first_of_clients_loop;
+      first && step_ > 0 && steps_done() == 0)
+    first->put_images_back();
+  if (stores_) checkpointer_.layouts().after_restore(layouts_in(restored, stored), restored.items);
+  ghosts_.after_restore();
+  note_pass();
+  if (recorder_ != nullptr) auditor_.after_restore();
+  const bool owes_verdict = judge_.after_restore();
+  const bool was_judged = judge_.verdict(step_).tier != Verdict::Tier::pending;
+  take_up_losses(restored, stored ? stored->restart_cost : 0);
+  if (owes_verdict && !driven && ledger().spent() > 0) {
+    throw Error(Exit::bad_input,
+                "the store holds lossy steps, which count only after a verdict on their solver. "
+                "Resume it with Run::solve or Run::begin, or start over with a new store");
+  }
+
+  require_resumable(restored, stored);
+  const bool is_old = steps_done() > 0 && !(stored && stored->place);
+  const bool has_budget_left = stored && steps_done() < stored->identity.budget_steps;
+  // Only its verdict tells that a run of 0.3 had finished short of its budget.
+  const bool was_finished =
+      stored && (run::read_stage(moment.step, moment.ledger).is_finished || (is_old && was_judged));
+  resumed_.was_finished = was_finished;
+  resumed_.has_store_of_0_3 = is_old;
+  if (is_old) dependencies_.assume_open_runs();
+  if (stored) resume_body(*stored, was_finished);
+  recall_copied_arrays();
+  const std::string doubt = compare_with_store(std::move(stored));
+  comm_.refuse_together(lost_share);
+  checks_.record().identity.budget_steps = options_.steps;
+  if (is_old && (was_finished || steps_done() == last_step_))
+    checks_.first_result() = accounts_.totals().steps_given_up;
+  // A run with no step to take again ends with the bits that it had.
+  const bool takes_steps = !was_finished || steps_done() != last_step_;
+  if (restored.has_passed_over && (terms_.tolerance > 0 || block_bounds_.is_set()) && takes_steps)
+    checks_.note_fall_back(restarts_);
+  if (!doubt.empty()) retake(doubt);
+  // Only releases before 0.4 let a name or an archive lead to steps that kept other results.
+  resumed_.may_lack_results =
+      resumed_.has_branched || (restored.is_inherited && accounts_.totals().leeway.request.empty());
+  check_dependencies(was_finished && !has_budget_left);
+  check_recalls();
+  if (stores_) check_dropped_series();
+  if (!driven) open_.require_one_pass();
+  if (!driven) require_same_turns();
+
+  rings_.begin(steps_done());
+  exchanger_.begin(restarts_, step_);
+  // Runs in turn could not go back to a window's end, so a mistyped setting would cost all steps.
+  warn_of_futile_pass(was_finished && (!has_budget_left || open_.cut().is_empty()));
+  for (const auto& observer : observers_) observer->begin(steps_done());
+  say_if_unbounded();
+  seal_restored();
+  if (was_finished && !has_steps_left()) open_.note_finished_before();
+  return steps_done();
+}
+
+std::string Run::Impl::compare_with_store(std::optional<run::CheckRecord> stored) {
+  const run::Checks::Outer outer{follows_new_noise(), stored && is_of_lost_outer_pass(*stored)};
+  for (const checkpoint::OpenRun* turn : open_.live_runs()) {
+    if (open_.covers(*turn) && turn->covers(open_) && !turn->has_stepped() &&
+        open_.cut().link_to(turn->run()).mark != 0)
+      checks_.share_bytes_with(of(*turn).checks_);
+  }
+  try {
+    return checks_.after_restore(std::move(stored), steps_done(), outer);
+  } catch (const checkpoint::ForeignStore& error) {
+    // A spectrum on other wavenumbers makes the same problem look like another.
+    checkpointer_.layouts().refuse_doubtful();
+    const auto is_partner = [&](auto* turn) { return open_.cut().link_to(turn->run()).is_open; };
+    if (!comm_.any(std::ranges::any_of(open_.live_runs(), is_partner))) throw;
+    throw checkpoint::ForeignStore(fmt::format(
+        "{}. This run takes turns with one that has resumed already, so give all of them new "
+        "folders, or none. If it starts from that one's memory, copy its arrays bit for bit, or "
+        "start it from Bytes that that run "
+        "leaves unchanged while they take turns, and protect a sum in one run only",
+        error.what()));
+  }
+}
+
+void Run::Impl::require_resumable(const checkpoint::Restored& restored,
+                                  const std::optional<run::CheckRecord>& stored) {
+  // A client's loop may pass its budget, but one that has lowered it means to end there.
+  const bool shortened =
+      stored && options_.steps > 0 && options_.steps < stored->identity.budget_steps;
+  if (steps_done() > last_step_ && (driver_ == run::Driver::sbx || shortened)) {
+    throw Error(
+        Exit::bad_input,
+        fmt::format(
+            "the store holds step {}, but steps is {}, so it is past the last step; "
+            "raise steps, or start over with a new store, a new folder, and a new archive or none",
+            steps_done(), last_step_));
+  }
+  if (steps_done() == 0 || !stored || !stored->place) return;
+  if (const auto why = comm_.first_of(why_incomplete(restored)); !why.empty()) {
+    throw Error(
+        Exit::bad_input,
+        fmt::format(
+            "the store holds step {}, but {}. Leave that out, or start over with a new store",
+            steps_done(), why));
+  }
+}
+
+std::string Run::Impl::why_incomplete(const checkpoint::Restored& restored) const {
+  for (const Bytes& item : bytes_) {
+    if (std::ranges::count(restored.items, item.name) == 0)
+      return "it was saved without " + item.name;
+  }
+  return "";
+}
+
+void Run::Impl::book_restart(run::Totals& totals, const checkpoint::Restored& restored,
+                             double restart_cost) {
+  const checkpoint::Moment& moment = restored.moment;
+  const double charge = moment.error_energy > 0 ? std::max(moment.error_energy, restart_cost) : 0;
+  totals.ledger.book_restart(charge);
+  totals.leeway.note_restart(moment.energy > 0 ? std::sqrt(charge / moment.energy) : 0,
+                             restored.rounded);
+}
+
+void Run::Impl::take_up_losses(const checkpoint::Restored& restored, double restart_cost) {
+  book_restart(accounts_.totals(), restored, restart_cost);
+  const run::Leeway& leeway = accounts_.totals().leeway;
+  for (const auto& name : leeway.spent_bounds()) checkpointer_.make_exact(name);
+
+  // With its verdict goes the audit of the traces, and any test that is under way.
+  using Tier = Verdict::Tier;
+  const Tier tier = judge_.verdict(step_).tier;
+  if ((ledger().spent() > 0 && tier != Tier::exact && request_.lowers_tolerance(leeway)) ||
+      (tier == Tier::trusted && !options_.validated)) {
+    judge_.settle(step_, Tier::pending);
+  }
+  if (driver_ == run::Driver::sbx) return;
+  if (const auto why = why_unmet(accounts_.totals()); !why.empty()) {
+    throw Error(Exit::bad_input,
+                why + ". Resume with the earlier settings, or start over with a new store");
+  }
+}
+
+void Run::Impl::check_dependencies(bool had_reached_budget) {
+  if (dependencies_.may_have_changed()) checks_.note_other_inputs();
+  if (stores_) dependencies_.find_forerunners(bytes_);
+  // A run that is extended may go on with the next window's input.
+  if (steps_done() == 0 || (had_reached_budget && steps_done() < last_step_))
+    dependencies_.adopt_forerunners();
+  if (steps_done() > 0 && !checks_.is_own_restart()) {
+    comm_.refuse_together(dependencies_.why_displaced());
+    // No program must start over in each of its starts.
+    resumed_.why_stale = comm_.first_of(dependencies_.why_early_read_is_stale());
+    if (!resumed_.why_stale.empty() &&
+        (driver_ != run::Driver::sbx || accounts_.totals().steps_given_up > 0)) {
+      throw Error(Exit::bad_input,
+                  fmt::format("the store holds step {}, but {}. Give this run a new folder",
+                              steps_done(), resumed_.why_stale));
+    }
+  }
+  if (stores_) dependencies_.note_arrays(checkpointer_.kept()->array_steps());
+}
+
+}  // namespace sbx

@@ -1,4 +1,4 @@
-// What a run holds in order to watch its energy. src/run/going_back.cpp acts on it.
+// What a run holds in order to watch its energy. src/run/rollback.cpp acts on it.
 #pragma once
 
 #include <cstdint>

@@ -106,7 +106,8 @@ Such a P is refused in any start that passes that place, or that resumes in a la
 P takes three steps of one run a turn, with no `Turns`. It is saved at step 2 and killed before any refusal. Given its `Turns`, it resumed within that turn, and gave a wrong image.
 I had called that beyond any test, since a sound Q that takes two steps alone and then declares its `Turns` seemed to leave the same store. That was wrong.
 A loop on `step` is saved as it begins the next step. So P's checkpoint shows a third lone step, while Q's step 2 is saved by `next`.
-Record 13 has a flag for such a *lone cut*, and a member that has resumed from one is refused at its first `next`, as above. No unchanged program on `step` can meet that.
+Record 13 has a flag for such a *lone cut*, and a member that has resumed from one is refused at its first `next`, as above.
+I first thought that no unchanged program on `step` could meet that. But a run that goes on alone after its partner has ended passes their `next` at a resume. So a run with links is refused only beside a new member that has steps left.
 
 On `end_step`, P and Q do leave the same store. The flag is then set if another open run has steps left. Q's first `next` saves that step again for the group,
 so Q is refused only if it is killed between the two saves. It then loses nothing, and goes on once the file is removed. `.sbx-saved-alone` stays, and tells that removal from a first resume.

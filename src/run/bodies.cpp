@@ -31,6 +31,7 @@ void Run::Impl::seal_restored() {
 
 void Run::Impl::resume_body(const run::CheckRecord& stored, bool was_finished) {
   body_.resume(stored);
+  resumed_.has_lone_cut = stored.program.cut_is_lone;
   former_.passed.resume(stored.program.passed_partners);
   former_.handed_on.resume(stored.program.handed_on);
   former_.misses_handed_bytes = !stored.program.handed_on.empty();

@@ -197,7 +197,14 @@ bool Run::Impl::may_lack_turns() {
 
 // A program resumes at the call that saved it, and that was no `next`.
 std::string Run::Impl::why_cut_is_no_turn() {
-  if (!body_.cut_is_lone() || step_ != first_step_) return "";
+  if (!resumed_.has_lone_cut || step_ != first_step_ || steps_done() == 0) return "";
+  // On its way there, it may pass the loop of partners that have ended.
+  const auto is_new = [this](Impl* run) {
+    return run != this && run->has_steps_left() &&
+           !open_.cut().link_to(run->open_.run()).has_alternated;
+  };
+  if (!comm_.any(open_.resumed_cut().links.empty() || std::ranges::any_of(members(), is_new)))
+    return "";
   std::error_code ignored;
   const bool is_told = std::filesystem::exists(options_.checkpoint.folder / kToldFile, ignored);
   if (comm_.any(is_told)) return "";

@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 #include <cmath>
+#include <memory>
 #include <optional>
 #include <utility>
 
@@ -227,14 +228,15 @@ StateCopy Experiment::take_norms(Trial& trial, const Probe& probe,
   const auto first = draw(0, false);
   std::ranges::transform(apart, first, apart.begin(), std::minus{});
   heard.push_back({first, apart});
-  std::optional norms(trial.copy_state());
+  // As an optional, GCC 15 would take it for uninitialised.
+  auto norms = std::make_unique<StateCopy>(trial.copy_state());
   other->add_to_state(-1);
   other.reset();
   StateCopy round_off = trial.copy_state();
   for (std::uint64_t number = 1; number < kDraws; ++number) {
-    if (number > 1) norms.emplace(trial.copy_state());
+    if (number > 1) norms = std::make_unique<StateCopy>(trial.copy_state());
     heard.push_back({draw(number, false), apart});
-    norms.value().merge_with_state([](double a, double b) { return std::sqrt(a * a + b * b); });
+    norms->merge_with_state([](double a, double b) { return std::sqrt(a * a + b * b); });
     norms.reset();
   }
   if (const auto array = probe.array) {

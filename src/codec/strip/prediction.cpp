@@ -134,7 +134,8 @@ std::int64_t dot(const Run& a, const Run& b) {
     upper = upper + hn::ShiftRight<16>(pairs);
   }
   const auto rough = std::int64_t{hn::GetLane(hn::SumOfLanes(ints, upper))} << 16;
-  const auto rest = static_cast<std::uint32_t>(hn::GetLane(hn::SumOfLanes(ints, wrapped)) - rough);
+  // Lanes may wrap, but their sum may not: GCC adds the last two as signed scalars.
+  const auto rest = hn::GetLane(hn::SumOfLanes(ints, wrapped - hn::ShiftLeft<16>(upper)));
   return rough + rest + kGroup / 2;
 #else
   std::int64_t sum = 0;

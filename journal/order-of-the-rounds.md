@@ -53,6 +53,20 @@ The step fell from 109 ms to 99, with the new order too. That is one pair, whose
 | Skipping the weak modes that come back as zeros | 2% of the own share, or 0.1 ms. Not kept |
 | Real radices 17, 19 and 23 in registers | Cosines of 68 x 72 from 0.30 to 0.26 ns. Not kept, since it would change exact steps' bits for 1% of a step |
 
+## All together
+
+These single runs have [the codec's changes](taps-by-memory.md) too, and their errors were 0.68 to 0.82 of the limit. Each cell has the median and the mean in ms, without the first 32 steps and a look.
+
+| | 0.4 | Before | Now |
+| --- | --- | --- | --- |
+| Half box at 25 MB/s | 99.3, 100.9 | 42.1, 42.4 | 41.2, 41.7 |
+| At 100 | 76.5, 76.1 | 30.3, 32.3 | 30.7, 31.9 |
+| `bench/kspace`, 192^3 on four machines at 25, both sides at once | 153.6, 157.9 | 83.4, 85.6, an hour before | 80.9, 84.1 |
+| Again, with their cores swapped | 152.0, 153.2 | | 72.1, 72.5 |
+
+**So late steps gained only 2% here at 25, where the first table promised 5, and nothing at 100.** An earlier run of the old design took 45.1, so single runs cannot settle it. The p99 was 1.4 times the median, and is not better.
+`lab_pencils` itself had no quiet cores.
+
 ## Not built
 
 - **The own share before the answers.** By a count it costs a quarter more of that stage, and leaves over half of it to do afterwards.

@@ -52,7 +52,8 @@ The half box is 384 x 192 x 384 on 4 x 2 machines at 25 MB/s, in aged windows. E
 | **Three taps at levels 7 and 8 too, if memory is left** | 739 | 41.7 | 217 |
 | As above, with `memory_factor = 1.25` | 806 | 43.5 | 186 |
 
-So that factor now costs 5% more bytes, where it [cost 45%](bits-of-the-star.md#memory) on a run from rest. It is still not the default, since the link bounds the step.
+With the second row's design, a save and no cap, and less an idle rank's, the peak was 185 MB against raw's 145. That is 1.27 times, for an aim of 1.25.
+With `memory_factor = 1.25` it was 1.14 times, for 9% more bytes over the window. That is not the default, since the link bounds the step.
 
 50,000 float32 steps on 64 x 48 x 32 and four machines, with speeds within 0.5%, `memory_factor = 1.2` and two killed ranks, ended at 0.84 of the state's limit and 0.11 of the traces'.
 

@@ -44,7 +44,20 @@ The last row has other changes of the same hour too, and its own change does not
 
 **FFTW-MPI gains 1.6 to 1.85 times in its steps, and 1.4 to 1.5 in all. The elastic solver misses, at 1.2 to 1.26.**
 With two ranks a machine and a side of 88 it gained nothing: 55.2 and 61.0 ms against 57.7. There the solver takes 22 ms, the codec 10 and the link 26, and they hardly overlap.
-The next thing to try is to send each tile as it is coded.
+
+### Why it stays short
+
+That case was timed again, for 300 steps. Every error was 0.87 to 0.88 of its limit. Times are late steps, in ms.
+
+| Side | Step | The solver's own | The busiest rank's link |
+| --- | --- | --- | --- |
+| 0.4 | 56.4, 54.8 | | |
+| This version, in turn with it | 52.6, 49.0 | 21.8, 20.7 | 25.7 |
+| Sent directly, with no relay | 49.0 | 20.6 | 25.7 |
+| With 100 MB for histories, at a quicker moment of the host | 45.7 | 17.0 | 23.9 |
+
+The gain is 1.07 to 1.12, and 1.3 needs about 42 ms. The solver's exchanges block, so its own time and the link's add, to 46 or 47. The step is within 11% of that, so sending each tile as it is coded
+cannot reach the target, and was not built. That takes a sixth fewer bytes as well. Unlimited memory saves 7% of the busiest rank's, shaping 1%, and [smaller chunks](plain-plans.md#why-the-times-add) cost 4% more.
 
 ## `auto` with no cap
 

@@ -66,6 +66,8 @@ A longer heat time was expected to do better, and did worse, presumably since th
 - In a medium of 1,700 to 3,100 m/s that varies over 8 to 16 cells, against a grid four times as fine: 57, 6.8, 1.5, 2.6 and 3.5% at 0.2 to 4.5 cells fell to 0.14, 0.40, 0.54, 0.29 and 0.14%. That leaves out a factor of 1.035 on all traces, since a source goes by the speed at its nearest node.
 - At 5.6 nodes to the peak wavelength, the grid itself is 2% off, or 4.3% under the surface. Near receivers were then within 2.0 and 4.9%.
 
+**Cost.** Rank 0 works the series out as it writes. For 10,000 receivers at nearly the sources' depth, one source added no CPU time that showed, and 100 added 0.35 s. With no two positions sharing a coordinate, 100 added 20 s. That is one run each, on a busy host.
+
 **The forces on the axes are now needless for traces,** as the last row shows. They stay because they also clean snapshots, and because stores with exact positions hold a state that they drove.
 
 **What cannot be mended.** At a source the true field is infinite. And `positions = "nearest"` defines a trace as a node's value, which references and stores depend on. In both cases the log names the receiver and the remedy before the first shot.

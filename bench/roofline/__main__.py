@@ -24,7 +24,7 @@ LAB_SIDE, LAB_MESH = 6300, (64, 64)
 
 
 def print_run(folders: list[Path], rate_mb_s: float, steps: int, peaks: Peaks) -> None:
-    records = Records.read(folders, steps)
+    records = Records.read(folders, steps).plain_steps()
     summaries = [file for folder in folders for file in folder.rglob("summary.json")]
     if len(summaries) != 1:
         raise ValueError(f"found {len(summaries)} of summary.json; give the --out of one run")
@@ -73,7 +73,7 @@ def of_one_rank(arguments: argparse.Namespace) -> int:
                 for copy in range(arguments.copies)]
             if any([copy.wait() for copy in copies]):
                 raise ValueError("one_rank failed")
-            records = Records.read([Path(scratch)], arguments.steps)
+            records = Records.read([Path(scratch)], arguments.steps).plain_steps()
         print(f"{symbol}: one rank of {LAB_MESH} on {LAB_SIDE}^3, with no codec. {peaks}",
               stage_table(records, shape, peaks), "", sep="\n\n")
     return 0

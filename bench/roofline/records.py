@@ -24,7 +24,7 @@ class Records:
 
     @staticmethod
     def read(folders: list[Path], steps: int) -> "Records":
-        """The `steps` before the last one, which has the output in it, less looks and saves."""
+        """The `steps` before the last one, which has the run's output in it."""
         files = [file for folder in folders for file in sorted(folder.rglob("stages-*.csv"))]
         ranks = [list(csv.DictReader(file.read_text().splitlines()))[-steps - 1:-1]
                  for file in files]
@@ -40,11 +40,15 @@ class Records:
         seconds = {name: column(name) for name in names[names.index("bytes_sent") + 1:]}
         # A solver that does not hand its update to sbx makes it in its own step.
         seconds["update"] += seconds.pop("solver")
-        step_s = np.sum(list(seconds.values()), axis=(0, 1))
+        return Records(np.array([rows[0]["machine"] for rows in ranks]), column("bytes_sent"),
+                       seconds)
+
+    def plain_steps(self) -> "Records":
+        """Without the steps that have a look or a save."""
+        step_s = self.without().sum(axis=0)
         plain = step_s <= MOST_OVER_MEDIAN * np.median(step_s)
-        return Records(np.array([rows[0]["machine"] for rows in ranks]),
-                       column("bytes_sent")[:, plain],
-                       {stage: of_ranks[:, plain] for stage, of_ranks in seconds.items()})
+        return Records(self.machines, self.bytes_sent[:, plain],
+                       {stage: of_ranks[:, plain] for stage, of_ranks in self.seconds.items()})
 
     def by_machine(self, of_ranks: Array) -> Array:
         """The mean of each machine's ranks."""

@@ -8,7 +8,7 @@ A run looked only after its own store. But a survey skips its finished shots, so
 | Let the launcher do it | The promises hold under any launcher |
 | Note at a run's end which copies are extra, and let a full machine delete those by itself | The note is stale once a machine is lost, and the extra copy may be the last |
 | Repair in the background | It would share the links with the saves, and could cost those their deadline |
-| **A `Steward` works through the last owner's gates, before the first step** | Chosen |
+| **`OtherRuns` works through the last owner's gates, before the first step** | Chosen |
 
 It takes a run only if its roster says that its last start has ended. A later start removes the gates, so the steward can change nothing from then on.
 A store that missed that start [takes copies too](bugs/skipped_shot_is_not_repaired.md).

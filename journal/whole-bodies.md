@@ -18,7 +18,7 @@ In each, a sound program makes the same calls as the faulty one. So either the p
 
 - **A body is open** from a `step` that returns true until the next `step`, or `end_here`. `audit` and `finish` refuse an open one. `src/run/body.hpp` has that state.
 - **A seal** is whole checksums of the arrays and `Bytes`, from a restore to the first `step` and from the loop's end to `finish`. Those are the only two stretches that a later start runs again on memory which has seen them. See `src/run/seal.hpp`.
-- `src/run/bodies.cpp` applies both to the group of runs that `Turn` finds. A lone run is a group of one.
+- `src/run/bodies.cpp` applies both to the group of runs that `OpenRun` finds. A lone run is a group of one.
 
 | Option | Why not |
 | --- | --- |

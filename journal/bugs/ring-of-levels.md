@@ -1,6 +1,6 @@
 # Levels in a ring of buffers came back in the wrong slots
 
-A model that tested this round's fixes found it, in 0.3 too (`ring_of_levels`). A solver kept its levels in `u[t % 3]`, protected two through lambdas and `t` as `Bytes`. After one resume it ended
+A model that tested other fixes found it, in 0.3 too (`ring_of_levels`). A solver kept its levels in `u[t % 3]`, protected two through lambdas and `t` as `Bytes`. After one resume it ended
 with code 0, off by 1.7 of its norm.
 
 **Cause.** The arrays were located before the load, when `t` was 0. Loading `t` then gave them other slots.

@@ -60,6 +60,7 @@ That looked like the cause. So one run changed its pacing every five seconds, wi
 | At 0.9, with 500 kB | 364 | 239 |
 
 None gains. The step is about the link's time *plus* the slowest machine's, so what is missing is overlap: with one or two rounds of parcels, a machine works and then waits.
+(That guess was wrong too: see [the order of the rounds](order-of-the-rounds.md).)
 
 Raw is another matter. On its 128 slabs it took 5.4, 5.3, 9.1, 10.2, 14.6, 10.2, 18.0 and 15.7 s, where its bytes need 1.6.
 

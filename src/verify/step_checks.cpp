@@ -109,7 +109,9 @@ Sketch StepChecks::replay_and_find_constants() {
     if (start_largest_[array] > 0 && !budgeted) constants.push_back(array);
   }
   const Sketch first = change(!constants.empty());
-  const bool is_at_rest = std::ranges::max(start_largest_) == 0;
+  // A source's sketch holds the constants that a store has named, and a change's does not.
+  const bool is_at_rest =
+      std::ranges::max(start_largest_) == 0 && std::ranges::count(identity_->sizes, 0) == 0;
   Sketch departure = first - (is_at_rest ? trial_->repeat_source(identity_->typical_step)
                                          : change(!constants.empty()));
   if (identity_->knows_solver()) return departure;

@@ -239,6 +239,8 @@ class Checks {
   void give_initial_arrays_back(std::int64_t steps_done);
   /// Repeats the store's experiment, if it has one that can be. Returns what differs, or nothing.
   std::string compare_solver_signature(std::int64_t steps_done);
+  /// See `bends_restored_state`. False if the store knows no linear step.
+  bool has_lost_linearity(const Identity& stored, std::int64_t steps_done);
   /// Takes it for the first time, unless that has heard one.
   void take_solver_signature();
   /// Repeats it between two real steps, and returns whether the step is the same.

@@ -6,6 +6,7 @@
 
 #include "verify/amplitudes.hpp"
 #include "verify/energy_check.hpp"
+#include "verify/identity.hpp"
 #include "verify/step_checks.hpp"
 
 namespace sbx::run {
@@ -81,6 +82,29 @@ std::optional<Signature> answer_of_repeated_tests(Trial& trial, const Identity& 
   }
   return Signature{.stored_steps_answer = checks.typical_answer(),
                    .samples = samples_of(checks, stored)};
+}
+
+bool bends_restored_state(Trial& trial, const Identity& stored) {
+  constexpr double kRise = 0x1p8;  // A linear step rounds alike at both sizes.
+  const Recipe& recipe = stored.recipe.value();
+  const Findings findings;
+  LocalSteps local(trial, stored, findings);
+  local.limit_local_exchanges(local.most_exchanges() + stored.local.exchanges);
+  const auto answer = [&](double factor) {
+    trial.load_real_state();
+    trial.state().scale(factor);
+    local.locally(0, [&] { trial.step(recipe.step); });
+    return trial.state().sketch();
+  };
+  const Sketch source = answer(0);
+  const Sketch own = answer(1) - source;
+  const Sketch bend = own - 1 / kRise * (answer(kRise) - source);
+  for (std::size_t array = 0; array < bend.arrays(); ++array) {
+    if (recipe.outputs[array] == 0 &&
+        bend.misfit(array) > round_off_share(trial.subject().precision))
+      return true;
+  }
+  return false;
 }
 
 Signature sample_signature(Trial& trial, const Identity& stored,

@@ -25,4 +25,8 @@ std::optional<Signature> answer_by_lossy_route(Trial& trial, const Identity& sto
 std::optional<Signature> answer_of_repeated_tests(Trial& trial, const Identity& stored,
                                                   const Findings& known, const StateCopy* initial);
 
+/// Whether the step of the store's recipe, which was linear, is not so on the restored state. A
+/// bounded term shows at no other size. Its steps are local, so real ones must come first.
+bool bends_restored_state(Trial& trial, const Identity& stored);
+
 }  // namespace sbx::run

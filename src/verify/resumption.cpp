@@ -317,11 +317,21 @@ bool Checks::recognise(std::int64_t steps_done, bool will_lose) {
   if (!difference.empty()) return false;
   if (!own_restart_ && !(identical && has_stored_linearity(signature, steps_done))) return false;
   if (!compare_solver_signature(steps_done).empty()) return false;
+  if (has_lost_linearity(identity, steps_done)) return false;
   if (has_signature_ && has_stored_energy()) return recognised_ = true;
   with_trial_aside([&](Trial& trial) {
     same_energy_ = require_same_readings(record_, trial, initial(), signature.samples);
   });
   return recognised_ = same_energy_;
+}
+
+bool Checks::has_lost_linearity(const Identity& stored, std::int64_t steps_done) {
+  const auto& recipe = stored.recipe;
+  if (steps_done == 0 || !recipe || !recipe->linear || recipe->step >= subject_.last_step)
+    return false;
+  bool bends = false;
+  with_trial_aside([&](Trial& trial) { bends = bends_restored_state(trial, stored); });
+  return bends;
 }
 
 std::string Checks::compare_solver_signature(std::int64_t steps_done) {
@@ -398,6 +408,10 @@ Comparison Checks::compare_all(const Identity& stored, const Signature& signatur
     difference = compare_solver_signature(steps_done);
     if (!difference.empty() && source_may_differ) doubt_source(std::exchange(difference, {}));
   }
+  // Local steps alone refuse nothing, since an iteration need not converge on copies.
+  if (difference.empty() && signature.recipe && !signature.recipe->linear &&
+      has_lost_linearity(stored, steps_done))
+    difference = "its step was linear, and this one is not";
   if (const auto& then = stored.outline;
       difference.empty() && whereabouts_.is_outdated() && input_share() < kFloatShare && then) {
     const auto now = outline_of(subject_, signature, record_.identity);

@@ -518,6 +518,26 @@ TEST(Witness, ShowsASmallEditThatLastsToTheEndOrToASave) {
   }
 }
 
+TEST(Witness, ShowsANewTermThatIsBoundedAndNotLinear) {
+  const Folder folder;
+  const auto solve = [&](std::int64_t last, double friction) {
+    Pond<double> pond(exact_for(300, &folder));
+    pond.solver.sources = [](std::int64_t n) { return std::vector{0.1 * ricker(n, 45, 12)}; };
+    pond.solver.advance = [&](std::span<const double> amplitudes) {
+      for (double& speed : pond.v) {
+        if (std::abs(speed) > 0.02) speed -= std::copysign(friction, speed);
+      }
+      if (world_rank() == 0) pond.v[7] += amplitudes[0];
+      pond.swing();
+    };
+    pond.solver.last_step = last;
+    pond.solve();
+  };
+  solve(50, 0);
+  EXPECT_THAT(failure_of([&] { solve(100, 0.01); }), HasSubstr("its step was linear"));
+  EXPECT_THAT(failure_of([&] { solve(100, 0); }), IsEmpty());
+}
+
 TEST(Witness, TakesAnArrayThatOnlySomeStepsChangeForNoModel) {
   const Folder folder;
   for (const std::int64_t last : {60, 100}) {

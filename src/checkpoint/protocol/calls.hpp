@@ -32,6 +32,25 @@ struct Reply {
 template <class R>
 using Replies = std::vector<Reply<typename R::Reply>>;
 
+template <class T>
+bool is_final(const Reply<T>& reply) {
+  return reply.error && reply.error->is_final();
+}
+
+template <class T>
+void throw_if_final(const std::vector<Reply<T>>& replies) {
+  for (const auto& reply : replies) {
+    if (is_final(reply)) throw Failure(reply.error.value());
+  }
+}
+
+template <class T>
+Task<std::vector<Reply<T>>> unless_final(Task<std::vector<Reply<T>>> round) {
+  std::vector<Reply<T>> replies = co_await round;
+  throw_if_final(replies);
+  co_return replies;
+}
+
 /// The parent of each rank, which is a lower one.
 using CallTree = std::vector<int>;
 /// It joins the machines' first ranks, and those their others, so a call enters each machine once.

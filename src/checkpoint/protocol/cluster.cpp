@@ -168,6 +168,12 @@ Task<Replies<R>> Cluster::ask_disks(std::vector<int> keepers, R request, R again
   co_return replies;
 }
 
+Task<Reply<Buffer>> Cluster::get(const Source& source, std::string name) const {
+  auto round = ask(std::vector(1, source.rank), request::GetRecord{source.place, std::move(name)});
+  auto replies = co_await round;
+  co_return std::move(replies.front());
+}
+
 Task<> Cluster::log(Event event, Sync sync) const {
   auto round = ask_disks(keepers_, request::Log{std::move(event), sync}, {}, Haste::brisk);
   co_await round;

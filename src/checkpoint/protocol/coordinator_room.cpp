@@ -29,29 +29,31 @@ Task<> Coordinator::spread_state() {
   if (!cluster_.outlives_two()) co_return;
   const SetId id = newest_.value().state().id;
   PieceSet state = spread_.contains(id) ? spread_[id] : replicas_.find(id);
-  const Fallback none;
+  const Copying how;
   try {
-    co_await cluster_.replicate(state, quota, none, Cluster::Origin::holders,
-                                cluster_.placement().shift_like(state), cluster_.long_deadline_s());
+    auto copies =
+        cluster_.repair(needs_of(state, quota, cluster_.placement().shift_like(state)), how);
+    co_await copies;
   } catch (const Error& error) {
     if (error.exit() != Exit::halted) throw;
   }
   spread_[id] = std::move(state);
 }
 
-Task<> Coordinator::gather_states() {
+Task<> Coordinator::shed_states() {
   const int copies = cluster_.settings().copies;
   std::map<SetId, PieceSet> states = std::exchange(spread_, {});
   for (auto& state : states) {
     std::vector<Need> needs = needs_of(state.second, {copies, copies});
-    co_await cluster_.shed_copies(std::move(needs), Place::machine);
+    auto work = cluster_.shed_copies(needs, Place::machine);
+    co_await work;
   }
 }
 
 Task<bool> Coordinator::shed() {
   if (cluster_.turn_lean()) {
     co_await replicas_.shed();
-    co_await gather_states();
+    co_await shed_states();
     co_return true;
   }
   if (const bool has_shed = co_await other_runs_.shed_next(); has_shed) co_return true;

@@ -52,13 +52,9 @@ bool Lookup::has_all(const PieceSet& set) const { return count_named(set) == set
 bool Lookup::has_any(const PieceSet& set) const { return count_named(set) > 0; }
 
 Task<std::optional<Manifest>> Lookup::fetch_from(Source source, SetId id) {
-  auto get = cluster_->calls().ask_all(std::vector(1, source.rank),
-                                       request::GetRecord{source.place, manifest_name(id)},
-                                       cluster_->deadline_s());
-  const auto replies = co_await get;
-  throw_if_final(replies);
-  if (const auto& error = replies[0].error) disk_failure_ = error->what();
-  auto manifest = unseal_if_whole<Manifest>(replies[0].value);
+  const Reply<Buffer> reply = co_await cluster_->get(source, manifest_name(id));
+  if (reply.error) disk_failure_ = reply.error->what();
+  auto manifest = unseal_if_whole<Manifest>(reply.value);
   if (!manifest || manifest->id() != id) co_return std::nullopt;
   if (!takes_any_problem_) require_same_problem(*cluster_, manifest->fingerprint);
   co_return manifest;

@@ -11,8 +11,6 @@
 namespace sbx::checkpoint {
 namespace {
 
-/// A source that fails would otherwise be tried against every machine.
-constexpr int kMostRounds = 3;
 /// The roster, for later repairs. Under its own name it would give a new machine a say in who may
 /// start.
 constexpr const char* kNoteName = "ended";
@@ -48,12 +46,8 @@ struct OtherRuns::Opened {
 Task<std::vector<OtherRuns::Stores>> OtherRuns::list() const {
   std::vector<Stores> found;
   if (!cluster_->settings().shares_stores) co_return found;
-  std::vector<int> keepers = cluster_->keepers();
-  std::erase_if(keepers, [this](int rank) {
-    return cluster_->placement().is_excluded(cluster_->placement().machine_of(rank));
-  });
   const request::ListStores ask;
-  auto round = cluster_->calls().ask_all(keepers, ask, cluster_->deadline_s());
+  auto round = cluster_->calls().ask_all(cluster_->claimed_keepers(), ask, cluster_->deadline_s());
   auto replies = co_await round;
   std::map<std::uint64_t, Stores> runs;
   for (auto& reply : replies) {
@@ -71,13 +65,10 @@ Task<std::vector<OtherRuns::Stores>> OtherRuns::list() const {
 
 template <class Record>
 Task<std::optional<Record>> OtherRuns::fetch(const Stores& stores, std::string name) const {
-  const request::GetRecord get{Place::other, std::move(name)};
   for (const auto& store : stores) {
-    auto round = cluster_->calls().ask_all(std::vector(1, cluster_->keepers()[store.first]), get,
-                                           cluster_->deadline_s());
-    const auto replies = co_await round;
-    throw_if_final(replies);
-    if (auto record = unseal_if_whole<Record>(replies[0].value)) co_return record;
+    const Source source{cluster_->keepers()[store.first], Place::other};
+    const Reply<Buffer> reply = co_await cluster_->get(source, name);
+    if (auto record = unseal_if_whole<Record>(reply.value)) co_return record;
   }
   co_return std::nullopt;
 }
@@ -91,9 +82,7 @@ Task<std::optional<Roster>> OtherRuns::last_roster(const Stores& stores, Incarna
   for (const std::vector<int>& keepers : asked) {
     for (const char* name : kRosterNames) {
       const request::GetRecord get{Place::other, name};
-      auto round = cluster_->calls().ask_all(keepers, get, cluster_->deadline_s());
-      const auto replies = co_await round;
-      throw_if_final(replies);
+      const auto replies = co_await cluster_->ask(keepers, get);
       for (const auto& reply : replies) {
         auto roster = unseal_if_whole<Roster>(reply.value);
         if (!roster || roster->start.incarnation != last) continue;
@@ -155,9 +144,7 @@ Task<std::optional<OtherRuns::Opened>> OtherRuns::open(const Stores& stores) con
 
   Opened other{&stores, *roster, std::move(*manifest), std::move(outdated), {}, {}, {}};
   const request::Inspect inspect{Place::other};
-  auto round = cluster_->calls().ask_all(keepers, inspect, cluster_->deadline_s());
-  auto replies = co_await round;
-  throw_if_final(replies);
+  auto replies = co_await cluster_->ask(keepers, inspect);
   for (auto& reply : replies) {
     if (reply.error) continue;
     if (reply.value.owner != last) co_return std::nullopt;
@@ -256,12 +243,6 @@ Task<> OtherRuns::repair(Opened& other) {
   co_await find_sets(other, all);
   const std::set<int> writable = co_await make_writable(other);
   co_await copy_pieces(other, writable);
-  if (std::ssize(writable) <
-      std::min<std::int64_t>(manifest.copies_of(manifest.state()), std::ssize(cluster_->names()))) {
-    cluster_->world().say(
-        fmt::format("the run of {} still LACKS copies: too few machines can take them",
-                    folder_of(*other.stores)));
-  }
 
   // The manifest comes last, so that the next start goes on if this one is cut short.
   std::vector<int> lacking;
@@ -270,16 +251,16 @@ Task<> OtherRuns::repair(Opened& other) {
   }
   const auto put = [&](std::string name, Buffer bytes) {
     const request::PutRecord record{Place::other, std::move(name), std::move(bytes)};
-    return cluster_->calls().ask_all(lacking, record, cluster_->deadline_s());
+    return cluster_->ask(lacking, record);
   };
   for (const PieceSet& set : std::span(other.sets).subspan(manifest.sets.size())) {
     auto round = put(list_name(set.id), seal(PartList::of(set)));
-    throw_if_final(co_await round);
+    co_await round;
   }
   auto noted = put(kNoteName, seal(other.roster));
-  throw_if_final(co_await noted);
-  auto round = put(manifest_name(manifest.id()), seal(manifest));
-  throw_if_final(co_await round);
+  co_await noted;
+  auto committed = put(manifest_name(manifest.id()), seal(manifest));
+  co_await committed;
   request::Log log{Event("copies_restored", manifest.id().step), Sync::with_name};
   log.event->with("checkpoint", set_name(manifest.id()));
   log.place = Place::other;
@@ -296,9 +277,7 @@ Task<std::set<int>> OtherRuns::make_writable(const Opened& other) const {
   }
   const std::string folder = folder_of(*other.stores);
   const request::ClaimOther request{folder.empty() ? "" : folder + '\n'};
-  auto round = cluster_->calls().ask_all(keepers, request, cluster_->deadline_s());
-  const auto replies = co_await round;
-  throw_if_final(replies);
+  const auto replies = co_await cluster_->ask(keepers, request);
   std::set<int> writable;
   for (const auto& reply : replies) {
     if (!reply.error) writable.insert(cluster_->placement().machine_of(reply.rank));
@@ -306,47 +285,28 @@ Task<std::set<int>> OtherRuns::make_writable(const Opened& other) const {
   co_return writable;
 }
 
-Task<> OtherRuns::copy_pieces(Opened& other, std::set<int> writable) const {
-  const Placement& placement = cluster_->placement();
-  std::set<int> failed;
-  for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
-    if (!writable.contains(m)) failed.insert(m);
+Task<> OtherRuns::copy_pieces(Opened& other, const std::set<int>& writable) const {
+  Copying how{.place = Place::other};
+  for (const int keeper : cluster_->claimed_keepers()) {
+    const int machine = cluster_->placement().machine_of(keeper);
+    if (!writable.contains(machine)) how.barred.insert(machine);
   }
-  const bool is_spread = cluster_->outlives_two() &&
-                         other.manifest.copies_of(other.manifest.state()) == 2 &&
-                         cluster_->settings().stage_of(other.manifest).is_finished;
-  // Every piece gets its second copy before any gets a third.
-  for (int copies = 2, round = 0; copies <= std::ssize(writable) && round < kMostRounds;) {
-    std::vector<std::pair<int, Order>> orders;
-    std::vector<std::vector<int>*> owners;
-    bool wants_more = false;
-    for (PieceSet& set : other.sets) {
-      int wanted = other.manifest.copies_of(set);
-      if (set.id == other.manifest.state().id && is_spread) wanted = std::max(wanted, 3);
-      wants_more |= wanted > copies;
-      for (int p = 0; p < std::ssize(set.pieces) && wanted >= copies; ++p) {
-        std::vector<int>& holders = set.pieces[p].holders;
-        if (holders.empty() || std::ssize(holders) >= copies) continue;
-        const auto machine = placement.next_holder(p, 1, holders, failed);
-        if (!machine) continue;
-        const int rank = placement.handler(p, *machine);
-        Order& order = orders.emplace_back(rank, cluster_->order(set, p, rank)).second;
-        for (Source& source : order.sources) source.place = Place::other;
-        owners.push_back(&holders);
-      }
-    }
-    const Failures failures =
-        co_await cluster_->copy(orders, Place::other, cluster_->long_deadline_s());
-    bool has_failed = false;
-    for (std::size_t i = 0; i < orders.size(); ++i) {
-      const int machine = placement.machine_of(orders[i].first);
-      if (!failures[i]) owners[i]->push_back(machine);
-      if (!failures[i] || !failed.insert(machine).second) continue;
-      has_failed = true;
-      cluster_->world().say(fmt::format("{}: {}", cluster_->names()[machine], failures[i]->what()));
-    }
-    if (!has_failed && !wants_more) break;
-    ++(has_failed ? round : copies);
+  const Manifest& manifest = other.manifest;
+  const bool is_spread = cluster_->outlives_two() && manifest.copies_of(manifest.state()) == 2 &&
+                         cluster_->settings().stage_of(manifest).is_finished;
+  std::vector<Need> needs;
+  for (PieceSet& set : other.sets) {
+    const int wanted = set.id == manifest.state().id && is_spread ? 3 : manifest.copies_of(set);
+    std::ranges::move(needs_of(set, {wanted, manifest.least_copies_of(set)}, 1),
+                      std::back_inserter(needs));
+  }
+  std::erase_if(needs, [](const Need& need) { return need.holders().empty(); });
+  try {
+    auto copies = cluster_->repair(std::move(needs), how);
+    co_await copies;
+  } catch (const TooFewCopies& error) {
+    cluster_->world().say(fmt::format("the run of {} still LACKS copies: {}",
+                                      folder_of(*other.stores), error.what()));
   }
 }
 
@@ -397,7 +357,7 @@ Task<bool> OtherRuns::shed(const Stores& stores, bool undoes_repair) const {
         need.quota = {copies, copies};
       }
     }
-    auto work = cluster_->shed_copies(std::move(needs), Place::other);
+    auto work = cluster_->shed_copies(needs, Place::other);
     if (const bool had_extra = co_await work; had_extra) has_shed = true;
   }
   if (has_shed) {

@@ -47,7 +47,7 @@ class OtherRuns {
   Task<> repair(Opened& other);
   /// Returns the machines that can take its files.
   Task<std::set<int>> make_writable(const Opened& other) const;
-  Task<> copy_pieces(Opened& other, std::set<int> writable) const;
+  Task<> copy_pieces(Opened& other, const std::set<int>& writable) const;
   Task<bool> shed(const Stores& stores, bool undoes_repair) const;
   Task<> drop_fallback(const Stores& stores) const;
   Task<bool> is_behind(const Stores& stores, std::string archive, bool only_at_rest) const;

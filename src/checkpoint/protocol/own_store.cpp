@@ -69,9 +69,7 @@ Task<Location> locate(const Cluster& cluster, Place place) {
 /// Whether several machines are seen to have one output folder between them.
 Task<bool> shares_out(const Cluster& cluster) {
   const request::Locate ask{Place::out};
-  auto round = cluster.calls().ask_all(cluster.keepers(), ask, cluster.deadline_s());
-  const auto replies = co_await round;
-  throw_if_final(replies);
+  const auto replies = co_await cluster.ask(cluster.keepers(), ask);
   const std::string& stamp = replies.front().value.stamp;
   const auto sees_it = [&](const auto& reply) { return reply.value.stamp == stamp; };
   co_return !stamp.empty() && std::ranges::count_if(replies, sees_it) > 1;
@@ -287,9 +285,7 @@ Task<StoresFound> found_new_run(Cluster& cluster, Incarnation last) {
 
 Task<bool> is_copy(const Cluster& cluster, std::uint64_t run, std::string folder = {}) {
   const request::FindOriginal find{run, std::move(folder)};
-  auto round = cluster.calls().ask_all(cluster.keepers(), find, cluster.deadline_s());
-  const auto replies = co_await round;
-  throw_if_final(replies);
+  const auto replies = co_await cluster.ask(cluster.keepers(), find);
   co_return std::ranges::any_of(replies, [](const auto& reply) { return reply.value; });
 }
 
@@ -458,9 +454,7 @@ Task<bool> branch_off(Cluster& cluster, const StoresFound& seen, std::vector<Set
   }
   branch.sets = std::move(needed.pieces);
 
-  auto round = cluster.calls().ask_all(cluster.keepers(), branch, cluster.deadline_s());
-  auto replies = co_await round;
-  throw_if_final(replies);
+  auto replies = co_await cluster.ask(cluster.keepers(), branch);
   StoresFound made;
   bool has_failed = false;
   for (auto& reply : replies) {
@@ -708,9 +702,7 @@ Task<> borrow_from_originals(const Cluster& cluster, StoresFound& found) {
   std::erase_if(borrow.sets,
                 [&](const SetId& id) { return id.incarnation.run() == found.incarnation.run(); });
   if (borrow.sets.empty()) co_return;
-  auto round = cluster.calls().ask_all(keepers, borrow, cluster.deadline_s());
-  auto replies = co_await round;
-  throw_if_final(replies);
+  auto replies = co_await cluster.ask(keepers, borrow);
   for (auto& reply : replies) {
     if (reply.error) continue;
     Inventory& store = found.machines[cluster.placement().machine_of(reply.rank)].value();
@@ -722,8 +714,7 @@ Task<> borrow_from_originals(const Cluster& cluster, StoresFound& found) {
 // A machine that misses this is told again at the next start.
 Task<> adopt_stores(const Cluster& cluster) {
   const request::Adopt adopt{cluster.settings().left_run};
-  auto round = cluster.calls().ask_all(cluster.keepers(), adopt, cluster.deadline_s());
-  throw_if_final(co_await round);
+  co_await cluster.ask(cluster.keepers(), adopt);
 }
 
 }  // namespace sbx::checkpoint

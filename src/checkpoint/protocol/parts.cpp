@@ -37,9 +37,7 @@ bool Parts::is_gone(const PieceSet& part, const Manifest& manifest, const Lookup
 Task<std::set<SetId>> Parts::find_erased(const Manifest& manifest, const Lookup& files) const {
   if (std::ranges::none_of(manifest.sets, &PieceSet::is_of_series)) co_return std::set<SetId>();
   const request::AskErased ask;
-  auto round = cluster_->calls().ask_all(cluster_->keepers(), ask, cluster_->deadline_s());
-  const auto replies = co_await round;
-  throw_if_final(replies);
+  const auto replies = co_await cluster_->ask(cluster_->keepers(), ask);
   std::vector<std::optional<bool>> logs;
   logs.reserve(replies.size());
   for (const auto& reply : replies) logs.push_back(reply.value);
@@ -123,12 +121,8 @@ Task<std::optional<Replicas::Held>> Parts::fetch_list(SetId id, std::vector<Sour
     std::swap(sources[0], sources[id.serial % holders]);
   }
   for (const Source& source : sources) {
-    auto get = cluster_->calls().ask_all(std::vector(1, source.rank),
-                                         request::GetRecord{source.place, list_name(id)},
-                                         cluster_->deadline_s());
-    const auto replies = co_await get;
-    throw_if_final(replies);
-    if (auto list = unseal_if_whole<PartList>(replies[0].value); list && list->set.id == id) {
+    const Reply<Buffer> reply = co_await cluster_->get(source, list_name(id));
+    if (auto list = unseal_if_whole<PartList>(reply.value); list && list->set.id == id) {
       part.set = std::move(list->set);
       co_return part;
     }

@@ -244,18 +244,9 @@ Task<> Replicas::replace_copies(std::vector<Held>& sets, std::vector<Need> needs
   const auto replaced = std::ranges::count_if(needs, [this](const Need& need) {
     return !cluster_->meets(need.quota, need.holders()) || !need.damaged.empty();
   });
-  const Fallback none;
-  const auto origin =
-      cluster_->settings().has_archive ? Cluster::Origin::archive : Cluster::Origin::holders;
-  // Extra copies must not take the room of those that are required.
-  std::vector<Need> required;
-  for (const Need& need : needs) {
-    if (std::ssize(need.holders()) >= need.quota.least || !need.damaged.empty()) continue;
-    required.push_back(need);
-    required.back().quota.wanted = need.quota.least;
-  }
-  co_await cluster_->replicate(std::move(required), none, origin, cluster_->long_deadline_s());
-  co_await cluster_->replicate(std::move(needs), none, origin, cluster_->long_deadline_s());
+  const Copying how{cluster_->settings().has_archive ? Origin::archive : Origin::holders};
+  auto copies = cluster_->repair(std::move(needs), how);
+  co_await copies;
   replaced_ += replaced;
 }
 
@@ -310,19 +301,18 @@ Task<> Replicas::shed() {
     std::vector<Need> needs = needs_of(held.set, held.quota);
     std::erase_if(needs, [&](const Need& need) {
       const auto is_unsound = [&](int machine) { return failed_.contains(machine); };
-      return std::ssize(need.holders()) <= need.quota.least ||
-             std::ranges::any_of(need.holders(), is_unsound);
+      return std::ranges::any_of(need.holders(), is_unsound);
     });
-    co_await cluster_->check(needs, Reading::from_disk);
-    std::map<int, std::vector<PieceId>> surplus;
-    for (const Need& need : needs) {
-      cluster_->choose_surplus(need, surplus);
-      if (!need.damaged.empty()) held.doubted.insert(need.rank);
-      std::ranges::copy(need.damaged, std::back_inserter(need.holders()));
-    }
-    if (!entries_.contains(id) || in_repair_.contains(id)) continue;
-    remember(held);
-    co_await cluster_->delete_copies(std::move(surplus), Place::machine);
+    auto work = cluster_->shed_copies(needs, Place::machine, [&] {
+      if (!entries_.contains(id) || in_repair_.contains(id)) return false;
+      for (const Need& need : needs) {
+        if (!need.damaged.empty()) held.doubted.insert(need.rank);
+        std::ranges::copy(need.damaged, std::back_inserter(need.holders()));
+      }
+      remember(held);
+      return true;
+    });
+    co_await work;
   }
 }
 

@@ -13,6 +13,34 @@ namespace {
 constexpr int kMostRounds = 8;
 constexpr double kLookEvery_s = 0.01;
 
+/// Takes out, and returns, the holders that the piece can do without. The choice goes by names
+/// alone, so that a branch and its original give up the same files.
+std::vector<int> take_surplus(const Cluster& cluster, const Need& need) {
+  std::vector<int> holders = need.holders();
+  std::ranges::sort(holders, {}, [&](int machine) { return cluster.names()[machine]; });
+  const std::int64_t first = (need.set->id.serial + need.rank) % std::max<int>(holders.size(), 1);
+  std::rotate(holders.begin(), holders.begin() + first, holders.end());
+  std::vector<int> surplus;
+  for (const int machine : holders) {
+    std::vector<int> rest = need.holders();
+    std::erase(rest, machine);
+    if (!cluster.meets(need.quota, rest)) continue;
+    need.holders() = std::move(rest);
+    surplus.push_back(machine);
+  }
+  return surplus;
+}
+
+Order order_for(const Cluster& cluster, const Need& need, const Copying& how, int reader) {
+  Order order = cluster.order(*need.set, need.rank, reader);
+  for (const int donor : need.donors)
+    order.sources.push_back({cluster.placement().handler(need.rank, donor)});
+  for (Source& source : order.sources) source.place = how.place;
+  if (how.origin == Origin::memory) order.sources.assign(1, {need.rank, Place::machine});
+  if (how.origin == Origin::archive) order.sources.push_back({reader, Place::archive});
+  return order;
+}
+
 }  // namespace
 
 bool Cluster::meets(Quota quota, const std::vector<int>& holders,
@@ -60,37 +88,23 @@ Task<bool> Cluster::shed(int since) {
   co_return sheddings_ > since;
 }
 
-void Cluster::choose_surplus(const Need& need, std::map<int, std::vector<PieceId>>& surplus) const {
-  std::vector<int> holders = need.holders();
-  std::ranges::sort(holders, {}, [this](int machine) { return names_[machine]; });
-  const std::int64_t first = (need.set->id.serial + need.rank) % std::max<int>(holders.size(), 1);
-  std::rotate(holders.begin(), holders.begin() + first, holders.end());
-  for (const int machine : holders) {
-    std::vector<int> rest = need.holders();
-    std::erase(rest, machine);
-    if (!meets(need.quota, rest)) continue;
-    need.holders() = std::move(rest);
-    surplus[machine].push_back({need.set->id, need.rank});
-  }
-}
-
-Task<> Cluster::delete_copies(std::map<int, std::vector<PieceId>> by_machine, Place place) const {
-  std::map<int, request::Prune> prunes;
-  for (auto& [machine, pieces] : by_machine)
-    prunes[keepers_[machine]] = {place, {{}, {}, {}, std::move(pieces)}};
-  const request::Renew renew{place, patience_s(Haste::brisk)};
-  throw_if_final(co_await calls().ask_all(keepers_, renew, deadline_s()));
-  throw_if_final(co_await calls().ask_each(prunes, deadline_s()));
-}
-
-Task<bool> Cluster::shed_copies(std::vector<Need> needs, Place place) {
+Task<bool> Cluster::shed_copies(std::vector<Need>& needs, Place place,
+                                std::function<bool()> agrees) {
   std::erase_if(needs,
                 [](const Need& need) { return std::ssize(need.holders()) <= need.quota.wanted; });
   co_await check(needs, Reading::from_disk, place);
-  std::map<int, std::vector<PieceId>> surplus;
-  for (const Need& need : needs) choose_surplus(need, surplus);
-  if (surplus.empty()) co_return false;
-  co_await delete_copies(std::move(surplus), place);
+  std::map<int, request::Prune> prunes;
+  for (const Need& need : needs) {
+    for (const int machine : take_surplus(*this, need)) {
+      request::Prune& prune = prunes[keepers_[machine]];
+      prune.place = place;
+      prune.retention.surplus.push_back({need.set->id, need.rank});
+    }
+  }
+  if ((agrees && !agrees()) || prunes.empty()) co_return false;
+  const request::Renew renew{place, patience_s(Haste::brisk)};
+  co_await ask(keepers_, renew);
+  throw_if_final(co_await calls().ask_each(prunes, deadline_s()));
   co_return true;
 }
 
@@ -102,8 +116,25 @@ const Need* Cluster::find_short(const std::vector<Need>& needs, const std::set<i
   return found == needs.end() ? nullptr : &*found;
 }
 
-Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Origin origin,
-                          double deadline_s) {
+Task<> Cluster::repair(std::vector<Need> needs, const Copying& how) {
+  int most = 0;
+  for (const Need& need : needs) most = std::max(most, need.quota.wanted);
+  for (int copies = 2; copies < std::min<int>(most, std::ssize(names_)); ++copies) {
+    std::vector<Need> first;
+    for (const Need& need : needs) {
+      const Quota quota{std::min(need.quota.wanted, copies), std::min(need.quota.least, copies)};
+      if (std::ssize(need.holders()) < quota.wanted && need.damaged.empty())
+        first.emplace_back(need).quota = quota;
+    }
+    auto early = replicate(std::move(first), how, long_deadline_s());
+    co_await early;
+  }
+  auto rest = replicate(std::move(needs), how, long_deadline_s());
+  co_await rest;
+}
+
+Task<> Cluster::replicate(std::vector<Need> needs, const Copying& how, double deadline_s) {
+  const bool is_own = how.place == Place::machine;
   const auto is_excluded = [this](int machine) { return placement_.is_excluded(machine); };
   for (Need& need : needs) {
     std::ranges::copy_if(need.holders(), std::back_inserter(need.donors), is_excluded);
@@ -112,37 +143,33 @@ Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Ori
   }
   const int sheddings = sheddings_;
   std::set<int> full;
-  std::set<int> failed;
-  Haste haste = Haste::brisk;
-  std::string failure = "disks failed at the start";
+  std::set<int> failed = how.barred;
+  Haste haste = is_own ? Haste::brisk : Haste::patient;
+  std::string failure = is_own ? "disks failed at the start" : "too few machines can take them";
   for (int round = 0; round < kMostRounds; ++round) {
     std::vector<std::pair<int, Order>> orders;
     std::vector<const Need*> owners;
     for (const Need& need : needs) {
       for (auto planned = need.holders();;) {
-        const auto machine = next_holder(need, fallback, planned, failed);
+        const auto machine = next_holder(need, how.fallback, planned, failed);
         if (!machine) break;
         planned.push_back(*machine);
         const int rank = placement_.handler(need.rank, *machine);
-        auto& sources = orders.emplace_back(rank, order(*need.set, need.rank, rank)).second.sources;
-        for (const int donor : need.donors)
-          sources.push_back({placement_.handler(need.rank, donor)});
-        if (origin == Origin::memory) sources.assign(1, {need.rank, Place::machine});
-        if (origin == Origin::archive) sources.push_back({rank, Place::archive});
+        orders.emplace_back(rank, order_for(*this, need, how, rank));
         owners.push_back(&need);
       }
     }
     if (orders.empty()) break;
-    const Failures failures = co_await copy(orders, Place::machine, deadline_s, haste);
+    const Failures failures = co_await copy(orders, how.place, deadline_s, haste);
     for (std::size_t i = 0; i < orders.size(); ++i) {
       const int machine = placement_.machine_of(orders[i].first);
       const auto& error = failures[i];
       if (!error) {
         owners[i]->holders().push_back(machine);
       } else if (failed.insert(machine).second) {
-        suspect(machine);
         failure = fmt::format("{}: {}", names_[machine], error->what());
-        if (error->kind() == Fault::disk_full) full.insert(machine);
+        is_own ? suspect(machine) : world_->say(failure);
+        if (is_own && error->kind() == Fault::disk_full) full.insert(machine);
       }
     }
     const std::set<int> cleared = co_await make_room(full);
@@ -160,13 +187,14 @@ Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Ori
     bool has_room = false;
     if (!full.empty()) has_room = co_await shed(sheddings);
     if (!has_room) {
-      throw Error(Exit::halted,
-                  fmt::format("a piece of step {} has {} of its {} copies ({})", need->set->id.step,
-                              need->holders().size(), need->quota.wanted, failure));
+      throw TooFewCopies(fmt::format("a piece of step {} has {} of its {} copies ({})",
+                                     need->set->id.step, need->holders().size(), need->quota.wanted,
+                                     failure));
     }
-    auto again = replicate(std::move(needs), fallback, origin, deadline_s);
+    auto again = replicate(std::move(needs), how, deadline_s);
     co_return co_await again;
   }
+  if (!is_own) co_return;
   const std::int64_t step = needs.back().set->id.step;
   const bool is_news = std::exchange(said_to_fail_, failed) != failed;
   if (failed.empty()) co_return;

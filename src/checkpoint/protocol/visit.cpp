@@ -10,9 +10,7 @@ namespace sbx::checkpoint {
 Task<std::vector<SetId>> Visit::seek() const {
   const Settings& settings = cluster_->settings();
   const request::Seek seek{settings.fingerprint};
-  auto machines = cluster_->calls().ask_all(cluster_->keepers(), seek, cluster_->deadline_s());
-  const auto found = co_await machines;
-  throw_if_final(found);
+  const auto found = co_await cluster_->ask(cluster_->keepers(), seek);
   std::set<SetId> checkpoints;
   for (const auto& reply : found) {
     if (reply.error) continue;
@@ -23,9 +21,7 @@ Task<std::vector<SetId>> Visit::seek() const {
 
   const auto askers = settings.has_out ? cluster_->keepers() : std::vector<int>();
   const request::Inspect inspect{Place::out};
-  auto outs = cluster_->calls().ask_all(askers, inspect, cluster_->deadline_s());
-  const auto folders = co_await outs;
-  throw_if_final(folders);
+  const auto folders = co_await cluster_->ask(askers, inspect);
   if (std::ranges::any_of(folders, [](auto& reply) { return reply.value.mark.has_value(); }))
     checkpoints.clear();
   co_return best_first(checkpoints);
@@ -72,9 +68,7 @@ Task<> Visit::next() {
 
 Task<> Visit::call_on_running_job() {
   const request::AskOccupied ask;
-  auto round = cluster_->calls().ask_all(cluster_->keepers(), ask, cluster_->deadline_s());
-  const auto replies = co_await round;
-  throw_if_final(replies);
+  const auto replies = co_await cluster_->ask(cluster_->keepers(), ask);
   if (std::ranges::none_of(replies, [](const auto& reply) { return reply.value; })) co_return;
   stores_ = co_await inspect_stores(*cluster_, false);
   const std::set<SetId> saved = stores_.held_by_most();

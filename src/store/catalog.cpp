@@ -7,6 +7,7 @@
 
 #include "sbx/error.hpp"
 #include "store/format/piece.hpp"
+#include "store/format/upgrade.hpp"
 
 namespace sbx::checkpoint {
 
@@ -22,7 +23,7 @@ Catalog::Catalog(const StoredRun& run) : name_(run.name()) {
 void Catalog::add_parts(Checkpoint& checkpoint) const {
   if (!checkpoint.manifest) return;
   Manifest& manifest = *checkpoint.manifest;
-  if (std::ranges::any_of(manifest.sets, &PieceSet::is_of_series)) {
+  if (!manifest.inline_parts.empty()) {
     const auto has_no_files = [&](const PieceSet& set) {
       const auto piece = pieces_.lower_bound({set.id, 0});
       return piece == pieces_.end() || piece->first.set != set.id;
@@ -30,7 +31,9 @@ void Catalog::add_parts(Checkpoint& checkpoint) const {
     std::vector<std::optional<bool>> logs;
     logs.reserve(machines_.size());
     for (const Path& root : machines_) logs.push_back(Store(*files_, root).erased_after_end());
-    return manifest.discard_inline_parts(manifest.erased_inline_parts(has_no_files, logs));
+    discard_erased_parts(manifest, has_no_files, logs);
+    for (auto& [id, part] : manifest.inline_parts) manifest.sets.push_back(std::move(part));
+    return manifest.inline_parts.clear();
   }
   for (const auto& part : manifest.parts()) {
     Count& good_copies = checkpoint.list_copies[part.set];
@@ -80,7 +83,7 @@ void Catalog::add_store(const Path& root, Role role, std::map<SetId, Checkpoint>
     const Copy copy{root, manifest_name(id), is_archive};
     const auto bytes = read_file(copy, kMostRecordBytes);
     if (!bytes) continue;
-    if (auto manifest = unseal_if_whole<Manifest>(*bytes); manifest && manifest->id() == id) {
+    if (auto manifest = read_manifest(*bytes, id)) {
       found[id].manifest = std::move(manifest);
       found[id].manifest_copies.add(copy);
     } else {

@@ -5,12 +5,12 @@
 #include <algorithm>
 #include <atomic>
 #include <set>
-#include <sstream>
 #include <system_error>
 
 #include "base/checksum.hpp"
 #include "sbx/error.hpp"
 #include "store/format/piece.hpp"
+#include "store/format/upgrade.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -473,16 +473,7 @@ std::string Store::inode_line() const {
 std::string Store::folders() const { return text_of(kFoldersName); }
 
 std::optional<bool> Store::erased_after_end() const {
-  std::istringstream log(text_of(kEventsName));
-  std::optional<bool> has_erased;
-  bool has_ended = false;
-  for (std::string line; std::getline(log, line);) {
-    const auto is = [&](const char* event) { return line.find(event) != std::string::npos; };
-    if (has_ended && is(R"("files_deleted")")) return true;
-    has_ended = is(R"("run_finished")") || (has_ended && !is(R"("store_claimed")"));
-    if (has_ended) has_erased = false;
-  }
-  return has_erased;
+  return shows_erasure_after_end(text_of(kEventsName));
 }
 
 std::string Store::text_of(const std::string& name) const {

@@ -15,16 +15,12 @@ Task<bool> lacks_files(Cluster& cluster, const StoresFound& seen) {
   const std::vector<SetId> candidates = seen.candidates();
   if (candidates.empty()) co_return false;
   Lookup files(cluster, seen);
-  const auto is_there = [&](const PieceSet& set) {
-    return set.is_of_series() || files.has_all(set);
-  };
   std::vector<std::string> holders = seen.last ? seen.last->groups[0] : std::vector<std::string>();
   for (const SetId& id : candidates) {
     const std::optional<Manifest> manifest = co_await files.fetch(id);
     if (!manifest) continue;
     // One that is part of a cut may never have counted.
-    if (!manifest->summary.cut.is_empty() || std::ranges::all_of(manifest->sets, is_there))
-      co_return false;
+    if (!manifest->summary.cut.is_empty() || files.has_all(*manifest)) co_return false;
     std::ranges::copy(manifest->machines, std::back_inserter(holders));
   }
   if (!files.disk_failure().empty()) co_return false;

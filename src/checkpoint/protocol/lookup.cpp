@@ -1,4 +1,5 @@
 #include "checkpoint/protocol/lookup.hpp"
+#include "store/format/upgrade.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -49,14 +50,16 @@ std::size_t Lookup::count_named(const PieceSet& set) const {
 }
 
 bool Lookup::has_all(const PieceSet& set) const { return count_named(set) == set.pieces.size(); }
+bool Lookup::has_all(const Manifest& manifest) const {
+  return std::ranges::all_of(manifest.sets, [this](const PieceSet& set) { return has_all(set); });
+}
 bool Lookup::has_any(const PieceSet& set) const { return count_named(set) > 0; }
 
 Task<std::optional<Manifest>> Lookup::fetch_from(Source source, SetId id) {
   const Reply<Buffer> reply = co_await cluster_->get(source, manifest_name(id));
   if (reply.error) disk_failure_ = reply.error->what();
-  auto manifest = unseal_if_whole<Manifest>(reply.value);
-  if (!manifest || manifest->id() != id) co_return std::nullopt;
-  if (!takes_any_problem_) require_same_problem(*cluster_, manifest->fingerprint);
+  auto manifest = read_manifest(reply.value, id);
+  if (manifest && !takes_any_problem_) require_same_problem(*cluster_, manifest->fingerprint);
   co_return manifest;
 }
 

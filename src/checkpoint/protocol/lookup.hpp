@@ -18,6 +18,8 @@ class Lookup {
   /// Whether some machine or the archive has a file of each piece, and of any.
   bool has_all(const PieceSet& set) const;
   bool has_any(const PieceSet& set) const;
+  /// The first, for all that a restart needs, which is without the series.
+  bool has_all(const Manifest& manifest) const;
 
   /// Nothing if that copy is damaged, or cannot be read.
   Task<std::optional<Manifest>> fetch_from(Source source, SetId id);

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "checkpoint/protocol/restore.hpp"
+#include "store/format/upgrade.hpp"
 #include "store/holdings.hpp"
 
 namespace sbx::checkpoint {
@@ -64,11 +65,12 @@ Task<std::vector<OtherRuns::Stores>> OtherRuns::list() const {
 }
 
 template <class Record>
-Task<std::optional<Record>> OtherRuns::fetch(const Stores& stores, std::string name) const {
+Task<std::optional<Record>> OtherRuns::fetch(const Stores& stores, std::string name, SetId id,
+                                             Reader<Record> read) const {
   for (const auto& store : stores) {
     const Source source{cluster_->keepers()[store.first], Place::other};
     const Reply<Buffer> reply = co_await cluster_->get(source, name);
-    if (auto record = unseal_if_whole<Record>(reply.value)) co_return record;
+    if (auto record = read(reply.value, id)) co_return record;
   }
   co_return std::nullopt;
 }
@@ -138,7 +140,7 @@ Task<std::optional<OtherRuns::Opened>> OtherRuns::open(const Stores& stores) con
       std::ssize(cluster_->names()) < machines - std::max<std::int64_t>(machines / 4, 1)) {
     co_return std::nullopt;
   }
-  auto get_manifest = fetch<Manifest>(current, manifest_name(best));
+  auto get_manifest = fetch(current, manifest_name(best), best, read_manifest);
   std::optional<Manifest> manifest = co_await get_manifest;
   if (!manifest) co_return std::nullopt;
 
@@ -161,11 +163,13 @@ Task<> OtherRuns::find_sets(Opened& other,
   other.sets = other.manifest.sets;
   const auto parts = other.manifest.parts();
   for (const auto& part : parts) {
-    if (!wanted(part) || std::ranges::count(other.manifest.sets, part.set, &PieceSet::id) > 0)
+    if (!wanted(part)) continue;
+    if (const auto& held = other.manifest.inline_parts; held.contains(part.set)) {
+      other.sets.push_back(held.at(part.set));
       continue;
-    auto get = fetch<PartList>(*other.stores, list_name(part.set));
-    if (auto list = co_await get; list && list->set.id == part.set)
-      other.sets.push_back(std::move(list->set));
+    }
+    auto get = fetch(*other.stores, list_name(part.set), part.set, PartList::read);
+    if (auto set = co_await get) other.sets.push_back(std::move(*set));
   }
   for (PieceSet& set : other.sets) {
     for (int p = 0; p < std::ssize(set.pieces); ++p)

@@ -34,13 +34,16 @@ class OtherRuns {
   /// A run's stores, by machine.
   using Stores = std::map<int, RunStore>;
   struct Opened;
+  template <class Record>
+  using Reader = std::optional<Record> (*)(std::span<const std::byte> bytes, const SetId& id);
 
   Task<std::vector<Stores>> list() const;
   /// Makes them `Place::other`. Nothing if they are too few to tell the run's state.
   Task<std::optional<Opened>> open(const Stores& stores) const;
   Task<std::optional<Roster>> last_roster(const Stores& stores, Incarnation last) const;
   template <class Record>
-  Task<std::optional<Record>> fetch(const Stores& stores, std::string name) const;
+  Task<std::optional<Record>> fetch(const Stores& stores, std::string name, SetId id,
+                                    Reader<Record> read) const;
   /// Adds the sets of the manifest's parts that are `wanted`, and finds all holders by their names.
   Task<> find_sets(Opened& other, std::function<bool(const Manifest::Part&)> wanted) const;
   Task<> maintain(const Stores& stores);

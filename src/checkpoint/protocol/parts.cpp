@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include "store/format/upgrade.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -34,24 +35,23 @@ bool Parts::is_gone(const PieceSet& part, const Manifest& manifest, const Lookup
   });
 }
 
-Task<std::set<SetId>> Parts::find_erased(const Manifest& manifest, const Lookup& files) const {
-  if (std::ranges::none_of(manifest.sets, &PieceSet::is_of_series)) co_return std::set<SetId>();
+Task<> Parts::discard_erased(Manifest& manifest, const Lookup& files) const {
+  if (manifest.inline_parts.empty()) co_return;
   const request::AskErased ask;
   const auto replies = co_await cluster_->ask(cluster_->keepers(), ask);
   std::vector<std::optional<bool>> logs;
   logs.reserve(replies.size());
   for (const auto& reply : replies) logs.push_back(reply.value);
   const auto has_no_files = [&](const PieceSet& part) { return is_gone(part, manifest, files); };
-  co_return manifest.erased_inline_parts(has_no_files, logs);
+  discard_erased_parts(manifest, has_no_files, logs);
 }
 
-Task<bool> Parts::are_all_there(const Manifest& manifest, const Lookup& files) {
-  const std::set<SetId> erased = co_await find_erased(manifest, files);
+Task<bool> Parts::are_all_there(Manifest manifest, const Lookup& files) {
+  co_await discard_erased(manifest, files);
   const auto parts = manifest.parts();
   for (const auto& part : parts) {
-    const auto held = std::ranges::find(manifest.sets, part.set, &PieceSet::id);
-    if (held != manifest.sets.end()) {
-      if (files.has_all(*held) || erased.contains(part.set)) continue;
+    if (manifest.inline_parts.contains(part.set)) {
+      if (files.has_all(manifest.inline_parts[part.set])) continue;
       co_return false;
     }
     auto fetch = fetch_list(part.set, files.sources_of_list(part.set));
@@ -62,19 +62,14 @@ Task<bool> Parts::are_all_there(const Manifest& manifest, const Lookup& files) {
 }
 
 Task<> Parts::restore(Manifest& manifest, const Lookup& files) {
-  const std::set<SetId> erased = co_await find_erased(manifest, files);
-  manifest.discard_inline_parts(erased);
+  co_await discard_erased(manifest, files);
   for (SeriesIndex& index : manifest.series) {
     const auto asked = asked_.find(index.item.name);
     index.has_own_copies |= asked != asked_.end();
     if (asked != asked_.end()) index.copies = asked->second;
     index.copies = cluster_->settings().of_series(index).wanted;
   }
-  std::map<SetId, PieceSet> inline_sets;
-  for (const PieceSet& set : manifest.sets) {
-    if (set.is_of_series()) inline_sets[set.id] = set;
-  }
-  std::erase_if(manifest.sets, [](const PieceSet& set) { return set.is_of_series(); });
+  std::map<SetId, PieceSet> inline_sets = std::exchange(manifest.inline_parts, {});
   const std::set doubted(manifest.missing.begin(), manifest.missing.end());
 
   const auto parts = manifest.parts();
@@ -122,8 +117,8 @@ Task<std::optional<Replicas::Held>> Parts::fetch_list(SetId id, std::vector<Sour
   }
   for (const Source& source : sources) {
     const Reply<Buffer> reply = co_await cluster_->get(source, list_name(id));
-    if (auto list = unseal_if_whole<PartList>(reply.value); list && list->set.id == id) {
-      part.set = std::move(list->set);
+    if (auto set = PartList::read(reply.value, id)) {
+      part.set = std::move(*set);
       co_return part;
     }
     part.lists.clear();

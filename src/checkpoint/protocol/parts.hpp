@@ -21,7 +21,7 @@ class Parts {
   /// that a manifest of format 2 holds move out of it, into lists of their own.
   Task<> restore(Manifest& manifest, const Lookup& files);
   /// Whether every part has its list, and a file of each piece.
-  Task<bool> are_all_there(const Manifest& manifest, const Lookup& files);
+  Task<bool> are_all_there(Manifest manifest, const Lookup& files);
 
   /// Those of the manifest's parts that are neither whole nor discarded.
   std::vector<SetId> missing_of(const Manifest& manifest) const;
@@ -31,8 +31,8 @@ class Parts {
   /// Reads any whole copy of the list. If it meets a damaged one, it counts none.
   Task<std::optional<Replicas::Held>> fetch_list(SetId id, std::vector<Source> sources);
   void count_copies(Replicas::Held& part, const Lookup& files) const;
-  /// The parts that a manifest of format 2 holds, and that were erased after the run's end.
-  Task<std::set<SetId>> find_erased(const Manifest& manifest, const Lookup& files) const;
+  /// Asks the machines what `discard_erased_parts` needs to know, if there are inline parts.
+  Task<> discard_erased(Manifest& manifest, const Lookup& files) const;
   /// Whether no machine has its files, here or away.
   bool is_gone(const PieceSet& part, const Manifest& manifest, const Lookup& files) const;
 

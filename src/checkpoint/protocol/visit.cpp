@@ -97,7 +97,7 @@ Task<bool> Visit::can_read_all(bool with_state) const {
   std::vector<std::pair<int, StoredFile>> copies;
   std::set<std::string> unread;
   for (const PieceSet& set : std::span(manifest_.value().sets).subspan(with_state ? 0 : 1)) {
-    for (int rank = 0; !set.is_of_series() && rank < std::ssize(set.pieces); ++rank) {
+    for (int rank = 0; rank < std::ssize(set.pieces); ++rank) {
       const StoredFile file = file_of(set, rank);
       unread.insert(file.name);
       for (const int machine : files.machines_with({set.id, rank}))

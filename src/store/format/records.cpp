@@ -127,6 +127,14 @@ void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
   }
 }
 
+/// Sets were stored in the order of their ids.
+Manifest as_stored(Manifest manifest) {
+  for (auto& [id, part] : manifest.inline_parts) manifest.sets.push_back(std::move(part));
+  manifest.inline_parts.clear();
+  std::ranges::sort(std::span(manifest.sets).subspan(1), {}, &PieceSet::id);
+  return manifest;
+}
+
 template <class Record>
 void write_fields(base::ByteWriter& out, const Record& record, std::uint32_t version) {
   Serial::write(out, record);
@@ -159,6 +167,9 @@ Item Item::from_stored(Stored stored) {
 
 template <class Record>
 Buffer seal(const Record& record) {
+  if constexpr (std::same_as<Record, Manifest>) {
+    if (!record.inline_parts.empty()) return seal(as_stored(record));
+  }
   Buffer bytes;
   base::ByteWriter out(bytes);
   const std::uint32_t version = version_of(record);
@@ -233,6 +244,11 @@ PartList PartList::of(PieceSet set) {
   return {std::move(set)};
 }
 
+std::optional<PieceSet> PartList::read(std::span<const std::byte> bytes, const SetId& id) {
+  auto list = unseal_if_whole<PartList>(bytes);
+  return list && list->set.id == id ? std::optional(std::move(list->set)) : std::nullopt;
+}
+
 std::vector<Manifest::Part> Manifest::parts() const {
   std::vector<Part> all;
   for (const SeriesIndex& index : series) {
@@ -250,36 +266,6 @@ void Manifest::tidy_discarded() {
     if (noted.contains(part.set)) discarded.push_back(part.set);
   }
   std::ranges::sort(discarded);
-}
-
-std::set<SetId> Manifest::erased_inline_parts(
-    const std::function<bool(const PieceSet&)>& has_no_files,
-    const std::vector<std::optional<bool>>& logs) const {
-  const bool has_erased = std::ranges::count(logs, true) > 0;
-  if (!has_erased && std::ranges::count(logs, false) > 0) return {};
-  std::map<SetId, const PieceSet*> held;
-  for (const PieceSet& set : sets) {
-    if (set.is_of_series()) held[set.id] = &set;
-  }
-  std::set<SetId> erased;
-  for (const SeriesIndex& index : series) {
-    std::vector<SetId> gone;
-    for (const auto& part : index.parts) {
-      if (held.contains(part.set) && has_no_files(*held[part.set])) {
-        gone.push_back(part.set);
-      } else if (!has_erased) {
-        gone.clear();
-      }
-    }
-    erased.insert(gone.begin(), gone.end());
-  }
-  return erased;
-}
-
-void Manifest::discard_inline_parts(const std::set<SetId>& erased) {
-  discarded.insert(discarded.end(), erased.begin(), erased.end());
-  std::erase_if(sets, [&](const PieceSet& set) { return erased.contains(set.id); });
-  tidy_discarded();
 }
 
 int Manifest::copies_of(const PieceSet& set) const {

@@ -122,6 +122,8 @@ struct PartList {
   PieceSet set;  ///< With no holders, since those change.
 
   static PartList of(PieceSet set);
+  /// Its set. Nothing if it is damaged, or is not the list of `id`.
+  static std::optional<PieceSet> read(std::span<const std::byte> bytes, const SetId& id);
   static auto fields(auto& s) { return std::tie(s.set); }
 };
 
@@ -147,9 +149,10 @@ struct Manifest {
   std::optional<SetId> parent;
   Summary summary;
   std::vector<std::string> machines;
-  /// The state, then the kept ones. In format 2, and from a `Catalog`, the parts of series too.
+  /// The state, then the kept ones. A `Catalog` adds the parts of series.
   std::vector<PieceSet> sets;
-  std::vector<SeriesIndex> series;  ///< From format 2 on. The rest is from format 3 on.
+  std::map<SetId, PieceSet> inline_parts;  ///< Parts that may have no list. See `read_manifest`.
+  std::vector<SeriesIndex> series;         ///< From format 2 on. The rest is from format 3 on.
   /// Of one that was saved after the run's end, and shares its state with the one before.
   std::optional<SetId> own_id;
   std::vector<SetId> missing;    ///< Parts that could not be read when it was saved.
@@ -166,13 +169,6 @@ struct Manifest {
   std::vector<Part> parts() const;
   /// Sorts `discarded`, and drops from it what no series lists.
   void tidy_discarded();
-  /// Format 2 has no word for a discarded part: it only has no files, like a lost one. `logs` has
-  /// `Store::erased_after_end` of each machine. If none knows, only the last parts of a series
-  /// count as erased, since a purge takes the oldest.
-  std::set<SetId> erased_inline_parts(const std::function<bool(const PieceSet&)>& has_no_files,
-                                      const std::vector<std::optional<bool>>& logs) const;
-  /// Moves them from `sets` to `discarded`.
-  void discard_inline_parts(const std::set<SetId>& erased);
 
   const PieceSet& state() const { return sets.front(); }
   const SetId& id() const { return own_id ? *own_id : state().id; }

@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "base/checksum.hpp"
-#include "base/folder.hpp"
+#include "base/file.hpp"
 #include "launch/wire.hpp"
 #include "sbx/error.hpp"
 

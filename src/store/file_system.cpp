@@ -10,39 +10,14 @@
 #include <future>
 #include <system_error>
 
-#include "base/folder.hpp"
+#include "base/file.hpp"
 
 namespace sbx::checkpoint {
 namespace {
 
 namespace fs = std::filesystem;
 
-class File {
- public:
-  File(const Path& path, int flags)
-      : path_(path), descriptor_(::open(path.c_str(), flags | O_CLOEXEC, 0666)) {
-    if (descriptor_ < 0) fail("open");
-  }
-  File(const File&) = delete;
-  File& operator=(const File&) = delete;
-  ~File() { ::close(descriptor_); }
-
-  int get() const { return descriptor_; }
-
-  std::int64_t size() const {
-    struct stat status {};
-    if (::fstat(descriptor_, &status) != 0) fail("measure");
-    return status.st_size;
-  }
-
-  [[noreturn]] void fail(const std::string& verb, int code = errno) const {
-    throw std::system_error(code, std::generic_category(), "cannot " + verb + " " + path_.string());
-  }
-
- private:
-  Path path_;
-  int descriptor_;
-};
+using base::File;
 
 std::int64_t nanoseconds(const timespec& time) {
   return std::clamp<std::int64_t>(time.tv_sec, 0, 9'000'000'000) * 1'000'000'000 + time.tv_nsec;
@@ -64,14 +39,7 @@ class PosixFileSystem final : public FileSystem {
   std::vector<std::byte> read(const Path& path, std::int64_t offset, std::int64_t count) override {
     const File file(path, O_RDONLY);
     std::vector<std::byte> bytes(std::clamp<std::int64_t>(file.size() - offset, 0, count));
-    std::size_t done = 0;
-    while (done < bytes.size()) {
-      const auto got = ::pread(file.get(), &bytes[done], bytes.size() - done, offset + done);
-      if (got == 0) break;
-      if (got < 0 && errno != EINTR) file.fail("read");
-      if (got > 0) done += got;
-    }
-    bytes.resize(done);
+    bytes.resize(file.read(offset, bytes));
     return bytes;
   }
 
@@ -83,13 +51,8 @@ class PosixFileSystem final : public FileSystem {
   void write_and_sync(const Path& path, std::int64_t offset,
                       std::span<const std::byte> bytes) override {
     const File file(path, offset == 0 ? O_WRONLY | O_CREAT | O_EXCL : O_WRONLY);
-    for (std::size_t done = 0; done < bytes.size();) {
-      const auto put = ::pwrite(file.get(), &bytes[done], bytes.size() - done, offset + done);
-      if (put < 0 && errno != EINTR) file.fail("write");
-      if (put > 0) done += put;
-    }
-    // Never retried: Linux marks the pages clean when it fails, so a second call would lie.
-    if (::fsync(file.get()) != 0) file.fail("sync");
+    file.write(offset, bytes);
+    file.sync();
   }
 
   void append(const Path& path, std::span<const std::byte> bytes, bool sync) override {
@@ -114,8 +77,7 @@ class PosixFileSystem final : public FileSystem {
     fs::create_hard_link(file, name, refused);
     if (!refused) return;
     fs::copy_file(file, name);
-    const File copy(name, O_RDONLY);
-    if (::fsync(copy.get()) != 0) copy.fail("sync");
+    File(name, O_RDONLY).sync();
   }
 
   void remove(const Path& path) override {

@@ -97,17 +97,6 @@ struct Digest {
   bool operator==(const Digest&) const = default;
 };
 
-/// Where a store lies, whatever it is called.
-struct Location {
-  std::string path;  ///< With no links in it. Empty if it does not exist.
-  /// Of the nearest folder that exists. Machines that share the store see the same.
-  std::string stamp;
-  /// False for a copy, and nothing if no inode was noted in it. See `Store::note_inode`.
-  std::optional<bool> is_original;
-  std::string archive;  ///< What was noted with that.
-  static auto fields(auto& s) { return std::tie(s.path, s.stamp, s.is_original, s.archive); }
-};
-
 /// For a machine that finds its store in use by another.
 Error shared_by_machines(const Path& root);
 
@@ -169,10 +158,6 @@ class Store {
   void note_folder(const std::string& line) const;
   /// That list, or an empty text.
   std::string folders() const;
-  /// Notes which folder on its disk the root is, and its run's archive, unless a note is there and
-  /// not to be replaced. A move keeps the inode, and a copy does not.
-  void note_inode(const Path& archive, std::uint64_t nonce, bool replaces) const;
-  Location locate() const;
   /// Whether the log shows files deleted after a run's end, which is how 0.2 erased frames then.
   /// Nothing if it shows no end.
   std::optional<bool> erased_after_end() const;
@@ -183,6 +168,8 @@ class Store {
   Buffer read_stash(const std::string& name, std::int64_t offset, std::int64_t count) const;
 
  private:
+  static constexpr std::string_view kDraft = ".draft";
+
   /// Those that have a folder, the latest first.
   std::vector<Incarnation> holders() const;
   /// Gives the file's path to `call`. If it is gone, that tries the folders of earlier owners.
@@ -201,9 +188,6 @@ class Store {
   /// Makes a file in the gate, and the gate again if need be.
   template <class Write>
   void in_gate(const Write& write) const;
-  std::string inode_line() const;
-  /// Empty if there is none.
-  std::string inode_note() const;
   /// Of a file in the root, or empty.
   std::string text_of(const std::string& name) const;
   /// By name, from the records in all folders.

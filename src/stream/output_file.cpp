@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "base/checksum.hpp"
-#include "base/folder.hpp"
+#include "base/file.hpp"
 #include "pulse/pulse.hpp"
 #include "store/format/names.hpp"
 

@@ -9,32 +9,14 @@
 #include <string_view>
 #include <utility>
 #include <vector>
+#include "base/file.hpp"
 
 namespace sbx::launch {
 
 /// Passes on the result of a system call, or throws "cannot ACTION: REASON".
 int check(int result, std::string_view action);
 
-/// Owns a file descriptor.
-class Descriptor {
- public:
-  Descriptor() = default;
-  explicit Descriptor(int number) : number_(number) {}
-  Descriptor(Descriptor&& other) noexcept : number_(other.release()) {}
-  Descriptor& operator=(Descriptor&& other) noexcept {
-    std::swap(number_, other.number_);
-    return *this;
-  }
-  ~Descriptor() {
-    if (number_ >= 0) close(number_);
-  }
-
-  [[nodiscard]] int get() const { return number_; }
-  int release() { return std::exchange(number_, -1); }
-
- private:
-  int number_ = -1;
-};
+using base::Descriptor;
 
 struct Pipe {
   Pipe();

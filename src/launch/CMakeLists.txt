@@ -6,6 +6,7 @@ sbx_part(membership
   SOURCES membership/choice.cpp membership/pmix_exchange.cpp membership/knowledge.cpp
           membership/membership.cpp membership/voting.cpp membership/watching.cpp membership/seating.cpp
           membership/decision.cpp membership/watch.cpp
+          membership/exit_policy.cpp membership/gossip.cpp membership/stop.cpp
   LINK sbx_base fmt::fmt)
 
 sbx_part(launch

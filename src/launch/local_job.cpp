@@ -8,6 +8,7 @@
 #include <fstream>
 #include <thread>
 
+#include "launch/membership/exit_policy.hpp"
 #include "launch/net/seal.hpp"
 #include "launch/os/process.hpp"
 #include "launch/os/scratch.hpp"

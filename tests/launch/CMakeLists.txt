@@ -74,7 +74,7 @@ planted_bug(cuts_are_seated choice.cpp "cut.touches(member) &&" "false &&")
 planted_bug(copies_are_unknown voting.cpp "std::max(roll_call.copies, copies_)" "1")
 planted_bug(start_is_unwatched watching.cpp "pulses_.watched()" "pulses_.in_run")
 planted_bug(dead_disk_asks watching.cpp "!disk_works()" "false")
-planted_bug(any_disk_is_believed membership.cpp "!mid_job || follows" "true")
+planted_bug(any_disk_is_believed gossip.cpp "!mid_job || follows" "true")
 planted_bug(trusts_the_clock membership.cpp "clock_.advance(monotonic)" "monotonic")
 
 sbx_fuzzer(control_fuzz SOURCES ../fuzz/control_fuzz.cpp LINK sbx_launch)

@@ -1,17 +1,11 @@
 #pragma once
 
 #include <algorithm>
-#include <csignal>
 #include <cstdint>
 
 #include "launch/membership/pulse_sample.hpp"
 
 namespace sbx::launch {
-
-/// Whether the exit code is that of a process that SIGTERM or SIGUSR1 has killed.
-inline bool died_of_a_stop(int exit_code) {
-  return exit_code == 128 + SIGTERM || exit_code == 128 + SIGUSR1;
-}
 
 /// What an archive may lack. Exit code 75 lets the user wipe the machines' disks, so this decides
 /// what a launcher does if a stop was asked for and the ranks end without their own 75.

@@ -365,11 +365,6 @@ Proposal end_with(const Knowledge& known, int exit_code, const std::string& caus
 
 }  // namespace
 
-bool may_be_bug(const Report& report) {
-  return (report.trouble == Trouble::crash || report.trouble == Trouble::bystander) &&
-         report.exit_code != static_cast<int>(Exit::halted) && report.sender == kNobody;
-}
-
 int machines_needed(const Settings& settings, const Knowledge& known) {
   return settings.machines_for(job_goes_on(settings, known) ? known.roll_call.copies : 0);
 }
@@ -432,31 +427,6 @@ std::optional<Proposal> decide(const Settings& settings, const Knowledge& known,
   proposal.round = round;
   proposal.view = std::move(next);
   return proposal;
-}
-
-Report failed_stop(std::string quote) {
-  return {.trouble = Trouble::fatal,
-          .quote = std::move(quote),
-          .cause = kStopFailed,
-          .exit_code = static_cast<std::uint8_t>(Exit::halted)};
-}
-
-std::string no_progress(Time idle, const PulseSample& local) {
-  const std::int64_t step = local.position.step - local.steps_given_up;
-  const std::string when = local.in_run ? fmt::format("after step {}", step)
-                                        : "outside a Run (check the network between the ranks; if "
-                                          "the program is only slow, raise --stall-timeout)";
-  return fmt::format("the ranks made no progress for {:.0f} s {}", seconds(idle), when);
-}
-
-std::string gave_up(std::int64_t best_step, bool own_fault, const std::string& cause) {
-  if (own_fault) {
-    return fmt::format("the job keeps failing without getting past step {}: {}", best_step, cause);
-  }
-  return fmt::format(
-      "the job is interrupted again and again before it can save or get past step {}; the last "
-      "time, {}",
-      best_step, cause);
 }
 
 std::string name_some(const Settings& settings, const std::vector<MemberId>& members) {

@@ -4,42 +4,19 @@
 #include <span>
 #include <string>
 
-#include "launch/membership/knowledge.hpp"
-#include "launch/membership/pulse_sample.hpp"
+#include "launch/membership/exit_policy.hpp"
 
 namespace sbx::launch {
-
-/// What the program's own failure counts. One that came from outside, such as a lost machine,
-/// counts 1: it says little about the program, but must not repeat for ever either.
-inline constexpr int kStrikesPerFailure = 8;
-/// What its crash counts if that follows such a failure, with no progress between them.
-inline constexpr int kStrikesPerRepeatedBug = 2 * kStrikesPerFailure;
 
 /// What a leader proposes once the roll call is closed: to end the job, or who runs it next.
 /// Nothing while too few machines can run it. A new job's id is made from the leader's `life`.
 std::optional<Proposal> decide(const Settings& settings, const Knowledge& known, std::uint64_t life,
                                std::span<const pulse::SlowMachine> slowest = {});
-/// A crash that sbx did not order, in whatever language.
-bool may_be_bug(const Report& report);
 /// The fewest that the next incarnation can run on.
 int machines_needed(const Settings& settings, const Knowledge& known);
 /// Whether an idle holder would get ranks from a restart for missing pieces, by this roll call. On
 /// its `first` turn it goes before all others. Later it must be among the best.
 bool would_be_seated(const Settings& settings, Knowledge known, MemberId holder, bool first);
-
-/// Causes that `sbx supervise` gives in the same words.
-inline constexpr const char* kStoppedUnsaved =
-    "stopped on request, perhaps before a new checkpoint was saved";
-inline constexpr const char* kStopFailed =
-    "asked to stop, but the last step could not be saved or archived. Keep the machines' stores";
-/// Nothing tells that from `_exit(0)`, which happens again at the next start and is then believed.
-inline constexpr const char* kEndedUnseen =
-    "a rank behind a script ended without calling exit, and may have been killed";
-std::string no_progress(Time idle, const PulseSample& local);
-std::string gave_up(std::int64_t best_step, bool own_fault, const std::string& cause);
-
-/// Ends the job with 70 and `kStopFailed`.
-Report failed_stop(std::string quote);
 
 /// "a, b, c and 7 more"
 std::string name_some(const Settings& settings, const std::vector<MemberId>& members);

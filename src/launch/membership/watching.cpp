@@ -1,7 +1,5 @@
-// How a member notices trouble, and keeps its neighbours informed.
+// How a member notices trouble, and what it does while it is idle.
 #include <fmt/format.h>
-
-#include <numeric>
 
 #include "launch/membership/decision.hpp"
 #include "launch/membership/membership.hpp"
@@ -11,24 +9,12 @@
 namespace sbx::launch {
 namespace {
 
-constexpr int kVisitsPerHeartbeat = 32;
-/// Enough for a member that has a record of its own. At worst a round is won twice.
-constexpr int kSampledWitnesses = 32;
 constexpr int kProbesPerSample = 3;
 /// With more, a sweep would outlast the stall, and its new links would slow those that the ranks
 /// need.
 constexpr int kMostSweptMembers = 128;
 /// Each costs a restart, so a holder whose link comes and goes must not end the job.
 constexpr int kMostAsks = 8;
-/// However busy its ranks seem, a stop ends once they have neither stepped nor saved for this long.
-constexpr Time kStopDeadline = std::chrono::hours(1);
-
-/// A step round the ring that comes to every member, and spreads any few over all racks.
-int stride_for(int members) {
-  int stride = members * 5 / 13;
-  while (std::gcd(stride, members) != 1) ++stride;
-  return stride;
-}
 
 }  // namespace
 
@@ -48,9 +34,7 @@ void Membership::observe(const PulseSample& sample) {
   const bool excused = stall_timer_.excuses(now_, sample) && known_.view.proven.contains(self_);
   activity.progress += sample.moved || excused ? 1 : 0;
   activity.position.merge(sample.position);
-  at_stake_ = launch::at_stake(at_stake_, sample, activity.position);
-  if (sample.moved) own_pace_.progress(now_);
-  own_pace_.reached(now_, sample.least_step.value_or(sample.position.step));
+  stop_.observe(now_, sample);
   if (sample.misses_holders) {
     changed(!std::exchange(activity.missed_holders, true));
     activity.missed_at = activity.position;
@@ -130,7 +114,7 @@ void Membership::check_majority() {
   activity.on_lap.insert(self_);
   if (std::exchange(seen_.lap, activity.lap) != activity.lap || !ranks_up_) lap_began_ = now_;
   // Idle members leave at a stop, and the ranks must still save.
-  if (!stop_requested_ && now_ - lap_began_ > 3 * settings_.timeout) {
+  if (!stop_.is_requested() && now_ - lap_began_ > 3 * settings_.timeout) {
     report({.trouble = Trouble::lost, .cause = "the ranks were cut off from most members"});
   }
 }
@@ -155,88 +139,18 @@ void Membership::check_ranks() {
   }
   stall_timer_.reached(now_, activity.position.step);
   stall_timer_.tested(now_, pulses_.test_steps);
-  if (pulses_.watched() && stall_timer_.stalled(now_) && !awaits_teams()) {
+  if (pulses_.watched() && stall_timer_.stalled(now_) && !stop_.awaits_teams()) {
     report({.trouble = Trouble::stall, .cause = no_progress(stall_timer_.idle(now_), pulses_)});
   }
   follow_stop();
 }
 
-/// Each member then watches its own ranks, since the teams' steps may differ in length.
-bool Membership::awaits_teams() const {
-  const Activity& activity = known_.activity;
-  return activity.saved && activity.cleared != known_.view.active;
-}
-
 void Membership::follow_stop() {
-  Activity& activity = known_.activity;
-  if (!activity.stopping && !stop_requested_) return;
-  if (!stop_requested_) stop_requested();
-  changed(!std::exchange(activity.stopping, true));
-  if (std::exchange(seen_.position, activity.position) != activity.position) stop_moved_ = now_;
-  if (now_ - std::max(stop_moved_, stop_requested_.value_or(now_)) >
-      std::max(kStopDeadline, 60 * settings_.limits.stall)) {
-    return report(failed_stop("the stop has passed its deadline"));
-  }
-  const bool has_own_75 = own_stop_ && own_stop_->trouble == Trouble::stopped;
-  const bool has_failed = pulses_.team_has_stopped && pulses_.stop_failed;
-  if (has_own_75 || has_failed || (pulses_.stopped && !pulses_.migrating))
-    changed(!std::exchange(activity.saved, true));
-  if (has_failed) changed(!std::exchange(activity.lacks_result, true));
-  if (pulses_.unstopped.empty() && !activity.stopped.contains(self_)) {
-    activity.stopped.insert(self_);
-    activity.lacks_result |= pulses_.archive_is_behind;
-    changed();
-  }
-  if (activity.saved && pulses_.unstopped.empty() && !activity.cleared.contains(self_))
-    clear_store();
-  if (!known_.running()) return;
-  // They may be waiting, in a call of their own, for those that have left.
-  if (activity.saved && !pulses_.unstopped.empty() && own_pace_.stalled(now_) &&
-      stall_timer_.idle(now_) > settings_.limits.stall) {
-    if (activity.lacks_result) return report(failed_stop(""));
-    return report(
-        {.trouble = Trouble::interference,
-         .cause = "the ranks on " + settings_.members[self_] + " did not follow the stop"});
-  }
-  if (!own_stop_ || activity.stopped != known_.view.active || awaits_teams()) return;
-  // A Run on some of the ranks does not know of the others' results.
-  if (activity.lacks_result) return report(has_failed ? *own_stop_ : failed_stop(""));
-  if (has_own_75 || !activity.saved) return report(*own_stop_);
-  report({.trouble = Trouble::stopped,
-          .cause = "the ranks have saved and stopped; give the command again",
-          .exit_code = static_cast<std::uint8_t>(Exit::run_again)});
-}
-
-/// A Run on all the ranks answers for every store, and one with no archive needs the disks anyway.
-bool Membership::owes_test(const PulseSample& sample) const {
-  const Activity& activity = known_.activity;
-  const bool has_own_stop = sample.stopped || (own_stop_ && own_stop_->trouble == Trouble::stopped);
-  return stopping() && !activity.lacks_result && !activity.cleared.contains(self_) &&
-         sample.unstopped.empty() && (has_own_stop ? sample.awaits_test : activity.saved);
-}
-
-bool Membership::wants_store_read(const PulseSample& sample) const {
-  return owes_test(sample) && known_.activity.stopped == known_.view.active;
-}
-
-/// A team may be slow to open a run that its archive lacks, and the others' 75 says nothing of
-/// that.
-void Membership::clear_store() {
-  if (!owes_test(pulses_) || pulses_.unarchived == "") {
-    known_.activity.cleared.insert(self_);
-    return changed();
-  }
-  if (!pulses_.unarchived) return;
-  if (!awaits_own_run_) awaits_own_run_ = now_;
-  const Seating seating(settings_, known_.view);
-  const bool all_have_ended =
-      pulses_.ended_ranks >= std::ranges::count(seating.seat_of_rank(), seating.seat_of(self_));
-  if (all_have_ended || now_ - *awaits_own_run_ > settings_.limits.stall) {
-    const std::string found =
-        fmt::format("on {}, {}", settings_.members[self_], *pulses_.unarchived);
-    effects_.say(found);
-    report(failed_stop(found));
-  }
+  if (!known_.activity.stopping && !stop_.is_requested()) return;
+  const Activity before = known_.activity;
+  const std::optional<Report> end = stop_.follow(now_, pulses_, stall_timer_.idle(now_));
+  changed(known_.activity != before);
+  if (end) report(*end);
 }
 
 void Membership::stand_by() {
@@ -277,79 +191,6 @@ Knowledge Membership::with_own_links() {
     }
   }
   return known;
-}
-
-void Membership::hear_witness(MemberId from, const Gossip& gossip) {
-  if (votes_after_ || !gossip.witness || gossip.echo.life != life_) return;
-  witnesses_.insert(from);
-  // A bare majority can start only if each trusts its own disk. At worst a round is then won twice.
-  const bool trusts_disk = born_with_history_ && now_ > settings_.patience / 2;
-  if (2 * witnesses_.size() + (trusts_disk ? 1 : 0) > settings_.size() - 1 ||
-      (born_with_history_ && witnesses_.size() >= kSampledWitnesses))
-    votes_after_ = known_.roll_call.round;
-}
-
-/// Where the neighbours are less than half of the others, catching up takes calls on the rest.
-void Membership::visit_witnesses() {
-  const bool history = known_.view.round > 0;
-  if (votes_after_ || !history || now_ < settings_.timeout / 2 || !watch_.in_touch(now_)) return;
-  // A start that all have answered catches it up too, once its neighbours' links are up.
-  if (known_.view.unanimous && called_for_view_ && known_.running() &&
-      now_ < settings_.first_contact())
-    return;
-  Gossip question = message();
-  question.wants_reply = true;
-  const bool samples = born_with_history_ && settings_.size() > 2 * kSampledWitnesses;
-  const int stride = samples ? stride_for(settings_.size()) : 1;
-  // Those that have been asked may only be slow, or not have started yet.
-  const int visits = samples ? (kSampledWitnesses - witnesses_.size() + 3) / 4 + 1
-                             : std::min(kVisitsPerHeartbeat, settings_.size());
-  for (int visit = 0; visit < visits; ++visit) {
-    last_visited_ = (last_visited_ + stride) % settings_.size();
-    if (last_visited_ != self_ && !witnesses_.contains(last_visited_)) {
-      effects_.send(last_visited_, question);
-    }
-  }
-}
-
-Gossip Membership::message() const {
-  return {.knowledge = std::make_shared<const Knowledge>(known_),
-          .stamp = {life_, now_.count()},
-          .ranks_of = ranks_up_ ? followed_ : 0,
-          .witness = born_with_history_ || votes_after_.has_value(),
-          .leaving = leaving(),
-          .command = commands_.own(),
-          .finished = own_finish_,
-          .job = last_job_seen_,
-          .environment = environments_.own()};
-}
-
-void Membership::gossip() {
-  const bool heartbeat = now_ >= next_heartbeat_;
-  if (!heartbeat && !news_) return;
-  news_ = false;
-  std::map<MemberId, std::vector<MemberId>> asks;
-  if (heartbeat) {
-    next_heartbeat_ = now_ + settings_.heartbeat();
-    known_.activity.beat += ranks_up_ ? 1 : 0;
-    visit_witnesses();
-    for (const auto& [member, peer] : watch_.peers()) {
-      if (peer.neighbour && known_.running() && known_.view.active.contains(member) &&
-          watch_.doubtful(peer, now_)) {
-        for (const MemberId helper : watch_.next_helpers(member, now_))
-          asks[helper].push_back(member);
-      }
-    }
-  }
-  Gossip gossip = message();
-  for (const auto& [member, peer] : watch_.peers()) {
-    if (!peer.neighbour && !heartbeat) continue;
-    gossip.echo = peer.stamp;
-    gossip.knew_you = peer.lives_at_finish.contains(peer.stamp.life);
-    gossip.wants_reply = !peer.neighbour;
-    gossip.asks = asks.contains(member) ? asks.at(member) : std::vector<MemberId>{};
-    effects_.send(member, gossip);
-  }
 }
 
 }  // namespace sbx::launch

@@ -196,31 +196,6 @@ int exit_code_of(int wait_status) {
   return WIFSIGNALED(wait_status) ? kSignalBase + WTERMSIG(wait_status) : WEXITSTATUS(wait_status);
 }
 
-std::string describe_exit(int exit_code) {
-  if (const char* name = sigabbrev_np(exit_code - kSignalBase); exit_code > kSignalBase && name) {
-    return fmt::format("was killed by SIG{}", name);
-  }
-  static const std::map<Exit, const char*> kMeanings = {
-      {Exit::bad_input, " (bad input)"},
-      {Exit::promise_lost, " (the run is outside its tolerance)"},
-      {Exit::fenced, " (another job has taken the store over)"},
-      {Exit::halted, " (halted)"},
-      {Exit::run_again, " (saved and stopped; give the command again)"}};
-  const auto meaning = kMeanings.find(static_cast<Exit>(exit_code));
-  return fmt::format("exited with code {}{}", exit_code,
-                     meaning == kMeanings.end() ? "" : meaning->second);
-}
-
-bool is_final(int exit_code) {
-  const auto exit = static_cast<Exit>(exit_code);
-  return exit == Exit::bad_input || exit == Exit::promise_lost || exit == Exit::fenced ||
-         exit == Exit::run_again;
-}
-
-int weightier(int first, int second) {
-  return first == 0 || (is_final(second) && !is_final(first)) ? second : first;
-}
-
 Time monotonic_now() {
   return std::chrono::duration_cast<Time>(std::chrono::steady_clock::now().time_since_epoch());
 }

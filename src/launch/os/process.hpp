@@ -61,12 +61,6 @@ void allow_many_files();
 
 /// The exit code as a shell gives it: 128 + N for signal N.
 int exit_code_of(int wait_status);
-/// "exited with code 64 (bad input)", "was killed by SIGSEGV"
-std::string describe_exit(int exit_code);
-/// Whether running the program again at once cannot help.
-bool is_final(int exit_code);
-/// Of two ranks' codes: a final one, or else any but 0. Of equals, the first.
-int weightier(int first, int second);
 /// Whether the output has Open MPI's notice of a fatal error. It then aborts with the error's
 /// number, which may be any of sbx's codes: MPI_ERR_PROC_FAILED is 75.
 inline bool tells_of_mpi_error(std::string_view output) {

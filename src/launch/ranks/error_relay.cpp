@@ -5,6 +5,7 @@
 #include <array>
 #include <charconv>
 
+#include "launch/membership/exit_policy.hpp"
 #include "launch/os/process.hpp"
 #include "pulse/page.hpp"
 

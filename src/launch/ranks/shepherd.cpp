@@ -12,6 +12,7 @@
 #include <mutex>
 #include <thread>
 
+#include "launch/membership/exit_policy.hpp"
 #include "launch/membership/stall_timer.hpp"
 #include "launch/net/seal.hpp"
 #include "launch/ranks/last_words.hpp"
@@ -262,12 +263,6 @@ void watch_the_node() {
 }
 
 }  // namespace
-
-Trouble trouble_of(int exit_code) {
-  if (exit_code == static_cast<int>(Exit::run_again)) return Trouble::stopped;
-  if (is_final(exit_code)) return Trouble::fatal;
-  return exit_code == exit_code_of(SIGKILL) ? Trouble::interference : Trouble::crash;
-}
 
 int run_shepherd() {
   prctl(PR_SET_NAME, "sbx-shepherd");

@@ -1,11 +1,6 @@
 #pragma once
 
-#include "launch/membership/knowledge.hpp"
-
 namespace sbx::launch {
-
-/// What a rank's exit with a code other than 0 means for its job.
-Trouble trouble_of(int exit_code);
 
 /// The process between a node and the local ranks of one incarnation. It holds their PMIx server,
 /// so a restart begins with a fresh one and a fault in it is only a failed incarnation. It kills

@@ -22,9 +22,9 @@ class Rival : public codec::Codec<T> {
   std::unique_ptr<codec::Decoder<T>> decoder(const codec::Site& /*site*/) final {
     return std::make_unique<Coder>(*this);
   }
-  void add_noise(const codec::Site& site, std::uint64_t step, std::span<const double> rms,
+  void add_noise(const codec::Site& /*site*/, codec::Step step, std::span<const double> rms,
                  View<T> values) final {
-    std::mt19937_64 random(site.seed + step);
+    std::mt19937_64 random(step.seed + step.number);
     std::uniform_real_distribution<double> noise(-std::sqrt(3.0) * rms[0], std::sqrt(3.0) * rms[0]);
     for (std::int64_t i = 0; i < values.extent[0]; ++i) {
       for (std::int64_t j = 0; j < values.extent[1]; ++j) {
@@ -38,7 +38,7 @@ class Rival : public codec::Codec<T> {
    public:
     explicit Coder(Rival& rival) : rival_(&rival) {}
 
-    std::optional<double> encode(View<const T> values, std::uint64_t /*step*/,
+    std::optional<double> encode(View<const T> values, codec::Step /*step*/,
                                  const codec::Order& order, std::span<double> squared_errors,
                                  std::vector<std::byte>& payload) override {
       if (order.effort == codec::Effort::lossless) return std::nullopt;
@@ -48,8 +48,7 @@ class Rival : public codec::Codec<T> {
       squared_errors[0] += rms * rms * static_cast<double>(volume(values.extent));
       return rms;
     }
-    void decode(std::span<const std::byte> payload, std::uint64_t /*step*/,
-                View<T> values) override {
+    void decode(std::span<const std::byte> payload, codec::Step /*step*/, View<T> values) override {
       rival_->decode(payload, values);
     }
 

@@ -8,6 +8,8 @@
 #include <map>
 #include <utility>
 
+#include "codec/coder.hpp"
+
 namespace sbx::codec {
 
 /// Of one use. In a measured step the encoders add up their pieces, and the exchanger then sums
@@ -23,11 +25,11 @@ class Loudness {
   [[nodiscard]] static bool is_measured_in(std::uint64_t step) { return step % kPeriod == 0; }
 
   /// Each encoder has its own, so that the sum does not depend on which thread is first.
-  Squares& part(std::uint64_t seed) { return parts_[seed]; }
+  Squares& part(const Site& site) { return parts_[{site.receiver, site.chunk}]; }
   static void add(Squares& sum, const Squares& more) { sum = {sum[0] + more[0], sum[1] + more[1]}; }
   Squares take() {
     Squares sum{};
-    for (auto& [seed, part] : parts_) add(sum, std::exchange(part, {}));
+    for (auto& [chunk, part] : parts_) add(sum, std::exchange(part, {}));
     return sum;
   }
   void set(std::uint64_t step, const Squares& total) {
@@ -41,7 +43,7 @@ class Loudness {
   }
 
  private:
-  std::map<std::uint64_t, Squares> parts_;
+  std::map<std::pair<int, std::int64_t>, Squares> parts_;
   std::uint64_t measured_ = 0;
   double over_noise_ = 0;
 };

@@ -256,7 +256,8 @@ TYPED_TEST(Block, LeavesTheRestOfAStridedArrayAlone) {
     Link<TypeParam> link(kBlock);
     const std::vector<Noise> noise(kShells, {1e-4});
     link.encode(dense_view<const TypeParam>(from, kArray).part(box), {effort, noise});
-    link.decoder.decode(link.payload, link.step, dense_view<TypeParam>(to, kArray).part(box));
+    link.decoder.decode(link.payload, {link.step, link.seed},
+                        dense_view<TypeParam>(to, kArray).part(box));
     for (std::int64_t n = 0; n < volume(kArray); ++n) {
       const bool inside =
           volume(intersect(box, {{n / 600, n / 40 % 15, n % 40}, {1, 1, 1}}).extent) > 0;

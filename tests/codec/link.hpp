@@ -79,17 +79,18 @@ View<T> dense_view(std::span<T> values, const Index3& extent) {
 
 template <class T>
 struct Link {
-  explicit Link(const Geometry& geometry, std::uint64_t seed = 7)
+  explicit Link(const Geometry& geometry, std::uint64_t dither_seed = 7)
       : extent(geometry.extent),
-        encoder(geometry, seed),
-        decoder(geometry, seed),
+        seed(dither_seed),
+        encoder(geometry),
+        decoder(geometry),
         delivered(volume(extent)) {}
   explicit Link(const Index3& block_extent) : Link(Geometry{block_extent}) {}
 
   void encode(View<const T> values, const Order& order) {
     payload.clear();
     charges = {};
-    bound_rms = encoder.encode(values, ++step, order, charges, payload);
+    bound_rms = encoder.encode(values, {++step, seed}, order, charges, payload);
     if (!bound_rms) {
       each_row([&](const T* from, T* to) { std::copy_n(from, extent[2], to); }, values,
                dense_view<T>(delivered, extent));
@@ -101,7 +102,7 @@ struct Link {
            {request.effort, noise, request.max_error, request.memory_bytes, request.strict});
   }
   void decode() {
-    if (bound_rms) decoder.decode(payload, step, dense_view<T>(delivered, extent));
+    if (bound_rms) decoder.decode(payload, {step, seed}, dense_view<T>(delivered, extent));
   }
   Errors send(const std::vector<T>& values, const Request& request) {
     encode(values, request);
@@ -121,6 +122,7 @@ struct Link {
   }
 
   Index3 extent;
+  std::uint64_t seed;
   BlockEncoder<T> encoder;
   BlockDecoder<T> decoder;
   std::uint64_t step = 0;

@@ -23,7 +23,7 @@ void play_tape(std::span<const std::byte> tape, const Visit& visit) {
   Link<double> doubles(tape_geometry<double>());
   base::ByteReader in(tape, "tape");
   const auto play = [&]<class T>(Link<T>& link) {
-    link.decoder.decode(in.get_bytes(in.get_varint()), ++link.step,
+    link.decoder.decode(in.get_bytes(in.get_varint()), {++link.step, link.seed},
                         dense_view<T>(link.delivered, kTapeExtent));
     visit(link.step, link.delivered);
   };

@@ -22,11 +22,11 @@ enum class Method : std::uint8_t {
 template <class T>
 class BlockEncoder final : public Encoder<T> {
  public:
-  /// Both ends give the same. `groups` is 1 or `kShells`, and `seed` picks the dither.
-  BlockEncoder(const Geometry& geometry, std::uint64_t seed, int groups = kShells);
+  /// Both ends give the same. `groups` is 1 or `kShells`.
+  BlockEncoder(const Geometry& geometry, int groups = kShells);
   ~BlockEncoder() override;
 
-  std::optional<double> encode(View<const T> values, std::uint64_t step, const Order& order,
+  std::optional<double> encode(View<const T> values, Step step, const Order& order,
                                std::span<double> squared_errors,
                                std::vector<std::byte>& payload) override;
   [[nodiscard]] std::optional<int> memory_price() const override { return price_; }
@@ -40,10 +40,10 @@ class BlockEncoder final : public Encoder<T> {
 template <class T>
 class BlockDecoder final : public Decoder<T> {
  public:
-  BlockDecoder(const Geometry& geometry, std::uint64_t seed, int groups = kShells);
+  BlockDecoder(const Geometry& geometry, int groups = kShells);
   ~BlockDecoder() override;
 
-  void decode(std::span<const std::byte> payload, std::uint64_t step, View<T> values) override;
+  void decode(std::span<const std::byte> payload, Step step, View<T> values) override;
   [[nodiscard]] std::optional<int> memory_price() const override { return price_; }
 
  private:
@@ -66,8 +66,7 @@ class BlockCodec : public Codec<T> {
   void count(const Site& site, std::span<double> values) const override;
   std::unique_ptr<Encoder<T>> encoder(const Site& site) override;
   std::unique_ptr<Decoder<T>> decoder(const Site& site) override;
-  void add_noise(const Site& site, std::uint64_t step, std::span<const double> rms,
-                 View<T> values) override;
+  void add_noise(const Site& site, Step step, std::span<const double> rms, View<T> values) override;
 
  private:
   Describe describe_;

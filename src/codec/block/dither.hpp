@@ -5,6 +5,8 @@
 #include <array>
 #include <cstdint>
 
+#include "codec/coder.hpp"
+
 namespace sbx::codec {
 
 /// SplitMix64's output function: a different key for each `(key, index)`.
@@ -16,8 +18,8 @@ constexpr std::uint64_t derive_key(std::uint64_t key, std::uint64_t index) {
 }
 
 /// The key of all that is random in one step of one block.
-constexpr std::uint64_t step_key(std::uint64_t seed, std::uint64_t step) {
-  return derive_key(derive_key(0, seed), step);
+constexpr std::uint64_t step_key(Step step) {
+  return derive_key(derive_key(0, step.seed), step.number);
 }
 
 /// True with this chance.

@@ -20,7 +20,7 @@ struct Piece {
   std::size_t slot = 0;  ///< Its position among those sent, or among those received.
   Block block;
   codec::Site site;
-  std::uint64_t step = 0;
+  codec::Step step;
 };
 
 /// Each coder is made when it is first needed, so chunks that go raw cost no memory.

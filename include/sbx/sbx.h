@@ -246,8 +246,11 @@ sbx_status sbx_protect_memory(sbx_run* run, const char* name, void* data, size_t
 
 typedef enum sbx_per_rank {
   SBX_PER_RANK_UNDECLARED,
-  SBX_PER_RANK_COPY, /* The same value on all ranks. It resumes on any. */
-  SBX_PER_RANK_SHARE /* The rank's own, with no tie to its box. It resumes on no fewer ranks. */
+  SBX_PER_RANK_COPY,  /* The same value on all ranks. It resumes on any. */
+  SBX_PER_RANK_SHARE, /* The rank's own, with no tie to its box. It resumes on no fewer ranks. */
+  /* On more ranks, a share that begins with other bytes there must be one of these two. */
+  SBX_PER_RANK_SUM, /* A term of a sum. A new rank gets zeros. */
+  SBX_PER_RANK_OWN  /* Such as a random generator. A new rank keeps what it began with. */
 } sbx_per_rank;
 
 /* Says what each rank holds in the memory which has been protected under this name. */

@@ -157,6 +157,9 @@ enum class PerRank : std::uint8_t {
   undeclared,
   copy,   ///< The same value as all others. Each rank then loads it once.
   share,  ///< A term of a sum, or a part of a list, that has no tie to the rank's box.
+  /// These two are shares that begin with other bytes on other ranks, and have no `clear`.
+  sum,  ///< A rank that a resume adds is loaded with zeros.
+  own,  ///< It keeps what it began with, such as a random generator's seed.
 };
 
 /// The client's own bytes, stored losslessly. They may differ in size from save to save. Unless
@@ -166,9 +169,10 @@ struct Bytes {
   /// This rank's bytes, possibly none. Unless they are a note, it must work once they are
   /// protected, and give the same until the program changes them.
   std::function<std::vector<std::byte>()> save;
-  /// Called once for each saving rank that had any. Shares of rank r go to rank r mod the rank
-  /// count. A second pass calls it with what `save` gave before the restore. If that does not take
-  /// them back, and `Solver::before_steps` does not either, the pass is left to the next start.
+  /// Called for each saving rank that had any. Shares of rank r go to rank r mod the rank count. If
+  /// those are all empty, and `clear` has not emptied them, it is called with nothing. A second
+  /// pass calls it with what `save` gave before the restore. If that does not take them back, and
+  /// `Solver::before_steps` does not either, the pass is left to the next start.
   std::function<void(std::span<const std::byte>)> load;
   /// On as many ranks, each gets its own back whatever its box, with no `per_rank`.
   bool fits_any_box = false;

@@ -17,6 +17,9 @@
 
 namespace sbx::run {
 
+/// The entry of that name, or null.
+const Handed* find(std::span<const Handed> list, const std::string& name);
+
 /// Throws `Exit::bad_input` unless the same are left on all ranks, once the notes are taken out.
 void require_same_notes(const comm::Communicator& comm, std::span<const ClientData> items);
 

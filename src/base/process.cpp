@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <climits>
 #include <csignal>
 #include <ctime>
 #include <filesystem>
@@ -48,6 +49,12 @@ bool is_launcher(pid_t pid) {
     if (std::filesystem::equivalent(program, shell, ignored)) return false;
   }
   return hears_stops(pid);
+}
+
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> host{};
+  gethostname(host.data(), HOST_NAME_MAX);
+  return host.data();
 }
 
 double age_of_process_s() {

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <string>
 
 namespace sbx::base {
 
@@ -31,5 +32,7 @@ void let_errors_out();
 
 /// Runs `work` on a thread that nothing waits for, and that takes no signal.
 void start_detached(std::function<void()> work);
+
+std::string host_name();
 
 }  // namespace sbx::base

@@ -44,11 +44,34 @@ def test_nor_a_crash_inside_a_run_or_after_it(tmp_path: Path, when: str) -> None
 
 @pytest.mark.parametrize("launcher", ["supervise", "run"])
 @pytest.mark.parametrize(("wrapper", "last", "runs"), [
-    (LOSES_THE_CODE, signal.SIGKILL.value, 2), (LOSES_THE_CODE, 0, 2), ([], 0, 1)])
+    (LOSES_THE_CODE, signal.SIGKILL.value, 2), ([], 0, 1)])
 def test_nor_a_kill_after_mpi_has_ended(tmp_path: Path, launcher: str, wrapper: list[str],
                                         last: int, runs: int) -> None:
     result = under(launcher, tmp_path, wrapper, f"steps=5 last={last}")
     assert (result.returncode, len(starts(tmp_path))) == (0, 2 * runs)
+
+
+@pytest.mark.parametrize("launcher", ["supervise", "run"])
+def test_an_unseen_end_that_repeats_needs_the_users_word(tmp_path: Path, launcher: str,
+                                                         monkeypatch: pytest.MonkeyPatch) -> None:
+    """Behind a script, `_exit(0)` leaves just what a kill does."""
+    result = under(launcher, tmp_path, LOSES_THE_CODE, "steps=1000 shot_steps=1 shots=1 last=0")
+    assert result.returncode == 70 and "SBX_SCRIPTS_KEEP_CODES" in result.stderr
+    monkeypatch.setenv("SBX_SCRIPTS_KEEP_CODES", "1")
+    result = under(launcher, tmp_path, LOSES_THE_CODE, "steps=1000 shot_steps=1 shots=1 last=0")
+    assert result.returncode == 0
+
+
+@pytest.mark.parametrize("elsewhere", ["", 'rmdir "$SBX_PULSE"; '])
+@pytest.mark.parametrize("earlier", ["", '"$@" before=0 steps=0; '])
+@pytest.mark.parametrize("end", ["do=segv", "do=3 exit=1"])
+def test_ranks_that_end_before_a_run_have_not_finished(tmp_path: Path, elsewhere: str, earlier: str,
+                                                       end: str) -> None:
+    """srun and MPICH's mpirun can return 0 for them."""
+    result = sbx("supervise", "--max-failures", 1, "--", "sh", "-c",
+                 elsewhere + earlier + '"$@"; exit 0', "sh", *MPIRUN, SOLVER, tmp_path,
+                 *f"steps=5 before=1 {end}".split())
+    assert result.returncode == 70 and "none of its ranks" in result.stderr
 
 
 def test_a_launcher_that_starts_no_rank_has_not_finished_the_run(tmp_path: Path) -> None:

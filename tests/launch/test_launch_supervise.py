@@ -88,6 +88,23 @@ def test_ranks_on_another_host_get_the_variables(tmp_path: Path) -> None:
     assert result.returncode == 64 and "running it again" not in result.stderr
 
 
+def test_each_host_keeps_its_own_rack(tmp_path: Path) -> None:
+    """As under MPICH, a rank gets the launcher's whole environment, and a host's own value counts
+    only where that has none. The first rank is on the supervisor's host."""
+    login = ('n=$OMPI_COMM_WORLD_RANK; export SBX_MACHINE=m$n; '
+             '[ $n = 0 ] || export SBX_RACK=${SBX_RACK-r$((n % 2))}; exec "$@"')
+    on_four = ["4" if word == "2" else word for word in MPIRUN]
+    result = sbx("supervise", "--", *on_four, "sh", "-c", login, "sh", "sbx-wave",
+                 Path(__file__).parents[1] / "release/run.toml", "--out", tmp_path,
+                 env={"SBX_RACK": "r0"})
+    assert result.returncode == 0 and "only the rack" not in result.stderr
+    racks: dict[str, set[int]] = {}
+    for machine in range(4):
+        for piece in (tmp_path / f"store-m{machine}").rglob("*.piece"):
+            racks.setdefault(piece.name, set()).add(machine % 2)
+    assert racks and all(found == {0, 1} for found in racks.values())
+
+
 def test_a_rank_on_another_host_can_say_that_it_works(tmp_path: Path) -> None:
     # A rank that has no pulse page is as one on another host.
     elsewhere = '[ "$OMPI_COMM_WORLD_RANK" = 0 ] || mkdir "$SBX_PULSE/$$"; exec "$@"'

@@ -1,7 +1,11 @@
 #include "checkpoint/host/machines.hpp"
 
+#include <fmt/format.h>
 #include <algorithm>
+
 #include <map>
+#include <mutex>
+#include <set>
 
 #include "base/environment.hpp"
 #include "checkpoint/host/transport.hpp"
@@ -55,6 +59,24 @@ Result look_at_folder(const comm::Communicator& comm, World& world, const Enviro
               "Give the command again, or raise SBX_DISK_PATIENCE_S");
 }
 
+/// srun gives ranks the environment of the host that it runs on, and not their own host's.
+void settle_racks(std::vector<Machine>& machines) {
+  std::set<std::string> racks;
+  for (const Machine& machine : machines) racks.insert(machine.rack);
+  racks.erase("");
+  if (racks.size() != 1 || machines.size() == 1) return;
+  static std::once_flag said;
+  std::call_once(said, [&] {
+    fmt::print(stderr,
+               "sbx: SBX_RACK names only the rack \"{}\", so no copy is sure to lie in another. "
+               "Set it in each rank's own environment, such as by a script around the rank\n",
+               *racks.begin());
+  });
+  // If the others counted as a second rack, one machine would hold a copy of every piece.
+  if (std::ranges::count(machines, *racks.begin(), &Machine::rack) > 1) return;
+  for (Machine& machine : machines) machine.rack.clear();
+}
+
 }  // namespace
 
 std::vector<Machine> gather_machines(const comm::Communicator& comm) {
@@ -69,6 +91,7 @@ std::vector<Machine> gather_machines(const comm::Communicator& comm) {
     if (is_new) machines.push_back({address.machine, address.rack, {}, address.member});
     machines[entry->second].ranks.push_back(rank++);
   });
+  settle_racks(machines);
   return machines;
 }
 

@@ -32,9 +32,10 @@ inline constexpr const char* kStoppedUnsaved =
     "stopped on request, perhaps before a new checkpoint was saved";
 inline constexpr const char* kStopFailed =
     "asked to stop, but the last step could not be saved or archived. Keep the machines' stores";
-/// Nothing tells that from `_exit(0)`, which happens again at the next start and is then believed.
+/// The first time it counts as a kill from outside, and then as the program's failure.
 inline constexpr const char* kEndedUnseen =
-    "a rank behind a script ended without calling exit, and may have been killed";
+    "a rank behind a script ended without calling exit, and may have been killed. If it calls "
+    "_exit(0), and the script passes its code on, set SBX_SCRIPTS_KEEP_CODES=1";
 std::string no_progress(Time idle, const PulseSample& local);
 std::string gave_up(std::int64_t best_step, bool own_fault, const std::string& cause);
 

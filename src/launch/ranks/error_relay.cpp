@@ -63,9 +63,14 @@ bool ErrorRelay::take(const std::string& line) {
   // The launcher may have put the rank's number in front.
   const std::size_t at = line.find(line_start_);
   if (at == std::string::npos) return false;
-  has_sign_ = true;
   const std::string_view words = std::string_view(line).substr(at + line_start_.size());
   stop_failed_ |= words.starts_with(pulse::kStopFailedWords);
+  if (words.starts_with(pulse::kRankBegan)) words_.erase(pulse::kRankFinished);
+  for (const char* word : {pulse::kRankBegan, pulse::kRankFinished, pulse::kOtherFinished}) {
+    if (words.starts_with(word)) words_.insert(word);
+  }
+  if (words.starts_with(pulse::kLeftMpiWords)) ++outside_mpi_;
+  if (words.starts_with(pulse::kExitsWords)) --outside_mpi_;
   if (words.starts_with(pulse::kWorkingWords)) heard_work_ = true;
   if (words.starts_with(pulse::kTeamOpensWords)) ++open_teams_;
   if (words.starts_with(pulse::kTeamClosesWords)) --open_teams_;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <map>
+#include <set>
 #include <string>
 #include <thread>
 
@@ -26,8 +27,10 @@ class ErrorRelay {
   [[nodiscard]] bool stop_failed() const { return stop_failed_; }
   /// After that too: see `tells_of_mpi_error`.
   [[nodiscard]] bool mpi_has_failed() const { return mpi_has_failed_; }
-  /// Whether a rank on another host has said anything.
-  [[nodiscard]] bool has_sign() const { return has_sign_; }
+  /// And these two. Whether `pulse::kRankBegan`, or a word of its kind, stands on other hosts.
+  [[nodiscard]] bool has_word(const char* word) const { return words_.contains(word); }
+  /// See `PulseReader::Failure::unseen`.
+  [[nodiscard]] bool has_unseen_end() const { return outside_mpi_ > 0; }
   /// Whether a Run whose first rank is on another host is open, on some of the job's ranks.
   [[nodiscard]] bool has_open_team() const { return open_teams_ > 0; }
   /// See `pulse::team_has_stopped`.
@@ -45,7 +48,8 @@ class ErrorRelay {
   bool stop_failed_ = false;
   bool mpi_has_failed_ = false;
   std::atomic<bool> heard_work_ = false;
-  std::atomic<bool> has_sign_ = false;
+  std::set<std::string_view> words_;
+  int outside_mpi_ = 0;
   std::atomic<int> open_teams_ = 0;
   std::atomic<bool> awaits_test_ = false;
   std::atomic<bool> has_passed_test_ = false;

@@ -1,0 +1,14 @@
+# A rank that was killed twice after MPI_Finalize counted as finished
+
+Script: `killed_twice_after_finalize_gives_0`. Found by a model that tested 0.5 (leads).
+
+**How it showed.** Behind `| tee`, rank 0 was killed at each start while it made the result, as for lack of memory. The job exited with 0 and no result.
+
+**Cause.** [Such a kill looks like `_exit(0)`](killed_after_finalize_passes.md), and the launchers guessed that an end which repeats is meant. A rank on another host than the supervisor's was not watched for it at all.
+
+**Fix.** The guess is gone. Such an end counts as a failure, and the job gives 70. The two programs do look alike, so the sound one declares `SBX_SCRIPTS_KEEP_CODES=1`, which the message names.
+Ranks on other hosts say when they leave MPI and when they exit, and the supervisor compares the counts.
+
+**Test.** `test_an_unseen_end_that_repeats_needs_the_users_word`. It replaces the case of `test_nor_a_kill_after_mpi_has_ended` that demanded the guess.
+
+**Cost.** An upgrade step for a program that ends by `_exit(0)` behind a script. With it, that program is started once, where it was started twice.

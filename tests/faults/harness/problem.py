@@ -66,7 +66,8 @@ class Problem:
         folder = run_file.parent
         problem = Problem(run_file, folder / "reference", Medium.of(run_file), steps, keys,
                           laplacian)
-        raw = {"compress": "off", "checkpoint_every_steps": 0, "checkpoint_copies": 1}
+        raw = {"compress": "off", "checkpoint_every_steps": 0, "checkpoint_every_s": 0,
+               "checkpoint_copies": 1}
         subprocess.run([BUILD / "bin/sbx", "run", "--machines=1", "--ranks=1", "--store",
                         folder / "store", "--", *problem.command(problem.reference, raw)],
                        check=True, capture_output=True)

@@ -192,6 +192,14 @@ def test_only_shots_whose_results_are_there_are_skipped(tmp_path: Path) -> None:
     assert not list(out.rglob("UNFINISHED.txt"))
 
 
+def test_a_change_of_permissions_leaves_shots_finished(tmp_path: Path) -> None:
+    run_file = write_survey(tmp_path, steps=2)
+    out = solve(run_file, tmp_path / "out", [1])
+    for path in out.glob("shot_*/*.*"):
+        path.chmod(0o750)
+    assert skipped(solve(run_file, out, [1])) == [True] * 3
+
+
 @pytest.mark.parametrize("shots, receivers, message", [
     (SHOTS + "4,1,2,0\n", RECEIVERS, "shots.csv, line 5: the position is on the free surface"),
     (SHOTS + "4.5,1,2,3\n", RECEIVERS, "shots.csv, line 5: shot is 4.5"),

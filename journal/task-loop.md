@@ -31,7 +31,7 @@ Now a loop that is left in a test ends the job with 64, also from `MPI_Finalize`
 
 `end_here`, `exit` and `finish` cannot work, since the verdict needs more steps of the client's. So `finish` is refused in a task.
 
-With no energy the loop is one on `end_step`. An `end_here` in its output task is held back until that step has been booked.
+With no energy the loop was one on `end_step`, [until 0.6](bugs/tasks-without-energy-were-unchecked.md).
 
 ## Cost
 

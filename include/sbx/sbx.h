@@ -362,7 +362,7 @@ sbx_status sbx_begin(sbx_run* run, const sbx_solver* solver, int64_t* steps_done
  * exact, and the protected arrays may be read but not changed. */
 sbx_status sbx_step(sbx_run* run, int* taken);
 
-/* Not collective. */
+/* Not collective. In `after_step` or an output task it is refused: use the number given there. */
 int64_t sbx_steps_done(const sbx_run* run);
 
 typedef enum sbx_ending {
@@ -436,7 +436,7 @@ typedef enum sbx_task {
 
 /* Which tasks a loop gets besides step and output. Start from `sbx_default_task_options()`. */
 typedef struct sbx_task_options {
-  int energy; /* Default: 1. Without it the loop is exact, as one on `sbx_end_step` is. */
+  int energy; /* Default: 1. Without it the loop is exact. */
   int report;
   int start;
   /* Unless it is negative, as by default, a step gets so many amplitudes in place of its number. */

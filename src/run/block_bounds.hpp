@@ -16,7 +16,6 @@ class BlockBounds {
   BlockBounds(exchange::Exchanger& exchanger, const Options& options);
 
   [[nodiscard]] bool is_set() const { return tolerance_ > 0; }
-  [[nodiscard]] bool has_stepped() const { return has_stepped_; }
   /// Those that get noise.
   [[nodiscard]] std::size_t uses() const { return uses_.size(); }
 
@@ -27,7 +26,6 @@ class BlockBounds {
   exchange::Exchanger* exchanger_;
   double tolerance_;
   std::set<exchange::Use> uses_;
-  bool has_stepped_ = false;
 };
 
 }  // namespace sbx::run

@@ -103,6 +103,21 @@ static void take_steps(const char* folder) {
   if (has("scale")) total *= 2;
 }
 
+static int leave_the_tasks(void) {
+  sbx_task task = SBX_NO_TASK;
+  for (int64_t n = 0; task != SBX_OUTPUT || n < STEPS - 1;) {
+    double share = 0;
+    sbx_check(sbx_next(run, &task, &n));
+    if (task == SBX_STEP) sbx_check(advance(NULL, NULL));
+    if (task != SBX_ENERGY) continue;
+    sbx_check(energy(NULL, &share));
+    sbx_check(sbx_give_energy(run, share, NULL));
+  }
+  sbx_run_destroy(run);
+  MPI_Finalize();
+  return has("fails") ? SBX_HALTED : 0;
+}
+
 int main(int argc, char** argv) {
   int threads = 0;
   int in_job = 0;
@@ -132,6 +147,7 @@ int main(int argc, char** argv) {
   sbx_check(sbx_plan_transpose(run, SBX_FLOAT64, rows, columns, 0, &out));
   sbx_check(sbx_plan_reverse(run, out, 0, &back));
   declare(rows);
+  if (has("tasks")) return leave_the_tasks();
   int64_t start = 0;
   sbx_check(sbx_begin(run, &(sbx_solver){.advance = advance, .energy = energy}, &start));
   take_steps(folder);

@@ -49,6 +49,12 @@ def test_a_loop_that_is_left_needs_end_here(client: Client) -> None:
     assert client.solve("sum input leave for_good")[:3] == (10, 10, 55)
 
 
+@pytest.mark.parametrize("how, code", [("succeeds", 64), ("fails", 70)])
+def test_lossy_tasks_that_are_left_are_no_success(how: str, code: int, tmp_path: Path) -> None:
+    client = Client(BUILD / "test-bin/lines_client_c", tmp_path)
+    assert "call end_here" in client.launch(f"input tasks {how}", code, (1, 1))[1]
+
+
 def test_the_next_start_goes_on_after_an_end_for_now(client: Client) -> None:
     assert client.solve("sum input leave for_now")[:3] == (0, 10, 55)
     assert client.solve("sum input")[:3] == (10, 20, 210)

@@ -296,7 +296,7 @@ struct Findings {
   /// The record has the rest apart, and only since version 13. A sweep has found no source in this
   /// step or any later one.
   std::int64_t end_of_sources = INT64_MAX;
-  /// Whether the net input has the sources' work. It is tested before the first of them fires.
+  /// Only release 0.5 used this.
   std::optional<bool> reports_sources{};
 
   /// What takes a look at every step to find.

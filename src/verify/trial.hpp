@@ -95,6 +95,7 @@ class Trial {
     return is_taken;
   }
 
+  [[nodiscard]] const StateCopy& real_state() const { return real_; }
   void load_real_state() const { real_.put_back(); }
   /// All but the constants become 0. Those are as at the start, since some step may change them.
   void load_rest() const;

@@ -74,6 +74,8 @@ struct Problem {
   bool free_surface = false;
   bool between_nodes = false;          ///< Otherwise a position is moved to its nearest node.
   std::optional<std::int64_t> shot{};  ///< Its number in a survey.
+  /// One of those releases began the run. It keeps their stencils and their fingerprint.
+  bool as_up_to_0_5 = false;
 
   [[nodiscard]] Vector3 position_m(const Point& point) const {
     Vector3 metres{};

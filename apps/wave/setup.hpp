@@ -29,7 +29,4 @@ Setup prepare(const Team& team, const Settings& settings);
 void prepare_run(const Team& team, const Settings& settings, const std::filesystem::path& out,
                  Setup& setup);
 
-/// A digest of the problem, and of all that is asked of its results.
-std::string request(const Settings& settings, const Setup& setup);
-
 }  // namespace wave

@@ -120,6 +120,11 @@ const std::vector<int>& Team::machines() const {
   return machines_;
 }
 
+bool Team::is_first_on_machine() const {
+  const auto& all = machines();
+  return std::ranges::find(all, all[rank_]) == all.begin() + rank_;
+}
+
 double Team::sum(double value) const { return all_reduce(value, MPI_DOUBLE, MPI_SUM, comm_); }
 
 std::uint64_t Team::sum(std::uint64_t value) const {

@@ -31,6 +31,7 @@ class Team {
   [[nodiscard]] bool is_root() const { return rank_ == 0; }
   /// Of each rank.
   [[nodiscard]] const std::vector<int>& machines() const;
+  [[nodiscard]] bool is_first_on_machine() const;
 
   [[nodiscard]] double sum(double value) const;
   [[nodiscard]] std::uint64_t sum(std::uint64_t value) const;

@@ -277,7 +277,8 @@ def test_a_checkpoint_of_format_1_still_opens(tmp_path: Path) -> None:
     resumed = solver.solve(GOLDEN / "run.toml", tmp_path / "a", [2, 1], archive=str(archive),
                            steps=100)
     assert events(resumed, "restored")[0]["step"] == 60
-    exact = solver.solve(GOLDEN / "run.toml", tmp_path / "b", [1, 1], steps=100, compress="off")
+    exact = solver.solve(GOLDEN / "run.toml", tmp_path / "b", [1, 1], steps=100, compress="off",
+                         positions="nearest")
     traces = [np.load(folder / "traces.npy") for folder in (resumed, exact)]
     assert solver.relative_error(*traces) < 2e-3
 

@@ -29,7 +29,8 @@ def root(release: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
 
 @pytest.fixture(scope="module")
 def raw(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    return solve(RUN, tmp_path_factory.mktemp("raw"), [1, 1], None, compress="off", **WAVE_KEYS)
+    return solve(RUN, tmp_path_factory.mktemp("raw"), [1, 1], None, compress="off",
+                 positions="nearest", **WAVE_KEYS)
 
 
 def test_its_stores_and_archives_export_whole(root: Path) -> None:

@@ -15,7 +15,7 @@ import pytest
 
 from bench.accuracy import Medium, compare
 from tests.support.mpirun import needs_open_mpi
-from tests.wave.solver import solve, start, summary, wait
+from tests.wave.solver import relative_error, solve, start, summary, wait
 
 HERE = Path(__file__).parent
 RUN = HERE / "run.toml"
@@ -35,8 +35,16 @@ def out(release: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
 
 def test_an_exact_start_takes_its_lossy_steps_again(out: Path) -> None:
     solve(RUN, out, [2, 3], compress="off")
-    raw = solve(RUN, out.parent / "raw", [1, 1], compress="off")
+    raw = solve(RUN, out.parent / "raw", [1, 1], compress="off", positions="nearest")
     assert np.array_equal(np.load(out / "traces.npy"), np.load(raw / "traces.npy"))
+
+
+def test_a_run_of_0_5_keeps_its_stencils(tmp_path: Path) -> None:
+    """It has taken 25 steps. slice.npy is what that release wrote after all 60."""
+    shutil.unpack_archive(HERE / "shallow-0.5.tar.xz", tmp_path)
+    out = solve(HERE / "shallow.toml", tmp_path / "out", [2])
+    assert summary(out)["first_step"] == 25
+    assert relative_error(np.load(out / "slice.npy")[0], np.load(tmp_path / "slice.npy")[0]) < 1e-5
 
 
 def test_it_resumes_on_other_ranks_and_again_after_that(release: Path, out: Path) -> None:
@@ -49,7 +57,8 @@ def test_it_resumes_on_other_ranks_and_again_after_that(release: Path, out: Path
     assert np.array_equal(np.load(out / "traces.npy")[:90], np.load(release / "traces.npy"))
     assert summary(out)["snapshot_steps"] == [40, 90, 120, 160]
     assert len(summary(out)["step_s"]) == 160
-    raw = solve(RUN, out.parent / "raw", [1, 1], compress="off", snapshot_every_steps=10)
+    raw = solve(RUN, out.parent / "raw", [1, 1], compress="off", snapshot_every_steps=10,
+                positions="nearest")
     for path in raw.glob("state_*"):
         if not (out / path.name).exists():
             path.unlink()

@@ -9,6 +9,7 @@
 #include "file.hpp"
 #include "output/folder.hpp"
 #include "output/segy_traces.hpp"
+#include "physics/near_field.hpp"
 
 namespace wave {
 namespace {
@@ -91,6 +92,24 @@ TEST_F(Folder, AFileThatWasHalfWayAsideIsNotLost) {
   OutputFolder(out_).fence_earlier_starts();
   EXPECT_TRUE(old_start.taken_over());
   EXPECT_EQ(File::open(out_ / "superseded/result").head(100), "old");
+}
+
+TEST(NearField, GivesSignsOfLifeAsItAddsToALongGather) {
+  const Problem problem{.grid = {16, 16, 16},
+                        .spacing_m = {20, 20, 20},
+                        .dt_s = 0.002,
+                        .sources = {{{.node = {4, 4, 4}}, 8, 0.16, 1}},
+                        .receivers = {{.node = {6, 4, 4}}},
+                        .between_nodes = true};
+  const std::array speeds{1500.0};
+  int signs = 0;
+  const NearField near_field(problem, speeds, speeds, [&] { ++signs; });
+  sbx::TraceTable table;
+  table.receivers = 1;
+  table.samples.resize(table.steps = 10'000);
+  near_field.add_to(table, {});
+  EXPECT_GE(signs, 100);
+  EXPECT_NE(table.samples[79], 0);
 }
 
 TEST(SegySampling, LeavesStepsThatFitAlone) {

@@ -12,7 +12,7 @@ import pytest
 from tests.wave.solver import (Array, Keys, reference, refusal, relative_error, rough_speeds,
                                small_shot, solve, start, write_run)
 
-KEYS = small_shot(steps=40, precision="float64")
+KEYS = small_shot(steps=40, precision="float64", positions="nearest")
 SPEEDS = rough_speeds(KEYS["grid"]).astype("f8")
 X, Y, Z = (h * np.arange(n) for h, n in zip(KEYS["spacing_m"], KEYS["grid"]))
 Writer = Callable[[Path], object]

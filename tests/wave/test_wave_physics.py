@@ -41,7 +41,8 @@ def test_a_point_source_matches_the_analytic_answer(tmp_path: Path) -> None:
 @pytest.mark.parametrize("boundary", [small_shot()["boundary"], {"kind": "periodic"}])
 def test_every_output_matches_numpy(tmp_path: Path, precision: str, limit: float,
                                     boundary: object) -> None:
-    keys = small_shot(precision=precision, boundary=boundary, snapshot_every_steps=100)
+    keys = small_shot(precision=precision, boundary=boundary, snapshot_every_steps=100,
+                      positions="nearest")
     out = solve(write_run(tmp_path, keys), tmp_path / "out", [2, 1], layout="pencils")
     traces, state, energy = reference(keys)
     assert np.load(out / "traces.npy").dtype == precision
@@ -57,7 +58,7 @@ def test_every_output_matches_numpy(tmp_path: Path, precision: str, limit: float
 def test_ranks_may_own_nothing(tmp_path: Path, grid: list[int]) -> None:
     source = {**small_shot()["sources"][0], "position_m": [0.0] * 3}
     keys = small_shot(grid=grid, precision="float64", sources=[source], receivers_m=[[0.0] * 3])
-    keys["boundary"] = {"kind": "periodic"}
+    keys |= {"boundary": {"kind": "periodic"}, "positions": "nearest"}
     for layout in ("slabs", "pencils"):
         out = solve(write_run(tmp_path, keys), tmp_path / layout, [3, 2], layout=layout,
                     compress="lossless", checkpoint_every_steps=60, checkpoint_copies=2)

@@ -91,8 +91,7 @@ RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
                  const std::vector<std::string>& overrides) {
   const auto assignments = fmt::format("{}", fmt::join(overrides, " "));
   require_same_overrides(team, assignments);
-  const auto& machines = team.machines();
-  if (std::ranges::find(machines, machines[team.rank()]) == machines.begin() + team.rank()) {
+  if (team.is_first_on_machine()) {
     copy_ = path_of_copy(fmt::format("{}\n{}\n{}\n{}", fs::current_path().string(), path.string(),
                                      out.string(), assignments));
   }

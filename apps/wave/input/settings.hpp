@@ -30,6 +30,7 @@ struct Settings {
   std::optional<WaveletFile> wavelet_file;
   std::optional<TableFile> shots_file;
   std::optional<TableFile> receivers_file;
+  bool was_nearest_up_to_0_5 = false;  ///< Their default for `positions`, with no tables.
   Model model;
   Index3 model_grid{};  ///< The model repeats from there on, if that is less than the grid.
   std::int64_t steps = 0;

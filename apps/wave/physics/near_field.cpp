@@ -10,6 +10,8 @@ namespace wave {
 namespace {
 
 constexpr std::int64_t kTerms = NearFieldSeries::kTerms;
+/// Receivers or rows between two signs of life.
+constexpr std::int64_t kItemsBetweenSigns = 64;
 
 /// Turns a series in `omega^2` into one in `(2 sin(omega interval / 2))^2`, which is minus a second
 /// difference.
@@ -39,50 +41,81 @@ NearFieldSeries::Terms even_differences(std::array<double, 2 * kTerms - 1> value
   return all;
 }
 
+/// The steps that the slower wave takes over half a cell.
+std::int64_t stride_of(const Problem& problem, double source_speed, double receiver_speed) {
+  constexpr double kStrideCells = 0.5;
+  constexpr double kMostSteps = 1e12;
+  const double slower = std::min(source_speed, receiver_speed);
+  const double steps = kStrideCells * widest_cell_m(problem) / slower / problem.dt_s;
+  return std::llround(std::ceil(std::min(steps, kMostSteps)));
+}
+
+/// A wavelet from a file is dear to interpolate, and each step's value is wanted many times.
+class WaveletTable {
+ public:
+  /// It keeps the values of `count` steps from `first`.
+  WaveletTable(const Problem& problem, const Source& source, std::int64_t first, std::int64_t count)
+      : problem_(problem), source_(source), first_(first), values_(count, NAN) {}
+
+  double at(std::int64_t step) {
+    double unkept = NAN;
+    const bool is_kept = step >= first_ && step - first_ < std::ssize(values_);
+    double& value = is_kept ? values_[step - first_] : unkept;
+    if (std::isnan(value)) value = problem_.wavelets({&source_, 1}, step)[0];
+    return value;
+  }
+
+ private:
+  const Problem& problem_;
+  Source source_;
+  std::int64_t first_;
+  std::vector<double> values_;
+};
+
 }  // namespace
 
 NearField::NearField(const Problem& problem, std::span<const double> source_speeds,
-                     std::span<const double> receiver_speeds,
-                     const std::function<void()>& still_working)
-    : problem_(problem) {
-  if (problem.sources.empty() || problem.receivers.empty()) return;
-  constexpr double kStrideCells = 0.5;
-  const double slowest =
-      std::min(std::ranges::min(source_speeds), std::ranges::min(receiver_speeds));
-  constexpr double kMostSteps = 1e12;
-  const double steps = kStrideCells * widest_cell_m(problem) / slowest / problem.dt_s;
-  stride_ = std::llround(std::ceil(std::min(steps, kMostSteps)));
+                     std::span<const double> receiver_speeds, std::function<void()> still_working)
+    : problem_(problem), still_working_(std::move(still_working)) {
   NearFieldSeries series(problem);
   for (auto speed = source_speeds.begin(); const Source& source : problem.sources) {
     const double c = *speed++;
-    still_working();
     for (std::int64_t number = 0; number < std::ssize(problem.receivers); ++number) {
+      if (number % kItemsBetweenSigns == 0) still_working_();
       const Point& receiver = problem.receivers[number];
       if (!series.reaches(source.point, receiver)) continue;
+      const auto stride = stride_of(problem, c, receiver_speeds[number]);
       const auto terms = in_differences(
-          series.between(source, c, receiver, receiver_speeds[number]), stride_ * problem.dt_s);
-      auto& weights = weights_[{source.peak_hz, source.delay_s}][number];
+          series.between(source, c, receiver, receiver_speeds[number]), stride * problem.dt_s);
+      auto& weights = weights_[{source.peak_hz, source.delay_s}][stride][number];
       for (std::int64_t n = 0; n < kTerms; ++n) weights[n] += source.amplitude / (c * c) * terms[n];
     }
   }
 }
 
 void NearField::add_to(sbx::TraceTable& table, const sbx::TraceWindow& window) const {
-  for (const auto& [wavelet, receivers] : weights_) {
-    const auto first = receivers.lower_bound(window.first_receiver);
-    const auto end = receivers.lower_bound(window.first_receiver + table.receivers);
-    const Source unit{.peak_hz = wavelet.first, .delay_s = wavelet.second, .amplitude = 1};
-    for (std::int64_t row = 0; first != end && row < table.steps; ++row) {
-      std::array<double, 2 * kTerms - 1> values{};
-      // A row has the field after its step.
-      for (auto step = window.first_step + row + 1 - kTerms * stride_; double& value : values)
-        value = problem_.wavelets({&unit, 1}, step += stride_)[0];
-      const auto differences = even_differences(values);
-      if (differences == Terms{}) continue;
-      for (auto receiver = first; receiver != end; ++receiver) {
-        const auto& [number, weights] = *receiver;
-        table.samples[row * table.receivers + number - window.first_receiver] +=
-            std::inner_product(weights.begin(), weights.end(), differences.begin(), 0.0);
+  // A row has the field after its step.
+  const auto first_step = window.first_step + 1;
+  for (const auto& [wavelet, strides] : weights_) {
+    const auto margin = (kTerms - 1) * std::min(strides.rbegin()->first, table.steps);
+    WaveletTable unit(problem_,
+                      {.peak_hz = wavelet.first, .delay_s = wavelet.second, .amplitude = 1},
+                      first_step - margin, table.steps + 2 * margin);
+    for (const auto& [stride, receivers] : strides) {
+      const auto first = receivers.lower_bound(window.first_receiver);
+      const auto end = receivers.lower_bound(window.first_receiver + table.receivers);
+      for (std::int64_t row = 0; first != end && row < table.steps; ++row) {
+        if (row % kItemsBetweenSigns == 0) still_working_();
+        std::array<double, 2 * kTerms - 1> values{};
+        for (auto step = first_step + row - kTerms * stride; double& value : values)
+          value = unit.at(step += stride);
+        const auto differences = even_differences(values);
+        if (differences == Terms{}) continue;
+        for (auto receiver = first; receiver != end; ++receiver) {
+          const auto& [number, weights] = *receiver;
+          table.samples[row * table.receivers + number - window.first_receiver] +=
+              std::inner_product(weights.begin(), weights.end(), differences.begin(), 0.0);
+        }
       }
     }
   }

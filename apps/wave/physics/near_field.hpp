@@ -19,19 +19,20 @@ class NearField {
  public:
   /// The speeds are at each source's and each receiver's nearest node, in m/s.
   NearField(const Problem& problem, std::span<const double> source_speeds,
-            std::span<const double> receiver_speeds, const std::function<void()>& still_working);
+            std::span<const double> receiver_speeds, std::function<void()> still_working);
 
   /// `table` has the samples of `window`.
   void add_to(sbx::TraceTable& table, const sbx::TraceWindow& window) const;
 
  private:
   using Terms = NearFieldSeries::Terms;
+  using Receivers = std::map<std::int64_t, Terms>;
 
   const Problem& problem_;
-  /// Derivatives in time are differences over so many steps, which bounds their gain.
-  std::int64_t stride_ = 1;
-  /// By a wavelet's `peak_hz` and `delay_s`, and by receiver: the weights of its even differences.
-  std::map<std::pair<double, double>, std::map<std::int64_t, Terms>> weights_;
+  std::function<void()> still_working_;
+  /// By a wavelet's `peak_hz` and `delay_s`, by stride and by receiver: the weights of its even
+  /// differences. Those span a stride of steps, which bounds their gain.
+  std::map<std::pair<double, double>, std::map<std::int64_t, Receivers>> weights_;
 };
 
 /// Whether `NearField` leaves such a receiver as it is. At a source the true field is infinite, and

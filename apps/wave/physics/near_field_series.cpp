@@ -113,8 +113,9 @@ const NearFieldSeries::Factors& NearFieldSeries::factors(int axis, const Point& 
   };
   all.exact = exact_kernel(axis, to - from);
   if (problem_.is_odd(axis)) add_scaled(all.exact, -1, exact_kernel(axis, to + from));
+  const auto weights = stencil_weights(problem_, source, axis);
   for (auto i = -kStencilRadius; Heat & heat : all.nodes) {
-    const double weight = stencil_weight(i - source.shift[axis]);
+    const double weight = weights[i + kStencilRadius];
     const auto node = source.node[axis] + i++;
     heat = from_node(node, &Kernels::plain);
     add_scaled(all.stencil, weight, heat);

@@ -6,10 +6,22 @@
 
 namespace wave {
 
-double stencil_weight(double distance) {
+StencilRow stencil_weights(const Problem& problem, const Point& point, int axis) {
   // Within 0.15% down to three nodes a wavelength.
   constexpr double kShape = 6.3;
-  return windowed_sinc(distance, kStencilRadius, kShape);
+  const double shift = point.shift[axis];
+  StencilRow weights{};
+  double moment = 0;
+  for (auto i = -kStencilRadius; double& weight : weights) {
+    weight = windowed_sinc(i - shift, kStencilRadius, kShape);
+    moment += weight * i++;
+  }
+  if (axis != 2 || shift == 0 || problem.as_up_to_0_5) return weights;
+  // Just under a free surface the field is all slope, which the sinc alone overstates by 1.7%.
+  const double excess = (moment - shift) / (2 * kStencilRadius);
+  weights.front() += excess;
+  weights.back() -= excess;
+  return weights;
 }
 
 Tap folded(const Problem& problem, std::int64_t node, int axis) {
@@ -21,13 +33,12 @@ Tap folded(const Problem& problem, std::int64_t node, int axis) {
 }
 
 std::vector<Tap> taps(const Problem& problem, const Point& point, int axis) {
-  const double shift = point.shift[axis];
-  const auto radius = shift == 0 ? 0 : kStencilRadius;
+  const auto radius = point.shift[axis] == 0 ? 0 : kStencilRadius;
+  const auto row = stencil_weights(problem, point, axis);
   std::map<std::int64_t, double> weights;
   for (auto i = -radius; i <= radius; ++i) {
     const auto [node, sign] = folded(problem, point.node[axis] + i, axis);
-    if (const double weight = sign * stencil_weight(i - shift); weight != 0)
-      weights[node] += weight;
+    if (const double weight = sign * row[i + kStencilRadius]; weight != 0) weights[node] += weight;
   }
   std::vector<Tap> all;
   all.reserve(weights.size());

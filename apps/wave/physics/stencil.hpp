@@ -1,6 +1,7 @@
 // The nodes that stand for a point. Sources and receivers have the same, so they are reciprocal.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -17,8 +18,10 @@ struct Tap {
   double weight = 0;
 };
 
-/// Of a node that is so many cells from the point, along one axis.
-double stencil_weight(double distance);
+/// Indexed by the distance from a point's node, plus `kStencilRadius`.
+using StencilRow = std::array<double, kStencilWidth>;
+/// Along one axis, before any node is `folded`.
+StencilRow stencil_weights(const Problem& problem, const Point& point, int axis);
 
 /// The node of the grid that stands for one which may lie beyond it, with a weight of 1, -1 or 0.
 Tap folded(const Problem& problem, std::int64_t node, int axis);

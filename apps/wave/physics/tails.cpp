@@ -18,8 +18,6 @@ constexpr std::size_t kMostSources = 64;
 /// The width of the Gaussian that keeps the near part of the second derivative.
 constexpr double kNearCells = 3.5;
 constexpr std::int64_t kNearEnd = 30;
-/// Indexed by the distance from the source's node, plus `kStencilRadius`.
-using Row = std::array<double, kStencilWidth>;
 
 double sign(std::int64_t d) { return d % 2 == 0 ? 1.0 : -1.0; }
 
@@ -66,18 +64,18 @@ TailSection across(const Problem& problem, const Point& point, double wavenumber
   constexpr double kNearSymbol =
       pi * pi - 4 / (std::numbers::inv_sqrtpi * kNearCells) + 2 / (kNearCells * kNearCells);
   const double spacing_m = problem.spacing_m[axis];
-  std::array<std::array<Row, kSamples>, 2> waves{};
+  std::array<std::array<StencilRow, kSamples>, 2> waves{};
   std::array<std::array<double, kSamples>, 2> symbols{};
   for (int side = 0; side < 2; ++side) {
     const int other = (axis + 1 + side) % 3;
     const double ratio = problem.grid[other] > 1 ? spacing_m / problem.spacing_m[other] : 0;
+    const auto weights = stencil_weights(problem, point, other);
     for (int m = 0; m < kSamples; ++m) {
       const double k = pi * (m + 0.5) / kSamples;
       symbols[side][m] = std::pow(k * ratio, 2);
       for (int from = 0; from < kStencilWidth; ++from) {
-        const double weight = stencil_weight(from - kStencilRadius - point.shift[other]);
         for (int to = 0; to < kStencilWidth; ++to)
-          waves[side][m][to] += weight * std::cos(k * (to - from)) / kSamples;
+          waves[side][m][to] += weights[from] * std::cos(k * (to - from)) / kSamples;
       }
     }
   }
@@ -85,7 +83,7 @@ TailSection across(const Problem& problem, const Point& point, double wavenumber
       kNearSymbol - std::pow(std::min(wavenumber_per_m * spacing_m, pi / 2), 2);
   TailSection field{};
   for (int m = 0; m < kSamples; ++m) {
-    Row row{};
+    StencilRow row{};
     for (int n = 0; n < kSamples; ++n) {
       for (int j = 0; j < kStencilWidth; ++j)
         row[j] += waves[1][n][j] / (stiffness + symbols[0][m] + symbols[1][n]);
@@ -143,7 +141,7 @@ TailSection tail_section(const Problem& problem, const Source& source, double sp
   // A thousandth of the field on the line of a source at a node.
   constexpr double kNegligible = 1e-4;
   auto section = across(problem, source.point, 2 * pi * source.peak_hz / speed_m_per_s, axis);
-  for (Row& row : section)
+  for (StencilRow& row : section)
     std::ranges::replace_if(
         row, [](double weight) { return std::abs(weight) < kNegligible; }, 0.0);
   return section;

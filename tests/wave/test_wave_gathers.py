@@ -1,0 +1,118 @@
+"""Trace files are right by default, and belong to the request that was last made."""
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+import segyio
+
+from tests.wave.solver import (Array, Keys, exact_outputs, refusal, small_shot, solve, start,
+                               write_run)
+from tests.wave.test_wave_survey import RICKER, skipped, write_survey
+
+ONE_SHOT = "shot,x_m,y_m,z_m\n1,100,150,90\n"
+ON_NODES = "x_m,y_m,z_m\n160,150,90\n100,200,30\n"
+
+
+def errors(out: Path, keys: Keys, speed: float) -> Array:
+    """Of each trace, against a point source under a free surface."""
+    [source] = keys["sources"]
+
+    def green(place: Array) -> Array:
+        distances = np.linalg.norm(keys["receivers_m"] - place, axis=1)
+        time_s = keys["dt_s"] * np.arange(1, keys["steps"] + 1)[:, None] - distances / speed
+        q = (np.pi * source["peak_hz"] * (time_s - source["delay_s"]))**2
+        return np.asarray(1e9 * (1 - 2 * q) * np.exp(-q) / (4 * np.pi * speed**2 * distances))
+
+    place = np.array(source["position_m"])
+    truth: Array = green(place) - green(place * [1, 1, -1])
+    return np.asarray(np.linalg.norm(np.load(out / "traces.npy") - truth, axis=0)
+                      / np.linalg.norm(truth, axis=0))
+
+
+def land_shot(speed: float, place: list[float], peak_hz: float, delay_s: float,
+              **keys: object) -> Keys:
+    return small_shot(
+        spacing_m=[20.0] * 3, model={"kind": "uniform", "speed_m_per_s": speed}, free_surface=True,
+        sources=[{"position_m": place, "peak_hz": peak_hz, "delay_s": delay_s, "amplitude": 1e9}],
+        boundary={"kind": "periodic"}, **keys)
+
+
+def test_receivers_in_line_with_a_source_have_no_false_event_by_default(tmp_path: Path) -> None:
+    keys = land_shot(2000, [800, 640, 200], 12, 0.1, grid=[96, 80, 48], dt_s=0.0005, steps=800,
+                     receivers_m=[[800 + offset, 640, 200] for offset in (100, 120, 140)])
+    out = solve(write_run(tmp_path, keys), tmp_path / "out", [2])
+    assert errors(out, keys, 2000).max() <= 0.004
+
+
+@pytest.mark.parametrize("depth_m", [0.5, 2, 15])
+def test_positions_keep_their_accuracy_at_any_depth(tmp_path: Path, depth_m: float) -> None:
+    keys = land_shot(1500, [803.5, 640, depth_m], 1500 / 160, 0.14, grid=[96, 64, 48], dt_s=0.0008,
+                     steps=560, receivers_m=[[803.5 + 20 * cells, 640, z] for cells in (4, 6, 8, 13)
+                                             for z in (0.1, 2, 5, 15, 25)])
+    out = solve(write_run(tmp_path, keys), tmp_path / "out", [2])
+    assert errors(out, keys, 1500).max() < 0.007
+
+
+def test_a_trace_does_not_depend_on_the_other_receivers(tmp_path: Path) -> None:
+    near = [[106.0, 150.0, 90.0], [140.0, 150.0, 85.0]]
+    run = write_run(tmp_path, small_shot(positions="exact", receivers_m=near))
+    speeds = np.load(tmp_path / "vp.npy")
+    speeds[15, 2, 2] = 340
+    np.save(tmp_path / "vp.npy", speeds)
+    alone = solve(run, tmp_path / "alone", [1])
+    beside = solve(run, tmp_path / "beside", [1], receivers_m=[*near, [300.0, 50.0, 30.0]])
+    assert np.array_equal(np.load(alone / "traces.npy"), np.load(beside / "traces.npy")[:, :2])
+
+
+@pytest.mark.parametrize("dt_ms, miss_ms", [(1, 0), (2, 0), (1.3, 0.3)])
+def test_segyio_gives_the_times_of_the_samples(tmp_path: Path, dt_ms: float,
+                                               miss_ms: float) -> None:
+    run = write_run(tmp_path, small_shot(dt_s=dt_ms / 1000, spacing_m=[25.0] * 3, steps=9))
+    with segyio.open(solve(run, tmp_path / "out", [1]) / "traces.sgy") as file:
+        assert np.allclose(file.samples + miss_ms, dt_ms * np.arange(1, 10))
+
+
+def test_other_positions_are_another_problem_even_on_nodes(tmp_path: Path) -> None:
+    run = write_survey(tmp_path, ONE_SHOT, ON_NODES, checkpoint_every_s=600)
+    out, stores = tmp_path / "out", [tmp_path / "store"]
+    solve(run, out, [1], stores, positions="nearest")
+    assert "another problem" in refusal(start(run, out, [1], stores))
+    shutil.rmtree(out / "shot_0001")
+    solve(run, out, [1], stores)
+    fresh = solve(run, tmp_path / "fresh", [1])
+    assert exact_outputs(out / "shot_0001") == exact_outputs(fresh / "shot_0001")
+
+
+CHANGES: Keys = {
+    "grid": [18, 15, 20], "spacing_m": [20.0, 25.0, 30.0], "dt_s": 0.001, "steps": 3,
+    "precision": "float64", "model": {"kind": "uniform", "speed_m_per_s": 2000},
+    "model_grid": [17, 1, 20], "boundary": {"kind": "periodic"}, "free_surface": False,
+    "positions": "nearest", "wavelet": RICKER | {"peak_hz": 26}, "shots": {"file": "other.csv"},
+    "receivers": {"file": "other.csv"}, "tolerance": 1e-4, "budget_steps": 9, "compress": "always",
+    "block_bound": 1, "block_tolerance": 1e-3, "noise_share": 0.5, "fading_db": 90,
+    "checkpoint_tolerance": 1e-5, "checkpoint_copies": 2, "archive": "archive",
+    "snapshot_every_steps": 1, "snapshot_bound": 1e-3, "snapshot_file_limit_gb": 1}
+# These choose only how the same answer is reached.
+MEANS: Keys = {
+    "time_budget_s": 1, "memory_factor": 2, "checkpoint_every_s": 60, "checkpoint_every_steps": 1,
+    "wall_time_limit_s": 3600, "laplacian": "fft", "layout": "slabs", "message_cost_bytes": 1}
+
+
+def test_every_key_that_changes_a_result_is_in_a_shots_request(tmp_path: Path) -> None:
+    run = write_survey(tmp_path, ONE_SHOT, ON_NODES, steps=2, budget_steps=5,
+                       model={"kind": "random", "min_m_per_s": 1500, "max_m_per_s": 3000})
+    (tmp_path / "other.csv").write_text(ONE_SHOT.replace("100", "120"))
+    known = refusal(start(run, tmp_path / "out", [1], nothing=1)).split("the keys are ")[1]
+    assert set(known.split(", ")) == {*CHANGES, *MEANS, "sources", "receivers_m"}
+    assert skipped(solve(run, solve(run, tmp_path / "out", [1]), [1], **MEANS)) == [True]
+
+    def is_noticed(key: str, value: object) -> bool:
+        out = solve(run, tmp_path / f"out-{key}", [1])
+        process = start(run, out, [1], None, **{key: value})
+        log = process.communicate()[0]
+        return "shot 1, 1 of 1\n" in log and process.returncode in (0, 64)
+
+    assert [key for key, value in CHANGES.items() if not is_noticed(key, value)] == []
+    run.write_text(run.read_text().replace('receivers = { file = "receivers.csv" }', ""))
+    assert is_noticed("receivers_m", [[160, 150, 90]])

@@ -71,6 +71,7 @@ std::vector<OpenRun*> OpenRun::connected(
 }
 
 void OpenRun::note_going_back() {
+  erasures_.undo();
   step_at_last_cut_ = 0;
   is_saved_ = is_finished_before_ = false;
   cut_.next = 0;

@@ -13,7 +13,7 @@ namespace sbx::checkpoint {
 
 /// Runs the protocol under an MPI program: a participant on each rank and the coordinator on rank
 /// 0, all on the client's thread, whenever that waits or calls `Run::progress`.
-class Session {
+class Session : public std::enable_shared_from_this<Session> {
  public:
   using Work = std::function<Task<>(Coordinator&)>;
 

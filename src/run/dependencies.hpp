@@ -29,6 +29,7 @@ class Dependencies {
   Dependencies& operator=(const Dependencies&) = delete;
   ~Dependencies();
 
+  [[nodiscard]] std::string folder() const { return folder_; }
   /// The program is calling this run. What other threads read meanwhile is not its input.
   void note_call() { thread_ = std::this_thread::get_id(); }
   /// This run has been restored, or has gone back to step 0.

@@ -85,8 +85,10 @@ Arrays::Arrays(const checkpoint::Catalog& catalog, const checkpoint::Manifest& m
       if (const PieceSet* set = parts[part.set]) all_.back().stored_bytes += stored_bytes(*set);
     }
     auto& locations = locations_.emplace_back();
-    for (const auto& [step, frame] : index.frames())
-      locations[step] = {parts[frame.set], 0, frame.number};
+    for (const auto& [step, frame] : index.frames()) {
+      if (!std::ranges::binary_search(manifest.discarded, frame.set))
+        locations[step] = {parts[frame.set], 0, frame.number};
+    }
   }
   for (std::size_t i = 0; i < all_.size(); ++i) {
     for (const auto& [frame, location] : locations_[i]) all_[i].frames.push_back(frame);

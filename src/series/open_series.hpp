@@ -12,7 +12,8 @@ namespace sbx::series {
 
 /// One rank's side of a series. Frames gather in an open part, which becomes a kept set once it is
 /// large or a checkpoint needs it. Every call is collective, and every rank decides alike.
-class OpenSeries final : public checkpoint::SeriesWriter {
+class OpenSeries final : public checkpoint::SeriesWriter,
+                         public std::enable_shared_from_this<OpenSeries> {
  public:
   OpenSeries(const comm::Communicator& comm, checkpoint::Kept& kept, const SeriesOptions& options,
              int value_bytes);

@@ -53,13 +53,13 @@ def test_old_frames_of_format_2_with_no_files_are_lost_unless_a_log_says_erased(
     mpirun([PYTHON, CLIENT, tmp_path, "20"], [1, 1, 1], code=solver.BAD_INPUT if is_lost else 0)
 
 
-def test_frames_erased_after_the_end_stay_listed_and_fail_when_read(tmp_path: Path) -> None:
+def test_frames_erased_after_the_end_are_gone_for_readers(tmp_path: Path) -> None:
     mpirun([PYTHON, CLIENT, tmp_path, "12", "erase"])
     mpirun([PYTHON, CLIENT, tmp_path, "12"])
     assert_whole(tmp_path, 12)
     scratch = sbx.open(tmp_path)["scratch"]
-    assert scratch.steps == list(range(12))
-    with pytest.raises(sbx.Error, match="erased after the run's end"):
+    assert scratch.steps == []
+    with pytest.raises(sbx.Error, match="no frame"):
         scratch.at(3)
 
 

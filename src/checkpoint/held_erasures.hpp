@@ -1,0 +1,82 @@
+// A run that reads and erases a finished run's frames may go back to a checkpoint that needs them.
+// So it holds those erasures, and saves them, until it cannot. See journal/erased-frames-wait.md.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "store/format/records.hpp"
+
+namespace sbx::checkpoint {
+
+class FinishedFrames;
+
+/// What it takes to open a finished run's store without its program.
+struct RunAddress {
+  std::string folder{};  ///< These two are whole paths.
+  std::string archive{};
+  std::string fingerprint{};
+  int copies = 0;
+  std::vector<Item> items{};  ///< Of its state.
+  static auto fields(auto& s) {
+    return std::tie(s.folder, s.archive, s.fingerprint, s.copies, s.items);
+  }
+};
+
+struct Erasure {
+  std::uint64_t run = 0;
+  std::int64_t end_step = 0;  ///< Of that run, over all its passes.
+  std::string series{};
+  std::int64_t first_step = 0;
+  std::int64_t last_step = 0;
+  std::int64_t readers_step = 0;        ///< When it came, over all passes.
+  bool is_of_inner_run = false;         ///< The reader's second pass would take that run again.
+  std::optional<RunAddress> address{};  ///< If that run had a folder.
+  bool is_inherited = false;            ///< From an earlier start. It is not stored.
+  static auto fields(auto& s) {
+    return std::tie(s.run, s.end_step, s.series, s.first_step, s.last_step, s.readers_step,
+                    s.is_of_inner_run, s.address);
+  }
+};
+
+/// One for each run. Only `release` is collective, over the ranks of each finished run.
+class HeldErasures {
+ public:
+  void resume(std::vector<Erasure> stored);
+  /// For a save.
+  const std::vector<Erasure>& seal();
+  [[nodiscard]] bool empty() const { return erasures_.empty(); }
+
+  void hold(Erasure erasure, const std::shared_ptr<FinishedFrames>& frames);
+  /// These are open in this start, and may be those of a stored erasure.
+  void meet(const std::shared_ptr<FinishedFrames>& frames);
+  /// A new run is about to claim the store of that folder.
+  void leave_folder(const std::string& folder);
+  /// The `heir` stands at `step`, and its checkpoints decide whether this run is taken again.
+  void hand_to(HeldErasures& heir, std::int64_t step);
+
+  /// Takes a call that lists erased frames again.
+  void on_undo(std::function<void()> relist) { relists_.push_back(std::move(relist)); }
+  /// The run goes back to step 0, or is left unfinished.
+  void undo();
+
+  /// Meets the runs that this start has skipped, whose frames were erased before `step`.
+  using Open = std::function<std::shared_ptr<FinishedFrames>(const Erasure&)>;
+  void open_skipped_runs(std::int64_t step, const Open& open);
+  /// Deletes what was erased before `step`. If the run `may_start_over`, it does so only for inner
+  /// runs that have been closed.
+  void release(std::int64_t step, bool may_start_over);
+
+ private:
+  std::vector<Erasure> erasures_;
+  std::size_t sealed_ = 0;  ///< So many of them are in a save, and grow no more.
+  std::vector<std::shared_ptr<FinishedFrames>> frames_;
+  std::vector<std::function<void()>> relists_;
+};
+
+}  // namespace sbx::checkpoint

@@ -25,9 +25,24 @@ A trace's floor is the lower of the two. So no trace loses a limit that it had, 
 The shot with a hydrophone and 14 geophones, on 64^3 nodes and a slow link, now takes a second pass. Its worst geophone is off by 1.6e-3, where the limit is 1e-2, and it sends 14 times fewer bytes.
 `trace_units_test` has units of 1, 1 / 1.5e6 and 1e-30, for receivers of either array. The last two get the same second pass.
 
+## Units from test waves
+
+Those sizes were wrong for an array with no energy, and beside a layer of air, and [geophones lost their limit](bugs/geophones-lose-their-limit.md).
+
+| Option | Verdict |
+| --- | --- |
+| Hold a trace only against receivers that measure the same | Not built. A component that is 0 by symmetry would make every such run exact |
+| One step of a white probe | Not built. It fills an output array, but not one that sums, and a derivative still reads too much of it |
+| **Run an oblique plane wave, in two phases and at two lengths** | Chosen |
+
+The solver then gives each array its size at each node. Two phases leave no receiver in a node, so nothing is left to chance. The lengths are 5 and 31 nodes, between which a real field lies.
+Each gives a floor, at half the usual share, and the lowest of all floors counts. So no trace loses a limit that it had.
+
+It takes 120 test steps. There are none if no trace is under 4e-3 of the largest, or if all receivers read one of several arrays and take no derivative, as in `sbx-wave`.
+
 ## What it does not do
 
-- The patterns are as rough as the grid allows. A receiver of a derivative reads more of them than of a smooth field, so its trace looks fainter by the field's `k h` for each order.
+- In a field of far longer waves, a receiver of a derivative still looks fainter than it is.
 - The limit on all traces together is still in their own numbers.
 - A result that an earlier release has audited is not audited again.
 

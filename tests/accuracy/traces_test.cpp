@@ -81,7 +81,7 @@ TEST(TraceNoise, TheFaintestTraceThatCountsSetsTheLimit) {
 TEST(TraceNoise, ATraceIsFaintOnlyIfItIsSoInItsOwnUnitToo) {
   // A hydrophone, a geophone in small units, one that reads nothing, and a loud amplifier.
   const auto faintest =
-      faintest_traces(std::vector{1e6, 1e-8, 0.0, 1e4}, std::vector{1.0, 1e-6, 0.0, 1e3});
+      faintest_traces(std::vector{1e6, 1e-8, 0.0, 1e4}, {.of_signs = {1.0, 1e-6, 0.0, 1e3}});
   EXPECT_DOUBLE_EQ(faintest[0], 1);
   EXPECT_DOUBLE_EQ(faintest[1], 1e-12);
   EXPECT_DOUBLE_EQ(faintest[2], 1);

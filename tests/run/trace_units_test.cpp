@@ -71,5 +71,52 @@ TEST(TraceUnits, DoNotMakeATraceFaint) {
   }
 }
 
+// The step works that array out, so it has no energy to say how large it is.
+TEST(TraceUnits, OfAnotherReceiversArrayTakeNoLimitAway) {
+  for (const double unit : {1e3, 1e9}) {
+    const auto add_hydrophone = [=](Spread& spread, Spread::Values& pressure) {
+      pressure.resize(spread.u.size());
+      spread.protect("pressure", pressure);
+      spread.solver.advance = [&, unit, own = spread.solver.advance](auto amplitudes) {
+        own(amplitudes);
+        pressure = unit * spread.u;
+      };
+      if (world_rank() != 0) return;
+      spread.solver.traces.sample = [&, own = spread.solver.traces.sample](std::span<double> row) {
+        own(row);
+        row[0] = pressure[20 * kSide + 12];
+      };
+    };
+    std::array<Spread::Values, 2> pressures;
+    Spread exact(exact_for(kSteps), 1, false);
+    add_hydrophone(exact, pressures[0]);
+    exact.solve();
+    Spread lossy(lossy_for(kSteps), 1, false);
+    add_hydrophone(lossy, pressures[1]);
+    EXPECT_GT(lossy.solve().lossy_uses, 0);
+    EXPECT_LT(worst_error(lossy, exact, 1 / unit), 1e-2) << unit;
+  }
+}
+
+// A slow layer has nearly all of the speed's mean weight in the energy, as air has of a pressure's.
+TEST(TraceUnits, DoNotComeFromALayerFarAway) {
+  const auto add_layer = [](Spread& spread) {
+    spread.c2 = spread.sheet.fill([](double /*x*/, double z) { return z >= 88 ? 2e-7 : 0.2; });
+    if (world_rank() != 0) return;
+    spread.solver.traces.sample = [&, own = spread.solver.traces.sample](std::span<double> row) {
+      own(row);
+      row[0] = 1e6 * spread.v[20 * kSide + 12];
+    };
+  };
+  Spread exact(exact_for(kSteps), 1, false);
+  add_layer(exact);
+  exact.solve();
+  Spread lossy(lossy_for(kSteps), 1, false);
+  add_layer(lossy);
+  EXPECT_GT(lossy.solve().lossy_uses, 0);
+  constexpr double kRadiansAStep = 1.0 / 3;
+  EXPECT_LT(worst_error(lossy, exact, 1e-6 / kRadiansAStep), 1e-2);
+}
+
 }  // namespace
 }  // namespace sbx::test

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "verify/traces/noise.hpp"
 #include "verify/trial.hpp"
 
 namespace sbx::run {
@@ -11,11 +12,12 @@ namespace sbx::run {
 struct Gains {
   /// By array, and by receiver of this rank: about the most that it reads where no value is over 1.
   std::vector<std::vector<double>> by_array{};
-  /// By receiver of any rank: the same where all arrays have the same energy.
-  std::vector<double> units{};
+  Units units{};  ///< By receiver of any rank.
 };
 
-/// See `Identity::sizes`. It takes no step. Collective.
-Gains measure_gains(Trial& trial, std::span<const double> sizes);
+/// `squares` has each trace's sum of them. It takes steps only if the receivers measure different
+/// things, and some trace may be faint. `Findings::amplitude` must drown the sources. Collective.
+Gains measure_gains(Trial& trial, const Identity& identity, const Findings& findings,
+                    std::span<const double> squares);
 
 }  // namespace sbx::run

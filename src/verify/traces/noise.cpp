@@ -95,21 +95,25 @@ TraceNoise TraceNoise::read(std::span<const std::byte> bytes) {
   return noise;
 }
 
-std::vector<double> faintest_traces(std::span<const double> signal, std::span<const double> units) {
+std::vector<double> faintest_traces(std::span<const double> signal, const Units& units) {
   if (signal.empty()) return {};
   std::vector<double> faintest(signal.size(), square(kFaintest) * std::ranges::max(signal));
-  double loudest = 0;
-  for (std::size_t i = 0; i < units.size(); ++i) {
-    if (units[i] > 0) loudest = std::max(loudest, std::sqrt(signal[i]) / units[i]);
-  }
-  for (std::size_t i = 0; i < units.size(); ++i) {
-    if (units[i] > 0) faintest[i] = std::fmin(faintest[i], square(kFaintest * loudest * units[i]));
-  }
+  const auto lower_to = [&](double share, std::span<const double> unit) {
+    double loudest = 0;
+    for (std::size_t i = 0; i < unit.size(); ++i) {
+      if (unit[i] > 0) loudest = std::max(loudest, std::sqrt(signal[i]) / unit[i]);
+    }
+    for (std::size_t i = 0; i < unit.size(); ++i) {
+      if (unit[i] > 0) faintest[i] = std::fmin(faintest[i], square(share * loudest * unit[i]));
+    }
+  };
+  lower_to(kFaintest, units.of_signs);
+  for (const auto& unit : units.of_waves) lower_to(kFaintest / 2, unit);
   return faintest;
 }
 
 double bearable_share(std::span<const double> squares, std::span<const double> errors,
-                      double together, double tolerance, std::span<const double> units) {
+                      double together, double tolerance, const Units& units) {
   if (!std::isfinite(together)) return 0;
   // What was recorded includes the noise, which may be all of it.
   std::vector<double> signal(squares.size());
@@ -129,7 +133,7 @@ double bearable_share(std::span<const double> squares, std::span<const double> e
 }
 
 double bearable_exposure(const TraceNoise& noise, std::span<const double> squares,
-                         const Noisiness& run, double tolerance, std::span<const double> units) {
+                         const Noisiness& run, double tolerance, const Units& units) {
   SBX_ASSERT(squares.size() == noise.level.size());
   const auto steps = static_cast<double>(std::max<std::int64_t>(run.steps, 1));
   const double aged = std::pow(std::max(steps / 2 / noise.age_steps, 1.0), noise.growth);

@@ -53,19 +53,24 @@ struct Noisiness {
   double round_off = 0;     ///< The error energy that each step's rounding adds.
 };
 
+/// What each receiver reads of test states. With none, all have the same unit.
+struct Units {
+  std::vector<double> of_signs{};
+  /// For each length of wave. They are right only within a factor of two or so.
+  std::vector<std::vector<double>> of_waves{};
+};
+
 /// For each receiver, the sum of squares down to which its trace has a limit of its own: a share of
-/// the largest `signal`, as it stands or with each in its own unit. A `unit` is what the receiver
-/// reads of a test state. With none, all have the same.
-std::vector<double> faintest_traces(std::span<const double> signal, std::span<const double> units);
+/// the largest `signal`, as it stands or by any of the `units`, whichever is least.
+std::vector<double> faintest_traces(std::span<const double> signal, const Units& units);
 
 /// The factor by which the traces' `errors` could rise and keep the promise. They are sums of
 /// squares, like the traces' own `squares`. All have the error `together`.
 double bearable_share(std::span<const double> squares, std::span<const double> errors,
-                      double together, double tolerance, std::span<const double> units);
+                      double together, double tolerance, const Units& units);
 
 /// The exposure that keeps the promise on traces, given each one's sum of `squares` in `run`.
 double bearable_exposure(const TraceNoise& noise, std::span<const double> squares,
-                         const Noisiness& run, double tolerance,
-                         std::span<const double> units = {});
+                         const Noisiness& run, double tolerance, const Units& units = {});
 
 }  // namespace sbx::run

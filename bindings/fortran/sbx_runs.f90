@@ -60,6 +60,7 @@ module sbx_runs
     procedure, private :: input_address, input_address_int32
     generic :: input => input_address, input_address_int32
     include "typed_generics.inc"
+    procedure :: allow_nan
     procedure :: set_per_rank, no_inputs, no_results, no_stale_ghosts, end_here, save_next
     procedure :: restore, keep, recall
     procedure :: solve, begin, steps_done, record, traces
@@ -380,6 +381,13 @@ contains
     class(sbx_run), intent(in) :: run
     integer, intent(out), optional :: status
     call report(c_no_stale_ghosts(run%handle), status)
+  end subroutine
+
+  subroutine allow_nan(run, name, status)
+    class(sbx_run), intent(in) :: run
+    character(*), intent(in) :: name
+    integer, intent(out), optional :: status
+    call report(c_allow_nan(run%handle, c_text(name)), status)
   end subroutine
 
   subroutine no_results(run, status)

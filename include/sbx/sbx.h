@@ -337,6 +337,9 @@ sbx_status sbx_no_results(sbx_run* run);
  * its loop. The run then resumes on other boxes, and sbx may set stale ghosts to NaN. */
 sbx_status sbx_no_stale_ghosts(sbx_run* run);
 
+/* Declares NaN as your marker in the image, kept array or series of this name, or in "traces". */
+sbx_status sbx_allow_nan(sbx_run* run, const char* name);
+
 /* `after_step`, or the output task, comes only once the steps done are a multiple of `every`,
  * unless that is 0, or one of the `count` in `at`. Call it before `sbx_solve`, `sbx_begin` or
  * `sbx_next`. */

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <memory>
 #include <optional>
@@ -65,6 +66,7 @@ class SBX_EXPORT Series {
   [[nodiscard]] series::OpenSeries& opened() const;
 
   std::weak_ptr<series::OpenSeries> open_;
+  std::function<void(std::span<const T>)> require_no_nan_;  ///< It lasts as long as `open_`.
 };
 
 }  // namespace sbx

@@ -18,6 +18,9 @@ Series<T>::Series(Run& run, const SeriesOptions& options) {
   if (!kept->suits(options.name, *open)) run::leave_original(run, options.name);
   kept->attach(options.name, open);
   open_ = open;
+  require_no_nan_ = [&results = run::finite_results_of(run), name = options.name](auto values) {
+    results.require_no_nan(name, values);
+  };
 }
 
 template <class T>
@@ -29,7 +32,9 @@ series::OpenSeries& Series<T>::opened() const {
 template <class T>
 void Series<T>::append(std::int64_t step, std::span<const T> values) {
   const base::DefaultArithmetic arithmetic;
-  opened().append(step, values);
+  series::OpenSeries& open = opened();
+  require_no_nan_(values);
+  open.append(step, values);
 }
 
 template <class T>

@@ -52,6 +52,8 @@ def take_shot(run: sbx.Run, shot: int) -> None:
     run.protect_field("u", u, GRID, box, "energy", weights=np.ones(1, u.dtype))
     if "no_image" not in words:
         run.protect_image("image", image, GRID, box)
+    if "nan" in words:
+        run.allow_nan("image")
     run.input("weights", weights)
     if "own_loop" in words:
         for step in range(run.restore(), STEPS):

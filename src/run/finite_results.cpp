@@ -1,0 +1,170 @@
+#include "run/finite_results.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cmath>
+#include <cstdio>
+#include <cstdlib>
+#include <limits>
+#include <map>
+#include <mutex>
+
+#include "checkpoint/test_steps.hpp"
+#include "run/impl.hpp"
+
+namespace sbx {
+namespace run {
+namespace {
+
+// A loop on `end_step` pays for this in each step, so it has no branch.
+template <class T, class Test>
+bool holds(std::span<T> values, const Test& test) {
+  int found = 0;
+  with_wide_vectors([&found, values, test] {
+    int any = 0;
+    for (const T value : values) any |= test(value) ? 1 : 0;
+    found = any;
+  });
+  return found != 0;
+}
+
+template <class T>
+bool holds_nan(std::span<T> values) {
+  return holds(values, [](T value) { return std::isnan(value); });
+}
+
+std::string how_to_allow_nan(const std::string& name) {
+  return fmt::format(". If NaN is your marker there, call allow_nan(\"{}\")", name);
+}
+
+/// Calls `work(values)` for all but the ghost cells.
+template <class T, class Work>
+void for_each_inner(Array<T> values, const Index3& extent, const Halo& halo, const Work& work) {
+  values.relocate();
+  if (halo == Halo{}) return work(std::span<T>(values));
+  checkpoint::for_each_inner_row(std::span<T>(values), extent, halo, work);
+}
+
+struct Complaints {
+  std::mutex mutex;
+  std::map<std::string, std::string> by_run;
+  pid_t process = 0;  ///< A forked child has none.
+};
+
+void fail_success(int status, void* context) {
+  const auto& complaints = *static_cast<const Complaints*>(context);
+  if (status != 0 || complaints.by_run.empty() || getpid() != complaints.process) return;
+  fmt::print(stderr, "sbx: {}\n", complaints.by_run.begin()->second);
+  std::fflush(nullptr);
+  note_exit(Exit::halted);
+  _exit(static_cast<int>(Exit::halted));
+}
+
+}  // namespace
+
+// A later run in the same folder takes this one's place.
+FiniteResults::FiniteResults(const comm::Communicator& comm, const std::filesystem::path& folder)
+    : comm_(&comm), run_(folder.string()) {
+  static std::atomic<std::int64_t> runs = 0;
+  if (run_.empty()) run_ = fmt::format("\n{}", ++runs);
+}
+
+std::string FiniteResults::find_spoilt(State& arrays, bool heeds_markers) const {
+  for (std::size_t array = 0; array < arrays.size(); ++array) {
+    const Part& part = arrays[array];
+    if (part.constant) continue;
+    bool is_spoilt = false;
+    const auto look = [&, is_marked = heeds_markers &&
+                                      allows_nan(part.item)]<class T>(std::span<T> values) {
+      constexpr T kInfinity = std::numeric_limits<T>::infinity();
+      is_spoilt |= is_marked
+                       ? holds(values, [](T value) { return std::abs(value) == kInfinity; })
+                       : holds(values, [](T value) { return !(std::abs(value) < kInfinity); });
+    };
+    std::visit(
+        [&](const auto& values) { for_each_inner(values, part.box.extent, part.halo, look); },
+        part.array);
+    if (is_spoilt) return part.item;
+  }
+  return {};
+}
+
+void FiniteResults::refuse_if(bool has_nan, const std::string& name) const {
+  if (checkpoint::TestSteps::under_way() != nullptr || !comm_->any(has_nan && !allows_nan(name)))
+    return;
+  throw Error(Exit::halted,
+              fmt::format("{} holds NaN, so it is not stored{}", name, how_to_allow_nan(name)));
+}
+
+template <class T>
+void FiniteResults::require_no_nan(const std::string& name, std::span<const T> values) const {
+  refuse_if(holds_nan(values), name);
+}
+
+template <class T>
+void FiniteResults::require_no_nan(const Field<T>& field) const {
+  bool has_nan = false;
+  // `keep` names a wrong size.
+  if (field.halo == Halo{} ||
+      std::ssize(field.values) == volume(field.halo.around(field.box.extent))) {
+    for_each_inner(field.values, field.box.extent, field.halo,
+                   [&](auto values) { has_nan |= holds_nan(values); });
+  }
+  refuse_if(has_nan, field.name);
+}
+
+template void FiniteResults::require_no_nan(const std::string&, std::span<const float>) const;
+template void FiniteResults::require_no_nan(const std::string&, std::span<const double>) const;
+template void FiniteResults::require_no_nan(const Field<float>&) const;
+template void FiniteResults::require_no_nan(const Field<double>&) const;
+
+void FiniteResults::complain_at_exit(const std::string& complaint) const {
+  static Complaints complaints;
+  const std::scoped_lock lock(complaints.mutex);
+  complaints.by_run.erase(run_);
+  if (complaint.empty()) return;
+  complaints.by_run[run_] = complaint;
+  if (std::exchange(complaints.process, getpid()) == 0) on_exit(fail_success, &complaints);
+}
+
+}  // namespace run
+
+void Run::Impl::note_unfinished_end() {
+  run::State arrays = state_and_images();
+  const std::string name = finite_.find_spoilt(arrays);
+  finite_.complain_at_exit(name.empty()
+                               ? ""
+                               : fmt::format("a run was never finished, and after its last step, "
+                                             "{}, {} held NaN or Inf{}",
+                                             steps_done(), name, run::how_to_allow_nan(name)));
+}
+
+void Run::Impl::require_finite_result() {
+  constexpr const char* kTraces = "traces";
+  if (!protects_) return;
+  if (comm_.any(!finite_.find_spoilt(state_, false).empty())) {
+    state_.require_no_stale_ghosts();
+    throw Error(
+        Exit::halted,
+        fmt::format("the last state, of step {}, holds NaN or Inf{}", steps_done(),
+                    saves() ? ", so it cannot be saved. A restart, or the same command, goes "
+                              "back to the last checkpoint"
+                            : ""));
+  }
+  run::State arrays = state_and_images();
+  std::string name =
+      arrays.size() > state_.size() ? comm_.first_of(finite_.find_spoilt(arrays)) : "";
+  if (recorder_ != nullptr) {
+    const bool has_nan =
+        std::ranges::any_of(recorder_->squares(), [](double sum) { return std::isnan(sum); });
+    if (comm_.any(has_nan && !finite_.allows_nan(kTraces))) name = kTraces;
+  }
+  if (name.empty()) return;
+  throw Error(Exit::halted, fmt::format("the result {}, of step {}, holds NaN or Inf{}", name,
+                                        steps_done(), run::how_to_allow_nan(name)));
+}
+
+}  // namespace sbx

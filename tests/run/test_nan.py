@@ -1,0 +1,60 @@
+"""A job whose result holds NaN does not exit with 0, unless it has declared that marker."""
+from pathlib import Path
+
+import pytest
+
+from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
+
+pytestmark = needs_open_mpi
+PROGRAM = """if True:
+    import sys, numpy as np, sbx
+    from mpi4py import MPI
+    comm, out, words = MPI.COMM_WORLD, sys.argv[1], sys.argv[2:]
+    u, image = np.zeros((2, 1, 8, 8), np.float32)
+    where = (comm.size, 8, 8), ((comm.rank, 0, 0), u.shape)
+
+    def term(name, n):
+        return np.nan if name in words and n == 20 and comm.rank == 1 else 1
+
+    def output(n):
+        image[0, 7, 7] += term("image", n)
+        frames.append(n, np.full_like(u, term("frames", n)))
+
+    with sbx.exit_on_error(), sbx.Run(comm, steps=100, checkpoint_folder=out) as run:
+        run.protect_field("u", u, *where)
+        run.protect_image("image", image, *where)
+        run.record(sbx.Traces([comm.rank], lambda: [term("traces", u[0, 0, 0])]))
+        frames = sbx.Series(run, "frames", u.dtype, *where)
+        if "declared" in words:
+            run.allow_nan(words[-1])
+        for n in range(run.restore() + 1, 21):
+            u += term("u", n)
+            output(n)
+            run.end_step()
+        if "unfinished" not in words:
+            run.finish()
+            run.keep("kept", u * term("kept", 20), *where)
+"""
+
+
+def start(out: Path, *words: str, code: int = 0) -> str:
+    return mpirun([PYTHON, "-c", PROGRAM, out, *words], [1, 1], code).stderr
+
+
+@pytest.mark.parametrize("name", ["image", "traces", "frames", "kept"])
+def test_a_result_may_hold_nan_only_as_a_declared_marker(name: str, tmp_path: Path) -> None:
+    assert f'allow_nan("{name}")' in start(tmp_path / "plain", name, code=70)
+    start(tmp_path / "marked", "declared", name)
+
+
+@pytest.mark.parametrize("name", ["u", "image"])
+def test_a_loop_that_ends_with_nan_fails_with_no_finish(name: str, tmp_path: Path) -> None:
+    assert f"{name} held NaN" in start(tmp_path, "unfinished", name, code=70)
+
+
+def test_a_marker_is_declared_for_one_result_alone(tmp_path: Path) -> None:
+    assert 'allow_nan("image")' in start(tmp_path, "declared", "image", "frames", code=70)
+
+
+def test_a_sound_loop_needs_no_finish(tmp_path: Path) -> None:
+    assert "NaN" not in start(tmp_path, "unfinished")

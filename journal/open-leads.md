@@ -19,7 +19,6 @@ Models that tested or mended 0.4 and 0.5 read these in the code, or saw them onc
 - One stop gave 70 with checkpoints off and an archive. A stop may also give 70 though a slow team has opened and archived its run meanwhile.
 - Under failing stores and changing hosts, one start was refused with "1 of 3 machines are here". In another load the nodes ended with unlike codes after they had lost their majority, but that harness had disk errors of its own.
 - Two stores of 0.3 by `edges` were refused as reading something unprotected. A skipped forward run that was the only reader of a kept model gives 64.
-- A 2D SEG-Y line is refused on a grid `[x, 1, z]`, and the message names no key.
 - Teams that take every third rank or fewer, with two or more ranks a machine, may be moved off their stores by one lost machine.
 - One recorded load ended with 70, for no known cause. In another, one full disk drained both machines of a team, which then got 64 for good.
 - Under MPICH, a SIGUSR1 during a rank's start-up gave a segmentation fault, once.

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 import segyio
 
-from tests.wave.solver import BAD_INPUT, Array, Keys, small_shot, start, write_run
+from tests.wave.solver import BAD_INPUT, Array, Keys, refusal, small_shot, solve, start, write_run
 
 N = 8
 KEYS = small_shot(grid=[N] * 3, spacing_m=[20.0] * 3, steps=30, boundary={"kind": "periodic"},
@@ -31,6 +31,7 @@ BOTTOM, ZYX = {"z_starts_at": "bottom"}, {"axes": "zyx"}
 TOP = {"z_starts_at": "top"}
 AS_STORED = {"units": "m/s"}
 ANY_SPACING, ANY_GAPS = {"spacing": "ignored"}, {"gaps": "ignored"}
+ANY_OTHERS = {"other_attributes": "ignored"}
 
 
 def h5(items: Keys, **attributes: object) -> Writer:
@@ -122,21 +123,21 @@ MATLAB = {"MATLAB_class": np.bytes_("double")}
 HALVES = virtual(west=np.s_[:4], east=np.s_[4:])
 READ: dict[str, tuple[Writer, Keys]] = {
     "notes.h5": (h5({"vp": V, "@title": "Ocean bottom survey", "@dt": 0.004, "@version": 2},
-                    units="m/s", description="P speed on (x, y, z)"), {}),
+                    units="m/s", description="P speed on (x, y, z)"), ANY_OTHERS),
     "agreeing.h5": (h5({"vp": V, "dz": 20.0, "@extent": [0, 140] * 3}, spacing=[0.02] * 3, dx=20,
                        origin=[-70, -70, 0], axes=["x", "y", "z"], positive="down"), {}),
     "of_the_run.h5": (h5({"vp": V}, space_order=8, snapshot_interval=50, azimuth=32.5,
                          receiver_spacing=12.5, byte_order="little",
-                         description="The deepest layer is salt"), {}),
+                         description="The deepest layer is salt"), ANY_OTHERS),
     "film.h5": (h5({"vp": V, "@history": "a film at 30 fps", "@movie_units": "fps"},
-                   description="Vp over some kms of shelf"), {}),
+                   description="Vp over some kms of shelf"), ANY_OTHERS),
     "surface.sgy": (segy(lambda i, j: {41: 100 + i, 45: 100 + j, 53: 200, 57: 200}), {}),
     "units_agree.h5": (h5({"vp": V}, dx_km=0.02, dy=20, dy_units="m", long_name="Vp (m/s)"), {}),
     "survey.h5": (h5({"model/vp": V, "receivers/x": AT[:5], "wells/a/depth": AT[:3],
                       "model/wavelet": np.sin(AT), "model/source_depth": 30.0}), {}),
     "grid_group.h5": (h5({"vp": UP[::-1], "grid/x": AT[::-1], "grid/elevation": ELEVATION}), {}),
-    "edges.h5": (h5({"vp": UP, "z_edges": 20.0 * np.arange(-N, 1)}), {}),
-    "meshgrid.h5": (h5({"vp": UP.T, "X": X.T, "Y": Y.T, "Z": Z.T - AT[-1]}), {}),
+    "edges.h5": (h5({"vp": UP, "z_edges": 20.0 * np.arange(-N, 1)}), BOTTOM),
+    "meshgrid.h5": (h5({"vp": UP.T, "X": X.T, "Y": Y.T, "Z": Z.T - AT[-1]}), BOTTOM),
     "vectors.mat": (h5({"vp": UP.T, "x": AT[None], "elevation": ELEVATION[:, None]}, **MATLAB),
                     ZYX),
     "soft.h5": (h5({"a/b/vp": UP, "a/b/elevation": AT, "vp": h5py.SoftLink("a/b/vp")}),
@@ -148,28 +149,26 @@ READ: dict[str, tuple[Writer, Keys]] = {
     "curvilinear.nc": (nc(vp=("k j i", V.T[:, ::-1], {"coordinates": "east north"}),
                           east=("j i", X[..., 0].T, {}), north=("j i", -Y[..., 0].T, {})), {}),
     "topography.nc": (nc(vp=("x y z", V, {}), z=("z", AT, {}),
-                         elevation=("x y", HILL[..., 0], {})), {}),
+                         elevation=("x y", HILL[..., 0], {})), TOP),
     "wrapped.nc": (nc(vp=("lon lat z", V, {}), lon=("lon", WRAPPED, {})), ANY_SPACING),
     "wrapped_west.nc": (nc(vp=("lon lat z", V[::-1], {}), lon=("lon", WRAPPED[::-1], {})),
                         ANY_SPACING),
-    "in_attributes.h5": (h5({"vp": UP}, z=ELEVATION), {}),
+    "in_attributes.h5": (h5({"vp": UP}, elevation=ELEVATION), {}),
     "also_degrees.nc": (nc(vp=("x y z", V, {"coordinates": "lon"}), x=("x", AT, {}),
                            lon=("x y", X[..., 0] / 7e4, {})), {}),
     "linked_grid.h5": (beside(h5({"vp": UP, "grid": h5py.ExternalLink("axes", "/")}),
-                              axes=h5({"z": ELEVATION})), {}),
+                              axes=h5({"elevation": ELEVATION})), {}),
     "counted.nc": (nc(vp=("i j k", V, {})), {}),
     "numbered.nc": (nc(vp=("dim_9 dim_10 dim_11", V, {})), {}),
     "phony.nc": (nc(vp=("phony_dim_1 phony_dim_2 phony_dim_0", V, {})), {}),
-    "any_name.h5": (h5({"marmousi": V}), {}),
-    "acoustic.h5": (h5({"constant_density/vp": V}, long_name="1 / slowness"), {}),
-    "equation.h5": (h5({"model": V}, long_name="constant density model"), {}),
-    "speed_by_units.h5": (h5({"constant_density": V}, units="m/s"), {}),
+    "acoustic.h5": (h5({"constant_density/vp": V, "@title": "A survey", "@version": 2}), {}),
+    "band.h5": (h5({"Band1": V}, long_name="P-wave velocity"), {}),
+    "sea.h5": (h5({"svp": V}, standard_name="speed_of_sound_in_sea_water"), {}),
     "long_notes.h5": (h5({"vp": V, "@history": PROSE * 20, "@blob": "Ab" * 9999 + "b" * 99999},
-                         description=PROSE + "Values are in m/s; dz = 20"), {}),
+                         description=PROSE + "Values are in m/s; dz = 20"), ANY_OTHERS),
     "over_base.nc": (described(UP, AT, "Model level height above the base"), {}),
     "under_ground.nc": (described(UP, ELEVATION, "offset from the ground elevation"), {}),
-    "water.h5": (written(np.s_[:]), {}),
-    "chunks.h5": (written(np.s_[:], chunks=(3, 3, 3), compression="gzip"), {}),
+    "chunks.h5": (written(np.s_[:], chunks=(3, 3, 3), compression="gzip"), ANY_GAPS),
     "tiles.h5": (beside(HALVES, west=h5({"vp": V[:4]}), east=h5({"vp": V[4:]})), {}),
     "window.h5": (window, {"dataset": "vp"}),
     "no_gaps.h5": (h5({"vp": V, "mask": V > 0}, nodata=9999), {"dataset": "vp"}),
@@ -177,10 +176,20 @@ READ: dict[str, tuple[Writer, Keys]] = {
 }
 # What the message names, and the keys that settle it.
 SETTLED: dict[str, tuple[Writer, str, Keys]] = {
-    "height_from_0.nc": (nc(vp=("z y x", UP.T, {}), z=("z", AT, {})), "speeds fall", BOTTOM),
+    "height_from_0.nc": (nc(vp=("z y x", UP.T, {}), z=("z", AT, {})), "z runs", BOTTOM),
+    "plain_z.h5": (h5({"c": V, "z": AT}), "z runs", TOP),
+    "negative_z.h5": (h5({"c": UP, "z": ELEVATION}), "z runs", BOTTOM),
+    "water.h5": (written(np.s_[:]), "fill value", ANY_GAPS),
+    "no_top.h5": (written(np.s_[..., 2:], chunks=V.shape), "fill value", ANY_GAPS),
+    "pitch.h5": (h5({"vp": V}, pitch=10.0), "pitch", ANY_OTHERS),
+    "pitch_beside.h5": (h5({"vp": V, "pas": [10.0] * 3}), "pas", ANY_OTHERS),
+    "in_prose.h5": (h5({"vp": V, "@comment": "one value every 10 m"}), "comment", ANY_OTHERS),
+    "domain.h5": (h5({"vp": V, "@domain": "time"}), "domain", ANY_OTHERS),
+    "first_axis.h5": (h5({"vp": V.T}, first_axis="depth"), "first_axis", ZYX | ANY_OTHERS),
     "under_datum.nc": (described(V, AT, "distance below ground elevation"), "z runs", TOP),
     "cell_height.nc": (described(V, AT, "cell centres; cell height 20 m"), "z runs", TOP),
-    "high_datum.nc": (described(V, AT, "from the datum, 350 m above sea level"), "z runs", TOP),
+    "high_datum.nc": (described(V, AT, "from the datum, 350 m above sea level"), "z runs",
+                      TOP | ANY_OTHERS),
     "height_below.nc": (described(V, AT, "height below datum"), "z runs", TOP),
     "over_depth.nc": (described(UP, AT, "distance up from the greatest depth"), "z runs", BOTTOM),
     "late_unit.h5": (h5({"vp": V}, description=PROSE + "Values are in ft/s"), "description",
@@ -189,7 +198,7 @@ SETTLED: dict[str, tuple[Writer, str, Keys]] = {
     "packed_beside.h5": (h5({"vp": V, "scale_factor": 2.0}), "scale_factor", AS_STORED),
     "packed_oddly.h5": (h5({"vp": V}, ScaleFactor=2.0), "ScaleFactor", AS_STORED),
     "offset.h5": (h5({"vp": V.astype("u2"), "@offset": 1000}), "offset", AS_STORED),
-    "site_in_feet.h5": (h5({"vp": V, "z": AT / 0.3048, "z@units": "ft"}), "ft", AS_STORED),
+    "site_in_feet.h5": (h5({"vp": V, "depth": AT / 0.3048, "depth@units": "ft"}), "ft", AS_STORED),
     "named_in_feet.h5": (h5({"vp_ft_s": V}), "vp_ft_s", AS_STORED),
     "in_time.h5": (h5({"vp": V, "x": AT, "y": AT, "time": AT / 5000}), "in depth", ANY_SPACING),
     "order.h5": (h5({"vp": V.T}, dims=["depth", "y", "x"]), "dims", ZYX),
@@ -198,7 +207,7 @@ SETTLED: dict[str, tuple[Writer, str, Keys]] = {
     "foreign.nc": (nc(vp=("tiefe nord ost", V.T, {})), "tiefe", ZYX),
     "rows_first.nc": (nc(vp=("j i k", V.swapaxes(0, 1), {})), '"j", "i"', {"axes": "yxz"}),
     "counted_down.nc": (nc(vp=("n3 n2 n1", V.T, {})), "n3", ZYX),
-    "copied.h5": (copied, "(lost)", ZYX),
+    "copied.h5": (copied, "(lost)", ZYX | TOP),
     "step.h5": (h5({"vp": V}, dz=10), "dz", ANY_SPACING),
     "step_in_feet.h5": (h5({"vp": V}, dx_ft=20), "dx_ft", ANY_SPACING),
     "steps_in_feet.h5": (h5({"vp": V}, spacing=[20] * 3, spacing_units="ft"), "spacing",
@@ -213,17 +222,18 @@ SETTLED: dict[str, tuple[Writer, str, Keys]] = {
     "direction.h5": (h5({"m/vp": UP, "m@z_direction": "up"}), "z_direction", BOTTOM),
     "deepest.h5": (h5({"vp": UP}, note="The deepest plane is first"), "note", BOTTOM),
     "flag.h5": (h5({"vp": UP}, z_up=True), "z_up", BOTTOM),
-    "json.h5": (h5({"vp": V}, metadata='{"name": "a", "dz": 10}'), "dz", ANY_SPACING),
+    "json.h5": (h5({"vp": V}, metadata='{"name": "a", "dz": 10}'), "dz", ANY_SPACING | ANY_OTHERS),
     "text.h5": (h5({"vp": UP, "z": AT, "z_direction": "up"}), "z_direction", BOTTOM),
     "record.h5": (h5({"vp": V, "grid": np.array([(20, 5)], [("dx", "f8"), ("dz", "f8")])}), "dz",
                   ANY_SPACING),
     "points.h5": (h5({"vp": V, "xyz": np.stack([X, Y, Z], -1)}), "xyz",
                   {"x_starts_at": "west", "y_starts_at": "south", "z_starts_at": "top"}
                   | ANY_SPACING),
-    "feet.h5": (h5({"vp": V, "z": AT, "@length_unit": "ft"}), "steps of 20", ANY_SPACING),
+    "feet.h5": (h5({"vp": V, "depth": AT, "@length_unit": "ft"}), "steps of 20", ANY_SPACING),
     "speed_unit.h5": (h5({"vp": V, "@velocity_units": "ft/s"}), "ft/s", {"units": "m/s"}),
     "fps.h5": (h5({"vp": V, "@velocity_units": "fps"}), "fps", AS_STORED),
-    "described_in_fps.h5": (h5({"vp": V}, long_name="P velocity in fps"), "fps", AS_STORED),
+    "described_in_fps.h5": (h5({"vp": V}, long_name="P velocity in fps"), "in fps",
+                            AS_STORED | {"dataset": "vp"}),
     "named_in_fps.h5": (h5({"vp_ftps": V}), "vp_ftps", AS_STORED),
     "speeds_in_feet.h5": (h5({"vp": V, "@vel_unit": "feet"}), "vel_unit", AS_STORED),
     "colatitude.nc": (nc(vp=("x colat z", V[:, ::-1], {}), colat=("colat", AT, {})), "colat",
@@ -312,9 +322,11 @@ def test_the_keys_that_a_refusal_names_settle_it(tmp_path: Path, truth: bytes, n
 
 @pytest.mark.parametrize("path, about", [
     ("slowness", {}), ("velocity_model/rho", {}), ("density/values", {}),
-    ("Band1", {"long_name": "Bulk density"})])
-def test_a_lone_array_of_another_property_must_be_named(tmp_path: Path, truth: bytes, path: str,
-                                                        about: Keys) -> None:
+    ("Band1", {"long_name": "Bulk density"}), ("vs", {"units": "m/s"}), ("traveltime", {}),
+    ("v", {"long_name": "S-wave velocity"}), ("shear/velocity", {}), ("c44", {}), ("marmousi", {}),
+    ("model", {"long_name": "constant density model"}), ("vp", {"long_name": "1 / slowness"})])
+def test_a_lone_array_must_be_named_unless_it_is_called_the_sound_speed(
+        tmp_path: Path, truth: bytes, path: str, about: Keys) -> None:
     h5({path: V}, **about)(tmp_path / "rock.h5")
     code, errors = run(tmp_path, {"file": "rock.h5"})
     assert code == BAD_INPUT and f'model.dataset = "/{path}"' in errors
@@ -335,3 +347,12 @@ def test_thousands_of_other_datasets_cost_little(tmp_path: Path, truth: bytes) -
     began = time.monotonic()
     assert traces(tmp_path, {"file": "survey.h5"}) == truth
     assert time.monotonic() - began < 20
+
+
+def test_a_line_of_segy_is_refused_with_the_keys_that_lay_it_along_x(tmp_path: Path) -> None:
+    segyio.tools.from_array3D(tmp_path / "line.sgy", V[:1], dt=20_000, format=5)
+    run_file = write_run(tmp_path, KEYS | {"model_grid": [N, 1, N], "model": {"file": "line.sgy"}})
+    assert "model.inline_byte = 193" in refusal(start(run_file, tmp_path / "out", [1]))
+    out = solve(run_file, tmp_path / "out", [1],
+                model={"file": "line.sgy", "inline_byte": 193, "crossline_byte": 189})
+    assert np.allclose(np.load(out / "slice.npy")[1], V[0])

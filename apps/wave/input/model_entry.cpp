@@ -63,7 +63,7 @@ FileFormat read_format(const Entry& model) {
       break;
     case FileFormat::hdf5:
       model.allow({"file", "format", "units", "axes", "x_starts_at", "y_starts_at", "z_starts_at",
-                   "spacing", "gaps", "dataset"});
+                   "spacing", "gaps", "dataset", "other_attributes"});
       break;
     case FileFormat::segy:
       model.allow({"file", "format", "units", "axes", "spacing", "gaps", "inline_byte",
@@ -109,6 +109,9 @@ Model read_file_model(const Entry& model, const std::filesystem::path& folder) {
   }
   if (const auto e = model.find("gaps")) {
     file.check_gaps = e->choice<bool>({{"checked", true}, {"ignored", false}});
+  }
+  if (const auto e = model.find("other_attributes")) {
+    file.check_other_attributes = e->choice<bool>({{"checked", true}, {"ignored", false}});
   }
   for (int axis = 0; axis < 3; ++axis) {
     if (const auto e = model.find(fmt::format("{}_starts_at", kAxisNames[axis]))) {

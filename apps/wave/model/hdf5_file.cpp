@@ -196,6 +196,7 @@ bool is_near(const fs::path& variable, const fs::path& place) {
 void inherit(const FileModel& model, const Variable& tile, const std::string& name,
              Variable& speeds) {
   if (!speeds.fill) speeds.fill = tile.fill;
+  if (tile.fill && tile.fill != speeds.fill) speeds.numbers["missing_value"].push_back(*tile.fill);
   for (const char* key : {"units", "scale_factor", "add_offset", "_FillValue", "missing_value"}) {
     const bool differs =
         tile.numbers.contains(key) &&
@@ -258,6 +259,8 @@ std::vector<double> read_box(const FileModel& model, const Problem& problem, con
       contents.variables.push_back(std::move(each));
     }
   }
+  // A virtual dataset with no holes has only its sources' values.
+  if (places.size() > links) speeds.fill.reset();
   for (const auto& [name, place] : std::span(places).subspan(links)) {
     inherit(model, describe(model, open_file(name).openDataSet(place), place), name, speeds);
   }

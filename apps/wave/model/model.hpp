@@ -52,6 +52,7 @@ struct FileModel {
   std::optional<double> unit_m_per_s{};
   bool check_spacing = true;
   bool check_gaps = true;
+  bool check_other_attributes = true;  ///< Those that are not understood.
   /// For SEG-Y: the bytes of a trace's header that have its inline and its crossline.
   std::optional<std::array<int, 2>> line_bytes{};
   /// For SEG-Y: whether to apply its scale factors. Default: where the standard is clear.
@@ -60,8 +61,6 @@ struct FileModel {
   std::function<void(const std::filesystem::path&)> also_reads = [](const auto&) {};
   /// Hears in which order an array's axes are stored.
   std::function<void(const AxisOrder&)> has_order = [](const auto&) {};
-  /// Hears of a vertical coordinate that is taken for a depth only because it starts at 0.
-  std::function<void(const std::string&)> presumes_depth = [](const auto&) {};
 };
 
 using Model = std::variant<LayeredModel, RandomModel, BasinModel, FileModel>;

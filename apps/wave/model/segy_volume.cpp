@@ -43,6 +43,14 @@ class SegyVolume {
             model.line_bytes.value_or(std::array{segy::kInline.byte, segy::kCrossline.byte})),
         lines_(find_lines()),
         corners_{corner(0, 0), corner(1, 0), corner(0, 1)} {
+    if (const auto& grid = problem.grid;
+        grid[0] != grid[1] && lines_[0].count == grid[1] && lines_[1].count == grid[0]) {
+      throw bad_input(
+          "{} has the shape [{}, {}, {}], with inlines first, but grid is [{}]; to lay its "
+          "crosslines along x, set model.inline_byte = {} and model.crossline_byte = {}",
+          name_, grid[1], grid[0], file_.samples(), fmt::join(grid, ", "), line_bytes_[1],
+          line_bytes_[0]);
+    }
     check_shape(model, {lines_[0].count, lines_[1].count, file_.samples()}, kGridOrder,
                 problem.grid);
     if (file_.in_feet() && !model.unit_m_per_s) {

@@ -20,7 +20,11 @@ struct Sign {
   std::string text{};
   std::optional<double> unit_m{};  ///< If the file says what its lengths are in.
   bool is_applied = false;         ///< The packing of the array that it stands on.
+  bool is_excerpt = false;         ///< From another sign's text.
 
+  [[nodiscard]] std::string value() const {
+    return text.empty() ? fmt::format("{}", fmt::join(numbers, ", ")) : text;
+  }
   [[nodiscard]] bool is_called(const char* pattern) const {
     return has_word(words_of(name), pattern);
   }
@@ -47,6 +51,7 @@ void add_text(const std::string& name, const std::string& text, std::vector<Sign
   add(name, text);
   for (std::sregex_iterator pair(text.begin(), text.end(), kPair), end; pair != end; ++pair) {
     add(pair->str(1), pair->str(2));
+    signs.back().is_excerpt = true;
   }
 }
 
@@ -131,17 +136,19 @@ bool gainsays_order(const Sign& sign, const Variable& speeds, const AxisOrder& o
          !matches(sign.text, "c|row.major|false") && sign.numbers != std::vector{0.0};
 }
 
+bool is_a_step(const Sign& sign, std::size_t rank) {
+  return !sign.numbers.empty() && !sign.is_called("time|t|dt") &&
+         ((sign.numbers.size() == 1 && matches(sign.name, "d[123]|h|steps?_m")) ||
+          (sign.numbers.size() == rank && matches(sign.name, "d|h|steps?(_m)?")) ||
+          sign.is_called(
+              "d[xyzh]|dxyz|spacings?|deltas?|resolution|res|(cell|voxel|pixel|element|bin) ?"
+              "sizes?|[xyz] ?(step|inc)|(step|inc) [xyz]|(grid|depth) "
+              "step|interval|thickness(es)?"));
+}
+
 /// A list of steps may be in the array's order or in the grid's.
 bool gainsays_step(const Sign& sign, const Problem& problem, std::span<const int> order, int axis) {
-  if (sign.numbers.empty() || sign.is_called("time|t|dt") ||
-      (!(sign.numbers.size() == 1 && matches(sign.name, "d[123]|h|steps?_m")) &&
-       !(sign.numbers.size() == order.size() && matches(sign.name, "d|h|steps?(_m)?")) &&
-       !sign.is_called(
-           "d[xyzh]|dxyz|spacings?|deltas?|resolution|res|(cell|voxel|pixel|element|bin) ?"
-           "sizes?|[xyz] ?(step|inc)|(step|inc) [xyz]|(grid|depth) "
-           "step|interval|thickness(es)?"))) {
-    return false;
-  }
+  if (!is_a_step(sign, order.size())) return false;
   const auto is_step = [&](double step) {
     return is_length(step, problem.spacing_m[axis], sign.unit_m);
   };
@@ -187,10 +194,13 @@ bool gainsays_length(const std::vector<Sign>& signs, const Problem& problem, int
   return true;
 }
 
+constexpr auto kDirection =
+    "bottom (first|up)|positive|direction|[z]?dir|orientation|up|upwards?|z "
+    "(axis|convention|order)|vertical axis";
+
 bool says_up(const Sign& sign) {
   const auto words = words_of(sign.text);
-  if (sign.is_called("bottom (first|up)|positive|direction|[z]?dir|orientation|up|upwards?|z "
-                     "(axis|convention|order)|vertical axis")) {
+  if (sign.is_called(kDirection)) {
     return sign.numbers != std::vector{0.0} &&
            !has_word(words, "down|downwards?|depth|false|top to bottom");
   }
@@ -253,6 +263,68 @@ bool gainsays_unit(const Sign& sign, const Variable& speeds) {
          ((is_a_unit || sign.name.empty()) && says("fps|kms")) || (describes_speeds && says("fps"));
 }
 
+/// Whether a text has a length, such as "every 10 m", that is none of the run's spacings.
+bool has_other_length(const std::string& text, const Problem& problem) {
+  static const std::regex kLength(
+      R"((\d{1,9}(\.\d{1,9})?)[ -]?([a-zA-Z]{1,10})\b(?! ?/| per | s-1))");
+  return std::any_of(std::sregex_iterator(text.begin(), text.end(), kLength), {},
+                     [&](const auto& match) {
+                       const auto unit_m = metres_in(match.str(3));
+                       return unit_m && std::ranges::none_of(problem.spacing_m, [&](double step_m) {
+                                return is_length(std::stod(match.str(1)), step_m, unit_m);
+                              });
+                     });
+}
+
+/// Whether the rules above have held it against the run, or it can say nothing against that.
+bool is_understood(const Sign& sign, const Problem& problem, const Variable& speeds) {
+  // Those of CF, ACDD and the libraries that write such files, and two that say when and which.
+  constexpr auto kConventional =
+      "_.*|MATLAB_.*|CLASS|NAME|FLAVOR|DIMENSION_LABELS|Conventions|title|summary|history|comments?"
+      "|"
+      "description|institution|references?|license|keywords|id|project|acknowledge?ment|"
+      "(creator|publisher|contributor|author|date)(_.*)?|(long|standard)_name|axis|coordinates|"
+      "ancillary_variables|(valid|actual)_(min|max|range)|(.*_)?version";
+  // The most that bounds have. Longer lists are coordinates, or data.
+  constexpr std::size_t kMostNumbers = 6;
+  const auto rank = speeds.shape.size();
+  if (sign.is_excerpt || sign.is_applied || sign.numbers.size() > kMostNumbers ||
+      is_a_step(sign, rank) || matches(sign.name, kMarks))
+    return true;
+  if (matches(sign.name, kConventional)) return !has_other_length(sign.text, problem);
+  if (sign.numbers.empty()) {
+    return sign.text.empty() || sign.is_called(kDirection) ||
+           !axes_listed(sign.text, rank).empty() || metres_in(sign.text) || m_per_s_in(sign.text) ||
+           matches(sign.name, "units?");
+  }
+  const auto is_a_side = [&](double n) { return std::ranges::count(speeds.shape, n) > 0; };
+  const auto is_the_spacing = [&](double step) {
+    return std::ranges::all_of(problem.spacing_m,
+                               [&](double step_m) { return is_length(step, step_m, sign.unit_m); });
+  };
+  return is_a_place(sign) || std::ranges::all_of(sign.numbers, is_the_spacing) ||
+         (matches(sign.name, "n[xyz123]|shape") && std::ranges::all_of(sign.numbers, is_a_side));
+}
+
+/// What coordinates leave open, any other attribute may state, in words of its own.
+void refuse_strange_signs(const FileModel& model, const Problem& problem, const Variable& speeds,
+                          const std::vector<Sign>& signs, const Openings& open) {
+  const bool is_open = (open.order && !model.axes) || (open.axes[2] && !model.backwards[2]) ||
+                       (model.check_spacing && std::ranges::count(open.axes, true) > 0);
+  if (!is_open || !model.check_other_attributes) return;
+  std::set<std::string> strange;
+  for (const Sign& sign : signs) {
+    if (!is_understood(sign, problem, speeds))
+      strange.insert(fmt::format(R"({:.40} = "{:.40}")", sign.name, sign.value()));
+  }
+  if (strange.empty()) return;
+  throw bad_input(
+      "{}: these attributes are not understood, and may state its geometry: {:.1000}. Make sure "
+      "that the model is in depth, and that spacing_m, model.axes and model.z_starts_at fit it. "
+      R"(Then set model.other_attributes = "ignored")",
+      model.path.string(), fmt::format("{}", fmt::join(strange, ", ")));
+}
+
 }  // namespace
 
 std::optional<int> axis_named(const std::string& name) {
@@ -294,6 +366,7 @@ void refuse_signs(const FileModel& model, const Problem& problem, const Contents
   if (gainsays_unit({"", {}, speeds.name()}, speeds))
     doubt(model, fmt::format("{:.80} may name its unit", speeds.name()), kUnits);
   std::array<bool, 3> is_length_checked{};
+  std::vector<Sign> unquestioned;
   for (const Sign& sign : signs) {
     unsigned doubts = gainsays_packing(sign, speeds) || gainsays_unit(sign, speeds) ? kUnits : 0;
     if (open.order && gainsays_order(sign, speeds, order)) doubts |= kOrder;
@@ -309,13 +382,13 @@ void refuse_signs(const FileModel& model, const Problem& problem, const Contents
       }
       if (gainsays_end(sign, axis)) doubts |= end_of(axis);
     }
-    const auto value =
-        sign.text.empty() ? fmt::format("{}", fmt::join(sign.numbers, ", ")) : sign.text;
     doubt(model,
           fmt::format(R"({} is "{:.80}", which is not applied, and may contradict the run)",
-                      sign.name, value),
+                      sign.name, sign.value()),
           doubts);
+    if (doubts == 0) unquestioned.push_back(sign);
   }
+  refuse_strange_signs(model, problem, speeds, unquestioned, open);
 }
 
 }  // namespace wave

@@ -15,9 +15,6 @@
 namespace wave {
 namespace {
 
-constexpr auto kMarks =
-    "_?(fill|missing|no_?data|null|undef(ined)?|invalid|blank|bad)_?(val(ue)?s?)?";
-
 /// Turns stored values into those that they stand for. A gap must not become a likely speed.
 class Packing {
  public:
@@ -106,31 +103,39 @@ std::vector<const Variable*> data_of_rank(const Contents& contents, std::size_t 
   return found;
 }
 
-/// The first of its name, its descriptions and its groups to speak of a property decides.
-bool is_another_property(const Variable& array) {
-  if (m_per_s_in(array.text("units"))) return false;
-  for (const auto& text :
-       {array.name(), array.text("standard_name"), array.text("long_name"), array.path}) {
-    const auto words = words_of(text);
-    if (has_word(words, "slowness(es)?")) return true;
-    if (has_word(words, "constant density")) return false;  // That names the wave equation.
-    if (has_word(words, "[vc]p?|vel|velocit(y|ies)|(sound|wave)?speeds?")) return false;
-    if (has_word(words,
-                 "slow|dens(ity|ities)?|rhob?|impedance|modulus|q[ps]?|attenuation|"
-                 "epsilon|porosity|reflectivity|temperature|salinity|pressure")) {
-      return true;
-    }
-  }
-  return false;
+/// Whether all of the text is such a phrase, with at most a unit after it.
+bool is_phrase(const std::string& text, const std::string& phrase) {
+  return matches(
+      words_of(text),
+      fmt::format(" ?({})( model)?( in)?( (k?m|cm|ft)( ?p|( per)? ?)s(ec)?)? ?", phrase));
 }
 
-/// A writer's own fill value is often the speed of water. So it passes as a cover from the top, and
-/// is taken for a gap beneath another speed or at the bottom. `box` starts a plane above its part.
-void refuse_fill(const FileModel& model, const Index3& grid, const Box& box,
-                 const std::vector<double>& stored, double fill) {
+/// A plain "velocity" counts only if nothing about the array says more, as "shear" or "c44" would.
+bool is_sound_speed(const Variable& array) {
+  const std::string speed = "[vc]|vel|velocit(y|ies)|(wave ?)?speeds?";
+  const auto sound = fmt::format(
+      R"([vc] ?p|(p|sound|acoustic|compressional)( wave)? ?({})|speed of sound( in \w+( \w+)?)?)",
+      speed);
+  bool is_explicit = is_phrase(array.name(), sound);
+  for (const char* key : {"standard_name", "long_name"}) {
+    const auto text = array.text(key);
+    is_explicit = is_explicit || is_phrase(text, sound);
+    if (!text.empty() && !is_phrase(text, sound + '|' + speed)) return false;
+  }
+  const auto is_plain = [&](const std::string& text) {
+    return is_phrase(text, "|model|" + sound + '|' + speed);
+  };
+  return is_explicit ||
+         (is_phrase(array.name(), speed) && !matches(array.name(), R"(.*\d.*)") &&
+          is_plain(array.text("description")) &&
+          std::ranges::all_of(std::filesystem::path(array.path).parent_path(), is_plain));
+}
+
+/// A writer's own fill value is often the speed of water, and HDF5 does not say which was meant.
+void refuse_fill(const FileModel& model, const Box& box, const std::vector<double>& stored,
+                 double fill) {
   for_each_node(box, [&](const Index3& node, std::int64_t at) {
     if (stored[at] != fill) return;
-    if (node[2] + 1 < grid[2] && (node[2] == box.origin[2] || stored[at - 1] == fill)) return;
     doubt(model,
           fmt::format("node [{}] has the fill value {:g}, and may never have been written",
                       fmt::join(node, ", "), fill),
@@ -186,9 +191,9 @@ const Variable& choose_speeds(const FileModel& model, const Contents& contents) 
         model.path.string());
   }
   if (found.size() == 1 && model.dataset.empty()) {
-    if (!is_another_property(*found.front())) return *found.front();
+    if (is_sound_speed(*found.front())) return *found.front();
     throw bad_input(
-        R"({}: its only array is described as something other than a speed; if it does hold speeds, set model.dataset = "{}")",
+        R"({}: nothing says that its only array is the speed of sound; if it is, set model.dataset = "{}")",
         model.path.string(), found.front()->path);
   }
   std::vector<std::string> paths(found.size());
@@ -271,12 +276,9 @@ std::vector<double> read_contents(const FileModel& model, const Problem& problem
                  [&](const Variable& mask) { return in_grid(box, mask.read); });
   }
   // Packed bytes use all of their values.
-  if (speeds.fill && speeds.type.bytes > 1 && std::isfinite(*speeds.fill) &&
+  if (model.check_gaps && speeds.fill && speeds.type.bytes > 1 && std::isfinite(*speeds.fill) &&
       *speeds.fill != default_fill(speeds.type) && !values.empty()) {
-    Box taller = box;
-    taller.origin[2] = std::max<std::int64_t>(box.origin[2] - 1, 0);
-    taller.extent[2] += box.origin[2] - taller.origin[2];
-    refuse_fill(model, problem.grid, taller, in_grid(taller, speeds.read), *speeds.fill);
+    refuse_fill(model, box, in_grid(box, speeds.read), *speeds.fill);
   }
   for (double& value : values) value *= unit;
   return values;

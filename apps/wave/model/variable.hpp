@@ -22,6 +22,10 @@ struct AnyCase {
   }
 };
 
+/// The names of attributes that mark missing values.
+constexpr auto kMarks =
+    "_?(fill|missing|no_?data|null|undef(ined)?|invalid|blank|bad)_?(val(ue)?s?)?";
+
 struct Dimension {
   std::string label{};
   /// The ids of HDF5's scales, or netCDF's name for it. Variables that share one lie along it.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "model/geometry.hpp"
-#include "model/signs.hpp"
 
 namespace wave {
 namespace {
@@ -91,10 +90,6 @@ Sense by_statement(const FileModel& model, const Variable& coordinate, const Var
 
 }  // namespace
 
-void refuse_fast_top(const FileModel& model, const std::string& coordinate) {
-  leave_open(model, coordinate + " starts at 0, but the speeds fall as it rises");
-}
-
 bool is_marked_vertical(const Variable& coordinate) {
   return coordinate.texts.contains("positive") || by_quantity(coordinate).is_heard();
 }
@@ -115,12 +110,6 @@ bool starts_at_bottom(const FileModel& model, const Variable& coordinate,
   const bool falls = values.back() < values.front();
   // The earth lies mostly at positive depths, and at negative elevations.
   const bool looks_up = least + most < 0;
-  const bool counts_nodes =
-      most - least == std::ssize(values) - 1 && (least == 0 || least == 1) && !falls;
-  const bool is_plain = axis_named(name) == 2 || coordinate.texts.contains("axis") || counts_nodes;
-  // A plain z that starts far from 0 is as likely the height of a site as a depth.
-  const double step = (most - least) / std::max<double>(std::ssize(values) - 1, 1);
-  const bool starts_at_surface = least >= 0 && least <= 1.01 * step;
   const Sense lesser = by_lesser_words(coordinate);
   if (stated.is_heard()) {
     const bool is_gainsaid = stated.up ? named.down && !named.up : named.up && !named.down;
@@ -128,11 +117,9 @@ bool starts_at_bottom(const FileModel& model, const Variable& coordinate,
   } else if (named.up) {
     const bool is_height = is_called(coordinate, fmt::format("{}|{}", kHeights, kUpward));
     if (looks_up || (is_height && !lesser.down)) return !falls;
-  } else if (most <= 0 && (is_plain || named.down)) {
+  } else if (named.down && most <= 0) {
     return !falls;
-  } else if (named.down ? !looks_up && (!lesser.up || is_called(coordinate, kDepths))
-                        : starts_at_surface && is_plain) {
-    if (!named.down) model.presumes_depth(name);
+  } else if (named.down && !looks_up && (!lesser.up || is_called(coordinate, kDepths))) {
     return falls;
   }
   return leave_open(model,

@@ -8,9 +8,6 @@
 
 namespace wave {
 
-/// For a coordinate that was presumed to be a depth, if the upper half is then the faster.
-void refuse_fast_top(const FileModel& model, const std::string& coordinate);
-
 /// Whether its attributes or its name speak of depth or of elevation.
 bool is_marked_vertical(const Variable& coordinate);
 
